@@ -1,0 +1,30 @@
+cmake_minimum_required(VERSION 3.25)
+project(landfall VERSION 0.1.0 LANGUAGES C CXX
+        DESCRIPTION "Poll-free, confirmed messaging over TCP for task runtimes")
+
+option(LANDFALL_BUILD_TOOLS "Build the landfall command and the examples" ${PROJECT_IS_TOP_LEVEL})
+option(LANDFALL_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+set(LANDFALL_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+add_compile_options(-Wall -Wextra)
+if(LANDFALL_SANITIZE)
+  add_compile_options(-fsanitize=${LANDFALL_SANITIZE} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${LANDFALL_SANITIZE})
+endif()
+
+find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
+
+add_subdirectory(src)
+
+if(LANDFALL_BUILD_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

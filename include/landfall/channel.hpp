@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+#include "landfall/buffer.hpp"
+#include "landfall/completion.hpp"
+#include "landfall/message.hpp"
+#include "landfall/ready_queue.hpp"
+#include "landfall/sources.hpp"
+
+namespace landfall {
+
+struct PostOptions {
+  std::int32_t priority = 0;  ///< Higher goes first. Order within a tag holds regardless.
+  std::string_view label{};   ///< Its first 23 bytes are copied, for errors and status reports.
+};
+
+/// A tag space to send and receive in. Copies are cheap and name the same channel.
+///
+/// Any thread may post, callbacks included, and no post blocks. Each operation completes exactly
+/// once, through the ready queue, even if its arguments are bad or the node is closed. A callback
+/// may be empty.
+class LANDFALL_API Channel {
+ public:
+  [[nodiscard]] Rank rank() const;
+  [[nodiscard]] Rank size() const;
+  [[nodiscard]] ChannelId id() const { return id_; }
+  [[nodiscard]] ReadyQueue& ready_queue() const;
+
+  /// Another tag space of the same node. It needs no set-up. The largest id is reserved.
+  [[nodiscard]] Channel channel(ChannelId id) const { return {core_, id}; }
+
+  /// Succeeds only once the matching receive has completed, as MPI_Ssend would.
+  OperationId send(Rank destination, Tag tag, ConstBuffer block, Callback callback,
+                   PostOptions options = {}) const;
+  /// Sends the pieces as one message. The list is copied; the memory that it names is borrowed.
+  OperationId send_gather(Rank destination, Tag tag, std::span<const ConstBuffer> pieces,
+                          Callback callback, PostOptions options = {}) const;
+  /// Copies `record` before it returns. Returns `no_room` when the copy budget is used up, and
+  /// `too_large` for a record that could never fit. Then nothing is sent and no callback runs.
+  [[nodiscard]] ErrorCode send_copy(Rank destination, Tag tag, ConstBuffer record,
+                                    Callback callback = {}, PostOptions options = {}) const;
+  /// Runs `callback` once, as soon as half of the copy budget is free or the node is closed.
+  void on_room(Function<void()> callback) const;
+
+  /// Fails when any of the sources is lost, or when all of them but this rank have left.
+  OperationId receive(Sources sources, Tag tag, MutableBuffer buffer, Callback callback,
+                      PostOptions options = {}) const;
+  OperationId receive_scatter(Sources sources, Tag tag, std::span<const MutableBuffer> pieces,
+                              Callback callback, PostOptions options = {}) const;
+
+  /// Takes every message on `tag` that no posted receive matches, from any rank. It stands until
+  /// `cancel`, `revoke` or `close`, and then `ended` runs with the reason.
+  OperationId subscribe(Tag tag, SubscriptionLimits limits, MessageHandler handler,
+                        Callback ended = {}) const;
+  /// Offers every message in `tags` that no receive or subscription is there for.
+  OperationId on_offer(TagRange tags, OfferHandler handler, Callback ended = {}) const;
+
+  /// Ends an operation that has not matched yet, along with the later ones on its peer and tag.
+  /// The operation's own completion tells whether cancelling won.
+  void cancel(OperationId operation) const;
+
+  /// Fails this channel's operations, present and future, here and on every reachable rank.
+  /// The first 256 bytes of `reason` appear in their errors.
+  void revoke(std::string_view reason) const;
+
+ protected:
+  Channel(std::shared_ptr<detail::Core> core, ChannelId id) : core_(std::move(core)), id_(id) {}
+
+  std::shared_ptr<detail::Core> core_;
+
+ private:
+  ChannelId id_;
+};
+
+}  // namespace landfall

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <array>
+#include <concepts>
+#include <cstddef>
+#include <memory>
+#include <new>
+#include <type_traits>
+#include <utility>
+
+namespace landfall {
+
+template <typename Signature>
+class Function;
+
+/// A move-only callable that keeps up to 48 bytes of captures without allocating.
+template <typename... Args>
+class Function<void(Args...)> {
+ public:
+  Function() = default;
+
+  template <typename F>
+  requires(!std::same_as<F, Function> && std::invocable<F&, Args...>) Function(F callable) {
+    if constexpr (fits_inline<F>) {
+      ::new (storage_.data()) F(std::move(callable));
+      methods_ = &methods_of<F>;
+    } else {
+      *this = Function([boxed = std::make_unique<F>(std::move(callable))](Args... args) {
+        (*boxed)(std::forward<Args>(args)...);
+      });
+    }
+  }
+
+  Function(Function&& other) noexcept { *this = std::move(other); }
+  Function& operator=(Function&& other) noexcept {
+    if (this == &other) return *this;
+    reset();
+    methods_ = std::exchange(other.methods_, nullptr);
+    if (methods_ != nullptr) methods_->relocate(other.storage_.data(), storage_.data());
+    return *this;
+  }
+  ~Function() { reset(); }
+
+  explicit operator bool() const { return methods_ != nullptr; }
+  void operator()(Args... args) { methods_->call(storage_.data(), std::forward<Args>(args)...); }
+
+ private:
+  static constexpr std::size_t inline_bytes = 48;
+
+  template <typename F>
+  static constexpr bool fits_inline =
+      (sizeof(F) <= inline_bytes) &&
+      (alignof(F) <= alignof(void*)) && std::is_nothrow_move_constructible_v<F>;
+
+  struct Methods {
+    void (*call)(void* self, Args&&... args);
+    /// Destroys `self`, after moving it to `target` if there is one.
+    void (*relocate)(void* self, void* target);
+  };
+
+  template <typename F>
+  static constexpr Methods methods_of{
+      [](void* self, Args&&... args) { (*static_cast<F*>(self))(std::forward<Args>(args)...); },
+      [](void* self, void* target) {
+        if (target != nullptr) ::new (target) F(std::move(*static_cast<F*>(self)));
+        static_cast<F*>(self)->~F();
+      }};
+
+  void reset() {
+    if (methods_ != nullptr) std::exchange(methods_, nullptr)->relocate(storage_.data(), nullptr);
+  }
+
+  alignas(void*) std::array<std::byte, inline_bytes> storage_;
+  const Methods* methods_ = nullptr;
+};
+
+}  // namespace landfall

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <utility>
+
+#include "landfall/ready_queue.hpp"
+
+namespace landfall {
+
+/// Passes jobs between threads without a lock: the building block for `ReadyQueue::push`.
+class JobStack {
+ public:
+  void push(Batch batch) {
+    Job* const oldest = batch.pop();
+    if (oldest == nullptr) return;
+    Job* newest = oldest;
+    while (Job* job = batch.pop()) job->next = std::exchange(newest, job);
+    oldest->next = newest_.load();
+    while (!newest_.compare_exchange_weak(oldest->next, newest)) {
+    }
+  }
+
+  /// Everything pushed so far, oldest first.
+  Batch take() {
+    Batch batch;
+    if (empty()) return batch;
+    Job* oldest = nullptr;
+    for (Job* job = newest_.exchange(nullptr); job != nullptr;) {
+      Job* const older = std::exchange(job->next, oldest);
+      oldest = std::exchange(job, older);
+    }
+    while (oldest != nullptr) batch.push(std::exchange(oldest, oldest->next));
+    return batch;
+  }
+
+  [[nodiscard]] bool empty() const { return newest_.load() == nullptr; }
+
+ private:
+  std::atomic<Job*> newest_{nullptr};
+};
+
+}  // namespace landfall

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+
+#include "landfall/channel.hpp"
+#include "landfall/options.hpp"
+#include "landfall/peer_event.hpp"
+#include "landfall/snapshot.hpp"
+
+namespace landfall {
+
+class Collectives;
+
+/// One rank of a job, and its channel 0.
+class LANDFALL_API Node : public Channel {
+ public:
+  /// Blocks until every rank has joined or, in a restarted process, until every reachable rank has
+  /// fenced off the old one. Throws `Exception`. `queue` must outlive the node and its channels.
+  static Node join(const Options& options, ReadyQueue& queue);
+
+  Node(Node&& other) noexcept;
+  Node& operator=(Node&&) = delete;
+  /// Closes the node.
+  ~Node();
+
+  /// 0 in the rank's first process, and higher in each replacement.
+  [[nodiscard]] std::uint32_t generation() const;
+
+  /// Completes once every rank has entered its own barrier of the same number.
+  void barrier(Callback callback) const;
+  /// The job-wide collectives, on the reserved channel. After a failure, make new ones.
+  [[nodiscard]] Collectives& collectives() const;
+
+  /// Replaces the handler. It hears of every peer whose state this node learns.
+  void on_peer_event(PeerEventHandler handler) const;
+  /// From now on, notices the loss of these peers even while no operation involves them.
+  void watch(Sources peers) const;
+  /// Asks for a fresh session with a lost peer. Completes once the peer has readmitted this rank
+  /// too, as a replacement does by joining. Fails if the peer stays unreachable.
+  void readmit(Rank peer, Callback callback = {}) const;
+
+  /// Completes after every send and receive posted before it. It carries the first error, since
+  /// the last drain, of any that had no callback.
+  void drain(Callback callback) const;
+
+  /// Takes a snapshot and hands it to `callback` through the ready queue.
+  void inspect(Function<void(Snapshot)> callback) const;
+
+  /// Ends pending operations with `closed`, tells the peers, and returns when every completion is
+  /// in the ready queue. It waits for no callback, so a callback may call it.
+  void close() const;
+
+ private:
+  explicit Node(std::shared_ptr<detail::Core> core);
+
+  std::unique_ptr<Collectives> collectives_;
+};
+
+}  // namespace landfall

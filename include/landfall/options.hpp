@@ -1,0 +1,62 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "landfall/types.hpp"
+
+namespace landfall {
+
+enum class LogLevel : std::uint8_t { debug, info, warning, error };
+
+/// Runs on the ready queue's workers, never on a progress thread.
+using LogSink = std::function<void(LogLevel, std::string_view)>;
+
+/// An all-gather: takes this rank's bytes and returns every rank's, in rank order.
+using Exchange = std::function<std::vector<std::string>(const std::string& mine)>;
+
+struct LANDFALL_API Options {
+  /// Reads the LANDFALL_* variables, then Slurm's or mpirun's. Throws on a value that is not valid.
+  static Options from_environment();
+
+  Rank rank = 0;
+  Rank size = 1;
+
+  // How ranks find each other: `exchange`, a job folder, or a hosts file with a secret file.
+  Exchange exchange{};
+  std::string job_dir{};
+  std::string hosts_file{};
+  std::string secret_file{};
+  std::string interface {};      ///< A name, address or subnet. Empty: one that reaches the peers.
+  std::uint16_t first_port = 0;  ///< With `last_port`, the range to listen in. 0: no constraint.
+  std::uint16_t last_port = 0;
+  std::chrono::milliseconds join_timeout{120'000};
+
+  /// How long a probe may go unanswered. Errors follow a failure by at most this plus 2 s.
+  std::chrono::milliseconds peer_timeout{6'000};
+  /// An operation left unmatched for this long is explained in the log.
+  std::chrono::milliseconds warn_after{60'000};
+
+  /// All that peers can make this node hold: early messages, announcements and open offers.
+  std::uint64_t early_budget_bytes = 64 << 20;
+  /// All that `send_copy` may hold.
+  std::uint64_t copy_budget_bytes = 64 << 20;
+  /// Messages up to this size (64 KiB at most) are sent at once. Larger ones are pulled.
+  std::uint32_t eager_bytes = 32 << 10;
+  /// 0: three quarters of the descriptor limit.
+  std::uint32_t max_sockets = 0;
+
+  /// One for records and the rest for tiles, 2 to 16. 0: one for each core, at most 4.
+  std::uint32_t progress_threads = 0;
+  /// Cores to pin the progress threads to, in turn. Empty: no pinning.
+  std::vector<unsigned> progress_cores{};
+
+  LogLevel log_level = LogLevel::warning;
+  LogSink log_sink{};  ///< Empty: standard error.
+};
+
+}  // namespace landfall

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <memory>
+
+#include "landfall/ready_queue.hpp"
+
+namespace landfall {
+
+/// Runs callbacks one at a time and in completion order, on a queue that would reorder them.
+class LANDFALL_API OrderedQueue final : public ReadyQueue {
+ public:
+  explicit OrderedQueue(ReadyQueue& workers);
+
+  void push(Batch batch) noexcept override;
+
+ private:
+  class Strand;
+  std::shared_ptr<Strand> strand_;
+};
+
+}  // namespace landfall

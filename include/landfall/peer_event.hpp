@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "landfall/types.hpp"
+
+namespace landfall {
+
+struct PeerEvent {
+  enum class Kind : std::uint8_t {
+    lost,        ///< Operations that name the peer fail until both sides readmit each other.
+    left,        ///< The peer closed its node.
+    ready,       ///< A replacement has joined, or the lost peer asks to resume: `readmit` it.
+    readmitted,  ///< A fresh session has begun.
+    replaced,    ///< A newer process holds this node's own rank. Every operation fails.
+  };
+
+  Kind kind;
+  Rank peer;
+  std::uint32_t generation;  ///< Of the peer's process: 0 at first, higher after each restart.
+  std::string cause;
+};
+
+using PeerEventHandler = std::function<void(const PeerEvent&)>;
+
+}  // namespace landfall

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <cstddef>
+#include <utility>
+
+#include "landfall/function.hpp"
+#include "landfall/types.hpp"
+
+namespace landfall {
+
+/// A callback that is ready to run. It carries its own link, so queueing it never allocates.
+class LANDFALL_API Job {
+ public:
+  /// Wraps any function, at the cost of one allocation.
+  static Job* from(Function<void()> function);
+
+  /// Runs the callback and frees the job: call it exactly once. A callback that throws ends the
+  /// process through std::terminate, as it would on a std::thread.
+  virtual void run() noexcept = 0;
+
+  /// Belongs to whichever queue holds the job.
+  Job* next = nullptr;
+
+ protected:
+  ~Job() = default;
+};
+
+/// Jobs in the order in which they became ready. Whoever holds a batch must run all of it.
+class Batch {
+ public:
+  Batch() = default;
+  explicit Batch(Job* job) { push(job); }
+  Batch(Batch&& other) noexcept { append(std::move(other)); }
+  Batch& operator=(Batch&&) = delete;
+
+  [[nodiscard]] bool empty() const { return first_ == nullptr; }
+  [[nodiscard]] std::size_t size() const { return size_; }
+
+  void push(Job* job) {
+    job->next = nullptr;
+    (empty() ? first_ : last_->next) = job;
+    last_ = job;
+    ++size_;
+  }
+
+  /// Moves all of `other` to the end of this batch, and leaves `other` empty.
+  void append(Batch&& other) {
+    if (other.empty()) return;
+    (empty() ? first_ : last_->next) = other.first_;
+    last_ = other.last_;
+    size_ += std::exchange(other.size_, 0);
+    other.first_ = nullptr;
+  }
+
+  /// The oldest job, or null.
+  Job* pop() {
+    if (empty()) return nullptr;
+    --size_;
+    return std::exchange(first_, first_->next);
+  }
+
+  void run_all() {
+    while (Job* job = pop()) job->run();
+  }
+
+ private:
+  Job* first_ = nullptr;
+  Job* last_ = nullptr;
+  std::size_t size_ = 0;
+};
+
+/// Where completions go: the one interface that a scheduler implements. It must outlive the node.
+class LANDFALL_API ReadyQueue {
+ public:
+  virtual ~ReadyQueue() = default;
+
+  /// Called from any thread, usually the one that serves the network. It should hand the jobs to
+  /// workers and return, without waiting for a lock that a pre-empted worker may hold.
+  virtual void push(Batch batch) noexcept = 0;
+};
+
+}  // namespace landfall

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#define LANDFALL_API __attribute__((visibility("default")))
+
+namespace landfall {
+
+/// A process's number in the job, from 0 to size - 1.
+using Rank = std::uint32_t;
+using Tag = std::uint64_t;
+using ChannelId = std::uint32_t;
+using Clock = std::chrono::steady_clock;
+
+/// Names a posted operation for `cancel`. It stays safe to use after the operation completes.
+enum class OperationId : std::uint64_t { none = 0 };
+
+inline constexpr Rank max_ranks = 65'536;
+inline constexpr std::uint64_t max_message_bytes = std::uint64_t{1} << 40;
+/// Counted over the whole process, from each post until its callback starts.
+inline constexpr std::uint32_t max_pending_operations = 1U << 24;
+
+}  // namespace landfall

@@ -1,0 +1,54 @@
+#include "os/socket.hpp"
+
+#include <netinet/in.h>
+
+#include <cerrno>
+#include <cstring>
+
+namespace landfall::os {
+
+constexpr std::size_t ipv4_offset = 12;
+
+SocketAddress::SocketAddress(const wire::Endpoint& endpoint) {
+  if (endpoint.is_ipv4()) {
+    auto& address = reinterpret_cast<sockaddr_in&>(storage);
+    address.sin_family = AF_INET;
+    address.sin_port = htons(endpoint.port);
+    std::memcpy(&address.sin_addr, &endpoint.address[ipv4_offset], sizeof address.sin_addr);
+    length = sizeof address;
+  } else {
+    auto& address = reinterpret_cast<sockaddr_in6&>(storage);
+    address.sin6_family = AF_INET6;
+    address.sin6_port = htons(endpoint.port);
+    std::memcpy(&address.sin6_addr, endpoint.address.data(), sizeof address.sin6_addr);
+    length = sizeof address;
+  }
+}
+
+wire::Endpoint endpoint_of(const sockaddr& address) {
+  wire::Endpoint endpoint;
+  if (address.sa_family == AF_INET) {
+    const auto& ipv4 = reinterpret_cast<const sockaddr_in&>(address);
+    endpoint.address[ipv4_offset - 2] = endpoint.address[ipv4_offset - 1] = 0xff;
+    std::memcpy(&endpoint.address[ipv4_offset], &ipv4.sin_addr, sizeof ipv4.sin_addr);
+    endpoint.port = ntohs(ipv4.sin_port);
+  } else {
+    const auto& ipv6 = reinterpret_cast<const sockaddr_in6&>(address);
+    std::memcpy(endpoint.address.data(), &ipv6.sin6_addr, sizeof ipv6.sin6_addr);
+    endpoint.port = ntohs(ipv6.sin6_port);
+  }
+  return endpoint;
+}
+
+Descriptor start_connecting(const wire::Endpoint& endpoint) {
+  const SocketAddress address(endpoint);
+  Descriptor socket(
+      ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return {};
+  if (::connect(socket.get(), address.get(), address.length) != 0 && errno != EINPROGRESS) {
+    return {};
+  }
+  return socket;
+}
+
+}  // namespace landfall::os

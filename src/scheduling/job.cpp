@@ -1,0 +1,23 @@
+#include "landfall/ready_queue.hpp"
+
+namespace landfall {
+namespace {
+
+class FunctionJob final : public Job {
+ public:
+  explicit FunctionJob(Function<void()> function) : function_(std::move(function)) {}
+
+  void run() noexcept override {
+    function_();
+    delete this;
+  }
+
+ private:
+  Function<void()> function_;
+};
+
+}  // namespace
+
+Job* Job::from(Function<void()> function) { return new FunctionJob(std::move(function)); }
+
+}  // namespace landfall

@@ -1,0 +1,42 @@
+#include "landfall/ordered_queue.hpp"
+
+#include <atomic>
+
+#include "landfall/job_stack.hpp"
+
+namespace landfall {
+
+/// One job on the workers' queue, there for as long as any callback waits.
+class OrderedQueue::Strand final : public Job, public std::enable_shared_from_this<Strand> {
+ public:
+  explicit Strand(ReadyQueue& workers) : workers_(workers) {}
+
+  void push(Batch batch) {
+    waiting_.push(std::move(batch));
+    if (pushes_.fetch_add(1) == 0) schedule(shared_from_this());
+  }
+
+  void run() noexcept override {
+    auto self = std::move(self_);
+    const std::size_t seen = pushes_.load();
+    waiting_.take().run_all();
+    if (pushes_.fetch_sub(seen) != seen) schedule(std::move(self));
+  }
+
+ private:
+  void schedule(std::shared_ptr<Strand> self) {
+    self_ = std::move(self);
+    workers_.push(Batch(this));
+  }
+
+  ReadyQueue& workers_;
+  JobStack waiting_;
+  std::atomic<std::size_t> pushes_{0};
+  std::shared_ptr<Strand> self_;  // Queued callbacks still run after the adapter is destroyed.
+};
+
+OrderedQueue::OrderedQueue(ReadyQueue& workers) : strand_(std::make_shared<Strand>(workers)) {}
+
+void OrderedQueue::push(Batch batch) noexcept { strand_->push(std::move(batch)); }
+
+}  // namespace landfall

@@ -1,0 +1,99 @@
+#include "landfall/thread_pool.hpp"
+
+#include <pthread.h>
+#include <sched.h>
+#include <semaphore.h>
+
+#include <algorithm>
+#include <atomic>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "landfall/job_stack.hpp"
+
+namespace landfall {
+
+void lower_this_thread() {
+  const sched_param no_priority{};
+  pthread_setschedparam(pthread_self(), SCHED_IDLE, &no_priority);
+}
+
+/// Pushing takes no lock. Only workers take the mutex, so none of them can hold up the network.
+class ThreadPool::Workers {
+ public:
+  Workers(unsigned count, WorkerClass worker_class) {
+    sem_init(&wake_ups_, 0, 0);
+    for (unsigned i = 0; i < std::max(count, 1U); ++i) {
+      threads_.emplace_back([this, worker_class] {
+        pthread_setname_np(pthread_self(), "lf-worker");
+        if (worker_class == WorkerClass::background) lower_this_thread();
+        work();
+      });
+    }
+  }
+
+  void finish() {
+    stopping_ = true;
+    for (std::size_t i = 0; i < threads_.size(); ++i) sem_post(&wake_ups_);
+    threads_.clear();
+  }
+
+  void push(Batch batch) {
+    std::size_t jobs = batch.size();
+    incoming_.push(std::move(batch));
+    for (; jobs > 0 && claim_sleeper(); --jobs) sem_post(&wake_ups_);
+  }
+
+ private:
+  void work() {
+    for (;;) {
+      const bool stopping = stopping_;
+      Job* job = take();
+      if (job == nullptr && stopping) return;
+      if (job == nullptr) job = sleep();
+      if (job != nullptr) job->run();
+    }
+  }
+
+  /// Looks once more after signing up as a sleeper, since a push just before it woke nobody.
+  Job* sleep() {
+    ++sleepers_;
+    Job* const job = take();
+    if (job == nullptr || !claim_sleeper()) {
+      while (sem_wait(&wake_ups_) != 0) {
+      }
+    }
+    return job;
+  }
+
+  Job* take() {
+    const std::lock_guard lock(mutex_);
+    if (taken_.empty()) taken_.append(incoming_.take());
+    return taken_.pop();
+  }
+
+  bool claim_sleeper() {
+    unsigned sleepers = sleepers_.load();
+    while (sleepers > 0 && !sleepers_.compare_exchange_weak(sleepers, sleepers - 1)) {
+    }
+    return sleepers > 0;
+  }
+
+  JobStack incoming_;
+  std::atomic<unsigned> sleepers_{0};
+  std::atomic<bool> stopping_{false};
+  sem_t wake_ups_{};  // Not std::counting_semaphore, which spins before it sleeps.
+  alignas(64) std::mutex mutex_;
+  Batch taken_;
+  std::vector<std::jthread> threads_;
+};
+
+ThreadPool::ThreadPool(unsigned workers, WorkerClass worker_class)
+    : workers_(std::make_unique<Workers>(workers, worker_class)) {}
+
+ThreadPool::~ThreadPool() { workers_->finish(); }
+
+void ThreadPool::push(Batch batch) noexcept { workers_->push(std::move(batch)); }
+
+}  // namespace landfall

@@ -1,0 +1,48 @@
+#include "wire/handshake.hpp"
+
+#include <sodium.h>
+
+#include "wire/checksum.hpp"
+
+namespace landfall::wire {
+namespace {
+
+constexpr std::array<char, 8> magic{'L', 'A', 'N', 'D', 'F', 'A', 'L', 'L'};
+
+std::uint32_t checksum_of(const Challenge& challenge) {
+  return checksum(bytes_of(challenge).first(offsetof(Challenge, checksum)));
+}
+
+/// Keyed BLAKE2b of the greeting, with the nonce standing where the signature goes.
+auto signature_of(Greeting greeting, const Secret& secret, const Nonce& nonce) {
+  greeting.signature = {};
+  std::memcpy(greeting.signature.data(), nonce.data(), nonce.size());
+  decltype(greeting.signature) signature{};
+  crypto_generichash(signature.data(), signature.size(),
+                     reinterpret_cast<const unsigned char*>(&greeting), sizeof greeting,
+                     secret.data(), secret.size());
+  return signature;
+}
+
+}  // namespace
+
+Challenge make_challenge(const Nonce& nonce) {
+  Challenge challenge{.magic = magic, .nonce = nonce, .version = version};
+  challenge.checksum = checksum_of(challenge);
+  return challenge;
+}
+
+bool is_intact(const Challenge& challenge) {
+  return challenge.magic == magic && challenge.checksum == checksum_of(challenge);
+}
+
+void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce) {
+  greeting.signature = signature_of(greeting, secret, their_nonce);
+}
+
+bool is_signed(const Greeting& greeting, const Secret& secret, const Nonce& my_nonce) {
+  const auto expected = signature_of(greeting, secret, my_nonce);
+  return crypto_verify_32(expected.data(), greeting.signature.data()) == 0;
+}
+
+}  // namespace landfall::wire

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "wire/layout.hpp"
+#include "wire/member.hpp"
+
+// Every connection opens alike. The acceptor sends a Challenge, the dialler answers with a
+// Greeting signed over the challenge's nonce, and the acceptor with one signed over the dialler's.
+namespace landfall::wire {
+
+inline constexpr std::uint32_t version = 1;
+
+using Secret = std::array<std::uint8_t, 32>;
+using Nonce = std::array<std::uint8_t, 16>;
+
+/// The same in every version, so that a mismatch can be explained.
+struct Challenge {
+  std::array<char, 8> magic{};
+  Nonce nonce{};
+  std::uint32_t version = 0;
+  std::uint32_t checksum = 0;
+};
+
+Challenge make_challenge(const Nonce& nonce);
+/// Whether it came unharmed from Landfall, of whichever version.
+bool is_intact(const Challenge& challenge);
+
+enum class Purpose : std::uint8_t {
+  control,  ///< Carries a session's frames.
+  bulk,     ///< Carries grants from the dialler, and chunks back.
+  join,     ///< A running node answers `running`, and a report of every Member.
+  fence,    ///< Announces a replacement. `accepted` brings a report of each restarted Member.
+  status,   ///< From any holder of the secret. `accepted` brings a report in JSON.
+};
+
+enum class Verdict : std::uint8_t {
+  accepted,
+  joining,     ///< The acceptor is still inside `join`.
+  running,     ///< The job has started already.
+  busy,        ///< Short of sockets: try again.
+  crossed,     ///< The acceptor's own dial wins.
+  not_yet,     ///< The acceptor's application has not readmitted the dialler.
+  lost,        ///< The dialler's session is over. `session` is the last one that is.
+  left,        ///< The acceptor is closing.
+  replaced,    ///< The acceptor knows a newer process of the dialler's rank: `known_generation`.
+  wrong_peer,  ///< The acceptor is not the process that the dialler meant.
+};
+
+struct Greeting {
+  Member sender{};
+  std::uint64_t target_life = 0;  ///< For `control` and `bulk`.
+  std::uint64_t session = 0;
+  Rank target_rank = 0;
+  Rank job_size = 0;
+  std::uint32_t known_generation = 0;  ///< In an answer: of the dialler's rank.
+  std::uint32_t report_bytes = 0;      ///< In an answer: the length of what follows it.
+  std::uint32_t report_checksum = 0;
+  Purpose purpose = Purpose::control;
+  Verdict verdict = Verdict::accepted;  ///< In an answer.
+  std::uint8_t is_answer = 0;           ///< Keeps a greeting from being played back as its answer.
+  std::uint8_t unused = 0;
+  Nonce nonce{};
+  std::array<std::uint8_t, 32> signature{};
+};
+
+void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce);
+bool is_signed(const Greeting& greeting, const Secret& secret, const Nonce& my_nonce);
+
+static_assert(Packed<Challenge> && sizeof(Challenge) == 32);
+static_assert(Packed<Greeting> && sizeof(Greeting) == 128);
+
+}  // namespace landfall::wire
