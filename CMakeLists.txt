@@ -24,6 +24,11 @@ find_package(nlohmann_json REQUIRED)
 
 add_subdirectory(src)
 
+if(LANDFALL_BUILD_TOOLS)
+  add_subdirectory(launch)
+  add_subdirectory(cli)
+endif()
+
 if(LANDFALL_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+/// Each function adds one subcommand, whose callback does the work. A callback fails by throwing:
+/// any `std::exception` to have its message printed, or `CLI::RuntimeError(code)` to exit silently.
+namespace landfall::cli {
+
+/// Ends the command with `code`, unless that is 0.
+inline void exit_with(int code) {
+  if (code != 0) throw CLI::RuntimeError(code);
+}
+
+}  // namespace landfall::cli

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+namespace landfall::launch {
+
+/// A program and its arguments. The program is looked up in PATH, and no shell reads any of it.
+using Command = std::vector<std::string>;
+
+/// Variables to set on top of this process's own.
+using Environment = std::map<std::string, std::string>;
+
+/// How a process ended.
+struct Exit {
+  int code = 0;    ///< As a shell reports it: the exit status, or 128 plus the signal.
+  int signal = 0;  ///< 0 unless a signal ended it.
+
+  [[nodiscard]] bool ok() const { return code == 0; }
+  /// Such as "exited with code 3" or "was ended by SIGKILL".
+  [[nodiscard]] std::string describe() const;
+};
+
+/// The path of the running program, for one that starts itself as the ranks.
+std::string this_program();
+
+/// Runs a short command to its end and returns what it printed. Throws, with that text, if it
+/// fails.
+std::string run_command(const Command& command, const std::string& input = {});
+
+}  // namespace landfall::launch
