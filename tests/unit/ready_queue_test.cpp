@@ -1,0 +1,170 @@
+#include <gmock/gmock.h>
+#include <sched.h>
+
+#include <atomic>
+#include <latch>
+#include <numeric>
+#include <thread>
+#include <vector>
+
+#include "landfall/job_stack.hpp"
+#include "landfall/ordered_queue.hpp"
+#include "landfall/thread_pool.hpp"
+#include "tests/support/inbox.hpp"
+
+namespace landfall {
+namespace {
+
+using test::Inbox;
+using testing::ElementsAre;
+
+/// Jobs that append `first` up to `first + count` to `log`.
+Batch numbered_jobs(std::vector<int>& log, int first, int count) {
+  Batch batch;
+  for (int i = first; i < first + count; ++i)
+    batch.push(Job::from([&log, i] { log.push_back(i); }));
+  return batch;
+}
+
+std::vector<int> numbers_below(int count) {
+  std::vector<int> numbers(count);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  return numbers;
+}
+
+TEST(Batch, AppendKeepsOrderAndEmptiesTheOther) {
+  std::vector<int> log;
+  Batch batch = numbered_jobs(log, 0, 2);
+  batch.append(Batch());
+  batch.append(numbered_jobs(log, 2, 2));
+  EXPECT_EQ(batch.size(), 4U);
+  batch.run_all();
+  EXPECT_TRUE(batch.empty());
+  EXPECT_THAT(log, ElementsAre(0, 1, 2, 3));
+}
+
+TEST(JobStack, TakesOldestFirstAcrossBatches) {
+  std::vector<int> log;
+  JobStack stack;
+  stack.push(Batch());
+  EXPECT_TRUE(stack.empty());
+  stack.push(numbered_jobs(log, 0, 3));
+  stack.push(numbered_jobs(log, 3, 1));
+  stack.take().run_all();
+  EXPECT_TRUE(stack.empty());
+  EXPECT_THAT(log, ElementsAre(0, 1, 2, 3));
+}
+
+TEST(JobStack, KeepsEachPushersOrderUnderContention) {
+  constexpr int jobs = 20'000;
+  std::vector<std::vector<int>> logs(4);
+  JobStack stack;
+  std::atomic<std::size_t> finished = 0;
+  std::vector<std::jthread> pushers;
+  for (auto& log : logs) {
+    pushers.emplace_back([&] {
+      for (int i = 0; i < jobs; i += 2) stack.push(numbered_jobs(log, i, 2));
+      ++finished;
+    });
+  }
+  while (finished < logs.size() || !stack.empty()) stack.take().run_all();
+  for (const auto& log : logs) EXPECT_EQ(log, numbers_below(jobs));
+}
+
+TEST(ThreadPool, OneWorkerRunsEverythingInOrderBeforeItIsDestroyed) {
+  std::vector<int> log;
+  {
+    ThreadPool pool(1, WorkerClass::normal);
+    for (int i = 0; i < 10'000; i += 10) pool.push(numbered_jobs(log, i, 10));
+  }
+  EXPECT_EQ(log, numbers_below(10'000));
+}
+
+TEST(ThreadPool, RunsJobsThatJobsSubmitWhileItIsDestroyed) {
+  int remaining = 1'000;
+  std::function<void()> step;
+  {
+    ThreadPool pool(3, WorkerClass::normal);
+    step = [&] {
+      if (--remaining > 0) pool.submit(step);
+    };
+    pool.submit(step);
+  }
+  EXPECT_EQ(remaining, 0);
+}
+
+TEST(ThreadPool, OneBatchWakesEveryWorker) {
+  constexpr int workers = 4;
+  ThreadPool pool(workers, WorkerClass::normal);
+  for (int round = 0; round < 200; ++round) {
+    const auto all_running = std::make_shared<std::latch>(workers);
+    const Inbox<int> done;
+    Batch batch;
+    for (int i = 0; i < workers; ++i) {
+      batch.push(Job::from([all_running, done] {
+        all_running->arrive_and_wait();
+        done(1);
+      }));
+    }
+    pool.push(std::move(batch));
+    for (int i = 0; i < workers; ++i) ASSERT_EQ(done.next(), 1);
+  }
+}
+
+TEST(ThreadPool, LosesNoWakeUp) {
+  ThreadPool pool(2, WorkerClass::normal);
+  const Inbox<int> done;
+  for (int i = 0; i < 10'000; ++i) {
+    pool.submit([done, i] { done(i); });
+    ASSERT_EQ(done.next(), i);
+  }
+}
+
+TEST(ThreadPool, LowersOnlyItsOwnWorkersAndOnlyWhenAsked) {
+  const int mine = sched_getscheduler(0);
+  int background = -1;
+  int normal = -1;
+  ThreadPool().submit([&] { background = sched_getscheduler(0); });
+  ThreadPool(1, WorkerClass::normal).submit([&] { normal = sched_getscheduler(0); });
+  EXPECT_EQ(background, SCHED_IDLE);
+  EXPECT_EQ(normal, mine);
+  EXPECT_EQ(sched_getscheduler(0), mine);
+}
+
+TEST(OrderedQueue, RunsOneAtATimeInOrderOnManyWorkers) {
+  std::vector<int> log;
+  {
+    ThreadPool pool(4, WorkerClass::normal);
+    OrderedQueue ordered(pool);
+    for (int i = 0; i < 50'000; i += 5) ordered.push(numbered_jobs(log, i, 5));
+  }
+  EXPECT_EQ(log, numbers_below(50'000));
+}
+
+class ManualQueue final : public ReadyQueue {
+ public:
+  void push(Batch batch) noexcept override { jobs.append(std::move(batch)); }
+
+  Batch jobs;
+};
+
+TEST(OrderedQueue, RunsWhatWasQueuedAfterItIsDestroyed) {
+  std::vector<int> log;
+  ManualQueue workers;
+  OrderedQueue(workers).push(numbered_jobs(log, 0, 2));
+  workers.jobs.run_all();
+  EXPECT_THAT(log, ElementsAre(0, 1));
+}
+
+TEST(OrderedQueue, AJobPushedByAJobRunsAfterThoseWaiting) {
+  std::vector<int> log;
+  ManualQueue workers;
+  OrderedQueue ordered(workers);
+  ordered.push(Batch(Job::from([&] { ordered.push(numbered_jobs(log, 1, 1)); })));
+  ordered.push(numbered_jobs(log, 0, 1));
+  workers.jobs.run_all();
+  EXPECT_THAT(log, ElementsAre(0, 1));
+}
+
+}  // namespace
+}  // namespace landfall
