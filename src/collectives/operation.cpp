@@ -1,0 +1,63 @@
+#include "collectives/operation.hpp"
+
+#include <fmt/format.h>
+
+namespace landfall::collectives {
+namespace {
+
+class Refusal final : public Operation {
+ public:
+  Refusal(Setting setting, std::string cause)
+      : Operation(std::move(setting)), cause_(std::move(cause)) {}
+
+ private:
+  void begin() override { fail(ErrorCode::invalid_argument, channel().rank(), cause_); }
+
+  std::string cause_;
+};
+
+}  // namespace
+
+void refuse(Setting setting, std::string cause) {
+  std::make_shared<Refusal>(std::move(setting), std::move(cause))->start();
+}
+
+void Operation::start() {
+  const std::scoped_lock lock(mutex_);
+  // A receive that nobody answers costs no socket, and fails when any member is lost: that covers
+  // members that this rank never talks to, whether or not the ranks in between have entered.
+  guard_ = channel().receive(
+      members(), tags().unused(), {},
+      [self = shared_from_this()](const Completion& done) { self->handle_guard(done); }, options());
+  begin();
+  if (outstanding_ > 0) return;
+  // Nothing was posted, yet the callback belongs on a worker.
+  channel().ready_queue().push(Batch(Job::from([finish = awaited()]() mutable { finish({}); })));
+}
+
+void Operation::handle_guard(const Completion& done) {
+  // Members may leave once their part is done. One that leaves sooner fails a real send or receive.
+  if (done.error.code == ErrorCode::peer_left) return;
+  const std::scoped_lock lock(mutex_);
+  if (outstanding_ > 0) fail(done.error.code, done.peer, done.error.message);
+}
+
+void Operation::fail(ErrorCode code, Rank culprit, std::string_view cause) {
+  if (!result_.ok()) return;
+  result_.error = {code, fmt::format("{}: {}", setting_.name, cause)};
+  result_.peer = culprit;
+  result_.delivery = Delivery::unknown;
+  if (code == ErrorCode::revoked || code == ErrorCode::closed) return;
+  channel().revoke(fmt::format("rank {} failed in {}", channel().rank(), result_.error.message));
+}
+
+void Operation::retire(std::unique_lock<std::mutex> lock) {
+  if (--outstanding_ > 0) return;
+  lock.unlock();
+  channel().cancel(guard_);
+  result_.ready_at = Clock::now();
+  Callback callback = std::move(setting_.callback);
+  if (callback) callback(std::move(result_));
+}
+
+}  // namespace landfall::collectives

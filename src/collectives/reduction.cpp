@@ -1,0 +1,163 @@
+#include "collectives/reduction.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+namespace landfall::collectives {
+namespace {
+
+/// Three levels reach 1,111 members, with 11 sockets on each.
+constexpr std::size_t shallow_fan_out = 10;
+constexpr std::size_t narrow_fan_out = 2;
+
+/// Arrays up to this size travel in the opening sweep.
+constexpr std::size_t small_bytes = 16 << 10;
+constexpr std::size_t segment_bytes = 256 << 10;
+constexpr std::size_t segments_in_flight = 16;
+
+/// The arguments on which members must agree.
+struct Signature {
+  std::uint64_t size_bytes = 0;
+  std::uint64_t element_bytes = 0;
+  std::uint64_t combiner = 0;
+
+  bool operator==(const Signature&) const = default;
+};
+
+struct Contribution {
+  Signature signature;
+  std::vector<std::byte> values;
+};
+
+/// One segment's trip up a tree and down again.
+struct Sweep {
+  const TreePlace* place = nullptr;
+  Tag tag = 0;
+  std::span<std::byte> values;
+  std::vector<Contribution> from_children;
+  std::size_t children_missing = 0;
+};
+
+/// The opening sweep always takes the shallow tree, so members that disagree on the size still meet
+/// and find out. A large array follows it in a pipeline of segments.
+class Reduction final : public Operation {
+ public:
+  Reduction(Setting setting, Trees trees, std::span<std::byte> values, Combiner combiner)
+      : Operation(std::move(setting)),
+        trees_(std::move(trees)),
+        combiner_(std::move(combiner)),
+        signature_{values.size(), combiner_.element_bytes, combiner_.identity},
+        unswept_(values) {
+    result_.size = values.size();
+  }
+
+ private:
+  void begin() override {
+    const bool alone = !trees_.shallow.parent && trees_.shallow.children.empty();
+    if (alone) return;
+    gather(opening_, trees_.shallow, unswept_.size() <= small_bytes ? unswept_.size() : 0);
+  }
+
+  void gather(Sweep& sweep, const TreePlace& place, std::size_t size_bytes) {
+    sweep.place = &place;
+    sweep.tag = tags()[sweeps_begun_++];
+    sweep.values = unswept_.first(size_bytes);
+    unswept_ = unswept_.subspan(size_bytes);
+    sweep.children_missing = place.children.size();
+    sweep.from_children.resize(place.children.size());
+    for (std::size_t child = 0; child < place.children.size(); ++child) {
+      receive_contribution(sweep, child);
+    }
+    if (place.children.empty()) ascend(sweep);
+  }
+
+  void receive_contribution(Sweep& sweep, std::size_t child) {
+    Contribution& contribution = sweep.from_children[child];
+    contribution.values.resize(sweep.values.size());
+    const std::array<MutableBuffer, 2> pieces{bytes_of(contribution.signature),
+                                              contribution.values};
+    channel().receive_scatter(sweep.place->children[child], sweep.tag, pieces,
+                              then([this, &sweep, child] { handle_contribution(sweep, child); }),
+                              options());
+  }
+
+  void handle_contribution(Sweep& sweep, std::size_t child) {
+    const Signature& theirs = sweep.from_children[child].signature;
+    if (theirs != signature_) {
+      report_mismatch(sweep.place->children[child], theirs);
+      return;
+    }
+    if (--sweep.children_missing > 0) return;
+    // Combining in the order of arrival would round differently from run to run.
+    const std::size_t count = sweep.values.size() / combiner_.element_bytes;
+    for (const Contribution& contribution : sweep.from_children) {
+      if (count > 0) combiner_.combine(sweep.values.data(), contribution.values.data(), count);
+    }
+    ascend(sweep);
+  }
+
+  void report_mismatch(Rank child, const Signature& theirs) {
+    fail(ErrorCode::invalid_argument, child,
+         theirs.size_bytes == signature_.size_bytes
+             ? fmt::format("ranks {} and {} differ in type or operation", channel().rank(), child)
+             : fmt::format("rank {} passed {} bytes and rank {} passed {}", channel().rank(),
+                           signature_.size_bytes, child, theirs.size_bytes));
+  }
+
+  void ascend(Sweep& sweep) {
+    if (!sweep.place->parent) {
+      descend(sweep);
+      return;
+    }
+    const Rank parent = *sweep.place->parent;
+    auto await_result = [this, &sweep, parent] {
+      channel().receive(parent, sweep.tag, sweep.values, then([this, &sweep] { descend(sweep); }),
+                        options());
+    };
+    const std::array<ConstBuffer, 2> pieces{bytes_of(signature_).bytes(), sweep.values};
+    channel().send_gather(parent, sweep.tag, pieces, then(await_result), options());
+  }
+
+  /// Awaiting the children's confirmations is what lets this rank close as soon as it completes.
+  void descend(Sweep& sweep) {
+    for (const Rank child : sweep.place->children) {
+      channel().send(child, sweep.tag, sweep.values, awaited(), options());
+    }
+    if (&sweep != &opening_) {
+      sweep_next_segment(sweep);
+    } else if (!unswept_.empty()) {
+      pipeline_.resize(segments_in_flight);
+      for (Sweep& lane : pipeline_) sweep_next_segment(lane);
+    }
+  }
+
+  void sweep_next_segment(Sweep& lane) {
+    if (unswept_.empty()) return;
+    const std::size_t elements = std::max<std::size_t>(1, segment_bytes / combiner_.element_bytes);
+    gather(lane, trees_.narrow, std::min(unswept_.size(), elements * combiner_.element_bytes));
+  }
+
+  Trees trees_;
+  Combiner combiner_;
+  Signature signature_;
+  std::span<std::byte> unswept_;
+  std::uint64_t sweeps_begun_ = 0;
+  Sweep opening_;
+  std::vector<Sweep> pipeline_;
+};
+
+}  // namespace
+
+Trees::Trees(std::span<const Rank> members, Rank self)
+    : shallow(place_in_tree(members, self, shallow_fan_out)),
+      narrow(place_in_tree(members, self, narrow_fan_out)) {}
+
+void start_reduction(Setting setting, Trees trees, std::span<std::byte> values, Combiner combiner) {
+  std::make_shared<Reduction>(std::move(setting), std::move(trees), values, std::move(combiner))
+      ->start();
+}
+
+}  // namespace landfall::collectives
