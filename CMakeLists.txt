@@ -26,6 +26,7 @@ add_subdirectory(src)
 
 if(LANDFALL_BUILD_TOOLS)
   add_subdirectory(launch)
+  add_subdirectory(runtime)
   add_subdirectory(cli)
 endif()
 

@@ -1,8 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdlib>
 #include <functional>
 #include <memory>
+#include <string_view>
+
+#include <fmt/core.h>
 
 #include "landfall/buffer.hpp"
 #include "landfall/completion.hpp"
@@ -24,6 +28,19 @@ class Messenger {
                     Callback callback) = 0;
   virtual void receive(Rank source, Tag tag, MutableBuffer buffer, std::int32_t priority,
                        Callback callback) = 0;
+
+  // The rest is optional: a system that detects no failures leaves it out.
+
+  /// Runs `handler` on the ready queue when any rank is lost or aborts, perhaps more than once.
+  virtual void on_failure(std::function<void(const Error&)> /*handler*/) {}
+  /// Gives up and tells the other ranks why. Afterwards no buffer is touched and no callback is
+  /// queued. A system that cannot promise that ends the process, as MPI_Abort does.
+  virtual void abort(std::string_view reason) {
+    fmt::print(stderr, "rank {}: {}\n", rank(), reason);
+    std::_Exit(EXIT_FAILURE);
+  }
+  /// The most sockets held at once, or 0 if the system does not count them. It may block.
+  [[nodiscard]] virtual std::uint32_t peak_sockets() { return 0; }
 };
 
 /// Joins the job that the environment describes.

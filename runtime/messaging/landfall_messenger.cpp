@@ -1,0 +1,47 @@
+#include "runtime/messaging/landfall_messenger.hpp"
+
+#include <future>
+#include <limits>
+#include <thread>
+
+#include <fmt/core.h>
+
+namespace landfall::runtime {
+namespace {
+
+constexpr Tag never_sent = std::numeric_limits<Tag>::max();
+constexpr std::chrono::milliseconds revocation_head_start{250};
+
+}  // namespace
+
+void LandfallMessenger::on_failure(std::function<void(const Error&)> handler) {
+  // A rank with nothing else pending hears of a revocation through this receive.
+  node_.receive(rank(), never_sent, {},
+                [handler](const Completion& done) {
+                  if (done.error.code == ErrorCode::revoked) handler(done.error);
+                },
+                {.label = "waits for an abort"});
+  node_.on_peer_event([handler = std::move(handler)](const PeerEvent& event) {
+    if (event.kind != PeerEvent::Kind::lost) return;
+    handler({ErrorCode::peer_lost, fmt::format("rank {} is lost: {}", event.peer, event.cause)});
+  });
+  node_.watch(Sources::any());
+}
+
+void LandfallMessenger::abort(std::string_view reason) {
+  node_.revoke(reason);
+  // The reason must spread before this rank's leaving does, or others would blame this rank.
+  std::this_thread::sleep_for(revocation_head_start);
+  node_.close();
+}
+
+std::uint32_t LandfallMessenger::peak_sockets() {
+  std::promise<std::uint32_t> promise;
+  std::future<std::uint32_t> sockets = promise.get_future();
+  node_.inspect([promise = std::move(promise)](const Snapshot& snapshot) mutable {
+    promise.set_value(snapshot.sockets_peak);
+  });
+  return sockets.get();
+}
+
+}  // namespace landfall::runtime

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "runtime/plan/dataflow.hpp"
+#include "runtime/plan/plan.hpp"
+
+namespace landfall::runtime {
+
+/// The seconds that the runner's own scheduling takes when messaging is perfect: it costs no CPU,
+/// links serve the most urgent bytes first at their full rate, and a hop takes 10 us.
+double simulate_ideal_links(const Plan& plan, const Window& window);
+
+}  // namespace landfall::runtime

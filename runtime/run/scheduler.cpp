@@ -1,0 +1,111 @@
+#include "runtime/run/scheduler.hpp"
+
+#include <pthread.h>
+
+#include <ctime>
+
+namespace landfall::runtime {
+namespace {
+
+thread_local const Scheduler* employer = nullptr;
+
+/// Takes one from `count` unless it is zero.
+bool take_one(std::atomic<std::uint32_t>& count) {
+  std::uint32_t seen = count.load();
+  while (seen != 0) {
+    if (count.compare_exchange_weak(seen, seen - 1)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::chrono::nanoseconds cpu_time(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+Scheduler::Scheduler(const SchedulerOptions& options) : options_(options) {
+  sem_init(&wake_ups_, 0, 0);
+  sem_init(&alerts_, 0, 0);
+  for (unsigned worker = 0; worker < options.workers; ++worker) {
+    threads_.emplace_back([this, worker] { work(worker); });
+  }
+}
+
+Scheduler::~Scheduler() {
+  wait_until_idle();
+  stopping_ = true;
+  wake(workers());
+}
+
+std::chrono::nanoseconds Scheduler::cpu_time() {
+  std::chrono::nanoseconds total{};
+  for (std::jthread& thread : threads_) {
+    clockid_t clock{};
+    pthread_getcpuclockid(thread.native_handle(), &clock);
+    total += runtime::cpu_time(clock);
+  }
+  return total;
+}
+
+/// One worker takes the whole batch, and wakes others for the tasks that it makes ready.
+void Scheduler::push(Batch batch) noexcept {
+  const bool first = callbacks_.empty();
+  callbacks_.push(std::move(batch));
+  if (wake(1) == 0 && first && options_.prompt_callbacks) alert();
+}
+
+void Scheduler::add_tasks(TaskSource& source, std::uint32_t count) {
+  if (count == 0) return;
+  source_.store(&source, std::memory_order_relaxed);
+  const std::uint32_t waiting = tasks_.fetch_add(count) + count;
+  // A worker is about to look for a task itself, and needs no wake-up to get one.
+  wake(employer == this ? std::min(count, waiting - 1) : count);
+}
+
+void Scheduler::attend(std::chrono::milliseconds limit) {
+  const auto until = std::chrono::nanoseconds((Clock::now() + limit).time_since_epoch()).count();
+  const timespec deadline{.tv_sec = until / std::nano::den, .tv_nsec = until % std::nano::den};
+  sem_clockwait(&alerts_, CLOCK_MONOTONIC, &deadline);
+  callbacks_.take().run_all();
+}
+
+void Scheduler::wait_until_idle() {
+  while (has_work() || sleepers_ < workers()) {
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
+  }
+}
+
+void Scheduler::work(unsigned worker) {
+  pthread_setname_np(pthread_self(), "lf-worker");
+  if (options_.worker_class == WorkerClass::background) lower_this_thread();
+  employer = this;
+  while (!stopping_) {
+    callbacks_.take().run_all();
+    if (take_one(tasks_)) {
+      // This worker may have been counted on for what it now leaves behind.
+      if (has_work()) wake(1);
+      source_.load(std::memory_order_relaxed)->run_most_urgent(worker);
+    } else {
+      sleep();
+    }
+  }
+}
+
+/// Signs up before the last look, so that work arriving meanwhile either is seen or wakes someone.
+void Scheduler::sleep() {
+  ++sleepers_;
+  if ((has_work() || stopping_) && take_one(sleepers_)) return;
+  while (sem_wait(&wake_ups_) != 0) {
+  }
+}
+
+std::uint32_t Scheduler::wake(std::uint32_t count) {
+  std::uint32_t woken = 0;
+  for (; woken < count && take_one(sleepers_); ++woken) sem_post(&wake_ups_);
+  return woken;
+}
+
+}  // namespace landfall::runtime
