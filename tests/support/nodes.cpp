@@ -1,0 +1,37 @@
+#include "tests/support/nodes.hpp"
+
+#include <future>
+
+#include "tests/support/inbox.hpp"
+
+namespace landfall::test {
+
+Nodes::Nodes(Rank size, Configure configure, unsigned workers)
+    : configure_(std::move(configure)), pools_(size), nodes_(size) {
+  // Background workers would starve beside other tests on a busy machine.
+  for (auto& pool : pools_) pool = std::make_unique<ThreadPool>(workers, WorkerClass::normal);
+  std::vector<std::future<void>> joins;
+  for (Rank rank = 0; rank < size; ++rank) {
+    joins.push_back(std::async(std::launch::async, [this, rank] { join(rank); }));
+  }
+  for (auto& joined : joins) joined.get();
+}
+
+std::optional<Node> Nodes::replace(Rank rank) {
+  std::optional<Node> old = std::move(nodes_.at(rank));
+  join(rank);
+  return old;
+}
+
+void Nodes::join(Rank rank) {
+  Options options;
+  options.rank = rank;
+  options.size = static_cast<Rank>(nodes_.size());
+  options.job_dir = folder_.path();
+  options.interface = "lo";
+  options.join_timeout = patience;
+  if (configure_) configure_(options);
+  nodes_[rank].emplace(Node::join(options, *pools_[rank]));
+}
+
+}  // namespace landfall::test

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "landfall/landfall.hpp"
+#include "tests/support/temporary_folder.hpp"
+
+namespace landfall::test {
+
+using Configure = std::function<void(Options&)>;
+
+/// A whole job in this process, over loopback. Each rank has its own pool.
+///
+///     Nodes nodes(2);
+///     const auto received = receive(nodes[1], 0, tag, 100);
+///     EXPECT_THAT(send(nodes[0], 1, tag, pattern(100)).wait(), Succeeded());
+///     EXPECT_TRUE(received.holds(100));
+class Nodes {
+ public:
+  /// `configure` sees each rank's options, with `rank` set, before it joins.
+  explicit Nodes(Rank size, Configure configure = {}, unsigned workers = 1);
+
+  Node& operator[](Rank rank) { return nodes_.at(rank).value(); }
+  ThreadPool& pool(Rank rank) { return *pools_.at(rank); }
+
+  /// Destroys the rank's node. Its pool stays.
+  void destroy(Rank rank) { nodes_.at(rank).reset(); }
+  /// Joins a replacement, and hands back the rank's old node if it is still there.
+  std::optional<Node> replace(Rank rank);
+
+ private:
+  void join(Rank rank);
+
+  TemporaryFolder folder_;
+  Configure configure_;
+  std::vector<std::unique_ptr<ThreadPool>> pools_;
+  std::vector<std::optional<Node>> nodes_;
+};
+
+}  // namespace landfall::test
