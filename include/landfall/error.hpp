@@ -5,22 +5,8 @@
 #include <string>
 #include <string_view>
 
+#include "landfall/error_codes.h"
 #include "landfall/types.hpp"
-
-/// Every error code, as X(name, meaning). The numbers travel on the wire, so only append.
-#define LANDFALL_ERROR_CODES(X)                                      \
-  X(ok, "success")                                                   \
-  X(peer_lost, "the peer crashed, stopped, restarted or is cut off") \
-  X(peer_left, "the peer closed its node")                           \
-  X(replaced, "a newer process has taken this rank")                 \
-  X(too_large, "the message is larger than its buffer")              \
-  X(rejected, "the receiver rejected the message")                   \
-  X(cancelled, "the operation was cancelled")                        \
-  X(revoked, "the channel was revoked")                              \
-  X(closed, "this node is closed")                                   \
-  X(no_room, "a local limit is reached")                             \
-  X(invalid_argument, "an argument or option is not valid")          \
-  X(join_failed, "the job could not be joined")
 
 namespace landfall {
 

@@ -3,7 +3,7 @@
 #include <chrono>
 #include <cstdint>
 
-#define LANDFALL_API __attribute__((visibility("default")))
+#include "landfall/api.h"
 
 namespace landfall {
 

@@ -1,0 +1,362 @@
+#pragma once
+
+// The C interface. Each function means what its C++ namesake means.
+//
+// A function that returns `landfall_code` has done nothing, and will run no callback, unless it
+// returns `landfall_ok`; `landfall_last_error` then has the cause. Pointers that a callback is
+// given last until it returns. Option structs begin with their own size, so that programs built
+// against an older header keep working, and a zero field means "the default". A null pointer to one
+// means all defaults.
+
+// NOLINTBEGIN(modernize-*, readability-identifier-naming, performance-enum-size): this is C
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#include "landfall/api.h"
+#include "landfall/error_codes.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef uint32_t landfall_rank;
+typedef uint64_t landfall_tag;
+typedef uint64_t landfall_operation;
+
+typedef struct landfall_queue landfall_queue;
+typedef struct landfall_job landfall_job;
+typedef struct landfall_node landfall_node;
+typedef struct landfall_channel landfall_channel;
+typedef struct landfall_set landfall_set;
+typedef struct landfall_collectives landfall_collectives;
+
+// Errors and completions ------------------------------------------------------------------------
+
+/// landfall_ok (0), landfall_peer_lost, and so on.
+typedef enum landfall_code {
+#define LANDFALL_ENUMERATOR(name, meaning) landfall_##name,
+  LANDFALL_ERROR_CODES(LANDFALL_ENUMERATOR)
+#undef LANDFALL_ENUMERATOR
+} landfall_code;
+
+LANDFALL_API const char* landfall_code_name(landfall_code code);
+LANDFALL_API const char* landfall_code_meaning(landfall_code code);
+/// Why this thread's latest failed call failed.
+LANDFALL_API const char* landfall_last_error(void);
+
+typedef enum landfall_delivery {
+  landfall_delivered,
+  landfall_not_delivered,
+  landfall_delivery_unknown,
+} landfall_delivery;
+
+typedef struct landfall_completion {
+  landfall_code code;
+  landfall_delivery delivery;
+  landfall_rank peer;
+  landfall_tag tag;
+  uint64_t size;
+  int64_t ready_at_ns;  ///< On CLOCK_MONOTONIC.
+  const char* message;  ///< Empty on success.
+} landfall_completion;
+
+/// May be null wherever it is asked for.
+typedef void (*landfall_callback)(void* context, const landfall_completion* done);
+typedef void (*landfall_task)(void* context);
+
+// Ready queues ----------------------------------------------------------------------------------
+
+typedef enum landfall_worker_class { landfall_background, landfall_normal } landfall_worker_class;
+
+/// Takes `count` jobs, linked oldest first. It hands them to workers and returns without waiting.
+typedef void (*landfall_push)(void* context, landfall_job* first, size_t count);
+
+LANDFALL_API landfall_code landfall_pool_create(unsigned workers, landfall_worker_class priority,
+                                                landfall_queue** queue);
+/// The host scheduler's own queue.
+LANDFALL_API landfall_code landfall_queue_create(landfall_push push, void* context,
+                                                 landfall_queue** queue);
+/// Runs callbacks one at a time and in completion order, on `workers`.
+LANDFALL_API landfall_code landfall_ordered_queue_create(landfall_queue* workers,
+                                                         landfall_queue** queue);
+LANDFALL_API landfall_code landfall_submit(landfall_queue* queue, landfall_task task,
+                                           void* context);
+/// Free the nodes, channels and collectives that use the queue first.
+LANDFALL_API void landfall_queue_free(landfall_queue* queue);
+LANDFALL_API landfall_code landfall_lower_this_thread(void);
+
+/// Runs the callback and frees the job, so read its link first. Run each job exactly once.
+LANDFALL_API void landfall_job_run(landfall_job* job);
+/// The link belongs to whoever holds the job, so a queue of jobs needs no memory of its own.
+LANDFALL_API landfall_job* landfall_job_next(const landfall_job* job);
+LANDFALL_API void landfall_job_set_next(landfall_job* job, landfall_job* next);
+
+// Sets of ranks ---------------------------------------------------------------------------------
+
+/// Made by one of the three functions below.
+typedef struct landfall_ranks {
+  enum { landfall_ranks_one, landfall_ranks_any, landfall_ranks_set } kind;
+  landfall_rank rank;
+  const landfall_set* set;
+} landfall_ranks;
+
+LANDFALL_API landfall_ranks landfall_only(landfall_rank rank);
+LANDFALL_API landfall_ranks landfall_any(void);
+LANDFALL_API landfall_ranks landfall_among(const landfall_set* set);
+
+LANDFALL_API landfall_code landfall_set_create(const landfall_rank* ranks, size_t count,
+                                               landfall_set** set);
+/// Pending operations keep what they need of it.
+LANDFALL_API void landfall_set_free(landfall_set* set);
+
+// Joining and leaving ---------------------------------------------------------------------------
+
+typedef enum landfall_log_level {
+  landfall_log_debug = 1,
+  landfall_log_info,
+  landfall_log_warning,
+  landfall_log_error,
+} landfall_log_level;
+
+typedef void (*landfall_log_sink)(void* context, landfall_log_level level, const char* line);
+/// As MPI_Allgather: fills `all` with each rank's `each_bytes`, in rank order. Returns 0 on
+/// success.
+typedef int (*landfall_exchange)(void* context, const void* mine, void* all, size_t each_bytes);
+
+/// A field that is set overrides the environment.
+typedef struct landfall_options {
+  size_t struct_size;
+  bool ignore_environment;
+  landfall_rank rank;  ///< Read only if `size` is set.
+  landfall_rank size;
+  landfall_exchange exchange;
+  void* exchange_context;
+  const char* job_dir;
+  const char* hosts_file;
+  const char* secret_file;
+  const char* interface_name;
+  uint16_t first_port;
+  uint16_t last_port;
+  uint32_t join_timeout_ms;
+  uint32_t peer_timeout_ms;
+  uint32_t warn_after_ms;
+  uint64_t early_budget_bytes;
+  uint64_t copy_budget_bytes;
+  uint32_t eager_bytes;
+  uint32_t max_sockets;
+  uint32_t progress_threads;
+  landfall_log_level log_level;
+  const unsigned* progress_cores;
+  size_t progress_core_count;
+  landfall_log_sink log_sink;
+  void* log_context;
+} landfall_options;
+
+LANDFALL_API landfall_code landfall_join(const landfall_options* options, landfall_queue* queue,
+                                         landfall_node** node);
+LANDFALL_API uint32_t landfall_generation(const landfall_node* node);
+LANDFALL_API landfall_code landfall_drain(const landfall_node* node, landfall_callback callback,
+                                          void* context);
+LANDFALL_API landfall_code landfall_close(const landfall_node* node);
+/// Closes the node if it is open. Callbacks that are still queued must not use it afterwards.
+LANDFALL_API void landfall_node_free(landfall_node* node);
+
+// Channels --------------------------------------------------------------------------------------
+
+/// Channel 0, which belongs to the node.
+LANDFALL_API const landfall_channel* landfall_node_channel(const landfall_node* node);
+/// Another tag space of the node that `sibling` belongs to.
+LANDFALL_API landfall_code landfall_channel_create(const landfall_channel* sibling, uint32_t id,
+                                                   landfall_channel** channel);
+/// Pending operations carry on.
+LANDFALL_API void landfall_channel_free(landfall_channel* channel);
+LANDFALL_API landfall_rank landfall_own_rank(const landfall_channel* channel);
+LANDFALL_API landfall_rank landfall_size(const landfall_channel* channel);
+LANDFALL_API landfall_code landfall_revoke(const landfall_channel* channel, const char* reason);
+
+// Sending and receiving -------------------------------------------------------------------------
+
+typedef struct landfall_post_options {
+  size_t struct_size;
+  int32_t priority;
+  const char* label;
+  landfall_operation* operation;  ///< Out: the operation's name, for `landfall_cancel`.
+} landfall_post_options;
+
+typedef struct landfall_const_piece {
+  const void* data;
+  size_t size;
+} landfall_const_piece;
+
+typedef struct landfall_piece {
+  void* data;
+  size_t size;
+} landfall_piece;
+
+LANDFALL_API landfall_code landfall_send(const landfall_channel* channel, landfall_rank destination,
+                                         landfall_tag tag, const void* data, size_t size,
+                                         landfall_callback callback, void* context,
+                                         const landfall_post_options* options);
+LANDFALL_API landfall_code landfall_send_gather(const landfall_channel* channel,
+                                                landfall_rank destination, landfall_tag tag,
+                                                const landfall_const_piece* pieces, size_t count,
+                                                landfall_callback callback, void* context,
+                                                const landfall_post_options* options);
+/// Returns `landfall_no_room` when the copy budget is used up. It cannot be cancelled.
+LANDFALL_API landfall_code landfall_send_copy(const landfall_channel* channel,
+                                              landfall_rank destination, landfall_tag tag,
+                                              const void* data, size_t size,
+                                              landfall_callback callback, void* context,
+                                              const landfall_post_options* options);
+LANDFALL_API landfall_code landfall_on_room(const landfall_channel* channel, landfall_task task,
+                                            void* context);
+LANDFALL_API landfall_code landfall_receive(const landfall_channel* channel, landfall_ranks sources,
+                                            landfall_tag tag, void* data, size_t size,
+                                            landfall_callback callback, void* context,
+                                            const landfall_post_options* options);
+LANDFALL_API landfall_code landfall_receive_scatter(const landfall_channel* channel,
+                                                    landfall_ranks sources, landfall_tag tag,
+                                                    const landfall_piece* pieces, size_t count,
+                                                    landfall_callback callback, void* context,
+                                                    const landfall_post_options* options);
+LANDFALL_API landfall_code landfall_cancel(const landfall_channel* channel,
+                                           landfall_operation operation);
+
+// Subscriptions and offers ----------------------------------------------------------------------
+
+/// The handler owns this value. It may copy it anywhere, and must release exactly one copy.
+typedef struct landfall_message {
+  landfall_rank source;
+  landfall_tag tag;
+  void* data;
+  size_t size;
+  int64_t ready_at_ns;
+  uint64_t opaque[6];
+} landfall_message;
+
+/// The handler owns this value. It may copy it anywhere, and must accept or reject exactly one
+/// copy.
+typedef struct landfall_offer {
+  landfall_rank source;
+  landfall_tag tag;
+  uint64_t size;
+  uint64_t opaque[8];
+} landfall_offer;
+
+typedef struct landfall_subscription_limits {
+  size_t struct_size;
+  uint64_t bytes;
+  uint32_t messages;
+} landfall_subscription_limits;
+
+typedef void (*landfall_message_handler)(void* context, landfall_message message);
+typedef void (*landfall_offer_handler)(void* context, landfall_offer offer);
+
+/// `handler` and `ended` share `context`. `operation` may be null.
+LANDFALL_API landfall_code landfall_subscribe(const landfall_channel* channel, landfall_tag tag,
+                                              const landfall_subscription_limits* limits,
+                                              landfall_message_handler handler,
+                                              landfall_callback ended, void* context,
+                                              landfall_operation* operation);
+LANDFALL_API void landfall_message_release(landfall_message* message);
+
+LANDFALL_API landfall_code landfall_on_offer(const landfall_channel* channel,
+                                             landfall_tag first_tag, landfall_tag last_tag,
+                                             landfall_offer_handler handler,
+                                             landfall_callback ended, void* context,
+                                             landfall_operation* operation);
+/// If this call fails, the offer is rejected.
+LANDFALL_API landfall_code landfall_offer_accept(landfall_offer* offer, void* data, size_t size,
+                                                 landfall_callback callback, void* context);
+LANDFALL_API void landfall_offer_reject(landfall_offer* offer);
+
+// Peers -----------------------------------------------------------------------------------------
+
+typedef enum landfall_event_kind {
+  landfall_event_lost,
+  landfall_event_left,
+  landfall_event_ready,
+  landfall_event_readmitted,
+  landfall_event_replaced,
+} landfall_event_kind;
+
+typedef struct landfall_peer_event {
+  landfall_event_kind kind;
+  landfall_rank peer;
+  uint32_t generation;
+  const char* cause;
+} landfall_peer_event;
+
+typedef void (*landfall_event_handler)(void* context, const landfall_peer_event* event);
+
+/// A null handler removes the present one.
+LANDFALL_API landfall_code landfall_on_peer_event(const landfall_node* node,
+                                                  landfall_event_handler handler, void* context);
+LANDFALL_API landfall_code landfall_watch(const landfall_node* node, landfall_ranks peers);
+LANDFALL_API landfall_code landfall_readmit(const landfall_node* node, landfall_rank peer,
+                                            landfall_callback callback, void* context);
+
+// Collectives -----------------------------------------------------------------------------------
+
+typedef enum landfall_type {
+  landfall_int32,
+  landfall_int64,
+  landfall_uint32,
+  landfall_uint64,
+  landfall_float,
+  landfall_double,
+} landfall_type;
+
+typedef enum landfall_reduce { landfall_sum, landfall_min, landfall_max } landfall_reduce;
+
+/// Sets `lower[i]` to the combination of `lower[i]` and `higher[i]`. It must be associative.
+typedef void (*landfall_combine)(void* context, void* lower, const void* higher, size_t count);
+
+/// The job-wide collectives, which belong to the node.
+LANDFALL_API landfall_collectives* landfall_node_collectives(const landfall_node* node);
+LANDFALL_API landfall_code landfall_collectives_create(const landfall_channel* channel,
+                                                       landfall_ranks members,
+                                                       landfall_collectives** collectives);
+/// Pending operations carry on.
+LANDFALL_API void landfall_collectives_free(landfall_collectives* collectives);
+
+LANDFALL_API landfall_code landfall_barrier(landfall_collectives* collectives,
+                                            landfall_callback callback, void* context);
+LANDFALL_API landfall_code landfall_allreduce(landfall_collectives* collectives, void* values,
+                                              size_t count, landfall_type type, landfall_reduce how,
+                                              landfall_callback callback, void* context);
+/// `combine` and `callback` share `context`.
+LANDFALL_API landfall_code landfall_allreduce_with(landfall_collectives* collectives, void* values,
+                                                   size_t count, size_t element_bytes,
+                                                   landfall_combine combine,
+                                                   landfall_callback callback, void* context);
+LANDFALL_API landfall_code landfall_multicast(landfall_collectives* collectives,
+                                              landfall_ranks receivers, landfall_tag tag,
+                                              const void* data, size_t size,
+                                              landfall_callback callback, void* context,
+                                              const landfall_post_options* options);
+LANDFALL_API landfall_code landfall_receive_multicast(landfall_collectives* collectives,
+                                                      landfall_rank root, landfall_ranks receivers,
+                                                      landfall_tag tag, void* data, size_t size,
+                                                      landfall_callback callback, void* context,
+                                                      const landfall_post_options* options);
+
+// Looking inside --------------------------------------------------------------------------------
+
+typedef enum landfall_format {
+  landfall_json,        ///< The whole snapshot: peers, budget and the oldest operations.
+  landfall_prometheus,  ///< Counters and histograms in Prometheus's text format.
+} landfall_format;
+
+typedef void (*landfall_text_handler)(void* context, const char* text);
+
+LANDFALL_API landfall_code landfall_inspect(const landfall_node* node, landfall_format format,
+                                            landfall_text_handler handler, void* context);
+
+#ifdef __cplusplus
+}
+#endif
+
+// NOLINTEND(modernize-*, readability-identifier-naming, performance-enum-size)

@@ -1,0 +1,103 @@
+#include <absl/container/inlined_vector.h>
+
+#include "c/boundary.hpp"
+
+using namespace landfall;
+using namespace landfall::c;
+
+namespace {
+
+template <typename Piece>
+auto to_buffers(const Piece* pieces, std::size_t count) {
+  absl::InlinedVector<decltype(to_buffer(pieces->data, 0)), 16> buffers;
+  for (const Piece& piece : to_span(pieces, count))
+    buffers.push_back(to_buffer(piece.data, piece.size));
+  return buffers;
+}
+
+}  // namespace
+
+landfall_code landfall_channel_create(const landfall_channel* sibling, uint32_t id,
+                                      landfall_channel** channel) {
+  return create<Channel>(channel, [&] { return new Channel(unwrap(sibling).channel(id)); });
+}
+
+void landfall_channel_free(landfall_channel* channel) {
+  delete reinterpret_cast<Channel*>(channel);
+}
+
+landfall_rank landfall_own_rank(const landfall_channel* channel) {
+  return channel != nullptr ? unwrap(channel).rank() : 0;
+}
+
+landfall_rank landfall_size(const landfall_channel* channel) {
+  return channel != nullptr ? unwrap(channel).size() : 0;
+}
+
+landfall_code landfall_revoke(const landfall_channel* channel, const char* reason) {
+  return guarded([&] { unwrap(channel).revoke(reason != nullptr ? reason : ""); });
+}
+
+landfall_code landfall_send(const landfall_channel* channel, landfall_rank destination,
+                            landfall_tag tag, const void* data, size_t size,
+                            landfall_callback callback, void* context,
+                            const landfall_post_options* options) {
+  return posted(options, [&](PostOptions post) {
+    return unwrap(channel).send(destination, tag, to_buffer(data, size),
+                                to_callback(callback, context), post);
+  });
+}
+
+landfall_code landfall_send_gather(const landfall_channel* channel, landfall_rank destination,
+                                   landfall_tag tag, const landfall_const_piece* pieces,
+                                   size_t count, landfall_callback callback, void* context,
+                                   const landfall_post_options* options) {
+  return posted(options, [&](PostOptions post) {
+    return unwrap(channel).send_gather(destination, tag, to_buffers(pieces, count),
+                                       to_callback(callback, context), post);
+  });
+}
+
+landfall_code landfall_send_copy(const landfall_channel* channel, landfall_rank destination,
+                                 landfall_tag tag, const void* data, size_t size,
+                                 landfall_callback callback, void* context,
+                                 const landfall_post_options* options) {
+  ErrorCode refusal = ErrorCode::ok;  // A full budget is routine, so it costs no exception.
+  const landfall_code code = posted(options, [&](PostOptions post) {
+    refusal = unwrap(channel).send_copy(destination, tag, to_buffer(data, size),
+                                        to_callback(callback, context), post);
+    return OperationId::none;
+  });
+  return refusal == ErrorCode::ok ? code : record(refusal, meaning_of(refusal));
+}
+
+landfall_code landfall_on_room(const landfall_channel* channel, landfall_task task, void* context) {
+  return guarded([&] {
+    required(task, "the task");
+    unwrap(channel).on_room([task, context] { task(context); });
+  });
+}
+
+landfall_code landfall_receive(const landfall_channel* channel, landfall_ranks sources,
+                               landfall_tag tag, void* data, size_t size,
+                               landfall_callback callback, void* context,
+                               const landfall_post_options* options) {
+  return posted(options, [&](PostOptions post) {
+    return unwrap(channel).receive(to_sources(sources), tag, to_buffer(data, size),
+                                   to_callback(callback, context), post);
+  });
+}
+
+landfall_code landfall_receive_scatter(const landfall_channel* channel, landfall_ranks sources,
+                                       landfall_tag tag, const landfall_piece* pieces, size_t count,
+                                       landfall_callback callback, void* context,
+                                       const landfall_post_options* options) {
+  return posted(options, [&](PostOptions post) {
+    return unwrap(channel).receive_scatter(to_sources(sources), tag, to_buffers(pieces, count),
+                                           to_callback(callback, context), post);
+  });
+}
+
+landfall_code landfall_cancel(const landfall_channel* channel, landfall_operation operation) {
+  return guarded([&] { unwrap(channel).cancel(static_cast<OperationId>(operation)); });
+}

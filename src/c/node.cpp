@@ -1,0 +1,57 @@
+#include "c/boundary.hpp"
+
+using namespace landfall;
+using namespace landfall::c;
+
+namespace {
+
+static_assert(landfall_event_lost == static_cast<int>(PeerEvent::Kind::lost));
+static_assert(landfall_event_left == static_cast<int>(PeerEvent::Kind::left));
+static_assert(landfall_event_ready == static_cast<int>(PeerEvent::Kind::ready));
+static_assert(landfall_event_readmitted == static_cast<int>(PeerEvent::Kind::readmitted));
+static_assert(landfall_event_replaced == static_cast<int>(PeerEvent::Kind::replaced));
+
+PeerEventHandler to_event_handler(landfall_event_handler handler, void* context) {
+  if (handler == nullptr) return {};
+  return [=](const PeerEvent& event) {
+    const landfall_peer_event view{static_cast<landfall_event_kind>(event.kind), event.peer,
+                                   event.generation, event.cause.c_str()};
+    handler(context, &view);
+  };
+}
+
+}  // namespace
+
+uint32_t landfall_generation(const landfall_node* node) {
+  return node != nullptr ? unwrap(node).generation() : 0;
+}
+
+const landfall_channel* landfall_node_channel(const landfall_node* node) {
+  return node != nullptr ? c_channel(unwrap(node)) : nullptr;
+}
+
+landfall_collectives* landfall_node_collectives(const landfall_node* node) {
+  return node != nullptr ? c_collectives(unwrap(node).collectives()) : nullptr;
+}
+
+landfall_code landfall_drain(const landfall_node* node, landfall_callback callback, void* context) {
+  return guarded([&] { unwrap(node).drain(to_callback(callback, context)); });
+}
+
+landfall_code landfall_close(const landfall_node* node) {
+  return guarded([&] { unwrap(node).close(); });
+}
+
+landfall_code landfall_on_peer_event(const landfall_node* node, landfall_event_handler handler,
+                                     void* context) {
+  return guarded([&] { unwrap(node).on_peer_event(to_event_handler(handler, context)); });
+}
+
+landfall_code landfall_watch(const landfall_node* node, landfall_ranks peers) {
+  return guarded([&] { unwrap(node).watch(to_sources(peers)); });
+}
+
+landfall_code landfall_readmit(const landfall_node* node, landfall_rank peer,
+                               landfall_callback callback, void* context) {
+  return guarded([&] { unwrap(node).readmit(peer, to_callback(callback, context)); });
+}
