@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <span>
 
 /// Each function adds one subcommand, whose callback does the work. A callback fails by throwing:
 /// any `std::exception` to have its message printed, or `CLI::RuntimeError(code)` to exit silently.
@@ -10,5 +11,7 @@ namespace landfall::cli {
 inline void exit_with(int code) {
   if (code != 0) throw CLI::RuntimeError(code);
 }
+
+void add_run_command(CLI::App& app, std::span<char*> words);
 
 }  // namespace landfall::cli

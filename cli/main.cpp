@@ -13,6 +13,7 @@ int dispatch(int argc, char** argv) {
   CLI::App app("Poll-free, confirmed messaging over TCP for task runtimes", "landfall");
   app.set_version_flag("--version", "landfall " LANDFALL_RELEASE);
   app.require_subcommand(1);
+  add_run_command(app, std::span(argv, argc));
 
   try {
     app.parse(argc, argv);

@@ -22,6 +22,9 @@ struct Exit {
   [[nodiscard]] std::string describe() const;
 };
 
+/// `command` as the last arguments of `wrapper`.
+Command wrapped(Command wrapper, const Command& command);
+
 /// The path of the running program, for one that starts itself as the ranks.
 std::string this_program();
 

@@ -12,14 +12,10 @@
 
 #include "landfall/types.hpp"
 #include "launch/command.hpp"
+#include "launch/output.hpp"
+#include "launch/process.hpp"
 
 namespace landfall::launch {
-
-enum class Output : std::uint8_t {
-  labelled,   ///< Each line goes to this process's stream of the same name, after "[rank] ".
-  inherited,  ///< Ranks write to this process's streams themselves.
-  captured,   ///< Kept for `LocalJob::output` and `LocalJob::errors`.
-};
 
 struct JobSpec {
   Rank ranks = 1;
@@ -54,6 +50,8 @@ class LocalJob {
   void start(Rank rank, const Command& command, const Environment& environment = {});
   /// The same, with what the rank was last started with.
   void restart(Rank rank);
+  /// Lets the rank's process live on beside the next one started. It still ends with the job.
+  Process& set_aside(Rank rank);
   [[nodiscard]] pid_t pid(Rank rank) const;
   /// Signals the rank's process group. Does nothing once the rank has ended.
   void signal(Rank rank, int signal_number);

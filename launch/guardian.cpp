@@ -1,0 +1,68 @@
+#include "launch/guardian.hpp"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <cstdlib>
+
+namespace landfall::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Reads "+ GROUP" and "- GROUP" until the launcher is gone. The second rm is for a file that a
+// dying rank made during the first.
+constexpr const char* clean_up = R"(
+trap '' HUP INT QUIT TERM
+groups=$(awk '$1 == "+" { live[$2] } $1 == "-" { delete live[$2] }
+              END { for (group in live) print "-" group }')
+[ -z "$groups" ] || kill -s KILL -- $groups
+rm -rf -- "$@" || { sleep 1; rm -rf -- "$@"; }
+)";
+
+/// Returns false if the folder was there already.
+bool make_job_dir(const fs::path& folder) {
+  if (fs::is_directory(folder)) {
+    if (fs::is_empty(folder)) return false;
+    throw std::invalid_argument(
+        fmt::format("the job folder {} is not empty: name a new one", folder.string()));
+  }
+  const std::string action = "make the job folder " + folder.string();
+  checked(::mkdir(folder.c_str(), S_IRWXU), action.c_str());
+  return true;
+}
+
+fs::path make_scratch() {
+  const fs::path parent = fs::absolute(fs::temp_directory_path());
+  const std::string action = "make a folder in " + parent.string();
+  std::string name = parent / "landfall-XXXXXX";
+  checked(::mkdtemp(name.data()) != nullptr ? 0 : -1, action.c_str());
+  return name;
+}
+
+}  // namespace
+
+Guardian::Guardian(const fs::path& job_dir)
+    : scratch_(make_scratch()),
+      job_dir_(job_dir.empty() ? scratch_ / "job" : fs::absolute(job_dir)) {
+  try {
+    Command command{"/bin/sh", "-c", clean_up, "landfall-guardian", scratch_};
+    if (make_job_dir(job_dir_)) command.push_back(job_dir_);
+    process_.emplace(ProcessSpec{.command = command,
+                                 .environment = {{"PATH", "/usr/bin:/bin"}},
+                                 .input = socket_.childs.get(),
+                                 .output = "/dev/null",
+                                 .errors = "/dev/null"});
+  } catch (...) {
+    fs::remove_all(scratch_);
+    throw;
+  }
+  socket_.childs = {};
+}
+
+Guardian::~Guardian() {
+  ::shutdown(registry(), SHUT_WR);
+  process_->wait();
+}
+
+}  // namespace landfall::launch

@@ -1,0 +1,125 @@
+#include "launch/local_job.hpp"
+
+#include <fmt/format.h>
+
+#include <numeric>
+
+#include "launch/cores.hpp"
+#include "launch/rank_set.hpp"
+#include "launch/star.hpp"
+#include "launch/supervisor.hpp"
+
+namespace landfall::launch {
+namespace {
+
+std::vector<Cores> cores_for(const JobSpec& spec) {
+  if (spec.cores_per_rank == 0) return {};
+  return deal_cores(allowed_cores(), spec.ranks, spec.cores_per_rank);
+}
+
+std::unique_ptr<Star> star_for(const JobSpec& spec, const Guardian& guardian) {
+  if (!spec.own_networks && spec.link_bits_per_second == 0) return nullptr;
+  return std::make_unique<Star>(spec.ranks, spec.link_bits_per_second, guardian);
+}
+
+}  // namespace
+
+struct LocalJob::State {
+  explicit State(JobSpec job_spec) : spec(std::move(job_spec)) {}
+
+  [[nodiscard]] Star& links() const {
+    if (!star) throw std::logic_error("links can be cut only when ranks have their own networks");
+    return *star;
+  }
+
+  JobSpec spec;
+  std::vector<Cores> cores = cores_for(spec);
+  Guardian guardian{spec.job_dir};
+  std::unique_ptr<Star> star = star_for(spec, guardian);
+  RankSet ranks{spec.ranks, spec.output, guardian};
+};
+
+LocalJob::LocalJob(JobSpec spec) : state_(std::make_unique<State>(std::move(spec))) {
+  if (state_->spec.command.empty()) return;
+  for (Rank rank = 0; rank < size(); ++rank) start(rank, state_->spec.command);
+}
+
+LocalJob::~LocalJob() = default;
+
+Rank LocalJob::size() const { return state_->ranks.size(); }
+
+const std::filesystem::path& LocalJob::job_dir() const { return state_->guardian.job_dir(); }
+
+void LocalJob::start(Rank rank, const Command& command, const Environment& environment) {
+  Environment variables = environment;
+  variables.insert(state_->spec.environment.begin(), state_->spec.environment.end());
+  variables.insert({{"LANDFALL_RANK", std::to_string(rank)},
+                    {"LANDFALL_SIZE", std::to_string(size())},
+                    {"LANDFALL_JOB_DIR", job_dir()},
+                    {"LANDFALL_INTERFACE", interface()}});
+  state_->ranks.start(rank, {.command = on_rank(rank, command), .environment = variables});
+}
+
+void LocalJob::restart(Rank rank) { state_->ranks.restart(rank); }
+
+Process& LocalJob::set_aside(Rank rank) { return state_->ranks.set_aside(rank); }
+
+pid_t LocalJob::pid(Rank rank) const { return state_->ranks.process(rank).pid(); }
+
+void LocalJob::signal(Rank rank, int signal_number) {
+  state_->ranks.process(rank).signal(signal_number);
+}
+
+std::optional<Exit> LocalJob::wait(Rank rank, std::chrono::milliseconds timeout) {
+  return state_->ranks.process(rank).wait_for(timeout);
+}
+
+int LocalJob::supervise(unsigned restarts) { return launch::supervise(state_->ranks, restarts); }
+
+std::string LocalJob::output(Rank rank) const {
+  return state_->spec.output == Output::captured ? contents_of(state_->ranks.output_file(rank))
+                                                 : "";
+}
+
+std::string LocalJob::errors(Rank rank) const {
+  return state_->spec.output == Output::captured ? contents_of(state_->ranks.errors_file(rank))
+                                                 : "";
+}
+
+void LocalJob::cut(const std::vector<Rank>& from, const std::vector<Rank>& to) {
+  state_->links().set_cut(from, to, true);
+}
+
+void LocalJob::cut_both_ways(const std::vector<Rank>& some, const std::vector<Rank>& others) {
+  cut(some, others);
+  cut(others, some);
+}
+
+void LocalJob::heal(const std::vector<Rank>& from, const std::vector<Rank>& to) {
+  state_->links().set_cut(from, to, false);
+}
+
+void LocalJob::heal() {
+  std::vector<Rank> all(size());
+  std::iota(all.begin(), all.end(), 0);
+  heal(all, all);
+}
+
+std::string LocalJob::interface() const { return state_->star ? Star::interface : "lo"; }
+
+std::string LocalJob::address(Rank rank) const {
+  return state_->star ? Star::address(rank) : "127.0.0.1";
+}
+
+Command LocalJob::on_rank(Rank rank, const Command& command) const {
+  Command placed = state_->star ? state_->star->on_rank(rank, command) : command;
+  if (state_->cores.empty()) return placed;
+  const std::string cores = fmt::to_string(fmt::join(state_->cores.at(rank), ","));
+  return wrapped({"taskset", "--cpu-list", cores}, placed);
+}
+
+Command LocalJob::on_switch(const Command& command) const {
+  return state_->star ? state_->star->on_switch(command) : command;
+}
+
+}  // namespace landfall::launch

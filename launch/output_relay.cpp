@@ -1,0 +1,171 @@
+#include "launch/output_relay.hpp"
+
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <future>
+#include <mutex>
+#include <span>
+
+#include "launch/system.hpp"
+
+namespace landfall::launch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t pipe_bytes = 64 << 10;
+/// A longer line is broken, so that a rank that never ends one cannot fill our memory.
+constexpr std::size_t longest_line_bytes = 1 << 20;
+
+os::Descriptor open_pipe(const fs::path& path, int access) {
+  return os::Descriptor(checked(::open(path.c_str(), access | O_NONBLOCK | O_CLOEXEC),
+                                "open a pipe for a rank's output (see ulimit -n)"));
+}
+
+void make_pipe(const fs::path& path) {
+  checked(::mkfifo(path.c_str(), S_IRUSR | S_IWUSR), "make a pipe for a rank's output");
+}
+
+class LineReader {
+ public:
+  explicit LineReader(const LabelledPipe& pipe)
+      : pipe_(pipe), fd_(open_pipe(pipe.path, O_RDONLY)) {}
+
+  [[nodiscard]] int fd() const { return fd_.get(); }
+
+  /// Copies up to a pipeful. Returns false if there was nothing.
+  bool copy_some() {
+    std::array<char, pipe_bytes> bytes;
+    const ssize_t count = ::read(fd(), bytes.data(), bytes.size());
+    if (count > 0) print_lines({bytes.data(), static_cast<std::size_t>(count)});
+    if (count == 0 || unfinished_.size() >= longest_line_bytes) finish_line();
+    return count > 0;
+  }
+
+  void finish_line() {
+    if (!unfinished_.empty()) print_lines("\n");
+  }
+
+ private:
+  void print_lines(std::string_view text) {
+    std::string lines;
+    for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;) {
+      lines.append(pipe_.label).append(unfinished_).append(text.substr(0, end + 1));
+      unfinished_.clear();
+      text.remove_prefix(end + 1);
+    }
+    unfinished_.append(text);
+    print_whole(pipe_.destination, lines);
+  }
+
+  LabelledPipe pipe_;
+  os::Descriptor fd_;
+  std::string unfinished_;
+};
+
+/// One thread's share of the pipes.
+class Shard {
+ public:
+  Shard(std::span<const LabelledPipe> pipes, const fs::path& stop_path)
+      : epoll_(checked(::epoll_create1(EPOLL_CLOEXEC), "watch the ranks' output")),
+        stop_(open_pipe(stop_path, O_RDONLY)),
+        readers_(pipes.begin(), pipes.end()) {
+    checked(watch(EPOLL_CTL_ADD, stop_.get(), nullptr), "watch the ranks' output");
+    for (LineReader& reader : readers_) {
+      checked(watch(EPOLL_CTL_ADD, reader.fd(), &reader), "watch a rank's output");
+    }
+  }
+
+  void copy_until_stopped() {
+    for (;;) {
+      epoll_event event{};
+      if (::epoll_wait(epoll_.get(), &event, 1, -1) != 1) continue;
+      auto* reader = static_cast<LineReader*>(event.data.ptr);
+      if (reader == nullptr) break;
+      // Watching anew sends a talkative rank to the back of the queue.
+      if (reader->copy_some()) watch(EPOLL_CTL_MOD, reader->fd(), reader);
+    }
+    for (LineReader& reader : readers_) {
+      reader.copy_some();
+      reader.finish_line();
+    }
+  }
+
+ private:
+  /// Edge-triggered, because a pipe stays hung up between a rank's processes.
+  int watch(int operation, int fd, LineReader* reader) const {
+    epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = reader}};
+    return ::epoll_ctl(epoll_.get(), operation, fd, &event);
+  }
+
+  os::Descriptor epoll_;
+  os::Descriptor stop_;
+  std::vector<LineReader> readers_;
+};
+
+void relay(std::span<const LabelledPipe> pipes, const fs::path& stop_path, bool own_table,
+           std::promise<void> opened) {
+  try {
+    if (own_table) {
+      checked(::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE),
+              "relay the output of so many ranks (see ulimit -n)");
+    }
+    Shard shard(pipes, stop_path);
+    opened.set_value();
+    shard.copy_until_stopped();
+  } catch (const std::system_error&) {
+    opened.set_exception(std::current_exception());
+  }
+}
+
+std::size_t pipes_per_table() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return std::max<std::size_t>(limit.rlim_cur / 2, 1);
+}
+
+}  // namespace
+
+OutputRelay::OutputRelay(const std::vector<LabelledPipe>& pipes, const fs::path& scratch) {
+  const fs::path stop_path = scratch / "stop";
+  make_pipe(stop_path);
+  stop_pipe_ = open_pipe(stop_path, O_RDWR);
+  for (const LabelledPipe& pipe : pipes) make_pipe(pipe.path);
+
+  const std::size_t share = pipes_per_table();
+  try {
+    for (std::size_t first = 0; first < pipes.size(); first += share) {
+      std::promise<void> opened;
+      std::future<void> ready = opened.get_future();
+      threads_.emplace_back(relay,
+                            std::span(pipes).subspan(first, std::min(share, pipes.size() - first)),
+                            stop_path, pipes.size() > share, std::move(opened));
+      ready.get();
+    }
+  } catch (...) {
+    stop();
+    throw;
+  }
+}
+
+OutputRelay::~OutputRelay() { stop(); }
+
+void OutputRelay::stop() {
+  std::ignore = ::write(stop_pipe_.get(), "", 1);
+  threads_.clear();
+}
+
+void print_whole(std::FILE* destination, std::string_view text) {
+  static std::mutex printing;
+  const std::scoped_lock lock(printing);
+  std::fwrite(text.data(), 1, text.size(), destination);
+  std::fflush(destination);
+}
+
+}  // namespace landfall::launch

@@ -1,0 +1,184 @@
+#include "launch/process.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <climits>
+#include <csignal>
+
+#include "launch/system.hpp"
+#include "os/descriptor.hpp"
+
+namespace landfall::launch {
+namespace {
+
+/// Strings in the form that exec takes.
+class StringTable {
+ public:
+  explicit StringTable(std::vector<std::string> strings) : strings_(std::move(strings)) {
+    for (std::string& string : strings_) pointers_.push_back(string.data());
+    pointers_.push_back(nullptr);
+  }
+  [[nodiscard]] char* const* data() const { return pointers_.data(); }
+
+ private:
+  std::vector<std::string> strings_;
+  std::vector<char*> pointers_;
+};
+
+std::vector<std::string> assignments(Environment overrides) {
+  overrides.merge(current_environment());
+  std::vector<std::string> all;
+  for (const auto& [name, value] : overrides) all.push_back(std::string(name) + '=' + value);
+  return all;
+}
+
+/// Tells the guardian that a group has come ('+') or gone ('-'). Safe between fork and exec.
+void report(int registry, char change, pid_t group) {
+  if (registry < 0) return;
+  std::array<char, 16> line{change, ' '};
+  char* end = std::to_chars(line.data() + 2, line.data() + line.size() - 1, group).ptr;
+  *end++ = '\n';
+  ::send(registry, line.data(), end - line.data(), MSG_NOSIGNAL);
+}
+
+bool redirect(int stream, const std::filesystem::path& file) {
+  if (file.empty()) return true;
+  const int fd = ::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
+  return fd >= 0 && ::dup2(fd, stream) >= 0;
+}
+
+/// Runs in the child, which shares the parent's memory until exec: system calls only.
+[[noreturn]] void become(const ProcessSpec& spec, const StringTable& arguments,
+                         const StringTable& variables, int failure_pipe) {
+  ::setpgid(0, 0);
+  report(spec.registry, '+', ::getpid());
+
+  struct sigaction standard {};
+  standard.sa_handler = SIG_DFL;
+  for (int number = 1; number < SIGRTMIN; ++number) ::sigaction(number, &standard, nullptr);
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
+
+  const int input = spec.input >= 0 ? spec.input : ::open("/dev/null", O_RDONLY | O_CLOEXEC);
+  if (::dup2(input, STDIN_FILENO) >= 0 && redirect(STDOUT_FILENO, spec.output) &&
+      redirect(STDERR_FILENO, spec.errors)) {
+    ::execvpe(arguments.data()[0], arguments.data(), variables.data());
+  }
+  const int cause = errno;
+  std::ignore = ::write(failure_pipe, &cause, sizeof cause);
+  ::_exit(127);
+}
+
+/// Not posix_spawn: the child must itself tell the guardian of its group, or it would be left
+/// behind by a parent that is killed while starting it.
+[[gnu::noinline]] pid_t spawn(const ProcessSpec& spec, int failure_pipe) {
+  const StringTable arguments(spec.command);
+  const StringTable variables(assignments(spec.environment));
+  sigset_t all;
+  sigset_t before;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_SETMASK, &all, &before);
+  const pid_t pid = ::vfork();
+  if (pid == 0) become(spec, arguments, variables, failure_pipe);
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return checked(pid, "start another process (see ulimit -u)");
+}
+
+/// The kernel discards them while SIGCHLD is ignored, which is inherited.
+void keep_exit_codes() {
+  struct sigaction action {};
+  ::sigaction(SIGCHLD, nullptr, &action);
+  if (action.sa_handler == SIG_IGN) std::signal(SIGCHLD, SIG_DFL);
+}
+
+/// Leaves the child's state to be waited for again. `si_pid` is 0 if there is nothing to report.
+siginfo_t peek(pid_t pid, int options) {
+  siginfo_t info{};
+  TEMP_FAILURE_RETRY(::waitid(P_PID, pid, &info, options | WNOWAIT));
+  return info;
+}
+
+}  // namespace
+
+Environment current_environment() {
+  Environment variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    const std::size_t equals = text.find('=');
+    if (equals != std::string_view::npos) {
+      variables.emplace(text.substr(0, equals), text.substr(equals + 1));
+    }
+  }
+  return variables;
+}
+
+Process::Process(const ProcessSpec& spec) : registry_(spec.registry) {
+  if (spec.command.empty()) throw std::invalid_argument("no program to start");
+  keep_exit_codes();
+
+  std::array<int, 2> ends{};
+  checked(::pipe2(ends.data(), O_CLOEXEC), "open a pipe (see ulimit -n)");
+  const os::Descriptor failures(ends[0]);
+  pid_ = spawn(spec, os::Descriptor(ends[1]).get());
+
+  int cause = 0;
+  if (TEMP_FAILURE_RETRY(::read(failures.get(), &cause, sizeof cause)) > 0) {
+    wait();
+    throw std::system_error(cause, std::generic_category(), "cannot start " + spec.command[0]);
+  }
+}
+
+Process::~Process() {
+  signal(SIGKILL);
+  wait();
+}
+
+void Process::signal(int signal_number) const {
+  if (exit_) return;
+  // A child that has moved to another group is still ours to end.
+  ::kill(::getpgid(pid_) == pid_ ? -pid_ : pid_, signal_number);
+}
+
+bool Process::stopped() const { return !exit_ && peek(pid_, WSTOPPED | WNOHANG).si_pid != 0; }
+
+Exit Process::wait() { return collect(0).value_or(Exit{.code = EXIT_FAILURE}); }
+
+std::optional<Exit> Process::wait_until_stopped() { return collect(WSTOPPED); }
+
+std::optional<Exit> Process::wait_for(std::chrono::milliseconds timeout) {
+  using std::chrono::steady_clock;
+  const auto deadline = steady_clock::now() + std::min(timeout, decltype(timeout){INT_MAX});
+  while (!collect(WNOHANG) && steady_clock::now() < deadline) {
+    const os::Descriptor handle(
+        static_cast<int>(checked(::syscall(SYS_pidfd_open, pid_, 0), "watch a process")));
+    pollfd ended{.fd = handle.get(), .events = POLLIN, .revents = 0};
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - steady_clock::now());
+    ::poll(&ended, 1, std::max(0, static_cast<int>(left.count())));
+  }
+  return exit_;
+}
+
+std::optional<Exit> Process::collect(int wait_options) {
+  if (exit_) return exit_;
+  const siginfo_t info = peek(pid_, WEXITED | wait_options);
+  if (info.si_pid == 0 || info.si_code == CLD_STOPPED) return std::nullopt;
+
+  // Until the child is reaped its number cannot be reused, so this hits only its own group.
+  ::kill(-pid_, SIGKILL);
+  report(registry_, '-', pid_);
+  ::waitpid(pid_, nullptr, 0);
+  exit_ = info.si_code == CLD_EXITED ? Exit{.code = info.si_status}
+                                     : Exit{.code = 128 + info.si_status, .signal = info.si_status};
+  return exit_;
+}
+
+}  // namespace landfall::launch

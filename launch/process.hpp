@@ -1,0 +1,52 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+
+#include "launch/command.hpp"
+
+namespace landfall::launch {
+
+struct ProcessSpec {
+  Command command{};
+  Environment environment{};
+  int input = -1;                  ///< -1: /dev/null.
+  std::filesystem::path output{};  ///< Appended to. Empty: this process's stream.
+  std::filesystem::path errors{};
+  int registry = -1;  ///< `Guardian::registry()`, for a process that must not outlive this one.
+};
+
+/// A child that leads a process group. The group is killed when the child is found to have ended,
+/// or when this object goes.
+class Process {
+ public:
+  /// Throws if the program cannot be started.
+  explicit Process(const ProcessSpec& spec);
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+  ~Process();
+
+  [[nodiscard]] pid_t pid() const { return pid_; }
+  void signal(int signal_number) const;
+  [[nodiscard]] bool stopped() const;
+
+  Exit wait();
+  std::optional<Exit> wait_for(std::chrono::milliseconds timeout);
+  /// Empty if the child stopped.
+  std::optional<Exit> wait_until_stopped();
+
+ private:
+  std::optional<Exit> collect(int wait_options);
+
+  pid_t pid_ = -1;
+  int registry_;
+  std::optional<Exit> exit_;
+};
+
+/// This process's variables.
+Environment current_environment();
+
+}  // namespace landfall::launch

@@ -1,0 +1,90 @@
+#include "launch/rank_set.hpp"
+
+#include <fmt/core.h>
+
+#include <csignal>
+#include <cstring>
+
+namespace landfall::launch {
+namespace {
+
+/// A command that has ended no longer reads, which its exit code explains better than we could.
+void tell(const os::Descriptor& input, const std::string& text) {
+  ::send(input.get(), text.data(), text.size(), MSG_NOSIGNAL);
+}
+
+}  // namespace
+
+RankSet::RankSet(Rank size, Output output, const Guardian& guardian)
+    : output_(output), guardian_(guardian) {
+  if (size < 1 || size > max_ranks) {
+    throw std::invalid_argument(fmt::format("a job has 1 to {} ranks, not {}", max_ranks, size));
+  }
+  slots_.resize(size);
+  if (output == Output::inherited || output == Output::captured) return;
+
+  std::vector<LabelledPipe> pipes;
+  for (Rank rank = 0; rank < size; ++rank) {
+    const std::string label = fmt::format("[{}] ", rank);
+    pipes.push_back({output_file(rank), label, output == Output::labelled ? stdout : stderr});
+    pipes.push_back({errors_file(rank), label, stderr});
+  }
+  relay_.emplace(pipes, guardian.scratch());
+}
+
+// All at once, so that no rank lives to report the loss of another.
+RankSet::~RankSet() { signal_all(SIGKILL); }
+
+void RankSet::start(Rank rank, RankSpec spec) {
+  slots_.at(rank).spec = std::move(spec);
+  restart(rank);
+}
+
+void RankSet::restart(Rank rank) {
+  Slot& slot = slots_.at(rank);
+  slot.process.reset();
+  InputSocket input = slot.spec.remote_input ? InputSocket::open() : InputSocket{};
+  slot.process = std::make_unique<Process>(ProcessSpec{.command = slot.spec.command,
+                                                       .environment = slot.spec.environment,
+                                                       .input = input.childs.get(),
+                                                       .output = output_file(rank),
+                                                       .errors = errors_file(rank),
+                                                       .registry = guardian_.registry()});
+  input.childs = {};
+  slot.remote_input = std::move(input.ours);
+  if (slot.spec.remote_input) tell(slot.remote_input, *slot.spec.remote_input);
+}
+
+Process& RankSet::set_aside(Rank rank) {
+  Process& present = process(rank);
+  set_aside_.push_back(std::move(slots_[rank].process));
+  return present;
+}
+
+Process& RankSet::process(Rank rank) const {
+  if (!started(rank)) throw std::logic_error(fmt::format("rank {} has not been started", rank));
+  return *slots_[rank].process;
+}
+
+void RankSet::pass_on(int signal_number) const {
+  for (const Slot& slot : slots_) {
+    if (slot.remote_input) {
+      tell(slot.remote_input, fmt::format("{}\n", ::sigabbrev_np(signal_number)));
+    } else if (slot.process) {
+      slot.process->signal(signal_number);
+    }
+  }
+}
+
+void RankSet::signal_all(int signal_number) const {
+  for (const Slot& slot : slots_) {
+    if (slot.process) slot.process->signal(signal_number);
+  }
+}
+
+std::filesystem::path RankSet::file(Rank rank, const char* stream) const {
+  if (output_ == Output::inherited) return {};
+  return guardian_.scratch() / fmt::format("{}.{}", rank, stream);
+}
+
+}  // namespace landfall::launch

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "landfall/types.hpp"
+#include "launch/guardian.hpp"
+#include "launch/output.hpp"
+#include "launch/output_relay.hpp"
+#include "launch/process.hpp"
+
+namespace landfall::launch {
+
+struct RankSpec {
+  Command command{};
+  Environment environment{};
+  /// For a command that only stands for a rank on another host. It reads this text on its standard
+  /// input, followed by a line with the name of each signal that it is to pass on.
+  std::optional<std::string> remote_input{};
+};
+
+/// The present process of each rank, and where its output goes.
+class RankSet {
+ public:
+  /// `guardian` must outlive this object.
+  RankSet(Rank size, Output output, const Guardian& guardian);
+  ~RankSet();
+
+  [[nodiscard]] Rank size() const { return static_cast<Rank>(slots_.size()); }
+
+  void start(Rank rank, RankSpec spec);
+  void restart(Rank rank);
+  Process& set_aside(Rank rank);
+  [[nodiscard]] bool started(Rank rank) const { return slots_.at(rank).process != nullptr; }
+  /// Throws for a rank that was never started.
+  [[nodiscard]] Process& process(Rank rank) const;
+
+  /// Sends a signal that programs can catch to every rank, wherever it runs.
+  void pass_on(int signal_number) const;
+  /// Signals every process on this host.
+  void signal_all(int signal_number) const;
+
+  /// Empty under `Output::inherited`.
+  [[nodiscard]] std::filesystem::path output_file(Rank rank) const { return file(rank, "out"); }
+  [[nodiscard]] std::filesystem::path errors_file(Rank rank) const { return file(rank, "err"); }
+
+ private:
+  struct Slot {
+    RankSpec spec;
+    os::Descriptor remote_input;
+    std::unique_ptr<Process> process;
+  };
+
+  [[nodiscard]] std::filesystem::path file(Rank rank, const char* stream) const;
+
+  Output output_;
+  const Guardian& guardian_;
+  std::optional<OutputRelay> relay_;
+  std::vector<Slot> slots_;  // After the relay, so that it sees the ranks' last words.
+  std::vector<std::unique_ptr<Process>> set_aside_;
+};
+
+}  // namespace landfall::launch

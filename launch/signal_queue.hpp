@@ -1,0 +1,29 @@
+#pragma once
+
+#include <chrono>
+#include <csignal>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "landfall/types.hpp"
+
+namespace landfall::launch {
+
+/// Catches signals, on whichever thread they land, for as long as it lives. One at a time.
+class SignalQueue {
+ public:
+  explicit SignalQueue(const std::vector<int>& signal_numbers);
+  SignalQueue(const SignalQueue&) = delete;
+  SignalQueue& operator=(const SignalQueue&) = delete;
+  ~SignalQueue();
+
+  /// The signals that have come, waiting for one until about `deadline` at the latest.
+  std::vector<int> take(std::optional<Clock::time_point> deadline);
+
+ private:
+  int read_end_;
+  std::map<int, struct sigaction> previous_;
+};
+
+}  // namespace landfall::launch

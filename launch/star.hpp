@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "landfall/types.hpp"
+#include "launch/guardian.hpp"
+#include "launch/process.hpp"
+
+namespace landfall::launch {
+
+/// A network namespace for each rank, joined to one bridge by a veth pair with a token bucket on
+/// both ends. It all lives in a user namespace, so it needs no privilege and touches nothing of the
+/// host's. A stopped process keeps it in being.
+class Star {
+ public:
+  static constexpr const char* interface = "star0";
+
+  /// A rate of 0 leaves the links unshaped.
+  Star(Rank ranks, std::uint64_t bits_per_second, const Guardian& guardian);
+
+  static std::string address(Rank rank);
+  [[nodiscard]] Command on_rank(Rank rank, const Command& command) const;
+  [[nodiscard]] Command on_switch(const Command& command) const;
+
+  void set_cut(const std::vector<Rank>& from, const std::vector<Rank>& to, bool cut);
+
+ private:
+  void build_switch(std::uint64_t bits_per_second) const;
+  void build_rank(Rank rank, std::uint64_t bits_per_second) const;
+  [[nodiscard]] Command enter(const std::string& network, const Command& command) const;
+
+  Rank ranks_;
+  Process holder_;
+  std::vector<std::set<Rank>> cuts_;  ///< For each sender, the ranks that it cannot reach.
+};
+
+}  // namespace landfall::launch

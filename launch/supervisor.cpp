@@ -1,0 +1,132 @@
+#include "launch/supervisor.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "launch/signal_queue.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Every rank hears of a failure within this time, and may want to say so or save its work.
+constexpr auto time_to_report = 10s;
+constexpr auto time_to_terminate = 2s;
+/// The ranks that fail after these most likely do so because of them.
+constexpr unsigned failures_named = 8;
+
+void say(const std::string& message) { print_whole(stderr, "landfall: " + message + '\n'); }
+
+class Supervisor {
+ public:
+  Supervisor(RankSet& ranks, unsigned restarts) : ranks_(ranks), restarts_(restarts) {
+    for (Rank rank = 0; rank < ranks.size(); ++rank) {
+      if (ranks.started(rank)) live_.insert(rank);
+    }
+  }
+
+  int run() {
+    for (collect_exits(); !live_.empty(); collect_exits()) {
+      if (phase_ == Phase::reporting && only_stopped_ranks_remain()) escalate();
+      for (const int number : signals_.take(deadline_)) handle_signal(number);
+      if (deadline_ && Clock::now() >= *deadline_) escalate();
+    }
+    if (failures_ > failures_named) {
+      say(fmt::format("{} more ranks failed", failures_ - failures_named));
+    }
+    return exit_code_;
+  }
+
+ private:
+  enum class Phase : std::uint8_t { running, reporting, terminating, killing };
+
+  void collect_exits() {
+    std::vector<std::pair<Rank, Exit>> ended;
+    for (const Rank rank : live_) {
+      if (const auto exit = ranks_.process(rank).wait_for(0ms)) ended.emplace_back(rank, *exit);
+    }
+    // Of ranks found dead together, one that a signal ended is the likelier cause.
+    std::ranges::stable_partition(ended, [](const auto& end) { return end.second.signal != 0; });
+    for (const auto& [rank, exit] : ended) handle_exit(rank, exit);
+  }
+
+  void handle_exit(Rank rank, const Exit& exit) {
+    if (!exit.ok() && phase_ == Phase::running && restarts_ > 0) {
+      say(fmt::format("rank {} {}; restarting it ({} restarts left)", rank, exit.describe(),
+                      --restarts_));
+      ranks_.restart(rank);
+      return;
+    }
+    live_.erase(rank);
+    if (exit.ok()) return;
+    if (exit_code_ == 0) exit_code_ = exit.code;
+    const bool our_doing = interrupted_ || phase_ > Phase::reporting;
+    if (!our_doing && ++failures_ <= failures_named) {
+      say(fmt::format("rank {} {}", rank, exit.describe()));
+    }
+    if (phase_ == Phase::running) escalate();
+  }
+
+  void handle_signal(int number) {
+    switch (number) {
+      case SIGCHLD:
+        break;
+      case SIGUSR1:
+      case SIGUSR2:
+        ranks_.pass_on(number);
+        break;
+      case SIGTSTP:
+        ranks_.signal_all(SIGSTOP);
+        std::raise(SIGSTOP);
+        ranks_.signal_all(SIGCONT);
+        break;
+      default:
+        ranks_.pass_on(number);
+        ranks_.signal_all(SIGCONT);
+        if (std::exchange(interrupted_, true) || phase_ == Phase::running) escalate();
+    }
+  }
+
+  /// Moves one step toward the end of the job.
+  void escalate() {
+    if (phase_ == Phase::running) {
+      phase_ = Phase::reporting;
+      deadline_ = Clock::now() + time_to_report;
+    } else if (phase_ == Phase::reporting) {
+      phase_ = Phase::terminating;
+      deadline_ = Clock::now() + time_to_terminate;
+      say(live_.size() == 1 ? fmt::format("ending rank {}", *live_.begin())
+                            : fmt::format("ending the {} ranks that remain", live_.size()));
+      ranks_.pass_on(SIGTERM);
+      ranks_.signal_all(SIGCONT);
+    } else {
+      phase_ = Phase::killing;
+      deadline_.reset();
+      ranks_.signal_all(SIGKILL);
+    }
+  }
+
+  [[nodiscard]] bool only_stopped_ranks_remain() const {
+    return std::ranges::all_of(live_, [&](Rank rank) { return ranks_.process(rank).stopped(); });
+  }
+
+  SignalQueue signals_{{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2}};
+  RankSet& ranks_;
+  unsigned restarts_;
+  std::set<Rank> live_;
+  Phase phase_ = Phase::running;
+  std::optional<Clock::time_point> deadline_;
+  bool interrupted_ = false;
+  unsigned failures_ = 0;
+  int exit_code_ = 0;
+};
+
+}  // namespace
+
+int supervise(RankSet& ranks, unsigned restarts) { return Supervisor(ranks, restarts).run(); }
+
+}  // namespace landfall::launch

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cerrno>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+#include <string>
+#include <system_error>
+
+namespace landfall::launch {
+
+/// Passes on the result of a system call, or throws "cannot `action`: the cause".
+template <typename Result>
+Result checked(Result result, const char* action) {
+  if (result < 0) {
+    const int cause = errno;
+    throw std::system_error(cause, std::generic_category(), std::string("cannot ") + action);
+  }
+  return result;
+}
+
+/// Empty for a file that is not there.
+inline std::string contents_of(const std::filesystem::path& file) {
+  std::ostringstream text;
+  text << std::ifstream(file, std::ios::binary).rdbuf();
+  return std::move(text).str();
+}
+
+}  // namespace landfall::launch
