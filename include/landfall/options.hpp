@@ -30,6 +30,7 @@ struct LANDFALL_API Options {
   Exchange exchange{};
   std::string job_dir{};
   std::string hosts_file{};
+  std::string host_list{};  ///< The text of a hosts file, in place of one.
   std::string secret_file{};
   std::string interface {};      ///< A name, address or subnet. Empty: one that reaches the peers.
   std::uint16_t first_port = 0;  ///< With `last_port`, the range to listen in. 0: no constraint.

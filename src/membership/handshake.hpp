@@ -1,0 +1,79 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "wire/handshake.hpp"
+
+namespace landfall::membership {
+
+/// A greeting or an answer, with the report that follows it.
+struct Letter {
+  wire::Greeting greeting{};
+  std::string report{};
+
+  template <wire::Packed T>
+  void enclose(const std::vector<T>& items) {
+    report.assign(reinterpret_cast<const char*>(items.data()), items.size() * sizeof(T));
+  }
+
+  template <wire::Packed T>
+  [[nodiscard]] std::vector<T> enclosed() const {
+    std::vector<T> items(report.size() / sizeof(T));
+    report.copy(reinterpret_cast<char*>(items.data()), items.size() * sizeof(T));
+    return items;
+  }
+};
+
+using Answerer = std::function<Letter(const wire::Greeting&)>;
+
+/// One side of a connection that carries a letter each way, without the socket.
+///
+/// Write `output` and call `wrote`; read into `input` and call `read`; until `finished`. The
+/// dialler's report goes last, and only if it is `accepted`, so nobody closes on unread bytes.
+class Handshake {
+ public:
+  enum class Stage : std::uint8_t { challenge, greeting, report, done, failed };
+
+  /// The dialler's side.
+  Handshake(const wire::Secret& secret, const wire::Nonce& nonce, Letter letter);
+  /// The acceptor's side. `answerer` sees only correctly signed greetings.
+  Handshake(const wire::Secret& secret, const wire::Nonce& nonce, Answerer answerer);
+
+  [[nodiscard]] std::span<const std::byte> output() const;
+  void wrote(std::size_t bytes) { written_bytes_ += bytes; }
+  [[nodiscard]] std::span<std::byte> input();
+  void read(std::size_t bytes);
+
+  /// What it waits to read.
+  [[nodiscard]] Stage stage() const { return stage_; }
+  [[nodiscard]] bool finished() const { return stage_ == Stage::done && output().empty(); }
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+  [[nodiscard]] Letter& received() { return received_; }
+
+ private:
+  void handle_challenge();
+  void handle_greeting();
+  void handle_report();
+  void send_greeting(const wire::Nonce& their_nonce);
+  void send(std::span<const std::byte> bytes);
+  void fail(std::string problem);
+
+  wire::Secret secret_;
+  wire::Nonce nonce_;
+  Answerer answerer_;  // Empty in the dialler.
+  Stage stage_;
+  wire::Challenge challenge_{};
+  Letter mine_;
+  Letter received_;
+  std::size_t read_bytes_ = 0;
+  std::vector<std::byte> output_;
+  std::size_t written_bytes_ = 0;
+  std::string problem_;
+};
+
+}  // namespace landfall::membership

@@ -1,0 +1,108 @@
+#include "membership/rejoin.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "membership/failure.hpp"
+#include "membership/secret.hpp"
+
+namespace landfall::membership {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::Purpose;
+using wire::Verdict;
+
+/// Other ranks, spread evenly, so that a dead rack cannot hide the rest of the job.
+std::vector<Rank> sample_of_others(Rank rank, Rank size, Rank most) {
+  const std::uint64_t others = size - 1;
+  const std::uint64_t count = std::min<std::uint64_t>(others, most);
+  std::vector<Rank> ranks;
+  for (std::uint64_t i = 0; i < count; ++i) {
+    ranks.push_back(static_cast<Rank>((rank + 1 + i * others / count) % size));
+  }
+  return ranks;
+}
+
+void serve_for(Switchboard& switchboard, Clock::duration duration) {
+  const auto deadline = Clock::now() + duration;
+  while (Clock::now() < deadline) switchboard.wait(deadline);
+}
+
+/// Fences at every rank, and again at each that turns out to have a newer process. Returns the
+/// generation to beat if some rank knows a rival for this one's place.
+std::optional<std::uint32_t> fence_everywhere(Newcomer& me, Roster& roster) {
+  std::optional<std::uint32_t> rival;
+  const auto handle = [&](const Outcome& outcome) {
+    if (outcome.result != Result::answered) return;
+    const wire::Greeting& answer = outcome.letter.greeting;
+    me.note_replacement(answer.sender);
+    for (const auto& member : outcome.letter.enclosed<wire::Member>()) me.note_replacement(member);
+    if (outcome.is(Verdict::replaced)) {
+      rival = std::max({rival.value_or(0), answer.known_generation, me.self.generation});
+    }
+  };
+  std::vector<std::optional<std::uint32_t>> fenced_generation(roster.size());
+  do {
+    me.apply_replacements(roster);
+    for (Rank rank = 0; rank < roster.size(); ++rank) {
+      if (rank == me.self.rank || fenced_generation[rank] == roster[rank].generation) continue;
+      fenced_generation[rank] = roster[rank].generation;
+      me.switchboard.call({roster[rank].endpoint}, me.letter(Purpose::fence, rank), call_timeout,
+                          handle);
+    }
+    if (!me.switchboard.has_calls()) break;
+    me.switchboard.wait(Clock::time_point::max());
+  } while (!rival);
+  me.switchboard.abandon_calls();
+  return rival;
+}
+
+}  // namespace
+
+Roster find_running_job(Newcomer& me, std::string_view otherwise) {
+  std::optional<Roster> roster;
+  std::string problem = "it has no other rank";
+  bool is_worth_waiting = true;
+  const auto handle = [&](const Outcome& outcome) {
+    is_worth_waiting |= outcome.result == Result::silent || outcome.is(Verdict::joining);
+    problem = outcome.result == Result::answered ? "they are starting or closing" : outcome.problem;
+    if (roster || !outcome.is(Verdict::running)) return;
+    roster = me.roster_in(outcome.letter);
+    me.settle_by(outcome);
+  };
+  const auto ask = [&](Rank most, Clock::time_point until) {
+    for (const Rank rank : sample_of_others(me.self.rank, me.options.size, most)) {
+      me.call(me.letter(Purpose::join, rank), handle);
+    }
+    while (!roster && me.switchboard.has_calls() && Clock::now() < until) {
+      me.switchboard.wait(until);
+    }
+    me.switchboard.abandon_calls();
+  };
+
+  const auto deadline = std::min(me.deadline, Clock::now() + me.options.peer_timeout);
+  ask(4, Clock::now() + 100ms);
+  while (!roster && std::exchange(is_worth_waiting, false)) {
+    ask(128, me.deadline);
+    if (roster || Clock::now() >= deadline) break;
+    if (is_worth_waiting) serve_for(me.switchboard, 200ms);
+  }
+  if (!roster) give_up("{}: no rank of a running job answers ({})", otherwise, problem);
+  return std::move(*roster);
+}
+
+void take_over(Newcomer& me, Roster& roster) {
+  me.self.generation = roster[me.self.rank].generation + 1;
+  while (const auto rival = fence_everywhere(me, roster)) {
+    if (Clock::now() >= me.deadline) {
+      give_up("other processes keep claiming rank {}: start only one", me.self.rank);
+    }
+    // Two that claim one rank at once would otherwise outbid each other for ever.
+    serve_for(me.switchboard, random_value<std::uint8_t>() * 1ms);
+    me.self.generation = *rival + 1;
+  }
+  roster[me.self.rank] = me.self;
+}
+
+}  // namespace landfall::membership

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <string_view>
+
+#include "membership/newcomer.hpp"
+
+namespace landfall::membership {
+
+/// The roster of a job that must be running already. If no rank of it answers, throws with
+/// `otherwise` as the cause.
+Roster find_running_job(Newcomer& me, std::string_view otherwise);
+
+/// Puts this process in its rank's place, in `roster` and at every rank that can be reached.
+void take_over(Newcomer& me, Roster& roster);
+
+}  // namespace landfall::membership
