@@ -23,6 +23,7 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 add_subdirectory(src)
+add_subdirectory(adapters)
 
 if(LANDFALL_BUILD_TOOLS)
   add_subdirectory(launch)

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <oneapi/tbb/flow_graph.h>
+
+#include <utility>
+
+#include "landfall/channel.hpp"
+
+namespace landfall::onetbb {
+
+/// A callback that puts its completion out of an `async_node`. From this call until then, the
+/// graph's `wait_for_all` waits for it. Give it to exactly one operation.
+template <typename Gateway>
+Callback put_into(Gateway& gateway) {
+  gateway.reserve_wait();
+  return [&gateway](const Completion& done) {
+    gateway.try_put(done);
+    gateway.release_wait();
+  };
+}
+
+struct Send {
+  Rank destination = 0;
+  Tag tag = 0;
+  ConstBuffer block{};
+  PostOptions options{};
+
+  void post(const Channel& channel, Callback callback) const {
+    channel.send(destination, tag, block, std::move(callback), options);
+  }
+};
+
+struct Receive {
+  Sources sources = Sources::any();
+  Tag tag = 0;
+  MutableBuffer buffer{};
+  PostOptions options{};
+
+  void post(const Channel& channel, Callback callback) const {
+    channel.receive(sources, tag, buffer, std::move(callback), options);
+  }
+};
+
+/// Takes requests in and puts their completions out, failed ones included. It posts in the order
+/// of its input, and a pending request occupies no worker. Like any `async_node` it buffers no
+/// output, so its successors must accept every message.
+template <typename Request>
+class TransferNode : public tbb::flow::async_node<Request, Completion> {
+ public:
+  TransferNode(tbb::flow::graph& graph, const Channel& channel)
+      : tbb::flow::async_node<Request, Completion>(
+            graph, tbb::flow::serial, [channel](const Request& request, auto& gateway) noexcept {
+              request.post(channel, put_into(gateway));
+            }) {}
+};
+
+using SendNode = TransferNode<Send>;
+using ReceiveNode = TransferNode<Receive>;
+
+}  // namespace landfall::onetbb
