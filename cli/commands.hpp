@@ -13,5 +13,6 @@ inline void exit_with(int code) {
 }
 
 void add_run_command(CLI::App& app, std::span<char*> words);
+void add_status_command(CLI::App& app);
 
 }  // namespace landfall::cli

@@ -9,6 +9,7 @@
 
 #include "landfall/hosts.hpp"
 #include "landfall/options.hpp"
+#include "landfall/status.hpp"
 #include "membership/check_options.hpp"
 #include "membership/failure.hpp"
 #include "membership/node_list.hpp"
@@ -121,6 +122,17 @@ void read_slurm_hosts(Options& options) {
   }
 }
 
+Options read_whereabouts() {
+  Options options;
+  read({"LANDFALL_JOB_DIR"}, options.job_dir);
+  read({"LANDFALL_HOSTS"}, options.hosts_file);
+  read({"LANDFALL_HOST_LIST"}, options.host_list);
+  read({"LANDFALL_SECRET_FILE"}, options.secret_file);
+  read_ports(options);
+  read_slurm_hosts(options);
+  return options;
+}
+
 /// Inside a Slurm allocation, mpirun's ranks inherit Slurm's variables from their daemons. So
 /// mpirun's come first.
 void read_place(Options& options) {
@@ -146,17 +158,17 @@ void read_place(Options& options) {
 }  // namespace
 }  // namespace membership
 
+Options job_from_environment() {
+  Options options = membership::read_whereabouts();
+  membership::read({"LANDFALL_SIZE"}, options.size);
+  return options;
+}
+
 Options Options::from_environment() {
   using namespace membership;
-  Options options;
-  read({"LANDFALL_JOB_DIR"}, options.job_dir);
-  read({"LANDFALL_HOSTS"}, options.hosts_file);
-  read({"LANDFALL_HOST_LIST"}, options.host_list);
-  read({"LANDFALL_SECRET_FILE"}, options.secret_file);
-  read({"LANDFALL_INTERFACE"}, options.interface);
-  read_ports(options);
-  read_slurm_hosts(options);
+  Options options = read_whereabouts();
   read_place(options);
+  read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_JOIN_TIMEOUT"}, options.join_timeout);
   read({"LANDFALL_PEER_TIMEOUT"}, options.peer_timeout);
   read({"LANDFALL_WARN_AFTER"}, options.warn_after);

@@ -72,6 +72,12 @@ Address Interfaces::choose(const std::string& wanted) const {
          quote(wanted), fmt::join(present, ", "));
 }
 
+Endpoints Interfaces::foreign_first(Endpoints endpoints) const {
+  std::ranges::stable_partition(
+      endpoints, [this](const wire::Endpoint& endpoint) { return !owns(endpoint.address); });
+  return endpoints;
+}
+
 bool Interfaces::owns(const Address& address) const {
   return is_loopback(address) || std::ranges::count(entries_, address, &Entry::address) > 0;
 }

@@ -18,6 +18,9 @@ class Interfaces {
   /// The best one that `wanted` names, as `Options::interface` does. Throws if there is none.
   [[nodiscard]] Address choose(const std::string& wanted) const;
 
+  /// Puts this host's own addresses last: another host can share one, but is not reached by it.
+  [[nodiscard]] Endpoints foreign_first(Endpoints endpoints) const;
+
   [[nodiscard]] bool owns(const Address& address) const;
   [[nodiscard]] bool has_ipv6() const;
   /// The same in all processes that have the same addresses.

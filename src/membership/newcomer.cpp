@@ -1,6 +1,5 @@
 #include "membership/newcomer.hpp"
 
-#include <algorithm>
 #include <utility>
 
 namespace landfall::membership {
@@ -42,7 +41,7 @@ void Newcomer::call(Letter letter, const CallHandler& handler) {
     Outcome unlisted{Result::unlisted, listing.problem};
     return handler(unlisted);
   }
-  switchboard.call(foreign_first(std::move(listing.endpoints), interfaces), std::move(letter),
+  switchboard.call(interfaces.foreign_first(std::move(listing.endpoints)), std::move(letter),
                    call_timeout, handler);
 }
 
@@ -61,13 +60,6 @@ void Newcomer::settle_by(const Outcome& outcome) {
   } else if (interfaces.owns(theirs)) {
     self.endpoint.address = theirs;
   }
-}
-
-Endpoints foreign_first(Endpoints endpoints, const Interfaces& interfaces) {
-  std::ranges::stable_partition(endpoints, [&](const wire::Endpoint& endpoint) {
-    return !interfaces.owns(endpoint.address);
-  });
-  return endpoints;
 }
 
 }  // namespace landfall::membership

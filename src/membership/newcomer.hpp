@@ -48,7 +48,4 @@ struct Newcomer {
   void settle_by(const Outcome& outcome);
 };
 
-/// Puts this host's own addresses last: another host can share one, but is not reached by it.
-Endpoints foreign_first(Endpoints endpoints, const Interfaces& interfaces);
-
 }  // namespace landfall::membership

@@ -1,0 +1,68 @@
+#include <fmt/format.h>
+
+#include <memory>
+#include <optional>
+#include <stdexcept>
+
+#include "cli/commands.hpp"
+#include "cli/status/render.hpp"
+
+namespace landfall::cli {
+namespace {
+
+struct Request {
+  std::string job_dir;
+  std::optional<Rank> rank;
+  double timeout_s = 2;
+  bool all = false;
+  bool json = false;
+};
+
+void show_status(const Request& request) {
+  constexpr std::size_t rows_on_a_screen = 16;
+  Options job = job_from_environment();
+  if (!request.job_dir.empty()) {
+    job.job_dir = request.job_dir;
+    job.hosts_file.clear();
+  }
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+      std::chrono::duration<double>(request.timeout_s));
+  const status::Picture picture(ask_status(job, timeout));
+  if (request.rank >= picture.size()) {
+    throw std::invalid_argument(fmt::format("--rank must be under {}", picture.size()));
+  }
+  const bool is_there = !picture.in_state(RankStatus::State::silent).all();
+  const auto findings = status::diagnose(picture);
+  if (request.json) {
+    fmt::print(
+        "{}\n",
+        as_json(picture, findings).dump(-1, ' ', false, status::Json::error_handler_t::replace));
+  } else if (is_there) {
+    fmt::print("{}", request.rank ? describe_rank(picture, *request.rank)
+                                  : summarize(picture, findings,
+                                              request.all ? picture.size() : rows_on_a_screen));
+  }
+  if (!is_there) {
+    throw std::runtime_error(
+        fmt::format("no rank answers: the job has ended, or is out of reach from here (rank 0: {})",
+                    picture.answer(0).problem));
+  }
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  const auto request = std::make_shared<Request>();
+  CLI::App* command = app.add_subcommand("status", "Show what each rank of a job is waiting for");
+  command->add_option("JOB_DIR", request->job_dir,
+                      "The job's folder (default: LANDFALL_HOSTS, or LANDFALL_JOB_DIR)");
+  auto* json = command->add_flag("--json", request->json, "Print one JSON object");
+  command->add_flag("--all", request->all, "List every rank");
+  command->add_option("--rank", request->rank, "Show one rank in full")->excludes(json);
+  command->add_option("--timeout", request->timeout_s, "Seconds to wait for a rank")
+      ->check(CLI::Range(0.01, 3600.0))
+      ->capture_default_str();
+  command->callback([request] { show_status(*request); });
+}
+
+}  // namespace landfall::cli

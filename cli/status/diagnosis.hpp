@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "cli/status/picture.hpp"
+
+namespace landfall::cli::status {
+
+/// Ranks at which chains of waiting end.
+struct Finding {
+  enum class Kind : std::uint8_t {
+    silent,   ///< They do not answer.
+    absent,   ///< They have not come, and the others are still joining.
+    joining,  ///< They are inside `join`, while the job runs.
+    idle,     ///< They are awaited, and wait for nobody: their programs have yet to post.
+    circle,   ///< Each waits for the next, and the last for the first.
+  };
+
+  Kind kind;
+  std::vector<Rank> ranks;  ///< The most awaited first. A circle is in its own order.
+  RankSet held_up;          ///< The other ranks that wait for them, directly or not.
+};
+
+/// The likeliest cause first.
+std::vector<Finding> diagnose(const Picture& picture);
+
+}  // namespace landfall::cli::status

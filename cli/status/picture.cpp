@@ -1,0 +1,69 @@
+#include "cli/status/picture.hpp"
+
+#include <array>
+#include <utility>
+
+namespace landfall::cli::status {
+
+Picture::Picture(std::vector<RankStatus> answers)
+    : answers_(std::move(answers)),
+      reports_(size()),
+      awaited_(size(), RankSet(size())),
+      waiters_(size(), RankSet(size())),
+      left_(size()) {
+  for (const Rank rank : members_of(in_state(RankStatus::State::running))) {
+    reports_[rank] = Json::parse(answers_[rank].report);
+    left_ |= ranks_in(reports_[rank].at("left"));
+    awaited_[rank] = find_awaited(rank);
+    for (const Rank peer : members_of(awaited_[rank])) waiters_[peer].set(rank);
+  }
+  left_ &= in_state(RankStatus::State::silent);
+}
+
+RankSet Picture::find_awaited(Rank rank) const {
+  const Json& report = reports_[rank];
+  RankSet awaited = ranks_in(report.at("sending_to")) | ranks_in(report.at("receiving_from"));
+  bool takes_any = false;
+  for (const Json& operation : report.at("oldest")) {
+    awaited |= ranks_in(operation.at("peers"));
+    takes_any |= operation.at("peers").empty();
+  }
+  // A receive from any rank says little, so it counts only if nothing says more.
+  if (takes_any && awaited.none()) awaited.set().reset(rank);
+  return awaited;
+}
+
+std::string Picture::state_name(Rank rank) const {
+  constexpr std::array names{"running", "joining", "closing", "silent"};
+  return left_[rank] ? "left" : names.at(static_cast<std::size_t>(answers_[rank].state));
+}
+
+RankSet Picture::in_state(RankStatus::State state) const {
+  RankSet ranks(size());
+  for (Rank rank = 0; rank < size(); ++rank) ranks[rank] = answers_[rank].state == state;
+  return ranks;
+}
+
+std::chrono::milliseconds Picture::longest_wait(Rank rank) const {
+  if (reports_[rank].is_null() || reports_[rank].at("oldest").empty()) return {};
+  return std::chrono::milliseconds(reports_[rank].at("oldest").front().at("age_ms"));
+}
+
+RankSet Picture::ranks_in(const Json& ranges) const {
+  RankSet ranks(size());
+  for (const Json& range : ranges) {
+    const Rank last = range.at(1);
+    for (Rank rank = range.at(0); rank <= last && rank < size(); ++rank) ranks.set(rank);
+  }
+  return ranks;
+}
+
+std::vector<Rank> members_of(const RankSet& set) {
+  std::vector<Rank> ranks;
+  for (auto bit = set.find_first(); bit != RankSet::npos; bit = set.find_next(bit)) {
+    ranks.push_back(static_cast<Rank>(bit));
+  }
+  return ranks;
+}
+
+}  // namespace landfall::cli::status

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <boost/dynamic_bitset.hpp>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "landfall/status.hpp"
+
+namespace landfall::cli::status {
+
+using Json = nlohmann::ordered_json;
+/// One bit for each rank of the job.
+using RankSet = boost::dynamic_bitset<>;
+
+/// The answers of all ranks, and who waits for whom.
+class Picture {
+ public:
+  explicit Picture(std::vector<RankStatus> answers);
+
+  [[nodiscard]] Rank size() const { return static_cast<Rank>(answers_.size()); }
+  [[nodiscard]] const RankStatus& answer(Rank rank) const { return answers_[rank]; }
+  /// Null unless the rank is running.
+  [[nodiscard]] const Json& report(Rank rank) const { return reports_[rank]; }
+  /// "running", "joining", "closing", "silent", or "left" for a silent rank that said goodbye.
+  [[nodiscard]] std::string state_name(Rank rank) const;
+
+  [[nodiscard]] RankSet in_state(RankStatus::State state) const;
+  [[nodiscard]] const RankSet& left() const { return left_; }
+  [[nodiscard]] const RankSet& awaited_by(Rank rank) const { return awaited_[rank]; }
+  [[nodiscard]] const RankSet& waiters_for(Rank rank) const { return waiters_[rank]; }
+  /// Zero if the rank has nothing pending.
+  [[nodiscard]] std::chrono::milliseconds longest_wait(Rank rank) const;
+
+  /// Reads a report's list of ranges.
+  [[nodiscard]] RankSet ranks_in(const Json& ranges) const;
+
+ private:
+  [[nodiscard]] RankSet find_awaited(Rank rank) const;
+
+  std::vector<RankStatus> answers_;
+  std::vector<Json> reports_;
+  std::vector<RankSet> awaited_;
+  std::vector<RankSet> waiters_;
+  RankSet left_;
+};
+
+/// In rising order.
+std::vector<Rank> members_of(const RankSet& set);
+
+}  // namespace landfall::cli::status

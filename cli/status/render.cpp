@@ -1,0 +1,257 @@
+#include "cli/status/render.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <limits>
+#include <numeric>
+#include <span>
+#include <tuple>
+
+namespace landfall::cli::status {
+namespace {
+
+using Kind = Finding::Kind;
+using State = RankStatus::State;
+
+std::string list_ranks(const RankSet& ranks, std::size_t most_ranges = 8) {
+  std::vector<std::string> ranges;
+  std::size_t unlisted = ranks.count();
+  for (auto first = ranks.find_first(); first != RankSet::npos && ranges.size() < most_ranges;) {
+    auto last = first;
+    while (ranks.find_next(last) == last + 1) ++last;
+    ranges.push_back(first == last ? fmt::to_string(first) : fmt::format("{}-{}", first, last));
+    unlisted -= last - first + 1;
+    first = ranks.find_next(last);
+  }
+  if (ranges.empty()) return "-";
+  return fmt::format("{}{}", fmt::join(ranges, ","),
+                     unlisted > 0 ? fmt::format(" and {} more", unlisted) : "");
+}
+
+std::string name_ranks(const RankSet& ranks) {
+  return (ranks.count() == 1 ? "rank " : "ranks ") + list_ranks(ranks);
+}
+
+std::string size_text(double bytes) {
+  constexpr std::array units{"B", "KiB", "MiB", "GiB", "TiB"};
+  std::size_t unit = 0;
+  for (; bytes >= 1000 && unit + 1 < units.size(); ++unit) bytes /= 1024;
+  return fmt::format("{:.3g} {}", bytes, units[unit]);
+}
+
+std::string age_text(double milliseconds) {
+  const double seconds = milliseconds / 1000;
+  if (seconds < 120) return fmt::format("{:.1f} s", seconds);
+  if (seconds < 7200) return fmt::format("{:.0f} min", seconds / 60);
+  return fmt::format("{:.1f} h", seconds / 3600);
+}
+
+std::string describe_operation(const Picture& picture, const Json& operation) {
+  const RankSet peers = picture.ranks_in(operation.at("peers"));
+  const ChannelId channel = operation.at("channel");
+  const std::string label = operation.at("label");
+  std::string text =
+      fmt::format("{} {} {}, tag {}", age_text(operation.at("age_ms")),
+                  operation.at("kind") == "send" ? "send to" : "receive from",
+                  peers.none() ? "any" : list_ranks(peers, 2), operation.at("tag").get<Tag>());
+  if (channel == std::numeric_limits<ChannelId>::max()) {
+    text += " of a collective";
+  } else if (channel != 0) {
+    text += fmt::format(" on channel {}", channel);
+  }
+  if (!label.empty()) text += fmt::format(" {:?}", label);  // Escaped: it may hold anything.
+  return fmt::format("{}, {}: {}", text, size_text(operation.at("bytes")),
+                     operation.at("stage").get<std::string>());
+}
+
+std::string explain_circle(const Picture& picture, const Finding& finding) {
+  constexpr std::size_t most_shown = 12;
+  const std::span shown(finding.ranks.data(), std::min(finding.ranks.size(), most_shown));
+  const auto wait = [&](Rank rank) { return picture.longest_wait(rank); };
+  return fmt::format(
+      "Ranks wait for each other in a circle ({} -> {}{}), each for {} or more.\n"
+      "  That is a deadlock, unless one of them is still computing or data is still moving.\n",
+      fmt::join(shown, " -> "), shown.size() < finding.ranks.size() ? "... -> " : "", shown.front(),
+      age_text(static_cast<double>(wait(std::ranges::min(finding.ranks, {}, wait)).count())));
+}
+
+std::string explain(const Picture& picture, const Finding& finding) {
+  if (finding.kind == Kind::circle) return explain_circle(picture, finding);
+  constexpr std::array labels{"Not answering", "Missing from the start-up", "Still joining",
+                              "Awaited, but waiting for nobody"};
+  RankSet ranks(picture.size());
+  for (const Rank rank : finding.ranks) ranks.set(rank);
+  const Rank first = finding.ranks.front();
+  std::string text =
+      fmt::format("{}: {}", labels.at(static_cast<std::size_t>(finding.kind)), name_ranks(ranks));
+  if (finding.held_up.any()) text += ", holding up " + name_ranks(finding.held_up);
+  if (finding.kind == Kind::idle) {
+    text += fmt::format(".\n  Rank {} has yet to post what {} for: look at its program", first,
+                        name_ranks(picture.waiters_for(first)) +
+                            (picture.waiters_for(first).count() == 1 ? " waits" : " wait"));
+  } else if (finding.kind != Kind::joining) {
+    text += fmt::format(".\n  Rank {}: {}", first, picture.answer(first).problem);
+  }
+  return text + ".\n";
+}
+
+/// Links that are broken although both ends answer us.
+std::string list_broken_links(const Picture& picture) {
+  constexpr std::size_t most_lines = 5;
+  const RankSet running = picture.in_state(State::running);
+  std::string text;
+  std::size_t lines = 0;
+  for (const Rank rank : members_of(running)) {
+    const RankSet lost = picture.ranks_in(picture.report(rank).at("lost")) & running;
+    if (lost.none() || ++lines > most_lines) continue;
+    text +=
+        fmt::format("Rank {} has lost {}, which it has not readmitted.\n", rank, name_ranks(lost));
+  }
+  if (lines > most_lines) text += fmt::format("So have {} more ranks.\n", lines - most_lines);
+  return text;
+}
+
+std::string headline(const Picture& picture) {
+  std::vector<std::string> counts;
+  for (const char* name : {"running", "joining", "closing", "left", "silent"}) {
+    Rank count = 0;
+    for (Rank rank = 0; rank < picture.size(); ++rank) count += picture.state_name(rank) == name;
+    if (count > 0) counts.push_back(fmt::format("{} {}", count, name));
+  }
+  return fmt::format("{} rank{}: {}\n", picture.size(), picture.size() == 1 ? "" : "s",
+                     fmt::join(counts, ", "));
+}
+
+/// A few ranks of each finding, then those that have waited longest.
+std::vector<Rank> choose_rows(const Picture& picture, const std::vector<Finding>& findings,
+                              std::size_t most_rows) {
+  constexpr std::size_t rows_each_finding = 4;
+  RankSet is_cause(picture.size());
+  for (const Finding& finding : findings) {
+    for (std::size_t i = 0; i < std::min(finding.ranks.size(), rows_each_finding); ++i) {
+      is_cause.set(finding.ranks[i]);
+    }
+  }
+  std::vector<Rank> ranks(picture.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::stable_sort(ranks, std::greater{}, [&](Rank rank) {
+    return std::tuple(is_cause.test(rank), picture.longest_wait(rank));
+  });
+  ranks.resize(std::min(ranks.size(), most_rows));
+  std::ranges::sort(ranks);
+  return ranks;
+}
+
+using Row = std::array<std::string, 6>;
+
+Row make_row(const Picture& picture, Rank rank) {
+  const Json& report = picture.report(rank);
+  if (report.is_null()) return {fmt::to_string(rank), picture.state_name(rank), "-", "-", "-", "-"};
+  const Json& oldest = report.at("oldest");
+  const double budget_bytes = std::max(report.at("early_budget_bytes").get<double>(), 1.0);
+  return {fmt::to_string(rank),
+          picture.state_name(rank),
+          report.at("pending_operations").dump(),
+          fmt::format("{:.0f}%", 100 * report.at("early_bytes").get<double>() / budget_bytes),
+          list_ranks(picture.awaited_by(rank), 3),
+          oldest.empty() ? "-" : describe_operation(picture, oldest.front())};
+}
+
+std::string tabulate(const std::vector<Row>& rows) {
+  std::array<std::size_t, std::tuple_size_v<Row> - 1> widths{};
+  for (const Row& row : rows) {
+    for (std::size_t i = 0; i < widths.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (std::size_t i = 0; i < widths.size(); ++i)
+      text += fmt::format("{:{}}  ", row[i], widths[i]);
+    text += row.back() + '\n';
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string summarize(const Picture& picture, const std::vector<Finding>& findings,
+                      std::size_t most_rows) {
+  constexpr std::size_t most_findings = 5;
+  std::string text = headline(picture);
+  for (std::size_t i = 0; i < std::min(findings.size(), most_findings); ++i) {
+    text += explain(picture, findings[i]);
+  }
+  if (findings.size() > most_findings) {
+    text += fmt::format("There are {} more circles.\n", findings.size() - most_findings);
+  }
+  if (findings.empty()) text += "No rank is holding up another.\n";
+  text += list_broken_links(picture);
+
+  std::vector<Row> rows{{"RANK", "STATE", "PENDING", "BUDGET", "WAITS FOR", "OLDEST OPERATION"}};
+  for (const Rank rank : choose_rows(picture, findings, most_rows)) {
+    rows.push_back(make_row(picture, rank));
+  }
+  text += '\n' + tabulate(rows);
+  if (picture.size() > most_rows) {
+    text += fmt::format("{} more ranks: --all lists them, and --rank N shows one in full.\n",
+                        picture.size() - most_rows);
+  }
+  return text;
+}
+
+std::string describe_rank(const Picture& picture, Rank rank) {
+  const RankStatus& answer = picture.answer(rank);
+  std::string text =
+      fmt::format("Rank {}: {} ({})\nAwaited by: {}\n", rank, picture.state_name(rank),
+                  answer.address + answer.problem, list_ranks(picture.waiters_for(rank)));
+  const Json& report = picture.report(rank);
+  if (report.is_null()) return text;
+  const auto ranks = [&](const char* key) { return list_ranks(picture.ranks_in(report.at(key))); };
+  const auto number = [&](const char* key) { return report.at(key).dump(); };
+  text += fmt::format("Sending to: {}\nReceiving from: {}\n", ranks("sending_to"),
+                      ranks("receiving_from"));
+  text +=
+      fmt::format("Early budget: {} of {} (peak {}), held for: {}\n",
+                  size_text(report.at("early_bytes")), size_text(report.at("early_budget_bytes")),
+                  size_text(report.at("early_bytes_peak")), ranks("early_from"));
+  text += fmt::format("Sockets: {} (peak {})\nGeneration: {}\n", number("sockets"),
+                      number("sockets_peak"), number("generation"));
+  for (const Json& peer : report.at("troubled_peers")) {
+    const double unanswered_ms = peer.at("unanswered_ms");
+    text += fmt::format("Peer {} at {}: {}\n", peer.at("rank").dump(),
+                        peer.at("address").get<std::string>(),
+                        peer.at("state") == "live" ? "silent for " + age_text(unanswered_ms)
+                                                   : peer.at("state").get<std::string>());
+  }
+  text += fmt::format("Pending operations: {}\n", number("pending_operations"));
+  for (const Json& operation : report.at("oldest")) {
+    text += fmt::format("  {}\n", describe_operation(picture, operation));
+  }
+  return text;
+}
+
+Json as_json(const Picture& picture, const std::vector<Finding>& findings) {
+  constexpr std::array kinds{"silent", "absent", "joining", "idle", "circle"};
+  Json json{{"ranks", picture.size()},
+            {"silent_ranks", members_of(picture.in_state(State::silent))},
+            {"holding_up", findings.empty() ? std::vector<Rank>{} : findings.front().ranks},
+            {"findings", Json::array()},
+            {"reports", Json::array()}};
+  for (const Finding& finding : findings) {
+    json["findings"].push_back({{"kind", kinds.at(static_cast<std::size_t>(finding.kind))},
+                                {"ranks", finding.ranks},
+                                {"held_up", members_of(finding.held_up)}});
+  }
+  for (Rank rank = 0; rank < picture.size(); ++rank) {
+    const RankStatus& answer = picture.answer(rank);
+    Json entry{{"rank", rank}, {"state", picture.state_name(rank)}};
+    if (!answer.address.empty()) entry["address"] = answer.address;
+    if (!answer.problem.empty()) entry["problem"] = answer.problem;
+    if (!picture.report(rank).is_null()) entry.update(picture.report(rank));
+    json["reports"].push_back(std::move(entry));
+  }
+  return json;
+}
+
+}  // namespace landfall::cli::status

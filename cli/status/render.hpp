@@ -1,0 +1,18 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "cli/status/diagnosis.hpp"
+
+namespace landfall::cli::status {
+
+/// The findings, then a row each for the `most_rows` ranks that matter most.
+std::string summarize(const Picture& picture, const std::vector<Finding>& findings,
+                      std::size_t most_rows);
+/// All that one rank reported.
+std::string describe_rank(const Picture& picture, Rank rank);
+
+Json as_json(const Picture& picture, const std::vector<Finding>& findings);
+
+}  // namespace landfall::cli::status

@@ -1,0 +1,144 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <iterator>
+
+#include "landfall/report.hpp"
+#include "report/state_name.hpp"
+
+namespace landfall {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+struct Counter {
+  std::string_view name;
+  std::uint64_t PeerCounters::*field;
+  std::string_view help;
+};
+
+constexpr std::array counters{
+    Counter{"messages_sent_total", &PeerCounters::messages_sent,
+            "Messages that the peer confirmed."},
+    Counter{"sent_bytes_total", &PeerCounters::bytes_sent, "Payload that the peer confirmed."},
+    Counter{"messages_received_total", &PeerCounters::messages_received, "Messages received."},
+    Counter{"received_bytes_total", &PeerCounters::bytes_received, "Payload received."},
+    Counter{"failures_total", &PeerCounters::failures, "Operations that ended in an error."},
+    Counter{"connections_total", &PeerCounters::connections, "Control connections made."},
+    Counter{"corrupt_frames_total", &PeerCounters::corrupt_frames, "Frames with a bad checksum."},
+    Counter{"refusals_total", &PeerCounters::refusals, "Times that the early budget was full."},
+};
+
+/// Leaving out the rest keeps a job's series in step with its traffic, not with its size squared.
+bool has_history(const PeerSnapshot& peer) {
+  return peer.state != PeerState::live || peer.connected || peer.unanswered_for.count() > 0 ||
+         peer.pending_sends + peer.pending_receives + peer.early_bytes > 0 ||
+         std::ranges::any_of(counters,
+                             [&](const Counter& c) { return peer.counters.*c.field > 0; });
+}
+
+class Exposition {
+ public:
+  explicit Exposition(const Snapshot& snapshot) : rank_(snapshot.rank) {
+    for (const PeerSnapshot& peer : snapshot.peers) {
+      if (has_history(peer)) peers_.push_back(&peer);
+    }
+  }
+
+  void node_gauge(std::string_view name, std::uint64_t value, std::string_view help) {
+    begin(name, "gauge", help);
+    fmt::format_to(out(), "landfall_{}{{rank=\"{}\"}} {}\n", name, rank_, value);
+  }
+
+  template <typename Getter>
+  void for_peers(std::string_view name, std::string_view type, Getter get, std::string_view help) {
+    begin(name, type, help);
+    for (const PeerSnapshot* peer : peers_) sample(name, *peer, "", std::invoke(get, *peer));
+  }
+
+  void states() {
+    begin("peer_state", "gauge", "1 for the state that the peer is in.");
+    for (const PeerSnapshot* peer : peers_) {
+      sample("peer_state", *peer, fmt::format(",state=\"{}\"", report::state_name(peer->state)), 1);
+    }
+  }
+
+  void latencies() {
+    begin("send_latency_seconds", "histogram", "From posting a send to its confirmation.");
+    for (const PeerSnapshot* peer : peers_) {
+      if (peer->counters.messages_sent > 0) latency(*peer);
+    }
+  }
+
+  std::string take() { return std::move(text_); }
+
+ private:
+  void latency(const PeerSnapshot& peer) {
+    const Histogram& histogram = peer.counters.send_latency;
+    std::uint64_t count = 0;
+    for (std::size_t i = 0; i < histogram.buckets.size(); ++i) {
+      count += histogram.buckets[i];
+      const bool is_last = i + 1 == histogram.buckets.size();
+      const double bound_s = Seconds(std::chrono::microseconds(1LL << i)).count();
+      sample("send_latency_seconds_bucket", peer,
+             is_last ? ",le=\"+Inf\"" : fmt::format(",le=\"{}\"", bound_s), count);
+    }
+    sample("send_latency_seconds_sum", peer, "", Seconds(histogram.sum).count());
+    sample("send_latency_seconds_count", peer, "", count);
+  }
+
+  void begin(std::string_view name, std::string_view type, std::string_view help) {
+    fmt::format_to(out(), "# HELP landfall_{0} {1}\n# TYPE landfall_{0} {2}\n", name, help, type);
+  }
+
+  template <typename Number>
+  void sample(std::string_view name, const PeerSnapshot& peer, std::string_view more_labels,
+              Number value) {
+    fmt::format_to(out(), "landfall_{}{{rank=\"{}\",peer=\"{}\"{}}} {}\n", name, rank_, peer.rank,
+                   more_labels, value);
+  }
+
+  std::back_insert_iterator<std::string> out() { return std::back_inserter(text_); }
+
+  Rank rank_;
+  std::vector<const PeerSnapshot*> peers_;
+  std::string text_;
+};
+
+}  // namespace
+
+std::string to_prometheus(const Snapshot& snapshot) {
+  using Peer = const PeerSnapshot&;
+  Exposition page(snapshot);
+  page.node_gauge("generation", snapshot.generation, "0 at first, higher after each restart.");
+  page.node_gauge("pending_operations", snapshot.pending_operations, "Posted and not complete.");
+  page.node_gauge("early_bytes", snapshot.early_bytes, "Held for messages without a receive.");
+  page.node_gauge("early_peak_bytes", snapshot.early_bytes_peak, "The most that was held.");
+  page.node_gauge("early_budget_bytes", snapshot.early_budget_bytes, "The most that may be held.");
+  page.node_gauge("sockets", snapshot.sockets, "Open sockets.");
+  page.node_gauge("sockets_peak", snapshot.sockets_peak, "The most that were open.");
+  page.states();
+  page.for_peers(
+      "peer_connected", "gauge", [](Peer peer) { return peer.connected ? 1 : 0; },
+      "1 while a control connection is open.");
+  page.for_peers(
+      "peer_unanswered_seconds", "gauge",
+      [](Peer peer) { return Seconds(peer.unanswered_for).count(); },
+      "How long a probe has waited for its answer.");
+  page.for_peers("peer_pending_sends", "gauge", &PeerSnapshot::pending_sends, "Sends that wait.");
+  page.for_peers("peer_pending_receives", "gauge", &PeerSnapshot::pending_receives,
+                 "Receives that wait.");
+  page.for_peers("peer_early_bytes", "gauge", &PeerSnapshot::early_bytes,
+                 "The peer's share of the early bytes.");
+  for (const Counter& counter : counters) {
+    page.for_peers(
+        counter.name, "counter", [&](Peer peer) { return peer.counters.*counter.field; },
+        counter.help);
+  }
+  page.latencies();
+  return page.take();
+}
+
+}  // namespace landfall
