@@ -39,9 +39,9 @@ Scenario::Scenario(Cast cast)
                                .own_networks = cast_.own_networks});
 }
 
-Scenario::~Scenario() {
+void Scenario::finish() {
   if (!job_) return;
-  auto deadline = Clock::now() + (std::uncaught_exceptions() == 0 ? 2 * cast_.patience : 0s);
+  auto deadline = Clock::now() + (std::uncaught_exceptions() == 0 ? 2 * cast_.patience : 1s);
   for (const Rank rank : running_) {
     while (!job_->wait(rank, 200ms) && Clock::now() < deadline) {
       // The others get a moment to add their own view of it.
@@ -50,6 +50,7 @@ Scenario::~Scenario() {
     if (Clock::now() >= deadline) break;
   }
   report();
+  running_.clear();
 }
 
 void Scenario::report() {
@@ -119,12 +120,21 @@ void Scenario::meet(std::string_view name, std::uint32_t count) {
   await(name, count);
 }
 
+void Scenario::linger(std::string_view name) {
+  mark(name);
+  for (;;) pause();
+}
+
+std::chrono::duration<double> Scenario::since_fault(Clock::time_point now) const {
+  return now - marks_.last_added("fault begins");
+}
+
 testing::AssertionResult Scenario::fails_in_time(const Completion& done, ErrorCode code) const {
   if (done.error.code != code) return testing::AssertionFailure() << done;
   if (count("fault begins") == 0)
     return testing::AssertionFailure() << "before any fault: " << done;
-  const std::chrono::duration<double> delay = done.ready_at - marks_.last_added("fault begins");
-  if (delay <= 10s) return testing::AssertionSuccess();
+  const auto delay = since_fault(done.ready_at);
+  if (delay >= 0s && delay <= 10s) return testing::AssertionSuccess();
   return testing::AssertionFailure() << delay.count() << " s after the fault: " << done;
 }
 
@@ -134,22 +144,21 @@ void Scenario::inject(const std::function<void()>& fault) {
   mark("fault");
 }
 
-void Scenario::kill(Rank rank) {
-  running_.erase(rank);
+void Scenario::signal_and_wait(const std::vector<Rank>& ranks, int signal_number) {
   inject([&] {
-    job_->signal(rank, SIGKILL);
-    job_->wait(rank, patience);
+    for (const Rank rank : ranks) job_->signal(rank, signal_number);
+    for (const Rank rank : ranks) {
+      running_.erase(rank);
+      siginfo_t change{};
+      const int awaited = signal_number == SIGSTOP ? WSTOPPED | WEXITED : WEXITED;
+      waitid(P_PID, job_->pid(rank), &change, awaited | WNOWAIT);
+    }
   });
 }
 
-void Scenario::stop(Rank rank) {
-  running_.erase(rank);
-  inject([&] {
-    job_->signal(rank, SIGSTOP);
-    siginfo_t stopped{};
-    waitid(P_PID, job_->pid(rank), &stopped, WSTOPPED | WEXITED | WNOWAIT);
-  });
-}
+void Scenario::kill(const std::vector<Rank>& ranks) { signal_and_wait(ranks, SIGKILL); }
+
+void Scenario::stop(const std::vector<Rank>& ranks) { signal_and_wait(ranks, SIGSTOP); }
 
 void Scenario::cut(const std::vector<Rank>& from, const std::vector<Rank>& to) {
   inject([&] { job_->cut(from, to); });
@@ -175,10 +184,6 @@ void Scenario::restart(Rank rank, const launch::Environment& environment) {
 
 std::string Scenario::run_on(Rank rank, const launch::Command& command) {
   return launch::run_command(job_->on_rank(rank, command));
-}
-
-void linger() {
-  for (;;) pause();
 }
 
 }  // namespace landfall::test

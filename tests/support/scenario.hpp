@@ -37,8 +37,7 @@ struct Cast {
 class Scenario {
  public:
   explicit Scenario(Cast cast);
-  /// Waits for each rank that is not killed or stopped, and expects it to have passed.
-  ~Scenario();
+  ~Scenario() { finish(); }
 
   /// Runs `step` in the director only, for set-up that must come before `start`.
   void prepare(const std::function<void()>& step) const;
@@ -55,6 +54,10 @@ class Scenario {
   void await(std::string_view name, std::uint32_t count = 1);
   /// Marks `name` and waits until `count` have: a barrier that does not use the library.
   void meet(std::string_view name, std::uint32_t count);
+  /// Marks `name` and sleeps for good, in a rank that the director will kill or stop.
+  [[noreturn]] void linger(std::string_view name);
+  [[nodiscard]] std::chrono::duration<double> since_fault(
+      Clock::time_point now = Clock::now()) const;
   /// Whether it failed with `code` within 10 s of the latest fault.
   [[nodiscard]] testing::AssertionResult fails_in_time(const Completion& done,
                                                        ErrorCode code = ErrorCode::peer_lost) const;
@@ -64,12 +67,16 @@ class Scenario {
 
   // For the director. Each fault marks "fault" once it is in force.
 
-  void kill(Rank rank);
-  void stop(Rank rank);
+  void kill(Rank rank) { kill(std::vector{rank}); }
+  void kill(const std::vector<Rank>& ranks);
+  void stop(Rank rank) { stop(std::vector{rank}); }
+  void stop(const std::vector<Rank>& ranks);
   void cut(const std::vector<Rank>& from, const std::vector<Rank>& to);
   void cut_both_ways(const std::vector<Rank>& some, const std::vector<Rank>& others);
   /// Aborts every TCP connection of the rank, and leaves its listener.
   void reset_connections(Rank rank);
+  /// Any other fault.
+  void inject(const std::function<void()>& fault);
   void resume(Rank rank);
   void restart(Rank rank, const launch::Environment& environment = {});
   /// Runs a command in the rank's network and returns its output.
@@ -77,10 +84,13 @@ class Scenario {
   /// For healing, process ids, addresses and output.
   launch::LocalJob& processes() { return job_.value(); }
 
+  /// Waits for each rank that is not killed or stopped, and expects it to have passed.
+  void finish();
+
  private:
-  void inject(const std::function<void()>& fault);
   [[nodiscard]] bool a_rank_has_failed();
   void report();
+  void signal_and_wait(const std::vector<Rank>& ranks, int signal_number);
 
   Cast cast_;
   std::optional<TemporaryFolder> folder_;  // Like `job_`, only in the director.
@@ -89,8 +99,5 @@ class Scenario {
   std::optional<launch::LocalJob> job_;
   std::set<Rank> running_;
 };
-
-/// For a rank that only has to be there until the director does away with it.
-[[noreturn]] void linger();
 
 }  // namespace landfall::test

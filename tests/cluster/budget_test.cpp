@@ -1,0 +1,167 @@
+// Promise 5: a receiver that is out of room slows its senders. It neither grows nor drops data.
+
+#include <cstring>
+#include <thread>
+
+#include "tests/cluster/resources.hpp"
+#include "tests/cluster/traffic.hpp"
+
+namespace landfall::test {
+namespace {
+
+/// Messages that ranks 1 and up send to rank 0 before it posts anything, each on its own tag.
+struct Flood {
+  std::size_t messages;
+  std::size_t bytes;
+  bool reversed;
+  Rank senders = 4;
+  std::uint64_t budget_bytes = Options{}.early_budget_bytes;
+
+  [[nodiscard]] Rank sender_of(Tag each) const { return 1 + each % senders; }
+  /// Messages are overlapping windows on one block, so that each has its own contents.
+  [[nodiscard]] std::span<const std::byte> message(const Bytes& block, Tag each) const {
+    return std::span(block).subspan(each, bytes);
+  }
+};
+
+void pour(Scenario& job, const Node& node, const Flood& flood, const Bytes& block) {
+  const Tally sent(flood.messages / flood.senders);
+  for (Tag each = node.rank() - 1; each < flood.messages; each += flood.senders) {
+    node.send(0, each, flood.message(block, each), sent);
+  }
+  catch_up(node, 0);
+  job.await("receiving");
+  EXPECT_TRUE(sent.all_succeed());
+  node.close();
+}
+
+void take_all(const Node& node, const Flood& flood, const Bytes& block,
+              std::vector<Bytes>& buffers) {
+  const Inbox<std::size_t> free_buffers;
+  for (std::size_t i = 0; i < buffers.size(); ++i) free_buffers(i);
+  const Tally received(flood.messages);
+  for (std::size_t n = 0; n < flood.messages && !testing::Test::HasFailure(); ++n) {
+    const Tag each = flood.reversed ? flood.messages - 1 - n : n;
+    const std::size_t i = free_buffers.next();
+    node.receive(flood.sender_of(each), each, buffers[i],
+                 [&, i, free_buffers, received](const Completion& done) {
+                   const auto expected = flood.message(block, done.tag);
+                   EXPECT_EQ(std::memcmp(buffers[i].data(), expected.data(), flood.bytes), 0)
+                       << done;
+                   free_buffers(i);
+                   received(done);
+                 });
+  }
+  EXPECT_TRUE(received.all_succeed());
+}
+
+void run(const Flood& flood) {
+  Scenario job(
+      {.ranks = flood.senders + 1,
+       .configure = [&](Options& options) { options.early_budget_bytes = flood.budget_bytes; },
+       .patience = 250s});
+  job.start([&](Node& node) {
+    const Bytes block = pattern(flood.bytes + flood.messages);
+    if (node.rank() != 0) {
+      job.await("measured");
+      return pour(job, node, flood, block);
+    }
+    std::vector buffers(flood.bytes < 64 * kib ? 256 : 16, Bytes(flood.bytes));
+    const std::size_t before = resident_bytes();
+    job.mark("measured");
+    for (Rank sender = 1; sender <= flood.senders; ++sender) catch_up(node, sender);
+    std::this_thread::sleep_for(500ms);
+    if (!sanitized) {
+      EXPECT_LE(peak_resident_bytes(), before + flood.budget_bytes);
+    }
+    job.mark("receiving");
+    take_all(node, flood, block, buffers);
+    const Snapshot snapshot = inspect(node);
+    EXPECT_LE(snapshot.early_bytes_peak, flood.budget_bytes);
+    EXPECT_EQ(snapshot.early_bytes, 0U);
+    if (!sanitized) {
+      // By now it has also needed connections for tiles, and operations for its own receives.
+      EXPECT_LE(peak_resident_bytes(), before + flood.budget_bytes + 4 * mib);
+    }
+    node.close();
+  });
+}
+
+TEST(Flood, OfMegabyteMessages) { run({.messages = 1'000, .bytes = mib, .reversed = true}); }
+
+TEST(Flood, OfEagerMessagesInOrder) {
+  run({.messages = 10'000, .bytes = 32 * kib, .reversed = false});
+}
+
+TEST(Flood, OfEagerMessagesInReverse) {
+  run({.messages = 10'000, .bytes = 32 * kib, .reversed = true});
+}
+
+TEST(Flood, OfTinyMessagesInReverse) {
+  run({.messages = 120'000, .bytes = 8, .reversed = true, .budget_bytes = 8 * mib});
+}
+
+TEST(HeavyFlood, OfFiftyThousandMegabyteMessagesInOrder) {
+  run({.messages = 50'000, .bytes = mib, .reversed = false, .senders = 8});
+}
+
+TEST(HeavyFlood, OfFiftyThousandMegabyteMessagesInReverse) {
+  run({.messages = 50'000, .bytes = mib, .reversed = true, .senders = 8});
+}
+
+TEST(HeavyFlood, OfMillionsOfTinyMessages) {
+  SKIP_UNLESS_MACHINE_HAS(2, 2);
+  run({.messages = 3'000'000, .bytes = 8, .reversed = true, .senders = 16});
+}
+
+TEST(FullBudgets, InBothDirectionsBlockNeitherTheLastMessageNorHeartbeats) {
+  constexpr Tag messages = 2'000;
+  const auto size_of = [](Tag each) { return each % 100 == 99 ? 300 * kib : 4 * kib; };
+  Scenario job(
+      {.ranks = 2, .configure = [](Options& options) { options.early_budget_bytes = mib; }});
+  job.start([&](Node& node) {
+    const Rank peer = 1 - node.rank();
+    std::vector<Transfer> sends;
+    for (Tag i = 0; i < messages; ++i) sends.push_back(send(node, peer, i, pattern(size_of(i), i)));
+    ASSERT_TRUE(eventually([&] { return inspect(node).peers.at(peer).counters.refusals > 0; }));
+    job.meet("full", 2);
+    for (Tag i = messages; i-- > 0;) {
+      ASSERT_TRUE(receive(node, peer, i, size_of(i)).holds(size_of(i), i));
+      ASSERT_THAT(sends[i].wait(), Succeeded());
+      // Longer than the timeout, with nothing but heartbeats.
+      ASSERT_TRUE(i != messages - 2 || sends.front().stays_pending(9s));
+    }
+  });
+}
+
+TEST(FullBudgets, StayBoundedWhileWorkersAreStuck) {
+  constexpr std::size_t messages = 20'000;
+  Scenario job(
+      {.ranks = 2, .configure = [](Options& options) { options.early_budget_bytes = mib; }});
+  job.start([&](Node& node) {
+    const Tally done(messages);
+    if (node.rank() == 1) {
+      const Bytes record = pattern(4 * kib);
+      job.await("measured");
+      for (std::size_t i = 0; i < messages; ++i) node.send(0, tag, record, done);
+      job.mark("posted");
+      EXPECT_TRUE(done.all_succeed());
+      return node.close();
+    }
+    node.subscribe(tag, {.bytes = mib}, [&job, done](const Message& message) {
+      job.await("checked");
+      EXPECT_TRUE(is_pattern(message.bytes()));
+      done({});
+    });
+    const std::size_t before = resident_bytes();
+    job.mark("measured");
+    job.await("posted");
+    std::this_thread::sleep_for(1s);
+    EXPECT_TRUE(sanitized || peak_resident_bytes() < before + 4 * mib);
+    job.mark("checked");
+    EXPECT_TRUE(done.all_succeed());
+  });
+}
+
+}  // namespace
+}  // namespace landfall::test

@@ -1,0 +1,196 @@
+// Progress goes on, and nobody is taken for dead, through idleness, load, slow links and signals.
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <random>
+#include <thread>
+
+#include "tests/cluster/resources.hpp"
+#include "tests/cluster/tap.hpp"
+#include "tests/cluster/traffic.hpp"
+
+namespace landfall::test {
+namespace {
+
+/// Heartbeats follow the timeout, so none comes to cover for a lost wake-up.
+void slow_timers(Options& options) {
+  options.peer_timeout = 24h;
+  options.warn_after = 24h;
+}
+
+void spin_for(Clock::duration period) {
+  for (const auto end = Clock::now() + period; Clock::now() < end;) {
+  }
+}
+
+void ping_pong(int rallies) {
+  Scenario job({.ranks = 2, .configure = slow_timers, .patience = 280s});
+  job.start([&](Node& node) {
+    const Rank peer = 1 - node.rank();
+    std::mt19937 random(node.rank());
+    for (int stroke = 0; stroke < 2 * rallies; ++stroke) {
+      const std::size_t size = stroke % 101 == 0 ? 40 * kib : 8;
+      spin_for(1us * (random() % 30));
+      const bool serves = stroke % 2 == static_cast<int>(node.rank());
+      const auto transfer =
+          serves ? send(node, peer, tag, pattern(size, stroke)) : receive(node, peer, tag, size);
+      ASSERT_TRUE(transfer.holds(size, stroke));
+    }
+  });
+}
+
+TEST(WakeUps, AreNotLostInPingPongs) { ping_pong(10'000); }
+
+TEST(HeavyWakeUps, AreNotLostInAMillionPingPongs) { ping_pong(1'000'000); }
+
+TEST(WakeUps, AreNotLostWhenThirtyTwoThreadsPostAndIdlingIsFree) {
+  constexpr Tag threads = 32;
+  constexpr Tag each = 1'600;
+  Scenario job({.ranks = 2, .configure = slow_timers});
+  job.start([&](Node& node) {
+    const Tally done(threads * each);
+    if (node.rank() == 1) job.await("idled");
+    {
+      std::vector<std::jthread> posters;
+      for (Tag first = 0; first < threads * each; first += each) {
+        posters.emplace_back([&, first] {
+          for (Tag own = first; own < first + each; ++own) {
+            node.rank() == 0 ? node.receive(1, own, {}, done) : node.send(0, own, {}, done);
+          }
+        });
+      }
+    }
+    if (node.rank() == 0) {
+      EXPECT_EQ(inspect(node).pending_operations, threads * each);
+      EXPECT_LT(cores_used_during(2s), 0.02);
+      job.mark("idled");
+    }
+    EXPECT_TRUE(done.all_succeed());
+    EXPECT_LT(cores_used_during(1s), 0.02);
+  });
+}
+
+/// The link is so slow that the tile takes longer than `at_least`.
+void crawl(std::size_t tile_bytes, std::uint64_t bits_per_second, std::chrono::seconds at_least) {
+  Scenario job({.ranks = 2, .link_bits_per_second = bits_per_second});
+  job.start([&](Node& node) {
+    const Rank peer = 1 - node.rank();
+    const auto start = Clock::now();
+    const auto tile = node.rank() == 0 ? send(node, 1, tag + 1, pattern(tile_bytes))
+                                       : receive(node, 0, tag + 1, tile_bytes);
+    job.meet("posted", 2);
+    for (int round = 0; round < at_least / 250ms; ++round) {
+      const auto due = Clock::now();
+      trade(node, peer, {4 * kib}, round);
+      EXPECT_LT((Clock::now() - due) / 1ms, 2'000);
+      std::this_thread::sleep_until(due + 250ms);
+    }
+    EXPECT_TRUE(tile.holds(tile_bytes));
+    EXPECT_GT(tile.wait().ready_at - start, at_least);
+  });
+}
+
+TEST(SlowLink, IsNotDeadAndPassesRecords) { crawl(12 * mib, 8'000'000, 11s); }
+
+TEST(HeavySlowLink, TakesOverThirtySecondsForOneTile) { crawl(256 * mib, 64'000'000, 30s); }
+
+/// The ranks, progress threads included, share one core with eight busy threads each.
+TEST(Busy, CoresAreNotMistakenForDeath) {
+  Scenario job({.ranks = 2, .configure = [](Options&) {
+                  cpu_set_t here;
+                  CPU_ZERO(&here);
+                  CPU_SET(sched_getcpu(), &here);
+                  ASSERT_EQ(sched_setaffinity(0, sizeof here, &here), 0);
+                }});
+  job.start([&](Node& node) {
+    const Rank peer = 1 - node.rank();
+    node.watch(peer);
+    std::vector<std::jthread> hogs(8);
+    for (auto& hog : hogs) hog = std::jthread(spin_for, 9s);
+    std::this_thread::sleep_for(8s);
+    trade(node, peer, records_and_tiles);
+    EXPECT_TRUE(has_lost_nobody(node));
+  });
+}
+
+void block_a_callback(std::chrono::seconds period) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    const Rank peer = 1 - node.rank();
+    if (node.rank() == 0) {
+      node.receive(1, tag + 1, {},
+                   [period](const Completion&) { std::this_thread::sleep_for(period); });
+    } else {
+      EXPECT_THAT(send(node, 0, tag + 1, {}).wait(), Succeeded());
+    }
+    trade(node, peer, records_and_tiles);
+    trade(node, peer, records);
+    EXPECT_TRUE(has_lost_nobody(node));
+  });
+}
+
+TEST(Busy, CallbackIsNotMistakenForDeath) { block_a_callback(11s); }
+
+TEST(HeavyBusy, CallbackOfThirtySeconds) { block_a_callback(30s); }
+
+std::vector<sighandler_t> signal_dispositions() {
+  std::vector<sighandler_t> handlers;
+  for (int number = 1; number < SIGSYS; ++number) {
+    struct sigaction action {};
+    sigaction(number, nullptr, &action);
+    handlers.push_back(action.sa_handler);
+  }
+  return handlers;
+}
+
+/// Interrupts every thread of the process each millisecond, without SA_RESTART.
+std::jthread start_profiler() {
+  struct sigaction action {};
+  action.sa_handler = [](int) {};
+  sigaction(SIGPROF, &action, nullptr);
+  return std::jthread([](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+        tgkill(getpid(), std::stoi(task.path().filename()), SIGPROF);
+      }
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+}
+
+TEST(Signals, AndAReceiverThatDiesMidWriteHarmOnlyThatPeersOperations) {
+  constexpr std::size_t tile_bytes = 64 * mib;
+  std::atomic<std::size_t> received_bytes = 0;
+  Scenario job({.ranks = 3});
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    std::signal(SIGPIPE, SIG_DFL);
+    const auto profiler = start_profiler();
+    const auto dispositions = signal_dispositions();
+    const Node node = Node::join(options, queue);
+    if (node.rank() == 2) {
+      install({.received = [&](std::span<std::byte> bytes) {
+        if ((received_bytes += bytes.size()) > 4 * mib) job.linger("mid-write");
+      }});
+      receive(node, 0, tag, tile_bytes).wait();
+    }
+    std::vector<Transfer> doomed;
+    if (node.rank() == 0) {
+      doomed.push_back(send(node, 2, tag, pattern(tile_bytes)));
+      job.await("fault");
+      for (int i = 0; i < 100; ++i) doomed.push_back(send(node, 2, tag, pattern(kib)));
+    }
+    trade_until_enough(job, node, 1 - node.rank());
+    for (const auto& sent : doomed) EXPECT_TRUE(job.fails_in_time(sent));
+    EXPECT_EQ(signal_dispositions(), dispositions);
+  });
+  job.await("mid-write");
+  job.kill(2);
+  job.await("round", 40);
+  job.mark("enough");
+}
+
+}  // namespace
+}  // namespace landfall::test
