@@ -5,4 +5,4 @@ target_include_directories(landfall_runtime PUBLIC ${PROJECT_SOURCE_DIR})
 find_package(absl REQUIRED)
 target_link_libraries(landfall_runtime
   PUBLIC landfall fmt::fmt nlohmann_json::nlohmann_json
-  PRIVATE absl::flat_hash_map absl::strings)
+  PRIVATE absl::flat_hash_map absl::strings PkgConfig::isal)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -8,11 +9,20 @@
 
 namespace landfall::runtime {
 
+/// What the bound charges for each hop between ranks, besides its bytes.
+inline constexpr double hop_us = 10;
+inline constexpr std::uint64_t max_record_bytes = 4096;
+
 /// What a graph is planned for.
 struct Machine {
   Rank ranks = 1;
   std::uint32_t cores = 1;          ///< Of each rank.
   double link_bits_per_second = 0;  ///< 0: unshaped, so that bytes cost nothing in the bound.
+
+  [[nodiscard]] double link_us(std::uint64_t bytes) const {
+    return link_bits_per_second == 0 ? 0 : 8e6 * static_cast<double>(bytes) / link_bits_per_second;
+  }
+  bool operator==(const Machine&) const = default;
 };
 
 /// What holds for the whole graph on its machine. Every part carries a copy.
@@ -30,7 +40,9 @@ struct Totals {
   double link_in_seconds = 0;   ///< The busiest incoming link.
   double ideal_seconds = 0;     ///< The same scheduler over ideal links. 0: not simulated.
 
-  [[nodiscard]] double lower_bound_seconds() const;
+  [[nodiscard]] double lower_bound_seconds() const {
+    return std::max({critical_path_seconds, compute_seconds, link_out_seconds, link_in_seconds});
+  }
 };
 
 /// A task's place in one order, shared by all ranks, in which each task follows its inputs.
@@ -64,16 +76,15 @@ struct Part {
   std::vector<Task> tasks{};    ///< By position.
   std::vector<Block> blocks{};  ///< The tasks' own, then incoming ones in order of first use.
   std::vector<BlockIndex> inputs{};
-  std::vector<Send> sends{};
+  std::vector<Send> sends{};  ///< Each task's by falling priority.
 
   [[nodiscard]] bool is_incoming(BlockIndex block) const { return block >= tasks.size(); }
   [[nodiscard]] std::span<const BlockIndex> inputs_of(BlockIndex task) const {
     return {inputs.data() + (task == 0 ? 0 : tasks[task - 1].inputs_end),
             inputs.data() + tasks[task].inputs_end};
   }
-  [[nodiscard]] std::span<const Send> sends_of(BlockIndex task) const {
-    return {sends.data() + (task == 0 ? 0 : tasks[task - 1].sends_end),
-            sends.data() + tasks[task].sends_end};
+  [[nodiscard]] std::uint32_t sends_begin(BlockIndex task) const {
+    return task == 0 ? 0 : tasks[task - 1].sends_end;
   }
 };
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "runtime/graph/graph.hpp"
+#include "runtime/plan/consumers.hpp"
 #include "runtime/plan/part.hpp"
 
 namespace landfall::runtime {
@@ -19,11 +20,9 @@ class Plan {
   [[nodiscard]] Part part(Rank rank) const;
 
  private:
-  [[nodiscard]] std::span<const Row> consumers(Row row) const;
   [[nodiscard]] std::int32_t priority(Row row) const;
   void append_sends(Row row, std::vector<Part::Send>& sends) const;
 
-  void index_consumers();
   void order_tasks();
   void measure_paths();
   void measure_loads();
@@ -31,8 +30,7 @@ class Plan {
   const Graph& graph_;
   Totals totals_;
   std::vector<Rank> rank_;
-  std::vector<std::uint64_t> first_consumer_;
-  std::vector<Row> consumers_;
+  Consumers consumers_;
   std::vector<Position> position_;
   std::vector<std::vector<Row>> rows_of_rank_;  ///< By position.
   std::vector<double> tail_us_;  ///< The longest path from a task's start to the graph's end.

@@ -23,12 +23,14 @@ struct WorkerTime {
   double preempted = 0;  ///< Inside a task while another thread had the core.
   double overhead = 0;   ///< CPU between tasks: scheduling, posting and callbacks.
   double idle = 0;
+
+  WorkerTime& operator+=(const WorkerTime& other);
 };
 
 /// The outcome of a run, over all ranks.
 struct Report {
   Totals totals{};
-  std::uint32_t workers = 0;  ///< Of rank 0.
+  std::uint64_t all_workers = 0;
   std::uint64_t digest = 0;
   double seconds = 0;             ///< From all ranks ready to the last task done.
   double startup_seconds = 0;     ///< The longest that a rank took to join and get ready.

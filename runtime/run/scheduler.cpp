@@ -52,9 +52,8 @@ std::chrono::nanoseconds Scheduler::cpu_time() {
 
 /// One worker takes the whole batch, and wakes others for the tasks that it makes ready.
 void Scheduler::push(Batch batch) noexcept {
-  const bool first = callbacks_.empty();
   callbacks_.push(std::move(batch));
-  if (wake(1) == 0 && first && options_.prompt_callbacks) alert();
+  if (wake(1) == 0 && options_.prompt_callbacks) alert();
 }
 
 void Scheduler::add_tasks(TaskSource& source, std::uint32_t count) {
@@ -85,8 +84,6 @@ void Scheduler::work(unsigned worker) {
   while (!stopping_) {
     callbacks_.take().run_all();
     if (take_one(tasks_)) {
-      // This worker may have been counted on for what it now leaves behind.
-      if (has_work()) wake(1);
       source_.load(std::memory_order_relaxed)->run_most_urgent(worker);
     } else {
       sleep();

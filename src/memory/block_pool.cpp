@@ -1,0 +1,141 @@
+#include "landfall/block_pool.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <map>
+#include <mutex>
+#include <new>
+#include <set>
+#include <span>
+#include <vector>
+
+namespace landfall {
+namespace {
+
+constexpr std::size_t alignment = 64;
+constexpr std::size_t page_bytes = 4 << 10;
+constexpr std::size_t huge_page_bytes = 2 << 20;
+constexpr std::size_t max_small_bytes = 8 << 10;
+constexpr std::size_t slab_bytes = 256 << 10;
+constexpr std::size_t least_growth_bytes = 64 << 20;
+
+constexpr std::size_t round_up(std::size_t value, std::size_t unit) {
+  return (value + unit - 1) / unit * unit;
+}
+
+}  // namespace
+
+/// Small blocks come from a stack for each size, so the next one is likely still in cache. Large
+/// ones take the best fit and merge when freed, so that one size's memory can serve another.
+class BlockPool::Heap {
+ public:
+  explicit Heap(std::size_t warm_bytes) {
+    if (warm_bytes == 0) return;
+    const std::span<std::byte> region = grow(warm_bytes);
+    for (std::size_t at = 0; at < warm_bytes; at += page_bytes) region[at] = std::byte{};
+  }
+
+  ~Heap() {
+    for (const std::span<std::byte> mapping : mappings_) munmap(mapping.data(), mapping.size());
+  }
+
+  std::byte* take(std::size_t bytes) {
+    const std::lock_guard lock(mutex_);
+    if (bytes > max_small_bytes) return take_large(round_up(bytes, page_bytes));
+    bytes = round_up(bytes, alignment);
+    if (Spare*& spare = spares_[bytes / alignment]; spare != nullptr) {
+      return reinterpret_cast<std::byte*>(std::exchange(spare, spare->next));
+    }
+    if (slab_.size() < bytes) slab_ = {take_large(slab_bytes), slab_bytes};
+    return std::exchange(slab_, slab_.subspan(bytes)).data();
+  }
+
+  void give(std::byte* data, std::size_t bytes) {
+    const std::lock_guard lock(mutex_);
+    if (bytes > max_small_bytes) return give_large(data, round_up(bytes, page_bytes));
+    Spare*& spare = spares_[round_up(bytes, alignment) / alignment];
+    spare = ::new (data) Spare{spare};
+  }
+
+ private:
+  struct Spare {
+    Spare* next;
+  };
+  using Holes = std::map<std::byte*, std::size_t>;
+
+  std::byte* take_large(std::size_t bytes) {
+    if (by_size_.empty() || by_size_.rbegin()->first < bytes) grow(bytes);
+    const auto [size, data] = *by_size_.lower_bound({bytes, nullptr});
+    remove_hole(holes_.find(data));
+    if (size > bytes) add_hole(data + bytes, size - bytes);
+    return data;
+  }
+
+  void give_large(std::byte* data, std::size_t bytes) {
+    if (const auto after = holes_.find(data + bytes); after != holes_.end()) {
+      bytes += after->second;
+      remove_hole(after);
+    }
+    if (auto before = holes_.lower_bound(data); before != holes_.begin()) {
+      if (--before; before->first + before->second == data) {
+        data = before->first;
+        bytes += before->second;
+        remove_hole(before);
+      }
+    }
+    add_hole(data, bytes);
+  }
+
+  void add_hole(std::byte* data, std::size_t bytes) {
+    holes_.emplace(data, bytes);
+    by_size_.emplace(bytes, data);
+  }
+
+  void remove_hole(Holes::iterator hole) {
+    by_size_.erase({hole->second, hole->first});
+    holes_.erase(hole);
+  }
+
+  /// Maps at least `bytes`. Only the pages that get used take memory.
+  std::span<std::byte> grow(std::size_t bytes) {
+    if (bytes > max_message_bytes) throw std::bad_alloc();
+    bytes = round_up(std::max({bytes, least_growth_bytes, mapped_bytes_ / 4}), huge_page_bytes);
+    std::size_t space = bytes + huge_page_bytes;
+    void* start = mmap(nullptr, space, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (start == MAP_FAILED) throw std::bad_alloc();
+    mappings_.emplace_back(static_cast<std::byte*>(start), space);
+    mapped_bytes_ += bytes;
+
+    auto* const data = static_cast<std::byte*>(std::align(huge_page_bytes, bytes, start, space));
+    madvise(data, bytes, MADV_HUGEPAGE);
+    add_hole(data, bytes);
+    return {data, bytes};
+  }
+
+  std::mutex mutex_;
+  std::array<Spare*, max_small_bytes / alignment + 1> spares_{};
+  std::span<std::byte> slab_;
+  Holes holes_;
+  std::set<std::pair<std::size_t, std::byte*>> by_size_;
+  std::vector<std::span<std::byte>> mappings_;
+  std::size_t mapped_bytes_ = 0;
+};
+
+BlockPool::BlockPool(std::size_t warm_bytes) : heap_(std::make_unique<Heap>(warm_bytes)) {}
+
+BlockPool::~BlockPool() = default;
+
+Block BlockPool::allocate(std::size_t size_bytes) {
+  if (size_bytes > max_message_bytes) throw std::bad_alloc();
+  if (size_bytes == 0) return {};
+  return {this, heap_->take(size_bytes), size_bytes};
+}
+
+Block::~Block() {
+  if (pool_ != nullptr) pool_->heap_->give(data_, size_);
+}
+
+}  // namespace landfall
