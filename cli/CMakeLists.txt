@@ -9,6 +9,7 @@ target_include_directories(landfall_cli PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(landfall_cli PRIVATE
   landfall
   landfall_launch
+  landfall_runtime
   CLI11::CLI11
   fmt::fmt
   nlohmann_json::nlohmann_json

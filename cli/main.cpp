@@ -15,6 +15,8 @@ int dispatch(int argc, char** argv) {
   app.require_subcommand(1);
   add_run_command(app, std::span(argv, argc));
   add_status_command(app);
+  add_generate_command(app);
+  add_prepare_command(app);
 
   try {
     app.parse(argc, argv);

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <functional>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include <fmt/core.h>
@@ -41,6 +42,8 @@ class Messenger {
   }
   /// The most sockets held at once, or 0 if the system does not count them. It may block.
   [[nodiscard]] virtual std::uint32_t peak_sockets() { return 0; }
+  /// This rank's numeric address as the others reach it, or nothing. It may block.
+  [[nodiscard]] virtual std::string host() { return {}; }
 };
 
 /// Joins the job that the environment describes.

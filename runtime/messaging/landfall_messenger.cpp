@@ -35,13 +35,19 @@ void LandfallMessenger::abort(std::string_view reason) {
   node_.close();
 }
 
-std::uint32_t LandfallMessenger::peak_sockets() {
-  std::promise<std::uint32_t> promise;
-  std::future<std::uint32_t> sockets = promise.get_future();
-  node_.inspect([promise = std::move(promise)](const Snapshot& snapshot) mutable {
-    promise.set_value(snapshot.sockets_peak);
+std::string LandfallMessenger::host() {
+  const std::string address = snapshot().peers.at(rank()).address;
+  const std::string host = address.substr(0, address.rfind(':'));
+  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+}
+
+Snapshot LandfallMessenger::snapshot() const {
+  std::promise<Snapshot> promise;
+  std::future<Snapshot> future = promise.get_future();
+  node_.inspect([promise = std::move(promise)](Snapshot snapshot) mutable {
+    promise.set_value(std::move(snapshot));
   });
-  return sockets.get();
+  return future.get();
 }
 
 }  // namespace landfall::runtime

@@ -27,9 +27,12 @@ class LandfallMessenger final : public Messenger {
 
   void on_failure(std::function<void(const Error&)> handler) override;
   void abort(std::string_view reason) override;
-  [[nodiscard]] std::uint32_t peak_sockets() override;
+  [[nodiscard]] std::uint32_t peak_sockets() override { return snapshot().sockets_peak; }
+  [[nodiscard]] std::string host() override;
 
  private:
+  [[nodiscard]] Snapshot snapshot() const;
+
   Node node_;
 };
 

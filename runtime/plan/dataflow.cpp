@@ -44,7 +44,8 @@ void Dataflow::handle_task_done(BlockIndex task, Actions& actions) {
   done_[task] = true;
   while (oldest_open_ < next_task_ && done_[oldest_open_]) ++oldest_open_;
 
-  for (std::uint32_t index = part_.sends_begin(task); index < part_.tasks[task].sends_end; ++index) {
+  for (std::uint32_t index = part_.sends_begin(task); index < part_.tasks[task].sends_end;
+       ++index) {
     const Part::Send& send = part_.sends[index];
     ++sends_open_;
     sends_by_need_.push({-std::int64_t{send.needed_at}, index, task});
@@ -102,9 +103,8 @@ bool Dataflow::next_fits() const {
   if (reserved_bytes_ + bytes <= window_.memory_bytes) return true;
 
   // A rank that has run ahead of its consumers gets memory back by waiting for them.
-  const bool ahead =
-      !sends_by_need_.empty() &&
-      part_.sends[sends_by_need_.top().index].needed_at < part_.blocks[oldest_open_].position;
+  const bool ahead = !sends_by_need_.empty() && part_.sends[sends_by_need_.top().index].needed_at <
+                                                    part_.blocks[oldest_open_].position;
   if (ahead) return false;
   // Otherwise the graph itself holds the memory, and a narrower window keeps the workers busy.
   return oldest_open_ == next_task_ ||

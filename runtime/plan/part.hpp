@@ -22,7 +22,6 @@ struct Machine {
   [[nodiscard]] double link_us(std::uint64_t bytes) const {
     return link_bits_per_second == 0 ? 0 : 8e6 * static_cast<double>(bytes) / link_bits_per_second;
   }
-  bool operator==(const Machine&) const = default;
 };
 
 /// What holds for the whole graph on its machine. Every part carries a copy.
@@ -42,6 +41,13 @@ struct Totals {
 
   [[nodiscard]] double lower_bound_seconds() const {
     return std::max({critical_path_seconds, compute_seconds, link_out_seconds, link_in_seconds});
+  }
+  /// The bound carries over to another number of cores. The simulated time does not.
+  void set_cores(std::uint32_t cores) {
+    if (cores == machine.cores) return;
+    compute_seconds *= static_cast<double>(machine.cores) / cores;
+    machine.cores = cores;
+    ideal_seconds = 0;
   }
 };
 

@@ -13,7 +13,8 @@
 namespace landfall::runtime {
 namespace {
 
-static_assert(std::endian::native == std::endian::little, "parts are written as they lie in memory");
+static_assert(std::endian::native == std::endian::little,
+              "parts are written as they lie in memory");
 
 using Magic = std::array<char, 8>;
 constexpr Magic part_magic{'L', 'F', 'P', 'A', 'R', 'T', '\r', '\n'};
@@ -69,6 +70,7 @@ void write_part(const std::filesystem::path& folder, const Part& part) {
   for_each_array(part, [&](int i, const auto& array) { header.counts[i] = array.size(); });
   const std::uint64_t crc = checksum(header, part);
 
+  std::filesystem::create_directories(folder);
   const std::filesystem::path path = part_path(folder, part.rank);
   const std::string unfinished = path.string() + ".unfinished";
   std::ofstream file(unfinished, std::ios::binary);

@@ -124,8 +124,9 @@ void Plan::append_sends(Row row, std::vector<Part::Send>& sends) const {
     merged->needed_at = std::min(merged->needed_at, send->needed_at);
   }
   sends.erase(merged + 1, sends.end());
-  std::ranges::sort(sends.begin() + first, sends.end(), {},
-                    [](const Part::Send& send) { return std::pair(-send.priority, send.needed_at); });
+  std::ranges::sort(sends.begin() + first, sends.end(), {}, [](const Part::Send& send) {
+    return std::pair(-send.priority, send.needed_at);
+  });
 }
 
 Part Plan::part(Rank rank) const {

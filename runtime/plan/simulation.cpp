@@ -14,6 +14,7 @@ namespace {
 /// their number, and so the simulation's time, in bounds.
 constexpr std::uint64_t least_chunk_bytes = 32 << 10;
 constexpr std::uint64_t most_chunks = 4'000'000;
+constexpr std::int64_t record_precedence = std::int64_t{1} << 32;
 
 struct Transfer {
   Rank source;
@@ -22,7 +23,7 @@ struct Transfer {
 
 /// Bytes of one transfer that wait for a link.
 struct Burst {
-  std::int32_t priority;
+  std::int64_t priority;
   std::uint64_t sequence;
   Transfer transfer;
   std::uint64_t bytes;
@@ -105,8 +106,8 @@ class Simulation {
         host.in.busy = false;
         return serve_in(event.rank);
       case Event::Kind::arrived:
-        host.dataflow.handle_received(host.receives.extract(block(event.transfer).position).mapped(),
-                                      actions_);
+        host.dataflow.handle_received(
+            host.receives.extract(block(event.transfer).position).mapped(), actions_);
         act(event.rank);
         hosts_[event.transfer.source].dataflow.handle_sent(event.transfer.send, actions_);
         return act(event.transfer.source);
@@ -146,8 +147,10 @@ class Simulation {
       events_.push({now_us_ + hop_us, Event::Kind::arrived, route(transfer).destination, transfer});
       return;
     }
-    hosts_[transfer.source].out.queue.push(
-        {route(transfer).priority, sequence_++, transfer, block(transfer).bytes, true});
+    const std::uint64_t bytes = block(transfer).bytes;
+    const std::int64_t priority =
+        route(transfer).priority + (bytes <= max_record_bytes ? record_precedence : 0);
+    hosts_[transfer.source].out.queue.push({priority, sequence_++, transfer, bytes, true});
     serve_out(transfer.source);
   }
 

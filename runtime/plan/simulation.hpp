@@ -6,7 +6,7 @@
 namespace landfall::runtime {
 
 /// The seconds that the runner's own scheduling takes when messaging is perfect: it costs no CPU,
-/// links serve the most urgent bytes first at their full rate, and a hop takes 10 us.
+/// links carry records first and then the most urgent bytes, at full rate, and a hop takes 10 us.
 double simulate_ideal_links(const Plan& plan, const Window& window);
 
 }  // namespace landfall::runtime

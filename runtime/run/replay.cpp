@@ -112,9 +112,9 @@ class Replay {
   void agree_on_graph() {
     const Totals& mine = part_.totals;
     if (part_.rank != messenger_.rank() || mine.machine.ranks != messenger_.size()) {
-      throw std::invalid_argument(
-          fmt::format("rank {} of {} was given the part of rank {} of {}", messenger_.rank(),
-                      messenger_.size(), part_.rank, mine.machine.ranks));
+      throw std::invalid_argument(fmt::format("rank {} of {} was given the part of rank {} of {}",
+                                              messenger_.rank(), messenger_.size(), part_.rank,
+                                              mine.machine.ranks));
     }
     if (team_.broadcast(mine.fingerprint) != mine.fingerprint) {
       throw std::invalid_argument(fmt::format("ranks 0 and {} have different graphs", part_.rank));
@@ -152,7 +152,8 @@ class Replay {
         .worker_time = {.work = seconds(tally.work),
                         .overrun = seconds(tally.task_cpu - tally.work),
                         .preempted = seconds(tally.task_wall - tally.task_cpu),
-                        .overhead = seconds(after.worker_cpu - before_.worker_cpu - tally.task_cpu)},
+                        .overhead =
+                            seconds(after.worker_cpu - before_.worker_cpu - tally.task_cpu)},
         .progress_cores_mean = progress_cpu,
         .progress_cores_max = progress_cpu,
         .page_faults = after.page_faults - before_.page_faults,

@@ -23,7 +23,8 @@ std::string seconds_text(double seconds) { return duration_text(seconds * 1e6); 
 std::string size_text(std::uint64_t bytes) {
   const auto value = static_cast<double>(bytes);
   if (value < 1e6) return fmt::format("{:.1f} kB", value / 1e3);
-  return value < 1e9 ? fmt::format("{:.1f} MB", value / 1e6) : fmt::format("{:.2f} GB", value / 1e9);
+  return value < 1e9 ? fmt::format("{:.1f} MB", value / 1e6)
+                     : fmt::format("{:.2f} GB", value / 1e9);
 }
 
 double percent(double part, double whole) { return whole > 0 ? 100 * part / whole : 0; }
@@ -62,23 +63,22 @@ WorkerTime& WorkerTime::operator+=(const WorkerTime& other) {
 }
 
 nlohmann::ordered_json to_json(const Totals& totals) {
-  nlohmann::ordered_json json{
-      {"tasks", totals.tasks},
-      {"edges", totals.edges},
-      {"crossing_edges", totals.crossing_edges},
-      {"transfers", totals.transfers},
-      {"bytes", totals.bytes},
-      {"ranks", totals.machine.ranks},
-      {"cores", totals.machine.cores},
-      {"link_bits_per_second", totals.machine.link_bits_per_second},
-      {"lower_bound_seconds", totals.lower_bound_seconds()},
-      {"limited_by", limit_of(totals)},
-      {"bound_seconds",
-       {{"critical_path", totals.critical_path_seconds},
-        {"compute", totals.compute_seconds},
-        {"link_out", totals.link_out_seconds},
-        {"link_in", totals.link_in_seconds}}},
-      {"ideal_links_seconds", nullptr}};
+  nlohmann::ordered_json json{{"tasks", totals.tasks},
+                              {"edges", totals.edges},
+                              {"crossing_edges", totals.crossing_edges},
+                              {"transfers", totals.transfers},
+                              {"bytes", totals.bytes},
+                              {"ranks", totals.machine.ranks},
+                              {"cores", totals.machine.cores},
+                              {"link_bits_per_second", totals.machine.link_bits_per_second},
+                              {"lower_bound_seconds", totals.lower_bound_seconds()},
+                              {"limited_by", limit_of(totals)},
+                              {"bound_seconds",
+                               {{"critical_path", totals.critical_path_seconds},
+                                {"compute", totals.compute_seconds},
+                                {"link_out", totals.link_out_seconds},
+                                {"link_in", totals.link_in_seconds}}},
+                              {"ideal_links_seconds", nullptr}};
   if (totals.ideal_seconds > 0) json["ideal_links_seconds"] = totals.ideal_seconds;
   return json;
 }

@@ -190,8 +190,9 @@ void Runner::act(const Actions& actions) {
   for (const BlockIndex incoming : actions.receives) {
     const Part::Block& block = part_.blocks[incoming];
     allocate(incoming);
-    messenger_.receive(block.source, block.position, memory_[incoming], block.priority,
-                       [this, incoming](const Completion& done) { handle_received(incoming, done); });
+    messenger_.receive(
+        block.source, block.position, memory_[incoming], block.priority,
+        [this, incoming](const Completion& done) { handle_received(incoming, done); });
   }
 }
 

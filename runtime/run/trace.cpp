@@ -21,10 +21,9 @@ void write_trace(const std::filesystem::path& path, const Part& part,
   for (BlockIndex index = 0; index < spans.size(); ++index) {
     const Part::Block& block = part.blocks[index];
     const Span& span = spans[index];
-    const std::string details =
-        fmt::format(R"("pid":{},"ts":{:.3f},"args":{{"task":{},"bytes":{},"priority":{}}})",
-                    part.rank + 1, us(span.begin_ns - start_ns), block.task_id, block.bytes,
-                    block.priority);
+    const std::string details = fmt::format(
+        R"("pid":{},"ts":{:.3f},"args":{{"task":{},"bytes":{},"priority":{}}})", part.rank + 1,
+        us(span.begin_ns - start_ns), block.task_id, block.bytes, block.priority);
     if (!part.is_incoming(index)) {
       // Thread ids are the whole trace's, not a process's.
       const std::uint64_t thread = (std::uint64_t{part.rank} + 1) * 10'000 + span.worker;
