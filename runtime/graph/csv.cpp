@@ -29,6 +29,14 @@ std::string_view trimmed(std::string_view text) {
   return text;
 }
 
+/// A row that starts with a spreadsheet's #REF! or #### is damaged data, and must not be skipped.
+bool is_comment(const std::vector<std::string_view>& fields) {
+  const std::string_view first = fields.front();
+  if (!first.starts_with('#')) return first.starts_with("```");
+  return fields.size() == 1 ||
+         (first.size() > 1 && (first[1] == ' ' || absl::ascii_isdigit(first[1])));
+}
+
 }  // namespace
 
 std::string to_utf8(std::string bytes) {
@@ -52,7 +60,7 @@ std::string to_utf8(std::string bytes) {
 bool CsvReader::next() {
   while (at_ < text_.size()) {
     read_row();
-    if (!fields_.empty() && !fields_.front().starts_with('#')) return true;
+    if (!fields_.empty() && !is_comment(fields_)) return true;
   }
   return false;
 }
@@ -60,10 +68,10 @@ bool CsvReader::next() {
 void CsvReader::read_row() {
   line_ = next_line_++;
   fields_.clear();
-  const bool is_comment = text_[at_] == '#';
+  const bool may_be_quoted = text_[at_] != '#';
   char end = separator_;
   while (end == separator_) {
-    fields_.push_back(read_field(!is_comment));
+    fields_.push_back(read_field(may_be_quoted));
     end = at_ < text_.size() ? text_[at_++] : '\n';
   }
   if (end == '\r' && text_.substr(at_).starts_with('\n')) ++at_;

@@ -66,7 +66,7 @@ std::uint64_t read_scientific(const std::string& mantissa, const std::string& ex
 
 std::uint64_t read_formatted(std::string text, char separator) {
   if (text.empty()) throw std::invalid_argument("is empty");
-  if (text.starts_with('-') || text.starts_with("\u2212")) {
+  if ((text.size() > 1 && text.starts_with('-')) || text.starts_with("\u2212")) {
     throw std::invalid_argument("is negative");
   }
   if (text.starts_with('+')) text.erase(0, 1);
