@@ -28,6 +28,7 @@ add_subdirectory(adapters)
 if(LANDFALL_BUILD_TOOLS)
   add_subdirectory(launch)
   add_subdirectory(runtime)
+  add_subdirectory(bench)
   add_subdirectory(cli)
 endif()
 

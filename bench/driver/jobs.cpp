@@ -1,0 +1,79 @@
+#include "bench/driver/jobs.hpp"
+
+#include <algorithm>
+#include <fstream>
+#include <stdexcept>
+
+#include <fmt/format.h>
+
+#include "bench/harness/cores.hpp"
+
+namespace landfall::bench {
+namespace {
+
+using namespace std::chrono_literals;
+
+launch::Command own_command_line() {
+  launch::Command command;
+  std::ifstream file("/proc/self/cmdline");
+  for (std::string word; std::getline(file, word, '\0');) command.push_back(word);
+  command.front() = launch::this_program();
+  return command;
+}
+
+/// Throws as soon as any of the first `ranks` fails.
+void await_ranks(launch::LocalJob& job, Rank ranks, Clock::time_point deadline) {
+  for (Rank running = 0; running < ranks;) {
+    if (Clock::now() > deadline) throw std::runtime_error("the job ran past its time limit");
+    const bool ended = job.wait(running, 200ms).has_value();
+    for (Rank rank = running; rank < (ended ? running + 1 : ranks); ++rank) {
+      const auto exit = job.wait(rank);
+      if (exit && !exit->ok()) {
+        throw std::runtime_error(fmt::format("rank {} {}", rank, exit->describe()));
+      }
+    }
+    if (ended) ++running;
+  }
+}
+
+}  // namespace
+
+Figures run_local_job(const System& system, const Scenario& scenario, const Parameters& parameters,
+                      const std::vector<std::string>& options, std::chrono::seconds time_limit) {
+  const Rank ranks = std::max(parameters.ranks, parameters.active_ranks());
+  launch::LocalJob job({.ranks = ranks,
+                        .link_bits_per_second = parameters.link_bits_per_second(),
+                        .own_networks = parameters.fault == "cut",
+                        .cores_per_rank = parameters.cores});
+  const std::filesystem::path report = job.job_dir() / "figures.json";
+  launch::Command command = own_command_line();
+  command.insert(command.end(), options.begin(), options.end());
+  command.insert(command.end(), {"--report", report});
+
+  const Clock::time_point began = Clock::now();
+  if (system.launcher) {
+    launch::run_command(system.launcher(job, command, time_limit));
+  } else {
+    for (Rank rank = 0; rank < ranks; ++rank) job.start(rank, command);
+    await_ranks(job, scenario.loses_a_rank ? parameters.senders : ranks, began + time_limit);
+  }
+  const std::chrono::duration<double> lasted = Clock::now() - began;
+
+  std::ifstream file(report);
+  if (!file) throw std::runtime_error("the job ended without a result");
+  Figures figures = Figures::parse(file);
+  figures["job_seconds"] = lasted.count();
+  return figures;
+}
+
+Figures run_as_rank(const System& system, const Scenario& scenario, Parameters parameters) {
+  std::vector<unsigned> cores = allowed_cores();
+  if (system.reserved_cores > 0 && system.reserved_cores < cores.size()) {
+    cores.resize(cores.size() - system.reserved_cores);
+    confine_this_thread(cores);
+    parameters.workers = std::min<unsigned>(parameters.workers, cores.size());
+  }
+  return scenario.run_rank(system, parameters);
+}
+
+}  // namespace landfall::bench

@@ -1,0 +1,37 @@
+#include "bench/harness/cores.hpp"
+
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstdint>
+
+namespace landfall::bench {
+
+std::vector<unsigned> allowed_cores() {
+  cpu_set_t set{};
+  sched_getaffinity(0, sizeof set, &set);
+  std::vector<unsigned> cores;
+  for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &set)) cores.push_back(core);
+  }
+  return cores;
+}
+
+void confine_this_thread(std::span<const unsigned> cores) {
+  cpu_set_t set{};
+  for (const unsigned core : cores) CPU_SET(core, &set);
+  sched_setaffinity(0, sizeof set, &set);
+}
+
+void ask_for_short_slices() {
+  struct {  // The kernel's sched_attr, which the C library does not declare.
+    std::uint32_t size = 48, policy = SCHED_OTHER;
+    std::uint64_t flags = 0;
+    std::uint32_t nice = 0, priority = 0;
+    std::uint64_t slice_ns = 100'000, deadline = 0, period = 0;
+  } attributes;
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+}  // namespace landfall::bench

@@ -1,0 +1,62 @@
+#include "bench/harness/parameters.hpp"
+
+#include <CLI/CLI.hpp>
+
+#include "bench/harness/payload.hpp"
+#include "launch/link_rate.hpp"
+
+namespace landfall::bench {
+
+std::uint64_t Parameters::link_bits_per_second() const {
+  return link == "none" ? 0 : launch::parse_link_rate(link);
+}
+
+WorkerClass Parameters::scheduling_class() const {
+  return worker_class == "normal" ? WorkerClass::normal : WorkerClass::background;
+}
+
+void add_options(CLI::App& app, Parameters& p) {
+  const auto add = [&app](const char* name, auto& field, const char* help) {
+    return app.add_option(name, field, help)->take_last()->group("Parameters");
+  };
+  const auto add_size = [&add](const char* name, std::uint64_t& field, const char* help) {
+    add(name, field, help)
+        ->check(CLI::Range(std::uint64_t{sizeof(Stamp)}, std::uint64_t{4} << 30))
+        ->transform(CLI::AsSizeValue(false).description(""));
+  };
+
+  add("--senders", p.senders, "Ranks that send to rank 0")->check(CLI::Range(1, 4095));
+  add("--ranks", p.ranks, "Size of the job, if it is to hold idle ranks too")
+      ->check(CLI::Range(0, 4096));
+  add("--link", p.link, "Rate of each rank's link, such as 10gbit, or none");
+  add("--cores", p.cores, "Cores that each rank has to itself (0: ranks share all)");
+  add("--workers", p.workers, "Threads that run callbacks and post from them (0: no pool)")
+      ->check(CLI::Range(0, 1024));
+  add("--worker-class", p.worker_class, "Scheduling class of the workers")
+      ->check(CLI::IsMember({"background", "normal"}));
+  add("--busy", p.busy, "Keep every worker computing (yes or no)");
+
+  add("--seconds", p.seconds, "Length of the measurement")->check(CLI::Range(0.01, 600.0));
+  add_size("--bytes", p.bytes, "Size of each timed message, such as 64k");
+  add_size("--tile-bytes", p.tile_bytes, "Size of the tiles that load the link");
+  add("--records-per-second", p.records_per_second, "Timed messages, from all senders together")
+      ->check(CLI::Range(1.0, 1e6));
+  add("--depth", p.depth, "Receives posted, transfers in flight, early messages, or columns a core")
+      ->check(CLI::Range(0, 8'000'000));
+  add("--tags", p.tags, "A tag for each operation, or one for all")
+      ->check(CLI::IsMember({"many", "one"}));
+  add("--baseline-seconds", p.baseline_seconds, "tiles: time for the idle link and plain TCP each")
+      ->check(CLI::Range(0.0, 60.0));
+  add("--reverse", p.reverse, "early: receive in reverse tag order (yes or no)");
+  add("--fault", p.fault, "failure: what befalls the last rank")
+      ->check(CLI::IsMember({"kill", "stop", "cut"}));
+
+  add("--graph", p.graph, "graph: the benchmark graph");
+  add("--seed", p.seed, "graph: another seed than the benchmark's, for a fresh graph");
+  add("--work-us", p.work_us, "fine: one task length instead of the search");
+  add("--receives", p.receives, "graph, fine: post all receives early, in a window, or late")
+      ->check(CLI::IsMember({"early", "window", "late"}));
+  add("--bulk-sends", p.bulk_sends, "graph: cap on large sends in flight (0: none)");
+}
+
+}  // namespace landfall::bench

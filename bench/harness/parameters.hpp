@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "landfall/thread_pool.hpp"
+#include "landfall/types.hpp"
+
+namespace CLI {
+class App;
+}
+
+namespace landfall::bench {
+
+inline constexpr std::uint64_t record_bytes = 4096;
+
+/// All that describes one run. A scenario reads the fields that concern it; `add_options` says
+/// what each one means.
+struct Parameters {
+  Rank senders = 1;
+  Rank ranks = 0;
+  std::string link = "none";
+  unsigned cores = 0;
+  unsigned workers = 1;
+  std::string worker_class = "background";
+  bool busy = false;
+
+  double seconds = 1.5;
+  std::uint64_t bytes = record_bytes;
+  std::uint64_t tile_bytes = 256 << 20;
+  double records_per_second = 2000;
+  std::uint32_t depth = 0;
+  std::string tags = "many";
+  double baseline_seconds = 0.5;
+  bool reverse = false;
+  std::string fault = "kill";
+
+  std::string graph{};
+  std::uint64_t seed = 0;
+  std::uint64_t work_us = 0;
+  std::string receives = "window";
+  std::uint32_t bulk_sends = 0;
+
+  /// Rank 0 and the senders. Any further ranks of the job stay idle.
+  [[nodiscard]] Rank active_ranks() const { return senders + 1; }
+  /// 0 on an unshaped link.
+  [[nodiscard]] std::uint64_t link_bits_per_second() const;
+  [[nodiscard]] WorkerClass scheduling_class() const;
+  [[nodiscard]] bool one_tag() const { return tags == "one"; }
+};
+
+/// Where an option is given twice, the last value counts.
+void add_options(CLI::App& app, Parameters& parameters);
+
+}  // namespace landfall::bench

@@ -1,0 +1,72 @@
+#include "bench/harness/plain_tcp.hpp"
+
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
+
+namespace landfall::bench {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+constexpr std::size_t block_bytes = 256 << 10;
+/// The count starts after this share of the time, once the congestion windows have opened.
+constexpr double ramp_share = 0.2;
+
+/// An endpoint in a form that the team can pass around.
+struct Listener {
+  std::array<char, 64> host{};
+  std::uint16_t port = 0;
+};
+
+void write_for(Session& session, double seconds) {
+  const Listener listener = session.team().broadcast(Listener{});
+  asio::io_context context;
+  tcp::socket socket(context);
+  socket.connect({asio::ip::make_address(listener.host.data()), listener.port});
+  const std::vector<char> block(block_bytes);
+  const std::int64_t until_ns = session.start_together() + to_ns(seconds);
+  while (session.now_ns() < until_ns) asio::write(socket, asio::buffer(block));
+}
+
+double read_for(Session& session, double seconds) {
+  const std::string host = session.host();
+  asio::io_context context;
+  tcp::acceptor acceptor(context, {asio::ip::make_address(host), 0});
+  Listener listener{.port = acceptor.local_endpoint().port()};
+  host.copy(listener.host.data(), listener.host.size() - 1);
+  session.team().broadcast(listener);
+
+  std::atomic<std::uint64_t> bytes{0};
+  std::vector<std::jthread> readers;
+  for (Rank sender = 0; sender < session.parameters().senders; ++sender) {
+    readers.emplace_back([&bytes, socket = acceptor.accept()]() mutable {
+      std::vector<char> block(block_bytes);
+      for (boost::system::error_code ended; !ended;) {
+        bytes += socket.read_some(asio::buffer(block), ended);
+      }
+    });
+  }
+
+  const std::int64_t start_ns = session.start_together();
+  session.sleep_until(start_ns + to_ns(seconds * ramp_share));
+  const std::int64_t from_ns = session.now_ns();
+  bytes = 0;
+  session.sleep_until(start_ns + to_ns(seconds));
+  return static_cast<double>(bytes) * 8 / static_cast<double>(session.now_ns() - from_ns);
+}
+
+}  // namespace
+
+double measure_plain_tcp(Session& session, double seconds) {
+  if (session.rank() == 0) return read_for(session, seconds);
+  write_for(session, seconds);
+  return 0;
+}
+
+}  // namespace landfall::bench

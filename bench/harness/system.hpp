@@ -1,0 +1,29 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <string>
+
+#include "launch/local_job.hpp"
+#include "runtime/messenger.hpp"
+
+namespace landfall::bench {
+
+/// A messaging system under test.
+struct System {
+  std::string name;
+  runtime::MessengerFactory join;
+  /// The IP address at which other ranks reach a rank that has joined.
+  std::function<std::string(runtime::Messenger&)> host;
+  /// The system keeps this many of each rank's cores, the last ones, from the workers.
+  unsigned reserved_cores = 0;
+  /// For a system with its own launcher: the one command that starts `program` as every rank.
+  std::function<launch::Command(const launch::LocalJob&, const launch::Command& program,
+                                std::chrono::seconds time_limit)>
+      launcher{};
+};
+
+/// Landfall, with its defaults and whatever the environment sets.
+System landfall_system();
+
+}  // namespace landfall::bench

@@ -1,0 +1,77 @@
+#include <cstdlib>
+#include <iostream>
+#include <map>
+
+#include <CLI/CLI.hpp>
+
+#include "bench/driver/command.hpp"
+#include "bench/harness/cores.hpp"
+#include "bench/peers/mpi.hpp"
+#include "bench/peers/peer_messenger.hpp"
+
+namespace landfall::bench {
+namespace {
+
+void add_options(CLI::App& app, Setup& setup) {
+  const auto add = [&app](const char* name, auto& field, const char* help) {
+    return app.add_option(name, field, help)->take_last()->group("Set-up");
+  };
+  const auto flag = [&app](const char* name, bool& field, const char* help) {
+    app.add_flag(name, field, help)->group("Set-up");
+  };
+  const std::map<std::string, Wait> waits{
+      {"spin", Wait::spin}, {"nap", Wait::nap}, {"sleep", Wait::sleep}};
+
+  add("--wait", setup.wait, "An idle lane spins, naps for 30 us, or sleeps on a descriptor")
+      ->transform(CLI::CheckedTransformer(waits).description("spin|nap|sleep"));
+  add("--lanes", setup.lanes, "Sets of connections, each with a thread, that share the traffic")
+      ->check(CLI::Range(1, 16));
+  add("--record-lane", setup.record_lane_bytes,
+      "One more lane, for messages up to this size; the others then sleep unless they have a core")
+      ->transform(CLI::AsSizeValue(false).description(""));
+  add("--reserve", setup.reserve, "Lanes that get a core to themselves, and from the workers");
+  add("--chunk", setup.chunk_bytes, "Split messages over 64 KiB into pieces of this size")
+      ->transform(CLI::AsSizeValue(false).description(""));
+  add("--cap", setup.cap, "Large sends or pieces in flight on a lane, most urgent first");
+  flag("--direct", setup.direct, "Post from the caller's thread while the lane sleeps");
+  flag("--confirm", setup.confirm, "Synchronous sends (mpi, ucx)");
+  flag("--probe", setup.probe, "Match by hash after MPI_Improbe instead of posting (mpi)");
+  flag("--detect-failures", setup.detect_failures, "Turn endpoint errors into failures (ucx)");
+}
+
+System peer_system(const std::string& name, const Setup& setup) {
+  const auto join = name == "mpi" ? join_mpi : name == "ucx" ? join_ucx : join_zeromq;
+  System system{
+      .name = name,
+      .join =
+          [join, &setup](ReadyQueue& queue) {
+            return std::make_unique<PeerMessenger>(join(setup), setup, queue);
+          },
+      .host = [](runtime::Messenger& joined) { return static_cast<PeerMessenger&>(joined).host(); },
+      .reserved_cores = setup.reserve};
+  if (name == "mpi") system.launcher = mpirun;
+  return system;
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Runs a scenario of `landfall bench` on Open MPI, UCX or ZeroMQ", "landfall-peer");
+  std::string name;
+  Setup setup{.cores = allowed_cores()};
+  app.add_option("--system", name)->required()->check(CLI::IsMember({"mpi", "ucx", "zeromq"}));
+  add_options(app, setup);
+  define_command(app, [&] { return peer_system(name, setup); });
+  CLI11_PARSE(app, argc, argv);
+  return EXIT_SUCCESS;
+}
+
+}  // namespace
+}  // namespace landfall::bench
+
+int main(int argc, char** argv) {
+  try {
+    return landfall::bench::run(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "landfall-peer: " << error.what() << '\n';
+    return EXIT_FAILURE;
+  }
+}

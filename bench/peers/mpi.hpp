@@ -1,0 +1,13 @@
+#pragma once
+
+#include <chrono>
+
+#include "launch/local_job.hpp"
+
+namespace landfall::bench {
+
+/// Open MPI's own launcher, placing each rank where `job` would have: see `System::launcher`.
+launch::Command mpirun(const launch::LocalJob& job, const launch::Command& program,
+                       std::chrono::seconds time_limit);
+
+}  // namespace landfall::bench

@@ -1,0 +1,91 @@
+#include <algorithm>
+#include <numeric>
+
+#include <fmt/format.h>
+
+#include "bench/harness/flow.hpp"
+#include "bench/scenarios/scenario.hpp"
+
+namespace landfall::bench {
+namespace {
+
+/// From the common start to the arrival of the last message, with the CPU of both ends.
+Figures measure(Session& session, const FlowShape& shape) {
+  const Parameters& p = session.parameters();
+  Incast flows(session, p.senders, shape);
+  if (p.busy) session.occupy_workers();
+
+  const std::int64_t start_ns = session.start_together();
+  flows.start(start_ns + to_ns(p.seconds));
+  flows.finish();
+  const std::vector<Usage> usage = session.gather_usage();
+  if (session.rank() != 0) return {};
+
+  const double seconds = to_seconds(flows.last_message_ns() - start_ns);
+  const double messages = flows.bytes() / static_cast<double>(shape.bytes);
+  const double gigabytes = flows.bytes() / 1e9;
+  const Usage all = std::accumulate(usage.begin(), usage.end(), Usage{});
+  const double cpu_seconds = all.total - all.verifying;
+  return {{"messages_per_s", messages / seconds},
+          {"gb_per_s", gigabytes / seconds},
+          {"cpu_us_per_message", cpu_seconds * 1e6 / messages},
+          {"cpu_s_per_gb", cpu_seconds / gigabytes},
+          {"verifying_cpu_s_per_gb", all.verifying / gigabytes},
+          {"cores", cores_used(usage, seconds)}};
+}
+
+Figures measure_rate(Session& session) {
+  const Parameters& p = session.parameters();
+  return measure(session,
+                 {.bytes = p.bytes, .in_flight = std::max(p.depth, 1U), .one_tag = p.one_tag()});
+}
+
+Figures measure_bulk(Session& session) {
+  constexpr std::uint64_t bytes_in_flight = 32 << 20;
+  const Parameters& p = session.parameters();
+  const auto fitting = std::clamp<std::uint64_t>(bytes_in_flight / p.bytes, 4, 1000);
+  return measure(session, {.bytes = p.bytes,
+                           .in_flight = p.depth > 0 ? p.depth : static_cast<std::uint32_t>(fitting),
+                           .receives_each = 2,
+                           .one_tag = p.one_tag()});
+}
+
+}  // namespace
+
+Scenario rate_scenario() {
+  return {
+      .name = "rate",
+      .description = "Small messages a second between two ranks",
+      .metric = "messages_per_s",
+      .higher_is_better = true,
+      .options = "--cores 12 --seconds 1 --depth 1000",
+      .cases = {{"1k", ""},
+                {"50k", "--depth 50000"},
+                {"1k-8-threads", "--workers 8"},
+                {"50k-8-threads", "--depth 50000 --workers 8"},
+                {"1k-one-tag", "--tags one"},
+                {"500k", "--depth 500000 --seconds 3"},
+                {"50k-in-512", "--depth 50000 --cores 0 --ranks 512"},
+                {"50k-in-512-one-tag", "--depth 50000 --cores 0 --ranks 512 --tags one"}},
+      .run_rank = in_session(measure_rate),
+  };
+}
+
+Scenario bulk_scenario() {
+  std::vector<Case> cases;
+  for (unsigned kib = 4; kib <= 256 << 10; kib *= 2) {
+    const std::string size = kib < 1024 ? fmt::format("{}k", kib) : fmt::format("{}m", kib >> 10);
+    cases.push_back({size, "--bytes " + size});
+  }
+  return {
+      .name = "bulk",
+      .description = "Bytes a second between two ranks, by message size",
+      .metric = "gb_per_s",
+      .higher_is_better = true,
+      .options = "--cores 12 --workers 4 --seconds 0.6",
+      .cases = std::move(cases),
+      .run_rank = in_session(measure_bulk),
+  };
+}
+
+}  // namespace landfall::bench

@@ -1,0 +1,92 @@
+#include <algorithm>
+#include <numeric>
+
+#include "bench/harness/flow.hpp"
+#include "bench/harness/plain_tcp.hpp"
+#include "bench/harness/records.hpp"
+#include "bench/scenarios/scenario.hpp"
+
+namespace landfall::bench {
+namespace {
+
+/// How evenly the senders were served. Jain's index is 1 when all got the same.
+Figures fairness(const std::vector<double>& bytes) {
+  const double sum = std::accumulate(bytes.begin(), bytes.end(), 0.0);
+  if (sum == 0) return nullptr;
+  const double mean = sum / static_cast<double>(bytes.size());
+  const double squares = std::inner_product(bytes.begin(), bytes.end(), bytes.begin(), 0.0);
+  return {{"least_over_mean", std::ranges::min(bytes) / mean},
+          {"most_over_mean", std::ranges::max(bytes) / mean},
+          {"jain", sum * mean / squares}};
+}
+
+Figures measure_baselines(Session& session) {
+  const Parameters& p = session.parameters();
+  if (p.baseline_seconds == 0) return Figures::object();
+  const double plain_tcp_gbit_s = measure_plain_tcp(session, p.baseline_seconds);
+  auto& records = session.keep<Records>(session, p.senders, p.baseline_seconds);
+  records.run(session.start_together());
+  return {{"idle_link_us", records.waits()["record_us"]}, {"plain_tcp_gbit_s", plain_tcp_gbit_s}};
+}
+
+Figures measure(Session& session) {
+  const Parameters& p = session.parameters();
+  warm_up(session, p.senders);
+  const Figures baselines = measure_baselines(session);
+
+  // A lone sender needs a second tile in flight to keep the link full between two.
+  Incast tiles(session, p.senders,
+               {.bytes = p.tile_bytes, .in_flight = p.senders == 1 ? 2U : 1U, .receives_each = 2});
+  Records& records = records_at_depth(session, p.senders, p.seconds);
+  if (p.busy) session.occupy_workers();
+
+  const std::int64_t start_ns = session.start_together();
+  tiles.start(start_ns + to_ns(p.seconds));
+  records.run(start_ns);
+  tiles.finish();
+  const std::vector<Usage> usage = session.gather_usage();
+  const double usage_seconds = to_seconds(session.now_ns() - start_ns);
+  const double clock_error_us = session.clock_error_us();
+  if (session.rank() != 0) return {};
+
+  Figures figures = records.waits();
+  figures["goodput_gbit_s"] =
+      tiles.bytes() * 8 / static_cast<double>(tiles.last_message_ns() - start_ns);
+  figures.update(baselines);
+  if (p.senders > 1) figures["fairness"] = fairness(tiles.bytes_by_sender());
+  figures["cores"] = cores_used(usage, usage_seconds);
+  figures["clock_error_us"] = clock_error_us;
+  return figures;
+}
+
+}  // namespace
+
+Scenario tiles_scenario() {
+  const std::string eight = "--senders 8 --cores 3 --workers 3 ";
+  const std::string large = "--depth 1000 --records-per-second 100 --bytes ";
+  const std::string crowd = "--cores 0 --workers 1 ";
+  return {
+      .name = "tiles",
+      .description = "The wait of records while tiles fill the receiver's link",
+      .metric = "record_us.p99",
+      .options = "--link 10gbit --cores 4 --workers 4 --depth 50000",
+      .cases = {{"1x10g", ""},
+                {"8x10g", eight},
+                {"1x25g", "--link 25gbit"},
+                {"8x25g", eight + "--link 25gbit"},
+                {"1x10g-busy", "--busy yes"},
+                {"8x10g-busy", eight + "--busy yes"},
+                {"1x10g-busy-normal", "--busy yes --worker-class normal"},
+                {"8x10g-busy-normal", eight + "--busy yes --worker-class normal"},
+                {"8x25g-busy-normal", eight + "--busy yes --worker-class normal --link 25gbit"},
+                {"8x10g-64k", eight + large + "64k"},
+                {"8x10g-1m", eight + large + "1m"},
+                {"8x10g-unpinned", crowd + "--senders 8"},
+                {"8x10g-in-512", crowd + "--senders 8 --ranks 512"},
+                {"8x10g-in-512-one-tag", crowd + "--senders 8 --ranks 512 --tags one"},
+                {"511x10g", crowd + "--senders 511 --tile-bytes 1m --seconds 4"}},
+      .run_rank = in_session(measure),
+  };
+}
+
+}  // namespace landfall::bench
