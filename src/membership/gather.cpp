@@ -60,6 +60,7 @@ class Gathering {
   struct Contact {
     bool is_being_called = false;
     bool was_reached = false;
+    bool was_foreign = false;
     std::string problem{};
     Clock::time_point called_at{};
     std::optional<Clock::time_point> hopeless_since{};
@@ -156,7 +157,11 @@ class Gathering {
   void judge(Rank rank, const Outcome& outcome) {
     Contact& contact = contacts_[rank];
     contact.is_being_called = false;
-    contact.problem = outcome.problem;
+    // Of two ranks that disagree, the second still gives the cause after the first has ended.
+    if (outcome.result != Result::unreachable || !contact.was_foreign) {
+      contact.problem = outcome.problem;
+      contact.was_foreign = outcome.result == Result::foreign;
+    }
     contact.was_reached |= outcome.result >= Result::silent;
     const bool should_be_listening = !me_.directory.appointment(rank) && !contact.was_reached;
     const bool is_hopeless = outcome.result == Result::foreign ||

@@ -121,6 +121,7 @@ Row read_plain_row(const Cells& words) {
       refuse("{} is unexpected: write HOST[:PORT] [slots=N], and start a comment with #",
              quote(word));
     }
+    if (parts.back().empty()) refuse("{} lacks its value", quote(word));
     cell_of(row, column) = parts.back();
   }
   return row;
@@ -209,6 +210,19 @@ class SlotTable {
   Rank next_rank_ = 0;
 };
 
+/// Whether a line above the header might be meant as a host, which must not be dropped as a title.
+bool might_be_a_host(std::string_view line, const Header& header) {
+  const Cells words = split_words(line);
+  const bool has_digit = line.find_first_of("0123456789") != std::string_view::npos;
+  if (words.empty() || (!has_digit && header.columns.size() > 1)) return false;
+  try {
+    SlotTable().add(read_plain_row(words));
+    return true;
+  } catch (const Exception&) {
+    return false;
+  }
+}
+
 }  // namespace
 }  // namespace membership
 
@@ -216,21 +230,25 @@ std::vector<HostSlot> parse_hosts(std::string_view text, std::string_view source
   using namespace membership;
   const std::string plain = plain_text(text);
   const Cells lines = split(plain, "\n");
-  std::optional<Header> header;
-  std::size_t first_row = 0;  // What stands above a header is a title.
-  for (std::size_t i = 0; i < lines.size() && !header; ++i) {
-    header = Header::parse(lines[i]);
-    if (header) first_row = i + 1;
-  }
+  const auto header_line = std::ranges::find_if(
+      lines, [](std::string_view line) { return Header::parse(line).has_value(); });
+  const auto header = header_line == lines.end() ? std::nullopt : Header::parse(*header_line);
   SlotTable table;
-  for (std::size_t i = first_row; i < lines.size(); ++i) {
-    const Cells words = split_words(lines[i]);
-    if (words.empty() || words.front() == "sep=") continue;
+  for (auto line = lines.begin(); line != lines.end(); ++line) {
+    const Cells words = split_words(*line);
+    if (words.empty() || words.front() == "sep=" || line == header_line) continue;
     try {
-      if (Header::parse(lines[i])) refuse("a second header");
-      table.add(header ? read_table_row(*header, lines[i]) : read_plain_row(words));
+      if (!header) {
+        table.add(read_plain_row(words));
+      } else if (line > header_line) {
+        if (Header::parse(*line)) refuse("this is a second header");
+        table.add(read_table_row(*header, *line));
+      } else if (might_be_a_host(*line, *header)) {
+        refuse("a host stands above the header on line {}: move it, or start a title with #",
+               header_line - lines.begin() + 1);
+      }
     } catch (const Exception& error) {
-      refuse("{}, line {}: {}", source, i + 1, error.what());
+      refuse("{}, line {}: {}", source, line - lines.begin() + 1, error.what());
     }
   }
   return table.in_rank_order(source);

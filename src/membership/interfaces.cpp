@@ -73,8 +73,8 @@ Address Interfaces::choose(const std::string& wanted) const {
 }
 
 Endpoints Interfaces::foreign_first(Endpoints endpoints) const {
-  std::ranges::stable_partition(
-      endpoints, [this](const wire::Endpoint& endpoint) { return !owns(endpoint.address); });
+  std::stable_partition(endpoints.begin(), endpoints.end(),
+                        [this](const wire::Endpoint& endpoint) { return !owns(endpoint.address); });
   return endpoints;
 }
 

@@ -1,0 +1,16 @@
+# Each NAME_fuzzer.cpp is a libFuzzer program under `cmake --preset fuzz`. Other builds only
+# compile it, so that it cannot rot.
+file(GLOB sources CONFIGURE_DEPENDS *_fuzzer.cpp)
+add_custom_target(fuzzers)
+foreach(source IN LISTS sources)
+  cmake_path(GET source STEM name)
+  if(LANDFALL_SANITIZE MATCHES "fuzzer-no-link")
+    add_executable(${name} ${source})
+    target_link_options(${name} PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name} OBJECT ${source})
+  endif()
+  target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(${name} PRIVATE landfall fmt::fmt)
+  add_dependencies(fuzzers ${name})
+endforeach()
