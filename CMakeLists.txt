@@ -4,6 +4,7 @@ project(landfall VERSION 0.1.0 LANGUAGES C CXX
 
 option(LANDFALL_BUILD_TOOLS "Build the landfall command and the examples" ${PROJECT_IS_TOP_LEVEL})
 option(LANDFALL_BUILD_TESTS "Build the tests" ${PROJECT_IS_TOP_LEVEL})
+option(LANDFALL_INSTALL "Build the shared library and add install rules" ${PROJECT_IS_TOP_LEVEL})
 set(LANDFALL_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
 
 set(CMAKE_CXX_STANDARD 20)
@@ -35,4 +36,8 @@ endif()
 if(LANDFALL_BUILD_TESTS)
   enable_testing()
   add_subdirectory(tests)
+endif()
+
+if(LANDFALL_INSTALL)
+  include(cmake/Install.cmake)
 endif()

@@ -1,4 +1,5 @@
 find_package(CLI11 REQUIRED)
+find_package(absl REQUIRED)
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(landfall_cli ${sources})
@@ -10,6 +11,7 @@ target_link_libraries(landfall_cli PRIVATE
   landfall
   landfall_launch
   landfall_runtime
+  absl::strings
   CLI11::CLI11
   fmt::fmt
   nlohmann_json::nlohmann_json

@@ -1,5 +1,4 @@
-#include <fmt/core.h>
-#include <unistd.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <memory>
@@ -7,25 +6,69 @@
 #include "cli/commands.hpp"
 #include "launch/link_rate.hpp"
 #include "launch/local_job.hpp"
+#include "launch/remote_job.hpp"
 
 namespace landfall::cli {
 namespace {
 
 struct RunArguments {
-  launch::JobSpec job;
-  std::string link;
+  Rank ranks = 0;
+  launch::Command program;
+  std::optional<std::string> link;
+  unsigned cores = 0;
   std::string job_dir;
   bool restart = false;
   unsigned max_restarts = 10;
+  std::optional<std::string> hosts_file;
+  std::string remote_start = "ssh -o BatchMode=yes";
 };
 
-int run(RunArguments arguments) {
-  if (!arguments.link.empty()) {
-    arguments.job.link_bits_per_second = launch::parse_link_rate(arguments.link);
+int run(const RunArguments& arguments) {
+  const unsigned restarts = arguments.restart ? arguments.max_restarts : 0;
+  if (arguments.hosts_file) {
+    const launch::Command remote_start =
+        absl::StrSplit(arguments.remote_start, ' ', absl::SkipEmpty());
+    if (remote_start.empty()) throw CLI::ValidationError("--remote-start", "names no command");
+    return launch::run_remote_job({.hosts_file = *arguments.hosts_file,
+                                   .ranks = arguments.ranks,
+                                   .command = arguments.program,
+                                   .remote_start = remote_start},
+                                  restarts);
   }
-  arguments.job.job_dir = arguments.job_dir;
-  launch::LocalJob job(arguments.job);
-  return job.supervise(arguments.restart ? arguments.max_restarts : 0);
+  if (arguments.ranks == 0) throw CLI::RequiredError("-n");
+  launch::LocalJob job({
+      .ranks = arguments.ranks,
+      .command = arguments.program,
+      .link_bits_per_second = arguments.link ? launch::parse_link_rate(*arguments.link) : 0,
+      .cores_per_rank = arguments.cores,
+      .job_dir = arguments.job_dir,
+  });
+  return job.supervise(restarts);
+}
+
+void add_options(CLI::App& command, RunArguments& arguments) {
+  command.add_option("-n,--ranks", arguments.ranks, "How many ranks. With --hosts: one a slot")
+      ->check(CLI::Range(Rank{1}, max_ranks));
+  auto* link =
+      command.add_option("--link", arguments.link, "A shaped link for each rank, such as 10gbit")
+          ->type_name("RATE");
+  auto* cores =
+      command.add_option("--cores", arguments.cores, "Cores that each rank has to itself")
+          ->check(CLI::Range(1U, 1024U));
+  auto* job_dir =
+      command.add_option("--job-dir", arguments.job_dir, "The job folder, for `landfall status`")
+          ->type_name("DIR");
+  auto* restart = command.add_flag("--restart", arguments.restart, "Replace a rank that fails");
+  command.add_option("--max-restarts", arguments.max_restarts, "How often, over the whole job")
+      ->capture_default_str()
+      ->needs(restart);
+  auto* hosts =
+      command.add_option("--hosts", arguments.hosts_file, "Start the ranks on these hosts")
+          ->type_name("FILE")
+          ->excludes(link, cores, job_dir);
+  command.add_option("--remote-start", arguments.remote_start, "A command that works as ssh does")
+      ->capture_default_str()
+      ->needs(hosts);
 }
 
 }  // namespace
@@ -33,31 +76,15 @@ int run(RunArguments arguments) {
 void add_run_command(CLI::App& app, std::span<char*> words) {
   auto arguments = std::make_shared<RunArguments>();
   CLI::App* command = app.add_subcommand("run", "Start a program as the ranks of a job");
-  command->add_option("-n,--ranks", arguments->job.ranks, "How many ranks to start")
-      ->check(CLI::Range(Rank{1}, max_ranks))
-      ->required();
-  command
-      ->add_option("--link", arguments->link, "Give each rank a link of this rate, such as 10gbit")
-      ->type_name("RATE");
-  command
-      ->add_option("--cores", arguments->job.cores_per_rank,
-                   "Give each rank this many cores of its own")
-      ->check(CLI::Range(1U, 1024U));
-  command
-      ->add_option("--job-dir", arguments->job_dir, "The job folder to make, for `landfall status`")
-      ->type_name("DIR");
-  auto* restart = command->add_flag("--restart", arguments->restart, "Replace a rank that fails");
-  command->add_option("--max-restarts", arguments->max_restarts, "For the whole job")
-      ->capture_default_str()
-      ->needs(restart);
+  add_options(*command, *arguments);
   const CLI::Option* program =
-      command->add_option("program", arguments->job.command, "The program and its arguments")
+      command->add_option("program", arguments->program, "The program and its arguments")
           ->required();
   command->positionals_at_end();
   command->callback([=] {
     // CLI11 would split an argument such as "[a,b]", so take the words as they were typed.
     const auto typed = words.last(std::ranges::count(command->parse_order(), program));
-    arguments->job.command.assign(typed.begin(), typed.end());
+    arguments->program.assign(typed.begin(), typed.end());
     exit_with(run(*arguments));
   });
 }

@@ -122,4 +122,6 @@ Command LocalJob::on_switch(const Command& command) const {
   return state_->star ? state_->star->on_switch(command) : command;
 }
 
+void move_to_network_of(const std::filesystem::path& job_dir) { Star::move_to_switch_of(job_dir); }
+
 }  // namespace landfall::launch

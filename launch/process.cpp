@@ -1,5 +1,6 @@
 #include "launch/process.hpp"
 
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -119,6 +120,15 @@ Environment current_environment() {
     }
   }
   return variables;
+}
+
+void restart_through(const Command& wrapper) {
+  Command own = absl::StrSplit(contents_of("/proc/self/cmdline"), '\0');
+  own.pop_back();  // What follows the last terminator.
+  own.front() = this_program();
+  const StringTable arguments(wrapped(wrapper, own));
+  ::execvp(arguments.data()[0], arguments.data());
+  throw std::system_error(errno, std::generic_category(), "cannot start " + wrapper.front());
 }
 
 Process::Process(const ProcessSpec& spec) : registry_(spec.registry) {

@@ -46,6 +46,9 @@ class Process {
   std::optional<Exit> exit_;
 };
 
+/// Replaces this process with its own command line, run through `wrapper`. Throws on failure.
+[[noreturn]] void restart_through(const Command& wrapper);
+
 /// This process's variables.
 Environment current_environment();
 

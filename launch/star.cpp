@@ -10,6 +10,8 @@
 namespace landfall::launch {
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr Rank max_ports = 1023;      // Of a Linux bridge.
 constexpr Rank switch_host = 65'533;  // Numbered like a rank: 10.77.255.254.
 constexpr Rank builders = 8;
@@ -50,8 +52,18 @@ std::string shape(const std::string& device, std::uint64_t bits_per_second) {
                      bits_per_second);
 }
 
-std::filesystem::path holder_log(const Guardian& guardian) {
-  return guardian.scratch() / "star.log";
+fs::path holder_log(const Guardian& guardian) { return guardian.scratch() / "star.log"; }
+
+/// In the job folder, a link to the holder's folder in /proc.
+constexpr const char* network_link = "network";
+
+// Entering the user namespace that one is already in is an error, and the ranks of a launcher on
+// the switch are in it.
+Command enter(const std::string& holder, const std::string& network, const Command& command) {
+  constexpr const char* script =
+      R"(user=$0/ns/user network=$0/$1; shift; [ "$user" -ef /proc/self/ns/user ] && user=; )"
+      R"(exec nsenter --preserve-credentials ${user:+--user="$user"} --net="$network" -- "$@")";
+  return wrapped({"/bin/sh", "-c", script, holder, network}, command);
 }
 
 /// A private /run gives `ip netns` somewhere to name the ranks' namespaces.
@@ -76,7 +88,10 @@ void for_each_in_parallel(Rank count, const std::function<void(Rank)>& action) {
 }  // namespace
 
 Star::Star(Rank ranks, std::uint64_t bits_per_second, const Guardian& guardian)
-    : ranks_(ranks), holder_(holder(guardian)), cuts_(ranks) {
+    : ranks_(ranks),
+      holder_(holder(guardian)),
+      holder_folder_(fmt::format("/proc/{}", holder_.pid())),
+      cuts_(ranks) {
   if (ranks > max_ports) {
     throw std::invalid_argument(
         fmt::format("at most {} ranks can have links of their own, not {}", max_ports, ranks));
@@ -99,6 +114,10 @@ Star::Star(Rank ranks, std::uint64_t bits_per_second, const Guardian& guardian)
                     "veth, bridge and tbf: {}",
                     error.what()));
   }
+  // By way of the scratch folder, so that the link is dead once the job is.
+  fs::create_directory_symlink(holder_folder_, guardian.scratch() / network_link);
+  fs::create_directory_symlink(guardian.scratch() / network_link,
+                               guardian.job_dir() / network_link);
 }
 
 void Star::build_switch(std::uint64_t bits_per_second) const {
@@ -115,7 +134,7 @@ void Star::build_switch(std::uint64_t bits_per_second) const {
     queues += shape(port, bits_per_second);
   }
   links += configure_host(switch_host) + all_neighbours(ranks_);
-  const Command with_private_run{"nsenter", fmt::format("--mount=/proc/{}/ns/mnt", holder_.pid())};
+  const Command with_private_run{"nsenter", "--mount=" + holder_folder_ + "/ns/mnt"};
   run_command(on_switch(wrapped(with_private_run, ip_batch)), links);
   if (bits_per_second != 0) run_command(on_switch(tc_batch), queues);
 }
@@ -131,19 +150,19 @@ std::string Star::address(Rank rank) {
 }
 
 Command Star::on_rank(Rank rank, const Command& command) const {
-  return enter(fmt::format("root/run/netns/rank{}", rank), command);
+  return enter(holder_folder_, fmt::format("root/run/netns/rank{}", rank), command);
 }
 
-Command Star::on_switch(const Command& command) const { return enter("ns/net", command); }
+Command Star::on_switch(const Command& command) const {
+  return enter(holder_folder_, "ns/net", command);
+}
 
-// Entering the user namespace that one is already in is an error, and the ranks of a launcher on
-// the switch are in it.
-Command Star::enter(const std::string& network, const Command& command) const {
-  constexpr const char* script =
-      R"(user=$0/ns/user network=$0/$1; shift; [ "$user" -ef /proc/self/ns/user ] && user=; )"
-      R"(exec nsenter --preserve-credentials ${user:+--user=$user} --net="$network" -- "$@")";
-  return wrapped({"/bin/sh", "-c", script, fmt::format("/proc/{}", holder_.pid()), network},
-                 command);
+void Star::move_to_switch_of(const fs::path& job_dir) {
+  const fs::path holder = fs::absolute(job_dir / network_link);
+  std::error_code absent;
+  const fs::path network = fs::read_symlink(holder / "ns/net", absent);
+  if (absent || network == fs::read_symlink("/proc/self/ns/net")) return;
+  restart_through(enter(holder, "ns/net", {}));
 }
 
 // A cut sender addresses its frames to itself, and the bridge drops a frame that would leave by

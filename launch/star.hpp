@@ -24,16 +24,18 @@ class Star {
   static std::string address(Rank rank);
   [[nodiscard]] Command on_rank(Rank rank, const Command& command) const;
   [[nodiscard]] Command on_switch(const Command& command) const;
+  /// See `move_to_network_of`.
+  static void move_to_switch_of(const std::filesystem::path& job_dir);
 
   void set_cut(const std::vector<Rank>& from, const std::vector<Rank>& to, bool cut);
 
  private:
   void build_switch(std::uint64_t bits_per_second) const;
   void build_rank(Rank rank, std::uint64_t bits_per_second) const;
-  [[nodiscard]] Command enter(const std::string& network, const Command& command) const;
 
   Rank ranks_;
   Process holder_;
+  std::string holder_folder_;
   std::vector<std::set<Rank>> cuts_;  ///< For each sender, the ranks that it cannot reach.
 };
 

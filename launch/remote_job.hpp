@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "landfall/types.hpp"
+#include "launch/command.hpp"
+
+namespace landfall::launch {
+
+struct RemoteJobSpec {
+  std::string hosts_file;
+  Rank ranks = 0;  ///< 0: one for each slot of the hosts file.
+  Command command;
+  /// Called as ssh is: with a host and one line for that host's shell as two more arguments.
+  Command remote_start;
+};
+
+/// Starts the ranks on their hosts, which need only a POSIX shell, coreutils and setsid, and
+/// supervises them as `LocalJob::supervise` does. They get this process's working folder and
+/// LANDFALL_* variables. The secret is that of LANDFALL_SECRET_FILE, or else a new one.
+int run_remote_job(const RemoteJobSpec& spec, unsigned restarts);
+
+}  // namespace landfall::launch

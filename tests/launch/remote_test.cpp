@@ -1,0 +1,105 @@
+#include <csignal>
+
+#include "tests/launch/fixture.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using testing::ElementsAre;
+using testing::Not;
+using testing::UnorderedElementsAre;
+
+/// Starts ranks through a stand-in for ssh, which like ssh passes on neither the environment nor
+/// the working folder. It logs its arguments.
+class RunOnHosts : public RunCommand {
+ protected:
+  RunOnHosts() {
+    std::ofstream(file("hosts"))
+        << "\xef\xbb\xbf# Saved on Windows\r\n127.0.0.2 slots=2\r\n127.0.0.3\r\n";
+    std::ofstream(file("remote")) << R"(printf '%s\n' "$*" >>"$WORK/calls"; cd /
+        exec env -i PATH="$PATH" WORK="$WORK" TMPDIR="$TMPDIR" HOST="$1" sh -c "$2")";
+  }
+
+  [[nodiscard]] Command on_hosts(const Command& rest) const {
+    return wrapped({"--hosts", file("hosts"), "--remote-start", "sh " + file("remote").string()},
+                   rest);
+  }
+};
+
+TEST_F(RunOnHosts, StartsARankInEachSlotWithOurOptionsAndFolder) {
+  const std::string script = R"(echo $HOST $LANDFALL_RANK/$LANDFALL_SIZE $LANDFALL_PORTS
+                                cmp "$LANDFALL_HOSTS" hosts)";
+  EXPECT_EQ(
+      run(on_hosts({"--", "sh", "-c", script}), R"(cd "$WORK"; export LANDFALL_PORTS=7000-7009)"),
+      0)
+      << errors();
+  EXPECT_THAT(output(),
+              UnorderedElementsAre("[0] 127.0.0.2 0/3 7000-7009", "[1] 127.0.0.2 1/3 7000-7009",
+                                   "[2] 127.0.0.3 2/3 7000-7009"));
+  expect_nothing_left();
+}
+
+TEST_F(RunOnHosts, ArgumentsStayText) {
+  EXPECT_EQ(
+      run(on_hosts({"-n", "1", "--", "printf", "<%s>", "it's", "", "$HOME `id`; * \\", "a\nb"})),
+      0);
+  EXPECT_THAT(output(), ElementsAre("[0] <it's><><$HOME `id`; * \\><a", "[0] b>"));
+}
+
+TEST_F(RunOnHosts, RanksShareASecretThatNoCommandLineShows) {
+  const std::string script = R"(stat -c %a "$LANDFALL_SECRET_FILE"
+                                cp "$LANDFALL_SECRET_FILE" "$WORK/secret$LANDFALL_RANK")";
+  EXPECT_EQ(run(on_hosts({"-n", "2", "--", "sh", "-c", script})), 0);
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] 600", "[1] 600"));
+  const std::string secret = contents_of(file("secret0"));
+  EXPECT_EQ(secret.size(), 64U);
+  EXPECT_EQ(contents_of(file("secret1")), secret);
+  const std::string encoded = run_command({"base64", file("secret0")}).substr(0, 32);
+  EXPECT_THAT(contents_of(file("calls")),
+              Not(testing::AnyOf(HasSubstr(secret), HasSubstr(encoded))));
+}
+
+TEST_F(RunOnHosts, UsesTheCallersSecretFile) {
+  std::ofstream(file("mine")) << "a secret of my own choosing\n";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "sh", "-c", R"(cat "$LANDFALL_SECRET_FILE")"}),
+                R"(export LANDFALL_SECRET_FILE="$WORK/mine")"),
+            0);
+  EXPECT_THAT(output(), ElementsAre("[0] a secret of my own choosing"));
+}
+
+TEST_F(RunOnHosts, PassesOnSignalsAndExitCodes) {
+  start(
+      on_hosts({"--", "sh", "-c", R"(trap 'exit 9' INT; echo up; while :; do sleep 0.05; done)"}));
+  ASSERT_TRUE(await_lines(3));
+  launcher->signal(SIGINT);
+  EXPECT_EQ(finish(), 9);
+  expect_nothing_left();
+}
+
+TEST_F(RunOnHosts, LeavesNothingBehindWhenKilled) {
+  start(on_hosts({"--", "sh", "-c", lingering_rank}));
+  ASSERT_TRUE(await_lines(3));
+  launcher->signal(SIGKILL);
+  expect_nothing_left();
+}
+
+TEST_F(RunOnHosts, RestartsARankOnItsHost) {
+  const std::string script = R"(echo $HOST; [ $LANDFALL_RANK != 2 ] || ! mkdir "$WORK/died")";
+  EXPECT_EQ(run(on_hosts({"--restart", "--", "sh", "-c", script})), 0);
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] 127.0.0.2", "[1] 127.0.0.2", "[2] 127.0.0.3",
+                                             "[2] 127.0.0.3"));
+}
+
+TEST_F(RunOnHosts, RefusesMoreRanksThanSlots) {
+  EXPECT_EQ(run(on_hosts({"-n", "4", "--", "true"})), 1);
+  EXPECT_THAT(errors(), HasSubstr("has room for 3 ranks, not 4"));
+}
+
+TEST_F(RunOnHosts, ShowsWhyAHostCannotBeReached) {
+  std::ofstream(file("remote")) << "echo no route to $1 >&2; exit 255";
+  EXPECT_EQ(run(on_hosts({"--", "true"})), 255);
+  EXPECT_THAT(errors(), HasSubstr("[2] no route to 127.0.0.3"));
+}
+
+}  // namespace
+}  // namespace landfall::launch

@@ -1,0 +1,184 @@
+#include <csignal>
+#include <set>
+
+#include "launch/cores.hpp"
+#include "tests/launch/fixture.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using testing::AnyOf;
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::UnorderedElementsAre;
+
+Command ranks_of(int count, const std::string& script, const Command& options = {}) {
+  return wrapped(options, {"-n", std::to_string(count), "--", "sh", "-c", script});
+}
+
+TEST_F(RunCommand, TellsEachRankItsPlaceAndLabelsItsOutput) {
+  EXPECT_EQ(run(ranks_of(2, R"(mode=$(stat -c %a "$LANDFALL_JOB_DIR")
+                               echo $LANDFALL_RANK/$LANDFALL_SIZE $LANDFALL_INTERFACE $mode
+                               printf unfinished >/dev/stderr)")),
+            0);
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] 0/2 lo 700", "[1] 1/2 lo 700"));
+  EXPECT_THAT(lines_of(errors()), UnorderedElementsAre("[0] unfinished", "[1] unfinished"));
+  expect_nothing_left();
+}
+
+TEST_F(RunCommand, ArgumentsStayText) {
+  EXPECT_EQ(run({"-n", "1", "--", "printf", "<%s>", "[a,b]", "", "$HOME `id`", "-n", "--", "run"}),
+            0);
+  EXPECT_THAT(output(), ElementsAre("[0] <[a,b]><><$HOME `id`><-n><--><run>"));
+}
+
+TEST_F(RunCommand, LongLinesOfManyRanksStayWhole) {
+  EXPECT_EQ(run(ranks_of(2, R"(for i in 1 2 3 4 5; do
+                                 head -c 200000 /dev/zero | tr '\0' $LANDFALL_RANK; echo
+                               done)")),
+            0);
+  EXPECT_THAT(output(), SizeIs(10));
+  EXPECT_THAT(output(),
+              Each(AnyOf("[0] " + std::string(200'000, '0'), "[1] " + std::string(200'000, '1'))));
+}
+
+TEST_F(RunCommand, StartsAThousandRanksUnderALowDescriptorLimit) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer takes equal numbers in separate descriptor tables for one file";
+#endif
+  EXPECT_EQ(run(ranks_of(1000, "echo $LANDFALL_RANK"), "ulimit -n 64"), 0) << errors();
+  const auto lines = output();
+  EXPECT_THAT(std::set(lines.begin(), lines.end()), SizeIs(1000));
+  EXPECT_THAT(lines, testing::Contains("[999] 999"));
+}
+
+TEST_F(RunCommand, ReturnsTheFirstFailureAndLetsTheOthersReport) {
+  EXPECT_EQ(run(ranks_of(2, R"([ $LANDFALL_RANK = 1 ] && exit 7
+                               until grep -q 'rank 1' "$WORK/err"; do sleep 0.05; done
+                               sleep 1; echo noticed; exit 1)")),
+            7);
+  EXPECT_THAT(output(), ElementsAre("[0] noticed"));
+  EXPECT_THAT(errors(), HasSubstr("rank 1 exited with code 7"));
+}
+
+TEST_F(RunCommand, EndsARankThatIgnoresAFailureAndSigterm) {
+  const auto started = Clock::now();
+  EXPECT_EQ(
+      run(ranks_of(2, std::string(R"([ $LANDFALL_RANK = 1 ] && kill -s KILL $$; trap '' TERM;)") +
+                          lingering_rank)),
+      128 + SIGKILL);
+  EXPECT_GE(Clock::now() - started, 10s);
+  EXPECT_THAT(errors(), HasSubstr("rank 1 was ended by SIGKILL"));
+  expect_nothing_left();
+}
+
+TEST_F(RunCommand, DoesNotWaitForAStoppedRankOnceTheOthersHaveFailed) {
+  EXPECT_EQ(run(ranks_of(2, R"([ $LANDFALL_RANK = 0 ] && exit 3; kill -s STOP $$; sleep 300)")), 3);
+  EXPECT_THAT(errors(), HasSubstr("ending rank 1"));
+}
+
+TEST_F(RunCommand, KeepsExitCodesWhenItsParentIgnoresSigchld) {
+  EXPECT_EQ(run(ranks_of(2, "exit 5"), R"(set -- env --ignore-signal=CHLD "$@")"), 5);
+}
+
+TEST_F(RunCommand, PassesOnSignals) {
+  start(ranks_of(2, R"(trap 'echo usr1' USR1; trap 'echo int; exit 9' INT
+                       echo up; while :; do sleep 0.05; done)"));
+  ASSERT_TRUE(await_lines(2));
+  launcher->signal(SIGUSR1);
+  ASSERT_TRUE(await_lines(4));
+  launcher->signal(SIGINT);
+  EXPECT_EQ(finish(), 9);
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] up", "[0] usr1", "[0] int", "[1] up", "[1] usr1",
+                                             "[1] int"));
+}
+
+TEST_F(RunCommand, EndsWhatARankLeavesRunning) {
+  EXPECT_EQ(run(ranks_of(2, R"(sleep 300 & echo $! >>"$WORK/pids")")), 0);
+  expect_nothing_left();
+}
+
+TEST_F(RunCommand, LeavesNothingBehindWhenKilled) {
+  start(ranks_of(3, lingering_rank, {"--link", "1gbit", "--job-dir", file("job")}));
+  ASSERT_TRUE(await_lines(3)) << errors();
+  const pid_t network = std::stoi(std::filesystem::canonical(file("job/network")).filename());
+  launcher->signal(SIGKILL);
+  expect_nothing_left();
+  EXPECT_TRUE(eventually([&] { return !exists(file("job")) && is_gone(network); }));
+}
+
+TEST_F(RunCommand, LeavesNothingBehindWhenKilledWhileStartingRanks) {
+  start(ranks_of(200, lingering_rank));
+  ASSERT_TRUE(await_lines(1));
+  launcher->signal(SIGKILL);
+  expect_nothing_left();
+}
+
+TEST_F(RunCommand, RestartsAFailedRankOnly) {
+  EXPECT_EQ(run(ranks_of(2, R"(echo life; [ $LANDFALL_RANK = 0 ] || ! mkdir "$WORK/died")",
+                         {"--restart"})),
+            0);
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] life", "[1] life", "[1] life"));
+}
+
+TEST_F(RunCommand, RestartsAreBounded) {
+  EXPECT_EQ(run(ranks_of(1, "echo life; exit 4", {"--restart", "--max-restarts", "3"})), 4);
+  EXPECT_THAT(output(), SizeIs(4));
+}
+
+TEST_F(RunCommand, DealsOutTheCallersCores) {
+  const Cores cores = allowed_cores();
+  if (cores.size() < 2) GTEST_SKIP() << "needs two cores";
+  const std::string first = std::to_string(cores.front());
+  const std::string last = std::to_string(cores.back());
+  const std::string confine = "set -- taskset -c " + first + ',' + last + " \"$@\"";
+  const std::string show = "sed -n 's/^Cpus_allowed_list:\t//p' /proc/self/status";
+  EXPECT_EQ(run(ranks_of(2, show, {"--cores", "1"}), confine), 0);
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] " + first, "[1] " + last));
+  EXPECT_EQ(run(ranks_of(3, show, {"--cores", "1"}), confine), 1);
+  EXPECT_THAT(errors(), HasSubstr("need 3 cores, but only 2 are available"));
+}
+
+TEST_F(RunCommand, NeverRemovesAJobFolderThatItDidNotMake) {
+  create_directory(file("job"));
+  const Command write =
+      ranks_of(1, R"(echo kept >"$LANDFALL_JOB_DIR/result")", {"--job-dir", file("job")});
+  EXPECT_EQ(run(write), 0);
+  EXPECT_EQ(run(write), 1);
+  EXPECT_THAT(errors(), HasSubstr("is not empty"));
+  EXPECT_EQ(contents_of(file("job/result")), "kept\n");
+  expect_nothing_left();
+}
+
+TEST_F(RunCommand, ExplainsAHostThatForbidsNamespaces) {
+  // The limit is that of a user namespace made for this test.
+  const std::string forbid = R"(set -- unshare --map-root-user sh -c \
+      'echo 0 >/proc/sys/user/max_user_namespaces && exec "$@"' sh "$@")";
+  EXPECT_EQ(run(ranks_of(2, "echo started", {"--link", "10gbit"}), forbid), 1);
+  EXPECT_THAT(errors(), HasSubstr("does not let you make user and network namespaces"));
+  EXPECT_THAT(output(), IsEmpty());
+}
+
+TEST_F(RunCommand, NamesWhatIsWrongWithItsArguments) {
+  const std::vector<std::pair<Command, std::string>> cases{
+      {{"--", "true"}, "-n is required"},
+      {{"-n", "0", "--", "true"}, "1 to 65536"},
+      {{"-n", "-1", "--", "true"}, "1 to 65536"},
+      {{"-n", "2"}, "program is required"},
+      {{"-n", "2", "--", "no-such-program"}, "cannot start no-such-program: No such file"},
+      {{"-n", "2", "--link", "10", "--", "true"}, "\"10\" is not a link rate"},
+      {{"-n", "2", "--link", "", "--", "true"}, "\"\" is not a link rate"},
+      {{"-n", "2000", "--link", "1gbit", "--", "true"}, "at most 1023 ranks"},
+      {{"-n", "2", "--job-dir", file("no/parent"), "--", "true"}, "cannot make the job folder"},
+  };
+  for (const auto& [arguments, message] : cases) {
+    EXPECT_GT(run(arguments), 0);
+    EXPECT_THAT(errors(), HasSubstr(message));
+  }
+  expect_nothing_left();
+}
+
+}  // namespace
+}  // namespace landfall::launch
