@@ -19,3 +19,7 @@ landfall_layer(collectives fmt::fmt)
 landfall_layer(c fmt::fmt absl::inlined_vector)
 landfall_layer(membership landfall_os absl::strings)
 landfall_layer(report fmt::fmt nlohmann_json::nlohmann_json)
+landfall_layer(protocol landfall_wire Boost::headers absl::flat_hash_map absl::node_hash_map
+               absl::inlined_vector absl::function_ref)
+landfall_layer(net landfall_protocol landfall_os)
+landfall_layer(node landfall_net landfall_membership)

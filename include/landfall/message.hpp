@@ -48,7 +48,7 @@ struct SubscriptionLimits {
 /// undecided offer rejects it. Later messages from its source on its tag complete after it.
 class LANDFALL_API Offer {
  public:
-  Offer(std::shared_ptr<detail::Core> core, OperationId id, Rank source, Tag tag,
+  Offer(std::shared_ptr<detail::Core> core, OperationId id, ChannelId channel, Rank source, Tag tag,
         std::uint64_t size);
   Offer(Offer&& other) noexcept = default;
   Offer& operator=(Offer&& other) noexcept;
@@ -59,6 +59,7 @@ class LANDFALL_API Offer {
   [[nodiscard]] std::uint64_t size() const { return size_; }
 
   /// Receives the message. `callback` runs exactly once, with an error if the sender has gone.
+  /// Throws if the offer has been decided already.
   void accept(MutableBuffer buffer, Callback callback);
   /// Fails the send with `rejected`.
   void reject();
@@ -66,6 +67,7 @@ class LANDFALL_API Offer {
  private:
   std::shared_ptr<detail::Core> core_;
   OperationId id_;
+  ChannelId channel_;
   Rank source_;
   Tag tag_;
   std::uint64_t size_;

@@ -1,0 +1,100 @@
+#include "net/control_loop.hpp"
+
+#include <sodium.h>
+
+namespace landfall::net {
+
+using protocol::Engine;
+using protocol::Operation;
+
+ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
+    : queue_(queue),
+      status_report_(std::move(setup.status_report)),
+      network_(std::move(setup.listener), 1 + setup.config.movers),
+      mailbox_(network_.poller(protocol::control_loop)),
+      engine_(setup.config, *this, setup.roster),
+      movers_(setup.config, network_, setup.cores,
+              [this](Movers::EngineNotice notice) { post(std::move(notice)); }) {}
+
+void ControlLoop::run() {
+  Poller& poller = network_.poller(protocol::control_loop);
+  for (bool busy = true; !engine_.is_finished();) {
+    const auto events = poller.wait(!busy && mailbox_.fall_asleep(!engine_.could_use_a_receive()));
+    mailbox_.wake_up();
+    engine_.begin_turn();
+    mailbox_.run();
+    for (const epoll_event& event : events) {
+      if (event.data.u64 == Network::listener_token) {
+        engine_.handle_listener();
+      } else {
+        engine_.handle_socket(event.data.u64, is_readable(event));
+      }
+    }
+    busy = engine_.end_turn();
+    movers_.dispatch();
+    poller.wake_by(engine_.deadline(), engine_.wall_time());
+  }
+
+  network_.stop_listening();
+  movers_.stop();
+  ended_ = true;
+  mailbox_.end();
+  run_after_end();
+}
+
+/// The closed engine fails whatever it is given, so late posts need no path of their own.
+void ControlLoop::run_after_end() {
+  Batch batch;
+  {
+    const std::lock_guard lock(after_end_);
+    mailbox_.run();
+    engine_.ledger().deliver(*this);
+    batch.append(std::move(delivered_after_end_));
+  }
+  if (!batch.empty()) queue_.push(std::move(batch));
+}
+
+void ControlLoop::deliver(Batch batch) {
+  if (ended_) return delivered_after_end_.append(std::move(batch));
+  queue_.push(std::move(batch));
+}
+
+void ControlLoop::post(Operation& operation) {
+  operation.posted_at = Clock::now();
+  if (operation.kind == Operation::Kind::send && mailbox_.is_asleep() && send_express(operation))
+    return;
+  operation.engine = &engine_;
+  operation.action = [](Operation& posted) { posted.engine->post(posted); };
+  post(&operation, operation.kind == Operation::Kind::receive);
+}
+
+void ControlLoop::post(Operation& operation, Operation::Action action) {
+  operation.engine = &engine_;
+  operation.action = action;
+  post(&operation, false);
+}
+
+void ControlLoop::post(Function<void(Engine&)> command) {
+  post(Job::from([this, command = std::move(command)]() mutable { command(engine_); }), false);
+}
+
+void ControlLoop::post(Job* job, bool can_wait) {
+  if (!mailbox_.post(job, can_wait)) run_after_end();
+}
+
+bool ControlLoop::send_express(Operation& send) {
+  alignas(64) std::array<std::byte, (16 << 10) + sizeof(wire::Frame)> space;
+  protocol::Peer& peer = engine_.peer(send.peer());
+  const auto frame = engine_.claim_express_lane(send, space);
+  if (frame.empty()) return false;
+  if (peer.lane.write(frame)) post([&peer](Engine& engine) { engine.links().recall(peer); });
+  return true;
+}
+
+wire::Nonce ControlLoop::random_nonce() {
+  wire::Nonce nonce;
+  randombytes_buf(nonce.data(), nonce.size());
+  return nonce;
+}
+
+}  // namespace landfall::net

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "net/mailbox.hpp"
+#include "net/movers.hpp"
+#include "net/network.hpp"
+#include "protocol/engine.hpp"
+
+namespace landfall::net {
+
+/// Runs the Engine on real sockets, and is the way to reach it from other threads.
+class ControlLoop final : public protocol::EngineHost {
+ public:
+  struct Setup {
+    protocol::Config config;
+    os::Descriptor listener;
+    std::vector<wire::Member> roster;
+    std::vector<unsigned> cores;
+    std::function<std::string(const Snapshot&)> status_report;
+  };
+
+  ControlLoop(Setup setup, ReadyQueue& queue);
+
+  /// Serves until the engine has closed. Work posted after that runs on the posting thread.
+  void run();
+
+  // Any thread may call these.
+  void post(protocol::Operation& operation);
+  void post(protocol::Operation& operation, protocol::Operation::Action action);
+  void post(Function<void(protocol::Engine&)> command);
+
+  // EngineHost.
+  protocol::Opened dial(const wire::Endpoint& endpoint) override { return network_.dial(endpoint); }
+  protocol::Opened accept() override { return network_.accept(); }
+  void set_accepting(bool accepting) override { network_.set_accepting(accepting); }
+  [[nodiscard]] std::uint32_t open_sockets() const override { return network_.open_sockets(); }
+  [[nodiscard]] std::uint32_t peak_sockets() const override { return network_.peak_sockets(); }
+  void run_posted() override { mailbox_.run(); }
+  void deliver(Batch batch) override;
+  protocol::Time clock() override { return Clock::now(); }
+  void tell_bulk(Function<void(protocol::Bulk&)> command) override {
+    movers_.submit(std::move(command));
+  }
+  wire::Nonce random_nonce() override;
+  std::string status_report(const Snapshot& snapshot) override { return status_report_(snapshot); }
+
+ private:
+  bool send_express(protocol::Operation& send);
+  void post(Job* job, bool can_wait);
+  void run_after_end();
+
+  ReadyQueue& queue_;
+  std::function<std::string(const Snapshot&)> status_report_;
+  Network network_;
+  Mailbox mailbox_;
+  protocol::Engine engine_;
+  Movers movers_;
+
+  std::recursive_mutex after_end_;  ///< A handler's destructor may post.
+  bool ended_ = false;
+  Batch delivered_after_end_;
+};
+
+}  // namespace landfall::net

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "landfall/job_stack.hpp"
+#include "net/network.hpp"
+#include "protocol/bulk/bulk.hpp"
+
+namespace landfall::net {
+
+/// The threads that run Bulk. They share its state under one lock, and move bytes outside it.
+class Movers final : public protocol::BulkHost {
+ public:
+  using EngineNotice = Function<void(protocol::Engine&)>;
+
+  Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
+         Function<void(EngineNotice)> tell_engine);
+  ~Movers() { stop(); }
+
+  /// For the control loop, which must never wait for a mover that has lost its core. `dispatch`
+  /// runs the submitted commands if the lock is free, and otherwise leaves them to its holder.
+  void submit(Function<void(protocol::Bulk&)> command);
+  void dispatch();
+  void stop();
+
+  void unlocked(absl::FunctionRef<void()> work) override;
+  void wake(protocol::LoopIndex loop) override { network_.poller(loop).wake(); }
+  void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
+  protocol::Time clock() override { return Clock::now(); }
+
+ private:
+  void run(protocol::LoopIndex loop);
+  void lock();
+  void unlock();
+  void take_turn(protocol::LoopIndex loop);
+
+  Network& network_;
+  Function<void(EngineNotice)> tell_engine_;
+  JobStack commands_;
+  std::mutex mutex_;
+  protocol::Bulk bulk_;
+  std::atomic<bool> stopping_{false};
+  std::vector<std::thread> threads_;
+};
+
+}  // namespace landfall::net

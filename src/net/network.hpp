@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <limits>
+#include <vector>
+
+#include "net/poller.hpp"
+
+namespace landfall::net {
+
+/// A node's TCP sockets, and the pollers that they report to.
+class Network {
+ public:
+  static constexpr protocol::Token listener_token = std::numeric_limits<protocol::Token>::max();
+
+  Network(os::Descriptor listener, unsigned loops);
+
+  protocol::Opened dial(const wire::Endpoint& endpoint);
+  protocol::Opened accept();
+  void set_accepting(bool accepting);
+  void stop_listening();
+
+  Poller& poller(protocol::LoopIndex loop) { return pollers_[loop]; }
+  [[nodiscard]] std::uint32_t open_sockets() const {
+    return open_sockets_.load(std::memory_order_relaxed);
+  }
+  [[nodiscard]] std::uint32_t peak_sockets() const { return peak_sockets_; }
+
+ private:
+  class TcpSocket;
+
+  protocol::Opened wrap(os::Descriptor descriptor);
+
+  std::vector<Poller> pollers_;
+  os::Descriptor listener_;
+  std::atomic<std::uint32_t> open_sockets_{1};
+  std::uint32_t peak_sockets_ = 1;
+};
+
+}  // namespace landfall::net

@@ -1,0 +1,60 @@
+#include "net/poller.hpp"
+
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+
+namespace landfall::net {
+namespace {
+
+constexpr protocol::Token no_socket = 0;
+
+int checked(int result, const char* what) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), what);
+  return result;
+}
+
+}  // namespace
+
+Poller::Poller()
+    : epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
+      wake_up_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
+      timer_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")) {
+  // Edge-triggered, so each reports once a firing and neither ever needs to be read.
+  watch(wake_up_.get(), no_socket, EPOLLIN | EPOLLET, true);
+  watch(timer_.get(), no_socket, EPOLLIN | EPOLLET, true);
+}
+
+void Poller::watch(int fd, protocol::Token token, std::uint32_t events, bool is_new) {
+  epoll_event event{.events = events, .data = {.u64 = token}};
+  checked(epoll_ctl(epoll_.get(), is_new ? EPOLL_CTL_ADD : EPOLL_CTL_MOD, fd, &event), "epoll_ctl");
+}
+
+void Poller::unwatch(int fd) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr); }
+
+void Poller::wake() { eventfd_write(wake_up_.get(), 1); }
+
+/// A timer that is set too early is left alone: a spare wake-up costs less than moving it each
+/// turn.
+void Poller::wake_by(protocol::Time deadline, protocol::Time now) {
+  if (deadline == protocol::never || (now < timer_set_for_ && timer_set_for_ <= deadline)) return;
+  timer_set_for_ = deadline;
+  const auto nanoseconds = std::chrono::nanoseconds(deadline.time_since_epoch()).count();
+  const itimerspec setting{.it_interval = {},
+                           .it_value = {nanoseconds / 1'000'000'000, nanoseconds % 1'000'000'000}};
+  timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+}
+
+std::span<const epoll_event> Poller::wait(bool block) {
+  const int count =
+      epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), block ? -1 : 0);
+  const auto end =
+      std::remove_if(events_.begin(), events_.begin() + std::max(count, 0),
+                     [](const epoll_event& event) { return event.data.u64 == no_socket; });
+  return {events_.begin(), end};
+}
+
+}  // namespace landfall::net

@@ -1,0 +1,59 @@
+#include "net/progress_thread.hpp"
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdint>
+
+namespace landfall::net {
+namespace {
+
+/// The kernel's sched_attr, which this glibc does not declare.
+struct SchedulingAttributes {
+  std::uint32_t size = sizeof(SchedulingAttributes);
+  std::uint32_t policy = SCHED_OTHER;
+  std::uint64_t flags = 0;
+  std::int32_t nice = 0;
+  std::uint32_t priority = 0;
+  std::uint64_t slice_ns = 0;
+  std::uint64_t deadline_ns = 0;
+  std::uint64_t period_ns = 0;
+};
+
+/// From Linux 6.12, a waking thread with a shorter slice pre-empts the running one. Older kernels
+/// ignore the request.
+void ask_for_short_slice() {
+  const SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0), .slice_ns = 100'000};
+  syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+void pin_to(unsigned core) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  CPU_SET(core, &set);
+  pthread_setaffinity_np(pthread_self(), sizeof set, &set);
+}
+
+}  // namespace
+
+std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
+                                  Function<void()> body) {
+  const bool pinned = !cores.empty();
+  const unsigned core = pinned ? cores[loop % cores.size()] : 0;
+  return std::thread([loop, pinned, core, body = std::move(body)]() mutable {
+    sigset_t all;
+    sigfillset(&all);
+    sigdelset(&all, SIGPROF);  // Profilers should see these threads too.
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    pthread_setname_np(pthread_self(), loop == protocol::control_loop ? "lf-control" : "lf-mover");
+    ask_for_short_slice();
+    if (pinned) pin_to(core);
+    body();
+  });
+}
+
+}  // namespace landfall::net

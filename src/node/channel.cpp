@@ -1,0 +1,138 @@
+#include "landfall/channel.hpp"
+
+#include "node/core.hpp"
+
+namespace landfall {
+namespace {
+
+using protocol::Operation;
+using Kind = Operation::Kind;
+
+void address(Operation& operation, ChannelId channel, Sources peers, Tag tag,
+             const PostOptions& options) {
+  operation.channel = channel;
+  operation.sources = std::move(peers);
+  operation.tag = tag;
+  operation.priority = options.priority;
+  operation.set_label(options.label);
+}
+
+OperationId post_standing(detail::Core& core, ChannelId channel, protocol::Standing standing,
+                          bool is_valid, Callback ended) {
+  if (!is_valid) {
+    core.refuse(std::move(ended), {.tag = standing.tags.first}, ErrorCode::invalid_argument,
+                "a standing receive needs a handler, at least one tag, and room for one message");
+    return OperationId::none;
+  }
+  Operation* const operation = core.allocate(Kind::standing, ended);
+  if (operation == nullptr) return OperationId::none;
+  address(*operation, channel, Sources::any(), standing.tags.first, {});
+  operation->account = std::make_shared<protocol::Standing>(std::move(standing));
+  return core.post(*operation);
+}
+
+}  // namespace
+
+Rank Channel::rank() const { return core_->rank; }
+Rank Channel::size() const { return core_->size; }
+ReadyQueue& Channel::ready_queue() const { return core_->queue; }
+
+OperationId Channel::send(Rank destination, Tag tag, ConstBuffer block, Callback callback,
+                          PostOptions options) const {
+  return send_gather(destination, tag, {&block, 1}, std::move(callback), options);
+}
+
+OperationId Channel::send_gather(Rank destination, Tag tag, std::span<const ConstBuffer> pieces,
+                                 Callback callback, PostOptions options) const {
+  Operation* const send = core_->allocate(Kind::send, callback);
+  if (send == nullptr) return OperationId::none;
+  address(*send, id_, destination, tag, options);
+  detail::set_buffer(*send, pieces);
+  return core_->post(*send);
+}
+
+ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Callback callback,
+                             PostOptions options) const {
+  const auto bytes = record.bytes();
+  if (!core_->copy_budget->could_ever_hold(bytes.size())) return ErrorCode::too_large;
+  if (!core_->copy_budget->charge(bytes.size())) return ErrorCode::no_room;
+  Operation* const send = Operation::allocate(Kind::send);
+  if (send == nullptr) {
+    core_->copy_budget->refund(bytes.size());
+    return ErrorCode::no_room;
+  }
+  address(*send, id_, destination, tag, options);
+  if (bytes.data() != nullptr) {
+    send->storage = std::make_unique_for_overwrite<std::byte[]>(bytes.size());
+    std::ranges::copy(bytes, send->storage.get());
+  }
+  const ConstBuffer copy(send->storage.get(), bytes.size());
+  detail::set_buffer(*send, std::span(&copy, 1));
+  send->callback = std::move(callback);
+  send->account = core_->copy_budget;
+  send->on_completion = [](Operation& done) {
+    done.storage.reset();
+    static_cast<detail::CopyBudget*>(done.account.get())->refund(done.size);
+    Operation::call_back(done);
+  };
+  core_->post(*send);
+  return ErrorCode::ok;
+}
+
+void Channel::on_room(Function<void()> callback) const {
+  if (callback) core_->copy_budget->on_room(std::move(callback));
+}
+
+OperationId Channel::receive(Sources sources, Tag tag, MutableBuffer buffer, Callback callback,
+                             PostOptions options) const {
+  return receive_scatter(std::move(sources), tag, {&buffer, 1}, std::move(callback), options);
+}
+
+OperationId Channel::receive_scatter(Sources sources, Tag tag,
+                                     std::span<const MutableBuffer> pieces, Callback callback,
+                                     PostOptions options) const {
+  Operation* const receive = core_->allocate(Kind::receive, callback);
+  if (receive == nullptr) return OperationId::none;
+  address(*receive, id_, std::move(sources), tag, options);
+  detail::set_buffer(*receive, pieces);
+  return core_->post(*receive);
+}
+
+// The handlers hold the core, and the core holds them only until they end, at the latest on close.
+
+OperationId Channel::subscribe(Tag tag, SubscriptionLimits limits, MessageHandler handler,
+                               Callback ended) const {
+  const bool is_valid = handler && limits.messages > 0;
+  auto on_message = [core = core_, handler = std::move(handler)](Operation& message) {
+    const std::shared_ptr<void> keeps_handler = message.account;
+    handler(Message(core, message));
+  };
+  return post_standing(*core_, id_,
+                       {.tags = {tag, tag}, .limits = limits, .on_message = std::move(on_message)},
+                       is_valid, std::move(ended));
+}
+
+OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ended) const {
+  const bool is_valid = handler && tags.first <= tags.last;
+  auto on_offer = [core = core_, handler = std::move(handler)](std::uint64_t id,
+                                                               const protocol::Envelope& envelope) {
+    const protocol::Key& key = envelope.key;
+    handler(Offer(core, OperationId{id}, key.channel, key.peer, key.tag, envelope.size));
+  };
+  return post_standing(*core_, id_, {.tags = tags, .on_offer = std::move(on_offer)}, is_valid,
+                       std::move(ended));
+}
+
+void Channel::cancel(OperationId operation) const {
+  core_->loop.post([operation](protocol::Engine& engine) {
+    engine.cancel(static_cast<std::uint64_t>(operation));
+  });
+}
+
+void Channel::revoke(std::string_view reason) const {
+  core_->loop.post([channel = id_, reason = std::string(reason)](protocol::Engine& engine) {
+    engine.revocations().revoke(channel, engine.self().rank(), reason);
+  });
+}
+
+}  // namespace landfall

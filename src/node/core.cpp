@@ -1,0 +1,142 @@
+#include "node/core.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/resource.h>
+
+#include "landfall/report.hpp"
+#include "net/progress_thread.hpp"
+
+namespace landfall::detail {
+namespace {
+
+using protocol::Operation;
+
+unsigned usable_cores() {
+  cpu_set_t set;
+  return sched_getaffinity(0, sizeof set, &set) == 0 ? CPU_COUNT(&set)
+                                                     : std::thread::hardware_concurrency();
+}
+
+std::uint32_t default_max_sockets() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return static_cast<std::uint32_t>(std::min<rlim_t>(limit.rlim_cur, 1 << 20) * 3 / 4);
+}
+
+net::ControlLoop::Setup setup_for(const Options& options, membership::Membership membership) {
+  const unsigned threads =
+      options.progress_threads != 0 ? options.progress_threads : std::clamp(usable_cores(), 2U, 4U);
+  // The standing connections must leave room for some that come and go.
+  constexpr std::uint32_t fewest_sockets = 32;
+  const std::uint32_t sockets =
+      options.max_sockets != 0 ? options.max_sockets : default_max_sockets();
+  return {.config = {.rank = membership.rank,
+                     .secret = membership.secret,
+                     .log_level = options.log_level,
+                     .log_sink = options.log_sink,
+                     .early_budget_bytes = options.early_budget_bytes,
+                     .eager_bytes = options.eager_bytes,
+                     .max_sockets = std::max(sockets, fewest_sockets),
+                     .movers = threads - 1,
+                     .peer_timeout = options.peer_timeout,
+                     .warn_after = options.warn_after},
+          .listener = std::move(membership.listener),
+          .roster = std::move(membership.roster),
+          .cores = options.progress_cores,
+          .status_report = [](const Snapshot& snapshot) { return to_json(snapshot); }};
+}
+
+std::string fault_in(const Operation& operation, Rank job_size) {
+  const auto ranks = operation.sources.ranks();
+  if (!operation.sources.is_any() && ranks.empty()) return "the set of sources is empty";
+  if (!ranks.empty() && ranks.back() >= job_size) {
+    return fmt::format("there is no rank {} in a job of {}", ranks.back(), job_size);
+  }
+  if (operation.pieces.size() > max_pieces) {
+    return fmt::format("{} pieces are more than the limit of {}", operation.pieces.size(),
+                       max_pieces);
+  }
+  if (operation.size > max_message_bytes) {
+    return fmt::format("the message is larger than the limit of {} bytes", max_message_bytes);
+  }
+  const auto is_null = [](auto piece) { return piece.data() == nullptr && !piece.empty(); };
+  return std::ranges::any_of(operation.pieces, is_null) ? "the buffer is a null pointer" : "";
+}
+
+}  // namespace
+
+std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
+  membership::Membership membership = membership::join(options);
+  try {
+    auto core = std::make_shared<Core>(options, std::move(membership), queue);
+    core->thread_ = net::start_progress_thread(protocol::control_loop, options.progress_cores,
+                                               [core] { core->loop.run(); });
+    core->thread_id_ = core->thread_.get_id();
+    return core;
+  } catch (const std::system_error& error) {
+    throw Exception(ErrorCode::join_failed,
+                    fmt::format("cannot start the progress threads: {}", error.what()));
+  }
+}
+
+Core::Core(const Options& options, membership::Membership membership, ReadyQueue& queue)
+    : rank(membership.rank),
+      size(static_cast<Rank>(membership.roster.size())),
+      generation(membership.roster[rank].generation),
+      queue(queue),
+      copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, queue)),
+      loop(setup_for(options, std::move(membership)), queue) {}
+
+Core::~Core() {
+  if (thread_.joinable())
+    thread_.detach();  // It was closed from its own thread, which is this one.
+}
+
+void Core::close() {
+  loop.post([](protocol::Engine& engine) { engine.sessions().begin_closing(); });
+  // A ready queue that runs callbacks inside `push` gets here on the control thread.
+  if (std::this_thread::get_id() != thread_id_) std::call_once(joined_, [this] { thread_.join(); });
+}
+
+void Core::refuse(Callback callback, Completion result, ErrorCode code, std::string message) {
+  if (!callback) return;
+  result.error = {code, std::move(message)};
+  result.delivery = Delivery::not_delivered;
+  result.ready_at = Clock::now();
+  queue.push(
+      Batch(Job::from([callback = std::move(callback), result = std::move(result)]() mutable {
+        callback(std::move(result));
+      })));
+}
+
+Operation* Core::allocate(Operation::Kind kind, Callback& callback) {
+  Operation* const operation = Operation::allocate(kind);
+  if (operation == nullptr) {
+    refuse(std::move(callback), {}, ErrorCode::no_room,
+           fmt::format("this process has reached its limit of {} pending operations",
+                       max_pending_operations));
+  } else {
+    operation->callback = std::move(callback);
+  }
+  return operation;
+}
+
+bool Core::validate(Operation& operation) {
+  std::string fault = fault_in(operation, size);
+  if (fault.empty()) return true;
+  operation.failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
+  loop.post(operation, [](Operation& refused) {
+    refused.engine->ledger().open(refused);
+    refused.engine->ledger().complete(refused);
+  });
+  return false;
+}
+
+OperationId Core::post(Operation& operation) {
+  const OperationId id{operation.id};
+  if (validate(operation)) loop.post(operation);
+  return id;
+}
+
+}  // namespace landfall::detail

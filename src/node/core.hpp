@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "membership/join.hpp"
+#include "net/control_loop.hpp"
+#include "node/copy_budget.hpp"
+
+namespace landfall::detail {
+
+/// What a Node and all its channels, messages and offers share.
+class Core : public std::enable_shared_from_this<Core> {
+ public:
+  static std::shared_ptr<Core> start(const Options& options, ReadyQueue& queue);
+
+  Core(const Options& options, membership::Membership membership, ReadyQueue& queue);
+  ~Core();
+
+  void close();
+
+  /// Completes a post that the engine never sees.
+  void refuse(Callback callback, Completion result, ErrorCode code, std::string message);
+  /// Null if the process has too many pending, and then the post has been refused.
+  protocol::Operation* allocate(protocol::Operation::Kind kind, Callback& callback);
+  /// Posts it, or refuses it if its ranks or its buffers are not valid.
+  OperationId post(protocol::Operation& operation);
+  /// False if it was not valid, and has been refused.
+  bool validate(protocol::Operation& operation);
+
+  const Rank rank;
+  const Rank size;
+  const std::uint32_t generation;
+  ReadyQueue& queue;
+  const std::shared_ptr<CopyBudget> copy_budget;
+  net::ControlLoop loop;
+
+ private:
+  std::thread thread_;
+  std::thread::id thread_id_;
+  std::once_flag joined_;
+};
+
+/// Makes `pieces` the operation's buffer.
+template <typename Byte>
+void set_buffer(protocol::Operation& operation, std::span<const BasicBuffer<Byte>> pieces) {
+  for (const auto& piece : pieces) {
+    const auto bytes = piece.bytes();
+    operation.pieces.emplace_back(const_cast<std::byte*>(bytes.data()), bytes.size());
+    operation.capacity += std::min<std::uint64_t>(bytes.size(), max_message_bytes + 1);
+  }
+  if (operation.kind == protocol::Operation::Kind::send) operation.size = operation.capacity;
+}
+
+}  // namespace landfall::detail

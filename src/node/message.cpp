@@ -1,0 +1,69 @@
+#include "landfall/message.hpp"
+
+#include "node/core.hpp"
+
+namespace landfall {
+
+using protocol::Operation;
+
+Message::Message(std::shared_ptr<detail::Core> core, Operation& operation)
+    : core_(std::move(core)), operation_(&operation) {}
+
+Message::Message(Message&& other) noexcept
+    : core_(std::move(other.core_)), operation_(std::exchange(other.operation_, nullptr)) {}
+
+Message& Message::operator=(Message&& other) noexcept {
+  Message taken(std::move(other));
+  std::swap(core_, taken.core_);
+  std::swap(operation_, taken.operation_);
+  return *this;
+}
+
+Message::~Message() {
+  if (operation_ == nullptr) return;
+  core_->loop.post(*operation_,
+                   [](Operation& message) { message.engine->standing().release(message); });
+}
+
+Rank Message::source() const { return operation_->peer(); }
+Tag Message::tag() const { return operation_->tag; }
+std::span<std::byte> Message::bytes() const { return operation_->pieces.front(); }
+Clock::time_point Message::ready_at() const { return operation_->ready_at; }
+
+Offer::Offer(std::shared_ptr<detail::Core> core, OperationId id, ChannelId channel, Rank source,
+             Tag tag, std::uint64_t size)
+    : core_(std::move(core)), id_(id), channel_(channel), source_(source), tag_(tag), size_(size) {}
+
+Offer& Offer::operator=(Offer&& other) noexcept {
+  if (this == &other) return *this;
+  std::destroy_at(this);
+  return *std::construct_at(this, std::move(other));
+}
+
+Offer::~Offer() { reject(); }
+
+void Offer::accept(MutableBuffer buffer, Callback callback) {
+  if (!core_) throw Exception(ErrorCode::invalid_argument, "the offer has been decided already");
+  Operation* const receive = core_->allocate(Operation::Kind::receive, callback);
+  if (receive == nullptr) return reject();
+  receive->channel = channel_;
+  receive->sources = source_;
+  receive->tag = tag_;
+  receive->message_id = static_cast<std::uint64_t>(id_);
+  receive->posted_at = Clock::now();
+  detail::set_buffer(*receive, std::span<const MutableBuffer>(&buffer, 1));
+  if (!core_->validate(*receive)) return reject();
+  std::exchange(core_, nullptr)->loop.post(*receive, [](Operation& accepted) {
+    accepted.engine->standing().accept(accepted.message_id, accepted);
+  });
+}
+
+void Offer::reject() {
+  if (!core_) return;
+  std::exchange(core_, nullptr)
+      ->loop.post([id = static_cast<std::uint64_t>(id_)](protocol::Engine& engine) {
+        engine.standing().reject(id);
+      });
+}
+
+}  // namespace landfall

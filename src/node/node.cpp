@@ -1,0 +1,66 @@
+#include "landfall/node.hpp"
+
+#include <limits>
+
+#include "landfall/collectives.hpp"
+#include "node/core.hpp"
+
+namespace landfall {
+
+using protocol::Engine;
+using protocol::Operation;
+
+Node Node::join(const Options& options, ReadyQueue& queue) {
+  return Node(detail::Core::start(options, queue));
+}
+
+Node::Node(std::shared_ptr<detail::Core> core)
+    : Channel(std::move(core), 0),
+      collectives_(std::make_unique<Collectives>(channel(std::numeric_limits<ChannelId>::max()))) {}
+
+Node::Node(Node&& other) noexcept = default;
+
+Node::~Node() {
+  if (core_) close();
+}
+
+std::uint32_t Node::generation() const { return core_->generation; }
+
+void Node::barrier(Callback callback) const { collectives_->barrier(std::move(callback)); }
+
+Collectives& Node::collectives() const { return *collectives_; }
+
+void Node::on_peer_event(PeerEventHandler handler) const {
+  core_->loop.post([handler = std::move(handler)](Engine& engine) mutable {
+    engine.sessions().set_handler(std::move(handler));
+  });
+}
+
+void Node::watch(Sources peers) const {
+  core_->loop.post([peers = std::move(peers)](Engine& engine) { engine.watch(peers); });
+}
+
+void Node::readmit(Rank peer, Callback callback) const {
+  Operation* const operation = core_->allocate(Operation::Kind::readmit, callback);
+  if (operation == nullptr) return;
+  operation->sources = peer;
+  core_->post(*operation);
+}
+
+void Node::drain(Callback callback) const {
+  if (Operation* operation = core_->allocate(Operation::Kind::drain, callback))
+    core_->post(*operation);
+}
+
+void Node::inspect(Function<void(Snapshot)> callback) const {
+  core_->loop.post([callback = std::move(callback)](Engine& engine) mutable {
+    engine.ledger().add_job(
+        [callback = std::move(callback), snapshot = engine.snapshot()]() mutable {
+          callback(std::move(snapshot));
+        });
+  });
+}
+
+void Node::close() const { core_->close(); }
+
+}  // namespace landfall

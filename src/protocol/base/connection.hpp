@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "protocol/base/host.hpp"
+#include "wire/frame.hpp"
+
+namespace landfall::protocol {
+
+inline iovec iovec_of(std::span<const std::byte> bytes) {
+  return {const_cast<std::byte*>(bytes.data()), bytes.size()};
+}
+
+/// A socket that deals in whole frames. It keeps the tail of a short write and the head of a short
+/// read, so that no half-moved frame points into an application's buffer.
+class Connection {
+ public:
+  Connection(std::unique_ptr<Socket> socket, Token token);
+
+  [[nodiscard]] Socket& socket() const { return *socket_; }
+  [[nodiscard]] Token token() const { return token_; }
+  [[nodiscard]] LoopIndex loop() const { return loop_; }
+  /// Leaves the control loop, on the way to a mover's.
+  std::unique_ptr<Connection> hand_over();
+  void move_to(LoopIndex loop);
+  void await_writable(bool wanted);
+
+  /// Keeps `bytes` to go ahead of the next write.
+  void hold(std::span<const std::byte> bytes);
+  /// Writes what is held and then `bytes`, and holds the rest. Returns an errno value, or 0.
+  int write(std::span<const std::byte> bytes = {});
+  [[nodiscard]] bool holds_output() const { return !unwritten_.empty(); }
+
+  /// Reads into `scratch`, after the part of a frame that was kept. Counts only the new bytes.
+  Moved read(std::span<std::byte> scratch, std::span<const std::byte>& available);
+  void keep(std::span<const std::byte> partial_frame);
+
+ private:
+  std::unique_ptr<Socket> socket_;
+  Token token_;
+  LoopIndex loop_ = control_loop;
+  bool awaits_writable_ = false;
+  std::vector<std::byte> unwritten_;
+  std::vector<std::byte> partial_;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+#include <sys/uio.h>
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "landfall/options.hpp"
+#include "landfall/peer_event.hpp"
+#include "landfall/ready_queue.hpp"
+#include "landfall/snapshot.hpp"
+#include "wire/handshake.hpp"
+
+// Everything that the protocol needs from outside. Real sockets and threads implement these
+// interfaces, and so does the simulator.
+namespace landfall::protocol {
+
+class Bulk;
+class Engine;
+
+using Time = Clock::time_point;
+using Duration = Clock::duration;
+inline constexpr Time never = Time::max();
+
+/// Names a socket in readiness events. Tokens are never reused, so a late event finds nothing.
+using Token = std::uint64_t;
+
+/// Loop 0 runs the Engine. Loops 1 and up are the movers, which run Bulk.
+using LoopIndex = unsigned;
+inline constexpr LoopIndex control_loop = 0;
+
+/// No bytes and no error means "not now". The end of the stream reads as ECONNRESET.
+struct Moved {
+  std::size_t bytes = 0;
+  int error = 0;
+};
+
+/// A non-blocking byte stream. Destroying it closes it.
+class Socket {
+ public:
+  virtual ~Socket() = default;
+
+  virtual Moved read(std::span<const iovec> into) = 0;
+  virtual Moved write(std::span<const iovec> from) = 0;
+  /// Reports to `loop` for as long as the socket is readable or, if asked, writable.
+  virtual void watch(LoopIndex loop, Token token, bool writable) = 0;
+  virtual void unwatch() = 0;
+  /// Ends the stream and its reports, while another thread may still be inside `write`.
+  virtual void shut_down() = 0;
+  [[nodiscard]] virtual bool is_connected() const = 0;
+};
+
+/// Without a socket, `error` says why; 0 means that there was nobody to accept.
+struct Opened {
+  std::unique_ptr<Socket> socket{};
+  int error = 0;
+};
+
+class EngineHost {
+ public:
+  virtual Opened dial(const wire::Endpoint& endpoint) = 0;
+  virtual Opened accept() = 0;
+  /// Whether to call `Engine::handle_listener` while connections wait to be accepted.
+  virtual void set_accepting(bool accepting) = 0;
+  [[nodiscard]] virtual std::uint32_t open_sockets() const = 0;
+  [[nodiscard]] virtual std::uint32_t peak_sockets() const = 0;
+
+  /// Runs what the application has posted so far.
+  virtual void run_posted() = 0;
+  /// Pushes callbacks into the ready queue, and `clock` says when.
+  virtual void deliver(Batch batch) = 0;
+  virtual Time clock() = 0;
+
+  /// Runs `command` under Bulk's lock, now or later, in the order of these calls.
+  virtual void tell_bulk(Function<void(Bulk&)> command) = 0;
+  virtual wire::Nonce random_nonce() = 0;
+  virtual std::string status_report(const Snapshot& snapshot) = 0;
+
+ protected:
+  ~EngineHost() = default;
+};
+
+class BulkHost {
+ public:
+  /// Releases Bulk's lock around `work`, so that movers copy and checksum side by side.
+  virtual void unlocked(absl::FunctionRef<void()> work) = 0;
+  /// Has `Bulk::handle_turn` called on that loop soon.
+  virtual void wake(LoopIndex loop) = 0;
+  /// Runs `notice` on the control loop, later, in the order of these calls.
+  virtual void tell_engine(Function<void(Engine&)> notice) = 0;
+  virtual Time clock() = 0;
+
+ protected:
+  ~BulkHost() = default;
+};
+
+}  // namespace landfall::protocol

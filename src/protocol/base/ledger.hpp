@@ -1,0 +1,40 @@
+#pragma once
+
+#include <vector>
+
+#include "protocol/base/host.hpp"
+#include "protocol/base/operation.hpp"
+
+namespace landfall::protocol {
+
+/// Every operation enters and leaves through here, which is why each completes exactly once.
+class Ledger {
+ public:
+  using AgeList = List<Operation, &Operation::by_age>;
+
+  explicit Ledger(const Engine& engine) : engine_(engine) {}
+
+  void open(Operation& operation);
+  [[nodiscard]] Operation* find(std::uint64_t id) const { return Operation::find(id, engine_); }
+  void complete(Operation& operation);
+  /// Queues a callback that belongs to no operation, in order with those that do.
+  void add_job(Function<void()> function) { ready_.push(Job::from(std::move(function))); }
+  void deliver(EngineHost& host);
+
+  /// The application's sends, receives and drains, oldest first.
+  [[nodiscard]] const AgeList& pending() const { return pending_; }
+  [[nodiscard]] std::uint64_t open_count() const { return open_count_; }
+
+ private:
+  void queue(Operation& operation);
+  void complete_drains();
+
+  const Engine& engine_;
+  AgeList pending_;
+  std::uint64_t open_count_ = 0;
+  CauseRef unreported_;  ///< The first failure that had no callback to tell.
+  Batch ready_;
+  std::vector<Operation*> unstamped_;
+};
+
+}  // namespace landfall::protocol

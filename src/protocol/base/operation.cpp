@@ -1,0 +1,50 @@
+#include "protocol/base/operation.hpp"
+
+#include <fmt/format.h>
+
+namespace landfall::protocol {
+
+CauseRef too_large(std::uint64_t message_bytes, std::uint64_t buffer_bytes) {
+  return make_cause(
+      ErrorCode::too_large,
+      fmt::format("the message has {} bytes, and its buffer only {}", message_bytes, buffer_bytes));
+}
+
+void Operation::call_back(Operation& operation) {
+  Completion done{.peer = operation.names_one_peer() ? operation.peer() : 0,
+                  .tag = operation.tag,
+                  .size = operation.size,
+                  .delivery = operation.delivery,
+                  .ready_at = operation.ready_at};
+  Callback callback = std::move(operation.callback);
+  if (operation.failure && callback) {
+    done.error = {operation.failure->code,
+                  fmt::format("{} failed: {}{}", operation.describe(), operation.failure->text,
+                              done.delivery == Delivery::unknown ? "; it may have arrived" : "")};
+  }
+  operation.recycle();
+  if (callback) callback(std::move(done));
+}
+
+void Operation::set_label(std::string_view text) { text.copy(label.data(), label.size() - 1); }
+
+std::string Operation::describe() const {
+  std::string whom = "any rank";
+  if (names_one_peer()) {
+    whom = fmt::format("rank {}", peer());
+    if (address.port != 0) whom += fmt::format(" ({})", wire::to_string(address));
+  } else if (!sources.is_any()) {
+    whom = fmt::format("one of {} ranks", sources.ranks().size());
+  }
+  if (kind == Kind::drain) return "drain";
+  if (kind == Kind::readmit) return fmt::format("readmission of {}", whom);
+
+  const char* what = kind == Kind::send ? "send to" : "receive from";
+  std::string text =
+      fmt::format("{}{} {}, tag {}", kind == Kind::standing ? "standing " : "", what, whom, tag);
+  if (channel != 0) text += fmt::format(" on channel {}", channel);
+  if (label.front() != '\0') text += fmt::format(" \"{}\"", label.data());
+  return text;
+}
+
+}  // namespace landfall::protocol

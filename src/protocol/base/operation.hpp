@@ -1,0 +1,134 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "landfall/completion.hpp"
+#include "landfall/ready_queue.hpp"
+#include "landfall/sources.hpp"
+#include "protocol/base/list.hpp"
+#include "wire/member.hpp"
+
+namespace landfall::protocol {
+
+class Engine;
+struct SendQueue;
+struct SourceBucket;
+
+/// Why operations failed. One is shared by all that failed together.
+struct Cause {
+  ErrorCode code;
+  std::string text;
+};
+using CauseRef = std::shared_ptr<const Cause>;
+
+inline CauseRef make_cause(ErrorCode code, std::string text = {}) {
+  if (text.empty()) text = meaning_of(code);
+  return std::make_shared<const Cause>(Cause{code, std::move(text)});
+}
+
+CauseRef too_large(std::uint64_t message_bytes, std::uint64_t buffer_bytes);
+
+/// One posted operation, from the post to its callback. The same object rides the queue to the
+/// control loop, sits in the protocol's lists, and rides the ready queue back.
+struct Operation final : Job {
+  enum class Kind : std::uint8_t { send, receive, standing, readmit, drain };
+
+  enum class Stage : std::uint8_t {
+    waiting,    ///< A send not yet written, or a receive not yet matched.
+    written,    ///< A send that the receiver may have.
+    offered,    ///< A message that waits for the application to accept or reject it.
+    pulling,    ///< A receive whose chunks are on their way.
+    decided,    ///< The result is known. It waits for its turn, and for the movers to let go.
+    completed,  ///< Bound for the ready queue.
+  };
+
+  using Action = void (*)(Operation&);
+
+  /// Null once `max_pending_operations` are out. Any thread may allocate and recycle.
+  static Operation* allocate(Kind kind);
+  /// For the engine, which cannot refuse. Budgets and subscription limits bound what it makes.
+  static Operation* allocate_beyond_limit(Kind kind);
+  void recycle();
+  /// The operation with that id, if `engine` has claimed it and not yet completed it.
+  static Operation* find(std::uint64_t id, const Engine& engine);
+  void set_claimant(const Engine* claimant) const;
+
+  void run() noexcept override { action(*this); }
+  /// The usual last action: recycles the operation and runs its callback.
+  static void call_back(Operation& operation);
+
+  void set_label(std::string_view text);
+  /// Such as: send to rank 3 (192.0.2.3:7000), tag 12 "halo"
+  [[nodiscard]] std::string describe() const;
+  [[nodiscard]] bool names_one_peer() const { return sources.is_single(); }
+  [[nodiscard]] Rank peer() const { return sources.ranks().front(); }
+
+  // Set by whoever posts.
+  std::uint64_t id = 0;
+  Kind kind = Kind::send;
+  Stage stage = Stage::waiting;
+  Delivery delivery = Delivery::delivered;
+  ChannelId channel = 0;
+  Tag tag = 0;
+  Sources sources = Sources::any();  ///< The destination of a send. Narrowed to one by a match.
+  std::int32_t priority = 0;
+  std::uint64_t capacity = 0;  ///< Of `pieces`.
+  std::uint64_t size = 0;      ///< Of the message.
+  absl::InlinedVector<std::span<std::byte>, 1> pieces;
+  Action action = nullptr;
+  Action on_completion = &call_back;
+  Engine* engine = nullptr;
+  Clock::time_point posted_at{};
+
+  // The engine's own.
+  bool with_movers = false;  ///< Bulk may be touching the buffer.
+  bool cancelling = false;
+  bool owes_confirm = false;
+  bool eager = false;        ///< The message that it took came with its payload.
+  bool unannounced = false;  ///< Made for a standing receive, so the application did not post it.
+  /// A send's place in its session's stream, or a receive's place among those posted.
+  std::uint64_t sequence = 0;
+  std::uint64_t message_id = 0;  ///< The sender's id for the message that this receive took.
+  std::uint64_t early_charge = 0;
+  SendQueue* queue = nullptr;
+  SourceBucket* bucket = nullptr;
+  ListHook by_age;
+  ListHook by_peer;
+  ListHook by_tag;
+  ListHook in_flight;
+
+  // For the callback.
+  Clock::time_point ready_at{};
+  Callback callback;
+  CauseRef failure;
+  wire::Endpoint address{};  ///< The peer's, for the error message.
+  std::array<char, 24> label{};
+  std::unique_ptr<std::byte[]> storage;  ///< Payload that Landfall holds itself.
+  std::shared_ptr<void> account;         ///< Whatever `storage` is charged to.
+};
+
+using TagList = List<Operation, &Operation::by_tag>;
+using PeerList = List<Operation, &Operation::by_peer>;
+
+/// Calls `visit` with each stretch of memory that holds bytes [offset, offset + length).
+void for_each_slice(const Operation& operation, std::uint64_t offset, std::uint64_t length,
+                    auto&& visit) {
+  for (const auto piece : operation.pieces) {
+    if (length == 0) return;
+    if (offset >= piece.size()) {
+      offset -= piece.size();
+      continue;
+    }
+    const auto slice = piece.subspan(offset, std::min(length, piece.size() - offset));
+    visit(slice);
+    length -= slice.size();
+    offset = 0;
+  }
+}
+
+}  // namespace landfall::protocol

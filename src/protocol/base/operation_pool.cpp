@@ -1,0 +1,106 @@
+// Operations live in one lock-free pool for the whole process. It is never freed, since a callback
+// may wait in a ready queue for longer than its node lives. An id is a slot and a count of its
+// uses, so looking one up takes no hashing and a stale id finds nothing.
+
+#include <atomic>
+
+#include "protocol/base/operation.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+struct alignas(64) Slot {
+  std::atomic<const Engine*> claimant{nullptr};
+  std::atomic<std::uint32_t> next_free{0};
+  std::uint32_t uses = 0;
+  alignas(Operation) std::array<std::byte, sizeof(Operation)> memory;
+};
+
+constexpr std::uint32_t slots_per_block = 256;
+using Block = std::array<Slot, slots_per_block>;
+
+constexpr std::uint32_t max_slots = 4 * max_pending_operations;
+constexpr std::uint32_t no_slot = max_slots;
+
+std::array<std::atomic<Block*>, max_slots / slots_per_block> blocks;
+std::atomic<std::uint32_t> slots_made{0};
+/// The first free slot plus one, under a count of changes that defeats the ABA problem.
+alignas(64) std::atomic<std::uint64_t> free_list{0};
+
+std::uint32_t index_of(std::uint64_t id) { return static_cast<std::uint32_t>(id); }
+std::uint64_t pack(std::uint64_t count, std::uint32_t index) { return count << 32 | index; }
+Slot& slot_at(std::uint32_t index) {
+  return (*blocks[index / slots_per_block].load())[index % slots_per_block];
+}
+
+std::uint32_t make_slot(std::uint32_t limit) {
+  std::uint32_t index = slots_made.load();
+  do {
+    if (index >= limit) return no_slot;
+  } while (!slots_made.compare_exchange_weak(index, index + 1));
+
+  auto& block = blocks[index / slots_per_block];
+  if (block.load() == nullptr) {
+    auto* const fresh = new Block;
+    Block* none = nullptr;
+    if (!block.compare_exchange_strong(none, fresh)) delete fresh;
+  }
+  return index;
+}
+
+std::uint32_t take_slot(std::uint32_t limit) {
+  std::uint64_t head = free_list.load();
+  while (index_of(head) != 0) {
+    const std::uint32_t index = index_of(head) - 1;
+    const std::uint32_t next = slot_at(index).next_free.load(std::memory_order_relaxed);
+    if (free_list.compare_exchange_weak(head, pack((head >> 32) + 1, next))) return index;
+  }
+  return make_slot(limit);
+}
+
+Operation* construct(Operation::Kind kind, std::uint32_t limit) {
+  const std::uint32_t index = take_slot(limit);
+  if (index == no_slot) return nullptr;
+  Slot& slot = slot_at(index);
+  if (++slot.uses == 0) slot.uses = 1;
+  auto* const operation = ::new (slot.memory.data()) Operation;
+  operation->id = pack(slot.uses, index);
+  operation->kind = kind;
+  return operation;
+}
+
+}  // namespace
+
+Operation* Operation::allocate(Kind kind) { return construct(kind, max_pending_operations); }
+
+Operation* Operation::allocate_beyond_limit(Kind kind) {
+  Operation* const operation = construct(kind, max_slots);
+  if (operation == nullptr) throw std::bad_alloc();
+  return operation;
+}
+
+void Operation::recycle() {
+  const std::uint32_t index = index_of(id);
+  this->~Operation();
+  std::uint64_t head = free_list.load();
+  do {
+    slot_at(index).next_free.store(index_of(head), std::memory_order_relaxed);
+  } while (!free_list.compare_exchange_weak(head, pack((head >> 32) + 1, index + 1)));
+}
+
+Operation* Operation::find(std::uint64_t id, const Engine& engine) {
+  const std::uint32_t index = index_of(id);
+  if (index >= max_slots || blocks[index / slots_per_block].load() == nullptr) {
+    return nullptr;
+  }
+  Slot& slot = slot_at(index);
+  if (slot.claimant.load(std::memory_order_relaxed) != &engine) return nullptr;
+  auto* const operation = std::launder(reinterpret_cast<Operation*>(slot.memory.data()));
+  return operation->id == id ? operation : nullptr;
+}
+
+void Operation::set_claimant(const Engine* claimant) const {
+  slot_at(index_of(id)).claimant.store(claimant, std::memory_order_relaxed);
+}
+
+}  // namespace landfall::protocol

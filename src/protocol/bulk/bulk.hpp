@@ -1,0 +1,45 @@
+#pragma once
+
+#include "protocol/bulk/puller.hpp"
+#include "protocol/bulk/supplier.hpp"
+
+namespace landfall::protocol {
+
+/// Moves large messages, on connections and threads of its own so that records never wait for it.
+///
+/// It knows nothing of tags, order or sessions: the Engine lends it buffers and hears when they are
+/// free again. The host makes every call under one lock, and ends each series of calls with
+/// `handle_turn`.
+class Bulk {
+ public:
+  Bulk(Config config, BulkHost& host)
+      : config_(std::move(config)), puller_(config_, host), supplier_(config_, host) {}
+
+  Puller& puller() { return puller_; }
+  Supplier& supplier() { return supplier_; }
+
+  /// Only on the loop that the socket reports to.
+  void handle_socket(Token token, bool readable, bool writable) {
+    if (!puller_.handle_socket(token, readable)) supplier_.handle_socket(token, readable, writable);
+  }
+
+  void handle_tick() {
+    puller_.handle_tick();
+    supplier_.handle_tick();
+  }
+
+  /// Grants, admits and, on a mover, writes. Returns when another turn is due at the latest.
+  Time handle_turn(LoopIndex loop) {
+    for (;;) {
+      const Time deadline = std::min(puller_.grant(), supplier_.admit(loop));
+      if (!supplier_.write_some(loop)) return deadline;
+    }
+  }
+
+ private:
+  Config config_;
+  Puller puller_;
+  Supplier supplier_;
+};
+
+}  // namespace landfall::protocol

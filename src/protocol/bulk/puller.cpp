@@ -1,0 +1,345 @@
+#include "protocol/bulk/puller.hpp"
+
+#include <algorithm>
+
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+/// One grant in this many goes to whoever has waited longest, so that nothing starves.
+constexpr std::uint64_t fairness_period = 16;
+constexpr std::uint64_t backlog_bytes_per_stream = 1 << 20;
+/// With this many streams the movers all have work, and no peer needs a second one.
+constexpr std::size_t plenty_of_streams = 24;
+
+/// Reads what has come, and checksums it while it is in cache.
+Moved read_run(Socket& socket, const ChunkRun& run) {
+  const Moved moved = socket.read(run.unmoved_memory());
+  std::uint64_t left = moved.bytes;
+  for (Chunk* chunk : run.chunks()) {
+    const auto payload_moved = [chunk] {
+      return std::max<std::uint64_t>(chunk->moved_bytes, sizeof(wire::Frame)) - sizeof(wire::Frame);
+    };
+    const std::uint64_t before = payload_moved();
+    const std::uint64_t taken = std::min(left, chunk->bytes_to_move());
+    chunk->moved_bytes += taken;
+    left -= taken;
+    chunk->add_to_checksum(before, payload_moved() - before);
+  }
+  return moved;
+}
+
+bool is_as_granted(const Chunk& chunk) {
+  const wire::Frame& header = chunk.header;
+  return wire::is_intact(header) && header.type == wire::FrameType::chunk &&
+         header.id == chunk.transfer->message_id && header.tag == chunk.offset &&
+         header.size == chunk.size && header.payload_checksum == chunk.checksum;
+}
+
+}  // namespace
+
+Puller::Source& Puller::source_of(Rank peer) {
+  Source& source = sources_[peer];
+  source.rank = peer;
+  return source;
+}
+
+void Puller::pull(const Transfer& transfer) {
+  Pull& pull = pulls_[transfer.operation];
+  static_cast<Transfer&>(pull) = transfer;
+  pull.missing_bytes = transfer.operation->size;
+  Source& source = source_of(pull.peer);
+  source.missing_bytes += pull.missing_bytes;
+  queue(pull, {0, pull.missing_bytes});
+  open_streams(source);
+}
+
+void Puller::queue(Pull& pull, Range range) {
+  Source& source = source_of(pull.peer);
+  pull.ungranted.push_back(range);
+  pull.ungranted_bytes += range.size;
+  pull.by_urgency.unlink();
+  source.by_urgency.insert(pull);
+  if (!pull.by_age.is_linked()) source.by_age.push_back(pull);
+  if (!source.wanting.is_linked()) wanting_.push_back(source);
+}
+
+void Puller::abort(const Operation& operation) {
+  const auto found = pulls_.find(&operation);
+  if (found == pulls_.end()) return;
+  Pull& pull = found->second;
+  pull.ending = true;
+  pull.by_urgency.unlink();
+  pull.by_age.unlink();
+  ++pull.chunks;  // Keeps it while its streams close.
+  const auto streams = source_of(pull.peer).streams;
+  for (PullStream* stream : streams) {
+    if (stream->carries(pull)) close(*stream);
+  }
+  --pull.chunks;
+  release_if_done(pull);
+}
+
+void Puller::release_if_done(Pull& pull) {
+  if (pull.chunks > 0 || (pull.missing_bytes > 0 && !pull.ending)) return;
+  source_of(pull.peer).missing_bytes -= pull.missing_bytes;
+  Operation* const operation = pull.operation;
+  pulls_.erase(operation);
+  host_.tell_engine([operation](Engine& engine) { engine.handle_released(*operation); });
+}
+
+void Puller::forget(Rank peer) {
+  if (!sources_.contains(peer)) return;
+  const auto streams = source_of(peer).streams;
+  for (PullStream* stream : streams) close(*stream);
+}
+
+void Puller::open_streams(Source& source) {
+  if (source.dialling || source.by_age.empty()) return;
+  if (!source.streams.empty()) {
+    const std::uint64_t useful = 1 + source.missing_bytes / backlog_bytes_per_stream;
+    if (source.streams.size() >= std::min<std::uint64_t>(useful, config_.movers) ||
+        streams_.size() + dials_ >=
+            std::min<std::size_t>(plenty_of_streams, config_.max_sockets / 8)) {
+      return;
+    }
+  } else if (!make_room_for_stream()) {
+    short_of_streams_ = true;
+    return;
+  }
+  source.dialling = true;
+  ++dials_;
+  host_.tell_engine([rank = source.rank](Engine& engine) { engine.dial_bulk(rank); });
+}
+
+bool Puller::make_room_for_stream() {
+  if (streams_.size() + dials_ < config_.max_sockets / 4) return true;
+  for (auto& [token, stream] : streams_) {
+    if (stream.in_use || source_of(stream.peer).missing_bytes > 0) continue;
+    close(stream);
+    return true;
+  }
+  return false;
+}
+
+void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
+  Source& source = source_of(peer);
+  handle_dial_failed(peer, false);
+  connection->move_to(least_used_loop(source.streams, config_.movers, peer));
+  PullStream& stream = streams_[connection->token()];
+  stream.connection = std::move(connection);
+  stream.peer = peer;
+  source.streams.push_back(&stream);
+  open_streams(source);
+}
+
+void Puller::handle_dial_failed(Rank peer, bool answered) {
+  Source& source = source_of(peer);
+  if (std::exchange(source.dialling, false)) --dials_;
+  if (answered) source.ticks_without_headway = 0;
+}
+
+Time Puller::grant() {
+  const Time now = host_.clock();
+  Time deadline = never;
+  while (Source* source = choose_source(grants_ % fairness_period == 0)) {
+    if (!window_.has_room(now)) {
+      // Only another sender could use what an overdue one gives up.
+      if (&wanting_.front() != &wanting_.back() || source->share.outstanding_bytes == 0) {
+        deadline = window_.deadline();
+      }
+      break;
+    }
+    const bool oldest = grants_ % fairness_period == 0;
+    grant_chunk(*source, oldest ? source->by_age.front() : *source->by_urgency.begin(), now);
+  }
+  if (wanting_.empty()) window_.note_idle();
+  flush_streams();
+
+  if (std::exchange(short_of_streams_, false)) {
+    for (auto source = wanting_.begin(); source != wanting_.end() && !short_of_streams_; ++source) {
+      if (source->streams.empty()) open_streams(*source);
+    }
+  }
+  return deadline;
+}
+
+Puller::Source* Puller::choose_source(bool longest_waiting) {
+  wanting_.remove_if([](const Source& source) { return source.by_age.empty(); });
+  Source* best = nullptr;
+  for (Source& source : wanting_) {
+    if (source.streams.empty() || !window_.has_room(source.share)) continue;
+    if (best == nullptr ||
+        (longest_waiting ? source.last_grant < best->last_grant
+                         : *source.by_urgency.begin() < *best->by_urgency.begin())) {
+      best = &source;
+    }
+  }
+  return best;
+}
+
+void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
+  Range& range = pull.ungranted.back();
+  // A short last chunk would cost a round of its own.
+  const std::uint64_t usual = window_.chunk_bytes();
+  const bool last = range.size <= std::min(usual + usual / 2, wire::max_chunk_bytes);
+  const std::uint64_t size = last ? range.size : usual;
+
+  PullStream& stream =
+      **std::ranges::min_element(source.streams, {}, &PullStream::outstanding_bytes);
+  if (stream.chunks.empty()) stream.quiet_ticks = 0;
+  Chunk& chunk = stream.chunks.emplace_back();
+  chunk.transfer = &pull;
+  chunk.offset = range.offset;
+  chunk.size = size;
+  window_.issue(chunk.flight, source.share, size, now);
+  stream.outstanding_bytes += size;
+  ++pull.chunks;
+  source.last_grant = ++grants_;
+
+  wire::Frame frame{.type = wire::FrameType::grant,
+                    .tag = chunk.offset,
+                    .id = pull.message_id,
+                    .size = size,
+                    .priority = pull.priority,
+                    .extra = stream.chunks_reported = stream.chunks_done};
+  wire::seal(frame);
+  stream.connection->hold(wire::bytes_of(frame));
+  flush_later(stream);
+
+  range = {range.offset + size, range.size - size};
+  if (last) pull.ungranted.pop_back();
+  pull.ungranted_bytes -= size;
+  pull.by_urgency.unlink();
+  if (pull.ungranted.empty()) {
+    pull.by_age.unlink();
+  } else {
+    source.by_urgency.insert(pull);
+  }
+}
+
+void Puller::flush_later(PullStream& stream) {
+  if (!std::exchange(stream.to_flush, true)) to_flush_.push_back(stream.connection->token());
+}
+
+void Puller::flush_streams() {
+  for (const Token token : to_flush_) {
+    const auto found = streams_.find(token);
+    if (found == streams_.end() || found->second.doomed) continue;
+    PullStream& stream = found->second;
+    stream.to_flush = false;
+    if (std::exchange(stream.chunks_reported, stream.chunks_done) != stream.chunks_done) {
+      wire::Frame receipt{.type = wire::FrameType::receipt, .extra = stream.chunks_done};
+      wire::seal(receipt);
+      stream.connection->hold(wire::bytes_of(receipt));
+    }
+    stream.connection->write();  // An error shows up on the reading side too.
+    stream.connection->await_writable(stream.connection->holds_output());
+  }
+  to_flush_.clear();
+}
+
+bool Puller::handle_socket(Token token, bool readable) {
+  const auto found = streams_.find(token);
+  if (found == streams_.end()) return false;
+  PullStream& stream = found->second;
+  flush_later(stream);
+  if (!readable) return true;
+  // With nothing granted, readable can only mean closed. A grant may have raced with that.
+  if (stream.chunks.empty()) {
+    close(stream);
+  } else {
+    read_chunks(stream);
+  }
+  return true;
+}
+
+void Puller::read_chunks(PullStream& stream) {
+  const ChunkRun run(stream.chunks, 0, stream.chunks.size());
+  Moved moved;
+  stream.in_use = true;
+  host_.unlocked([&] { moved = read_run(stream.connection->socket(), run); });
+  stream.in_use = false;
+
+  if (moved.bytes > 0) stream.quiet_ticks = 0;
+  bool sound = moved.error == 0 && !stream.doomed;
+  const Time now = host_.clock();
+  while (sound && !stream.chunks.empty() && stream.chunks.front().bytes_to_move() == 0) {
+    sound = take_chunk(stream, now);
+  }
+  if (!sound) close(stream);
+}
+
+bool Puller::take_chunk(PullStream& stream, Time now) {
+  Chunk& chunk = stream.chunks.front();
+  if (!is_as_granted(chunk)) {
+    window_.collapse();  // Smaller chunks stand a better chance on a path that flips bits.
+    host_.tell_engine([peer = stream.peer](Engine& engine) { engine.note_corruption(peer); });
+    return false;
+  }
+  auto& pull = static_cast<Pull&>(*chunk.transfer);
+  Source& source = source_of(stream.peer);
+  window_.arrive(chunk.flight, now, std::chrono::microseconds(chunk.header.extra));
+  source.ticks_without_headway = 0;
+  source.missing_bytes -= chunk.size;
+  pull.missing_bytes -= chunk.size;
+  stream.outstanding_bytes -= chunk.size;
+  ++stream.chunks_done;
+  stream.chunks.pop_front();
+  --pull.chunks;
+  release_if_done(pull);
+  return true;
+}
+
+void Puller::close(PullStream& stream) {
+  Source& source = source_of(stream.peer);
+  if (!std::exchange(stream.doomed, true)) {
+    source.streams.erase(std::ranges::find(source.streams, &stream));
+    for (Chunk& chunk : stream.chunks) window_.abandon(chunk.flight);
+  }
+  if (stream.in_use) return;
+
+  // Only now is it certain that no late byte can land in these ranges.
+  const auto closed = streams_.extract(stream.connection->token());
+  for (const Chunk& chunk : stream.chunks) {
+    auto& pull = static_cast<Pull&>(*chunk.transfer);
+    --pull.chunks;
+    if (!pull.ending) queue(pull, {chunk.offset, chunk.size});
+    release_if_done(pull);
+  }
+  // A stream that never worked is replaced at the next tick, so that a bad path is not hammered.
+  if (stream.chunks_done > 0) open_streams(source);
+}
+
+void Puller::handle_tick() {
+  const auto ticks = [this](Duration duration) { return duration / config_.tick(); };
+  for (auto next = streams_.begin(); next != streams_.end();) {
+    const Token token = next->first;
+    PullStream& stream = next->second;
+    const bool stuck = !stream.chunks.empty();
+    if (++stream.quiet_ticks > ticks(stuck ? config_.redial_after() : config_.retire_after())) {
+      if (stuck) window_.collapse();
+      close(stream);
+    }
+    next = streams_.upper_bound(token);
+  }
+
+  for (auto next = sources_.begin(); next != sources_.end();) {
+    Source& source = (next++)->second;
+    open_streams(source);
+    // Waiting for this node's own window or sockets is not the sender's fault.
+    const bool awaited =
+        source.share.outstanding_bytes > 0 || (source.streams.empty() && source.dialling);
+    if (source.missing_bytes == 0) {
+      source.ticks_without_headway = 0;
+      if (source.streams.empty() && !source.dialling) sources_.erase(source.rank);
+    } else if (awaited && ++source.ticks_without_headway >
+                              ticks(config_.peer_timeout + config_.ping_after())) {
+      source.ticks_without_headway = 0;
+      host_.tell_engine([rank = source.rank](Engine& engine) { engine.handle_stall(rank); });
+    }
+  }
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/node_hash_map.h>
+
+#include <map>
+#include <vector>
+
+#include "protocol/bulk/stream.hpp"
+
+namespace landfall::protocol {
+
+/// The sending half of Bulk. It answers grants with chunks of the messages that the engine has
+/// exposed. It has a window of its own, or many receivers would each fill its link's queue.
+class Supplier {
+ public:
+  Supplier(const Config& config, BulkHost& host)
+      : config_(config), host_(host), window_(config.min_window_bytes) {}
+
+  void expose(const Transfer& transfer) { exposed_[transfer.message_id] = transfer; }
+  void withdraw(std::uint64_t message_id);
+  void forget(Rank peer);
+
+  void add_stream(Rank peer, std::unique_ptr<Connection> connection);
+  void handle_socket(Token token, bool readable, bool writable);
+  void handle_tick();
+  /// Admits grants to the window. Returns when to call it again, if nothing else happens.
+  /// Wakes any mover but `caller` that has chunks to write.
+  Time admit(LoopIndex caller);
+  /// Writes admitted chunks on one of this mover's streams. False if there were none.
+  bool write_some(LoopIndex loop);
+
+ private:
+  /// Its chunks are, in order: written and awaiting a receipt, admitted, and merely granted.
+  struct SupplyStream : Stream {
+    std::size_t written = 0;
+    std::size_t admitted = 0;
+    Urgency urgency{};  ///< Of the most urgent grant that waits, since all before it must go too.
+    unsigned ticks_waited = 0;
+    bool blocked = false;
+    ListHook waiting{};
+    ListHook writing{};
+
+    [[nodiscard]] bool must_close() const;
+  };
+
+  struct Receiver {
+    absl::InlinedVector<SupplyStream*, 4> streams;
+    Window::Share share;
+  };
+
+  void shed_streams();
+  void read_grants(SupplyStream& stream);
+  bool take(SupplyStream& stream, const wire::Frame& frame, Time now);
+  void requeue(SupplyStream& stream);
+  void admit_chunk(SupplyStream& stream, Time now, LoopIndex caller);
+  void release_if_done(Transfer& transfer);
+  void close(SupplyStream& stream);
+
+  const Config& config_;
+  BulkHost& host_;
+  Window window_;
+  absl::node_hash_map<std::uint64_t, Transfer> exposed_;
+  std::map<Rank, Receiver> receivers_;
+  std::map<Token, SupplyStream> streams_;
+  List<SupplyStream, &SupplyStream::waiting> waiting_;  ///< Longest wait first.
+  List<SupplyStream, &SupplyStream::writing> writing_;
+  std::uint64_t admissions_ = 0;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/base/config.hpp"
+#include "protocol/base/ledger.hpp"
+#include "protocol/liveness/liveness.hpp"
+#include "protocol/liveness/overlay.hpp"
+#include "protocol/messaging/inbox.hpp"
+#include "protocol/messaging/outbox.hpp"
+#include "protocol/messaging/revocations.hpp"
+#include "protocol/messaging/standing.hpp"
+#include "protocol/session/dialler.hpp"
+#include "protocol/session/links.hpp"
+#include "protocol/session/sessions.hpp"
+
+namespace landfall::protocol {
+
+/// One node's protocol, apart from the moving of large payloads. It routes each input to the part
+/// that it concerns, and is how the parts reach each other.
+///
+/// One thread drives it, in turns: `begin_turn`, any inputs, `end_turn`. Only `claim_express_lane`
+/// may be called from elsewhere.
+class Engine {
+ public:
+  Engine(Config config, EngineHost& host, std::span<const wire::Member> roster);
+
+  void begin_turn();
+  /// Runs timers, delivers completions, and then writes. Returns true if another turn is due now.
+  bool end_turn();
+  /// When the next turn is due at the latest, on the host's clock.
+  [[nodiscard]] Time deadline() const;
+  /// False while posting a receive need not start a turn, since it could do nothing but wait.
+  [[nodiscard]] bool could_use_a_receive() const;
+  /// After `sessions().begin_closing()`: whether every operation has completed.
+  [[nodiscard]] bool is_finished() const { return closed_ && ledger_.open_count() == 0; }
+
+  // Inputs from the application. The parts take the rest directly.
+  void post(Operation& operation);
+  void cancel(std::uint64_t id);
+  void watch(const Sources& peers);
+  Snapshot snapshot();
+  /// Lays `send` out in `space` and claims its peer's lane. Returns the frame, which the caller
+  /// must pass to that lane's `write`, or nothing if the send has to be posted. Call it only while
+  /// no earlier post waits for a turn, or the send would overtake it.
+  std::span<const std::byte> claim_express_lane(Operation& send, std::span<std::byte> space);
+
+  // Inputs from the network.
+  void handle_listener() { dialler_.handle_listener(); }
+  void handle_socket(Token token, bool readable);
+
+  // Inputs from Bulk.
+  void handle_released(Operation& operation);
+  void handle_stall(Rank rank);
+  void dial_bulk(Rank rank) { dialler_.dial_bulk(peers_[rank]); }
+  void note_corruption(Rank rank);
+
+  // For the parts.
+  [[nodiscard]] const Config& config() const { return config_; }
+  EngineHost& host() { return host_; }
+  Ledger& ledger() { return ledger_; }
+  Links& links() { return links_; }
+  Dialler& dialler() { return dialler_; }
+  Sessions& sessions() { return sessions_; }
+  Liveness& liveness() { return liveness_; }
+  Overlay& overlay() { return overlay_; }
+  Outbox& outbox() { return outbox_; }
+  Inbox& inbox() { return inbox_; }
+  StandingReceives& standing() { return standing_; }
+  Revocations& revocations() { return revocations_; }
+
+  std::span<Peer> peers() { return peers_; }
+  Peer& peer(Rank rank) { return peers_[rank]; }
+  Peer& self() { return peers_[config_.rank]; }
+  [[nodiscard]] bool is_self(const Peer& peer) const { return peer.rank() == config_.rank; }
+  [[nodiscard]] Rank size() const { return static_cast<Rank>(peers_.size()); }
+
+  /// The node's own clock, which leaves out its pauses: nobody can answer a process that is
+  /// stopped.
+  [[nodiscard]] Time now() const { return now_; }
+  [[nodiscard]] Time wall_time() const { return wall_time_; }
+
+  /// A numbered frame. False if it makes no sense.
+  bool handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
+  /// Whether the session is live, with nothing that must reach the peer ahead of a record.
+  [[nodiscard]] bool is_undisturbed(const Peer& peer) const;
+  void tell_bulk(Function<void(Bulk&)> command) { host_.tell_bulk(std::move(command)); }
+  void log(LogLevel level, std::string text);
+  void warn_rarely(std::string text);
+
+  // Failing operations (engine_failures.cpp).
+  /// Why nothing can be done on the channel, or null.
+  [[nodiscard]] CauseRef obstacle_on(ChannelId channel) const;
+  /// Why the operation cannot succeed, or null.
+  CauseRef obstacle_to(const Operation& operation);
+  /// The source whose session ended with `cause`, if any.
+  std::optional<Rank> culprit_among(const Sources& sources, const CauseRef& cause);
+  void set_failure(Operation& operation, CauseRef cause);
+  void fail_operations_of(Peer& peer, const CauseRef& cause, bool certain);
+  /// Fails receives and handlers and drops early arrivals, on one channel or on all.
+  void fail_local_operations(std::optional<ChannelId> channel, const CauseRef& cause);
+  /// Returns whether there were any.
+  bool fail_sends_on(ChannelId channel, Peer& peer, const CauseRef& cause);
+
+ private:
+  void handle_tick();
+  void warn_of_old_operations();
+
+  const Config config_;
+  EngineHost& host_;
+  Time wall_time_;
+  Time now_;
+  Time next_tick_;
+  Time next_warning_{};
+  Time next_age_warning_{};
+  std::uint64_t warned_of_ = 0;
+  bool closed_ = false;
+
+  std::vector<Peer> peers_;
+  Ledger ledger_{*this};
+  Links links_{*this};
+  Dialler dialler_{*this};
+  Sessions sessions_{*this};
+  Liveness liveness_{*this};
+  Overlay overlay_{*this};
+  Outbox outbox_{*this};
+  Inbox inbox_{*this, config_.early_budget_bytes};
+  StandingReceives standing_{*this};
+  Revocations revocations_{*this};
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,125 @@
+// Which operations each kind of ending fails.
+
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+using Kind = Operation::Kind;
+
+/// A send whose result is known keeps it. A receive may not, as it has confirmed nothing yet.
+bool can_fail(const Operation& operation) {
+  return operation.kind != Kind::send || operation.stage != Operation::Stage::decided;
+}
+
+void collect(PeerList& operations, Kind kind, std::optional<ChannelId> channel,
+             std::vector<Operation*>& found) {
+  for (Operation& operation : operations) {
+    if (operation.kind == kind && can_fail(operation) &&
+        operation.channel == channel.value_or(operation.channel)) {
+      found.push_back(&operation);
+    }
+  }
+}
+
+std::vector<Operation*> collect(Peer& peer, Kind kind, std::optional<ChannelId> channel) {
+  std::vector<Operation*> found;
+  collect(peer.operations, kind, channel, found);
+  return found;
+}
+
+/// Visits ranks until `visit` returns true.
+bool any_source(const Sources& sources, Rank job_size, auto visit) {
+  if (!sources.is_any()) return std::ranges::any_of(sources.ranks(), visit);
+  for (Rank rank = 0; rank < job_size; ++rank) {
+    if (visit(rank)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+CauseRef Engine::obstacle_on(ChannelId channel) const {
+  return sessions_.end_cause() ? sessions_.end_cause() : revocations_.cause_for(channel);
+}
+
+CauseRef Engine::obstacle_to(const Operation& operation) {
+  if (CauseRef cause = obstacle_on(operation.channel)) return cause;
+  if (operation.kind == Kind::standing) return nullptr;
+  if (operation.names_one_peer()) return peers_[operation.peer()].cause;
+
+  const Sources& sources = operation.sources;
+  const Rank left = sessions_.count(PeerState::left);
+  const Rank lost = sessions_.count(PeerState::lost) + sessions_.count(PeerState::readmitting);
+  const std::size_t others =
+      sources.is_any() ? size() - 1
+                       : sources.ranks().size() - (sources.contains(config_.rank) ? 1 : 0);
+  if (lost == 0 && (left == 0 || left < others)) return nullptr;
+
+  CauseRef cause;
+  bool one_remains = false;
+  const bool one_is_lost = any_source(sources, size(), [&](Rank rank) {
+    const Peer& peer = peers_[rank];
+    if (peer.is_live()) {
+      one_remains = one_remains || !is_self(peer);
+      return false;
+    }
+    cause = peer.cause;
+    return peer.state != PeerState::left;
+  });
+  return one_is_lost || !one_remains ? cause : nullptr;
+}
+
+std::optional<Rank> Engine::culprit_among(const Sources& sources, const CauseRef& cause) {
+  std::optional<Rank> culprit;
+  if (cause->code != ErrorCode::peer_lost && cause->code != ErrorCode::peer_left) return culprit;
+  any_source(sources, size(), [&](Rank rank) {
+    if (peers_[rank].cause == cause) culprit = rank;
+    return culprit.has_value();
+  });
+  return culprit;
+}
+
+void Engine::set_failure(Operation& operation, CauseRef cause) {
+  if (operation.failure) return;
+  operation.failure = std::move(cause);
+  if (!operation.names_one_peer()) return;
+  Peer& peer = peers_[operation.peer()];
+  operation.address = peer.member.endpoint;
+  ++peer.counters.failures;
+}
+
+void Engine::fail_operations_of(Peer& peer, const CauseRef& cause, bool certain) {
+  inbox_.drop_arrivals(peer, std::nullopt);
+  outbox_.fail(collect(peer, Kind::send, std::nullopt), cause, certain);
+
+  std::vector<Operation*> receives = collect(peer, Kind::receive, std::nullopt);
+  for (Operation& receive : inbox_.wildcards()) {
+    if (receive.sources.contains(peer.rank()) && obstacle_to(receive)) receives.push_back(&receive);
+  }
+  inbox_.fail(receives, cause);
+
+  for (Operation* readmit : collect(peer, Kind::readmit, std::nullopt)) {
+    set_failure(*readmit, cause);
+    ledger_.complete(*readmit);
+  }
+}
+
+void Engine::fail_local_operations(std::optional<ChannelId> channel, const CauseRef& cause) {
+  std::vector<Operation*> receives;
+  for (Peer& peer : peers_) {
+    inbox_.drop_arrivals(peer, channel);
+    collect(peer.operations, Kind::receive, channel, receives);
+  }
+  collect(inbox_.wildcards(), Kind::receive, channel, receives);
+  inbox_.fail(receives, cause);
+  standing_.end_all(channel, cause);
+}
+
+bool Engine::fail_sends_on(ChannelId channel, Peer& peer, const CauseRef& cause) {
+  const std::vector<Operation*> sends = collect(peer, Kind::send, channel);
+  outbox_.fail(sends, cause, false);
+  return !sends.empty();
+}
+
+}  // namespace landfall::protocol

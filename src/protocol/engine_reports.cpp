@@ -1,0 +1,112 @@
+// What the engine tells people: snapshots and log lines.
+
+#include <fmt/format.h>
+
+#include <cstdio>
+
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+using Kind = Operation::Kind;
+using Stage = Operation::Stage;
+
+constexpr std::size_t max_listed_operations = 64;
+
+std::chrono::milliseconds in_ms(Duration duration) {
+  return std::chrono::duration_cast<std::chrono::milliseconds>(duration);
+}
+
+std::string stage_of(const Operation& operation) {
+  if (operation.stage == Stage::decided) return "waiting for an earlier message on its tag";
+  if (operation.stage == Stage::pulling) return "moving its bytes";
+  if (operation.kind == Kind::receive) return "waiting for the peer to send";
+  if (operation.stage == Stage::written) return "waiting for the peer to receive it";
+  return operation.queue->parked.is_linked()
+             ? "refused until the peer posts its receive or has room"
+             : "waiting for the connection";
+}
+
+}  // namespace
+
+Snapshot Engine::snapshot() {
+  links_.recall_used_lanes();
+  Snapshot snapshot{.rank = config_.rank,
+                    .generation = self().member.generation,
+                    .pending_operations = ledger_.open_count(),
+                    .early_bytes = inbox_.budget().used_bytes(),
+                    .early_bytes_peak = inbox_.budget().peak_bytes(),
+                    .early_budget_bytes = config_.early_budget_bytes,
+                    .sockets = host_.open_sockets(),
+                    .sockets_peak = host_.peak_sockets()};
+  snapshot.peers.reserve(size());
+  for (const Peer& peer : peers_) {
+    snapshot.peers.push_back({.rank = peer.rank(),
+                              .address = wire::to_string(peer.member.endpoint),
+                              .generation = peer.member.generation,
+                              .state = peer.state,
+                              .connected = peer.link != nullptr,
+                              .unanswered_for = in_ms(liveness_.unanswered_for(peer)),
+                              .early_bytes = peer.in.held_bytes,
+                              .counters = peer.counters});
+    for (const Operation& operation : peer.operations) {
+      if (operation.kind == Kind::send) ++snapshot.peers.back().pending_sends;
+      if (operation.kind == Kind::receive) ++snapshot.peers.back().pending_receives;
+    }
+  }
+  for (const Operation& operation : ledger_.pending()) {
+    if (snapshot.oldest.size() == max_listed_operations) break;
+    if (operation.kind == Kind::drain) continue;
+    const auto ranks = operation.sources.ranks();
+    snapshot.oldest.push_back(
+        {.is_send = operation.kind == Kind::send,
+         .peers = {ranks.begin(), ranks.end()},
+         .channel = operation.channel,
+         .tag = operation.tag,
+         .size = operation.stage == Stage::waiting ? operation.capacity : operation.size,
+         .label = operation.label.data(),
+         .stage = stage_of(operation),
+         .age = in_ms(wall_time_ - operation.posted_at)});
+  }
+  return snapshot;
+}
+
+/// Explains the oldest operation once. Receives are often posted far ahead, so it stays terse.
+void Engine::warn_of_old_operations() {
+  if (ledger_.pending().empty() || wall_time_ < next_age_warning_) return;
+  const Operation& oldest = ledger_.pending().front();
+  const Duration age = wall_time_ - oldest.posted_at;
+  if (age < config_.warn_after || oldest.id == warned_of_ || oldest.stage == Stage::pulling) return;
+  warned_of_ = oldest.id;
+  next_age_warning_ = wall_time_ + config_.warn_after;
+  log(LogLevel::warning,
+      fmt::format(
+          "{} is unmatched after {:.1f} s, {}. A send completes only when its receive has, "
+          "so a rank that waits for its sends before it posts its receives can wait for ever",
+          oldest.describe(), std::chrono::duration<double>(age).count(), stage_of(oldest)));
+}
+
+void Engine::note_corruption(Rank rank) {
+  Peer& peer = peers_[rank];
+  ++peer.counters.corrupt_frames;
+  warn_rarely(fmt::format("repairing a corrupt frame from rank {} ({}), {} so far", rank,
+                          wire::to_string(peer.member.endpoint), peer.counters.corrupt_frames));
+}
+
+void Engine::warn_rarely(std::string text) {
+  if (now_ < next_warning_) return;
+  next_warning_ = now_ + 10s;
+  log(LogLevel::warning, std::move(text));
+}
+
+/// A sink may block, so it runs on a worker.
+void Engine::log(LogLevel level, std::string text) {
+  if (level < config_.log_level) return;
+  ledger_.add_job([sink = config_.log_sink, level, text = std::move(text), rank = config_.rank] {
+    if (sink) return sink(level, text);
+    std::fputs(fmt::format("landfall[{}]: {}\n", rank, text).c_str(), stderr);
+  });
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,148 @@
+#include "protocol/liveness/liveness.hpp"
+
+#include <fmt/format.h>
+
+#include <cerrno>
+
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+/// A member listens for as long as it lives. The repeats allow for a firewall's brief reset.
+constexpr std::uint8_t refusals_that_prove_a_crash = 4;
+
+void keep_since(Time& since, bool holds, Time now) { since = holds ? std::min(since, now) : never; }
+
+}  // namespace
+
+void Liveness::note_heard(Peer& peer) {
+  Vitals& vitals = peer.vitals;
+  vitals.heard_at = engine_.now();
+  vitals.asked_at = never;
+  vitals.refusals = 0;
+  vitals.broke = false;
+  if (!peer.link) return;
+  peer.link->pinged = false;
+  if (vitals.stuck_at == never) peer.failed_dials = 0;
+}
+
+void Liveness::note_asked(Peer& peer) { keep_since(peer.vitals.asked_at, true, engine_.now()); }
+
+void Liveness::note_written(Peer& peer) { keep_since(peer.vitals.stuck_at, true, engine_.now()); }
+
+void Liveness::note_acknowledged(Peer& peer) {
+  peer.vitals.stuck_at = peer.stream.acknowledged < peer.stream.sent ? engine_.now() : never;
+  peer.failed_dials = 0;
+}
+
+void Liveness::note_dial_failed(Peer& peer, int error, const std::string& why) {
+  Dialler::note_failure(peer);
+  peer.trouble = make_cause(ErrorCode::peer_lost, why);
+  if (error != ECONNREFUSED || engine_.is_self(peer)) return;
+
+  // One that this node had no connection to may have left in good order, with the news on its way.
+  const bool has_gone = peer.reputation.departed || engine_.sessions().is_closing();
+  if (has_gone || (peer.vitals.broke && ++peer.vitals.refusals >= refusals_that_prove_a_crash)) {
+    engine_.sessions().lose(peer, "its process is gone (" + why + ")");
+  } else if (peer.is_live()) {
+    engine_.overlay().set_doubt(peer, true);
+  }
+}
+
+Duration Liveness::unanswered_for(const Peer& peer) const {
+  const Time stuck_at = peer.vitals.stuck_at;
+  const Time since = std::min(peer.vitals.asked_at,
+                              stuck_at == never ? never : stuck_at + engine_.config().ping_after());
+  return since < engine_.now() ? engine_.now() - since : Duration::zero();
+}
+
+bool Liveness::is_overdue(const Peer& peer) const {
+  const Duration patience = engine_.config().redial_after();
+  return unanswered_for(peer) > patience &&
+         (!peer.link || engine_.now() - peer.link->attached_at > patience);
+}
+
+void Liveness::handle_tick() {
+  const Time now = engine_.now();
+  for (Peer& peer : engine_.peers()) {
+    if (engine_.is_self(peer)) continue;
+    if (peer.state == PeerState::lost) {
+      engine_.overlay().set_doubt(peer, true);
+      continue;
+    }
+    const bool needed =
+        !peer.operations.empty() || peer.vitals.watched || engine_.inbox().awaits(peer);
+    keep_since(peer.vitals.needed_at, needed, now);
+    keep_since(peer.vitals.unvouched_at, !peer.reputation.vouched, now);
+    if (peer.link) acknowledge_in_time(peer);
+    probe(peer, needed);
+    judge(peer);
+  }
+}
+
+/// Acknowledgements ride on other frames, but one must go before the peer thinks itself stuck.
+void Liveness::acknowledge_in_time(Peer& peer) {
+  Vitals& vitals = peer.vitals;
+  const Sequencer& stream = peer.stream;
+  keep_since(vitals.unreported_at, stream.reported < stream.received, engine_.now());
+  if (vitals.unreported_at <= engine_.now() - 2 * engine_.config().tick()) {
+    vitals.unreported_at = never;
+    peer.link->ack_owed = true;
+    engine_.links().mark_dirty(peer);
+  }
+  if (peer.link->synced && !stream.unsettled() && !peer.out.has_output()) vitals.stuck_at = never;
+}
+
+void Liveness::probe(Peer& peer, bool needed) {
+  const Config& config = engine_.config();
+  Vitals& vitals = peer.vitals;
+  // A rank that is merely out of the overlay's reach gets a moment for news of it to arrive.
+  const bool unvouched = peer.reputation.doubted() || peer.reputation.departed ||
+                         vitals.unvouched_at <= engine_.now() - 2 * config.tick();
+  if (!engine_.sessions().is_closing()) vitals.probing = peer.is_live() && needed && unvouched;
+
+  if (!peer.link) {
+    if (engine_.links().is_wanted(peer)) {
+      engine_.links().mark_dirty(peer);
+    } else if (!peer.dialling) {
+      vitals.asked_at = vitals.stuck_at = never;
+    }
+    return;
+  }
+  const bool matters = needed || peer.link->retiring || !peer.is_live() ||
+                       engine_.overlay().is_neighbour(peer) || engine_.sessions().is_closing();
+  if (matters && !peer.link->pinged && engine_.now() - vitals.heard_at >= config.ping_after()) {
+    peer.link->pinged = peer.link->ping_owed = true;
+    note_asked(peer);
+    engine_.links().mark_dirty(peer);
+  }
+}
+
+void Liveness::judge(Peer& peer) {
+  const Config& config = engine_.config();
+  const Duration unanswered = unanswered_for(peer);
+  if (peer.is_live()) {
+    if (unanswered > config.doubt_after()) engine_.overlay().set_doubt(peer, true);
+    const bool answers = unanswered == Duration::zero() && peer.link && peer.link->synced;
+    if (answers) engine_.overlay().set_doubt(peer, false);
+  }
+  if (unanswered < config.redial_after()) return;
+
+  // Nobody is lost for a silence that no operation had to sit through.
+  const bool awaited = peer.vitals.needed_at <= engine_.now() - config.peer_timeout ||
+                       engine_.sessions().is_closing() || peer.reputation.departed;
+  if (unanswered >= config.peer_timeout && awaited) {
+    const bool silent = peer.vitals.asked_at <= engine_.now() - config.redial_after();
+    engine_.sessions().lose(peer,
+                            fmt::format("{} for {:.1f} s{}", silent ? "no answer" : "no headway",
+                                        std::chrono::duration<double>(unanswered).count(),
+                                        peer.trouble ? " (" + peer.trouble->text + ")" : ""));
+  } else if (peer.link && is_overdue(peer)) {
+    // The old connection stays until the new one works, in case the peer is only slow.
+    if (peer.link->retiring || !peer.is_live()) return engine_.links().drop(peer);
+    engine_.dialler().dial_control(peer);
+  }
+}
+
+}  // namespace landfall::protocol

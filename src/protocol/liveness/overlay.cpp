@@ -1,0 +1,129 @@
+#include "protocol/liveness/overlay.hpp"
+
+#include <cmath>
+
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+
+/// Distances grow geometrically, which keeps every rank within a few hops of every other.
+Overlay::Overlay(Engine& engine) : engine_(engine) {
+  const Rank size = engine.size();
+  const unsigned count = engine.config().watched_each_way;
+  Rank distance = 0;
+  for (unsigned i = 0; i < count; ++i) {
+    distance = std::max(distance + 1, static_cast<Rank>(std::pow(size / 2, 1.0 * i / count)));
+    if (distance > size / 2) break;
+    steps_.insert(steps_.end(), {distance, size - distance});
+  }
+  for (const Rank step : steps_) {
+    engine.peer((engine.config().rank + step) % size).reputation.is_watcher = true;
+  }
+  if (engine.self().member.generation > 0) publish(engine.self());
+}
+
+bool Overlay::is_neighbour(const Peer& peer) const {
+  return peer.reputation.is_watcher || &peer == ring_[0] || &peer == ring_[1];
+}
+
+bool Overlay::is_sound(const Peer& peer) {
+  return peer.is_live() && !peer.unadmitted && !peer.reputation.doubted() &&
+         !peer.reputation.departed;
+}
+
+void Overlay::set_doubt(Peer& peer, bool doubted) {
+  if (engine_.sessions().end_cause() && !doubted) return;
+  const bool was_accused = std::exchange(peer.vitals.accused, doubted);
+  if (peer.reputation.doubted() == doubted || peer.reputation.departed) return;
+  if (!doubted && !was_accused) return;
+  ++peer.reputation.version;
+  publish(peer);
+}
+
+void Overlay::note_departure(Peer& peer) {
+  if (!std::exchange(peer.reputation.departed, true)) publish(peer);
+}
+
+void Overlay::note_restart(Peer& peer) {
+  peer.reputation.version = 0;
+  publish(peer);
+}
+
+void Overlay::publish(Peer& peer) {
+  peer.reputation.stamp = ++stamp_;
+  peer.in_the_news.unlink();
+  news_.push_back(peer);
+  note_change();
+}
+
+bool Overlay::handle_news(const wire::Frame& frame, std::span<const std::byte> payload) {
+  if (payload.size() != sizeof(wire::Member)) return false;
+  const auto member = wire::load<wire::Member>(payload);
+  if (member.rank >= engine_.size()) return false;
+  Peer& peer = engine_.peer(member.rank);
+  if (!engine_.sessions().learn(member) || member.life != peer.member.life) return true;
+
+  if (frame.code == ErrorCode::peer_left && !peer.reputation.departed) {
+    note_departure(peer);
+    engine_.sessions().handle_departure(peer);
+  } else if (frame.id > peer.reputation.version && !peer.reputation.departed) {
+    peer.reputation.version = frame.id;
+    publish(peer);
+  }
+  return true;
+}
+
+bool Overlay::has_news_for(const Peer& peer) const {
+  return peer.link->news_told < stamp_ && (is_neighbour(peer) || peer.link->news_told > 0);
+}
+
+bool Overlay::tell_news(Peer& peer, wire::FrameWriter& writer) {
+  if (!has_news_for(peer)) return true;
+  std::uint64_t& told = peer.link->news_told;
+  auto item = news_.end();
+  while (item != news_.begin() && std::prev(item)->reputation.stamp > told) --item;
+  for (; item != news_.end(); ++item) {
+    if (!writer.has_room()) return false;
+    writer.add({.type = wire::FrameType::news,
+                .code = item->reputation.departed ? ErrorCode::peer_left : ErrorCode::ok,
+                .id = item->reputation.version,
+                .size = sizeof(wire::Member)},
+               wire::bytes_of(item->member));
+    told = item->reputation.stamp;
+  }
+  told = stamp_;
+  return true;
+}
+
+void Overlay::handle_turn() {
+  if (!std::exchange(ring_is_stale_, false)) return;
+  const Rank size = engine_.size();
+  const Rank self = engine_.self().rank();
+  for (std::size_t side = 0; side < ring_.size(); ++side) {
+    ring_[side] = nullptr;
+    for (Rank distance = 1; distance < size && ring_[side] == nullptr; ++distance) {
+      Peer& peer = engine_.peer((side == 0 ? self + distance : self + size - distance) % size);
+      if (is_sound(peer)) engine_.links().mark_dirty(*(ring_[side] = &peer));
+    }
+  }
+  for (const Rank step : steps_) engine_.links().mark_dirty(engine_.peer((self + step) % size));
+}
+
+void Overlay::handle_tick() {
+  if (!std::exchange(vouching_is_stale_, false)) return;
+  for (Peer& peer : engine_.peers()) peer.reputation.vouched = false;
+  // Whoever doubts this node may be trying to send to it, so it checks on all that it waits for.
+  if (engine_.self().reputation.doubted()) return;
+
+  std::vector<Rank> reached{engine_.self().rank()};
+  for (std::size_t i = 0; i < reached.size(); ++i) {
+    for (const Rank step : steps_) {
+      Peer& peer = engine_.peer((reached[i] + step) % engine_.size());
+      if (peer.reputation.vouched || !is_sound(peer)) continue;
+      peer.reputation.vouched = true;
+      reached.push_back(peer.rank());
+    }
+  }
+}
+
+}  // namespace landfall::protocol

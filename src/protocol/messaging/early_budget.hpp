@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "protocol/messaging/flows.hpp"
+
+namespace landfall::protocol {
+
+/// The one budget for everything that peers can make a node hold.
+///
+/// A peer may hold a few times what is still free, as in a switch's shared buffer. So a lone sender
+/// gets most of the budget, many get equal parts, and none can leave nothing for the others.
+class EarlyBudget {
+ public:
+  explicit EarlyBudget(std::uint64_t limit_bytes) : limit_bytes_(limit_bytes) {}
+
+  /// The payload, and an upper bound for the structures that keep track of it.
+  static std::uint64_t charge_for(const Envelope& envelope) {
+    return 640 + (envelope.eager ? envelope.size : 0);
+  }
+
+  [[nodiscard]] bool admits(const Inflow& from, std::uint64_t bytes) const {
+    return bytes <= free_bytes() &&
+           (from.held_bytes + bytes) / share_factor <= free_bytes() - bytes;
+  }
+  /// Whether a refused peer could send for a good while before it is refused again.
+  [[nodiscard]] bool has_plenty_for(const Inflow& from) const {
+    return limit_bytes_ > 0 && admits(from, std::max(from.held_bytes / 2, limit_bytes_ / 8));
+  }
+
+  void charge(Inflow& from, std::uint64_t bytes) {
+    from.held_bytes += bytes;
+    used_bytes_ += bytes;
+    peak_bytes_ = std::max(peak_bytes_, used_bytes_);
+  }
+  void refund(Inflow& from, std::uint64_t bytes) {
+    from.held_bytes -= bytes;
+    used_bytes_ -= bytes;
+  }
+
+  [[nodiscard]] std::uint64_t used_bytes() const { return used_bytes_; }
+  [[nodiscard]] std::uint64_t peak_bytes() const { return peak_bytes_; }
+
+ private:
+  static constexpr std::uint64_t share_factor = 4;
+
+  [[nodiscard]] std::uint64_t free_bytes() const { return limit_bytes_ - used_bytes_; }
+
+  std::uint64_t limit_bytes_;
+  std::uint64_t used_bytes_ = 0;
+  std::uint64_t peak_bytes_ = 0;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <memory>
+
+#include "protocol/base/operation.hpp"
+#include "protocol/base/table.hpp"
+
+// The messaging state that belongs to one peer.
+namespace landfall::protocol {
+
+/// The pending sends on one tag to one peer. It is `ready` to write, `parked` until the receiver
+/// asks for it, or neither, when it has nothing unwritten or a cancellation is undecided.
+struct SendQueue {
+  Key key;
+  TagList sends;
+  Operation* next = nullptr;    ///< The first that is not written.
+  std::uint64_t allowance = 0;  ///< Messages that a refusing receiver has asked for.
+  std::uint64_t probe_sequence = 0;
+  std::uint32_t cancels = 0;
+  std::int32_t priority = 0;
+  SetHook ready;
+  ListHook parked;
+
+  bool operator<(const SendQueue& other) const { return priority > other.priority; }
+};
+
+struct Outflow {
+  SortedSet<SendQueue, &SendQueue::ready> ready;
+  List<SendQueue, &SendQueue::parked> parked;        ///< In the order of their probes.
+  List<Operation, &Operation::in_flight> in_flight;  ///< In the order written.
+  std::uint32_t cancels = 0;
+  bool refused = false;  ///< Send only what the receiver asks for.
+  bool probed = false;   ///< The receiver reports its new receives to us.
+
+  [[nodiscard]] bool has_output() const { return !ready.empty() || (!refused && !parked.empty()); }
+  [[nodiscard]] bool is_clear() const { return ready.empty() && parked.empty() && cancels == 0; }
+};
+
+/// What a receiver knows of a message before it has a buffer for it.
+struct Envelope {
+  Key key;
+  std::uint64_t id = 0;
+  std::uint64_t size = 0;
+  std::int32_t priority = 0;
+  bool eager = false;  ///< The payload came with it.
+};
+
+/// A message that came before its receive.
+struct Arrival {
+  Envelope envelope;
+  std::unique_ptr<std::byte[]> payload{};
+  ListHook by_source{};
+  ListHook by_tag{};
+  ListHook by_peer{};
+};
+
+struct Inflow {
+  List<Arrival, &Arrival::by_peer> arrivals;
+  std::uint64_t held_bytes = 0;
+  bool discarding = false;  ///< Between a refusal and the sender's word that it has rewound.
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "protocol/peer.hpp"
+
+namespace landfall::protocol {
+
+/// The sending side of messaging.
+///
+/// Messages go out optimistically, with no credit: a send keeps its buffer until it is confirmed,
+/// so a receiver with no room can simply refuse. The sender then rewinds to the refused message and
+/// parks each tag behind a header-only probe. The receiver asks for a tag with `want` when it has a
+/// receive for it, and for everything with `resume` when it has room again.
+class Outbox {
+ public:
+  explicit Outbox(Engine& engine) : engine_(engine) {}
+
+  void post(Operation& send);
+  /// Takes over a send that its posting thread has written.
+  void adopt(Operation& send);
+  void cancel(Operation& send);
+  /// `sends` must be all the undecided ones on their tags. `certain` says that the receiver is
+  /// known to have completed none of them.
+  void fail(std::span<Operation* const> sends, const CauseRef& cause, bool certain);
+  void handle_released(Operation& send);
+
+  /// Writes messages and probes, most urgent first, while there is room.
+  void write(Peer& peer, wire::FrameWriter& writer);
+  /// Takes back every message and probe from `sequence` on.
+  void rewind(Peer& peer, std::uint64_t sequence);
+  void handle_frame(Peer& peer, const wire::Frame& frame);
+
+  static wire::Frame header_of(const Operation& send, wire::FrameType type);
+
+ private:
+  SendQueue& enqueue(Operation& send);
+  void schedule(SendQueue& queue);
+  void write_message(Peer& peer, Operation& send, wire::FrameWriter& writer);
+  static void mark_written(Peer& peer, Operation& send);
+  void handle_confirm(Peer& peer, const wire::Frame& frame);
+  void handle_want(Peer& peer, const wire::Frame& frame);
+  void cancel_from(Operation& first);
+  void decide(Operation& send, CauseRef failure);
+  void settle(SendQueue& queue);
+  void complete_in_order(TagList& sends);
+
+  Engine& engine_;
+  Table<SendQueue> queues_;
+  TagList cancelled_;
+};
+
+}  // namespace landfall::protocol

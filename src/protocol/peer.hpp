@@ -1,0 +1,100 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "landfall/snapshot.hpp"
+#include "protocol/messaging/flows.hpp"
+#include "protocol/session/confirm_delay.hpp"
+#include "protocol/session/express_lane.hpp"
+#include "protocol/session/sequencer.hpp"
+
+namespace landfall::protocol {
+
+/// A session's current control connection.
+struct Link : Connection {
+  explicit Link(Connection&& connection) : Connection(std::move(connection)) {}
+
+  bool sync_sent = false;
+  bool synced = false;  ///< The peer has said where its stream stands.
+  bool ack_owed = false;
+  bool ping_owed = false;
+  bool pinged = false;
+  bool retiring = false;
+  bool bye_sent = false;
+  bool bye_received = false;
+  std::uint64_t news_told = 0;
+  Time attached_at{};
+  Time last_used{};
+  Time held_until = never;  ///< While confirmations wait for a ride.
+};
+
+/// The evidence on whether a peer is alive.
+struct Vitals {
+  Time heard_at{};
+  Time asked_at = never;  ///< The first probe that is still unanswered.
+  Time stuck_at = never;  ///< Since when frames have gone unacknowledged.
+  Time needed_at = never;
+  Time unvouched_at = never;
+  Time unreported_at = never;
+  bool probing = false;  ///< Keeps a connection in order to hear from it.
+  bool accused = false;  ///< This node spread a doubt about it.
+  bool watched = false;
+  bool broke = false;  ///< Its connection failed, and it has not answered since.
+  std::uint8_t refusals = 0;
+};
+
+/// What the job as a whole has heard of a peer.
+struct Reputation {
+  std::uint64_t version = 0;  ///< Odd while somebody doubts that it is alive.
+  std::uint64_t stamp = 0;    ///< When that last changed, on this node's count of changes.
+  bool departed = false;
+  bool is_watcher = false;  ///< A fixed neighbour in the overlay.
+  bool vouched = true;      ///< Linked to this node by a chain of neighbours that nobody doubts.
+
+  [[nodiscard]] bool doubted() const { return version % 2 == 1; }
+};
+
+/// All that a node keeps about one rank, itself included. Each part of the engine has its share.
+struct Peer {
+  wire::Member member;
+  PeerState state = PeerState::live;
+  bool leave_sent = false;
+  bool leave_received = false;
+  bool unadmitted = false;  ///< Its application has yet to readmit this node.
+  bool dialling = false;
+  std::uint8_t failed_dials = 0;
+  std::uint32_t revocations_told = 0;
+  std::uint64_t session = 1;
+  std::uint64_t session_offered = 0;
+  CauseRef cause;    ///< Why the session ended.
+  CauseRef trouble;  ///< What last went wrong with a connection.
+
+  PeerList operations;  ///< Those that name this peer alone, oldest first.
+  std::uint32_t receives_from_sets = 0;
+
+  Sequencer stream;
+  std::unique_ptr<Link> link;
+  std::unique_ptr<Link> abandoned_link;  ///< Kept while a posting thread is still writing to it.
+  ExpressLane lane;
+  ConfirmDelay confirm_delay;
+  Outflow out;
+  Inflow in;
+  Vitals vitals;
+  Reputation reputation;
+  PeerCounters counters;
+
+  ListHook dirty;
+  ListHook linked;
+  ListHook holding_confirms;
+  ListHook in_the_news;
+  ListHook awaits_wants;
+  ListHook awaits_resume;
+
+  [[nodiscard]] Rank rank() const { return member.rank; }
+  [[nodiscard]] bool is_live() const { return state == PeerState::live; }
+};
+
+static_assert(sizeof(Peer) < 1024, "an idle peer must stay cheap");
+
+}  // namespace landfall::protocol

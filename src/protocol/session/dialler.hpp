@@ -1,0 +1,82 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "protocol/peer.hpp"
+
+namespace landfall::protocol {
+
+/// Opens and accepts connections, and proves the job's secret on each. Until then a connection is a
+/// stranger's: it gets a fixed amount of memory, a deadline, and no effect on anything.
+class Dialler {
+ public:
+  explicit Dialler(Engine& engine) : engine_(engine) {}
+
+  void dial_control(Peer& peer);
+  void dial_bulk(Peer& peer) { fresh_.push_back({peer.rank(), wire::Purpose::bulk}); }
+  /// Makes the next dial wait longer.
+  static void note_failure(Peer& peer);
+  /// Ends the dials to `peer` that have begun, for one purpose or for all.
+  void abandon(Peer& peer, std::optional<wire::Purpose> purpose);
+  /// Whether a control dial to `peer` has sent its greeting, and may be accepted at any moment.
+  [[nodiscard]] bool has_greeted(const Peer& peer) const;
+
+  void handle_listener();
+  void handle_socket(Token token, bool readable);
+  /// Starts the dials that are due, and ends the handshakes that are overdue.
+  void handle_turn();
+  /// On the engine's own clock.
+  [[nodiscard]] Time deadline() const { return deadline_; }
+
+ private:
+  struct Request {
+    Rank rank;
+    wire::Purpose purpose;
+  };
+
+  struct Handshake {
+    enum class Awaits : std::uint8_t { challenge, answer, greeting, last_write };
+
+    Connection connection;
+    Awaits awaits;
+    std::optional<Request> dial;  ///< Empty if it was accepted.
+    Time started;
+    wire::Nonce nonce;
+    std::array<std::byte, sizeof(wire::Greeting)> input{};
+    std::size_t input_bytes = 0;
+    Peer* supplies = nullptr;  ///< Whose bulk stream it becomes after its last write.
+    std::uint64_t session = 0;
+  };
+
+  using Handshakes = std::map<Token, Handshake>;
+
+  Request next_due();
+  bool make_room_for_dial();
+  void start(Request request);
+  Handshake& add(Opened opened, std::optional<Request> dial);
+  void expire();
+  void advance(Handshake& handshake);
+  void handle_challenge(Handshake& handshake);
+  void handle_answer(Handshake& handshake);
+  void handle_greeting(Handshake& handshake);
+  void write(Handshake& handshake, std::span<const std::byte> bytes);
+  Handshake remove(Handshake& handshake);
+  void fail(Handshake& handshake, int error, const std::string& why = {});
+  void end_dial(Request request, bool answered);
+
+  Engine& engine_;
+  Handshakes handshakes_;  ///< Oldest first.
+  std::uint32_t dials_ = 0;
+  std::deque<Request> fresh_;
+  std::multimap<Time, Request> retries_;
+  bool retry_next_ = false;
+  bool accepting_ = true;
+  Time accept_again_at_{};
+  Time next_sweep_{};
+  Time deadline_ = never;
+  Token last_token_ = 0;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,343 @@
+#include "protocol/session/links.hpp"
+
+#include <system_error>
+
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+using wire::FrameType;
+
+/// Large enough to make system calls cheap, and small enough to stay in cache.
+constexpr std::size_t buffer_bytes = 320 << 10;
+/// The peer keeps control frames until they are acknowledged.
+constexpr std::uint64_t max_unreported_frames = 1024;
+
+bool has_output(const Peer& peer) {
+  return !peer.stream.unsent.empty() || (peer.out.has_output() && !peer.leave_sent);
+}
+
+}  // namespace
+
+Links::Links(Engine& engine)
+    : engine_(engine),
+      read_buffer_(std::make_unique_for_overwrite<std::byte[]>(buffer_bytes)),
+      write_buffer_(std::make_unique_for_overwrite<std::byte[]>(buffer_bytes)) {}
+
+void Links::attach(Peer& peer, Connection connection) {
+  drop(peer);
+  peer.link = std::make_unique<Link>(std::move(connection));
+  peer.link->last_used = peer.link->attached_at = engine_.now();
+  by_token_[peer.link->token()] = &peer;
+  linked_.push_back(peer);
+  ++peer.counters.connections;
+}
+
+void Links::drop(Peer& peer) {
+  mark_dirty(peer);
+  if (!peer.link) return;
+  recall(peer);
+  by_token_.erase(peer.link->token());
+  peer.linked.unlink();
+  peer.holding_confirms.unlink();
+  if (peer.link->retiring) --retiring_;
+  if (!peer.lane.is_closed() && !peer.abandoned_link) {
+    peer.link->socket().shut_down();
+    peer.abandoned_link = std::move(peer.link);
+  }
+  peer.link.reset();
+}
+
+void Links::break_link(Peer& peer, std::string why) {
+  if (!peer.link->bye_received) {
+    peer.vitals.broke = peer.vitals.broke || peer.link->synced;
+    peer.trouble = make_cause(ErrorCode::peer_lost, std::move(why));
+    // A connection that breaks before it has carried anything should not be redialled at full
+    // speed.
+    if (!peer.link->synced || peer.vitals.stuck_at != never) Dialler::note_failure(peer);
+  }
+  drop(peer);
+}
+
+void Links::send(Peer& peer, const wire::Frame& frame) {
+  peer.stream.unsent.push_back(frame);
+  mark_dirty(peer);
+}
+
+void Links::mark_dirty(Peer& peer) {
+  if (!peer.dirty.is_linked()) dirty_.push_back(peer);
+}
+
+void Links::mark_all_dirty() {
+  for (Peer& peer : linked_) {
+    recall(peer);
+    mark_dirty(peer);
+  }
+}
+
+void Links::recall(Peer& peer) {
+  if (peer.lane.is_closed()) return;
+  mark_dirty(peer);
+  if (Operation* const send = peer.lane.recall()) {
+    engine_.ledger().open(*send);
+    engine_.outbox().adopt(*send);
+    peer.link->last_used = engine_.now();
+    peer.link->held_until = never;
+    peer.holding_confirms.unlink();
+    engine_.liveness().note_written(peer);
+  }
+  if (peer.lane.is_closed()) peer.abandoned_link.reset();
+}
+
+void Links::recall_used_lanes() {
+  for (Peer& peer : linked_) {
+    if (peer.lane.was_used()) recall(peer);
+  }
+}
+
+bool Links::handle_socket(Token token, bool readable) {
+  const auto found = by_token_.find(token);
+  if (found == by_token_.end()) return false;
+  mark_dirty(*found->second);
+  if (readable) read(*found->second);
+  return true;
+}
+
+void Links::read(Peer& peer) {
+  const Token token = peer.link->token();
+  const auto is_gone = [&] { return !peer.link || peer.link->token() != token; };
+  std::span<const std::byte> bytes;
+  const Moved moved = peer.link->read({read_buffer_.get(), buffer_bytes}, bytes);
+  if (moved.error != 0) return break_link(peer, std::generic_category().message(moved.error));
+  if (moved.bytes == 0) return;
+
+  // Whatever was posted before these bytes came must be in place for them.
+  engine_.host().run_posted();
+  if (is_gone()) return;
+  recall(peer);
+  engine_.liveness().note_heard(peer);
+  bytes = take_frames(peer, bytes);
+  if (!is_gone()) peer.link->keep(bytes);
+}
+
+std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::byte> bytes) {
+  const bool is_self = engine_.is_self(peer);
+  while (is_self || peer.link) {
+    const wire::Parsed parsed = wire::parse(bytes);
+    if (parsed.status == wire::Parsed::Status::incomplete) break;
+    bytes = bytes.subspan(parsed.length());
+
+    bool sound = parsed.status == wire::Parsed::Status::whole;
+    if (sound && wire::is_numbered(parsed.frame.type)) {
+      ++peer.stream.received;
+      if (!is_self) peer.link->last_used = engine_.now();
+      sound = engine_.handle_frame(peer, parsed.frame, parsed.payload);
+    } else if (sound && parsed.frame.type == FrameType::news) {
+      sound = engine_.overlay().handle_news(parsed.frame, parsed.payload);
+    } else if (sound) {
+      sound = take_link_frame(peer, parsed.frame);
+    }
+    if (!sound && peer.link) {
+      engine_.note_corruption(peer.rank());
+      break_link(peer, "a frame arrived corrupt");
+    }
+  }
+  return bytes;
+}
+
+bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
+  Link& link = *peer.link;
+  Sequencer& stream = peer.stream;
+  if (frame.size < stream.acknowledged || frame.size > stream.sent) return false;
+  if (link.synced == (frame.type == FrameType::sync)) return false;
+  if (frame.size > stream.acknowledged) {
+    stream.acknowledge(frame.size);
+    engine_.liveness().note_acknowledged(peer);
+  }
+
+  if (frame.type == FrameType::sync) {
+    link.synced = true;
+    stream.rewind();
+    engine_.outbox().rewind(peer, stream.sent);
+  } else if (frame.type == FrameType::ping) {
+    link.ack_owed = true;
+  } else if (frame.type == FrameType::bye) {
+    link.bye_received = link.ack_owed = true;
+    if (!std::exchange(link.retiring, true)) ++retiring_;
+  }
+  return true;
+}
+
+void Links::flush() {
+  while (!holding_confirms_.empty() && deadline() <= engine_.wall_time()) {
+    Peer& peer = holding_confirms_.front();
+    recall(peer);
+    if (peer.holding_confirms.is_linked()) peer.confirm_delay.note_wasted_wait();
+    peer.holding_confirms.unlink();
+    peer.link->held_until = never;
+    mark_dirty(peer);
+  }
+
+  List<Peer, &Peer::dirty> round;
+  round.swap(dirty_);
+  while (!round.empty()) {
+    Peer& peer = round.front();
+    recall(peer);
+    round.pop_front();
+    flush(peer);
+  }
+}
+
+Time Links::deadline() const {
+  return holding_confirms_.empty() ? never : holding_confirms_.front().link->held_until;
+}
+
+void Links::flush(Peer& peer) {
+  wire::FrameWriter writer({write_buffer_.get(), buffer_bytes});
+  if (engine_.is_self(peer)) {
+    if (!peer.is_live()) peer.stream = {};
+    if (!peer.is_live()) return;
+    write_stream(peer, writer);
+    take_frames(peer, writer.bytes());
+    peer.stream.acknowledge(peer.stream.sent);
+    if (has_output(peer)) mark_dirty(peer);
+    return;
+  }
+  if (!peer.link) {
+    if (is_wanted(peer)) engine_.dialler().dial_control(peer);
+    return;
+  }
+
+  Link& link = *peer.link;
+  // A posting thread that is inside the lane will ask for another flush when it leaves.
+  if (!peer.lane.is_closed() && !peer.abandoned_link) return link.await_writable(false);
+  int error = link.held_until == never ? link.write() : 0;
+  if (error == 0 && (!link.holds_output() || link.held_until != never)) {
+    const bool hold = may_hold_confirms(peer);
+    if (!std::exchange(link.sync_sent, true)) {
+      writer.add({.type = FrameType::sync, .size = peer.stream.reported = peer.stream.received});
+    }
+    const bool only_link_frames = !link.synced || link.retiring;
+    if (only_link_frames || engine_.overlay().tell_news(peer, writer)) {
+      if (!only_link_frames) write_stream(peer, writer);
+      write_link_frames(peer, writer);
+    } else {
+      mark_dirty(peer);
+    }
+    if (hold) {
+      link.hold(writer.bytes());
+    } else {
+      link.held_until = never;
+      peer.holding_confirms.unlink();
+      error = link.write(writer.bytes());
+    }
+  }
+  if (error != 0) return break_link(peer, std::generic_category().message(error));
+  after_write(peer);
+}
+
+bool Links::may_hold_confirms(Peer& peer) {
+  Link& link = *peer.link;
+  const auto& frames = peer.stream.unsent;
+  const bool only_confirms =
+      frames.size() <= 16 && !peer.out.has_output() && link.synced && !link.retiring &&
+      !link.ack_owed && !link.ping_owed && !peer.abandoned_link && engine_.is_undisturbed(peer) &&
+      std::ranges::all_of(frames, [](auto& frame) { return frame.type == FrameType::confirm; });
+  if (!frames.empty()) peer.confirm_delay.note_confirm(engine_.wall_time());
+  if (!only_confirms || link.held_until != never) return only_confirms;
+  if (frames.empty() || !peer.confirm_delay.may_wait()) return false;
+  link.held_until = engine_.wall_time() + ConfirmDelay::limit;
+  holding_confirms_.push_back(peer);
+  return true;
+}
+
+void Links::write_stream(Peer& peer, wire::FrameWriter& writer) {
+  Sequencer& stream = peer.stream;
+  const std::uint64_t sent_before = stream.sent;
+  engine_.revocations().tell(peer);
+  auto frame = stream.unsent.begin();
+  for (; frame != stream.unsent.end() && writer.has_room(); ++frame) {
+    writer.add(*frame, engine_.revocations().payload_of(*frame));
+    stream.unacknowledged.push_back({stream.sent++, *frame});
+  }
+  stream.unsent.erase(stream.unsent.begin(), frame);
+  if (peer.is_live() && !peer.leave_sent) engine_.outbox().write(peer, writer);
+  engine_.sessions().send_leave_if_due(peer);
+
+  if (stream.sent == sent_before || !peer.link) return;
+  peer.link->last_used = engine_.now();
+  engine_.liveness().note_written(peer);
+}
+
+void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
+  Link& link = *peer.link;
+  Sequencer& stream = peer.stream;
+  const std::uint64_t unreported = stream.received - stream.reported;
+  FrameType type = FrameType::ack;
+  if (link.retiring && link.synced && !link.bye_sent) {
+    type = FrameType::bye;
+  } else if (link.ping_owed) {
+    type = FrameType::ping;
+  } else if (!link.ack_owed && unreported < (writer.bytes().empty() ? max_unreported_frames : 1)) {
+    return;
+  }
+  writer.add({.type = type, .size = stream.reported = stream.received});
+  link.bye_sent = link.bye_sent || type == FrameType::bye;
+  link.ack_owed = link.ping_owed = false;
+}
+
+void Links::after_write(Peer& peer) {
+  Link& link = *peer.link;
+  if (link.last_used == engine_.now()) {
+    peer.linked.unlink();
+    linked_.push_back(peer);
+  }
+  const bool blocked = link.holds_output() && link.held_until == never;
+  link.await_writable(blocked);
+  if (blocked || !link.synced) return;
+
+  if (link.retiring) {
+    if (!link.bye_sent || link.ack_owed) return mark_dirty(peer);
+    if (link.bye_received && peer.stream.acknowledged == peer.stream.sent) drop(peer);
+  } else if (has_output(peer) || link.ack_owed || link.ping_owed) {
+    mark_dirty(peer);
+  } else if (peer.leave_sent && peer.leave_received) {
+    link.retiring = true;
+    ++retiring_;
+    mark_dirty(peer);
+  } else if (engine_.is_undisturbed(peer) && peer.out.is_clear() && !peer.out.refused &&
+             peer.lane.is_closed()) {
+    peer.lane.lend(link);
+  }
+}
+
+bool Links::is_wanted(const Peer& peer) const {
+  if (engine_.sessions().is_closing() && peer.unadmitted) return false;
+  if (peer.state == PeerState::readmitting) return true;
+  if (peer.state == PeerState::left)
+    return engine_.sessions().is_closing() && peer.stream.unsettled();
+  return peer.is_live() &&
+         (has_output(peer) || peer.stream.unsettled() || peer.vitals.broke || peer.vitals.probing ||
+          engine_.overlay().is_neighbour(peer) || engine_.sessions().owes_farewell(peer));
+}
+
+void Links::retire_spare_links() {
+  const std::uint32_t comfortable = engine_.config().max_sockets * 3 / 4;
+  const Time idle_since = engine_.now() - engine_.config().retire_after();
+  for (auto next = linked_.begin(); next != linked_.end();) {
+    Peer& peer = *next++;
+    Link& link = *peer.link;
+    const bool short_of_sockets = engine_.host().open_sockets() > comfortable + retiring_;
+    if (!short_of_sockets && link.last_used > idle_since) return;
+    if (link.retiring || !link.synced || has_output(peer) || engine_.overlay().is_neighbour(peer))
+      continue;
+    if (peer.vitals.probing && !short_of_sockets) continue;
+    recall(peer);
+    link.retiring = true;
+    ++retiring_;
+    mark_dirty(peer);
+  }
+}
+
+}  // namespace landfall::protocol

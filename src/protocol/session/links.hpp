@@ -1,0 +1,66 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "protocol/peer.hpp"
+
+namespace landfall::protocol {
+
+/// Carries each session's stream over whichever control connection it has at the moment.
+///
+/// Both ends open a connection with `sync`, which says how many frames they have received, and go
+/// on from the other's count. So closing a connection never loses anything: that is how corruption
+/// is repaired, and how a quiet pair gives its sockets back.
+class Links {
+ public:
+  explicit Links(Engine& engine);
+
+  void attach(Peer& peer, Connection connection);
+  void drop(Peer& peer);
+  /// False if the token is not a control connection's.
+  bool handle_socket(Token token, bool readable);
+
+  /// Queues a numbered frame.
+  void send(Peer& peer, const wire::Frame& frame);
+  void mark_dirty(Peer& peer);
+  /// Takes the connection back from posting threads, along with any send that one of them wrote.
+  void recall(Peer& peer);
+  void recall_used_lanes();
+  void mark_all_dirty();
+
+  /// Writes once to each peer that has something queued.
+  void flush();
+  [[nodiscard]] bool has_work() const { return !dirty_.empty(); }
+  /// Whether there is a reason to have a connection to the peer.
+  [[nodiscard]] bool is_wanted(const Peer& peer) const;
+  /// Gives back connections that are idle or, when sockets are short, least recently used.
+  void retire_spare_links();
+  [[nodiscard]] Time deadline() const;
+  [[nodiscard]] bool empty() const { return linked_.empty(); }
+
+ private:
+  void read(Peer& peer);
+  /// Returns what is left: part of a frame, unless the link went away.
+  std::span<const std::byte> take_frames(Peer& peer, std::span<const std::byte> bytes);
+  bool take_link_frame(Peer& peer, const wire::Frame& frame);
+  void break_link(Peer& peer, std::string why);
+
+  void flush(Peer& peer);
+  void write_stream(Peer& peer, wire::FrameWriter& writer);
+  static void write_link_frames(Peer& peer, wire::FrameWriter& writer);
+  bool may_hold_confirms(Peer& peer);
+  void after_write(Peer& peer);
+
+  Engine& engine_;
+  absl::flat_hash_map<Token, Peer*> by_token_;
+  List<Peer, &Peer::linked> linked_;  ///< Least recently used first.
+  List<Peer, &Peer::dirty> dirty_;
+  List<Peer, &Peer::holding_confirms> holding_confirms_;
+  std::uint32_t retiring_ = 0;
+  std::unique_ptr<std::byte[]> read_buffer_;
+  std::unique_ptr<std::byte[]> write_buffer_;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <string>
+
+#include "protocol/peer.hpp"
+
+namespace landfall::protocol {
+
+/// Decides whom this node talks to: which process holds each rank, and when a session with it
+/// begins and ends.
+///
+///   live -> lost          this node's own evidence, the peer's word, or a newer process
+///   lost -> readmitting   the application asks
+///   readmitting -> live   both ends have asked, and agree on a new session number
+///   live -> left          the two have exchanged `leave`, or news of its departure came
+class Sessions {
+ public:
+  explicit Sessions(Engine& engine) : engine_(engine) {}
+
+  [[nodiscard]] bool may_dial(const Peer& peer) const;
+  [[nodiscard]] wire::Greeting greet(const Peer& peer, wire::Purpose purpose) const;
+  wire::Greeting answer(const wire::Greeting& greeting, std::string& report);
+  /// True if the connection may be used. `session` is the one that the greeting named.
+  bool handle_answer(Peer& peer, const wire::Greeting& answer, wire::Purpose purpose,
+                     std::uint64_t session);
+  /// Fences off the rank's old process if `member` is newer. False if it is an old one itself.
+  bool learn(const wire::Member& member);
+
+  void lose(Peer& peer, const std::string& why);
+  void readmit(Operation& operation);
+  void handle_leave(Peer& peer, const wire::Frame& frame);
+  void handle_departure(Peer& peer);
+
+  void begin_closing();
+  void send_leave_if_due(Peer& peer);
+  [[nodiscard]] bool is_closing() const { return closing_since_ != never; }
+  /// Whether this closing node must still tell the peer so.
+  [[nodiscard]] bool owes_farewell(const Peer& peer) const;
+  /// Ends what remains once the farewells are over. Returns whether they are.
+  bool finish_closing();
+
+  void set_handler(PeerEventHandler handler);
+  /// Set once the node is closing or has been replaced.
+  [[nodiscard]] const CauseRef& end_cause() const { return end_cause_; }
+  [[nodiscard]] Rank count(PeerState state) const {
+    return counts_[static_cast<std::size_t>(state)];
+  }
+
+ private:
+  wire::Verdict judge(const wire::Greeting& greeting, wire::Greeting& answer);
+  wire::Verdict judge_session(Peer& peer, const wire::Greeting& greeting, wire::Greeting& answer);
+  std::string members(bool only_restarted);
+  void set_unadmitted(Peer& peer, bool unadmitted);
+  void begin(Peer& peer);
+  void end(Peer& peer, PeerState state, const CauseRef& cause, bool certain);
+  void disconnect(Peer& peer);
+  void be_replaced(std::uint32_t generation);
+  void set_state(Peer& peer, PeerState state);
+  void announce(PeerEvent::Kind kind, const Peer& peer, std::string cause = {});
+
+  Engine& engine_;
+  std::shared_ptr<const PeerEventHandler> handler_;
+  std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
+  CauseRef end_cause_;
+  Time closing_since_ = never;
+  bool news_handed_over_ = false;
+  bool closed_ = false;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,190 @@
+// How sessions begin: judging greetings and answers, and telling processes of one rank apart.
+
+#include "protocol/engine.hpp"
+#include "protocol/session/sessions.hpp"
+
+namespace landfall::protocol {
+
+using wire::Purpose;
+using wire::Verdict;
+
+bool Sessions::may_dial(const Peer& peer) const {
+  if (closed_ || peer.state == PeerState::lost) return false;
+  return !peer.link || engine_.liveness().is_overdue(peer);
+}
+
+wire::Greeting Sessions::greet(const Peer& peer, Purpose purpose) const {
+  return {.sender = engine_.self().member,
+          .target_life = peer.member.life,
+          .session = peer.session,
+          .target_rank = peer.rank(),
+          .job_size = engine_.size(),
+          .purpose = purpose};
+}
+
+wire::Greeting Sessions::answer(const wire::Greeting& greeting, std::string& report) {
+  wire::Greeting answer{.sender = engine_.self().member,
+                        .target_rank = greeting.sender.rank,
+                        .job_size = engine_.size(),
+                        .purpose = greeting.purpose,
+                        .is_answer = 1};
+  if (greeting.purpose == Purpose::status) {
+    report = engine_.host().status_report(engine_.snapshot());
+    return answer;
+  }
+  answer.verdict = judge(greeting, answer);
+  if (answer.verdict == Verdict::running) report = members(false);
+  if (answer.verdict == Verdict::accepted && greeting.purpose == Purpose::fence)
+    report = members(true);
+  return answer;
+}
+
+std::string Sessions::members(bool only_restarted) {
+  std::string bytes;
+  for (const Peer& peer : engine_.peers()) {
+    if (only_restarted && peer.member.generation == 0) continue;
+    bytes.append(reinterpret_cast<const char*>(&peer.member), sizeof peer.member);
+  }
+  return bytes;
+}
+
+Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) {
+  const wire::Member& self = engine_.self().member;
+  if (greeting.purpose == Purpose::join) return Verdict::running;
+  if (greeting.job_size != engine_.size() || greeting.sender.rank >= engine_.size() ||
+      greeting.target_rank != self.rank || greeting.purpose > Purpose::fence) {
+    return Verdict::wrong_peer;
+  }
+  Peer& peer = engine_.peer(greeting.sender.rank);
+  const bool is_current = learn(greeting.sender);
+  answer.known_generation = peer.member.generation;
+  if (!is_current) return Verdict::replaced;
+  if (greeting.purpose == Purpose::fence) return is_closing() ? Verdict::left : Verdict::accepted;
+  if (greeting.target_life != self.life) return Verdict::wrong_peer;
+  return judge_session(peer, greeting, answer);
+}
+
+Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
+                                wire::Greeting& answer) {
+  const std::uint64_t theirs = greeting.session;
+  if (peer.is_live() && theirs > peer.session) lose(peer, "it gave up its session with this rank");
+
+  answer.session = peer.session - (peer.state == PeerState::readmitting ? 1 : 0);
+  if (peer.state == PeerState::lost && theirs > peer.session) {
+    if (is_closing()) return Verdict::left;
+    if (std::exchange(peer.session_offered, theirs) < theirs)
+      announce(PeerEvent::Kind::ready, peer);
+    return Verdict::not_yet;
+  }
+  if (peer.state == PeerState::lost || theirs < peer.session) return Verdict::lost;
+
+  if (greeting.purpose == Purpose::bulk) return peer.is_live() ? Verdict::accepted : Verdict::busy;
+  if (peer.state == PeerState::left && theirs != peer.session) return Verdict::lost;
+  // Of two crossing dials, the lower rank's is kept.
+  if (engine_.self().rank() < peer.rank() && engine_.dialler().has_greeted(peer)) {
+    return Verdict::crossed;
+  }
+  if (peer.state == PeerState::readmitting) {
+    peer.session = theirs;
+    begin(peer);
+  }
+  set_unadmitted(peer, false);
+  engine_.liveness().note_heard(peer);
+  return Verdict::accepted;
+}
+
+bool Sessions::handle_answer(Peer& peer, const wire::Greeting& answer, Purpose purpose,
+                             std::uint64_t session) {
+  if (answer.sender.life != peer.member.life) {
+    // A process that is still joining does not know its generation yet.
+    if (answer.verdict != Verdict::joining) learn(answer.sender);
+    if (answer.sender.life != peer.member.life) lose(peer, "another process has its address");
+    return false;
+  }
+  if (session != peer.session) return false;
+
+  switch (answer.verdict) {
+    case Verdict::replaced:
+      be_replaced(answer.known_generation);
+      return false;
+    case Verdict::left:
+      peer.reputation.departed = true;
+      lose(peer, "it is closing");
+      return false;
+    case Verdict::lost:
+      if (peer.state != PeerState::readmitting) {
+        lose(peer, "it has declared this rank lost");
+        return false;
+      }
+      peer.session = std::max(peer.session, answer.session + 1);
+      break;
+    case Verdict::wrong_peer:
+      return false;
+    case Verdict::accepted:
+      if (peer.state == PeerState::readmitting) begin(peer);
+      break;
+    default:
+      break;
+  }
+  if (purpose == Purpose::control) {
+    set_unadmitted(peer, answer.verdict == Verdict::not_yet);
+    engine_.liveness().note_heard(peer);
+  }
+  return answer.verdict == Verdict::accepted;
+}
+
+bool Sessions::learn(const wire::Member& member) {
+  Peer& peer = engine_.peer(member.rank);
+  if (member.generation <= peer.member.generation) {
+    return member.generation == peer.member.generation && member.life == peer.member.life;
+  }
+  if (engine_.is_self(peer)) {
+    be_replaced(member.generation);
+    return true;
+  }
+
+  const bool was_readmitting = peer.state == PeerState::readmitting;
+  peer.reputation.departed = false;
+  if (peer.is_live()) lose(peer, "it was restarted");
+  disconnect(peer);
+  peer.member = member;
+  peer.session = was_readmitting ? 1 : 0;
+  peer.session_offered = 1;
+  if (!was_readmitting) {
+    set_state(peer, PeerState::lost);
+    peer.cause = make_cause(ErrorCode::peer_lost, "it was restarted, and has not been readmitted");
+  }
+  engine_.overlay().note_restart(peer);
+  announce(PeerEvent::Kind::ready, peer);
+  return true;
+}
+
+void Sessions::readmit(Operation& operation) {
+  Peer& peer = engine_.peer(operation.peer());
+  if (end_cause_ || peer.state == PeerState::left) {
+    engine_.set_failure(operation, end_cause_ ? end_cause_ : peer.cause);
+  }
+  if (operation.failure || peer.is_live()) return engine_.ledger().complete(operation);
+
+  peer.operations.push_back(operation);
+  if (peer.state == PeerState::readmitting) return;
+  set_state(peer, PeerState::readmitting);
+  peer.session = std::max(peer.session + 1, peer.session_offered);
+  engine_.links().mark_dirty(peer);
+}
+
+void Sessions::set_unadmitted(Peer& peer, bool unadmitted) {
+  if (std::exchange(peer.unadmitted, unadmitted) != unadmitted) engine_.overlay().note_change();
+}
+
+void Sessions::begin(Peer& peer) {
+  set_state(peer, PeerState::live);
+  peer.cause = nullptr;
+  announce(PeerEvent::Kind::readmitted, peer);
+  for (auto next = peer.operations.begin(); next != peer.operations.end();) {
+    Operation& operation = *next++;
+    if (operation.kind == Operation::Kind::readmit) engine_.ledger().complete(operation);
+  }
+}
+
+}  // namespace landfall::protocol

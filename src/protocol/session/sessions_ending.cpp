@@ -1,0 +1,172 @@
+// How sessions end: by loss, by replacement, or by one side's closing.
+
+#include <fmt/format.h>
+
+#include "protocol/bulk/bulk.hpp"
+#include "protocol/engine.hpp"
+#include "protocol/session/sessions.hpp"
+
+namespace landfall::protocol {
+
+void Sessions::set_state(Peer& peer, PeerState state) {
+  if (!peer.is_live()) --counts_[static_cast<std::size_t>(peer.state)];
+  peer.state = state;
+  if (!peer.is_live()) ++counts_[static_cast<std::size_t>(state)];
+  engine_.overlay().note_change();
+}
+
+/// The first handler hears of the peers that have gone already, so that it can miss none.
+void Sessions::set_handler(PeerEventHandler handler) {
+  if (is_closing()) return;
+  const bool is_first = !handler_;
+  handler_ = handler ? std::make_shared<const PeerEventHandler>(std::move(handler)) : nullptr;
+  if (!is_first) return;
+  if (end_cause_) return announce(PeerEvent::Kind::replaced, engine_.self(), end_cause_->text);
+  for (const Peer& peer : engine_.peers()) {
+    if (peer.is_live()) continue;
+    announce(peer.state == PeerState::left ? PeerEvent::Kind::left : PeerEvent::Kind::lost, peer,
+             peer.cause->text);
+    if (peer.state == PeerState::lost && peer.session_offered > peer.session)
+      announce(PeerEvent::Kind::ready, peer);
+  }
+}
+
+void Sessions::announce(PeerEvent::Kind kind, const Peer& peer, std::string cause) {
+  if (!handler_) return;
+  PeerEvent event{kind, peer.rank(), peer.member.generation, std::move(cause)};
+  engine_.ledger().add_job([handler = handler_, event = std::move(event)] { (*handler)(event); });
+}
+
+void Sessions::lose(Peer& peer, const std::string& why) {
+  if (peer.state == PeerState::lost || engine_.is_self(peer)) return;
+  if (peer.is_live() && peer.reputation.departed) {
+    end(peer, PeerState::left, make_cause(ErrorCode::peer_left), false);
+  } else if (peer.state != PeerState::left) {
+    if (peer.is_live() && !is_closing()) {
+      engine_.log(LogLevel::warning, fmt::format("lost rank {} ({}): {}", peer.rank(),
+                                                 wire::to_string(peer.member.endpoint), why));
+    }
+    end(peer, PeerState::lost, make_cause(ErrorCode::peer_lost, "the peer is lost: " + why), false);
+  }
+  disconnect(peer);
+}
+
+void Sessions::end(Peer& peer, PeerState state, const CauseRef& cause, bool certain) {
+  engine_.links().recall(peer);
+  const bool was_live = peer.is_live();
+  set_state(peer, state);
+  peer.cause = cause;
+  if (was_live && !end_cause_) {
+    announce(state == PeerState::left ? PeerEvent::Kind::left : PeerEvent::Kind::lost, peer,
+             cause->text);
+  }
+  engine_.fail_operations_of(peer, end_cause_ ? end_cause_ : cause, certain);
+
+  peer.out.refused = peer.out.probed = peer.in.discarding = false;
+  peer.awaits_wants.unlink();
+  peer.awaits_resume.unlink();
+  engine_.tell_bulk([rank = peer.rank()](Bulk& bulk) {
+    bulk.puller().forget(rank);
+    bulk.supplier().forget(rank);
+  });
+}
+
+/// Leaves nothing of the session's stream for the next one.
+void Sessions::disconnect(Peer& peer) {
+  engine_.links().drop(peer);
+  engine_.dialler().abandon(peer, std::nullopt);
+  peer.stream = {};
+  peer.leave_sent = peer.leave_received = peer.unadmitted = false;
+  peer.revocations_told = 0;
+  peer.trouble = nullptr;
+  peer.vitals = {.accused = peer.vitals.accused, .watched = peer.vitals.watched};
+}
+
+void Sessions::be_replaced(std::uint32_t generation) {
+  if (end_cause_) return;
+  const std::string why =
+      fmt::format("this process has been replaced: rank {} is now at generation {}",
+                  engine_.self().rank(), generation);
+  engine_.log(LogLevel::error, why);
+  announce(PeerEvent::Kind::replaced, engine_.self(), why);
+  engine_.links().mark_all_dirty();
+  end_cause_ = make_cause(ErrorCode::replaced, why);
+  engine_.fail_local_operations(std::nullopt, end_cause_);
+  for (Peer& peer : engine_.peers()) {
+    end(peer, PeerState::lost, end_cause_, false);
+    disconnect(peer);
+  }
+}
+
+void Sessions::begin_closing() {
+  if (is_closing()) return;
+  engine_.links().mark_all_dirty();
+  closing_since_ = engine_.now();
+  // It may hold a channel, and through it this engine. Its destructor belongs on a worker.
+  if (handler_) engine_.ledger().add_job([handler = std::move(handler_)] {});
+  if (!end_cause_) end_cause_ = make_cause(ErrorCode::closed);
+  for (Peer& peer : engine_.peers()) {
+    if (peer.state == PeerState::readmitting) lose(peer, "this node is closing");
+    // It may be waiting for a confirmation that only a farewell can rule out.
+    peer.vitals.probing =
+        peer.is_live() && (!peer.in.arrivals.empty() || peer.awaits_wants.is_linked());
+    if (peer.is_live()) engine_.links().mark_dirty(peer);
+  }
+  engine_.fail_local_operations(std::nullopt, end_cause_);
+  engine_.overlay().note_departure(engine_.self());
+}
+
+bool Sessions::owes_farewell(const Peer& peer) const {
+  if (!is_closing() || peer.unadmitted) return false;
+  if (!peer.is_live()) return peer.link || peer.stream.unsettled();
+  return peer.link || peer.stream.unsettled() || peer.vitals.probing || !peer.operations.empty();
+}
+
+/// `leave` follows every confirmation and every message that can go, so it settles both directions.
+void Sessions::send_leave_if_due(Peer& peer) {
+  if (!is_closing() || peer.leave_sent || peer.out.has_output()) return;
+  peer.leave_sent = true;
+  engine_.links().send(peer, {.type = wire::FrameType::leave, .code = ErrorCode::closed});
+}
+
+void Sessions::handle_leave(Peer& peer, const wire::Frame& frame) {
+  peer.leave_received = true;
+  if (frame.code == ErrorCode::closed) {
+    engine_.overlay().note_departure(peer);
+  } else if (peer.link && peer.link->news_told > 0) {
+    news_handed_over_ = true;
+  }
+  if (peer.is_live()) end(peer, PeerState::left, make_cause(ErrorCode::peer_left), true);
+  if (is_closing()) return send_leave_if_due(peer);
+  peer.leave_sent = true;
+  engine_.links().send(peer, {.type = wire::FrameType::leave});
+}
+
+void Sessions::handle_departure(Peer& peer) {
+  engine_.links().recall(peer);
+  // Its last confirmations may be on their way, and then its own `leave` or its silence decides.
+  if (peer.is_live() && !peer.link && peer.out.in_flight.empty()) {
+    end(peer, PeerState::left, make_cause(ErrorCode::peer_left), true);
+  }
+}
+
+/// A rank that this one never spoke to learns from the news that it left and was not lost. So a
+/// node may go only when one that stays has taken its news, or when nobody stays.
+bool Sessions::finish_closing() {
+  if (!is_closing() || closed_) return closed_;
+  const Config& config = engine_.config();
+  if (engine_.now() - closing_since_ < config.peer_timeout + config.doubt_after()) {
+    if (!engine_.links().empty()) return false;
+    if (!news_handed_over_ && engine_.overlay().has_ring_neighbour()) return false;
+    const auto owed = [this](const Peer& peer) { return owes_farewell(peer); };
+    if (std::ranges::any_of(engine_.peers(), owed)) return false;
+  }
+  closed_ = true;
+  for (Peer& peer : engine_.peers()) {
+    if (peer.is_live()) end(peer, PeerState::left, end_cause_, false);
+    disconnect(peer);
+  }
+  return true;
+}
+
+}  // namespace landfall::protocol

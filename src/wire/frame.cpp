@@ -1,0 +1,57 @@
+#include "wire/frame.hpp"
+
+#include <algorithm>
+#include <cassert>
+
+#include "wire/checksum.hpp"
+
+namespace landfall::wire {
+namespace {
+
+std::uint32_t checksum_of(const Frame& frame) {
+  return checksum(bytes_of(frame).first(offsetof(Frame, header_checksum)));
+}
+
+bool has_payload(FrameType type) {
+  return type == FrameType::eager || type == FrameType::news || type == FrameType::revoke;
+}
+
+}  // namespace
+
+void seal(Frame& frame) { frame.header_checksum = checksum_of(frame); }
+
+bool is_intact(const Frame& frame) { return frame.header_checksum == checksum_of(frame); }
+
+Parsed parse(std::span<const std::byte> bytes) {
+  if (bytes.size() < sizeof(Frame)) return {};
+  const auto frame = load<Frame>(bytes);
+  const std::uint64_t payload_bytes = has_payload(frame.type) ? frame.size : 0;
+  if (!is_intact(frame) || payload_bytes > max_eager_bytes) return {Parsed::Status::corrupt};
+  if (bytes.size() < sizeof frame + payload_bytes) return {};
+
+  const auto payload = bytes.subspan(sizeof frame, payload_bytes);
+  if (checksum(payload) != frame.payload_checksum) return {Parsed::Status::corrupt};
+  return {Parsed::Status::whole, frame, payload};
+}
+
+void FrameWriter::add(Frame frame, std::span<const std::byte> payload) {
+  assert(used_ + sizeof frame + payload.size() <= space_.size());
+  std::ranges::copy(payload, space_.data() + used_ + sizeof frame);
+  finish(frame, payload.size());
+}
+
+void FrameWriter::add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces) {
+  assert(used_ + sizeof frame + frame.size <= space_.size());
+  std::byte* end = space_.data() + used_ + sizeof frame;
+  for (const auto piece : pieces) end = std::copy(piece.begin(), piece.end(), end);
+  finish(frame, frame.size);
+}
+
+void FrameWriter::finish(Frame frame, std::size_t payload_bytes) {
+  frame.payload_checksum = checksum(space_.subspan(used_ + sizeof frame, payload_bytes));
+  seal(frame);
+  std::memcpy(&space_[used_], &frame, sizeof frame);
+  used_ += sizeof frame + payload_bytes;
+}
+
+}  // namespace landfall::wire

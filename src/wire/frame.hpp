@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "landfall/error.hpp"
+#include "wire/layout.hpp"
+
+namespace landfall::wire {
+
+/// docs/wire-format.md gives the fields that each type uses.
+enum class FrameType : std::uint8_t {
+  // About one control connection. These are not numbered, and die with it.
+  sync = 1,
+  ack,
+  ping,
+  bye,
+  news,
+  // The session's stream. These are numbered by their position, and survive a reconnection.
+  eager,
+  announce,
+  confirm,
+  cancel,
+  refuse,
+  rewound,
+  probe,
+  probe_again,
+  want,
+  resume,
+  caught_up,
+  revoke,
+  leave,
+  // On bulk connections.
+  grant,
+  receipt,
+  chunk,
+};
+
+inline constexpr std::size_t max_eager_bytes = 64 << 10;
+inline constexpr std::size_t max_chunk_bytes = 512 << 10;
+inline constexpr std::size_t max_reason_bytes = 256;
+
+/// The one header that every frame has.
+struct Frame {
+  FrameType type{};
+  ErrorCode code = ErrorCode::ok;
+  std::uint16_t unused = 0;
+  ChannelId channel = 0;
+  Tag tag = 0;
+  std::uint64_t id = 0;
+  std::uint64_t size = 0;
+  std::int32_t priority = 0;
+  std::uint32_t extra = 0;
+  std::uint32_t payload_checksum = 0;
+  std::uint32_t header_checksum = 0;
+};
+static_assert(Packed<Frame> && sizeof(Frame) == 48);
+
+constexpr bool is_numbered(FrameType type) { return type >= FrameType::eager; }
+
+/// Sets the header's checksum.
+void seal(Frame& frame);
+bool is_intact(const Frame& frame);
+
+struct Parsed {
+  enum class Status : std::uint8_t { whole, incomplete, corrupt };
+
+  Status status = Status::incomplete;
+  Frame frame{};
+  std::span<const std::byte> payload{};
+
+  [[nodiscard]] std::size_t length() const { return sizeof frame + payload.size(); }
+};
+
+/// Reads and verifies the frame at the front of `bytes`. Chunks are read in place instead.
+Parsed parse(std::span<const std::byte> bytes);
+
+/// Lays frames out one after another in memory that the caller provides.
+class FrameWriter {
+ public:
+  explicit FrameWriter(std::span<std::byte> space) : space_(space) {}
+
+  /// Whether a frame of any size would still fit, and a bare header after it.
+  [[nodiscard]] bool has_room() const {
+    return space_.size() - used_ >= 2 * sizeof(Frame) + max_eager_bytes;
+  }
+  [[nodiscard]] std::span<const std::byte> bytes() const { return space_.first(used_); }
+
+  void add(Frame frame, std::span<const std::byte> payload = {});
+  void add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces);
+
+ private:
+  void finish(Frame frame, std::size_t payload_bytes);
+
+  std::span<std::byte> space_;
+  std::size_t used_ = 0;
+};
+
+}  // namespace landfall::wire
