@@ -136,7 +136,8 @@ TEST_P(Pieces, AreFilledInListOrder) {
     return receiver_.receive_scatter(from_, tag, swapped, std::move(done));
   });
   ASSERT_THAT(received.wait(), Succeeded());
-  std::ranges::rotate(received.buffer(), received.buffer().end() - 10);
+  Bytes& bytes = received.buffer();
+  std::rotate(bytes.begin(), bytes.end() - 10, bytes.end());
   EXPECT_TRUE(received.holds(size_));
 }
 

@@ -122,6 +122,7 @@ INSTANTIATE_TEST_SUITE_P(, Revoke, every_route(), name_of_route);
 TEST_P(Revoke, ChannelsAreSeparateTagSpaces) {
   const std::array<ChannelId, 3> ids{0, 1, 0xffff'fffe};
   std::vector<Transfer> sends;
+  sends.reserve(ids.size());
   for (const ChannelId id : ids) {
     sends.push_back(send(sender_.channel(id), to_, tag, pattern(size_, id)));
   }

@@ -53,6 +53,7 @@ TEST_P(FromSeveral, TheOldestMatchingReceiveWins) {
   const std::array<Sources, 6> sources{Sources::any(), 1, Sources::of({1, 2}), 1,
                                        Sources::any(), 1};
   std::vector<Transfer> receives;
+  receives.reserve(sources.size());
   for (const auto& each : sources) receives.push_back(receive(nodes_[0], each, tag, 10));
   for (std::size_t i = 0; i < receives.size(); ++i) {
     EXPECT_THAT(send(nodes_[1], 0, tag, pattern(10, i)).wait(), Succeeded());

@@ -19,8 +19,8 @@ void readmit(const Node& node, Rank peer) {
 
 /// Leaves messages waiting at `peer` on the tag that later trades use.
 std::array<Transfer, 2> send_stale(const Node& node, Rank peer) {
-  const std::array sends{send(node, peer, tag, pattern(8, stale_seed)),
-                         send(node, peer, tag, pattern(mib, stale_seed))};
+  std::array sends{send(node, peer, tag, pattern(8, stale_seed)),
+                   send(node, peer, tag, pattern(mib, stale_seed))};
   catch_up(node, peer);
   return sends;
 }

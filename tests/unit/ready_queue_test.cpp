@@ -61,6 +61,7 @@ TEST(JobStack, KeepsEachPushersOrderUnderContention) {
   JobStack stack;
   std::atomic<std::size_t> finished = 0;
   std::vector<std::jthread> pushers;
+  pushers.reserve(logs.size());
   for (auto& log : logs) {
     pushers.emplace_back([&] {
       for (int i = 0; i < jobs; i += 2) stack.push(numbered_jobs(log, i, 2));
