@@ -30,6 +30,7 @@ if(LANDFALL_BUILD_TOOLS)
   add_subdirectory(launch)
   add_subdirectory(runtime)
   add_subdirectory(bench)
+  add_subdirectory(chaos)
   add_subdirectory(cli)
 endif()
 

@@ -16,5 +16,6 @@ void add_run_command(CLI::App& app, std::span<char*> words);
 void add_status_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_prepare_command(CLI::App& app);
+void add_chaos_command(CLI::App& app);
 
 }  // namespace landfall::cli

@@ -17,6 +17,7 @@ int dispatch(int argc, char** argv) {
   add_status_command(app);
   add_generate_command(app);
   add_prepare_command(app);
+  add_chaos_command(app);
 
   try {
     app.parse(argc, argv);

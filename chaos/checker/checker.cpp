@@ -1,0 +1,31 @@
+#include "chaos/checker/checker.hpp"
+
+#include "chaos/checker/inquiry.hpp"
+
+namespace landfall::chaos {
+
+void Breach::add(Micros at_us, std::string account) {
+  constexpr std::size_t examples_kept = 5;
+  ++count;
+  earliest.emplace(at_us, std::move(account));
+  if (earliest.size() > examples_kept) earliest.erase(--earliest.end());
+}
+
+std::uint64_t Verdict::violations() const {
+  std::uint64_t total = 0;
+  for (const auto& [rule, breach] : breaches) total += breach.count;
+  return total;
+}
+
+Verdict judge(const History& history, Micros clock_error_us) {
+  Inquiry inquiry(history, clock_error_us);
+  inquiry.verdict.faults = history.faults.size();
+  for (const Life& life : history.lives) inquiry.verdict.operations += life.operations.size();
+  for (const auto check : {check_completions, check_delivery, check_order, check_collectives,
+                           check_deadlines, check_losses, check_lives}) {
+    check(inquiry);
+  }
+  return std::move(inquiry.verdict);
+}
+
+}  // namespace landfall::chaos

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "chaos/record/history.hpp"
+
+namespace landfall::chaos {
+
+/// The violations of one rule.
+struct Breach {
+  std::uint64_t count = 0;
+  std::multimap<Micros, std::string> earliest{};  ///< The first few, in words.
+
+  void add(Micros at_us, std::string account);
+};
+
+struct Verdict {
+  std::uint64_t operations = 0;
+  std::uint64_t faults = 0;
+  Micros slowest_error_us = 0;
+  std::string slowest_error{};
+  std::map<std::string, Breach> breaches{};  ///< By the rule's name.
+
+  [[nodiscard]] std::uint64_t violations() const;
+};
+
+/// Holds a history against the promises. `clock_error_us` is how far apart the clocks of two
+/// processes, or of a process and the list of faults, may be.
+Verdict judge(const History& history, Micros clock_error_us);
+
+}  // namespace landfall::chaos

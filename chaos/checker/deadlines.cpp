@@ -1,0 +1,103 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "chaos/checker/inquiry.hpp"
+
+namespace landfall::chaos {
+namespace {
+
+/// "At once", with room for a busy machine.
+constexpr Micros at_once_us = second;
+
+class DeadlineCheck {
+ public:
+  DeadlineCheck(Inquiry& inquiry, const Life& life)
+      : inquiry_(inquiry), life_(life), pauses_(inquiry.timeline.pauses(life)) {
+    for (Rank peer = 0; peer <= inquiry.history.lives.back().rank; ++peer) {
+      outages_.push_back(inquiry.timeline.outages(life, peer));
+      disturbances_.push_back(inquiry.timeline.disturbances(life, peer));
+    }
+  }
+
+  void check(const Operation& operation) {
+    const Posted posted{&life_, &operation};
+    const Micros end_us =
+        operation.done() ? operation.ready_us : inquiry_.timeline.last_heard_us(life_);
+    const Micros took_us = end_us - operation.posted_us;
+    if (operation.kind == Call::refused || (operation.ok() && took_us < error_deadline_us)) return;
+    if (operation.expected == ErrorCode::peer_lost &&
+        time_outside(pauses_, operation.posted_us, end_us) > at_once_us) {
+      inquiry_.violation("sticky_failure", posted, "its peer was lost, so it had to fail at once");
+    }
+    check_outages(posted, end_us);
+    if (took_us > hang_us && (operation.style & standing) == 0) check_hang(posted, end_us);
+  }
+
+ private:
+  [[nodiscard]] std::vector<Rank> peers_of(Posted posted) const {
+    std::vector<Rank> peers = ranks_in(posted->peers);
+    std::erase_if(peers, [&](Rank peer) { return peer >= outages_.size(); });
+    return peers;
+  }
+
+  void check_outages(Posted posted, Micros end_us) {
+    Micros waited_us = 0;
+    Rank awaited = 0;
+    for (const Rank peer : peers_of(posted)) {
+      for (const Outage& outage : outages_[peer]) {
+        const bool has_other_sources = (posted->style & standing) != 0;
+        if (posted->posted_us >= outage.replaced_us || (outage.clean && has_other_sources))
+          continue;
+        // A readmit that is pending when the replacement comes goes on to meet it.
+        const Micros over_us = posted->kind == Call::readmit ? outage.replaced_us : never;
+        const Micros wait_us = time_outside(pauses_, std::max(posted->posted_us, outage.start_us),
+                                            std::min({end_us, outage.end_us, over_us}));
+        if (wait_us > waited_us) std::tie(waited_us, awaited) = std::pair(wait_us, peer);
+      }
+    }
+    const auto account = [&] {
+      return fmt::format("it waited {:.2f} s for rank {}, which could not answer",
+                         in_seconds(waited_us), awaited);
+    };
+    if (waited_us > error_deadline_us + inquiry_.clock_error_us) {
+      inquiry_.violation("error_deadline", posted, account());
+    }
+    Verdict& verdict = inquiry_.verdict;
+    if (posted->done() && !posted->ok() && (posted->style & offered) == 0 &&
+        waited_us > verdict.slowest_error_us) {
+      verdict.slowest_error_us = waited_us;
+      verdict.slowest_error = fmt::format("{}: {}", inquiry_.describe(posted), account());
+    }
+  }
+
+  void check_hang(Posted posted, Micros end_us) {
+    std::vector<Span> spans = pauses_;
+    for (const Rank peer : peers_of(posted)) {
+      std::ranges::copy(disturbances_[peer], std::back_inserter(spans));
+    }
+    const Micros calm_us = time_outside(joined(spans), posted->posted_us, end_us);
+    if (calm_us <= hang_us) return;
+    inquiry_.violation(
+        "no_hang", posted,
+        fmt::format("it was pending for {:.1f} s in which no fault touched its ranks",
+                    in_seconds(calm_us)));
+  }
+
+  Inquiry& inquiry_;
+  const Life& life_;
+  std::vector<Span> pauses_;
+  std::vector<std::vector<Outage>> outages_;  // These two are indexed by peer.
+  std::vector<std::vector<Span>> disturbances_;
+};
+
+}  // namespace
+
+void check_deadlines(Inquiry& inquiry) {
+  for (const Life& life : inquiry.history.lives) {
+    DeadlineCheck deadlines(inquiry, life);
+    for (const Operation& operation : life.operations) deadlines.check(operation);
+  }
+}
+
+}  // namespace landfall::chaos

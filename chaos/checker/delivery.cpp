@@ -1,0 +1,142 @@
+#include <absl/container/flat_hash_map.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "chaos/checker/inquiry.hpp"
+
+namespace landfall::chaos {
+namespace {
+
+struct Transfer {
+  Posted send;
+  Posted receive;
+};
+
+class DeliveryCheck {
+ public:
+  explicit DeliveryCheck(Inquiry& inquiry) : inquiry_(inquiry) {}
+
+  void run() {
+    inquiry_.for_each_operation([&](Posted posted) {
+      Micros& last_us = last_callback_us_[posted.life];
+      if (posted->done()) last_us = std::max(last_us, posted->ready_us);
+    });
+    inquiry_.for_each_operation([&](Posted posted) {
+      if (posted->kind == Call::receive && posted->ok()) pair_up(posted);
+    });
+    for (const auto& [message, send] : inquiry_.sends) {
+      if (send->ok() && !receives_.contains(message) && !died_with_callback_queued(send)) {
+        inquiry_.violation("no_false_success", send, "no receive succeeded with it");
+      }
+    }
+  }
+
+ private:
+  void pair_up(Posted receive) {
+    const auto send = inquiry_.sends.find(receive->message);
+    const auto [first, is_first] = receives_.emplace(receive->message, receive);
+    if (send == inquiry_.sends.end()) {
+      inquiry_.violation("right_message", receive, "nobody sent this message");
+    } else if (!is_first) {
+      inquiry_.violation("at_most_once", receive, "so did " + inquiry_.describe(first->second));
+    } else {
+      check_pair({send->second, receive});
+    }
+  }
+
+  /// A killed receiver may have had the completion in its queue, behind all that it recorded.
+  [[nodiscard]] bool died_with_callback_queued(Posted send) const {
+    return std::ranges::any_of(inquiry_.history.lives, [&](const Life& life) {
+      const auto last = last_callback_us_.find(&life);
+      return has(send->peers, life.rank) && life.first(Happening::closed) == nullptr &&
+             life.time_of(Happening::started) <= send->ready_us &&
+             send->posted_us <= inquiry_.timeline.killed_us(life) + second &&
+             (last == last_callback_us_.end() ||
+              last->second <= send->ready_us + inquiry_.clock_error_us);
+    });
+  }
+
+  void check_pair(const Transfer& transfer) {
+    const auto [send, receive] = transfer;
+    const auto report = [&](std::string_view rule, std::string_view account) {
+      inquiry_.violation(rule, send, fmt::format("{}: {}", account, inquiry_.describe(receive)));
+    };
+    if (!has(send->peers, receive.life->rank) || receive->peer != send.life->rank ||
+        send->channel != receive->channel || send->tag != receive->tag ||
+        send->size != receive->size ||
+        receive->ready_us + inquiry_.clock_error_us < send->posted_us) {
+      report("right_message", "it went to a receive that does not match it");
+    }
+    if (send->done() && send->delivery == Delivery::not_delivered) {
+      report("not_delivered", "it was delivered after all");
+    }
+    if (send->ok() && send->ready_us + inquiry_.clock_error_us < receive->ready_us) {
+      report("no_false_success", "it succeeded before its receive did");
+    }
+    if (outlived_its_session(transfer)) report("fresh_session", "it arrived in a later session");
+    if (accepted_from_old_process(receive, *send.life) ||
+        (send->ok() && accepted_from_old_process(send, *receive.life))) {
+      report("old_incarnation", "one end had been replaced, and the other knew or had to know");
+    }
+  }
+
+  /// The send had failed, and then the receiver readmitted its sender before the message came.
+  [[nodiscard]] bool outlived_its_session(const Transfer& transfer) const {
+    const auto [send, receive] = transfer;
+    if (!send->done() || send->ok()) return false;
+    bool lost_since = false;
+    for (const Note& note : receive.life->notes) {
+      if (note.peer != send.life->rank || note.order > receive->order) continue;
+      lost_since |=
+          note.kind == Happening::lost && note.at_us > send->posted_us + inquiry_.clock_error_us;
+      if (lost_since && note.kind == Happening::readmitted &&
+          note.at_us > send->ready_us + inquiry_.clock_error_us) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Whether `success` came after its process had heard of a newer process than `other`, or after
+  /// a newer one had joined while nothing kept it from hearing.
+  [[nodiscard]] bool accepted_from_old_process(Posted success, const Life& other) {
+    const Life& life = *success.life;
+    if (life.rank == other.rank) return &life != &other;
+    const auto [known, is_new] = fences_.try_emplace({&life, &other});
+    if (is_new) known->second = fence_between(life, other);
+    return success->ready_us > known->second;
+  }
+
+  [[nodiscard]] Micros fence_between(const Life& life, const Life& other) const {
+    const Timeline& timeline = inquiry_.timeline;
+    const Micros fenced_us = timeline.fenced_us(other);
+    const Note* joined = other.first(Happening::joined);
+    if (fenced_us == never || joined == nullptr) return never;
+    const Micros started_us = timeline.successor_started_us(other);
+    const bool reachable =
+        life.time_of(Happening::joined) < started_us &&
+        timeline.successor_started_us(life) > fenced_us &&
+        !overlaps(timeline.pauses(life), started_us, fenced_us) &&
+        !overlaps(timeline.pauses(*timeline.successor(other)), started_us, fenced_us) &&
+        !overlaps(timeline.link_troubles(life.rank, other.rank), started_us, fenced_us);
+    Micros fence_us = reachable ? fenced_us + inquiry_.clock_error_us : never;
+    for (const Note& note : life.notes) {
+      if (note.peer == other.rank && note.generation > joined->generation) {
+        fence_us = std::min(fence_us, note.at_us);
+      }
+    }
+    return fence_us;
+  }
+
+  Inquiry& inquiry_;
+  absl::flat_hash_map<MessageId, Posted> receives_;
+  absl::flat_hash_map<const Life*, Micros> last_callback_us_;
+  absl::flat_hash_map<std::pair<const Life*, const Life*>, Micros> fences_;
+};
+
+}  // namespace
+
+void check_delivery(Inquiry& inquiry) { DeliveryCheck(inquiry).run(); }
+
+}  // namespace landfall::chaos

@@ -1,0 +1,103 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "chaos/checker/inquiry.hpp"
+
+namespace landfall::chaos {
+namespace {
+
+/// When `life` first readmitted `peer` after `after_us`.
+Micros readmitted_us(const Life& life, Rank peer, Micros after_us) {
+  const auto note = std::ranges::find_if(life.notes, [&](const Note& note) {
+    return note.kind == Happening::readmitted && note.peer == peer && note.at_us >= after_us;
+  });
+  return note == life.notes.end() ? never : note->at_us;
+}
+
+bool follows_a_fault(const Inquiry& inquiry, const Life& life, const Note& loss) {
+  const std::vector<Span> spans = inquiry.timeline.disturbances(life, loss.peer);
+  return std::ranges::any_of(spans, [&](const Span& span) {
+    return loss.at_us + inquiry.clock_error_us >= span.excuses_from_us &&
+           time_outside(spans, span.end_us, loss.at_us) <= error_deadline_us &&
+           readmitted_us(life, loss.peer, span.mended_us + inquiry.clock_error_us) >= loss.at_us;
+  });
+}
+
+/// A session that one end has given up is over at the other too. The first loss is judged alone.
+bool follows_the_peers_loss(const Inquiry& inquiry, const Life& life, const Note& loss) {
+  const Note* joined = life.first(Happening::joined);
+  for (const Life& other : inquiry.history.lives) {
+    if (other.rank != loss.peer || joined == nullptr) continue;
+    for (const Note& note : other.notes) {
+      if (note.kind == Happening::lost && note.peer == life.rank &&
+          note.generation == joined->generation && note.at_us < loss.at_us &&
+          readmitted_us(life, loss.peer, note.at_us + inquiry.clock_error_us) >= loss.at_us) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+void check_cause(Inquiry& inquiry, const Life& life, const Note& loss) {
+  if (loss.at_us >= inquiry.timeline.successor_started_us(life) ||
+      follows_a_fault(inquiry, life, loss) || follows_the_peers_loss(inquiry, life, loss)) {
+    return;
+  }
+  inquiry.violation(
+      "healthy_pair", loss.at_us,
+      fmt::format("{} lost rank {} at {} (\"{}\"), with nothing worse than a hiccup between them",
+                  Inquiry::describe(life), loss.peer, inquiry.describe(loss.at_us),
+                  loss.cause.data()));
+}
+
+void check_departure(Inquiry& inquiry, const Life& life, const Note& left) {
+  const bool did_close = std::ranges::any_of(inquiry.history.lives, [&](const Life& other) {
+    const Note* joined = other.first(Happening::joined);
+    return other.rank == left.peer && joined != nullptr && joined->generation == left.generation &&
+           other.time_of(Happening::closing) <= left.at_us + inquiry.clock_error_us;
+  });
+  if (did_close) return;
+  inquiry.violation(
+      "healthy_pair", left.at_us,
+      fmt::format("{} heard at {} that rank {} (generation {}) had left, but it had not",
+                  Inquiry::describe(life), inquiry.describe(left.at_us), left.peer,
+                  left.generation));
+}
+
+/// The workload readmits every peer that it can, so a pair that stays apart is stuck.
+void check_reunion(Inquiry& inquiry, const Life& life, const Note& parting) {
+  const Timeline& timeline = inquiry.timeline;
+  const Micros until_us = std::min({readmitted_us(life, parting.peer, parting.at_us),
+                                    timeline.last_heard_us(life), timeline.fenced_us(life)});
+  if (until_us - parting.at_us <= hang_us) return;
+  const std::vector<Span> spans = timeline.disturbances(life, parting.peer);
+  for (const Life& other : inquiry.history.lives) {
+    if (other.rank != parting.peer) continue;
+    const Micros calm_us = time_outside(
+        spans, std::max(parting.at_us, other.time_of(Happening::joined)),
+        std::min({until_us, timeline.last_heard_us(other), timeline.fenced_us(other)}));
+    if (calm_us <= hang_us) continue;
+    inquiry.violation(
+        "readmission", parting.at_us,
+        fmt::format("{} parted from rank {} at {}, and was still apart from {} after "
+                    "{:.1f} s without a fault",
+                    Inquiry::describe(life), parting.peer, inquiry.describe(parting.at_us),
+                    Inquiry::describe(other), in_seconds(calm_us)));
+  }
+}
+
+}  // namespace
+
+void check_losses(Inquiry& inquiry) {
+  for (const Life& life : inquiry.history.lives) {
+    for (const Note& note : life.notes) {
+      if (note.kind != Happening::lost && note.kind != Happening::left) continue;
+      (note.kind == Happening::lost ? check_cause : check_departure)(inquiry, life, note);
+      check_reunion(inquiry, life, note);
+    }
+  }
+}
+
+}  // namespace landfall::chaos

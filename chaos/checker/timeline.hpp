@@ -1,0 +1,71 @@
+#pragma once
+
+#include <vector>
+
+#include "chaos/record/history.hpp"
+
+namespace landfall::chaos {
+
+/// The contract's two figures.
+inline constexpr Micros error_deadline_us = 10 * second;
+inline constexpr Micros longest_hiccup_us = 5 * second;
+
+struct Span {
+  Micros start_us = 0;
+  Micros end_us = 0;
+  Micros excuses_from_us = never;  ///< From when on it is reason enough to lose the peer.
+  Micros mended_us = end_us;       ///< When the fault itself ended. TCP may notice later.
+};
+
+/// A time in which a peer could not answer.
+struct Outage {
+  Micros start_us = 0;
+  Micros end_us = 0;
+  Micros replaced_us = never;  ///< Operations posted later may have been for the next process.
+  bool clean = false;          ///< The peer closed its node.
+};
+
+/// What the faults meant for each process and each pair, worked out from the faults and from the
+/// processes' own starts and ends. No report of a loss goes into it.
+class Timeline {
+ public:
+  explicit Timeline(const History& history);
+
+  /// The next process of the same rank, or null.
+  [[nodiscard]] const Life* successor(const Life& life) const;
+  /// These three are `never` if it did not happen.
+  [[nodiscard]] Micros killed_us(const Life& life) const;
+  [[nodiscard]] Micros successor_started_us(const Life& life) const;
+  [[nodiscard]] Micros fenced_us(const Life& life) const;
+  /// The last time in the record of `life`.
+  [[nodiscard]] Micros last_heard_us(const Life& life) const;
+
+  /// When the process was stopped.
+  [[nodiscard]] std::vector<Span> pauses(const Life& life) const;
+  /// When a fault acted on the link between two ranks.
+  [[nodiscard]] std::vector<Span> link_troubles(Rank a, Rank b) const;
+  /// When anything stood between `observer` and `peer`: in order, and joined where they are close.
+  [[nodiscard]] std::vector<Span> disturbances(const Life& observer, Rank peer) const;
+  [[nodiscard]] std::vector<Outage> outages(const Life& observer, Rank peer) const;
+
+ private:
+  [[nodiscard]] bool strikes(const Fault& fault, Fault::Kind kind, const Life& life) const;
+  [[nodiscard]] std::size_t index_of(const Life& life) const {
+    return &life - history_.lives.data();
+  }
+
+  const History& history_;
+  std::vector<Micros> last_heard_us_;
+};
+
+/// Sorts the spans, and makes one of any that lie within `gap_us` of each other.
+std::vector<Span> joined(std::vector<Span> spans, Micros gap_us = 0);
+
+/// The part of the time from `start_us` to `end_us` that lies in none of the disjoint `spans`.
+Micros time_outside(const std::vector<Span>& spans, Micros start_us, Micros end_us);
+
+inline bool overlaps(const std::vector<Span>& spans, Micros start_us, Micros end_us) {
+  return time_outside(spans, start_us, end_us) < end_us - start_us;
+}
+
+}  // namespace landfall::chaos

@@ -1,0 +1,89 @@
+#include "chaos/conductor/troupe.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "chaos/record/history.hpp"
+#include "chaos/record/log.hpp"
+
+namespace landfall::chaos {
+
+Troupe::Troupe(Rank ranks, const Load& load, std::filesystem::path folder)
+    : load_(load),
+      folder_(std::move(folder)),
+      job_({.ranks = 2 * ranks, .output = launch::Output::inherited, .own_networks = true}),
+      members_(ranks),
+      tenants_(job_.size()) {
+  for (Rank rank = 0; rank < ranks; ++rank) {
+    members_[rank].host = rank;
+    start(rank, Place::same_address);
+  }
+}
+
+void Troupe::start(Rank rank, Place place) {
+  Member& member = members_[rank];
+  if (place == Place::other_port) ++member.port;
+  if (place == Place::other_host) member.host = (member.host + members_.size()) % job_.size();
+  evict(member.host, second);
+  tenants_[member.host] = {rank, member.lives};
+  const LifeFiles files(folder_, rank, member.lives++);
+  job_.start(member.host,
+             {"/bin/sh", "-c", R"(exec "$@" >"$0" 2>&1)", files.output, launch::this_program(),
+              "chaos", "rank", "--records", folder_, fmt::format("--seed={}", load_.seed),
+              fmt::format("--until={:.3f}", in_seconds(load_.until_us)),
+              fmt::format("--messages={}", load_.messages_per_second),
+              fmt::format("--bytes={}", load_.bytes_per_second)},
+             {{"LANDFALL_RANK", std::to_string(rank)},
+              {"LANDFALL_SIZE", std::to_string(members_.size())},
+              {"LANDFALL_PORTS", fmt::format("{0}-{0}", member.port)}});
+}
+
+bool Troupe::has_ended(Host host) { return !tenants_[host] || job_.wait(host).has_value(); }
+
+bool Troupe::has_reached(Rank rank, Happening step) const {
+  const auto notes = read_log<Note>(LifeFiles(folder_, rank, members_[rank].lives - 1).notes);
+  return std::ranges::count(notes, step, &Note::kind) > 0;
+}
+
+std::vector<Troupe::Host> Troupe::hosts_of(RankSet ranks) const {
+  std::vector<Host> hosts;
+  for (Host host = 0; host < job_.size(); ++host) {
+    if (has(ranks, host % members_.size())) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+void Troupe::reset_connections(Rank rank, RankSet others) {
+  std::vector<std::string> filters;
+  for (const Host host : hosts_of(others)) filters.push_back("dst " + job_.address(host));
+  launch::run_command(
+      job_.on_rank(host_of(rank), {"ss", "--kill", "--tcp", "state", "established",
+                                   fmt::format("( {} )", fmt::join(filters, " or "))}));
+}
+
+std::future<std::string> Troupe::flip_bits(Rank rank, Micros duration_us, std::uint64_t seed) {
+  const Host host = host_of(rank);
+  const launch::Command command =
+      job_.on_rank(host, {launch::this_program(), "chaos", "flip-bits", job_.interface(),
+                          job_.address(host), std::to_string(duration_us), std::to_string(seed)});
+  return std::async(std::launch::async, [command] { return launch::run_command(command); });
+}
+
+void Troupe::evict(Host host, Micros patience_us) {
+  const std::optional<Tenant> tenant = std::exchange(tenants_[host], std::nullopt);
+  if (!tenant) return;
+  const auto exit =
+      job_.wait(host, std::chrono::milliseconds(std::max<Micros>(patience_us / millisecond, 0)));
+  if (exit && (exit->ok() || exit->signal == SIGKILL)) return;
+  bad_endings_.push_back(fmt::format("process {}.{} {}; see its log", tenant->rank, tenant->life,
+                                     exit ? exit->describe() : "did not end"));
+}
+
+std::vector<std::string> Troupe::wait_for_all(Micros deadline_us) {
+  for (Host host = 0; host < job_.size(); ++host) evict(host, deadline_us - now_us());
+  return bad_endings_;
+}
+
+}  // namespace landfall::chaos

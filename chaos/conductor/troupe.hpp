@@ -1,0 +1,65 @@
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <optional>
+#include <vector>
+
+#include "chaos/record/fault.hpp"
+#include "chaos/workload/workload.hpp"
+#include "launch/local_job.hpp"
+
+namespace landfall::chaos {
+
+/// The processes of a run, and the means to harm them. Each rank has two hosts, so that it can come
+/// back at another address, even while its old process is still there.
+class Troupe {
+ public:
+  enum class Place : std::uint8_t { same_address, other_port, other_host };
+
+  /// Starts every rank.
+  Troupe(Rank ranks, const Load& load, std::filesystem::path folder);
+
+  /// A process's host. It names the process for as long as that lives.
+  using Host = Rank;
+  [[nodiscard]] Host host_of(Rank rank) const { return members_[rank].host; }
+
+  void start(Rank rank, Place place);
+  void signal(Host host, int signal_number) { job_.signal(host, signal_number); }
+  [[nodiscard]] bool has_ended(Host host);
+  /// Whether the rank's newest process has got so far.
+  [[nodiscard]] bool has_reached(Rank rank, Happening step) const;
+
+  void cut(RankSet from, RankSet to) { job_.cut(hosts_of(from), hosts_of(to)); }
+  void heal(RankSet from, RankSet to) { job_.heal(hosts_of(from), hosts_of(to)); }
+  void reset_connections(Rank rank, RankSet others);
+  /// Ready when the flipping has ended.
+  [[nodiscard]] std::future<std::string> flip_bits(Rank rank, Micros duration_us,
+                                                   std::uint64_t seed);
+
+  /// Waits for every process, and returns how the ones ended that were neither content nor killed.
+  std::vector<std::string> wait_for_all(Micros deadline_us);
+
+ private:
+  struct Member {
+    Host host = 0;
+    unsigned port = 7000;
+    unsigned lives = 0;
+  };
+  struct Tenant {
+    Rank rank = 0;
+    unsigned life = 0;
+  };
+
+  [[nodiscard]] std::vector<Host> hosts_of(RankSet ranks) const;
+  void evict(Host host, Micros patience_us);
+
+  Load load_;
+  std::filesystem::path folder_;
+  launch::LocalJob job_;
+  std::vector<Member> members_;
+  std::vector<std::optional<Tenant>> tenants_;  ///< Indexed by host.
+  std::vector<std::string> bad_endings_;
+};
+
+}  // namespace landfall::chaos

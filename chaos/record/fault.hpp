@@ -1,0 +1,41 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "chaos/record/entries.hpp"
+
+namespace landfall::chaos {
+
+/// Something that was done to the job. A restart needs no entry: the new process records itself.
+struct Fault {
+  enum class Kind : std::uint8_t {
+    kill,
+    stop,
+    leave,    ///< The ranks were asked to close their nodes.
+    cut,      ///< Both ways.
+    mute,     ///< Only what `ranks` send to `others` is lost.
+    reset,    ///< Their connections.
+    corrupt,  ///< What they send.
+  };
+
+  Kind kind{};
+  RankSet ranks = 0;
+  RankSet others = ~RankSet{0};
+  Micros start_us = 0;
+  Micros end_us = 0;
+
+  [[nodiscard]] bool lies_between(Rank a, Rank b) const {
+    return a != b && ((has(ranks, a) && has(others, b)) || (has(ranks, b) && has(others, a)));
+  }
+};
+
+std::vector<Rank> ranks_in(RankSet set);
+std::string name_of(Fault::Kind kind);
+
+/// One JSON array, as docs/chaos.md shows. Throws, naming the entry, on one that is not valid.
+std::vector<Fault> read_faults(const std::filesystem::path& path);
+void write_faults(const std::filesystem::path& path, const std::vector<Fault>& faults);
+
+}  // namespace landfall::chaos

@@ -1,0 +1,58 @@
+#include "chaos/record/history.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "chaos/record/log.hpp"
+
+namespace landfall::chaos {
+
+LifeFiles::LifeFiles(const std::filesystem::path& folder, Rank rank, unsigned number) {
+  const auto named = [&](std::string_view kind) {
+    return folder / fmt::format("{}.{}.{}", rank, number, kind);
+  };
+  operations = named("operations");
+  notes = named("notes");
+  samples = named("samples");
+  output = named("log");
+}
+
+unsigned count_lives(const std::filesystem::path& folder, Rank rank) {
+  unsigned count = 0;
+  while (exists(LifeFiles(folder, rank, count).notes)) ++count;
+  return count;
+}
+
+const Note* Life::first(Happening kind) const {
+  const auto note = std::ranges::find(notes, kind, &Note::kind);
+  return note == notes.end() ? nullptr : &*note;
+}
+
+Micros Life::time_of(Happening kind) const {
+  const Note* note = first(kind);
+  return note == nullptr ? never : note->at_us;
+}
+
+History History::read(const std::filesystem::path& folder) {
+  History history;
+  for (Rank rank = 0; rank < most_ranks; ++rank) {
+    for (unsigned number = 0, count = count_lives(folder, rank); number < count; ++number) {
+      const LifeFiles files(folder, rank, number);
+      history.lives.push_back({rank, number, read_log<Operation>(files.operations),
+                               read_log<Note>(files.notes), read_log<Sample>(files.samples)});
+    }
+  }
+  if (history.lives.empty()) throw std::runtime_error("no records in " + folder.string());
+  history.faults = read_faults(faults_file(folder));
+  return history;
+}
+
+Micros History::start_us() const {
+  Micros start_us = never;
+  for (const Life& life : lives) start_us = std::min(start_us, life.time_of(Happening::started));
+  return start_us;
+}
+
+}  // namespace landfall::chaos

@@ -1,0 +1,71 @@
+#include "chaos/workload/initiator.hpp"
+
+namespace landfall::chaos {
+namespace {
+
+/// Larger plans have an allowance of their own, so that records flow while it recovers.
+constexpr std::uint64_t heavy_plan_bytes = 2 << 20;
+/// A peer that takes nothing gets no more than this, and the rest of the job goes on.
+constexpr std::uint64_t most_bytes_towards_a_peer = 128 << 20;
+constexpr std::uint64_t most_awaited_operations = 50'000;
+
+/// Every fourth rank does four times the work of the others.
+double share_of(Rank rank, Rank size) {
+  const Rank busy_ranks = (size + 2) / 4;
+  return (rank % 4 == 1 ? 4.0 : 1.0) / (size + 3 * busy_ranks);
+}
+
+}  // namespace
+
+Initiator::Initiator(Stage& stage, const Peers& peers, Exchanges& exchanges, const Load& load,
+                     unsigned life)
+    : stage_(stage),
+      peers_(peers),
+      exchanges_(exchanges),
+      next_id_(Plan::first_id(load.seed, stage.node.rank(), life)) {
+  const double share = share_of(stage.node.rank(), stage.node.size());
+  messages_.per_second = share * static_cast<double>(load.messages_per_second);
+  record_bytes_.per_second = share * static_cast<double>(load.bytes_per_second) / 2;
+  tile_bytes_.per_second = record_bytes_.per_second;
+}
+
+/// Rank 0 is everybody's hot spot. Some pairs meet so rarely that they fall idle in between.
+Rank Initiator::draw_peer() {
+  const Rank rank = stage_.node.rank();
+  const Rank size = stage_.node.size();
+  if (stage_.dice.one_in(4)) return 0;
+  const auto peer = static_cast<Rank>(stage_.dice.between(0, size - 1));
+  const bool rarely_met = (rank + peer) % 3 == 2;
+  return rarely_met && !stage_.dice.one_in(200) ? (rank + 1) % size : peer;
+}
+
+bool Initiator::can_afford(const Plan& plan, RankSet ranks) const {
+  const bool is_heavy = plan.total_bytes() > heavy_plan_bytes;
+  const bool is_light = plan.total_bytes() <= 8192 * plan.items.size() && !is_heavy;
+  return (ranks & ~peers_.live()) == 0 &&
+         (is_light || (is_heavy ? tile_bytes_ : record_bytes_).left >= 0) &&
+         stage_.transfers.bytes_towards(std::countr_zero(ranks)) < most_bytes_towards_a_peer;
+}
+
+void Initiator::start_due_plans() {
+  const double seconds = in_seconds(now_us() - earned_until_us_);
+  earned_until_us_ = now_us();
+  for (Allowance* allowance : {&messages_, &record_bytes_, &tile_bytes_}) allowance->earn(seconds);
+
+  // Bounded, because with every peer gone most plans are passed over.
+  for (int tries = 0; tries < 200 && messages_.left > 0; ++tries) {
+    if (stage_.ledger.awaited() > most_awaited_operations) return;
+    Plan plan(next_id_ += Plan::id_step);
+    const Rank rank = stage_.node.rank();
+    const RankSet ranks =
+        plan.is_collective() ? plan.members(rank, stage_.node.size()) : only(draw_peer());
+    if (!can_afford(plan, ranks) || (plan.is_collective() && ranks == only(rank))) continue;
+    const int copies = std::popcount(ranks);
+    (plan.total_bytes() > heavy_plan_bytes ? tile_bytes_ : record_bytes_).left -=
+        static_cast<double>(plan.total_bytes() * copies);
+    messages_.left -= static_cast<double>(plan.items.size() * copies);
+    exchanges_.start(std::move(plan), ranks);
+  }
+}
+
+}  // namespace landfall::chaos

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "chaos/workload/exchanges.hpp"
+#include "chaos/workload/workload.hpp"
+
+namespace landfall::chaos {
+
+/// Starts plans at this rank's share of the job's rates, with some peers far busier than others.
+class Initiator {
+ public:
+  Initiator(Stage& stage, const Peers& peers, Exchanges& exchanges, const Load& load,
+            unsigned life);
+
+  void start_due_plans();
+
+ private:
+  /// Grows with time, and may be overdrawn once.
+  struct Allowance {
+    double per_second = 0;
+    double left = 0;
+
+    void earn(double seconds) { left = std::min(left + per_second * seconds, per_second / 10); }
+  };
+
+  Rank draw_peer();
+  [[nodiscard]] bool can_afford(const Plan& plan, RankSet ranks) const;
+
+  Stage& stage_;
+  const Peers& peers_;
+  Exchanges& exchanges_;
+  MessageId next_id_;
+  Allowance messages_;
+  Allowance record_bytes_;
+  Allowance tile_bytes_;
+  Micros earned_until_us_ = now_us();
+};
+
+}  // namespace landfall::chaos

@@ -1,0 +1,77 @@
+#include "chaos/workload/ledger.hpp"
+
+#include <fmt/format.h>
+
+namespace landfall::chaos {
+namespace {
+
+bool is_awaited(const Operation& operation) { return (operation.style & standing) == 0; }
+
+}  // namespace
+
+Ledger::Ledger(const LifeFiles& files, ReadyQueue& worker)
+    : worker_(worker),
+      notes_(files.notes),
+      operations_(files.operations),
+      samples_(files.samples) {}
+
+void Ledger::push(Batch batch) noexcept {
+  Batch stamped(Job::from([this, at_us = now_us()] { batch_us_ = at_us; }));
+  stamped.append(std::move(batch));
+  worker_.push(std::move(stamped));
+}
+
+Operation& Ledger::begin(Operation operation) {
+  if (is_awaited(operation)) ++awaited_;
+  operation.posted_us = now_us();
+  return operations_.append(operation);
+}
+
+void Ledger::finish(Operation& operation, const Completion& completion) {
+  if (is_awaited(operation)) --awaited_;
+  operation.ready_us = batch_us_;
+  operation.order = ++order_;
+  operation.code = completion.error.code;
+  operation.delivery = completion.delivery;
+  operation.peer = static_cast<std::uint8_t>(std::min(completion.peer, most_ranks));
+  if (!completion.ok() && completion.error.message.empty()) operation.flaws |= vague_error;
+  std::atomic_signal_fence(std::memory_order_release);
+  ++operation.completions;
+
+  const bool planned =
+      operation.code == operation.expected || operation.code == operation.tolerated;
+  if (!completion.ok() && !planned && batch_us_ > last_error_shown_us_ + 100 * millisecond) {
+    last_error_shown_us_ = batch_us_;
+    fmt::print(stderr, "{:.6f} {}: {}\n", in_seconds(batch_us_), name_of(operation.code),
+               completion.error.message);
+  }
+}
+
+void Ledger::refuse(Operation& operation) {
+  --awaited_;
+  operation.kind = Call::refused;
+}
+
+void Ledger::note_event(Happening kind, Rank peer, std::uint32_t generation,
+                        std::string_view cause) {
+  Note note{
+      .at_us = batch_us_, .order = ++order_, .peer = peer, .generation = generation, .kind = kind};
+  cause.copy(note.cause.data(), note.cause.size() - 1);
+  notes_.append(note);
+}
+
+void Ledger::note_step(Happening kind, std::uint32_t generation) {
+  notes_.append({.at_us = now_us(),
+                 .order = ++order_,
+                 .peer = no_peer,
+                 .generation = generation,
+                 .kind = kind});
+}
+
+void Ledger::sample(Sample sample) {
+  sample.at_us = now_us();
+  sample.kind = Sample::Kind::taken;
+  samples_.append(sample);
+}
+
+}  // namespace landfall::chaos

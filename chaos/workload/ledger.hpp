@@ -1,0 +1,46 @@
+#pragma once
+
+#include <string_view>
+
+#include "chaos/record/history.hpp"
+#include "chaos/record/log.hpp"
+#include "landfall/ready_queue.hpp"
+
+namespace landfall::chaos {
+
+/// Writes one process's record. As the node's ready queue it sees for itself when each completion
+/// enters. `worker` must run jobs one at a time and in order; the other methods are for those jobs.
+class Ledger final : public ReadyQueue {
+ public:
+  Ledger(const LifeFiles& files, ReadyQueue& worker);
+
+  void push(Batch batch) noexcept override;
+
+  /// Call it before the post. The entry stays where it is.
+  Operation& begin(Operation operation);
+  /// Call it last in the operation's callback.
+  void finish(Operation& operation, const Completion& completion);
+  /// For a `send_copy` that returned an error.
+  void refuse(Operation& operation);
+
+  /// Something that came through the ready queue.
+  void note_event(Happening kind, Rank peer, std::uint32_t generation, std::string_view cause);
+  /// Something that this process is doing now.
+  void note_step(Happening kind, std::uint32_t generation = 0);
+  void sample(Sample sample);
+
+  /// Operations that should complete by themselves, and have not.
+  [[nodiscard]] std::uint64_t awaited() const { return awaited_; }
+
+ private:
+  ReadyQueue& worker_;
+  Log<Note> notes_;
+  Log<Operation> operations_;
+  Log<Sample> samples_;
+  Micros batch_us_ = 0;
+  std::uint32_t order_ = 0;
+  std::uint64_t awaited_ = 0;
+  Micros last_error_shown_us_ = 0;
+};
+
+}  // namespace landfall::chaos

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "chaos/record/entries.hpp"
+
+/// Contents that give away any byte that is wrong, out of place or from another message.
+namespace landfall::chaos {
+
+void fill(std::span<std::byte> bytes, MessageId message);
+bool holds(std::span<const std::byte> bytes, MessageId message);
+/// The id that a message begins with. 0 if it is too short to have one.
+MessageId id_in(std::span<const std::byte> bytes);
+
+/// For memory that nothing should write to.
+void poison(std::span<std::byte> bytes);
+bool is_poisoned(std::span<const std::byte> bytes);
+
+}  // namespace landfall::chaos

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <vector>
+
+#include "chaos/workload/stage.hpp"
+
+namespace landfall::chaos {
+
+/// Follows the peer events, and readmits every peer that can be.
+class Peers {
+ public:
+  explicit Peers(Stage& stage);
+
+  [[nodiscard]] RankSet live() const { return live_; }
+  [[nodiscard]] bool was_replaced() const { return replaced_; }
+
+  /// Runs `task` unless the session with `peer` ends first: its other half is gone by then.
+  void in_this_session(Rank peer, Micros due_us, Function<void()> task);
+
+ private:
+  struct Peer {
+    std::uint32_t sessions_ended = 0;
+    bool wanted_back = false;
+    bool readmitting = false;
+  };
+
+  void handle(const PeerEvent& event);
+  void probe(Rank peer);
+  void readmit_soon(Rank peer);
+  void readmit(Rank peer);
+
+  Stage& stage_;
+  std::vector<Peer> peers_;
+  RankSet live_;
+  bool replaced_ = false;
+};
+
+}  // namespace landfall::chaos

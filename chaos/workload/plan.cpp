@@ -1,0 +1,139 @@
+#include "chaos/workload/plan.hpp"
+
+#include <numeric>
+
+namespace landfall::chaos {
+namespace {
+
+using Kind = Plan::Kind;
+
+constexpr std::int64_t kib = 1 << 10;
+constexpr std::int64_t mib = 1 << 20;
+constexpr ChannelId lasting_channels = 3;
+
+Kind draw_kind(Dice& dice) {
+  constexpr std::array<std::pair<Kind, int>, 9> per_thousand{{
+      {Kind::fresh_tags, 200},
+      {Kind::cancelled, 50},
+      {Kind::revoked, 4},
+      {Kind::any_source, 80},
+      {Kind::subscribed, 80},
+      {Kind::offered, 80},
+      {Kind::barrier, 4},
+      {Kind::allreduce, 4},
+      {Kind::multicast, 4},
+  }};
+  std::int64_t roll = dice.between(0, 999);
+  for (const auto& [kind, share] : per_thousand) {
+    if ((roll -= share) < 0) return kind;
+  }
+  return Kind::reused_tag;
+}
+
+/// Mostly records, with the edges of every threshold and now and then a tile.
+std::int64_t draw_size(Dice& dice) {
+  const std::int64_t roll = dice.between(0, 9999);
+  if (roll < 300) return 0;
+  if (roll < 800) return dice.between(1, 16);
+  if (roll < 1100) return (kib << dice.between(0, 8)) + dice.between(-1, 1);
+  if (roll < 9000) return dice.spread(16, 4 * kib);
+  if (roll < 9850) return dice.spread(4 * kib, 128 * kib);
+  if (roll < 9995) return dice.spread(128 * kib, 4 * mib);
+  return dice.spread(4 * mib, 256 * mib);
+}
+
+Micros draw_delay(Dice& dice) {
+  if (dice.one_in(2)) return 0;
+  return dice.spread(100, dice.one_in(20) ? 2 * second : 50 * millisecond);
+}
+
+/// Messages that nobody announced carry their id, and keep to what their receiver can take.
+void fit_to_service(Kind kind, Plan::Item& item, Dice& dice) {
+  item.size = std::max<std::uint32_t>(item.size, sizeof(MessageId));
+  item.expected = ErrorCode::ok;
+  if (kind == Kind::any_source) {
+    item.tag = any_source_tag;
+    item.size = std::min(item.size, any_source_bytes);
+  } else if (kind == Kind::subscribed) {
+    item.tag = subscribed_tag;
+    item.size = std::min(item.size, subscription_bytes + 1);
+    if (item.size > subscription_bytes) item.expected = ErrorCode::too_large;
+  } else {
+    item.tag = first_offered_tag | (dice.one_in(2) ? 0 : item.message);
+    item.expected = fate_of_offer(item.size);
+  }
+}
+
+Plan::Item draw_item(const Plan& plan, Tag lane, std::int64_t size, Dice& dice) {
+  const MessageId message = plan.id + 1 + plan.items.size();
+  const bool too_small = size > 0 && dice.one_in(100);
+  const std::int64_t spare = dice.one_in(4) ? dice.between(1, 4 * kib) : 0;
+  Plan::Item item{.message = message,
+                  .tag = plan.kind == Kind::fresh_tags ? message : lane,
+                  .size = static_cast<std::uint32_t>(size),
+                  .capacity = static_cast<std::uint32_t>(too_small ? size - dice.spread(1, size)
+                                                                   : size + spare),
+                  .expected = too_small ? ErrorCode::too_large : ErrorCode::ok};
+  if (!plan.needs_notice()) fit_to_service(plan.kind, item, dice);
+  return item;
+}
+
+}  // namespace
+
+ErrorCode fate_of_offer(std::uint64_t size) {
+  if (size % 32 == 5) return ErrorCode::rejected;
+  return size % 32 == 6 ? ErrorCode::too_large : ErrorCode::ok;
+}
+
+// From the top: a clear bit, 7 bits of rank, 12 of life, 32 of plan and 12 of message.
+MessageId Plan::first_id(std::uint64_t seed, Rank rank, unsigned life) {
+  const MessageId process = MessageId{rank + 1} << 12 | life % 4096;
+  return (process << 32 | Dice(seed).fork(process).next() >> 33) * id_step;
+}
+
+Plan::Plan(MessageId plan_id) : id(plan_id) {
+  Dice dice(id);
+  kind = draw_kind(dice);
+  send_delay_us = draw_delay(dice);
+  receive_delay_us = draw_delay(dice);
+  sender_revokes = dice.one_in(2);
+  if (kind == Kind::revoked || is_collective()) {
+    // Its own, as long as a process makes fewer than 2^19 plans while 64 lives go by.
+    const MessageId rank = (id >> 56) - 1;
+    const MessageId life = id >> 44;
+    channel = 1U << 31 | (rank << 25 | life % 64 << 19 | id / id_step % (1 << 19));
+  } else if (needs_notice()) {
+    channel = dice.between(0, lasting_channels - 1);
+  }
+  const Tag lane = kind == Kind::cancelled ? id : dice.between(0, 3);
+
+  // A flood overruns the early budget, whatever that is.
+  const bool is_flood = kind <= Kind::fresh_tags && dice.one_in(1000);
+  const std::int64_t flood_size = dice.one_in(3) ? 32 * kib : dice.between(0, 256);
+  if (is_flood) receive_delay_us = dice.between(200 * millisecond, 2 * second);
+  const std::int64_t count = is_collective() ? 1
+                             : is_flood      ? dice.spread(500, 4000)
+                                             : dice.spread(1, 32);
+  while (std::ssize(items) < count) {
+    items.push_back(draw_item(*this, lane, is_flood ? flood_size : draw_size(dice), dice));
+  }
+  if (kind == Kind::multicast && dice.one_in(2)) items[0].size = dice.spread(64 * kib, 8 * mib);
+}
+
+ErrorCode Plan::tolerated() const {
+  if (kind == Kind::cancelled) return ErrorCode::cancelled;
+  return kind == Kind::revoked || is_collective() ? ErrorCode::revoked : ErrorCode::ok;
+}
+
+std::uint64_t Plan::total_bytes() const {
+  return std::transform_reduce(items.begin(), items.end(), std::uint64_t{0}, std::plus(),
+                               [](const Item& item) { return item.size; });
+}
+
+RankSet Plan::members(Rank leader, Rank size) const {
+  Dice dice(~id);
+  const RankSet all = everyone(size);
+  return (dice.one_in(4) ? all : dice.next() & all) | only(leader);
+}
+
+}  // namespace landfall::chaos

@@ -1,0 +1,73 @@
+#include "chaos/workload/services.hpp"
+
+#include <bit>
+#include <numeric>
+
+#include "chaos/workload/plan.hpp"
+
+namespace landfall::chaos {
+namespace {
+
+constexpr std::size_t fewest_receives = 8;
+static_assert(Services::limits.bytes == subscription_bytes);
+
+}  // namespace
+
+Services::Services(Stage& stage, const Peers& peers) : stage_(stage), peers_(peers) {
+  stage.node.subscribe(subscribed_tag, limits,
+                       [this](Message message) { handle(std::move(message)); });
+  stage.node.on_offer({.first = first_offered_tag},
+                      [this](Offer offer) { handle(std::move(offer)); });
+}
+
+Micros Services::draw_hesitation() {
+  return stage_.dice.spread(10, stage_.dice.one_in(200) ? 200 * millisecond : 2 * millisecond);
+}
+
+/// Holding the message for a while makes senders wait at the subscription's limits.
+void Services::handle(Message message) {
+  stage_.transfers.take(message);
+  stage_.agenda.after(draw_hesitation(), [held = std::move(message)] {});
+}
+
+void Services::handle(Offer offer) {
+  const ErrorCode fate = fate_of_offer(offer.size());
+  if (fate == ErrorCode::rejected) {
+    stage_.agenda.after(draw_hesitation(), [offer = std::move(offer)]() mutable {
+      if (offer.size() % 64 < 32) offer.reject();  // Dropping it must do the same.
+    });
+    return;
+  }
+  const auto size = static_cast<std::uint32_t>(offer.size());
+  stage_.agenda.after(draw_hesitation(), [this, fate, size, offered_us = now_us(),
+                                          offer = std::move(offer)]() mutable {
+    Operation& operation = stage_.ledger.begin({.tag = offer.tag(),
+                                                .peers = only(offer.source()),
+                                                .size = size,
+                                                .expected = fate,
+                                                .style = offered,
+                                                .kind = Call::receive});
+    operation.posted_us = offered_us;
+    stage_.transfers.accept(std::move(offer), operation, fate == ErrorCode::ok ? size : size - 1);
+  });
+}
+
+void Services::keep_receives_posted() {
+  while (!stage_.closing) {
+    const RankSet covered = std::reduce(posted_.begin(), posted_.end(), RankSet{0}, std::bit_or());
+    const RankSet wanted = peers_.live() & ~covered;
+    if (wanted == 0 && posted_.size() >= fewest_receives) return;
+    const RankSet some = stage_.dice.one_in(3) ? ~RankSet{0} : stage_.dice.next();
+    const Rank needed = wanted == 0 ? stage_.node.rank() : std::countr_zero(wanted);
+    post_receive((some & peers_.live()) | only(needed));
+  }
+}
+
+void Services::post_receive(RankSet sources) {
+  posted_.push_back(sources);
+  stage_.transfers.receive({.tag = any_source_tag, .peers = sources, .style = standing},
+                           any_source_bytes,
+                           [this, sources] { posted_.erase(std::ranges::find(posted_, sources)); });
+}
+
+}  // namespace landfall::chaos

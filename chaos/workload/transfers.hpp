@@ -1,0 +1,53 @@
+#pragma once
+
+#include <vector>
+
+#include "chaos/dice.hpp"
+#include "chaos/workload/block.hpp"
+#include "chaos/workload/ledger.hpp"
+#include "landfall/channel.hpp"
+
+namespace landfall::chaos {
+
+/// Posts sends and receives in every way that the interface has, records them, and inspects their
+/// buffers. Each `Operation` says what to post and what should come of it.
+class Transfers {
+ public:
+  Transfers(Channel node, Ledger& ledger, Dice dice);
+
+  /// Returns `none` for a copy, which is never chosen if the send may be cancelled.
+  OperationId send(Operation intent);
+  /// `then` runs after the completion is recorded.
+  OperationId receive(Operation intent, std::uint32_t capacity, Function<void()> then = {});
+  void accept(Offer offer, Operation& operation, std::uint32_t capacity);
+  /// Records what a subscription took.
+  void take(const Message& message);
+  void cancel(ChannelId channel, OperationId operation);
+
+  /// Inspects the buffers of finished operations, as far as they are due by `time_us`.
+  void tidy(Micros time_us);
+  /// Of sends that have not completed.
+  [[nodiscard]] std::uint64_t bytes_towards(Rank peer) const { return pending_bytes_[peer]; }
+
+ private:
+  bool send_copy(Operation intent, const Block& block);
+  void finish_send(Operation& operation, const Completion& completion);
+  Callback receive_callback(Operation& operation, Block block, Function<void()> then);
+  void retire(Block block, Operation& operation);
+  Sources sources_of(RankSet peers);
+  PostOptions draw_options();
+  std::uint8_t draw_style();
+  template <typename Buffer>
+  std::vector<Buffer> pieces_of(const Block& block, std::uint8_t style);
+
+  Channel node_;
+  Ledger& ledger_;
+  Dice dice_;
+  std::vector<std::uint64_t> pending_bytes_;
+  bool awaits_room_ = false;
+  Quarantine succeeded_{100 * millisecond, 64 << 20};
+  /// A failed operation's data may still be on its way, held up by a fault.
+  Quarantine failed_{15 * second, 512 << 20};
+};
+
+}  // namespace landfall::chaos

@@ -1,0 +1,153 @@
+#include "chaos/workload/workload.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <future>
+#include <optional>
+#include <thread>
+
+#include "chaos/workload/initiator.hpp"
+#include "chaos/workload/services.hpp"
+#include "chaos/workload/vitals.hpp"
+#include "landfall/thread_pool.hpp"
+
+namespace landfall::chaos {
+namespace {
+
+constexpr std::chrono::milliseconds tick_interval{1};
+constexpr Micros idle_enough_us = 300 * millisecond;
+/// Longer than the checker's limit for a hang.
+constexpr Micros longest_settling_us = 25 * second;
+
+std::atomic<bool> asked_to_leave = false;
+
+/// Half of the processes run with the defaults, and the rest with limits that are easily reached.
+Options draw_options(Options options, Dice dice) {
+  if (dice.one_in(2)) {
+    options.early_budget_bytes = dice.spread(256 << 10, 4 << 20);
+    options.copy_budget_bytes = dice.spread(32 << 10, 1 << 20);
+    options.eager_bytes = dice.pick<std::uint32_t>({1 << 10, 32 << 10, 64 << 10});
+    options.progress_threads = dice.between(2, 4);
+  }
+  options.log_sink = [](LogLevel, std::string_view line) {
+    fmt::print(stderr, "{:.6f} log: {}\n", in_seconds(now_us()), line);
+  };
+  fmt::print(stderr, "early budget {}, copy budget {}, eager {}, threads {}\n",
+             options.early_budget_bytes, options.copy_budget_bytes, options.eager_bytes,
+             options.progress_threads);
+  return options;
+}
+
+/// One rank's workload. Everything here runs on the worker.
+class Player {
+ public:
+  Player(const Node& node, Ledger& ledger, const Options& options, const Load& load, unsigned life)
+      : stage_{node, ledger, Dice(Plan::first_id(load.seed, node.rank(), life))},
+        initiator_(stage_, peers_, exchanges_, load, life),
+        until_us_(load.until_us),
+        allowed_bytes_(options.early_budget_bytes + options.copy_budget_bytes +
+                       Services::limits.bytes + Exchanges::notice_limits.bytes) {}
+
+  /// Returns false when it is time to close.
+  bool tick() {
+    const Micros time_us = now_us();
+    if (time_us < until_us_) initiator_.start_due_plans();
+    stage_.agenda.run_due();
+    services_.keep_receives_posted();
+    stage_.transfers.tidy(time_us);
+    if (time_us >= next_sample_us_) take_sample();
+
+    if (time_us < until_us_ || stage_.ledger.awaited() > 0 || !stage_.agenda.empty())
+      busy_us_ = time_us;
+    const bool gives_up = time_us > until_us_ + longest_settling_us;
+    stage_.closing =
+        asked_to_leave || peers_.was_replaced() || gives_up || time_us > busy_us_ + idle_enough_us;
+    if (stage_.closing) stage_.ledger.note_step(Happening::closing);
+    return !stage_.closing;
+  }
+
+  void finish() {
+    stage_.transfers.tidy(never);
+    stage_.ledger.note_step(Happening::closed);
+  }
+
+ private:
+  void take_sample() {
+    next_sample_us_ = now_us() + second;
+    stage_.node.inspect([this](const Snapshot& snapshot) {
+      stage_.ledger.sample(measure_vitals(snapshot, allowed_bytes_));
+      show_pending(snapshot);
+    });
+  }
+
+  /// The node's own view of whatever is overdue is the first clue to a hang.
+  static void show_pending(const Snapshot& snapshot) {
+    int shown = 0;
+    for (const PendingOperation& pending : snapshot.oldest) {
+      const bool may_wait = !pending.is_send && pending.tag == any_source_tag;
+      if (may_wait || pending.age < std::chrono::seconds(12) || ++shown > 4) continue;
+      fmt::print(stderr, "{:.6f} overdue: {} with ranks {}, channel {}, tag {:#x}, {} bytes: {}\n",
+                 in_seconds(now_us()), pending.is_send ? "send" : "receive",
+                 fmt::join(pending.peers, " "), pending.channel, pending.tag, pending.size,
+                 pending.stage);
+    }
+  }
+
+  Stage stage_;
+  Peers peers_{stage_};
+  Exchanges exchanges_{stage_, peers_};
+  Services services_{stage_, peers_};
+  Initiator initiator_;
+  Micros until_us_;
+  std::uint64_t allowed_bytes_;
+  Micros next_sample_us_ = 0;
+  Micros busy_us_ = now_us();
+};
+
+/// Runs `task` on the worker, behind all that is queued, and waits for its result.
+template <typename Task>
+auto on_worker(ThreadPool& worker, Task task) {
+  std::packaged_task<decltype(task())()> job(std::move(task));
+  auto result = job.get_future();
+  worker.submit(std::move(job));
+  return result.get();
+}
+
+}  // namespace
+
+void run_workload(const Load& load, const std::filesystem::path& folder) {
+  keep_heap_tight();
+  std::signal(SIGTERM, [](int) { asked_to_leave = true; });
+  Options options = Options::from_environment();
+  if (options.size > most_ranks) {
+    throw std::invalid_argument(fmt::format("the workload takes at most {} ranks", most_ranks));
+  }
+  create_directories(folder);
+  const unsigned life = count_lives(folder, options.rank);
+  options = draw_options(options, Dice(~Plan::first_id(load.seed, options.rank, life)));
+
+  ThreadPool worker(1, WorkerClass::normal);
+  Ledger ledger(LifeFiles(folder, options.rank, life), worker);
+  std::optional<Node> node;
+  std::optional<Player> player;
+  // In one job, so that no callback runs before the handlers are in place.
+  on_worker(worker, [&] {
+    ledger.note_step(Happening::started);
+    node.emplace(Node::join(options, ledger));
+    ledger.note_step(Happening::joined, node->generation());
+    player.emplace(*node, ledger, options, load, life);
+  });
+  while (on_worker(worker, [&] { return player->tick(); })) {
+    std::this_thread::sleep_for(tick_interval);
+  }
+  node->close();
+  on_worker(worker, [&] { player->finish(); });
+  // A collective completes in a job that the callback of its last transfer queues.
+  const Micros patience_us = now_us() + second;
+  while (on_worker(worker, [&] { return ledger.awaited() > 0; }) && now_us() < patience_us) {
+    std::this_thread::sleep_for(tick_interval);
+  }
+}
+
+}  // namespace landfall::chaos

@@ -1,0 +1,166 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <map>
+#include <memory>
+
+#include "chaos/conductor/bit_flipper.hpp"
+#include "chaos/conductor/conductor.hpp"
+#include "chaos/dice.hpp"
+#include "chaos/report/report.hpp"
+#include "cli/commands.hpp"
+
+namespace landfall::cli {
+namespace {
+
+using chaos::Micros;
+
+/// Processes of one host read the same clock, but each pairs it with the wall clock for itself.
+constexpr double local_clock_error_ms = 1;
+
+struct Arguments {
+  chaos::Load load;
+  double seconds = 60;
+  double until = 0;
+  Rank ranks = 0;
+  std::string faults = "everything";
+  bool soak = false;
+  bool json = false;
+  std::filesystem::path records;
+  double clock_error_ms = 100;
+  std::string interface;
+  std::string address;
+  Micros duration_us = 0;
+};
+
+const std::map<std::string, chaos::Repertoire> repertoires{
+    {"everything", chaos::Repertoire::everything},
+    {"hiccups", chaos::Repertoire::hiccups},
+    {"restarts", chaos::Repertoire::restarts},
+    {"none", chaos::Repertoire::none}};
+
+Micros micros(double seconds) { return static_cast<Micros>(seconds * chaos::second); }
+
+/// Prints the verdict, and returns whether the promises were kept.
+bool judge(const Arguments& arguments, const std::vector<std::string>& bad_endings, bool keeps) {
+  const auto history = chaos::History::read(arguments.records);
+  chaos::Verdict verdict = chaos::judge(history, micros(arguments.clock_error_ms / 1000));
+  for (const std::string& ending : bad_endings) verdict.breaches["clean_exit"].add(0, ending);
+  auto report = to_json(history, verdict);
+  if (arguments.soak) report["trend"] = trend(history);
+  if (keeps || verdict.violations() > 0) report["records"] = arguments.records.string();
+  fmt::print("{}", arguments.json
+                       ? report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace) + '\n'
+                       : chaos::summary(report));
+  return verdict.violations() == 0;
+}
+
+void run(Arguments arguments) {
+  chaos::Load& load = arguments.load;
+  const bool keeps = !arguments.records.empty();
+  if (!keeps) {
+    arguments.records = std::filesystem::temp_directory_path() /
+                        fmt::format("landfall-chaos-{}-{}", load.seed, ::getpid());
+  }
+  if (!create_directories(arguments.records) && !is_empty(arguments.records)) {
+    throw std::runtime_error(arguments.records.string() + " is not empty");
+  }
+  // Up to 9 ranks all watch each other. In a larger job, most hear of a failure at second hand.
+  chaos::Dice dice(load.seed);
+  if (arguments.ranks == 0)
+    arguments.ranks = load.seed % 2 == 0 ? dice.between(10, 20) : dice.between(3, 9);
+  load.until_us = chaos::now_us() + micros(arguments.seconds);
+  const auto bad_endings =
+      conduct(arguments.ranks, load, repertoires.at(arguments.soak ? "restarts" : arguments.faults),
+              arguments.records);
+  arguments.clock_error_ms = local_clock_error_ms;
+  exit_with(judge(arguments, bad_endings, keeps) ? EXIT_SUCCESS : EXIT_FAILURE);
+  if (!keeps) remove_all(arguments.records);
+}
+
+void add_load_options(CLI::App& command, chaos::Load& load) {
+  command.add_option("--seed", load.seed, "Decides the job's size, the load and the faults")
+      ->capture_default_str();
+  command.add_option("--messages", load.messages_per_second, "Messages a second, in the whole job")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 100'000'000));
+  command.add_option("--bytes", load.bytes_per_second, "Bytes a second, in the whole job")
+      ->capture_default_str()
+      ->check(CLI::PositiveNumber);
+}
+
+void add_rank_command(CLI::App& chaos, Arguments& arguments) {
+  CLI::App& command =
+      *chaos.add_subcommand("rank", "Run one rank of the load, in a job that you start");
+  add_load_options(command, arguments.load);
+  command.add_option("--records", arguments.records, "The folder to record in")->required();
+  command.add_option("--until", arguments.until, "When the load ends, in Unix time")
+      ->required()
+      ->check(CLI::Range(1e9, 1e10));
+  command.callback([&arguments] {
+    arguments.load.until_us = micros(arguments.until);
+    run_workload(arguments.load, arguments.records);
+  });
+}
+
+void add_check_command(CLI::App& chaos, Arguments& arguments) {
+  CLI::App& command = *chaos.add_subcommand("check", "Judge the records in a folder");
+  command.add_option("folder", arguments.records, "Every rank's records, and faults.json")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+  command
+      .add_option("--clock-error-ms", arguments.clock_error_ms, "How far apart the clocks may be")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 1000));
+  command.add_flag("--trend", arguments.soak, "Show memory, descriptors and latency over time");
+  command.add_flag("--json", arguments.json, "Print one JSON object");
+  command.callback(
+      [&arguments] { exit_with(judge(arguments, {}, true) ? EXIT_SUCCESS : EXIT_FAILURE); });
+}
+
+/// Hidden: a run starts it inside a rank's network namespace.
+void add_flip_bits_command(CLI::App& chaos, Arguments& arguments) {
+  CLI::App& command = *chaos.add_subcommand("flip-bits")->group("");
+  command.add_option("interface", arguments.interface)->required();
+  command.add_option("address", arguments.address)->required()->check(CLI::ValidIPV4);
+  command.add_option("microseconds", arguments.duration_us)->required();
+  command.add_option("seed", arguments.load.seed)->required();
+  command.callback([&arguments] {
+    chaos::flip_bits(arguments.interface, arguments.address, arguments.duration_us,
+                     arguments.load.seed);
+  });
+}
+
+}  // namespace
+
+void add_chaos_command(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      *app.add_subcommand("chaos", "Inject faults under load, and check the promises");
+  add_load_options(command, arguments->load);
+  command.add_option("--seconds", arguments->seconds, "How long the load lasts")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 86'400));
+  command
+      .add_option("--ranks", arguments->ranks, "By default 3 to 9 for an odd seed, else 10 to 20")
+      ->check(CLI::Range(Rank{2}, chaos::most_ranks));
+  auto* faults = command.add_option("--faults", arguments->faults, "Which faults to inject")
+                     ->capture_default_str()
+                     ->check(CLI::IsMember(repertoires));
+  command
+      .add_flag("--soak", arguments->soak,
+                "Only restart ranks, and show memory, descriptors and latency over time")
+      ->excludes(faults);
+  command.add_option("--records", arguments->records, "Keep the records here, even of a clean run");
+  command.add_flag("--json", arguments->json, "Print one JSON object");
+  command.require_subcommand(0, 1);
+  add_rank_command(command, *arguments);
+  add_check_command(command, *arguments);
+  add_flip_bits_command(command, *arguments);
+  command.callback([arguments, &command] {
+    if (command.get_subcommands().empty()) run(*arguments);
+  });
+}
+
+}  // namespace landfall::cli

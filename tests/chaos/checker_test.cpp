@@ -1,0 +1,305 @@
+#include <gmock/gmock.h>
+
+#include "tests/chaos/story.hpp"
+
+namespace landfall::chaos {
+namespace {
+
+using Kind = Fault::Kind;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+/// Most tests first show that a history passes, then doctor it and name the one rule that breaks.
+class Checker : public testing::Test, public Story {
+ protected:
+  void passes() const { EXPECT_THAT(broken_rules(), IsEmpty()); }
+  void breaks(const std::string& rule) const { EXPECT_THAT(broken_rules(), ElementsAre(rule)); }
+
+  static void fail(Operation& operation, ErrorCode code, double seconds) {
+    operation.code = code;
+    operation.delivery = Delivery::unknown;
+    operation.ready_us = at(seconds);
+  }
+
+  /// Ranks 0 and 1 are cut off from 10 to 22 s, lose each other at 16 s and meet again at 23 s.
+  void long_cut() {
+    fault(Kind::cut, 0, 10, 22, only(1));
+    apart(0, 1, 16, 23);
+    apart(1, 0, 16, 23);
+  }
+};
+
+TEST_F(Checker, CallbackRunsTwiceOrNever) {
+  Operation& wait = post(0, Call::on_room, 0, 99, 99.5);
+  passes();
+  wait.completions = 2;
+  breaks("one_completion");
+  wait.completions = 0;
+  breaks("one_completion");
+}
+
+TEST_F(Checker, RefusedCopyCompletes) {
+  Operation& copy = post(0, Call::refused, 1, 1, 2);
+  breaks("one_completion");
+  copy.completions = 0;
+  passes();
+}
+
+TEST_F(Checker, CompletionComesAfterCloseReturned) {
+  Operation& receive = post(0, Call::receive, 1, 99, 100.001, ErrorCode::closed);
+  passes();
+  receive.ready_us = at(101);
+  breaks("one_completion");
+}
+
+TEST_F(Checker, FlawsThatTheProcessSawAreReported) {
+  Operation& receive = transfer(0, 1, 1, 2).receive;
+  passes();
+  for (const auto& [flaw, rule] : {std::pair{wrong_bytes, "right_bytes"},
+                                   {wrong_size, "right_bytes"},
+                                   {wrong_tag, "right_bytes"},
+                                   {wrote_outside, "buffer_untouched"},
+                                   {touched_afterwards, "buffer_untouched"},
+                                   {vague_error, "clear_error"}}) {
+    receive.flaws = flaw;
+    breaks(rule);
+  }
+}
+
+TEST_F(Checker, ErrorThatNothingExplains) {
+  Operation& send = post(0, Call::send, 1, 1, 2);
+  for (const ErrorCode code : {ErrorCode::peer_lost, ErrorCode::peer_left, ErrorCode::replaced,
+                               ErrorCode::too_large, ErrorCode::cancelled, ErrorCode::closed}) {
+    fail(send, code, 2);
+    breaks("explained_outcome");
+  }
+  send.tolerated = send.code = ErrorCode::cancelled;
+  passes();
+}
+
+TEST_F(Checker, OversizedMessageSucceeds) {
+  transfer(0, 1, 1, 2).receive.expected = ErrorCode::too_large;
+  breaks("explained_outcome");
+}
+
+TEST_F(Checker, OperationFailsAfterReadmission) {
+  long_cut();
+  post(0, Call::send, 1, 17, 17, ErrorCode::peer_lost);
+  passes();
+  post(0, Call::send, 1, 24, 24, ErrorCode::peer_lost);
+  breaks("explained_outcome");
+}
+
+TEST_F(Checker, SendSucceedsWithoutItsReceive) {
+  post(0, Call::send, 1, 1, 2);
+  breaks("no_false_success");
+}
+
+TEST_F(Checker, SendSucceedsBeforeItsReceiveByMoreThanTheClocksDiffer) {
+  transfer(0, 1, 1, 2).send.ready_us = at(1.95);
+  breaks("no_false_success");
+  EXPECT_THAT(broken_rules(100 * millisecond), IsEmpty());
+}
+
+TEST_F(Checker, KilledReceiverExcusesOnlyWhatCouldBeInItsQueue) {
+  transfer(0, 1, 1, 2).receive.completions = 0;
+  kill(1, 3);
+  passes();
+  transfer(2, 1, 2.5, 2.6);
+  breaks("no_false_success");
+}
+
+TEST_F(Checker, MessageArrivesTwice) {
+  const MessageId message = transfer(0, 1, 1, 2).send.message;
+  post(1, Call::receive, 0, 1, 3).message = message;
+  breaks("at_most_once");
+}
+
+TEST_F(Checker, MessageThatNobodySent) {
+  post(1, Call::receive, 0, 1, 3);
+  breaks("right_message");
+}
+
+TEST_F(Checker, MessageSlipsIntoAnotherChannel) {
+  transfer(0, 1, 1, 2).receive.channel = 1;
+  breaks("right_message");
+}
+
+TEST_F(Checker, NotDeliveredButDelivered) {
+  long_cut();
+  Operation& send = transfer(0, 1, 9, 10).send;
+  fail(send, ErrorCode::peer_lost, 16);
+  passes();
+  send.delivery = Delivery::not_delivered;
+  breaks("not_delivered");
+}
+
+TEST_F(Checker, MessageOutlivesItsSession) {
+  long_cut();
+  const auto [send, receive] = transfer(0, 1, 9, 24);
+  fail(send, ErrorCode::peer_lost, 16);
+  receive.posted_us = at(24);
+  breaks("fresh_session");
+}
+
+TEST_F(Checker, SendsCompleteOutOfOrder) {
+  Operation& first = transfer(0, 1, 1, 2).send;
+  transfer(0, 1, 1.5, 3);
+  passes();
+  first.ready_us = at(4);
+  breaks("send_order");
+}
+
+TEST_F(Checker, ReceivesCompleteOutOfOrder) {
+  transfer(0, 1, 1, 2);
+  transfer(0, 1, 1.5, 3).receive.ready_us = at(1.8);
+  breaks("receive_order");
+}
+
+TEST_F(Checker, OldProcessIsHeardAfterItsReplacementJoined) {
+  fault(Kind::stop, 1, 10, 12);
+  start(1, 11);
+  note(1, Happening::replaced, 1, 13);
+  close(1, 14);
+  transfer(1, 0, 9, 10.5);
+  passes();
+  transfer(1, 0, 12, 12.5);
+  breaks("old_incarnation");
+}
+
+TEST_F(Checker, OldProcessIsNeverTold) {
+  fault(Kind::stop, 1, 10, 12);
+  start(1, 11);
+  breaks("told_when_replaced");
+}
+
+TEST_F(Checker, ProcessIsToldOfAReplacementThatNeverWas) {
+  note(1, Happening::replaced, 1, 13);
+  breaks("told_when_replaced");
+}
+
+TEST_F(Checker, ErrorComesLateAfterAKill) {
+  kill(1, 10);
+  note(0, Happening::lost, 1, 17);
+  Operation& receive = post(0, Call::receive, 1, 5, 17, ErrorCode::peer_lost);
+  passes();
+  EXPECT_EQ(verdict().slowest_error_us, 7 * second);
+  receive.ready_us = at(20.1);
+  breaks("error_deadline");
+  fault(Kind::stop, 0, 11, 13);
+  passes();
+}
+
+TEST_F(Checker, OperationSitsOutALongOneWayCut) {
+  fault(Kind::mute, 1, 10, 22);
+  transfer(0, 1, 11, 22.5);
+  breaks("error_deadline");
+}
+
+TEST_F(Checker, OperationForALostPeerLingers) {
+  long_cut();
+  Operation& send = post(0, Call::send, 1, 16.5, 16.6, ErrorCode::peer_lost);
+  send.expected = ErrorCode::peer_lost;
+  passes();
+  send.ready_us = at(19);
+  breaks("sticky_failure");
+}
+
+TEST_F(Checker, OperationHangsUntilClose) {
+  Operation& receive = post(0, Call::receive, 1, 5, 100, ErrorCode::closed);
+  breaks("no_hang");
+  receive.style = standing;
+  passes();
+}
+
+TEST_F(Checker, CloseHangs) {
+  close(0, 100, 11);
+  breaks("no_hang");
+}
+
+TEST_F(Checker, PauseUnderFiveSecondsLosesAPeer) {
+  fault(Kind::stop, 1, 10, 14.9);
+  apart(0, 1, 15, 16);
+  breaks("healthy_pair");
+}
+
+TEST_F(Checker, HiccupsThatAddUpMayLoseAPeer) {
+  fault(Kind::stop, 1, 10, 14);
+  fault(Kind::cut, 0, 14, 16, only(1));
+  apart(0, 1, 16, 17);
+  passes();
+}
+
+TEST_F(Checker, OneBadLinkEvictsARankElsewhere) {
+  long_cut();
+  apart(2, 1, 16, 23);
+  breaks("healthy_pair");
+}
+
+TEST_F(Checker, ResetOrCorruptionLosesAPeer) {
+  fault(Kind::reset, 0, 10, 10.1);
+  fault(Kind::corrupt, 1, 10, 12);
+  apart(0, 1, 12, 13);
+  breaks("healthy_pair");
+}
+
+TEST_F(Checker, FreshSessionIsLostAgain) {
+  long_cut();
+  apart(0, 1, 27, 28);
+  breaks("healthy_pair");
+}
+
+TEST_F(Checker, CleanCloseIsTakenForALoss) {
+  close(1, 95);
+  note(0, Happening::left, 1, 95.1);
+  passes();
+  note(2, Happening::lost, 1, 95.1);
+  breaks("healthy_pair");
+}
+
+TEST_F(Checker, PeerIsSaidToHaveLeft) {
+  note(0, Happening::left, 1, 95);
+  breaks("healthy_pair");
+}
+
+TEST_F(Checker, ReplacementIsNeverReadmitted) {
+  kill(1, 10);
+  start(1, 12);
+  apart(0, 1, 10.1, 13, 1);
+  passes();
+  note(2, Happening::lost, 1, 10.1);
+  breaks("readmission");
+}
+
+TEST_F(Checker, ProcessCrashes) {
+  crash(1, 10);
+  breaks("no_crash");
+}
+
+TEST_F(Checker, EarlyArrivalsPassTheBudget) {
+  sample(0, {.at_us = at(1), .early_peak_bytes = 101, .early_budget_bytes = 100});
+  breaks("memory_budget");
+}
+
+TEST_F(Checker, ProcessOutgrowsItsBudgetsWhateverTheNodeSays) {
+  sample(0, {.at_us = at(1), .memory_bytes = 80 << 20, .allowed_bytes = 64 << 20});
+  passes();
+  sample(0, {.at_us = at(2), .memory_bytes = 100 << 20, .allowed_bytes = 64 << 20});
+  breaks("memory_budget");
+}
+
+TEST_F(Checker, CollectiveEndsEarlyOrFailsForNoReason) {
+  Operation& first = post(0, Call::collective, 1, 1, 3);
+  Operation& other = post(1, Call::collective, 0, 2, 3);
+  other.message = first.message;
+  first.peers = other.peers = only(0) | only(1);
+  first.tolerated = ErrorCode::revoked;
+  passes();
+  first.ready_us = at(1.5);
+  breaks("no_false_success");
+  fail(first, ErrorCode::revoked, 3);
+  breaks("explained_outcome");
+}
+
+}  // namespace
+}  // namespace landfall::chaos

@@ -1,0 +1,21 @@
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "launch/command.hpp"
+
+namespace landfall::chaos {
+namespace {
+
+TEST(Chaos, ShortRunKeepsThePromises) {
+  const auto report = nlohmann::json::parse(
+      launch::run_command({LANDFALL_COMMAND, "chaos", "--seed=1", "--seconds=20", "--ranks=4",
+                           "--messages=2000", "--bytes=10000000", "--json"}));
+  EXPECT_EQ(report["violations"], 0) << report.dump(2);
+  EXPECT_GT(report["operations"], 1000);
+  EXPECT_GT(report["faults"], 0);
+  EXPECT_LE(report["slowest_error_seconds"], 10);
+}
+
+}  // namespace
+}  // namespace landfall::chaos
