@@ -8,11 +8,6 @@
 namespace landfall::chaos {
 namespace {
 
-struct Transfer {
-  Posted send;
-  Posted receive;
-};
-
 class DeliveryCheck {
  public:
   explicit DeliveryCheck(Inquiry& inquiry) : inquiry_(inquiry) {}
@@ -41,7 +36,7 @@ class DeliveryCheck {
     } else if (!is_first) {
       inquiry_.violation("at_most_once", receive, "so did " + inquiry_.describe(first->second));
     } else {
-      check_pair({send->second, receive});
+      check_pair(send->second, receive);
     }
   }
 
@@ -57,8 +52,7 @@ class DeliveryCheck {
     });
   }
 
-  void check_pair(const Transfer& transfer) {
-    const auto [send, receive] = transfer;
+  void check_pair(Posted send, Posted receive) {
     const auto report = [&](std::string_view rule, std::string_view account) {
       inquiry_.violation(rule, send, fmt::format("{}: {}", account, inquiry_.describe(receive)));
     };
@@ -74,7 +68,8 @@ class DeliveryCheck {
     if (send->ok() && send->ready_us + inquiry_.clock_error_us < receive->ready_us) {
       report("no_false_success", "it succeeded before its receive did");
     }
-    if (outlived_its_session(transfer)) report("fresh_session", "it arrived in a later session");
+    if (outlived_its_session(send, receive))
+      report("fresh_session", "it arrived in a later session");
     if (accepted_from_old_process(receive, *send.life) ||
         (send->ok() && accepted_from_old_process(send, *receive.life))) {
       report("old_incarnation", "one end had been replaced, and the other knew or had to know");
@@ -82,8 +77,7 @@ class DeliveryCheck {
   }
 
   /// The send had failed, and then the receiver readmitted its sender before the message came.
-  [[nodiscard]] bool outlived_its_session(const Transfer& transfer) const {
-    const auto [send, receive] = transfer;
+  [[nodiscard]] bool outlived_its_session(Posted send, Posted receive) const {
     if (!send->done() || send->ok()) return false;
     bool lost_since = false;
     for (const Note& note : receive.life->notes) {

@@ -196,7 +196,7 @@ class Conductor {
     agenda_.after(rest_us, [this, ranks] { busy_ &= ~ranks; });
   }
 
-  void when(std::function<bool()> condition, std::function<void()> action) {
+  void when(const std::function<bool()>& condition, const std::function<void()>& action) {
     if (condition()) return action();
     agenda_.after(20 * millisecond, [this, condition, action] { when(condition, action); });
   }
