@@ -32,6 +32,7 @@ if(LANDFALL_BUILD_TOOLS)
   add_subdirectory(bench)
   add_subdirectory(chaos)
   add_subdirectory(cli)
+  add_subdirectory(bench/layers)
 endif()
 
 if(LANDFALL_BUILD_TESTS)

@@ -135,6 +135,7 @@ typedef struct landfall_options {
   void* exchange_context;
   const char* job_dir;
   const char* hosts_file;
+  const char* host_list;
   const char* secret_file;
   const char* interface_name;
   uint16_t first_port;
@@ -346,7 +347,7 @@ LANDFALL_API landfall_code landfall_receive_multicast(landfall_collectives* coll
 // Looking inside --------------------------------------------------------------------------------
 
 typedef enum landfall_format {
-  landfall_json,        ///< The whole snapshot: peers, budget and the oldest operations.
+  landfall_json,        ///< What the rank is waiting for, as `landfall status` hears it.
   landfall_prometheus,  ///< Counters and histograms in Prometheus's text format.
 } landfall_format;
 

@@ -1,4 +1,5 @@
 #include "c/boundary.hpp"
+#include "landfall/report.hpp"
 
 using namespace landfall;
 using namespace landfall::c;
@@ -54,4 +55,15 @@ landfall_code landfall_watch(const landfall_node* node, landfall_ranks peers) {
 landfall_code landfall_readmit(const landfall_node* node, landfall_rank peer,
                                landfall_callback callback, void* context) {
   return guarded([&] { unwrap(node).readmit(peer, to_callback(callback, context)); });
+}
+
+landfall_code landfall_inspect(const landfall_node* node, landfall_format format,
+                               landfall_text_handler handler, void* context) {
+  return guarded([&] {
+    required(handler, "the handler");
+    unwrap(node).inspect([=](const Snapshot& snapshot) {
+      handler(context,
+              (format == landfall_json ? to_json(snapshot) : to_prometheus(snapshot)).c_str());
+    });
+  });
 }

@@ -39,7 +39,7 @@ void Operation::handle_guard(const Completion& done) {
   // Members may leave once their part is done. One that leaves sooner fails a real send or receive.
   if (done.error.code == ErrorCode::peer_left) return;
   const std::scoped_lock lock(mutex_);
-  if (outstanding_ > 0) fail(done.error.code, done.peer, done.error.message);
+  if (outstanding_ > 0) handle_failure(done);
 }
 
 void Operation::fail(ErrorCode code, Rank culprit, std::string_view cause) {

@@ -34,6 +34,9 @@ class Operation : public std::enable_shared_from_this<Operation> {
  protected:
   /// Posts the first sends and receives.
   virtual void begin() = 0;
+  virtual void handle_failure(const Completion& done) {
+    fail(done.error.code, done.peer, done.error.message);
+  }
 
   /// The callback for a post. `next` runs only if that post and all before it succeeded.
   template <typename Next>
@@ -41,7 +44,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
     ++outstanding_;
     return [self = shared_from_this(), next = std::move(next)](Completion done) mutable {
       std::unique_lock lock(self->mutex_);
-      if (!done.ok()) self->fail(done.error.code, done.peer, done.error.message);
+      if (!done.ok()) self->handle_failure(done);
       if (self->result_.ok()) next();
       self->retire(std::move(lock));
     };

@@ -61,6 +61,16 @@ class Reduction final : public Operation {
     gather(opening_, trees_.shallow, unswept_.size() <= small_bytes ? unswept_.size() : 0);
   }
 
+  void handle_failure(const Completion& done) override {
+    if (done.error.code != ErrorCode::too_large) {
+      Operation::handle_failure(done);
+      return;
+    }
+    fail(ErrorCode::invalid_argument, done.peer,
+         fmt::format("rank {} passed {} bytes and rank {} passed another size", channel().rank(),
+                     signature_.size_bytes, done.peer));
+  }
+
   void gather(Sweep& sweep, const TreePlace& place, std::size_t size_bytes) {
     sweep.place = &place;
     sweep.tag = tags()[sweeps_begun_++];

@@ -1,0 +1,8 @@
+# What the layers above the C++ interface cost. Each file is a program for `landfall run`.
+find_package(CLI11 REQUIRED)
+
+foreach(name IN ITEMS c_interface collectives)
+  add_executable(bench_${name} ${name}.cpp)
+  target_include_directories(bench_${name} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(bench_${name} PRIVATE landfall fmt::fmt CLI11::CLI11)
+endforeach()

@@ -1,0 +1,10 @@
+file(GLOB program_sources CONFIGURE_DEPENDS program/*.c)
+add_executable(c_test_program ${program_sources})
+set_target_properties(c_test_program PROPERTIES C_STANDARD 11 C_EXTENSIONS OFF)
+target_compile_definitions(c_test_program PRIVATE _POSIX_C_SOURCE=200809L)
+target_compile_options(c_test_program PRIVATE -Wpedantic -Wstrict-prototypes)
+target_link_libraries(c_test_program PRIVATE landfall)
+
+landfall_test_suite(landfall_test_support)
+add_dependencies(c_tests c_test_program)
+target_compile_definitions(c_tests PRIVATE C_TEST_PROGRAM="$<TARGET_FILE:c_test_program>")

@@ -1,0 +1,158 @@
+#include <numeric>
+#include <thread>
+
+#include "tests/collectives/posts.hpp"
+#include "tests/support/scenario.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+/// More than have standing connections to each other, and enough for a second level in the trees.
+constexpr Rank crowd = 14;
+constexpr Rank victim = crowd - 1;
+constexpr Tag tag = 5;
+const Sources everyone = Sources::any();
+
+enum class Fault { kill, stop };
+
+class CollectiveFault : public testing::TestWithParam<Fault> {
+ protected:
+  void strike() {
+    if (GetParam() == Fault::kill) job_.kill(victim);
+    if (GetParam() == Fault::stop) job_.stop(victim);
+  }
+
+  void expect_failure_in_time(const Transfer& operation) {
+    const Completion& done = operation.wait();
+    EXPECT_THAT(done, FailedOrRevokedWith(ErrorCode::peer_lost));
+    EXPECT_TRUE(job_.fails_in_time(done, done.error.code));
+    EXPECT_THAT(done.error.message, testing::HasSubstr("rank 13"));
+  }
+
+  Scenario job_{{.ranks = crowd}};
+};
+INSTANTIATE_TEST_SUITE_P(, CollectiveFault, testing::Values(Fault::kill, Fault::stop),
+                         [](auto fault) { return fault.param == Fault::kill ? "Kill" : "Stop"; });
+
+// Only ranks 1 and 2 enter. Neither talks to the victim, and their root stays out.
+TEST_P(CollectiveFault, ReachesMembersWhileOthersHaveNotEntered) {
+  job_.start([&](Node& node) {
+    if (node.rank() == 1 || node.rank() == 2) {
+      Collectives tiles(node.channel(1));
+      Collectives sums(node.channel(2));
+      const std::vector posted{enter_barrier(node.collectives()),
+                               receive_multicast(tiles, 0, everyone, tag, mib),
+                               allreduce(sums, std::vector<double>(100'000), Reduce::sum)};
+      job_.mark("ready");
+      for (const Transfer& operation : posted) expect_failure_in_time(operation);
+      job_.mark("failed");
+    } else {
+      if (node.rank() == victim) job_.linger("ready");
+      job_.mark("ready");
+      job_.await("failed", 2);
+      EXPECT_THAT(enter_barrier(node.collectives()).wait(),
+                  FailedOrRevokedWith(ErrorCode::peer_lost));
+    }
+    job_.meet("done", crowd - 1);
+  });
+  job_.await("ready", crowd);
+  strike();
+}
+
+TEST_P(CollectiveFault, InMidFlightFailsEveryoneAndSurvivorsCarryOn) {
+  job_.start([&](Node& node) {
+    Collectives& group = node.collectives();
+    for (std::uint64_t round = 0;; ++round) {
+      const Transfer tile = node.rank() == 0 ? multicast(group, everyone, tag, pattern(mib, round))
+                                             : receive_multicast(group, 0, everyone, tag, mib);
+      const Transfer sum = allreduce(group, std::vector(50'000, 1), Reduce::sum);
+      if (round == 2) job_.mark("busy");
+      if (tile.wait().ok()) {
+        EXPECT_TRUE(tile.holds(mib, round));
+      } else {
+        expect_failure_in_time(tile);
+      }
+      if (!sum.wait().ok()) {
+        expect_failure_in_time(sum);
+        break;
+      }
+      EXPECT_TRUE(result_of<int>(sum) == std::vector<int>(50'000, crowd));
+    }
+    std::vector<Rank> survivors(victim);
+    std::iota(survivors.begin(), survivors.end(), 0);
+    Collectives fresh(node.channel(1), Sources::of(survivors));
+    EXPECT_THAT(result_of<int>(allreduce(fresh, std::vector{1}, Reduce::sum)),
+                ElementsAre(crowd - 1));
+  });
+  job_.await("busy", crowd);
+  strike();
+}
+
+TEST(CollectiveFaults, OneBadLinkFailsMembersThatLostNobody) {
+  Scenario job({.ranks = 4, .own_networks = true});
+  job.start([&](Node& node) {
+    job.mark("joined");
+    job.await("fault");
+    const Completion done = barrier(node);
+    EXPECT_THAT(done, FailedOrRevokedWith(ErrorCode::peer_lost));
+    EXPECT_TRUE(job.fails_in_time(done, done.error.code));
+    job.meet("done", 4);
+  });
+  job.await("joined", 4);
+  job.cut_both_ways({0}, {3});
+}
+
+TEST(CollectiveFaults, AShortPauseCostsOnlyTime) {
+  Scenario job({.ranks = 4});
+  job.start([&](Node& node) {
+    job.mark("joined");
+    job.await("fault");
+    EXPECT_THAT(result_of<int>(allreduce(node.collectives(), std::vector{1}, Reduce::sum)),
+                ElementsAre(4));
+  });
+  job.await("joined", 4);
+  job.stop(2);
+  std::this_thread::sleep_for(3s);
+  job.resume(2);
+}
+
+TEST(CollectiveFaults, AMemberThatLeavesEarlyFailsEveryone) {
+  Scenario job({.ranks = crowd});
+  job.start([&](Node& node) {
+    if (node.rank() == victim) return job.await("entered", crowd - 1);
+    const Transfer entered = enter_barrier(node.collectives());
+    job.mark("entered");
+    EXPECT_THAT(entered.wait(), FailedOrRevokedWith(ErrorCode::peer_left));
+  });
+}
+
+TEST(CollectiveFaults, ClosingStraightAfterwardsFailsNoSlowerRank) {
+  for (unsigned round = 0; round < 10; ++round) {
+    Nodes nodes(crowd);
+    const Completions completions;
+    for (Rank rank = 0; rank < crowd; ++rank) {
+      nodes[rank].barrier([&, rank](Completion done) {
+        nodes[rank].close();
+        completions(std::move(done));
+      });
+      nodes.pool(rank).submit([=] { std::this_thread::sleep_for((rank * 7 + round) % 11 * 2ms); });
+    }
+    for (Rank rank = 0; rank < crowd; ++rank) EXPECT_THAT(completions.next(), Succeeded());
+  }
+}
+
+TEST(HeavyCollectives, ABarrierOfTwoHundredRanksTakesFewSockets) {
+  Scenario job({.ranks = 200});
+  job.start([&](Node& node) {
+    const auto sum = allreduce(node.collectives(), std::vector{node.rank()}, Reduce::sum);
+    EXPECT_THAT(result_of<Rank>(sum), ElementsAre(199 * 200 / 2));
+    EXPECT_THAT(barrier(node), Succeeded());
+    EXPECT_LE(inspect(node).sockets_peak, 32);
+  });
+}
+
+}  // namespace
+}  // namespace landfall::test

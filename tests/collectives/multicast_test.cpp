@@ -1,0 +1,131 @@
+#include "tests/collectives/posts.hpp"
+#include "tests/support/nodes.hpp"
+
+namespace landfall::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Tag tag = 5;
+const Sources everyone = Sources::any();
+
+class MulticastOf : public testing::TestWithParam<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(Sizes, MulticastOf,
+                         testing::Values(0, 1, 128 * kib, 128 * kib + 1, 3 * mib + 5, 33 * mib));
+
+TEST_P(MulticastOf, ReachesItsReceiversAndNobodyElse) {
+  const std::size_t size = GetParam();
+  Nodes nodes(9, {}, 2);
+  const Sources receivers = Sources::of({0, 1, 2, 4, 6, 7, 8});
+  std::vector<Transfer> received;
+  for (const Rank rank : receivers.ranks()) {
+    received.push_back(
+        receive_multicast(nodes[rank].collectives(), 3, receivers, tag, size + rank));
+  }
+  EXPECT_THAT(multicast(nodes[3].collectives(), receivers, tag, pattern(size)).wait(), Succeeded());
+  for (const Transfer& tile : received) {
+    EXPECT_TRUE(tile.holds(size));
+    EXPECT_EQ(tile.wait().peer, 3);
+    EXPECT_EQ(tile.wait().tag, tag);
+  }
+  for (const auto& peer : inspect(nodes[5]).peers) EXPECT_EQ(peer.counters.messages_received, 0);
+}
+
+TEST(Multicast, SparesTheRootsLink) {
+  constexpr Rank size = 12;
+  Nodes nodes(size);
+  // The root's worker is held until all have posted, so that none counts as late.
+  const Inbox<bool> all_posted;
+  nodes.pool(0).submit([all_posted] { all_posted.next(); });
+  const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, pattern(4 * mib));
+  for (Rank rank = 1; rank < size; ++rank) {
+    receive_multicast(nodes[rank].collectives(), 0, everyone, tag, 4 * mib);
+    EXPECT_TRUE(
+        eventually([&] { return inspect(nodes[rank]).peers[0].counters.messages_sent > 0; }));
+  }
+  all_posted(true);
+  ASSERT_THAT(sent.wait(), Succeeded());
+  std::uint64_t bytes_sent = 0;
+  for (const auto& peer : inspect(nodes[0]).peers) bytes_sent += peer.counters.bytes_sent;
+  EXPECT_NEAR(bytes_sent, 6 * mib, 16 * kib);
+}
+
+TEST(Multicast, GoesAroundALateReceiverAndOnlyTheRootWaitsForIt) {
+  constexpr std::size_t size = 4 * mib;
+  constexpr Rank late = 1;
+  Nodes nodes(6);
+  const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, pattern(size));
+  std::vector<Transfer> received;
+  for (Rank rank = 2; rank < 6; ++rank) {
+    received.push_back(receive_multicast(nodes[rank].collectives(), 0, everyone, tag, size));
+  }
+  for (const Transfer& tile : received) EXPECT_TRUE(tile.holds(size));
+  for (Rank rank = 2; rank < 6; ++rank) nodes[rank].close();
+
+  EXPECT_TRUE(sent.stays_pending());
+  EXPECT_EQ(inspect(nodes[late]).early_bytes_peak, 0);
+  EXPECT_TRUE(receive_multicast(nodes[late].collectives(), 0, everyone, tag, size).holds(size));
+  EXPECT_THAT(sent.wait(), Succeeded());
+}
+
+TEST(Multicast, KeepsRootsAndTagsApartAndMatchesOneTagInOrder) {
+  constexpr Rank size = 5;
+  constexpr std::size_t bytes = 300 * kib;
+  Nodes nodes(
+      size, [](Options& options) { options.early_budget_bytes = 128 * kib; }, 3);
+  std::vector<std::pair<Transfer, std::uint64_t>> posted;
+  for (Rank rank = 0; rank < size; ++rank) {
+    for (std::uint64_t seed = 0; seed < 6 * size; ++seed) {
+      Collectives& group = nodes[rank].collectives();
+      const Rank root = seed % size;
+      const Tag shared_tag = seed % 2 == 0 ? 0 : max_multicast_tag;
+      posted.emplace_back(rank == root
+                              ? multicast(group, everyone, shared_tag, pattern(bytes, seed))
+                              : receive_multicast(group, root, everyone, shared_tag, bytes),
+                          seed);
+    }
+  }
+  for (const auto& [tile, seed] : posted) EXPECT_TRUE(tile.holds(bytes, seed));
+}
+
+TEST(Multicast, ToNobodyCompletes) {
+  Nodes nodes(2);
+  for (const Sources& nobody : {Sources::of({}), Sources(0)}) {
+    EXPECT_THAT(multicast(nodes[0].collectives(), nobody, tag, pattern(9)).wait(), Succeeded());
+  }
+}
+
+TEST(Multicast, IntoASmallBufferFailsBothEndsWithBothSizes) {
+  Nodes nodes(2);
+  const Transfer received = receive_multicast(nodes[1].collectives(), 0, 1, tag, 99);
+  EXPECT_THAT(multicast(nodes[0].collectives(), 1, tag, pattern(100)).wait(),
+              FailedWith(ErrorCode::too_large));
+  EXPECT_THAT(received.wait().error.message, HasSubstr("100 bytes, but rank 1 has room for 99"));
+  EXPECT_EQ(received.buffer(), Bytes(99));
+}
+
+TEST(Multicast, FailsWhenAReceiverLeavesWithoutPosting) {
+  Nodes nodes(3);
+  const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, pattern(mib));
+  nodes[2].close();
+  EXPECT_THAT(sent.wait(), FailedWith(ErrorCode::peer_left));
+  EXPECT_THAT(receive_multicast(nodes[1].collectives(), 0, everyone, tag, mib).wait(),
+              FailedWith(ErrorCode::revoked));
+}
+
+TEST(Multicast, RefusesBadArguments) {
+  Nodes nodes(2);
+  ChannelId channel = 0;
+  const auto fresh = [&] { return std::make_unique<Collectives>(nodes[0].channel(++channel)); };
+  for (const Transfer& refused :
+       {multicast(*fresh(), 1, max_multicast_tag + 1, {}),
+        multicast(*fresh(), Sources::of({1, 2}), tag, {}),
+        receive_multicast(*fresh(), 1, 0, max_multicast_tag + 1, 0),
+        receive_multicast(*fresh(), 0, everyone, tag, 0), receive_multicast(*fresh(), 1, 1, tag, 0),
+        receive_multicast(*fresh(), 2, everyone, tag, 0)}) {
+    EXPECT_THAT(refused.wait(), FailedWith(ErrorCode::invalid_argument));
+  }
+}
+
+}  // namespace
+}  // namespace landfall::test
