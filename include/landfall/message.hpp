@@ -59,7 +59,6 @@ class LANDFALL_API Offer {
   [[nodiscard]] std::uint64_t size() const { return size_; }
 
   /// Receives the message. `callback` runs exactly once, with an error if the sender has gone.
-  /// Throws if the offer has been decided already.
   void accept(MutableBuffer buffer, Callback callback);
   /// Fails the send with `rejected`.
   void reject();

@@ -43,23 +43,27 @@ Offer& Offer::operator=(Offer&& other) noexcept {
 Offer::~Offer() { reject(); }
 
 void Offer::accept(MutableBuffer buffer, Callback callback) {
-  if (!core_) throw Exception(ErrorCode::invalid_argument, "the offer has been decided already");
+  if (id_ == OperationId::none) {
+    return core_->refuse(std::move(callback), {.peer = source_, .tag = tag_},
+                         ErrorCode::invalid_argument, "the offer has been decided already");
+  }
   Operation* const receive = core_->allocate(Operation::Kind::receive, callback);
   if (receive == nullptr) return reject();
   receive->channel = channel_;
   receive->sources = source_;
   receive->tag = tag_;
-  receive->message_id = static_cast<std::uint64_t>(id_);
   receive->posted_at = Clock::now();
   detail::set_buffer(*receive, std::span<const MutableBuffer>(&buffer, 1));
   if (!core_->validate(*receive)) return reject();
-  std::exchange(core_, nullptr)->loop.post(*receive, [](Operation& accepted) {
+  receive->message_id = static_cast<std::uint64_t>(std::exchange(id_, OperationId::none));
+  core_->loop.post(*receive, [](Operation& accepted) {
     accepted.engine->standing().accept(accepted.message_id, accepted);
   });
 }
 
 void Offer::reject() {
-  if (!core_) return;
+  if (!core_ || id_ == OperationId::none) return;
+  const auto id = static_cast<std::uint64_t>(std::exchange(id_, OperationId::none));
   std::exchange(core_, nullptr)
       ->loop.post([id = static_cast<std::uint64_t>(id_)](protocol::Engine& engine) {
         engine.standing().reject(id);

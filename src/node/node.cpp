@@ -53,6 +53,7 @@ void Node::drain(Callback callback) const {
 }
 
 void Node::inspect(Function<void(Snapshot)> callback) const {
+  if (!callback) return;
   core_->loop.post([callback = std::move(callback)](Engine& engine) mutable {
     engine.ledger().add_job(
         [callback = std::move(callback), snapshot = engine.snapshot()]() mutable {

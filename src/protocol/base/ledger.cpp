@@ -10,6 +10,7 @@ using Kind = Operation::Kind;
 
 void Ledger::open(Operation& operation) {
   operation.set_claimant(&engine_);
+  operation.order = ++opened_;
   ++open_count_;
   if (operation.unannounced || operation.kind == Kind::standing ||
       operation.kind == Kind::readmit) {

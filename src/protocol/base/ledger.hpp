@@ -31,6 +31,7 @@ class Ledger {
 
   const Engine& engine_;
   AgeList pending_;
+  std::uint64_t opened_ = 0;
   std::uint64_t open_count_ = 0;
   CauseRef unreported_;  ///< The first failure that had no callback to tell.
   Batch ready_;

@@ -87,13 +87,13 @@ struct Operation final : Job {
 
   // The engine's own.
   bool with_movers = false;  ///< Bulk may be touching the buffer.
-  bool cancelling = false;
   bool owes_confirm = false;
-  bool eager = false;        ///< The message that it took came with its payload.
-  bool unannounced = false;  ///< Made for a standing receive, so the application did not post it.
-  /// A send's place in its session's stream, or a receive's place among those posted.
-  std::uint64_t sequence = 0;
-  std::uint64_t message_id = 0;  ///< The sender's id for the message that this receive took.
+  bool eager = false;          ///< The message that it took came with its payload.
+  bool unannounced = false;    ///< Made for a standing receive, so the application did not post it.
+  std::uint64_t order = 0;     ///< Its place among all that were posted.
+  std::uint64_t sequence = 0;  ///< A written send's place in its session's stream.
+  std::uint64_t cancels_through = 0;  ///< The `order` of the last post before its cancellation.
+  std::uint64_t message_id = 0;       ///< The sender's id for the message that this receive took.
   std::uint64_t early_charge = 0;
   SendQueue* queue = nullptr;
   SourceBucket* bucket = nullptr;

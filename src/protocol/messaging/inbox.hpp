@@ -91,7 +91,6 @@ class Inbox {
   Table<TagBucket> by_tag_;
   PeerList wildcards_;
   std::uint64_t receives_from_any_ = 0;
-  std::uint64_t posts_ = 0;
   List<Peer, &Peer::awaits_wants> awaiting_wants_;
   List<Peer, &Peer::awaits_resume> awaiting_resume_;
 };

@@ -9,7 +9,6 @@ namespace landfall::protocol {
 using Stage = Operation::Stage;
 
 void Inbox::post(Operation& receive) {
-  receive.sequence = ++posts_;
   if (CauseRef obstacle = engine_.obstacle_to(receive)) {
     add_posted(receive);
     return fail(std::array{&receive}, obstacle);
@@ -44,7 +43,7 @@ Operation* Inbox::first_receive_for(const Key& key) {
   if (TagBucket* const shared =
           wildcards_.empty() ? nullptr : by_tag_.find({key.tag, key.channel})) {
     for (Operation& receive : shared->posted) {
-      if (exact != nullptr && exact->sequence < receive.sequence) break;
+      if (exact != nullptr && exact->order < receive.order) break;
       if (receive.sources.contains(key.peer)) return &receive;
     }
   }

@@ -11,9 +11,10 @@ namespace {
 using Stage = Operation::Stage;
 using wire::FrameType;
 
+/// Sends that were refused at their post, as after a close, can only be last.
 Operation* successor(Operation& send) {
   const auto next = std::next(send.queue->sends.iterator_to(send));
-  return next == send.queue->sends.end() ? nullptr : &*next;
+  return next == send.queue->sends.end() || next->stage == Stage::decided ? nullptr : &*next;
 }
 
 void unschedule(SendQueue& queue) {
@@ -140,7 +141,7 @@ void Outbox::rewind(Peer& peer, std::uint64_t sequence) {
     queue.allowance = 0;
     unschedule(queue);
     rewound.push_back(queue.key);
-    if (send.cancelling) cancel_from(send);
+    if (send.cancels_through != 0) cancel_from(send);
   }
   for (auto key = rewound.rbegin(); key != rewound.rend(); ++key) {
     if (SendQueue* queue = queues_.find(*key)) settle(*queue);
@@ -198,15 +199,16 @@ void Outbox::handle_want(Peer& peer, const wire::Frame& frame) {
 
 void Outbox::cancel(Operation& send) {
   SendQueue& queue = *send.queue;
+  if (send.cancels_through != 0) return;
+  send.cancels_through = queue.sends.back().order;
+  Peer& peer = engine_.peer(send.peer());
+  ++queue.cancels;
+  ++peer.out.cancels;
   if (send.stage == Stage::waiting) {
     cancel_from(send);
     return settle(queue);
   }
-  if (std::exchange(send.cancelling, true)) return;
   // Only the receiver can tell. It answers if cancelling wins; otherwise the confirmation comes.
-  Peer& peer = engine_.peer(send.peer());
-  ++queue.cancels;
-  ++peer.out.cancels;
   schedule(queue);
   engine_.links().send(peer, header_of(send, FrameType::cancel));
 }
@@ -214,9 +216,10 @@ void Outbox::cancel(Operation& send) {
 void Outbox::cancel_from(Operation& first) {
   SendQueue& queue = *first.queue;
   const CauseRef cause = make_cause(ErrorCode::cancelled);
-  for (Operation* send = &first; send != nullptr;) {
+  const std::uint64_t last = first.cancels_through;
+  for (Operation* send = &first; send != nullptr && send->order <= last;) {
     Operation* const later = successor(*send);
-    if (queue.next == send) queue.next = nullptr;
+    if (queue.next == send) queue.next = later;
     decide(*send, cause);
     // It was never a message, so it need not wait for the ones before it.
     send->by_tag.unlink();
@@ -242,7 +245,7 @@ void Outbox::decide(Operation& send, CauseRef failure) {
   send.stage = Stage::decided;
   send.in_flight.unlink();
   if (failure) engine_.set_failure(send, std::move(failure));
-  if (std::exchange(send.cancelling, false)) {
+  if (std::exchange(send.cancels_through, 0) != 0) {
     --send.queue->cancels;
     --engine_.peer(send.peer()).out.cancels;
   }
