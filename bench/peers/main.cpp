@@ -6,6 +6,7 @@
 
 #include "bench/driver/command.hpp"
 #include "bench/harness/cores.hpp"
+#include "bench/peers/congestion.hpp"
 #include "bench/peers/mpi.hpp"
 #include "bench/peers/peer_messenger.hpp"
 
@@ -33,6 +34,7 @@ void add_options(CLI::App& app, Setup& setup) {
   add("--chunk", setup.chunk_bytes, "Split messages over 64 KiB into pieces of this size")
       ->transform(CLI::AsSizeValue(false).description(""));
   add("--cap", setup.cap, "Large sends or pieces in flight on a lane, most urgent first");
+  add("--congestion", setup.congestion, "TCP congestion control, if not the host's default");
   flag("--direct", setup.direct, "Post from the caller's thread while the lane sleeps");
   flag("--confirm", setup.confirm, "Synchronous sends (mpi, ucx)");
   flag("--probe", setup.probe, "Match by hash after MPI_Improbe instead of posting (mpi)");
@@ -40,6 +42,7 @@ void add_options(CLI::App& app, Setup& setup) {
 }
 
 System peer_system(const std::string& name, const Setup& setup) {
+  use_congestion_control(setup.congestion);
   const auto join = name == "mpi" ? join_mpi : name == "ucx" ? join_ucx : join_zeromq;
   System system{
       .name = name,

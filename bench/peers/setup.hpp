@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 namespace landfall::bench {
@@ -17,6 +18,7 @@ struct Setup {
   bool direct = false;
   std::uint64_t chunk_bytes = 0;
   unsigned cap = 0;
+  std::string congestion{};
   bool confirm = false;
   bool probe = false;
   bool detect_failures = false;

@@ -1,0 +1,1 @@
+"""Side-by-side runs of Landfall and its peers."""

@@ -1,0 +1,12 @@
+"""Where things are in the checkout."""
+
+from pathlib import Path
+
+BENCH = Path(__file__).resolve().parents[1]
+ROOT = BENCH.parent
+PROGRAMS = ROOT / "build/release/bin"
+PLAN = BENCH / "setups.toml"
+RESULTS = BENCH / "results"
+PERFORMANCE_PAGE = ROOT / "docs/performance.md"
+PLOTS = ROOT / "docs/plots"
+JOURNAL = ROOT / "journal/comparison.md"

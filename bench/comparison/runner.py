@@ -1,0 +1,49 @@
+"""One run of one system, which may hang or crash."""
+
+import json
+import os
+import signal
+import subprocess
+from typing import Any
+
+Figures = dict[str, Any]
+
+# A case may take several jobs, each with the scenario's limit. This limit is the last resort.
+JOBS_AT_MOST = 4
+
+
+def flatten(figures: Figures, prefix: str = "") -> Figures:
+    """Turns {"a": {"b": 1}} into {"a.b": 1}."""
+    flat: Figures = {}
+    for key, value in figures.items():
+        flat |= flatten(value, f"{prefix}{key}.") if isinstance(value, dict) else {prefix + key: value}
+    return flat
+
+
+def run(command: list[str], case: str, job_limit_seconds: float) -> Figures:
+    """The case's figures, or {"error": why}. Nothing that the command started outlives this."""
+    with subprocess.Popen(
+        ["env", *command],
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+        errors="replace",
+        start_new_session=True,
+    ) as process:
+        try:
+            output, errors = process.communicate(timeout=job_limit_seconds * JOBS_AT_MOST)
+        except subprocess.TimeoutExpired:
+            return {"error": "the run went past its time limit"}
+        finally:
+            if process.returncode is None:
+                os.killpg(process.pid, signal.SIGKILL)
+
+    try:
+        figures = flatten(json.loads(output)["cases"][case])
+    except (ValueError, KeyError):
+        figures = {"error": f"exit code {process.returncode}"}
+    if "error" in figures:
+        words = f"{errors.strip().rpartition(chr(10))[2]} {figures['error']}".split()
+        figures["error"] = " ".join(word for word in words if word.strip("-"))[-240:]
+    return figures

@@ -1,0 +1,117 @@
+"""Results as text: the summary for a terminal, and tables for the documents."""
+
+import re
+import statistics
+from pathlib import Path
+from typing import Any
+
+from comparison.plan import LANDFALL, PLAIN_MPI, Scenario
+from comparison.results import Comparison, Trials
+
+
+def number(value: Any) -> str:
+    """Three significant digits, without an exponent. A missing figure is a dash."""
+    if value is None:
+        return "-"
+    return f"{float(f'{value:.3g}'):,.0f}" if abs(value) >= 100 else f"{value:.3g}"
+
+
+def median(runs: list[float] | None) -> str:
+    return number(statistics.median(runs) if runs else None)
+
+
+def case_lines(comparison: Comparison) -> list[str]:
+    better = "higher" if comparison.higher_is_better else "lower"
+    lines = [
+        f"{comparison.scenario}: median {comparison.metric}, {better} is better",
+        f"{'case':<21}{'landfall':>9}{PLAIN_MPI:>10}{'best peer':>10}{'advantage':>10}",
+    ]
+    for case, result in comparison.cases.items():
+        best = comparison.best_peer(case) or ""
+        failed = f" (failed: {', '.join(result.errors)})" if result.errors else ""
+        lines.append(
+            f"{case:<21}{median(result.runs[LANDFALL]):>9}{median(result.runs.get(PLAIN_MPI)):>10}"
+            f"{median(result.runs.get(best)):>10}{number(comparison.advantage(case)):>10}"
+            f"  {best}{failed}".rstrip()
+        )
+    return lines
+
+
+def scenario_line(comparison: Comparison) -> str:
+    advantages = [a for case in comparison.cases if (a := comparison.advantage(case))]
+    failed = "; Landfall failed a run" if comparison.landfall_failed() else ""
+    if not advantages:
+        return f"{comparison.scenario}: no peer gave a figure{failed}"
+    return (
+        f"{comparison.scenario}: ahead in {sum(a > 1 for a in advantages)} of {len(advantages)} "
+        f"cases; advantage {number(min(advantages))} to {number(max(advantages))}{failed}"
+    )
+
+
+def summary(comparisons: list[Comparison]) -> str:
+    comparisons = [comparison for comparison in comparisons if comparison.cases]
+    lines = [line for comparison in comparisons for line in [*case_lines(comparison), ""]]
+    return "\n".join(lines + [scenario_line(comparison) for comparison in comparisons])
+
+
+def table(heads: list[str], rows: list[list[str]]) -> str:
+    lines = [heads, ["---"] * len(heads), *rows]
+    return "\n".join(f"| {' | '.join(cells)} |" for cells in lines)
+
+
+def spread(runs: list[float], failures: int) -> str:
+    figures = f"{median(runs)} ({number(min(runs))} to {number(max(runs))})" if runs else "none"
+    return figures + (f", {failures} failed" if failures else "")
+
+
+def tables(scenario: Scenario, comparison: Comparison) -> str:
+    """Landfall against the best peers, then every system's figures."""
+    rivals = {"best peer": "*"} | {f"best {name}": p for name, p in scenario.groups.items()}
+    rivals["plain MPI"] = PLAIN_MPI
+    verdicts = [
+        [f"`{case}`", median(result.runs[LANDFALL])]
+        + [median(result.runs.get(comparison.best_peer(case, p) or "")) for p in rivals.values()]
+        + [number(comparison.advantage(case))]
+        for case, result in comparison.cases.items()
+    ]
+    details = [
+        [f"`{case}`", setup, spread(runs, len(result.errors.get(setup, [])))]
+        + [number(result.figures[setup].get(key)) for key in scenario.columns.values()]
+        for case, result in comparison.cases.items()
+        for setup, runs in result.runs.items()
+    ]
+    measured = "; ".join(dict.fromkeys(result.measured for result in comparison.cases.values()))
+    return "\n\n".join(
+        [
+            table([scenario.label, "Landfall", *rivals, "advantage"], verdicts),
+            "<details><summary>Every system's figures</summary>",
+            table(["Case", "Set-up", "Median (range)", *scenario.columns], details),
+            f"Measured at {measured}.",
+            "</details>",
+        ]
+    )
+
+
+def trial_table(scenario: Scenario, trials: dict[str, Trials]) -> str:
+    def cell(runs: list[float] | None) -> str:
+        return "" if runs is None else median(runs) if runs else "none"
+
+    rows = [
+        [setup, f"`{options}`", *(cell(each.get(setup)) for each in trials.values())]
+        for setup, options in scenario.setups.items()
+    ]
+    return table([scenario.label, "Options", *trials], rows)
+
+
+def replace_section(page: Path, name: str, content: str) -> None:
+    """Rewrites what stands between <!-- NAME --> and <!-- /NAME -->."""
+    opening, closing = f"<!-- {name} -->", f"<!-- /{name} -->"
+    rewritten, found = re.subn(
+        f"{opening}.*?{closing}",
+        lambda _: f"{opening}\n{content}\n{closing}",
+        page.read_text(),
+        flags=re.DOTALL,
+    )
+    if not found:
+        raise ValueError(f"{page} has no section marked {opening}")
+    page.write_text(rewritten)
