@@ -43,7 +43,7 @@ class Scenario:
     label: str
     cases: list[str]
     setups: dict[str, str]
-    environments: dict[str, str]
+    defaults: dict[str, str]
     time_limit: int
     alone: list[str] = field(default_factory=list)
     groups: dict[str, str] = field(default_factory=dict)
@@ -67,7 +67,7 @@ class Scenario:
             return [str(PROGRAMS / "landfall"), "bench", *run]
         system = system_of(setup)
         words = shlex.split(
-            f"{self.environments.get(system, '')} {self.setups[setup]} {self.peer_options}"
+            f"{self.defaults[system]} {self.setups[setup]} {self.peer_options}"
         )
         variables = [word for word in words if "=" in word]
         options = [word for word in words if "=" not in word]
@@ -87,6 +87,6 @@ def load(name: str) -> Scenario:
         metric=listing["metric"],
         higher_is_better=listing["higher_is_better"],
         all_cases=list(listing["cases"]),
-        environments=tables["environments"],
+        defaults=tables["defaults"],
         **tables["scenarios"][name],
     )

@@ -36,6 +36,16 @@ void await_ranks(launch::LocalJob& job, Rank ranks, Clock::time_point deadline) 
   }
 }
 
+void run_launcher(const launch::Command& command) {
+  try {
+    launch::run_command(command);
+  } catch (const std::exception& error) {
+    // The message opens with the command, which names every rank.
+    const std::string_view message = error.what();
+    throw std::runtime_error(fmt::format("the launcher{}", message.substr(message.find("` ") + 1)));
+  }
+}
+
 }  // namespace
 
 Figures run_local_job(const System& system, const Scenario& scenario, const Parameters& parameters,
@@ -52,7 +62,7 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
 
   const Clock::time_point began = Clock::now();
   if (system.launcher) {
-    launch::run_command(system.launcher(job, command, time_limit));
+    run_launcher(system.launcher(job, command, time_limit));
   } else {
     for (Rank rank = 0; rank < ranks; ++rank) job.start(rank, command);
     await_ranks(job, scenario.loses_a_rank ? parameters.senders : ranks, began + time_limit);

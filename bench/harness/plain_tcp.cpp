@@ -27,8 +27,11 @@ struct Listener {
 void write_for(Session& session, double seconds) {
   const Listener listener = session.team().broadcast(Listener{});
   asio::io_context context;
-  tcp::socket socket(context);
-  socket.connect({asio::ip::make_address(listener.host.data()), listener.port});
+  const tcp::endpoint endpoint(asio::ip::make_address(listener.host.data()), listener.port);
+  tcp::socket socket(context, endpoint.protocol());
+  // Every user may choose Reno, and it fills a link where a host's default of BBR may not.
+  setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
+  socket.connect(endpoint);
   const std::vector<char> block(block_bytes);
   const std::int64_t until_ns = session.start_together() + to_ns(seconds);
   while (session.now_ns() < until_ns) asio::write(socket, asio::buffer(block));

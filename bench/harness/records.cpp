@@ -13,6 +13,8 @@ namespace {
 /// With fewer, a callback that is a little late would leave a record without its receive.
 constexpr std::size_t fewest_posted = 64;
 constexpr std::int32_t record_priority = 1;
+/// A sender gets up this much early and spins, or its own wake-up would be most of each wait.
+constexpr std::int64_t idle_core_wake_up_ns = 120'000;
 constexpr double warm_up_seconds = 0.05;
 
 /// A whole number of rounds, so that every sender has as many.
@@ -72,11 +74,14 @@ void Records::send_all(std::int64_t start_ns) {
   // This thread stands for a task that has just ended, so the kernel must wake it on time.
   prctl(PR_SET_TIMERSLACK, 1);
   ask_for_short_slices();
+  const std::int64_t lead_ns = session_.parameters().busy ? 0 : idle_core_wake_up_ns;
   const double interval_seconds = 1 / session_.parameters().records_per_second;
   for (std::size_t slot = 0; slot < buffers_.size(); ++slot) {
     const std::size_t record = slot * senders_ + session_.rank() - 1;
     const std::int64_t due_ns = start_ns + to_ns(static_cast<double>(record) * interval_seconds);
-    session_.sleep_until(due_ns);
+    session_.sleep_until(due_ns - lead_ns);
+    while (session_.now_ns() < due_ns) {
+    }
     const auto message = buffers_.stamped({slot, record, due_ns, session_.now_ns()});
     session_.messenger().send(0, tag_of(record), message, record_priority,
                               [this](const Completion& sent) {

@@ -18,7 +18,7 @@ using runtime::Window;
 constexpr std::uint32_t late_receives = 256;
 constexpr double stencil_seconds = 0.12;
 constexpr std::uint64_t first_task_us = 64;
-constexpr std::uint64_t longest_task_us = 65'536;
+constexpr std::uint64_t longest_task_us = 8'192;
 
 unsigned cores_of(const Parameters& p) { return p.cores > 0 ? p.cores : std::max(p.workers, 1U); }
 
