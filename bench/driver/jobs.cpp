@@ -7,6 +7,7 @@
 #include <fmt/format.h>
 
 #include "bench/harness/cores.hpp"
+#include "launch/cores.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -77,7 +78,7 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
 }
 
 Figures run_as_rank(const System& system, const Scenario& scenario, Parameters parameters) {
-  std::vector<unsigned> cores = allowed_cores();
+  std::vector<unsigned> cores = launch::allowed_cores();
   if (system.reserved_cores > 0 && system.reserved_cores < cores.size()) {
     cores.resize(cores.size() - system.reserved_cores);
     confine_this_thread(cores);

@@ -8,16 +8,6 @@
 
 namespace landfall::bench {
 
-std::vector<unsigned> allowed_cores() {
-  cpu_set_t set{};
-  sched_getaffinity(0, sizeof set, &set);
-  std::vector<unsigned> cores;
-  for (unsigned core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &set)) cores.push_back(core);
-  }
-  return cores;
-}
-
 void confine_this_thread(std::span<const unsigned> cores) {
   cpu_set_t set{};
   for (const unsigned core : cores) CPU_SET(core, &set);

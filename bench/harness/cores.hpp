@@ -1,12 +1,9 @@
 #pragma once
 
 #include <span>
-#include <vector>
 
 namespace landfall::bench {
 
-/// The cores that the calling thread may run on.
-std::vector<unsigned> allowed_cores();
 /// Threads that it starts afterwards inherit the limit.
 void confine_this_thread(std::span<const unsigned> cores);
 /// From Linux 6.12, this thread then wins a core from a busy one as soon as it wakes.

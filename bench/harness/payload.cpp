@@ -1,12 +1,8 @@
 #include "bench/harness/payload.hpp"
 
-#include <sys/mman.h>
-
-#include <algorithm>
 #include <atomic>
 #include <cstring>
 #include <stdexcept>
-#include <system_error>
 
 #include <fmt/format.h>
 
@@ -27,20 +23,10 @@ std::uint64_t key_of(Rank sender, std::uint64_t slot) { return std::uint64_t{sen
 }  // namespace
 
 Buffers::Buffers(std::size_t count, std::size_t bytes_each)
-    : count_(count), bytes_each_(bytes_each) {
-  const std::size_t bytes = std::max<std::size_t>(count * bytes_each, 1);
-  void* const memory =
-      mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) {
-    throw std::system_error(errno, std::generic_category(),
-                            fmt::format("mapping {} buffers of {} bytes", count, bytes_each));
-  }
-  memory_ = {static_cast<std::byte*>(memory), bytes};
-  madvise(memory, bytes, MADV_HUGEPAGE);
-  madvise(memory, bytes, MADV_POPULATE_WRITE);
-}
-
-Buffers::~Buffers() { munmap(memory_.data(), memory_.size()); }
+    : count_(count),
+      bytes_each_(bytes_each),
+      pool_(count * bytes_each),
+      memory_(pool_.allocate(count * bytes_each)) {}
 
 void Buffers::fill(Rank sender) const {
   for (std::size_t slot = 0; slot < count_; ++slot) {

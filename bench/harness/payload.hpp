@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "landfall/block_pool.hpp"
 #include "landfall/types.hpp"
 
 namespace landfall::bench {
@@ -20,13 +21,10 @@ struct Stamp {
 class Buffers {
  public:
   Buffers(std::size_t count, std::size_t bytes_each);
-  Buffers(const Buffers&) = delete;
-  Buffers& operator=(const Buffers&) = delete;
-  ~Buffers();
 
   [[nodiscard]] std::size_t size() const { return count_; }
   std::span<std::byte> operator[](std::size_t slot) const {
-    return memory_.subspan(slot * bytes_each_, bytes_each_);
+    return {memory_.data() + slot * bytes_each_, bytes_each_};
   }
 
   /// Gives each buffer the pattern of `sender` and its slot.
@@ -37,7 +35,8 @@ class Buffers {
  private:
   std::size_t count_;
   std::size_t bytes_each_;
-  std::span<std::byte> memory_;
+  BlockPool pool_;
+  Block memory_;
 };
 
 /// Checks every byte, and throws if one is wrong. It then spoils each page, so that a later

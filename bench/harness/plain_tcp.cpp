@@ -38,7 +38,7 @@ void write_for(Session& session, double seconds) {
 }
 
 double read_for(Session& session, double seconds) {
-  const std::string host = session.host();
+  const std::string host = session.messenger().host();
   asio::io_context context;
   tcp::acceptor acceptor(context, {asio::ip::make_address(host), 0});
   Listener listener{.port = acceptor.local_endpoint().port()};

@@ -82,8 +82,7 @@ void Countdown::arrive() {
 void Countdown::wait() const { state_->zero.wait(); }
 
 Session::Session(const System& system, const Parameters& parameters)
-    : system_(system),
-      parameters_(parameters),
+    : parameters_(parameters),
       queue_(make_queue(parameters.workers, parameters.scheduling_class())),
       messenger_(system.join(*queue_)),
       rank_(messenger_->rank()),

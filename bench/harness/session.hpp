@@ -52,7 +52,6 @@ class Session {
   [[nodiscard]] const Parameters& parameters() const { return parameters_; }
   [[nodiscard]] runtime::Messenger& messenger() const { return *messenger_; }
   [[nodiscard]] Rank rank() const { return rank_; }
-  [[nodiscard]] std::string host() const { return system_.host(*messenger_); }
   [[nodiscard]] bool is_idle() const { return rank_ >= parameters_.active_ranks(); }
   /// The ranks that are not idle.
   [[nodiscard]] runtime::Team& team() const { return *team_; }
@@ -87,7 +86,6 @@ class Session {
   void renew_clock();
   void compute();
 
-  const System& system_;
   Parameters parameters_;
   std::atomic<bool> finished_{false};
   std::vector<std::shared_ptr<void>> kept_;

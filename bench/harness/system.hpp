@@ -13,8 +13,6 @@ namespace landfall::bench {
 struct System {
   std::string name;
   runtime::MessengerFactory join;
-  /// The IP address at which other ranks reach a rank that has joined.
-  std::function<std::string(runtime::Messenger&)> host;
   /// The system keeps this many of each rank's cores, the last ones, from the workers.
   unsigned reserved_cores = 0;
   /// For a system with its own launcher: the one command that starts `program` as every rank.
@@ -22,8 +20,5 @@ struct System {
                                 std::chrono::seconds time_limit)>
       launcher{};
 };
-
-/// Landfall, with its defaults and whatever the environment sets.
-System landfall_system();
 
 }  // namespace landfall::bench

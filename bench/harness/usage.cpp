@@ -8,6 +8,7 @@
 #include <string>
 
 #include "bench/harness/payload.hpp"
+#include "runtime/run/scheduler.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -32,9 +33,7 @@ double status_mib(const std::string& field) {
 }  // namespace
 
 double cpu_seconds(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) / 1e9;
+  return std::chrono::duration<double>(runtime::cpu_time(clock)).count();
 }
 
 Usage Usage::so_far() {
@@ -52,14 +51,5 @@ double resident_mib() { return status_mib("VmRSS:"); }
 double peak_resident_mib() { return status_mib("VmHWM:"); }
 
 void reset_peak_resident() { std::ofstream("/proc/self/clear_refs") << "5"; }
-
-std::uint32_t open_sockets() {
-  std::uint32_t sockets = 0;
-  for (const fs::directory_entry& descriptor : fs::directory_iterator("/proc/self/fd")) {
-    std::error_code closed_meanwhile;
-    sockets += descriptor.is_socket(closed_meanwhile) ? 1 : 0;
-  }
-  return sockets;
-}
 
 }  // namespace landfall::bench

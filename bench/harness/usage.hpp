@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdint>
 #include <ctime>
 
 namespace landfall::bench {
@@ -27,7 +26,5 @@ double resident_mib();
 /// The most since the last `reset_peak_resident`.
 double peak_resident_mib();
 void reset_peak_resident();
-
-std::uint32_t open_sockets();
 
 }  // namespace landfall::bench

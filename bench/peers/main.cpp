@@ -5,10 +5,10 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/driver/command.hpp"
-#include "bench/harness/cores.hpp"
 #include "bench/peers/congestion.hpp"
 #include "bench/peers/mpi.hpp"
 #include "bench/peers/peer_messenger.hpp"
+#include "launch/cores.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -44,14 +44,12 @@ void add_options(CLI::App& app, Setup& setup) {
 System peer_system(const std::string& name, const Setup& setup) {
   use_congestion_control(setup.congestion);
   const auto join = name == "mpi" ? join_mpi : name == "ucx" ? join_ucx : join_zeromq;
-  System system{
-      .name = name,
-      .join =
-          [join, &setup](ReadyQueue& queue) {
-            return std::make_unique<PeerMessenger>(join(setup), setup, queue);
-          },
-      .host = [](runtime::Messenger& joined) { return static_cast<PeerMessenger&>(joined).host(); },
-      .reserved_cores = setup.reserve};
+  System system{.name = name,
+                .join =
+                    [join, &setup](ReadyQueue& queue) {
+                      return std::make_unique<PeerMessenger>(join(setup), setup, queue);
+                    },
+                .reserved_cores = setup.reserve};
   if (name == "mpi") system.launcher = mpirun;
   return system;
 }
@@ -59,7 +57,7 @@ System peer_system(const std::string& name, const Setup& setup) {
 int run(int argc, char** argv) {
   CLI::App app("Runs a scenario of `landfall bench` on Open MPI, UCX or ZeroMQ", "landfall-peer");
   std::string name;
-  Setup setup{.cores = allowed_cores()};
+  Setup setup{.cores = launch::allowed_cores()};
   app.add_option("--system", name)->required()->check(CLI::IsMember({"mpi", "ucx", "zeromq"}));
   add_options(app, setup);
   define_command(app, [&] { return peer_system(name, setup); });

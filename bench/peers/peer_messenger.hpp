@@ -28,7 +28,7 @@ class PeerMessenger final : public runtime::Messenger {
 
   [[nodiscard]] Rank rank() const override { return endpoint_.rank; }
   [[nodiscard]] Rank size() const override { return endpoint_.size; }
-  [[nodiscard]] const std::string& host() const { return endpoint_.host; }
+  [[nodiscard]] std::string host() override { return endpoint_.host; }
 
   void send(Rank destination, Tag tag, ConstBuffer block, std::int32_t priority,
             Callback callback) override;

@@ -7,12 +7,9 @@
 #include <memory>
 #include <stdexcept>
 
-#include "bench/harness/system.hpp"
 #include "runtime/messaging/team.hpp"
 
 namespace landfall::bench {
-
-std::string Roster::host() { return landfall_system().host(messenger_); }
 
 std::vector<std::string> Roster::exchange(const std::string& mine) {
   struct Entry {

@@ -14,7 +14,7 @@ class Roster {
  public:
   [[nodiscard]] Rank rank() const { return messenger_.rank(); }
   [[nodiscard]] Rank size() const { return messenger_.size(); }
-  [[nodiscard]] std::string host();
+  [[nodiscard]] std::string host() { return messenger_.host(); }
 
   /// Every rank's bytes, in rank order.
   std::vector<std::string> exchange(const std::string& mine);

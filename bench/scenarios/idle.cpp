@@ -1,5 +1,6 @@
 #include "bench/harness/records.hpp"
 #include "bench/scenarios/scenario.hpp"
+#include "runtime/run/usage.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -16,7 +17,7 @@ Figures measure(Session& session) {
   const double before = cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
   session.sleep_until(from_ns + to_ns(p.seconds));
   const double percent = (cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - before) / p.seconds * 100;
-  const std::uint32_t sockets = open_sockets();
+  const std::uint32_t sockets = runtime::open_sockets();
   const double mib = resident_mib();
 
   // No rank may speak before the slowest has read its clock.

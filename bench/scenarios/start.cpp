@@ -2,6 +2,7 @@
 
 #include "bench/harness/payload.hpp"
 #include "bench/scenarios/scenario.hpp"
+#include "runtime/run/usage.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -45,11 +46,12 @@ Figures measure(Session& session) {
     std::uint32_t sockets;
     double resident_mib;
   };
-  const Footprint most = session.team().reduce(
-      Footprint{open_sockets(), resident_mib()}, [](Footprint& into, const Footprint& other) {
-        into = {std::max(into.sockets, other.sockets),
-                std::max(into.resident_mib, other.resident_mib)};
-      });
+  const Footprint most =
+      session.team().reduce(Footprint{runtime::open_sockets(), resident_mib()},
+                            [](Footprint& into, const Footprint& other) {
+                              into = {std::max(into.sockets, other.sockets),
+                                      std::max(into.resident_mib, other.resident_mib)};
+                            });
   Figures figures{{"max_sockets", most.sockets}, {"max_resident_mib", most.resident_mib}};
   if (session.parameters().depth > 0) figures["call_seconds"] = call_one_rank(session);
   return figures;

@@ -1,0 +1,65 @@
+"""The arithmetic of bench/compare, and how it takes a system that fails."""
+
+import unittest
+
+from comparison import contest, runner
+from comparison.plan import Scenario
+from comparison.results import CaseResult, Comparison
+
+
+def comparison(higher_is_better: bool, **cases: dict[str, list[float]]) -> Comparison:
+    results = {name: CaseResult(runs, {}, {}, "") for name, runs in cases.items()}
+    return Comparison("any", "figure", higher_is_better, results)
+
+
+class VerdictTest(unittest.TestCase):
+    def test_advantage_is_over_the_best_median(self) -> None:
+        runs: dict[str, list[float]] = {
+            "landfall": [4, 40, 2],
+            "mpi-plain": [1, 16, 17],
+            "ucx-spin": [8, 8, 9],
+            "zeromq-sleep": [],
+        }
+        lower, higher = (comparison(side, only=runs).to_json() for side in (False, True))
+        self.assertEqual((lower["best_peer"], lower["advantage"]), ("ucx-spin", 2))
+        self.assertEqual((higher["best_peer"], higher["advantage"]), ("mpi-plain", 0.25))
+
+    def test_the_headline_is_the_worst_case(self) -> None:
+        result = comparison(
+            False, won={"landfall": [1], "ucx-spin": [3]}, lost={"landfall": [2], "ucx-spin": [1]}
+        ).to_json()
+        self.assertEqual((result["case"], result["advantage"]), ("lost", 0.5))
+
+    def test_finalists_are_the_plain_loop_and_the_best_of_each_kind(self) -> None:
+        trials: dict[str, list[float]] = {
+            "mpi-plain": [9],
+            "mpi-probe": [3],
+            "mpi-hangs": [],
+            "ucx-spin": [1],
+            "ucx-sleep": [2],
+            "ucx-sleep-slow": [5],
+        }
+        scenario = Scenario(
+            "any", "figure", False, [], "", [], dict.fromkeys(trials, ""), {}, time_limit=1
+        )
+        scenario.groups = {"sleeping": "*-sleep*"}
+        self.assertEqual(
+            contest.finalists(scenario, trials), ["mpi-plain", "mpi-probe", "ucx-spin", "ucx-sleep"]
+        )
+
+
+class RunnerTest(unittest.TestCase):
+    def test_reads_nested_figures(self) -> None:
+        figures = runner.run(["echo", '{"cases": {"one": {"a": {"b": 2}}}}'], "one", 30)
+        self.assertEqual(figures, {"a.b": 2})
+
+    def test_reports_a_hang(self) -> None:
+        self.assertIn("time limit", runner.run(["sleep", "600"], "one", 0.1)["error"])
+
+    def test_reports_a_crash(self) -> None:
+        figures = runner.run(["sh", "-c", "echo broken >&2; exit 3"], "one", 30)
+        self.assertEqual(figures, {"error": "broken exit code 3"})
+
+
+if __name__ == "__main__":
+    unittest.main()

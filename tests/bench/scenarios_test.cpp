@@ -1,0 +1,84 @@
+#include <absl/strings/str_split.h>
+#include <gmock/gmock.h>
+
+#include "bench/harness/figures.hpp"
+#include "launch/local_job.hpp"
+
+namespace landfall::bench {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+/// Small, short and on loopback: these tests are of the scenarios, not of speed.
+launch::Command bench(const std::string& arguments) {
+  return launch::wrapped(
+      {LANDFALL_COMMAND, "bench", "--json", "--link", "none", "--cores", "0", "--seconds", "0.1",
+       "--baseline-seconds", "0.05", "--tile-bytes", "1m", "--worker-class", "normal"},
+      absl::StrSplit(arguments, ' '));
+}
+
+/// Runs `command` as each of `ranks` ranks, and returns the only case that rank 0 printed.
+Figures only_case(const launch::Command& command, Rank ranks = 1) {
+  launch::LocalJob job({.ranks = ranks, .command = command, .output = launch::Output::captured});
+  EXPECT_EQ(job.supervise(), 0) << job.output(0) << job.errors(0);
+  const Figures result = Figures::parse(job.output(0));
+  EXPECT_EQ(result.at("cases").size(), 1);
+  return result["cases"].front();
+}
+
+struct Smoke {
+  std::string name;
+  std::string arguments;
+  std::string figure;
+
+  friend std::ostream& operator<<(std::ostream& out, const Smoke& smoke) {
+    return out << smoke.name;
+  }
+};
+
+class BenchScenario : public testing::TestWithParam<Smoke> {};
+
+TEST_P(BenchScenario, GivesItsFigure) {
+  const Figures figures = only_case(bench(GetParam().arguments));
+  EXPECT_GT(figures.at(Figures::json_pointer(GetParam().figure)), 0) << figures;
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Small, BenchScenario,
+    testing::Values(
+        Smoke{"fine", "fine --senders 1 --workers 1 --work-us 500", "/efficiency"},
+        Smoke{"tiles", "tiles --senders 2 --depth 500 --busy yes --workers 1", "/fairness/jain"},
+        Smoke{"notice", "notice --depth 0 --ranks 4 --tags one", "/record_us/p99"},
+        Smoke{"rate", "rate --depth 100 --workers 2", "/messages_per_s"},
+        Smoke{"bulk", "bulk --bytes 1m --depth 2", "/cpu_s_per_gb"},
+        Smoke{"early", "early --depth 300 --bytes 100k --reverse yes", "/receiving_seconds"},
+        Smoke{"idle", "idle --senders 2 --depth 100", "/resident_mib"},
+        Smoke{"start", "start --senders 11 --depth 1", "/call_seconds"},
+        Smoke{"failure", "failure --senders 3 --depth 0 --records-per-second 100",
+              "/slowest_error_seconds"},
+        Smoke{"pingpong", "pingpong --workers 0", "/half_trip_us/p50"}),
+    testing::PrintToStringParamName());
+
+TEST(BenchCommand, RunsAsOneRankOfAJobWithItsBaselines) {
+  const Figures figures = only_case(bench("tiles --depth 500 --baseline-seconds 0.5"), 3);
+  EXPECT_TRUE(figures.contains("fairness")) << "both other ranks should send";
+  EXPECT_GT(figures.at("goodput_gbit_s"), 0);
+  EXPECT_GT(figures.at("idle_link_us").at("p50"), 0);
+  EXPECT_TRUE(figures.at("plain_tcp_gbit_s").is_number());
+  EXPECT_EQ(figures.at("clock_error_us"), 0);
+}
+
+TEST(BenchCommand, NamesWhatIsWrong) {
+  const auto fails_with = [](const std::string& arguments, const std::string& words) {
+    EXPECT_THAT([&] { launch::run_command(bench(arguments)); },
+                ThrowsMessage<std::exception>(HasSubstr(words)));
+  };
+  fails_with("tiles --case nine", "tiles has no case 'nine'");
+  fails_with("rate --bytes 3", "not in range");
+  fails_with("graph --senders 1 --graph none", "no benchmark graph is named none");
+  fails_with("notice --seconds 30 --time-limit 1 --depth 0 --records-per-second 10", "past its time limit");
+}
+
+}  // namespace
+}  // namespace landfall::bench
