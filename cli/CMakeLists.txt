@@ -9,6 +9,7 @@ set_source_files_properties(main.cpp PROPERTIES
 target_include_directories(landfall_cli PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(landfall_cli PRIVATE
   landfall
+  landfall_bench
   landfall_chaos
   landfall_launch
   landfall_runtime

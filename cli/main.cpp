@@ -14,6 +14,7 @@ int dispatch(int argc, char** argv) {
   app.set_version_flag("--version", "landfall " LANDFALL_RELEASE);
   app.require_subcommand(1);
   add_run_command(app, std::span(argv, argc));
+  add_bench_command(app);
   add_status_command(app);
   add_generate_command(app);
   add_prepare_command(app);

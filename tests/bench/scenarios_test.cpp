@@ -77,7 +77,8 @@ TEST(BenchCommand, NamesWhatIsWrong) {
   fails_with("tiles --case nine", "tiles has no case 'nine'");
   fails_with("rate --bytes 3", "not in range");
   fails_with("graph --senders 1 --graph none", "no benchmark graph is named none");
-  fails_with("notice --seconds 30 --time-limit 1 --depth 0 --records-per-second 10", "past its time limit");
+  fails_with("notice --seconds 30 --time-limit 1 --depth 0 --records-per-second 10",
+             "past its time limit");
 }
 
 }  // namespace
