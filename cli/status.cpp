@@ -6,6 +6,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/status/render.hpp"
+#include "launch/local_job.hpp"
 
 namespace landfall::cli {
 namespace {
@@ -25,6 +26,7 @@ void show_status(const Request& request) {
     job.job_dir = request.job_dir;
     job.hosts_file.clear();
   }
+  if (job.hosts_file.empty() && !job.job_dir.empty()) launch::move_to_network_of(job.job_dir);
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
       std::chrono::duration<double>(request.timeout_s));
   const status::Picture picture(ask_status(job, timeout));

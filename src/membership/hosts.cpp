@@ -48,13 +48,20 @@ std::string plain_text(std::string_view bytes) {
   return text;
 }
 
+/// A spreadsheet's #N/A or #REF! is a value that has gone wrong, and must not pass for a comment.
+bool starts_comment(std::string_view text) {
+  constexpr std::array errors{"#n/a", "#ref!", "#value!", "#div/0!", "#name?", "#num!"};
+  return text.starts_with('#') &&
+         std::ranges::none_of(errors, [&](const char* error) { return text.starts_with(error); });
+}
+
 /// Splits outside brackets and double quotes, and drops the comment.
 Cells split_cells(std::string_view line, std::string_view separators) {
   Cells cells;
   char closer = 0;
   std::size_t start = 0;
   for (std::size_t i = 0; i <= line.size(); ++i) {
-    const bool is_end = i == line.size() || (closer == 0 && line[i] == '#');
+    const bool is_end = i == line.size() || (closer == 0 && starts_comment(line.substr(i)));
     if (is_end || (closer == 0 && separators.find(line[i]) != std::string_view::npos)) {
       cells.push_back(trim(line.substr(start, i - start), " \t\"'"));
       start = i + 1;
@@ -155,6 +162,7 @@ void split_off_port(Row& row) {
 void check_host(const std::string& host) {
   const auto holds_only = [&](std::string_view allowed) { return trim(host, allowed).empty(); };
   if (parse_address(host)) return;
+  if (column_named(host) == Column::host) refuse("{} is a column's name, not a host", quote(host));
   if (holds_only("0123456789.") || !holds_only("abcdefghijklmnopqrstuvwxyz0123456789.-_") ||
       host.front() == '-') {
     refuse("{} is not a host name or an address", quote(host));

@@ -16,6 +16,12 @@ bool is_connected(const os::Descriptor& socket) {
   return getpeername(socket.get(), reinterpret_cast<sockaddr*>(&address), &length) == 0;
 }
 
+/// For the side that reads last: nothing is in flight, and neither port is left in TIME_WAIT.
+void reset_on_close(const os::Descriptor& socket) {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
 }  // namespace
 
 Line::Line(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake)
@@ -37,6 +43,7 @@ bool Line::transfer() {
   if (moved > 0) {
     const auto bytes = static_cast<std::size_t>(moved);
     output.empty() ? handshake_.read(bytes) : handshake_.wrote(bytes);
+    if (output.empty() && handshake_.finished()) reset_on_close(socket_);
     return true;
   }
   error_ = moved == 0 ? ECONNRESET : errno;

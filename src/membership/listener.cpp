@@ -5,9 +5,14 @@
 #include <limits>
 
 #include "membership/failure.hpp"
+#include "membership/secret.hpp"
 #include "os/socket.hpp"
 
 namespace landfall::membership {
+
+// Below the ephemeral range, and below the ports that hosts files use by default.
+constexpr std::uint16_t first_spare_port = 16'384;
+constexpr std::uint16_t last_spare_port = 24'599;
 
 Address wildcard_address(bool with_ipv6) {
   return with_ipv6 ? Address{} : Address{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 0, 0, 0, 0};
@@ -36,12 +41,18 @@ os::Descriptor try_listen(const wire::Endpoint& endpoint) {
 
 os::Descriptor listen_in_range(const Address& address, std::uint16_t first, std::uint16_t last,
                                std::uint32_t offset) {
+  if (first == 0) {
+    if (auto socket = try_listen({address, 0})) return socket;
+    // After a burst of connections, closed ones can hold every ephemeral port for a minute.
+    first = first_spare_port;
+    last = last_spare_port;
+    offset = random_value<std::uint16_t>();
+  }
   const std::uint32_t count = last - first + 1;
   for (std::uint32_t i = 0; i < count; ++i) {
     const auto port = static_cast<std::uint16_t>(first + (offset + i) % count);
     if (auto socket = try_listen({address, port})) return socket;
   }
-  if (first == 0) give_up("no port is free: widen net.ipv4.ip_local_port_range");
   give_up("every port from {} to {} is in use: widen LANDFALL_PORTS to one for each rank of a host",
           first, last);
 }

@@ -51,6 +51,8 @@ TEST(ParseHosts, RefusesAMistakeWithItsLine) {
       {"n2:", "lacks the port"},
       {"n2:7000 7001", "given twice"},
       {"n2 7.000", "not a port"},
+      {"n2,#N/A", "#n/a"},
+      {";||host", "a column's name"},
       {"n2 slots=0", "number of slots"},
       {"n2 slots=", "slots="},
       {"n2:65535 slots=2", "past 65535"},

@@ -3,8 +3,10 @@
 #include <sys/socket.h>
 
 #include <barrier>
+#include <fstream>
 #include <thread>
 
+#include "launch/command.hpp"
 #include "membership/directory.hpp"
 #include "membership/listener.hpp"
 #include "membership/switchboard.hpp"
@@ -96,6 +98,22 @@ TEST(JobFolder, KeepsToTheRangeOfPortsAndSaysWhenItIsFull) {
   const auto members = expect_one_job(joinings);
   EXPECT_EQ(members.front().roster.back().endpoint.port, 7002);
   EXPECT_THAT([&] { join(in_range({})); }, FailsSaying("7000 to 7002", "LANDFALL_PORTS"));
+}
+
+TEST(Join, LeavesNoPortInTimeWait) {
+  if (!isolate()) return;
+  join_by_folder(JobFiles(), 17);
+  const std::string lingering = launch::run_command({"ss", "-Htn", "state", "time-wait"});
+  // Only a call that is abandoned halfway leaves one.
+  EXPECT_LT(std::ranges::count(lingering, '\n'), 17) << lingering;
+}
+
+TEST(Join, ListensElsewhereWhenEveryEphemeralPortIsTaken) {
+  if (!isolate()) return;
+  std::ofstream("/proc/sys/net/ipv4/ip_local_port_range") << "40000 40001";
+  const auto first = try_listen({loopback_address, 40000});
+  const auto second = try_listen({loopback_address, 40001});
+  EXPECT_LT(join({}).roster.front().endpoint.port, 32768);
 }
 
 TEST(Join, EveryRankNamesExactlyThoseMissingEvenUnderAMissingParent) {
