@@ -64,10 +64,7 @@ void Offer::accept(MutableBuffer buffer, Callback callback) {
 void Offer::reject() {
   if (!core_ || id_ == OperationId::none) return;
   const auto id = static_cast<std::uint64_t>(std::exchange(id_, OperationId::none));
-  std::exchange(core_, nullptr)
-      ->loop.post([id = static_cast<std::uint64_t>(id_)](protocol::Engine& engine) {
-        engine.standing().reject(id);
-      });
+  core_->loop.post([id](protocol::Engine& engine) { engine.standing().reject(id); });
 }
 
 }  // namespace landfall
