@@ -22,6 +22,8 @@ namespace fs = std::filesystem;
 constexpr std::size_t pipe_bytes = 64 << 10;
 /// A longer line is broken, so that a rank that never ends one cannot fill our memory.
 constexpr std::size_t longest_line_bytes = 1 << 20;
+/// Starting a rank copies the process's table, and 2,000 pipes in it double the time.
+constexpr std::size_t max_pipes_per_table = 512;
 
 os::Descriptor open_pipe(const fs::path& path, int access) {
   return os::Descriptor(checked(::open(path.c_str(), access | O_NONBLOCK | O_CLOEXEC),
@@ -127,7 +129,7 @@ void relay(std::span<const LabelledPipe> pipes, const fs::path& stop_path, bool 
 std::size_t pipes_per_table() {
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
-  return std::max<std::size_t>(limit.rlim_cur / 2, 1);
+  return std::clamp<std::size_t>(limit.rlim_cur / 2, 1, max_pipes_per_table);
 }
 
 }  // namespace

@@ -50,7 +50,8 @@ class Supervisor {
       if (const auto exit = ranks_.process(rank).wait_for(0ms)) ended.emplace_back(rank, *exit);
     }
     // Of ranks found dead together, one that a signal ended is the likelier cause.
-    std::ranges::stable_partition(ended, [](const auto& end) { return end.second.signal != 0; });
+    std::stable_partition(ended.begin(), ended.end(),
+                          [](const auto& end) { return end.second.signal != 0; });
     for (const auto& [rank, exit] : ended) handle_exit(rank, exit);
   }
 

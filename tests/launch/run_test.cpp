@@ -83,6 +83,13 @@ TEST_F(RunCommand, KeepsExitCodesWhenItsParentIgnoresSigchld) {
   EXPECT_EQ(run(ranks_of(2, "exit 5"), R"(set -- env --ignore-signal=CHLD "$@")"), 5);
 }
 
+TEST_F(RunCommand, FailsIfOutputIsLost) {
+  for (const char* prelude : {"exec >/dev/full", "exec >&-"}) {
+    EXPECT_EQ(run(ranks_of(1, "echo result"), prelude), 1);
+    EXPECT_THAT(errors(), HasSubstr("not all of the output could be written"));
+  }
+}
+
 TEST_F(RunCommand, PassesOnSignals) {
   start(ranks_of(2, R"(trap 'echo usr1' USR1; trap 'echo int; exit 9' INT
                        echo up; while :; do sleep 0.05; done)"));
