@@ -48,7 +48,9 @@ class Engine {
   std::span<const std::byte> claim_express_lane(Operation& send, std::span<std::byte> space);
 
   // Inputs from the network.
-  void handle_listener() { dialler_.handle_listener(); }
+  void handle_listener() {
+    if (!closed_) dialler_.handle_listener();
+  }
   void handle_socket(Token token, bool readable);
 
   // Inputs from Bulk.

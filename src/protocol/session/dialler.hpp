@@ -23,6 +23,8 @@ class Dialler {
   /// Whether a control dial to `peer` has sent its greeting, and may be accepted at any moment.
   [[nodiscard]] bool has_greeted(const Peer& peer) const;
 
+  void hang_up_on_everyone() { handshakes_.clear(); }
+
   void handle_listener();
   void handle_socket(Token token, bool readable);
   /// Starts the dials that are due, and ends the handshakes that are overdue.

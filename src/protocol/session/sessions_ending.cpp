@@ -166,6 +166,7 @@ bool Sessions::finish_closing() {
     if (peer.is_live()) end(peer, PeerState::left, end_cause_, false);
     disconnect(peer);
   }
+  engine_.dialler().hang_up_on_everyone();
   return true;
 }
 
