@@ -10,6 +10,7 @@ namespace {
 /// Whether some member closed, was replaced or was apart from another while `part` was pending.
 bool group_was_broken(const Inquiry& inquiry, Posted part, Micros began_us) {
   const Micros until_us = part->ready_us + second;
+  if (inquiry.timeline.successor_started_us(*part.life) <= until_us) return true;
   return std::ranges::any_of(inquiry.history.lives, [&](const Life& life) {
     const Micros gone_us =
         std::min({life.time_of(Happening::closing), inquiry.timeline.killed_us(life),

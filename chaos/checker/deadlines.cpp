@@ -17,6 +17,7 @@ class DeadlineCheck {
     for (Rank peer = 0; peer <= inquiry.history.lives.back().rank; ++peer) {
       outages_.push_back(inquiry.timeline.outages(life, peer));
       disturbances_.push_back(inquiry.timeline.disturbances(life, peer));
+      not_awaiting_.push_back(pauses_and_absences(peer));
     }
   }
 
@@ -35,6 +36,19 @@ class DeadlineCheck {
   }
 
  private:
+  /// A receive from several sources does not wait for one that has left.
+  [[nodiscard]] std::vector<Span> pauses_and_absences(Rank peer) const {
+    std::vector<Span> spans = pauses_;
+    bool absent = false;
+    for (const Note& note : life_.notes) {
+      if (note.peer != peer) continue;
+      if (absent) spans.back().end_us = note.at_us;
+      absent = note.kind == Happening::left;
+      if (absent) spans.push_back({note.at_us, never});
+    }
+    return joined(spans);
+  }
+
   [[nodiscard]] std::vector<Rank> peers_of(Posted posted) const {
     std::vector<Rank> peers = ranks_in(posted->peers);
     std::erase_if(peers, [&](Rank peer) { return peer >= outages_.size(); });
@@ -45,13 +59,14 @@ class DeadlineCheck {
     Micros waited_us = 0;
     Rank awaited = 0;
     for (const Rank peer : peers_of(posted)) {
+      const bool has_other_sources = (posted->style & standing) != 0;
       for (const Outage& outage : outages_[peer]) {
-        const bool has_other_sources = (posted->style & standing) != 0;
         if (posted->posted_us >= outage.replaced_us || (outage.clean && has_other_sources))
           continue;
         // A readmit that is pending when the replacement comes goes on to meet it.
         const Micros over_us = posted->kind == Call::readmit ? outage.replaced_us : never;
-        const Micros wait_us = time_outside(pauses_, std::max(posted->posted_us, outage.start_us),
+        const Micros wait_us = time_outside(has_other_sources ? not_awaiting_[peer] : pauses_,
+                                            std::max(posted->posted_us, outage.start_us),
                                             std::min({end_us, outage.end_us, over_us}));
         if (wait_us > waited_us) std::tie(waited_us, awaited) = std::pair(wait_us, peer);
       }
@@ -87,8 +102,9 @@ class DeadlineCheck {
   Inquiry& inquiry_;
   const Life& life_;
   std::vector<Span> pauses_;
-  std::vector<std::vector<Outage>> outages_;  // These two are indexed by peer.
+  std::vector<std::vector<Outage>> outages_;  // These three are indexed by peer.
   std::vector<std::vector<Span>> disturbances_;
+  std::vector<std::vector<Span>> not_awaiting_;
 };
 
 }  // namespace

@@ -70,8 +70,10 @@ class DeliveryCheck {
     }
     if (outlived_its_session(send, receive))
       report("fresh_session", "it arrived in a later session");
-    if (accepted_from_old_process(receive, *send.life) ||
-        (send->ok() && accepted_from_old_process(send, *receive.life))) {
+    // A send may report late, behind an earlier one. What counts is when the message was taken.
+    if (receive->ready_us > fence_us(*receive.life, *send.life) ||
+        (send->ok() &&
+         receive->ready_us > fence_us(*send.life, *receive.life) + inquiry_.clock_error_us)) {
       report("old_incarnation", "one end had been replaced, and the other knew or had to know");
     }
   }
@@ -92,17 +94,16 @@ class DeliveryCheck {
     return false;
   }
 
-  /// Whether `success` came after its process had heard of a newer process than `other`, or after
-  /// a newer one had joined while nothing kept it from hearing.
-  [[nodiscard]] bool accepted_from_old_process(Posted success, const Life& other) {
-    const Life& life = *success.life;
-    if (life.rank == other.rank) return &life != &other;
+  /// When `life` heard of a newer process than `other`, or when one joined while nothing kept
+  /// `life` from hearing.
+  [[nodiscard]] Micros fence_us(const Life& life, const Life& other) {
+    if (life.rank == other.rank) return &life == &other ? never : 0;
     const auto [known, is_new] = fences_.try_emplace({&life, &other});
-    if (is_new) known->second = fence_between(life, other);
-    return success->ready_us > known->second;
+    if (is_new) known->second = find_fence_us(life, other);
+    return known->second;
   }
 
-  [[nodiscard]] Micros fence_between(const Life& life, const Life& other) const {
+  [[nodiscard]] Micros find_fence_us(const Life& life, const Life& other) const {
     const Timeline& timeline = inquiry_.timeline;
     const Micros fenced_us = timeline.fenced_us(other);
     const Note* joined = other.first(Happening::joined);
@@ -114,13 +115,13 @@ class DeliveryCheck {
         !overlaps(timeline.pauses(life), started_us, fenced_us) &&
         !overlaps(timeline.pauses(*timeline.successor(other)), started_us, fenced_us) &&
         !overlaps(timeline.link_troubles(life.rank, other.rank), started_us, fenced_us);
-    Micros fence_us = reachable ? fenced_us + inquiry_.clock_error_us : never;
+    Micros known_us = reachable ? fenced_us + inquiry_.clock_error_us : never;
     for (const Note& note : life.notes) {
       if (note.peer == other.rank && note.generation > joined->generation) {
-        fence_us = std::min(fence_us, note.at_us);
+        known_us = std::min(known_us, note.at_us);
       }
     }
-    return fence_us;
+    return known_us;
   }
 
   Inquiry& inquiry_;

@@ -167,6 +167,18 @@ TEST_F(Checker, OldProcessIsHeardAfterItsReplacementJoined) {
   breaks("old_incarnation");
 }
 
+TEST_F(Checker, OldProcessConfirmsAfterItsReplacementJoined) {
+  fault(Kind::stop, 1, 10, 12);
+  start(1, 11);
+  note(1, Happening::replaced, 1, 13);
+  close(1, 14);
+  const auto [send, receive] = transfer(0, 1, 9, 9.9);
+  send.ready_us = at(12.6);
+  passes();
+  receive.ready_us = at(12.5);
+  breaks("old_incarnation");
+}
+
 TEST_F(Checker, OldProcessIsNeverTold) {
   fault(Kind::stop, 1, 10, 12);
   start(1, 11);
@@ -194,6 +206,17 @@ TEST_F(Checker, OperationSitsOutALongOneWayCut) {
   fault(Kind::mute, 1, 10, 22);
   transfer(0, 1, 11, 22.5);
   breaks("error_deadline");
+}
+
+TEST_F(Checker, ReceiveFromASetWaitsOutACutOnlyIfThatSourceHasLeft) {
+  fault(Kind::cut, 1, 10, 22, only(0));
+  Operation& receive = transfer(2, 0, 1, 30).receive;
+  receive.peers |= only(1);
+  receive.style = standing;
+  EXPECT_THAT(broken_rules(), testing::Contains("error_deadline"));
+  close(1, 5);
+  note(0, Happening::left, 1, 5.1);
+  EXPECT_THAT(broken_rules(), testing::Not(testing::Contains("error_deadline")));
 }
 
 TEST_F(Checker, OperationForALostPeerLingers) {
