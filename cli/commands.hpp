@@ -17,6 +17,7 @@ void add_bench_command(CLI::App& app);
 void add_status_command(CLI::App& app);
 void add_generate_command(CLI::App& app);
 void add_prepare_command(CLI::App& app);
+void add_replay_command(CLI::App& app);
 void add_chaos_command(CLI::App& app);
 
 }  // namespace landfall::cli

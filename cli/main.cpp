@@ -29,6 +29,7 @@ int dispatch(int argc, char** argv) {
   add_status_command(app);
   add_generate_command(app);
   add_prepare_command(app);
+  add_replay_command(app);
   add_chaos_command(app);
 
   try {

@@ -33,6 +33,7 @@ class Messenger {
   // The rest is optional: a system that detects no failures leaves it out.
 
   /// Runs `handler` on the ready queue when any rank is lost or aborts, perhaps more than once.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override keeps the handler
   virtual void on_failure(std::function<void(const Error&)> /*handler*/) {}
   /// Gives up and tells the other ranks why. Afterwards no buffer is touched and no callback is
   /// queued. A system that cannot promise that ends the process, as MPI_Abort does.

@@ -102,7 +102,7 @@ class Replay {
   /// Stops the tasks and the transfers, so that the runner can go. Returns the first failure.
   Exception give_up(const Error& error) {
     failure_->raise(error);
-    const Exception first = failure_->exception();
+    Exception first = failure_->exception();
     messenger_.abort(first.what());
     scheduler_.wait_until_idle();
     return first;

@@ -47,6 +47,7 @@ TEST(GraphFile, FilesAsPeopleSaveThemReadLikeCleanOnes) {
   const std::string tabs =
       "task\trank\twork_us\tbytes\tinputs\r\n0\t0\t500\t4096\t\r\n1\t1\t90000\t268435456\t\r\n"
       "2\t0\t50000\t0\t0 1\r\n";
+  // NOLINTBEGIN(bugprone-suspicious-missing-comma): long files take several lines
   const std::vector<std::string> files{
       tabs,
       utf16(tabs, false),
@@ -60,6 +61,7 @@ TEST(GraphFile, FilesAsPeopleSaveThemReadLikeCleanOnes) {
       "1,1,9E+04,2.68435456E+08,\n\n2.0,0,50000.00,0,\" 0  1 \"\n",
       ",inputs,note,bytes,work_us,rank,task\n0,,\"two\nlines, \"\"quoted\"\"\",4096,500,0,0\n"
       "1,,caf\xE9,268435456,90000,1,1\n2,0 1,,0,50000,0,2\n"};
+  // NOLINTEND(bugprone-suspicious-missing-comma)
   for (const std::string& file : files) EXPECT_EQ(parse_graph(file), clean()) << file;
 }
 
