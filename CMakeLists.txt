@@ -33,6 +33,7 @@ if(LANDFALL_BUILD_TOOLS)
   add_subdirectory(chaos)
   add_subdirectory(cli)
   add_subdirectory(bench/layers)
+  add_subdirectory(examples)
 endif()
 
 if(LANDFALL_BUILD_TESTS)

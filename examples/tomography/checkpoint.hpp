@@ -1,0 +1,28 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string_view>
+
+#include "survey.hpp"
+
+namespace tomography {
+
+/// All that conjugate gradients carry from one iteration to the next. Every rank holds the same.
+struct State {
+  std::uint64_t iteration = 0;
+  std::array<double, cells> slowness_change{};  ///< From the starting model, in s/km.
+  std::array<double, cells> residual{};
+  std::array<double, cells> direction{};
+};
+
+/// After a crash or a power cut at any moment, `path` has either its old contents or the new.
+void write_safely(const std::filesystem::path& path, std::string_view contents);
+
+void save_checkpoint(const std::filesystem::path& path, const State& state);
+/// Empty if there is no such file. Throws if it is damaged.
+std::optional<State> load_checkpoint(const std::filesystem::path& path);
+
+}  // namespace tomography
