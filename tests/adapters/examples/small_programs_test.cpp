@@ -1,0 +1,73 @@
+#include <fmt/format.h>
+
+#include "programs.hpp"
+
+namespace landfall::test {
+namespace {
+
+using testing::HasSubstr;
+
+TEST(Hello, GreetsTheNextRank) {
+  const std::string output = run_job({"-n", "3"}, {program("hello")});
+  EXPECT_THAT(output, HasSubstr("[0] hello from rank 2\n"));
+  EXPECT_THAT(output, HasSubstr("[1] hello from rank 0\n"));
+  EXPECT_THAT(output, HasSubstr("[2] hello from rank 1\n"));
+}
+
+TEST(Hello, RunsAlone) {
+  EXPECT_EQ(launch::run_command({program("hello")}), "hello from rank 0\n");
+}
+
+/// The sum of `blocks` runs of 512 numbers, of which run i starts at `first` + i.
+constexpr long sum_of(long blocks, long first) {
+  return blocks * (512 * first + 512 * 511 / 2) + 512 * blocks * (blocks - 1) / 2;
+}
+
+class AdapterExample : public WithFolder, public testing::WithParamInterface<const char*> {};
+
+TEST_P(AdapterExample, SumsThePreviousRanksBlocks) {
+  SKIP_UNLESS_BUILT(GetParam());
+  const std::string output =
+      run_job({"-n", "3"}, {"env", "STARPU_HOME=" + folder.string(), "STARPU_WORKERS_NOBIND=1",
+                            "STARPU_NCPU=2", "OMP_NUM_THREADS=2", program(GetParam())});
+  for (int rank = 0; rank < 3; ++rank) {
+    EXPECT_THAT(output, HasSubstr(fmt::format("[{}] sum {}\n", rank, sum_of(100, 0))));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Runtimes, AdapterExample,
+                         testing::Values("onetbb_example", "openmp_example", "starpu_example"),
+                         [](const auto& info) { return info.param; });
+
+void expect_sums_of_three_ranks(const std::string& output) {
+  for (int rank = 0; rank < 3; ++rank) {
+    EXPECT_THAT(output,
+                HasSubstr(fmt::format("rank {} sum {}\n", rank, sum_of(1000, (rank + 2) % 3))));
+  }
+}
+
+/// Open MPI does not free everything at exit, so leaks are not looked for.
+std::string mpirun(const std::string& name) {
+  return launch::run_command({"env", "ASAN_OPTIONS=detect_leaks=0", "LANDFALL_INTERFACE=lo",
+                              "OMPI_MCA_pml=ob1", "OMPI_MCA_btl=self,tcp",
+                              "OMPI_MCA_btl_tcp_if_include=lo", "OMPI_MCA_oob_tcp_if_include=lo",
+                              "mpirun", "--allow-run-as-root", "--oversubscribe", "--bind-to",
+                              "none", "--timeout", "300", "-n", "3", program(name)});
+}
+
+TEST(FromMpi, TheMpiLoopGivesTheExpectedSums) {
+  SKIP_UNLESS_BUILT("from_mpi_before");
+  expect_sums_of_three_ranks(mpirun("from_mpi_before"));
+}
+
+TEST(FromMpi, TheLandfallProgramGivesTheSame) {
+  expect_sums_of_three_ranks(run_job({"-n", "3"}, {program("from_mpi_after")}));
+}
+
+TEST(FromMpi, AProgramStartedByMpirunJoinsThroughItsOwnExchange) {
+  SKIP_UNLESS_BUILT("from_mpi_mixed");
+  expect_sums_of_three_ranks(mpirun("from_mpi_mixed"));
+}
+
+}  // namespace
+}  // namespace landfall::test

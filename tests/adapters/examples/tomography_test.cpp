@@ -1,0 +1,129 @@
+#include <algorithm>
+#include <fstream>
+#include <iterator>
+#include <regex>
+#include <sstream>
+#include <thread>
+#include <vector>
+
+#include "launch/local_job.hpp"
+#include "programs.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class Tomography : public WithFolder {
+ protected:
+  void SetUp() override { SKIP_UNLESS_BUILT("tomography"); }
+
+  [[nodiscard]] launch::Command command(const std::string& name) const {
+    return {program("tomography"), folder / name, "--threads", "2"};
+  }
+
+  std::string invert(const std::string& name, int ranks,
+                     const std::vector<std::string>& kills = {}) {
+    launch::Command options{"-n", std::to_string(ranks)};
+    launch::Command rank_command = command(name);
+    for (const std::string& kill : kills) rank_command.insert(rank_command.end(), {"--kill", kill});
+    if (!kills.empty()) {
+      options.insert(options.end(), {"--restart", "--max-restarts", std::to_string(kills.size())});
+    }
+    return run_job(options, rank_command);
+  }
+
+  /// In km/s, row by row.
+  [[nodiscard]] std::vector<double> velocities(const std::string& name) const {
+    std::ifstream file(folder / name / "velocity.csv");
+    std::vector<double> values;
+    for (double value = 0; file >> value; file.ignore()) values.push_back(value);
+    EXPECT_EQ(values.size(), 72 * 48);
+    return values;
+  }
+};
+
+TEST_F(Tomography, RecoversTheKnownModel) {
+  const std::string output = invert("result", 1);
+  std::smatch error;
+  ASSERT_TRUE(std::regex_search(output, error, std::regex("error (\\S+) m/s, from (\\S+)")));
+  EXPECT_LT(std::stod(error[1]), std::stod(error[2]) / 5);
+
+  const std::vector velocity = velocities("result");
+  EXPECT_NEAR(velocity.at(14 * 72 + 22), 2.24, 0.1) << "the slow lens";
+  EXPECT_NEAR(velocity.at(16 * 72 + 53), 3.57, 0.1) << "the fast body";
+  EXPECT_NEAR(velocity.at(34 * 72 + 36), 3.67, 0.1) << "the dipping layer";
+  EXPECT_NEAR(velocity.at(25 * 72 + 36), 3.02, 0.1) << "the rock between them";
+}
+
+TEST_F(Tomography, AgreesWithItsOneProcessAnswer) {
+  invert("one", 1);
+  invert("five", 5);
+  EXPECT_THAT(velocities("five"), testing::Pointwise(testing::DoubleNear(1e-8), velocities("one")));
+}
+
+struct Kills {
+  const char* name;
+  std::vector<std::string> moments;
+  const char* last_rollback;
+};
+
+void PrintTo(const Kills& kills, std::ostream* stream) { *stream << kills.name; }
+
+class TomographyKills : public Tomography, public testing::WithParamInterface<Kills> {};
+
+TEST_P(TomographyKills, LeaveEveryBitOfTheAnswerAsItWas) {
+  invert("undisturbed", 3);
+  const std::string output = invert("killed", 3, GetParam().moments);
+  EXPECT_THAT(output, HasSubstr("SIGKILL"));
+  EXPECT_THAT(output, testing::ContainsRegex(GetParam().last_rollback));
+  EXPECT_EQ(velocities("killed"), velocities("undisturbed"));
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Moments, TomographyKills,
+    testing::Values(Kills{"BeforeAnyCheckpoint", {"1:0"}, "from iteration 0\n.*from iteration 0\n"},
+                    Kills{"Midway", {"2:50"}, "from iteration 40\n"},
+                    Kills{"RankZeroJustBeforeItSaves", {"0:60"}, "from iteration 40\n"},
+                    Kills{"RankZeroJustBeforeTheResults", {"0:9999"}, "from iteration [1-9]"},
+                    Kills{"AnotherRankAtTheVeryEnd", {"1:9999"}, "converged"},
+                    Kills{"OneRankAndThenItsReplacement", {"1:30", "1:0"}, "from iteration 20\n"},
+                    Kills{"TwoRanksInARow", {"1:30", "0:70"}, "from iteration 60\n"},
+                    Kills{"TwoRanksAtOnce", {"0:50", "2:50"}, "from iteration 40\n"}),
+    testing::PrintToStringParamName());
+
+// From outside, a kill lands anywhere: inside a reduction, or inside the writing of a checkpoint.
+TEST_F(Tomography, SurvivesKillsFromOutside) {
+  invert("undisturbed", 3);
+  launch::LocalJob job(
+      {.ranks = 3, .command = command("killed"), .output = launch::Output::captured});
+  for (const auto& [iteration, victim] : {std::pair(20, 2), {40, 1}, {60, 0}}) {
+    const std::string awaited = "saved iteration " + std::to_string(iteration);
+    const auto deadline = Clock::now() + 120s;
+    while (job.output(0).find(awaited) == std::string::npos) {
+      ASSERT_LT(Clock::now(), deadline) << job.output(0) << job.errors(0);
+      std::this_thread::sleep_for(1ms);
+    }
+    job.restart(victim);
+  }
+  for (Rank rank = 0; rank < job.size(); ++rank) {
+    const std::optional exit = job.wait(rank, 120s);
+    ASSERT_TRUE(exit && exit->ok()) << job.output(rank) << job.errors(rank);
+  }
+  EXPECT_EQ(velocities("killed"), velocities("undisturbed"));
+}
+
+TEST_F(Tomography, ResumesInANewJobAndRefusesADamagedCheckpoint) {
+  launch::Command dying = command("result");
+  dying.insert(dying.end(), {"--kill", "0:30"});
+  EXPECT_ANY_THROW(run_job({"-n", "1"}, dying));
+  EXPECT_THAT(invert("result", 2), HasSubstr("starting from iteration 20\n"));
+
+  std::fstream(folder / "result/checkpoint").seekp(1000) << "damage";
+  EXPECT_THAT([&] { invert("result", 2); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("checkpoint is damaged")));
+}
+
+}  // namespace
+}  // namespace landfall::test

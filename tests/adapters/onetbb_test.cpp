@@ -1,0 +1,157 @@
+#include "landfall/adapters/onetbb.hpp"
+
+#include <oneapi/tbb/global_control.h>
+
+#include <latch>
+
+#include "landfall/adapters/flow_graph.hpp"
+#include "two_ranks.hpp"
+
+namespace landfall::test {
+namespace {
+
+constexpr int threads = 3;
+
+class OneTbb : public TwoRanks {
+ public:
+  static inline tbb::task_arena* arena = nullptr;
+};
+
+void submit(ReadyQueue& queue, Function<void()> function) {
+  queue.push(Batch(Job::from(std::move(function))));
+}
+
+TEST_F(OneTbb, ManyPendingReceivesCompleteAsTasksOfTheArena) {
+  std::latch pending(2 * many);
+  for (Tag tag = 0; tag < many; ++tag) {
+    channel.receive(peer, tag, inbox[tag], [&, tag](const Completion& done) {
+      const bool in_arena = tbb::this_task_arena::current_thread_index() >= 0 &&
+                            tbb::this_task_arena::max_concurrency() == threads;
+      if (done.ok() && in_arena && inbox[tag] == block_for(tag)) ++intact;
+      pending.count_down();
+    });
+  }
+  expect_many_pending();
+  for (Tag tag = many; tag-- > 0;) {
+    outbox[tag] = block_for(tag);
+    channel.send(peer, tag, outbox[tag], [&](const Completion& done) {
+      if (done.ok()) ++intact;
+      pending.count_down();
+    });
+  }
+  pending.wait();
+  EXPECT_EQ(intact, 2 * many);
+}
+
+TEST_F(OneTbb, FlowGraphWaitsForManyPendingReceives) {
+  arena->execute([&] {
+    tbb::flow::graph graph;
+    onetbb::ReceiveNode receive(graph, channel);
+    onetbb::SendNode send(graph, channel);
+    tbb::flow::function_node<Completion> check(
+        graph, tbb::flow::unlimited, [&](const Completion& done) {
+          if (done.ok() && inbox[done.tag] == block_for(done.tag)) ++intact;
+        });
+    make_edge(receive, check);
+
+    for (Tag tag = 0; tag < many; ++tag) receive.try_put({peer, tag, inbox[tag]});
+    expect_many_pending();
+    for (Tag tag = many; tag-- > 0;) send.try_put({peer, tag, outbox[tag] = block_for(tag)});
+    graph.wait_for_all();
+  });
+  EXPECT_EQ(intact, many);
+}
+
+TEST_F(OneTbb, FlowGraphKeepsTheOrderOfOneTag) {
+  constexpr Tag count = 2000;
+  tbb::flow::graph graph;
+  onetbb::ReceiveNode receive(graph, channel);
+  onetbb::SendNode send(graph, channel);
+  for (Tag i = 0; i < count; ++i) {
+    send.try_put({peer, 0, outbox[i] = block_for(i)});
+    receive.try_put({peer, 0, inbox[i]});
+  }
+  graph.wait_for_all();
+  EXPECT_TRUE(inbox == outbox);
+}
+
+TEST_F(OneTbb, FlowGraphPassesOnFailures) {
+  ErrorCode seen = ErrorCode::ok;
+  tbb::flow::graph graph;
+  onetbb::ReceiveNode receive(graph, channel);
+  tbb::flow::function_node<Completion> check(
+      graph, tbb::flow::serial, [&](const Completion& done) { seen = done.error.code; });
+  make_edge(receive, check);
+  receive.try_put({peer, 0, inbox[0]});
+  channel.revoke("no block will come");
+  graph.wait_for_all();
+  EXPECT_EQ(seen, ErrorCode::revoked);
+}
+
+TEST_F(OneTbb, ABlockedCallbackHoldsUpNoOtherOfItsBatch) {
+  std::promise<void> second_ran;
+  std::future_status status{};
+  {
+    onetbb::ArenaQueue queue(*arena);
+    Batch batch(
+        Job::from([&] { status = second_ran.get_future().wait_for(std::chrono::minutes(1)); }));
+    batch.push(Job::from([&] { second_ran.set_value(); }));
+    queue.push(std::move(batch));
+  }
+  EXPECT_EQ(status, std::future_status::ready);
+}
+
+TEST_F(OneTbb, DestructorRunsWhatCallbacksQueueMeanwhile) {
+  for (int round = 0; round < 100; ++round) {
+    int left = 50;
+    std::function<void()> step;
+    {
+      using enum onetbb::Waker;
+      onetbb::ArenaQueue queue(*arena, round % 2 == 0 ? relay_thread : network_thread);
+      step = [&] {
+        if (--left > 0) submit(queue, step);
+      };
+      submit(queue, step);
+    }
+    ASSERT_EQ(left, 0);
+  }
+}
+
+TEST_F(OneTbb, CancellingTheUsersTasksDropsNoCallback) {
+  bool ran = false;
+  arena->execute([&] {
+    tbb::task_group users;
+    users.run_and_wait([&] {
+      users.cancel();
+      onetbb::ArenaQueue queue(*arena);
+      submit(queue, [&] { ran = true; });
+    });
+  });
+  EXPECT_TRUE(ran);
+}
+
+// Last, since it cannot be undone.
+TEST_F(OneTbb, WorkersAreLoweredOnlyWhenAsked) {
+  const auto callback_is_in_background = [&] {
+    return await<bool>([&](auto answer) {
+      submit(node->ready_queue(),
+             [answer = std::move(answer)]() mutable { answer(in_background()); });
+    });
+  };
+  EXPECT_FALSE(callback_is_in_background());
+  const onetbb::LowerWorkers lower(*arena);
+  EXPECT_TRUE(callback_is_in_background());
+  EXPECT_FALSE(arena->execute(in_background));
+}
+
+}  // namespace
+}  // namespace landfall::test
+
+int main(int argc, char** argv) {
+  using namespace landfall::test;
+  const tbb::global_control on_any_machine(tbb::global_control::max_allowed_parallelism, threads);
+  tbb::task_arena arena(threads);
+  OneTbb::arena = &arena;
+  landfall::onetbb::ArenaQueue queue(arena);
+  return TwoRanks::run_all(argc, argv, queue);
+}

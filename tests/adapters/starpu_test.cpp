@@ -1,0 +1,139 @@
+#include "landfall/adapters/starpu.hpp"
+
+#include "two_ranks.hpp"
+
+namespace landfall::test {
+namespace {
+
+class StarPu : public TwoRanks {
+ protected:
+  starpu_data_handle_t vector_of(std::span<std::uint64_t> values) {
+    starpu_vector_data_register(&handles_.emplace_back(), STARPU_MAIN_RAM, address_of(values),
+                                values.size(), sizeof(values[0]));
+    return handles_.back();
+  }
+
+  starpu_data_handle_t matrix_in(Block& block, unsigned stride, unsigned width, unsigned height) {
+    starpu_matrix_data_register(&handles_.emplace_back(), STARPU_MAIN_RAM, address_of(block),
+                                stride, width, height, sizeof(block[0]));
+    return handles_.back();
+  }
+
+  /// Waits for every task and transfer.
+  void unregister_all() {
+    for (starpu_data_handle_t handle : std::exchange(handles_, {})) starpu_data_unregister(handle);
+  }
+
+  static void submit(starpu_data_handle_t handle, starpu_data_access_mode mode,
+                     Function<void()> body) {
+    static starpu_codelet codelet = [] {
+      starpu_codelet runs_job{};
+      runs_job.cpu_funcs[0] = [](void**, void* job) { static_cast<Job*>(job)->run(); };
+      runs_job.nbuffers = STARPU_VARIABLE_NBUFFERS;
+      return runs_job;
+    }();
+    starpu_task* const task = starpu_task_create();
+    task->cl = &codelet;
+    task->cl_arg = Job::from(std::move(body));
+    task->nbuffers = 1;
+    task->handles[0] = handle;
+    task->modes[0] = mode;
+    ASSERT_EQ(starpu_task_submit(task), 0);
+  }
+
+  static std::uintptr_t address_of(std::span<std::uint64_t> values) {
+    return reinterpret_cast<std::uintptr_t>(values.data());
+  }
+
+ private:
+  std::vector<starpu_data_handle_t> handles_;
+};
+
+TEST_F(StarPu, ManyPendingReceivesReleaseTheirTasks) {
+  for (Tag tag = 0; tag < many; ++tag) {
+    starpu_data_handle_t in = vector_of(inbox[tag]);
+    starpu::receive(channel, peer, tag, in);
+    submit(in, STARPU_R, [&, tag] { intact += inbox[tag] == block_for(tag) ? 1 : 0; });
+  }
+  EXPECT_EQ(starpu_task_nsubmitted(), many);
+  expect_many_pending();
+  for (Tag tag = many; tag-- > 0;) {
+    starpu_data_handle_t out = vector_of(outbox[tag]);
+    submit(out, STARPU_W, [&, tag] { outbox[tag] = block_for(tag); });
+    starpu::send(channel, peer, tag, out);
+  }
+  unregister_all();
+  EXPECT_EQ(intact, many);
+}
+
+TEST_F(StarPu, ReusedHandlesCarryEachVersionInTurn) {
+  constexpr Tag versions = 100;
+  starpu_data_handle_t in = vector_of(inbox[0]);
+  starpu_data_handle_t out = vector_of(outbox[0]);
+  for (Tag version = 0; version < versions; ++version) {
+    submit(out, STARPU_W, [&, version] { outbox[0] = block_for(version); });
+    starpu::send(channel, peer, 0, out);
+    starpu::receive(channel, peer, 0, in);
+    submit(in, STARPU_R, [&, version] { intact += inbox[0] == block_for(version) ? 1 : 0; });
+  }
+  unregister_all();
+  EXPECT_EQ(intact, versions);
+}
+
+TEST_F(StarPu, MatricesTravelWithoutTheirPadding) {
+  outbox[0] = block_for(0);
+  starpu::send(channel, peer, 0, matrix_in(outbox[0], 8, 2, 3));
+  starpu::receive(channel, peer, 0, matrix_in(inbox[0], 3, 2, 3));
+  unregister_all();
+  EXPECT_EQ(inbox[0], (Block{0, 1, 0, 8, 9, 0, 16, 17}));
+}
+
+TEST_F(StarPu, AShortMessageFailsBeforeTheWaitingTaskRuns) {
+  Error error;
+  Error seen_by_task;
+  starpu_data_handle_t in = vector_of(inbox[0]);
+  starpu::send(channel, peer, 0, vector_of(std::span(outbox[0]).first(2)));
+  starpu::receive(channel, peer, 0, in, [&](const Completion& done) { error = done.error; });
+  submit(in, STARPU_R, [&] { seen_by_task = error; });
+  unregister_all();
+  EXPECT_EQ(seen_by_task.code, ErrorCode::invalid_argument);
+  EXPECT_THAT(seen_by_task.message, testing::HasSubstr("16 bytes on tag 0 for a handle of 256"));
+}
+
+TEST_F(StarPu, OtherLayoutsAreRefused) {
+  starpu_data_handle_t nothing = nullptr;
+  starpu_void_data_register(&nothing);
+  EXPECT_THROW(starpu::send(channel, peer, 0, nothing), Exception);
+  starpu_data_unregister(nothing);
+}
+
+// Last, since it cannot be undone.
+TEST_F(StarPu, WorkersAreLoweredOnlyWhenAsked) {
+  const auto lowered_workers = [] {
+    std::atomic<unsigned> count = 0;
+    starpu_execute_on_each_worker(
+        [](void* total) { *static_cast<std::atomic<unsigned>*>(total) += in_background() ? 1 : 0; },
+        &count, STARPU_CPU);
+    return count.load();
+  };
+  EXPECT_EQ(lowered_workers(), 0);
+  starpu::lower_workers();
+  EXPECT_EQ(lowered_workers(), starpu_cpu_worker_get_count());
+  EXPECT_FALSE(in_background());
+}
+
+}  // namespace
+}  // namespace landfall::test
+
+int main(int argc, char** argv) {
+  starpu_conf configuration;
+  starpu_conf_init(&configuration);
+  configuration.ncpus = 2;
+  if (starpu_init(&configuration) != 0) return 1;
+  const int result = [&] {
+    landfall::ThreadPool pool(1, landfall::WorkerClass::normal);
+    return landfall::test::TwoRanks::run_all(argc, argv, pool);
+  }();
+  starpu_shutdown();
+  return result;
+}
