@@ -19,3 +19,7 @@ endfunction()
 landfall_adapter(onetbb TBB::tbb)
 landfall_adapter(openmp OpenMP::OpenMP_CXX)
 landfall_adapter(starpu PkgConfig::starpu)
+
+if(LANDFALL_BUILD_TOOLS AND TBB_FOUND AND OpenMP_FOUND AND starpu_FOUND)
+  add_subdirectory(timing)
+endif()

@@ -1,0 +1,34 @@
+// The scenarios of `landfall bench`, with callbacks run by a host runtime through its adapter.
+#include <CLI/CLI.hpp>
+#include <iostream>
+#include <map>
+
+#include "bench/driver/command.hpp"
+#include "hosts.hpp"
+#include "runtime/messaging/landfall_messenger.hpp"
+
+int main(int argc, char** argv) try {
+  using namespace landfall;
+  using enum onetbb::Waker;
+  CLI::App app("Times Landfall under a host runtime.");
+  const auto workers = [&app] {
+    const CLI::Option* const option = app.get_option("--workers");
+    return option->empty() ? 1 : option->as<int>();
+  };
+  const std::map<std::string, runtime::MessengerFactory> hosts{
+      {"pool", [](auto& pool) { return std::make_unique<runtime::LandfallMessenger>(pool); }},
+      {"onetbb", [&](auto&) { return timing::join_on_onetbb(workers(), relay_thread); }},
+      {"onetbb-direct", [&](auto&) { return timing::join_on_onetbb(workers(), network_thread); }},
+      {"openmp", [&](auto&) { return timing::join_on_openmp(workers()); }},
+      {"starpu", [&](auto&) { return timing::join_on_starpu(workers()); }},
+  };
+  std::string host;
+  app.add_option("--host", host, "What runs the callbacks")
+      ->required()
+      ->check(CLI::IsMember(hosts));
+  bench::define_command(app, [&] { return bench::System{.name = host, .join = hosts.at(host)}; });
+  CLI11_PARSE(app, argc, argv);
+} catch (const std::exception& failure) {
+  std::cerr << failure.what() << '\n';
+  return 1;
+}
