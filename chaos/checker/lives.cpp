@@ -7,8 +7,8 @@
 namespace landfall::chaos {
 namespace {
 
-/// Beyond its budgets, a process needs stacks, read buffers and room for its pending operations.
-constexpr std::int64_t memory_allowance_bytes = 32 << 20;
+/// Beyond its budgets, a process needs stacks, tables and read buffers.
+constexpr std::int64_t memory_allowance_bytes = 16 << 20;
 
 void report(Inquiry& inquiry, std::string_view rule, const Life& life, Micros at_us,
             std::string_view account) {

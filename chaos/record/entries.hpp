@@ -113,7 +113,7 @@ struct Note {
 struct Sample {
   Micros at_us = 0;
   std::int64_t memory_bytes = 0;   ///< Resident and anonymous, less the workload's own buffers.
-  std::int64_t allowed_bytes = 0;  ///< All of the node's budgets and limits together.
+  std::int64_t allowed_bytes = 0;  ///< All budgets, and room for the process's own operations.
   std::uint64_t early_peak_bytes = 0;
   std::uint64_t early_budget_bytes = 0;
   std::uint32_t corrupt_frames = 0;

@@ -43,8 +43,7 @@ bool Initiator::can_afford(const Plan& plan, RankSet ranks) const {
   const bool is_heavy = plan.total_bytes() > heavy_plan_bytes;
   const bool is_light = plan.total_bytes() <= 8192 * plan.items.size() && !is_heavy;
   return (ranks & ~peers_.live()) == 0 &&
-         (is_light || (is_heavy ? tile_bytes_ : record_bytes_).left >= 0) &&
-         stage_.transfers.bytes_towards(std::countr_zero(ranks)) < most_bytes_towards_a_peer;
+         (is_light || (is_heavy ? tile_bytes_ : record_bytes_).left >= 0);
 }
 
 void Initiator::start_due_plans() {
@@ -55,10 +54,14 @@ void Initiator::start_due_plans() {
   // Bounded, because with every peer gone most plans are passed over.
   for (int tries = 0; tries < 200 && messages_.left > 0; ++tries) {
     if (stage_.ledger.awaited() > most_awaited_operations) return;
-    Plan plan(next_id_ += Plan::id_step);
     const Rank rank = stage_.node.rank();
+    const Rank peer = draw_peer();
+    if (!has(peers_.live(), peer) ||
+        stage_.transfers.bytes_towards(peer) > most_bytes_towards_a_peer)
+      continue;
+    Plan plan(next_id_ += Plan::id_step);
     const RankSet ranks =
-        plan.is_collective() ? plan.members(rank, stage_.node.size()) : only(draw_peer());
+        plan.is_collective() ? plan.members(rank, stage_.node.size()) : only(peer);
     if (!can_afford(plan, ranks) || (plan.is_collective() && ranks == only(rank))) continue;
     const int copies = std::popcount(ranks);
     (plan.total_bytes() > heavy_plan_bytes ? tile_bytes_ : record_bytes_).left -=

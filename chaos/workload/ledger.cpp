@@ -22,7 +22,7 @@ void Ledger::push(Batch batch) noexcept {
 }
 
 Operation& Ledger::begin(Operation operation) {
-  if (is_awaited(operation)) ++awaited_;
+  if (is_awaited(operation)) most_awaited_ = std::max(most_awaited_, ++awaited_);
   operation.posted_us = now_us();
   return operations_.append(operation);
 }

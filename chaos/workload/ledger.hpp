@@ -31,6 +31,7 @@ class Ledger final : public ReadyQueue {
 
   /// Operations that should complete by themselves, and have not.
   [[nodiscard]] std::uint64_t awaited() const { return awaited_; }
+  [[nodiscard]] std::uint64_t most_awaited() const { return most_awaited_; }
 
  private:
   ReadyQueue& worker_;
@@ -40,6 +41,7 @@ class Ledger final : public ReadyQueue {
   Micros batch_us_ = 0;
   std::uint32_t order_ = 0;
   std::uint64_t awaited_ = 0;
+  std::uint64_t most_awaited_ = 0;
   Micros last_error_shown_us_ = 0;
 };
 

@@ -11,23 +11,25 @@ constexpr std::int64_t kib = 1 << 10;
 constexpr std::int64_t mib = 1 << 20;
 constexpr ChannelId lasting_channels = 3;
 
-Kind draw_kind(Dice& dice) {
-  constexpr std::array<std::pair<Kind, int>, 9> per_thousand{{
-      {Kind::fresh_tags, 200},
-      {Kind::cancelled, 50},
-      {Kind::revoked, 4},
-      {Kind::any_source, 80},
-      {Kind::subscribed, 80},
-      {Kind::offered, 80},
-      {Kind::barrier, 4},
-      {Kind::allreduce, 4},
-      {Kind::multicast, 4},
-  }};
-  std::int64_t roll = dice.between(0, 999);
-  for (const auto& [kind, share] : per_thousand) {
-    if ((roll -= share) < 0) return kind;
+/// One plan in this many has a channel of its own.
+constexpr MessageId channel_step = 64 * Plan::id_step;
+
+bool has_own_channel(MessageId id) { return id % channel_step == 0; }
+
+/// It comes round again after 2^25 plans of one process, or after 64 processes of one rank.
+ChannelId own_channel(MessageId id) {
+  const MessageId rank = (id >> 56) - 1;
+  const MessageId life = id >> 44;
+  return 1U << 31 | rank << 25 | life % 64 << 19 | id / channel_step % (1 << 19);
+}
+
+Kind draw_kind(MessageId id, Dice& dice) {
+  if (has_own_channel(id)) {
+    return dice.pick<Kind>({Kind::revoked, Kind::barrier, Kind::allreduce, Kind::multicast});
   }
-  return Kind::reused_tag;
+  if (dice.one_in(2)) return Kind::reused_tag;
+  if (dice.one_in(3)) return Kind::fresh_tags;
+  return dice.pick<Kind>({Kind::cancelled, Kind::any_source, Kind::subscribed, Kind::offered});
 }
 
 /// Mostly records, with the edges of every threshold and now and then a tile.
@@ -93,15 +95,12 @@ MessageId Plan::first_id(std::uint64_t seed, Rank rank, unsigned life) {
 
 Plan::Plan(MessageId plan_id) : id(plan_id) {
   Dice dice(id);
-  kind = draw_kind(dice);
+  kind = draw_kind(id, dice);
   send_delay_us = draw_delay(dice);
   receive_delay_us = draw_delay(dice);
   sender_revokes = dice.one_in(2);
-  if (kind == Kind::revoked || is_collective()) {
-    // Its own, as long as a process makes fewer than 2^19 plans while 64 lives go by.
-    const MessageId rank = (id >> 56) - 1;
-    const MessageId life = id >> 44;
-    channel = 1U << 31 | (rank << 25 | life % 64 << 19 | id / id_step % (1 << 19));
+  if (has_own_channel(id)) {
+    channel = own_channel(id);
   } else if (needs_notice()) {
     channel = dice.between(0, lasting_channels - 1);
   }
@@ -122,7 +121,7 @@ Plan::Plan(MessageId plan_id) : id(plan_id) {
 
 ErrorCode Plan::tolerated() const {
   if (kind == Kind::cancelled) return ErrorCode::cancelled;
-  return kind == Kind::revoked || is_collective() ? ErrorCode::revoked : ErrorCode::ok;
+  return has_own_channel(id) ? ErrorCode::revoked : ErrorCode::ok;
 }
 
 std::uint64_t Plan::total_bytes() const {

@@ -20,6 +20,9 @@ constexpr Micros idle_enough_us = 300 * millisecond;
 /// Longer than the checker's limit for a hang.
 constexpr Micros longest_settling_us = 25 * second;
 
+/// What a process posts is its own doing, and no budget covers it. The workload's share is in here.
+constexpr std::uint64_t bytes_per_operation = 1 << 10;
+
 std::atomic<bool> asked_to_leave = false;
 
 /// Half of the processes run with the defaults, and the rest with limits that are easily reached.
@@ -76,7 +79,8 @@ class Player {
   void take_sample() {
     next_sample_us_ = now_us() + second;
     stage_.node.inspect([this](const Snapshot& snapshot) {
-      stage_.ledger.sample(measure_vitals(snapshot, allowed_bytes_));
+      const std::uint64_t own_bytes = stage_.ledger.most_awaited() * bytes_per_operation;
+      stage_.ledger.sample(measure_vitals(snapshot, allowed_bytes_ + own_bytes));
       show_pending(snapshot);
     });
   }

@@ -305,7 +305,7 @@ TEST_F(Checker, EarlyArrivalsPassTheBudget) {
 }
 
 TEST_F(Checker, ProcessOutgrowsItsBudgetsWhateverTheNodeSays) {
-  sample(0, {.at_us = at(1), .memory_bytes = 80 << 20, .allowed_bytes = 64 << 20});
+  sample(0, {.at_us = at(1), .memory_bytes = 70 << 20, .allowed_bytes = 64 << 20});
   passes();
   sample(0, {.at_us = at(2), .memory_bytes = 100 << 20, .allowed_bytes = 64 << 20});
   breaks("memory_budget");
