@@ -90,6 +90,18 @@ TEST_F(RunOnHosts, RestartsARankOnItsHost) {
                                              "[2] 127.0.0.3"));
 }
 
+TEST_F(RunOnHosts, RanksJoinAndRunAGraph) {
+  std::ofstream(file("graph.csv"))
+      << "task,rank,work_us,bytes,inputs\n0,0,0,4096,\n1,1,0,1000000,\n2,2,0,0,0 1\n";
+  // A hosts file means fixed ports, so the job gets a loopback of its own.
+  const std::string isolate = R"(set -- unshare --map-root-user --net \
+      sh -c '/sbin/ip link set lo up && exec "$@"' sh "$@")";
+  EXPECT_EQ(run(on_hosts({"--", LANDFALL_COMMAND, "replay", file("graph.csv"), "--json"}), isolate),
+            0)
+      << errors();
+  EXPECT_THAT(contents_of(file("out")), testing::ContainsRegex("\"transfers\": ?2\\b"));
+}
+
 TEST_F(RunOnHosts, RefusesMoreRanksThanSlots) {
   EXPECT_EQ(run(on_hosts({"-n", "4", "--", "true"})), 1);
   EXPECT_THAT(errors(), HasSubstr("has room for 3 ranks, not 4"));

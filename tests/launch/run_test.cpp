@@ -159,6 +159,20 @@ TEST_F(RunCommand, NeverRemovesAJobFolderThatItDidNotMake) {
   expect_nothing_left();
 }
 
+TEST_F(RunCommand, StatusReachesRanksOnTheirOwnLinks) {
+  std::ofstream(file("graph.csv"))
+      << "task,rank,work_us,bytes,inputs\n0,0,60000000,8,\n1,1,0,0,0\n";
+  start({"-n", "2", "--link", "1gbit", "--job-dir", file("job"), "--", LANDFALL_COMMAND, "replay",
+         file("graph.csv")});
+  const ProcessSpec status{.command = {LANDFALL_COMMAND, "status", file("job"), "--json"},
+                           .output = file("status"),
+                           .errors = file("status")};
+  const auto none_silent = testing::Matches(testing::ContainsRegex(R"("silent_ranks": ?\[\])"));
+  EXPECT_TRUE(eventually([&] {
+    return Process(status).wait().ok() && none_silent(contents_of(file("status")));
+  })) << errors();
+}
+
 TEST_F(RunCommand, ExplainsAHostThatForbidsNamespaces) {
   // The limit is that of a user namespace made for this test.
   const std::string forbid = R"(set -- unshare --map-root-user sh -c \
