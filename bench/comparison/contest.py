@@ -1,8 +1,8 @@
 """Finds each peer's best set-up, and runs those and Landfall in turn."""
 
+import math
 import statistics
 import sys
-from collections.abc import Iterable
 from fnmatch import fnmatchcase
 
 from comparison import runner
@@ -10,10 +10,8 @@ from comparison.plan import LANDFALL, PLAIN_MPI, SYSTEMS, Scenario, system_of
 from comparison.results import CaseResult, Trials, provenance
 from comparison.runner import Figures
 
-# A set-up whose first run is this many times worse than its system's best gets no second.
-HOPELESS = 1.15
-# A peer that has only failed so far gets this many tries.
-TRIES = 2
+# A set-up this close to the best might be the best in another run.
+CONTENDS_WITHIN = 1.15
 
 
 def run_once(scenario: Scenario, case: str, setup: str) -> Figures:
@@ -23,42 +21,44 @@ def run_once(scenario: Scenario, case: str, setup: str) -> Figures:
     return figures
 
 
-def ranked(scenario: Scenario, trials: Trials, setups: Iterable[str]) -> list[str]:
-    """Best first, and those without a figure last."""
-    sign = -1 if scenario.higher_is_better else 1
-    return sorted(
-        setups,
-        key=lambda setup: sign * statistics.median(trials[setup]) if trials[setup] else float("inf"),
-    )
+def costs(scenario: Scenario, trials: Trials, pattern: str) -> dict[str, float]:
+    """The set-ups that fit, cheapest first, each by its best trial: noise only ever adds cost."""
+    cost = {
+        setup: min((1 / f if scenario.higher_is_better else f for f in figures), default=math.inf)
+        for setup, figures in trials.items()
+        if setup in scenario.setups and fnmatchcase(setup, pattern)
+    }
+    return dict(sorted(cost.items(), key=lambda item: item[1]))
+
+
+def contenders(cost: dict[str, float]) -> list[str]:
+    least = min(cost.values(), default=0)
+    return [setup for setup in cost if cost[setup] < least * CONTENDS_WITHIN]
 
 
 def tune(scenario: Scenario, case: str, setups: list[str]) -> Trials:
-    """Tries every set-up once, and each system's closest contenders once more."""
+    """Tries every set-up once, and a system's best two again where they are close."""
     trials: Trials = {setup: [] for setup in setups}
 
-    def attempt(setup: str) -> None:
-        figure = run_once(scenario, case, setup).get(scenario.metric)
-        if figure is not None:
-            trials[setup].append(figure)
+    def attempt(chosen: list[str]) -> None:
+        for setup in chosen:
+            if (figure := run_once(scenario, case, setup).get(scenario.metric)) is not None:
+                trials[setup].append(figure)
 
-    for setup in setups:
-        attempt(setup)
+    attempt(setups)
     for system in SYSTEMS:
-        best = ranked(scenario, trials, (s for s in setups if system_of(s) == system and trials[s]))
-        figures = [trials[setup][0] for setup in best[:2]]
-        if len(figures) == 2 and max(figures) < HOPELESS * min(figures):
-            for setup in best[:2]:
-                attempt(setup)
+        if len(close := contenders(costs(scenario, trials, f"{system}-*"))) > 1:
+            attempt(close[:2])
     return trials
 
 
-def finalists(scenario: Scenario, trials: Trials) -> list[str]:
-    """The plain MPI loop, and the best set-up of each system and of each group."""
-    tried = [setup for setup in trials if setup in scenario.setups]
-    chosen = [setup for setup in tried if setup == PLAIN_MPI]
-    for pattern in [*(f"{system}-*" for system in SYSTEMS), *scenario.groups.values()]:
-        chosen += ranked(scenario, trials, (s for s in tried if fnmatchcase(s, pattern)))[:1]
-    return list(dict.fromkeys(chosen))
+def finalists(scenario: Scenario, trials: Trials, every_peer: bool = True) -> list[str]:
+    """The plain MPI loop and the best set-up of each system and group, or only the best two."""
+    patterns = [*(f"{system}-*" for system in SYSTEMS), *scenario.groups.values()]
+    best = [next(iter(cost)) for pattern in patterns if (cost := costs(scenario, trials, pattern))]
+    if not every_peer:
+        best = [setup for setup in contenders(costs(scenario, trials, "*")) if setup in best][:2]
+    return list(dict.fromkeys([*costs(scenario, trials, PLAIN_MPI), *best]))
 
 
 def medians(runs: list[Figures]) -> Figures:
@@ -78,7 +78,7 @@ def alternate(scenario: Scenario, case: str, peers: list[str], rounds: int) -> C
         # Each round starts with another system, so that none always follows the same one.
         first = number % len(setups)
         for setup in setups[first:] + setups[:first]:
-            if not good[setup] and len(errors.get(setup, [])) >= TRIES:
+            if not good[setup] and len(errors.get(setup, [])) >= 2:
                 continue
             figures = run_once(scenario, case, setup)
             if "error" in figures:

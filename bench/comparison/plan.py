@@ -50,6 +50,7 @@ class Scenario:
     unfit: dict[str, list[str]] = field(default_factory=dict)
     columns: dict[str, str] = field(default_factory=dict)
     peer_options: str = ""
+    slow: bool = False
 
     def select_cases(self, patterns: str) -> list[str]:
         return matching(self.all_cases, patterns or ",".join(self.cases + self.alone), "case")

@@ -1,5 +1,10 @@
+#include <sched.h>
+#include <sys/mount.h>
+
 #include <cstdlib>
+#include <filesystem>
 #include <stdexcept>
+#include <system_error>
 
 #include <absl/container/flat_hash_map.h>
 #include <fmt/format.h>
@@ -16,6 +21,16 @@ constexpr std::chrono::milliseconds linger{30};
 void require(ucs_status_t status, const char* call) {
   if (status == UCS_OK) return;
   throw std::runtime_error(fmt::format("{}: {}", call, ucs_status_string(status)));
+}
+
+/// UCX looks for devices in /sys, which shows the network of whoever mounted it. A rank with a
+/// network of its own mounts a private copy, as `ip netns exec` does.
+void show_in_sysfs(const std::string& interface) {
+  if (std::filesystem::exists("/sys/class/net/" + interface)) return;
+  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+      mount("sysfs", "/sys", "sysfs", MS_RDONLY, nullptr) != 0) {
+    throw std::system_error(errno, std::generic_category(), "mounting /sys for UCX");
+  }
 }
 
 /// One UCP worker, with tag matching.
@@ -100,6 +115,10 @@ class UcxTransport final : public Transport {
   static void endpoint_failed(void* argument, ucp_ep_h /*endpoint*/, ucs_status_t status) {
     Peer& peer = *static_cast<Peer*>(argument);
     peer.failure = status;
+    ucp_request_param_t at_once{};
+    at_once.op_attr_mask = UCP_OP_ATTR_FIELD_FLAGS;
+    at_once.flags = UCP_EP_CLOSE_FLAG_FORCE;
+    ucp_ep_close_nbx(peer.endpoint, &at_once);
     for (const auto& [request, source] : absl::flat_hash_map<void*, Rank>(receives)) {
       if (&peer.transport->peers_[source] == &peer) {
         ucp_request_cancel(peer.transport->worker_, request);
@@ -141,8 +160,10 @@ Endpoint join_ucx(const Setup& setup) {
   }
   Roster roster;
   Endpoint endpoint{roster.rank(), roster.size(), roster.host()};
+  const std::string interface = find_interface(endpoint.host).name;
+  show_in_sysfs(interface);
   setenv("UCX_TLS", "tcp", 1);
-  setenv("UCX_NET_DEVICES", find_interface(endpoint.host).name.c_str(), 1);
+  setenv("UCX_NET_DEVICES", interface.c_str(), 1);
   for (unsigned lane = 0; lane < setup.all_lanes(); ++lane) {
     endpoint.transports.push_back(std::make_unique<UcxTransport>(setup, roster));
   }
