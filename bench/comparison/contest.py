@@ -6,7 +6,7 @@ import sys
 from fnmatch import fnmatchcase
 
 from comparison import runner
-from comparison.plan import LANDFALL, PLAIN_MPI, SYSTEMS, Scenario, system_of
+from comparison.plan import LANDFALL, PLAIN_MPI, SYSTEMS, Scenario
 from comparison.results import CaseResult, Trials, provenance
 from comparison.runner import Figures
 

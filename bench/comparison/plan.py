@@ -67,9 +67,7 @@ class Scenario:
         if setup == LANDFALL:
             return [str(PROGRAMS / "landfall"), "bench", *run]
         system = system_of(setup)
-        words = shlex.split(
-            f"{self.defaults[system]} {self.setups[setup]} {self.peer_options}"
-        )
+        words = shlex.split(f"{self.defaults[system]} {self.setups[setup]} {self.peer_options}")
         variables = [word for word in words if "=" in word]
         options = [word for word in words if "=" not in word]
         return [*variables, str(PROGRAMS / "landfall-peer"), *run, "--system", system, *options]

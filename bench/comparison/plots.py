@@ -34,7 +34,7 @@ def draw(scenario: Scenario, comparison: Comparison, path: Path) -> None:
                 height = row + (place - 2) * 0.14
                 axes.plot([min(runs), max(runs)], [height] * 2, color=colour, linewidth=1)
                 axes.plot(result.median(setup), height, marker, color=colour, label=legend)
-                legend = "_in the legend already"  # noqa: PLW2901
+                legend = "_in the legend already"
                 drawn += runs
 
     if drawn and max(drawn) > LOGARITHMIC_FROM_RATIO * min(drawn) > 0:

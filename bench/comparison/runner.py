@@ -16,7 +16,9 @@ def flatten(figures: Figures, prefix: str = "") -> Figures:
     """Turns {"a": {"b": 1}} into {"a.b": 1}."""
     flat: Figures = {}
     for key, value in figures.items():
-        flat |= flatten(value, f"{prefix}{key}.") if isinstance(value, dict) else {prefix + key: value}
+        flat |= (
+            flatten(value, f"{prefix}{key}.") if isinstance(value, dict) else {prefix + key: value}
+        )
     return flat
 
 

@@ -143,6 +143,7 @@ void run_in_job(const System& system, const Scenario& scenario, const Case& chos
   Parameters parameters = parameters_of(scenario, chosen, request);
   const bool senders_given = std::ranges::count(request.overrides, "--senders") > 0;
   parameters.senders = senders_given ? std::min(parameters.senders, size - 1) : size - 1;
+  parameters.one_host = false;
   Figures figures = run_as_rank(system, scenario, parameters);
   if (figures.is_null()) return;
   Results results(system, scenario, request.json);

@@ -41,6 +41,9 @@ struct Parameters {
   std::string receives = "window";
   std::uint32_t bulk_sends = 0;
 
+  /// Not an option: false in a job that someone else started, which may span hosts.
+  bool one_host = true;
+
   /// Rank 0 and the senders. Any further ranks of the job stay idle.
   [[nodiscard]] Rank active_ranks() const { return senders + 1; }
   /// 0 on an unshaped link.

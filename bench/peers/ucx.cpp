@@ -27,7 +27,8 @@ void require(ucs_status_t status, const char* call) {
 /// network of its own mounts a private copy, as `ip netns exec` does.
 void show_in_sysfs(const std::string& interface) {
   if (std::filesystem::exists("/sys/class/net/" + interface)) return;
-  if (unshare(CLONE_NEWNS) != 0 || mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
+  if (unshare(CLONE_NEWNS) != 0 ||
+      mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) != 0 ||
       mount("sysfs", "/sys", "sysfs", MS_RDONLY, nullptr) != 0) {
     throw std::system_error(errno, std::generic_category(), "mounting /sys for UCX");
   }

@@ -23,7 +23,7 @@ constexpr std::uint64_t longest_task_us = 8'192;
 unsigned cores_of(const Parameters& p) { return p.cores > 0 ? p.cores : std::max(p.workers, 1U); }
 
 Window window_of(const Parameters& p) {
-  Window window = runtime::default_window(cores_of(p), p.active_ranks());
+  Window window = runtime::default_window(cores_of(p), p.one_host ? p.active_ranks() : 1);
   if (p.receives == "early") window = {.memory_bytes = UINT64_MAX, .receives = Window::unlimited};
   if (p.receives == "late") window.receives = late_receives;
   if (p.bulk_sends > 0) window.bulk_sends = p.bulk_sends;
