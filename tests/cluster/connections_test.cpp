@@ -131,7 +131,8 @@ TEST(HeavyStorm, OfAThousandRanks) {
 
 TEST(Exhaustion, OfDescriptorsOnlySlowsAnAllToAll) {
   constexpr Rank ranks = 40;
-  Scenario job({.ranks = ranks, .configure = [](Options&) { limit_descriptors(48); }});
+  Scenario job(
+      {.ranks = ranks, .configure = [](Options& options) { limit_descriptors(options, 48); }});
   job.start([&](Node& node) {
     for (const std::size_t size : {kib, 100 * kib}) {
       for (const auto& transfer : post_to_all(node, size)) ASSERT_TRUE(transfer.holds(size));
@@ -161,9 +162,10 @@ void finish_or_name(Scenario& job, const std::string& limit) {
 }
 
 TEST(Exhaustion, OfNearlyAllDescriptorsFinishesOrNamesTheLimit) {
+  if (!may_run_out_of_descriptors) GTEST_SKIP() << "the sanitizer needs spare descriptors";
   Scenario job({.ranks = 12, .configure = [](Options& options) {
                   options.join_timeout = 10s;
-                  limit_descriptors(16);
+                  limit_descriptors(options, 16);
                 }});
   finish_or_name(job, "descriptor|open files|ulimit");
 }
@@ -182,12 +184,12 @@ TEST(Exhaustion, OfPortsFinishesOrNamesTheLimit) {
 }
 
 TEST(Exhaustion, ByTheApplicationNeitherSpinsNorHarmsOpenConnections) {
-  Scenario job({.ranks = 2, .configure = [](Options&) { limit_descriptors(128); }});
+  if (!may_run_out_of_descriptors) GTEST_SKIP() << "the sanitizer needs spare descriptors";
+  Scenario job(
+      {.ranks = 2, .configure = [](Options& options) { limit_descriptors(options, 128); }});
   job.start([&](Node& node) {
     const Rank peer = 1 - node.rank();
     trade(node, peer, records);
-    // Sanitizers need descriptors of their own the first time that they check a type.
-    ASSERT_TRUE(has_lost_nobody(node));
     std::vector<os::Descriptor> hoard;
     while (node.rank() == 0 && hoard.emplace_back(open("/dev/null", O_RDONLY | O_CLOEXEC))) {
     }

@@ -62,7 +62,11 @@ testing::AssertionResult has_few_sockets_soon() {
   return testing::AssertionSuccess();
 }
 
-void limit_descriptors(std::size_t count) {
+void limit_descriptors(Options& options, std::uint32_t count) {
+  if (!may_run_out_of_descriptors) {
+    options.max_sockets = count * 3 / 4;
+    return;
+  }
   const rlimit limit{count, count};
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &limit), 0);
 }

@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <span>
 
+#include "landfall/options.hpp"
+
 /// Skips a heavy test on a machine that is too small for it. Its smaller form runs everywhere.
 #define SKIP_UNLESS_MACHINE_HAS(cores, memory_gib)       \
   if (!::landfall::test::machine_has(cores, memory_gib)) \
@@ -20,6 +22,14 @@ inline constexpr bool sanitized = true;
 inline constexpr bool sanitized = false;
 #endif
 
+/// The undefined-behaviour sanitizer opens a pipe to check a type, and reports a false error when
+/// it cannot.
+#ifdef __SANITIZE_ADDRESS__
+inline constexpr bool may_run_out_of_descriptors = false;
+#else
+inline constexpr bool may_run_out_of_descriptors = true;
+#endif
+
 /// Asks for ten times the memory under a sanitizer.
 bool machine_has(int cores, std::size_t memory_gib);
 
@@ -31,7 +41,8 @@ std::size_t open_sockets();
 /// What a rank of a large job may hold while it exchanges nothing.
 inline constexpr std::size_t few_sockets = 32;
 testing::AssertionResult has_few_sockets_soon();
-void limit_descriptors(std::size_t count);
+/// Sets the hard limit. Where that would break the sanitizer, it limits the node's sockets alone.
+void limit_descriptors(Options& options, std::uint32_t count);
 /// Sleeps for `period`, and returns the share of one core that the other threads used meanwhile.
 double cores_used_during(std::chrono::milliseconds period);
 

@@ -16,14 +16,15 @@ class AllToAll {
   struct Shape {
     Rank ranks;
     std::size_t bytes;
-    std::size_t descriptors;
+    std::uint32_t descriptors;
     bool stop_one = false;  ///< Rank 1 is stopped when it has sent to half of the others.
   };
 
   static void run(const Shape& shape) {
-    Scenario job({.ranks = shape.ranks,
-                  .configure = [&](Options&) { limit_descriptors(shape.descriptors); },
-                  .patience = 250s});
+    Scenario job(
+        {.ranks = shape.ranks,
+         .configure = [&](Options& options) { limit_descriptors(options, shape.descriptors); },
+         .patience = 250s});
     job.start([&](Node& node) { AllToAll(job, node, shape).play(); });
     if (!shape.stop_one) return;
     job.await("midway");

@@ -141,8 +141,8 @@ TEST_F(Strangers, DuringTrafficAreDismissedAndDisturbNothing) {
 }
 
 TEST_F(Strangers, InASilentCrowdTakeLittleMemoryAndKeepNoMemberOut) {
-  job_.start_unjoined([&](const Options& options, ReadyQueue& queue) {
-    limit_descriptors(128);
+  job_.start_unjoined([&](Options options, ReadyQueue& queue) {
+    limit_descriptors(options, 128);
     const Node node = join(options, queue);
     catch_up(node, 1 - node.rank());
     const std::size_t before = resident_bytes();
