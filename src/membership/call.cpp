@@ -16,6 +16,14 @@ constexpr auto redial_pause = 20ms;
 // A rank hangs up on its callers when it leaves `join`, and when strangers crowd it.
 constexpr unsigned most_hang_ups = 4;
 
+namespace {
+
+Outcome too_busy(wire::Endpoint remote) {
+  return {Result::silent, to_string(remote) + ": it is too busy to answer", {}, {}, remote};
+}
+
+}  // namespace
+
 Call::Call(const Endpoints& endpoints, Letter letter, Clock::duration timeout, CallHandler handler)
     : untried_(endpoints.begin(), endpoints.end()),
       letter_(std::move(letter)),
@@ -30,7 +38,9 @@ bool Call::update(const wire::Secret& secret, Clock::time_point now) {
     if (has_ended) take(*line, now);
     line = has_ended ? lines_.erase(line) : std::next(line);
   }
-  if (is_late || outcome_.result == Result::answered) return true;
+  if (outcome_.result == Result::answered) return true;
+  if (is_late && is_backing_off_) record(too_busy(untried_.back()));
+  if (is_late) return true;
   while (!untried_.empty() && (now >= next_dial_ || (lines_.empty() && !is_backing_off_))) {
     dial(secret);
     is_backing_off_ = false;
@@ -49,13 +59,14 @@ void Call::take(Line& line, Clock::time_point now) {
   const wire::Greeting& answer = outcome.letter.greeting;
   const wire::Greeting& question = letter_.greeting;
   const bool is_busy = outcome.is(wire::Verdict::busy);
+  if (is_busy) outcome = too_busy(outcome.remote);
   const bool is_worth_redial =
       is_busy || (line.state() == Line::State::hung_up && ++hang_ups_ < most_hang_ups);
   if (is_worth_redial && now + redial_pause < deadline_) {
     untried_.push_back(outcome.remote);
     is_backing_off_ = true;
     next_dial_ = now + redial_pause;
-    if (outcome_.problem.empty()) outcome_.problem = to_string(outcome.remote) + ": it is busy";
+
   } else if (outcome.result == Result::answered &&
              (answer.sender.rank != question.target_rank || answer.job_size != question.job_size)) {
     record(

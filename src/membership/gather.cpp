@@ -158,7 +158,7 @@ class Gathering {
     Contact& contact = contacts_[rank];
     contact.is_being_called = false;
     // Of two ranks that disagree, the second still gives the cause after the first has ended.
-    if (outcome.result != Result::unreachable || !contact.was_foreign) {
+    if (outcome.result == Result::answered || !contact.was_foreign) {
       contact.problem = outcome.problem;
       contact.was_foreign = outcome.result == Result::foreign;
     }

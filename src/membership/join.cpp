@@ -58,6 +58,30 @@ Doorway open_doorway(const Options& options, const Directory& directory,
   return doorway;
 }
 
+Roster rejoin(Newcomer& me, const Doorway& doorway, std::string_view otherwise) {
+  Roster roster = find_running_job(me, otherwise);
+  me.directory.publish(me.self.rank, doorway.endpoints);
+  if (!take_over(me, roster)) give_up("{}: the job's other ranks are closing or gone", otherwise);
+  return roster;
+}
+
+/// Joins a job that may or may not have started.
+Roster meet(Newcomer& me) {
+  for (;;) {
+    Roster roster = gather(me);
+    if (roster[me.self.rank].life == me.self.life) {
+      me.self = roster[me.self.rank];
+      hand_down(me, roster);
+      return roster;
+    }
+    if (take_over(me, roster)) return roster;
+    // That was the end of an earlier job with the same hosts and secret. Ours comes after it.
+    me.self.generation = 0;
+    me.switchboard.wait_for(std::chrono::milliseconds(50));
+    me.replacements.clear();
+  }
+}
+
 }  // namespace
 
 Membership join(const Options& options) {
@@ -82,14 +106,7 @@ Membership join(const Options& options) {
               .is_settled = doorway.is_settled};
   me.put_off_everyone();
 
-  Roster roster = only_as_replacement ? find_running_job(me, *only_as_replacement) : gather(me);
-  if (only_as_replacement) directory->publish(options.rank, doorway.endpoints);
-  if (roster[options.rank].life == me.self.life) {
-    me.self = roster[options.rank];
-    hand_down(me, roster);
-  } else {
-    take_over(me, roster);
-  }
+  Roster roster = only_as_replacement ? rejoin(me, doorway, *only_as_replacement) : meet(me);
   switchboard.stop_serving();
   me.apply_replacements(roster);
   return {options.rank, secret, std::move(doorway.listener), std::move(roster)};

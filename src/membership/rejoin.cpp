@@ -24,22 +24,24 @@ std::vector<Rank> sample_of_others(Rank rank, Rank size, Rank most) {
   return ranks;
 }
 
-void serve_for(Switchboard& switchboard, Clock::duration duration) {
-  const auto deadline = Clock::now() + duration;
-  while (Clock::now() < deadline) switchboard.wait(deadline);
-}
-
-/// Fences at every rank, and again at each that turns out to have a newer process. Returns the
-/// generation to beat if some rank knows a rival for this one's place.
-std::optional<std::uint32_t> fence_everywhere(Newcomer& me, Roster& roster) {
+struct Fencing {
+  /// The generation to beat, if some rank knows a rival for this one's place.
   std::optional<std::uint32_t> rival;
+  bool job_may_be_running = false;
+};
+
+/// Fences at every rank, and again at each that turns out to have a newer process.
+Fencing fence_everywhere(Newcomer& me, Roster& roster) {
+  Fencing fencing;
   const auto handle = [&](const Outcome& outcome) {
+    fencing.job_may_be_running |= outcome.result == Result::silent || outcome.is(Verdict::accepted);
     if (outcome.result != Result::answered) return;
     const wire::Greeting& answer = outcome.letter.greeting;
     me.note_replacement(answer.sender);
     for (const auto& member : outcome.letter.enclosed<wire::Member>()) me.note_replacement(member);
     if (outcome.is(Verdict::replaced)) {
-      rival = std::max({rival.value_or(0), answer.known_generation, me.self.generation});
+      fencing.rival =
+          std::max({fencing.rival.value_or(0), answer.known_generation, me.self.generation});
     }
   };
   std::vector<std::optional<std::uint32_t>> fenced_generation(roster.size());
@@ -53,9 +55,9 @@ std::optional<std::uint32_t> fence_everywhere(Newcomer& me, Roster& roster) {
     }
     if (!me.switchboard.has_calls()) break;
     me.switchboard.wait(Clock::time_point::max());
-  } while (!rival);
+  } while (!fencing.rival);
   me.switchboard.abandon_calls();
-  return rival;
+  return fencing;
 }
 
 }  // namespace
@@ -86,23 +88,26 @@ Roster find_running_job(Newcomer& me, std::string_view otherwise) {
   while (!roster && std::exchange(is_worth_waiting, false)) {
     ask(128, me.deadline);
     if (roster || Clock::now() >= deadline) break;
-    if (is_worth_waiting) serve_for(me.switchboard, 200ms);
+    if (is_worth_waiting) me.switchboard.wait_for(200ms);
   }
   if (!roster) give_up("{}: no rank of a running job answers ({})", otherwise, problem);
   return std::move(*roster);
 }
 
-void take_over(Newcomer& me, Roster& roster) {
+bool take_over(Newcomer& me, Roster& roster) {
   me.self.generation = roster[me.self.rank].generation + 1;
-  while (const auto rival = fence_everywhere(me, roster)) {
+  Fencing fencing = fence_everywhere(me, roster);
+  while (fencing.rival) {
     if (Clock::now() >= me.deadline) {
       give_up("other processes keep claiming rank {}: start only one", me.self.rank);
     }
     // Two that claim one rank at once would otherwise outbid each other for ever.
-    serve_for(me.switchboard, random_value<std::uint8_t>() * 1ms);
-    me.self.generation = *rival + 1;
+    me.switchboard.wait_for(random_value<std::uint8_t>() * 1ms);
+    me.self.generation = *fencing.rival + 1;
+    fencing = fence_everywhere(me, roster);
   }
   roster[me.self.rank] = me.self;
+  return fencing.job_may_be_running;
 }
 
 }  // namespace landfall::membership

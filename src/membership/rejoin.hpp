@@ -11,6 +11,7 @@ namespace landfall::membership {
 Roster find_running_job(Newcomer& me, std::string_view otherwise);
 
 /// Puts this process in its rank's place, in `roster` and at every rank that can be reached.
-void take_over(Newcomer& me, Roster& roster);
+/// False if the job is over instead: each of its ranks is closing or gone.
+[[nodiscard]] bool take_over(Newcomer& me, Roster& roster);
 
 }  // namespace landfall::membership

@@ -80,6 +80,11 @@ void Switchboard::wait(Clock::time_point deadline) {
   update_calls();
 }
 
+void Switchboard::wait_for(Clock::duration duration) {
+  const auto deadline = Clock::now() + duration;
+  while (Clock::now() < deadline) wait(deadline);
+}
+
 void Switchboard::finish_calls() {
   while (has_calls()) wait(Clock::time_point::max());
 }

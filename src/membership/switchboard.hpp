@@ -27,6 +27,8 @@ class Switchboard {
 
   /// Returns when something has happened, or at `deadline`.
   void wait(Clock::time_point deadline);
+  /// Carries on for all of `duration`.
+  void wait_for(Clock::duration duration);
   void finish_calls();
   /// Takes no more connections, and gives those in mid-handshake a moment to get their answer.
   void stop_serving();

@@ -228,6 +228,35 @@ TEST(HostsFile, RanksThatDisagreeSayOnWhat) {
   EXPECT_THAT(errors_with(other_secret), testing::Each(Says("rank", "another secret")));
 }
 
+TEST(HostsFile, ANewJobDoesNotJoinTheEndOfTheLastOne) {
+  if (!isolate()) return;
+  const JobFiles files;
+  files.write_hosts("localhost:7000 slots=2\n");
+  std::vector<Joining> joinings(2);
+  joinings[1] = start_joining(files.by_hosts(1, 2));
+  {
+    const std::vector<wire::Member> old{
+        {.life = 1, .rank = 0, .endpoint = {loopback_address, 7000}},
+        {.life = 2, .rank = 1, .endpoint = {loopback_address, 7001}}};
+    const auto listener = try_listen(old[0].endpoint);
+    Switchboard closing_root(open_directory(files.by_hosts(0, 2), Role::observer)->secret());
+    bool was_fenced = false;
+    const auto answer = [&](const wire::Greeting& greeting) {
+      const bool is_join = greeting.purpose == wire::Purpose::join;
+      Letter letter{{.sender = old[0],
+                     .job_size = 2,
+                     .verdict = is_join ? wire::Verdict::running : wire::Verdict::left}};
+      if (is_join) letter.enclose(old);
+      was_fenced |= !is_join;
+      return letter;
+    };
+    closing_root.serve(listener, answer, [](Outcome&) {});
+    while (!was_fenced) closing_root.wait_for(1ms);
+  }
+  joinings[0] = start_joining(files.by_hosts(0, 2));
+  EXPECT_EQ(expect_one_job(joinings).front().roster[1].generation, 0);
+}
+
 TEST(HostsFile, RefusesWhatCannotWork) {
   if (!isolate()) return;
   const JobFiles files;
