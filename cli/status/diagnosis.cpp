@@ -27,11 +27,13 @@ Finding blame(const Picture& picture, Kind kind, const RankSet& causes) {
 
 /// The peer that `rank` has waited for longest.
 Rank longest_awaited(const Picture& picture, Rank rank) {
-  for (const Json& operation : picture.report(rank).at("oldest")) {
-    const RankSet peers = picture.ranks_in(operation.at("peers"));
-    if (peers.any()) return static_cast<Rank>(peers.find_first());
+  const Json* operation = picture.telling_operation(rank);
+  RankSet peers = picture.awaited_by(rank);
+  if (operation != nullptr && !operation->at("peers").empty()) {
+    peers = picture.ranks_in(operation->at("peers"));
   }
-  return static_cast<Rank>(picture.awaited_by(rank).find_first());
+  if (peers.count() > 1) peers.reset(rank);
+  return static_cast<Rank>(peers.find_first());
 }
 
 /// Every rank that `start` leads to must be waiting, so the walk can only end on its own path.
@@ -41,6 +43,8 @@ Finding find_circle(const Picture& picture, Rank start) {
   Rank rank = start;
   for (; !visited.test_set(rank); rank = longest_awaited(picture, rank)) path.push_back(rank);
   path.erase(path.begin(), std::ranges::find(path, rank));
+  const auto waiters = [&](Rank member) { return picture.waiters_for(member).count(); };
+  std::rotate(path.begin(), std::ranges::max_element(path, {}, waiters), path.end());
   visited.reset();
   for (const Rank member : path) visited.set(member);
   return {Kind::circle, std::move(path), all_waiting_for(picture, visited)};
@@ -70,6 +74,14 @@ std::vector<Finding> diagnose(const Picture& picture) {
     if (causes.any()) findings.push_back(blame(picture, kind, causes));
   }
   RankSet unexplained = waiting - all_waiting_for(picture, ~waiting);
+  // A standing receive from any rank does not excuse a rank for which others wait by name.
+  RankSet named(picture.size());
+  for (const Rank rank : members_of(unexplained - picture.undiscerning())) {
+    named |= picture.awaited_by(rank);
+  }
+  if (const RankSet suspects = named & picture.undiscerning(); suspects.any()) {
+    unexplained -= suspects | findings.emplace_back(blame(picture, Kind::idle, suspects)).held_up;
+  }
   while (unexplained.any()) {
     const Finding& circle =
         findings.emplace_back(find_circle(picture, static_cast<Rank>(unexplained.find_first())));

@@ -13,12 +13,12 @@ struct Finding {
     silent,   ///< They do not answer.
     absent,   ///< They have not come, and the others are still joining.
     joining,  ///< They are inside `join`, while the job runs.
-    idle,     ///< They are awaited, and wait for nobody: their programs have yet to post.
+    idle,     ///< They are awaited, and wait for no rank by name: they have yet to post.
     circle,   ///< Each waits for the next, and the last for the first.
   };
 
   Kind kind;
-  std::vector<Rank> ranks;  ///< The most awaited first. A circle is in its own order.
+  std::vector<Rank> ranks;  ///< The most awaited first. The rest of a circle is in its order.
   RankSet held_up;          ///< The other ranks that wait for them, directly or not.
 };
 

@@ -10,27 +10,29 @@ Picture::Picture(std::vector<RankStatus> answers)
       reports_(size()),
       awaited_(size(), RankSet(size())),
       waiters_(size(), RankSet(size())),
-      left_(size()) {
+      left_(size()),
+      undiscerning_(size()) {
   for (const Rank rank : members_of(in_state(RankStatus::State::running))) {
     reports_[rank] = Json::parse(answers_[rank].report);
     left_ |= ranks_in(reports_[rank].at("left"));
-    awaited_[rank] = find_awaited(rank);
+    find_awaited(rank);
     for (const Rank peer : members_of(awaited_[rank])) waiters_[peer].set(rank);
   }
   left_ &= in_state(RankStatus::State::silent);
 }
 
-RankSet Picture::find_awaited(Rank rank) const {
+void Picture::find_awaited(Rank rank) {
   const Json& report = reports_[rank];
-  RankSet awaited = ranks_in(report.at("sending_to")) | ranks_in(report.at("receiving_from"));
+  RankSet& awaited = awaited_[rank];
+  awaited = ranks_in(report.at("sending_to")) | ranks_in(report.at("receiving_from"));
   bool takes_any = false;
   for (const Json& operation : report.at("oldest")) {
     awaited |= ranks_in(operation.at("peers"));
     takes_any |= operation.at("peers").empty();
   }
   // A receive from any rank says little, so it counts only if nothing says more.
-  if (takes_any && awaited.none()) awaited.set().reset(rank);
-  return awaited;
+  undiscerning_[rank] = takes_any && awaited.none();
+  if (undiscerning_[rank]) awaited.set().reset(rank);
 }
 
 std::string Picture::state_name(Rank rank) const {
@@ -44,9 +46,18 @@ RankSet Picture::in_state(RankStatus::State state) const {
   return ranks;
 }
 
+const Json* Picture::telling_operation(Rank rank) const {
+  if (reports_[rank].is_null()) return nullptr;
+  const Json& oldest = reports_[rank].at("oldest");
+  for (const Json& operation : oldest) {
+    if (!operation.at("peers").empty()) return &operation;
+  }
+  return oldest.empty() ? nullptr : &oldest.front();
+}
+
 std::chrono::milliseconds Picture::longest_wait(Rank rank) const {
-  if (reports_[rank].is_null() || reports_[rank].at("oldest").empty()) return {};
-  return std::chrono::milliseconds(reports_[rank].at("oldest").front().at("age_ms"));
+  const Json* operation = telling_operation(rank);
+  return std::chrono::milliseconds(operation != nullptr ? operation->at("age_ms").get<long>() : 0);
 }
 
 RankSet Picture::ranks_in(const Json& ranges) const {

@@ -29,20 +29,25 @@ class Picture {
   [[nodiscard]] const RankSet& left() const { return left_; }
   [[nodiscard]] const RankSet& awaited_by(Rank rank) const { return awaited_[rank]; }
   [[nodiscard]] const RankSet& waiters_for(Rank rank) const { return waiters_[rank]; }
-  /// Zero if the rank has nothing pending.
+  /// Those whose only receives take a message from any rank. They count as waiting for all.
+  [[nodiscard]] const RankSet& undiscerning() const { return undiscerning_; }
+  /// The oldest operation that names its peers, or else the oldest. Null if there is none.
+  [[nodiscard]] const Json* telling_operation(Rank rank) const;
+  /// The age of that operation, or zero.
   [[nodiscard]] std::chrono::milliseconds longest_wait(Rank rank) const;
 
   /// Reads a report's list of ranges.
   [[nodiscard]] RankSet ranks_in(const Json& ranges) const;
 
  private:
-  [[nodiscard]] RankSet find_awaited(Rank rank) const;
+  void find_awaited(Rank rank);
 
   std::vector<RankStatus> answers_;
   std::vector<Json> reports_;
   std::vector<RankSet> awaited_;
   std::vector<RankSet> waiters_;
   RankSet left_;
+  RankSet undiscerning_;
 };
 
 /// In rising order.

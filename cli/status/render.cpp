@@ -52,14 +52,14 @@ std::string describe_operation(const Picture& picture, const Json& operation) {
   const RankSet peers = picture.ranks_in(operation.at("peers"));
   const ChannelId channel = operation.at("channel");
   const std::string label = operation.at("label");
-  std::string text =
-      fmt::format("{} {} {}, tag {}", age_text(operation.at("age_ms")),
-                  operation.at("kind") == "send" ? "send to" : "receive from",
-                  peers.none() ? "any" : list_ranks(peers, 2), operation.at("tag").get<Tag>());
+  std::string text = fmt::format("{} {} {}, ", age_text(operation.at("age_ms")),
+                                 operation.at("kind") == "send" ? "send to" : "receive from",
+                                 peers.none() ? "any" : list_ranks(peers, 2));
   if (channel == std::numeric_limits<ChannelId>::max()) {
-    text += " of a collective";
-  } else if (channel != 0) {
-    text += fmt::format(" on channel {}", channel);
+    text += "collective";
+  } else {
+    if (channel != 0) text += fmt::format("channel {}, ", channel);
+    text += "tag " + operation.at("tag").dump();
   }
   if (!label.empty()) text += fmt::format(" {:?}", label);  // Escaped: it may hold anything.
   return fmt::format("{}, {}: {}", text, size_text(operation.at("bytes")),
@@ -72,15 +72,17 @@ std::string explain_circle(const Picture& picture, const Finding& finding) {
   const auto wait = [&](Rank rank) { return picture.longest_wait(rank); };
   return fmt::format(
       "Ranks wait for each other in a circle ({} -> {}{}), each for {} or more.\n"
-      "  That is a deadlock, unless one of them is still computing or data is still moving.\n",
+      "  That is a deadlock, unless one of them is still computing or data is still moving.\n"
+      "  Rank {} is the most awaited of them, by {}.\n",
       fmt::join(shown, " -> "), shown.size() < finding.ranks.size() ? "... -> " : "", shown.front(),
-      age_text(static_cast<double>(wait(std::ranges::min(finding.ranks, {}, wait)).count())));
+      age_text(static_cast<double>(wait(std::ranges::min(finding.ranks, {}, wait)).count())),
+      shown.front(), name_ranks(picture.waiters_for(shown.front())));
 }
 
 std::string explain(const Picture& picture, const Finding& finding) {
   if (finding.kind == Kind::circle) return explain_circle(picture, finding);
   constexpr std::array labels{"Not answering", "Missing from the start-up", "Still joining",
-                              "Awaited, but waiting for nobody"};
+                              "Awaited, but waiting for no particular rank"};
   RankSet ranks(picture.size());
   for (const Rank rank : finding.ranks) ranks.set(rank);
   const Rank first = finding.ranks.front();
@@ -149,14 +151,14 @@ using Row = std::array<std::string, 6>;
 Row make_row(const Picture& picture, Rank rank) {
   const Json& report = picture.report(rank);
   if (report.is_null()) return {fmt::to_string(rank), picture.state_name(rank), "-", "-", "-", "-"};
-  const Json& oldest = report.at("oldest");
+  const Json* oldest = picture.telling_operation(rank);
   const double budget_bytes = std::max(report.at("early_budget_bytes").get<double>(), 1.0);
   return {fmt::to_string(rank),
           picture.state_name(rank),
           report.at("pending_operations").dump(),
           fmt::format("{:.0f}%", 100 * report.at("early_bytes").get<double>() / budget_bytes),
           list_ranks(picture.awaited_by(rank), 3),
-          oldest.empty() ? "-" : describe_operation(picture, oldest.front())};
+          oldest == nullptr ? "-" : describe_operation(picture, *oldest)};
 }
 
 std::string tabulate(const std::vector<Row>& rows) {

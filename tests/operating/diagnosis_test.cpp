@@ -105,6 +105,21 @@ TEST(Diagnosis, AReceiveFromAnyRankWaitsForThoseThatCouldSend) {
   EXPECT_THAT(scene.findings(), ElementsAre(blames(Kind::idle, {2}, {0, 1})));
 }
 
+TEST(Diagnosis, AStandingReceiveFromAnyRankHidesNobody) {
+  Scene scene(3);
+  for (const Rank rank : {0, 1, 2}) scene.receive(rank, {});
+  scene.receive(0, {1});
+  scene.receive(1, {2});
+  EXPECT_THAT(scene.findings(), ElementsAre(blames(Kind::idle, {2}, {0, 1})));
+}
+
+TEST(Diagnosis, ACircleStartsAtItsMostAwaitedRank) {
+  Scene scene(4);
+  for (const Rank rank : {0, 1, 3}) scene.receive(rank, {2});
+  scene.receive(2, {0});
+  EXPECT_THAT(scene.findings(), ElementsAre(blames(Kind::circle, {2, 0}, {1, 3})));
+}
+
 TEST(Diagnosis, NamesThoseMissingFromTheStartUp) {
   Scene scene(3);
   scene.states = {State::joining, State::silent, State::joining};
