@@ -10,8 +10,8 @@ constexpr Micros event_lag_us = second;
 
 void check_count(Inquiry& inquiry, Posted posted, const Note* closed) {
   const int most = posted->kind == Call::refused ? 0 : 1;
-  if (closed != nullptr && posted->done() && posted->order > closed->order &&
-      !is_collective(*posted.operation)) {
+  const bool follows_a_callback = is_collective(*posted.operation) || posted->kind == Call::on_room;
+  if (closed != nullptr && posted->done() && posted->order > closed->order && !follows_a_callback) {
     inquiry.violation("one_completion", posted, "close had returned by then");
   }
   if (posted->completions > most || (posted->completions < most && closed != nullptr)) {

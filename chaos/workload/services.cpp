@@ -8,7 +8,7 @@
 namespace landfall::chaos {
 namespace {
 
-constexpr std::size_t fewest_receives = 8;
+constexpr std::size_t fewest_receives = 32;
 static_assert(Services::limits.bytes == subscription_bytes);
 
 }  // namespace
@@ -53,7 +53,7 @@ void Services::handle(Offer offer) {
 }
 
 void Services::keep_receives_posted() {
-  while (!stage_.closing) {
+  while (!stage_.closing && !peers_.was_replaced()) {
     const RankSet covered = std::reduce(posted_.begin(), posted_.end(), RankSet{0}, std::bit_or());
     const RankSet wanted = peers_.live() & ~covered;
     if (wanted == 0 && posted_.size() >= fewest_receives) return;
@@ -66,8 +66,10 @@ void Services::keep_receives_posted() {
 void Services::post_receive(RankSet sources) {
   posted_.push_back(sources);
   stage_.transfers.receive({.tag = any_source_tag, .peers = sources, .style = standing},
-                           any_source_bytes,
-                           [this, sources] { posted_.erase(std::ranges::find(posted_, sources)); });
+                           any_source_bytes, [this, sources] {
+                             posted_.erase(std::ranges::find(posted_, sources));
+                             keep_receives_posted();
+                           });
 }
 
 }  // namespace landfall::chaos

@@ -147,7 +147,7 @@ void run_workload(const Load& load, const std::filesystem::path& folder) {
   }
   node->close();
   on_worker(worker, [&] { player->finish(); });
-  // A collective completes in a job that the callback of its last transfer queues.
+  // A collective or an `on_room` is queued only when the callback of a transfer runs.
   const Micros patience_us = now_us() + second;
   while (on_worker(worker, [&] { return ledger.awaited() > 0; }) && now_us() < patience_us) {
     std::this_thread::sleep_for(tick_interval);
