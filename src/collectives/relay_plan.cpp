@@ -1,5 +1,7 @@
 #include "collectives/relay_plan.hpp"
 
+#include <algorithm>
+
 namespace landfall::collectives {
 namespace {
 
@@ -9,17 +11,23 @@ constexpr std::size_t relay_fan_out = 3;
 constexpr std::size_t min_chunk_bytes = 128 << 10;
 /// Few enough to post all at once, and enough that filling the pipeline takes little of the time.
 constexpr std::size_t max_chunks = 256;
-
-std::size_t divide_up(std::size_t total, std::size_t each) { return (total + each - 1) / each; }
+constexpr std::size_t chunk_growth_bytes = 64;
 
 }  // namespace
 
 Chunking::Chunking(std::size_t tile_bytes)
     : tile_bytes_(tile_bytes),
-      chunk_bytes_(std::max(min_chunk_bytes, divide_up(tile_bytes, max_chunks))) {}
+      first_chunk_bytes_(std::max(min_chunk_bytes, tile_bytes / max_chunks)) {
+  while (start_of(chunk_count_) < tile_bytes) ++chunk_count_;
+}
+
+std::size_t Chunking::start_of(std::size_t number) const {
+  const std::size_t growth = chunk_growth_bytes * number * (number - 1) / 2;
+  return std::min(tile_bytes_, number * first_chunk_bytes_ + growth);
+}
 
 std::size_t Chunking::chunks_in(std::size_t stripe) const {
-  return (divide_up(tile_bytes_, chunk_bytes_) + stripe_count - 1 - stripe) / stripe_count;
+  return (chunk_count_ + stripe_count - 1 - stripe) / stripe_count;
 }
 
 Feeders RelayPlan::add(Rank receiver) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -18,6 +17,9 @@ inline constexpr std::size_t stripe_count = 2;
 using Feeders = std::array<Rank, stripe_count>;
 
 /// How a tile is cut up. It follows from the size alone, so all members agree.
+///
+/// Each chunk is a little longer than the one before. Links serve the message with the fewest bytes
+/// left, so they then serve the earliest chunk, and no branch of a tree stalls while another runs.
 class Chunking {
  public:
   explicit Chunking(std::size_t tile_bytes);
@@ -27,13 +29,16 @@ class Chunking {
   template <typename Byte>
   [[nodiscard]] std::span<Byte> chunk(std::span<Byte> tile, std::size_t stripe,
                                       std::size_t index) const {
-    const std::size_t offset = (index * stripe_count + stripe) * chunk_bytes_;
-    return tile.subspan(offset, std::min(chunk_bytes_, tile_bytes_ - offset));
+    const std::size_t number = index * stripe_count + stripe;
+    return tile.subspan(start_of(number), start_of(number + 1) - start_of(number));
   }
 
  private:
+  [[nodiscard]] std::size_t start_of(std::size_t number) const;
+
   std::size_t tile_bytes_;
-  std::size_t chunk_bytes_;
+  std::size_t first_chunk_bytes_;
+  std::size_t chunk_count_ = 0;
 };
 
 /// Grows the relay trees in the order in which receivers post, so a late one is in nobody's way.
