@@ -43,12 +43,16 @@ void Operation::handle_guard(const Completion& done) {
 }
 
 void Operation::fail(ErrorCode code, Rank culprit, std::string_view cause) {
+  Operation::handle_failure({{code, fmt::format("{} failed: {}", setting_.name, cause)}, culprit});
+}
+
+void Operation::handle_failure(const Completion& done) {
   if (!result_.ok()) return;
-  result_.error = {code, fmt::format("{}: {}", setting_.name, cause)};
-  result_.peer = culprit;
+  result_.error = done.error;  // It names this operation, by the label on the post.
+  result_.peer = done.peer;
   result_.delivery = Delivery::unknown;
-  if (code == ErrorCode::revoked || code == ErrorCode::closed) return;
-  channel().revoke(fmt::format("rank {} failed in {}", channel().rank(), result_.error.message));
+  if (done.error.code == ErrorCode::revoked || done.error.code == ErrorCode::closed) return;
+  channel().revoke(done.error.message);
 }
 
 void Operation::retire(std::unique_lock<std::mutex> lock) {

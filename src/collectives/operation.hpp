@@ -34,9 +34,8 @@ class Operation : public std::enable_shared_from_this<Operation> {
  protected:
   /// Posts the first sends and receives.
   virtual void begin() = 0;
-  virtual void handle_failure(const Completion& done) {
-    fail(done.error.code, done.peer, done.error.message);
-  }
+  /// Revokes the channel, which ends the outstanding posts here and on the other members.
+  virtual void handle_failure(const Completion& done);
 
   /// The callback for a post. `next` runs only if that post and all before it succeeded.
   template <typename Next>
@@ -53,7 +52,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
     return then([] {});
   }
 
-  /// Revokes the channel, which ends the outstanding posts here and on the other members.
+  /// Fails as a post would, for a fault that the operation found itself.
   void fail(ErrorCode code, Rank culprit, std::string_view cause);
 
   [[nodiscard]] const Channel& channel() const { return setting_.channel; }
