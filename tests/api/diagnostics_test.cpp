@@ -118,7 +118,11 @@ TEST(Waiting, ForALivePeerIsNotAFailureHoweverLong) {
   Nodes nodes(2, [](Options& options) { options.peer_timeout = 1s; });
   const auto sent = send(nodes[0], 1, tag, pattern(pulled_size));
   const auto received = receive(nodes[0], 1, tag, 10);
+  const Inbox<Offer> offers;
+  nodes[1].on_offer({tag + 1, tag + 1}, offers);
+  const auto offered = send(nodes[0], 1, tag + 1, pattern(pulled_size));
   EXPECT_TRUE(sent.stays_pending(4s));
+  EXPECT_TRUE(accept(offers.next(), pulled_size).holds(pulled_size));
   EXPECT_TRUE(receive(nodes[1], 0, tag, pulled_size).holds(pulled_size));
   EXPECT_THAT(send(nodes[1], 0, tag, pattern(10)).wait(), Succeeded());
   EXPECT_TRUE(received.holds(10));

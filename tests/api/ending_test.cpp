@@ -206,5 +206,35 @@ TEST(Barrier, FailsEverywhereWhenARankLeavesInstead) {
   for (Rank rank = 0; rank < 4; ++rank) EXPECT_FALSE(passed.next().ok());
 }
 
+/// Posts a tile whose callback overwrites it at once, as a program that reuses its memory would.
+Transfer reused_at_once(const Channel& channel, Rank peer, bool sends, std::size_t size) {
+  return {pattern(size, sends ? 1 : 0), [&](Bytes& bytes, Callback callback) {
+            Callback reuse = [&bytes, sends,
+                              callback = std::move(callback)](Completion done) mutable {
+              EXPECT_TRUE(sends || !done.ok() || is_pattern(bytes, 1));
+              fill_pattern(bytes, 2);
+              callback(std::move(done));
+            };
+            return sends ? channel.send(peer, tag, bytes, std::move(reuse))
+                         : channel.receive(peer, tag, bytes, std::move(reuse));
+          }};
+}
+
+TEST(InterruptedTile, IsNeverTouchedAfterItsCompletion) {
+  constexpr std::size_t size = 16 * mib;
+  for (int round = 0; round < 12; ++round) {
+    Nodes nodes(2);
+    const auto sent = reused_at_once(nodes[0], 1, true, size);
+    const auto received = reused_at_once(nodes[1], 0, false, size);
+    std::this_thread::sleep_for(std::chrono::microseconds(400 * round));
+    round % 4 < 2 ? nodes[round % 2].revoke("mid-tile") : nodes[round % 2].close();
+    EXPECT_TRUE(received.wait().ok() || !sent.wait().ok());
+    sent.wait();
+    nodes[0].close();
+    nodes[1].close();
+    EXPECT_TRUE(is_pattern(received.buffer(), 2));
+  }
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -160,5 +160,22 @@ TEST(BadOptions, AreRefusedByName) {
   }
 }
 
+/// The simplest queue that a user could write, if not a wise one.
+struct RunsAtOnce final : ReadyQueue {
+  void push(Batch batch) noexcept override { batch.run_all(); }
+};
+
+TEST(FromACallback, OnTheProgressThreadItselfANodeMayPostAndClose) {
+  RunsAtOnce queue;
+  const Node node = Node::join({}, queue);
+  const Completions done;
+  node.receive(0, tag, {}, [&](const Completion&) {
+    node.receive(0, tag, {}, done);
+    node.close();
+  });
+  node.send(0, tag, {}, {});
+  EXPECT_THAT(done.next(), FailedWith(ErrorCode::closed));
+}
+
 }  // namespace
 }  // namespace landfall::test

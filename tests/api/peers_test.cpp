@@ -157,5 +157,43 @@ TEST_P(Peers, ReadmittingOneThatIsGoneFails) {
   EXPECT_FALSE(readmit().ok());
 }
 
+TEST_P(Peers, AReplacementLearnsOfEarlierRevocations) {
+  nodes_[0].channel(1).revoke("before its time");
+  const auto old = nodes_.replace(peer_);
+  EXPECT_THAT(readmit(), Succeeded());
+  EXPECT_THAT(send(nodes_[peer_].channel(1), 0, tag, {}).wait(), FailedWith(ErrorCode::revoked));
+  EXPECT_THAT(receive(nodes_[peer_].channel(1), 0, tag, 0).wait(), FailedWith(ErrorCode::revoked));
+}
+
+TEST_P(Peers, AReplacementThatWaitsToBeReadmittedMayCancelAndClose) {
+  const auto old = nodes_.replace(peer_);
+  const auto cancelled = send(nodes_[peer_], 0, tag, pattern(10));
+  const auto abandoned = send(nodes_[peer_], 0, tag + 1, pattern(10));
+  nodes_[peer_].cancel(cancelled.id());
+  EXPECT_THAT(cancelled.wait(), UndeliveredWith(ErrorCode::cancelled));
+  nodes_[peer_].close();
+  EXPECT_THAT(abandoned.wait(), FailedWith(ErrorCode::closed));
+}
+
+TEST_P(Peers, AReplacementThatWaitsToBeReadmittedHearsThatTheSurvivorLeft) {
+  const auto old = nodes_.replace(peer_);
+  const std::array waiting{send(nodes_[peer_], 0, tag, {}), receive(nodes_[peer_], 0, tag, 0)};
+  nodes_[0].close();
+  for (const auto& each : waiting) EXPECT_FALSE(each.wait().ok());
+}
+
+TEST_P(Peers, AnOfferFromAnOldLifeCannotBeAcceptedInTheNew) {
+  const Inbox<Offer> offers;
+  nodes_[0].on_offer({tag + 1, tag + 1}, offers);
+  const auto stale = send(nodes_[peer_], 0, tag + 1, pattern(10, 1));
+  Offer offer = offers.next();
+  const auto old = nodes_.replace(peer_);
+  EXPECT_THAT(readmit(), Succeeded());
+  const auto fresh = send(nodes_[peer_], 0, tag + 1, pattern(10, 2));
+  Offer fresh_offer = offers.next();
+  EXPECT_THAT(accept(std::move(offer), 10).wait(), FailedWith(ErrorCode::peer_lost));
+  EXPECT_TRUE(accept(std::move(fresh_offer), 10).holds(10, 2));
+}
+
 }  // namespace
 }  // namespace landfall::test

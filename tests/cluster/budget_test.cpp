@@ -163,5 +163,20 @@ TEST(FullBudgets, StayBoundedWhileWorkersAreStuck) {
   });
 }
 
+TEST(HeavyLimit, OnPendingOperationsIsRefusedByName) {
+  SKIP_UNLESS_MACHINE_HAS(2, 16);
+  Scenario job({.ranks = 1, .patience = 250s});
+  job.start([](Node& node) {
+    const OperationId first = node.receive(0, tag, {}, {});
+    for (std::uint32_t i = 1; i < max_pending_operations; ++i) node.receive(0, tag, {}, {});
+    const Completion refused = receive(node, 0, tag, 0).wait();
+    EXPECT_THAT(refused, FailedWith(ErrorCode::no_room));
+    EXPECT_THAT(refused.error.message, testing::HasSubstr(std::to_string(max_pending_operations)));
+    node.cancel(first);
+    EXPECT_TRUE(eventually([&] { return drain(node).error.code != ErrorCode::no_room; }));
+    trade(node, 0, records);
+  });
+}
+
 }  // namespace
 }  // namespace landfall::test

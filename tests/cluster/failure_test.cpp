@@ -275,5 +275,64 @@ TEST(Failure, OfAPathThatSwallowsTilesButPassesHeartbeatsIsNoticed) {
   });
 }
 
+/// On waking, the peer answers what it was sent before the cut, which proves nothing about now.
+TEST(Failure, OfOneDirectionDuringAShortPauseIsNoticedInTime) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  job.start([&](Node& node) {
+    catch_up(node, 1 - node.rank());
+    job.mark("ready");
+    if (node.rank() == 1) return job.await("noticed");
+    job.await("fault");
+    const auto before_the_cut = send(node, 1, never_received, pattern(10));
+    job.mark("sent");
+    job.await("fault", 2);
+    EXPECT_TRUE(job.fails_in_time(send(node, 1, never_received, pattern(10))));
+    job.mark("noticed");
+  });
+  job.await("ready", 2);
+  job.stop(1);
+  job.await("sent");
+  job.cut({0}, {1});
+  std::this_thread::sleep_for(4'500ms);
+  job.resume(1);
+}
+
+TEST(Failure, OfASenderMidTileHoldsUpNoOtherSender) {
+  std::atomic<std::size_t> sent_bytes = 0;
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    if (node.rank() == 2) {
+      install({.sent = [&](auto bytes) {
+        if ((sent_bytes += bytes.size()) > 2 * mib) job.linger("mid-tile");
+      }});
+      send(node, 0, tag, pattern(32 * mib), {.priority = 1}).wait();
+    }
+    std::optional<Transfer> stuck;
+    if (node.rank() == 0) stuck = receive(node, 2, tag, 32 * mib, {.priority = 1});
+    job.await("fault");
+    trade(node, 1 - node.rank(), records_and_tiles);
+    EXPECT_TRUE(has_lost_nobody(node)) << "the healthy pair had to wait for the loss";
+    EXPECT_TRUE(!stuck || job.fails_in_time(*stuck));
+  });
+  job.await("mid-tile");
+  job.stop(2);
+}
+
+TEST(Failure, OfHalfTheRanksStopsNeitherARevocationNorAnOrderlyEnd) {
+  constexpr Rank ranks = 24;
+  Scenario job({.ranks = ranks});
+  job.start([&](Node& node) {
+    const auto received = receive(node.channel(1), node.rank(), never_sent, 0);
+    job.mark("ready");
+    job.await("fault");
+    if (node.rank() == 0) node.channel(1).revoke("rolling back");
+    EXPECT_TRUE(job.fails_in_time(received.wait(), ErrorCode::revoked));
+  });
+  job.await("ready", ranks);
+  auto odd = ranks_between(0, ranks);
+  std::erase_if(odd, [](Rank rank) { return rank % 2 == 0; });
+  job.stop(odd);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -161,5 +161,24 @@ TEST(Readmission, AfterACutTakesBothApplicationsAndStartsAfresh) {
   job.mark("healed");
 }
 
+TEST(Restart, BesideDeadAndStoppedRanksJoinsAndFailsWhatNamesThem) {
+  constexpr Rank ranks = 14;
+  Scenario job({.ranks = ranks});
+  job.start([&](Node& node) {
+    if (node.generation() == 0) {
+      job.mark("ready");
+      return job.await("end");
+    }
+    job.inject([] {});  // For a replacement, the clock starts when it has joined.
+    const std::array doomed{receive(node, 6, tag, 0), receive(node, 7, tag, 0)};
+    for (const auto& each : doomed) EXPECT_TRUE(job.fails_in_time(each));
+    job.mark("end");
+  });
+  job.await("ready", ranks);
+  job.kill({1, 6});
+  job.stop(7);
+  job.restart(1);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -97,6 +97,35 @@ TEST(SlowLink, IsNotDeadAndPassesRecords) { crawl(12 * mib, 8'000'000, 11s); }
 
 TEST(HeavySlowLink, TakesOverThirtySecondsForOneTile) { crawl(256 * mib, 64'000'000, 30s); }
 
+TEST(SlowLink, FullOfRecordsIsNotDead) {
+  Scenario job({.ranks = 2, .link_bits_per_second = 2'000'000});
+  job.start([&](Node& node) { trade(node, 1 - node.rank(), std::vector(64, 32 * kib)); });
+}
+
+/// The routine tiles wait for the link for longer than the timeout.
+TEST(SlowLink, ServesTheUrgentTileFirstAndLosesNoSenderThatWaits) {
+  constexpr Rank ranks = 5;
+  Scenario job({.ranks = ranks, .link_bits_per_second = 16'000'000});
+  job.start([&](Node& node) {
+    const auto size_from = [](Rank sender) { return sender == 1 ? 14 * mib : 3 * mib; };
+    const auto options_for = [](Rank sender) {
+      return PostOptions{.priority = sender == 1 ? 1 : 0};
+    };
+    if (const Rank me = node.rank(); me != 0) {
+      EXPECT_THAT(send(node, 0, tag, pattern(size_from(me)), options_for(me)).wait(), Succeeded());
+      return;
+    }
+    std::vector<Transfer> tiles;
+    for (Rank sender = 1; sender < ranks; ++sender) {
+      tiles.push_back(receive(node, sender, tag, size_from(sender), options_for(sender)));
+    }
+    for (Rank sender = 1; sender < ranks; ++sender) {
+      EXPECT_TRUE(tiles[sender - 1].holds(size_from(sender)));
+      EXPECT_LE(tiles.front().wait().ready_at, tiles[sender - 1].wait().ready_at);
+    }
+  });
+}
+
 /// The ranks, progress threads included, share one core with eight busy threads each.
 TEST(Busy, CoresAreNotMistakenForDeath) {
   Scenario job({.ranks = 2, .configure = [](Options&) {
