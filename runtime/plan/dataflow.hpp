@@ -65,8 +65,6 @@ class Dataflow {
     return tasks_done_ == part_.tasks.size() && sends_open_ == 0;
   }
   [[nodiscard]] std::uint32_t peak_in_flight() const { return peak_in_flight_; }
-  /// All the blocks that the part ever holds.
-  [[nodiscard]] std::uint64_t total_bytes() const { return bytes_before_.back(); }
 
  private:
   enum class SendState : std::uint8_t { waiting, posted, done };

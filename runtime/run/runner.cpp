@@ -44,6 +44,29 @@ nanoseconds burn_cpu(nanoseconds until, const Failure& failure) {
   }
 }
 
+/// What transfers may pin at once, and a little for the rest. Warming the whole budget would make
+/// a long graph of small blocks look as if it needed all that.
+std::uint64_t bytes_to_warm(const Part& part, const Window& window) {
+  constexpr std::uint64_t spare_bytes = 16 << 20;
+  std::uint64_t pinned = 0;
+  std::uint64_t others = 0;
+  std::uint64_t largest_other = 0;
+  std::uint64_t records_posted = 0;
+  for (BlockIndex block = 0; block < part.blocks.size(); ++block) {
+    const std::uint64_t bytes = part.blocks[block].bytes;
+    const bool is_record = bytes <= max_record_bytes;
+    if (part.is_incoming(block)
+            ? !is_record || ++records_posted <= window.receives
+            : !is_record && part.tasks[block].sends_end > part.sends_begin(block)) {
+      pinned += bytes;
+    } else {
+      others += bytes;
+      largest_other = std::max(largest_other, bytes);
+    }
+  }
+  return std::min(window.memory_bytes, pinned + std::min(others, 2 * largest_other + spare_bytes));
+}
+
 Error no_memory() {
   return {ErrorCode::no_room, "out of memory for blocks: lower --memory, or use more ranks"};
 }
@@ -57,7 +80,7 @@ Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Sch
       scheduler_(scheduler),
       failure_(failure),
       dataflow_(part, window),
-      pool_(std::min(window.memory_bytes, dataflow_.total_bytes())),
+      pool_(bytes_to_warm(part, window)),
       memory_(part.blocks.size()),
       checked_(part.blocks.size()) {}
 
