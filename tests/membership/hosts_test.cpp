@@ -31,8 +31,8 @@ TEST(ParseHosts, ReadsTheSameHoweverTheFileWasSaved) {
            "\xef\xbb\xbfn1:7000\r\nn1:7001\r\n\r\n[fd00::2]:7000\r\n10.0.0.3\r\n",
            as_utf16("n1\t7000\r\nn1\t7001\r\nfd00::2\t7000\r\n10.0.0.3\t\r\n"),
            "sep=;\r\"n1\";7000;\r\"n1\";7001;\r;;\r\"fd00::2\";7000.00;\r10.0.0.3;;\r",
-           "Our hosts, May\n\nHost,Port,Slots,Note\nn1,7000,2,\"new, "
-           "fast\"\nfd00::2,7000,,\n10.0.0.3,,1,\n",
+           "Our hosts, May\n\nHost,Port,Slots,Note\nn1,7000,2,\"a, "
+           "b\"\nfd00::2,7000\n10.0.0.3,,1,\n",
            "port;rank;hostname\n;3;10.0.0.3\n7000;0;n1\n7000;2;fd00::2\n7001;1;n1\n",
            "host port\nn1 7000\nn1 7001\nfd00::2 7000\n10.0.0.3\n"}) {
     EXPECT_EQ(parse_hosts(text, "hosts"), expected) << text;
