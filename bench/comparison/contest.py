@@ -17,7 +17,10 @@ CONTENDS_WITHIN = 1.15
 def run_once(scenario: Scenario, case: str, setup: str) -> Figures:
     figures = runner.run(scenario.command(setup, case), case, scenario.time_limit)
     outcome = figures.get("error") or figures.get(scenario.metric) or "no figure"
-    print(f"{scenario.name} {case} {setup}: {outcome}", file=sys.stderr)
+    print(
+        f"{scenario.name} {case} {setup}: {outcome} (others: {figures.get(runner.OTHERS_CORES)} cores)",
+        file=sys.stderr,
+    )
     return figures
 
 

@@ -4,10 +4,14 @@ import json
 import os
 import signal
 import subprocess
+import time
+from pathlib import Path
 from typing import Any
 
 Figures = dict[str, Any]
 
+# The cores that other programs used during a run.
+OTHERS_CORES = "others_cores"
 # A case may take several jobs, each with the scenario's limit. This limit is the last resort.
 JOBS_AT_MOST = 4
 
@@ -22,8 +26,15 @@ def flatten(figures: Figures, prefix: str = "") -> Figures:
     return flat
 
 
+def others_cpu_seconds() -> float:
+    """The CPU time of the whole host, less that of this script and the runs that have ended."""
+    user, nice, system = map(int, Path("/proc/stat").read_text().split()[1:4])
+    return (user + nice + system) / os.sysconf("SC_CLK_TCK") - sum(os.times()[:4])
+
+
 def run(command: list[str], case: str, job_limit_seconds: float) -> Figures:
     """The case's figures, or {"error": why}. Nothing that the command started outlives this."""
+    began, others_before = time.monotonic(), others_cpu_seconds()
     with subprocess.Popen(
         ["env", *command],
         stdin=subprocess.DEVNULL,
@@ -48,4 +59,7 @@ def run(command: list[str], case: str, job_limit_seconds: float) -> Figures:
     if "error" in figures:
         words = f"{errors.strip().rpartition(chr(10))[2]} {figures['error']}".split()
         figures["error"] = " ".join(word for word in words if word.strip("-"))[-240:]
+    else:
+        others = (others_cpu_seconds() - others_before) / (time.monotonic() - began)
+        figures[OTHERS_CORES] = round(max(others, 0), 1)
     return figures

@@ -7,6 +7,9 @@ from typing import Any
 
 from comparison.plan import LANDFALL, PLAIN_MPI, Scenario
 from comparison.results import Comparison, Trials
+from comparison.runner import OTHERS_CORES
+
+QUIET_UP_TO_CORES = 2
 
 
 def number(value: Any) -> str:
@@ -37,14 +40,21 @@ def case_lines(comparison: Comparison) -> list[str]:
     return lines
 
 
+def noise(comparison: Comparison) -> str:
+    figures = [each for result in comparison.cases.values() for each in result.figures.values()]
+    cores = statistics.mean(each.get(OTHERS_CORES, 0) for each in figures)
+    return f"; other programs used {cores:.0f} cores" if cores > QUIET_UP_TO_CORES else ""
+
+
 def scenario_line(comparison: Comparison) -> str:
     advantages = [a for case in comparison.cases if (a := comparison.advantage(case))]
     failed = "; Landfall failed a run" if comparison.landfall_failed() else ""
+    remarks = failed + noise(comparison)
     if not advantages:
-        return f"{comparison.scenario}: no peer gave a figure{failed}"
+        return f"{comparison.scenario}: no peer gave a figure{remarks}"
     return (
         f"{comparison.scenario}: ahead in {sum(a > 1 for a in advantages)} of {len(advantages)} "
-        f"cases; advantage {number(min(advantages))} to {number(max(advantages))}{failed}"
+        f"cases; advantage {number(min(advantages))} to {number(max(advantages))}{remarks}"
     )
 
 
@@ -86,7 +96,7 @@ def tables(scenario: Scenario, comparison: Comparison) -> str:
             table([scenario.label, "Landfall", *rivals, "advantage"], verdicts),
             "<details><summary>Every system's figures</summary>",
             table(["Case", "Set-up", "Median (range)", *scenario.columns], details),
-            f"Measured at {measured}.",
+            f"Measured at {measured}{noise(comparison)}.",
             "</details>",
         ]
     )

@@ -24,7 +24,7 @@ struct Listener {
   std::uint16_t port = 0;
 };
 
-void write_for(Session& session, double seconds) {
+void write_until_closed(Session& session) {
   const Listener listener = session.team().broadcast(Listener{});
   asio::io_context context;
   const tcp::endpoint endpoint(asio::ip::make_address(listener.host.data()), listener.port);
@@ -33,8 +33,8 @@ void write_for(Session& session, double seconds) {
   setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   socket.connect(endpoint);
   const std::vector<char> block(block_bytes);
-  const std::int64_t until_ns = session.start_together() + to_ns(seconds);
-  while (session.now_ns() < until_ns) asio::write(socket, asio::buffer(block));
+  session.start_together();
+  for (boost::system::error_code closed; !closed;) asio::write(socket, asio::buffer(block), closed);
 }
 
 double read_for(Session& session, double seconds) {
@@ -48,11 +48,12 @@ double read_for(Session& session, double seconds) {
   std::atomic<std::uint64_t> bytes{0};
   std::vector<std::jthread> readers;
   for (Rank sender = 0; sender < session.parameters().senders; ++sender) {
-    readers.emplace_back([&bytes, socket = acceptor.accept()]() mutable {
+    readers.emplace_back([&bytes, socket = acceptor.accept()](const std::stop_token& stop) mutable {
       std::vector<char> block(block_bytes);
-      for (boost::system::error_code ended; !ended;) {
+      for (boost::system::error_code ended; !ended && !stop.stop_requested();) {
         bytes += socket.read_some(asio::buffer(block), ended);
       }
+      socket.close();
     });
   }
 
@@ -60,7 +61,7 @@ double read_for(Session& session, double seconds) {
   session.sleep_until(start_ns + to_ns(seconds * ramp_share));
   const std::int64_t from_ns = session.now_ns();
   bytes = 0;
-  session.sleep_until(start_ns + to_ns(seconds));
+  session.sleep_until(from_ns + to_ns(seconds * (1 - ramp_share)));
   return static_cast<double>(bytes) * 8 / static_cast<double>(session.now_ns() - from_ns);
 }
 
@@ -68,7 +69,7 @@ double read_for(Session& session, double seconds) {
 
 double measure_plain_tcp(Session& session, double seconds) {
   if (session.rank() == 0) return read_for(session, seconds);
-  write_for(session, seconds);
+  write_until_closed(session);
   return 0;
 }
 

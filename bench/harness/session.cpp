@@ -65,12 +65,13 @@ bool succeeded(const Completion& completion) {
 }
 
 struct Countdown::State {
-  std::atomic<std::uint64_t> left;
+  std::atomic<std::uint64_t> left{0};
   std::promise<void> reached{};
   std::future<void> zero = reached.get_future();
 };
 
-Countdown::Countdown(std::uint64_t count) : state_(std::make_shared<State>(count)) {
+Countdown::Countdown(std::uint64_t count) : state_(std::make_shared<State>()) {
+  state_->left = count;
   if (count == 0) state_->reached.set_value();
 }
 

@@ -74,11 +74,11 @@ class MpiTransport final : public Transport {
       MPI_Testsome(static_cast<int>(requests_.size()), requests_.data(), &done, indices_.data(),
                    MPI_STATUSES_IGNORE);
     }
-    const std::span finished(indices_.data(), done);
-    for (const int index : finished) operations_[index]->lane->finish(*operations_[index]);
-    for (auto index = finished.rbegin(); index != finished.rend(); ++index) {
-      requests_[*index] = requests_.back();
-      operations_[*index] = operations_.back();
+    for (int i = 0; i < done; ++i)
+      operations_[indices_[i]]->lane->finish(*operations_[indices_[i]]);
+    for (int i = done - 1; i >= 0; --i) {  // Highest first, so that no finished one is moved.
+      requests_[indices_[i]] = requests_.back();
+      operations_[indices_[i]] = operations_.back();
       requests_.pop_back();
       operations_.pop_back();
     }

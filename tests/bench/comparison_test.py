@@ -51,7 +51,7 @@ class VerdictTest(unittest.TestCase):
 class RunnerTest(unittest.TestCase):
     def test_reads_nested_figures(self) -> None:
         figures = runner.run(["echo", '{"cases": {"one": {"a": {"b": 2}}}}'], "one", 30)
-        self.assertEqual(figures, {"a.b": 2})
+        self.assertEqual(figures["a.b"], 2)
 
     def test_reports_a_hang(self) -> None:
         self.assertIn("time limit", runner.run(["sleep", "600"], "one", 0.1)["error"])

@@ -65,7 +65,7 @@ TEST(BenchCommand, RunsAsOneRankOfAJobWithItsBaselines) {
   EXPECT_TRUE(figures.contains("fairness")) << "both other ranks should send";
   EXPECT_GT(figures.at("goodput_gbit_s"), 0);
   EXPECT_GT(figures.at("idle_link_us").at("p50"), 0);
-  EXPECT_TRUE(figures.at("plain_tcp_gbit_s").is_number());
+  EXPECT_GT(figures.at("plain_tcp_gbit_s"), 0);
   EXPECT_EQ(figures.at("clock_error_us"), 0);
 }
 
