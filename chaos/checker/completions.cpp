@@ -66,7 +66,9 @@ bool is_explained(const Inquiry& inquiry, Posted posted) {
     return true;  // It has its own check.
   switch (posted->code) {
     case ErrorCode::peer_lost:
+      // A rank that left and came back is `ready`, and counts as lost until it is readmitted.
       return was_told(inquiry, posted, Happening::lost) ||
+             was_told(inquiry, posted, Happening::ready) ||
              (posted->kind == Call::readmit && was_told(inquiry, posted, Happening::left));
     case ErrorCode::peer_left:
       return was_told(inquiry, posted, Happening::left);

@@ -86,11 +86,27 @@ class DeadlineCheck {
     }
   }
 
+  /// A half-arrived message from anyone holds its room in a subscription until that sender is lost.
+  void add_rivals_troubles(std::vector<Span>& spans, Posted send) {
+    auto [known, is_new] = rivals_troubles_.try_emplace(send->peers);
+    for (const Life& receiver : inquiry_.history.lives) {
+      if (!is_new || !has(send->peers, receiver.rank)) continue;
+      for (Rank rival = 0; rival < outages_.size(); ++rival) {
+        for (const Outage& outage : inquiry_.timeline.outages(receiver, rival)) {
+          known->second.push_back(
+              {outage.start_us, std::min(outage.end_us, outage.start_us + error_deadline_us)});
+        }
+      }
+    }
+    std::ranges::copy(known->second, std::back_inserter(spans));
+  }
+
   void check_hang(Posted posted, Micros end_us) {
     std::vector<Span> spans = pauses_;
     for (const Rank peer : peers_of(posted)) {
       std::ranges::copy(disturbances_[peer], std::back_inserter(spans));
     }
+    if ((posted->style & subscribed) != 0) add_rivals_troubles(spans, posted);
     const Micros calm_us = time_outside(joined(spans), posted->posted_us, end_us);
     if (calm_us <= hang_us) return;
     inquiry_.violation(
@@ -105,6 +121,7 @@ class DeadlineCheck {
   std::vector<std::vector<Outage>> outages_;  // These three are indexed by peer.
   std::vector<std::vector<Span>> disturbances_;
   std::vector<std::vector<Span>> not_awaiting_;
+  std::map<RankSet, std::vector<Span>> rivals_troubles_;
 };
 
 }  // namespace

@@ -60,7 +60,8 @@ void Exchanges::play(const Plan& plan, Rank peer, End end) {
                            .size = item.size,
                            .channel = plan.channel,
                            .expected = item.expected,
-                           .tolerated = plan.tolerated()};
+                           .tolerated = plan.tolerated(),
+                           .style = plan.kind == Plan::Kind::subscribed ? subscribed : Style{}};
     operations.push_back(end == End::sender ? stage_.transfers.send(intent)
                                             : stage_.transfers.receive(intent, item.capacity));
   }

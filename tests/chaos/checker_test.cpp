@@ -235,6 +235,14 @@ TEST_F(Checker, OperationHangsUntilClose) {
   passes();
 }
 
+TEST_F(Checker, SendWaitsForASubscriptionThatAStoppedRivalMayFill) {
+  Operation& send = transfer(0, 1, 5, 30).send;
+  send.style = subscribed;
+  const std::uint64_t without_rival = verdict().violations();
+  fault(Kind::stop, 2, 6, 14);
+  EXPECT_EQ(verdict().violations(), without_rival - 1);
+}
+
 TEST_F(Checker, CloseHangs) {
   close(0, 100, 11);
   breaks("no_hang");
