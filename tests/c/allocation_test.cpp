@@ -9,11 +9,14 @@
 
 namespace {
 std::atomic<std::int64_t> allocations = 0;
-}
+/// The C layer runs on posting threads and workers. What a progress thread allocates depends on
+/// whether a message overtakes its receive.
+thread_local bool counts_allocations = false;
+}  // namespace
 
 // Out of line, so that the compiler does not take this `free` for a mismatch with `new`.
 [[gnu::noinline]] void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
-  ++allocations;
+  if (counts_allocations) ++allocations;
   return std::malloc(size);
 }
 [[gnu::noinline]] void* operator new(std::size_t size) { return operator new(size, std::nothrow); }
@@ -41,6 +44,11 @@ void count_completion(void* completions, const landfall_completion* done) {
 
 class CInterface : public testing::Test {
  protected:
+  CInterface() {
+    counts_allocations = true;
+    for (const Rank rank : {0, 1}) nodes_.pool(rank).submit([] { counts_allocations = true; });
+  }
+
   /// `round` posts three operations. The first pass warms the pools up.
   template <typename Round>
   std::int64_t allocations_of(Round round) {
@@ -87,8 +95,8 @@ TEST_F(CInterface, AllocatesNoMoreForAMessageThanCpp) {
   });
   landfall_set_free(c_set);
 
-  // Early arrivals and timers vary a little. One allocation a round would add `rounds`.
-  EXPECT_LT(in_c, in_cpp + rounds / 2);
+  // A pool may still grow now and then. One allocation a round would add `rounds`.
+  EXPECT_LT(in_c, in_cpp + rounds / 20);
 }
 
 }  // namespace
