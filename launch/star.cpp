@@ -13,7 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Rank max_ports = 1023;      // Of a Linux bridge.
-constexpr Rank switch_host = 65'533;  // Numbered like a rank: 10.77.255.254.
+constexpr Rank switch_host = 65'533;  // Numbered like a rank: 198.18.255.254.
 constexpr Rank builders = 8;
 
 // By path, since /sbin is not in an ordinary user's PATH.
@@ -21,7 +21,7 @@ const Command ip_batch{"/sbin/ip", "-batch", "-"};
 const Command tc_batch{"/sbin/tc", "-batch", "-"};
 
 std::string mac(Rank host) {
-  return fmt::format("02:00:0a:4d:{:02x}:{:02x}", host >> 8, host & 255);
+  return fmt::format("02:00:c6:12:{:02x}:{:02x}", host >> 8, host & 255);
 }
 
 /// Without an IPv6 address a link sends nothing of its own accord.
@@ -145,8 +145,9 @@ void Star::build_rank(Rank rank, std::uint64_t bits_per_second) const {
   if (bits_per_second != 0) run_command(on_rank(rank, tc_batch), shape(interface, bits_per_second));
 }
 
+// From the range set aside for benchmarks (RFC 2544), which no real site uses.
 std::string Star::address(Rank rank) {
-  return fmt::format("10.77.{}.{}", (rank + 1) >> 8, (rank + 1) & 255);
+  return fmt::format("198.18.{}.{}", (rank + 1) >> 8, (rank + 1) & 255);
 }
 
 Command Star::on_rank(Rank rank, const Command& command) const {
