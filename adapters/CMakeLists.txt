@@ -20,6 +20,11 @@ landfall_adapter(onetbb TBB::tbb)
 landfall_adapter(openmp OpenMP::OpenMP_CXX)
 landfall_adapter(starpu PkgConfig::starpu)
 
+if(TBB_FOUND AND LANDFALL_SANITIZE MATCHES "undefined")
+  # oneTBB 2021.8's flow graph header downcasts each task after destroying it, to free it.
+  target_compile_options(landfall_onetbb INTERFACE -fno-sanitize=vptr)
+endif()
+
 if(LANDFALL_BUILD_TOOLS AND TBB_FOUND AND OpenMP_FOUND AND starpu_FOUND)
   add_subdirectory(timing)
 endif()

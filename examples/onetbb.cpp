@@ -1,6 +1,7 @@
 // A flow graph sums the blocks that the previous rank's graph fills.
 // landfall run -n 2 -- build/release/bin/onetbb_example
 #include <atomic>
+#include <cstdint>
 #include <iostream>
 #include <landfall/adapters/flow_graph.hpp>
 #include <landfall/adapters/onetbb.hpp>
@@ -11,9 +12,9 @@
 int main() {
   using landfall::Completion, landfall::Tag;
   constexpr Tag blocks = 100;
-  std::vector outbox(blocks, std::vector<long>(512));
+  std::vector outbox(blocks, std::vector<std::uint64_t>(512));
   std::vector inbox = outbox;
-  std::atomic<long> sum = 0;
+  std::atomic<std::uint64_t> sum = 0;
   std::atomic<int> failures = 0;
 
   tbb::task_arena arena;

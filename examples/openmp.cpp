@@ -1,6 +1,7 @@
 // OpenMP tasks sum the blocks that the previous rank's tasks fill.
 // landfall run -n 2 -- build/release/bin/openmp_example
 #include <atomic>
+#include <cstdint>
 #include <iostream>
 #include <landfall/adapters/openmp.hpp>
 #include <landfall/landfall.hpp>
@@ -8,7 +9,7 @@
 #include <vector>
 
 struct Block {
-  std::vector<long> values = std::vector<long>(512);
+  std::vector<std::uint64_t> values = std::vector<std::uint64_t>(512);
   landfall::openmp::Transfer transfer;
 };
 
@@ -16,7 +17,7 @@ int main() {
   constexpr landfall::Tag blocks = 100;
   std::vector<Block> outbox(blocks);
   std::vector<Block> inbox(blocks);
-  std::atomic<long> sum = 0;
+  std::atomic<std::uint64_t> sum = 0;
   std::atomic<int> failures = 0;
 
   landfall::ThreadPool pool(1, landfall::WorkerClass::normal);

@@ -1,6 +1,7 @@
 // StarPU tasks sum the blocks that the previous rank's tasks fill, with no MPI.
 // landfall run -n 2 -- build/release/bin/starpu_example
 #include <atomic>
+#include <cstdint>
 #include <iostream>
 #include <landfall/adapters/starpu.hpp>
 #include <landfall/landfall.hpp>
@@ -9,11 +10,12 @@
 
 namespace {
 
-std::atomic<long> sum = 0;
+std::atomic<std::uint64_t> sum = 0;
 
-std::span<long> values_of(void* buffer) {
+std::span<std::uint64_t> values_of(void* buffer) {
   // NOLINTNEXTLINE(performance-no-int-to-ptr): StarPU keeps addresses as integers
-  return {reinterpret_cast<long*>(STARPU_VECTOR_GET_PTR(buffer)), STARPU_VECTOR_GET_NX(buffer)};
+  return {reinterpret_cast<std::uint64_t*>(STARPU_VECTOR_GET_PTR(buffer)),
+          STARPU_VECTOR_GET_NX(buffer)};
 }
 
 void fill(void** buffers, void* arguments) {
@@ -50,7 +52,7 @@ int main() {
   starpu_codelet adder = codelet_of(add, STARPU_R);
   std::vector<starpu_data_handle_t> handles;
   const auto new_block = [&] {
-    starpu_vector_data_register(&handles.emplace_back(), -1, 0, 512, sizeof(long));
+    starpu_vector_data_register(&handles.emplace_back(), -1, 0, 512, sizeof(std::uint64_t));
     return handles.back();
   };
   for (landfall::Tag tag = 0; tag < 100; ++tag) {

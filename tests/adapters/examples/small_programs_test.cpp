@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "launch/local_job.hpp"
 #include "programs.hpp"
 
 namespace landfall::test {
@@ -23,16 +24,39 @@ constexpr long sum_of(long blocks, long first) {
   return blocks * (512 * first + 512 * 511 / 2) + 512 * blocks * (blocks - 1) / 2;
 }
 
-class AdapterExample : public WithFolder, public testing::WithParamInterface<const char*> {};
+class AdapterExample : public WithFolder, public testing::WithParamInterface<const char*> {
+ protected:
+  void SetUp() override { SKIP_UNLESS_BUILT(GetParam()); }
+
+  [[nodiscard]] launch::Command command() const {
+    if (GetParam() != std::string_view("starpu_example"))
+      return {"env", "OMP_NUM_THREADS=2", program(GetParam())};
+    // StarPU has leaks of its own.
+    return {"env",
+            "ASAN_OPTIONS=detect_leaks=0",
+            "STARPU_HOME=" + folder.string(),
+            "STARPU_WORKERS_NOBIND=1",
+            "STARPU_NCPU=2",
+            program(GetParam())};
+  }
+};
 
 TEST_P(AdapterExample, SumsThePreviousRanksBlocks) {
-  SKIP_UNLESS_BUILT(GetParam());
-  const std::string output =
-      run_job({"-n", "3"}, {"env", "STARPU_HOME=" + folder.string(), "STARPU_WORKERS_NOBIND=1",
-                            "STARPU_NCPU=2", "OMP_NUM_THREADS=2", program(GetParam())});
+  const std::string output = run_job({"-n", "3"}, command());
   for (int rank = 0; rank < 3; ++rank) {
     EXPECT_THAT(output, HasSubstr(fmt::format("[{}] sum {}\n", rank, sum_of(100, 0))));
   }
+}
+
+TEST_P(AdapterExample, GivesAnErrorAndNoSumWhenItsPeerRunsAnotherProgram) {
+  launch::LocalJob job({.ranks = 2, .output = launch::Output::captured});
+  job.start(0, command());
+  job.start(1, {program("hello")});
+  const std::optional exit = job.wait(0, std::chrono::minutes(2));
+  ASSERT_TRUE(exit);
+  EXPECT_FALSE(exit->ok());
+  EXPECT_THAT(job.errors(0), HasSubstr("rank 1"));
+  EXPECT_EQ(job.output(0), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Runtimes, AdapterExample,

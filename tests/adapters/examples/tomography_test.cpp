@@ -1,8 +1,4 @@
-#include <algorithm>
 #include <fstream>
-#include <iterator>
-#include <regex>
-#include <sstream>
 #include <thread>
 #include <vector>
 
@@ -46,9 +42,11 @@ class Tomography : public WithFolder {
 
 TEST_F(Tomography, RecoversTheKnownModel) {
   const std::string output = invert("result", 1);
-  std::smatch error;
-  ASSERT_TRUE(std::regex_search(output, error, std::regex("error (\\S+) m/s, from (\\S+)")));
-  EXPECT_LT(std::stod(error[1]), std::stod(error[2]) / 5);
+  const auto number_after = [&](const std::string& words) {
+    return std::stod(output.substr(output.find(words) + words.size()));
+  };
+  ASSERT_THAT(output, HasSubstr("converged"));
+  EXPECT_LT(number_after("rms error "), number_after("m/s, from ") / 5);
 
   const std::vector velocity = velocities("result");
   EXPECT_NEAR(velocity.at(14 * 72 + 22), 2.24, 0.1) << "the slow lens";

@@ -75,8 +75,9 @@ inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
 ///
 /// `callback` runs before they are released, which they are after a failure too. Without a
 /// callback, a failure ends the process rather than let them compute on a block that never came.
-inline void receive(const Channel& channel, Sources sources, Tag tag, starpu_data_handle_t handle,
-                    Callback callback = {}, std::int32_t priority = 0) {
+inline void receive(const Channel& channel, const Sources& sources, Tag tag,
+                    starpu_data_handle_t handle, Callback callback = {},
+                    std::int32_t priority = 0) {
   detail::acquire(handle, STARPU_W,
                   [=, release = detail::then_release(handle, std::move(callback))]() mutable {
                     channel.receive_scatter(sources, tag, detail::pieces_of<MutableBuffer>(handle),
