@@ -59,11 +59,9 @@ class AtEveryStage : public testing::TestWithParam<Fault> {
     }
   }
 
-  /// Posts this rank's half of the stage's message. The stages up to `unmatched` have none.
-  static std::optional<Transfer> post_half(const Node& node, Stage stage, Rank peer, bool sends) {
-    if (stage <= Stage::unmatched) return {};
-    const std::size_t size = stage == Stage::unconfirmed ? 100 : tile_bytes;
-    return sends ? send(node, peer, tag, pattern(size)) : receive(node, peer, tag, size);
+  /// The stages up to `unmatched` have no message of their own.
+  static Bytes message_of(Stage stage) {
+    return pattern(stage <= Stage::unmatched ? 0 : stage == Stage::unconfirmed ? 100 : tile_bytes);
   }
 
   void play_pair(const Node& node) {
@@ -72,7 +70,9 @@ class AtEveryStage : public testing::TestWithParam<Fault> {
     const auto stage = static_cast<Stage>(node.rank() % pairs);
     const bool sends = victim == (stage == Stage::sending_tile);
     std::optional<Transfer> half;
-    if (!sends) half = post_half(node, stage, peer, false);
+    // Made now, since the victims that are held must not wait long for the others.
+    Bytes message = message_of(stage);
+    if (!sends && !message.empty()) half = receive(node, peer, tag, message.size());
     if (stage != Stage::idle) {
       doomed_.push_back(send(node, peer, never_received, pattern(100, 1)));
       doomed_.push_back(send(node, peer, never_received, pattern(mib, 1)));
@@ -82,7 +82,7 @@ class AtEveryStage : public testing::TestWithParam<Fault> {
     job_.meet("prepared", ranks);
     if (victim) arm(stage);
     job_.meet("armed", 2 * pairs);
-    if (sends) half = post_half(node, stage, peer, true);
+    if (sends && !message.empty()) half = send(node, peer, tag, std::move(message));
     if (victim && GetParam() <= Fault::stop) job_.await("over");
     if (half) record_outcome(*half, stage, sends, victim);
   }
@@ -269,7 +269,7 @@ TEST(Failure, OfAPathThatSwallowsTilesButPassesHeartbeatsIsNoticed) {
   });
   job.await("ready", 2);
   job.inject([&] {
-    job.run_on(1, {"nft",
+    job.run_on(1, {"/usr/sbin/nft",
                    "table inet hole { chain large { type filter hook input priority 0; "
                    "meta length > 1000 drop; }; }"});
   });

@@ -97,6 +97,25 @@ TEST(SlowLink, IsNotDeadAndPassesRecords) { crawl(12 * mib, 8'000'000, 11s); }
 
 TEST(HeavySlowLink, TakesOverThirtySecondsForOneTile) { crawl(256 * mib, 64'000'000, 30s); }
 
+/// By then the receiver asks for chunks so large that one alone takes longer than the timeout.
+TEST(SlowLink, ThatWasFastAMomentAgoIsNotDead) {
+  constexpr std::size_t tile_bytes = 320 * kib;
+  Scenario job({.ranks = 2, .own_networks = true});
+  job.start([&](Node& node) {
+    trade(node, 1 - node.rank(), {32 * mib});
+    job.mark("fast");
+    job.await("fault");
+    const auto tile = node.rank() == 0 ? send(node, 1, tag, pattern(tile_bytes))
+                                       : receive(node, 0, tag, tile_bytes);
+    EXPECT_TRUE(tile.holds(tile_bytes));
+  });
+  job.await("fast", 2);
+  job.inject([&] {
+    job.run_on(0, {"/sbin/tc", "qdisc", "add", "dev", job.processes().interface(), "root", "tbf",
+                   "rate", "250kbit", "burst", "10kb", "limit", "4mb"});
+  });
+}
+
 TEST(SlowLink, FullOfRecordsIsNotDead) {
   Scenario job({.ranks = 2, .link_bits_per_second = 2'000'000});
   job.start([&](Node& node) { trade(node, 1 - node.rank(), std::vector(64, 32 * kib)); });
