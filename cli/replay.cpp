@@ -21,6 +21,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
+/// A stray number in the rank column should not start tens of thousands of processes.
+constexpr Rank most_local_ranks_unasked = 2048;
+/// Above this share of their time in tasks, workers lost their cores to more than messaging.
+constexpr double preemption_worth_a_note = 0.3;
+
 struct ReplayArguments : GraphArguments {
   fs::path trace;
   bool normal_priority = false;
@@ -102,6 +107,14 @@ runtime::Report run_part(const ReplayArguments& arguments, const Options& job) {
   return replay(part, messenger, scheduler, options);
 }
 
+std::string note(const ReplayArguments& arguments, const runtime::Report& report) {
+  const runtime::WorkerTime& time = report.worker_time;
+  if (time.preempted <= preemption_worth_a_note * (time.work + time.overrun + time.preempted))
+    return {};
+  return fmt::format("note      workers shared their cores, which the bound does not allow for{}\n",
+                     arguments.normal_priority ? "" : "; on a busy host, try --normal-priority");
+}
+
 void run_as_rank(ReplayArguments arguments, const Options& job) {
   if (arguments.ranks != 0 && arguments.ranks != job.size) {
     throw std::invalid_argument(
@@ -110,7 +123,8 @@ void run_as_rank(ReplayArguments arguments, const Options& job) {
   arguments.ranks = job.size;
   const runtime::Report report = run_part(arguments, job);
   if (job.rank != 0) return;
-  const std::string text = arguments.json ? to_json(report).dump() + '\n' : summary(report);
+  const std::string text =
+      arguments.json ? to_json(report).dump() + '\n' : summary(report) + note(arguments, report);
   if (arguments.outbox.empty()) {
     std::cout << text;
   } else {
@@ -140,6 +154,11 @@ void run_local_ranks(const ReplayArguments& arguments) {
   const runtime::Totals totals =
       preparation ? preparation->totals() : read_prepared(arguments, 0).totals;
   const Rank ranks = totals.machine.ranks;
+  if (arguments.ranks == 0 && ranks > most_local_ranks_unasked) {
+    throw std::invalid_argument(
+        fmt::format("{} needs {} processes: confirm that, or choose fewer, with --ranks",
+                    arguments.path, ranks));
+  }
   if (!arguments.trace.empty()) require_writable(arguments.trace);
 
   launch::LocalJob job(

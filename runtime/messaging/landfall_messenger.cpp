@@ -23,7 +23,7 @@ void LandfallMessenger::on_failure(std::function<void(const Error&)> handler) {
                 {.label = "waits for an abort"});
   node_.on_peer_event([handler = std::move(handler)](const PeerEvent& event) {
     if (event.kind != PeerEvent::Kind::lost) return;
-    handler({ErrorCode::peer_lost, fmt::format("rank {} is lost: {}", event.peer, event.cause)});
+    handler({ErrorCode::peer_lost, fmt::format("rank {}: {}", event.peer, event.cause)});
   });
   node_.watch(Sources::any());
 }

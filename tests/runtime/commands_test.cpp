@@ -93,6 +93,28 @@ TEST_F(Commands, ReplayGivesOneDigestFromAFileAFolderOrAJob) {
   EXPECT_EQ(json::parse(job.output(0))["digest"], alone["digest"]);
 }
 
+TEST_F(Commands, WaitsAreMeasuredAcrossClocksThatDisagree) {
+  launch::Command shifted{"unshare", "--map-root-user", "--fork", "--time", "--monotonic=3600"};
+  try {
+    launch::Command probe = shifted;
+    probe.emplace_back("true");
+    launch::run_command(probe);
+  } catch (const std::exception& error) {
+    GTEST_SKIP() << "no time namespaces here: " << error.what();
+  }
+  const launch::Command command = replay(small_graph());
+  shifted.insert(shifted.end(), command.begin(), command.end());
+  launch::LocalJob job({.ranks = 2, .output = launch::Output::captured});
+  job.start(0, command);
+  job.start(1, shifted);
+  ASSERT_EQ(job.supervise(), 0) << job.errors(0) << job.errors(1);
+
+  const json report = json::parse(job.output(0));
+  EXPECT_GT(report["clock_error_us"], 0);
+  EXPECT_LT(report["seconds"], 600);
+  EXPECT_LT(report["record_max_us"], 600e6);
+}
+
 TEST_F(Commands, TraceHoldsEveryTaskAndTransfer) {
   const json report =
       run_for_json({"replay", small_graph(), "--normal-priority", "--trace", path("trace.json")});
