@@ -79,8 +79,10 @@ class DeadlineCheck {
       inquiry_.violation("error_deadline", posted, account());
     }
     Verdict& verdict = inquiry_.verdict;
-    if (posted->done() && !posted->ok() && (posted->style & offered) == 0 &&
-        waited_us > verdict.slowest_error_us) {
+    const bool reports_failure =
+        blames_peer(*posted.operation) ||
+        (is_collective(*posted.operation) && posted->code == ErrorCode::revoked);
+    if (reports_failure && (posted->style & offered) == 0 && waited_us > verdict.slowest_error_us) {
       verdict.slowest_error_us = waited_us;
       verdict.slowest_error = fmt::format("{}: {}", inquiry_.describe(posted), account());
     }
