@@ -1,6 +1,7 @@
 #include <array>
 #include <atomic>
 #include <cstdlib>
+#include <limits>
 #include <new>
 
 #include "landfall/c_handles.hpp"
@@ -9,14 +10,11 @@
 
 namespace {
 std::atomic<std::int64_t> allocations = 0;
-/// The C layer runs on posting threads and workers. What a progress thread allocates depends on
-/// whether a message overtakes its receive.
-thread_local bool counts_allocations = false;
-}  // namespace
+}
 
 // Out of line, so that the compiler does not take this `free` for a mismatch with `new`.
 [[gnu::noinline]] void* operator new(std::size_t size, const std::nothrow_t& /*tag*/) noexcept {
-  if (counts_allocations) ++allocations;
+  ++allocations;
   return std::malloc(size);
 }
 [[gnu::noinline]] void* operator new(std::size_t size) { return operator new(size, std::nothrow); }
@@ -44,22 +42,19 @@ void count_completion(void* completions, const landfall_completion* done) {
 
 class CInterface : public testing::Test {
  protected:
-  CInterface() {
-    counts_allocations = true;
-    for (const Rank rank : {0, 1}) nodes_.pool(rank).submit([] { counts_allocations = true; });
-  }
-
-  /// `round` posts three operations. The first pass warms the pools up.
+  /// A round is a receive, two sends and a subscribed message. The engine allocates now and then,
+  /// as timing has it, so only the cheapest round shows what every message costs.
   template <typename Round>
-  std::int64_t allocations_of(Round round) {
-    std::int64_t before = 0;
-    for (int i = -rounds; i < rounds; ++i) {
-      if (i == 0) before = allocations;
+  std::int64_t fewest_allocations(Round round) {
+    auto fewest = std::numeric_limits<std::int64_t>::max();
+    for (int i = 0; i < rounds; ++i) {
+      const std::int64_t before = allocations;
       completions_ = 0;
       round();
-      for (int seen = 0; seen < 3; seen = completions_) completions_.wait(seen);
+      for (int seen = 0; seen < 4; seen = completions_) completions_.wait(seen);
+      fewest = std::min(fewest, allocations - before);
     }
-    return allocations - before;
+    return fewest;
   }
 
   std::atomic<int> completions_ = 0;
@@ -71,9 +66,10 @@ class CInterface : public testing::Test {
 TEST_F(CInterface, AllocatesNoMoreForAMessageThanCpp) {
   const Sources set = Sources::of({0, 1});
   const auto counted = [this](const Completion& done) { count(completions_, done.ok()); };
-  nodes_[1].subscribe(subscribed_tag, {}, [](Message) {});
-  const std::int64_t in_cpp = allocations_of([&] {
+  nodes_[1].subscribe(subscribed_tag, {}, [this](Message) { count(completions_, true); });
+  const std::int64_t in_cpp = fewest_allocations([&] {
     nodes_[1].receive(set, posted_tag, in_, counted);
+    inspect(nodes_[1]);  // Keeps the message from overtaking its receive.
     nodes_[0].send_gather(1, posted_tag, std::array{ConstBuffer(out_)}, counted);
     nodes_[0].send(1, subscribed_tag, out_, counted);
   });
@@ -82,12 +78,17 @@ TEST_F(CInterface, AllocatesNoMoreForAMessageThanCpp) {
   const landfall_channel* receiver = c_channel(nodes_[1]);
   landfall_set* c_set = nullptr;
   ASSERT_EQ(landfall_set_create(set.ranks().data(), 2, &c_set), landfall_ok);
-  const auto release = [](void*, landfall_message message) { landfall_message_release(&message); };
-  landfall_subscribe(receiver, subscribed_tag + 1, nullptr, release, nullptr, nullptr, nullptr);
-  const std::int64_t in_c = allocations_of([&] {
-    const landfall_const_piece piece{out_.data(), out_.size()};
+  const auto release = [](void* completions, landfall_message message) {
+    landfall_message_release(&message);
+    count(*static_cast<std::atomic<int>*>(completions), true);
+  };
+  landfall_subscribe(receiver, subscribed_tag + 1, nullptr, release, nullptr, &completions_,
+                     nullptr);
+  const std::int64_t in_c = fewest_allocations([&] {
     landfall_receive(receiver, landfall_among(c_set), posted_tag, in_.data(), in_.size(),
                      count_completion, &completions_, nullptr);
+    inspect(nodes_[1]);
+    const landfall_const_piece piece{out_.data(), out_.size()};
     landfall_send_gather(sender, 1, posted_tag, &piece, 1, count_completion, &completions_,
                          nullptr);
     landfall_send(sender, 1, subscribed_tag + 1, out_.data(), out_.size(), count_completion,
@@ -95,8 +96,7 @@ TEST_F(CInterface, AllocatesNoMoreForAMessageThanCpp) {
   });
   landfall_set_free(c_set);
 
-  // A pool may still grow now and then. One allocation a round would add `rounds`.
-  EXPECT_LT(in_c, in_cpp + rounds / 20);
+  EXPECT_EQ(in_c, in_cpp);
 }
 
 }  // namespace
