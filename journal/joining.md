@@ -59,6 +59,12 @@ A generation is the roster's plus one, so no clock or disk is involved. Two repl
 ranks find each other through the survivors: whichever fences second at one of them is told of the
 first. Two of the same rank outbid each other after a random pause.
 
+Silent ranks set the time that fencing takes. In a job of 1,000 local processes with 256 descriptors
+each, on a heavily loaded machine, one run each, a replacement of rank 0 joined in 0.6 s. With 250
+ranks stopped it took 9.1 s when calls had a third of the descriptors, and 6.1 s with half, which is
+the share now. A shorter timeout would be quicker, but would skip ranks that are only slow. `landfall
+status` took 0.3 to 0.9 s on that job, 2.1 s with one rank stopped and 4.2 s with 250.
+
 With a hosts file, a new job's rank could meet the closing end of the last job and take itself for a
 replacement. If no rank accepts its fence and none is silent, it now starts over.
 

@@ -19,10 +19,10 @@ constexpr auto longest_visit_when_crowded = 250ms;
 constexpr auto pause_without_descriptors = 50ms;
 constexpr auto parting_grace = 20ms;
 
-std::size_t third_of_descriptor_limit() {
+std::size_t half_of_descriptor_limit() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return std::clamp<std::size_t>(limit.rlim_cur / 3, 1, 1024);
+  return std::clamp<std::size_t>(limit.rlim_cur / 2, 2, 2048);
 }
 
 void poll_until(std::vector<pollfd>& interests, Clock::time_point deadline) {
@@ -34,7 +34,7 @@ void poll_until(std::vector<pollfd>& interests, Clock::time_point deadline) {
 }  // namespace
 
 Switchboard::Switchboard(const wire::Secret& secret)
-    : secret_(secret), lines_each_way_(third_of_descriptor_limit()) {}
+    : secret_(secret), most_lines_(half_of_descriptor_limit()), most_visitors_(most_lines_ / 2) {}
 
 void Switchboard::serve(const os::Descriptor& listener, Answerer answerer, CallHandler on_letter) {
   listener_ = listener.get();
@@ -103,7 +103,7 @@ bool Switchboard::update_calls() {
   std::size_t lines = 0;
   for (auto call = calls_.begin(); call != calls_.end() || !queued_.empty();) {
     if (call == calls_.end()) {
-      if (lines >= lines_each_way_) break;
+      if (lines >= most_lines_) break;
       call = queued_.begin();
       calls_.splice(calls_.end(), queued_, call);
     }
@@ -132,12 +132,12 @@ void Switchboard::update_visitors() {
 
 /// When crowded, the oldest visitor makes room, so silent strangers cannot keep members out.
 Clock::time_point Switchboard::next_accept() const {
-  if (visitors_.size() < lines_each_way_) return accept_paused_until_;
+  if (visitors_.size() < most_visitors_) return accept_paused_until_;
   return std::max(accept_paused_until_, visitors_.front().opened_at() + longest_visit_when_crowded);
 }
 
 void Switchboard::accept_visitors() {
-  for (std::size_t i = 0; i < lines_each_way_ && next_accept() <= Clock::now(); ++i) {
+  for (std::size_t i = 0; i < most_visitors_ && next_accept() <= Clock::now(); ++i) {
     sockaddr_storage storage{};
     socklen_t length = sizeof storage;
     auto& address = reinterpret_cast<sockaddr&>(storage);
@@ -149,7 +149,7 @@ void Switchboard::accept_visitors() {
       }
       return;
     }
-    if (visitors_.size() >= lines_each_way_) visitors_.pop_front();
+    if (visitors_.size() >= most_visitors_) visitors_.pop_front();
     // By reference, since `serve` may change the answerer before the greeting comes.
     visitors_.emplace_back(std::move(socket), os::endpoint_of(address),
                            Handshake(secret_, random_value<wire::Nonce>(), std::cref(answerer_)));

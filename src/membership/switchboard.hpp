@@ -40,7 +40,8 @@ class Switchboard {
   [[nodiscard]] Clock::time_point next_accept() const;
 
   wire::Secret secret_;
-  std::size_t lines_each_way_;
+  std::size_t most_lines_;  // Of outgoing calls.
+  std::size_t most_visitors_;
   std::list<Call> queued_;
   std::list<Call> calls_;
 

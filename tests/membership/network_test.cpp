@@ -2,6 +2,7 @@
 
 #include "tests/membership/host.hpp"
 #include "tests/membership/joining.hpp"
+#include "tests/support/scenario.hpp"
 
 namespace landfall::test {
 namespace {
@@ -9,18 +10,18 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
+constexpr const char* dead_end_bridge = R"(link add docker0 type bridge
+link add inner type veth peer name outer
+link set outer master docker0 up
+link set inner up
+link set docker0 up
+addr add 172.17.0.1/16 dev docker0
+)";
+
 /// Two hosts with one working link. Each has interfaces that look just as good, and come first.
 struct TwoHosts {
   TwoHosts() {
-    for (const Host* host : {&a, &b}) {
-      host->ip(
-          "link add docker0 type bridge\n"
-          "link add inner type veth peer name outer\n"
-          "link set outer master docker0 up\n"
-          "link set inner up\n"
-          "link set docker0 up\n"
-          "addr add 172.17.0.1/16 dev docker0");
-    }
+    for (const Host* host : {&a, &b}) host->ip(dead_end_bridge);
     a.ip("addr add 192.168.7.1/24 dev inner");
     b.ip("addr add 192.168.7.2/24 dev inner");
     a.connect(b, "cable");
@@ -116,6 +117,42 @@ TEST(Interfaces, AnUnknownOneIsRefusedWithTheChoices) {
   if (!isolate()) return;
   EXPECT_THAT([] { membership::join({.interface = "ib0"}); },
               FailsSaying("\"ib0\"", "lo 127.0.0.1"));
+}
+
+TEST(Interfaces, AReplacementFindsTheWorkingAddressOnEitherHost) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  ThreadPool pool(1, WorkerClass::normal);
+  const auto start_on = [&](const Host& host, Rank rank) {
+    Options options = hosts.files.by_folder(rank, 2);
+    options.interface.clear();
+    return host.start([&pool, options] { return Node::join(options, pool); });
+  };
+  auto first = start_on(hosts.b, 1);
+  const Node survivor = start_on(hosts.a, 0).get();
+  first.get();
+  for (const auto& [host, address] :
+       {std::pair(&hosts.a, "10.9.0.1:"), std::pair(&hosts.b, "10.9.0.2:")}) {
+    const Node replacement = start_on(*host, 1).get();
+    EXPECT_THAT(inspect(survivor).peers[1].address, testing::StartsWith(address));
+  }
+}
+
+TEST(Interfaces, ProcessesWithIdenticalBridgesExchangeTilesWithDefaults) {
+  Scenario job({.ranks = 3, .own_networks = true, .configure = [](Options& options) {
+                  options.interface.clear();
+                }});
+  job.prepare([&] {
+    for (const Rank rank : {0, 1, 2}) {
+      launch::run_command(job.processes().on_rank(rank, {"ip", "-batch", "-"}), dead_end_bridge);
+    }
+  });
+  job.start([](Node& node) {
+    const auto received = receive(node, (node.rank() + 2) % 3, 1, 1 << 20);
+    EXPECT_THAT(send(node, (node.rank() + 1) % 3, 1, pattern(1 << 20)).wait(), Succeeded());
+    EXPECT_TRUE(received.holds(1 << 20));
+  });
 }
 
 class OwnName : public testing::TestWithParam<std::string> {};
