@@ -26,6 +26,7 @@ os::Descriptor try_listen(const wire::Endpoint& endpoint) {
   os::Descriptor socket(
       ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) give_up("cannot open a socket for {}: {}", to_string(endpoint), errno_text());
+  os::turn_off_pacing(socket);
   setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   if (!endpoint.is_ipv4()) setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
   if (::bind(socket.get(), address.get(), address.length) == 0 &&

@@ -1,10 +1,9 @@
 #include "net/network.hpp"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 
 #include <cerrno>
-#include <string_view>
 
 #include "os/socket.hpp"
 
@@ -16,16 +15,9 @@ class Network::TcpSocket final : public protocol::Socket {
  public:
   TcpSocket(Network& network, os::Descriptor descriptor)
       : network_(network), descriptor_(std::move(descriptor)) {
-    const int on = 1;
-    setsockopt(descriptor_.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-    // The grant window does the congestion control. Reno, which every process may choose, adds no
-    // pacing and no probing pauses to it.
-    constexpr std::string_view reno = "reno";
-    setsockopt(descriptor_.get(), IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
+    set(IPPROTO_TCP, TCP_NODELAY, 1);
     // What the kernel has not taken can still be overtaken by something more urgent.
-    const int unsent_bytes = 1 << 20;
-    setsockopt(descriptor_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes,
-               sizeof unsent_bytes);
+    set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 << 20);
     network_.peak_sockets_ = std::max(network_.peak_sockets_, ++network_.open_sockets_);
   }
 
@@ -66,7 +58,32 @@ class Network::TcpSocket final : public protocol::Socket {
     return getpeername(descriptor_.get(), reinterpret_cast<sockaddr*>(&address), &length) == 0;
   }
 
+  [[nodiscard]] protocol::RoundTrip round_trip() const override {
+    const tcp_info info = statistics();
+    return {std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+            std::chrono::microseconds(info.tcpi_rttvar)};
+  }
+
+  [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
+    return statistics().tcpi_bytes_acked;
+  }
+
+  void wake_at(std::size_t bytes) override { set(SOL_SOCKET, SO_RCVLOWAT, bytes); }
+  void limit_wire_bytes(std::size_t bytes) override { set(IPPROTO_TCP, TCP_WINDOW_CLAMP, bytes); }
+
  private:
+  [[nodiscard]] tcp_info statistics() const {
+    tcp_info info{};
+    socklen_t length = sizeof info;
+    getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
+    return info;
+  }
+
+  void set(int level, int option, std::size_t value) const {
+    const int number = static_cast<int>(value);
+    setsockopt(descriptor_.get(), level, option, &number, sizeof number);
+  }
+
   static msghdr message_of(std::span<const iovec> parts) {
     msghdr message{};
     message.msg_iov = const_cast<iovec*>(parts.data());

@@ -21,14 +21,17 @@ unsigned usable_cores() {
 std::uint32_t default_max_sockets() {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  return static_cast<std::uint32_t>(std::min<rlim_t>(limit.rlim_cur, 1 << 20) * 3 / 4);
+  constexpr rlim_t pollers_and_standard_streams = 16;
+  const rlim_t descriptors =
+      std::clamp<rlim_t>(limit.rlim_cur, pollers_and_standard_streams, 1 << 20);
+  return static_cast<std::uint32_t>((descriptors - pollers_and_standard_streams) * 3 / 4);
 }
 
 net::ControlLoop::Setup setup_for(const Options& options, membership::Membership membership) {
   const unsigned threads =
       options.progress_threads != 0 ? options.progress_threads : std::clamp(usable_cores(), 2U, 4U);
   // The standing connections must leave room for some that come and go.
-  constexpr std::uint32_t fewest_sockets = 32;
+  constexpr std::uint32_t fewest_sockets = 24;
   const std::uint32_t sockets =
       options.max_sockets != 0 ? options.max_sockets : default_max_sockets();
   return {.config = {.rank = membership.rank,

@@ -1,9 +1,11 @@
 #include "os/socket.hpp"
 
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <cerrno>
 #include <cstring>
+#include <string_view>
 
 namespace landfall::os {
 
@@ -40,11 +42,17 @@ wire::Endpoint endpoint_of(const sockaddr& address) {
   return endpoint;
 }
 
+void turn_off_pacing(const Descriptor& socket) {
+  constexpr std::string_view reno = "reno";
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
+}
+
 Descriptor start_connecting(const wire::Endpoint& endpoint) {
   const SocketAddress address(endpoint);
   Descriptor socket(
       ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return {};
+  turn_off_pacing(socket);
   if (::connect(socket.get(), address.get(), address.length) != 0 && errno != EINPROGRESS) {
     return {};
   }

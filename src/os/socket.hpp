@@ -18,6 +18,11 @@ struct SocketAddress {
 
 wire::Endpoint endpoint_of(const sockaddr& address);
 
+/// Chooses Reno, as any process may. Grants do the congestion control, and BBR's pacing timers
+/// would only cost the sender half a core. They stay on once started, so call this before
+/// connecting.
+void turn_off_pacing(const Descriptor& socket);
+
 /// Starts a non-blocking TCP connection. On failure the result is empty and errno says why.
 Descriptor start_connecting(const wire::Endpoint& endpoint);
 

@@ -57,6 +57,7 @@ class Engine {
   void handle_released(Operation& operation);
   void handle_stall(Rank rank);
   void dial_bulk(Rank rank) { dialler_.dial_bulk(peers_[rank]); }
+  void note_bulk_moved(Rank rank) { peers_[rank].vitals.bulk_moved_at = now_; }
   void note_corruption(Rank rank);
 
   // For the parts.

@@ -19,6 +19,7 @@ struct Link : Connection {
   bool synced = false;  ///< The peer has said where its stream stands.
   bool ack_owed = false;
   bool ping_owed = false;
+  bool pong_owed = false;
   bool pinged = false;
   bool retiring = false;
   bool bye_sent = false;
@@ -32,8 +33,12 @@ struct Link : Connection {
 /// The evidence on whether a peer is alive.
 struct Vitals {
   Time heard_at{};
-  Time asked_at = never;  ///< The first probe that is still unanswered.
-  Time stuck_at = never;  ///< Since when frames have gone unacknowledged.
+  Time bulk_moved_at{};
+  Time asked_at = never;   ///< The first probe that is still unanswered.
+  Time stuck_at = never;   ///< Since when frames have gone unacknowledged.
+  Time pinged_at = never;  ///< The first ping that no pong has followed.
+  /// How many frames had been written at each tick, for as long as those are unacknowledged.
+  std::vector<std::pair<std::uint64_t, Time>> written_by{};
   Time needed_at = never;
   Time unvouched_at = never;
   Time unreported_at = never;

@@ -15,6 +15,7 @@ enum class FrameType : std::uint8_t {
   sync = 1,
   ack,
   ping,
+  pong,
   bye,
   news,
   // The session's stream. These are numbered by their position, and survive a reconnection.

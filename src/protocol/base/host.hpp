@@ -39,6 +39,12 @@ struct Moved {
   int error = 0;
 };
 
+/// As the transport has measured it.
+struct RoundTrip {
+  Duration least{};
+  Duration variation{};
+};
+
 /// A non-blocking byte stream. Destroying it closes it.
 class Socket {
  public:
@@ -52,6 +58,14 @@ class Socket {
   /// Ends the stream and its reports, while another thread may still be inside `write`.
   virtual void shut_down() = 0;
   [[nodiscard]] virtual bool is_connected() const = 0;
+
+  [[nodiscard]] virtual RoundTrip round_trip() const = 0;
+  /// How much of what was written the far end's kernel has.
+  [[nodiscard]] virtual std::uint64_t acknowledged_bytes() const = 0;
+  /// Reports readable only once this many bytes wait, or the stream has ended.
+  virtual void wake_at(std::size_t bytes) = 0;
+  /// Lets the far end have at most this much on the wire, however much waits here unread.
+  virtual void limit_wire_bytes(std::size_t bytes) = 0;
 };
 
 /// Without a socket, `error` says why; 0 means that there was nobody to accept.

@@ -126,6 +126,11 @@ bool Puller::make_room_for_stream() {
 void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   Source& source = source_of(peer);
   handle_dial_failed(peer, false);
+  if (peer != config_.rank && source.streams.empty())
+    window_.note_round_trip(source.share, {connection->socket().round_trip().least});
+  // Asking to be woken late is the one way to a large buffer that needs no privilege.
+  connection->socket().wake_at(4 * wire::max_chunk_bytes);
+  connection->socket().wake_at(1);
   connection->move_to(least_used_loop(source.streams, config_.movers, peer));
   PullStream& stream = streams_[connection->token()];
   stream.connection = std::move(connection);
@@ -143,16 +148,21 @@ void Puller::handle_dial_failed(Rank peer, bool answered) {
 Time Puller::grant() {
   const Time now = host_.clock();
   Time deadline = never;
+  window_.expire(now);
   while (Source* source = choose_source(grants_ % fairness_period == 0)) {
-    if (!window_.has_room(now)) {
+    bool oldest = grants_ % fairness_period == 0;
+    if (oldest && !window_.has_room_for(source->share)) {
+      source = choose_source(oldest = false);
+    }
+    Pull& pull = oldest ? source->by_age.front() : *source->by_urgency.begin();
+    const bool overtake = outranks_all_in_flight(pull);
+    if (!window_.has_room_for(source->share, overtake)) {
       // Only another sender could use what an overdue one gives up.
-      if (&wanting_.front() != &wanting_.back() || source->share.outstanding_bytes == 0) {
+      if (!window_.is_used_only_by(source->share) || &wanting_.front() != &wanting_.back())
         deadline = window_.deadline();
-      }
       break;
     }
-    const bool oldest = grants_ % fairness_period == 0;
-    grant_chunk(*source, oldest ? source->by_age.front() : *source->by_urgency.begin(), now);
+    grant_chunk(*source, pull, overtake, now);
   }
   if (wanting_.empty()) window_.note_idle();
   flush_streams();
@@ -167,9 +177,13 @@ Time Puller::grant() {
 
 Puller::Source* Puller::choose_source(bool longest_waiting) {
   wanting_.remove_if([](const Source& source) { return source.by_age.empty(); });
+  const bool is_alone = !wanting_.empty() && &wanting_.front() == &wanting_.back();
   Source* best = nullptr;
   for (Source& source : wanting_) {
-    if (source.streams.empty() || !window_.has_room(source.share)) continue;
+    if (source.streams.empty()) continue;
+    if (!window_.allows(source.share, is_alone) &&
+        (source.share.lateness > 0 || !outranks_all_in_flight(*source.by_urgency.begin())))
+      continue;
     if (best == nullptr ||
         (longest_waiting ? source.last_grant < best->last_grant
                          : *source.by_urgency.begin() < *best->by_urgency.begin())) {
@@ -179,20 +193,45 @@ Puller::Source* Puller::choose_source(bool longest_waiting) {
   return best;
 }
 
-void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
+/// Such a message need not wait for the window, or behind a tile on the same stream.
+bool Puller::outranks_all_in_flight(const Pull& pull) const {
+  const Urgency urgency{pull.urgency().negated_priority, 4 * pull.operation->size};
+  return !active_.empty() && std::ranges::all_of(active_, [&](const PullStream& stream) {
+    return urgency < stream.chunks.back().urgency;
+  });
+}
+
+/// One stream is the cheapest, until it would keep a mover at either end nearly always busy.
+unsigned Puller::movers_needed(const Source& source) const {
+  constexpr double most_load = 0.80;
+  const double picoseconds = std::max<double>(read_cost_.picoseconds(), source.write_cost_ps);
+  const double load = window_.bytes_per_second() * picoseconds * 1e-12;
+  return static_cast<unsigned>(std::min<double>(1 + load / most_load, config_.movers));
+}
+
+Puller::PullStream& Puller::choose_stream(Source& source, bool overtake) {
+  const std::size_t width = overtake ? source.streams.size() : movers_needed(source);
+  const auto candidates = std::span(source.streams).first(std::min(width, source.streams.size()));
+  return **std::ranges::min_element(candidates, {}, &PullStream::outstanding_bytes);
+}
+
+void Puller::grant_chunk(Source& source, Pull& pull, bool overtake, Time now) {
   Range& range = pull.ungranted.back();
   // A short last chunk would cost a round of its own.
   const std::uint64_t usual = window_.chunk_bytes();
   const bool last = range.size <= std::min(usual + usual / 2, wire::max_chunk_bytes);
   const std::uint64_t size = last ? range.size : usual;
 
-  PullStream& stream =
-      **std::ranges::min_element(source.streams, {}, &PullStream::outstanding_bytes);
-  if (stream.chunks.empty()) stream.quiet_ticks = 0;
+  PullStream& stream = choose_stream(source, overtake);
+  if (stream.chunks.empty()) {
+    stream.quiet_ticks = 0;
+    active_.push_back(stream);
+  }
   Chunk& chunk = stream.chunks.emplace_back();
   chunk.transfer = &pull;
   chunk.offset = range.offset;
   chunk.size = size;
+  chunk.urgency = pull.urgency();
   window_.issue(chunk.flight, source.share, size, now);
   stream.outstanding_bytes += size;
   ++pull.chunks;
@@ -223,6 +262,22 @@ void Puller::flush_later(PullStream& stream) {
   if (!std::exchange(stream.to_flush, true)) to_flush_.push_back(stream.connection->token());
 }
 
+/// Has the mover sleep until a whole chunk is in, and gives the stream its part of the wire limit.
+void Puller::tune(PullStream& stream) {
+  if (stream.in_use || stream.chunks.empty()) return;
+  Socket& socket = stream.connection->socket();
+  const std::uint64_t bytes = stream.trickles ? 1 : stream.chunks.front().bytes_to_move();
+  if (std::exchange(stream.wake_at_bytes, bytes) != bytes) socket.wake_at(bytes);
+
+  const auto rivals = std::ranges::count_if(active_, [this](const PullStream& other) {
+    return source_of(other.peer).share.counted_flights > 0;
+  });
+  const std::uint64_t part =
+      window_.wire_limit_bytes(source_of(stream.peer).share) / std::max<std::ptrdiff_t>(rivals, 1);
+  // Every time, since the kernel lifts the limit whenever it enlarges the buffer.
+  socket.limit_wire_bytes(std::max<std::uint64_t>(part, config_.min_window_bytes / 2));
+}
+
 void Puller::flush_streams() {
   for (const Token token : to_flush_) {
     const auto found = streams_.find(token);
@@ -234,6 +289,7 @@ void Puller::flush_streams() {
       wire::seal(receipt);
       stream.connection->hold(wire::bytes_of(receipt));
     }
+    tune(stream);
     stream.connection->write();  // An error shows up on the reading side too.
     stream.connection->await_writable(stream.connection->holds_output());
   }
@@ -257,12 +313,9 @@ bool Puller::handle_socket(Token token, bool readable) {
 
 void Puller::read_chunks(PullStream& stream) {
   const ChunkRun run(stream.chunks, 0, stream.chunks.size());
-  Moved moved;
-  stream.in_use = true;
-  host_.unlocked([&] { moved = read_run(stream.connection->socket(), run); });
-  stream.in_use = false;
-
-  if (moved.bytes > 0) stream.quiet_ticks = 0;
+  const Moved moved = move_unlocked(host_, stream, read_cost_,
+                                    [&] { return read_run(stream.connection->socket(), run); });
+  if (moved.bytes > 0) source_of(stream.peer).got_bytes = true;
   bool sound = moved.error == 0 && !stream.doomed;
   const Time now = host_.clock();
   while (sound && !stream.chunks.empty() && stream.chunks.front().bytes_to_move() == 0) {
@@ -280,13 +333,20 @@ bool Puller::take_chunk(PullStream& stream, Time now) {
   }
   auto& pull = static_cast<Pull&>(*chunk.transfer);
   Source& source = source_of(stream.peer);
-  window_.arrive(chunk.flight, now, std::chrono::microseconds(chunk.header.extra));
+  window_.arrive(chunk.flight, now);
+  source.repairing = stream.trickles = false;
+  source.write_cost_ps = chunk.header.priority;
+  if (stream.peer != config_.rank) {
+    window_.note_round_trip(source.share, {std::chrono::microseconds(chunk.header.channel),
+                                           std::chrono::microseconds(chunk.header.extra)});
+  }
   source.ticks_without_headway = 0;
   source.missing_bytes -= chunk.size;
   pull.missing_bytes -= chunk.size;
   stream.outstanding_bytes -= chunk.size;
   ++stream.chunks_done;
   stream.chunks.pop_front();
+  if (stream.chunks.empty()) stream.active.unlink();
   --pull.chunks;
   release_if_done(pull);
   return true;
@@ -295,6 +355,8 @@ bool Puller::take_chunk(PullStream& stream, Time now) {
 void Puller::close(PullStream& stream) {
   Source& source = source_of(stream.peer);
   if (!std::exchange(stream.doomed, true)) {
+    source.repairing = source.repairing || !stream.chunks.empty();
+    stream.active.unlink();
     source.streams.erase(std::ranges::find(source.streams, &stream));
     for (Chunk& chunk : stream.chunks) window_.abandon(chunk.flight);
   }
@@ -313,14 +375,18 @@ void Puller::close(PullStream& stream) {
 }
 
 void Puller::handle_tick() {
-  const auto ticks = [this](Duration duration) { return duration / config_.tick(); };
   for (auto next = streams_.begin(); next != streams_.end();) {
     const Token token = next->first;
     PullStream& stream = next->second;
-    const bool stuck = !stream.chunks.empty();
-    if (++stream.quiet_ticks > ticks(stuck ? config_.redial_after() : config_.retire_after())) {
-      if (stuck) window_.collapse();
+    const bool awaited = !stream.chunks.empty();
+    if (++stream.quiet_ticks * config_.tick() >
+        (awaited ? config_.redial_after() : config_.retire_after())) {
       close(stream);
+    } else if (awaited && stream.quiet_ticks == 2 && !stream.doomed) {
+      // The link may have slowed, so that a chunk is no longer a sensible thing to sleep through.
+      stream.trickles = true;
+      if (window_.is_used_only_by(source_of(stream.peer).share)) window_.collapse();
+      flush_later(stream);
     }
     next = streams_.upper_bound(token);
   }
@@ -328,17 +394,26 @@ void Puller::handle_tick() {
   for (auto next = sources_.begin(); next != sources_.end();) {
     Source& source = (next++)->second;
     open_streams(source);
-    // Waiting for this node's own window or sockets is not the sender's fault.
-    const bool awaited =
-        source.share.outstanding_bytes > 0 || (source.streams.empty() && source.dialling);
-    if (source.missing_bytes == 0) {
-      source.ticks_without_headway = 0;
-      if (source.streams.empty() && !source.dialling) sources_.erase(source.rank);
-    } else if (awaited && ++source.ticks_without_headway >
-                              ticks(config_.peer_timeout + config_.ping_after())) {
-      source.ticks_without_headway = 0;
-      host_.tell_engine([rank = source.rank](Engine& engine) { engine.handle_stall(rank); });
-    }
+    check_headway(source);
+    if (source.missing_bytes == 0 && source.streams.empty() && !source.dialling)
+      sources_.erase(source.rank);
+  }
+}
+
+/// Part of a chunk is headway only if the last attempt did not come to nothing.
+void Puller::check_headway(Source& source) {
+  const Rank rank = source.rank;
+  const bool moved = std::exchange(source.got_bytes, false) && !source.repairing;
+  if (moved) host_.tell_engine([rank](Engine& engine) { engine.note_bulk_moved(rank); });
+  if (moved || source.missing_bytes == 0) source.ticks_without_headway = 0;
+
+  // Waiting for this node's own window or sockets is not the sender's fault.
+  const bool awaited =
+      source.share.outstanding_bytes > 0 || (source.streams.empty() && source.dialling);
+  if (awaited && ++source.ticks_without_headway * config_.tick() >
+                     config_.peer_timeout + config_.ping_after()) {
+    source.ticks_without_headway = 0;
+    host_.tell_engine([rank](Engine& engine) { engine.handle_stall(rank); });
   }
 }
 

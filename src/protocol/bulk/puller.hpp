@@ -49,7 +49,10 @@ class Puller {
 
   struct PullStream : Stream {
     std::uint64_t outstanding_bytes = 0;
+    ListHook active{};
     std::uint32_t chunks_reported = 0;
+    std::uint64_t wake_at_bytes = 1;
+    bool trickles = false;  ///< Its first chunk is taking long.
     bool to_flush = false;
   };
 
@@ -60,8 +63,11 @@ class Puller {
     std::uint64_t missing_bytes = 0;
     absl::InlinedVector<PullStream*, 4> streams;
     Window::Share share;
+    std::int32_t write_cost_ps = 0;  ///< What the sender says that each byte costs it.
     std::uint64_t last_grant = 0;
     unsigned ticks_without_headway = 0;
+    bool got_bytes = false;  ///< Since the last tick.
+    bool repairing = false;  ///< A stream has failed since the last whole chunk.
     bool dialling = false;
     ListHook wanting;
   };
@@ -72,7 +78,12 @@ class Puller {
   void open_streams(Source& source);
   bool make_room_for_stream();
   Source* choose_source(bool longest_waiting);
-  void grant_chunk(Source& source, Pull& pull, Time now);
+  void grant_chunk(Source& source, Pull& pull, bool overtake, Time now);
+  bool outranks_all_in_flight(const Pull& pull) const;
+  PullStream& choose_stream(Source& source, bool overtake);
+  [[nodiscard]] unsigned movers_needed(const Source& source) const;
+  void check_headway(Source& source);
+  void tune(PullStream& stream);
   void flush_later(PullStream& stream);
   void flush_streams();
   void read_chunks(PullStream& stream);
@@ -87,6 +98,8 @@ class Puller {
   absl::node_hash_map<const Operation*, Pull> pulls_;
   std::map<Token, PullStream> streams_;
   std::vector<Token> to_flush_;
+  List<PullStream, &PullStream::active> active_;  ///< Streams with chunks granted.
+  ByteCost read_cost_;
   std::uint32_t dials_ = 0;
   std::uint64_t grants_ = 0;
   bool short_of_streams_ = false;

@@ -15,6 +15,21 @@ bool Stream::carries(const Transfer& transfer) const {
   return std::ranges::find(chunks, &transfer, &Chunk::transfer) != chunks.end();
 }
 
+Moved move_unlocked(BulkHost& host, Stream& stream, ByteCost& cost, absl::FunctionRef<Moved()> io) {
+  Moved moved;
+  Duration spent{};
+  stream.in_use = true;
+  host.unlocked([&] {
+    const Time start = host.clock();
+    moved = io();
+    spent = host.clock() - start;
+  });
+  stream.in_use = false;
+  if (moved.bytes > 0) stream.quiet_ticks = 0;
+  cost.add(std::min<Duration>(spent, 2ms), moved.bytes);  // Any more was a pause, not work.
+  return moved;
+}
+
 ChunkRun::ChunkRun(std::deque<Chunk>& chunks, std::size_t first, std::size_t last) {
   std::uint64_t bytes = 0;
   for (std::size_t i = first; i < last && chunks_.size() < 16; ++i) {

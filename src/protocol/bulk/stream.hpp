@@ -34,7 +34,7 @@ struct Chunk {
   Transfer* transfer = nullptr;
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
-  Time granted_at{};
+  Urgency urgency{};
   Window::Flight flight{};
 
   // Only the stream's own mover touches these, so it needs no lock for them.
@@ -73,6 +73,22 @@ class ChunkRun {
  private:
   absl::InlinedVector<Chunk*, 16> chunks_;
 };
+
+/// The time that a mover spends on each byte, averaged over the last few megabytes.
+class ByteCost {
+ public:
+  void add(Duration spent, std::uint64_t bytes) {
+    const double picoseconds = std::chrono::duration<double, std::pico>(spent).count();
+    picoseconds_ += (picoseconds - picoseconds_ * static_cast<double>(bytes)) / (16 << 20);
+  }
+  [[nodiscard]] double picoseconds() const { return picoseconds_; }
+
+ private:
+  double picoseconds_ = 0;
+};
+
+/// Runs `io` on the stream outside the lock, and times it.
+Moved move_unlocked(BulkHost& host, Stream& stream, ByteCost& cost, absl::FunctionRef<Moved()> io);
 
 /// The mover with the fewest of `streams`, starting the search at a place that depends on `seed`.
 template <typename Streams>

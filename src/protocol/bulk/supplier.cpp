@@ -14,17 +14,18 @@ constexpr std::uint64_t fairness_period = 16;
 constexpr unsigned max_ticks_waited = 3;
 
 /// Checksums each new chunk, which also brings it into cache for the kernel's copy.
-Moved write_run(Socket& socket, const ChunkRun& run) {
+Moved write_run(Socket& socket, const ChunkRun& run, RoundTrip round_trip, double cost_ps) {
   for (Chunk* chunk : run.chunks()) {
     if (chunk->header.type == wire::FrameType::chunk) continue;
     chunk->add_to_checksum(0, chunk->size);
-    const auto held = std::chrono::duration_cast<std::chrono::microseconds>(chunk->flight.issued -
-                                                                            chunk->granted_at);
     chunk->header = {.type = wire::FrameType::chunk,
+                     .channel = static_cast<std::uint32_t>(round_trip.least / 1us),
                      .tag = chunk->offset,
                      .id = chunk->transfer->message_id,
                      .size = chunk->size,
-                     .extra = static_cast<std::uint32_t>(held.count()),
+
+                     .priority = static_cast<std::int32_t>(cost_ps),
+                     .extra = static_cast<std::uint32_t>(round_trip.variation / 1us),
                      .payload_checksum = chunk->checksum};
     wire::seal(chunk->header);
   }
@@ -77,6 +78,7 @@ void Supplier::forget(Rank peer) {
 void Supplier::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   shed_streams();
   Receiver& receiver = receivers_[peer];
+
   connection->move_to(least_used_loop(receiver.streams, config_.movers, peer + 1));
   SupplyStream& stream = streams_[connection->token()];
   stream.connection = std::move(connection);
@@ -133,7 +135,7 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
   const std::uint32_t arrived = frame.extra - stream.chunks_done;
   if (!wire::is_intact(frame) || arrived > stream.written) return false;
   for (std::uint32_t i = 0; i < arrived; ++i) {
-    window_.arrive(stream.chunks.front().flight, now, Duration::zero());
+    window_.arrive(stream.chunks.front().flight, now);
     stream.chunks.pop_front();
   }
   stream.chunks_done += arrived;
@@ -149,13 +151,12 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
       frame.tag > transfer.operation->size || frame.size > transfer.operation->size - frame.tag) {
     return false;
   }
-  transfer.priority = frame.priority;
   ++transfer.chunks;
   Chunk& chunk = stream.chunks.emplace_back();
   chunk.transfer = &transfer;
   chunk.offset = frame.tag;
   chunk.size = frame.size;
-  chunk.granted_at = now;
+  chunk.urgency = {-std::int64_t{frame.priority}, transfer.operation->size - chunk.offset};
   return true;
 }
 
@@ -168,9 +169,7 @@ void Supplier::requeue(SupplyStream& stream) {
   if (stream.admitted == stream.chunks.size()) return stream.waiting.unlink();
   if (!stream.waiting.is_linked()) waiting_.push_back(stream);
   for (std::size_t i = stream.admitted; i < stream.chunks.size(); ++i) {
-    const Chunk& chunk = stream.chunks[i];
-    const Urgency urgency{-std::int64_t{chunk.transfer->priority},
-                          chunk.transfer->operation->size - chunk.offset};
+    const Urgency urgency = stream.chunks[i].urgency;
     stream.urgency = i == stream.admitted ? urgency : std::min(stream.urgency, urgency);
   }
 }
@@ -178,20 +177,26 @@ void Supplier::requeue(SupplyStream& stream) {
 Time Supplier::admit(LoopIndex caller) {
   if (waiting_.empty()) return never;
   const Time now = host_.clock();
+  window_.expire(now);
   for (;;) {
+    const bool is_alone = std::ranges::all_of(waiting_, [this](const SupplyStream& stream) {
+      return stream.peer == waiting_.front().peer;
+    });
     SupplyStream* best = nullptr;
     for (SupplyStream& stream : waiting_) {
-      if (!window_.has_room(receivers_[stream.peer].share) && receivers_.size() > 1) continue;
+      if (!is_alone && receivers_[stream.peer].share.lateness > 0 &&
+          !window_.allows(receivers_[stream.peer].share, false))
+        continue;
       if (best == nullptr || stream.urgency < best->urgency) best = &stream;
       if (admissions_ % fairness_period == 0) break;
     }
+    if (waiting_.empty()) window_.note_idle();
     if (best == nullptr) return never;
     // A lone receiver's own window already bounds the queue.
-    const bool alone = window_.is_used_only_by(receivers_[best->peer].share) &&
-                       std::ranges::all_of(waiting_, [best](const SupplyStream& stream) {
-                         return stream.peer == best->peer;
-                       });
-    if (!window_.has_room(now) && !alone) return window_.deadline();
+    const bool alone = is_alone && window_.is_used_only_by(receivers_[best->peer].share);
+    const bool is_short = best->urgency.bytes_left < window_.chunk_bytes();
+    if (!alone && !window_.has_room_for(receivers_[best->peer].share, is_short))
+      return window_.deadline();
     admit_chunk(*best, now, caller);
   }
 }
@@ -214,10 +219,12 @@ bool Supplier::write_some(LoopIndex loop) {
   SupplyStream& stream = *found;
 
   const ChunkRun run(stream.chunks, stream.written, stream.admitted);
-  Moved moved;
-  stream.in_use = true;
-  host_.unlocked([&] { moved = write_run(stream.connection->socket(), run); });
-  stream.in_use = false;
+  Socket& socket = stream.connection->socket();
+  RoundTrip round_trip;
+  const Moved moved = move_unlocked(host_, stream, write_cost_, [&, cost = write_cost_] {
+    round_trip = socket.round_trip();
+    return write_run(socket, run, round_trip, cost.picoseconds());
+  });
 
   for (Chunk* chunk : run.chunks()) {
     if (chunk->bytes_to_move() > 0) break;
@@ -230,7 +237,8 @@ bool Supplier::write_some(LoopIndex loop) {
     close(stream);
     return true;
   }
-  if (moved.bytes > 0) stream.quiet_ticks = 0;
+  if (stream.peer != config_.rank)
+    window_.note_round_trip(receivers_[stream.peer].share, round_trip);
   stream.blocked = run.chunks().back()->bytes_to_move() > 0;
   stream.connection->await_writable(stream.blocked);
   stream.writing.unlink();
@@ -257,10 +265,19 @@ void Supplier::close(SupplyStream& stream) {
   }
 }
 
+/// On a very slow link, pings and receipts queue behind chunks, and only TCP shows that they move.
+void Supplier::note_trickle(SupplyStream& stream) {
+  const std::uint64_t bytes = stream.connection->socket().acknowledged_bytes();
+  if (std::exchange(stream.acknowledged_bytes, bytes) == bytes) return;
+  stream.quiet_ticks = 0;
+  host_.tell_engine([rank = stream.peer](Engine& engine) { engine.note_bulk_moved(rank); });
+}
+
 void Supplier::handle_tick() {
   shed_streams();
   for (auto next = streams_.begin(); next != streams_.end();) {
     SupplyStream& stream = (next++)->second;
+    if (stream.admitted > 0) note_trickle(stream);
     if (++stream.quiet_ticks > 2 * config_.retire_after() / config_.tick()) {
       close(stream);  // The receiver gave this one up long ago, and its close did not get through.
     } else if (stream.waiting.is_linked() && ++stream.ticks_waited >= max_ticks_waited) {

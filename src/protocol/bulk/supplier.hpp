@@ -35,6 +35,7 @@ class Supplier {
     std::size_t written = 0;
     std::size_t admitted = 0;
     Urgency urgency{};  ///< Of the most urgent grant that waits, since all before it must go too.
+    std::uint64_t acknowledged_bytes = 0;  ///< At the last tick that looked.
     unsigned ticks_waited = 0;
     bool blocked = false;
     ListHook waiting{};
@@ -49,6 +50,7 @@ class Supplier {
   };
 
   void shed_streams();
+  void note_trickle(SupplyStream& stream);
   void read_grants(SupplyStream& stream);
   bool take(SupplyStream& stream, const wire::Frame& frame, Time now);
   void requeue(SupplyStream& stream);
@@ -64,6 +66,7 @@ class Supplier {
   std::map<Token, SupplyStream> streams_;
   List<SupplyStream, &SupplyStream::waiting> waiting_;  ///< Longest wait first.
   List<SupplyStream, &SupplyStream::writing> writing_;
+  ByteCost write_cost_;
   std::uint64_t admissions_ = 0;
 };
 

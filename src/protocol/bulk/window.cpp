@@ -7,72 +7,106 @@
 namespace landfall::protocol {
 namespace {
 
-constexpr Duration slack = 100us;
+/// The queue that keeps the link busy between two acknowledgements.
+constexpr Duration wire_slack = 80us;
+/// What the socket buffers hold while threads sleep.
+constexpr Duration window_slack = 1000us;
 constexpr std::uint64_t max_window_bytes = 64 << 20;
-constexpr std::uint64_t chunks_per_window = 4;
+constexpr std::uint64_t chunks_per_window = 3;
+constexpr unsigned max_lateness = 4;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
 
-Duration Window::target_delay() const { return 2 * base_delay_ + slack; }
+std::uint64_t Window::bytes_in(Duration duration) const {
+  const auto bytes = static_cast<std::uint64_t>(bytes_per_second_ * seconds(duration));
+  return std::clamp(bytes, min_bytes_, max_window_bytes);
+}
 
-std::uint64_t Window::bytes() const {
-  const auto wanted = static_cast<std::uint64_t>(bytes_per_second_ * seconds(target_delay()));
-  return std::clamp(wanted, min_bytes_, max_window_bytes);
+/// A peer's round trip may have been measured through our own queue, so that much is discounted.
+Duration Window::wire_time(const Share& share) const {
+  const RoundTrip& measured = share.round_trip;
+  const Duration least = std::min(least_round_trip_, measured.least);
+  const Duration base = std::max(least, measured.least - (2 * least + wire_slack));
+  // On a path with jitter, the usual round trip is well above the least.
+  const Duration jitter =
+      std::clamp<Duration>(3 * measured.variation - 2 * wire_slack, {}, 4 * base);
+  return 2 * (base + jitter) + wire_slack;
+}
+
+Duration Window::window_time() const { return 3 * usual_wire_time_ / 2 + window_slack; }
+
+/// On a host whose threads wake late, a window that only followed the rate would dwindle with it.
+std::uint64_t Window::window_bytes() const {
+  return std::max(bytes_in(window_time()), std::min(bytes_in(20ms), 12 * min_bytes_));
 }
 
 std::uint64_t Window::chunk_bytes() const {
-  return std::min<std::uint64_t>(bytes() / chunks_per_window, wire::max_chunk_bytes);
+  return std::min<std::uint64_t>(window_bytes() / chunks_per_window, wire::max_chunk_bytes);
 }
 
-bool Window::has_room(const Share& share) const {
-  return share.outstanding_bytes == 0 || share.outstanding_bytes < share.limit_bytes;
+std::uint64_t Window::wire_limit_bytes(const Share& share) const {
+  return bytes_in(wire_time(share));
 }
 
-bool Window::has_room(Time now) {
+void Window::note_round_trip(Share& share, RoundTrip round_trip) {
+  share.round_trip = round_trip;
+  least_round_trip_ = std::min(least_round_trip_, round_trip.least);
+  if (usual_wire_time_ == Duration::zero()) usual_wire_time_ = wire_time(share);
+}
+
+void Window::expire(Time now) {
   while (!counted_.empty() && counted_.front().overdue_at <= now) {
-    counted_.front().share->limit_bytes /= 2;
+    Share& share = *counted_.front().share;
+    share.lateness = std::min(share.lateness + 1, max_lateness);
     uncount(counted_.front());
   }
-  return counted_bytes_ + chunk_bytes() / 2 <= bytes();
-}
-
-bool Window::is_used_only_by(const Share& share) const {
-  return std::ranges::all_of(counted_,
-                             [&](const Flight& flight) { return flight.share == &share; });
 }
 
 Time Window::deadline() const { return counted_.empty() ? never : counted_.front().overdue_at; }
+
+bool Window::allows(const Share& share, bool is_alone) const {
+  return share.outstanding_bytes < window_bytes() >> (is_alone ? 0 : share.lateness);
+}
+
+/// A peer's first packets leave at once whatever the wire limit, so peers are limited in number.
+bool Window::has_room_for(const Share& share, bool overdraw) const {
+  const std::uint64_t factor = overdraw ? 2 : 1;
+  const std::uint64_t max_shares = 3 * bytes_in(usual_wire_time_) / min_bytes_;
+  return counted_bytes_ + chunk_bytes() / 2 <= factor * window_bytes() &&
+         (share.counted_flights > 0 || counted_shares_ < factor * max_shares);
+}
+
+bool Window::is_used_only_by(const Share& share) const {
+  return counted_shares_ == (share.counted_flights > 0 ? 1 : 0);
+}
 
 void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) {
   if (counted_.empty() && demand_lapsed_) {
     interval_start_ = now;
     interval_bytes_ = 0;
-    demand_lapsed_ = false;
   }
-  if (share.fastest == Duration::zero() && share.outstanding_bytes == 0) {
-    share.limit_bytes = min_bytes_;
-  }
+  usual_wire_time_ += (wire_time(share) - usual_wire_time_) / 8;
   flight.share = &share;
   flight.bytes = bytes;
-  flight.issued = now;
-  flight.overdue_at = now + 3 * std::max(target_delay(), share.fastest);
+  // At its least, the window of a slow link is longer than `window_time`.
+  const double drain_seconds =
+      static_cast<double>(counted_bytes_ + bytes) / std::max(bytes_per_second_, 1e7);
+  const auto drain_time =
+      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(drain_seconds));
+  flight.overdue_at = now + 2 * std::max(window_time(), drain_time);
   share.outstanding_bytes += bytes;
+  if (share.counted_flights++ == 0) ++counted_shares_;
   counted_bytes_ += bytes;
   counted_.push_back(flight);
 }
 
-void Window::arrive(Flight& flight, Time now, Duration held) {
-  Share& share = *flight.share;
-  const Duration delay = std::max<Duration>(now - flight.issued - held, 1us);
-  share.fastest = share.fastest == Duration::zero() ? delay : std::min(share.fastest, delay);
-  if (flight.counted.is_linked()) {
-    share.limit_bytes = std::min(share.limit_bytes + flight.bytes, bytes());
-  }
-  sample_delay(delay);
-  sample_rate(flight.bytes, now);
+void Window::arrive(Flight& flight, Time now) {
+  if (flight.counted.is_linked() && flight.share->lateness > 0) --flight.share->lateness;
+  const std::uint64_t bytes = flight.bytes;
   abandon(flight);
+  sample_rate(bytes, now);
 }
 
 void Window::abandon(Flight& flight) {
@@ -83,32 +117,25 @@ void Window::abandon(Flight& flight) {
 
 void Window::uncount(Flight& flight) {
   counted_bytes_ -= flight.bytes;
+  if (--flight.share->counted_flights == 0) --counted_shares_;
   flight.counted.unlink();
 }
 
-/// A longer delay may be our own queue, so it is believed only while the window is at its least.
-void Window::sample_delay(Duration delay) {
-  if (base_delay_ == Duration::zero()) {
-    base_delay_ = delay;
-  } else if (delay < base_delay_) {
-    base_delay_ -= (base_delay_ - delay) / 4;
-  } else if (bytes() == min_bytes_) {
-    base_delay_ += std::min(delay - base_delay_, base_delay_) / 16;
-  }
-}
-
+/// The estimate rises quickly and falls slowly, since most shortfalls are not the link's.
 void Window::sample_rate(std::uint64_t bytes, Time now) {
   interval_bytes_ += bytes;
-  if (now - interval_start_ < 2 * target_delay()) return;
+  if (now - interval_start_ < window_time()) return;
   const double rate = static_cast<double>(interval_bytes_) / seconds(now - interval_start_);
-  if (rate > bytes_per_second_) {
-    bytes_per_second_ += (rate - bytes_per_second_) / 2;
+  if (bytes_per_second_ == 0) {
+    bytes_per_second_ = rate;
+  } else if (rate > bytes_per_second_) {
+    bytes_per_second_ += (rate - bytes_per_second_) / 3;
   } else if (!demand_lapsed_) {
-    bytes_per_second_ += (rate - bytes_per_second_) / 8;
+    bytes_per_second_ += (rate - bytes_per_second_) / 64;
   }
   interval_start_ = now;
   interval_bytes_ = 0;
-  demand_lapsed_ = demand_lapsed_ && counted_bytes_ <= bytes;
+  demand_lapsed_ = false;
 }
 
 }  // namespace landfall::protocol

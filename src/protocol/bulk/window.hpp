@@ -7,61 +7,72 @@
 
 namespace landfall::protocol {
 
-/// Keeps a link full and its queue short, by bounding the chunks in flight over all peers.
+/// Keeps a link full and its queue short, with two limits that both follow the measured rate.
 ///
-/// The window is the measured rate times a target delay a little above the idle round trip. While
-/// the link has spare capacity, chunks return sooner than the target and the window grows. Once it
-/// is full the rate stops rising, and so does the queue that records must wait in.
+/// The *window* bounds the chunks in flight over all peers, and so decides whose turn it is. It is
+/// about a millisecond long, which lets chunks be large and threads wake rarely. The *wire limit*
+/// bounds how much of that is on the wire rather than in socket buffers, and so how long a record
+/// can queue. It is a little over a round trip long, and TCP enforces it without waking anybody.
 ///
-/// A node has one for the chunks that it pulls and one for those that it supplies.
+/// While the link has spare capacity, each limit delivers more than the rate that it was sized for,
+/// and grows. A node has one Window for what it pulls and one for what it supplies.
 class Window {
  public:
   /// One peer's use of the window.
   struct Share {
+    RoundTrip round_trip{};
     std::uint64_t outstanding_bytes = 0;
-    std::uint64_t limit_bytes = 0;  ///< Halves when the peer is late, and grows when it is not.
-    Duration fastest = Duration::zero();
+    std::uint32_t counted_flights = 0;
+    unsigned lateness = 0;  ///< Each step halves what the peer may have outstanding.
   };
 
   /// One chunk between its issue and its arrival.
   struct Flight {
     Share* share = nullptr;
     std::uint64_t bytes = 0;
-    Time issued{};
     Time overdue_at{};
     ListHook counted;
   };
 
   explicit Window(std::uint64_t min_bytes) : min_bytes_(min_bytes) {}
 
-  [[nodiscard]] std::uint64_t bytes() const;
   [[nodiscard]] std::uint64_t chunk_bytes() const;
-  [[nodiscard]] bool has_room(const Share& share) const;
-  /// Stops counting overdue flights, so that a sick peer cannot hold the window shut.
-  bool has_room(Time now);
-  [[nodiscard]] bool is_used_only_by(const Share& share) const;
-  /// When `has_room` may next change by itself.
-  [[nodiscard]] Time deadline() const;
+  [[nodiscard]] std::uint64_t wire_limit_bytes(const Share& share) const;
+  [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
 
+  /// Stops counting overdue flights, so that a sick peer cannot hold the window shut.
+  void expire(Time now);
+  /// When `expire` next has something to do.
+  [[nodiscard]] Time deadline() const;
+  /// Whether the peer is within its own limit. Lateness counts only if others could use the room.
+  [[nodiscard]] bool allows(const Share& share, bool is_alone) const;
+  /// Whether the node is within its limits. With `overdraw`, whether it is within twice those.
+  [[nodiscard]] bool has_room_for(const Share& share, bool overdraw = false) const;
+  [[nodiscard]] bool is_used_only_by(const Share& share) const;
+
+  void note_round_trip(Share& share, RoundTrip round_trip);
   void issue(Flight& flight, Share& share, std::uint64_t bytes, Time now);
-  /// `held` is the time that the chunk waited at the far end, which says nothing about the link.
-  void arrive(Flight& flight, Time now, Duration held);
+  void arrive(Flight& flight, Time now);
   void abandon(Flight& flight);
   /// Nothing more is wanted for now, so the coming rate would not be the link's.
   void note_idle() { demand_lapsed_ = true; }
   void collapse() { bytes_per_second_ = 0; }
 
  private:
-  [[nodiscard]] Duration target_delay() const;
+  [[nodiscard]] std::uint64_t bytes_in(Duration duration) const;
+  [[nodiscard]] std::uint64_t window_bytes() const;
+  [[nodiscard]] Duration wire_time(const Share& share) const;
+  [[nodiscard]] Duration window_time() const;
   void uncount(Flight& flight);
-  void sample_delay(Duration delay);
   void sample_rate(std::uint64_t bytes, Time now);
 
   std::uint64_t min_bytes_;
   std::uint64_t counted_bytes_ = 0;
+  std::uint32_t counted_shares_ = 0;
   List<Flight, &Flight::counted> counted_;
 
-  Duration base_delay_ = Duration::zero();
+  Duration least_round_trip_ = Duration::max();
+  Duration usual_wire_time_{};
   double bytes_per_second_ = 0;
   Time interval_start_{};
   std::uint64_t interval_bytes_ = 0;

@@ -33,6 +33,8 @@ void Liveness::note_written(Peer& peer) { keep_since(peer.vitals.stuck_at, true,
 
 void Liveness::note_acknowledged(Peer& peer) {
   peer.vitals.stuck_at = peer.stream.acknowledged < peer.stream.sent ? engine_.now() : never;
+  std::erase_if(peer.vitals.written_by,
+                [&](auto mark) { return mark.first <= peer.stream.acknowledged; });
   peer.failed_dials = 0;
 }
 
@@ -91,7 +93,13 @@ void Liveness::acknowledge_in_time(Peer& peer) {
     peer.link->ack_owed = true;
     engine_.links().mark_dirty(peer);
   }
-  if (peer.link->synced && !stream.unsettled() && !peer.out.has_output()) vitals.stuck_at = never;
+  if (peer.link->synced && !stream.unsettled() && !peer.out.has_output()) {
+    vitals.stuck_at = never;
+    vitals.written_by.clear();
+  } else if (stream.sent >
+             (vitals.written_by.empty() ? stream.acknowledged : vitals.written_by.back().first)) {
+    vitals.written_by.emplace_back(stream.sent, engine_.now());
+  }
 }
 
 void Liveness::probe(Peer& peer, bool needed) {
@@ -106,7 +114,7 @@ void Liveness::probe(Peer& peer, bool needed) {
     if (engine_.links().is_wanted(peer)) {
       engine_.links().mark_dirty(peer);
     } else if (!peer.dialling) {
-      vitals.asked_at = vitals.stuck_at = never;
+      vitals.asked_at = vitals.stuck_at = vitals.pinged_at = never;
     }
     return;
   }
@@ -115,8 +123,22 @@ void Liveness::probe(Peer& peer, bool needed) {
   if (matters && !peer.link->pinged && engine_.now() - vitals.heard_at >= config.ping_after()) {
     peer.link->pinged = peer.link->ping_owed = true;
     note_asked(peer);
+    keep_since(vitals.pinged_at, true, engine_.now());
     engine_.links().mark_dirty(peer);
   }
+}
+
+/// A sign of life restarts the clock. But a peer that wakes from a pause behind a cut gives one
+/// while it has yet to show that it can hear, and then less of the clock is given back.
+bool Liveness::has_timed_out(const Peer& peer) const {
+  const Config& config = engine_.config();
+  const Vitals& vitals = peer.vitals;
+  if (vitals.bulk_moved_at > engine_.now() - config.peer_timeout / 2) return false;
+  const Time unheard_since = std::min(
+      vitals.pinged_at, vitals.written_by.empty() ? never : vitals.written_by.front().second);
+  const bool long_unheard =
+      unheard_since <= engine_.now() - config.peer_timeout - config.ping_after();
+  return unanswered_for(peer) >= (long_unheard ? config.peer_timeout / 2 : config.peer_timeout);
 }
 
 void Liveness::judge(Peer& peer) {
@@ -132,7 +154,7 @@ void Liveness::judge(Peer& peer) {
   // Nobody is lost for a silence that no operation had to sit through.
   const bool awaited = peer.vitals.needed_at <= engine_.now() - config.peer_timeout ||
                        engine_.sessions().is_closing() || peer.reputation.departed;
-  if (unanswered >= config.peer_timeout && awaited) {
+  if (awaited && has_timed_out(peer)) {
     const bool silent = peer.vitals.asked_at <= engine_.now() - config.redial_after();
     engine_.sessions().lose(peer,
                             fmt::format("{} for {:.1f} s{}", silent ? "no answer" : "no headway",

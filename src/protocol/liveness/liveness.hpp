@@ -30,6 +30,7 @@ class Liveness {
  private:
   void probe(Peer& peer, bool needed);
   void judge(Peer& peer);
+  [[nodiscard]] bool has_timed_out(const Peer& peer) const;
   void acknowledge_in_time(Peer& peer);
 
   Engine& engine_;

@@ -160,8 +160,11 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
     link.synced = true;
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
+    peer.vitals.pinged_at = never;
   } else if (frame.type == FrameType::ping) {
-    link.ack_owed = true;
+    link.pong_owed = link.ack_owed = true;
+  } else if (frame.type == FrameType::pong) {
+    peer.vitals.pinged_at = never;
   } else if (frame.type == FrameType::bye) {
     link.bye_received = link.ack_owed = true;
     if (!std::exchange(link.retiring, true)) ++retiring_;
@@ -277,14 +280,16 @@ void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
   FrameType type = FrameType::ack;
   if (link.retiring && link.synced && !link.bye_sent) {
     type = FrameType::bye;
-  } else if (link.ping_owed) {
+  } else if (std::exchange(link.pong_owed, false)) {
+    type = FrameType::pong;
+  } else if (std::exchange(link.ping_owed, false)) {
     type = FrameType::ping;
   } else if (!link.ack_owed && unreported < (writer.bytes().empty() ? max_unreported_frames : 1)) {
     return;
   }
   writer.add({.type = type, .size = stream.reported = stream.received});
   link.bye_sent = link.bye_sent || type == FrameType::bye;
-  link.ack_owed = link.ping_owed = false;
+  link.ack_owed = false;
 }
 
 void Links::after_write(Peer& peer) {

@@ -50,7 +50,7 @@ std::string Sessions::members(bool only_restarted) {
 
 Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) {
   const wire::Member& self = engine_.self().member;
-  if (greeting.purpose == Purpose::join) return Verdict::running;
+  if (greeting.purpose == Purpose::join) return is_closing() ? Verdict::left : Verdict::running;
   if (greeting.job_size != engine_.size() || greeting.sender.rank >= engine_.size() ||
       greeting.target_rank != self.rank || greeting.purpose > Purpose::fence) {
     return Verdict::wrong_peer;
@@ -146,13 +146,18 @@ bool Sessions::learn(const wire::Member& member) {
   const bool was_readmitting = peer.state == PeerState::readmitting;
   peer.reputation.departed = false;
   if (peer.is_live()) lose(peer, "it was restarted");
+  const Vitals vitals = peer.vitals;
   disconnect(peer);
+  if (was_readmitting) peer.vitals = vitals;  // The wait for it keeps its deadline.
   peer.member = member;
   peer.session = was_readmitting ? 1 : 0;
   peer.session_offered = 1;
   if (!was_readmitting) {
     set_state(peer, PeerState::lost);
     peer.cause = make_cause(ErrorCode::peer_lost, "it was restarted, and has not been readmitted");
+    // If it had left, receives from sets are still waiting, and must not get the new life's
+    // messages.
+    engine_.fail_operations_of(peer, peer.cause, true);
   }
   engine_.overlay().note_restart(peer);
   announce(PeerEvent::Kind::ready, peer);
