@@ -28,7 +28,7 @@ def costs(scenario: Scenario, trials: Trials, pattern: str) -> dict[str, float]:
     """The set-ups that fit, cheapest first, each by its best trial: noise only ever adds cost."""
     cost = {
         setup: min((1 / f if scenario.higher_is_better else f for f in figures), default=math.inf)
-        for setup, figures in trials.items()
+        for setup, figures in trials.figures.items()
         if setup in scenario.setups and fnmatchcase(setup, pattern)
     }
     return dict(sorted(cost.items(), key=lambda item: item[1]))
@@ -39,19 +39,23 @@ def contenders(cost: dict[str, float]) -> list[str]:
     return [setup for setup in cost if cost[setup] < least * CONTENDS_WITHIN]
 
 
-def tune(scenario: Scenario, case: str, setups: list[str]) -> Trials:
-    """Tries every set-up once, and a system's best two again where they are close."""
-    trials: Trials = {setup: [] for setup in setups}
+def tune(scenario: Scenario, case: str) -> Trials:
+    """Tries every set-up once, and the best two again where they are close."""
+    trials = Trials({setup: [] for setup in scenario.setups_for(case)})
+    others_cores: list[float] = []
 
-    def attempt(chosen: list[str]) -> None:
-        for setup in chosen:
-            if (figure := run_once(scenario, case, setup).get(scenario.metric)) is not None:
-                trials[setup].append(figure)
+    def attempt(setups: list[str]) -> None:
+        for setup in setups:
+            figures = run_once(scenario, case, setup)
+            if figures.get(scenario.metric) is not None:
+                trials.figures[setup].append(figures[scenario.metric])
+            others_cores.append(figures.get(runner.OTHERS_CORES, 0))
 
-    attempt(setups)
-    for system in SYSTEMS:
-        if len(close := contenders(costs(scenario, trials, f"{system}-*"))) > 1:
+    attempt(list(trials.figures))
+    for pattern in ["*"] if scenario.slow else [f"{system}-*" for system in SYSTEMS]:
+        if len(close := contenders(costs(scenario, trials, pattern))) > 1:
             attempt(close[:2])
+    trials.others_cores = round(statistics.mean(others_cores), 1)
     return trials
 
 

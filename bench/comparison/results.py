@@ -15,8 +15,19 @@ from comparison.paths import RESULTS, ROOT
 from comparison.plan import LANDFALL
 from comparison.runner import Figures
 
-# Each set-up's figures in the search for the best. One that failed has none.
-Trials = dict[str, list[float]]
+# Beyond this, other programs decide which set-up wins.
+QUIET_UP_TO_CORES = 2
+
+
+@dataclass
+class Trials:
+    """One case's search for the best set-ups."""
+
+    figures: dict[str, list[float]] = field(default_factory=dict)  # None for one that failed.
+    others_cores: float = 0
+
+    def trusted(self) -> bool:
+        return bool(self.figures) and self.others_cores <= QUIET_UP_TO_CORES
 
 
 def provenance() -> str:
@@ -111,13 +122,11 @@ def save(comparison: Comparison) -> None:
     write(RESULTS / f"{comparison.scenario}.json", merged.to_json())
 
 
-def load_all_trials(scenario: str) -> dict[str, Trials]:
-    return read(RESULTS / "trials" / f"{scenario}.json")
-
-
-def load_trials(scenario: str, case: str) -> Trials:
-    return load_all_trials(scenario).get(case, {})
+def load_trials(scenario: str) -> dict[str, Trials]:
+    saved = read(RESULTS / "trials" / f"{scenario}.json")
+    return {case: Trials(**each) for case, each in saved.items()}
 
 
 def save_trials(scenario: str, case: str, trials: Trials) -> None:
-    write(RESULTS / "trials" / f"{scenario}.json", load_all_trials(scenario) | {case: trials})
+    path = RESULTS / "trials" / f"{scenario}.json"
+    write(path, read(path) | {case: asdict(trials)})

@@ -6,10 +6,8 @@ from pathlib import Path
 from typing import Any
 
 from comparison.plan import LANDFALL, PLAIN_MPI, Scenario
-from comparison.results import Comparison, Trials
+from comparison.results import QUIET_UP_TO_CORES, Comparison, Trials
 from comparison.runner import OTHERS_CORES
-
-QUIET_UP_TO_CORES = 2
 
 
 def number(value: Any) -> str:
@@ -107,9 +105,10 @@ def trial_table(scenario: Scenario, trials: dict[str, Trials]) -> str:
         return "" if runs is None else median(runs) if runs else "none"
 
     rows = [
-        [setup, f"`{options}`", *(cell(each.get(setup)) for each in trials.values())]
+        [setup, f"`{options}`", *(cell(each.figures.get(setup)) for each in trials.values())]
         for setup, options in scenario.setups.items()
     ]
+    rows.append(["Cores used by others", "", *(number(t.others_cores) for t in trials.values())])
     return table([scenario.label, "Options", *trials], rows)
 
 

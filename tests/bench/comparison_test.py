@@ -4,7 +4,7 @@ import unittest
 
 from comparison import contest, runner
 from comparison.plan import Scenario
-from comparison.results import CaseResult, Comparison
+from comparison.results import CaseResult, Comparison, Trials
 
 
 def comparison(higher_is_better: bool, **cases: dict[str, list[float]]) -> Comparison:
@@ -44,7 +44,8 @@ class VerdictTest(unittest.TestCase):
         )
         scenario.groups = {"sleeping": "*-sleep*"}
         self.assertEqual(
-            contest.finalists(scenario, trials), ["mpi-plain", "mpi-probe", "ucx-spin", "ucx-sleep"]
+            contest.finalists(scenario, Trials(trials)),
+            ["mpi-plain", "mpi-probe", "ucx-spin", "ucx-sleep"],
         )
 
 
