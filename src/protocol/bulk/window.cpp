@@ -91,8 +91,8 @@ void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) 
   flight.share = &share;
   flight.bytes = bytes;
   // At its least, the window of a slow link is longer than `window_time`.
-  const double drain_seconds =
-      static_cast<double>(counted_bytes_ + bytes) / std::max(bytes_per_second_, 1e7);
+  const double drain_seconds = static_cast<double>(counted_bytes_ + bytes) /
+                               (bytes_per_second_ > 0 ? bytes_per_second_ : 1e7);
   const auto drain_time =
       std::chrono::duration_cast<Duration>(std::chrono::duration<double>(drain_seconds));
   flight.overdue_at = now + 2 * std::max(window_time(), drain_time);
@@ -131,7 +131,9 @@ void Window::sample_rate(std::uint64_t bytes, Time now) {
   } else if (rate > bytes_per_second_) {
     bytes_per_second_ += (rate - bytes_per_second_) / 3;
   } else if (!demand_lapsed_) {
-    bytes_per_second_ += (rate - bytes_per_second_) / 64;
+    bytes_per_second_ +=
+        (rate - bytes_per_second_) *
+        std::min(0.5, seconds(now - interval_start_) / seconds(64 * window_time()));
   }
   interval_start_ = now;
   interval_bytes_ = 0;
