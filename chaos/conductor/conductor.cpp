@@ -56,7 +56,7 @@ class Conductor {
     const Micros duration_us = draw_duration(kind);
     if (victims == 0 || duration_us > left_us) return;
     busy_ |= victims;
-    Fault& fault = faults_.emplace_back(Fault{kind, victims, ~victims, now_us(), now_us()});
+    Fault& fault = begin(kind, victims);
     switch (kind) {
       case Kind::kill:
       case Kind::leave:
@@ -71,6 +71,10 @@ class Conductor {
       case Kind::corrupt:
         return corrupt(fault, duration_us);
     }
+  }
+
+  Fault& begin(Kind kind, RankSet victims) {
+    return faults_.emplace_back(Fault{kind, victims, ~victims, now_us(), now_us()});
   }
 
   Kind draw_kind() {
@@ -120,14 +124,20 @@ class Conductor {
       const Troupe::Host host = troupe_.host_of(rank);
       troupe_.signal(host, fault.kind == Kind::kill ? SIGKILL : SIGTERM);
       agenda_.after(down_us, [this, rank, host] {
-        when([this, host] { return troupe_.has_ended(host); },
-             [this, rank] {
-               troupe_.start(rank, dice_.pick<Place>({Place::same_address, Place::other_port,
-                                                      Place::other_host}));
-               release_when_joined(rank);
-             });
+        when([this, host] { return troupe_.has_ended(host); }, [this, rank] { restart(rank); });
       });
     }
+  }
+
+  /// Some replacements are killed in their turn while they join, or just after.
+  void restart(Rank rank) {
+    troupe_.start(rank,
+                  dice_.pick<Place>({Place::same_address, Place::other_port, Place::other_host}));
+    if (!dice_.one_in(8) || now_us() > until_us_ - 2 * second) return release_when_joined(rank);
+    when([this, rank] { return troupe_.has_reached(rank, Happening::started); },
+         [this, rank] {
+           end_processes(begin(Kind::kill, only(rank)), dice_.spread(millisecond, second));
+         });
   }
 
   /// Sometimes a replacement starts meanwhile, and the old process wakes up beside it.
@@ -198,7 +208,7 @@ class Conductor {
 
   void when(const std::function<bool()>& condition, const std::function<void()>& action) {
     if (condition()) return action();
-    agenda_.after(20 * millisecond, [this, condition, action] { when(condition, action); });
+    agenda_.after(5 * millisecond, [this, condition, action] { when(condition, action); });
   }
 
   Troupe troupe_;
