@@ -129,6 +129,17 @@ TEST(CollectiveFaults, AMemberThatLeavesEarlyFailsEveryone) {
   });
 }
 
+TEST(CollectiveFaults, NoOperationMixesTwoLivesOfAMember) {
+  Nodes nodes(3);
+  const Transfer root = enter_barrier(nodes[0].collectives());
+  enter_barrier(nodes[1].collectives());
+  ASSERT_TRUE(
+      eventually([&] { return inspect(nodes[0]).peers[1].counters.messages_received > 0; }));
+  nodes.destroy(1);
+  nodes.replace(1);
+  EXPECT_THAT(root.wait(), FailedOrRevokedWith(ErrorCode::peer_lost));
+}
+
 TEST(CollectiveFaults, ClosingStraightAfterwardsFailsNoSlowerRank) {
   for (unsigned round = 0; round < 10; ++round) {
     Nodes nodes(crowd);
