@@ -60,12 +60,15 @@ def tune(scenario: Scenario, case: str) -> Trials:
 
 
 def finalists(scenario: Scenario, trials: Trials, every_peer: bool = True) -> list[str]:
-    """The plain MPI loop and the best set-up of each system and group, or only the best two."""
-    patterns = [*(f"{system}-*" for system in SYSTEMS), *scenario.groups.values()]
-    best = [next(iter(cost)) for pattern in patterns if (cost := costs(scenario, trials, pattern))]
+    """The plain MPI loop, and the best set-up of each group and of each peer or leading peer."""
+
+    def best(patterns: list[str]) -> list[str]:
+        return [next(iter(cost)) for each in patterns if (cost := costs(scenario, trials, each))]
+
+    peers = best([f"{system}-*" for system in SYSTEMS])
     if not every_peer:
-        best = [setup for setup in contenders(costs(scenario, trials, "*")) if setup in best][:2]
-    return list(dict.fromkeys([*costs(scenario, trials, PLAIN_MPI), *best]))
+        peers = [setup for setup in contenders(costs(scenario, trials, "*")) if setup in peers][:2]
+    return list(dict.fromkeys(best([PLAIN_MPI]) + peers + best(list(scenario.groups.values()))))
 
 
 def medians(runs: list[Figures]) -> Figures:

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "bench/harness/payload.hpp"
+#include "bench/harness/records.hpp"
 #include "bench/scenarios/scenario.hpp"
 
 namespace landfall::bench {
@@ -76,6 +77,8 @@ void wait_for_arrivals(double at_least_seconds) {
 
 Figures measure(Session& session) {
   auto& messages = session.keep<EarlyMessages>(session);
+  // With nothing pending, a polling loop would not call its library, and so not read the network.
+  if (session.rank() == 0) post_unmatched_receives(session, 1, 1);
   session.team().barrier();
   reset_peak_resident();
   const double before_mib = resident_mib();

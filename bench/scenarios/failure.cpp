@@ -94,8 +94,10 @@ Figures measure(Session& session) {
       });
   if (session.rank() != 0) return {};
 
-  return {{"slowest_error_seconds",
-           errors.unanswered == 0 ? Figures(to_seconds(errors.last_ns - fault_ns)) : Figures()},
+  const Figures last =
+      errors.last_ns > 0 ? Figures(to_seconds(errors.last_ns - fault_ns)) : Figures();
+  return {{"slowest_error_seconds", errors.unanswered == 0 ? last : Figures()},
+          {"last_error_seen_seconds", last},
           {"operations_left_hanging", errors.unanswered},
           {"record_before_us", records.waits(start_ns, fault_ns)["record_us"]},
           {"record_after_us", records.waits(fault_ns, end_ns)["record_us"]},

@@ -16,7 +16,7 @@ using runtime::Graph;
 using runtime::Window;
 
 constexpr std::uint32_t late_receives = 256;
-constexpr double stencil_seconds = 0.12;
+constexpr double stencil_seconds = 0.2;
 constexpr std::uint64_t first_task_us = 64;
 constexpr std::uint64_t longest_task_us = 8'192;
 
