@@ -1,7 +1,7 @@
 # Comparing with Open MPI, UCX and ZeroMQ
 
 A comparison is worth only as much as the peers' set-ups, so the work went into those. Figures in
-the text are single runs on a 32-core host that other programs were using too. They show why a
+the text are from one to three runs on a 32-core host that other programs were using too. They show why a
 choice was made; the results are in [docs/performance.md](../docs/performance.md).
 
 ## One back end, many set-ups
@@ -41,6 +41,9 @@ would do by sysctl. UCX finds devices in `/sys`, so a rank in a namespace mounts
   sender now spins for the last 120 us, like a task that is about to end.
 - **Open MPI seemed to hold early messages in 28 MiB.** With no request pending the loop never
   called the library, so nothing was read. With one unrelated receive posted it grows by 1,716 MiB.
+- **Short naps slowed Open MPI's start.** 128 ranks that each look every 30 us took 2.7 to 12.6 s
+  on 32 cores. With 2 ms naps they take 2.2 s. A bare program of `MPI_Irecv` and `MPI_Barrier` takes
+  1.8 s, so `start` still overstates Open MPI's time by about a fifth.
 - **Tuning on a busy host picks at random.** One set-up took 1.03 times the bound on a graph while
   other programs used 7 cores, and 1.48 while they used 21: more than separates the good set-ups.
   Workers in the background class suffer most. Each run now records what others used, and trials
@@ -72,21 +75,75 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 ### tiles
 
 <!-- tiles -->
+| Record p99, us | Options | 1x10g |
+| --- | --- | --- |
+| mpi-plain | `--reserve 1` | 430,000 |
+| mpi-probe-chunks | `--probe --reserve 1 --chunk 256k --cap 2` | 446 |
+| mpi-probe-one-chunk | `--probe --reserve 1 --chunk 256k --cap 1` | 228 |
+| ucx-spin-split | `--reserve 1 --record-lane 4k` | 867 |
+| ucx-spin-split-one-chunk | `--reserve 1 --record-lane 4k --chunk 128k --cap 1` | 952 |
+| ucx-spin-split-small-chunk | `--reserve 1 --record-lane 4k --chunk 64k --cap 1 UCX_RNDV_THRESH=32k` | 511 |
+| ucx-sleep-split | `--wait sleep --direct --record-lane 4k` | 4,750 |
+| ucx-sleep-split-one-chunk | `--wait sleep --direct --record-lane 4k --chunk 128k --cap 1` | 4,780 |
+| ucx-sleep-split-small-chunk | `--wait sleep --direct --record-lane 4k --chunk 64k --cap 1 UCX_RNDV_THRESH=32k` | 2,320 |
+| ucx-sleep-split-bbr | `--wait sleep --direct --record-lane 4k --congestion bbr` | 2,570 |
+| zeromq-sleep-split | `--wait sleep --direct --record-lane 4k --chunk 1m --cap 2` | 3,600 |
+| zeromq-sleep-split-bbr | `--wait sleep --direct --record-lane 4k --chunk 1m --cap 2 --congestion bbr` | 3,810 |
+| Cores used by others |  | 19.9 |
 <!-- /tiles -->
 
 ### notice
 
 <!-- notice -->
+| Record p99, us | Options | 50k |
+| --- | --- | --- |
+| mpi-plain | `--reserve 1` | 2,600 |
+| mpi-probe | `--probe --reserve 1` | 388 |
+| ucx-spin | `--reserve 1` | 200 |
+| ucx-sleep | `--wait sleep` | 542 |
+| ucx-sleep-direct | `--wait sleep --direct` | 681 |
+| zeromq-sleep | `--wait sleep` | 731 |
+| zeromq-sleep-direct | `--wait sleep --direct` | 1,460 |
+| Cores used by others |  | 23 |
 <!-- /notice -->
 
 ### rate
 
 <!-- rate -->
+| Messages a second | Options | 1k |
+| --- | --- | --- |
+| mpi-plain | `--reserve 1` | 136,000 |
+| mpi-confirm | `--reserve 1 --confirm` | 148,000 |
+| mpi-probe | `--reserve 1 --probe` | 109,000 |
+| ucx-spin | `--reserve 1` | 111,000 |
+| ucx-spin-confirm | `--reserve 1 --confirm` | 154,000 |
+| ucx-sleep | `--wait sleep` | 135,000 |
+| ucx-sleep-4 | `--wait sleep --lanes 4` | 547,000 |
+| zeromq-sleep | `--wait sleep` | 272,000 |
+| zeromq-spin | `--reserve 1` | 210,000 |
+| zeromq-sleep-2 | `--wait sleep --lanes 2` | 463,000 |
+| zeromq-sleep-4 | `--wait sleep --lanes 4` | 773,000 |
+| Cores used by others |  | 6.6 |
 <!-- /rate -->
 
 ### bulk
 
 <!-- bulk -->
+| GB/s | Options | 4m |
+| --- | --- | --- |
+| mpi-plain | `--reserve 1` | 3.7 |
+| mpi-four-links | `--reserve 1 OMPI_MCA_btl_tcp_links=4` | 4.5 |
+| mpi-large-eager | `--reserve 1 OMPI_MCA_btl_tcp_eager_limit=1048576 OMPI_MCA_btl_tcp_rndv_eager_limit=1048576 OMPI_MCA_btl_tcp_max_send_size=1048576` | 3.31 |
+| ucx-spin | `--reserve 1` | 3.15 |
+| ucx-spin-am | `--reserve 1 UCX_RNDV_SCHEME=am` | 3.64 |
+| ucx-spin-large | `--reserve 1 UCX_TCP_TX_SEG_SIZE=1m UCX_TCP_RX_SEG_SIZE=1m` | 4.33 |
+| ucx-sleep-4 | `--wait sleep --lanes 4` | 9.23 |
+| ucx-spin-4 | `--reserve 4 --lanes 4` | 11.8 |
+| zeromq-whole | `--wait sleep` | 3.3 |
+| zeromq-chunks | `--wait sleep --chunk 1m --cap 4` | 3.94 |
+| zeromq-chunks-2 | `--wait sleep --chunk 1m --cap 4 --lanes 2` | 5.36 |
+| zeromq-chunks-4 | `--wait sleep --chunk 1m --cap 4 --lanes 4` | 7.54 |
+| Cores used by others |  | 21.7 |
 <!-- /bulk -->
 
 ### early
@@ -97,6 +154,13 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 ### idle
 
 <!-- idle -->
+| Percent of a core | Options | 7-peers |
+| --- | --- | --- |
+| mpi-plain | `` | 99.7 |
+| mpi-probe-nap | `--probe --wait nap --nap-us 1000` | 18.3 |
+| ucx-sleep | `--wait sleep` | 0.00152 |
+| zeromq-sleep | `--wait sleep` | 0.00198 |
+| Cores used by others |  | 20.5 |
 <!-- /idle -->
 
 ### start
@@ -107,9 +171,21 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 ### failure
 
 <!-- failure -->
+| Seconds to the last error | Options | cut |
+| --- | --- | --- |
+| ucx-sleep-keepalive | `--wait sleep --record-lane 4k --detect-failures UCX_KEEPALIVE_INTERVAL=1s UCX_TCP_KEEPIDLE=1s UCX_TCP_KEEPINTVL=1s UCX_TCP_KEEPCNT=5 UCX_TCP_USER_TIMEOUT=6s` | none |
+| Cores used by others |  | 8.2 |
 <!-- /failure -->
 
 ### pingpong
 
 <!-- pingpong -->
+| Half a round trip, us | Options | 4k |
+| --- | --- | --- |
+| mpi-plain | `--reserve 1` | 45.4 |
+| ucx-spin | `--reserve 1` | 38.8 |
+| ucx-sleep | `--wait sleep` | 105 |
+| ucx-sleep-direct | `--wait sleep --direct` | 86.3 |
+| zeromq-sleep-direct | `--wait sleep --direct` | 160 |
+| Cores used by others |  | 10 |
 <!-- /pingpong -->

@@ -13,7 +13,6 @@ namespace landfall::bench {
 namespace {
 
 constexpr std::size_t bulk_from_bytes = (64 << 10) + 1;
-constexpr std::chrono::microseconds nap{30};
 
 bool is_bulk(const Operation& operation) { return operation.bytes.size() >= bulk_from_bytes; }
 
@@ -79,7 +78,7 @@ void Lane::drive() {
 }
 
 void Lane::rest() {
-  if (wait_ == Wait::nap) std::this_thread::sleep_for(nap);
+  if (wait_ == Wait::nap) std::this_thread::sleep_for(std::chrono::microseconds(setup_.nap_us));
   if (wait_ != Wait::sleep) return;
 
   std::unique_lock lock(mutex_);

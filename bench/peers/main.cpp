@@ -23,8 +23,9 @@ void add_options(CLI::App& app, Setup& setup) {
   const std::map<std::string, Wait> waits{
       {"spin", Wait::spin}, {"nap", Wait::nap}, {"sleep", Wait::sleep}};
 
-  add("--wait", setup.wait, "An idle lane spins, naps for 30 us, or sleeps on a descriptor")
+  add("--wait", setup.wait, "An idle lane spins, naps, or sleeps on a descriptor")
       ->transform(CLI::CheckedTransformer(waits).description("spin|nap|sleep"));
+  add("--nap-us", setup.nap_us, "Length of a nap")->capture_default_str();
   add("--lanes", setup.lanes, "Sets of connections, each with a thread, that share the traffic")
       ->check(CLI::Range(1, 16));
   add("--record-lane", setup.record_lane_bytes,

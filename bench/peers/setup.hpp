@@ -12,6 +12,7 @@ enum class Wait : std::uint8_t { spin, nap, sleep };
 /// How a runtime might be built around a peer. The options in main.cpp explain each field.
 struct Setup {
   Wait wait = Wait::spin;
+  unsigned nap_us = 30;
   unsigned lanes = 1;
   std::uint64_t record_lane_bytes = 0;
   unsigned reserve = 0;
