@@ -300,8 +300,10 @@ bool Puller::handle_socket(Token token, bool readable) {
   const auto found = streams_.find(token);
   if (found == streams_.end()) return false;
   PullStream& stream = found->second;
-  flush_later(stream);
-  if (!readable) return true;
+  if (!readable) {
+    flush_later(stream);
+    return true;
+  }
   // With nothing granted, readable can only mean closed. A grant may have raced with that.
   if (stream.chunks.empty()) {
     close(stream);
@@ -321,7 +323,8 @@ void Puller::read_chunks(PullStream& stream) {
   while (sound && !stream.chunks.empty() && stream.chunks.front().bytes_to_move() == 0) {
     sound = take_chunk(stream, now);
   }
-  if (!sound) close(stream);
+  if (!sound) return close(stream);
+  flush_later(stream);
 }
 
 bool Puller::take_chunk(PullStream& stream, Time now) {
