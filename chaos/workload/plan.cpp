@@ -104,12 +104,19 @@ Plan::Plan(MessageId plan_id) : id(plan_id) {
   } else if (needs_notice()) {
     channel = dice.between(0, lasting_channels - 1);
   }
-  const Tag lane = kind == Kind::cancelled ? id : dice.between(0, 3);
+  Tag lane = kind == Kind::cancelled ? id : dice.between(0, 3);
+  // Two lanes lag by more than the peer timeout, so that a loss finds early arrivals and unmatched
+  // receives that the next session must not see.
+  if (kind == Kind::reused_tag && dice.one_in(40)) {
+    channel = 0;
+    lane = dice.between(4, 5);
+    (lane == 4 ? receive_delay_us : send_delay_us) = dice.between(6 * second, 8 * second);
+  }
 
   // A flood overruns the early budget, whatever that is.
   const bool is_flood = kind <= Kind::fresh_tags && dice.one_in(1000);
   const std::int64_t flood_size = dice.one_in(3) ? 32 * kib : dice.between(0, 256);
-  if (is_flood) receive_delay_us = dice.between(200 * millisecond, 2 * second);
+  if (is_flood) receive_delay_us += dice.between(200 * millisecond, 2 * second);
   const std::int64_t count = is_collective() ? 1
                              : is_flood      ? dice.spread(500, 4000)
                                              : dice.spread(1, 32);
