@@ -61,3 +61,22 @@ non-temporal stores were not tried.
 | 40 million | 79.7 million | 7.9 s | 29 s | 4.9 GB | 5.6 GB: 10 MB a rank, 21 MB a hub |
 
 Generating takes 7.5 MB at either size.
+
+Memory stays level in a run. With 3 million tasks and 6 million records on 8 ranks, each under a tag
+never used again, the hub's resident set read 501 MiB at every sample. Of that, 256 MiB are the
+buffers of its 65,536 posted receives.
+
+## The runner's own lock
+
+Only workers take it, and for well under a microsecond, so a plain mutex seemed enough. It was not:
+with short tasks, workers slept on it and on the pool's, and paid a wake-up each time. A million
+tasks of 18 us on one rank of 16 workers, bound 1.10 s, alternating runs on a busy host:
+
+| Lock | Seconds |
+|---|---|
+| `std::mutex`, and the pool's own | 3.0 to 4.1 |
+| The pool under the runner's lock, and 64 tries before sleeping | 1.9 to 3.4 |
+| The same, with waiters reading a flag in place of trying | 1.9 to 2.4 |
+
+One rank now tops out near 520,000 tasks a second, whatever the messaging system. Going further would
+take a ready queue for each worker, which gives up strict priority.

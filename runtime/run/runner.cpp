@@ -110,14 +110,18 @@ Tally Runner::tally() {
 
 void Runner::run_most_urgent(unsigned worker) {
   if (failure_.raised()) return;
-  std::unique_lock lock(mutex_);
-  const BlockIndex task = dataflow_.take_ready();
-  lock.unlock();
   try {
-    run_task(task, worker);
+    run_task(take_task(), worker);
   } catch (const std::bad_alloc&) {
     fail(no_memory());
   }
+}
+
+BlockIndex Runner::take_task() {
+  const std::lock_guard lock(mutex_);
+  const BlockIndex task = dataflow_.take_ready();
+  allocate(task);
+  return task;
 }
 
 void Runner::run_task(BlockIndex task, unsigned worker) {
@@ -127,7 +131,6 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
   const nanoseconds cpu_before = cpu_time(CLOCK_THREAD_CPUTIME_ID);
 
   const std::uint64_t value = mix(mix(mix(block.task_id) + block.bytes) + read_inputs(task));
-  allocate(task);
   fill(pattern_of(memory_[task]), value + mix(block.task_id));
   const nanoseconds cpu = burn_cpu(cpu_before + work, failure_) - cpu_before;
   if (failure_.raised()) return;
@@ -188,21 +191,21 @@ void Runner::advance(Step step) {
   if (failure_.raised()) return;
   thread_local Actions actions;
   actions.clear();
-  std::unique_lock lock(mutex_);
-  step(actions);
-  const bool finished = dataflow_.finished();
-  lock.unlock();
   try {
-    act(actions);
+    std::unique_lock lock(mutex_);
+    step(actions);
+    for (const BlockIndex block : actions.releases) memory_[block] = {};
+    for (const BlockIndex block : actions.receives) allocate(block);
+    const bool finished = dataflow_.finished();
+    lock.unlock();
+    post(actions);
+    if (finished) scheduler_.alert();
   } catch (const std::bad_alloc&) {
     fail(no_memory());
   }
-  if (finished) scheduler_.alert();
 }
 
-void Runner::act(const Actions& actions) {
-  // Releases come first, so that what they made room for can have their memory.
-  for (const BlockIndex block : actions.releases) memory_[block] = {};
+void Runner::post(const Actions& actions) {
   scheduler_.add_tasks(*this, actions.ready_tasks);
   for (const Actions::Send send : actions.sends) {
     const Part::Send& route = part_.sends[send.index];
@@ -212,7 +215,6 @@ void Runner::act(const Actions& actions) {
   }
   for (const BlockIndex incoming : actions.receives) {
     const Part::Block& block = part_.blocks[incoming];
-    allocate(incoming);
     messenger_.receive(
         block.source, block.position, memory_[incoming], block.priority,
         [this, incoming](const Completion& done) { handle_received(incoming, done); });

@@ -3,12 +3,12 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
-#include <mutex>
 #include <vector>
 
 #include "landfall/block_pool.hpp"
 #include "runtime/messaging/team.hpp"
 #include "runtime/plan/dataflow.hpp"
+#include "runtime/run/brief_mutex.hpp"
 #include "runtime/run/failure.hpp"
 #include "runtime/run/scheduler.hpp"
 #include "runtime/run/trace.hpp"
@@ -49,6 +49,7 @@ class Runner final : private TaskSource {
 
  private:
   void run_most_urgent(unsigned worker) override;
+  BlockIndex take_task();
   void run_task(BlockIndex task, unsigned worker);
   std::uint64_t read_inputs(BlockIndex task);
   void handle_received(BlockIndex block, const Completion& done);
@@ -57,7 +58,7 @@ class Runner final : private TaskSource {
   /// Calls `step(actions)` under the lock, and acts after letting go of it.
   template <typename Step>
   void advance(Step step);
-  void act(const Actions& actions);
+  void post(const Actions& actions);
   void allocate(BlockIndex block);
   void fail(const Error& error);
 
@@ -68,12 +69,12 @@ class Runner final : private TaskSource {
   JobClock clock_;
   std::uint32_t first_ready_tasks_ = 0;
 
-  std::mutex mutex_;
+  BriefMutex mutex_;
   Dataflow dataflow_;
   Tally tally_;
+  BlockPool pool_;  ///< Used under `mutex_`, so that no worker ever sleeps on the pool's own lock.
 
   // Each entry is handed from thread to thread by the dataflow, and needs no lock.
-  BlockPool pool_;
   std::vector<Block> memory_;
   std::vector<std::atomic<bool>> checked_;
   std::vector<Span> spans_;
