@@ -42,6 +42,7 @@ TEST_P(Sending, ASendWaitsForItsReceive) {
 TEST_P(Sending, AllSixtyFourBitsOfATagCount) {
   const std::array<Tag, 4> tags{0, Tag{1} << 32, Tag{1} << 63, std::numeric_limits<Tag>::max()};
   std::vector<Transfer> sends;
+  sends.reserve(tags.size());
   for (const Tag each : tags) sends.push_back(send_one(each, each));
   let_it_arrive();
   for (const Tag each : {tags[3], tags[1], tags[2], tags[0]}) {

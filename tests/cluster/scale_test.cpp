@@ -76,6 +76,7 @@ class AllToAll {
       if (done.ok() && done.tag != never_sent) continue;
       EXPECT_TRUE(job_.fails_in_time(done));
     }
+    for (const auto& peer : inspect(node_).peers) EXPECT_EQ(peer.counters.corrupt_frames, 0U);
     job_.meet("exchanged", healthy_ranks());
     EXPECT_TRUE(has_few_sockets_soon());
     job_.meet("idle", healthy_ranks());
