@@ -14,6 +14,7 @@ constexpr Duration window_slack = 1000us;
 constexpr std::uint64_t max_window_bytes = 64 << 20;
 constexpr std::uint64_t chunks_per_window = 3;
 constexpr unsigned max_lateness = 4;
+constexpr double first_guess_bytes_per_second = 1e7;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -39,7 +40,15 @@ Duration Window::window_time() const { return 3 * usual_wire_time_ / 2 + window_
 
 /// On a host whose threads wake late, a window that only followed the rate would dwindle with it.
 std::uint64_t Window::window_bytes() const {
-  return std::max(bytes_in(window_time()), std::min(bytes_in(20ms), 12 * min_bytes_));
+  const std::uint64_t wanted =
+      std::max(bytes_in(window_time()), std::min(bytes_in(20ms), 12 * min_bytes_));
+  // A shaper lets the first bytes through at any speed, so a rate is trusted only as it lasts.
+  return std::min(wanted, min_bytes_ + arrived_bytes_);
+}
+
+Duration Window::time_for(std::uint64_t bytes) const {
+  const double rate = bytes_per_second_ > 0 ? bytes_per_second_ : first_guess_bytes_per_second;
+  return std::chrono::duration_cast<Duration>(static_cast<double>(bytes) / rate * 1s);
 }
 
 std::uint64_t Window::chunk_bytes() const {
@@ -57,14 +66,16 @@ void Window::note_round_trip(Share& share, RoundTrip round_trip) {
 }
 
 void Window::expire(Time now) {
-  while (!counted_.empty() && counted_.front().overdue_at <= now) {
+  while (deadline() <= now) {
     Share& share = *counted_.front().share;
     share.lateness = std::min(share.lateness + 1, max_lateness);
     uncount(counted_.front());
   }
 }
 
-Time Window::deadline() const { return counted_.empty() ? never : counted_.front().overdue_at; }
+Time Window::deadline() const {
+  return counted_.empty() ? never : counted_.front().overdue_at + excused_;
+}
 
 bool Window::allows(const Share& share, bool is_alone) const {
   return share.outstanding_bytes < window_bytes() >> (is_alone ? 0 : share.lateness);
@@ -91,11 +102,8 @@ void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) 
   flight.share = &share;
   flight.bytes = bytes;
   // At its least, the window of a slow link is longer than `window_time`.
-  const double drain_seconds = static_cast<double>(counted_bytes_ + bytes) /
-                               (bytes_per_second_ > 0 ? bytes_per_second_ : 1e7);
-  const auto drain_time =
-      std::chrono::duration_cast<Duration>(std::chrono::duration<double>(drain_seconds));
-  flight.overdue_at = now + 2 * std::max(window_time(), drain_time);
+  flight.overdue_at =
+      now - excused_ + 2 * std::max(window_time(), time_for(counted_bytes_ + bytes));
   share.outstanding_bytes += bytes;
   if (share.counted_flights++ == 0) ++counted_shares_;
   counted_bytes_ += bytes;
@@ -103,8 +111,13 @@ void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) 
 }
 
 void Window::arrive(Flight& flight, Time now) {
-  if (flight.counted.is_linked() && flight.share->lateness > 0) --flight.share->lateness;
   const std::uint64_t bytes = flight.bytes;
+  if (!flight.counted.is_linked()) {
+    excused_ += 2 * time_for(bytes);
+  } else if (flight.share->lateness > 0) {
+    --flight.share->lateness;
+  }
+  arrived_bytes_ += bytes;
   abandon(flight);
   sample_rate(bytes, now);
 }
@@ -113,6 +126,11 @@ void Window::abandon(Flight& flight) {
   if (flight.share == nullptr) return;
   if (flight.counted.is_linked()) uncount(flight);
   std::exchange(flight.share, nullptr)->outstanding_bytes -= flight.bytes;
+}
+
+void Window::collapse() {
+  bytes_per_second_ = 0;
+  arrived_bytes_ = 0;
 }
 
 void Window::uncount(Flight& flight) {
@@ -124,7 +142,8 @@ void Window::uncount(Flight& flight) {
 /// The estimate rises quickly and falls slowly, since most shortfalls are not the link's.
 void Window::sample_rate(std::uint64_t bytes, Time now) {
   interval_bytes_ += bytes;
-  if (now - interval_start_ < window_time()) return;
+  // Chunks that shared a slow link end close together, which says nothing of its rate.
+  if (now - interval_start_ < window_time() || interval_bytes_ < min_bytes_) return;
   const double rate = static_cast<double>(interval_bytes_) / seconds(now - interval_start_);
   if (bytes_per_second_ == 0) {
     bytes_per_second_ = rate;

@@ -30,7 +30,7 @@ class Window {
   struct Flight {
     Share* share = nullptr;
     std::uint64_t bytes = 0;
-    Time overdue_at{};
+    Time overdue_at{};  ///< Less the time excused before its issue.
     ListHook counted;
   };
 
@@ -56,10 +56,12 @@ class Window {
   void abandon(Flight& flight);
   /// Nothing more is wanted for now, so the coming rate would not be the link's.
   void note_idle() { demand_lapsed_ = true; }
-  void collapse() { bytes_per_second_ = 0; }
+  /// Forgets the rate, and starts again from the least window.
+  void collapse();
 
  private:
   [[nodiscard]] std::uint64_t bytes_in(Duration duration) const;
+  [[nodiscard]] Duration time_for(std::uint64_t bytes) const;
   [[nodiscard]] std::uint64_t window_bytes() const;
   [[nodiscard]] Duration wire_time(const Share& share) const;
   [[nodiscard]] Duration window_time() const;
@@ -70,10 +72,13 @@ class Window {
   std::uint64_t counted_bytes_ = 0;
   std::uint32_t counted_shares_ = 0;
   List<Flight, &Flight::counted> counted_;
+  /// Link time that overdue flights turned out to use. Those behind them are not to blame for it.
+  Duration excused_{};
 
   Duration least_round_trip_ = Duration::max();
   Duration usual_wire_time_{};
   double bytes_per_second_ = 0;
+  std::uint64_t arrived_bytes_ = 0;  ///< Since the last collapse.
   Time interval_start_{};
   std::uint64_t interval_bytes_ = 0;
   bool demand_lapsed_ = true;
