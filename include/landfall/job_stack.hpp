@@ -21,17 +21,7 @@ class JobStack {
   }
 
   /// Everything pushed so far, oldest first.
-  Batch take() {
-    Batch batch;
-    if (empty()) return batch;
-    Job* oldest = nullptr;
-    for (Job* job = newest_.exchange(nullptr); job != nullptr;) {
-      Job* const older = std::exchange(job->next, oldest);
-      oldest = std::exchange(job, older);
-    }
-    while (oldest != nullptr) batch.push(std::exchange(oldest, oldest->next));
-    return batch;
-  }
+  Batch take() { return Batch::from_newest(empty() ? nullptr : newest_.exchange(nullptr)); }
 
   [[nodiscard]] bool empty() const { return newest_.load() == nullptr; }
 

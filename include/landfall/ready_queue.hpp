@@ -33,6 +33,17 @@ class Batch {
   Batch(Batch&& other) noexcept { append(std::move(other)); }
   Batch& operator=(Batch&&) = delete;
 
+  /// Takes a chain in which each job's `next` is the one before it.
+  static Batch from_newest(Job* newest) {
+    Batch batch;
+    batch.last_ = newest;
+    for (; newest != nullptr; ++batch.size_) {
+      Job* const older = std::exchange(newest->next, batch.first_);
+      batch.first_ = std::exchange(newest, older);
+    }
+    return batch;
+  }
+
   [[nodiscard]] bool empty() const { return first_ == nullptr; }
   [[nodiscard]] std::size_t size() const { return size_; }
 

@@ -61,8 +61,10 @@ void ControlLoop::deliver(Batch batch) {
 
 void ControlLoop::post(Operation& operation) {
   operation.posted_at = Clock::now();
-  if (operation.kind == Operation::Kind::send && mailbox_.is_asleep() && send_express(operation))
-    return;
+  if (operation.kind == Operation::Kind::send) {
+    operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
+    if (mailbox_.is_asleep() && send_express(operation)) return;
+  }
   operation.engine = &engine_;
   operation.action = [](Operation& posted) { posted.engine->post(posted); };
   post(&operation, operation.kind == Operation::Kind::receive);
@@ -88,6 +90,7 @@ bool ControlLoop::send_express(Operation& send) {
   const auto frame = engine_.claim_express_lane(send, space);
   if (frame.empty()) return false;
   if (peer.lane.write(frame)) post([&peer](Engine& engine) { engine.links().recall(peer); });
+  peer.lane.note_written(Clock::now());
   return true;
 }
 

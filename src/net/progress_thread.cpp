@@ -26,8 +26,8 @@ struct SchedulingAttributes {
 
 /// From Linux 6.12, a waking thread with a shorter slice pre-empts the running one. Older kernels
 /// ignore the request.
-void ask_for_short_slice() {
-  const SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0), .slice_ns = 100'000};
+void ask_for_slice(std::uint64_t slice_ns) {
+  const SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0), .slice_ns = slice_ns};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
@@ -50,7 +50,8 @@ std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsi
     sigdelset(&all, SIGPROF);  // Profilers should see these threads too.
     pthread_sigmask(SIG_BLOCK, &all, nullptr);
     pthread_setname_np(pthread_self(), loop == protocol::control_loop ? "lf-control" : "lf-mover");
-    ask_for_short_slice();
+    // Records come before tiles, and tiles before tasks.
+    ask_for_slice(loop == protocol::control_loop ? 100'000 : 300'000);
     if (pinned) pin_to(core);
     body();
   });

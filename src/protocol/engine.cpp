@@ -110,7 +110,7 @@ void Engine::watch(const Sources& peers) {
 
 std::span<const std::byte> Engine::claim_express_lane(Operation& send, std::span<std::byte> space) {
   ExpressLane& lane = peers_[send.peer()].lane;
-  if (!lane.is_open() || send.size > config_.eager_bytes ||
+  if (!lane.is_open(send.posted_at) || send.size > config_.eager_bytes ||
       sizeof(wire::Frame) + send.size > space.size()) {
     return {};
   }

@@ -5,7 +5,6 @@
 
 #include "landfall/snapshot.hpp"
 #include "protocol/messaging/flows.hpp"
-#include "protocol/session/confirm_delay.hpp"
 #include "protocol/session/express_lane.hpp"
 #include "protocol/session/sequencer.hpp"
 
@@ -27,6 +26,7 @@ struct Link : Connection {
   std::uint64_t news_told = 0;
   Time attached_at{};
   Time last_used{};
+  std::size_t held_confirms = 0;
   Time held_until = never;  ///< While confirmations wait for a ride.
 };
 
@@ -82,7 +82,6 @@ struct Peer {
   std::unique_ptr<Link> link;
   std::unique_ptr<Link> abandoned_link;  ///< Kept while a posting thread is still writing to it.
   ExpressLane lane;
-  ConfirmDelay confirm_delay;
   Outflow out;
   Inflow in;
   Vitals vitals;

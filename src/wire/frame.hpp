@@ -46,7 +46,7 @@ inline constexpr std::size_t max_reason_bytes = 256;
 struct Frame {
   FrameType type{};
   ErrorCode code = ErrorCode::ok;
-  std::uint16_t unused = 0;
+  std::uint16_t patient = 0;  ///< 1 on a record, and its confirmation, that need no hurry.
   ChannelId channel = 0;
   Tag tag = 0;
   std::uint64_t id = 0;

@@ -86,6 +86,7 @@ struct Operation final : Job {
   Clock::time_point posted_at{};
 
   // The engine's own.
+  bool patient = false;      ///< Its confirmation may wait for a ride.
   bool with_movers = false;  ///< Bulk may be touching the buffer.
   bool owes_confirm = false;
   bool eager = false;          ///< The message that it took came with its payload.

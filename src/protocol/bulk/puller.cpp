@@ -203,10 +203,9 @@ bool Puller::outranks_all_in_flight(const Pull& pull) const {
 
 /// One stream is the cheapest, until it would keep a mover at either end nearly always busy.
 unsigned Puller::movers_needed(const Source& source) const {
-  constexpr double most_load = 0.80;
-  const double picoseconds = std::max<double>(read_cost_.picoseconds(), source.write_cost_ps);
-  const double load = window_.bytes_per_second() * picoseconds * 1e-12;
-  return static_cast<unsigned>(std::min<double>(1 + load / most_load, config_.movers));
+  constexpr std::int32_t most_load_percent = 82;
+  const std::int32_t load_percent = std::max(load_.percent(), source.load_percent);
+  return std::min<unsigned>(1 + load_percent / most_load_percent, config_.movers);
 }
 
 Puller::PullStream& Puller::choose_stream(Source& source, bool overtake) {
@@ -315,7 +314,7 @@ bool Puller::handle_socket(Token token, bool readable) {
 
 void Puller::read_chunks(PullStream& stream) {
   const ChunkRun run(stream.chunks, 0, stream.chunks.size());
-  const Moved moved = move_unlocked(host_, stream, read_cost_,
+  const Moved moved = move_unlocked(host_, stream, load_,
                                     [&] { return read_run(stream.connection->socket(), run); });
   if (moved.bytes > 0) source_of(stream.peer).got_bytes = true;
   bool sound = moved.error == 0 && !stream.doomed;
@@ -338,7 +337,7 @@ bool Puller::take_chunk(PullStream& stream, Time now) {
   Source& source = source_of(stream.peer);
   window_.arrive(chunk.flight, now);
   source.repairing = stream.trickles = false;
-  source.write_cost_ps = chunk.header.priority;
+  source.load_percent = chunk.header.priority;
   if (stream.peer != config_.rank) {
     window_.note_round_trip(source.share, {std::chrono::microseconds(chunk.header.channel),
                                            std::chrono::microseconds(chunk.header.extra)});

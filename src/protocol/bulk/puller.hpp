@@ -63,7 +63,7 @@ class Puller {
     std::uint64_t missing_bytes = 0;
     absl::InlinedVector<PullStream*, 4> streams;
     Window::Share share;
-    std::int32_t write_cost_ps = 0;  ///< What the sender says that each byte costs it.
+    std::int32_t load_percent = 0;  ///< Of the sender's movers, as its chunks report.
     std::uint64_t last_grant = 0;
     unsigned ticks_without_headway = 0;
     bool got_bytes = false;  ///< Since the last tick.
@@ -99,7 +99,7 @@ class Puller {
   std::map<Token, PullStream> streams_;
   std::vector<Token> to_flush_;
   List<PullStream, &PullStream::active> active_;  ///< Streams with chunks granted.
-  ByteCost read_cost_;
+  Load load_;
   std::uint32_t dials_ = 0;
   std::uint64_t grants_ = 0;
   bool short_of_streams_ = false;

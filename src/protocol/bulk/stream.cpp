@@ -15,18 +15,19 @@ bool Stream::carries(const Transfer& transfer) const {
   return std::ranges::find(chunks, &transfer, &Chunk::transfer) != chunks.end();
 }
 
-Moved move_unlocked(BulkHost& host, Stream& stream, ByteCost& cost, absl::FunctionRef<Moved()> io) {
+Moved move_unlocked(BulkHost& host, Stream& stream, Load& load, absl::FunctionRef<Moved()> io) {
   Moved moved;
-  Duration spent{};
+  Time start;
+  Time end;
   stream.in_use = true;
   host.unlocked([&] {
-    const Time start = host.clock();
+    start = host.clock();
     moved = io();
-    spent = host.clock() - start;
+    end = host.clock();
   });
   stream.in_use = false;
   if (moved.bytes > 0) stream.quiet_ticks = 0;
-  cost.add(std::min<Duration>(spent, 2ms), moved.bytes);  // Any more was a pause, not work.
+  load.add(start, end);
   return moved;
 }
 

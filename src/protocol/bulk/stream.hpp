@@ -74,21 +74,26 @@ class ChunkRun {
   absl::InlinedVector<Chunk*, 16> chunks_;
 };
 
-/// The time that a mover spends on each byte, averaged over the last few megabytes.
-class ByteCost {
+/// How many cores' worth of time the movers spend inside reads, or inside writes.
+class Load {
  public:
-  void add(Duration spent, std::uint64_t bytes) {
-    const double picoseconds = std::chrono::duration<double, std::pico>(spent).count();
-    picoseconds_ += (picoseconds - picoseconds_ * static_cast<double>(bytes)) / (16 << 20);
+  void add(Time start, Time end) {
+    busy_ += end - start;
+    if (end - since_ < 8ms) return;
+    percent_ += (static_cast<std::int32_t>(100 * busy_ / (end - since_)) - percent_) / 2;
+    since_ = end;
+    busy_ = {};
   }
-  [[nodiscard]] double picoseconds() const { return picoseconds_; }
+  [[nodiscard]] std::int32_t percent() const { return percent_; }
 
  private:
-  double picoseconds_ = 0;
+  Time since_{};
+  Duration busy_{};
+  std::int32_t percent_ = 0;
 };
 
 /// Runs `io` on the stream outside the lock, and times it.
-Moved move_unlocked(BulkHost& host, Stream& stream, ByteCost& cost, absl::FunctionRef<Moved()> io);
+Moved move_unlocked(BulkHost& host, Stream& stream, Load& load, absl::FunctionRef<Moved()> io);
 
 /// The mover with the fewest of `streams`, starting the search at a place that depends on `seed`.
 template <typename Streams>

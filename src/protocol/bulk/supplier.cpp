@@ -14,7 +14,8 @@ constexpr std::uint64_t fairness_period = 16;
 constexpr unsigned max_ticks_waited = 3;
 
 /// Checksums each new chunk, which also brings it into cache for the kernel's copy.
-Moved write_run(Socket& socket, const ChunkRun& run, RoundTrip round_trip, double cost_ps) {
+Moved write_run(Socket& socket, const ChunkRun& run, RoundTrip round_trip,
+                std::int32_t load_percent) {
   for (Chunk* chunk : run.chunks()) {
     if (chunk->header.type == wire::FrameType::chunk) continue;
     chunk->add_to_checksum(0, chunk->size);
@@ -24,7 +25,7 @@ Moved write_run(Socket& socket, const ChunkRun& run, RoundTrip round_trip, doubl
                      .id = chunk->transfer->message_id,
                      .size = chunk->size,
 
-                     .priority = static_cast<std::int32_t>(cost_ps),
+                     .priority = load_percent,
                      .extra = static_cast<std::uint32_t>(round_trip.variation / 1us),
                      .payload_checksum = chunk->checksum};
     wire::seal(chunk->header);
@@ -221,9 +222,9 @@ bool Supplier::write_some(LoopIndex loop) {
   const ChunkRun run(stream.chunks, stream.written, stream.admitted);
   Socket& socket = stream.connection->socket();
   RoundTrip round_trip;
-  const Moved moved = move_unlocked(host_, stream, write_cost_, [&, cost = write_cost_] {
+  const Moved moved = move_unlocked(host_, stream, load_, [&, load = load_.percent()] {
     round_trip = socket.round_trip();
-    return write_run(socket, run, round_trip, cost.picoseconds());
+    return write_run(socket, run, round_trip, load);
   });
 
   for (Chunk* chunk : run.chunks()) {

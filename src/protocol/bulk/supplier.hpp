@@ -66,7 +66,7 @@ class Supplier {
   std::map<Token, SupplyStream> streams_;
   List<SupplyStream, &SupplyStream::waiting> waiting_;  ///< Longest wait first.
   List<SupplyStream, &SupplyStream::writing> writing_;
-  ByteCost write_cost_;
+  Load load_;
   std::uint64_t admissions_ = 0;
 };
 

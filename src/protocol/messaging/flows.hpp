@@ -43,6 +43,7 @@ struct Envelope {
   std::uint64_t size = 0;
   std::int32_t priority = 0;
   bool eager = false;  ///< The payload came with it.
+  bool patient = false;
 };
 
 /// A message that came before its receive.

@@ -19,7 +19,12 @@ std::unique_ptr<std::byte[]> copy_of(std::span<const std::byte> payload) {
 
 void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload) {
   const Key key{frame.tag, frame.channel, peer.rank()};
-  Envelope envelope{key, frame.id, frame.size, frame.priority, frame.type == FrameType::eager};
+  Envelope envelope{key,
+                    frame.id,
+                    frame.size,
+                    frame.priority,
+                    frame.type == FrameType::eager,
+                    frame.patient != 0};
   switch (frame.type) {
     case FrameType::eager:
     case FrameType::announce:

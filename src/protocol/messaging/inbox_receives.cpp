@@ -97,6 +97,7 @@ void Inbox::match(Operation& receive, const Envelope& envelope) {
   receive.size = envelope.size;
   receive.message_id = envelope.id;
   receive.eager = envelope.eager;
+  receive.patient = envelope.patient;
   receive.owes_confirm = true;
   if (receive.priority == 0) receive.priority = envelope.priority;
   if (!receive.by_peer.is_linked()) engine_.peer(receive.peer()).operations.push_back(receive);
@@ -208,6 +209,7 @@ void Inbox::complete(Operation& receive) {
     Peer& peer = engine_.peer(receive.peer());
     engine_.links().send(peer, {.type = wire::FrameType::confirm,
                                 .code = receive.failure ? receive.failure->code : ErrorCode::ok,
+                                .patient = receive.patient,
                                 .id = receive.message_id,
                                 .size = receive.capacity});
     if (!receive.failure) {

@@ -36,6 +36,7 @@ void count_success(PeerCounters& counters, const Operation& send, Time now) {
 
 wire::Frame Outbox::header_of(const Operation& send, FrameType type) {
   return {.type = type,
+          .patient = send.patient && type == FrameType::eager,
           .channel = send.channel,
           .tag = send.tag,
           .id = send.id,
@@ -122,7 +123,6 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
   send.stage = Stage::written;
   send.sequence = peer.stream.sent++;
   peer.out.in_flight.push_back(send);
-  peer.confirm_delay.note_record(send.posted_at);
 }
 
 void Outbox::rewind(Peer& peer, std::uint64_t sequence) {
@@ -176,6 +176,7 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
   if (send == nullptr || send->stage != Stage::written || send->peer() != peer.rank()) return;
   SendQueue& queue = *send->queue;
   if (frame.code == ErrorCode::ok) {
+    if (frame.patient != 0) patience_.note_confirm(send->posted_at, engine_.wall_time());
     count_success(peer.counters, *send, engine_.wall_time());
     decide(*send, nullptr);
   } else if (frame.code == ErrorCode::cancelled) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/messaging/patience.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
@@ -29,6 +30,8 @@ class Outbox {
   void rewind(Peer& peer, std::uint64_t sequence);
   void handle_frame(Peer& peer, const wire::Frame& frame);
 
+  /// Any thread may use this.
+  Patience& patience() { return patience_; }
   static wire::Frame header_of(const Operation& send, wire::FrameType type);
 
  private:
@@ -46,6 +49,7 @@ class Outbox {
   Engine& engine_;
   Table<SendQueue> queues_;
   TagList cancelled_;
+  Patience patience_;
 };
 
 }  // namespace landfall::protocol

@@ -3,62 +3,80 @@
 #include <atomic>
 #include <cstdint>
 
+#include "protocol/base/config.hpp"
 #include "protocol/base/connection.hpp"
 #include "protocol/base/operation.hpp"
 
 namespace landfall::protocol {
 
-/// Lets a posting thread write one record to an idle connection itself, which saves a wake-up.
+/// Lets posting threads write records to an idle connection themselves, which saves a wake-up.
 ///
-/// This is all that the engine shares with other threads, and it never waits here: the writer may
-/// be a worker that has lost its core. The claim publishes the operation, so the engine can take it
-/// over at once. If the writer stays away, heartbeats fail and the connection is replaced.
+/// The engine never waits here, since the writer may be a worker that has lost its core. A claim
+/// publishes its operation, so the engine can take it over at once. If the writer stays away,
+/// heartbeats fail and the connection is replaced.
 class ExpressLane {
  public:
   // For posting threads.
 
-  [[nodiscard]] bool is_open() const { return state_.load(std::memory_order_relaxed) == open; }
+  /// A record on the heels of another is part of a burst, which the engine writes in one call.
+  [[nodiscard]] bool is_open(Time now) const {
+    return (state_.load(std::memory_order_relaxed) & free) != 0 &&
+           now - written_at_.load(std::memory_order_relaxed) > 3us;
+  }
 
   /// On success the operation belongs to the engine, and the caller must call `write`.
   bool claim(Operation& send) {
-    std::uintptr_t expected = open;
-    return state_.compare_exchange_strong(expected, reinterpret_cast<std::uintptr_t>(&send));
+    std::uintptr_t state = state_.load();
+    send.next = newest_in(state);
+    return (state & free) != 0 &&
+           state_.compare_exchange_strong(state, reinterpret_cast<std::uintptr_t>(&send) | writing);
   }
 
   /// Returns true if the engine must now be told to look at this peer.
   bool write(std::span<const std::byte> frame) {
-    const bool unfinished = connection_->write(frame) != 0 || connection_->holds_output();
-    return (state_.fetch_or(written) & awaited) != 0 || unfinished;
+    const bool finished = connection_->write(frame) == 0 && !connection_->holds_output();
+    std::uintptr_t state = state_.load();
+    const auto may_go_on = [&] { return finished && (state & recalled) == 0; };
+    while (!state_.compare_exchange_weak(state,
+                                         (state & ~writing) | (may_go_on() ? free : recalled))) {
+    }
+    return !may_go_on();
   }
+
+  void note_written(Time now) { written_at_.store(now, std::memory_order_relaxed); }
 
   // For the engine.
 
   /// The engine may not write to `connection`, or destroy it, until `is_closed`.
   void lend(Connection& connection) {
     connection_ = &connection;
-    state_.store(open);
+    state_.store(free);
   }
 
-  [[nodiscard]] bool is_closed() const { return state_.load(std::memory_order_relaxed) == closed; }
-  [[nodiscard]] bool was_used() const { return state_.load() > open; }
+  [[nodiscard]] bool is_closed() const { return state_.load(std::memory_order_relaxed) == 0; }
+  [[nodiscard]] bool was_used() const { return (state_.load() & ~free) != 0; }
 
-  /// Closes the lane unless a writer is in it. Returns the writer's send, the first time only.
-  Operation* recall() {
+  /// Closes the lane unless a writer is in it. Returns the sends that have used it, oldest first.
+  Batch recall() {
     std::uintptr_t state = state_.load();
-    const auto next = [&] { return state == open || (state & written) != 0 ? closed : awaited; };
-    while (state != closed && !state_.compare_exchange_weak(state, next())) {
+    while (!state_.compare_exchange_weak(state, (state & writing) != 0 ? writing | recalled : 0)) {
     }
-    return reinterpret_cast<Operation*>(state & ~flags);  // NOLINT(performance-no-int-to-ptr)
+    return Batch::from_newest(newest_in(state));
   }
 
  private:
-  static constexpr std::uintptr_t closed = 0;
-  static constexpr std::uintptr_t open = 1;
-  static constexpr std::uintptr_t written = 2;
-  static constexpr std::uintptr_t awaited = 4;
-  static constexpr std::uintptr_t flags = 7;
+  // The state is the newest send, which links to the earlier ones, and these flags.
+  static constexpr std::uintptr_t free = 1;
+  static constexpr std::uintptr_t writing = 2;
+  static constexpr std::uintptr_t recalled = 4;
 
-  std::atomic<std::uintptr_t> state_{closed};
+  static Operation* newest_in(std::uintptr_t state) {
+    // NOLINTNEXTLINE(performance-no-int-to-ptr): the flags ride in the pointer's spare bits
+    return reinterpret_cast<Operation*>(state & ~(free | writing | recalled));
+  }
+
+  std::atomic<std::uintptr_t> state_{0};
+  std::atomic<Time> written_at_{};
   Connection* connection_ = nullptr;
 };
 

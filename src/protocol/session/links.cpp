@@ -14,6 +14,9 @@ constexpr std::size_t buffer_bytes = 320 << 10;
 /// The peer keeps control frames until they are acknowledged.
 constexpr std::uint64_t max_unreported_frames = 1024;
 
+/// This many are worth a packet of their own.
+constexpr std::size_t max_held_confirms = 24;
+
 bool has_output(const Peer& peer) {
   return !peer.stream.unsent.empty() || (peer.out.has_output() && !peer.leave_sent);
 }
@@ -79,7 +82,8 @@ void Links::mark_all_dirty() {
 void Links::recall(Peer& peer) {
   if (peer.lane.is_closed()) return;
   mark_dirty(peer);
-  if (Operation* const send = peer.lane.recall()) {
+  Batch sends = peer.lane.recall();
+  while (auto* const send = static_cast<Operation*>(sends.pop())) {
     engine_.ledger().open(*send);
     engine_.outbox().adopt(*send);
     peer.link->last_used = engine_.now();
@@ -176,7 +180,6 @@ void Links::flush() {
   while (!holding_confirms_.empty() && deadline() <= engine_.wall_time()) {
     Peer& peer = holding_confirms_.front();
     recall(peer);
-    if (peer.holding_confirms.is_linked()) peer.confirm_delay.note_wasted_wait();
     peer.holding_confirms.unlink();
     peer.link->held_until = never;
     mark_dirty(peer);
@@ -243,16 +246,18 @@ void Links::flush(Peer& peer) {
 bool Links::may_hold_confirms(Peer& peer) {
   Link& link = *peer.link;
   const auto& frames = peer.stream.unsent;
-  const bool only_confirms =
-      frames.size() <= 16 && !peer.out.has_output() && link.synced && !link.retiring &&
-      !link.ack_owed && !link.ping_owed && !peer.abandoned_link && engine_.is_undisturbed(peer) &&
-      std::ranges::all_of(frames, [](auto& frame) { return frame.type == FrameType::confirm; });
-  if (!frames.empty()) peer.confirm_delay.note_confirm(engine_.wall_time());
-  if (!only_confirms || link.held_until != never) return only_confirms;
-  if (frames.empty() || !peer.confirm_delay.may_wait()) return false;
-  link.held_until = engine_.wall_time() + ConfirmDelay::limit;
-  holding_confirms_.push_back(peer);
-  return true;
+  const bool is_holding = link.held_until != never;
+  link.held_confirms = (is_holding ? link.held_confirms : 0) + frames.size();
+  const bool may_hold =
+      link.held_confirms > 0 && link.held_confirms <= max_held_confirms && !peer.out.has_output() &&
+      link.synced && !link.retiring && !link.ack_owed && !link.ping_owed && !peer.abandoned_link &&
+      engine_.is_undisturbed(peer) &&
+      std::ranges::all_of(frames, [](const wire::Frame& frame) { return frame.patient != 0; });
+  if (may_hold && !is_holding) {
+    link.held_until = engine_.wall_time() + Patience::longest_wait;
+    holding_confirms_.push_back(peer);
+  }
+  return may_hold;
 }
 
 void Links::write_stream(Peer& peer, wire::FrameWriter& writer) {
