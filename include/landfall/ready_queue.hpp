@@ -88,6 +88,11 @@ class LANDFALL_API ReadyQueue {
   /// Called from any thread, usually the one that serves the network. It should hand the jobs to
   /// workers and return, without waiting for a lock that a pre-empted worker may hold.
   virtual void push(Batch batch) noexcept = 0;
+
+  /// Whether every worker is busy and has more work waiting, so that CPU matters more than latency.
+  /// While it is so and records come thick and fast, Landfall handles them in groups, a fraction of
+  /// a millisecond apart. It is asked often, on the network's thread.
+  [[nodiscard]] virtual bool has_backlog() const noexcept { return false; }
 };
 
 }  // namespace landfall

@@ -6,6 +6,9 @@ namespace landfall::net {
 
 using protocol::Engine;
 using protocol::Operation;
+using namespace std::chrono_literals;
+
+constexpr protocol::Duration gathering_time = 200us;
 
 ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
     : queue_(queue),
@@ -19,6 +22,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
 void ControlLoop::run() {
   Poller& poller = network_.poller(protocol::control_loop);
   for (bool busy = true; !engine_.is_finished();) {
+    const protocol::Time idle_since = Clock::now();
     const auto events = poller.wait(!busy && mailbox_.fall_asleep(!engine_.could_use_a_receive()));
     mailbox_.wake_up();
     engine_.begin_turn();
@@ -33,6 +37,10 @@ void ControlLoop::run() {
     busy = engine_.end_turn();
     movers_.dispatch();
     poller.wake_by(engine_.deadline(), engine_.wall_time());
+
+    // Interrupt moderation: most of a record's cost is its packet and its wake-up.
+    const bool is_hectic = engine_.wall_time() - idle_since < gathering_time;
+    if (is_hectic && !busy && queue_.has_backlog()) std::this_thread::sleep_for(gathering_time);
   }
 
   network_.stop_listening();

@@ -115,6 +115,7 @@ void Links::read(Peer& peer) {
   const Moved moved = peer.link->read({read_buffer_.get(), buffer_bytes}, bytes);
   if (moved.error != 0) return break_link(peer, std::generic_category().message(moved.error));
   if (moved.bytes == 0) return;
+  more_to_read_ = more_to_read_ || moved.bytes > buffer_bytes / 2;
 
   // Whatever was posted before these bytes came must be in place for them.
   engine_.host().run_posted();

@@ -32,7 +32,8 @@ class Links {
 
   /// Writes once to each peer that has something queued.
   void flush();
-  [[nodiscard]] bool has_work() const { return !dirty_.empty(); }
+  /// Whether another turn would find something to do at once.
+  bool has_work() { return std::exchange(more_to_read_, false) || !dirty_.empty(); }
   /// Whether there is a reason to have a connection to the peer.
   [[nodiscard]] bool is_wanted(const Peer& peer) const;
   /// Gives back connections that are idle or, when sockets are short, least recently used.
@@ -59,6 +60,7 @@ class Links {
   List<Peer, &Peer::dirty> dirty_;
   List<Peer, &Peer::holding_confirms> holding_confirms_;
   std::uint32_t retiring_ = 0;
+  bool more_to_read_ = false;
   std::unique_ptr<std::byte[]> read_buffer_;
   std::unique_ptr<std::byte[]> write_buffer_;
 };
