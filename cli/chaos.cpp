@@ -16,9 +16,6 @@ namespace {
 
 using chaos::Micros;
 
-/// Processes of one host read the same clock, but each pairs it with the wall clock for itself.
-constexpr double local_clock_error_ms = 1;
-
 struct Arguments {
   chaos::Load load;
   double seconds = 60;
@@ -29,6 +26,7 @@ struct Arguments {
   bool json = false;
   std::filesystem::path records;
   double clock_error_ms = 100;
+  chaos::Leeway leeway;
   std::string interface;
   std::string address;
   Micros duration_us = 0;
@@ -45,7 +43,7 @@ Micros micros(double seconds) { return static_cast<Micros>(seconds * chaos::seco
 /// Prints the verdict, and returns whether the promises were kept.
 bool judge(const Arguments& arguments, const std::vector<std::string>& bad_endings, bool keeps) {
   const auto history = chaos::History::read(arguments.records);
-  chaos::Verdict verdict = chaos::judge(history, micros(arguments.clock_error_ms / 1000));
+  chaos::Verdict verdict = chaos::judge(history, arguments.leeway);
   for (const std::string& ending : bad_endings) verdict.breaches["clean_exit"].add(0, ending);
   auto report = to_json(history, verdict);
   if (arguments.soak) report["trend"] = trend(history);
@@ -74,7 +72,6 @@ void run(Arguments arguments) {
   const auto bad_endings =
       conduct(arguments.ranks, load, repertoires.at(arguments.soak ? "restarts" : arguments.faults),
               arguments.records);
-  arguments.clock_error_ms = local_clock_error_ms;
   exit_with(judge(arguments, bad_endings, keeps) ? EXIT_SUCCESS : EXIT_FAILURE);
   if (!keeps) remove_all(arguments.records);
 }
@@ -87,6 +84,8 @@ void add_load_options(CLI::App& command, chaos::Load& load) {
       ->check(CLI::Range(1, 100'000'000));
   command.add_option("--bytes", load.bytes_per_second, "Bytes a second, in the whole job")
       ->capture_default_str()
+      ->check(CLI::PositiveNumber);
+  command.add_option("--largest", load.largest_bytes, "The most bytes in one exchange")
       ->check(CLI::PositiveNumber);
 }
 
@@ -113,10 +112,14 @@ void add_check_command(CLI::App& chaos, Arguments& arguments) {
       .add_option("--clock-error-ms", arguments.clock_error_ms, "How far apart the clocks may be")
       ->capture_default_str()
       ->check(CLI::Range(0, 1000));
+  command.add_option("--slowest-link", arguments.leeway.slowest_bytes_per_second,
+                     "Bytes a second between two ranks, if a tile can take over 10 s");
   command.add_flag("--trend", arguments.soak, "Show memory, descriptors and latency over time");
   command.add_flag("--json", arguments.json, "Print one JSON object");
-  command.callback(
-      [&arguments] { exit_with(judge(arguments, {}, true) ? EXIT_SUCCESS : EXIT_FAILURE); });
+  command.callback([&arguments] {
+    arguments.leeway.clock_error_us = micros(arguments.clock_error_ms / 1000);
+    exit_with(judge(arguments, {}, true) ? EXIT_SUCCESS : EXIT_FAILURE);
+  });
 }
 
 /// Hidden: a run starts it inside a rank's network namespace.

@@ -17,8 +17,8 @@ std::uint64_t Verdict::violations() const {
   return total;
 }
 
-Verdict judge(const History& history, Micros clock_error_us) {
-  Inquiry inquiry(history, clock_error_us);
+Verdict judge(const History& history, Leeway leeway) {
+  Inquiry inquiry(history, leeway);
   inquiry.verdict.faults = history.faults.size();
   for (const Life& life : history.lives) inquiry.verdict.operations += life.operations.size();
   for (const auto check : {check_completions, check_delivery, check_order, check_collectives,

@@ -26,8 +26,16 @@ struct Verdict {
   [[nodiscard]] std::uint64_t violations() const;
 };
 
-/// Holds a history against the promises. `clock_error_us` is how far apart the clocks of two
-/// processes, or of a process and the list of faults, may be.
-Verdict judge(const History& history, Micros clock_error_us);
+/// What the checker must know of the machines.
+struct Leeway {
+  /// How far apart the clocks of two processes, or of a process and the list of faults, may be.
+  /// Processes of one host read the same clock, but each pairs it with the wall clock for itself.
+  Micros clock_error_us = millisecond;
+  /// Slow is not dead: tiles get the time that they need at this rate. 0: they need none.
+  std::uint64_t slowest_bytes_per_second = 0;
+};
+
+/// Holds a history against the promises.
+Verdict judge(const History& history, Leeway leeway);
 
 }  // namespace landfall::chaos

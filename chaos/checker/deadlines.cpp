@@ -9,6 +9,7 @@ namespace {
 
 /// "At once", with room for a busy machine.
 constexpr Micros at_once_us = second;
+constexpr std::uint32_t tile_bytes = 4 << 20;
 
 class DeadlineCheck {
  public:
@@ -18,6 +19,10 @@ class DeadlineCheck {
       outages_.push_back(inquiry.timeline.outages(life, peer));
       disturbances_.push_back(inquiry.timeline.disturbances(life, peer));
       not_awaiting_.push_back(pauses_and_absences(peer));
+    }
+    for (const auto& [message, send] : inquiry.sends) {
+      if (inquiry.slowest_bytes_per_second != 0 && send->size >= tile_bytes)
+        tiles_.push_back(send.operation);
     }
   }
 
@@ -55,6 +60,14 @@ class DeadlineCheck {
     return peers;
   }
 
+  /// Once it has matched, a receive from a set involves one source. It may have matched as soon as
+  /// its message was sent.
+  [[nodiscard]] Micros involves_until_us(Posted posted, Rank peer) const {
+    if (posted->kind != Call::receive || !posted->ok() || posted->peer == peer) return never;
+    const auto send = inquiry_.sends.find(posted->message);
+    return send == inquiry_.sends.end() ? never : send->second->posted_us;
+  }
+
   void check_outages(Posted posted, Micros end_us) {
     Micros waited_us = 0;
     Rank awaited = 0;
@@ -64,7 +77,8 @@ class DeadlineCheck {
         if (posted->posted_us >= outage.replaced_us || (outage.clean && has_other_sources))
           continue;
         // A readmit that is pending when the replacement comes goes on to meet it.
-        const Micros over_us = posted->kind == Call::readmit ? outage.replaced_us : never;
+        const Micros over_us =
+            posted->kind == Call::readmit ? outage.replaced_us : involves_until_us(posted, peer);
         const Micros wait_us = time_outside(has_other_sources ? not_awaiting_[peer] : pauses_,
                                             std::max(posted->posted_us, outage.start_us),
                                             std::min({end_us, outage.end_us, over_us}));
@@ -103,6 +117,19 @@ class DeadlineCheck {
     std::ranges::copy(known->second, std::back_inserter(spans));
   }
 
+  /// What the tiles that were under way at its receiving end could have cost an operation.
+  [[nodiscard]] Micros time_for_tiles_us(Posted posted, Micros end_us) const {
+    if (inquiry_.slowest_bytes_per_second == 0) return 0;
+    const RankSet receivers = posted->kind == Call::receive ? only(life_.rank) : posted->peers;
+    std::uint64_t bytes = 0;
+    for (const Operation* tile : tiles_) {
+      const bool overlaps =
+          tile->posted_us < end_us && (!tile->done() || tile->ready_us > posted->posted_us);
+      if (overlaps && (tile->peers & receivers) != 0) bytes += tile->size;
+    }
+    return static_cast<Micros>(bytes * second / inquiry_.slowest_bytes_per_second);
+  }
+
   void check_hang(Posted posted, Micros end_us) {
     std::vector<Span> spans = pauses_;
     for (const Rank peer : peers_of(posted)) {
@@ -110,7 +137,7 @@ class DeadlineCheck {
     }
     if ((posted->style & subscribed) != 0) add_rivals_troubles(spans, posted);
     const Micros calm_us = time_outside(joined(spans), posted->posted_us, end_us);
-    if (calm_us <= hang_us) return;
+    if (calm_us <= hang_us || calm_us <= hang_us + time_for_tiles_us(posted, end_us)) return;
     inquiry_.violation(
         "no_hang", posted,
         fmt::format("it was pending for {:.1f} s in which no fault touched its ranks",
@@ -124,6 +151,7 @@ class DeadlineCheck {
   std::vector<std::vector<Span>> disturbances_;
   std::vector<std::vector<Span>> not_awaiting_;
   std::map<RankSet, std::vector<Span>> rivals_troubles_;
+  std::vector<const Operation*> tiles_;
 };
 
 }  // namespace

@@ -30,10 +30,11 @@ std::string describe_outcome(const Operation& operation) {
 
 }  // namespace
 
-Inquiry::Inquiry(const History& evidence, Micros error_us)
+Inquiry::Inquiry(const History& evidence, Leeway leeway)
     : history(evidence),
       timeline(evidence),
-      clock_error_us(error_us),
+      clock_error_us(leeway.clock_error_us),
+      slowest_bytes_per_second(leeway.slowest_bytes_per_second),
       start_us_(evidence.start_us()) {
   for_each_operation([&](Posted posted) {
     if (posted->kind == Call::send) sends.emplace(posted->message, posted);

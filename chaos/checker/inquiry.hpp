@@ -29,7 +29,7 @@ inline bool blames_peer(const Operation& operation) {
 /// What every check works with: the evidence, ways to put it in words, and the verdict so far.
 class Inquiry {
  public:
-  Inquiry(const History& evidence, Micros error_us);
+  Inquiry(const History& evidence, Leeway leeway);
 
   void violation(std::string_view rule, Micros at_us, std::string account);
   void violation(std::string_view rule, Posted posted, std::string_view account);
@@ -49,6 +49,7 @@ class Inquiry {
   const History& history;
   const Timeline timeline;
   const Micros clock_error_us;
+  const std::uint64_t slowest_bytes_per_second;
   absl::flat_hash_map<MessageId, Posted> sends;
   Verdict verdict;
 

@@ -34,7 +34,8 @@ void Troupe::start(Rank rank, Place place) {
               "chaos", "rank", "--records", folder_, fmt::format("--seed={}", load_.seed),
               fmt::format("--until={:.3f}", in_seconds(load_.until_us)),
               fmt::format("--messages={}", load_.messages_per_second),
-              fmt::format("--bytes={}", load_.bytes_per_second)},
+              fmt::format("--bytes={}", load_.bytes_per_second),
+              fmt::format("--largest={}", load_.largest_bytes)},
              {{"LANDFALL_RANK", std::to_string(rank)},
               {"LANDFALL_SIZE", std::to_string(members_.size())},
               {"LANDFALL_PORTS", fmt::format("{0}-{0}", member.port)}});

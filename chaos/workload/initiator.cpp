@@ -22,7 +22,7 @@ Initiator::Initiator(Stage& stage, const Peers& peers, Exchanges& exchanges, con
     : stage_(stage),
       peers_(peers),
       exchanges_(exchanges),
-      until_us_(load.until_us),
+      load_(load),
       next_id_(Plan::first_id(load.seed, stage.node.rank(), life)) {
   const double share = share_of(stage.node.rank(), stage.node.size());
   messages_.per_second = share * static_cast<double>(load.messages_per_second);
@@ -44,7 +44,8 @@ bool Initiator::can_afford(const Plan& plan, RankSet ranks) const {
   const bool is_heavy = plan.total_bytes() > heavy_plan_bytes;
   const bool is_light = plan.total_bytes() <= 8192 * plan.items.size() && !is_heavy;
   const Micros last_post_us = now_us() + std::max(plan.send_delay_us, plan.receive_delay_us);
-  return last_post_us < until_us_ && (ranks & ~peers_.live()) == 0 &&
+  return last_post_us < load_.until_us && plan.total_bytes() <= load_.largest_bytes &&
+         (ranks & ~peers_.live()) == 0 &&
          (is_light || (is_heavy ? tile_bytes_ : record_bytes_).left >= 0);
 }
 

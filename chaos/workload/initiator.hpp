@@ -28,7 +28,7 @@ class Initiator {
   Stage& stage_;
   const Peers& peers_;
   Exchanges& exchanges_;
-  Micros until_us_;
+  Load load_;
   MessageId next_id_;
   Allowance messages_;
   Allowance record_bytes_;

@@ -13,6 +13,7 @@ struct Load {
   Micros until_us = 0;  ///< Then no new exchange starts, and ranks close once they are idle.
   std::uint64_t messages_per_second = 20'000;
   std::uint64_t bytes_per_second = 300'000'000;
+  std::uint64_t largest_bytes = 1 << 30;  ///< Of one exchange.
 };
 
 /// Joins the job that the environment describes, runs this rank's share of `load` and records it

@@ -98,7 +98,7 @@ TEST_F(Checker, SendSucceedsWithoutItsReceive) {
 TEST_F(Checker, SendSucceedsBeforeItsReceiveByMoreThanTheClocksDiffer) {
   transfer(0, 1, 1, 2).send.ready_us = at(1.95);
   breaks("no_false_success");
-  EXPECT_THAT(broken_rules(100 * millisecond), IsEmpty());
+  EXPECT_THAT(broken_rules({.clock_error_us = 100 * millisecond}), IsEmpty());
 }
 
 TEST_F(Checker, KilledReceiverExcusesOnlyWhatCouldBeInItsQueue) {
@@ -210,13 +210,14 @@ TEST_F(Checker, OperationSitsOutALongOneWayCut) {
 
 TEST_F(Checker, ReceiveFromASetWaitsOutACutOnlyIfThatSourceHasLeft) {
   fault(Kind::cut, 1, 10, 22, only(0));
-  Operation& receive = transfer(2, 0, 1, 30).receive;
+  Operation& receive = transfer(2, 0, 29, 30).receive;
+  receive.posted_us = at(1);
   receive.peers |= only(1);
   receive.style = standing;
-  EXPECT_THAT(broken_rules(), testing::Contains("error_deadline"));
+  breaks("error_deadline");
   close(1, 5);
   note(0, Happening::left, 1, 5.1);
-  EXPECT_THAT(broken_rules(), testing::Not(testing::Contains("error_deadline")));
+  passes();
 }
 
 TEST_F(Checker, OperationForALostPeerLingers) {
@@ -241,6 +242,15 @@ TEST_F(Checker, SendWaitsForASubscriptionThatAStoppedRivalMayFill) {
   const std::uint64_t without_rival = verdict().violations();
   fault(Kind::stop, 2, 6, 14);
   EXPECT_EQ(verdict().violations(), without_rival - 1);
+}
+
+TEST_F(Checker, OnlyATileOnASlowLinkMayTakeLong) {
+  const Leeway slow{.slowest_bytes_per_second = 5'000'000};
+  const auto [send, receive] = transfer(0, 1, 5, 50);
+  EXPECT_THAT(broken_rules(slow), ElementsAre("no_hang"));
+  send.size = receive.size = 200'000'000;
+  EXPECT_THAT(broken_rules(slow), IsEmpty());
+  breaks("no_hang");
 }
 
 TEST_F(Checker, CloseHangs) {

@@ -90,7 +90,7 @@ class Story {
     return {send, receive};
   }
 
-  [[nodiscard]] Verdict verdict(Micros clock_error_us = millisecond) const {
+  [[nodiscard]] Verdict verdict(Leeway leeway = {}) const {
     Story whole = *this;
     History history{.faults = faults_};
     for (std::size_t index = 0; index < processes_.size(); ++index) {
@@ -98,12 +98,12 @@ class Story {
       history.lives.push_back(life_of(whole.processes_[index]));
     }
     std::ranges::stable_sort(history.lives, {}, &Life::rank);
-    return judge(history, clock_error_us);
+    return judge(history, leeway);
   }
 
-  [[nodiscard]] std::set<std::string> broken_rules(Micros clock_error_us = millisecond) const {
+  [[nodiscard]] std::set<std::string> broken_rules(Leeway leeway = {}) const {
     std::set<std::string> rules;
-    for (const auto& [rule, breach] : verdict(clock_error_us).breaches) rules.insert(rule);
+    for (const auto& [rule, breach] : verdict(leeway).breaches) rules.insert(rule);
     return rules;
   }
 
