@@ -9,7 +9,12 @@ namespace {
 
 /// "At once", with room for a busy machine.
 constexpr Micros at_once_us = second;
-constexpr std::uint32_t tile_bytes = 4 << 20;
+constexpr std::uint32_t large_bytes = 32 << 10;
+
+/// `on_room` names no rank, but waits for copies to any.
+RankSet awaited_ranks(Posted posted) {
+  return posted->kind == Call::on_room ? ~RankSet{0} : posted->peers;
+}
 
 class DeadlineCheck {
  public:
@@ -21,8 +26,8 @@ class DeadlineCheck {
       not_awaiting_.push_back(pauses_and_absences(peer));
     }
     for (const auto& [message, send] : inquiry.sends) {
-      if (inquiry.slowest_bytes_per_second != 0 && send->size >= tile_bytes)
-        tiles_.push_back(send.operation);
+      if (inquiry.slowest_bytes_per_second != 0 && send->size >= large_bytes)
+        large_sends_.push_back(send.operation);
     }
   }
 
@@ -54,8 +59,8 @@ class DeadlineCheck {
     return joined(spans);
   }
 
-  [[nodiscard]] std::vector<Rank> peers_of(Posted posted) const {
-    std::vector<Rank> peers = ranks_in(posted->peers);
+  [[nodiscard]] std::vector<Rank> known_ranks_in(RankSet set) const {
+    std::vector<Rank> peers = ranks_in(set);
     std::erase_if(peers, [&](Rank peer) { return peer >= outages_.size(); });
     return peers;
   }
@@ -71,7 +76,7 @@ class DeadlineCheck {
   void check_outages(Posted posted, Micros end_us) {
     Micros waited_us = 0;
     Rank awaited = 0;
-    for (const Rank peer : peers_of(posted)) {
+    for (const Rank peer : known_ranks_in(posted->peers)) {
       const bool has_other_sources = (posted->style & standing) != 0;
       for (const Outage& outage : outages_[peer]) {
         if (posted->posted_us >= outage.replaced_us || (outage.clean && has_other_sources))
@@ -117,27 +122,28 @@ class DeadlineCheck {
     std::ranges::copy(known->second, std::back_inserter(spans));
   }
 
-  /// What the tiles that were under way at its receiving end could have cost an operation.
-  [[nodiscard]] Micros time_for_tiles_us(Posted posted, Micros end_us) const {
+  /// What the large messages that were under way at its receiving end could have cost an operation.
+  [[nodiscard]] Micros time_on_the_link_us(Posted posted, Micros end_us) const {
     if (inquiry_.slowest_bytes_per_second == 0) return 0;
-    const RankSet receivers = posted->kind == Call::receive ? only(life_.rank) : posted->peers;
+    const RankSet receivers =
+        posted->kind == Call::receive ? only(life_.rank) : awaited_ranks(posted);
     std::uint64_t bytes = 0;
-    for (const Operation* tile : tiles_) {
+    for (const Operation* send : large_sends_) {
       const bool overlaps =
-          tile->posted_us < end_us && (!tile->done() || tile->ready_us > posted->posted_us);
-      if (overlaps && (tile->peers & receivers) != 0) bytes += tile->size;
+          send->posted_us < end_us && (!send->done() || send->ready_us > posted->posted_us);
+      if (overlaps && (send->peers & receivers) != 0) bytes += send->size;
     }
     return static_cast<Micros>(bytes * second / inquiry_.slowest_bytes_per_second);
   }
 
   void check_hang(Posted posted, Micros end_us) {
     std::vector<Span> spans = pauses_;
-    for (const Rank peer : peers_of(posted)) {
+    for (const Rank peer : known_ranks_in(awaited_ranks(posted))) {
       std::ranges::copy(disturbances_[peer], std::back_inserter(spans));
     }
     if ((posted->style & subscribed) != 0) add_rivals_troubles(spans, posted);
     const Micros calm_us = time_outside(joined(spans), posted->posted_us, end_us);
-    if (calm_us <= hang_us || calm_us <= hang_us + time_for_tiles_us(posted, end_us)) return;
+    if (calm_us <= hang_us || calm_us <= hang_us + time_on_the_link_us(posted, end_us)) return;
     inquiry_.violation(
         "no_hang", posted,
         fmt::format("it was pending for {:.1f} s in which no fault touched its ranks",
@@ -151,7 +157,7 @@ class DeadlineCheck {
   std::vector<std::vector<Span>> disturbances_;
   std::vector<std::vector<Span>> not_awaiting_;
   std::map<RankSet, std::vector<Span>> rivals_troubles_;
-  std::vector<const Operation*> tiles_;
+  std::vector<const Operation*> large_sends_;
 };
 
 }  // namespace
