@@ -13,6 +13,16 @@ Micros felt_until_us(const Fault& cut) {
   return cut.end_us + std::min(cut.end_us - cut.start_us, longest_hiccup_us / 2);
 }
 
+Micros last_time_in(const Life& life) {
+  Micros last_us = 0;
+  for (const Note& note : life.notes) last_us = std::max(last_us, note.at_us);
+  for (const Sample& sample : life.samples) last_us = std::max(last_us, sample.at_us);
+  for (const Operation& operation : life.operations) {
+    last_us = std::max(last_us, operation.done() ? operation.ready_us : operation.posted_us);
+  }
+  return last_us;
+}
+
 bool is_cut(const Fault& fault) {
   return fault.kind == Fault::Kind::cut || fault.kind == Fault::Kind::mute;
 }
@@ -44,57 +54,41 @@ Micros time_outside(const std::vector<Span>& spans, Micros start_us, Micros end_
   return outside_us;
 }
 
-Timeline::Timeline(const History& history) : history_(history) {
-  for (const Life& life : history.lives) {
-    Micros last_us = 0;
-    for (const Note& note : life.notes) last_us = std::max(last_us, note.at_us);
-    for (const Sample& sample : life.samples) last_us = std::max(last_us, sample.at_us);
-    for (const Operation& operation : life.operations) {
-      last_us = std::max(last_us, operation.done() ? operation.ready_us : operation.posted_us);
-    }
-    last_heard_us_.push_back(last_us);
+bool overlaps(const std::vector<Span>& spans, Micros start_us, Micros end_us) {
+  return std::ranges::any_of(
+      spans, [&](const Span& span) { return span.start_us < end_us && start_us < span.end_us; });
+}
+
+// From the last, because a process's fate depends on its successor's.
+Timeline::Timeline(const History& history) : history_(history), fates_(history.lives.size()) {
+  for (std::size_t index = fates_.size(); index-- > 0;)
+    fates_[index] = find_fate(history.lives[index]);
+}
+
+Timeline::Fate Timeline::find_fate(const Life& life) const {
+  Fate fate{.closing_us = life.time_of(Happening::closing),
+            .closed_us = life.time_of(Happening::closed),
+            .last_heard_us = last_time_in(life)};
+  if (const Life* next = successor(life)) {
+    fate.successor_started_us = next->time_of(Happening::started);
+    fate.fenced_us = std::min(next->time_of(Happening::joined), fenced_us(*next));
   }
+  const Micros started_us = life.time_of(Happening::started);
+  for (const Fault& fault : history_.faults) {
+    if (!has(fault.ranks, life.rank) || fault.start_us < started_us ||
+        fault.start_us >= fate.successor_started_us)
+      continue;
+    if (fault.kind == Fault::Kind::kill) fate.killed_us = std::min(fate.killed_us, fault.start_us);
+    if (fault.kind == Fault::Kind::stop) fate.pauses.push_back({fault.start_us, fault.end_us});
+  }
+  fate.pauses = joined(fate.pauses);
+  return fate;
 }
 
 const Life* Timeline::successor(const Life& life) const {
   const std::size_t next = index_of(life) + 1;
   const bool same_rank = next < history_.lives.size() && history_.lives[next].rank == life.rank;
   return same_rank ? &history_.lives[next] : nullptr;
-}
-
-Micros Timeline::successor_started_us(const Life& life) const {
-  const Life* next = successor(life);
-  return next == nullptr ? never : next->time_of(Happening::started);
-}
-
-Micros Timeline::fenced_us(const Life& life) const {
-  const Life* next = successor(life);
-  if (next == nullptr) return never;
-  return std::min(next->time_of(Happening::joined), fenced_us(*next));
-}
-
-Micros Timeline::last_heard_us(const Life& life) const { return last_heard_us_[index_of(life)]; }
-
-bool Timeline::strikes(const Fault& fault, Fault::Kind kind, const Life& life) const {
-  return fault.kind == kind && has(fault.ranks, life.rank) &&
-         life.time_of(Happening::started) <= fault.start_us &&
-         fault.start_us < successor_started_us(life);
-}
-
-Micros Timeline::killed_us(const Life& life) const {
-  Micros killed_us = never;
-  for (const Fault& fault : history_.faults) {
-    if (strikes(fault, Fault::Kind::kill, life)) killed_us = std::min(killed_us, fault.start_us);
-  }
-  return killed_us;
-}
-
-std::vector<Span> Timeline::pauses(const Life& life) const {
-  std::vector<Span> spans;
-  for (const Fault& fault : history_.faults) {
-    if (strikes(fault, Fault::Kind::stop, life)) spans.push_back({fault.start_us, fault.end_us});
-  }
-  return joined(spans);
 }
 
 std::vector<Span> Timeline::link_troubles(Rank a, Rank b) const {
@@ -120,9 +114,9 @@ std::vector<Span> Timeline::disturbances(const Life& observer, Rank peer) const 
     }
     Micros gone_us = std::min(killed_us(life), successor_started_us(life));
     // A clean close is no excuse for a loss, unless the farewell could not get through.
-    const Micros closing_us = life.time_of(Happening::closing);
-    const Micros closed_us = std::min(life.time_of(Happening::closed), killed_us(life));
-    if (closing_us < gone_us && (overlaps(joined(spans), closing_us - repair_us, closed_us) ||
+    const Micros closing_us = fate_of(life).closing_us;
+    const Micros closed_us = std::min(fate_of(life).closed_us, killed_us(life));
+    if (closing_us < gone_us && (overlaps(spans, closing_us - repair_us, closed_us) ||
                                  observer.time_of(Happening::joined) > closing_us)) {
       gone_us = closing_us;
     }
@@ -152,7 +146,7 @@ std::vector<Outage> Timeline::outages(const Life& observer, Rank peer) const {
     }
     if (killed_us(life) != never) {
       outages.push_back({killed_us(life), never, replaced_us});
-    } else if (const Micros closed_us = life.time_of(Happening::closed); closed_us != never) {
+    } else if (const Micros closed_us = fate_of(life).closed_us; closed_us != never) {
       outages.push_back({closed_us, never, replaced_us, true});
     }
   }

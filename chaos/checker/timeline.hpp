@@ -34,14 +34,18 @@ class Timeline {
   /// The next process of the same rank, or null.
   [[nodiscard]] const Life* successor(const Life& life) const;
   /// These three are `never` if it did not happen.
-  [[nodiscard]] Micros killed_us(const Life& life) const;
-  [[nodiscard]] Micros successor_started_us(const Life& life) const;
-  [[nodiscard]] Micros fenced_us(const Life& life) const;
+  [[nodiscard]] Micros killed_us(const Life& life) const { return fate_of(life).killed_us; }
+  [[nodiscard]] Micros successor_started_us(const Life& life) const {
+    return fate_of(life).successor_started_us;
+  }
+  [[nodiscard]] Micros fenced_us(const Life& life) const { return fate_of(life).fenced_us; }
   /// The last time in the record of `life`.
-  [[nodiscard]] Micros last_heard_us(const Life& life) const;
+  [[nodiscard]] Micros last_heard_us(const Life& life) const { return fate_of(life).last_heard_us; }
 
   /// When the process was stopped.
-  [[nodiscard]] std::vector<Span> pauses(const Life& life) const;
+  [[nodiscard]] const std::vector<Span>& pauses(const Life& life) const {
+    return fate_of(life).pauses;
+  }
   /// When a fault acted on the link between two ranks.
   [[nodiscard]] std::vector<Span> link_troubles(Rank a, Rank b) const;
   /// When anything stood between `observer` and `peer`: in order, and joined where they are close.
@@ -49,13 +53,24 @@ class Timeline {
   [[nodiscard]] std::vector<Outage> outages(const Life& observer, Rank peer) const;
 
  private:
-  [[nodiscard]] bool strikes(const Fault& fault, Fault::Kind kind, const Life& life) const;
+  struct Fate {
+    Micros closing_us = never;
+    Micros closed_us = never;
+    Micros killed_us = never;
+    Micros successor_started_us = never;
+    Micros fenced_us = never;
+    Micros last_heard_us = 0;
+    std::vector<Span> pauses{};
+  };
+
+  [[nodiscard]] Fate find_fate(const Life& life) const;
+  [[nodiscard]] const Fate& fate_of(const Life& life) const { return fates_[index_of(life)]; }
   [[nodiscard]] std::size_t index_of(const Life& life) const {
     return &life - history_.lives.data();
   }
 
   const History& history_;
-  std::vector<Micros> last_heard_us_;
+  std::vector<Fate> fates_;
 };
 
 /// Sorts the spans, and makes one of any that lie within `gap_us` of each other.
@@ -64,8 +79,6 @@ std::vector<Span> joined(std::vector<Span> spans, Micros gap_us = 0);
 /// The part of the time from `start_us` to `end_us` that lies in none of the disjoint `spans`.
 Micros time_outside(const std::vector<Span>& spans, Micros start_us, Micros end_us);
 
-inline bool overlaps(const std::vector<Span>& spans, Micros start_us, Micros end_us) {
-  return time_outside(spans, start_us, end_us) < end_us - start_us;
-}
+bool overlaps(const std::vector<Span>& spans, Micros start_us, Micros end_us);
 
 }  // namespace landfall::chaos
