@@ -39,6 +39,38 @@ TEST(Repair, FlippedBitsInRecords) { trade_through_corruption(records, 50'021); 
 
 TEST(Repair, FlippedBitsInTiles) { trade_through_corruption(records_and_tiles, 5'000'011); }
 
+/// Rank 0 hears through rank 2 that rank 1 is closing, and gives up waiting for its farewell.
+TEST(Repair, OfAnAbandonedSessionIsRefusedAndNotTakenForCorruption) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  job.start([&](Node& node) {
+    if (node.rank() != 2) trade(node, 1 - node.rank(), records);
+    job.mark("traded");
+    job.await("fault");
+    if (node.rank() == 0) {
+      EXPECT_FALSE(send(node, 1, tag, pattern(kib)).wait().ok());
+      job.mark("gave up");
+    } else if (node.rank() == 1) {
+      job.await("close");
+      node.close();
+      job.mark("closed");
+      return;
+    } else {
+      EXPECT_THAT(receive(node, 1, never_sent, 0).wait(), FailedWith(ErrorCode::peer_left));
+      job.mark("heard");
+    }
+    job.await("closed");
+    EXPECT_EQ(inspect(node).peers.at(1).counters.corrupt_frames, 0U);
+  });
+  job.await("traded", 3);
+  job.cut_both_ways({0}, {1});
+  job.mark("close");
+  job.await("heard");
+  job.stop(1);
+  job.await("gave up");
+  job.processes().heal();
+  job.resume(1);
+}
+
 /// Damages only long reads, so handshakes and heartbeats pass while the message never does.
 void send_through_constant_corruption(std::size_t size) {
   Scenario job({.ranks = 2});

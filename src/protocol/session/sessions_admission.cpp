@@ -76,10 +76,12 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
       announce(PeerEvent::Kind::ready, peer);
     return Verdict::not_yet;
   }
+  if (peer.state == PeerState::left && theirs != peer.session) {
+    return is_closing() ? Verdict::left : Verdict::lost;
+  }
   if (peer.state == PeerState::lost || theirs < peer.session) return Verdict::lost;
 
   if (greeting.purpose == Purpose::bulk) return peer.is_live() ? Verdict::accepted : Verdict::busy;
-  if (peer.state == PeerState::left && theirs != peer.session) return Verdict::lost;
   // Of two crossing dials, the lower rank's is kept.
   if (engine_.self().rank() < peer.rank() && engine_.dialler().has_greeted(peer)) {
     return Verdict::crossed;

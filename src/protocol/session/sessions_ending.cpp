@@ -76,6 +76,8 @@ void Sessions::disconnect(Peer& peer) {
   engine_.links().drop(peer);
   engine_.dialler().abandon(peer, std::nullopt);
   peer.stream = {};
+  // One that has left may still call to finish its farewell, and must not resume an empty stream.
+  if (peer.state == PeerState::left) ++peer.session;
   peer.leave_sent = peer.leave_received = peer.unadmitted = false;
   peer.revocations_told = 0;
   peer.trouble = nullptr;
