@@ -48,6 +48,7 @@ bool Engine::end_turn() {
 }
 
 void Engine::handle_tick() {
+  dialler_.handle_tick(now_ - next_tick_);
   next_tick_ = now_ + config_.tick();
   links_.recall_used_lanes();
   overlay_.handle_tick();

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
+#include <utility>
 
 #include "landfall/snapshot.hpp"
 #include "protocol/messaging/flows.hpp"
@@ -43,21 +45,38 @@ struct Vitals {
   Time unvouched_at = never;
   Time unreported_at = never;
   bool probing = false;  ///< Keeps a connection in order to hear from it.
-  bool accused = false;  ///< This node spread a doubt about it.
   bool watched = false;
   bool broke = false;  ///< Its connection failed, and it has not answered since.
   std::uint8_t refusals = 0;
 };
 
+/// A claim that any rank may raise, and only one that raised it withdraws. The newest version wins.
+struct Rumour {
+  std::uint32_t version = 0;
+  bool raised_here = false;
+
+  [[nodiscard]] bool stands() const { return version % 2 == 1; }
+
+  /// Each returns whether there is something new to tell.
+  bool set(bool holds) {
+    const bool was_raised_here = std::exchange(raised_here, holds);
+    return stands() != holds && (holds || was_raised_here) && hear(version + 1);
+  }
+  bool hear(std::uint32_t heard) {
+    return std::exchange(version, std::max(version, heard)) < heard;
+  }
+};
+
 /// What the job as a whole has heard of a peer.
 struct Reputation {
-  std::uint64_t version = 0;  ///< Odd while somebody doubts that it is alive.
-  std::uint64_t stamp = 0;    ///< When that last changed, on this node's count of changes.
+  Rumour doubt;             ///< A neighbour gets no answer from it.
+  Rumour complaint;         ///< Another rank gets none.
+  std::uint64_t stamp = 0;  ///< When the news of it last changed, on this node's count of changes.
   bool departed = false;
   bool is_watcher = false;  ///< A fixed neighbour in the overlay.
   bool vouched = true;      ///< Linked to this node by a chain of neighbours that nobody doubts.
 
-  [[nodiscard]] bool doubted() const { return version % 2 == 1; }
+  [[nodiscard]] bool doubted() const { return doubt.stands(); }
 };
 
 /// All that a node keeps about one rank, itself included. Each part of the engine has its share.
@@ -68,6 +87,7 @@ struct Peer {
   bool leave_received = false;
   bool unadmitted = false;  ///< Its application has yet to readmit this node.
   bool dialling = false;
+  bool dial_is_fresh = false;  ///< Its dial waits in line, with no clock running.
   std::uint8_t failed_dials = 0;
   std::uint32_t revocations_told = 0;
   std::uint64_t session = 1;

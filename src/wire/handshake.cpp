@@ -36,6 +36,12 @@ bool is_intact(const Challenge& challenge) {
   return challenge.magic == magic && challenge.checksum == checksum_of(challenge);
 }
 
+Nonce busy_signal(const Secret& secret, std::uint64_t life) {
+  // No greeting that travels has this mark, so its signature is good for nothing else.
+  const auto signature = signature_of({.target_life = life, .is_answer = 2}, secret, {});
+  return load<Nonce>(std::as_bytes(std::span(signature)));
+}
+
 void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce) {
   greeting.signature = signature_of(greeting, secret, their_nonce);
 }

@@ -27,6 +27,8 @@ struct Challenge {
 Challenge make_challenge(const Nonce& nonce);
 /// Whether it came unharmed from Landfall, of whichever version.
 bool is_intact(const Challenge& challenge);
+/// The nonce with which the process `life` says "alive but swamped: call again", and hangs up.
+Nonce busy_signal(const Secret& secret, std::uint64_t life);
 
 enum class Purpose : std::uint8_t {
   control,  ///< Carries a session's frames.

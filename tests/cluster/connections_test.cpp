@@ -124,6 +124,27 @@ void storm(Rank ranks, int backlog) {
 
 TEST(Storm, OfDialsToOneRankLosesNobodyAndLeavesNoIdleSockets) { storm(64, 8); }
 
+/// The last caller waits in the kernel's queue for longer than the peer timeout.
+TEST(Storm, OfDialsToASlowRankLosesNobody) {
+  constexpr Rank ranks = 80;
+  Scenario job({.ranks = ranks, .configure = [](Options& options) { options.max_sockets = 32; }});
+  job.start([&](Node& node) {
+    std::vector<Transfer> received;
+    for (Rank each = 1; node.rank() == 0 && each < ranks; ++each) {
+      received.push_back(receive(node, each, tag, kib));
+    }
+    if (node.rank() == 0) {
+      install({.received = [](std::span<std::byte>) { std::this_thread::sleep_for(20ms); }});
+    }
+    job.meet("ready", ranks);
+    if (node.rank() != 0) EXPECT_THAT(send(node, 0, tag, pattern(kib)).wait(), Succeeded());
+    for (const auto& each : received) EXPECT_TRUE(each.holds(kib));
+    install({});
+    EXPECT_TRUE(has_lost_nobody(node));
+    job.meet("checked", ranks);
+  });
+}
+
 TEST(HeavyStorm, OfAThousandRanks) {
   SKIP_UNLESS_MACHINE_HAS(16, 16);
   storm(1'000, 128);

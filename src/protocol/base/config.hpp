@@ -29,6 +29,7 @@ struct Config {
   // The other times follow the timeout, so that raising it calms everything at once.
   [[nodiscard]] Duration tick() const { return peer_timeout / 60; }
   [[nodiscard]] Duration ping_after() const { return 4 * tick(); }
+  [[nodiscard]] Duration turn_away_after() const { return 6 * tick(); }
   [[nodiscard]] Duration doubt_after() const { return 8 * tick(); }
   [[nodiscard]] Duration redial_after() const { return 15 * tick(); }
   [[nodiscard]] Duration connect_timeout() const { return 4 * tick(); }

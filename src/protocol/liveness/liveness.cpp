@@ -38,6 +38,16 @@ void Liveness::note_acknowledged(Peer& peer) {
   peer.failed_dials = 0;
 }
 
+/// It took this node's call and replied, so it runs and the path works both ways.
+void Liveness::note_busy(Peer& peer) {
+  Vitals& vitals = peer.vitals;
+  note_heard(peer);
+  Dialler::note_failure(peer);
+  vitals.pinged_at = never;
+  vitals.written_by.clear();
+  if (vitals.stuck_at != never) vitals.stuck_at = engine_.now();
+}
+
 void Liveness::note_dial_failed(Peer& peer, int error, const std::string& why) {
   Dialler::note_failure(peer);
   peer.trouble = make_cause(ErrorCode::peer_lost, why);
@@ -48,7 +58,7 @@ void Liveness::note_dial_failed(Peer& peer, int error, const std::string& why) {
   if (has_gone || (peer.vitals.broke && ++peer.vitals.refusals >= refusals_that_prove_a_crash)) {
     engine_.sessions().lose(peer, "its process is gone (" + why + ")");
   } else if (peer.is_live()) {
-    engine_.overlay().set_doubt(peer, true);
+    engine_.overlay().accuse(peer);
   }
 }
 
@@ -70,7 +80,7 @@ void Liveness::handle_tick() {
   for (Peer& peer : engine_.peers()) {
     if (engine_.is_self(peer)) continue;
     if (peer.state == PeerState::lost) {
-      engine_.overlay().set_doubt(peer, true);
+      engine_.overlay().accuse(peer);
       continue;
     }
     const bool needed =
@@ -145,9 +155,12 @@ void Liveness::judge(Peer& peer) {
   const Config& config = engine_.config();
   const Duration unanswered = unanswered_for(peer);
   if (peer.is_live()) {
-    if (unanswered > config.doubt_after()) engine_.overlay().set_doubt(peer, true);
-    const bool answers = unanswered == Duration::zero() && peer.link && peer.link->synced;
-    if (answers) engine_.overlay().set_doubt(peer, false);
+    // Neighbours report a real stop, so the others can allow for how slow their handshakes are.
+    const Duration accuse_after = engine_.overlay().is_neighbour(peer)
+                                      ? config.doubt_after()
+                                      : engine_.dialler().patience(config.doubt_after());
+    if (unanswered > accuse_after) engine_.overlay().accuse(peer);
+    if (unanswered == Duration::zero()) engine_.overlay().acquit(peer);
   }
   if (unanswered < config.redial_after()) return;
 

@@ -19,6 +19,7 @@ class Liveness {
   void note_asked(Peer& peer);
   void note_written(Peer& peer);
   void note_acknowledged(Peer& peer);
+  void note_busy(Peer& peer);
   void note_dial_failed(Peer& peer, int error, const std::string& why);
   void handle_tick();
 

@@ -31,13 +31,19 @@ bool Overlay::is_sound(const Peer& peer) {
          !peer.reputation.departed;
 }
 
-void Overlay::set_doubt(Peer& peer, bool doubted) {
-  if (engine_.sessions().end_cause() && !doubted) return;
-  const bool was_accused = std::exchange(peer.vitals.accused, doubted);
-  if (peer.reputation.doubted() == doubted || peer.reputation.departed) return;
-  if (!doubted && !was_accused) return;
-  ++peer.reputation.version;
-  publish(peer);
+void Overlay::accuse(Peer& peer) {
+  Reputation& reputation = peer.reputation;
+  // A ring neighbour stops being one as soon as it is doubted.
+  const bool is_doubt = is_neighbour(peer) || reputation.doubt.raised_here;
+  // While a doubt stands, the accused checks on its peers anyway.
+  if (reputation.departed || (!is_doubt && reputation.doubted())) return;
+  if ((is_doubt ? reputation.doubt : reputation.complaint).set(true)) publish(peer);
+}
+
+void Overlay::acquit(Peer& peer) {
+  if (engine_.sessions().end_cause() || peer.reputation.departed) return;
+  if (peer.reputation.complaint.set(false)) publish(peer);
+  if (peer.link && peer.link->synced && peer.reputation.doubt.set(false)) publish(peer);
 }
 
 void Overlay::note_departure(Peer& peer) {
@@ -45,7 +51,7 @@ void Overlay::note_departure(Peer& peer) {
 }
 
 void Overlay::note_restart(Peer& peer) {
-  peer.reputation.version = 0;
+  peer.reputation.doubt.version = peer.reputation.complaint.version = 0;
   publish(peer);
 }
 
@@ -66,9 +72,9 @@ bool Overlay::handle_news(const wire::Frame& frame, std::span<const std::byte> p
   if (frame.code == ErrorCode::peer_left && !peer.reputation.departed) {
     note_departure(peer);
     engine_.sessions().handle_departure(peer);
-  } else if (frame.id > peer.reputation.version && !peer.reputation.departed) {
-    peer.reputation.version = frame.id;
-    publish(peer);
+  } else if (!peer.reputation.departed) {
+    const bool is_new_doubt = peer.reputation.doubt.hear(frame.id);
+    if (peer.reputation.complaint.hear(frame.tag) || is_new_doubt) publish(peer);
   }
   return true;
 }
@@ -86,7 +92,8 @@ bool Overlay::tell_news(Peer& peer, wire::FrameWriter& writer) {
     if (!writer.has_room()) return false;
     writer.add({.type = wire::FrameType::news,
                 .code = item->reputation.departed ? ErrorCode::peer_left : ErrorCode::ok,
-                .id = item->reputation.version,
+                .tag = item->reputation.complaint.version,
+                .id = item->reputation.doubt.version,
                 .size = sizeof(wire::Member)},
                wire::bytes_of(item->member));
     told = item->reputation.stamp;
@@ -112,8 +119,9 @@ void Overlay::handle_turn() {
 void Overlay::handle_tick() {
   if (!std::exchange(vouching_is_stale_, false)) return;
   for (Peer& peer : engine_.peers()) peer.reputation.vouched = false;
-  // Whoever doubts this node may be trying to send to it, so it checks on all that it waits for.
-  if (engine_.self().reputation.doubted()) return;
+  // Whoever accuses this node may be trying to send to it, so it checks on all that it waits for.
+  const Reputation& own = engine_.self().reputation;
+  if (own.doubted() || own.complaint.stands()) return;
 
   std::vector<Rank> reached{engine_.self().rank()};
   for (std::size_t i = 0; i < reached.size(); ++i) {

@@ -14,6 +14,9 @@ namespace landfall::protocol {
 /// neighbours leads to it. Were it dead, the first dead rank on that chain would have a live
 /// watcher, whose doubt would arrive. So only the unvouched need probing, however many go at once.
 ///
+/// Any other rank that gets no answer only *complains*, and on that the accused alone acts. It may
+/// just be swamped with calls, and a probe from everyone would finish it.
+///
 /// The nearest undoubted rank on either side is a neighbour too, so news gets past any gap.
 class Overlay {
  public:
@@ -22,8 +25,10 @@ class Overlay {
   [[nodiscard]] bool is_neighbour(const Peer& peer) const;
   [[nodiscard]] bool has_ring_neighbour() const { return ring_[0] != nullptr; }
 
-  /// Raises a doubt on this node's own evidence, or withdraws one that it raised.
-  void set_doubt(Peer& peer, bool doubted);
+  /// Tells the job that `peer` does not answer this node.
+  void accuse(Peer& peer);
+  /// Withdraws this node's accusation, now that `peer` owes it no answer.
+  void acquit(Peer& peer);
   void note_departure(Peer& peer);
   void note_restart(Peer& peer);
   void note_change() { ring_is_stale_ = vouching_is_stale_ = true; }

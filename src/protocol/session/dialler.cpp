@@ -17,6 +17,8 @@ using wire::Verdict;
 
 /// How often to look again while dials or accepts wait for sockets.
 constexpr Duration sweep_period = 5ms;
+/// In one turn, so that a flood of strangers cannot hold up the heartbeats.
+constexpr unsigned max_callers_turned_away = 1024;
 
 std::uint32_t max_handshakes_each_way(const Config& config) {
   return std::min(config.max_sockets / 8, 128U);
@@ -36,11 +38,20 @@ std::string describe(int error, const Config& config) {
 }  // namespace
 
 void Dialler::dial_control(Peer& peer) {
-  if (std::exchange(peer.dialling, true)) return;
+  const Vitals& vitals = peer.vitals;
+  const bool is_urgent = peer.failed_dials > 0 || vitals.asked_at != never ||
+                         vitals.stuck_at != never || (vitals.probing && peer.reputation.doubted());
   const Request request{peer.rank(), Purpose::control};
-  if (peer.failed_dials == 0) return fresh_.push_back(request);
+  if (is_urgent && std::exchange(peer.dial_is_fresh, false)) {
+    std::erase(fresh_, request);
+  } else if (std::exchange(peer.dialling, true)) {
+    return;
+  }
+  peer.dial_is_fresh = !is_urgent;
+  if (!is_urgent) return fresh_.push_back(request);
+
   const Duration longest =
-      std::min<Duration>(2ms * (1 << peer.failed_dials), engine_.config().tick());
+      std::min<Duration>(2ms * ((1 << peer.failed_dials) - 1), engine_.config().tick());
   const Duration jittered = longest / 2 + longest * engine_.host().random_nonce().front() / 512;
   retries_.emplace(engine_.now() + jittered, request);
 }
@@ -71,44 +82,67 @@ bool Dialler::has_greeted(const Peer& peer) const {
          });
 }
 
+Duration Dialler::patience(Duration least) const {
+  return std::clamp(4 * slowest_, least, engine_.config().peer_timeout);
+}
+
+void Dialler::note_success(const Handshake& handshake) {
+  slowest_ = std::max(slowest_, engine_.now() - handshake.started);
+  if (!handshake.dial) admitted_at_ = engine_.now();
+}
+
+/// A handshake takes several turns at each end, so a late tick foretells slow ones.
+void Dialler::handle_tick(Duration lateness) {
+  slowest_ = std::max(slowest_ - slowest_ / 32, 4 * lateness);
+}
+
 void Dialler::handle_turn() {
   const Time now = engine_.now();
   if (now >= next_sweep_ && !handshakes_.empty()) {
     next_sweep_ = now + sweep_period;
     expire();
   }
-  const auto is_due = [&] {
-    return !fresh_.empty() || (!retries_.empty() && retries_.begin()->first <= now);
-  };
-  while (is_due() && make_room_for_dial()) start(next_due());
-  if (!accepting_ && now >= accept_again_at_) engine_.host().set_accepting(accepting_ = true);
+  while ((can_dial_fresh() || can_retry()) && make_room_for_dial()) start(next_due());
+  if (!accepting_ && now >= accept_again_at_) {
+    engine_.host().set_accepting(accepting_ = true);
+    handle_listener();
+  }
 
   deadline_ = retries_.empty() ? never : retries_.begin()->first;
-  if (is_due() || !accepting_) deadline_ = now + sweep_period;
+  if (!fresh_.empty() || deadline_ <= now || !accepting_) deadline_ = now + sweep_period;
+}
+
+bool Dialler::can_dial_fresh() const {
+  return !fresh_.empty() && engine_.host().open_sockets() < engine_.config().max_sockets * 7 / 8;
+}
+
+/// Time spent waiting for a socket would count against the peer, so a retry may take the last ones.
+bool Dialler::can_retry() const {
+  return !retries_.empty() && retries_.begin()->first <= engine_.now() &&
+         engine_.host().open_sockets() + 1 < engine_.config().max_sockets;
 }
 
 /// First dials and retries take turns, so that neither a rush nor a dead rack starves the other.
 Dialler::Request Dialler::next_due() {
   retry_next_ = !retry_next_;
-  const bool retry_due = !retries_.empty() && retries_.begin()->first <= engine_.now();
-  if (retry_due && (retry_next_ || fresh_.empty()))
+  if (can_retry() && (retry_next_ || !can_dial_fresh())) {
     return retries_.extract(retries_.begin()).mapped();
+  }
   const Request request = fresh_.front();
   fresh_.pop_front();
+  if (request.purpose == Purpose::control) engine_.peer(request.rank).dial_is_fresh = false;
   return request;
 }
 
 bool Dialler::make_room_for_dial() {
   const Config& config = engine_.config();
-  if (dials_ < max_handshakes_each_way(config)) {
-    return engine_.host().open_sockets() < config.max_sockets * 7 / 8;
-  }
+  if (dials_ < max_handshakes_each_way(config)) return true;
   // Dials that nobody answers must not keep their slots from the rest.
   for (auto& [token, handshake] : handshakes_) {
     const Duration age = engine_.now() - handshake.started;
     if (age < config.tick() / 2) break;
-    if (handshake.dial &&
-        (age > config.connect_timeout() || !handshake.connection.socket().is_connected())) {
+    if (handshake.dial && (age > patience(config.connect_timeout()) ||
+                           !handshake.connection.socket().is_connected())) {
       fail(handshake, ETIMEDOUT);
       return true;
     }
@@ -119,7 +153,9 @@ bool Dialler::make_room_for_dial() {
 void Dialler::start(Request request) {
   Peer& peer = engine_.peer(request.rank);
   const bool is_control = request.purpose == Purpose::control;
-  if (is_control ? !engine_.sessions().may_dial(peer) : !peer.is_live()) {
+  // The peer may have called, been served and hung up while the request waited.
+  const bool is_wanted = peer.link || engine_.links().is_wanted(peer);
+  if (is_control ? !is_wanted || !engine_.sessions().may_dial(peer) : !peer.is_live()) {
     return end_dial(request, false);
   }
   if (is_control) engine_.liveness().note_asked(peer);
@@ -151,12 +187,16 @@ void Dialler::handle_listener() {
       // A member answers in a moment, so the oldest is most likely a stranger.
       Handshake& oldest =
           std::ranges::find_if(handshakes_, [](auto& entry) { return !entry.second.dial; })->second;
-      if (engine_.now() - oldest.started < config.tick()) break;
+      if (engine_.now() - oldest.started < patience(config.tick())) break;
       remove(oldest);
     }
-    if (engine_.host().open_sockets() >= config.max_sockets) break;
+    // One socket stays free for turning callers away, and one for a retry.
+    if (engine_.host().open_sockets() + 2 >= config.max_sockets) break;
     Opened opened = engine_.host().accept();
-    if (!opened.socket && opened.error == 0) return;
+    if (!opened.socket && opened.error == 0) {
+      queue_since_ = never;
+      return;
+    }
     if (!opened.socket) {
       engine_.warn_rarely("cannot accept a connection: " + describe(opened.error, config));
       break;
@@ -166,6 +206,26 @@ void Dialler::handle_listener() {
   }
   accept_again_at_ = engine_.now() + sweep_period;
   engine_.host().set_accepting(accepting_ = false);
+  queue_since_ = std::min(queue_since_, engine_.now());
+  // A node that admits nobody is stuck and not busy, and its callers should time out.
+  if (engine_.now() - queue_since_ >= config.turn_away_after() && admitted_at_ >= queue_since_) {
+    turn_callers_away();
+  }
+}
+
+/// The kernel's queue is silent, so whoever waits long in it would take this node for dead.
+void Dialler::turn_callers_away() {
+  const auto signal =
+      wire::make_challenge(wire::busy_signal(engine_.config().secret, engine_.self().member.life));
+  const iovec part = iovec_of(wire::bytes_of(signal));
+  for (unsigned i = 0; i < max_callers_turned_away; ++i) {
+    const Opened opened = engine_.host().accept();
+    if (!opened.socket) {
+      queue_since_ = never;
+      return;
+    }
+    opened.socket->write({&part, 1});
+  }
 }
 
 void Dialler::expire() {
@@ -176,7 +236,7 @@ void Dialler::expire() {
     const Duration age = engine_.now() - handshake.started;
     if (age < config.connect_timeout()) return;
     // A fresh dial gets through a healed path sooner than TCP's own backed-off retries would.
-    if (age > (handshake.dial ? config.redial_after() : config.peer_timeout) ||
+    if (age > (handshake.dial ? patience(config.redial_after()) : config.peer_timeout) ||
         (handshake.dial && !handshake.connection.socket().is_connected())) {
       fail(handshake, ETIMEDOUT);
     }
@@ -218,8 +278,14 @@ void Dialler::handle_challenge(Handshake& handshake) {
                 fmt::format("it speaks wire version {}, and this node version {}",
                             challenge.version, wire::version));
   }
-  wire::Greeting greeting =
-      engine_.sessions().greet(engine_.peer(handshake.dial->rank), handshake.dial->purpose);
+  const Request request = *handshake.dial;
+  Peer& peer = engine_.peer(request.rank);
+  if (challenge.nonce == wire::busy_signal(engine_.config().secret, peer.member.life)) {
+    remove(handshake);
+    if (request.purpose == Purpose::control) engine_.liveness().note_busy(peer);
+    return end_dial(request, true);
+  }
+  wire::Greeting greeting = engine_.sessions().greet(peer, request.purpose);
   greeting.nonce = handshake.nonce;
   wire::sign(greeting, engine_.config().secret, challenge.nonce);
   handshake.session = greeting.session;
@@ -232,6 +298,7 @@ void Dialler::handle_answer(Handshake& handshake) {
   if (!wire::is_signed(answer, engine_.config().secret, handshake.nonce) || answer.is_answer == 0) {
     return fail(handshake, EPROTO, "its answer lacks the job's secret");
   }
+  note_success(handshake);
   const Request request = *handshake.dial;
   if (answer.sender.rank != request.rank) {
     return fail(handshake, ECONNREFUSED,
@@ -261,6 +328,7 @@ void Dialler::handle_greeting(Handshake& handshake) {
       greeting.is_answer != 0) {
     return fail(handshake, EPROTO);
   }
+  note_success(handshake);
   std::string report;
   wire::Greeting answer = engine_.sessions().answer(greeting, report);
   const auto report_bytes = std::as_bytes(std::span(report));

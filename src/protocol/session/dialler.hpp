@@ -14,8 +14,9 @@ class Dialler {
  public:
   explicit Dialler(Engine& engine) : engine_(engine) {}
 
+  /// A peer whose silence is being timed goes ahead of those that wait, even if it is among them.
   void dial_control(Peer& peer);
-  void dial_bulk(Peer& peer) { fresh_.push_back({peer.rank(), wire::Purpose::bulk}); }
+  void dial_bulk(Peer& peer) { fresh_.push_front({peer.rank(), wire::Purpose::bulk}); }
   /// Makes the next dial wait longer.
   static void note_failure(Peer& peer);
   /// Ends the dials to `peer` that have begun, for one purpose or for all.
@@ -23,8 +24,13 @@ class Dialler {
   /// Whether a control dial to `peer` has sent its greeting, and may be accepted at any moment.
   [[nodiscard]] bool has_greeted(const Peer& peer) const;
 
+  /// How long a handshake may take before it is given up for another: at least `least`, and longer
+  /// while those that succeed are slow, or an overloaded job would finish none.
+  [[nodiscard]] Duration patience(Duration least) const;
+
   void hang_up_on_everyone() { handshakes_.clear(); }
 
+  void handle_tick(Duration lateness);
   void handle_listener();
   void handle_socket(Token token, bool readable);
   /// Starts the dials that are due, and ends the handshakes that are overdue.
@@ -36,6 +42,8 @@ class Dialler {
   struct Request {
     Rank rank;
     wire::Purpose purpose;
+
+    bool operator==(const Request&) const = default;
   };
 
   struct Handshake {
@@ -54,11 +62,15 @@ class Dialler {
 
   using Handshakes = std::map<Token, Handshake>;
 
+  [[nodiscard]] bool can_dial_fresh() const;
+  [[nodiscard]] bool can_retry() const;
   Request next_due();
   bool make_room_for_dial();
   void start(Request request);
   Handshake& add(Opened opened, std::optional<Request> dial);
+  void turn_callers_away();
   void expire();
+  void note_success(const Handshake& handshake);
   void advance(Handshake& handshake);
   void handle_challenge(Handshake& handshake);
   void handle_answer(Handshake& handshake);
@@ -72,11 +84,14 @@ class Dialler {
   Handshakes handshakes_;  ///< Oldest first.
   std::uint32_t dials_ = 0;
   std::deque<Request> fresh_;
-  std::multimap<Time, Request> retries_;
+  std::multimap<Time, Request> retries_;  ///< With every dial whose peer is already being timed.
   bool retry_next_ = false;
   bool accepting_ = true;
   Time accept_again_at_{};
+  Time queue_since_ = never;  ///< Since when callers have been kept waiting without a break.
+  Time admitted_at_{};
   Time next_sweep_{};
+  Duration slowest_{};  ///< Of the recent handshakes that succeeded.
   Time deadline_ = never;
   Token last_token_ = 0;
 };

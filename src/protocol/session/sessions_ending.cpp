@@ -81,7 +81,7 @@ void Sessions::disconnect(Peer& peer) {
   peer.leave_sent = peer.leave_received = peer.unadmitted = false;
   peer.revocations_told = 0;
   peer.trouble = nullptr;
-  peer.vitals = {.accused = peer.vitals.accused, .watched = peer.vitals.watched};
+  peer.vitals = {.watched = peer.vitals.watched};
 }
 
 void Sessions::be_replaced(std::uint32_t generation) {
