@@ -40,9 +40,8 @@ class ThreadPool::Workers {
   }
 
   void push(Batch batch) {
-    std::size_t jobs = batch.size();
     incoming_.push(std::move(batch));
-    for (; jobs > 0 && claim_sleeper(); --jobs) sem_post(&wake_ups_);
+    wake_one();
   }
 
  private:
@@ -52,7 +51,10 @@ class ThreadPool::Workers {
       Job* job = take();
       if (job == nullptr && stopping) return;
       if (job == nullptr) job = sleep();
-      if (job != nullptr) job->run();
+      if (job == nullptr) continue;
+      // Each worker wakes the next, so the network's thread pays for one wake-up a batch.
+      if (more_.load(std::memory_order_relaxed) || !incoming_.empty()) wake_one();
+      job->run();
     }
   }
 
@@ -70,7 +72,13 @@ class ThreadPool::Workers {
   Job* take() {
     const std::lock_guard lock(mutex_);
     if (taken_.empty()) taken_.append(incoming_.take());
-    return taken_.pop();
+    Job* const job = taken_.pop();
+    more_.store(!taken_.empty(), std::memory_order_relaxed);
+    return job;
+  }
+
+  void wake_one() {
+    if (claim_sleeper()) sem_post(&wake_ups_);
   }
 
   bool claim_sleeper() {
@@ -86,6 +94,7 @@ class ThreadPool::Workers {
   sem_t wake_ups_{};  // Not std::counting_semaphore, which spins before it sleeps.
   alignas(64) std::mutex mutex_;
   Batch taken_;
+  std::atomic<bool> more_{false};
   std::vector<std::jthread> threads_;
 };
 

@@ -1,12 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <array>
+#include <boost/intrusive/unordered_set.hpp>
 #include <memory>
 #include <vector>
 
 #include "landfall/types.hpp"
+#include "protocol/base/list.hpp"
 
 namespace landfall::protocol {
 
@@ -23,48 +23,90 @@ struct Key {
   }
 };
 
-/// Per-tag state, kept only while the tag has something pending. `Entry` has a `key` member.
-/// The table is sharded so that growing to half a million entries never stalls the loop for long.
-template <typename Entry>
+struct TableEntry : boost::intrusive::unordered_set_base_hook<AutoUnlink> {
+  Key key;
+};
+
+/// Per-tag state, kept only while the tag has something pending.
+///
+/// Entries come and go at the rate of messages, so the table chains them: an open-addressed one
+/// spent a quarter of the loop's time sweeping up after erasures. It is sharded so that growing to
+/// half a million entries never stalls the loop for long.
+template <std::derived_from<TableEntry> Entry>
 class Table {
  public:
+  Table() = default;
+  Table(const Table&) = delete;
+  Table& operator=(const Table&) = delete;
+  ~Table() {
+    for (Shard& shard : shards_) shard.entries.clear_and_dispose(std::default_delete<Entry>());
+  }
+
   [[nodiscard]] Entry* find(const Key& key) {
-    if (size_ == 0) return nullptr;
-    auto& shard = shard_of(key);
-    const auto found = shard.find(key);
-    return found == shard.end() ? nullptr : found->second.get();
+    Set& entries = shard_of(key).entries;
+    const auto found = entries.find(key);
+    return found == entries.end() ? nullptr : &*found;
   }
 
   Entry& find_or_add(const Key& key) {
-    auto& entry = shard_of(key)[key];
-    if (entry) return *entry;
+    if (Entry* const found = find(key)) return *found;
     if (spares_.empty()) spares_.push_back(std::make_unique<Entry>());
-    entry = std::move(spares_.back());
+    Entry& entry = *spares_.back().release();
     spares_.pop_back();
-    entry->key = key;
-    ++size_;
-    return *entry;
+    entry.key = key;
+    Shard& shard = shard_of(key);
+    if (++shard.size > shard.buckets.size() / 2) shard.grow();
+    shard.entries.insert(entry);
+    return entry;
   }
 
   /// The entry must be back in its initial state.
   void erase(Entry& entry) {
-    auto node = shard_of(entry.key).extract(entry.key);
-    if (spares_.size() < max_spares) spares_.push_back(std::move(node.mapped()));
-    --size_;
+    std::unique_ptr<Entry> spare(&entry);
+    entry.unlink();
+    --shard_of(entry.key).size;
+    if (spares_.size() < max_spares) spares_.push_back(std::move(spare));
   }
-
-  [[nodiscard]] std::size_t size() const { return size_; }
 
  private:
   static constexpr std::size_t max_spares = 4096;
 
-  auto& shard_of(const Key& key) {
-    return shards_[((key.tag + key.peer) * 0x9E3779B97F4A7C15) >> 58];
-  }
+  /// Runs of eight consecutive tags share a cache line of buckets.
+  struct Hash {
+    std::uint64_t operator()(const Key& key) const {
+      constexpr std::uint64_t odd = 0x9E3779B97F4A7C15;
+      std::uint64_t mixed =
+          ((key.tag >> 3) + (std::uint64_t{key.channel} << 32 | key.peer) * odd) * odd;
+      mixed = (mixed ^ mixed >> 32) * odd;
+      return (mixed ^ mixed >> 32) + (key.tag & 7);
+    }
+  };
 
-  std::array<absl::flat_hash_map<Key, std::unique_ptr<Entry>>, 64> shards_;
+  struct KeyOf {
+    using type = Key;
+    const Key& operator()(const Entry& entry) const { return entry.key; }
+  };
+
+  using Set = boost::intrusive::unordered_set<
+      Entry, boost::intrusive::key_of_value<KeyOf>, boost::intrusive::hash<Hash>,
+      boost::intrusive::power_2_buckets<true>, boost::intrusive::constant_time_size<false>>;
+
+  struct Shard {
+    std::vector<typename Set::bucket_type> buckets{8};
+    Set entries{{buckets.data(), buckets.size()}};
+    std::size_t size = 0;
+
+    void grow() {
+      decltype(buckets) more(2 * buckets.size());
+      entries.rehash({more.data(), more.size()});
+      buckets.swap(more);
+    }
+  };
+
+  Shard& shard_of(const Key& key) { return shards_[Hash()(key) >> 58]; }
+
+  std::array<Shard, 64> shards_;
   std::vector<std::unique_ptr<Entry>> spares_;
-  std::size_t size_ = 0;
 };
 
 }  // namespace landfall::protocol

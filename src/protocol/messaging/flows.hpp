@@ -10,8 +10,7 @@ namespace landfall::protocol {
 
 /// The pending sends on one tag to one peer. It is `ready` to write, `parked` until the receiver
 /// asks for it, or neither, when it has nothing unwritten or a cancellation is undecided.
-struct SendQueue {
-  Key key;
+struct SendQueue : TableEntry {
   TagList sends;
   Operation* next = nullptr;    ///< The first that is not written.
   std::uint64_t allowance = 0;  ///< Messages that a refusing receiver has asked for.

@@ -9,8 +9,7 @@
 namespace landfall::protocol {
 
 /// One tag from one peer. It never has both unmatched receives and early arrivals.
-struct SourceBucket {
-  Key key;
+struct SourceBucket : TableEntry {
   TagList posted;
   std::uint64_t posted_count = 0;
   List<Arrival, &Arrival::by_source> early;
@@ -18,8 +17,7 @@ struct SourceBucket {
 };
 
 /// One tag from all peers, for the receives that take from several.
-struct TagBucket {
-  Key key;
+struct TagBucket : TableEntry {
   TagList posted;
   std::uint64_t posted_count = 0;
   List<Arrival, &Arrival::by_tag> early;

@@ -17,6 +17,14 @@ Operation* successor(Operation& send) {
   return next == send.queue->sends.end() || next->stage == Stage::decided ? nullptr : &*next;
 }
 
+/// A payload is rarely in this core's cache, and the copy would wait for it line by line.
+void prefetch_payload(const Operation& send) {
+  if (send.pieces.empty()) return;
+  const std::span<const std::byte> bytes = send.pieces.front();
+  for (std::size_t i = 0; i < std::min<std::size_t>(bytes.size(), 1024); i += 64)
+    __builtin_prefetch(&bytes[i]);
+}
+
 void unschedule(SendQueue& queue) {
   queue.ready.unlink();
   queue.parked.unlink();
@@ -95,6 +103,7 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
       out.probed = true;
       continue;
     }
+    if (!out.ready.empty()) prefetch_payload(*out.ready.begin()->next);
     write_message(peer, send, writer);
     if (queue.allowance > 0) --queue.allowance;
     queue.next = successor(send);
