@@ -1,0 +1,18 @@
+#pragma once
+
+#include "tests/sim/checkers/history.hpp"
+
+namespace landfall::sim {
+
+/// Right bytes, once, to the right receive, and every outcome explained.
+void check_delivery(const History& history, Verdict& verdict);
+/// The order of completions and of matching, and what a cancel takes with it.
+void check_order(const History& history, Verdict& verdict);
+/// Sticky failure, fresh sessions and incarnations.
+void check_sessions(const History& history, Verdict& verdict);
+/// Long faults are reported in time, and short ones not at all.
+void check_timing(const History& history, Verdict& verdict);
+/// What has yet to happen, and must if no fault is in force and applications hold nothing back.
+void check_nothing_is_owed(const History& history, Verdict& verdict);
+
+}  // namespace landfall::sim

@@ -1,0 +1,103 @@
+#include <algorithm>
+
+#include "tests/sim/checkers/checkers.hpp"
+
+namespace landfall::sim {
+namespace {
+
+bool accepts(const History& history, const Life& life, const Life& peer) {
+  return life.is_active() && life.view_of(peer.rank).is_live() &&
+         &history.peer_of(life, peer.rank) == &peer;
+}
+
+bool are_in_session(const History& history, const Life& one, const Life& other) {
+  return accepts(history, one, other) && accepts(history, other, one);
+}
+
+bool is_readmitting(const Life& life, Rank rank) {
+  return std::ranges::any_of(life.records, [&](const Record* record) {
+    return record->kind == Record::Kind::readmit && record->peer() == rank && !record->done;
+  });
+}
+
+/// Whether `peer` has been told that `life` is ready, and its application has not answered.
+bool keeps_waiting(const Life& peer, const Life& life) {
+  const Notice* last = nullptr;
+  for (const Notice& notice : peer.notices) {
+    if (notice.event.peer == life.rank) last = &notice;
+  }
+  return peer.is_active() && last != nullptr && last->event.kind == PeerEvent::Kind::ready &&
+         last->event.generation == life.generation && !is_readmitting(peer, life.rank);
+}
+
+bool is_revoked(const History& history, const Record& record) {
+  return std::ranges::any_of(history.revocations, [&](const Revocation& revocation) {
+    return revocation.channel == record.channel &&
+           are_in_session(history, *revocation.life, *record.life);
+  });
+}
+
+/// Why a pending operation cannot be left waiting, or null.
+const char* reason_to_end(const History& history, const Record& record) {
+  const Life& life = *record.life;
+  if (!life.is_active()) return "is pending in a process that has closed or been replaced";
+  if (record.kind == Record::Kind::readmit) {
+    const bool may_wait = keeps_waiting(history.peer_of(life, record.peer()), life);
+    return may_wait ? nullptr : "waits for a peer that is not making it wait";
+  }
+  if (record.kind == Record::Kind::drain) {
+    const bool may_wait = std::ranges::any_of(life.records, [&](const Record* before) {
+      return (before->is_send() || before->is_receive()) && before->posted < record.posted &&
+             !before->done;
+    });
+    return may_wait ? nullptr : "has nothing left to wait for";
+  }
+  if (is_revoked(history, record)) return "is on a revoked channel";
+
+  bool one_remains = false;
+  bool one_keeps_it_waiting = false;
+  const std::vector<Rank> ranks = history.involved_in(record);
+  for (const Rank rank : ranks) {
+    const Life& peer = history.peer_of(life, rank);
+    if (life.view_of(rank).state == PeerState::lost) return "names a lost peer";
+    if (peer.closing) continue;
+    const bool waits = keeps_waiting(peer, life) && life.generation > 0;
+    if (!waits && !are_in_session(history, life, peer)) return "names a peer that has gone";
+    one_remains = true;
+    one_keeps_it_waiting |= waits;
+  }
+  if (!ranks.empty() && !one_remains) return "names only peers that have left";
+  if (record.cancelled) return "was cancelled";
+  if (record.offered) return record.is_send() ? "was offered" : "accepted an offer";
+  if (!record.is_send() || one_keeps_it_waiting) return nullptr;
+
+  const bool has_taker = std::ranges::any_of(
+      history.peer_of(life, record.peer()).records,
+      [&](const Record* taker) { return !taker->done && taker->covers(record); });
+  return has_taker ? "has a receive waiting for it" : nullptr;
+}
+
+}  // namespace
+
+void check_nothing_is_owed(const History& history, Verdict& verdict) {
+  for (const Record& record : history.records) {
+    if (record.done || record.life->crashed) continue;
+    if (const char* const reason = reason_to_end(history, record)) {
+      verdict.require(false, "no_hang", record, reason);
+    }
+  }
+  for (const Life& life : history.lives) {
+    if (life.closing && !life.closed && !life.crashed) {
+      verdict.add("no_hang", "{} is still closing", life.name());
+    }
+    if (!life.is_active() || !history.all_are_neighbours) continue;
+    for (const Life& peer : history.lives) {
+      if (accepts(history, life, peer) && peer.is_active() &&
+          peer.view_of(life.rank).generation > life.generation) {
+        verdict.add("told_when_replaced", "{} has not been told by {}", life.name(), peer.name());
+      }
+    }
+  }
+}
+
+}  // namespace landfall::sim

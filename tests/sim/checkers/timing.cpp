@@ -1,0 +1,167 @@
+#include <algorithm>
+
+#include "tests/sim/checkers/checkers.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using Kind = Fault::Kind;
+
+constexpr Duration error_deadline = 10s;
+constexpr Duration longest_hiccup = 5s;
+/// Faults with less than this between them are one fault.
+constexpr Duration recovery = 1s;
+/// "At once" allows for a mover that has to let go of an earlier buffer.
+constexpr Duration at_once = 500ms;
+
+/// When `life` has been awake for `duration` since `start`.
+Time after_awake(const History& history, const Life& life, Time start, Duration duration) {
+  Time end = start + duration;
+  for (const Fault& fault : history.faults) {
+    if (fault.kind == Kind::pause && fault.life == &life && fault.start < end &&
+        fault.end > start) {
+      end += fault.end - std::max(fault.start, start);
+    }
+  }
+  return end;
+}
+
+bool is_between(const Fault& fault, const Life& one, const Life& other) {
+  return std::minmax(fault.from, fault.to) == std::minmax(one.rank, other.rank);
+}
+
+/// When `fault` began to keep `record` from ever succeeding, or never.
+Time blocks_since(const History& history, const Fault& fault, const Record& record,
+                  const Life& peer) {
+  const Time posted = record.posted.time;
+  if (fault.kind == Kind::pause) return fault.life == &peer ? fault.start : never;
+  if (fault.kind == Kind::hiccup || !is_between(fault, *record.life, peer)) return never;
+  const bool is_new_send = record.is_send() && posted >= fault.start;
+  if (fault.kind == Kind::cut) {
+    // A pair with nothing to say need not find out that its own link is down.
+    const bool must_notice = fault.isolates || history.all_are_neighbours || is_new_send;
+    return must_notice ? fault.start : never;
+  }
+  if (fault.kind == Kind::noise) {
+    // Handshakes may get through, and one that says "not yet" is reason enough to wait.
+    const View view = peer.view_of(record.life->rank, record.posted);
+    const bool is_admitted = view.is_live() && view.generation == record.life->generation;
+    return is_new_send && is_admitted && fault.to == peer.rank ? fault.start : never;
+  }
+  const Record* const send = record.message;
+  const bool is_pulled = send != nullptr && send->bytes > peer.eager_bytes &&
+                         send->bytes <= record.bytes && posted >= fault.start;
+  return is_pulled ? send->posted.time : never;
+}
+
+void check_deadline(const History& history, const Record& record, Rank rank, Verdict& verdict) {
+  const Life& life = *record.life;
+  const auto require_by = [&](Time since, Duration allowed, Time fault_end, const char* rule) {
+    if (since == never) return;
+    const Time start = std::max(since, record.posted.time);
+    const Time deadline = after_awake(history, life, start, allowed);
+    if (std::min({record.done.time, life.crashed.time, fault_end}) <= deadline) return;
+    verdict.add(rule, "{} was doomed by rank {} from {:.6f}, and ended at {:.6f}",
+                record.describe(), rank, seconds(start), seconds(record.done.time));
+  };
+
+  const View view = life.view_of(rank, record.posted);
+  const bool is_readmit = record.kind == Record::Kind::readmit;
+  if (!view.is_live() && !is_readmit) {
+    if (view.state == PeerState::lost || record.peers.is_single()) {
+      require_by(record.posted.time, at_once, never, "sticky_failure");
+    }
+    return;
+  }
+  // A readmission goes on to whichever process turns out to hold the rank.
+  const Life& peer = history.peer_of(life, rank, is_readmit ? record.done : record.posted);
+  if (record.peers.is_single() || !peer.closing) {
+    require_by(std::min(peer.crashed.time, peer.closed.time), error_deadline, never,
+               "error_deadline");
+    for (const Fault& fault : history.faults) {
+      require_by(blocks_since(history, fault, record, peer), error_deadline, fault.end,
+                 "error_deadline");
+    }
+  }
+}
+
+/// Whether the pair had, until about `time`, been kept apart for longer than a hiccup.
+bool was_long_disturbed(const History& history, const Life& life, const Life& peer, Time time) {
+  Time since = time;
+  for (auto fault = history.faults.rbegin(); fault != history.faults.rend();) {
+    const bool concerns = fault->kind == Kind::pause ? fault->life == &life || fault->life == &peer
+                                                     : is_between(*fault, life, peer);
+    const bool extends = concerns && fault->start < since && fault->end >= since - recovery;
+    if (extends) since = fault->start;
+    fault = extends ? history.faults.rbegin() : std::next(fault);
+  }
+  Time until = since;
+  for (const Fault& fault : history.faults) {
+    const bool concerns = fault.kind == Kind::pause ? fault.life == &life || fault.life == &peer
+                                                    : is_between(fault, life, peer);
+    if (concerns && fault.start < time) until = std::max(until, std::min(fault.end, time));
+  }
+  return until - since >= longest_hiccup;
+}
+
+bool has_any_trouble(const History& history, Moment at) {
+  const auto lasted = [&](const Fault& fault) {
+    return fault.kind != Kind::hiccup && fault.start < at.time;
+  };
+  return std::ranges::any_of(history.faults, lasted) ||
+         std::ranges::any_of(history.lives, [&](const Life& life) { return life.crashed < at; });
+}
+
+/// When the session that `life` had with `rank` at that moment began.
+Moment session_start(const Life& life, Rank rank, Moment at) {
+  Moment start = life.born;
+  for (const auto& [moment, event] : life.notices) {
+    if (event.peer == rank && event.kind == PeerEvent::Kind::readmitted && moment < at) {
+      start = moment;
+    }
+  }
+  return start;
+}
+
+bool may_lose(const History& history, const Life& life, const Life& peer, Moment at) {
+  if (peer.crashed < at || history.is_superseded(peer, at) || history.is_superseded(life, at)) {
+    return true;
+  }
+  // The news that it left in good order can be lost with whoever carried it.
+  if (peer.closing < at) return has_any_trouble(history, at);
+  // The peer gave up first, and is judged for that itself.
+  const Moment start = session_start(life, peer.rank, at);
+  if (peer.lost_between(life.rank, start, at, life.generation)) return true;
+  const bool peer_gave_up_readmitting =
+      std::ranges::any_of(peer.records, [&](const Record* record) {
+        return record->kind == Record::Kind::readmit && record->peer() == life.rank &&
+               start < record->done && record->done < at && !record->succeeded();
+      });
+  return peer_gave_up_readmitting || was_long_disturbed(history, life, peer, at.time);
+}
+
+}  // namespace
+
+void check_timing(const History& history, Verdict& verdict) {
+  for (const Record& record : history.records) {
+    if (record.done.time - record.posted.time <= at_once) continue;
+    for (const Rank rank : history.involved_in(record)) {
+      check_deadline(history, record, rank, verdict);
+    }
+  }
+  for (const Life& life : history.lives) {
+    for (const auto& [at, event] : life.notices) {
+      if (event.kind != PeerEvent::Kind::lost) continue;
+      const Life& peer = history.life_of(event.peer, event.generation);
+      if (may_lose(history, life, peer, at)) continue;
+      verdict.add("healthy_pair", "{} lost {} at {:.6f}: {}", life.name(), peer.name(),
+                  seconds(at.time), event.cause);
+    }
+    if (life.closing && std::min(life.closed.time, life.crashed.time) >
+                            after_awake(history, life, life.closing.time, error_deadline)) {
+      verdict.add("error_deadline", "{} took too long to close", life.name());
+    }
+  }
+}
+
+}  // namespace landfall::sim

@@ -1,0 +1,154 @@
+#include "tests/sim/scenario/cluster.hpp"
+
+namespace landfall::sim {
+namespace {
+
+/// How long a replacement waits for a rank that does not answer its fence.
+constexpr Duration fence_timeout = 2s;
+
+int& count_of(Fault::Kind kind, Path& path) {
+  if (kind == Fault::Kind::cut) return path.cuts;
+  return kind == Fault::Kind::bulk_cut ? path.bulk_cuts : path.noises;
+}
+
+}  // namespace
+
+Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits)
+    : world_(world),
+      config_(std::move(config)),
+      habits_(habits),
+      stage_(world, size),
+      latest_(size) {
+  stage_.history.all_are_neighbours = size <= 2 * config_.watched_each_way + 1;
+  for (Rank rank = 0; rank < size; ++rank) {
+    roster_.push_back(
+        {.life = world_.random.next(), .rank = rank, .endpoint = endpoint_of(rank, 0)});
+  }
+  for (Rank rank = 0; rank < size; ++rank) {
+    Life& life = add_life(rank);
+    Station& station = stage_.network.add_station(rank, life.name());
+    stage_.network.listen(station, roster_[rank].endpoint);
+    start(life, station);
+  }
+}
+
+Life& Cluster::add_life(Rank rank) {
+  return stage_.history.lives.emplace_back(Life{.rank = rank,
+                                                .generation = roster_[rank].generation,
+                                                .roster = std::vector<std::uint32_t>(size()),
+                                                .born = stage_.moment()});
+}
+
+void Cluster::start(Life& life, Station& station) {
+  for (const wire::Member& member : roster_) life.roster[member.rank] = member.generation;
+  config_.rank = life.rank;
+  latest_[life.rank] =
+      &applications_.emplace_back(stage_, life, station, config_, roster_, habits_);
+}
+
+void Cluster::pause(Application& application, Duration duration) {
+  const Life& life = application.life();
+  const bool is_paused = std::ranges::any_of(stage_.history.faults, [&](const Fault& fault) {
+    return fault.life == &life && fault.end == never;
+  });
+  if (life.crashed || is_paused) return;
+  world_.trace("{} is paused for {:.6f} s", life.name(), seconds(duration));
+  Fault& fault = stage_.history.faults.emplace_back(
+      Fault{.kind = Fault::Kind::pause, .start = world_.now(), .life = &life});
+  ++disturbances_;
+  application.process().set_paused(true);
+  world_.after(duration, [this, &application, &fault] {
+    world_.trace("{} resumes", application.life().name());
+    fault.end = world_.now();
+    --disturbances_;
+    application.process().set_paused(false);
+  });
+}
+
+void Cluster::spoil(Fault::Kind kind, Rank from, Rank to, Duration duration, bool isolates) {
+  constexpr std::array kinds{"", "is cut", "swallows bulk", "turns noisy"};
+  world_.trace("the path from {} to {} {} for {:.6f} s", from, to,
+               kinds[static_cast<std::size_t>(kind)], seconds(duration));
+  stage_.history.faults.push_back(
+      {kind, world_.now(), world_.now() + duration, nullptr, from, to, isolates});
+  Path& path = stage_.network.path(from, to);
+  // Noise may spare the handshake, or that and the first frame, so that repair seems to work.
+  if (kind == Fault::Kind::noise) path.clean_bytes = world_.random.pick({0, 160, 208});
+  ++count_of(kind, path);
+  ++disturbances_;
+  world_.after(duration, [this, kind, &path] {
+    --count_of(kind, path);
+    --disturbances_;
+    stage_.network.note_healing();
+  });
+}
+
+void Cluster::flip_a_bit(Rank from, Rank to) { ++stage_.network.path(from, to).flips; }
+
+void Cluster::reset_connections(Rank rank) { stage_.network.reset_some(rank); }
+
+wire::Greeting Cluster::fence_from(const wire::Member& sender, Rank target) const {
+  return {
+      .sender = sender, .target_rank = target, .job_size = size(), .purpose = wire::Purpose::fence};
+}
+
+void Cluster::restart(Rank rank) {
+  wire::Member& member = roster_[rank];
+  const Life& old = latest(rank).life();
+  if (old.generation != member.generation) return;  // The last replacement is still joining.
+  member.life = world_.random.next();
+  ++member.generation;
+  if (!(old.crashed || old.closed) || world_.random.one_in(2)) {
+    member.endpoint = endpoint_of(rank, member.generation);
+  }
+  Life& life = add_life(rank);
+  world_.trace("{} starts at port {}", life.name(), member.endpoint.port);
+  Station& station = stage_.network.add_station(rank, life.name());
+  stage_.network.listen(station, member.endpoint);
+
+  const std::size_t first_call = callers_.size();
+  for (const wire::Member& other : roster_) {
+    if (other.rank == rank) continue;
+    callers_.emplace_back(
+        stage_.network, station, other.endpoint, fence_from(member, other.rank), config_.secret,
+        [this, &life](const wire::Greeting& answer) {
+          if (answer.verdict != wire::Verdict::accepted) return;
+          const wire::Member& by = answer.sender;
+          stage_.history.fences.push_back(
+              {&life, &stage_.history.life_of(by.rank, by.generation), stage_.moment()});
+        });
+  }
+  ++disturbances_;
+  finish_joining(life, station,
+                 stage_.history.faults.emplace_back(
+                     Fault{.kind = Fault::Kind::pause, .start = world_.now(), .life = &life}),
+                 first_call);
+}
+
+void Cluster::finish_joining(Life& life, Station& station, Fault& joining, std::size_t first_call) {
+  const auto calls = callers_.begin() + std::ptrdiff_t(first_call);
+  const Duration waited = world_.now() - joining.start;
+  if (waited < fence_timeout &&
+      std::any_of(calls, calls + size() - 1, std::mem_fn(&Caller::is_waiting))) {
+    return world_.after(waited / 4 + 100us, [this, &life, &station, &joining, first_call] {
+      finish_joining(life, station, joining, first_call);
+    });
+  }
+  std::for_each_n(calls, size() - 1, std::mem_fn(&Caller::hang_up));
+  world_.trace("{} has joined", life.name());
+  joining.end = world_.now();
+  --disturbances_;
+  start(life, station);
+}
+
+void Cluster::intrude(Rank claimed, Rank target) {
+  wire::Member member = roster_[claimed];
+  ++member.generation;
+  wire::Secret guess = config_.secret;
+  guess.back() ^= 1;
+  callers_.emplace_back(stage_.network, stage_.network.add_station(claimed, "stranger"),
+                        roster_[target].endpoint, fence_from(member, target), guess,
+                        [](const wire::Greeting&) {});
+}
+
+}  // namespace landfall::sim

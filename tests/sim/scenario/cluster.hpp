@@ -1,0 +1,49 @@
+#pragma once
+
+#include "tests/sim/scenario/application.hpp"
+#include "tests/sim/world/caller.hpp"
+
+namespace landfall::sim {
+
+/// The processes of a run, and everything that can be done to them.
+class Cluster {
+ public:
+  /// Starts one process for each rank. `config` is every process's, but for its rank.
+  Cluster(World& world, Rank size, protocol::Config config, Habits habits);
+
+  Stage& stage() { return stage_; }
+  std::deque<Application>& applications() { return applications_; }
+  [[nodiscard]] Rank size() const { return stage_.history.size; }
+  /// The last process of that rank to have joined.
+  Application& latest(Rank rank) { return *latest_[rank]; }
+  /// Whether a fault is still in force, or a replacement still joining.
+  [[nodiscard]] bool is_disturbed() const { return disturbances_ > 0; }
+
+  void pause(Application& application, Duration duration);
+  /// `kind` is one of the faults of a path.
+  void spoil(Fault::Kind kind, Rank from, Rank to, Duration duration, bool isolates = false);
+  void flip_a_bit(Rank from, Rank to);
+  void reset_connections(Rank rank);
+  /// Starts a replacement, whatever state the old process is in.
+  void restart(Rank rank);
+  /// Has a process without the job's secret try to fence off `claimed` at `target`.
+  void intrude(Rank claimed, Rank target);
+
+ private:
+  Life& add_life(Rank rank);
+  void start(Life& life, Station& station);
+  void finish_joining(Life& life, Station& station, Fault& joining, std::size_t first_call);
+  [[nodiscard]] wire::Greeting fence_from(const wire::Member& sender, Rank target) const;
+
+  World& world_;
+  protocol::Config config_;
+  Habits habits_;
+  Stage stage_;
+  std::vector<wire::Member> roster_;
+  std::deque<Application> applications_;
+  std::vector<Application*> latest_;
+  std::deque<Caller> callers_;
+  unsigned disturbances_ = 0;
+};
+
+}  // namespace landfall::sim

@@ -1,0 +1,143 @@
+#include "tests/sim/scenario/schedule.hpp"
+
+namespace landfall::sim {
+namespace {
+
+enum class Trouble {
+  reset,
+  flip,
+  stranger,
+  pause,
+  cut,
+  partition,
+  bulk_cut,
+  noise,
+  close,
+  kill,
+  power_loss,
+  replace,
+  count
+};
+
+class FaultPlanner {
+ public:
+  explicit FaultPlanner(Cluster& cluster)
+      : cluster_(cluster), world_(cluster.stage().world), random_(world_.random) {}
+
+  std::vector<Time> plan() {
+    moments_.push_back(world_.now() + random_.spread(1us, 500ms));
+    // By then idle connections have been given back.
+    if (random_.one_in(8)) moments_.push_back(moments_.front() + random_.between(5s, 6s));
+    for (int kinds = random_.pick({0, 1, 1, 2, 2, 3}); kinds > 0; --kinds) {
+      const auto trouble = Trouble(random_.below(static_cast<int>(Trouble::count)));
+      for (auto times = random_.spread(1, trouble < Trouble::pause ? 12 : 3); times > 0; --times) {
+        add(trouble, random_.pick_from(moments_) + random_.spread(1us, 1s));
+      }
+    }
+    return moments_;
+  }
+
+ private:
+  /// Waits for stalled movers, whose stacks could not be paused along with their process.
+  void at(Time time, Function<void()> action) { attempt(world_, time, std::move(action)); }
+
+  static void attempt(World& world, Time time, Function<void()> action) {
+    world.at(time, [&world, action = std::move(action)]() mutable {
+      if (world.stalled_threads() == 0) return action();
+      attempt(world, world.now() + 100us, std::move(action));
+    });
+  }
+
+  /// Harmless, barely harmless, borderline, or longer than any deadline.
+  Duration choose_duration(Time start) {
+    const Duration duration =
+        random_.pick({random_.spread(1ms, 4s), random_.between(4s, 4950ms), random_.between(5s, 8s),
+                      random_.between(10500ms, 13s)});
+    moments_.push_back(start + duration);
+    // Loss is declared about now.
+    if (duration > 6s) moments_.push_back(start + random_.between(6s, 7s));
+    return duration;
+  }
+
+  void add(Trouble trouble, Time time) {
+    moments_.push_back(time);
+    const Rank rank = random_.below(cluster_.size());
+    const Rank other = (rank + random_.between(1, cluster_.size() - 1)) % cluster_.size();
+    Cluster& cluster = cluster_;
+    switch (trouble) {
+      case Trouble::reset:
+        return at(time, [=, &cluster] { cluster.reset_connections(rank); });
+      case Trouble::flip:
+        return at(time, [=, &cluster] { cluster.flip_a_bit(rank, other); });
+      case Trouble::stranger:
+        return at(time, [=, &cluster] { cluster.intrude(rank, other); });
+      case Trouble::pause:
+        return at(time, [=, &cluster, duration = choose_duration(time)] {
+          cluster.pause(cluster.latest(rank), duration);
+        });
+      case Trouble::cut:
+        return add_spoiling(Fault::Kind::cut, rank, other, time);
+      case Trouble::bulk_cut:
+        return add_spoiling(Fault::Kind::bulk_cut, rank, other, time);
+      case Trouble::noise:
+        return add_spoiling(Fault::Kind::noise, rank, other, time);
+      case Trouble::partition:
+        return add_partition(rank, time);
+      default:
+        return add_ending(trouble, rank, time);
+    }
+  }
+
+  void add_spoiling(Fault::Kind kind, Rank from, Rank to, Time time) {
+    const Duration duration = choose_duration(time);
+    at(time, [=, &cluster = cluster_, both_ways = random_.one_in(2)] {
+      cluster.spoil(kind, from, to, duration);
+      if (both_ways) cluster.spoil(kind, to, from, duration);
+    });
+  }
+
+  /// Cuts off a run of ranks, which takes a rank and its watchers at once.
+  void add_partition(Rank first, Time time) {
+    const Rank size = cluster_.size();
+    const Rank count = random_.one_in(2) ? 1 : random_.between(1, size - 1);
+    const Duration duration = choose_duration(time);
+    at(time, [=, &cluster = cluster_, ways = random_.between(1, 3)] {
+      for (Rank inside = first; inside < first + count; ++inside) {
+        for (Rank outside = first + count; outside < first + size; ++outside) {
+          if ((ways & 1) != 0)
+            cluster.spoil(Fault::Kind::cut, inside % size, outside % size, duration, true);
+          if ((ways & 2) != 0)
+            cluster.spoil(Fault::Kind::cut, outside % size, inside % size, duration, true);
+        }
+      }
+    });
+  }
+
+  void add_ending(Trouble trouble, Rank rank, Time time) {
+    const Duration sleep = trouble == Trouble::replace ? choose_duration(time) : 0s;
+    at(time, [=, &cluster = cluster_, pauses = !random_.one_in(4)] {
+      Application& application = cluster.latest(rank);
+      if (trouble == Trouble::close) {
+        application.process().when_awake([&application] { application.close(); });
+      } else if (trouble != Trouble::replace) {
+        application.crash(trouble == Trouble::kill ? Station::State::gone : Station::State::dark);
+      } else if (pauses) {
+        cluster.pause(application, sleep);
+      }
+    });
+    if (trouble != Trouble::replace && random_.one_in(3)) return;
+    moments_.push_back(time + random_.spread(100us, 8s));
+    at(moments_.back(), [rank, &cluster = cluster_] { cluster.restart(rank); });
+  }
+
+  Cluster& cluster_;
+  World& world_;
+  Random& random_;
+  std::vector<Time> moments_;
+};
+
+}  // namespace
+
+std::vector<Time> schedule_faults(Cluster& cluster) { return FaultPlanner(cluster).plan(); }
+
+}  // namespace landfall::sim

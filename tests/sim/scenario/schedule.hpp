@@ -1,0 +1,24 @@
+#pragma once
+
+#include "tests/sim/scenario/cluster.hpp"
+
+namespace landfall::sim {
+
+/// What one seed has chosen to be about. Each leaves most things out, so that what remains happens
+/// often enough to collide.
+struct Settings {
+  Rank size = 2;
+  protocol::Config config{};
+  Habits habits{};
+  std::uint64_t largest_message_bytes = 0;
+};
+
+/// Also sets the world's physics.
+Settings choose_settings(World& world);
+
+/// Schedules faults. Returns the moments at which something begins or ends, in any order.
+std::vector<Time> schedule_faults(Cluster& cluster);
+/// Schedules the applications' posts, in bursts around `moments`. Returns when the last is due.
+Time schedule_work(Cluster& cluster, const Settings& settings, const std::vector<Time>& moments);
+
+}  // namespace landfall::sim

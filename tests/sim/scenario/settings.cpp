@@ -1,0 +1,49 @@
+#include "tests/sim/scenario/schedule.hpp"
+
+namespace landfall::sim {
+
+Settings choose_settings(World& world) {
+  Random& random = world.random;
+  Settings settings;
+  settings.size = random.one_in(16) ? random.between(6, 14) : random.pick({2, 2, 3, 3, 4, 5});
+  settings.habits = {.longest_hold = random.pick<Duration>({100us, 10ms, 4s}),
+                     .readmits_in_four = random.pick({0U, 2U, 4U, 4U})};
+  settings.largest_message_bytes = random.pick({64, 1000, 4000, 20'000});
+
+  protocol::Config& config = settings.config;
+  config.log_sink = [](LogLevel, std::string_view) {};
+  config.early_budget_bytes = random.pick({0, 700, 2000, 8000, 64 << 20});
+  config.eager_bytes = random.pick({0, 30, 500, 32 << 10});
+  config.max_sockets = random.pick({24, 768});
+  config.movers = random.between(1, 3);
+  config.min_window_bytes = random.pick({256, 2048, 128 << 10});
+  config.watched_each_way = settings.size > 5 ? random.between(1, 2) : random.pick({1, 4});
+
+  Physics& physics = world.physics;
+  physics.latency = random.spread(5us, 5ms);
+  physics.jitter = random.pick<Duration>({0us, 50us, 5ms});
+  physics.wake_up = random.pick<Duration>({5us, 50us, 2ms});
+  physics.socket_bytes = random.pick({300, 4096, 1 << 20});
+  physics.short_io_odds = random.pick({0, 0, 10, 2});
+  physics.mover_stall_odds = random.pick({0, 20, 3});
+  physics.writer_stall_odds = random.pick({0, 10, 2});
+
+  if (random.one_in(100)) {  // Enough for full-sized chunks, and several streams to one peer.
+    settings.largest_message_bytes = Buffers::max_bytes / 2;
+    config.min_window_bytes = 128 << 10;
+    physics.socket_bytes = 1 << 20;
+  } else if (random.one_in(30)) {  // So slow that one message can outlast the timeout.
+    physics.bytes_per_second = 2500;
+    physics.socket_bytes = 1000;
+  }
+  world.trace(
+      "{} ranks, watching {} each way; budget {} B, eager {} B, window {} B, {} sockets, {} movers",
+      settings.size, config.watched_each_way, config.early_budget_bytes, config.eager_bytes,
+      config.min_window_bytes, config.max_sockets, config.movers);
+  world.trace("latency {:.6f} s + {:.6f} s, {} B/s, sockets of {} B, wake-up {:.6f} s",
+              seconds(physics.latency), seconds(physics.jitter), physics.bytes_per_second,
+              physics.socket_bytes, seconds(physics.wake_up));
+  return settings;
+}
+
+}  // namespace landfall::sim

@@ -1,0 +1,51 @@
+#include "tests/sim/world/caller.hpp"
+
+#include "protocol/base/connection.hpp"
+
+namespace landfall::sim {
+
+Caller::Caller(Network& network, Station& from, const wire::Endpoint& to,
+               const wire::Greeting& greeting, const wire::Secret& secret,
+               Function<void(const wire::Greeting&)> on_answer)
+    : loop_(network.world, [this](const Loop::Events&) { take_turn(); }),
+      socket_(network.dial(from, loops_, to).socket),
+      greeting_(greeting),
+      secret_(secret),
+      on_answer_(std::move(on_answer)) {
+  loop_.wake();
+}
+
+void Caller::send(std::span<const std::byte> bytes) {
+  output_.insert(output_.end(), bytes.begin(), bytes.end());
+  loop_.wake();
+}
+
+void Caller::take_turn() {
+  if (!socket_) return;
+  std::array<std::byte, 1024> space;
+  const iovec into{space.data(), space.size()};
+  const protocol::Moved read = socket_->read({&into, 1});
+  if (read.error != 0) return hang_up();
+  if (!answered_) take(std::span(space).first(read.bytes));
+
+  const iovec from = protocol::iovec_of(output_);
+  output_.erase(output_.begin(),
+                output_.begin() + std::ptrdiff_t(socket_->write({&from, 1}).bytes));
+  socket_->watch(protocol::control_loop, 1, !output_.empty());
+}
+
+void Caller::take(std::span<const std::byte> bytes) {
+  input_.insert(input_.end(), bytes.begin(), bytes.end());
+  if (input_.size() < sizeof(wire::Challenge)) return;
+  if (!std::exchange(greeted_, true)) {
+    wire::sign(greeting_, secret_, wire::load<wire::Challenge>(input_).nonce);
+    send(wire::bytes_of(greeting_));
+  }
+  if (input_.size() < sizeof(wire::Challenge) + sizeof(wire::Greeting)) return;
+  answered_ = true;
+  const auto answer =
+      wire::load<wire::Greeting>(std::span(input_).subspan(sizeof(wire::Challenge)));
+  if (wire::is_signed(answer, secret_, greeting_.nonce)) on_answer_(answer);
+}
+
+}  // namespace landfall::sim

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "tests/sim/world/network.hpp"
+#include "wire/handshake.hpp"
+
+namespace landfall::sim {
+
+/// A handshake made from outside any engine, as a replacement's fence or a stranger's call is.
+class Caller {
+ public:
+  Caller(Network& network, Station& from, const wire::Endpoint& to, const wire::Greeting& greeting,
+         const wire::Secret& secret, Function<void(const wire::Greeting&)> on_answer);
+
+  [[nodiscard]] bool is_waiting() const { return socket_ && !answered_; }
+  /// Queues bytes to follow the greeting. Whatever comes back after the answer is ignored.
+  void send(std::span<const std::byte> bytes);
+  void hang_up() { socket_.reset(); }
+
+ private:
+  void take_turn();
+  void take(std::span<const std::byte> bytes);
+
+  Loop loop_;
+  const std::array<Loop*, 1> loops_{&loop_};
+  std::unique_ptr<protocol::Socket> socket_;
+  wire::Greeting greeting_;
+  wire::Secret secret_;
+  Function<void(const wire::Greeting&)> on_answer_;
+  std::vector<std::byte> input_;
+  std::vector<std::byte> output_;
+  bool greeted_ = false;
+  bool answered_ = false;
+};
+
+}  // namespace landfall::sim

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "tests/sim/world/world.hpp"
+
+namespace landfall::sim {
+
+class Tcp;
+
+/// A thread that sleeps in a level-triggered poller, and takes a turn each time that it wakes.
+class Loop {
+ public:
+  struct Event {
+    protocol::Token token;
+    bool readable;
+    bool writable;
+  };
+  using Events = absl::InlinedVector<Event, 8>;
+
+  Loop(World& world, Function<void(const Events&)> turn) : world_(world), turn_(std::move(turn)) {}
+
+  void wake();
+  void wake_by(Time deadline);
+  void set_paused(bool paused);
+
+  void add(Tcp& socket) { sockets_.push_back(&socket); }
+  void remove(Tcp& socket) { std::erase(sockets_, &socket); }
+
+ private:
+  void run();
+  [[nodiscard]] Events poll() const;
+
+  World& world_;
+  Function<void(const Events&)> turn_;
+  std::vector<Tcp*> sockets_;
+  Time timer_ = never;
+  bool woken_ = false;
+  bool scheduled_ = false;
+  bool in_turn_ = false;
+  bool paused_ = false;
+};
+
+}  // namespace landfall::sim

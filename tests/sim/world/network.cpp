@@ -1,0 +1,106 @@
+#include "tests/sim/world/network.hpp"
+
+#include <cerrno>
+
+namespace landfall::sim {
+namespace {
+
+using protocol::Moved;
+
+/// A process's descriptor for a Tcp, which outlives it as a kernel's socket does.
+class Descriptor final : public protocol::Socket {
+ public:
+  Descriptor(Tcp& tcp, std::span<Loop* const> loops) : tcp_(tcp), loops_(loops) {
+    Station& station = tcp_.station();
+    station.peak_sockets = std::max(station.peak_sockets, ++station.open_sockets);
+  }
+  ~Descriptor() override {
+    Descriptor::shut_down();
+    --tcp_.station().open_sockets;
+  }
+
+  Moved read(std::span<const iovec> into) override { return tcp_.read(into); }
+  Moved write(std::span<const iovec> from) override { return tcp_.write(from); }
+  void watch(protocol::LoopIndex loop, protocol::Token token, bool writable) override {
+    if (loop != protocol::control_loop) tcp_.mark_as_bulk();
+    tcp_.watch(loops_[loop], token, writable);
+  }
+  void unwatch() override { tcp_.watch(nullptr, 0, false); }
+  void shut_down() override {
+    Descriptor::unwatch();
+    tcp_.close();
+  }
+  [[nodiscard]] bool is_connected() const override { return tcp_.is_connected(); }
+  [[nodiscard]] protocol::RoundTrip round_trip() const override { return tcp_.round_trip(); }
+  [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
+    return tcp_.acknowledged_bytes();
+  }
+  void wake_at(std::size_t bytes) override { tcp_.wake_at(bytes); }
+  void limit_wire_bytes(std::size_t /*bytes*/) override {}
+
+ private:
+  Tcp& tcp_;
+  std::span<Loop* const> loops_;
+};
+
+}  // namespace
+
+Station& Network::add_station(Rank rank, std::string name) {
+  return stations_.emplace_back(Station{.rank = rank, .name = std::move(name)});
+}
+
+void Network::listen(Station& station, const wire::Endpoint& endpoint) {
+  // A machine that comes back resets what it is sent on its old connections.
+  if (Station* const old = listener_at(endpoint)) old->state = Station::State::gone;
+  listeners_[endpoint.port] = &station;
+}
+
+Station* Network::listener_at(const wire::Endpoint& endpoint) const {
+  const auto found = listeners_.find(endpoint.port);
+  return found == listeners_.end() ? nullptr : found->second;
+}
+
+void Network::stop_listening(Station& station) {
+  if (station.state != Station::State::up) return;
+  std::erase_if(listeners_, [&](const auto& entry) { return entry.second == &station; });
+  for (Tcp* call : std::exchange(station.backlog, {})) call->abort();
+}
+
+void Network::end(Station& station, Station::State state) {
+  if (state == Station::State::gone) stop_listening(station);
+  station.state = state;
+  station.backlog.clear();
+  for (Tcp& socket : sockets_) {
+    if (&socket.station() == &station) socket.close();
+  }
+}
+
+protocol::Opened Network::dial(Station& from, std::span<Loop* const> loops,
+                               const wire::Endpoint& to) {
+  if (from.state != Station::State::up) return {.error = ECONNREFUSED};
+  Tcp& socket = add_socket(from);
+  socket.connect(to);
+  return {.socket = std::make_unique<Descriptor>(socket, loops)};
+}
+
+protocol::Opened Network::accept(Station& station, std::span<Loop* const> loops) {
+  if (station.backlog.empty()) return {};
+  Tcp& socket = *station.backlog.front();
+  station.backlog.pop_front();
+  return {.socket = std::make_unique<Descriptor>(socket, loops)};
+}
+
+void Network::note_healing() {
+  for (Tcp& socket : sockets_) socket.report();
+}
+
+void Network::reset_some(Rank rank) {
+  const unsigned odds = world.random.between(1, 3);
+  for (Tcp& socket : sockets_) {
+    if (socket.station().rank == rank && socket.is_connected() && world.random.one_in(odds)) {
+      socket.abort();
+    }
+  }
+}
+
+}  // namespace landfall::sim

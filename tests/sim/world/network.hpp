@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "tests/sim/world/tcp.hpp"
+
+namespace landfall::sim {
+
+/// What is wrong with one direction between two ranks' machines. Faults overlap, hence the counts.
+struct Path {
+  int cuts = 0;
+  int bulk_cuts = 0;  ///< They swallow the movers' connections and let the rest pass.
+  int noises = 0;     ///< They damage every write past a connection's first `clean_bytes`.
+  std::size_t clean_bytes = 0;
+  int flips = 0;  ///< Writes that have yet to get one bit flipped.
+};
+
+/// One process's share of its kernel: a listener and some sockets.
+struct Station {
+  enum class State {
+    up,
+    gone,  ///< The process has ended, and its kernel refuses calls.
+    dark,  ///< The machine has lost power.
+  };
+
+  Rank rank = 0;
+  std::string name{};
+  State state = State::up;
+  std::deque<Tcp*> backlog{};
+  Function<void()> on_call{};
+  std::uint32_t open_sockets = 0;
+  std::uint32_t peak_sockets = 0;
+};
+
+/// Each process of a rank may have a port of its own, but all are behind the same wires.
+inline wire::Endpoint endpoint_of(Rank rank, std::uint32_t number) {
+  return {.port = static_cast<std::uint16_t>(100 * (rank + 1) + number)};
+}
+inline Rank rank_at(const wire::Endpoint& endpoint) { return endpoint.port / 100 - 1; }
+
+/// Every machine's kernel, and the wires between them.
+class Network {
+ public:
+  Network(World& simulated, Rank size) : world(simulated), size_(size), paths_(size * size) {}
+
+  Station& add_station(Rank rank, std::string name);
+  void listen(Station& station, const wire::Endpoint& endpoint);
+  [[nodiscard]] Station* listener_at(const wire::Endpoint& endpoint) const;
+  /// Closes its listener and its sockets, or with `dark` just falls silent.
+  void end(Station& station, Station::State state);
+  void stop_listening(Station& station);
+
+  /// `loops` are those that the socket can be told to report to.
+  protocol::Opened dial(Station& from, std::span<Loop* const> loops, const wire::Endpoint& to);
+  static protocol::Opened accept(Station& station, std::span<Loop* const> loops);
+  Tcp& add_socket(Station& station) { return sockets_.emplace_back(*this, station, ++made_); }
+
+  Path& path(Rank from, Rank to) { return paths_[from * size_ + to]; }
+  /// Has every socket look again at whether it can write.
+  void note_healing();
+  /// Resets some of the connections of that rank.
+  void reset_some(Rank rank);
+
+  World& world;
+  /// Sees all memory that a socket reads or writes.
+  std::function<void(const iovec&)> on_touch;
+
+ private:
+  Rank size_;
+  std::vector<Path> paths_;
+  std::deque<Station> stations_;
+  std::map<std::uint16_t, Station*> listeners_;
+  std::deque<Tcp> sockets_;
+  unsigned made_ = 0;
+};
+
+}  // namespace landfall::sim

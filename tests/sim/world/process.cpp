@@ -1,0 +1,115 @@
+#include "tests/sim/world/process.hpp"
+
+namespace landfall::sim {
+
+using protocol::Engine;
+using protocol::Operation;
+
+Process::Process(Network& network, Station& station, const protocol::Config& config,
+                 std::span<const wire::Member> roster)
+    : network_(network),
+      world_(network.world),
+      station_(station),
+      loop_(world_, [this](const Loop::Events& events) { take_turn(events); }),
+      engine_(config, *this, roster),
+      movers_(world_, config, [this](Movers::EngineNotice notice) { post(std::move(notice)); }) {
+  for (Loop& loop : movers_.loops()) loops_.push_back(&loop);
+  station_.on_call = [this] {
+    if (accepting_) loop_.wake();
+  };
+  loop_.wake();
+}
+
+void Process::take_turn(const Loop::Events& events) {
+  if (ended_) {
+    run_posted();
+    return engine_.ledger().deliver(*this);
+  }
+  sleep_ = Sleep::awake;
+  engine_.begin_turn();
+  run_posted();
+  const bool listener_first = has_callers() && world_.random.one_in(2);
+  if (listener_first) engine_.handle_listener();
+  for (const Loop::Event& event : events) engine_.handle_socket(event.token, event.readable);
+  if (!listener_first && has_callers()) engine_.handle_listener();
+  const bool busy = engine_.end_turn();
+  movers_.dispatch();
+
+  if (engine_.is_finished()) {
+    ended_ = true;
+    network_.stop_listening(station_);
+    movers_.stop();
+  } else if (busy || !mailbox_.empty() || has_callers()) {
+    loop_.wake();
+  } else {
+    sleep_ = engine_.could_use_a_receive() ? Sleep::asleep : Sleep::sound_asleep;
+    loop_.wake_by(engine_.deadline());
+  }
+  after_each_turn();
+}
+
+void Process::run_posted() {
+  for (auto& command : std::exchange(mailbox_, {})) command(engine_);
+}
+
+void Process::post(Function<void(Engine&)> command) {
+  mailbox_.push_back(std::move(command));
+  sleep_ = Sleep::awake;
+  loop_.wake();
+}
+
+void Process::post(Operation& operation) {
+  operation.posted_at = world_.now();
+  if (operation.kind == Operation::Kind::send) {
+    operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
+    if (sleep_ != Sleep::awake && send_express(operation)) return;
+  }
+  const auto command = [&operation](Engine& engine) { engine.post(operation); };
+  if (operation.kind == Operation::Kind::receive && sleep_ == Sleep::sound_asleep) {
+    mailbox_.emplace_back(command);
+  } else {
+    post(command);
+  }
+}
+
+bool Process::send_express(Operation& send) {
+  std::array<std::byte, (16 << 10) + sizeof(wire::Frame)> space;
+  protocol::Peer& peer = engine_.peer(send.peer());
+  const auto claimed = engine_.claim_express_lane(send, space);
+  if (claimed.empty()) return false;
+
+  auto write = [this, &peer, frame = std::vector(claimed.begin(), claimed.end())] {
+    if (peer.lane.write(frame)) post([&peer](Engine& engine) { engine.links().recall(peer); });
+    peer.lane.note_written(world_.now());
+    --stalled_writers_;
+  };
+  ++stalled_writers_;
+  if (!world_.random.one_in(world_.physics.writer_stall_odds)) {
+    write();
+    return true;
+  }
+  const Duration stall = world_.random.spread(5us, world_.random.one_in(4) ? 12s : 5ms);
+  world_.trace("{}: its writer stalls in the lane for {:.6f} s", station_.name, seconds(stall));
+  world_.after(stall, [this, write = std::move(write)]() mutable { when_awake(std::move(write)); });
+  return true;
+}
+
+void Process::when_awake(Function<void()> action) {
+  if (paused_) return on_waking_.push_back(std::move(action));
+  action();
+}
+
+void Process::set_paused(bool paused) {
+  paused_ = paused;
+  for (Loop* loop : loops_) {
+    if (!ended_ || loop == &loop_) loop->set_paused(paused);
+  }
+  if (paused) return;
+  for (auto& action : std::exchange(on_waking_, {})) action();
+}
+
+wire::Nonce Process::random_nonce() {
+  return std::bit_cast<wire::Nonce>(std::array{world_.random.next(), world_.random.next()});
+}
+
+}  // namespace landfall::sim

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "protocol/engine.hpp"
+#include "tests/sim/world/movers.hpp"
+#include "tests/sim/world/network.hpp"
+
+namespace landfall::sim {
+
+/// One process of the job: it drives the production Engine as net::ControlLoop does. Callbacks run
+/// the moment that they enter the ready queue.
+class Process final : public protocol::EngineHost {
+ public:
+  Process(Network& network, Station& station, const protocol::Config& config,
+          std::span<const wire::Member> roster);
+
+  void post(protocol::Operation& operation);
+  void post(Function<void(protocol::Engine&)> command);
+  /// Runs `action` now, or when the process is no longer paused.
+  void when_awake(Function<void()> action);
+  void set_paused(bool paused);
+
+  /// Whether `close` has returned.
+  [[nodiscard]] bool has_ended() const { return ended_; }
+  [[nodiscard]] bool is_writing() const { return stalled_writers_ > 0; }
+  protocol::Engine& engine() { return engine_; }
+  [[nodiscard]] Station& station() const { return station_; }
+
+  Function<void()> after_each_turn = [] {};
+
+  // EngineHost.
+  protocol::Opened dial(const wire::Endpoint& endpoint) override {
+    return network_.dial(station_, loops_, endpoint);
+  }
+  protocol::Opened accept() override { return Network::accept(station_, loops_); }
+  void set_accepting(bool accepting) override { accepting_ = accepting; }
+  [[nodiscard]] std::uint32_t open_sockets() const override { return 1 + station_.open_sockets; }
+  [[nodiscard]] std::uint32_t peak_sockets() const override { return 1 + station_.peak_sockets; }
+  void run_posted() override;
+  void deliver(Batch batch) override { batch.run_all(); }
+  Time clock() override { return world_.now(); }
+  void tell_bulk(Function<void(protocol::Bulk&)> command) override {
+    movers_.submit(std::move(command));
+  }
+  wire::Nonce random_nonce() override;
+  std::string status_report(const Snapshot& /*snapshot*/) override { return "{}"; }
+
+ private:
+  enum class Sleep { awake, asleep, sound_asleep };
+
+  void take_turn(const Loop::Events& events);
+  [[nodiscard]] bool has_callers() const { return accepting_ && !station_.backlog.empty(); }
+  bool send_express(protocol::Operation& send);
+
+  Network& network_;
+  World& world_;
+  Station& station_;
+  Loop loop_;
+  std::vector<Loop*> loops_{&loop_};
+  protocol::Engine engine_;
+  Movers movers_;
+
+  std::vector<Function<void(protocol::Engine&)>> mailbox_;
+  std::vector<Function<void()>> on_waking_;
+  Sleep sleep_ = Sleep::awake;
+  unsigned stalled_writers_ = 0;
+  bool accepting_ = true;
+  bool paused_ = false;
+  bool ended_ = false;
+};
+
+}  // namespace landfall::sim

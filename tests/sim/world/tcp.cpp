@@ -1,0 +1,243 @@
+#include "tests/sim/world/tcp.hpp"
+
+#include <cerrno>
+#include <cstring>
+
+#include "tests/sim/world/describe.hpp"
+#include "tests/sim/world/network.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using protocol::Moved;
+
+// Linux's defaults.
+constexpr Duration first_retransmission = 200ms;
+constexpr Duration first_redial = 1s;
+
+std::size_t total_bytes(std::span<const iovec> parts) {
+  std::size_t bytes = 0;
+  for (const iovec& part : parts) bytes += part.iov_len;
+  return bytes;
+}
+
+}  // namespace
+
+Tcp::Tcp(Network& network, Station& station, unsigned number)
+    : network_(network), world_(network.world), station_(station), number_(number) {}
+
+void Tcp::connect(const wire::Endpoint& endpoint) {
+  world_.after(2 * travel_time(), [this, endpoint] { try_to_connect(endpoint, first_redial); });
+}
+
+void Tcp::try_to_connect(const wire::Endpoint& endpoint, Duration backoff) {
+  if (closed_) return;
+  const Rank rank = rank_at(endpoint);
+  Station* const listener = network_.listener_at(endpoint);
+  if (network_.path(station_.rank, rank).cuts + network_.path(rank, station_.rank).cuts > 0 ||
+      (listener != nullptr && listener->state == Station::State::dark)) {
+    return world_.after(backoff, [=, this] { try_to_connect(endpoint, 2 * backoff); });
+  }
+  if (listener == nullptr) return fail(ECONNREFUSED);
+  far_ = &network_.add_socket(*listener);
+  far_->far_ = this;
+  listener->backlog.push_back(far_);
+  if (listener->on_call) listener->on_call();
+}
+
+Moved Tcp::read(std::span<const iovec> into) {
+  if (closed_) return {.error = ECONNRESET};
+  if (read_bytes_ == arrived_bytes_) return {.error = error_ == 0 && ended_ ? ECONNRESET : error_};
+  const std::size_t bytes = shorten(std::min(total_bytes(into), arrived_bytes_ - read_bytes_));
+  const std::size_t end = read_bytes_ + bytes;
+  for (const iovec& part : into) {
+    const std::size_t length = std::min(part.iov_len, end - read_bytes_);
+    if (length == 0) continue;
+    network_.on_touch(part);
+    std::memcpy(part.iov_base, &far_->written_[read_bytes_], length);
+    read_bytes_ += length;
+  }
+  far_->report();
+  return {.bytes = bytes};
+}
+
+Moved Tcp::write(std::span<const iovec> from) {
+  if (closed_ || error_ != 0) return {.error = EPIPE};
+  const std::size_t start = written_.size();
+  const std::size_t end = start + shorten(std::min(total_bytes(from), room()));
+  if (end == start) return {};
+  for (const iovec& part : from) {
+    const std::size_t length = std::min(part.iov_len, end - written_.size());
+    if (length == 0) continue;
+    network_.on_touch(part);
+    const auto* const bytes = static_cast<const std::byte*>(part.iov_base);
+    written_.insert(written_.end(), bytes, bytes + length);
+  }
+  if (world_.is_traced()) trace_write(start);
+  damage(start);
+  // A slow link shows its progress, in packets of at most 50 ms.
+  for (std::size_t left = end - start; left > 0;) {
+    const std::size_t bytes = std::min(left, world_.physics.bytes_per_second / 20);
+    send({Packet::Kind::data, bytes});
+    left -= bytes;
+  }
+  return {.bytes = end - start};
+}
+
+/// Also charges for the copy, so that movers have a cost to measure.
+std::size_t Tcp::shorten(std::size_t bytes) {
+  if (bytes > 1 && world_.random.one_in(world_.physics.short_io_odds)) {
+    bytes =
+        world_.random.one_in(2) ? world_.random.spread(1, bytes) : world_.random.between(1, bytes);
+  }
+  world_.spend(1ns * bytes / 2);
+  return bytes;
+}
+
+void Tcp::damage(std::size_t first_new_byte) {
+  Path& faults = path();
+  std::size_t place = written_.size();
+  if (faults.noises > 0) {
+    place = std::max(first_new_byte, faults.clean_bytes);
+  } else if (faults.flips > 0 && world_.random.one_in(3)) {
+    --faults.flips;
+    place = world_.random.between(first_new_byte, written_.size() - 1);
+  }
+  if (place >= written_.size()) return;
+  written_[place] ^= std::byte{1} << world_.random.below(8);
+  world_.trace("     a bit flips in byte {} of that", place - first_new_byte);
+}
+
+void Tcp::close() {
+  if (closed_) return;
+  if (is_connected()) {
+    world_.trace("     {} closes #{}", station_.name, std::min(number_, far_->number_));
+    if (read_bytes_ < arrived_bytes_) {
+      abort();
+    } else {
+      send({Packet::Kind::fin});
+    }
+  }
+  closed_ = true;
+  report();
+}
+
+void Tcp::abort() {
+  world_.trace("     {} resets #{}", station_.name, std::min(number_, far_->number_));
+  // What had not left the send buffer is lost.
+  const std::size_t waiting = packets_.size() - packets_arrived_;
+  for (std::size_t i = world_.random.between(0, waiting); i < waiting; ++i) {
+    packets_[packets_arrived_ + i].kind = Packet::Kind::reset;
+  }
+  send({Packet::Kind::reset});
+  fail(ECONNRESET);
+}
+
+void Tcp::fail(int error) {
+  if (std::exchange(error_, error) == 0 && world_.random.one_in(2)) arrived_bytes_ = read_bytes_;
+  report();
+}
+
+Duration Tcp::travel_time() {
+  return world_.physics.latency + world_.random.between(0us, world_.physics.jitter);
+}
+
+protocol::RoundTrip Tcp::round_trip() const {
+  return {2 * world_.physics.latency, world_.physics.jitter / 2};
+}
+
+Path& Tcp::path() const { return network_.path(station_.rank, far_->station_.rank); }
+
+bool Tcp::gets_through() const {
+  const Path& faults = path();
+  return faults.cuts == 0 && (faults.bulk_cuts == 0 || !is_bulk_) &&
+         station_.state != Station::State::dark && far_->station_.state != Station::State::dark;
+}
+
+std::uint64_t Tcp::acknowledged_bytes() {
+  if (far_ != nullptr && far_->gets_through()) {
+    acknowledged_bytes_ = std::max(acknowledged_bytes_, far_->arrived_bytes_);
+  }
+  return acknowledged_bytes_;
+}
+
+std::size_t Tcp::room() {
+  if (far_ == nullptr) return 0;
+  if (far_->gets_through()) freed_bytes_ = far_->read_bytes_;
+  return world_.physics.socket_bytes - (written_.size() - freed_bytes_);
+}
+
+void Tcp::send(Packet packet) {
+  if (station_.state == Station::State::dark) return;
+  const Time free_at = packets_.empty() ? world_.now() : packets_.back().due;
+  packet.due = std::max(free_at, world_.now() + travel_time()) +
+               Duration(1s) * packet.bytes / world_.physics.bytes_per_second;
+  if (packets_arrived_ == packets_.size()) {
+    world_.at(packet.due, [this] { transmit(first_retransmission); });
+  }
+  packets_.push_back(packet);
+}
+
+void Tcp::transmit(Duration backoff) {
+  if (!gets_through()) {
+    // Nothing sends a reset a second time.
+    if (error_ == 0 && station_.state != Station::State::dark) {
+      return world_.after(backoff, [this, backoff] { transmit(2 * backoff); });
+    }
+    packets_arrived_ = packets_.size();
+    return;
+  }
+  const Packet packet = packets_[packets_arrived_++];
+  if (packets_arrived_ < packets_.size()) {
+    world_.at(packets_[packets_arrived_].due, [this] { transmit(first_retransmission); });
+  }
+  far_->receive(packet);
+}
+
+void Tcp::receive(const Packet& packet) {
+  if (packet.kind == Packet::Kind::reset) return fail(ECONNRESET);
+  if (packet.kind == Packet::Kind::fin) {
+    ended_ = true;
+  } else if (closed_ || error_ != 0) {
+    abort();
+  } else {
+    arrived_bytes_ += packet.bytes;
+  }
+  report();
+}
+
+void Tcp::watch(Loop* loop, protocol::Token token, bool writable) {
+  if (loop != loop_) {
+    if (loop_ != nullptr) loop_->remove(*this);
+    if (loop != nullptr) loop->add(*this);
+  }
+  loop_ = loop;
+  token_ = token;
+  wants_writable_ = writable;
+  report();
+}
+
+void Tcp::wake_at(std::size_t bytes) {
+  wake_at_bytes_ = std::min(bytes, world_.physics.socket_bytes);
+  report();
+}
+
+Loop::Event Tcp::event() {
+  const bool is_broken = error_ != 0 || closed_;
+  return {.token = token_,
+          .readable = is_broken || ended_ || arrived_bytes_ - read_bytes_ >= wake_at_bytes_,
+          .writable = wants_writable_ && (is_broken || room() > 0)};
+}
+
+void Tcp::report() {
+  if (loop_ == nullptr) return;
+  if (const Loop::Event ready = event(); ready.readable || ready.writable) loop_->wake();
+}
+
+void Tcp::trace_write(std::size_t first_new_byte) {
+  world_.trace("     {} > {} #{}: {}", station_.name, far_->station_.name,
+               std::min(number_, far_->number_),
+               describe_stream(written_, first_new_byte, number_ < far_->number_));
+}
+
+}  // namespace landfall::sim

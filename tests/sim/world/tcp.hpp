@@ -1,0 +1,81 @@
+#pragma once
+
+#include "tests/sim/world/loop.hpp"
+
+namespace landfall::sim {
+
+class Network;
+struct Path;
+struct Station;
+
+/// One end of a connection, with as much of TCP as a program can notice: bounded buffers, short
+/// reads and writes, retransmission that backs off, and resets that lose what was not yet read.
+class Tcp {
+ public:
+  Tcp(Network& network, Station& station, unsigned number);
+
+  void connect(const wire::Endpoint& endpoint);
+  protocol::Moved read(std::span<const iovec> into);
+  protocol::Moved write(std::span<const iovec> from);
+  void close();
+  void abort();
+
+  void watch(Loop* loop, protocol::Token token, bool writable);
+  void wake_at(std::size_t bytes);
+  void mark_as_bulk() { is_bulk_ = true; }
+  [[nodiscard]] Loop::Event event();
+  /// Wakes its loop if there is anything to report.
+  void report();
+
+  [[nodiscard]] Station& station() const { return station_; }
+  [[nodiscard]] bool is_connected() const { return far_ != nullptr && error_ == 0 && !closed_; }
+  [[nodiscard]] protocol::RoundTrip round_trip() const;
+  std::uint64_t acknowledged_bytes();
+
+ private:
+  struct Packet {
+    enum class Kind { data, fin, reset };
+
+    Kind kind;
+    std::size_t bytes = 0;
+    Time due{};
+  };
+
+  void try_to_connect(const wire::Endpoint& endpoint, Duration backoff);
+  Duration travel_time();
+  [[nodiscard]] Path& path() const;
+  [[nodiscard]] bool gets_through() const;
+  std::size_t room();
+  std::size_t shorten(std::size_t bytes);
+  void damage(std::size_t first_new_byte);
+  void send(Packet packet);
+  void transmit(Duration backoff);
+  void receive(const Packet& packet);
+  void fail(int error);
+  void trace_write(std::size_t first_new_byte);
+
+  Network& network_;
+  World& world_;
+  Station& station_;
+  const unsigned number_;
+  Tcp* far_ = nullptr;
+
+  std::vector<std::byte> written_;  ///< The whole stream. The far end reads from here.
+  std::vector<Packet> packets_;
+  std::size_t packets_arrived_ = 0;
+  std::size_t acknowledged_bytes_ = 0;
+  std::size_t freed_bytes_ = 0;
+  std::size_t arrived_bytes_ = 0;
+  std::size_t read_bytes_ = 0;
+  bool ended_ = false;
+  bool closed_ = false;
+  bool is_bulk_ = false;
+  int error_ = 0;
+
+  Loop* loop_ = nullptr;
+  protocol::Token token_ = 0;
+  bool wants_writable_ = false;
+  std::size_t wake_at_bytes_ = 1;
+};
+
+}  // namespace landfall::sim
