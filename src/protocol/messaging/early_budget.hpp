@@ -26,7 +26,7 @@ class EarlyBudget {
   }
   /// Whether a refused peer could send for a good while before it is refused again.
   [[nodiscard]] bool has_plenty_for(const Inflow& from) const {
-    return limit_bytes_ > 0 && admits(from, std::max(from.held_bytes / 2, limit_bytes_ / 8));
+    return admits(from, std::max({from.refused_bytes, from.held_bytes / 2, limit_bytes_ / 8}));
   }
 
   void charge(Inflow& from, std::uint64_t bytes) {

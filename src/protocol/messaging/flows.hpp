@@ -57,6 +57,7 @@ struct Arrival {
 struct Inflow {
   List<Arrival, &Arrival::by_peer> arrivals;
   std::uint64_t held_bytes = 0;
+  std::uint64_t refused_bytes = 0;  ///< What the last refused message would have been charged.
   bool discarding = false;  ///< Between a refusal and the sender's word that it has rewound.
 };
 

@@ -60,6 +60,7 @@ void Inbox::handle_message(Peer& peer, const Envelope& envelope,
   } else {
     // Everything behind it is discarded too, which keeps each tag's order with no state per tag.
     peer.in.discarding = true;
+    peer.in.refused_bytes = EarlyBudget::charge_for(envelope);
     ++peer.counters.refusals;
     if (!peer.awaits_resume.is_linked()) awaiting_resume_.push_back(peer);
     engine_.links().send(peer, {.type = FrameType::refuse, .id = peer.stream.received - 1});

@@ -71,7 +71,8 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
 
   answer.session = peer.session - (peer.state == PeerState::readmitting ? 1 : 0);
   if (peer.state == PeerState::lost && theirs > peer.session) {
-    if (is_closing()) return Verdict::left;
+    // A replaced process will never readmit anybody, so nobody may be told to wait for it.
+    if (end_cause_) return is_closing() ? Verdict::left : Verdict::wrong_peer;
     if (std::exchange(peer.session_offered, theirs) < theirs)
       announce(PeerEvent::Kind::ready, peer);
     return Verdict::not_yet;
