@@ -26,6 +26,7 @@ struct Link : Connection {
   bool bye_sent = false;
   bool bye_received = false;
   std::uint64_t news_told = 0;
+  std::uint64_t acknowledged_bytes = 0;  ///< By TCP, at the last tick that looked.
   Time attached_at{};
   Time last_used{};
   std::size_t held_confirms = 0;
@@ -41,6 +42,7 @@ struct Vitals {
   Time pinged_at = never;  ///< The first ping that no pong has followed.
   /// How many frames had been written at each tick, for as long as those are unacknowledged.
   std::vector<std::pair<std::uint64_t, Time>> written_by{};
+  std::uint64_t acknowledged_on = 0;  ///< The count of connections at the last acknowledgement.
   Time needed_at = never;
   Time unvouched_at = never;
   Time unreported_at = never;

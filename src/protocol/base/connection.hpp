@@ -36,6 +36,7 @@ class Connection {
   /// Reads into `scratch`, after the part of a frame that was kept. Counts only the new bytes.
   Moved read(std::span<std::byte> scratch, std::span<const std::byte>& available);
   void keep(std::span<const std::byte> partial_frame);
+  [[nodiscard]] bool holds_input() const { return !partial_.empty(); }
 
  private:
   std::unique_ptr<Socket> socket_;

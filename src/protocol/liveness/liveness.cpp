@@ -11,6 +11,7 @@ namespace {
 
 /// A member listens for as long as it lives. The repeats allow for a firewall's brief reset.
 constexpr std::uint8_t refusals_that_prove_a_crash = 4;
+constexpr std::uint64_t connections_that_may_trickle = 3;
 
 void keep_since(Time& since, bool holds, Time now) { since = holds ? std::min(since, now) : never; }
 
@@ -29,6 +30,12 @@ void Liveness::note_heard(Peer& peer) {
 
 void Liveness::note_asked(Peer& peer) { keep_since(peer.vitals.asked_at, true, engine_.now()); }
 
+/// Frames are stuck from the first dial, or handshakes that lead nowhere would pass for health.
+void Liveness::note_dialled(Peer& peer) {
+  note_asked(peer);
+  if (peer.out.has_output() || peer.stream.unsettled()) note_written(peer);
+}
+
 void Liveness::note_written(Peer& peer) { keep_since(peer.vitals.stuck_at, true, engine_.now()); }
 
 void Liveness::note_acknowledged(Peer& peer) {
@@ -36,6 +43,7 @@ void Liveness::note_acknowledged(Peer& peer) {
   std::erase_if(peer.vitals.written_by,
                 [&](auto mark) { return mark.first <= peer.stream.acknowledged; });
   peer.failed_dials = 0;
+  peer.vitals.acknowledged_on = peer.counters.connections;
 }
 
 /// It took this node's call and replied, so it runs and the path works both ways.
@@ -63,7 +71,7 @@ void Liveness::note_dial_failed(Peer& peer, int error, const std::string& why) {
 }
 
 Duration Liveness::unanswered_for(const Peer& peer) const {
-  const Time stuck_at = peer.vitals.stuck_at;
+  const Time stuck_at = std::min(peer.vitals.stuck_at, peer.vitals.pinged_at);
   const Time since = std::min(peer.vitals.asked_at,
                               stuck_at == never ? never : stuck_at + engine_.config().ping_after());
   return since < engine_.now() ? engine_.now() - since : Duration::zero();
@@ -87,17 +95,39 @@ void Liveness::handle_tick() {
         !peer.operations.empty() || peer.vitals.watched || engine_.inbox().awaits(peer);
     keep_since(peer.vitals.needed_at, needed, now);
     keep_since(peer.vitals.unvouched_at, !peer.reputation.vouched, now);
+    if (peer.unadmitted) peer.vitals.stuck_at = never;
+    if (peer.link) note_trickle(peer);
     if (peer.link) acknowledge_in_time(peer);
     probe(peer, needed);
     judge(peer);
   }
 }
 
+/// On a slow link, answers queue behind records, and only TCP shows that the peer is reading.
+/// That proves nothing if one connection after another has come to nothing.
+void Liveness::note_trickle(Peer& peer) {
+  Vitals& vitals = peer.vitals;
+  const Time now = engine_.now();
+  if (std::min(vitals.stuck_at, vitals.pinged_at) > now - 3 * engine_.config().tick()) return;
+  const std::uint64_t bytes = peer.link->socket().acknowledged_bytes();
+  if (std::exchange(peer.link->acknowledged_bytes, bytes) == bytes || !peer.link->synced ||
+      vitals.heard_at < std::max(now - engine_.config().ping_after(), peer.link->attached_at) ||
+      peer.counters.connections - vitals.acknowledged_on > connections_that_may_trickle) {
+    return;
+  }
+  if (vitals.stuck_at != never) vitals.stuck_at = now;
+  vitals.pinged_at = never;
+  vitals.written_by.clear();
+}
+
 /// Acknowledgements ride on other frames, but one must go before the peer thinks itself stuck.
 void Liveness::acknowledge_in_time(Peer& peer) {
   Vitals& vitals = peer.vitals;
   const Sequencer& stream = peer.stream;
-  keep_since(vitals.unreported_at, stream.reported < stream.received, engine_.now());
+  const bool is_mid_frame =
+      peer.link->holds_input() && vitals.heard_at > engine_.now() - engine_.config().ping_after();
+  keep_since(vitals.unreported_at, stream.reported < stream.received || is_mid_frame,
+             engine_.now());
   if (vitals.unreported_at <= engine_.now() - 2 * engine_.config().tick()) {
     vitals.unreported_at = never;
     peer.link->ack_owed = true;

@@ -17,6 +17,7 @@ class Liveness {
 
   void note_heard(Peer& peer);
   void note_asked(Peer& peer);
+  void note_dialled(Peer& peer);
   void note_written(Peer& peer);
   void note_acknowledged(Peer& peer);
   void note_busy(Peer& peer);
@@ -33,6 +34,7 @@ class Liveness {
   void judge(Peer& peer);
   [[nodiscard]] bool has_timed_out(const Peer& peer) const;
   void acknowledge_in_time(Peer& peer);
+  void note_trickle(Peer& peer);
 
   Engine& engine_;
 };

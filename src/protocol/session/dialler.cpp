@@ -67,7 +67,7 @@ void Dialler::abandon(Peer& peer, std::optional<Purpose> purpose) {
     if (dial && dial->rank == peer.rank() && dial->purpose == purpose.value_or(dial->purpose)) {
       remove(handshake);
       end_dial(*dial, false);
-    } else if (!purpose && handshake.supplies == &peer) {
+    } else if (purpose != Purpose::control && handshake.supplies == &peer) {
       remove(handshake);
     }
   }
@@ -158,7 +158,7 @@ void Dialler::start(Request request) {
   if (is_control ? !is_wanted || !engine_.sessions().may_dial(peer) : !peer.is_live()) {
     return end_dial(request, false);
   }
-  if (is_control) engine_.liveness().note_asked(peer);
+  if (is_control) engine_.liveness().note_dialled(peer);
   Opened opened = engine_.host().dial(peer.member.endpoint);
   if (opened.socket) {
     add(std::move(opened), request);

@@ -65,6 +65,7 @@ void Sessions::end(Peer& peer, PeerState state, const CauseRef& cause, bool cert
   peer.out.refused = peer.out.probed = peer.in.discarding = false;
   peer.awaits_wants.unlink();
   peer.awaits_resume.unlink();
+  engine_.dialler().abandon(peer, wire::Purpose::bulk);
   engine_.tell_bulk([rank = peer.rank()](Bulk& bulk) {
     bulk.puller().forget(rank);
     bulk.supplier().forget(rank);

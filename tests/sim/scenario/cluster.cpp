@@ -129,7 +129,7 @@ void Cluster::finish_joining(Life& life, Station& station, Fault& joining, std::
   const auto calls = callers_.begin() + std::ptrdiff_t(first_call);
   const Duration waited = world_.now() - joining.start;
   if (waited < fence_timeout &&
-      std::any_of(calls, calls + size() - 1, std::mem_fn(&Caller::is_waiting))) {
+      std::any_of(calls, calls + (size() - 1), std::mem_fn(&Caller::is_waiting))) {
     return world_.after(waited / 4 + 100us, [this, &life, &station, &joining, first_call] {
       finish_joining(life, station, joining, first_call);
     });
