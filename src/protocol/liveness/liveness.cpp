@@ -25,7 +25,7 @@ void Liveness::note_heard(Peer& peer) {
   vitals.broke = false;
   if (!peer.link) return;
   peer.link->pinged = false;
-  if (vitals.stuck_at == never) peer.failed_dials = 0;
+  if (vitals.stuck_at == never && !is_young(*peer.link)) peer.failed_dials = 0;
 }
 
 void Liveness::note_asked(Peer& peer) { keep_since(peer.vitals.asked_at, true, engine_.now()); }
@@ -77,6 +77,10 @@ Duration Liveness::unanswered_for(const Peer& peer) const {
   return since < engine_.now() ? engine_.now() - since : Duration::zero();
 }
 
+bool Liveness::is_young(const Link& link) const {
+  return engine_.now() - link.attached_at < engine_.config().tick();
+}
+
 bool Liveness::is_overdue(const Peer& peer) const {
   const Duration patience = engine_.config().redial_after();
   return unanswered_for(peer) > patience &&
@@ -98,6 +102,7 @@ void Liveness::handle_tick() {
     if (peer.unadmitted) peer.vitals.stuck_at = never;
     if (peer.link) note_trickle(peer);
     if (peer.link) acknowledge_in_time(peer);
+    mark_unacknowledged(peer);
     probe(peer, needed);
     judge(peer);
   }
@@ -135,10 +140,17 @@ void Liveness::acknowledge_in_time(Peer& peer) {
   }
   if (peer.link->synced && !stream.unsettled() && !peer.out.has_output()) {
     vitals.stuck_at = never;
-    vitals.written_by.clear();
-  } else if (stream.sent >
-             (vitals.written_by.empty() ? stream.acknowledged : vitals.written_by.back().first)) {
-    vitals.written_by.emplace_back(stream.sent, engine_.now());
+  }
+}
+
+/// A frame that waits for a connection counts as written.
+void Liveness::mark_unacknowledged(Peer& peer) {
+  auto& marks = peer.vitals.written_by;
+  if (peer.vitals.stuck_at == never) return marks.clear();
+  const bool more_waits = !peer.stream.unsent.empty() || peer.out.has_output();
+  const std::uint64_t count = peer.stream.sent + (more_waits ? 1 : 0);
+  if (count > (marks.empty() ? peer.stream.acknowledged : marks.back().first)) {
+    marks.emplace_back(count, engine_.now());
   }
 }
 

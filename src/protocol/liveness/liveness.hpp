@@ -26,6 +26,8 @@ class Liveness {
 
   /// How long the oldest probe has gone unanswered.
   [[nodiscard]] Duration unanswered_for(const Peer& peer) const;
+  /// Whether the connection has yet to show that it will last.
+  [[nodiscard]] bool is_young(const Link& link) const;
   /// Whether its connection has been quiet for so long that a new one is worth trying.
   [[nodiscard]] bool is_overdue(const Peer& peer) const;
 
@@ -34,6 +36,7 @@ class Liveness {
   void judge(Peer& peer);
   [[nodiscard]] bool has_timed_out(const Peer& peer) const;
   void acknowledge_in_time(Peer& peer);
+  void mark_unacknowledged(Peer& peer);
   void note_trickle(Peer& peer);
 
   Engine& engine_;

@@ -56,9 +56,11 @@ void Links::break_link(Peer& peer, std::string why) {
   if (!peer.link->bye_received) {
     peer.vitals.broke = peer.vitals.broke || peer.link->synced;
     peer.trouble = make_cause(ErrorCode::peer_lost, std::move(why));
-    // A connection that breaks before it has carried anything should not be redialled at full
-    // speed.
-    if (!peer.link->synced || peer.vitals.stuck_at != never) Dialler::note_failure(peer);
+    // Connections that keep coming to nothing must not be redialled at full speed.
+    if (!peer.link->synced || peer.vitals.stuck_at != never ||
+        engine_.liveness().is_young(*peer.link)) {
+      Dialler::note_failure(peer);
+    }
   }
   drop(peer);
 }

@@ -107,7 +107,7 @@ struct Fault {
     cut,    ///< From one rank to another, as are the next two.
     bulk_cut,
     noise,
-    hiccup,  ///< A reset or a flipped bit.
+    stalled_writer,  ///< A posting thread has lost its core while it writes to that peer.
   };
 
   Kind kind;

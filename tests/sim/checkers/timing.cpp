@@ -30,13 +30,22 @@ bool is_between(const Fault& fault, const Life& one, const Life& other) {
   return std::minmax(fault.from, fault.to) == std::minmax(one.rank, other.rank);
 }
 
+/// A send behind another may have nothing to say to its peer until that one is matched.
+bool is_first_in_line(const Record& send) {
+  return std::ranges::none_of(send.life->records, [&](const Record* other) {
+    return other->is_send() && other->posted < send.posted && send.posted < other->done &&
+           other->peer() == send.peer() && other->channel == send.channel &&
+           other->tag() == send.tag();
+  });
+}
+
 /// When `fault` began to keep `record` from ever succeeding, or never.
 Time blocks_since(const History& history, const Fault& fault, const Record& record,
                   const Life& peer) {
   const Time posted = record.posted.time;
   if (fault.kind == Kind::pause) return fault.life == &peer ? fault.start : never;
-  if (fault.kind == Kind::hiccup || !is_between(fault, *record.life, peer)) return never;
-  const bool is_new_send = record.is_send() && posted >= fault.start;
+  if (fault.kind == Kind::stalled_writer || !is_between(fault, *record.life, peer)) return never;
+  const bool is_new_send = record.is_send() && posted >= fault.start && is_first_in_line(record);
   if (fault.kind == Kind::cut) {
     // A pair with nothing to say need not find out that its own link is down.
     const bool must_notice = fault.isolates || history.all_are_neighbours || is_new_send;
@@ -106,7 +115,7 @@ bool was_long_disturbed(const History& history, const Life& life, const Life& pe
 
 bool has_any_trouble(const History& history, Moment at) {
   const auto lasted = [&](const Fault& fault) {
-    return fault.kind != Kind::hiccup && fault.start < at.time;
+    return fault.kind != Kind::stalled_writer && fault.start < at.time;
   };
   return std::ranges::any_of(history.faults, lasted) ||
          std::ranges::any_of(history.lives, [&](const Life& life) { return life.crashed < at; });

@@ -32,6 +32,14 @@ Application::Application(Stage& stage, Life& life, Station& station, const proto
     life_.closed = stage_.moment();
     world_.trace("{} has closed", life_.name());
   };
+  // However long it stays away, the pair has 2.5 s to get a new connection.
+  process_.on_stalled_writer = [this](Rank peer, Duration stall) {
+    stage_.history.faults.push_back({.kind = Fault::Kind::stalled_writer,
+                                     .start = world_.now(),
+                                     .end = world_.now() + std::min<Duration>(stall, 2500ms),
+                                     .from = life_.rank,
+                                     .to = peer});
+  };
   process_.post([this](Engine& engine) {
     engine.sessions().set_handler([this](const PeerEvent& event) { handle_event(event); });
   });

@@ -90,6 +90,7 @@ bool Process::send_express(Operation& send) {
   }
   const Duration stall = world_.random.spread(5us, world_.random.one_in(4) ? 12s : 5ms);
   world_.trace("{}: its writer stalls in the lane for {:.6f} s", station_.name, seconds(stall));
+  on_stalled_writer(peer.rank(), stall);
   world_.after(stall, [this, write = std::move(write)]() mutable { when_awake(std::move(write)); });
   return true;
 }

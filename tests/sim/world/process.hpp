@@ -26,6 +26,7 @@ class Process final : public protocol::EngineHost {
   [[nodiscard]] Station& station() const { return station_; }
 
   Function<void()> after_each_turn = [] {};
+  Function<void(Rank, Duration)> on_stalled_writer = [](Rank, Duration) {};
 
   // EngineHost.
   protocol::Opened dial(const wire::Endpoint& endpoint) override {
