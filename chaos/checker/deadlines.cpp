@@ -79,6 +79,7 @@ class DeadlineCheck {
     for (const Rank peer : known_ranks_in(posted->peers)) {
       const bool has_other_sources = (posted->style & standing) != 0;
       for (const Outage& outage : outages_[peer]) {
+        if (outage.start_us >= end_us) continue;
         if (posted->posted_us >= outage.replaced_us || (outage.clean && has_other_sources))
           continue;
         // A readmit that is pending when the replacement comes goes on to meet it.
