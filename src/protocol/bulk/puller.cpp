@@ -91,8 +91,10 @@ void Puller::release_if_done(Pull& pull) {
 
 void Puller::forget(Rank peer) {
   if (!sources_.contains(peer)) return;
-  const auto streams = source_of(peer).streams;
+  Source& source = source_of(peer);
+  const auto streams = source.streams;
   for (PullStream* stream : streams) close(*stream);
+  source.ticks_without_headway = source.failed_streams = 0;
 }
 
 void Puller::open_streams(Source& source) {
@@ -336,7 +338,8 @@ bool Puller::take_chunk(PullStream& stream, Time now) {
   auto& pull = static_cast<Pull&>(*chunk.transfer);
   Source& source = source_of(stream.peer);
   window_.arrive(chunk.flight, now);
-  source.repairing = stream.trickles = false;
+  source.failed_streams = 0;
+  stream.trickles = false;
   source.load_percent = chunk.header.priority;
   if (stream.peer != config_.rank) {
     window_.note_round_trip(source.share, {std::chrono::microseconds(chunk.header.channel),
@@ -357,7 +360,7 @@ bool Puller::take_chunk(PullStream& stream, Time now) {
 void Puller::close(PullStream& stream) {
   Source& source = source_of(stream.peer);
   if (!std::exchange(stream.doomed, true)) {
-    source.repairing = source.repairing || !stream.chunks.empty();
+    if (!stream.chunks.empty()) ++source.failed_streams;
     stream.active.unlink();
     source.streams.erase(std::ranges::find(source.streams, &stream));
     for (Chunk& chunk : stream.chunks) window_.abandon(chunk.flight);
@@ -402,10 +405,11 @@ void Puller::handle_tick() {
   }
 }
 
-/// Part of a chunk is headway only if the last attempt did not come to nothing.
+/// Part of a chunk is headway unless one attempt after another has come to nothing.
 void Puller::check_headway(Source& source) {
   const Rank rank = source.rank;
-  const bool moved = std::exchange(source.got_bytes, false) && !source.repairing;
+  const bool moved =
+      std::exchange(source.got_bytes, false) && source.failed_streams <= config_.movers + 1;
   if (moved) host_.tell_engine([rank](Engine& engine) { engine.note_bulk_moved(rank); });
   if (moved || source.missing_bytes == 0) source.ticks_without_headway = 0;
 

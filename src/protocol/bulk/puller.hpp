@@ -66,8 +66,8 @@ class Puller {
     std::int32_t load_percent = 0;  ///< Of the sender's movers, as its chunks report.
     std::uint64_t last_grant = 0;
     unsigned ticks_without_headway = 0;
-    bool got_bytes = false;  ///< Since the last tick.
-    bool repairing = false;  ///< A stream has failed since the last whole chunk.
+    bool got_bytes = false;       ///< Since the last tick.
+    unsigned failed_streams = 0;  ///< Since the last whole chunk.
     bool dialling = false;
     ListHook wanting;
   };

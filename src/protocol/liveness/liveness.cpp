@@ -120,9 +120,13 @@ void Liveness::note_trickle(Peer& peer) {
       peer.counters.connections - vitals.acknowledged_on > connections_that_may_trickle) {
     return;
   }
-  if (vitals.stuck_at != never) vitals.stuck_at = now;
-  vitals.pinged_at = never;
-  vitals.written_by.clear();
+  // Only a steady trickle stops the clocks. One gulp may be a stopped process's kernel.
+  const auto give_time = [&](Time& since) {
+    if (since != never) since = std::min(since + 2 * engine_.config().tick(), now);
+  };
+  give_time(vitals.stuck_at);
+  give_time(vitals.pinged_at);
+  for (auto& mark : vitals.written_by) give_time(mark.second);
 }
 
 /// Acknowledgements ride on other frames, but one must go before the peer thinks itself stuck.

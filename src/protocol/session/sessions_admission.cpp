@@ -163,7 +163,7 @@ bool Sessions::learn(const wire::Member& member) {
     engine_.fail_operations_of(peer, peer.cause, true);
   }
   engine_.overlay().note_restart(peer);
-  announce(PeerEvent::Kind::ready, peer);
+  if (!end_cause_) announce(PeerEvent::Kind::ready, peer);
   return true;
 }
 

@@ -30,6 +30,11 @@ bool is_between(const Fault& fault, const Life& one, const Life& other) {
   return std::minmax(fault.from, fault.to) == std::minmax(one.rank, other.rank);
 }
 
+bool concerns(const Fault& fault, const Life& one, const Life& other) {
+  return fault.kind == Kind::pause ? fault.life == &one || fault.life == &other
+                                   : is_between(fault, one, other);
+}
+
 /// A send behind another may have nothing to say to its peer until that one is matched.
 bool is_first_in_line(const Record& send) {
   return std::ranges::none_of(send.life->records, [&](const Record* other) {
@@ -60,7 +65,16 @@ Time blocks_since(const History& history, const Fault& fault, const Record& reco
   const Record* const send = record.message;
   const bool is_pulled = send != nullptr && send->bytes > peer.eager_bytes &&
                          send->bytes <= record.bytes && posted >= fault.start;
-  return is_pulled ? send->posted.time : never;
+  if (!is_pulled) return never;
+  // Nothing is pulled until the announcement has got through.
+  Time since = std::max(posted, send->posted.time);
+  for (const Fault& other : history.faults) {
+    if (other.kind != Kind::bulk_cut && concerns(other, *record.life, peer) &&
+        other.start < since + error_deadline) {
+      since = std::max(since, other.end);
+    }
+  }
+  return since;
 }
 
 void check_deadline(const History& history, const Record& record, Rank rank, Verdict& verdict) {
@@ -96,21 +110,15 @@ void check_deadline(const History& history, const Record& record, Rank rank, Ver
 
 /// Whether the pair had, until about `time`, been kept apart for longer than a hiccup.
 bool was_long_disturbed(const History& history, const Life& life, const Life& peer, Time time) {
-  Time since = time;
-  for (auto fault = history.faults.rbegin(); fault != history.faults.rend();) {
-    const bool concerns = fault->kind == Kind::pause ? fault->life == &life || fault->life == &peer
-                                                     : is_between(*fault, life, peer);
-    const bool extends = concerns && fault->start < since && fault->end >= since - recovery;
-    if (extends) since = fault->start;
-    fault = extends ? history.faults.rbegin() : std::next(fault);
-  }
-  Time until = since;
+  // Faults are in the order of their starts.
+  Time since{};
+  Time until{};
   for (const Fault& fault : history.faults) {
-    const bool concerns = fault.kind == Kind::pause ? fault.life == &life || fault.life == &peer
-                                                    : is_between(fault, life, peer);
-    if (concerns && fault.start < time) until = std::max(until, std::min(fault.end, time));
+    if (!concerns(fault, life, peer) || fault.start >= time) continue;
+    if (fault.start > until + recovery) since = fault.start;
+    until = std::max(until, std::min(fault.end, time));
   }
-  return until - since >= longest_hiccup;
+  return time <= until + recovery && until - since >= longest_hiccup;
 }
 
 bool has_any_trouble(const History& history, Moment at) {
