@@ -65,11 +65,47 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 ### graph
 
 <!-- graph -->
+| Run time / lower bound | Options | depth-8x4 |
+| --- | --- | --- |
+| mpi-plain | `--reserve 1 --worker-class normal` | none |
+| mpi-probe | `--probe --reserve 1` | 4.79 |
+| mpi-probe-nap | `--probe --wait nap` | 2.6 |
+| mpi-probe-nap-chunks | `--probe --wait nap --receives early --chunk 1m --cap 4` | 2.76 |
+| mpi-probe-chunks | `--probe --reserve 1 --receives early --chunk 1m --cap 4` | 2.94 |
+| ucx-spin | `--reserve 1` | 2.98 |
+| ucx-sleep | `--wait sleep` | 3 |
+| ucx-sleep-split | `--wait sleep --record-lane 64k` | 2.47 |
+| ucx-sleep-split-normal | `--wait sleep --record-lane 64k --worker-class normal` | 2.06 |
+| ucx-sleep-split-cap | `--wait sleep --record-lane 64k --bulk-sends 2` | 3.65 |
+| ucx-sleep-split-chunks | `--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4` | 3.12 |
+| ucx-sleep-4 | `--wait sleep --lanes 4` |  |
+| zeromq-chunks-3 | `--wait sleep --chunk 1m --cap 2 --lanes 3` |  |
+| zeromq-split-chunks | `--wait sleep --record-lane 64k --chunk 1m --cap 2` | 3.45 |
+| Cores used by others |  | 9.5 |
 <!-- /graph -->
 
 ### fine
 
 <!-- fine -->
+| Task length at 50% efficiency, us | Options | 2x16 |
+| --- | --- | --- |
+| mpi-plain | `--reserve 1 --worker-class normal` | 261 |
+| mpi-late | `--reserve 1 --receives late` | 151 |
+| mpi-probe | `--probe --reserve 1` | 92.3 |
+| mpi-probe-nap | `--probe --wait nap` | 120 |
+| ucx-spin | `--reserve 1` | 92.7 |
+| ucx-spin-late | `--reserve 1 --receives late` | 102 |
+| ucx-spin-2 | `--lanes 2 --reserve 2` | 92.9 |
+| ucx-spin-4 | `--lanes 4 --reserve 4` | 1,980 |
+| ucx-sleep | `--wait sleep` | 97.4 |
+| ucx-sleep-normal | `--wait sleep --worker-class normal` | 345 |
+| ucx-sleep-direct | `--wait sleep --direct` | 154 |
+| ucx-sleep-4 | `--wait sleep --lanes 4` | 116 |
+| zeromq-sleep | `--wait sleep` | 340 |
+| zeromq-sleep-normal | `--wait sleep --worker-class normal` | 287 |
+| zeromq-sleep-direct | `--wait sleep --direct` | 134 |
+| zeromq-sleep-3 | `--wait sleep --lanes 3` | 206 |
+| Cores used by others |  | 4 |
 <!-- /fine -->
 
 ### tiles

@@ -80,6 +80,11 @@ def medians(runs: list[Figures]) -> Figures:
     return merged
 
 
+def is_hopeless(errors: list[str]) -> bool:
+    """A system that has only failed gets a second try, unless that would use up the time limit."""
+    return len(errors) >= 2 or any("time limit" in error for error in errors)
+
+
 def alternate(scenario: Scenario, case: str, peers: list[str], rounds: int) -> CaseResult:
     setups = [LANDFALL, *peers] if scenario.has_peers(case) else [LANDFALL]
     good: dict[str, list[Figures]] = {setup: [] for setup in setups}
@@ -88,7 +93,7 @@ def alternate(scenario: Scenario, case: str, peers: list[str], rounds: int) -> C
         # Each round starts with another system, so that none always follows the same one.
         first = number % len(setups)
         for setup in setups[first:] + setups[:first]:
-            if not good[setup] and len(errors.get(setup, [])) >= 2:
+            if not good[setup] and is_hopeless(errors.get(setup, [])):
                 continue
             figures = run_once(scenario, case, setup)
             if "error" in figures:

@@ -26,8 +26,9 @@ class Trials:
     figures: dict[str, list[float]] = field(default_factory=dict)  # None for one that failed.
     others_cores: float = 0
 
-    def trusted(self) -> bool:
-        return bool(self.figures) and self.others_cores <= QUIET_UP_TO_CORES
+    def settle(self, setups: list[str]) -> bool:
+        """Whether these trials show which of the set-ups is best."""
+        return self.figures.keys() >= set(setups) and self.others_cores <= QUIET_UP_TO_CORES
 
 
 def provenance() -> str:

@@ -14,6 +14,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr const char* overtime = "the job ran past its time limit";
+
 launch::Command own_command_line() {
   launch::Command command;
   std::ifstream file("/proc/self/cmdline");
@@ -25,7 +27,7 @@ launch::Command own_command_line() {
 /// Throws as soon as any of the first `ranks` fails.
 void await_ranks(launch::LocalJob& job, Rank ranks, Clock::time_point deadline) {
   for (Rank running = 0; running < ranks;) {
-    if (Clock::now() > deadline) throw std::runtime_error("the job ran past its time limit");
+    if (Clock::now() > deadline) throw std::runtime_error(overtime);
     const bool ended = job.wait(running, 200ms).has_value();
     for (Rank rank = running; rank < (ended ? running + 1 : ranks); ++rank) {
       const auto exit = job.wait(rank);
@@ -37,10 +39,11 @@ void await_ranks(launch::LocalJob& job, Rank ranks, Clock::time_point deadline) 
   }
 }
 
-void run_launcher(const launch::Command& command) {
+void run_launcher(const launch::Command& command, Clock::time_point deadline) {
   try {
     launch::run_command(command);
   } catch (const std::exception& error) {
+    if (Clock::now() > deadline) throw std::runtime_error(overtime);
     // The message opens with the command, which names every rank.
     const std::string_view message = error.what();
     throw std::runtime_error(fmt::format("the launcher{}", message.substr(message.find("` ") + 1)));
@@ -63,7 +66,7 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
 
   const Clock::time_point began = Clock::now();
   if (system.launcher) {
-    run_launcher(system.launcher(job, command, time_limit));
+    run_launcher(system.launcher(job, command, time_limit), began + time_limit);
   } else {
     for (Rank rank = 0; rank < ranks; ++rank) job.start(rank, command);
     await_ranks(job, scenario.loses_a_rank ? parameters.senders : ranks, began + time_limit);

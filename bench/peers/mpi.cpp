@@ -137,7 +137,9 @@ launch::Command mpirun(const launch::LocalJob& job, const launch::Command& progr
     command.insert(command.end(), {"-n", std::to_string(placed ? 1 : job.size())});
     std::ranges::copy(placed ? job.on_rank(rank, program) : program, std::back_inserter(command));
   }
-  return job.on_switch(command);
+  // mpirun has been seen to hang while ending a job that passed its own limit.
+  const std::string last_resort = std::to_string(time_limit.count() + 5);
+  return job.on_switch(launch::wrapped({"timeout", "--signal=KILL", last_resort}, command));
 }
 
 }  // namespace landfall::bench
