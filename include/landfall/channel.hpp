@@ -66,6 +66,9 @@ class LANDFALL_API Channel {
   /// Fails this channel's operations, present and future, here and on every reachable rank.
   /// The first 256 bytes of `reason` appear in their errors.
   void revoke(std::string_view reason) const;
+  /// Has this channel revoked when one of `peers` is restarted, for a protocol whose state a
+  /// replacement would lack. Each call replaces the last, so an empty set ends it.
+  void revoke_on_restart(Sources peers) const;
 
  protected:
   Channel(std::shared_ptr<detail::Core> core, ChannelId id) : core_(std::move(core)), id_(id) {}

@@ -17,7 +17,8 @@ inline constexpr Tag max_multicast_tag = (Tag{1} << 63) - 1;
 /// barriers and reductions in the same order. Buffers are borrowed until the callback starts.
 ///
 /// The first failure (a member is lost, leaves early or passes other arguments) revokes the
-/// channel, so that no member waits for ever. To carry on, make new collectives on a fresh channel.
+/// channel, so that no member waits for ever. So does a member's restart, after the first barrier
+/// or reduction. To carry on, make new collectives on a fresh channel.
 class LANDFALL_API Collectives {
  public:
   /// Every member passes the same `members`. No message is sent.

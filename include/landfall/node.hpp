@@ -28,7 +28,7 @@ class LANDFALL_API Node : public Channel {
 
   /// Completes once every rank has entered its own barrier of the same number.
   void barrier(Callback callback) const;
-  /// The job-wide collectives, on the reserved channel. After a failure, make new ones.
+  /// The job-wide collectives, on the reserved channel. A failure or a restart ends them.
   [[nodiscard]] Collectives& collectives() const;
 
   /// Replaces the handler. It hears of every peer whose state this node learns.

@@ -35,9 +35,16 @@ struct Collectives::State {
     if (members.contains(channel.rank())) trees.emplace(listed(members, channel), channel.rank());
   }
 
+  /// Pending operations notice a restart by themselves.
+  ~State() {
+    if (reductions > 0) channel.revoke_on_restart(Sources::of({}));
+  }
+
   void reduce(std::string_view kind, std::span<std::byte> values, Combiner combiner,
               Callback callback) {
     const std::uint64_t number = reductions++;
+    // A replacement would count from zero, and wait for an operation that the others are past.
+    if (number == 0) channel.revoke_on_restart(members);
     Setting setting{.channel = channel,
                     .members = members,
                     .tags = TagBlock::shared(number),

@@ -135,4 +135,10 @@ void Channel::revoke(std::string_view reason) const {
   });
 }
 
+void Channel::revoke_on_restart(Sources peers) const {
+  core_->loop.post([channel = id_, peers = std::move(peers)](protocol::Engine& engine) {
+    engine.revocations().revoke_on_restart(channel, peers);
+  });
+}
+
 }  // namespace landfall

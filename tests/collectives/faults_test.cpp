@@ -140,6 +140,46 @@ TEST(CollectiveFaults, NoOperationMixesTwoLivesOfAMember) {
   EXPECT_THAT(root.wait(), FailedOrRevokedWith(ErrorCode::peer_lost));
 }
 
+/// Rank 2 is replaced with nothing pending, and readmitted by the others.
+void restart_last_of_three(Nodes& nodes) {
+  nodes.destroy(2);
+  nodes.replace(2);
+  const Completions readmitted;
+  for (const Rank rank : {0, 1}) {
+    nodes[rank].readmit(2, readmitted);
+    EXPECT_THAT(readmitted.next(), Succeeded());
+  }
+}
+
+void pass_a_barrier(const std::vector<Collectives*>& members) {
+  std::vector<Transfer> entered;
+  entered.reserve(members.size());
+  for (Collectives* member : members) entered.push_back(enter_barrier(*member));
+  for (const Transfer& each : entered) EXPECT_THAT(each.wait(), Succeeded());
+}
+
+TEST(CollectiveFaults, ARestartBetweenBarriersFailsTheNextOneEverywhere) {
+  Nodes nodes(3);
+  pass_a_barrier({&nodes[0].collectives(), &nodes[1].collectives(), &nodes[2].collectives()});
+  restart_last_of_three(nodes);
+  // One at a time, so the replacement's must fail although nobody else has entered.
+  for (const Rank rank : {2, 0, 1}) {
+    const Completion done = barrier(nodes[rank]);
+    EXPECT_THAT(done, FailedWith(ErrorCode::revoked));
+    EXPECT_THAT(done.error.message, testing::HasSubstr("rank 2 was restarted"));
+  }
+}
+
+TEST(CollectiveFaults, ARestartSparesUnusedCollectivesAndThoseOfOtherRanks) {
+  Nodes nodes(3);
+  Collectives first(nodes[0].channel(1), Sources::of({0, 1}));
+  Collectives second(nodes[1].channel(1), Sources::of({0, 1}));
+  pass_a_barrier({&first, &second});
+  restart_last_of_three(nodes);
+  pass_a_barrier({&first, &second});
+  pass_a_barrier({&nodes[0].collectives(), &nodes[1].collectives(), &nodes[2].collectives()});
+}
+
 TEST(CollectiveFaults, ClosingStraightAfterwardsFailsNoSlowerRank) {
   for (unsigned round = 0; round < 10; ++round) {
     Nodes nodes(crowd);

@@ -21,6 +21,19 @@ void Revocations::revoke(ChannelId channel, Rank origin, std::string_view reason
   }
 }
 
+void Revocations::revoke_on_restart(ChannelId channel, const Sources& peers) {
+  ended_by_restart_of_.erase(channel);
+  if (peers.is_any() || !peers.ranks().empty()) ended_by_restart_of_.emplace(channel, peers);
+}
+
+void Revocations::handle_restart(Rank rank) {
+  for (const auto& [channel, peers] : ended_by_restart_of_) {
+    if (!peers.contains(rank)) continue;
+    revoke(channel, engine_.self().rank(),
+           fmt::format("rank {} was restarted, and knows nothing of what was done on it", rank));
+  }
+}
+
 CauseRef Revocations::cause_for(ChannelId channel) const {
   if (revoked_.empty()) return nullptr;
   const auto found = revoked_.find(channel);

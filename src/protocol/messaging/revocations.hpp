@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <map>
 #include <string_view>
 #include <vector>
 
@@ -16,6 +17,8 @@ class Revocations {
   explicit Revocations(Engine& engine) : engine_(engine) {}
 
   void revoke(ChannelId channel, Rank origin, std::string_view reason);
+  void revoke_on_restart(ChannelId channel, const Sources& peers);
+  void handle_restart(Rank rank);
   /// Null unless the channel is revoked.
   [[nodiscard]] CauseRef cause_for(ChannelId channel) const;
   [[nodiscard]] bool empty() const { return order_.empty(); }
@@ -37,6 +40,7 @@ class Revocations {
   Engine& engine_;
   absl::flat_hash_map<ChannelId, Revocation> revoked_;
   std::vector<ChannelId> order_;
+  std::map<ChannelId, Sources> ended_by_restart_of_;
 };
 
 }  // namespace landfall::protocol

@@ -162,6 +162,7 @@ bool Sessions::learn(const wire::Member& member) {
     // messages.
     engine_.fail_operations_of(peer, peer.cause, true);
   }
+  engine_.revocations().handle_restart(peer.rank());
   engine_.overlay().note_restart(peer);
   if (!end_cause_) announce(PeerEvent::Kind::ready, peer);
   return true;
