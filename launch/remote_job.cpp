@@ -37,13 +37,15 @@ std::string shell_line(const Command& words) {
   return line;
 }
 
+std::string random_hex(std::size_t size_bytes) {
+  std::string bytes(size_bytes, '\0');
+  checked(::getrandom(bytes.data(), bytes.size(), 0), "draw random bytes");
+  return absl::BytesToHexString(bytes);
+}
+
 std::string secret_text(const Environment& environment) {
   const auto named = environment.find("LANDFALL_SECRET_FILE");
-  if (named == environment.end() || named->second.empty()) {
-    std::string bytes(32, '\0');
-    checked(::getrandom(bytes.data(), bytes.size(), 0), "make a secret");
-    return absl::BytesToHexString(bytes);
-  }
+  if (named == environment.end() || named->second.empty()) return random_hex(32);
   std::string text = contents_of(named->second);
   if (text.empty()) {
     throw std::invalid_argument(
@@ -52,11 +54,12 @@ std::string secret_text(const Environment& environment) {
   return text;
 }
 
-/// NAME=value for each option that the user has set.
+/// NAME=value for each option that the user has set, and for an id that no earlier job had.
 Command option_assignments(Environment environment) {
   for (const char* ours : {"RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
     environment.erase(std::string("LANDFALL_") + ours);
   }
+  if (std::string& id = environment["LANDFALL_JOB_ID"]; id.empty()) id = random_hex(8);
   Command assignments;
   for (const auto& [name, value] : environment) {
     if (name.starts_with("LANDFALL_")) assignments.push_back(fmt::format("{}={}", name, value));

@@ -153,6 +153,7 @@ typedef struct landfall_options {
   size_t progress_core_count;
   landfall_log_sink log_sink;
   void* log_context;
+  const char* job_id;
 } landfall_options;
 
 LANDFALL_API landfall_code landfall_join(const landfall_options* options, landfall_queue* queue,

@@ -54,6 +54,7 @@ Options to_options(const landfall_options& given) {
   override_if_set(options.hosts_file, given.hosts_file);
   override_if_set(options.host_list, given.host_list);
   override_if_set(options.secret_file, given.secret_file);
+  override_if_set(options.job_id, given.job_id);
   override_if_set(options.interface, given.interface_name);
   override_if_set(options.first_port, given.first_port);
   override_if_set(options.last_port, given.last_port);

@@ -133,9 +133,27 @@ Options read_whereabouts() {
   return options;
 }
 
+/// Slurm's ids are the same on all ranks only if srun itself started them.
+void read_job_id(Options& options) {
+  if (read({"LANDFALL_JOB_ID"}, options.job_id)) return;
+  const auto job = find({"SLURM_JOB_ID"});
+  const auto step = find({"SLURM_STEP_ID"});
+  if (job && step && !find({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK"})) {
+    options.job_id = fmt::format("{}.{}", job->value, step->value);
+  }
+}
+
+/// sbatch makes its script task 0 of the whole allocation, although it starts no other task.
+bool is_alone_in_batch_script(const Options& options) {
+  return find({"SLURM_JOB_ID"}) && options.job_dir.empty() && options.secret_file.empty() &&
+         !find({"SLURM_STEP_ID", "LANDFALL_RANK", "LANDFALL_SIZE", "OMPI_COMM_WORLD_RANK",
+                "PMI_RANK"});
+}
+
 /// Inside a Slurm allocation, mpirun's ranks inherit Slurm's variables from their daemons. So
 /// mpirun's come first.
 void read_place(Options& options) {
+  if (is_alone_in_batch_script(options)) return;
   const bool has_rank =
       read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID"}, options.rank);
   const bool has_size = read(
@@ -168,6 +186,7 @@ Options Options::from_environment() {
   using namespace membership;
   Options options = read_whereabouts();
   read_place(options);
+  read_job_id(options);
   read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_JOIN_TIMEOUT"}, options.join_timeout);
   read({"LANDFALL_PEER_TIMEOUT"}, options.peer_timeout);

@@ -86,7 +86,7 @@ class HostDirectory final : public Directory {
       refuse("{} needs LANDFALL_SECRET_FILE: a private file with the same text on every host",
              source);
     }
-    secret_ = read_secret_file(options.secret_file);
+    secret_ = with_job_id(read_secret_file(options.secret_file), options.job_id);
   }
 
   [[nodiscard]] std::optional<Appointment> appointment(Rank rank) const override {

@@ -74,7 +74,7 @@ Outcome Line::conclude() {
     case State::hung_up:
       if (stage() != Handshake::Stage::greeting) return failure(Result::silent, "it hung up");
       return failure(Result::foreign,
-                     "it hung up on the greeting, as one with another secret does");
+                     "it hung up on the greeting, as one with another secret or job id does");
     default:
       if (!is_connected(socket_)) return failure(Result::unreachable, "the connection timed out");
       return failure(Result::silent, "the host is up, but the process does not answer");

@@ -6,16 +6,27 @@
 #include "membership/text.hpp"
 
 namespace landfall::membership {
+namespace {
+
+void hash_into(std::span<std::uint8_t> hash, std::string_view text) {
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
+                     text.size(), nullptr, 0);
+}
+
+}  // namespace
 
 std::string make_secret_text() {
-  return fmt::format("{:02x}", fmt::join(random_value<wire::Secret>(), ""));
+  return fmt::format("{:02x}", fmt::join(random_value<wire::Secret>().key, ""));
 }
 
 wire::Secret secret_from_text(std::string_view text) {
-  text = trim(text);
-  wire::Secret secret{};
-  crypto_generichash(secret.data(), secret.size(),
-                     reinterpret_cast<const unsigned char*>(text.data()), text.size(), nullptr, 0);
+  wire::Secret secret;
+  hash_into(secret.key, trim(text));
+  return secret;
+}
+
+wire::Secret with_job_id(wire::Secret secret, std::string_view job_id) {
+  if (!job_id.empty()) hash_into(secret.job, job_id);
   return secret;
 }
 

@@ -23,5 +23,7 @@ std::string make_secret_text();
 wire::Secret secret_from_text(std::string_view text);
 /// Refuses a file that is short, or open to every user.
 wire::Secret read_secret_file(const std::string& path);
+/// Ranks with different ids refuse each other, as if their secrets differed.
+wire::Secret with_job_id(wire::Secret secret, std::string_view job_id);
 
 }  // namespace landfall::membership

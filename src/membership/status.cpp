@@ -64,15 +64,16 @@ class Survey {
 
   /// A replacement may be somewhere that the hosts file does not say, but the job knows where.
   void follow_roster(Rank rank, const wire::Endpoint& endpoint) {
-    switchboard_.call({endpoint}, letter(Purpose::join, rank), timeout_, [this](Outcome& outcome) {
-      for (const wire::Member& member : outcome.letter.enclosed<wire::Member>()) {
-        if (member.rank >= ranks_.size()) continue;
-        if (ranks_[member.rank].state == RankStatus::State::silent &&
-            std::ranges::count(tried_[member.rank], member.endpoint) == 0) {
-          ask(member.rank, {member.endpoint});
-        }
-      }
-    });
+    switchboard_.call({endpoint}, letter(Purpose::roster, rank), timeout_,
+                      [this](Outcome& outcome) {
+                        for (const wire::Member& member : outcome.letter.enclosed<wire::Member>()) {
+                          if (member.rank >= ranks_.size()) continue;
+                          if (ranks_[member.rank].state == RankStatus::State::silent &&
+                              std::ranges::count(tried_[member.rank], member.endpoint) == 0) {
+                            ask(member.rank, {member.endpoint});
+                          }
+                        }
+                      });
   }
 
   std::unique_ptr<Directory> directory_;

@@ -13,14 +13,18 @@ std::uint32_t checksum_of(const Challenge& challenge) {
   return checksum(bytes_of(challenge).first(offsetof(Challenge, checksum)));
 }
 
-/// Keyed BLAKE2b of the greeting, with the nonce standing where the signature goes.
+/// Keyed BLAKE2b of the greeting, with the nonce and the job's id standing where the signature
+/// goes.
 auto signature_of(Greeting greeting, const Secret& secret, const Nonce& nonce) {
   greeting.signature = {};
   std::memcpy(greeting.signature.data(), nonce.data(), nonce.size());
+  if (greeting.purpose < Purpose::status) {
+    std::memcpy(&greeting.signature[nonce.size()], secret.job.data(), secret.job.size());
+  }
   decltype(greeting.signature) signature{};
   crypto_generichash(signature.data(), signature.size(),
                      reinterpret_cast<const unsigned char*>(&greeting), sizeof greeting,
-                     secret.data(), secret.size());
+                     secret.key.data(), secret.key.size());
   return signature;
 }
 

@@ -13,8 +13,14 @@ namespace landfall::wire {
 
 inline constexpr std::uint32_t version = 1;
 
-using Secret = std::array<std::uint8_t, 32>;
 using Nonce = std::array<std::uint8_t, 16>;
+
+struct Secret {
+  std::array<std::uint8_t, 32> key{};
+  std::array<std::uint8_t, 16> job{};  ///< Tells apart the jobs that share a key.
+
+  bool operator==(const Secret&) const = default;
+};
 
 /// The same in every version, so that a mismatch can be explained.
 struct Challenge {
@@ -35,7 +41,9 @@ enum class Purpose : std::uint8_t {
   bulk,     ///< Carries grants from the dialler, and chunks back.
   join,     ///< A running node answers `running`, and a report of every Member.
   fence,    ///< Announces a replacement. `accepted` brings a report of each restarted Member.
-  status,   ///< From any holder of the secret. `accepted` brings a report in JSON.
+  // These come from observers, who need the key but not the job's id.
+  status,  ///< `accepted` brings a report in JSON.
+  roster,  ///< Answered as `join` is.
 };
 
 enum class Verdict : std::uint8_t {

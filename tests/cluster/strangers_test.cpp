@@ -186,7 +186,7 @@ TEST(TheSecret, IsInNoCommandLineLogSharedFileOrPacket) {
     }
     const fs::path secret_file = fs::path(options.job_dir) / "secret";
     const std::string text = contents_of(secret_file).substr(0, 16);
-    const wire::Secret key = membership::read_secret_file(secret_file);
+    const auto key = membership::read_secret_file(secret_file).key;
     ASSERT_GT(exposed.size(), 4U);
     while (exposed.size() > 0) {
       EXPECT_THAT(exposed.next(),

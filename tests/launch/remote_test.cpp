@@ -67,6 +67,16 @@ TEST_F(RunOnHosts, UsesTheCallersSecretFile) {
   EXPECT_THAT(output(), ElementsAre("[0] a secret of my own choosing"));
 }
 
+TEST_F(RunOnHosts, RanksShareAJobIdThatTheNextJobLacks) {
+  const auto id_of_a_job = [this] {
+    const std::string script = R"(echo $LANDFALL_JOB_ID >"$WORK/id$LANDFALL_RANK")";
+    EXPECT_EQ(run(on_hosts({"--", "sh", "-c", script})), 0);
+    EXPECT_EQ(contents_of(file("id0")), contents_of(file("id2")));
+    return contents_of(file("id0"));
+  };
+  EXPECT_NE(id_of_a_job(), id_of_a_job());
+}
+
 TEST_F(RunOnHosts, PassesOnSignalsAndExitCodes) {
   start(
       on_hosts({"--", "sh", "-c", R"(trap 'exit 9' INT; echo up; while :; do sleep 0.05; done)"}));

@@ -91,6 +91,22 @@ TEST(Options, ASlurmStepNeedsOnlyASecret) {
   EXPECT_EQ(options.host_list, "n09 slots=2\nn10 slots=2\ngpu slots=1\n");
 }
 
+TEST(Options, ABatchScriptIsNoRankOfItsAllocation) {
+  Variables variables{{"SLURM_JOB_ID", "12"}, {"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "4"}};
+  EXPECT_THAT(place_from(variables), testing::Pair(0, 1));
+  variables["SLURM_STEP_ID"] = "0";
+  EXPECT_THAT(place_from(variables), testing::Pair(0, 4));
+}
+
+TEST(Options, TheJobIdIsSlurmsOnlyForRanksThatSrunStarted) {
+  Variables variables{{"SLURM_JOB_ID", "12"}, {"SLURM_STEP_ID", "3"}, {"SLURM_PROCID", "0"}};
+  EXPECT_EQ(options_from(variables).job_id, "12.3");
+  variables["OMPI_COMM_WORLD_RANK"] = "0";
+  EXPECT_EQ(options_from(variables).job_id, "");
+  variables["LANDFALL_JOB_ID"] = "12.1";
+  EXPECT_EQ(options_from(variables).job_id, "12.1");
+}
+
 TEST(Options, ABadValueIsRefusedByName) {
   const std::vector<Variables::value_type> mistakes{{"LANDFALL_RANK", "0"},
                                                     {"LANDFALL_RANK", "-1"},

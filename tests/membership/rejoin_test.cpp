@@ -96,7 +96,8 @@ struct HostsJob {
     for (Rank rank = 0; rank < size; ++rank) nodes[rank].emplace(joinings[rank].get());
   }
 
-  std::future<Node> start(const Options& options) {
+  std::future<Node> start(Options options, const char* job_id = "12.0") {
+    options.job_id = job_id;
     return std::async(std::launch::async, [this, options] { return Node::join(options, pool); });
   }
 
@@ -136,6 +137,14 @@ TEST(Rejoin, ByHostsFileBesideTheOldProcessThatHoldsThePort) {
   const Node replacement = job.start(job.files.by_hosts(0, 2)).get();
   EXPECT_EQ(replacement.generation(), 1);
   EXPECT_TRUE(learns(*job.nodes[1], {1, 0}));
+}
+
+TEST(Rejoin, ARankOfTheNextJobReplacesNobody) {
+  if (!isolate()) return;
+  HostsJob job(2);
+  auto next = job.start(job.files.by_hosts(1, 2), "12.1");
+  EXPECT_THAT([&] { next.get(); }, FailsSaying("port", "in use", "another secret or job id"));
+  EXPECT_EQ(inspect(*job.nodes[0]).peers[1].generation, 0);
 }
 
 TEST(Rejoin, RivalsForOneRankEndUpInOneOrderEverywhere) {

@@ -50,7 +50,9 @@ std::string Sessions::members(bool only_restarted) {
 
 Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) {
   const wire::Member& self = engine_.self().member;
-  if (greeting.purpose == Purpose::join) return is_closing() ? Verdict::left : Verdict::running;
+  if (greeting.purpose == Purpose::join || greeting.purpose == Purpose::roster) {
+    return is_closing() ? Verdict::left : Verdict::running;
+  }
   if (greeting.job_size != engine_.size() || greeting.sender.rank >= engine_.size() ||
       greeting.target_rank != self.rank || greeting.purpose > Purpose::fence) {
     return Verdict::wrong_peer;
