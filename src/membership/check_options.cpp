@@ -1,12 +1,9 @@
 #include "membership/check_options.hpp"
 
-#include <sched.h>
-#include <unistd.h>
-
-#include <algorithm>
 #include <chrono>
 
 #include "membership/failure.hpp"
+#include "os/affinity.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -55,8 +52,11 @@ void check_options(const Options& options) {
     check_number("progress_threads (LANDFALL_PROGRESS_THREADS)", options.progress_threads, 2, 16);
   }
   for (const unsigned core : options.progress_cores) {
-    const long cores = std::min<long>(sysconf(_SC_NPROCESSORS_CONF), CPU_SETSIZE);
-    check_number("a core in progress_cores (LANDFALL_PROGRESS_CORES)", core, 0, cores - 1);
+    if (os::can_pin_to(core)) continue;
+    refuse(
+        "progress_cores (LANDFALL_PROGRESS_CORES) has core {}, which is absent, offline or outside "
+        "this process's cpuset",
+        core);
   }
 }
 

@@ -9,6 +9,8 @@
 #include <csignal>
 #include <cstdint>
 
+#include "os/affinity.hpp"
+
 namespace landfall::net {
 namespace {
 
@@ -31,13 +33,6 @@ void ask_for_slice(std::uint64_t slice_ns) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-void pin_to(unsigned core) {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  CPU_SET(core, &set);
-  pthread_setaffinity_np(pthread_self(), sizeof set, &set);
-}
-
 }  // namespace
 
 std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
@@ -52,7 +47,7 @@ std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsi
     pthread_setname_np(pthread_self(), loop == protocol::control_loop ? "lf-control" : "lf-mover");
     // Records come before tiles, and tiles before tasks.
     ask_for_slice(loop == protocol::control_loop ? 100'000 : 300'000);
-    if (pinned) pin_to(core);
+    if (pinned) os::pin_this_thread(core);  // `join` has checked that it can.
     body();
   });
 }

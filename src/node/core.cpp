@@ -1,22 +1,16 @@
 #include "node/core.hpp"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <sys/resource.h>
 
 #include "landfall/report.hpp"
 #include "net/progress_thread.hpp"
+#include "os/affinity.hpp"
 
 namespace landfall::detail {
 namespace {
 
 using protocol::Operation;
-
-unsigned usable_cores() {
-  cpu_set_t set;
-  return sched_getaffinity(0, sizeof set, &set) == 0 ? CPU_COUNT(&set)
-                                                     : std::thread::hardware_concurrency();
-}
 
 std::uint32_t default_max_sockets() {
   rlimit limit{};
@@ -28,8 +22,8 @@ std::uint32_t default_max_sockets() {
 }
 
 net::ControlLoop::Setup setup_for(const Options& options, membership::Membership membership) {
-  const unsigned threads =
-      options.progress_threads != 0 ? options.progress_threads : std::clamp(usable_cores(), 2U, 4U);
+  const unsigned threads = options.progress_threads != 0 ? options.progress_threads
+                                                         : std::clamp(os::usable_cores(), 2U, 4U);
   // The standing connections must leave room for some that come and go.
   constexpr std::uint32_t fewest_sockets = 24;
   const std::uint32_t sockets =

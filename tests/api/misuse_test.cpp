@@ -143,6 +143,8 @@ TEST(BadOptions, AreRefusedByName) {
       {"eager", {.eager_bytes = 64 * kib + 1}},
       {"threads", {.progress_threads = 1}},
       {"threads", {.progress_threads = 17}},
+      {"cpuset", {.progress_cores = {CPU_SETSIZE - 1}}},
+      {"cpuset", {.progress_cores = {1U << 30}}},
       {"port", {.first_port = 9'000, .last_port = 8'000}},
       {"timeout", {.peer_timeout = {}}},
   };
