@@ -33,6 +33,15 @@ void ask_for_slice(std::uint64_t slice_ns) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
+/// Profilers should see these threads too. A fault that is blocked, as from a buffer that was freed
+/// too soon, would kill the process without running its crash handler.
+void block_signals() {
+  sigset_t blocked;
+  sigfillset(&blocked);
+  for (const int kept : {SIGPROF, SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked, kept);
+  pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
+}
+
 }  // namespace
 
 std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
@@ -40,10 +49,7 @@ std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsi
   const bool pinned = !cores.empty();
   const unsigned core = pinned ? cores[loop % cores.size()] : 0;
   return std::thread([loop, pinned, core, body = std::move(body)]() mutable {
-    sigset_t all;
-    sigfillset(&all);
-    sigdelset(&all, SIGPROF);  // Profilers should see these threads too.
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    block_signals();
     pthread_setname_np(pthread_self(), loop == protocol::control_loop ? "lf-control" : "lf-mover");
     // Records come before tiles, and tiles before tasks.
     ask_for_slice(loop == protocol::control_loop ? 100'000 : 300'000);

@@ -1,4 +1,6 @@
+#include <csignal>
 #include <limits>
+#include <thread>
 
 #include "tests/api/routes.hpp"
 
@@ -133,6 +135,19 @@ void throw_from_a_callback() {
 TEST(CallbackDeathTest, OneThatThrowsEndsTheProcess) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_DEATH(throw_from_a_callback(), "from a callback");
+}
+
+void receive_into_constant_memory() {
+  std::signal(SIGSEGV, [](int) { std::_Exit(42); });
+  ThreadPool pool(1, WorkerClass::normal);
+  const Node node = Node::join({}, pool);
+  node.receive(0, tag, {const_cast<char*>("constant"), 8}, {});
+  send(node, 0, tag, pattern(8)).wait();
+}
+
+TEST(BufferDeathTest, AFaultOnAProgressThreadReachesTheProgramsHandler) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(receive_into_constant_memory(), testing::ExitedWithCode(42), "");
 }
 
 TEST(BadOptions, AreRefusedByName) {
