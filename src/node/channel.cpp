@@ -124,19 +124,19 @@ OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ende
 }
 
 void Channel::cancel(OperationId operation) const {
-  core_->loop.post([operation](protocol::Engine& engine) {
+  core_->command([operation](protocol::Engine& engine) {
     engine.cancel(static_cast<std::uint64_t>(operation));
   });
 }
 
 void Channel::revoke(std::string_view reason) const {
-  core_->loop.post([channel = id_, reason = std::string(reason)](protocol::Engine& engine) {
+  core_->command([channel = id_, reason = std::string(reason)](protocol::Engine& engine) {
     engine.revocations().revoke(channel, engine.self().rank(), reason);
   });
 }
 
 void Channel::revoke_on_restart(Sources peers) const {
-  core_->loop.post([channel = id_, peers = std::move(peers)](protocol::Engine& engine) {
+  core_->command([channel = id_, peers = std::move(peers)](protocol::Engine& engine) {
     engine.revocations().revoke_on_restart(channel, peers);
   });
 }

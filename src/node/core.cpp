@@ -130,7 +130,15 @@ bool Core::validate(Operation& operation) {
   return false;
 }
 
+// A completion can have the node destroyed while the thread that caused it is still posting.
+
+void Core::command(Function<void(protocol::Engine&)> work) {
+  const auto alive = shared_from_this();
+  loop.post(std::move(work));
+}
+
 OperationId Core::post(Operation& operation) {
+  const auto alive = shared_from_this();
   const OperationId id{operation.id};
   if (validate(operation)) loop.post(operation);
   return id;

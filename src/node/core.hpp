@@ -26,6 +26,8 @@ class Core : public std::enable_shared_from_this<Core> {
   protocol::Operation* allocate(protocol::Operation::Kind kind, Callback& callback);
   /// Posts it, or refuses it if its ranks or its buffers are not valid.
   OperationId post(protocol::Operation& operation);
+  /// Runs `work` on the control thread.
+  void command(Function<void(protocol::Engine&)> work);
   /// False if it was not valid, and has been refused.
   bool validate(protocol::Operation& operation);
 

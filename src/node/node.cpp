@@ -31,13 +31,13 @@ void Node::barrier(Callback callback) const { collectives_->barrier(std::move(ca
 Collectives& Node::collectives() const { return *collectives_; }
 
 void Node::on_peer_event(PeerEventHandler handler) const {
-  core_->loop.post([handler = std::move(handler)](Engine& engine) mutable {
+  core_->command([handler = std::move(handler)](Engine& engine) mutable {
     engine.sessions().set_handler(std::move(handler));
   });
 }
 
 void Node::watch(Sources peers) const {
-  core_->loop.post([peers = std::move(peers)](Engine& engine) { engine.watch(peers); });
+  core_->command([peers = std::move(peers)](Engine& engine) { engine.watch(peers); });
 }
 
 void Node::readmit(Rank peer, Callback callback) const {
@@ -54,7 +54,7 @@ void Node::drain(Callback callback) const {
 
 void Node::inspect(Function<void(Snapshot)> callback) const {
   if (!callback) return;
-  core_->loop.post([callback = std::move(callback)](Engine& engine) mutable {
+  core_->command([callback = std::move(callback)](Engine& engine) mutable {
     engine.ledger().add_job(
         [callback = std::move(callback), snapshot = engine.snapshot()]() mutable {
           callback(std::move(snapshot));

@@ -126,6 +126,18 @@ TEST(FromACallback, ANodeMayBeDestroyed) {
   EXPECT_THAT(pending.wait(), FailedWith(ErrorCode::closed));
 }
 
+// It is the thread sanitizer that sees a post touch a node that is gone.
+TEST(AfterACompletion, ANodeMayBeDestroyedBeforeThePostHasReturned) {
+  for (int round = 0; round < 20; ++round) {
+    Nodes nodes(2);
+    const auto received = receive(nodes[1], 0, tag, 0);
+    const Completions sent;
+    const std::jthread poster([&] { nodes[0].send(1, tag, {}, sent); });
+    EXPECT_THAT(sent.next(), Succeeded());
+    nodes.destroy(0);
+  }
+}
+
 void throw_from_a_callback() {
   ThreadPool pool(1, WorkerClass::normal);
   const Node node = Node::join({}, pool);
