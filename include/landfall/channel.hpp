@@ -53,7 +53,8 @@ class LANDFALL_API Channel {
                               Callback callback, PostOptions options = {}) const;
 
   /// Takes every message on `tag` that no posted receive matches, from any rank. It stands until
-  /// `cancel`, `revoke` or `close`, and then `ended` runs with the reason.
+  /// `cancel`, `revoke` or `close`, and `ended` gets the reason once the handler has returned
+  /// for the last time.
   OperationId subscribe(Tag tag, SubscriptionLimits limits, MessageHandler handler,
                         Callback ended = {}) const;
   /// Offers every message in `tags` that no receive or subscription is there for.

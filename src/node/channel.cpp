@@ -104,7 +104,6 @@ OperationId Channel::subscribe(Tag tag, SubscriptionLimits limits, MessageHandle
                                Callback ended) const {
   const bool is_valid = handler && limits.messages > 0;
   auto on_message = [core = core_, handler = std::move(handler)](Operation& message) {
-    const std::shared_ptr<void> keeps_handler = message.account;
     handler(Message(core, message));
   };
   return post_standing(*core_, id_,

@@ -127,6 +127,27 @@ TEST(Subscriptions, StayWhenPeersLeaveOrAreLost) {
   EXPECT_TRUE(ended.stays_empty());
 }
 
+TEST(Subscriptions, AndOfferHandlersEndOnlyAfterTheirLastCallHasReturned) {
+  for (const bool offers : {false, true}) {
+    const Inbox<bool> entered;
+    const Inbox<bool> may_return;
+    const Completions ended;
+    const auto handler = [&](const auto&) {
+      entered(true);
+      may_return.next();
+    };
+    Nodes nodes(1, {}, 2);
+    const OperationId id = offers ? nodes[0].on_offer({}, handler, ended)
+                                  : nodes[0].subscribe(tag, {}, handler, ended);
+    nodes[0].send(0, tag, {}, {});
+    entered.next();
+    nodes[0].cancel(id);
+    EXPECT_TRUE(ended.stays_empty());
+    may_return(true);
+    EXPECT_THAT(ended.next(), FailedWith(ErrorCode::cancelled));
+  }
+}
+
 TEST(Subscriptions, ManySendersShareATightLimitWithoutLossOrDisorder) {
   constexpr std::size_t each = 300;
   const auto size_of = [](std::size_t i) { return i % 10 == 0 ? 50 * kib : i; };

@@ -1,5 +1,7 @@
 #include "protocol/messaging/standing.hpp"
 
+#include <atomic>
+
 #include "protocol/engine.hpp"
 
 namespace landfall::protocol {
@@ -16,16 +18,28 @@ Standing& standing_of(const Operation& operation) {
 
 Key key_of(const Standing& standing) { return {standing.tags.first, standing.operation->channel}; }
 
+void begin_job(Standing& standing) { ++std::atomic_ref(standing.unfinished_jobs); }
+
+/// The callback may free what the handler uses, so it waits for calls that other workers are in.
+void finish_job(Standing& standing) {
+  if (--std::atomic_ref(standing.unfinished_jobs) == 0) Operation::call_back(*standing.ended);
+}
+
+/// The handler may release the message at once, but `ended` keeps the account until this job is
+/// over.
 void hand_over(Operation& message) {
   if (message.failure) return message.recycle();
-  standing_of(message).on_message(message);
+  Standing& standing = standing_of(message);
+  standing.on_message(message);
+  finish_job(standing);
 }
 
 }  // namespace
 
 void StandingReceives::post(Operation& operation) {
   Standing& standing = standing_of(operation);
-  standing.operation = &operation;
+  standing.operation = standing.ended = &operation;
+  operation.on_completion = [](Operation& ended) { finish_job(standing_of(ended)); };
   all_.push_back(operation);
   const auto overlaps = [&](const Standing* other) {
     return other->operation->channel == operation.channel &&
@@ -152,8 +166,10 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
   }
   engine_.inbox().match(receive, envelope);
   receive.stage = Stage::offered;
-  engine_.ledger().add_job([account = receive.account, id = receive.id, envelope] {
-    static_cast<Standing*>(account.get())->on_offer(id, envelope);
+  begin_job(standing);
+  engine_.ledger().add_job([&standing, id = receive.id, envelope] {
+    standing.on_offer(id, envelope);
+    finish_job(standing);
   });
 }
 
@@ -166,6 +182,7 @@ void StandingReceives::complete(Operation& receive) {
     has_new_room_ = has_new_room_ || (standing.turned_away && standing.held_messages == 0);
     return;
   }
+  if (!receive.failure) begin_job(standing);
   if (receive.failure && !receive.pieces.empty()) {
     standing.held_bytes -= receive.size;
     --standing.held_messages;

@@ -22,6 +22,10 @@ struct Standing {
   std::function<void(Operation& message)> on_message{};
   std::function<void(std::uint64_t offer_id, const Envelope&)> on_offer{};
 
+  // Shared with the workers. Whoever finishes last runs the operation's callback.
+  std::uint32_t unfinished_jobs = 1;  ///< The handler's calls, and the completion. Used atomically.
+  Operation* ended = nullptr;
+
   // The engine's own.
   Operation* operation = nullptr;  ///< Null once it has completed.
   std::uint64_t held_bytes = 0;
