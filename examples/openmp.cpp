@@ -41,15 +41,15 @@ int main() {
       Block* const in = &inbox[tag];
       omp_event_handle_t sent{};
       omp_event_handle_t received{};
-      throttle.admit(3);
+      const auto admitted = throttle.admit(3);
 #pragma omp task detach(sent)
       {
         std::iota(out->values.begin(), out->values.end(), tag);
         node.send(next, tag, out->values, out->transfer.callback());
-        out->transfer.fulfil_when_done(sent);
+        out->transfer.fulfil_when_done(sent, admitted);
       }
 #pragma omp task detach(received) depend(out : *in)
-      in->transfer.fulfil_when_done(received);
+      in->transfer.fulfil_when_done(received, admitted);
 #pragma omp task depend(in : *in)
       if (succeeded(in->transfer.completion())) {
         sum += std::reduce(in->values.begin(), in->values.end());

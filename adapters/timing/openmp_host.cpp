@@ -62,10 +62,10 @@ class OpenMp {
     {
       openmp::Throttle throttle;
       while (Pair* const pair = meet(awaiting_tasks_, awaiting_completion_)) {
-        throttle.admit(2);
+        const auto admitted = throttle.admit(2);
         omp_event_handle_t event{};
 #pragma omp task detach(event) depend(out : *pair)
-        pair->transfer.fulfil_when_done(event);
+        pair->transfer.fulfil_when_done(event, admitted);
 #pragma omp task depend(in : *pair)
         {
           if (pair->callback) pair->callback(pair->transfer.completion());

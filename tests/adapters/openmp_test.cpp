@@ -10,14 +10,16 @@ namespace {
 using openmp::Throttle;
 using openmp::Transfer;
 
+static_assert(!std::is_default_constructible_v<openmp::Admission>, "only a throttle admits");
+
 class OpenMp : public TwoRanks {
  protected:
   /// Creates a detached task for the receive, and one that depends on it.
-  void check_when_received(Tag tag) {
+  void check_when_received(Tag tag, openmp::Admission admitted) {
     Transfer* const transfer = &receives[tag];
     omp_event_handle_t event{};
 #pragma omp task detach(event) depend(out : *transfer)
-    transfer->fulfil_when_done(event);
+    transfer->fulfil_when_done(event, admitted);
 #pragma omp task depend(in : *transfer)
     if (transfer->completion().ok() && inbox[tag] == block_for(tag)) ++intact;
   }
@@ -42,14 +44,14 @@ TEST_P(OpenMpTeam, ManyPendingReceivesReleaseTheirTasks) {
   {
     Throttle throttle;
     for (Tag tag = 0; tag < many; ++tag) {
-      throttle.admit(3);
+      const auto admitted = throttle.admit(3);
       omp_event_handle_t event{};
 #pragma omp task detach(event)
       {
         channel.send(peer, tag, outbox[tag] = block_for(tag), sends[tag].callback());
-        sends[tag].fulfil_when_done(event);
+        sends[tag].fulfil_when_done(event, admitted);
       }
-      check_when_received(tag);
+      check_when_received(tag, admitted);
     }
   }
   EXPECT_EQ(intact, many);
@@ -71,8 +73,7 @@ TEST_P(OpenMpTeam, NoTaskRunsBeforeItsLateBlock) {
   {
     Throttle throttle;
     for (Tag tag = 0; tag < count; ++tag) {
-      throttle.admit(2);
-      check_when_received(tag);
+      check_when_received(tag, throttle.admit(2));
     }
   }
   EXPECT_EQ(intact, count);
@@ -89,10 +90,10 @@ TEST_P(OpenMpTeam, RegionEndsWhenItsLastOperationFailsLate) {
 #pragma omp single
   {
     Throttle throttle;
-    throttle.admit();
+    const auto admitted = throttle.admit();
     omp_event_handle_t event{};
 #pragma omp task detach(event)
-    receives[0].fulfil_when_done(event);
+    receives[0].fulfil_when_done(event, admitted);
   }
   EXPECT_EQ(receives[0].completion().error.code, ErrorCode::revoked);
 }

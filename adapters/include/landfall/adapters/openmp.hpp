@@ -10,6 +10,13 @@
 
 namespace landfall::openmp {
 
+/// Shows that a detached task was created under a `Throttle`, without which libgomp gives wrong
+/// answers and hangs.
+class Admission {
+  friend class Throttle;
+  explicit Admission() = default;
+};
+
 /// Ties one operation to one detached task. Either may come first, so receives can be posted long
 /// before their tasks exist, and in any number.
 ///
@@ -26,7 +33,7 @@ class Transfer {
   }
 
   /// For the body of the detached task, which then completes when the operation has.
-  void fulfil_when_done(omp_event_handle_t event) {
+  void fulfil_when_done(omp_event_handle_t event, Admission /*unused*/) {
     event_ = event;
     meet();
   }
@@ -59,9 +66,10 @@ class Throttle {
 
   /// Call before creating `tasks` tasks of any kind. At the limit, it first helps to run the
   /// earlier ones and waits for them all.
-  void admit(int tasks = 1) {
+  Admission admit(int tasks = 1) {
     if (admitted_ + tasks > limit_) wait();
     admitted_ += tasks;
+    return Admission();
   }
 
  private:
