@@ -9,8 +9,13 @@ using protocol::LoopIndex;
 Movers::Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
                Function<void(EngineNotice)> tell_engine)
     : network_(network), tell_engine_(std::move(tell_engine)), bulk_(config, *this) {
-  for (LoopIndex loop = 1; loop <= config.movers; ++loop) {
-    threads_.push_back(start_progress_thread(loop, cores, [this, loop] { run(loop); }));
+  try {
+    for (LoopIndex loop = 1; loop <= config.movers; ++loop) {
+      threads_.push_back(start_progress_thread(loop, cores, [this, loop] { run(loop); }));
+    }
+  } catch (...) {
+    stop();  // Or those that did start would end the process, instead of `join` throwing.
+    throw;
   }
 }
 
@@ -44,7 +49,8 @@ void Movers::submit(Function<void(protocol::Bulk&)> command) {
       Batch(Job::from([this, command = std::move(command)]() mutable { command(bulk_); })));
 }
 
-/// Whoever holds the lock looks again after releasing it, so no command is left behind.
+/// Whoever holds the lock looks again after releasing it, so no command is left behind. That
+/// needs POSIX's try_lock, which unlike the standard's fails only when the lock is held.
 void Movers::dispatch() {
   while (!commands_.empty() && mutex_.try_lock()) {
     commands_.take().run_all();

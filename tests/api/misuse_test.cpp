@@ -1,4 +1,7 @@
+#include <sys/resource.h>
+
 #include <csignal>
+#include <fstream>
 #include <limits>
 #include <thread>
 
@@ -160,6 +163,32 @@ void receive_into_constant_memory() {
 TEST(BufferDeathTest, AFaultOnAProgressThreadReachesTheProgramsHandler) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(receive_into_constant_memory(), testing::ExitedWithCode(42), "");
+}
+
+/// Gives threads such large stacks that the address space has room for just two.
+void join_with_room_for_two_threads() {
+  constexpr std::size_t stack_bytes = std::size_t{4} << 30;
+  ThreadPool pool(1, WorkerClass::normal);
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, stack_bytes);
+  pthread_setattr_default_np(&attributes);
+  std::size_t used_pages = 0;
+  std::ifstream("/proc/self/statm") >> used_pages;
+  const rlim_t bytes = used_pages * getpagesize() + 5 * stack_bytes / 2;
+  const rlimit limit{bytes, bytes};
+  setrlimit(RLIMIT_AS, &limit);
+  try {
+    Node::join({.progress_threads = 4}, pool);
+  } catch (const Exception& error) {
+    std::fputs(error.what(), stderr);
+    std::_Exit(0);
+  }
+}
+
+TEST(JoinDeathTest, ALimitOnThreadsIsAnErrorAndNoCrash) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(join_with_room_for_two_threads(), testing::ExitedWithCode(0), "progress threads");
 }
 
 TEST(BadOptions, AreRefusedByName) {
