@@ -137,7 +137,9 @@ TEST(Storm, OfDialsToASlowRankLosesNobody) {
       install({.received = [](std::span<std::byte>) { std::this_thread::sleep_for(20ms); }});
     }
     job.meet("ready", ranks);
-    if (node.rank() != 0) EXPECT_THAT(send(node, 0, tag, pattern(kib)).wait(), Succeeded());
+    if (node.rank() != 0) {
+      EXPECT_THAT(send(node, 0, tag, pattern(kib)).wait(), Succeeded());
+    }
     for (const auto& each : received) EXPECT_TRUE(each.holds(kib));
     install({});
     EXPECT_TRUE(has_lost_nobody(node));

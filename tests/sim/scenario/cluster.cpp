@@ -145,7 +145,7 @@ void Cluster::intrude(Rank claimed, Rank target) {
   wire::Member member = roster_[claimed];
   ++member.generation;
   wire::Secret guess = config_.secret;
-  guess.back() ^= 1;
+  guess.key.back() ^= 1;
   callers_.emplace_back(stage_.network, stage_.network.add_station(claimed, "stranger"),
                         roster_[target].endpoint, fence_from(member, target), guess,
                         [](const wire::Greeting&) {});
