@@ -49,3 +49,57 @@ Each was replaced by a narrower one, and the doctored histories cover the new fo
 
 Two alarms came from the workload, and the checks stayed. It reused a revoked channel id after 2^19
 plans, and its any-source receives fell 20 s behind their senders on an overloaded machine.
+
+## Can it catch anything?
+
+Ten bugs were planted in a copy of the library, one at a time, and each was given one run of 5 to
+35 s on 6 or 10 ranks.
+
+| Planted bug | Caught by |
+|---|---|
+| A record's checksum is not compared | `right_bytes` |
+| A chunk's checksum is not compared | `right_bytes` |
+| The early budget admits everything | `memory_budget` |
+| A written send fails as `not_delivered` | `not_delivered`; a first run of 20 s with another seed missed it |
+| The timeout is halved | `healthy_pair` |
+| The timeout is doubled | `error_deadline` |
+| One early arrival in 50 is confirmed at once | `no_false_success`; at one in 1,000, a run of 5 s missed it |
+| A lost peer's early arrivals are kept | Missed at first, then `right_bytes` and five more |
+| A cancel spares the later receives | `right_bytes` and four more |
+| A receive completes ahead of an earlier one | `receive_order` |
+
+The miss was a gap in the load. Receives came at most 2 s late, so by the time of a loss no early
+arrival was left. Two lanes now lag by 6 to 8 s.
+
+## What it found in the library
+
+| Seeds | Violation | Cause |
+|---|---|---|
+| 5; nearly in 17, 20, 29 | Sends failed 11.7 s after a one-way cut that began during a short pause | The waking peer acknowledged frames from before the cut, which restarted the clock |
+| 2, 6, 10, 28 | A `readmit` across a cut took 10.0 to 11.2 s | News of the peer's restart reset its deadline |
+| 20, 32 | A barrier's root never completed; a receive from a set outlived a killed source by 31 s | Such a receive survived a source that left and came back, so a step of the barrier went to the new process |
+| 11 | A cut was noticed after 14 s, at a load average of 700 on 32 cores | Probably this: a turn of the control thread counts for at most 300 ms of the timeout, and completions came 1 to 4 s apart |
+
+The first three are fixed. A seed replays the faults but not the timing. No run found wrong bytes, a
+duplicate, a false success, disorder, an old incarnation accepted or a healthy pair lost. Four runs
+of 100 s under the sanitizers (two under address and undefined, two under thread) reported nothing.
+
+## Separate machines
+
+Eight virtual machines of 4 cores, MTU 1500, 4 ms round trip, 1 ms of jitter and 0.5% loss, at commit
+cbd2d32. Two jobs ran side by side for 285 s through the same 16 faults: five partitions and a
+one-way one, three pauses of 4 s and two of 12 to 13 s, four power losses and a kill.
+
+| Ranks | Operations | Slowest error | Violations |
+|---|---|---|---|
+| 8 | 2,308,001 | 6.59 s | 0 |
+| 16 | 1,793,826 | 6.79 s | 0 |
+
+That is the verdict after two checks were corrected. The first verdicts had 5,691 and 908.
+
+- 29 were `error_deadline`: a receive from a set had matched one source and was waiting behind a tile
+  when another source died. A successful one now involves the others only until its message is sent.
+- The rest were `no_hang`. A 156 MB tile took 33 s, about what Reno's formula gives at that loss, and
+  the contract allows it. The records were judged with `--slowest-link 4000000`, which makes that rule
+  much weaker while large messages flow. `--largest` keeps it strict, and has not been run on
+  separate machines.

@@ -43,6 +43,7 @@ void check_ending(Inquiry& inquiry, const Life& life) {
 Micros time_to_be_told_us(const Inquiry& inquiry, const Life& life, Micros fenced_us) {
   const Timeline& timeline = inquiry.timeline;
   const Micros until_us = std::min(life.time_of(Happening::replaced), timeline.last_heard_us(life));
+  if (until_us <= fenced_us) return 0;
   Micros longest_us = 0;
   for (const Life& other : inquiry.history.lives) {
     if (other.rank == life.rank || other.time_of(Happening::joined) > fenced_us) continue;
