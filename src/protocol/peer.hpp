@@ -42,7 +42,7 @@ struct Vitals {
   Time pinged_at = never;  ///< The first ping that no pong has followed.
   /// How many frames had been written at each tick, for as long as those are unacknowledged.
   std::vector<std::pair<std::uint64_t, Time>> written_by{};
-  std::uint64_t acknowledged_on = 0;  ///< The count of connections at the last acknowledgement.
+  std::uint64_t acknowledged_on = 0;  ///< The count of connections when nothing was last stuck.
   Time needed_at = never;
   Time unvouched_at = never;
   Time unreported_at = never;

@@ -11,7 +11,11 @@ namespace {
 
 /// A member listens for as long as it lives. The repeats allow for a firewall's brief reset.
 constexpr std::uint8_t refusals_that_prove_a_crash = 4;
-constexpr std::uint64_t connections_that_may_trickle = 3;
+
+/// One control connection after another has come to nothing, so moving bytes are no excuse.
+bool is_flapping(const Peer& peer) {
+  return peer.counters.connections - peer.vitals.acknowledged_on > 8;
+}
 
 void keep_since(Time& since, bool holds, Time now) { since = holds ? std::min(since, now) : never; }
 
@@ -44,6 +48,14 @@ void Liveness::note_acknowledged(Peer& peer) {
                 [&](auto mark) { return mark.first <= peer.stream.acknowledged; });
   peer.failed_dials = 0;
   peer.vitals.acknowledged_on = peer.counters.connections;
+}
+
+/// A pong shows the path only as it was at the ping, so a very late one is followed up at once.
+void Liveness::note_pong(Peer& peer) {
+  const Duration timeout = engine_.config().peer_timeout;
+  if (std::exchange(peer.vitals.pinged_at, never) > engine_.now() - timeout) return;
+  peer.vitals.pinged_at = engine_.now() - timeout / 2;
+  peer.link->ping_owed = true;
 }
 
 /// It took this node's call and replied, so it runs and the path works both ways.
@@ -109,7 +121,6 @@ void Liveness::handle_tick() {
 }
 
 /// On a slow link, answers queue behind records, and only TCP shows that the peer is reading.
-/// That proves nothing if one connection after another has come to nothing.
 void Liveness::note_trickle(Peer& peer) {
   Vitals& vitals = peer.vitals;
   const Time now = engine_.now();
@@ -117,12 +128,12 @@ void Liveness::note_trickle(Peer& peer) {
   const std::uint64_t bytes = peer.link->socket().acknowledged_bytes();
   if (std::exchange(peer.link->acknowledged_bytes, bytes) == bytes || !peer.link->synced ||
       vitals.heard_at < std::max(now - engine_.config().ping_after(), peer.link->attached_at) ||
-      peer.counters.connections - vitals.acknowledged_on > connections_that_may_trickle) {
+      is_flapping(peer)) {
     return;
   }
   // Only a steady trickle stops the clocks. One gulp may be a stopped process's kernel.
   const auto give_time = [&](Time& since) {
-    if (since != never) since = std::min(since + 2 * engine_.config().tick(), now);
+    if (since != never) since = std::min(since + engine_.config().ping_after(), now);
   };
   give_time(vitals.stuck_at);
   give_time(vitals.pinged_at);
@@ -150,7 +161,10 @@ void Liveness::acknowledge_in_time(Peer& peer) {
 /// A frame that waits for a connection counts as written.
 void Liveness::mark_unacknowledged(Peer& peer) {
   auto& marks = peer.vitals.written_by;
-  if (peer.vitals.stuck_at == never) return marks.clear();
+  if (peer.vitals.stuck_at == never) {
+    peer.vitals.acknowledged_on = peer.counters.connections;
+    return marks.clear();
+  }
   const bool more_waits = !peer.stream.unsent.empty() || peer.out.has_output();
   const std::uint64_t count = peer.stream.sent + (more_waits ? 1 : 0);
   if (count > (marks.empty() ? peer.stream.acknowledged : marks.back().first)) {
@@ -189,7 +203,9 @@ void Liveness::probe(Peer& peer, bool needed) {
 bool Liveness::has_timed_out(const Peer& peer) const {
   const Config& config = engine_.config();
   const Vitals& vitals = peer.vitals;
-  if (vitals.bulk_moved_at > engine_.now() - config.peer_timeout / 2) return false;
+  if (vitals.bulk_moved_at > engine_.now() - config.peer_timeout / 2 && !is_flapping(peer)) {
+    return false;
+  }
   const Time unheard_since = std::min(
       vitals.pinged_at, vitals.written_by.empty() ? never : vitals.written_by.front().second);
   const bool long_unheard =

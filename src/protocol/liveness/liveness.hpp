@@ -20,6 +20,7 @@ class Liveness {
   void note_dialled(Peer& peer);
   void note_written(Peer& peer);
   void note_acknowledged(Peer& peer);
+  void note_pong(Peer& peer);
   void note_busy(Peer& peer);
   void note_dial_failed(Peer& peer, int error, const std::string& why);
   void handle_tick();

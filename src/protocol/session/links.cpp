@@ -171,7 +171,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   } else if (frame.type == FrameType::ping) {
     link.pong_owed = link.ack_owed = true;
   } else if (frame.type == FrameType::pong) {
-    peer.vitals.pinged_at = never;
+    engine_.liveness().note_pong(peer);
   } else if (frame.type == FrameType::bye) {
     link.bye_received = link.ack_owed = true;
     if (!std::exchange(link.retiring, true)) ++retiring_;
