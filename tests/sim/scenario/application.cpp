@@ -159,7 +159,7 @@ void Application::handle_message(Operation& message, const Record& subscription)
 void Application::decide_offer(std::uint64_t offer_id, const protocol::Envelope& envelope,
                                Moment offered) {
   Record* const send = send_with(envelope.id);
-  if (life_.crashed || send == nullptr || world_.random.one_in(4)) {
+  if (life_.crashed || send == nullptr || send->bytes != envelope.size || world_.random.one_in(4)) {
     if (send != nullptr) send->rejected = stage_.moment();
     world_.trace("{} rejects op {}", life_.name(), send != nullptr ? send->number : 0);
     return process_.post([offer_id](Engine& engine) { engine.standing().reject(offer_id); });

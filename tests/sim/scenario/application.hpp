@@ -32,6 +32,10 @@ class Application {
   void stop_holding();
 
   [[nodiscard]] const Life& life() const { return life_; }
+  /// The id of a recent post, counting back from the last.
+  [[nodiscard]] std::uint64_t id_of_post(std::size_t back) const {
+    return back < posted_.size() ? posted_[posted_.size() - 1 - back].id : 0;
+  }
   Process& process() { return process_; }
 
  private:

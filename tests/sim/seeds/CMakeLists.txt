@@ -1,0 +1,2 @@
+find_library(rapidcheck_library rapidcheck REQUIRED)
+landfall_test_suite(landfall_sim ${rapidcheck_library})

@@ -1,0 +1,57 @@
+#include <gtest/gtest.h>
+
+#include "tests/sim/run.hpp"
+
+namespace landfall::sim {
+namespace {
+
+void expect_sound(std::uint64_t seed) {
+  const Outcome outcome = run_schedule(seed);
+  if (outcome.violations.empty()) return;
+  ADD_FAILURE() << outcome.violations[0].rule << ": " << outcome.violations[0].text
+                << "\nFor the whole story, run: simulate --trace --seed " << seed;
+}
+
+class Schedules : public testing::TestWithParam<int> {};
+
+constexpr int seeds_in_a_test = 500;
+
+TEST_P(Schedules, KeepEveryPromise) {
+  for (int seed = GetParam(); seed < GetParam() + seeds_in_a_test; ++seed) expect_sound(seed);
+}
+
+INSTANTIATE_TEST_SUITE_P(Fixed, Schedules, testing::Range(1, 2001, seeds_in_a_test));
+
+TEST(Seeds, ReplayExactlyWhateverRanBefore) {
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    std::string first;
+    std::string second;
+    const Outcome traced = run_schedule(seed, &first);
+    EXPECT_EQ(run_schedule(seed).events, traced.events) << "tracing changed seed " << seed;
+    run_schedule(seed, &second);
+    EXPECT_TRUE(!first.empty() && first == second) << "seed " << seed;
+  }
+}
+
+// Each of these seeds once found a bug. journal/simulation.md describes them.
+
+void expect_sound(std::initializer_list<std::uint64_t> seeds) {
+  for (const std::uint64_t seed : seeds) expect_sound(seed);
+}
+
+TEST(Seeds, ARefusedSenderResumesOnlyWhenItFits) { expect_sound({34, 84, 691, 1528}); }
+TEST(Seeds, AReplacedProcessReadmitsNobody) { expect_sound({171, 1808, 21455, 26604}); }
+TEST(Seeds, HandshakesAloneAreNoHeadway) { expect_sound({1624, 2918, 5606}); }
+TEST(Seeds, GossipAcrossAOneWayCutIsNoAnswer) { expect_sound(2480); }
+TEST(Seeds, ASlowRecordIsHeadway) { expect_sound({3207, 3327, 4628, 5684, 45892}); }
+TEST(Seeds, NoBulkStreamOutlivesItsSession) { expect_sound(4758); }
+TEST(Seeds, NoiseStartsNoStormOfDials) { expect_sound({7867, 15081}); }
+TEST(Seeds, FramesKeepTheirAgeWithoutAConnection) { expect_sound({1751, 11584}); }
+TEST(Seeds, AStallEndsWithItsSession) { expect_sound(25004); }
+TEST(Seeds, ASlowChunkSurvivesOneBrokenStream) { expect_sound(31358); }
+TEST(Seeds, AStoppedProcessDoesNotTrickle) { expect_sound({17373, 31448}); }
+TEST(Seeds, MovingBulkExcusesNoBrokenControlStream) { expect_sound({3003, 7631, 20477}); }
+TEST(Seeds, AVeryLatePongIsFollowedUp) { expect_sound(48994); }
+
+}  // namespace
+}  // namespace landfall::sim
