@@ -11,6 +11,7 @@
 #include "cli/commands.hpp"
 #include "cli/prepare.hpp"
 #include "cli/replay_progress.hpp"
+#include "launch/cores.hpp"
 #include "launch/local_job.hpp"
 #include "runtime/messaging/landfall_messenger.hpp"
 #include "runtime/plan/part_file.hpp"
@@ -100,9 +101,11 @@ runtime::Report run_part(const ReplayArguments& arguments, const Options& job) {
     options.on_progress =
         std::bind_front(&ProgressLine::show, std::make_shared<ProgressLine>(part.tasks.size()));
   }
+  const unsigned workers = arguments.workers_among(ranks_on_host);
   runtime::Scheduler scheduler(
-      {.workers = arguments.workers_among(ranks_on_host),
-       .worker_class = arguments.normal_priority ? WorkerClass::normal : WorkerClass::background});
+      {.workers = workers,
+       .worker_class = arguments.normal_priority ? WorkerClass::normal : WorkerClass::background,
+       .pin_workers = !arguments.normal_priority && workers == launch::allowed_cores().size()});
   runtime::LandfallMessenger messenger(scheduler, job);
   return replay(part, messenger, scheduler, options);
 }

@@ -1,6 +1,7 @@
 #include "runtime/run/scheduler.hpp"
 
 #include <pthread.h>
+#include <sched.h>
 
 #include <ctime>
 
@@ -18,6 +19,12 @@ bool take_one(std::atomic<std::uint32_t>& count) {
   return false;
 }
 
+void pin_this_thread(int core) {
+  cpu_set_t cores{};
+  CPU_SET(core, &cores);
+  sched_setaffinity(0, sizeof(cores), &cores);
+}
+
 }  // namespace
 
 std::chrono::nanoseconds cpu_time(clockid_t clock) {
@@ -26,8 +33,9 @@ std::chrono::nanoseconds cpu_time(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-Scheduler::Scheduler(const SchedulerOptions& options) : options_(options) {
-  sem_init(&wake_ups_, 0, 0);
+Scheduler::Scheduler(const SchedulerOptions& options) : options_(options), beds_(options.workers) {
+  for (Bed& bed : beds_) sem_init(&bed.bell, 0, 0);
+  if (options.pin_workers) assign_cores();
   sem_init(&alerts_, 0, 0);
   for (unsigned worker = 0; worker < options.workers; ++worker) {
     threads_.emplace_back([this, worker] { work(worker); });
@@ -77,7 +85,21 @@ void Scheduler::wait_until_idle() {
   }
 }
 
+void Scheduler::assign_cores() {
+  cpu_set_t allowed{};
+  if (sched_getaffinity(0, sizeof(allowed), &allowed) != 0) return;
+  int core = -1;
+  for (Bed& bed : beds_) {
+    do {
+      core = (core + 1) % CPU_SETSIZE;
+    } while (!CPU_ISSET(core, &allowed));
+    bed.core = core;
+  }
+}
+
 void Scheduler::work(unsigned worker) {
+  Bed& bed = beds_[worker];
+  if (bed.core >= 0) pin_this_thread(bed.core);
   pthread_setname_np(pthread_self(), "lf-worker");
   if (options_.worker_class == WorkerClass::background) lower_this_thread();
   employer = this;
@@ -86,22 +108,39 @@ void Scheduler::work(unsigned worker) {
     if (take_one(tasks_)) {
       source_.load(std::memory_order_relaxed)->run_most_urgent(worker);
     } else {
-      sleep();
+      sleep(bed);
     }
   }
 }
 
 /// Signs up before the last look, so that work arriving meanwhile either is seen or wakes someone.
-void Scheduler::sleep() {
+void Scheduler::sleep(Bed& bed) {
   ++sleepers_;
-  if ((has_work() || stopping_) && take_one(sleepers_)) return;
-  while (sem_wait(&wake_ups_) != 0) {
+  bed.taken = true;
+  if ((has_work() || stopping_) && claim(bed)) return;
+  while (sem_wait(&bed.bell) != 0) {
   }
 }
 
+bool Scheduler::claim(Bed& bed) {
+  if (!bed.taken || !bed.taken.exchange(false)) return false;
+  --sleepers_;
+  return true;
+}
+
+/// The worker on the caller's core comes first. It needs no interrupt, and a progress thread is
+/// about to leave that core free.
 std::uint32_t Scheduler::wake(std::uint32_t count) {
+  if (count == 0 || sleepers_ == 0) return 0;
+  const int here = sched_getcpu();
   std::uint32_t woken = 0;
-  for (; woken < count && take_one(sleepers_); ++woken) sem_post(&wake_ups_);
+  for (const bool only_here : {true, false}) {
+    for (Bed& bed : beds_) {
+      if ((only_here && bed.core != here) || !claim(bed)) continue;
+      sem_post(&bed.bell);
+      if (++woken == count) return woken;
+    }
+  }
   return woken;
 }
 

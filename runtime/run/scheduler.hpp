@@ -19,6 +19,10 @@ struct SchedulerOptions {
   /// While every worker is busy, `attend` runs callbacks at once, at the cost of a wake-up. It
   /// helps a narrow `Window`, whose next post waits for a callback.
   bool prompt_callbacks = false;
+  /// Gives each worker one of the caller's cores, for a rank that has those to itself. Otherwise
+  /// the kernel wakes a worker on a core where a background one runs, while another core stays
+  /// idle. Not beside a thread that polls, which would starve the worker on its core.
+  bool pin_workers = false;
 };
 
 /// Holds ready tasks, and chooses among them only when a worker is free to run one.
@@ -54,19 +58,27 @@ class Scheduler final : public ReadyQueue {
   void wait_until_idle();
 
  private:
+  struct alignas(64) Bed {
+    std::atomic<bool> taken{false};
+    sem_t bell{};
+    int core = -1;  ///< Where its worker is pinned, if it is.
+  };
+
+  void assign_cores();
   void work(unsigned worker);
   [[nodiscard]] bool has_work() const { return !callbacks_.empty() || tasks_ > 0; }
-  void sleep();
+  void sleep(Bed& bed);
+  bool claim(Bed& bed);
   /// Returns how many woke.
   std::uint32_t wake(std::uint32_t count);
 
   SchedulerOptions options_;
+  std::vector<Bed> beds_;
   JobStack callbacks_;
   std::atomic<std::uint32_t> sleepers_{0};
   alignas(64) std::atomic<std::uint32_t> tasks_{0};
   std::atomic<TaskSource*> source_{nullptr};
   std::atomic<bool> stopping_{false};
-  sem_t wake_ups_{};
   sem_t alerts_{};
   std::vector<std::jthread> threads_;
 };

@@ -4,6 +4,8 @@
 
 #include <latch>
 
+#include "launch/cores.hpp"
+
 namespace landfall::runtime {
 namespace {
 
@@ -35,6 +37,22 @@ TEST(Scheduler, TasksThatCallbacksMakeReadyReachEveryWorker) {
   scheduler.push(std::move(batch));
   scheduler.wait_until_idle();
   EXPECT_TRUE(all_running.try_wait());
+}
+
+TEST(Scheduler, PinnedWorkersCoverTheCoresEvenly) {
+  const launch::Cores allowed = launch::allowed_cores();
+  const auto workers = static_cast<unsigned>(2 * allowed.size());
+  Scheduler scheduler(
+      {.workers = workers, .worker_class = WorkerClass::normal, .pin_workers = true});
+  std::latch all_running(workers);
+  std::vector<std::atomic<int>> workers_on(allowed.back() + 1);
+  FunctionTasks tasks([&] {
+    for (const unsigned core : launch::allowed_cores()) ++workers_on[core];
+    all_running.arrive_and_wait();
+  });
+  scheduler.add_tasks(tasks, workers);
+  scheduler.wait_until_idle();
+  for (const unsigned core : allowed) EXPECT_EQ(workers_on[core], 2) << "core " << core;
 }
 
 TEST(Scheduler, AttendingRunsCallbacksWhileEveryWorkerIsBusy) {
