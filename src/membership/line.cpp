@@ -6,6 +6,7 @@
 
 #include "membership/failure.hpp"
 #include "membership/listener.hpp"
+#include "os/socket.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -14,12 +15,6 @@ bool is_connected(const os::Descriptor& socket) {
   sockaddr_storage address{};
   socklen_t length = sizeof address;
   return getpeername(socket.get(), reinterpret_cast<sockaddr*>(&address), &length) == 0;
-}
-
-/// For the side that reads last: nothing is in flight, and neither port is left in TIME_WAIT.
-void reset_on_close(const os::Descriptor& socket) {
-  const linger at_once{.l_onoff = 1, .l_linger = 0};
-  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
 }  // namespace
@@ -43,7 +38,7 @@ bool Line::transfer() {
   if (moved > 0) {
     const auto bytes = static_cast<std::size_t>(moved);
     output.empty() ? handshake_.read(bytes) : handshake_.wrote(bytes);
-    if (output.empty() && handshake_.finished()) reset_on_close(socket_);
+    if (output.empty() && handshake_.finished()) os::reset_on_close(socket_);
     return true;
   }
   error_ = moved == 0 ? ECONNRESET : errno;

@@ -2,6 +2,7 @@
 
 #include <linux/tcp.h>
 #include <netinet/in.h>
+#include <poll.h>
 
 #include <cerrno>
 
@@ -23,6 +24,7 @@ class Network::TcpSocket final : public protocol::Socket {
 
   ~TcpSocket() override {
     unwatch();  // A forked child's copy of the descriptor would keep it in the poller.
+    if (peer_has_closed()) os::reset_on_close(descriptor_);
     --network_.open_sockets_;
   }
 
@@ -72,6 +74,11 @@ class Network::TcpSocket final : public protocol::Socket {
   void limit_wire_bytes(std::size_t bytes) override { set(IPPROTO_TCP, TCP_WINDOW_CLAMP, bytes); }
 
  private:
+  [[nodiscard]] bool peer_has_closed() const {
+    pollfd watched{.fd = descriptor_.get(), .events = POLLRDHUP, .revents = 0};
+    return poll(&watched, 1, 0) > 0;
+  }
+
   [[nodiscard]] tcp_info statistics() const {
     tcp_info info{};
     socklen_t length = sizeof info;

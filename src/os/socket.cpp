@@ -47,6 +47,11 @@ void turn_off_pacing(const Descriptor& socket) {
   setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
 }
 
+void reset_on_close(const Descriptor& socket) {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
 Descriptor start_connecting(const wire::Endpoint& endpoint) {
   const SocketAddress address(endpoint);
   Descriptor socket(
