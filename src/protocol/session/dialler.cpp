@@ -39,14 +39,12 @@ std::string describe(int error, const Config& config) {
 
 void Dialler::dial_control(Peer& peer) {
   const Vitals& vitals = peer.vitals;
-  const bool is_urgent = peer.failed_dials > 0 || vitals.asked_at != never ||
-                         vitals.stuck_at != never || (vitals.probing && peer.reputation.doubted());
+  const bool is_timed = std::min({vitals.asked_at, vitals.stuck_at, vitals.pinged_at}) != never;
+  const bool is_urgent =
+      is_timed || peer.failed_dials > 0 || (vitals.probing && peer.reputation.doubted());
+  if (is_urgent) withdraw_fresh_dial(peer);
+  if (std::exchange(peer.dialling, true)) return;
   const Request request{peer.rank(), Purpose::control};
-  if (is_urgent && std::exchange(peer.dial_is_fresh, false)) {
-    std::erase(fresh_, request);
-  } else if (std::exchange(peer.dialling, true)) {
-    return;
-  }
   peer.dial_is_fresh = !is_urgent;
   if (!is_urgent) return fresh_.push_back(request);
 
@@ -56,11 +54,18 @@ void Dialler::dial_control(Peer& peer) {
   retries_.emplace(engine_.now() + jittered, request);
 }
 
+void Dialler::withdraw_fresh_dial(Peer& peer) {
+  if (!std::exchange(peer.dial_is_fresh, false)) return;
+  std::erase(fresh_, Request{peer.rank(), Purpose::control});
+  peer.dialling = false;
+}
+
 void Dialler::note_failure(Peer& peer) {
   if (peer.failed_dials < 10) ++peer.failed_dials;
 }
 
 void Dialler::abandon(Peer& peer, std::optional<Purpose> purpose) {
+  if (purpose != Purpose::bulk) withdraw_fresh_dial(peer);
   for (auto next = handshakes_.begin(); next != handshakes_.end();) {
     Handshake& handshake = (next++)->second;
     const auto dial = handshake.dial;
@@ -153,7 +158,7 @@ bool Dialler::make_room_for_dial() {
 void Dialler::start(Request request) {
   Peer& peer = engine_.peer(request.rank);
   const bool is_control = request.purpose == Purpose::control;
-  // The peer may have called, been served and hung up while the request waited.
+  // The reason for it may have passed while the request waited.
   const bool is_wanted = peer.link || engine_.links().is_wanted(peer);
   if (is_control ? !is_wanted || !engine_.sessions().may_dial(peer) : !peer.is_live()) {
     return end_dial(request, false);

@@ -19,7 +19,7 @@ class Dialler {
   void dial_bulk(Peer& peer) { fresh_.push_front({peer.rank(), wire::Purpose::bulk}); }
   /// Makes the next dial wait longer.
   static void note_failure(Peer& peer);
-  /// Ends the dials to `peer` that have begun, for one purpose or for all.
+  /// Ends the dials to `peer`, for one purpose or for all.
   void abandon(Peer& peer, std::optional<wire::Purpose> purpose);
   /// Whether a control dial to `peer` has sent its greeting, and may be accepted at any moment.
   [[nodiscard]] bool has_greeted(const Peer& peer) const;
@@ -64,6 +64,7 @@ class Dialler {
 
   [[nodiscard]] bool can_dial_fresh() const;
   [[nodiscard]] bool can_retry() const;
+  void withdraw_fresh_dial(Peer& peer);
   Request next_due();
   bool make_room_for_dial();
   void start(Request request);
