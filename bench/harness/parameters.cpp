@@ -57,6 +57,8 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--receives", p.receives, "graph, fine: post all receives early, in a window, or late")
       ->check(CLI::IsMember({"early", "window", "late"}));
   add("--bulk-sends", p.bulk_sends, "graph: cap on large sends in flight (0: none)");
+  add("--pin", p.pin,
+      "graph, fine: pin background workers that fill the cores, as replay does (yes or no)");
 }
 
 }  // namespace landfall::bench

@@ -37,7 +37,10 @@ std::optional<runtime::Report> replay(const System& system, const Parameters& p,
       graph, {p.active_ranks(), cores_of(p), static_cast<double>(p.link_bits_per_second())});
   runtime::Scheduler scheduler({.workers = std::max(p.workers, 1U),
                                 .worker_class = p.scheduling_class(),
-                                .prompt_callbacks = p.bulk_sends > 0 || p.receives == "late"});
+                                .prompt_callbacks = p.bulk_sends > 0 || p.receives == "late",
+                                .pin_workers = p.pin &&
+                                               p.scheduling_class() == WorkerClass::background &&
+                                               p.workers == launch::allowed_cores().size()});
   const auto messenger = system.join(scheduler);
   runtime::Report report = runtime::replay(plan.part(messenger->rank()), *messenger, scheduler,
                                            {.window = window_of(p)});
