@@ -50,10 +50,11 @@ void Liveness::note_acknowledged(Peer& peer) {
   peer.vitals.acknowledged_on = peer.counters.connections;
 }
 
-/// A pong shows the path only as it was at the ping, so a very late one is followed up at once.
+/// A pong shows the path only as it was at the ping, so one that is later than any hiccup
+/// could explain is followed up at once.
 void Liveness::note_pong(Peer& peer) {
   const Duration timeout = engine_.config().peer_timeout;
-  if (std::exchange(peer.vitals.pinged_at, never) > engine_.now() - timeout) return;
+  if (std::exchange(peer.vitals.pinged_at, never) > engine_.now() - timeout * 5 / 6) return;
   peer.vitals.pinged_at = engine_.now() - timeout / 2;
   peer.link->ping_owed = true;
 }

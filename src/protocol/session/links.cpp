@@ -45,6 +45,10 @@ void Links::drop(Peer& peer) {
   peer.linked.unlink();
   peer.holding_confirms.unlink();
   if (peer.link->retiring) --retiring_;
+  // A node that probes and one that is short of sockets would dial and retire at full speed.
+  if (peer.link->retiring && peer.link->last_used == peer.link->attached_at) {
+    Dialler::note_failure(peer);
+  }
   if (!peer.lane.is_closed() && !peer.abandoned_link) {
     peer.link->socket().shut_down();
     peer.abandoned_link = std::move(peer.link);
