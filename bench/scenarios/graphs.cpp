@@ -5,6 +5,7 @@
 #include <fmt/format.h>
 
 #include "bench/scenarios/scenario.hpp"
+#include "launch/cores.hpp"
 #include "runtime/graph/benchmarks.hpp"
 #include "runtime/plan/simulation.hpp"
 #include "runtime/run/replay.hpp"
