@@ -43,6 +43,7 @@ struct Vitals {
   /// How many frames had been written at each tick, for as long as those are unacknowledged.
   std::vector<std::pair<std::uint64_t, Time>> written_by{};
   std::uint64_t acknowledged_on = 0;  ///< The count of connections when nothing was last stuck.
+  std::uint32_t trickling_links = 0;  ///< Those since then that were given time to trickle.
   Time needed_at = never;
   Time unvouched_at = never;
   Time unreported_at = never;

@@ -11,10 +11,17 @@ namespace {
 
 /// A member listens for as long as it lives. The repeats allow for a firewall's brief reset.
 constexpr std::uint8_t refusals_that_prove_a_crash = 4;
+/// More than this without an acknowledgement is a record that will never arrive whole.
+constexpr std::uint32_t max_trickling_links = 3;
 
-/// One control connection after another has come to nothing, so moving bytes are no excuse.
+/// One control connection after another has come to nothing, so moving bulk is no excuse.
 bool is_flapping(const Peer& peer) {
   return peer.counters.connections - peer.vitals.acknowledged_on > 8;
+}
+
+void note_headway(Peer& peer) {
+  peer.vitals.acknowledged_on = peer.counters.connections;
+  peer.vitals.trickling_links = 0;
 }
 
 void keep_since(Time& since, bool holds, Time now) { since = holds ? std::min(since, now) : never; }
@@ -47,7 +54,7 @@ void Liveness::note_acknowledged(Peer& peer) {
   std::erase_if(peer.vitals.written_by,
                 [&](auto mark) { return mark.first <= peer.stream.acknowledged; });
   peer.failed_dials = 0;
-  peer.vitals.acknowledged_on = peer.counters.connections;
+  note_headway(peer);
 }
 
 /// A pong shows the path only as it was at the ping, so one that is later than any hiccup
@@ -125,11 +132,15 @@ void Liveness::handle_tick() {
 void Liveness::note_trickle(Peer& peer) {
   Vitals& vitals = peer.vitals;
   const Time now = engine_.now();
-  if (std::min(vitals.stuck_at, vitals.pinged_at) > now - 3 * engine_.config().tick()) return;
-  const std::uint64_t bytes = peer.link->socket().acknowledged_bytes();
-  if (std::exchange(peer.link->acknowledged_bytes, bytes) == bytes || !peer.link->synced ||
-      vitals.heard_at < std::max(now - engine_.config().ping_after(), peer.link->attached_at) ||
-      is_flapping(peer)) {
+  Link& link = *peer.link;
+  const Time waiting_since =
+      std::max(std::min(vitals.stuck_at, vitals.pinged_at), link.attached_at);
+  if (!link.synced || waiting_since > now - 3 * engine_.config().tick()) return;
+  if (link.acknowledged_bytes == 0) ++vitals.trickling_links;
+  const std::uint64_t bytes = link.socket().acknowledged_bytes();
+  if (std::exchange(link.acknowledged_bytes, bytes) == bytes ||
+      vitals.heard_at < now - engine_.config().ping_after() ||
+      vitals.trickling_links > max_trickling_links) {
     return;
   }
   // Only a steady trickle stops the clocks. One gulp may be a stopped process's kernel.
@@ -163,7 +174,7 @@ void Liveness::acknowledge_in_time(Peer& peer) {
 void Liveness::mark_unacknowledged(Peer& peer) {
   auto& marks = peer.vitals.written_by;
   if (peer.vitals.stuck_at == never) {
-    peer.vitals.acknowledged_on = peer.counters.connections;
+    note_headway(peer);
     return marks.clear();
   }
   const bool more_waits = !peer.stream.unsent.empty() || peer.out.has_output();

@@ -118,7 +118,8 @@ bool was_long_disturbed(const History& history, const Life& life, const Life& pe
     if (fault.start > until + recovery) since = fault.start;
     until = std::max(until, std::min(fault.end, time));
   }
-  return time <= until + recovery && until - since >= longest_hiccup;
+  return time <= std::max(until + recovery, since + error_deadline) &&
+         until - since >= longest_hiccup;
 }
 
 bool has_any_trouble(const History& history, Moment at) {

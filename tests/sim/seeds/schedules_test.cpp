@@ -43,7 +43,7 @@ TEST(Seeds, ARefusedSenderResumesOnlyWhenItFits) { expect_sound({34, 84, 691, 15
 TEST(Seeds, AReplacedProcessReadmitsNobody) { expect_sound({171, 1808, 21455, 26604}); }
 TEST(Seeds, HandshakesAloneAreNoHeadway) { expect_sound({1624, 2918, 5606}); }
 TEST(Seeds, GossipAcrossAOneWayCutIsNoAnswer) { expect_sound(2480); }
-TEST(Seeds, ASlowRecordIsHeadway) { expect_sound({3207, 3327, 4628, 5684, 45892}); }
+TEST(Seeds, ASlowRecordIsHeadway) { expect_sound({3207, 3327, 4628, 5684, 45892, 214301}); }
 TEST(Seeds, NoBulkStreamOutlivesItsSession) { expect_sound(4758); }
 TEST(Seeds, NoiseStartsNoStormOfDials) { expect_sound({7867, 15081}); }
 TEST(Seeds, FramesKeepTheirAgeWithoutAConnection) { expect_sound({1751, 11584}); }
