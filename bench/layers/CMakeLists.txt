@@ -1,7 +1,7 @@
 # What the layers above the C++ interface cost. Each file is a program for `landfall run`.
 find_package(CLI11 REQUIRED)
 
-foreach(name IN ITEMS c_interface collectives)
+foreach(name IN ITEMS c_interface collectives partition)
   add_executable(bench_${name} ${name}.cpp)
   target_include_directories(bench_${name} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(bench_${name} PRIVATE landfall fmt::fmt CLI11::CLI11)
