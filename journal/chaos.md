@@ -103,3 +103,21 @@ That is the verdict after two checks were corrected. The first verdicts had 5,69
   the contract allows it. The records were judged with `--slowest-link 4000000`, which makes that rule
   much weaker while large messages flow. `--largest` keeps it strict, and has not been run on
   separate machines.
+
+## After the fixes
+
+Seeds 51 to 58 ran for 110 s each at commit 378cbbb, with `--messages 12000 --bytes 150000000`, on 3 to
+18 ranks and a heavily loaded host: 17,130,815 operations, 574 faults and 0 violations. The slowest
+error took 6.87 s. That is 15 minutes of the 30 that were wanted.
+
+## Soak
+
+25 minutes on 10 ranks at 3,000 messages a second, before the fixes: 9.2 million operations, 2,496
+restarts and no violation. Rank 0, which was never restarted, kept 49 to 54 descriptors and a median
+send of 153 to 233 us. Its memory was not level: 5.6 MiB at first, 8.2 MiB after 6 minutes, and then
+about 2 KiB more each second, to 10.5 MiB.
+
+A node remembers every revoked channel for ever, and this load revoked about 2,600. With revocations
+and collectives taken out of the load, an 8-minute soak grew by under 1 KiB a second for 400 s, and
+then by one step of 0.5 MiB. So revocations probably explain much of the growth, and the rest is not
+explained. The hour-long soak has not been run.
