@@ -19,6 +19,8 @@ void settle(Cluster& cluster, absl::FunctionRef<void(Verdict&)> check) {
     const std::uint64_t steps = stage.history.steps;
     world.run_for(step);
     if (world.is_exhausted()) return stage.verdict.add("no_spin", "something never rests");
+    check_members(stage.history, stage.verdict);
+    if (!stage.verdict.violations.empty()) return;
     if (stage.history.steps != steps || cluster.is_disturbed()) last_change = world.now();
     if (cluster.is_disturbed()) continue;
     Verdict owed;

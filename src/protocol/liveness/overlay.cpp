@@ -19,7 +19,10 @@ Overlay::Overlay(Engine& engine) : engine_(engine) {
   for (const Rank step : steps_) {
     engine.peer((engine.config().rank + step) % size).reputation.is_watcher = true;
   }
-  if (engine.self().member.generation > 0) publish(engine.self());
+  // A rank that missed a fence may have no other way to hear of that replacement.
+  for (Peer& peer : engine.peers()) {
+    if (peer.member.generation > 0) publish(peer);
+  }
 }
 
 bool Overlay::is_neighbour(const Peer& peer) const {

@@ -28,7 +28,10 @@ class Dialler {
   /// while those that succeed are slow, or an overloaded job would finish none.
   [[nodiscard]] Duration patience(Duration least) const;
 
-  void hang_up_on_everyone() { handshakes_.clear(); }
+  void hang_up_on_everyone() {
+    handshakes_.clear();
+    accept_again_at_ = never;
+  }
 
   void handle_tick(Duration lateness);
   void handle_listener();

@@ -10,6 +10,8 @@ void check_delivery(const History& history, Verdict& verdict);
 void check_order(const History& history, Verdict& verdict);
 /// Sticky failure, fresh sessions and incarnations.
 void check_sessions(const History& history, Verdict& verdict);
+/// No process has heard of one that never joined. The other checks rely on this.
+void check_members(const History& history, Verdict& verdict);
 /// Long faults are reported in time, and short ones not at all.
 void check_timing(const History& history, Verdict& verdict);
 /// What has yet to happen, and must if no fault is in force and applications hold nothing back.

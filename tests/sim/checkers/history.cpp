@@ -39,11 +39,10 @@ bool Life::lost_between(Rank peer, Moment from, Moment to,
   });
 }
 
-const Life& History::life_of(Rank rank, std::uint32_t generation) const {
+const Life* History::find_life(Rank rank, std::uint32_t generation) const {
   const auto found = std::ranges::find_if(
       lives, [&](const Life& life) { return life.rank == rank && life.generation == generation; });
-  if (found == lives.end()) throw std::logic_error("a process was told of one that never existed");
-  return *found;
+  return found == lives.end() ? nullptr : &*found;
 }
 
 bool History::is_superseded(const Life& life, Moment at) const {

@@ -148,7 +148,10 @@ struct History {
   std::uint64_t steps = 0;
 
   Moment moment(const World& world) { return {world.now(), ++steps}; }
-  [[nodiscard]] const Life& life_of(Rank rank, std::uint32_t generation) const;
+  [[nodiscard]] const Life* find_life(Rank rank, std::uint32_t generation) const;
+  [[nodiscard]] const Life& life_of(Rank rank, std::uint32_t generation) const {
+    return *find_life(rank, generation);
+  }
   /// The process that `life` took for that rank at that moment.
   [[nodiscard]] const Life& peer_of(const Life& life, Rank rank, Moment at = {}) const {
     return life_of(rank, life.view_of(rank, at).generation);

@@ -58,6 +58,15 @@ void check_notice(const History& history, const Life& life, const Notice& notice
 
 }  // namespace
 
+void check_members(const History& history, Verdict& verdict) {
+  for (const Life& life : history.lives) {
+    for (const Notice& notice : life.notices) {
+      if (history.find_life(notice.event.peer, notice.event.generation) != nullptr) continue;
+      verdict.add("members_only", "{} believed a stranger", life.name());
+    }
+  }
+}
+
 void check_sessions(const History& history, Verdict& verdict) {
   for (const Record& record : history.records) {
     if (!record.is_receive() || !record.succeeded() || record.message == nullptr) continue;

@@ -52,6 +52,8 @@ TEST(Seeds, ASlowChunkSurvivesOneBrokenStream) { expect_sound(31358); }
 TEST(Seeds, AStoppedProcessDoesNotTrickle) { expect_sound({17373, 31448}); }
 TEST(Seeds, MovingBulkExcusesNoBrokenControlStream) { expect_sound({3003, 7631, 20477}); }
 TEST(Seeds, AVeryLatePongIsFollowedUp) { expect_sound({48994, 115402, 118385}); }
+TEST(Seeds, NewsOfAReplacementPassesOtherReplacements) { expect_sound(397906); }
+TEST(Seeds, AClosedNodeAcceptsNobody) { expect_sound(752642); }
 TEST(Seeds, ProbingAndRetiringDoNotChaseEachOther) { expect_sound(122550); }
 
 }  // namespace

@@ -202,6 +202,7 @@ void Tcp::receive(const Packet& packet) {
     abort();
   } else {
     arrived_bytes_ += packet.bytes;
+    if (gets_through()) far_->acknowledged_bytes_ = arrived_bytes_;
   }
   report();
 }
