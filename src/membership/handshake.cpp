@@ -1,7 +1,5 @@
 #include "membership/handshake.hpp"
 
-#include <fmt/format.h>
-
 #include <utility>
 
 #include "wire/checksum.hpp"
@@ -57,11 +55,7 @@ void Handshake::read(std::size_t bytes) {
 }
 
 void Handshake::handle_challenge() {
-  if (!wire::is_intact(challenge_)) return fail("what listens there is not Landfall");
-  if (challenge_.version != wire::version) {
-    return fail(fmt::format("it speaks wire version {}, and this process version {}",
-                            challenge_.version, wire::version));
-  }
+  if (auto fault = wire::fault_in(challenge_); !fault.empty()) return fail(std::move(fault));
   send_greeting(challenge_.nonce);
   stage_ = Stage::greeting;
 }

@@ -9,15 +9,6 @@
 #include "os/socket.hpp"
 
 namespace landfall::membership {
-namespace {
-
-bool is_connected(const os::Descriptor& socket) {
-  sockaddr_storage address{};
-  socklen_t length = sizeof address;
-  return getpeername(socket.get(), reinterpret_cast<sockaddr*>(&address), &length) == 0;
-}
-
-}  // namespace
 
 Line::Line(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake)
     : socket_(std::move(socket)), remote_(remote), handshake_(std::move(handshake)) {}
@@ -71,7 +62,8 @@ Outcome Line::conclude() {
       return failure(Result::foreign,
                      "it hung up on the greeting, as one with another secret or job id does");
     default:
-      if (!is_connected(socket_)) return failure(Result::unreachable, "the connection timed out");
+      if (!os::is_connected(socket_))
+        return failure(Result::unreachable, "the connection timed out");
       return failure(Result::silent, "the host is up, but the process does not answer");
   }
 }

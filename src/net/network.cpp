@@ -54,11 +54,7 @@ class Network::TcpSocket final : public protocol::Socket {
     shutdown(descriptor_.get(), SHUT_RDWR);
   }
 
-  [[nodiscard]] bool is_connected() const override {
-    sockaddr_storage address{};
-    socklen_t length = sizeof address;
-    return getpeername(descriptor_.get(), reinterpret_cast<sockaddr*>(&address), &length) == 0;
-  }
+  [[nodiscard]] bool is_connected() const override { return os::is_connected(descriptor_); }
 
   [[nodiscard]] protocol::RoundTrip round_trip() const override {
     const tcp_info info = statistics();

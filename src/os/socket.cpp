@@ -64,4 +64,10 @@ Descriptor start_connecting(const wire::Endpoint& endpoint) {
   return socket;
 }
 
+bool is_connected(const Descriptor& socket) {
+  sockaddr_storage address{};
+  socklen_t length = sizeof address;
+  return getpeername(socket.get(), reinterpret_cast<sockaddr*>(&address), &length) == 0;
+}
+
 }  // namespace landfall::os

@@ -28,5 +28,6 @@ void reset_on_close(const Descriptor& socket);
 
 /// Starts a non-blocking TCP connection. On failure the result is empty and errno says why.
 Descriptor start_connecting(const wire::Endpoint& endpoint);
+bool is_connected(const Descriptor& socket);
 
 }  // namespace landfall::os

@@ -1,5 +1,6 @@
 #include "wire/handshake.hpp"
 
+#include <fmt/format.h>
 #include <sodium.h>
 
 #include "wire/checksum.hpp"
@@ -36,8 +37,13 @@ Challenge make_challenge(const Nonce& nonce) {
   return challenge;
 }
 
-bool is_intact(const Challenge& challenge) {
-  return challenge.magic == magic && challenge.checksum == checksum_of(challenge);
+std::string fault_in(const Challenge& challenge) {
+  if (challenge.magic != magic || challenge.checksum != checksum_of(challenge)) {
+    return "what listens there is not Landfall";
+  }
+  if (challenge.version == version) return {};
+  return fmt::format("it speaks wire version {}, and this process version {}", challenge.version,
+                     version);
 }
 
 Nonce busy_signal(const Secret& secret, std::uint64_t life) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "wire/layout.hpp"
 #include "wire/member.hpp"
@@ -31,8 +32,8 @@ struct Challenge {
 };
 
 Challenge make_challenge(const Nonce& nonce);
-/// Whether it came unharmed from Landfall, of whichever version.
-bool is_intact(const Challenge& challenge);
+/// Why a dialler cannot go on. Empty if it came unharmed from Landfall of this version.
+std::string fault_in(const Challenge& challenge);
 /// The nonce with which the process `life` says "alive but swamped: call again", and hangs up.
 Nonce busy_signal(const Secret& secret, std::uint64_t life);
 

@@ -37,7 +37,7 @@ class Stranger {
     wire::Challenge challenge;
     EXPECT_TRUE(ready_for(POLLIN));
     heard_bytes_ += recv(socket_.get(), &challenge, sizeof challenge, 0);
-    EXPECT_TRUE(wire::is_intact(challenge));
+    EXPECT_EQ(wire::fault_in(challenge), "");
     wire::Greeting greeting{
         .sender = {.life = 1, .generation = 9, .rank = 1}, .job_size = 2, .purpose = purpose};
     wire::sign(greeting, wire::Secret{}, challenge.nonce);

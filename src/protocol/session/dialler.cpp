@@ -277,11 +277,8 @@ void Dialler::advance(Handshake& handshake) {
 
 void Dialler::handle_challenge(Handshake& handshake) {
   const auto challenge = wire::load<wire::Challenge>(handshake.input);
-  if (!wire::is_intact(challenge)) return fail(handshake, EPROTO, "what answers is not Landfall");
-  if (challenge.version != wire::version) {
-    return fail(handshake, EPROTO,
-                fmt::format("it speaks wire version {}, and this node version {}",
-                            challenge.version, wire::version));
+  if (const auto fault = wire::fault_in(challenge); !fault.empty()) {
+    return fail(handshake, EPROTO, fault);
   }
   const Request request = *handshake.dial;
   Peer& peer = engine_.peer(request.rank);
