@@ -37,7 +37,8 @@ Offer::Offer(std::shared_ptr<detail::Core> core, OperationId id, ChannelId chann
 Offer& Offer::operator=(Offer&& other) noexcept {
   if (this == &other) return *this;
   std::destroy_at(this);
-  return *std::construct_at(this, std::move(other));
+  std::construct_at(this, std::move(other));
+  return *this;
 }
 
 Offer::~Offer() { reject(); }
