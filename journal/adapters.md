@@ -43,6 +43,9 @@ A probe without Landfall fulfilled events from a thread outside the team. Each c
 | 2 detached tasks left to the closing barrier: runs that **hung** | 5 | 5 | 5 |
 | The same, with `taskwait` first | 0 | 0 | 0 |
 
+A warning in the manual is too little against a wrong answer, so `fulfil_when_done` takes a token that
+only the throttle can make.
+
 The limit of 64 live tasks a thread (`GOMP_task` in `libgomp/task.c`) was expected to cause a
 deadlock. It gives a wrong answer instead. `Throttle` does what rows 2 and 4 do. A sliding window
 would idle less, but its creator would have to wait without running tasks, which deadlocks a team
@@ -63,7 +66,7 @@ queue. StarPU cannot fail a task, so a failure that has no callback ends the pro
 
 `adapters/timing/compare` runs the benchmarks' own `notice` and `rate` with one worker and 4 cores a
 rank, alternately. Under OpenMP each operation pays for a detached and a dependent task. Under
-StarPU it pays for a new handle, its acquisition and a task. Each cell has two sittings at commit
+StarPU it pays for a new handle, its acquisition and a task. Each cell has two series at commit
 24537be, each the median of 5 runs.
 
 | | Pool | oneTBB | oneTBB, no relay | OpenMP | StarPU |

@@ -68,6 +68,12 @@ status` took 0.3 to 0.9 s on that job, 2.1 s with one rank stopped and 4.2 s wit
 With a hosts file, a new job's rank could meet the closing end of the last job and take itself for a
 replacement. If no rank accepts its fence and none is silent, it now starts over.
 
+That does not help while the last job still runs, so greetings are also signed over a job id. Mixing the
+id into the key itself would have shut out `landfall status`, which runs where Slurm's variables are not
+set; so the id is a second input, which observers' calls leave out. Slurm's job and step are used only
+when `srun` started the rank, since under `mpirun` the first node's ranks are in no step and the others
+in their daemons'.
+
 ## Hosts files
 
 The first parser ignored whatever stood above a header line, as a title. A test showed that this

@@ -67,3 +67,15 @@ At 1,000 ranks on loopback, a barrier took 39 ms (about 200 ms with the host ove
 errors about ranks that had not been killed; their cause was not captured. A 16 MiB allreduce on 64
 ranks takes 3.9 times one transfer at 250 Mbit/s: an inner rank of its binary tree moves three
 copies each way. A ring would move two, in 126 steps; it was not built.
+
+## Collectives after a restart
+
+A replacement counts its barriers from zero, so on an old channel it and the survivors wait for
+different ones. Three ways to make that an error were weighed, and only the last was built:
+
+- The replacement revokes the job-wide channel. That misses other groups, and fails a job that had
+  not used its collectives yet.
+- Survivors compare generations when they post. That leaves the replacement waiting in a start-up
+  barrier that no survivor enters again.
+- Survivors revoke a channel when they learn that a member has restarted, from its first barrier or
+  reduction until the `Collectives` is destroyed. The replacement hears of it with its first session.
