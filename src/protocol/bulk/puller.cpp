@@ -180,6 +180,7 @@ Time Puller::grant() {
 Puller::Source* Puller::choose_source(bool longest_waiting) {
   wanting_.remove_if([](const Source& source) { return source.by_age.empty(); });
   const bool is_alone = !wanting_.empty() && &wanting_.front() == &wanting_.back();
+  window_.note_rivals(wanting_.size());
   Source* best = nullptr;
   for (Source& source : wanting_) {
     if (source.streams.empty()) continue;

@@ -11,14 +11,21 @@ namespace {
 constexpr Duration wire_slack = 80us;
 /// What the socket buffers hold while threads sleep.
 constexpr Duration window_slack = 1000us;
+/// The most that is allowed for jitter, and so the most delay that it can add.
+constexpr Duration max_headroom = 4ms;
+/// Headroom shrinks while the rate keeps above this part of the estimate, and grows below it.
+constexpr double steady_part = 0.92;
 constexpr std::uint64_t max_window_bytes = 64 << 20;
-constexpr std::uint64_t chunks_per_window = 3;
 constexpr unsigned max_lateness = 4;
 constexpr double first_guess_bytes_per_second = 1e7;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
+
+double Window::Meter::rate(Time now) const {
+  return static_cast<double>(bytes) / seconds(now - start);
+}
 
 std::uint64_t Window::bytes_in(Duration duration) const {
   const auto bytes = static_cast<std::uint64_t>(bytes_per_second_ * seconds(duration));
@@ -30,10 +37,12 @@ Duration Window::wire_time(const Share& share) const {
   const RoundTrip& measured = share.round_trip;
   const Duration least = std::min(least_round_trip_, measured.least);
   const Duration base = std::max(least, measured.least - (2 * least + wire_slack));
-  // On a path with jitter, the usual round trip is well above the least.
-  const Duration jitter =
-      std::clamp<Duration>(3 * measured.variation - 2 * wire_slack, {}, 4 * base);
-  return 2 * (base + jitter) + wire_slack;
+  // On a long path, doubling the round trip is too much if it is steady, and too little if not.
+  const Duration near = std::min(base, wire_slack);
+  const Duration far = base - near;
+  const auto headroom =
+      std::chrono::duration_cast<Duration>(headroom_ * std::min(12 * far, max_headroom));
+  return wire_slack + 2 * near + 3 * far / 2 + headroom;
 }
 
 Duration Window::window_time() const { return 3 * usual_wire_time_ / 2 + window_slack; }
@@ -51,8 +60,16 @@ Duration Window::time_for(std::uint64_t bytes) const {
   return std::chrono::duration_cast<Duration>(static_cast<double>(bytes) / rate * 1s);
 }
 
+/// A peer's part of the wire limit must stay large enough for TCP to keep to it.
+std::uint64_t Window::most_breadth() const {
+  return std::clamp<std::uint64_t>(rivals_, 1, bytes_in(usual_wire_time_) / min_bytes_);
+}
+
+std::uint64_t Window::breadth() const { return std::min(breadth_.peers(), most_breadth()); }
+
+/// Each peer needs a second chunk on its way while its first arrives.
 std::uint64_t Window::chunk_bytes() const {
-  return std::min<std::uint64_t>(window_bytes() / chunks_per_window, wire::max_chunk_bytes);
+  return std::min<std::uint64_t>(window_bytes() / (2 * breadth() + 1), wire::max_chunk_bytes);
 }
 
 std::uint64_t Window::wire_limit_bytes(const Share& share) const {
@@ -78,7 +95,7 @@ Time Window::deadline() const {
 }
 
 bool Window::allows(const Share& share, bool is_alone) const {
-  return share.outstanding_bytes < window_bytes() >> (is_alone ? 0 : share.lateness);
+  return share.outstanding_bytes < (window_bytes() / breadth()) >> (is_alone ? 0 : share.lateness);
 }
 
 /// A peer's first packets leave at once whatever the wire limit, so peers are limited in number.
@@ -94,10 +111,7 @@ bool Window::is_used_only_by(const Share& share) const {
 }
 
 void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) {
-  if (counted_.empty() && demand_lapsed_) {
-    interval_start_ = now;
-    interval_bytes_ = 0;
-  }
+  if (counted_.empty() && demand_lapsed_) interval_ = {now};
   usual_wire_time_ += (wire_time(share) - usual_wire_time_) / 8;
   flight.share = &share;
   flight.bytes = bytes;
@@ -120,12 +134,19 @@ void Window::arrive(Flight& flight, Time now) {
   arrived_bytes_ += bytes;
   abandon(flight);
   sample_rate(bytes, now);
+  sample_breadth(bytes, now);
 }
 
 void Window::abandon(Flight& flight) {
   if (flight.share == nullptr) return;
   if (flight.counted.is_linked()) uncount(flight);
   std::exchange(flight.share, nullptr)->outstanding_bytes -= flight.bytes;
+}
+
+void Window::note_idle() {
+  demand_lapsed_ = true;
+  breadth_.abandon_trial();
+  breadth_interval_.reset();
 }
 
 void Window::collapse() {
@@ -141,10 +162,11 @@ void Window::uncount(Flight& flight) {
 
 /// The estimate rises quickly and falls slowly, since most shortfalls are not the link's.
 void Window::sample_rate(std::uint64_t bytes, Time now) {
-  interval_bytes_ += bytes;
+  interval_.bytes += bytes;
   // Chunks that shared a slow link end close together, which says nothing of its rate.
-  if (now - interval_start_ < window_time() || interval_bytes_ < min_bytes_) return;
-  const double rate = static_cast<double>(interval_bytes_) / seconds(now - interval_start_);
+  if (now - interval_.start < window_time() || interval_.bytes < min_bytes_) return;
+  const double rate = interval_.rate(now);
+  if (bytes_per_second_ > 0 && !demand_lapsed_) adjust_headroom(rate);
   if (bytes_per_second_ == 0) {
     bytes_per_second_ = rate;
   } else if (rate > bytes_per_second_) {
@@ -152,11 +174,28 @@ void Window::sample_rate(std::uint64_t bytes, Time now) {
   } else if (!demand_lapsed_) {
     bytes_per_second_ +=
         (rate - bytes_per_second_) *
-        std::min(0.5, seconds(now - interval_start_) / seconds(64 * window_time()));
+        std::min(0.5, seconds(now - interval_.start) / seconds(64 * window_time()));
   }
-  interval_start_ = now;
-  interval_bytes_ = 0;
+  interval_ = {now};
   demand_lapsed_ = false;
+}
+
+/// The estimate stays near the best recent rate, so a shortfall from it means an idle link.
+void Window::adjust_headroom(double rate) {
+  const double part = rate / bytes_per_second_;
+  const bool still_growing = part > 2 - steady_part;
+  if (!still_growing) headroom_ = std::clamp(headroom_ + (steady_part - part) / 2, 0.0, 1.0);
+}
+
+void Window::sample_breadth(std::uint64_t bytes, Time now) {
+  constexpr int windows = 3;
+  if (!breadth_interval_) breadth_interval_ = {now + window_time()};
+  Meter& meter = *breadth_interval_;
+  if (now <= meter.start) return;
+  meter.bytes += bytes;
+  if (now - meter.start < windows * window_time() || meter.bytes < windows * window_bytes()) return;
+  breadth_.note_rate(meter.rate(now), most_breadth());
+  breadth_interval_.reset();
 }
 
 }  // namespace landfall::protocol

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "protocol/base/config.hpp"
 #include "protocol/base/list.hpp"
+#include "protocol/bulk/breadth.hpp"
 
 namespace landfall::protocol {
 
@@ -15,7 +17,8 @@ namespace landfall::protocol {
 /// can queue. It is a little over a round trip long, and TCP enforces it without waking anybody.
 ///
 /// While the link has spare capacity, each limit delivers more than the rate that it was sized for,
-/// and grows. A node has one Window for what it pulls and one for what it supplies.
+/// and grows. On a long path both get headroom for jitter, for as long as the rate is unsteady.
+/// A node has one Window for what it pulls and one for what it supplies.
 class Window {
  public:
   /// One peer's use of the window.
@@ -55,18 +58,32 @@ class Window {
   void arrive(Flight& flight, Time now);
   void abandon(Flight& flight);
   /// Nothing more is wanted for now, so the coming rate would not be the link's.
-  void note_idle() { demand_lapsed_ = true; }
+  void note_idle();
+  /// How many peers could use the window now. Without this, it is never spread over several.
+  void note_rivals(std::uint64_t peers) { rivals_ = peers; }
   /// Forgets the rate, and starts again from the least window.
   void collapse();
 
  private:
+  /// What has arrived since some moment.
+  struct Meter {
+    Time start{};
+    std::uint64_t bytes = 0;
+
+    [[nodiscard]] double rate(Time now) const;
+  };
+
   [[nodiscard]] std::uint64_t bytes_in(Duration duration) const;
   [[nodiscard]] Duration time_for(std::uint64_t bytes) const;
   [[nodiscard]] std::uint64_t window_bytes() const;
   [[nodiscard]] Duration wire_time(const Share& share) const;
   [[nodiscard]] Duration window_time() const;
+  [[nodiscard]] std::uint64_t most_breadth() const;
+  [[nodiscard]] std::uint64_t breadth() const;
   void uncount(Flight& flight);
   void sample_rate(std::uint64_t bytes, Time now);
+  void adjust_headroom(double rate);
+  void sample_breadth(std::uint64_t bytes, Time now);
 
   std::uint64_t min_bytes_;
   std::uint64_t counted_bytes_ = 0;
@@ -79,9 +96,13 @@ class Window {
   Duration usual_wire_time_{};
   double bytes_per_second_ = 0;
   std::uint64_t arrived_bytes_ = 0;  ///< Since the last collapse.
-  Time interval_start_{};
-  std::uint64_t interval_bytes_ = 0;
+  Meter interval_;
   bool demand_lapsed_ = true;
+  double headroom_ = 1;  ///< The part in use of the most that a path may get.
+
+  Breadth breadth_;
+  std::uint64_t rivals_ = 1;
+  std::optional<Meter> breadth_interval_;  ///< It starts once the last change has taken effect.
 };
 
 }  // namespace landfall::protocol
