@@ -22,8 +22,23 @@ Sent alone, a confirmation doubles the packets. Delaying it is Nagle's problem o
 ## Wake-ups
 
 With every worker busy and more tasks ready, a record noticed 200 us later delays nothing. Only the
-scheduler knows that, hence `ReadyQueue::has_backlog`. The control thread then sleeps between turns
+scheduler knows that, hence `ReadyQueue::backlog`. The control thread then sleeps between turns
 instead of being woken for each packet and each post, as a network card moderates its interrupts.
-On an overloaded host, where only CPU time could be trusted, messaging on the seismic graph fell from
-about 27 to 17 CPU-seconds. The median record went from 80 to between 200 and 270 us. `trade-offs.md`
-has quiet runs.
+Single runs on a quiet 32-core host, by the length of the pause:
+
+| Pause, us | seismic-8x4, times the bound | Its record p50 / p99, us | depth-8x4 | Stencil of 128 us tasks, efficiency |
+|---|---|---|---|---|
+| None | 1.54 | 117 / 573 | 1.40 | 0.64 |
+| 100 | 1.35 | 180 / 680 | 1.15 | 0.64 |
+| 200 | 1.31 | 236 / 827 | 1.13 | 0.56 |
+| 400 | 1.27 | 463 / 1,278 | 1.12 | 0.43 |
+
+Graphs with deep queues want a long pause and the stencil a short one, so it now grows with the
+backlog, from 100 to 300 us. This trades record latency for run time, and only while cores are full.
+
+## Instructions
+
+At 50,000 in flight, Abseil's open-addressed table was a fifth of the control thread: every message
+inserts and erases a key, and tombstones force rehashing. A chained, intrusive table replaced it.
+Messages of 16 and 32 KiB ran at 2.2 and 2.1 GB/s sent at once, and at 2.9 and 3.9 pulled by the
+movers, while a lone pulled message takes some 300 us longer. So a run of them is pulled, and a lone one is not.

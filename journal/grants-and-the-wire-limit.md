@@ -52,9 +52,13 @@ it needs rates shared out among senders, and a timer for each packet.
   A p99 of 135 ms for 64 KB messages gave it away.
 - **Always striping over three movers,** to keep each light. At 10 Gbit/s it raised the receiver from
   0.48 to 0.57 cores and the p99 from 0.4 to over 1 ms. Streams are now added by measured load, and the
-  sender reports its own, since it saturates first.
+  sender reports its own, since it saturates first. A threshold of 82% sometimes stuck at one stream
+  (1 MB messages at 2.7 GB/s, between 4.5 and 8.6 for their neighbours), so it is 50%.
 - **Capping each system call at 128 KB,** for kernels that do not pre-empt. The p99 moved both ways
   (2,227 to 1,499 us with one sender, 842 to 1,094 with eight) and CPU rose by a quarter. Dropped.
+- **Longer time slices** for the progress threads (400 and 1,000 us), in case they were running out
+  in mid-turn beside default-priority workers: the p99 rose from 3.2 to 4.0 and 4.7 ms. It follows the
+  kernel's 4 ms tick whatever was tried.
 - **A longer window (3 ms)** for workers at default priority: goodput rose from 7.5 to 8.8 Gbit/s and
   the p99 doubled. Dropped.
 

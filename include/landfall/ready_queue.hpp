@@ -89,10 +89,10 @@ class LANDFALL_API ReadyQueue {
   /// workers and return, without waiting for a lock that a pre-empted worker may hold.
   virtual void push(Batch batch) noexcept = 0;
 
-  /// Whether every worker is busy and has more work waiting, so that CPU matters more than latency.
-  /// While it is so and records come thick and fast, Landfall handles them in groups, a fraction of
-  /// a millisecond apart. It is asked often, on the network's thread.
-  [[nodiscard]] virtual bool has_backlog() const noexcept { return false; }
+  /// How many tasks wait for each busy worker, rounded down. With a backlog, CPU matters more than
+  /// latency, so records that come thick and fast are handled in groups, up to 0.3 ms apart. It is
+  /// asked often, on the network's thread.
+  [[nodiscard]] virtual std::size_t backlog() const noexcept { return 0; }
 };
 
 }  // namespace landfall

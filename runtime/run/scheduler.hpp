@@ -47,7 +47,7 @@ class Scheduler final : public ReadyQueue {
   [[nodiscard]] std::chrono::nanoseconds cpu_time();
 
   void push(Batch batch) noexcept override;
-  [[nodiscard]] bool has_backlog() const noexcept override { return tasks_ >= workers(); }
+  [[nodiscard]] std::size_t backlog() const noexcept override { return tasks_ / workers(); }
   /// Has `source` called `count` more times. Wait until idle before changing to another source.
   void add_tasks(TaskSource& source, std::uint32_t count);
 

@@ -8,8 +8,6 @@ using protocol::Engine;
 using protocol::Operation;
 using namespace std::chrono_literals;
 
-constexpr protocol::Duration gathering_time = 200us;
-
 ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
     : queue_(queue),
       status_report_(std::move(setup.status_report)),
@@ -38,9 +36,7 @@ void ControlLoop::run() {
     movers_.dispatch();
     poller.wake_by(engine_.deadline(), engine_.wall_time());
 
-    // Interrupt moderation: most of a record's cost is its packet and its wake-up.
-    const bool is_hectic = engine_.wall_time() - idle_since < gathering_time;
-    if (is_hectic && !busy && queue_.has_backlog()) std::this_thread::sleep_for(gathering_time);
+    if (!busy) gather(engine_.wall_time() - idle_since);
   }
 
   network_.stop_listening();
@@ -48,6 +44,14 @@ void ControlLoop::run() {
   ended_ = true;
   mailbox_.end();
   run_after_end();
+}
+
+/// Interrupt moderation. Most of a record's cost is its packet and its wake-up, and workers that
+/// have tasks waiting lose nothing if it is noticed a little later.
+void ControlLoop::gather(protocol::Duration last_sleep) {
+  if (last_sleep > 200us) return;
+  const std::size_t backlog = std::min<std::size_t>(queue_.backlog(), 5);
+  if (backlog > 0) std::this_thread::sleep_for(50us * (1 + backlog));
 }
 
 /// The closed engine fails whatever it is given, so late posts need no path of their own.

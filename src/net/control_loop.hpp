@@ -49,6 +49,7 @@ class ControlLoop final : public protocol::EngineHost {
  private:
   bool send_express(protocol::Operation& send);
   void post(Job* job, bool can_wait);
+  void gather(protocol::Duration last_sleep);
   void run_after_end();
 
   ReadyQueue& queue_;

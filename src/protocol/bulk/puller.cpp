@@ -204,9 +204,9 @@ bool Puller::outranks_all_in_flight(const Pull& pull) const {
   });
 }
 
-/// One stream is the cheapest, until it would keep a mover at either end nearly always busy.
+/// One stream is the cheapest, until it keeps a mover at either end busy half of the time.
 unsigned Puller::movers_needed(const Source& source) const {
-  constexpr std::int32_t most_load_percent = 82;
+  constexpr std::int32_t most_load_percent = 50;
   const std::int32_t load_percent = std::max(load_.percent(), source.load_percent);
   return std::min<unsigned>(1 + load_percent / most_load_percent, config_.movers);
 }

@@ -116,7 +116,9 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
 }
 
 void Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& writer) {
-  if (send.size <= engine_.config().eager_bytes) {
+  // A mid-sized message is quickest sent at once, but a run of them is quicker on the movers.
+  const bool is_in_a_run = send.size > 8 << 10 && writer.bytes().size() >= wire::max_eager_bytes;
+  if (send.size <= engine_.config().eager_bytes && !is_in_a_run) {
     writer.add_gathered(header_of(send, FrameType::eager), send.pieces);
   } else {
     if (!std::exchange(send.with_movers, true)) {
