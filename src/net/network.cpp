@@ -56,10 +56,9 @@ class Network::TcpSocket final : public protocol::Socket {
 
   [[nodiscard]] bool is_connected() const override { return os::is_connected(descriptor_); }
 
-  [[nodiscard]] protocol::RoundTrip round_trip() const override {
+  [[nodiscard]] protocol::Duration round_trip() const override {
     const tcp_info info = statistics();
-    return {std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
-            std::chrono::microseconds(info.tcpi_rttvar)};
+    return std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
   }
 
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {

@@ -29,7 +29,7 @@ struct Outcome {
 class Model {
  public:
   Model(Path path, std::size_t senders) : path_(path), senders_(senders) {
-    for (Sender& sender : senders_) window.note_round_trip(sender.share, {path.round_trip});
+    for (Sender& sender : senders_) window.note_round_trip(sender.share, path.round_trip);
   }
 
   Outcome run(Duration length) {

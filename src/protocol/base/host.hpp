@@ -39,12 +39,6 @@ struct Moved {
   int error = 0;
 };
 
-/// As the transport has measured it.
-struct RoundTrip {
-  Duration least{};
-  Duration variation{};
-};
-
 /// A non-blocking byte stream. Destroying it closes it.
 class Socket {
  public:
@@ -59,7 +53,8 @@ class Socket {
   virtual void shut_down() = 0;
   [[nodiscard]] virtual bool is_connected() const = 0;
 
-  [[nodiscard]] virtual RoundTrip round_trip() const = 0;
+  /// The least that the transport has measured.
+  [[nodiscard]] virtual Duration round_trip() const = 0;
   /// How much of what was written the far end's kernel has.
   [[nodiscard]] virtual std::uint64_t acknowledged_bytes() const = 0;
   /// Reports readable only once this many bytes wait, or the stream has ended.

@@ -129,7 +129,7 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   Source& source = source_of(peer);
   handle_dial_failed(peer, false);
   if (peer != config_.rank && source.streams.empty())
-    window_.note_round_trip(source.share, {connection->socket().round_trip().least});
+    window_.note_round_trip(source.share, connection->socket().round_trip());
   // Asking to be woken late is the one way to a large buffer that needs no privilege.
   connection->socket().wake_at(4 * wire::max_chunk_bytes);
   connection->socket().wake_at(1);
@@ -343,8 +343,7 @@ bool Puller::take_chunk(PullStream& stream, Time now) {
   stream.trickles = false;
   source.load_percent = chunk.header.priority;
   if (stream.peer != config_.rank) {
-    window_.note_round_trip(source.share, {std::chrono::microseconds(chunk.header.channel),
-                                           std::chrono::microseconds(chunk.header.extra)});
+    window_.note_round_trip(source.share, std::chrono::microseconds(chunk.header.channel));
   }
   source.ticks_without_headway = 0;
   source.missing_bytes -= chunk.size;

@@ -14,19 +14,18 @@ constexpr std::uint64_t fairness_period = 16;
 constexpr unsigned max_ticks_waited = 3;
 
 /// Checksums each new chunk, which also brings it into cache for the kernel's copy.
-Moved write_run(Socket& socket, const ChunkRun& run, RoundTrip round_trip,
+Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip,
                 std::int32_t load_percent) {
   for (Chunk* chunk : run.chunks()) {
     if (chunk->header.type == wire::FrameType::chunk) continue;
     chunk->add_to_checksum(0, chunk->size);
     chunk->header = {.type = wire::FrameType::chunk,
-                     .channel = static_cast<std::uint32_t>(round_trip.least / 1us),
+                     .channel = static_cast<std::uint32_t>(round_trip / 1us),
                      .tag = chunk->offset,
                      .id = chunk->transfer->message_id,
                      .size = chunk->size,
 
                      .priority = load_percent,
-                     .extra = static_cast<std::uint32_t>(round_trip.variation / 1us),
                      .payload_checksum = chunk->checksum};
     wire::seal(chunk->header);
   }
@@ -221,7 +220,7 @@ bool Supplier::write_some(LoopIndex loop) {
 
   const ChunkRun run(stream.chunks, stream.written, stream.admitted);
   Socket& socket = stream.connection->socket();
-  RoundTrip round_trip;
+  Duration round_trip{};
   const Moved moved = move_unlocked(host_, stream, load_, [&, load = load_.percent()] {
     round_trip = socket.round_trip();
     return write_run(socket, run, round_trip, load);

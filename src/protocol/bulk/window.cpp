@@ -34,9 +34,8 @@ std::uint64_t Window::bytes_in(Duration duration) const {
 
 /// A peer's round trip may have been measured through our own queue, so that much is discounted.
 Duration Window::wire_time(const Share& share) const {
-  const RoundTrip& measured = share.round_trip;
-  const Duration least = std::min(least_round_trip_, measured.least);
-  const Duration base = std::max(least, measured.least - (2 * least + wire_slack));
+  const Duration least = std::min(least_round_trip_, share.round_trip);
+  const Duration base = std::max(least, share.round_trip - (2 * least + wire_slack));
   // On a long path, doubling the round trip is too much if it is steady, and too little if not.
   const Duration near = std::min(base, wire_slack);
   const Duration far = base - near;
@@ -76,9 +75,9 @@ std::uint64_t Window::wire_limit_bytes(const Share& share) const {
   return bytes_in(wire_time(share));
 }
 
-void Window::note_round_trip(Share& share, RoundTrip round_trip) {
+void Window::note_round_trip(Share& share, Duration round_trip) {
   share.round_trip = round_trip;
-  least_round_trip_ = std::min(least_round_trip_, round_trip.least);
+  least_round_trip_ = std::min(least_round_trip_, round_trip);
   if (usual_wire_time_ == Duration::zero()) usual_wire_time_ = wire_time(share);
 }
 

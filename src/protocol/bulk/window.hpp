@@ -23,7 +23,7 @@ class Window {
  public:
   /// One peer's use of the window.
   struct Share {
-    RoundTrip round_trip{};
+    Duration round_trip{};
     std::uint64_t outstanding_bytes = 0;
     std::uint32_t counted_flights = 0;
     unsigned lateness = 0;  ///< Each step halves what the peer may have outstanding.
@@ -53,7 +53,7 @@ class Window {
   [[nodiscard]] bool has_room_for(const Share& share, bool overdraw = false) const;
   [[nodiscard]] bool is_used_only_by(const Share& share) const;
 
-  void note_round_trip(Share& share, RoundTrip round_trip);
+  void note_round_trip(Share& share, Duration round_trip);
   void issue(Flight& flight, Share& share, std::uint64_t bytes, Time now);
   void arrive(Flight& flight, Time now);
   void abandon(Flight& flight);

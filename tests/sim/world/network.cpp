@@ -31,7 +31,7 @@ class Descriptor final : public protocol::Socket {
     tcp_.close();
   }
   [[nodiscard]] bool is_connected() const override { return tcp_.is_connected(); }
-  [[nodiscard]] protocol::RoundTrip round_trip() const override { return tcp_.round_trip(); }
+  [[nodiscard]] protocol::Duration round_trip() const override { return tcp_.round_trip(); }
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     return tcp_.acknowledged_bytes();
   }

@@ -142,9 +142,7 @@ Duration Tcp::travel_time() {
   return world_.physics.latency + world_.random.between(0us, world_.physics.jitter);
 }
 
-protocol::RoundTrip Tcp::round_trip() const {
-  return {2 * world_.physics.latency, world_.physics.jitter / 2};
-}
+protocol::Duration Tcp::round_trip() const { return 2 * world_.physics.latency; }
 
 Path& Tcp::path() const { return network_.path(station_.rank, far_->station_.rank); }
 

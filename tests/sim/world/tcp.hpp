@@ -29,7 +29,7 @@ class Tcp {
 
   [[nodiscard]] Station& station() const { return station_; }
   [[nodiscard]] bool is_connected() const { return far_ != nullptr && error_ == 0 && !closed_; }
-  [[nodiscard]] protocol::RoundTrip round_trip() const;
+  [[nodiscard]] protocol::Duration round_trip() const;
   std::uint64_t acknowledged_bytes();
 
  private:
