@@ -2,7 +2,7 @@
 
 The window of [grants-and-the-wire-limit.md](grants-and-the-wire-limit.md) filled a 10 Gbit/s link
 on one host, and got about 40% of plain TCP between machines. The target was 90%, with as little
-delay added to records as possible. It now gets 90% where the receiver's link is the bottleneck, and
+delay added to records as possible. It now fills a receiver's capped link (90% at 1.2 Gbit/s), but gets
 65 to 80% where each sender's own path is. **So the target is met only in the first case.**
 
 ## Method
@@ -58,7 +58,7 @@ long link are loose until a few trials have run.
 On the one-host 10 Gbit/s star, with three senders and 18 runs each on those machines, nothing
 changed: 9.76 Gbit/s before and after, p50 82 and 84 us, p99 501 us both times.
 
-## Also tried, in one to five runs each
+## Also tried, in a few runs each
 
 | Idea | Result |
 |---|---|
