@@ -115,6 +115,7 @@ class DeadlineCheck {
       if (!is_new || !has(send->peers, receiver.rank)) continue;
       for (Rank rival = 0; rival < outages_.size(); ++rival) {
         for (const Outage& outage : inquiry_.timeline.outages(receiver, rival)) {
+          if (outage.clean) continue;
           known->second.push_back(
               {outage.start_us, std::min(outage.end_us, outage.start_us + error_deadline_us)});
         }

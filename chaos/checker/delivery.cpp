@@ -70,6 +70,8 @@ class DeliveryCheck {
     }
     if (outlived_its_session(send, receive))
       report("fresh_session", "it arrived in a later session");
+    if (outlived_a_source(send, receive))
+      report("sticky_failure", "it went to a receive that had lost one of its sources by then");
     // A send may report late, behind an earlier one. What counts is when the message was taken.
     if (receive->ready_us > fence_us(*receive.life, *send.life) ||
         (send->ok() &&
@@ -92,6 +94,17 @@ class DeliveryCheck {
       }
     }
     return false;
+  }
+
+  /// A loss fails each unmatched receive that names the peer, and nothing matches an unsent
+  /// message.
+  [[nodiscard]] bool outlived_a_source(Posted send, Posted receive) const {
+    const Micros unsent_until_us = send->posted_us - inquiry_.clock_error_us;
+    return receive->posted_us < unsent_until_us &&
+           std::ranges::any_of(receive.life->notes, [&](const Note& note) {
+             return note.kind == Happening::lost && has(receive->peers, note.peer) &&
+                    receive->posted_us < note.at_us && note.at_us < unsent_until_us;
+           });
   }
 
   /// When `life` heard of a newer process than `other`, or when one joined while nothing kept

@@ -9,14 +9,19 @@ bool is_awaited(const Operation& operation) { return (operation.style & standing
 
 }  // namespace
 
-Ledger::Ledger(const LifeFiles& files, ReadyQueue& worker)
+Ledger::Ledger(const LifeFiles& files, ReadyQueue& worker, std::size_t other_tasks)
     : worker_(worker),
+      backlog_(other_tasks),
       notes_(files.notes),
       operations_(files.operations),
       samples_(files.samples) {}
 
 void Ledger::push(Batch batch) noexcept {
-  Batch stamped(Job::from([this, at_us = now_us()] { batch_us_ = at_us; }));
+  backlog_ += batch.size();
+  Batch stamped(Job::from([this, at_us = now_us(), jobs = batch.size()] {
+    batch_us_ = at_us;
+    backlog_ -= jobs;
+  }));
   stamped.append(std::move(batch));
   worker_.push(std::move(stamped));
 }

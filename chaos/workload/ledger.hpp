@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <string_view>
 
 #include "chaos/record/history.hpp"
@@ -12,9 +13,12 @@ namespace landfall::chaos {
 /// enters. `worker` must run jobs one at a time and in order; the other methods are for those jobs.
 class Ledger final : public ReadyQueue {
  public:
-  Ledger(const LifeFiles& files, ReadyQueue& worker);
+  /// The backlog that it reports is the true one plus `other_tasks`, as a busy scheduler's would
+  /// be.
+  Ledger(const LifeFiles& files, ReadyQueue& worker, std::size_t other_tasks);
 
   void push(Batch batch) noexcept override;
+  [[nodiscard]] std::size_t backlog() const noexcept override { return backlog_; }
 
   /// Call it before the post. The entry stays where it is.
   Operation& begin(Operation operation);
@@ -35,6 +39,7 @@ class Ledger final : public ReadyQueue {
 
  private:
   ReadyQueue& worker_;
+  std::atomic<std::size_t> backlog_;
   Log<Note> notes_;
   Log<Operation> operations_;
   Log<Sample> samples_;

@@ -67,6 +67,7 @@ void Peers::readmit(Rank peer) {
     peers_[peer].readmitting = false;
     return;
   }
+  stage_.posters.catch_up();  // No post of the old session may land in the new one.
   Operation& operation = stage_.ledger.begin({.peers = only(peer), .kind = Call::readmit});
   stage_.node.readmit(peer, [this, peer, &operation](const Completion& done) {
     stage_.ledger.finish(operation, done);

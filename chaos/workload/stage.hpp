@@ -14,7 +14,8 @@ struct Stage {
   const Node& node;
   Ledger& ledger;
   Dice dice;
-  Transfers transfers{node, ledger, dice.fork(1)};
+  Posters posters{static_cast<unsigned>(dice.between(0, 3))};
+  Transfers transfers{node, ledger, posters, dice.fork(1)};
   Agenda agenda{};
   bool closing = false;  ///< Then nothing more is posted.
 };

@@ -40,8 +40,12 @@ void inspect_buffer(Operation& operation, const Completion& completion, const Bl
 
 }  // namespace
 
-Transfers::Transfers(Channel node, Ledger& ledger, Dice dice)
-    : node_(std::move(node)), ledger_(ledger), dice_(dice), pending_bytes_(node_.size()) {}
+Transfers::Transfers(Channel node, Ledger& ledger, Posters& posters, Dice dice)
+    : node_(std::move(node)),
+      ledger_(ledger),
+      posters_(posters),
+      dice_(dice),
+      pending_bytes_(node_.size()) {}
 
 std::uint8_t Transfers::draw_style() {
   return (dice_.one_in(5) ? in_pieces : 0) | (dice_.one_in(5) ? through_c : 0);
@@ -71,6 +75,15 @@ std::vector<Buffer> Transfers::pieces_of(const Block& block, std::uint8_t style)
   return pieces;
 }
 
+OperationId Transfers::post(const Operation& intent, absl::AnyInvocable<OperationId()> call) {
+  if (intent.tolerated == ErrorCode::cancelled) {
+    posters_.catch_up(intent);
+    return call();
+  }
+  posters_.hand_over(intent, [call = std::move(call)]() mutable { call(); });
+  return OperationId::none;
+}
+
 OperationId Transfers::send(Operation intent) {
   intent.kind = Call::send;
   Block block(intent.size);
@@ -84,24 +97,27 @@ OperationId Transfers::send(Operation intent) {
   }
 
   intent.style |= draw_style();
-  const auto pieces = pieces_of<ConstBuffer>(block, intent.style);
+  auto pieces = pieces_of<ConstBuffer>(block, intent.style);
   Operation& operation = ledger_.begin(intent);
   Callback callback = [this, &operation, block = std::move(block)](const Completion& done) mutable {
     finish_send(operation, done);
     retire(std::move(block), operation);
   };
-  const Channel channel = node_.channel(intent.channel);
-  const PostOptions options = draw_options();
-  if ((intent.style & through_c) != 0) {
-    return send_through_c(channel, destination, intent.tag, pieces, std::move(callback), options);
-  }
-  return pieces.size() == 1
-             ? channel.send(destination, intent.tag, pieces[0], std::move(callback), options)
-             : channel.send_gather(destination, intent.tag, pieces, std::move(callback), options);
+  return post(intent, [intent, destination, channel = node_.channel(intent.channel),
+                       options = draw_options(), pieces = std::move(pieces),
+                       callback = std::move(callback)]() mutable {
+    if ((intent.style & through_c) != 0) {
+      return send_through_c(channel, destination, intent.tag, pieces, std::move(callback), options);
+    }
+    return pieces.size() == 1
+               ? channel.send(destination, intent.tag, pieces[0], std::move(callback), options)
+               : channel.send_gather(destination, intent.tag, pieces, std::move(callback), options);
+  });
 }
 
 bool Transfers::send_copy(Operation intent, const Block& block) {
   intent.style |= copied;
+  posters_.catch_up(intent);
   Operation& operation = ledger_.begin(intent);
   const ErrorCode refusal =
       node_.channel(intent.channel)
@@ -131,17 +147,19 @@ OperationId Transfers::receive(Operation intent, std::uint32_t capacity, Functio
   intent.style |= draw_style();
   Block block(capacity);
   poison(block.bytes());
-  const auto pieces = pieces_of<MutableBuffer>(block, intent.style);
+  auto pieces = pieces_of<MutableBuffer>(block, intent.style);
   Callback callback = receive_callback(ledger_.begin(intent), std::move(block), std::move(then));
-  const Channel channel = node_.channel(intent.channel);
-  const Sources sources = sources_of(intent.peers);
-  const PostOptions options = draw_options();
-  if ((intent.style & through_c) != 0) {
-    return receive_through_c(channel, sources, intent.tag, pieces, std::move(callback), options);
-  }
-  return pieces.size() == 1
-             ? channel.receive(sources, intent.tag, pieces[0], std::move(callback), options)
-             : channel.receive_scatter(sources, intent.tag, pieces, std::move(callback), options);
+  Sources sources = sources_of(intent.peers);
+  return post(intent, [intent, sources = std::move(sources),
+                       channel = node_.channel(intent.channel), options = draw_options(),
+                       pieces = std::move(pieces), callback = std::move(callback)]() mutable {
+    if ((intent.style & through_c) != 0) {
+      return receive_through_c(channel, sources, intent.tag, pieces, std::move(callback), options);
+    }
+    return pieces.size() == 1
+               ? channel.receive(sources, intent.tag, pieces[0], std::move(callback), options)
+               : channel.receive_scatter(sources, intent.tag, pieces, std::move(callback), options);
+  });
 }
 
 void Transfers::accept(Offer offer, Operation& operation, std::uint32_t capacity) {

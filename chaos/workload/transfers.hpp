@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/functional/any_invocable.h>
+
 #include <vector>
 
 #include "chaos/dice.hpp"
 #include "chaos/workload/block.hpp"
 #include "chaos/workload/ledger.hpp"
+#include "chaos/workload/posters.hpp"
 #include "landfall/channel.hpp"
 
 namespace landfall::chaos {
@@ -13,9 +16,9 @@ namespace landfall::chaos {
 /// buffers. Each `Operation` says what to post and what should come of it.
 class Transfers {
  public:
-  Transfers(Channel node, Ledger& ledger, Dice dice);
+  Transfers(Channel node, Ledger& ledger, Posters& posters, Dice dice);
 
-  /// Returns `none` for a copy, which is never chosen if the send may be cancelled.
+  /// These two return an id only for an operation that may be cancelled.
   OperationId send(Operation intent);
   /// `then` runs after the completion is recorded.
   OperationId receive(Operation intent, std::uint32_t capacity, Function<void()> then = {});
@@ -30,6 +33,7 @@ class Transfers {
   [[nodiscard]] std::uint64_t bytes_towards(Rank peer) const { return pending_bytes_[peer]; }
 
  private:
+  OperationId post(const Operation& intent, absl::AnyInvocable<OperationId()> call);
   bool send_copy(Operation intent, const Block& block);
   void finish_send(Operation& operation, const Completion& completion);
   Callback receive_callback(Operation& operation, Block block, Function<void()> then);
@@ -42,6 +46,7 @@ class Transfers {
 
   Channel node_;
   Ledger& ledger_;
+  Posters& posters_;
   Dice dice_;
   std::vector<std::uint64_t> pending_bytes_;
   bool awaits_room_ = false;

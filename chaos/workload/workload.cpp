@@ -26,7 +26,7 @@ constexpr std::uint64_t bytes_per_operation = 1 << 10;
 std::atomic<bool> asked_to_leave = false;
 
 /// Half of the processes run with the defaults, and the rest with limits that are easily reached.
-Options draw_options(Options options, Dice dice) {
+Options draw_options(Options options, Dice& dice) {
   if (dice.one_in(2)) {
     options.early_budget_bytes = dice.spread(256 << 10, 4 << 20);
     options.copy_budget_bytes = dice.spread(32 << 10, 1 << 20);
@@ -66,8 +66,10 @@ class Player {
     const bool gives_up = time_us > until_us_ + longest_settling_us;
     stage_.closing =
         asked_to_leave || peers_.was_replaced() || gives_up || time_us > busy_us_ + idle_enough_us;
-    if (stage_.closing) stage_.ledger.note_step(Happening::closing);
-    return !stage_.closing;
+    if (!stage_.closing) return true;
+    stage_.posters.catch_up();
+    stage_.ledger.note_step(Happening::closing);
+    return false;
   }
 
   void finish() {
@@ -129,10 +131,12 @@ void run_workload(const Load& load, const std::filesystem::path& folder) {
   }
   create_directories(folder);
   const unsigned life = count_lives(folder, options.rank);
-  options = draw_options(options, Dice(~Plan::first_id(load.seed, options.rank, life)));
+  Dice dice(~Plan::first_id(load.seed, options.rank, life));
+  options = draw_options(options, dice);
 
   ThreadPool worker(1, WorkerClass::normal);
-  Ledger ledger(LifeFiles(folder, options.rank, life), worker);
+  Ledger ledger(LifeFiles(folder, options.rank, life), worker,
+                dice.pick<std::size_t>({0, 0, 1, 8}));
   std::optional<Node> node;
   std::optional<Player> player;
   // In one job, so that no callback runs before the handlers are in place.

@@ -220,6 +220,16 @@ TEST_F(Checker, ReceiveFromASetWaitsOutACutOnlyIfThatSourceHasLeft) {
   passes();
 }
 
+TEST_F(Checker, ReceiveFromASetSurvivesTheLossOfASourceOnlyIfItMayHaveMatched) {
+  long_cut();
+  const auto [send, receive] = transfer(2, 0, 15, 18);
+  receive.peers |= only(1);
+  receive.style = standing;
+  passes();
+  send.posted_us = at(17);
+  breaks("sticky_failure");
+}
+
 TEST_F(Checker, OperationForALostPeerLingers) {
   long_cut();
   Operation& send = post(0, Call::send, 1, 16.5, 16.6, ErrorCode::peer_lost);
@@ -240,6 +250,8 @@ TEST_F(Checker, SendWaitsForASubscriptionThatAStoppedRivalMayFill) {
   Operation& send = transfer(0, 1, 5, 30).send;
   send.style = subscribed;
   const std::uint64_t without_rival = verdict().violations();
+  close(2, 16);
+  EXPECT_EQ(verdict().violations(), without_rival) << "a rival that leaves holds no room";
   fault(Kind::stop, 2, 6, 14);
   EXPECT_EQ(verdict().violations(), without_rival - 1);
 }
