@@ -16,17 +16,20 @@ namespace landfall::protocol {
 struct Link : Connection {
   explicit Link(Connection&& connection) : Connection(std::move(connection)) {}
 
+  [[nodiscard]] std::uint64_t ping_id() const { return last_ping.time_since_epoch().count(); }
+
   bool sync_sent = false;
   bool synced = false;  ///< The peer has said where its stream stands.
   bool ack_owed = false;
   bool ping_owed = false;
   bool pong_owed = false;
-  bool pinged = false;
   bool retiring = false;
   bool bye_sent = false;
   bool bye_received = false;
   std::uint64_t news_told = 0;
   std::uint64_t acknowledged_bytes = 0;  ///< By TCP, at the last tick that looked.
+  std::uint64_t pong_id = 0;             ///< Of the peer's last ping.
+  Time last_ping{};
   Time attached_at{};
   Time last_used{};
   std::size_t held_confirms = 0;

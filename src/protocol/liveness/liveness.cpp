@@ -34,9 +34,7 @@ void Liveness::note_heard(Peer& peer) {
   vitals.asked_at = never;
   vitals.refusals = 0;
   vitals.broke = false;
-  if (!peer.link) return;
-  peer.link->pinged = false;
-  if (vitals.stuck_at == never && !is_young(*peer.link)) peer.failed_dials = 0;
+  if (peer.link && vitals.stuck_at == never && !is_young(*peer.link)) peer.failed_dials = 0;
 }
 
 void Liveness::note_asked(Peer& peer) { keep_since(peer.vitals.asked_at, true, engine_.now()); }
@@ -57,13 +55,25 @@ void Liveness::note_acknowledged(Peer& peer) {
   note_headway(peer);
 }
 
-/// A pong shows the path only as it was at the ping, so one that is later than any hiccup
-/// could explain is followed up at once.
-void Liveness::note_pong(Peer& peer) {
-  const Duration timeout = engine_.config().peer_timeout;
-  if (std::exchange(peer.vitals.pinged_at, never) > engine_.now() - timeout * 5 / 6) return;
-  peer.vitals.pinged_at = engine_.now() - timeout / 2;
-  peer.link->ping_owed = true;
+/// A greeting shows that the peer runs, but only its `sync` will show that it hears this node.
+void Liveness::note_greeted(Peer& peer) {
+  Vitals& vitals = peer.vitals;
+  const Time earliest = engine_.now() - engine_.config().peer_timeout / 2;
+  vitals.pinged_at = std::min(vitals.pinged_at, std::max(vitals.asked_at, earliest));
+  note_heard(peer);
+}
+
+/// The peer has not heard this node's last pong, so this node had better ask too.
+void Liveness::note_unheard(Peer& peer) { keep_since(peer.vitals.pinged_at, true, engine_.now()); }
+
+/// A pong shows the path only as it was at its ping. The clock runs on from the next one.
+void Liveness::note_pong(Peer& peer, std::uint64_t ping_id) {
+  if (ping_id >= peer.link->ping_id()) {
+    peer.vitals.pinged_at = never;
+  } else {
+    const Time next_ping = Time(Duration(ping_id)) + engine_.config().ping_after();
+    peer.vitals.pinged_at = std::max(peer.vitals.pinged_at, next_ping);
+  }
 }
 
 /// It took this node's call and replied, so it runs and the path works both ways.
@@ -202,9 +212,13 @@ void Liveness::probe(Peer& peer, bool needed) {
   }
   const bool matters = needed || peer.link->retiring || !peer.is_live() ||
                        engine_.overlay().is_neighbour(peer) || engine_.sessions().is_closing();
-  if (matters && !peer.link->pinged && engine_.now() - vitals.heard_at >= config.ping_after()) {
-    peer.link->pinged = peer.link->ping_owed = true;
-    note_asked(peer);
+  const Time a_while_ago = engine_.now() - config.ping_after();
+  const bool is_silent = vitals.heard_at <= a_while_ago;
+  if (peer.link->last_ping <= a_while_ago &&
+      ((matters && is_silent) || vitals.pinged_at != never)) {
+    peer.link->last_ping = engine_.now();
+    peer.link->ping_owed = true;
+    if (is_silent) note_asked(peer);
     keep_since(vitals.pinged_at, true, engine_.now());
     engine_.links().mark_dirty(peer);
   }

@@ -20,7 +20,9 @@ class Liveness {
   void note_dialled(Peer& peer);
   void note_written(Peer& peer);
   void note_acknowledged(Peer& peer);
-  void note_pong(Peer& peer);
+  void note_greeted(Peer& peer);
+  void note_unheard(Peer& peer);
+  void note_pong(Peer& peer, std::uint64_t ping_id);
   void note_busy(Peer& peer);
   void note_dial_failed(Peer& peer, int error, const std::string& why);
   void handle_tick();

@@ -26,7 +26,8 @@ Overlay::Overlay(Engine& engine) : engine_(engine) {
 }
 
 bool Overlay::is_neighbour(const Peer& peer) const {
-  return peer.reputation.is_watcher || &peer == ring_[0] || &peer == ring_[1];
+  return peer.reputation.is_watcher || &peer == ring_[0] || &peer == ring_[1] ||
+         &peer == revisited_;
 }
 
 bool Overlay::is_sound(const Peer& peer) {
@@ -119,7 +120,23 @@ void Overlay::handle_turn() {
   for (const Rank step : steps_) engine_.links().mark_dirty(engine_.peer((self + step) % size));
 }
 
+/// Nobody else would withdraw these doubts, and a partition that has healed would stay apart.
+void Overlay::revisit_a_doubt() {
+  next_revisit_ = engine_.now() + engine_.config().redial_after();
+  const Rank last = (revisited_ != nullptr ? *revisited_ : engine_.self()).rank();
+  revisited_ = nullptr;
+  for (Rank distance = 1; distance <= engine_.size() && revisited_ == nullptr; ++distance) {
+    Peer& peer = engine_.peer((last + distance) % engine_.size());
+    const Reputation& reputation = peer.reputation;
+    if (peer.is_live() && reputation.doubted() && reputation.doubt.raised_here &&
+        !reputation.is_watcher && !reputation.departed) {
+      revisited_ = &peer;
+    }
+  }
+}
+
 void Overlay::handle_tick() {
+  if (engine_.now() >= next_revisit_) revisit_a_doubt();
   if (!std::exchange(vouching_is_stale_, false)) return;
   for (Peer& peer : engine_.peers()) peer.reputation.vouched = false;
   // Whoever accuses this node may be trying to send to it, so it checks on all that it waits for.

@@ -44,11 +44,14 @@ class Overlay {
 
  private:
   void publish(Peer& peer);
+  void revisit_a_doubt();
   [[nodiscard]] static bool is_sound(const Peer& peer);
 
   Engine& engine_;
   std::vector<Rank> steps_;  ///< Neighbours are at these distances ahead, modulo the job's size.
   std::array<Peer*, 2> ring_{};
+  Peer* revisited_ = nullptr;  ///< A former ring neighbour that this node doubts, each in turn.
+  Time next_revisit_{};
   List<Peer, &Peer::in_the_news> news_;  ///< Least recently changed first.
   std::uint64_t stamp_ = 1;
   bool ring_is_stale_ = true;

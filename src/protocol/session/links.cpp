@@ -171,11 +171,15 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
     link.synced = true;
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
-    peer.vitals.pinged_at = never;
+    // It shows the path as it was when the connection began, and later pings are still owed.
+    peer.vitals.pinged_at =
+        link.last_ping == Time{} ? never : std::max(peer.vitals.pinged_at, link.attached_at);
   } else if (frame.type == FrameType::ping) {
     link.pong_owed = link.ack_owed = true;
+    link.pong_id = frame.id;
+    if (frame.extra != 0) engine_.liveness().note_unheard(peer);
   } else if (frame.type == FrameType::pong) {
-    engine_.liveness().note_pong(peer);
+    engine_.liveness().note_pong(peer, frame.id);
   } else if (frame.type == FrameType::bye) {
     link.bye_received = link.ack_owed = true;
     if (!std::exchange(link.retiring, true)) ++retiring_;
@@ -299,7 +303,10 @@ void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
   } else if (!link.ack_owed && unreported < (writer.bytes().empty() ? max_unreported_frames : 1)) {
     return;
   }
-  writer.add({.type = type, .size = stream.reported = stream.received});
+  const std::uint64_t id = type == FrameType::pong ? link.pong_id : link.ping_id();
+  const bool is_repeat = type == FrameType::ping && peer.vitals.pinged_at < link.last_ping;
+  stream.reported = stream.received;
+  writer.add({.type = type, .id = id, .size = stream.reported, .extra = is_repeat ? 1U : 0U});
   link.bye_sent = link.bye_sent || type == FrameType::bye;
   link.ack_owed = false;
 }

@@ -94,7 +94,7 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
     begin(peer);
   }
   set_unadmitted(peer, false);
-  engine_.liveness().note_heard(peer);
+  engine_.liveness().note_greeted(peer);
   return Verdict::accepted;
 }
 

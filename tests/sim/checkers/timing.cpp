@@ -108,7 +108,7 @@ void check_deadline(const History& history, const Record& record, Rank rank, Ver
   }
 }
 
-/// Whether the pair had, until about `time`, been kept apart for longer than a hiccup.
+/// Whether the pair was kept apart, at about `time`, for longer than a hiccup.
 bool was_long_disturbed(const History& history, const Life& life, const Life& peer, Time time) {
   // Faults are in the order of their starts.
   Time since{};
@@ -116,7 +116,7 @@ bool was_long_disturbed(const History& history, const Life& life, const Life& pe
   for (const Fault& fault : history.faults) {
     if (!concerns(fault, life, peer) || fault.start >= time) continue;
     if (fault.start > until + recovery) since = fault.start;
-    until = std::max(until, std::min(fault.end, time));
+    until = std::max(until, fault.end);
   }
   return time <= std::max(until + recovery, since + error_deadline) &&
          until - since >= longest_hiccup;

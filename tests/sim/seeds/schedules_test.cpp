@@ -51,9 +51,13 @@ TEST(Seeds, AStallEndsWithItsSession) { expect_sound(25004); }
 TEST(Seeds, ASlowChunkSurvivesOneBrokenStream) { expect_sound(31358); }
 TEST(Seeds, AStoppedProcessDoesNotTrickle) { expect_sound({17373, 31448}); }
 TEST(Seeds, MovingBulkExcusesNoBrokenControlStream) { expect_sound({3003, 7631, 20477}); }
-TEST(Seeds, AVeryLatePongIsFollowedUp) { expect_sound({48994, 115402, 118385}); }
+TEST(Seeds, APongVouchesOnlyForItsOwnPing) {
+  expect_sound({48994, 115402, 118385, 563964, 671004});
+}
 TEST(Seeds, NewsOfAReplacementPassesOtherReplacements) { expect_sound(397906); }
 TEST(Seeds, AClosedNodeAcceptsNobody) { expect_sound(752642); }
+TEST(Seeds, AHealedPartitionRejoinsTheOverlay) { expect_sound(296784); }
+TEST(Seeds, ALateSyncAnswersNoPing) { expect_sound({704488, 955580}); }
 TEST(Seeds, ProbingAndRetiringDoNotChaseEachOther) { expect_sound(122550); }
 
 }  // namespace
