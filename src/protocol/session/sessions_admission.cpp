@@ -61,7 +61,11 @@ Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) 
   const bool is_current = learn(greeting.sender);
   answer.known_generation = peer.member.generation;
   if (!is_current) return Verdict::replaced;
-  if (greeting.purpose == Purpose::fence) return is_closing() ? Verdict::left : Verdict::accepted;
+  if (greeting.purpose == Purpose::fence) {
+    // A readmission that was waiting for the old process has an answer now.
+    engine_.liveness().note_heard(peer);
+    return is_closing() ? Verdict::left : Verdict::accepted;
+  }
   if (greeting.target_life != self.life) return Verdict::wrong_peer;
   return judge_session(peer, greeting, answer);
 }

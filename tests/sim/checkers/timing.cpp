@@ -118,8 +118,7 @@ bool was_long_disturbed(const History& history, const Life& life, const Life& pe
     if (fault.start > until + recovery) since = fault.start;
     until = std::max(until, fault.end);
   }
-  return time <= std::max(until + recovery, since + error_deadline) &&
-         until - since >= longest_hiccup;
+  return time <= until + longest_hiccup && until - since >= longest_hiccup;
 }
 
 bool has_any_trouble(const History& history, Moment at) {
@@ -153,15 +152,39 @@ bool may_lose(const History& history, const Life& life, const Life& peer, Moment
   const bool peer_gave_up_readmitting =
       std::ranges::any_of(peer.records, [&](const Record* record) {
         return record->kind == Record::Kind::readmit && record->peer() == life.rank &&
-               start < record->done && record->done < at && !record->succeeded();
+               start.time - recovery < record->done.time && record->done < at &&
+               !record->succeeded();
       });
   return peer_gave_up_readmitting || was_long_disturbed(history, life, peer, at.time);
+}
+
+/// However long the other application takes, "not yet" is not a loss.
+void check_readmission(const History& history, const Record& readmit, Verdict& verdict) {
+  if (readmit.kind != Record::Kind::readmit || readmit.code() != ErrorCode::peer_lost) return;
+  const Life& life = *readmit.life;
+  const auto explains = [&](const Life& peer) {
+    return !peer.is_active(readmit.done) || history.is_superseded(peer, readmit.done) ||
+           was_long_disturbed(history, life, peer, readmit.done.time);
+  };
+  // It shares the deadline of an earlier one, unless the replacement has been in touch since.
+  const Life& last = history.peer_of(life, readmit.peer(), readmit.done);
+  const bool was_fenced = std::ranges::any_of(history.fences, [&](const Fence& fence) {
+    return fence.survivor == &life && fence.replacement == &last && fence.at < readmit.done;
+  });
+  const bool is_explained = std::ranges::any_of(life.records, [&](const Record* first) {
+    return first->kind == readmit.kind && first->peer() == readmit.peer() &&
+           first->done.time == readmit.done.time && !was_fenced &&
+           explains(history.peer_of(life, first->peer(), first->posted));
+  });
+  verdict.require(is_explained || explains(last) || history.is_superseded(life, readmit.done),
+                  "healthy_pair", readmit, "failed, with nothing wrong with its peer");
 }
 
 }  // namespace
 
 void check_timing(const History& history, Verdict& verdict) {
   for (const Record& record : history.records) {
+    check_readmission(history, record, verdict);
     if (record.done.time - record.posted.time <= at_once) continue;
     for (const Rank rank : history.involved_in(record)) {
       check_deadline(history, record, rank, verdict);

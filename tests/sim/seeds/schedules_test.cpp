@@ -42,7 +42,7 @@ void expect_sound(std::initializer_list<std::uint64_t> seeds) {
 TEST(Seeds, ARefusedSenderResumesOnlyWhenItFits) { expect_sound({34, 84, 691, 1528}); }
 TEST(Seeds, AReplacedProcessReadmitsNobody) { expect_sound({171, 1808, 21455, 26604}); }
 TEST(Seeds, HandshakesAloneAreNoHeadway) { expect_sound({1624, 2918, 5606}); }
-TEST(Seeds, GossipAcrossAOneWayCutIsNoAnswer) { expect_sound(2480); }
+TEST(Seeds, GossipAcrossAOneWayCutIsNoAnswer) { expect_sound({2480, 340725}); }
 TEST(Seeds, ASlowRecordIsHeadway) { expect_sound({3207, 3327, 4628, 5684, 45892, 214301}); }
 TEST(Seeds, NoBulkStreamOutlivesItsSession) { expect_sound(4758); }
 TEST(Seeds, NoiseStartsNoStormOfDials) { expect_sound({7867, 15081}); }
@@ -57,7 +57,8 @@ TEST(Seeds, APongVouchesOnlyForItsOwnPing) {
 TEST(Seeds, NewsOfAReplacementPassesOtherReplacements) { expect_sound(397906); }
 TEST(Seeds, AClosedNodeAcceptsNobody) { expect_sound(752642); }
 TEST(Seeds, AHealedPartitionRejoinsTheOverlay) { expect_sound(296784); }
-TEST(Seeds, ALateSyncAnswersNoPing) { expect_sound({704488, 955580}); }
+TEST(Seeds, AGreetingAnswersNoProbe) { expect_sound({704488, 955580}); }
+TEST(Seeds, AFenceAnswersAWaitingReadmission) { expect_sound({80557, 102688, 103923}); }
 TEST(Seeds, ProbingAndRetiringDoNotChaseEachOther) { expect_sound(122550); }
 
 }  // namespace
