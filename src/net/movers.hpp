@@ -14,7 +14,7 @@ namespace landfall::net {
 /// The threads that run Bulk. They share its state under one lock, and move bytes outside it.
 class Movers final : public protocol::BulkHost {
  public:
-  using EngineNotice = Function<void(protocol::Engine&)>;
+  using EngineNotice = Function<void(protocol::BulkClient&)>;
 
   Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
          Function<void(EngineNotice)> tell_engine);

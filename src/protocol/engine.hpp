@@ -23,7 +23,7 @@ namespace landfall::protocol {
 ///
 /// One thread drives it, in turns: `begin_turn`, any inputs, `end_turn`. Only `claim_express_lane`
 /// may be called from elsewhere.
-class Engine {
+class Engine final : public BulkClient {
  public:
   Engine(Config config, EngineHost& host, std::span<const wire::Member> roster);
 
@@ -54,11 +54,11 @@ class Engine {
   void handle_socket(Token token, bool readable);
 
   // Inputs from Bulk.
-  void handle_released(Operation& operation);
-  void handle_stall(Rank rank);
-  void dial_bulk(Rank rank) { dialler_.dial_bulk(peers_[rank]); }
-  void note_bulk_moved(Rank rank) { peers_[rank].vitals.bulk_moved_at = now_; }
-  void note_corruption(Rank rank);
+  void handle_released(Operation& operation) override;
+  void handle_stall(Rank rank) override;
+  void dial_bulk(Rank rank) override { dialler_.dial_bulk(peers_[rank]); }
+  void note_bulk_moved(Rank rank) override { peers_[rank].vitals.bulk_moved_at = now_; }
+  void note_corruption(Rank rank) override;
 
   // For the parts.
   [[nodiscard]] const Config& config() const { return config_; }

@@ -20,7 +20,7 @@
 namespace landfall::protocol {
 
 class Bulk;
-class Engine;
+struct Operation;
 
 using Time = Clock::time_point;
 using Duration = Clock::duration;
@@ -93,6 +93,20 @@ class EngineHost {
   ~EngineHost() = default;
 };
 
+/// All that Bulk tells the Engine.
+class BulkClient {
+ public:
+  /// The movers have let go of the operation's buffer.
+  virtual void handle_released(Operation& operation) = 0;
+  virtual void handle_stall(Rank rank) = 0;
+  virtual void dial_bulk(Rank rank) = 0;
+  virtual void note_bulk_moved(Rank rank) = 0;
+  virtual void note_corruption(Rank rank) = 0;
+
+ protected:
+  ~BulkClient() = default;
+};
+
 class BulkHost {
  public:
   /// Releases Bulk's lock around `work`, so that movers copy and checksum side by side.
@@ -100,7 +114,7 @@ class BulkHost {
   /// Has `Bulk::handle_turn` called on that loop soon.
   virtual void wake(LoopIndex loop) = 0;
   /// Runs `notice` on the control loop, later, in the order of these calls.
-  virtual void tell_engine(Function<void(Engine&)> notice) = 0;
+  virtual void tell_engine(Function<void(BulkClient&)> notice) = 0;
   virtual Time clock() = 0;
 
  protected:

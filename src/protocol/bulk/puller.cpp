@@ -1,14 +1,12 @@
+// The Puller's messages and streams: opening, reading, checking and repairing.
+
 #include "protocol/bulk/puller.hpp"
 
 #include <algorithm>
 
-#include "protocol/engine.hpp"
-
 namespace landfall::protocol {
 namespace {
 
-/// One grant in this many goes to whoever has waited longest, so that nothing starves.
-constexpr std::uint64_t fairness_period = 16;
 constexpr std::uint64_t backlog_bytes_per_stream = 1 << 20;
 /// With this many streams the movers all have work, and no peer needs a second one.
 constexpr std::size_t plenty_of_streams = 24;
@@ -86,7 +84,7 @@ void Puller::release_if_done(Pull& pull) {
   source_of(pull.peer).missing_bytes -= pull.missing_bytes;
   Operation* const operation = pull.operation;
   pulls_.erase(operation);
-  host_.tell_engine([operation](Engine& engine) { engine.handle_released(*operation); });
+  host_.tell_engine([operation](BulkClient& engine) { engine.handle_released(*operation); });
 }
 
 void Puller::forget(Rank peer) {
@@ -112,7 +110,7 @@ void Puller::open_streams(Source& source) {
   }
   source.dialling = true;
   ++dials_;
-  host_.tell_engine([rank = source.rank](Engine& engine) { engine.dial_bulk(rank); });
+  host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.dial_bulk(rank); });
 }
 
 bool Puller::make_room_for_stream() {
@@ -145,119 +143,6 @@ void Puller::handle_dial_failed(Rank peer, bool answered) {
   Source& source = source_of(peer);
   if (std::exchange(source.dialling, false)) --dials_;
   if (answered) source.ticks_without_headway = 0;
-}
-
-Time Puller::grant() {
-  const Time now = host_.clock();
-  Time deadline = never;
-  window_.expire(now);
-  while (Source* source = choose_source(grants_ % fairness_period == 0)) {
-    bool oldest = grants_ % fairness_period == 0;
-    if (oldest && !window_.has_room_for(source->share)) {
-      source = choose_source(oldest = false);
-    }
-    Pull& pull = oldest ? source->by_age.front() : *source->by_urgency.begin();
-    const bool overtake = outranks_all_in_flight(pull);
-    if (!window_.has_room_for(source->share, overtake)) {
-      // Only another sender could use what an overdue one gives up.
-      if (!window_.is_used_only_by(source->share) || &wanting_.front() != &wanting_.back())
-        deadline = window_.deadline();
-      break;
-    }
-    grant_chunk(*source, pull, overtake, now);
-  }
-  if (wanting_.empty()) window_.note_idle();
-  flush_streams();
-
-  if (std::exchange(short_of_streams_, false)) {
-    for (auto source = wanting_.begin(); source != wanting_.end() && !short_of_streams_; ++source) {
-      if (source->streams.empty()) open_streams(*source);
-    }
-  }
-  return deadline;
-}
-
-Puller::Source* Puller::choose_source(bool longest_waiting) {
-  wanting_.remove_if([](const Source& source) { return source.by_age.empty(); });
-  const bool is_alone = !wanting_.empty() && &wanting_.front() == &wanting_.back();
-  window_.note_rivals(wanting_.size());
-  Source* best = nullptr;
-  for (Source& source : wanting_) {
-    if (source.streams.empty()) continue;
-    if (!window_.allows(source.share, is_alone) &&
-        (source.share.lateness > 0 || !outranks_all_in_flight(*source.by_urgency.begin())))
-      continue;
-    if (best == nullptr ||
-        (longest_waiting ? source.last_grant < best->last_grant
-                         : *source.by_urgency.begin() < *best->by_urgency.begin())) {
-      best = &source;
-    }
-  }
-  return best;
-}
-
-/// Such a message need not wait for the window, or behind a tile on the same stream.
-bool Puller::outranks_all_in_flight(const Pull& pull) const {
-  const Urgency urgency{pull.urgency().negated_priority, 4 * pull.operation->size};
-  return !active_.empty() && std::ranges::all_of(active_, [&](const PullStream& stream) {
-    return urgency < stream.chunks.back().urgency;
-  });
-}
-
-/// One stream is the cheapest, until it keeps a mover at either end busy half of the time.
-unsigned Puller::movers_needed(const Source& source) const {
-  constexpr std::int32_t most_load_percent = 50;
-  const std::int32_t load_percent = std::max(load_.percent(), source.load_percent);
-  return std::min<unsigned>(1 + load_percent / most_load_percent, config_.movers);
-}
-
-Puller::PullStream& Puller::choose_stream(Source& source, bool overtake) {
-  const std::size_t width = overtake ? source.streams.size() : movers_needed(source);
-  const auto candidates = std::span(source.streams).first(std::min(width, source.streams.size()));
-  return **std::ranges::min_element(candidates, {}, &PullStream::outstanding_bytes);
-}
-
-void Puller::grant_chunk(Source& source, Pull& pull, bool overtake, Time now) {
-  Range& range = pull.ungranted.back();
-  // A short last chunk would cost a round of its own.
-  const std::uint64_t usual = window_.chunk_bytes();
-  const bool last = range.size <= std::min(usual + usual / 2, wire::max_chunk_bytes);
-  const std::uint64_t size = last ? range.size : usual;
-
-  PullStream& stream = choose_stream(source, overtake);
-  if (stream.chunks.empty()) {
-    stream.quiet_ticks = 0;
-    active_.push_back(stream);
-  }
-  Chunk& chunk = stream.chunks.emplace_back();
-  chunk.transfer = &pull;
-  chunk.offset = range.offset;
-  chunk.size = size;
-  chunk.urgency = pull.urgency();
-  window_.issue(chunk.flight, source.share, size, now);
-  stream.outstanding_bytes += size;
-  ++pull.chunks;
-  source.last_grant = ++grants_;
-
-  wire::Frame frame{.type = wire::FrameType::grant,
-                    .tag = chunk.offset,
-                    .id = pull.message_id,
-                    .size = size,
-                    .priority = pull.priority,
-                    .extra = stream.chunks_reported = stream.chunks_done};
-  wire::seal(frame);
-  stream.connection->hold(wire::bytes_of(frame));
-  flush_later(stream);
-
-  range = {range.offset + size, range.size - size};
-  if (last) pull.ungranted.pop_back();
-  pull.ungranted_bytes -= size;
-  pull.by_urgency.unlink();
-  if (pull.ungranted.empty()) {
-    pull.by_age.unlink();
-  } else {
-    source.by_urgency.insert(pull);
-  }
 }
 
 void Puller::flush_later(PullStream& stream) {
@@ -333,7 +218,7 @@ bool Puller::take_chunk(PullStream& stream, Time now) {
   Chunk& chunk = stream.chunks.front();
   if (!is_as_granted(chunk)) {
     window_.collapse();  // Smaller chunks stand a better chance on a path that flips bits.
-    host_.tell_engine([peer = stream.peer](Engine& engine) { engine.note_corruption(peer); });
+    host_.tell_engine([peer = stream.peer](BulkClient& engine) { engine.note_corruption(peer); });
     return false;
   }
   auto& pull = static_cast<Pull&>(*chunk.transfer);
@@ -410,7 +295,7 @@ void Puller::check_headway(Source& source) {
   const Rank rank = source.rank;
   const bool moved =
       std::exchange(source.got_bytes, false) && source.failed_streams <= config_.movers + 1;
-  if (moved) host_.tell_engine([rank](Engine& engine) { engine.note_bulk_moved(rank); });
+  if (moved) host_.tell_engine([rank](BulkClient& engine) { engine.note_bulk_moved(rank); });
   if (moved || source.missing_bytes == 0) source.ticks_without_headway = 0;
 
   // Waiting for this node's own window or sockets is not the sender's fault.
@@ -419,7 +304,7 @@ void Puller::check_headway(Source& source) {
   if (awaited && ++source.ticks_without_headway * config_.tick() >
                      config_.peer_timeout + config_.ping_after()) {
     source.ticks_without_headway = 0;
-    host_.tell_engine([rank](Engine& engine) { engine.handle_stall(rank); });
+    host_.tell_engine([rank](BulkClient& engine) { engine.handle_stall(rank); });
   }
 }
 

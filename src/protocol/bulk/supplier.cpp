@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "protocol/engine.hpp"
-
 namespace landfall::protocol {
 namespace {
 
@@ -66,7 +64,7 @@ void Supplier::release_if_done(Transfer& transfer) {
   if (!transfer.ending || transfer.chunks > 0) return;
   Operation* const operation = transfer.operation;
   exposed_.erase(std::uint64_t{transfer.message_id});
-  host_.tell_engine([operation](Engine& engine) { engine.handle_released(*operation); });
+  host_.tell_engine([operation](BulkClient& engine) { engine.handle_released(*operation); });
 }
 
 void Supplier::forget(Rank peer) {
@@ -270,7 +268,7 @@ void Supplier::note_trickle(SupplyStream& stream) {
   const std::uint64_t bytes = stream.connection->socket().acknowledged_bytes();
   if (std::exchange(stream.acknowledged_bytes, bytes) == bytes) return;
   stream.quiet_ticks = 0;
-  host_.tell_engine([rank = stream.peer](Engine& engine) { engine.note_bulk_moved(rank); });
+  host_.tell_engine([rank = stream.peer](BulkClient& engine) { engine.note_bulk_moved(rank); });
 }
 
 void Supplier::handle_tick() {

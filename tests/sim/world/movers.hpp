@@ -11,7 +11,7 @@ namespace landfall::sim {
 /// engine, the other movers and the rest of the world go on without it.
 class Movers final : public protocol::BulkHost {
  public:
-  using EngineNotice = Function<void(protocol::Engine&)>;
+  using EngineNotice = Function<void(protocol::BulkClient&)>;
 
   Movers(World& world, const protocol::Config& config, Function<void(EngineNotice)> tell_engine);
 
