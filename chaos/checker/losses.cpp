@@ -15,12 +15,39 @@ Micros readmitted_us(const Life& life, Rank peer, Micros after_us) {
   return note == life.notes.end() ? never : note->at_us;
 }
 
+/// Whether the peer gave up on `life` while the latter's last readmission was pending. A process
+/// that was stopped meanwhile wakes to an acceptance that is already void.
+bool was_readmitted_too_late(const Inquiry& inquiry, const Life& life, const Note& loss) {
+  const auto is_readmit = [](const Operation& operation, Rank peer) {
+    return operation.kind == Call::readmit && operation.done() && has(operation.peers, peer);
+  };
+  const Operation* last = nullptr;
+  for (const Operation& operation : life.operations) {
+    if (is_readmit(operation, loss.peer) && operation.posted_us < loss.at_us) last = &operation;
+  }
+  if (last == nullptr || last->ready_us + second < loss.at_us) return false;
+  const auto meanwhile = [&](Micros at_us) {
+    return last->posted_us < at_us && at_us < last->ready_us;
+  };
+  const auto failed_to_meet = [&](const Operation& operation) {
+    return is_readmit(operation, life.rank) && !operation.ok() && meanwhile(operation.ready_us);
+  };
+  const auto lost_it = [&](const Note& note) {
+    return note.kind == Happening::lost && note.peer == life.rank && meanwhile(note.at_us);
+  };
+  return std::ranges::any_of(inquiry.history.lives, [&](const Life& other) {
+    return other.rank == loss.peer && (std::ranges::any_of(other.notes, lost_it) ||
+                                       std::ranges::any_of(other.operations, failed_to_meet));
+  });
+}
+
 bool follows_a_fault(const Inquiry& inquiry, const Life& life, const Note& loss) {
   const std::vector<Span> spans = inquiry.timeline.disturbances(life, loss.peer);
   return std::ranges::any_of(spans, [&](const Span& span) {
     return loss.at_us + inquiry.clock_error_us >= span.excuses_from_us &&
            time_outside(spans, span.end_us, loss.at_us) <= error_deadline_us &&
-           readmitted_us(life, loss.peer, span.mended_us + inquiry.clock_error_us) >= loss.at_us;
+           (readmitted_us(life, loss.peer, span.mended_us + inquiry.clock_error_us) >= loss.at_us ||
+            was_readmitted_too_late(inquiry, life, loss));
   });
 }
 

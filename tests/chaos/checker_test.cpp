@@ -270,6 +270,18 @@ TEST_F(Checker, CloseHangs) {
   breaks("no_hang");
 }
 
+TEST_F(Checker, WakingToAReadmissionExcusesALossOnlyIfThePeerGaveUpMeanwhile) {
+  fault(Kind::cut, 0, 10, 22, only(1));
+  apart(0, 1, 16, 34.1);
+  apart(1, 0, 16, 35);
+  post(0, Call::readmit, 1, 21, 34.1);
+  fault(Kind::stop, 0, 23, 34);
+  apart(0, 1, 34.2, 35);
+  breaks("healthy_pair");
+  post(1, Call::readmit, 0, 23, 29, ErrorCode::peer_lost);
+  passes();
+}
+
 TEST_F(Checker, PauseUnderFiveSecondsLosesAPeer) {
   fault(Kind::stop, 1, 10, 14.9);
   apart(0, 1, 15, 16);
