@@ -1,7 +1,7 @@
 #include "chaos/workload/services.hpp"
 
+#include <array>
 #include <bit>
-#include <numeric>
 
 #include "chaos/workload/plan.hpp"
 
@@ -9,7 +9,20 @@ namespace landfall::chaos {
 namespace {
 
 constexpr std::size_t fewest_receives = 32;
+/// With fewer, a busy sender outruns the receives, and waits as the contract says that it should.
+constexpr std::size_t fewest_receives_per_source = 8;
 static_assert(Services::limits.bytes == subscription_bytes);
+
+/// The ranks that are in at least `fewest_receives_per_source` of `sets`.
+RankSet well_covered(const std::vector<RankSet>& sets) {
+  std::array<RankSet, fewest_receives_per_source + 1> in_at_least{~RankSet{0}};
+  for (const RankSet set : sets) {
+    for (std::size_t count = fewest_receives_per_source; count > 0; --count) {
+      in_at_least.at(count) |= in_at_least.at(count - 1) & set;
+    }
+  }
+  return in_at_least.back();
+}
 
 }  // namespace
 
@@ -54,8 +67,7 @@ void Services::handle(Offer offer) {
 
 void Services::keep_receives_posted() {
   while (!stage_.closing && !peers_.was_replaced()) {
-    const RankSet covered = std::reduce(posted_.begin(), posted_.end(), RankSet{0}, std::bit_or());
-    const RankSet wanted = peers_.live() & ~covered;
+    const RankSet wanted = peers_.live() & ~well_covered(posted_);
     if (wanted == 0 && posted_.size() >= fewest_receives) return;
     const RankSet some = stage_.dice.one_in(3) ? ~RankSet{0} : stage_.dice.next();
     const Rank needed = wanted == 0 ? stage_.node.rank() : std::countr_zero(wanted);
