@@ -16,8 +16,8 @@ A checker can call a message misplaced only if it knows which receive was meant 
 
 Subscriptions, offers and source sets get no notice, so those messages carry their id. All callbacks
 run on one worker, in queue order. That lets a rank drop the pending halves of a session's plans when
-it sees the loss, before it readmits. The price: no two threads post at once, which is left to
-`tests/api` and `tests/cluster`.
+it sees the loss, before it readmits. Other threads post beside it, each for its own tags, and
+the worker waits for them before it readmits or closes ([audit.md](audit.md)).
 
 The record is a shared mapping with one 64-byte entry for each operation, written before the post and
 finished in the callback. It takes no system call and survives SIGKILL. Completion times come from a
@@ -101,14 +101,13 @@ That is the verdict after two checks were corrected. The first verdicts had 5,69
   when another source died. A successful one now involves the others only until its message is sent.
 - The rest were `no_hang`. A 156 MB tile took 33 s, about what Reno's formula gives at that loss, and
   the contract allows it. The records were judged with `--slowest-link 4000000`, which makes that rule
-  much weaker while large messages flow. `--largest` keeps it strict, and has not been run on
-  separate machines.
+  much weaker while large messages flow. `--largest` keeps it strict; [audit.md](audit.md) has that run.
 
 ## After the fixes
 
 Seeds 51 to 58 ran for 110 s each at commit 378cbbb, with `--messages 12000 --bytes 150000000`, on 3 to
 18 ranks and a heavily loaded host: 17,130,815 operations, 574 faults and 0 violations. The slowest
-error took 6.87 s. That is 15 minutes of the 30 that were wanted.
+error took 6.87 s. [audit.md](audit.md) has the later and longer campaign.
 
 ## Soak
 

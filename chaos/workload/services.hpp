@@ -13,7 +13,7 @@ class Services {
 
   Services(Stage& stage, const Peers& peers);
 
-  /// Sees to it that some receive is there for every live peer.
+  /// Sees to it that several receives are there for every live peer.
   void keep_receives_posted();
 
  private:
