@@ -245,12 +245,13 @@ bool Puller::take_chunk(PullStream& stream, Time now) {
 void Puller::close(PullStream& stream) {
   Source& source = source_of(stream.peer);
   if (!std::exchange(stream.doomed, true)) {
-    if (!stream.chunks.empty()) ++source.failed_streams;
     stream.active.unlink();
     source.streams.erase(std::ranges::find(source.streams, &stream));
     for (Chunk& chunk : stream.chunks) window_.abandon(chunk.flight);
   }
   if (stream.in_use) return;
+
+  if (!stream.chunks.empty() && stream.chunks.front().moved_bytes > 0) ++source.failed_streams;
 
   // Only now is it certain that no late byte can land in these ranges.
   const auto closed = streams_.extract(stream.connection->token());

@@ -67,7 +67,7 @@ class Puller {
     std::uint64_t last_grant = 0;
     unsigned ticks_without_headway = 0;
     bool got_bytes = false;       ///< Since the last tick.
-    unsigned failed_streams = 0;  ///< Since the last whole chunk.
+    unsigned failed_streams = 0;  ///< In mid-chunk, since the last whole one.
     bool dialling = false;
     ListHook wanting;
   };
