@@ -98,12 +98,20 @@ void check_deadline(const History& history, const Record& record, Rank rank, Ver
   }
   // A readmission goes on to whichever process turns out to hold the rank.
   const Life& peer = history.peer_of(life, rank, is_readmit ? record.done : record.posted);
+  Time known_since{};
+  for (const auto& [at, event] : life.notices) {
+    if (known_since == Time{} && peer.generation != view.generation && event.peer == rank &&
+        event.generation == peer.generation) {
+      known_since = at.time;
+    }
+  }
   if (record.peers.is_single() || !peer.closing) {
-    require_by(std::min(peer.crashed.time, peer.closed.time), error_deadline, never,
-               "error_deadline");
+    require_by(std::max(known_since, std::min(peer.crashed.time, peer.closed.time)), error_deadline,
+               never, "error_deadline");
     for (const Fault& fault : history.faults) {
-      require_by(blocks_since(history, fault, record, peer), error_deadline, fault.end,
-                 "error_deadline");
+      const Time since = blocks_since(history, fault, record, peer);
+      require_by(fault.kind == Kind::pause ? std::max(since, known_since) : since, error_deadline,
+                 fault.end, "error_deadline");
     }
   }
 }

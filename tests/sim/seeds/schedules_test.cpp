@@ -48,7 +48,7 @@ TEST(Seeds, NoBulkStreamOutlivesItsSession) { expect_sound(4758); }
 TEST(Seeds, NoiseStartsNoStormOfDials) { expect_sound({7867, 15081}); }
 TEST(Seeds, FramesKeepTheirAgeWithoutAConnection) { expect_sound({1751, 11584}); }
 TEST(Seeds, AStallEndsWithItsSession) { expect_sound(25004); }
-TEST(Seeds, ASlowChunkSurvivesOneBrokenStream) { expect_sound(31358); }
+TEST(Seeds, ASlowChunkSurvivesBrokenStreams) { expect_sound({31358, 241731}); }
 TEST(Seeds, AStoppedProcessDoesNotTrickle) { expect_sound({17373, 31448}); }
 TEST(Seeds, MovingBulkExcusesNoBrokenControlStream) { expect_sound({3003, 7631, 20477}); }
 TEST(Seeds, APongVouchesOnlyForItsOwnPing) {

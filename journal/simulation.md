@@ -1,0 +1,116 @@
+# Simulation
+
+`landfall chaos` takes a minute to try a few dozen faults, and a failure does not come back when
+asked. The bugs that were left needed two faults within one round trip of each other. So the same
+Engine and Bulk also run under virtual time, at about 2.5 ms a schedule.
+
+## Choices
+
+- **The boundary is the byte stream.** A model of frames would have missed most of the table below,
+  which comes from TCP: retransmission that backs off and delivers stale bytes, backlogs, and a frame
+  that takes seconds to arrive.
+- **A stalled mover runs the world from inside its own stack.** `BulkHost::unlocked` calls the event
+  loop again. Fibres would allow any order of wake-ups, at the cost of a library and of sanitizer
+  annotations. The price of nesting is that stalls end in reverse order, last at most 20 ms each,
+  and that faults wait for them.
+- **Each seed leaves most features out,** and posts cluster around the moments at which faults begin
+  and end, and at which a loss is due.
+- **Checkers read only a history** of what applications saw and what was done to them. There are two
+  exceptions. A receive is traced to its send by the id on the wire, since an empty message cannot
+  name itself, and the budget is checked against the engine's list of arrivals.
+
+## Bugs found
+
+No schedule ever showed a wrong byte, a duplicate, a false success or a misordering. Most of
+the bugs were in liveness and repair. Seeds are kept in `tests/sim/seeds/schedules_test.cpp`. They
+keep their faults when the protocol changes but not their exact interleaving, and it was not checked
+that each still fails with only its own fix taken out.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 34 | With a small budget, refusal and resumption chased each other for ever, and starved wanted messages | Resume only when the refused message would fit |
+| 171, 21455 | A replaced process told peers to wait for its readmission, and reported `ready` | It does neither |
+| 1624 | Handshakes got through and frames did not. Each handshake passed for health, so nothing failed | Frames are stuck from the first dial |
+| 1751 | Frames lost their age while there was no connection: errors after 11.6 s | Mark them without one |
+| 2480 | Gossip crossed a one-way cut and kept answering for a peer that could not hear | Only a pong answers a ping |
+| 3327, 214301 | A record that took over 2 s on a slow link was restarted by each redial, and a healthy peer was lost | Bytes that TCP acknowledges, while the peer is heard, stop the clock, for up to three connections |
+| 4758 | A bulk handshake finished after its peer had left, and the socket outlived `close` | End such handshakes with the session |
+| 7867 | One-way noise had a pair redial 30,000 times a second | A connection that breaks young is a failed dial |
+| 25004 | The stall clock of a dead process's pull lost its replacement 90 ms after readmission | Reset it with the session |
+| 31358, 241731 | After a broken stream, a slow chunk was a stall | Count only streams that broke in mid-chunk, and allow a few |
+| 7631 | Moving bulk excused a control stream that broke on every connection | Not after eight connections |
+| 563964, 115402 | A peer woke behind a cut, or a cut healed behind a pause, and a stale pong restarted the clock: errors after 11 s | Pings repeat, and a pong names its ping |
+| 704488 | The same with a stale greeting or `sync` | A greeting leaves the probe open until `sync` |
+| 122550 | A node short of sockets retired a link that its peer redialled at once, which filled a backlog with 15,000 calls | Retiring an unused link is a failed dial |
+| 397906 | A rank missed a fence, and the other replacements did not pass on what they had known from birth: a hang | A new process spreads word of every replacement |
+| 296784 | After a partition healed, a rank whose fixed neighbours were gone never heard of a revocation | Revisit one own doubt every 1.5 s |
+| 752642 | A closed node accepted a connection while its movers let go | It stops accepting |
+| 80557 | A readmission failed on the dead process's clock a second after the replacement had fenced | A fence is a sign of life |
+
+Three fixes were wrong at first, and the simulator said so. Letting one gulp of acknowledged bytes
+reset the clock took a stopped process's kernel for a trickle (17373). Guessing from a pong's
+lateness could not tell a lawful pause from a stale answer, which is why pongs now name their ping.
+And repeated pings kept the far side from ever falling silent and asking (340725), so a ping now says
+that it is a repeat.
+
+## Checkers that were wrong
+
+| It claimed | Why that is not the contract | Now |
+|---|---|---|
+| Receives complete in order across two processes of one rank | Order is between two processes | Within each process |
+| Noise must fail a send that waits for readmission, or behind an unmatched one | Such a send has nothing to repair | The first send in line to an admitting peer |
+| A path that swallows bulk fails a receive within 10 s of its post | Another fault may hold up its announcement | From the end of that fault |
+| A loss is false unless the fault had already lasted 5 s, and ended under 1 s ago | Only faults under 5 s in all are promised to be harmless | The fault's whole length counts, and the loss may follow within 5 s |
+| A cut just after a posting thread stalled in the lane is one short fault | The stall silences the pair until the redial | A stall is a fault of at most 2.5 s |
+| A paused replacement dooms a readmission | The survivor was talking to an older process, and had not heard of it | From when it has heard |
+
+These changes excuse more than the first drafts did. None excuses a loss after faults of under 5 s,
+and the planted bug that gives up after 4 s is still caught.
+
+Not checked: a receive that nobody has sent to, across one cut link between ranks that are not
+neighbours, has no deadline. The design needs no socket for such a pair.
+
+## Results
+
+| Run | Schedules | Operations | Failing seeds |
+|---|---|---|---|
+| First million, at 6c1bf08 | 1,000,000 | 112 million | 20 |
+| Second million, at 32a07a4 | 1,000,000 | 112 million | 1: seed 241731, fixed in the next change |
+| After that fix, seeds from 1,000,001 | 80,000 | 9 million | 1: seed 1031883, the last wrong checker above |
+
+A million takes about six minutes on eight cores, and covers 7 million simulated seconds. It has not
+been run again since that last fix. Two fifths of the operations end in an error, which includes
+those that a run closes on purpose.
+
+`frame_fuzzer` ran 29,596 inputs under the address and undefined-behaviour sanitizers, and found
+nothing. At 100 to 150 inputs a second, that is a short search.
+
+All 25 planted bugs were caught at 32a07a4, each within the first 400 seeds:
+
+| Planted bug | First seed | Rule |
+|---|---|---|
+| `accept-an-old-incarnation` | 25 | `old_incarnation` |
+| `be-sure-after-a-loss` | 20 | `not_delivered` |
+| `cancel-one-receive-only` | 15 | `cancel_takes_later_ones` |
+| `confirm-on-arrival` | 1 | `no_false_success` |
+| `fill-a-short-buffer` | 1 | `right_bytes` |
+| `forget-unacknowledged-frames` | 4 | `not_delivered` |
+| `give-back-a-busy-buffer` | 398 | `crash` |
+| `give-up-too-soon` | 132 | `healthy_pair` |
+| `ignore-sets-of-sources` | 106 | `no_hang` |
+| `keep-a-revocation-local` | 4 | `no_hang` |
+| `keep-arrivals-of-a-lost-peer` | 17 | `budget_returns` |
+| `leak-the-budget` | 23 | `budget_returns` |
+| `let-a-record-overtake` | 1 | `receive_order` |
+| `let-a-stranger-in` | 1 | `members_only` |
+| `match-the-newest-receive` | 1 | `matching_order` |
+| `never-ask-for-a-refused-tag` | 5 | `no_hang` |
+| `overdraw-the-budget` | 5 | `memory_budget` |
+| `overfill-a-subscription` | 58 | `memory_budget` |
+| `probe-neighbours-only` | 268 | `error_deadline` |
+| `resend-what-arrived` | 6 | `at_most_once` |
+| `share-the-express-lane` | 2 | `no_gap` |
+| `take-a-chunk-unverified` | 27 | `right_bytes` |
+| `take-a-record-unverified` | 15 | `right_bytes` |
+| `take-messages-behind-a-refusal` | 4 | `not_delivered` |
+| `take-not-yet-for-silence` | 25 | `healthy_pair` |
