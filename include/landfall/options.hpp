@@ -38,7 +38,7 @@ struct LANDFALL_API Options {
   std::uint16_t last_port = 0;
   std::chrono::milliseconds join_timeout{120'000};
 
-  /// How long a probe may go unanswered. Errors follow a failure by at most this plus 2 s.
+  /// How long a probe may go unanswered. Errors follow a failure by at most 5/3 of this.
   std::chrono::milliseconds peer_timeout{6'000};
   /// An operation left unmatched for this long is explained in the log.
   std::chrono::milliseconds warn_after{60'000};

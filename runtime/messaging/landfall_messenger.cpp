@@ -15,12 +15,12 @@ constexpr std::chrono::milliseconds revocation_head_start{250};
 }  // namespace
 
 void LandfallMessenger::on_failure(std::function<void(const Error&)> handler) {
-  // A rank with nothing else pending hears of a revocation through this receive.
-  node_.receive(rank(), never_sent, {},
-                [handler](const Completion& done) {
-                  if (done.error.code == ErrorCode::revoked) handler(done.error);
-                },
-                {.label = "waits for an abort"});
+  // A rank with nothing else pending hears of a revocation when this subscription ends.
+  node_.subscribe(
+      never_sent, {}, [](const Message&) {},
+      [handler](const Completion& ended) {
+        if (ended.error.code == ErrorCode::revoked) handler(ended.error);
+      });
   node_.on_peer_event([handler = std::move(handler)](const PeerEvent& event) {
     if (event.kind != PeerEvent::Kind::lost) return;
     handler({ErrorCode::peer_lost, fmt::format("rank {}: {}", event.peer, event.cause)});

@@ -102,10 +102,9 @@ class Engine final : public BulkClient {
   std::optional<Rank> culprit_among(const Sources& sources, const CauseRef& cause);
   void set_failure(Operation& operation, CauseRef cause);
   void fail_operations_of(Peer& peer, const CauseRef& cause, bool certain);
-  /// Fails receives and handlers and drops early arrivals, on one channel or on all.
-  void fail_local_operations(std::optional<ChannelId> channel, const CauseRef& cause);
-  /// Returns whether there were any.
-  bool fail_sends_on(ChannelId channel, Peer& peer, const CauseRef& cause);
+  /// Fails all receives and handlers, and drops all early arrivals.
+  void fail_local_operations(const CauseRef& cause);
+  void fail_operations_on(ChannelId channel, const CauseRef& cause);
 
  private:
   void handle_tick();

@@ -12,19 +12,16 @@ bool can_fail(const Operation& operation) {
   return operation.kind != Kind::send || operation.stage != Operation::Stage::decided;
 }
 
-void collect(PeerList& operations, Kind kind, std::optional<ChannelId> channel,
-             std::vector<Operation*>& found) {
+/// Those of one kind that can still fail, on one channel or on all.
+std::vector<Operation*> collect(auto& operations, Kind kind,
+                                std::optional<ChannelId> channel = {}) {
+  std::vector<Operation*> found;
   for (Operation& operation : operations) {
     if (operation.kind == kind && can_fail(operation) &&
         operation.channel == channel.value_or(operation.channel)) {
       found.push_back(&operation);
     }
   }
-}
-
-std::vector<Operation*> collect(Peer& peer, Kind kind, std::optional<ChannelId> channel) {
-  std::vector<Operation*> found;
-  collect(peer.operations, kind, channel, found);
   return found;
 }
 
@@ -90,36 +87,39 @@ void Engine::set_failure(Operation& operation, CauseRef cause) {
 }
 
 void Engine::fail_operations_of(Peer& peer, const CauseRef& cause, bool certain) {
-  inbox_.drop_arrivals(peer, std::nullopt);
-  outbox_.fail(collect(peer, Kind::send, std::nullopt), cause, certain);
+  inbox_.drop_arrivals_from(peer);
+  outbox_.fail(collect(peer.operations, Kind::send), cause, certain);
 
-  std::vector<Operation*> receives = collect(peer, Kind::receive, std::nullopt);
+  std::vector<Operation*> receives = collect(peer.operations, Kind::receive);
   for (Operation& receive : inbox_.wildcards()) {
     if (receive.sources.contains(peer.rank()) && obstacle_to(receive)) receives.push_back(&receive);
   }
   inbox_.fail(receives, cause);
 
-  for (Operation* readmit : collect(peer, Kind::readmit, std::nullopt)) {
+  for (Operation* readmit : collect(peer.operations, Kind::readmit)) {
     set_failure(*readmit, cause);
     ledger_.complete(*readmit);
   }
 }
 
-void Engine::fail_local_operations(std::optional<ChannelId> channel, const CauseRef& cause) {
-  std::vector<Operation*> receives;
+void Engine::fail_local_operations(const CauseRef& cause) {
   for (Peer& peer : peers_) {
-    inbox_.drop_arrivals(peer, channel);
-    collect(peer.operations, Kind::receive, channel, receives);
+    inbox_.drop_arrivals_from(peer);
+    inbox_.fail(collect(peer.operations, Kind::receive), cause);
   }
-  collect(inbox_.wildcards(), Kind::receive, channel, receives);
-  inbox_.fail(receives, cause);
-  standing_.end_all(channel, cause);
+  inbox_.fail(collect(inbox_.wildcards(), Kind::receive), cause);
+  standing_.end_all(std::nullopt, cause);
 }
 
-bool Engine::fail_sends_on(ChannelId channel, Peer& peer, const CauseRef& cause) {
-  const std::vector<Operation*> sends = collect(peer, Kind::send, channel);
+void Engine::fail_operations_on(ChannelId channel, const CauseRef& cause) {
+  inbox_.drop_arrivals_on(channel);
+  inbox_.fail(collect(ledger_.near(channel), Kind::receive, channel), cause);
+  standing_.end_all(channel, cause);
+
+  const std::vector<Operation*> sends = collect(ledger_.near(channel), Kind::send, channel);
+  // Their receivers may have no connection to hear of it on.
+  for (const Operation* send : sends) revocations_.tell(peers_[send->peer()]);
   outbox_.fail(sends, cause, false);
-  return !sends.empty();
 }
 
 }  // namespace landfall::protocol

@@ -12,6 +12,7 @@ void Ledger::open(Operation& operation) {
   operation.set_claimant(&engine_);
   operation.order = ++opened_;
   ++open_count_;
+  by_channel_.near(operation.channel).push_back(operation);
   if (operation.unannounced || operation.kind == Kind::standing ||
       operation.kind == Kind::readmit) {
     return;
@@ -39,6 +40,7 @@ void Ledger::queue(Operation& operation) {
   operation.set_claimant(nullptr);
   --open_count_;
   operation.by_age.unlink();
+  operation.by_channel.unlink();
   operation.by_peer.unlink();
   operation.by_tag.unlink();
   operation.action = operation.on_completion;

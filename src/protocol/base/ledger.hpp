@@ -23,6 +23,8 @@ class Ledger {
 
   /// The application's sends, receives and drains, oldest first.
   [[nodiscard]] const AgeList& pending() const { return pending_; }
+  /// All open operations on the channel, oldest first, among some on others.
+  auto& near(ChannelId channel) { return by_channel_.near(channel); }
   [[nodiscard]] std::uint64_t open_count() const { return open_count_; }
 
  private:
@@ -31,6 +33,7 @@ class Ledger {
 
   const Engine& engine_;
   AgeList pending_;
+  ChannelIndex<Operation, &Operation::by_channel> by_channel_;
   std::uint64_t opened_ = 0;
   std::uint64_t open_count_ = 0;
   CauseRef unreported_;  ///< The first failure that had no callback to tell.

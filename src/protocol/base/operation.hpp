@@ -99,6 +99,7 @@ struct Operation final : Job {
   SendQueue* queue = nullptr;
   SourceBucket* bucket = nullptr;
   ListHook by_age;
+  ListHook by_channel;
   ListHook by_peer;
   ListHook by_tag;
   ListHook in_flight;

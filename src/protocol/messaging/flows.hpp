@@ -52,6 +52,7 @@ struct Arrival {
   ListHook by_source{};
   ListHook by_tag{};
   ListHook by_peer{};
+  ListHook by_channel{};
 };
 
 struct Inflow {

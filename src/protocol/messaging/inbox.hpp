@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "landfall/message.hpp"
 #include "protocol/messaging/early_budget.hpp"
 #include "protocol/peer.hpp"
@@ -36,8 +34,9 @@ class Inbox {
   void handle_released(Operation& receive);
   void handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
 
-  /// Drops the peer's early arrivals on `channel`, or all. None of them was ever confirmed.
-  void drop_arrivals(Peer& peer, std::optional<ChannelId> channel);
+  /// These drop early arrivals, none of which was ever confirmed.
+  void drop_arrivals_from(Peer& peer);
+  void drop_arrivals_on(ChannelId channel);
   /// Lets one refused peer stream again, if there is room for it.
   void resume_a_sender();
 
@@ -87,6 +86,7 @@ class Inbox {
   EarlyBudget budget_;
   Table<SourceBucket> by_source_;
   Table<TagBucket> by_tag_;
+  ChannelIndex<Arrival, &Arrival::by_channel> by_channel_;
   PeerList wildcards_;
   std::uint64_t receives_from_any_ = 0;
   List<Peer, &Peer::awaits_wants> awaiting_wants_;

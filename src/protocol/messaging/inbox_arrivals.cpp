@@ -78,6 +78,7 @@ void Inbox::hold(Peer& peer, const Envelope& envelope, std::span<const std::byte
   by_source_.find_or_add(envelope.key).early.push_back(arrival);
   by_tag_.find_or_add({envelope.key.tag, envelope.key.channel}).early.push_back(arrival);
   peer.in.arrivals.push_back(arrival);
+  by_channel_.near(envelope.key.channel).push_back(arrival);
 }
 
 std::unique_ptr<Arrival> Inbox::take_out(Arrival& arrival) {
@@ -86,6 +87,7 @@ std::unique_ptr<Arrival> Inbox::take_out(Arrival& arrival) {
   arrival.by_source.unlink();
   arrival.by_tag.unlink();
   arrival.by_peer.unlink();
+  arrival.by_channel.unlink();
   erase_if_empty(*by_source_.find(key));
   erase_if_empty(*by_tag_.find({key.tag, key.channel}));
   return std::unique_ptr<Arrival>(&arrival);
@@ -104,10 +106,15 @@ void Inbox::handle_cancel(Peer& peer, const wire::Frame& frame) {
                        {.type = FrameType::confirm, .code = ErrorCode::cancelled, .id = frame.id});
 }
 
-void Inbox::drop_arrivals(Peer& peer, std::optional<ChannelId> channel) {
-  for (auto next = peer.in.arrivals.begin(); next != peer.in.arrivals.end();) {
+void Inbox::drop_arrivals_from(Peer& peer) {
+  while (!peer.in.arrivals.empty()) take_out(peer.in.arrivals.front());
+}
+
+void Inbox::drop_arrivals_on(ChannelId channel) {
+  auto& arrivals = by_channel_.near(channel);
+  for (auto next = arrivals.begin(); next != arrivals.end();) {
     Arrival& arrival = *next++;
-    if (!channel || arrival.envelope.key.channel == *channel) take_out(arrival);
+    if (arrival.envelope.key.channel == channel) take_out(arrival);
   }
 }
 

@@ -15,10 +15,7 @@ void Revocations::revoke(ChannelId channel, Rank origin, std::string_view reason
   revoked_[channel] = {origin, std::string(reason), cause};
   order_.push_back(channel);
 
-  engine_.fail_local_operations(channel, cause);
-  for (Peer& peer : engine_.peers()) {
-    if (engine_.fail_sends_on(channel, peer, cause)) tell(peer);
-  }
+  engine_.fail_operations_on(channel, cause);
 }
 
 void Revocations::revoke_on_restart(ChannelId channel, const Sources& peers) {

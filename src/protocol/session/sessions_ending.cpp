@@ -94,7 +94,7 @@ void Sessions::be_replaced(std::uint32_t generation) {
   announce(PeerEvent::Kind::replaced, engine_.self(), why);
   engine_.links().mark_all_dirty();
   end_cause_ = make_cause(ErrorCode::replaced, why);
-  engine_.fail_local_operations(std::nullopt, end_cause_);
+  engine_.fail_local_operations(end_cause_);
   for (Peer& peer : engine_.peers()) {
     end(peer, PeerState::lost, end_cause_, false);
     disconnect(peer);
@@ -115,7 +115,7 @@ void Sessions::begin_closing() {
         peer.is_live() && (!peer.in.arrivals.empty() || peer.awaits_wants.is_linked());
     if (peer.is_live()) engine_.links().mark_dirty(peer);
   }
-  engine_.fail_local_operations(std::nullopt, end_cause_);
+  engine_.fail_local_operations(end_cause_);
   engine_.overlay().note_departure(engine_.self());
 }
 
