@@ -39,7 +39,7 @@ millisecond, in chunks of up to 512 KB.
 | No low-water mark | 68 / 308 | 9.36 | 0.51 |
 
 On another host the clamp took the median from 969 to 164 us, and the low-water mark took the
-receiver from 1.03 to 0.67 cores. Sender pacing (`SO_MAX_PACING_RATE`) was considered and not built:
+receiver from 1.03 to 0.67 cores. Sender pacing (`SO_MAX_PACING_RATE`) in place of grants was considered and not built:
 it needs rates shared out among senders, and a timer for each packet.
 
 ## Wrong guesses
@@ -68,3 +68,18 @@ On one 32-core host the median under tiles was 106 us against 73 on an idle link
 The p99 was about 850 us with idle cores and 450 us with every core busy, and sleeping UCX showed the
 same tail (1,420 us). A tail that shrinks under load points to the waking of halted virtual CPUs, not to
 the link. That is an inference: the hypervisor could not be profiled.
+
+It is also a cost of this design. On that host the first controller, whose threads never rest, has a
+p99 of 358 us against 961. Smaller chunks and no low-water mark did not win it back there. On a second
+host (Linux 7.3) the two are level, in two runs each with 8 senders:
+
+| | Record p99, us | Gbit/s | Receiver's cores |
+|---|---|---|---|
+| First controller | 366, 323 | 9.35, 9.24 | 1.12, 1.16 |
+| Two limits | 373, 360 | 8.97, 8.83 | 0.60, 0.72 |
+| With a window of 400 KB | 306, 306 | 9.03, 8.91 | 0.82, 0.88 |
+| With the sender paced at 16 Gbit/s | 322, 332 | 8.57, 8.45 | 0.66, 0.72 |
+| With the clamp fixed at 96 KB | 364, 413 | 8.73, 8.70 | 0.71, 0.74 |
+
+The second design stays, since the cores that it saves go to tasks, and the first fails on graphs: 6.4
+times the bound on the critical-path graph, against 1.4 now.
