@@ -77,9 +77,10 @@ neighbours, has no deadline. The design needs no socket for such a pair.
 | First million, at 6c1bf08 | 1,000,000 | 112 million | 20 |
 | Second million, at 32a07a4 | 1,000,000 | 112 million | 1: seed 241731, fixed in the next change |
 | After that fix, seeds from 1,000,001 | 80,000 | 9 million | 1: seed 1031883, the last wrong checker above |
+| Third million, at ad246b3 | 1,000,000 | 112 million | 0 |
 
-A million takes about six minutes on eight cores, and covers 7 million simulated seconds. It has not
-been run again since that last fix. Two fifths of the operations end in an error, which includes
+A million takes about six minutes on eight cores, and covers 7 million simulated seconds.
+Two fifths of the operations end in an error, which includes
 those that a run closes on purpose.
 
 `frame_fuzzer` ran 29,596 inputs under the address and undefined-behaviour sanitizers, and found
