@@ -65,47 +65,48 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 ### graph
 
 <!-- graph -->
-| Run time / lower bound | Options | depth-8x4 |
-| --- | --- | --- |
-| mpi-plain | `--reserve 1 --worker-class normal` | none |
-| mpi-probe | `--probe --reserve 1` | 4.79 |
-| mpi-probe-nap | `--probe --wait nap` | 2.6 |
-| mpi-probe-nap-chunks | `--probe --wait nap --receives early --chunk 1m --cap 4` | 2.76 |
-| mpi-probe-chunks | `--probe --reserve 1 --receives early --chunk 1m --cap 4` | 2.94 |
-| ucx-spin | `--reserve 1` | 2.98 |
-| ucx-sleep | `--wait sleep` | 3 |
-| ucx-sleep-split | `--wait sleep --record-lane 64k` | 2.47 |
-| ucx-sleep-split-normal | `--wait sleep --record-lane 64k --worker-class normal` | 2.06 |
-| ucx-sleep-split-cap | `--wait sleep --record-lane 64k --bulk-sends 2` | 3.65 |
-| ucx-sleep-split-chunks | `--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4` | 3.12 |
-| ucx-sleep-4 | `--wait sleep --lanes 4` |  |
-| zeromq-chunks-3 | `--wait sleep --chunk 1m --cap 2 --lanes 3` |  |
-| zeromq-split-chunks | `--wait sleep --record-lane 64k --chunk 1m --cap 2` | 3.45 |
-| Cores used by others |  | 9.5 |
+| Run time / lower bound | Options | seismic-8x4 | compute-8x4 | path-8x4 | link-out-8x4 | link-in-8x4 | depth-8x4 | seismic-2x16 | compute-2x16 | path-2x16 | link-out-2x16 | link-in-2x16 | depth-2x16 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| mpi-plain | `--reserve 1 --worker-class normal` | 2.72 | 1.36 | 1.69 | 1.3 | 1.26 | none | 3.7 | 1.24 | 1.87 | 1.36 | 1.29 | none |
+| mpi-probe | `--probe --reserve 1` | 1.72 | 1.34 | 1.56 | 1.29 | 1.2 | 1.92 | 2.16 | 1.21 | 1.77 | 1.29 | 1.28 | 1.61 |
+| mpi-probe-chunks | `--probe --reserve 1 --receives early --chunk 1m --cap 4` |  |  | 1.26 | 1.25 | 1.15 |  | 1.93 | 1.11 | 1.25 | 1.26 | 1.23 | 1.69 |
+| mpi-probe-chunks-free | `--probe --reserve 1 --receives early --chunk 1m --cap 4 --pin no` |  |  | 1.44 |  |  |  |  | 1.11 | 1.32 |  |  |  |
+| mpi-probe-nap | `--probe --wait nap` | 1.62 | 1.21 | 1.75 | 1.72 | 1.52 | 1.74 | 2.19 | 1.2 | 1.83 | 1.64 | 1.62 | 1.62 |
+| mpi-probe-nap-chunks | `--probe --wait nap --receives early --chunk 1m --cap 4` | 1.5 | 1.2 |  | 1.65 | 1.47 | 1.75 |  |  |  | 1.56 | 1.52 |  |
+| mpi-probe-nap-chunks-free | `--probe --wait nap --receives early --chunk 1m --cap 4 --pin no` | 1.52 | 1.33 |  |  |  |  |  |  |  |  |  |  |
+| ucx-spin-split | `--reserve 1 --record-lane 64k` |  |  | 1.53 | 1.1 | 1.14 |  | 1.53 | 1.23 | 1.75 | 1.02 | 1.02 | 1.46 |
+| ucx-spin-split-free | `--reserve 1 --record-lane 64k --pin no` |  |  |  |  | 1.19 |  | 1.6 |  |  | 1.02 | 1.02 | 1.64 |
+| ucx-sleep-split | `--wait sleep --record-lane 64k` | 1.53 | 1.21 | 1.59 | 1.02 | 1.21 | 1.32 | 1.73 | 1.2 | 1.72 | 1.02 | 1.02 | 1.52 |
+| ucx-sleep-split-free | `--wait sleep --record-lane 64k --pin no` |  |  |  |  |  | 1.47 |  |  |  | 1.02 |  |  |
+| ucx-sleep-split-normal | `--wait sleep --record-lane 64k --worker-class normal` | 1.51 | 1.17 |  |  |  | 1.25 |  |  |  |  |  |  |
+| ucx-sleep-split-cap | `--wait sleep --record-lane 64k --bulk-sends 2` |  |  |  | 1.02 | 1.14 |  |  |  |  | 1.02 | 1.02 |  |
+| ucx-sleep-split-cap-free | `--wait sleep --record-lane 64k --bulk-sends 2 --pin no` |  |  |  | 1.02 | 1.16 |  |  |  |  |  | 1.03 |  |
+| ucx-sleep-split-chunks | `--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4` | 1.53 | 1.2 | 1.44 | 1.02 | 1.14 | 1.32 | 1.76 | 1.13 | 1.52 | 1.02 | 1.02 | 1.53 |
+| ucx-sleep-split-chunks-free | `--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4 --pin no` | 1.57 | 1.22 |  | 1.03 |  | 1.35 |  |  |  |  |  |  |
+| zeromq-split-chunks | `--wait sleep --record-lane 64k --chunk 1m --cap 2` | 1.96 | 1.31 | 1.41 | 1.03 | 1.26 | 1.48 | 1.66 | 1.12 | 1.4 | 1.02 | 1.03 | 1.22 |
+| zeromq-split-chunks-free | `--wait sleep --record-lane 64k --chunk 1m --cap 2 --pin no` |  |  | 1.45 |  |  |  | 1.52 | 1.21 | 1.27 |  |  | 1.25 |
+| Cores used by others |  | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
 <!-- /graph -->
 
 ### fine
 
 <!-- fine -->
-| Task length at 50% efficiency, us | Options | 2x16 |
-| --- | --- | --- |
-| mpi-plain | `--reserve 1 --worker-class normal` | 261 |
-| mpi-late | `--reserve 1 --receives late` | 151 |
-| mpi-probe | `--probe --reserve 1` | 92.3 |
-| mpi-probe-nap | `--probe --wait nap` | 120 |
-| ucx-spin | `--reserve 1` | 92.7 |
-| ucx-spin-late | `--reserve 1 --receives late` | 102 |
-| ucx-spin-2 | `--lanes 2 --reserve 2` | 92.9 |
-| ucx-spin-4 | `--lanes 4 --reserve 4` | 1,980 |
-| ucx-sleep | `--wait sleep` | 97.4 |
-| ucx-sleep-normal | `--wait sleep --worker-class normal` | 345 |
-| ucx-sleep-direct | `--wait sleep --direct` | 154 |
-| ucx-sleep-4 | `--wait sleep --lanes 4` | 116 |
-| zeromq-sleep | `--wait sleep` | 340 |
-| zeromq-sleep-normal | `--wait sleep --worker-class normal` | 287 |
-| zeromq-sleep-direct | `--wait sleep --direct` | 134 |
-| zeromq-sleep-3 | `--wait sleep --lanes 3` | 206 |
-| Cores used by others |  | 4 |
+| Task length at 50% efficiency, us | Options | 8x4 | 8x4-narrow | 2x16 |
+| --- | --- | --- | --- | --- |
+| mpi-plain | `--reserve 1 --worker-class normal` | 4,210 | 248 | 243 |
+| mpi-probe | `--probe --reserve 1` | 80 | 145 | 104 |
+| mpi-probe-free | `--probe --reserve 1 --pin no` | 91.8 | 224 | 122 |
+| mpi-probe-nap | `--probe --wait nap` | 116 | 1,270 | 162 |
+| ucx-spin | `--reserve 1` | 73.8 | 123 | 106 |
+| ucx-spin-free | `--reserve 1 --pin no` | 194 | 199 |  |
+| ucx-spin-2 | `--lanes 2 --reserve 2` |  |  | 92.7 |
+| ucx-spin-2-free | `--lanes 2 --reserve 2 --pin no` |  |  | 91.9 |
+| ucx-sleep | `--wait sleep` | 129 | 474 | 161 |
+| ucx-sleep-direct | `--wait sleep --direct` | 124 | 411 | 163 |
+| ucx-sleep-4 | `--wait sleep --lanes 4` |  |  | 132 |
+| zeromq-sleep | `--wait sleep` | 184 | 668 | 163 |
+| zeromq-sleep-direct | `--wait sleep --direct` | 161 | 546 | 158 |
+| Cores used by others |  | 0 | 0 | 0 |
 <!-- /fine -->
 
 ### tiles
@@ -185,6 +186,14 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 ### early
 
 <!-- early -->
+| Receiver's growth, MiB | Options | 32k | tiny |
+| --- | --- | --- | --- |
+| mpi-plain | `--reserve 1` | 1,800 | 1,140 |
+| mpi-small-eager | `--reserve 1 OMPI_MCA_btl_tcp_eager_limit=1024 OMPI_MCA_btl_tcp_rndv_eager_limit=1024` | 44.6 | 1,710 |
+| ucx-sleep | `--wait sleep` | 1,760 | 2,200 |
+| ucx-sleep-rendezvous | `--wait sleep UCX_RNDV_THRESH=0` | 10.6 | 369 |
+| zeromq-sleep | `--wait sleep` | 1,570 | 633 |
+| Cores used by others |  | 7 | 0 |
 <!-- /early -->
 
 ### idle
@@ -192,11 +201,11 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 <!-- idle -->
 | Percent of a core | Options | 7-peers |
 | --- | --- | --- |
-| mpi-plain | `` | 99.7 |
-| mpi-probe-nap | `--probe --wait nap --nap-us 1000` | 18.3 |
-| ucx-sleep | `--wait sleep` | 0.00152 |
-| zeromq-sleep | `--wait sleep` | 0.00198 |
-| Cores used by others |  | 20.5 |
+| mpi-plain | `` | 100 |
+| mpi-probe-nap | `--probe --wait nap --nap-us 1000` | 4.54 |
+| ucx-sleep | `--wait sleep` | 0.00443 |
+| zeromq-sleep | `--wait sleep` | 0.005 |
+| Cores used by others |  | 0 |
 <!-- /idle -->
 
 ### start
