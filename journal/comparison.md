@@ -112,75 +112,75 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 ### tiles
 
 <!-- tiles -->
-| Record p99, us | Options | 1x10g |
-| --- | --- | --- |
-| mpi-plain | `--reserve 1` | 430,000 |
-| mpi-probe-chunks | `--probe --reserve 1 --chunk 256k --cap 2` | 446 |
-| mpi-probe-one-chunk | `--probe --reserve 1 --chunk 256k --cap 1` | 228 |
-| ucx-spin-split | `--reserve 1 --record-lane 4k` | 867 |
-| ucx-spin-split-one-chunk | `--reserve 1 --record-lane 4k --chunk 128k --cap 1` | 952 |
-| ucx-spin-split-small-chunk | `--reserve 1 --record-lane 4k --chunk 64k --cap 1 UCX_RNDV_THRESH=32k` | 511 |
-| ucx-sleep-split | `--wait sleep --direct --record-lane 4k` | 4,750 |
-| ucx-sleep-split-one-chunk | `--wait sleep --direct --record-lane 4k --chunk 128k --cap 1` | 4,780 |
-| ucx-sleep-split-small-chunk | `--wait sleep --direct --record-lane 4k --chunk 64k --cap 1 UCX_RNDV_THRESH=32k` | 2,320 |
-| ucx-sleep-split-bbr | `--wait sleep --direct --record-lane 4k --congestion bbr` | 2,570 |
-| zeromq-sleep-split | `--wait sleep --direct --record-lane 4k --chunk 1m --cap 2` | 3,600 |
-| zeromq-sleep-split-bbr | `--wait sleep --direct --record-lane 4k --chunk 1m --cap 2 --congestion bbr` | 3,810 |
-| Cores used by others |  | 19.9 |
+| Record p99, us | Options | 1x10g | 8x10g | 1x25g | 8x25g | 8x10g-busy | 8x10g-busy-normal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| mpi-plain | `--reserve 1` | 499,000 | 1,770,000 | 238,000 | 1,670,000 | 1,810,000 | 2,140,000 |
+| mpi-probe-chunks | `--probe --reserve 1 --chunk 256k --cap 2` | 501 | 3,730 | 390 | 2,480 | 3,980 | 4,170 |
+| mpi-probe-one-chunk | `--probe --reserve 1 --chunk 256k --cap 1` | 250 | 1,930 | 224 | 1,540 | 1,920 | 1,940 |
+| ucx-spin-split | `--reserve 1 --record-lane 4k` | 126 | 620 | 71.5 | 282 | 3,380 | 756 |
+| ucx-spin-split-one-chunk | `--reserve 1 --record-lane 4k --chunk 128k --cap 1` | 157 | 3,040 | 91.6 | 332 | 1,000 | 661 |
+| ucx-spin-split-small-chunk | `--reserve 1 --record-lane 4k --chunk 64k --cap 1 UCX_RNDV_THRESH=32k` | 64 | 463 | 87.5 | 166 | 554 | 313 |
+| ucx-sleep-split | `--wait sleep --direct --record-lane 4k` | 186 | 478 | 154 | 376 | 3,120 | 1,910 |
+| ucx-sleep-split-one-chunk | `--wait sleep --direct --record-lane 4k --chunk 128k --cap 1` | 158 | 688 | 166 | 372 | 3,790 | 3,400 |
+| ucx-sleep-split-small-chunk | `--wait sleep --direct --record-lane 4k --chunk 64k --cap 1 UCX_RNDV_THRESH=32k` | 110 | 493 | 148 | 223 | 768 | 2,680 |
+| ucx-sleep-split-bbr | `--wait sleep --direct --record-lane 4k --congestion bbr` | 182 | 3,860 | 120 | 336 | 3,970 | 2,690 |
+| zeromq-sleep-split | `--wait sleep --direct --record-lane 4k --chunk 1m --cap 2` | 1,280 | 3,930 | 317 | 1,090 | 3,860 | 8,130 |
+| zeromq-sleep-split-bbr | `--wait sleep --direct --record-lane 4k --chunk 1m --cap 2 --congestion bbr` | 420 | 4,100 | 277 | 603 | 4,680 | 8,400 |
+| Cores used by others |  | 0 | 1.4 | 0 | 0 | 0 | 0 |
 <!-- /tiles -->
 
 ### notice
 
 <!-- notice -->
-| Record p99, us | Options | 50k |
-| --- | --- | --- |
-| mpi-plain | `--reserve 1` | 2,600 |
-| mpi-probe | `--probe --reserve 1` | 388 |
-| ucx-spin | `--reserve 1` | 200 |
-| ucx-sleep | `--wait sleep` | 542 |
-| ucx-sleep-direct | `--wait sleep --direct` | 681 |
-| zeromq-sleep | `--wait sleep` | 731 |
-| zeromq-sleep-direct | `--wait sleep --direct` | 1,460 |
-| Cores used by others |  | 23 |
+| Record p99, us | Options | 50k | 0 | 500k |
+| --- | --- | --- | --- | --- |
+| mpi-plain | `--reserve 1` | 4,840 | 28.4 | 106,000 |
+| mpi-probe | `--probe --reserve 1` | 44.6 | 42.5 | 41.7 |
+| ucx-spin | `--reserve 1` | 74.1 | 74 | 61.8 |
+| ucx-sleep | `--wait sleep` | 226 | 217 | 228 |
+| ucx-sleep-direct | `--wait sleep --direct` | 150 | 137 | 190 |
+| zeromq-sleep | `--wait sleep` | 376 | 335 | 451 |
+| zeromq-sleep-direct | `--wait sleep --direct` | 272 | 271 | 326 |
+| Cores used by others |  | 0 | 0.2 | 0.1 |
 <!-- /notice -->
 
 ### rate
 
 <!-- rate -->
-| Messages a second | Options | 1k |
-| --- | --- | --- |
-| mpi-plain | `--reserve 1` | 136,000 |
-| mpi-confirm | `--reserve 1 --confirm` | 148,000 |
-| mpi-probe | `--reserve 1 --probe` | 109,000 |
-| ucx-spin | `--reserve 1` | 111,000 |
-| ucx-spin-confirm | `--reserve 1 --confirm` | 154,000 |
-| ucx-sleep | `--wait sleep` | 135,000 |
-| ucx-sleep-4 | `--wait sleep --lanes 4` | 547,000 |
-| zeromq-sleep | `--wait sleep` | 272,000 |
-| zeromq-spin | `--reserve 1` | 210,000 |
-| zeromq-sleep-2 | `--wait sleep --lanes 2` | 463,000 |
-| zeromq-sleep-4 | `--wait sleep --lanes 4` | 773,000 |
-| Cores used by others |  | 6.6 |
+| Messages a second | Options | 1k | 50k | 1k-8-threads | 50k-8-threads |
+| --- | --- | --- | --- | --- | --- |
+| mpi-plain | `--reserve 1` | 131,000 | 29,200 | 146,000 | 39,700 |
+| mpi-confirm | `--reserve 1 --confirm` | 111,000 | 56,100 | 78,200 | 80,900 |
+| mpi-probe | `--reserve 1 --probe` | 108,000 | 134,000 | 72,800 | 146,000 |
+| ucx-spin | `--reserve 1` | 131,000 | 118,000 | 143,000 | 138,000 |
+| ucx-spin-confirm | `--reserve 1 --confirm` | 144,000 | 120,000 | 87,900 | 115,000 |
+| ucx-sleep | `--wait sleep` | 149,000 | 126,000 | 140,000 | 153,000 |
+| ucx-sleep-4 | `--wait sleep --lanes 4` | 446,000 | 399,000 | 402,000 | 449,000 |
+| zeromq-sleep | `--wait sleep` | 200,000 | 152,000 | 139,000 | 189,000 |
+| zeromq-spin | `--reserve 1` | 91,700 | 120,000 | 131,000 | 104,000 |
+| zeromq-sleep-2 | `--wait sleep --lanes 2` | 342,000 | 303,000 | 303,000 | 371,000 |
+| zeromq-sleep-4 | `--wait sleep --lanes 4` | 752,000 | 617,000 | 602,000 | 624,000 |
+| Cores used by others |  | 0 | 0 | 0 | 2.3 |
 <!-- /rate -->
 
 ### bulk
 
 <!-- bulk -->
-| GB/s | Options | 4m |
-| --- | --- | --- |
-| mpi-plain | `--reserve 1` | 3.7 |
-| mpi-four-links | `--reserve 1 OMPI_MCA_btl_tcp_links=4` | 4.5 |
-| mpi-large-eager | `--reserve 1 OMPI_MCA_btl_tcp_eager_limit=1048576 OMPI_MCA_btl_tcp_rndv_eager_limit=1048576 OMPI_MCA_btl_tcp_max_send_size=1048576` | 3.31 |
-| ucx-spin | `--reserve 1` | 3.15 |
-| ucx-spin-am | `--reserve 1 UCX_RNDV_SCHEME=am` | 3.64 |
-| ucx-spin-large | `--reserve 1 UCX_TCP_TX_SEG_SIZE=1m UCX_TCP_RX_SEG_SIZE=1m` | 4.33 |
-| ucx-sleep-4 | `--wait sleep --lanes 4` | 9.23 |
-| ucx-spin-4 | `--reserve 4 --lanes 4` | 11.8 |
-| zeromq-whole | `--wait sleep` | 3.3 |
-| zeromq-chunks | `--wait sleep --chunk 1m --cap 4` | 3.94 |
-| zeromq-chunks-2 | `--wait sleep --chunk 1m --cap 4 --lanes 2` | 5.36 |
-| zeromq-chunks-4 | `--wait sleep --chunk 1m --cap 4 --lanes 4` | 7.54 |
-| Cores used by others |  | 21.7 |
+| GB/s | Options | 4m | 64k | 1m | 256m |
+| --- | --- | --- | --- | --- | --- |
+| mpi-plain | `--reserve 1` | 3.13 | 1.26 | 2.49 | 2.72 |
+| mpi-four-links | `--reserve 1 OMPI_MCA_btl_tcp_links=4` | 2.46 | 1.28 | 2.43 | 3.18 |
+| mpi-large-eager | `--reserve 1 OMPI_MCA_btl_tcp_eager_limit=1048576 OMPI_MCA_btl_tcp_rndv_eager_limit=1048576 OMPI_MCA_btl_tcp_max_send_size=1048576` | 3.14 | 2.44 | 2.43 | 2.68 |
+| ucx-spin | `--reserve 1` | 2.35 | 2 | 2.28 | 2.44 |
+| ucx-spin-am | `--reserve 1 UCX_RNDV_SCHEME=am` | 2.35 | 2.01 | 2.24 | 3.13 |
+| ucx-spin-large | `--reserve 1 UCX_TCP_TX_SEG_SIZE=1m UCX_TCP_RX_SEG_SIZE=1m` | 2.42 | 2.02 | 3.14 | 3.27 |
+| ucx-sleep-4 | `--wait sleep --lanes 4` | 8.91 | 7.16 | 8.62 | 9.23 |
+| ucx-spin-4 | `--reserve 4 --lanes 4` | 9.86 | 7.77 | 9.43 | 8.82 |
+| zeromq-whole | `--wait sleep` | 2.42 | 1.63 | 2.84 | 0.936 |
+| zeromq-chunks | `--wait sleep --chunk 1m --cap 4` | 2.17 | 1.82 | 2.42 | 2.71 |
+| zeromq-chunks-2 | `--wait sleep --chunk 1m --cap 4 --lanes 2` | 6.18 | 3.52 | 5.19 | 4.77 |
+| zeromq-chunks-4 | `--wait sleep --chunk 1m --cap 4 --lanes 4` | 9.03 | 6.38 | 10.1 | 9.94 |
+| Cores used by others |  | 0 | 0 | 0 | 0 |
 <!-- /bulk -->
 
 ### early
