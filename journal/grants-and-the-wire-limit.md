@@ -50,6 +50,10 @@ it needs rates shared out among senders, and a timer for each packet.
   was made slower to fall. The real cause was a lost wake-up: another mover could consume a stream's
   flush request during its unlocked read, leaving the low-water mark too high until the next tick.
   A p99 of 135 ms for 64 KB messages gave it away.
+- **"Loopback's 64 KB segments stall under the clamp."** One unshaped run in three stuck at 0.9 GB/s
+  instead of 7, and a floor of four segments changed nothing. `ss` showed chunks of 44 KB: the rate had
+  never been sampled. When a whole window arrived in one read, the next grant restarted the measuring
+  interval, which so never ended. After the fix 16 runs of 16 gave 6.4 to 7.6 GB/s.
 - **Always striping over three movers,** to keep each light. At 10 Gbit/s it raised the receiver from
   0.48 to 0.57 cores and the p99 from 0.4 to over 1 ms. Streams are now added by measured load, and the
   sender reports its own, since it saturates first. A threshold of 82% sometimes stuck at one stream

@@ -209,5 +209,19 @@ TEST(Window, StartsAgainFromTheLeastAfterACollapse) {
   EXPECT_LT(model.window.chunk_bytes(), min_bytes / 2);
 }
 
+TEST(Window, GrowsWhenItsChunksAlwaysArriveTogether) {
+  Window window(min_bytes);
+  Window::Share share;
+  window.note_round_trip(share, 10us);
+  const std::uint64_t first_chunk_bytes = window.chunk_bytes();
+  Time now{1s};
+  for (int round = 0; round < 100; ++round) {
+    Window::Flight flight;
+    window.issue(flight, share, min_bytes, now);
+    window.arrive(flight, now += 150us);
+  }
+  EXPECT_GT(window.chunk_bytes(), 4 * first_chunk_bytes);
+}
+
 }  // namespace
 }  // namespace landfall::protocol

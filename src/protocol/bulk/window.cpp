@@ -110,7 +110,7 @@ bool Window::is_used_only_by(const Share& share) const {
 }
 
 void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) {
-  if (counted_.empty() && demand_lapsed_) interval_ = {now};
+  if (counted_.empty() && std::exchange(demand_lapsed_, false)) interval_ = {now};
   usual_wire_time_ += (wire_time(share) - usual_wire_time_) / 8;
   flight.share = &share;
   flight.bytes = bytes;
