@@ -216,21 +216,21 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 ### failure
 
 <!-- failure -->
-| Seconds to the last error | Options | cut |
-| --- | --- | --- |
-| ucx-sleep-keepalive | `--wait sleep --record-lane 4k --detect-failures UCX_KEEPALIVE_INTERVAL=1s UCX_TCP_KEEPIDLE=1s UCX_TCP_KEEPINTVL=1s UCX_TCP_KEEPCNT=5 UCX_TCP_USER_TIMEOUT=6s` | none |
-| Cores used by others |  | 8.2 |
+| Seconds to the last error | Options | cut | kill |
+| --- | --- | --- | --- |
+| ucx-sleep-keepalive | `--wait sleep --record-lane 4k --detect-failures UCX_KEEPALIVE_INTERVAL=1s UCX_TCP_KEEPIDLE=1s UCX_TCP_KEEPINTVL=1s UCX_TCP_KEEPCNT=5 UCX_TCP_USER_TIMEOUT=6s` | none | none |
+| Cores used by others |  | 0 | 0 |
 <!-- /failure -->
 
 ### pingpong
 
 <!-- pingpong -->
-| Half a round trip, us | Options | 4k |
-| --- | --- | --- |
-| mpi-plain | `--reserve 1` | 45.4 |
-| ucx-spin | `--reserve 1` | 38.8 |
-| ucx-sleep | `--wait sleep` | 105 |
-| ucx-sleep-direct | `--wait sleep --direct` | 86.3 |
-| zeromq-sleep-direct | `--wait sleep --direct` | 160 |
-| Cores used by others |  | 10 |
+| Half a round trip, us | Options | 4k | 4k-no-pool |
+| --- | --- | --- | --- |
+| mpi-plain | `--reserve 1` | 53.7 | 12 |
+| ucx-spin | `--reserve 1` | 47.7 | 10.6 |
+| ucx-sleep | `--wait sleep` | 145 | 62.9 |
+| ucx-sleep-direct | `--wait sleep --direct` | 124 | 52.1 |
+| zeromq-sleep-direct | `--wait sleep --direct` | 218 | 184 |
+| Cores used by others |  | 0 | 0.4 |
 <!-- /pingpong -->
