@@ -86,3 +86,14 @@ Errors come sooner, but the 11.3 s did not come back on either side, so this is 
 The `no_hang` is the workload's again: of the 729 late sends of one process, all to the any-source tag,
 none waited over 0.08 s once its receive was posted. So eight receives for each source make that false
 alarm smaller on a saturated host, and do not end it.
+
+## After the last two fixes
+
+The window's rate sampling was fixed after the campaign, so seeds 401 to 408 ran at 3d4bceb, 100 s each:
+15,378,886 operations and 506 faults. Seed 402 had one `healthy_pair`, the library's fault: a replacement
+lost a survivor whose first `readmit` had timed out. No message was wrong.
+
+With that fixed, seeds 402 and 409 to 417 gave 18,953,181 operations, 627 faults, a slowest error of
+7.35 s and no violation, and 40,000 new schedules passed in the simulator. Real timing does not replay,
+so seed 402's passing does not prove the fix, and no deterministic test covers it yet. These runs were
+made by the library's author, with the checker unchanged.

@@ -37,4 +37,5 @@ Fault runs found what that first version missed:
 | A peer woke from a short pause behind a one-way cut, acknowledged old frames, and restarted the clock: errors after 11.7 s | A sign of life gives back half the timeout, unless the peer shows that it heard something recent |
 | A link fell to 250 kbit/s, pings queued behind one chunk, and healthy peers were lost | Moving tile bytes count as life at both ends |
 | News of a restart reset the deadline of a pending readmission | It keeps it |
+| A readmission of a replacement timed out during a cut. The retry used a higher session number, which the replacement took for a loss | A failed first readmission keeps its number |
 | A rank left, was restarted and readmitted, and an old receive from a set took its new life's message | Learning of the restart fails such receives |

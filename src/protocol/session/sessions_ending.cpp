@@ -39,6 +39,9 @@ void Sessions::announce(PeerEvent::Kind kind, const Peer& peer, std::string caus
 
 void Sessions::lose(Peer& peer, const std::string& why) {
   if (peer.state == PeerState::lost || engine_.is_self(peer)) return;
+  // A replacement still waits for its first session, and would take a higher number for a loss.
+  if (peer.state == PeerState::readmitting && peer.session == 1)
+    peer.session = peer.session_offered = 0;
   if (peer.is_live() && peer.reputation.departed) {
     end(peer, PeerState::left, make_cause(ErrorCode::peer_left), false);
   } else if (peer.state != PeerState::left) {
