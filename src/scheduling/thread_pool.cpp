@@ -24,12 +24,13 @@ class ThreadPool::Workers {
  public:
   Workers(unsigned count, WorkerClass worker_class) {
     sem_init(&wake_ups_, 0, 0);
-    for (unsigned i = 0; i < std::max(count, 1U); ++i) {
-      threads_.emplace_back([this, worker_class] {
-        pthread_setname_np(pthread_self(), "lf-worker");
-        if (worker_class == WorkerClass::background) lower_this_thread();
-        work();
-      });
+    try {
+      for (unsigned i = 0; i < std::max(count, 1U); ++i) {
+        threads_.emplace_back([this, worker_class] { work(worker_class); });
+      }
+    } catch (...) {
+      finish();  // Or those that did start would be waited for while they sleep.
+      throw;
     }
   }
 
@@ -45,28 +46,35 @@ class ThreadPool::Workers {
   }
 
  private:
-  void work() {
+  void work(WorkerClass worker_class) {
+    pthread_setname_np(pthread_self(), "lf-worker");
+    if (worker_class == WorkerClass::background) lower_this_thread();
     for (;;) {
       const bool stopping = stopping_;
-      Job* job = take();
-      if (job == nullptr && stopping) return;
-      if (job == nullptr) job = sleep();
-      if (job == nullptr) continue;
-      // Each worker wakes the next, so the network's thread pays for one wake-up a batch.
-      if (more_.load(std::memory_order_relaxed) || !incoming_.empty()) wake_one();
-      job->run();
+      if (Job* const job = take()) {
+        // Each worker wakes the next, so the network's thread pays for one wake-up a batch.
+        if (more_.load(std::memory_order_relaxed) || !incoming_.empty()) wake_one();
+        job->run();
+      } else if (stopping) {
+        return;
+      } else {
+        sleep();
+      }
     }
   }
 
-  /// Looks once more after signing up as a sleeper, since a push just before it woke nobody.
-  Job* sleep() {
+  /// Looks once more after signing up as a sleeper, since a push just before it woke nobody. It
+  /// takes no job: any sleeper may get any wake-up, so one that held a job could be left asleep.
+  void sleep() {
     ++sleepers_;
-    Job* const job = take();
-    if (job == nullptr || !claim_sleeper()) {
-      while (sem_wait(&wake_ups_) != 0) {
-      }
+    if (has_jobs() && claim_sleeper()) return;
+    while (sem_wait(&wake_ups_) != 0) {
     }
-    return job;
+  }
+
+  bool has_jobs() {
+    const std::lock_guard lock(mutex_);
+    return !taken_.empty() || !incoming_.empty();
   }
 
   Job* take() {

@@ -1,7 +1,10 @@
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <atomic>
+#include <fstream>
 #include <latch>
 #include <numeric>
 #include <thread>
@@ -119,6 +122,51 @@ TEST(ThreadPool, LosesNoWakeUp) {
     pool.submit([done, i] { done(i); });
     ASSERT_EQ(done.next(), i);
   }
+}
+
+// The pusher does not sleep, so its pushes race with workers that are on their way to sleep.
+TEST(ThreadPool, StrandsNoJobWhenWorkersRaceForAWakeUp) {
+  const auto push_and_watch = [] {
+    std::atomic<int> pending = 0;
+    ThreadPool pool(2, WorkerClass::normal);
+    for (int round = 0; round < 100'000; ++round) {
+      for (int job = 0; job <= round % 3; ++job) {
+        ++pending;
+        pool.submit([&] { --pending; });
+      }
+      const auto deadline = Clock::now() + std::chrono::seconds(30);
+      while (pending > 0 && Clock::now() < deadline) std::this_thread::yield();
+      ASSERT_EQ(pending, 0) << "in round " << round;
+    }
+  };
+  std::vector<std::jthread> pushers(4);
+  for (std::jthread& pusher : pushers) pusher = std::jthread(push_and_watch);
+}
+
+/// Leaves this process the address space for the stacks of two threads.
+void allow_two_more_threads() {
+  constexpr std::size_t stack_bytes = 256 << 20;
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, stack_bytes);
+  pthread_setattr_default_np(&attributes);
+  std::size_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  const rlimit limit{pages * getpagesize() + stack_bytes * 5 / 2, RLIM_INFINITY};
+  setrlimit(RLIMIT_AS, &limit);
+}
+
+TEST(ThreadPoolDeathTest, ThrowsIfOnlySomeWorkersCanStart) {
+  const auto start_too_many = [] {
+    allow_two_more_threads();
+    alarm(60);
+    try {
+      const ThreadPool pool(8);
+    } catch (const std::system_error&) {
+      _exit(0);
+    }
+  };
+  EXPECT_EXIT(start_too_many(), testing::ExitedWithCode(0), "");
 }
 
 TEST(ThreadPool, LowersOnlyItsOwnWorkersAndOnlyWhenAsked) {
