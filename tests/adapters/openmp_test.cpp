@@ -24,6 +24,16 @@ class OpenMp : public TwoRanks {
     if (transfer->completion().ok() && inbox[tag] == block_for(tag)) ++intact;
   }
 
+  /// Sends the blocks one by one, so that their tasks exist first.
+  std::jthread send_slowly(Tag count) {
+    return std::jthread([this, count] {
+      for (Tag tag = 0; tag < count; ++tag) {
+        std::this_thread::sleep_for(std::chrono::microseconds(200));
+        EXPECT_EQ(channel.send_copy(peer, tag, outbox[tag] = block_for(tag)), ErrorCode::ok);
+      }
+    });
+  }
+
   void post_receives(Tag count) {
     for (Tag tag = 0; tag < count; ++tag) {
       channel.receive(peer, tag, inbox[tag], receives[tag].callback());
@@ -62,12 +72,7 @@ TEST_P(OpenMpTeam, ManyPendingReceivesReleaseTheirTasks) {
 TEST_P(OpenMpTeam, NoTaskRunsBeforeItsLateBlock) {
   constexpr Tag count = 1000;
   post_receives(count);
-  const std::jthread slow_sender([&] {
-    for (Tag tag = 0; tag < count; ++tag) {
-      std::this_thread::sleep_for(std::chrono::microseconds(200));
-      EXPECT_EQ(channel.send_copy(peer, tag, outbox[tag] = block_for(tag)), ErrorCode::ok);
-    }
-  });
+  const std::jthread sender = send_slowly(count);
 #pragma omp parallel num_threads(GetParam())
 #pragma omp single
   {
@@ -98,7 +103,73 @@ TEST_P(OpenMpTeam, RegionEndsWhenItsLastOperationFailsLate) {
   EXPECT_EQ(receives[0].completion().error.code, ErrorCode::revoked);
 }
 
+TEST_P(OpenMpTeam, OneTransferServesEveryStepOfALoop) {
+  constexpr Tag steps = 50;
+  const std::jthread sender = send_slowly(steps);
+  Transfer& transfer = receives[0];
+  for (Tag step = 0; step < steps; ++step) {
+    channel.receive(peer, step, inbox[0], transfer.callback());
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+    {
+      Throttle throttle;
+      const auto admitted = throttle.admit(2);
+      omp_event_handle_t event{};
+#pragma omp task detach(event) depend(out : transfer)
+      transfer.fulfil_when_done(event, admitted);
+#pragma omp task depend(in : transfer)
+      if (transfer.completion().ok() && inbox[0] == block_for(step)) ++intact;
+    }
+  }
+  EXPECT_EQ(intact, steps);
+}
+
 INSTANTIATE_TEST_SUITE_P(Threads, OpenMpTeam, testing::Values(1, 2, 4));
+
+TEST_F(OpenMp, TasksThatTheThrottleDoesNotCountReleaseNoConsumerEarly) {
+  constexpr Tag count = 20;
+  post_receives(count);
+  const std::jthread sender = send_slowly(count);
+#pragma omp parallel num_threads(2)
+#pragma omp single
+  {
+    Throttle throttle;
+    for (Tag tag = 0; tag < count; ++tag) {
+      // Each time, the team's limit falls between the detached task and its consumer.
+      std::atomic<bool> consumer_exists = false;
+      for (int other = 0; other < 64 * 2; ++other) {
+#pragma omp task shared(consumer_exists)
+        while (other == 0 && !consumer_exists) std::this_thread::yield();
+      }
+      check_when_received(tag, throttle.admit(2));
+      consumer_exists = true;
+#pragma omp taskwait
+    }
+  }
+  EXPECT_EQ(intact, count);
+}
+
+TEST_F(OpenMp, AnUnfinishedTransferDoesNotReportSuccess) {
+  post_receives(1);
+  std::atomic<bool> task_has_run = false;
+#pragma omp parallel num_threads(2)
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit();
+    omp_event_handle_t event{};
+#pragma omp task detach(event) shared(task_has_run)
+    {
+      receives[0].fulfil_when_done(event, admitted);
+      task_has_run = true;
+    }
+    while (!task_has_run) std::this_thread::yield();
+    EXPECT_FALSE(receives[0].completion().ok());
+    barrier();
+    EXPECT_EQ(channel.send_copy(peer, 0, outbox[0]), ErrorCode::ok);
+  }
+  EXPECT_TRUE(receives[0].completion().ok());
+}
 
 TEST_F(OpenMp, WorkersAreLoweredOnlyWhenAsked) {
   const auto lowered_threads = [] {

@@ -80,6 +80,23 @@ TEST_F(StarPu, ReusedHandlesCarryEachVersionInTurn) {
   EXPECT_EQ(intact, versions);
 }
 
+TEST_F(StarPu, HandlesThatShareATagTravelInTheOrderOfSubmission) {
+  constexpr Tag count = 4;
+  for (Tag number = 0; number < count; ++number) {
+    outbox[number] = block_for(number);
+    starpu_data_handle_t out = vector_of(outbox[number]);
+    starpu_data_handle_t in = vector_of(inbox[number]);
+    // Left to themselves, these two would start last.
+    const auto dawdle = [] { std::this_thread::sleep_for(std::chrono::milliseconds(50)); };
+    if (number == 0) submit(out, STARPU_RW, dawdle);
+    if (number == 1) submit(in, STARPU_RW, dawdle);
+    starpu::send(channel, peer, 0, out);
+    starpu::receive(channel, peer, 0, in);
+  }
+  unregister_all();
+  for (Tag number = 0; number < count; ++number) EXPECT_EQ(inbox[number], block_for(number));
+}
+
 TEST_F(StarPu, MatricesTravelWithoutTheirPadding) {
   outbox[0] = block_for(0);
   starpu::send(channel, peer, 0, matrix_in(outbox[0], 8, 2, 3));

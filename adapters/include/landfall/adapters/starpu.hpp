@@ -4,7 +4,9 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
+#include <list>
+#include <map>
+#include <mutex>
 #include <string>
 #include <utility>
 #include <vector>
@@ -38,9 +40,40 @@ std::vector<Buffer> pieces_of(starpu_data_handle_t handle) {
   return {Buffer(first, starpu_data_get_size(handle))};
 }
 
-/// Runs `post` once the tasks submitted so far allow `mode`.
-inline void acquire(starpu_data_handle_t handle, starpu_data_access_mode mode,
-                    Function<void()> post) {
+/// Transfers that match in the order in which they are posted.
+struct Lane {
+  starpu_data_access_mode mode;
+  Rank self;
+  ChannelId channel;
+  Rank peer;  ///< `max_ranks` for several.
+  Tag tag;
+
+  auto operator<=>(const Lane&) const = default;
+};
+
+/// Handles become ready in any order, and two on one lane would swap their blocks. So the function
+/// returned runs `post` only once the earlier ones of its lane have run.
+inline Function<void()> in_turn(const Lane& lane, Function<void()> post) {
+  struct Turn {
+    Function<void()> post;
+    bool is_ready = false;
+  };
+  static std::mutex mutex;
+  static std::map<Lane, std::list<Turn>> lanes;
+
+  const std::lock_guard lock(mutex);
+  const auto queue = lanes.try_emplace(lane).first;
+  return [queue, &turn = queue->second.emplace_back(Turn{std::move(post)})] {
+    const std::lock_guard lock(mutex);
+    turn.is_ready = true;
+    std::list<Turn>& turns = queue->second;
+    for (; !turns.empty() && turns.front().is_ready; turns.pop_front()) turns.front().post();
+    if (turns.empty()) lanes.erase(queue);
+  };
+}
+
+/// Runs `post` once the tasks submitted so far allow the lane's mode of access.
+inline void acquire(starpu_data_handle_t handle, const Lane& lane, Function<void()> post) {
   const auto layout = starpu_data_get_interface_id(handle);
   if (layout != STARPU_VARIABLE_INTERFACE_ID && layout != STARPU_VECTOR_INTERFACE_ID &&
       layout != STARPU_MATRIX_INTERFACE_ID) {
@@ -48,7 +81,8 @@ inline void acquire(starpu_data_handle_t handle, starpu_data_access_mode mode,
                     "only StarPU variables, vectors and matrices can be transferred");
   }
   starpu_data_acquire_cb(
-      handle, mode, [](void* job) { static_cast<Job*>(job)->run(); }, Job::from(std::move(post)));
+      handle, lane.mode, [](void* job) { static_cast<Job*>(job)->run(); },
+      Job::from(in_turn(lane, std::move(post))));
 }
 
 inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
@@ -78,7 +112,8 @@ inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
 inline void receive(const Channel& channel, const Sources& sources, Tag tag,
                     starpu_data_handle_t handle, Callback callback = {},
                     std::int32_t priority = 0) {
-  detail::acquire(handle, STARPU_W,
+  const Rank peer = sources.is_single() ? sources.ranks().front() : max_ranks;
+  detail::acquire(handle, {STARPU_W, channel.rank(), channel.id(), peer, tag},
                   [=, release = detail::then_release(handle, std::move(callback))]() mutable {
                     channel.receive_scatter(sources, tag, detail::pieces_of<MutableBuffer>(handle),
                                             std::move(release), {.priority = priority});
@@ -86,10 +121,9 @@ inline void receive(const Channel& channel, const Sources& sources, Tag tag,
 }
 
 /// Sends what the tasks submitted so far leave in `handle`. Later writers wait for delivery.
-/// Transfers start when their handles are ready, so give those of different handles different tags.
 inline void send(const Channel& channel, Rank destination, Tag tag, starpu_data_handle_t handle,
                  Callback callback = {}, std::int32_t priority = 0) {
-  detail::acquire(handle, STARPU_R,
+  detail::acquire(handle, {STARPU_R, channel.rank(), channel.id(), destination, tag},
                   [=, release = detail::then_release(handle, std::move(callback))]() mutable {
                     channel.send_gather(destination, tag, detail::pieces_of<ConstBuffer>(handle),
                                         std::move(release), {.priority = priority});
