@@ -111,6 +111,19 @@ void read_ports(Options& options) {
   options.last_port = static_cast<std::uint16_t>(range->last);
 }
 
+/// How many consecutive ranks srun's --distribution gives a node before it moves to the next.
+Rank slurm_ranks_a_turn() {
+  const auto distribution = find({"SLURM_DISTRIBUTION"});
+  if (!distribution) return max_ranks;
+  if (distribution->value.starts_with("cyclic")) return 1;
+  if (distribution->value.starts_with("arbitrary")) {
+    distribution->expected("block, cyclic or plane, unless LANDFALL_JOB_DIR is set");
+  }
+  Rank ranks = max_ranks;
+  if (distribution->value.starts_with("plane")) read({"SLURM_DIST_PLANESIZE"}, ranks);
+  return std::clamp<Rank>(ranks, 1, max_ranks);
+}
+
 /// With only a secret file, the ranks of a Slurm step meet on the step's nodes.
 void read_slurm_hosts(Options& options) {
   const auto nodes = find({"SLURM_STEP_NODELIST", "SLURM_JOB_NODELIST"});
@@ -118,7 +131,7 @@ void read_slurm_hosts(Options& options) {
   const bool has_other_way =
       !options.job_dir.empty() || !options.hosts_file.empty() || !options.host_list.empty();
   if (nodes && tasks && !has_other_way && !options.secret_file.empty()) {
-    options.host_list = hosts_from_slurm(nodes->value, tasks->value);
+    options.host_list = hosts_from_slurm(nodes->value, tasks->value, slurm_ranks_a_turn());
   }
 }
 
@@ -133,19 +146,23 @@ Options read_whereabouts() {
   return options;
 }
 
-/// Slurm's ids are the same on all ranks only if srun itself started them.
+/// A launcher's id is the same on all ranks only if that launcher itself started them.
 void read_job_id(Options& options) {
-  if (read({"LANDFALL_JOB_ID"}, options.job_id)) return;
+  if (read({"LANDFALL_JOB_ID"}, options.job_id) || find({"LANDFALL_RANK"})) return;
   const auto job = find({"SLURM_JOB_ID"});
   const auto step = find({"SLURM_STEP_ID"});
-  if (job && step && !find({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK"})) {
+  if (find({"OMPI_COMM_WORLD_RANK"})) {
+    read({"PMIX_NAMESPACE"}, options.job_id);
+  } else if (job && step) {
     options.job_id = fmt::format("{}.{}", job->value, step->value);
   }
 }
 
 /// sbatch makes its script task 0 of the whole allocation, although it starts no other task.
 bool is_alone_in_batch_script(const Options& options) {
-  return find({"SLURM_JOB_ID"}) && options.job_dir.empty() && options.secret_file.empty() &&
+  const auto kind = find({"ENVIRONMENT"});
+  const bool has_a_way = !options.job_dir.empty() || !options.secret_file.empty();
+  return find({"SLURM_JOB_ID"}) && ((kind && kind->value == "BATCH") || !has_a_way) &&
          !find({"SLURM_STEP_ID", "LANDFALL_RANK", "LANDFALL_SIZE", "OMPI_COMM_WORLD_RANK",
                 "PMI_RANK"});
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <numeric>
 
 #include "membership/failure.hpp"
 #include "membership/text.hpp"
@@ -87,15 +88,22 @@ std::vector<std::string> expand_node_list(std::string_view list) {
   }
 }
 
-std::string hosts_from_slurm(std::string_view node_list, std::string_view tasks_per_node) {
+std::string hosts_from_slurm(std::string_view node_list, std::string_view tasks_per_node,
+                             Rank ranks_a_turn) {
   const Names names = expand_node_list(node_list);
   const std::vector<Rank> counts = expand_task_counts(tasks_per_node);
   if (names.size() != counts.size()) {
     refuse("Slurm names {} nodes but gives task counts for {}", names.size(), counts.size());
   }
+  if (std::accumulate(counts.begin(), counts.end(), std::uint64_t{0}) > max_ranks) {
+    refuse("a job has at most {} ranks", max_ranks);
+  }
   std::string hosts;
-  for (std::size_t i = 0; i < names.size(); ++i) {
-    if (counts[i] > 0) hosts += fmt::format("{} slots={}\n", names[i], counts[i]);
+  for (Rank dealt = 0, most = std::ranges::max(counts); dealt < most; dealt += ranks_a_turn) {
+    for (std::size_t i = 0; i < names.size(); ++i) {
+      if (counts[i] <= dealt) continue;
+      hosts += fmt::format("{} slots={}\n", names[i], std::min(counts[i] - dealt, ranks_a_turn));
+    }
   }
   return hosts;
 }

@@ -91,8 +91,25 @@ TEST(Options, ASlurmStepNeedsOnlyASecret) {
   EXPECT_EQ(options.host_list, "n09 slots=2\nn10 slots=2\ngpu slots=1\n");
 }
 
+TEST(Options, SlurmsRanksFollowItsDistribution) {
+  const auto hosts_under = [](const char* distribution) {
+    return options_from({{"SLURM_STEP_NODELIST", "a,b"},
+                         {"SLURM_STEP_TASKS_PER_NODE", "3,1"},
+                         {"SLURM_DISTRIBUTION", distribution},
+                         {"SLURM_DIST_PLANESIZE", "2"},
+                         {"LANDFALL_SECRET_FILE", "secret"}})
+        .host_list;
+  };
+  EXPECT_EQ(hosts_under("block:cyclic"), "a slots=3\nb slots=1\n");
+  EXPECT_EQ(hosts_under("cyclic:block"), "a slots=1\nb slots=1\na slots=1\na slots=1\n");
+  EXPECT_EQ(hosts_under("plane"), "a slots=2\nb slots=1\na slots=1\n");
+  EXPECT_THAT([&] { hosts_under("arbitrary"); }, FailsSaying("arbitrary", "LANDFALL_JOB_DIR"));
+}
+
 TEST(Options, ABatchScriptIsNoRankOfItsAllocation) {
   Variables variables{{"SLURM_JOB_ID", "12"}, {"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "4"}};
+  EXPECT_THAT(place_from(variables), testing::Pair(0, 1));
+  variables.insert({{"ENVIRONMENT", "BATCH"}, {"LANDFALL_JOB_DIR", "job"}});
   EXPECT_THAT(place_from(variables), testing::Pair(0, 1));
   variables["SLURM_STEP_ID"] = "0";
   EXPECT_THAT(place_from(variables), testing::Pair(0, 4));
@@ -105,6 +122,13 @@ TEST(Options, TheJobIdIsSlurmsOnlyForRanksThatSrunStarted) {
   EXPECT_EQ(options_from(variables).job_id, "");
   variables["LANDFALL_JOB_ID"] = "12.1";
   EXPECT_EQ(options_from(variables).job_id, "12.1");
+}
+
+TEST(Options, TwoJobsOfMpirunHaveDifferentIds) {
+  Variables variables{{"OMPI_COMM_WORLD_RANK", "0"}, {"PMIX_NAMESPACE", "731906049"}};
+  EXPECT_EQ(options_from(variables).job_id, "731906049");
+  variables.insert({{"LANDFALL_RANK", "0"}, {"LANDFALL_SIZE", "2"}});
+  EXPECT_EQ(options_from(variables).job_id, "");
 }
 
 TEST(Options, ABadValueIsRefusedByName) {
