@@ -1,3 +1,5 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -20,6 +22,24 @@ void occupy_closed_streams() {
   }
 }
 
+std::string without_leading_zeros(std::string text) {
+  while (text.size() > 1 && text[0] == '0' && absl::ascii_isdigit(text[1])) text.erase(0, 1);
+  return text;
+}
+
+std::string fault_in_count(const std::string& text) {
+  std::uint64_t value = 0;
+  return absl::SimpleAtoi(text, &value) ? "" : text + " is not a whole number from 0 to 2^64 - 1";
+}
+
+/// CLI11 alone would read 010 as 8, refuse 08, and let -1 or too many digits pass as a seed.
+void read_counts_as_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    if (!option->get_type_name().starts_with("UINT")) continue;
+    option->transform(without_leading_zeros)->check(fault_in_count);
+  }
+}
+
 int dispatch(int argc, char** argv) {
   CLI::App app("Poll-free, confirmed messaging over TCP for task runtimes", "landfall");
   app.set_version_flag("--version", "landfall " LANDFALL_RELEASE);
@@ -31,6 +51,7 @@ int dispatch(int argc, char** argv) {
   add_prepare_command(app);
   add_replay_command(app);
   add_chaos_command(app);
+  for (CLI::App* command : app.get_subcommands({})) read_counts_as_decimal(*command);
 
   try {
     app.parse(argc, argv);

@@ -208,7 +208,8 @@ void add_replay_command(CLI::App& app) {
 
   command.callback([arguments] {
     const Options job = Options::from_environment();
-    if (job.size > 1 || std::getenv("LANDFALL_RANK") != nullptr) {
+    const char* const rank = std::getenv("LANDFALL_RANK");
+    if (job.size > 1 || (rank != nullptr && *rank != '\0')) {
       run_as_rank(*arguments, job);
     } else {
       run_local_ranks(*arguments);

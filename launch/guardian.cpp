@@ -33,7 +33,10 @@ bool make_job_dir(const fs::path& folder) {
 }
 
 fs::path make_scratch() {
-  const fs::path parent = fs::absolute(fs::temp_directory_path());
+  std::error_code error;
+  fs::path parent = fs::temp_directory_path(error);
+  if (error) throw std::system_error(error, "cannot use the folder that TMPDIR names");
+  parent = fs::absolute(parent);
   const std::string action = "make a folder in " + parent.string();
   std::string name = parent / "landfall-XXXXXX";
   checked(::mkdtemp(name.data()) != nullptr ? 0 : -1, action.c_str());

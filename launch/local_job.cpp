@@ -56,6 +56,7 @@ void LocalJob::start(Rank rank, const Command& command, const Environment& envir
   variables.insert({{"LANDFALL_RANK", std::to_string(rank)},
                     {"LANDFALL_SIZE", std::to_string(size())},
                     {"LANDFALL_JOB_DIR", job_dir()},
+                    {"LANDFALL_HOSTS", ""},  // An inherited one would lead into another job.
                     {"LANDFALL_INTERFACE", interface()}});
   state_->ranks.start(rank, {.command = on_rank(rank, command), .environment = variables});
 }

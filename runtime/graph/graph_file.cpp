@@ -167,6 +167,7 @@ bool looks_like_a_task(const CsvReader& csv) {
 
 Graph parse_graph(std::string bytes) {
   const std::string text = to_utf8(std::move(bytes));
+  if (text.empty()) throw std::invalid_argument("the file is empty");
   const std::string expected = fmt::format("the header \"{}\"", fmt::join(column_names, ","));
   for (const char separator : {',', ';', '\t', '|'}) {
     CsvReader csv(text, separator);

@@ -1,5 +1,7 @@
 #include "landfall/hosts.hpp"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <array>
 #include <map>
@@ -32,19 +34,13 @@ Column column_named(std::string_view name) {
 std::string plain_text(std::string_view bytes) {
   std::string text = lower_case(bytes);
   std::erase(text, '\0');
-  const auto replace_all = [&text](std::string_view from, std::string_view to) {
-    std::string result;
-    std::size_t start = 0;
-    for (std::size_t at = 0; (at = text.find(from, start)) != std::string::npos;
-         start = at + from.size()) {
-      result.append(text, start, at - start).append(to);
-    }
-    text = result.append(text, start);
-  };
-  for (const char* mark : {"\xef\xbb\xbf", "\xff\xfe", "\xfe\xff"}) replace_all(mark, "");
-  replace_all("\xc2\xa0", " ");
-  replace_all("\r\n", "\n");
-  replace_all("\r", "\n");
+  absl::StrReplaceAll({{"\xef\xbb\xbf", ""},
+                       {"\xff\xfe", ""},
+                       {"\xfe\xff", ""},
+                       {"\xc2\xa0", " "},
+                       {"\r\n", "\n"},
+                       {"\r", "\n"}},
+                      &text);
   return text;
 }
 
@@ -111,6 +107,8 @@ Row read_table_row(const Header& header, std::string_view line) {
     std::string_view& cell = cell_of(row, header.columns[i]);
     if (cell.empty()) cell = cells[i];
   }
+  const std::string_view host = cell_of(row, Column::host);
+  if (host == "total" || host == "sum") refuse("{} is not a host: remove the row", quote(host));
   return row;
 }
 

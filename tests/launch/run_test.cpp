@@ -28,6 +28,11 @@ TEST_F(RunCommand, TellsEachRankItsPlaceAndLabelsItsOutput) {
   expect_nothing_left();
 }
 
+TEST_F(RunCommand, LocalRanksIgnoreTheHostsFileOfAnotherJob) {
+  EXPECT_EQ(run(ranks_of(1, R"(echo "<$LANDFALL_HOSTS>")"), "export LANDFALL_HOSTS=hosts"), 0);
+  EXPECT_THAT(output(), ElementsAre("[0] <>"));
+}
+
 TEST_F(RunCommand, ArgumentsStayText) {
   EXPECT_EQ(run({"-n", "1", "--", "printf", "<%s>", "[a,b]", "", "$HOME `id`", "-n", "--", "run"}),
             0);

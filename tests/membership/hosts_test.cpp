@@ -79,6 +79,11 @@ TEST(ParseHosts, NeverTakesAHostForATitle) {
   EXPECT_THAT([] { parse_hosts("n1\nhost\nn3", "hosts"); }, FailsSaying("line 2", "header"));
 }
 
+TEST(ParseHosts, NeverTakesATotalForAHost) {
+  EXPECT_THAT([] { parse_hosts("host,slots\nn1,2\nn2,2\nTotal,4", "hosts"); },
+              FailsSaying("line 4", "not a host"));
+}
+
 TEST(ParseHosts, ReadsBackAnyTable) {
   expect_property([] {
     const auto separator = *rc::gen::element<std::string>(",", ";", "\t", " ", ":");

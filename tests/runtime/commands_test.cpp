@@ -68,6 +68,23 @@ class Commands : public testing::Test {
   test::TemporaryFolder folder_;
 };
 
+TEST_F(Commands, NumbersAreDecimalAndNeverWrap) {
+  const auto generate = [](const std::string& seed) {
+    return launch::run_command(landfall({"generate", "random", "--tasks=50", "--seed=" + seed}));
+  };
+  EXPECT_EQ(generate("010"), generate("10"));
+  EXPECT_EQ(generate("08"), generate("8"));
+  for (const char* seed : {"-1", "18446744073709551616"}) {
+    EXPECT_THAT([&] { generate(seed); },
+                testing::ThrowsMessage<std::exception>(HasSubstr("not a whole number")));
+  }
+}
+
+TEST_F(Commands, AnEmptyRankVariableCountsAsUnset) {
+  const launch::Command command = launch::wrapped({"env", "LANDFALL_RANK="}, replay(small_graph()));
+  EXPECT_EQ(json::parse(launch::run_command(command))["ranks"], 3);
+}
+
 TEST_F(Commands, ReplayGivesOneDigestFromAFileAFolderOrAJob) {
   const std::string graph = small_graph();
   const json alone = run_for_json({"replay", graph, "--ranks=1", "--normal-priority"});

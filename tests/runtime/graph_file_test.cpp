@@ -90,7 +90,8 @@ TEST(GraphFile, BadRowsAreRefusedWithTheirLine) {
 
 TEST(GraphFile, BadHeadersAreRefused) {
   const std::vector<std::pair<std::string, std::string>> cases{
-      {"", "expected the header"},
+      {"", "the file is empty"},
+      {"\n", "expected the header"},
       {"0,0,500,4096,\n", "line 1: a task comes before the header"},
       {"task,rank,work_ms,bytes,inputs\n", "no column \"work_us\""},
       {"task,rank,rank,work_us,bytes,inputs\n", "more than one column \"rank\""},
