@@ -6,7 +6,6 @@
 #include <CLI/CLI.hpp>
 #include <cmath>
 #include <csignal>
-#include <future>
 #include <iostream>
 
 #include "checkpoint.hpp"
@@ -31,19 +30,6 @@ struct Settings {
 };
 
 void say(const std::string& line) { std::cout << line + '\n' << std::flush; }
-
-/// Sleeps until the operation that `post` starts has completed, and throws if it failed.
-template <typename Post>
-void await(Post post) {
-  std::promise<landfall::Error> promise;
-  std::future future = promise.get_future();
-  post([promise = std::move(promise)](landfall::Completion done) mutable {
-    promise.set_value(std::move(done.error));
-  });
-  if (const landfall::Error error = future.get()) {
-    throw landfall::Exception(error.code, error.message);
-  }
-}
 
 double rms_difference(const Field& left, const Field& right) {
   double sum = 0;
@@ -77,7 +63,7 @@ State roll_back(const Settings& settings, const landfall::Node& node, const Solv
   State state;
   if (node.rank() == 0) state = load_checkpoint(settings.checkpoint()).value_or(State());
   const std::span bytes(&state, 1);
-  await([&](landfall::Callback callback) {
+  landfall::block_on_success([&](landfall::Callback callback) {
     const auto everyone = landfall::Sources::any();
     if (node.rank() == 0) return ranks.multicast(everyone, 0, bytes, std::move(callback));
     ranks.receive_multicast(0, everyone, 0, bytes, std::move(callback));
@@ -109,7 +95,8 @@ void attempt(const Settings& settings, const landfall::Node& node, const Solver&
   }
   if (node.rank() == 0) write_results(settings, state);
   // Nobody leaves until the results are safe: rank 0's replacement would need them all.
-  await([&](landfall::Callback callback) { ranks.barrier(std::move(callback)); });
+  landfall::block_on_success(
+      [&](landfall::Callback callback) { ranks.barrier(std::move(callback)); });
 }
 
 void invert(const Settings& settings) {

@@ -1,7 +1,7 @@
 #include "recovery.hpp"
 
 #include <condition_variable>
-#include <future>
+#include <landfall/block_on.hpp>
 #include <mutex>
 #include <numeric>
 #include <string>
@@ -53,12 +53,9 @@ Recovery::Recovery(const landfall::Node& node) : shared_(std::make_shared<Shared
   });
 
   // Restarts from before the handler was there.
-  std::promise<landfall::Snapshot> promise;
-  std::future future = promise.get_future();
-  node.inspect([promise = std::move(promise)](landfall::Snapshot snapshot) mutable {
-    promise.set_value(std::move(snapshot));
-  });
-  for (const landfall::PeerSnapshot& peer : future.get().peers) {
+  const auto snapshot =
+      landfall::block_on<landfall::Snapshot>([&](auto then) { node.inspect(std::move(then)); });
+  for (const landfall::PeerSnapshot& peer : snapshot.peers) {
     shared_->learn(peer.rank, peer.generation,
                    peer.state == landfall::PeerState::lost && peer.generation > 0);
   }

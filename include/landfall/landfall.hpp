@@ -1,5 +1,6 @@
 #pragma once
 
+#include "landfall/block_on.hpp"
 #include "landfall/node.hpp"
 #include "landfall/ordered_queue.hpp"
 #include "landfall/thread_pool.hpp"

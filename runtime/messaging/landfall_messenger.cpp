@@ -1,10 +1,11 @@
 #include "runtime/messaging/landfall_messenger.hpp"
 
-#include <future>
 #include <limits>
 #include <thread>
 
 #include <fmt/core.h>
+
+#include "landfall/block_on.hpp"
 
 namespace landfall::runtime {
 namespace {
@@ -42,12 +43,7 @@ std::string LandfallMessenger::host() {
 }
 
 Snapshot LandfallMessenger::snapshot() const {
-  std::promise<Snapshot> promise;
-  std::future<Snapshot> future = promise.get_future();
-  node_.inspect([promise = std::move(promise)](Snapshot snapshot) mutable {
-    promise.set_value(std::move(snapshot));
-  });
-  return future.get();
+  return block_on<Snapshot>([this](auto then) { node_.inspect(std::move(then)); });
 }
 
 }  // namespace landfall::runtime

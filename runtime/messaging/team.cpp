@@ -2,26 +2,14 @@
 
 #include <array>
 #include <fstream>
-#include <future>
+
+#include "landfall/block_on.hpp"
 
 namespace landfall::runtime {
 namespace {
 
 constexpr Rank fan_out = 8;
 constexpr int clock_probes = 8;
-
-/// Calls `post` with a callback, and waits for that.
-template <typename Post>
-Completion await(Post post) {
-  std::promise<Completion> promise;
-  std::future<Completion> future = promise.get_future();
-  post([promise = std::move(promise)](Completion done) mutable {
-    promise.set_value(std::move(done));
-  });
-  Completion done = future.get();
-  if (!done.ok()) throw Exception(done.error.code, done.error.message);
-  return done;
-}
 
 using BootId = std::array<char, 36>;
 
@@ -65,11 +53,12 @@ std::vector<Team::Subtree> Team::children_of(Subtree tree) {
 }
 
 void Team::send(Rank destination, std::span<const std::byte> bytes) {
-  await([&](Callback done) { messenger_.send(destination, first_tag, bytes, 0, std::move(done)); });
+  block_on_success(
+      [&](Callback done) { messenger_.send(destination, first_tag, bytes, 0, std::move(done)); });
 }
 
 Clock::time_point Team::receive(Rank source, std::span<std::byte> bytes) {
-  return await([&](Callback done) {
+  return block_on_success([&](Callback done) {
            messenger_.receive(source, first_tag, bytes, 0, std::move(done));
          })
       .ready_at;

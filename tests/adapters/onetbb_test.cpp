@@ -2,6 +2,7 @@
 
 #include <oneapi/tbb/global_control.h>
 
+#include <future>
 #include <latch>
 
 #include "landfall/adapters/flow_graph.hpp"
@@ -133,7 +134,7 @@ TEST_F(OneTbb, CancellingTheUsersTasksDropsNoCallback) {
 // Last, since it cannot be undone.
 TEST_F(OneTbb, WorkersAreLoweredOnlyWhenAsked) {
   const auto callback_is_in_background = [&] {
-    return await<bool>([&](auto answer) {
+    return block_on<bool>([&](auto answer) {
       submit(node->ready_queue(),
              [answer = std::move(answer)]() mutable { answer(in_background()); });
     });

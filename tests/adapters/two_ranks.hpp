@@ -4,7 +4,6 @@
 #include <sched.h>
 
 #include <array>
-#include <future>
 #include <numeric>
 #include <thread>
 #include <vector>
@@ -25,17 +24,6 @@ inline Block block_for(Tag tag) {
 
 inline bool in_background() { return sched_getscheduler(0) == SCHED_IDLE; }
 
-/// Sleeps until the callback that `post` is given has run, and returns its argument.
-template <typename Result = Completion, typename Post>
-Result await(Post post) {
-  std::promise<Result> promise;
-  std::future future = promise.get_future();
-  post([promise = std::move(promise)](Result result) mutable {
-    promise.set_value(std::move(result));
-  });
-  return future.get();
-}
-
 /// Both ranks run every test, each test on a channel of its own.
 class TwoRanks : public testing::Test {
  public:
@@ -50,7 +38,7 @@ class TwoRanks : public testing::Test {
   void TearDown() override { barrier(); }
 
   static void barrier() {
-    const Completion done = await([](Callback callback) { node->barrier(std::move(callback)); });
+    const Completion done = block_on([](Callback callback) { node->barrier(std::move(callback)); });
     EXPECT_TRUE(done.ok()) << done.error.message;
   }
 
@@ -58,7 +46,7 @@ class TwoRanks : public testing::Test {
   /// runtime's tasks may still be posting.
   static void expect_many_pending() {
     const auto pending = [] {
-      return await<Snapshot>([](auto callback) { node->inspect(std::move(callback)); })
+      return block_on<Snapshot>([](auto callback) { node->inspect(std::move(callback)); })
           .pending_operations;
     };
     const auto deadline = Clock::now() + std::chrono::minutes(1);

@@ -2,13 +2,13 @@
 // replacement if the program is given an argument.
 
 #include <csignal>
-#include <future>
 #include <iostream>
 #include <landfall/landfall.hpp>
 #include <thread>
 
 namespace {
 
+using landfall::block_on;
 using landfall::Completion;
 using landfall::ErrorCode;
 using landfall::Node;
@@ -16,28 +16,17 @@ using landfall::Rank;
 
 enum : landfall::Tag { ready_tag, never_sent_tag, rank_tag };
 
-/// Posts one operation and waits for it.
-template <typename Post>
-Completion await(Post post) {
-  std::promise<Completion> promise;
-  std::future<Completion> result = promise.get_future();
-  post([promise = std::move(promise)](Completion done) mutable {
-    promise.set_value(std::move(done));
-  });
-  return result.get();
-}
-
 void expect(ErrorCode code, const Completion& done) {
   if (done.error.code != code) throw std::runtime_error("unexpected: " + done.error.message);
 }
 
 Completion send(const Node& node, Rank to, landfall::Tag tag) {
   const std::vector<Rank> own{node.rank()};
-  return await([&](auto then) { node.send(to, tag, own, std::move(then)); });
+  return block_on([&](auto then) { node.send(to, tag, own, std::move(then)); });
 }
 
 Completion receive(const Node& node, Rank from, landfall::Tag tag, std::vector<Rank>& value) {
-  return await([&](auto then) { node.receive(from, tag, value, std::move(then)); });
+  return block_on([&](auto then) { node.receive(from, tag, value, std::move(then)); });
 }
 
 }  // namespace
@@ -64,7 +53,7 @@ int main(int argc, char** /*argv*/) {
     return 0;
   }
   if (is_replaced) {
-    while (!await([&](auto then) { node.readmit(victim, std::move(then)); }).ok()) {
+    while (!block_on([&](auto then) { node.readmit(victim, std::move(then)); }).ok()) {
       std::this_thread::sleep_for(std::chrono::milliseconds(100));
     }
   }
