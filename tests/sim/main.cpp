@@ -36,11 +36,13 @@ int main(int argc, char** argv) {
   std::uint64_t first = 1;
   std::uint64_t count = 1;
   std::uint64_t max_failures = 1;
+  double list_over_s = 10;
   bool traced = false;
   CLI::App app("Runs Landfall's protocol under seeded schedules, and checks its promises");
   app.add_option("--seed", first, "The first seed");
   auto* const count_option = app.add_option("--count", count, "How many seeds to run");
   app.add_option("--max-failures", max_failures, "Stop after this many failing seeds");
+  app.add_option("--list-over", list_over_s, "List the seeds with an error slower than this, in s");
   app.add_flag("--trace", traced, "Print all that happens")->excludes(count_option);
   CLI11_PARSE(app, argc, argv);
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE, SIGVTALRM}) std::signal(signal, report_crash);
@@ -55,14 +57,21 @@ int main(int argc, char** argv) {
     total.failed_operations += outcome.failed_operations;
     total.events += outcome.events;
     total.simulated += outcome.simulated;
+    const Wait& wait = outcome.longest_wait;
+    if (wait.duration > total.longest_wait.duration) total.longest_wait = wait;
+    if (outcome.violations.empty() && seconds(wait.duration) > list_over_s) {
+      fmt::print("seed {}: {:.2f} s: {}\n", seed, seconds(wait.duration), wait.text);
+    }
     if (outcome.violations.empty()) continue;
     ++failures;
     fmt::print("seed {}: {}: {}\n", seed, outcome.violations[0].rule, outcome.violations[0].text);
     std::fflush(stdout);
   }
   fmt::print(
-      "{} schedules, {} failing; {} operations, {} ended in an error; {} events in {:.0f} s\n",
-      seed - first, failures, total.operations, total.failed_operations, total.events,
+      "{} schedules, {} failing; {} operations, {} ended in an error, the slowest after "
+      "{:.2f} s; {} events in {:.0f} s\n",
+      seed - first, failures, total.operations, total.failed_operations,
+      seconds(total.longest_wait.duration), total.events,
       seconds(total.simulated));
   return failures == 0 ? 0 : 1;
 }

@@ -116,6 +116,7 @@ Outcome run_schedule(std::uint64_t seed, std::string* trace) {
   const auto failed =
       std::ranges::count_if(records, [](auto& record) { return !record.succeeded(); });
   return {.violations = stage.verdict.violations,
+          .longest_wait = stage.verdict.longest_wait,
           .operations = records.size(),
           .failed_operations = static_cast<std::uint64_t>(failed),
           .events = world.events(),

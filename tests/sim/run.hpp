@@ -6,6 +6,7 @@ namespace landfall::sim {
 
 struct Outcome {
   std::vector<Violation> violations;
+  Wait longest_wait;
   std::uint64_t operations = 0;
   std::uint64_t failed_operations = 0;
   std::uint64_t events = 0;

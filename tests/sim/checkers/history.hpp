@@ -137,6 +137,12 @@ struct Violation {
   std::string text;
 };
 
+/// How long an operation waited for a rank that could not answer, while its own process ran.
+struct Wait {
+  Duration duration{};
+  std::string text{};
+};
+
 struct History {
   Rank size = 0;
   bool all_are_neighbours = false;
@@ -174,6 +180,7 @@ class Verdict {
   }
 
   std::vector<Violation> violations;
+  Wait longest_wait;
 };
 
 }  // namespace landfall::sim

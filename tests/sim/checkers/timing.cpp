@@ -14,16 +14,15 @@ constexpr Duration recovery = 1s;
 /// "At once" allows for a mover that has to let go of an earlier buffer.
 constexpr Duration at_once = 500ms;
 
-/// When `life` has been awake for `duration` since `start`.
-Time after_awake(const History& history, const Life& life, Time start, Duration duration) {
-  Time end = start + duration;
+Duration time_awake(const History& history, const Life& life, Time start, Time end) {
+  Duration awake = end - start;
   for (const Fault& fault : history.faults) {
     if (fault.kind == Kind::pause && fault.life == &life && fault.start < end &&
         fault.end > start) {
-      end += fault.end - std::max(fault.start, start);
+      awake -= std::min(fault.end, end) - std::max(fault.start, start);
     }
   }
-  return end;
+  return awake;
 }
 
 bool is_between(const Fault& fault, const Life& one, const Life& other) {
@@ -82,10 +81,14 @@ void check_deadline(const History& history, const Record& record, Rank rank, Ver
   const auto require_by = [&](Time since, Duration allowed, Time fault_end, const char* rule) {
     if (since == never) return;
     const Time start = std::max(since, record.posted.time);
-    const Time deadline = after_awake(history, life, start, allowed);
-    if (std::min({record.done.time, life.crashed.time, fault_end}) <= deadline) return;
-    verdict.add(rule, "{} was doomed by rank {} from {:.6f}, and ended at {:.6f}",
-                record.describe(), rank, seconds(start), seconds(record.done.time));
+    const Duration waited = time_awake(history, life, start,
+                                       std::min({record.done.time, life.crashed.time, fault_end}));
+    if (waited <= std::min(allowed, verdict.longest_wait.duration)) return;
+    const std::string text =
+        fmt::format("{} was doomed by rank {} from {:.6f}, and ended at {:.6f}", record.describe(),
+                    rank, seconds(start), seconds(record.done.time));
+    if (waited > allowed) verdict.add(rule, "{}", text);
+    if (waited > verdict.longest_wait.duration) verdict.longest_wait = {waited, text};
   };
 
   const View view = life.view_of(rank, record.posted);
@@ -206,8 +209,8 @@ void check_timing(const History& history, Verdict& verdict) {
       verdict.add("healthy_pair", "{} lost {} at {:.6f}: {}", life.name(), peer.name(),
                   seconds(at.time), event.cause);
     }
-    if (life.closing && std::min(life.closed.time, life.crashed.time) >
-                            after_awake(history, life, life.closing.time, error_deadline)) {
+    const Time gone = std::min(life.closed.time, life.crashed.time);
+    if (life.closing && time_awake(history, life, life.closing.time, gone) > error_deadline) {
       verdict.add("error_deadline", "{} took too long to close", life.name());
     }
   }
