@@ -5,6 +5,7 @@
 
 #include "chaos/workload/c_calls.hpp"
 #include "chaos/workload/payload.hpp"
+#include "chaos/workload/plan.hpp"
 
 namespace landfall::chaos {
 namespace {
@@ -45,7 +46,8 @@ Transfers::Transfers(Channel node, Ledger& ledger, Posters& posters, Dice dice)
       ledger_(ledger),
       posters_(posters),
       dice_(dice),
-      pending_bytes_(node_.size()) {}
+      pending_bytes_(node_.size()),
+      pending_any_source_(node_.size()) {}
 
 std::uint8_t Transfers::draw_style() {
   return (dice_.one_in(5) ? in_pieces : 0) | (dice_.one_in(5) ? through_c : 0);
@@ -90,6 +92,7 @@ OperationId Transfers::send(Operation intent) {
   fill(block.bytes(), intent.message);
   const Rank destination = destination_of(intent);
   pending_bytes_[destination] += intent.size;
+  if (intent.tag == any_source_tag) ++pending_any_source_[destination];
   if (intent.size <= largest_copy_bytes && intent.tolerated != ErrorCode::cancelled &&
       !awaits_room_ && dice_.one_in(4) && send_copy(intent, block)) {
     poison(block.bytes());
@@ -138,6 +141,7 @@ bool Transfers::send_copy(Operation intent, const Block& block) {
 
 void Transfers::finish_send(Operation& operation, const Completion& completion) {
   pending_bytes_[destination_of(operation)] -= operation.size;
+  if (operation.tag == any_source_tag) --pending_any_source_[destination_of(operation)];
   inspect_completion(operation, completion);
   ledger_.finish(operation, completion);
 }
