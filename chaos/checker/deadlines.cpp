@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <optional>
 
 #include "chaos/checker/inquiry.hpp"
 
@@ -28,6 +29,7 @@ class DeadlineCheck {
     for (const auto& [message, send] : inquiry.sends) {
       if (inquiry.slowest_bytes_per_second != 0 && send->size >= large_bytes)
         large_sends_.push_back(send.operation);
+      if (!send->ok() && has(send->peers, life.rank)) failed_sends_.push_back(send);
     }
   }
 
@@ -68,9 +70,24 @@ class DeadlineCheck {
   /// Once it has matched, a receive from a set involves one source. It may have matched as soon as
   /// its message was sent.
   [[nodiscard]] Micros involves_until_us(Posted posted, Rank peer) const {
-    if (posted->kind != Call::receive || !posted->ok() || posted->peer == peer) return never;
+    if (posted->kind != Call::receive || posted->peer == peer) return never;
+    if (!posted->ok()) return failed_match_sent_us(posted);
     const auto send = inquiry_.sends.find(posted->message);
     return send == inquiry_.sends.end() ? never : send->second->posted_us;
+  }
+
+  /// A receive that fails after matching tells its message's source and size, but not its id. The
+  /// last such send that did not succeed is the one that excuses least.
+  [[nodiscard]] Micros failed_match_sent_us(Posted receive) const {
+    std::optional<Micros> sent_us;
+    if (receive->size == 0) return never;
+    for (const Posted send : failed_sends_) {
+      if (send.life->rank == receive->peer && send->tag == receive->tag &&
+          send->size == receive->size && send->posted_us < receive->ready_us) {
+        sent_us = std::max(sent_us.value_or(0), send->posted_us);
+      }
+    }
+    return sent_us.value_or(never);
   }
 
   void check_outages(Posted posted, Micros end_us) {
@@ -160,6 +177,7 @@ class DeadlineCheck {
   std::vector<std::vector<Span>> not_awaiting_;
   std::map<RankSet, std::vector<Span>> rivals_troubles_;
   std::vector<const Operation*> large_sends_;
+  std::vector<Posted> failed_sends_;  ///< To this rank.
 };
 
 }  // namespace

@@ -29,11 +29,11 @@ void inspect_completion(Operation& operation, const Completion& completion) {
 void inspect_buffer(Operation& operation, const Completion& completion, const Block& block) {
   std::size_t written = block.bytes().size();
   if (completion.error.code == ErrorCode::too_large) written = 0;
+  if ((operation.style & standing) != 0) operation.size = completion.size;
   if (completion.ok()) {
     written = std::min<std::size_t>(written, completion.size);
     const auto bytes = block.bytes().first(written);
     if (operation.message == 0) operation.message = id_in(bytes);
-    if ((operation.style & standing) != 0) operation.size = written;
     flag(operation, wrong_bytes, !holds(bytes, operation.message));
   }
   flag(operation, wrote_outside, !is_poisoned(block.whole().subspan(written)));

@@ -230,6 +230,26 @@ TEST_F(Checker, ReceiveFromASetSurvivesTheLossOfASourceOnlyIfItMayHaveMatched) {
   breaks("sticky_failure");
 }
 
+TEST_F(Checker, FailedReceiveFromASetOutlastsASourceOnlyIfItMatchedAnothersMessage) {
+  long_cut();
+  fault(Kind::cut, 2, 15, 30, only(0));
+  apart(0, 2, 21.5, 31);
+  apart(2, 0, 21.5, 31);
+  Operation& send = post(2, Call::send, 0, 14.9, 21.5, ErrorCode::peer_lost);
+  Operation& receive = post(0, Call::receive, 2, 5, 21.5, ErrorCode::peer_lost);
+  receive.peers |= only(1);
+  receive.style = standing;
+  receive.message = 0;
+  send.size = 40'000;
+  breaks("error_deadline");
+  receive.size = 39'999;
+  breaks("error_deadline");
+  receive.size = send.size;
+  passes();
+  send.posted_us = at(21);
+  breaks("error_deadline");
+}
+
 TEST_F(Checker, OperationForALostPeerLingers) {
   long_cut();
   Operation& send = post(0, Call::send, 1, 16.5, 16.6, ErrorCode::peer_lost);
