@@ -129,10 +129,7 @@ bool Engine::handle_frame(Peer& peer, const wire::Frame& frame,
                           std::span<const std::byte> payload) {
   if (frame.type > FrameType::leave) return false;
   if (frame.type == FrameType::leave) sessions_.handle_leave(peer, frame);
-  if (frame.type == FrameType::revoke) {
-    revocations_.revoke(frame.channel, frame.extra,
-                        {reinterpret_cast<const char*>(payload.data()), payload.size()});
-  }
+  if (frame.type == FrameType::revoke) return revocations_.handle_frame(frame, payload);
   if (!peer.is_live()) return true;
   switch (frame.type) {
     case FrameType::eager:

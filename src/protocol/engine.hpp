@@ -105,8 +105,10 @@ class Engine final : public BulkClient {
   /// Fails all receives and handlers, and drops all early arrivals.
   void fail_local_operations(const CauseRef& cause);
   void fail_operations_on(ChannelId channel, const CauseRef& cause);
+  void fail_operations_on_every_channel(const CauseRef& cause);
 
  private:
+  void fail_revoked_sends(const std::vector<Operation*>& sends, const CauseRef& cause);
   void handle_tick();
   void warn_of_old_operations();
 

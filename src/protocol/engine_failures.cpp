@@ -115,8 +115,15 @@ void Engine::fail_operations_on(ChannelId channel, const CauseRef& cause) {
   inbox_.drop_arrivals_on(channel);
   inbox_.fail(collect(ledger_.near(channel), Kind::receive, channel), cause);
   standing_.end_all(channel, cause);
+  fail_revoked_sends(collect(ledger_.near(channel), Kind::send, channel), cause);
+}
 
-  const std::vector<Operation*> sends = collect(ledger_.near(channel), Kind::send, channel);
+void Engine::fail_operations_on_every_channel(const CauseRef& cause) {
+  fail_local_operations(cause);
+  for (Peer& peer : peers_) fail_revoked_sends(collect(peer.operations, Kind::send), cause);
+}
+
+void Engine::fail_revoked_sends(const std::vector<Operation*>& sends, const CauseRef& cause) {
   // Their receivers may have no connection to hear of it on.
   for (const Operation* send : sends) revocations_.tell(peers_[send->peer()]);
   outbox_.fail(sends, cause, false);

@@ -22,6 +22,9 @@ struct Config {
   std::uint64_t min_window_bytes = 128 << 10;
   /// Each rank watches this many others on either side of it.
   unsigned watched_each_way = 4;
+  std::uint32_t max_revoked_channels = 1 << 22;
+  /// Only so many of the latest revocations keep their reasons.
+  std::uint32_t kept_reasons = 1024;
 
   Duration peer_timeout = 6s;
   Duration warn_after = 60s;

@@ -5,17 +5,53 @@
 #include "protocol/engine.hpp"
 
 namespace landfall::protocol {
+namespace {
+
+constexpr std::size_t max_channels_in_a_frame = wire::max_eager_bytes / sizeof(ChannelId);
+
+}  // namespace
 
 void Revocations::revoke(ChannelId channel, Rank origin, std::string_view reason) {
-  if (revoked_.contains(channel) || engine_.sessions().end_cause()) return;
-  engine_.links().mark_all_dirty();
+  if (engine_.obstacle_on(channel)) return;
   reason = reason.substr(0, wire::max_reason_bytes);
-  const CauseRef cause = make_cause(ErrorCode::revoked,
-                                    fmt::format("rank {} revoked the channel: {}", origin, reason));
-  revoked_[channel] = {origin, std::string(reason), cause};
-  order_.push_back(channel);
+  std::string text = fmt::format("rank {} revoked the channel: {}", origin, reason);
+  add(channel, Reason{origin, std::string(reason), make_cause(ErrorCode::revoked, text)});
+}
 
+bool Revocations::handle_frame(const wire::Frame& frame, std::span<const std::byte> payload) {
+  if (frame.tag == 0) {
+    revoke(frame.channel, frame.extra,
+           {reinterpret_cast<const char*>(payload.data()), payload.size()});
+    return true;
+  }
+  if (payload.size() % sizeof(ChannelId) != 0) return false;
+  for (; !payload.empty(); payload = payload.subspan(sizeof(ChannelId))) {
+    const auto channel = wire::load<ChannelId>(payload);
+    if (!engine_.obstacle_on(channel)) add(channel, std::nullopt);
+  }
+  return true;
+}
+
+void Revocations::add(ChannelId channel, std::optional<Reason> reason) {
+  engine_.links().mark_all_dirty();
+  revoked_.insert(channel);
+  order_.push_back(channel);
+  const CauseRef cause = reason ? reason->cause : forgotten_;
+  if (reason) reasons_.emplace(channel, std::move(*reason));
+  if (count_without_reasons() > 0) reasons_.erase(order_[count_without_reasons() - 1]);
   engine_.fail_operations_on(channel, cause);
+  if (order_.size() < engine_.config().max_revoked_channels) return;
+
+  exhausted_ = make_cause(
+      ErrorCode::revoked,
+      fmt::format("the job has reached its limit of {} revoked channels, which revokes them all",
+                  order_.size()));
+  engine_.log(LogLevel::error, exhausted_->text);
+  engine_.fail_operations_on_every_channel(exhausted_);
+}
+
+std::size_t Revocations::count_without_reasons() const {
+  return order_.size() - std::min<std::size_t>(order_.size(), engine_.config().kept_reasons);
 }
 
 void Revocations::revoke_on_restart(ChannelId channel, const Sources& peers) {
@@ -32,26 +68,37 @@ void Revocations::handle_restart(Rank rank) {
 }
 
 CauseRef Revocations::cause_for(ChannelId channel) const {
-  if (revoked_.empty()) return nullptr;
-  const auto found = revoked_.find(channel);
-  return found == revoked_.end() ? nullptr : found->second.cause;
+  if (!revoked_.contains(channel)) return exhausted_;
+  const auto found = reasons_.find(channel);
+  return found == reasons_.end() ? forgotten_ : found->second.cause;
 }
 
+/// A queued frame names a run of `order_`: it starts at `id`, and is `tag` long.
 void Revocations::tell(Peer& peer) {
   if (!peer.is_live() || peer.leave_sent) return;
-  for (; !are_known_to(peer); ++peer.revocations_told) {
-    const ChannelId channel = order_[peer.revocations_told];
-    const Revocation& revocation = revoked_.at(channel);
-    engine_.links().send(peer, {.type = wire::FrameType::revoke,
-                                .channel = channel,
-                                .size = revocation.reason.size(),
-                                .extra = revocation.origin});
+  while (!are_known_to(peer)) {
+    const std::size_t first = peer.revocations_told;
+    const std::size_t end =
+        std::clamp(count_without_reasons(), first + 1, first + max_channels_in_a_frame);
+    engine_.links().send(peer, {.type = wire::FrameType::revoke, .tag = end - first, .id = first});
+    peer.revocations_told = end;
   }
 }
 
-std::span<const std::byte> Revocations::payload_of(const wire::Frame& frame) const {
-  if (frame.type != wire::FrameType::revoke) return {};
-  return std::as_bytes(std::span(revoked_.at(frame.channel).reason));
+void Revocations::write(wire::Frame frame, wire::FrameWriter& writer) const {
+  if (frame.type != wire::FrameType::revoke) return writer.add(frame);
+  const auto channels = std::span(order_).subspan(frame.id, frame.tag);
+  const auto found = reasons_.find(channels.front());
+  if (found == reasons_.end()) {
+    return writer.add({.type = frame.type, .tag = 1, .size = channels.size_bytes()},
+                      std::as_bytes(channels));
+  }
+  const Reason& reason = found->second;
+  writer.add({.type = frame.type,
+              .channel = found->first,
+              .size = reason.text.size(),
+              .extra = reason.origin},
+             std::as_bytes(std::span(reason.text)));
 }
 
 }  // namespace landfall::protocol

@@ -277,7 +277,7 @@ void Links::write_stream(Peer& peer, wire::FrameWriter& writer) {
   engine_.revocations().tell(peer);
   auto frame = stream.unsent.begin();
   for (; frame != stream.unsent.end() && writer.has_room(); ++frame) {
-    writer.add(*frame, engine_.revocations().payload_of(*frame));
+    engine_.revocations().write(*frame, writer);
     stream.unacknowledged.push_back({stream.sent++, *frame});
   }
   stream.unsent.erase(stream.unsent.begin(), frame);
