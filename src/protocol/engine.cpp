@@ -27,7 +27,7 @@ Engine::Engine(Config config, EngineHost& host, std::span<const wire::Member> ro
 
 void Engine::begin_turn() {
   const Time before = std::exchange(wall_time_, host_.clock());
-  now_ += std::min(wall_time_ - before, 3 * config_.tick());
+  now_ += std::min(wall_time_ - before, config_.longest_turn());
 }
 
 bool Engine::end_turn() {

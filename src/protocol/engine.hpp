@@ -57,7 +57,7 @@ class Engine final : public BulkClient {
   void handle_released(Operation& operation) override;
   void handle_stall(Rank rank) override;
   void dial_bulk(Rank rank) override { dialler_.dial_bulk(peers_[rank]); }
-  void note_bulk_moved(Rank rank) override { peers_[rank].vitals.bulk_moved_at = now_; }
+  void note_bulk_moved(Rank rank) override { Liveness::note_bulk_moved(peers_[rank]); }
   void note_corruption(Rank rank) override;
 
   // For the parts.

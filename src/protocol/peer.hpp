@@ -39,18 +39,19 @@ struct Link : Connection {
 /// The evidence on whether a peer is alive.
 struct Vitals {
   Time heard_at{};
-  Time bulk_moved_at{};
   Time asked_at = never;   ///< The first probe that is still unanswered.
   Time stuck_at = never;   ///< Since when frames have gone unacknowledged.
   Time pinged_at = never;  ///< The first ping that no pong has followed.
-  /// How many frames had been written at each tick, for as long as those are unacknowledged.
-  std::vector<std::pair<std::uint64_t, Time>> written_by{};
+  /// Counts of frames that are still unacknowledged, each with when its acknowledgement was due.
+  std::vector<std::pair<std::uint64_t, Time>> due_by{};
   std::uint64_t acknowledged_on = 0;  ///< The count of connections when nothing was last stuck.
   std::uint32_t trickling_links = 0;  ///< Those since then that were given time to trickle.
   Time needed_at = never;
   Time unvouched_at = never;
   Time unreported_at = never;
-  bool probing = false;  ///< Keeps a connection in order to hear from it.
+  bool probing = false;       ///< Keeps a connection in order to hear from it.
+  bool spot_checked = false;  ///< It must show once that the path to it works.
+  bool made_headway = false;  ///< Since the last tick.
   bool watched = false;
   bool broke = false;  ///< Its connection failed, and it has not answered since.
   std::uint8_t refusals = 0;
@@ -114,6 +115,7 @@ struct Peer {
   Reputation reputation;
   PeerCounters counters;
 
+  ListHook attended;
   ListHook dirty;
   ListHook linked;
   ListHook holding_confirms;

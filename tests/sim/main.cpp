@@ -71,7 +71,6 @@ int main(int argc, char** argv) {
       "{} schedules, {} failing; {} operations, {} ended in an error, the slowest after "
       "{:.2f} s; {} events in {:.0f} s\n",
       seed - first, failures, total.operations, total.failed_operations,
-      seconds(total.longest_wait.duration), total.events,
-      seconds(total.simulated));
+      seconds(total.longest_wait.duration), total.events, seconds(total.simulated));
   return failures == 0 ? 0 : 1;
 }

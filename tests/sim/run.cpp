@@ -43,6 +43,12 @@ void receive_the_rest(Cluster& cluster) {
   }
 }
 
+std::size_t count_readmissions(const History& history) {
+  return std::ranges::count_if(history.records, [](const Record& record) {
+    return record.kind == Record::Kind::readmit && record.succeeded();
+  });
+}
+
 void check_budgets_are_free(Cluster& cluster, Verdict& verdict) {
   for (Application& application : cluster.applications()) {
     const std::uint64_t bytes = application.process().engine().inbox().budget().used_bytes();
@@ -78,7 +84,11 @@ void play(Cluster& cluster, const Settings& settings) {
   if (world.random.one_in(2)) {
     world.trace("--- all that is left is received");
     receive_the_rest(cluster);
+    std::size_t readmissions = count_readmissions(stage.history);
     settle(cluster, [&](Verdict& owed) {
+      // A replacement's sends outlast the receives that failed before it was readmitted.
+      const std::size_t now = count_readmissions(stage.history);
+      if (std::exchange(readmissions, now) < now) receive_the_rest(cluster);
       check_nothing_is_owed(stage.history, owed);
       check_budgets_are_free(cluster, owed);
     });

@@ -34,6 +34,8 @@ struct Config {
   [[nodiscard]] Duration ping_after() const { return 4 * tick(); }
   [[nodiscard]] Duration turn_away_after() const { return 6 * tick(); }
   [[nodiscard]] Duration doubt_after() const { return 8 * tick(); }
+  /// A longer gap between two turns is the node's own pause, and counts for no more than this.
+  [[nodiscard]] Duration longest_turn() const { return 10 * tick(); }
   [[nodiscard]] Duration redial_after() const { return 15 * tick(); }
   [[nodiscard]] Duration connect_timeout() const { return 4 * tick(); }
   [[nodiscard]] Duration retire_after() const { return 50 * tick(); }

@@ -19,7 +19,9 @@ bool is_flapping(const Peer& peer) {
   return peer.counters.connections - peer.vitals.acknowledged_on > 8;
 }
 
-void note_headway(Peer& peer) {
+bool has_undelivered(const Peer& peer) { return peer.out.has_output() || peer.stream.unsettled(); }
+
+void note_unstuck(Peer& peer) {
   peer.vitals.acknowledged_on = peer.counters.connections;
   peer.vitals.trickling_links = 0;
 }
@@ -37,29 +39,39 @@ void Liveness::note_heard(Peer& peer) {
   if (peer.link && vitals.stuck_at == never && !is_young(*peer.link)) peer.failed_dials = 0;
 }
 
-void Liveness::note_asked(Peer& peer) { keep_since(peer.vitals.asked_at, true, engine_.now()); }
+void Liveness::attend(Peer& peer) {
+  if (!peer.attended.is_linked() && !engine_.is_self(peer)) attended_.push_back(peer);
+}
 
 /// Frames are stuck from the first dial, or handshakes that lead nowhere would pass for health.
 void Liveness::note_dialled(Peer& peer) {
-  note_asked(peer);
-  if (peer.out.has_output() || peer.stream.unsettled()) note_written(peer);
+  Vitals& vitals = peer.vitals;
+  // A probe counts from when it fell due, as far as that leaves the peer time for a hiccup.
+  const bool is_first = vitals.probing && vitals.heard_at <= vitals.unvouched_at;
+  const Time due = is_first ? std::min(vitals.unvouched_at, engine_.now()) : engine_.now();
+  keep_since(vitals.asked_at, true, std::max(due, engine_.now() - engine_.config().ping_after()));
+  if (has_undelivered(peer)) note_written(peer);
 }
 
 void Liveness::note_written(Peer& peer) { keep_since(peer.vitals.stuck_at, true, engine_.now()); }
 
 void Liveness::note_acknowledged(Peer& peer) {
   peer.vitals.stuck_at = peer.stream.acknowledged < peer.stream.sent ? engine_.now() : never;
-  std::erase_if(peer.vitals.written_by,
+  std::erase_if(peer.vitals.due_by,
                 [&](auto mark) { return mark.first <= peer.stream.acknowledged; });
   peer.failed_dials = 0;
-  note_headway(peer);
+  peer.vitals.made_headway = true;
+  note_unstuck(peer);
+}
+
+void Liveness::note_bulk_moved(Peer& peer) {
+  if (!is_flapping(peer)) peer.vitals.made_headway = true;
 }
 
 /// A greeting shows that the peer runs, but only its `sync` will show that it hears this node.
 void Liveness::note_greeted(Peer& peer) {
-  Vitals& vitals = peer.vitals;
-  const Time earliest = engine_.now() - engine_.config().peer_timeout / 2;
-  vitals.pinged_at = std::min(vitals.pinged_at, std::max(vitals.asked_at, earliest));
+  attend(peer);
+  peer.vitals.pinged_at = std::min(peer.vitals.pinged_at, peer.vitals.asked_at);
   note_heard(peer);
 }
 
@@ -82,7 +94,7 @@ void Liveness::note_busy(Peer& peer) {
   note_heard(peer);
   Dialler::note_failure(peer);
   vitals.pinged_at = never;
-  vitals.written_by.clear();
+  vitals.due_by.clear();
   if (vitals.stuck_at != never) vitals.stuck_at = engine_.now();
 }
 
@@ -118,24 +130,56 @@ bool Liveness::is_overdue(const Peer& peer) const {
 }
 
 void Liveness::handle_tick() {
-  const Time now = engine_.now();
-  for (Peer& peer : engine_.peers()) {
-    if (engine_.is_self(peer)) continue;
+  spot_check();
+  for (auto next = attended_.begin(); next != attended_.end();) {
+    Peer& peer = *next;
     if (peer.state == PeerState::lost) {
       engine_.overlay().accuse(peer);
-      continue;
+    } else {
+      examine(peer);
     }
-    const bool needed =
-        !peer.operations.empty() || peer.vitals.watched || engine_.inbox().awaits(peer);
-    keep_since(peer.vitals.needed_at, needed, now);
-    keep_since(peer.vitals.unvouched_at, !peer.reputation.vouched, now);
-    if (peer.unadmitted) peer.vitals.stuck_at = never;
-    if (peer.link) note_trickle(peer);
-    if (peer.link) acknowledge_in_time(peer);
-    mark_unacknowledged(peer);
-    probe(peer, needed);
-    judge(peer);
+    ++next;
+    if (needs_attention(peer)) continue;
+    peer.attended.unlink();
+    peer.vitals.needed_at = never;
   }
+  last_tick_ = engine_.now();
+}
+
+bool Liveness::is_needed(const Peer& peer) const {
+  return !peer.operations.empty() || peer.vitals.watched || engine_.inbox().awaits(peer);
+}
+
+/// The others are taken up again by a dial, a call, or a change in the overlay.
+bool Liveness::needs_attention(const Peer& peer) const {
+  return peer.link || peer.dialling || engine_.links().is_wanted(peer) ||
+         unproven_since(peer) != never || (peer.is_live() && !peer.reputation.vouched);
+}
+
+/// The overlay vouches for a rank, but not for this node's own path to it. Those paths are tried
+/// in turn. The turns pass over every rank, so that one which all await gets no more calls.
+void Liveness::spot_check() {
+  if (engine_.now() < next_spot_check_ || engine_.sessions().is_closing()) return;
+  spot_distance_ = (spot_distance_ + 1) % engine_.size();
+  Peer& peer = engine_.peer((engine_.self().rank() + spot_distance_) % engine_.size());
+  if (engine_.is_self(peer) || !peer.is_live() || needs_attention(peer) || !is_needed(peer)) return;
+  next_spot_check_ = engine_.now() + engine_.config().ping_after();
+  peer.vitals.spot_checked = true;
+  attend(peer);
+}
+
+void Liveness::examine(Peer& peer) {
+  const bool needed = is_needed(peer);
+  keep_since(peer.vitals.needed_at, needed, engine_.now());
+  keep_since(peer.vitals.unvouched_at, !peer.reputation.vouched, engine_.now());
+  if (peer.unadmitted) peer.vitals.stuck_at = never;
+  if (peer.link) note_trickle(peer);
+  if (std::exchange(peer.vitals.made_headway, false)) give_time(peer);
+  if (peer.link) acknowledge_in_time(peer);
+  choose_whether_to_probe(peer, needed);
+  probe(peer, needed);
+  mark_unacknowledged(peer);
+  judge(peer);
 }
 
 /// On a slow link, answers queue behind records, and only TCP shows that the peer is reading.
@@ -153,13 +197,22 @@ void Liveness::note_trickle(Peer& peer) {
       vitals.trickling_links > max_trickling_links) {
     return;
   }
-  // Only a steady trickle stops the clocks. One gulp may be a stopped process's kernel.
-  const auto give_time = [&](Time& since) {
-    if (since != never) since = std::min(since + engine_.config().ping_after(), now);
+  vitals.made_headway = true;
+  if (vitals.stuck_at != never) {
+    vitals.stuck_at = std::min(vitals.stuck_at + engine_.config().ping_after(), now);
+  }
+}
+
+/// Only steady headway stops the clock. One gulp may be a stopped process's kernel, or a peer that
+/// has woken behind a cut and works off what reached it before.
+void Liveness::give_time(Peer& peer) {
+  const Duration gift = std::max(engine_.config().ping_after(), engine_.now() - last_tick_);
+  const auto set_back = [&](Time& since) {
+    if (since < engine_.now()) since = std::min(since + gift, engine_.now());
   };
-  give_time(vitals.stuck_at);
-  give_time(vitals.pinged_at);
-  for (auto& mark : vitals.written_by) give_time(mark.second);
+  set_back(peer.vitals.asked_at);
+  set_back(peer.vitals.pinged_at);
+  for (auto& mark : peer.vitals.due_by) set_back(mark.second);
 }
 
 /// Acknowledgements ride on other frames, but one must go before the peer thinks itself stuck.
@@ -175,33 +228,48 @@ void Liveness::acknowledge_in_time(Peer& peer) {
     peer.link->ack_owed = true;
     engine_.links().mark_dirty(peer);
   }
-  if (peer.link->synced && !stream.unsettled() && !peer.out.has_output()) {
+  if (has_undelivered(peer)) {
+    if (!peer.link->synced) note_written(peer);
+  } else if (peer.link->synced) {
     vitals.stuck_at = never;
   }
 }
 
-/// A frame that waits for a connection counts as written.
+/// A frame that waits for a connection counts as written. Its acknowledgement may wait for a ride.
 void Liveness::mark_unacknowledged(Peer& peer) {
-  auto& marks = peer.vitals.written_by;
+  auto& marks = peer.vitals.due_by;
   if (peer.vitals.stuck_at == never) {
-    note_headway(peer);
+    note_unstuck(peer);
     return marks.clear();
   }
   const bool more_waits = !peer.stream.unsent.empty() || peer.out.has_output();
   const std::uint64_t count = peer.stream.sent + (more_waits ? 1 : 0);
   if (count > (marks.empty() ? peer.stream.acknowledged : marks.back().first)) {
-    marks.emplace_back(count, engine_.now());
+    marks.emplace_back(count, engine_.now() + 3 * engine_.config().tick());
   }
+}
+
+void Liveness::choose_whether_to_probe(Peer& peer, bool needed) {
+  if (engine_.sessions().is_closing()) return;
+  Vitals& vitals = peer.vitals;
+  // A rank that is merely out of the overlay's reach gets a moment for news of it to arrive.
+  const bool unvouched = peer.reputation.doubted() || peer.reputation.departed ||
+                         vitals.unvouched_at <= engine_.now() - 2 * engine_.config().tick();
+  if (vitals.spot_checked && peer.link && peer.link->synced && !is_young(*peer.link)) {
+    vitals.spot_checked = false;
+    const bool is_spare = peer.link->last_used == peer.link->attached_at && !unvouched &&
+                          !engine_.overlay().is_neighbour(peer);
+    if (is_spare) engine_.links().retire(peer);
+  }
+  // A peer that cannot hear this node may still retire their connection, with the pings unanswered.
+  const bool left_unanswered = !peer.link && unanswered_for(peer) > engine_.config().doubt_after();
+  vitals.spot_checked = needed && (vitals.spot_checked || left_unanswered);
+  vitals.probing = peer.is_live() && needed && (unvouched || vitals.spot_checked);
 }
 
 void Liveness::probe(Peer& peer, bool needed) {
   const Config& config = engine_.config();
   Vitals& vitals = peer.vitals;
-  // A rank that is merely out of the overlay's reach gets a moment for news of it to arrive.
-  const bool unvouched = peer.reputation.doubted() || peer.reputation.departed ||
-                         vitals.unvouched_at <= engine_.now() - 2 * config.tick();
-  if (!engine_.sessions().is_closing()) vitals.probing = peer.is_live() && needed && unvouched;
-
   if (!peer.link) {
     if (engine_.links().is_wanted(peer)) {
       engine_.links().mark_dirty(peer);
@@ -218,25 +286,17 @@ void Liveness::probe(Peer& peer, bool needed) {
       ((matters && is_silent) || vitals.pinged_at != never)) {
     peer.link->last_ping = engine_.now();
     peer.link->ping_owed = true;
-    if (is_silent) note_asked(peer);
+    if (is_silent) keep_since(vitals.asked_at, true, engine_.now());
     keep_since(vitals.pinged_at, true, engine_.now());
     engine_.links().mark_dirty(peer);
   }
 }
 
-/// A sign of life restarts the clock. But a peer that wakes from a pause behind a cut gives one
-/// while it has yet to show that it can hear, and then less of the clock is given back.
-bool Liveness::has_timed_out(const Peer& peer) const {
-  const Config& config = engine_.config();
+Time Liveness::unproven_since(const Peer& peer) {
   const Vitals& vitals = peer.vitals;
-  if (vitals.bulk_moved_at > engine_.now() - config.peer_timeout / 2 && !is_flapping(peer)) {
-    return false;
-  }
-  const Time unheard_since = std::min(
-      vitals.pinged_at, vitals.written_by.empty() ? never : vitals.written_by.front().second);
-  const bool long_unheard =
-      unheard_since <= engine_.now() - config.peer_timeout - config.ping_after();
-  return unanswered_for(peer) >= (long_unheard ? config.peer_timeout / 2 : config.peer_timeout);
+  const Time probed_at = std::min(vitals.asked_at, vitals.pinged_at);
+  if (vitals.due_by.empty()) return probed_at;
+  return std::min(probed_at, vitals.due_by.front().second);
 }
 
 void Liveness::judge(Peer& peer) {
@@ -250,16 +310,16 @@ void Liveness::judge(Peer& peer) {
     if (unanswered > accuse_after) engine_.overlay().accuse(peer);
     if (unanswered == Duration::zero()) engine_.overlay().acquit(peer);
   }
-  if (unanswered < config.redial_after()) return;
 
   // Nobody is lost for a silence that no operation had to sit through.
   const bool awaited = peer.vitals.needed_at <= engine_.now() - config.peer_timeout ||
                        engine_.sessions().is_closing() || peer.reputation.departed;
-  if (awaited && has_timed_out(peer)) {
+  if (awaited && unproven_since(peer) <= engine_.now() - config.peer_timeout) {
+    const Duration unproven = engine_.now() - unproven_since(peer);
     const bool silent = peer.vitals.asked_at <= engine_.now() - config.redial_after();
     engine_.sessions().lose(peer,
                             fmt::format("{} for {:.1f} s{}", silent ? "no answer" : "no headway",
-                                        std::chrono::duration<double>(unanswered).count(),
+                                        std::chrono::duration<double>(unproven).count(),
                                         peer.trouble ? " (" + peer.trouble->text + ")" : ""));
   } else if (peer.link && is_overdue(peer)) {
     // The old connection stays until the new one works, in case the peer is only slow.

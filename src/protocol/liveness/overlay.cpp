@@ -138,6 +138,13 @@ void Overlay::revisit_a_doubt() {
 void Overlay::handle_tick() {
   if (engine_.now() >= next_revisit_) revisit_a_doubt();
   if (!std::exchange(vouching_is_stale_, false)) return;
+  find_the_vouched();
+  for (Peer& peer : engine_.peers()) {
+    if (!peer.reputation.vouched) engine_.liveness().attend(peer);
+  }
+}
+
+void Overlay::find_the_vouched() {
   for (Peer& peer : engine_.peers()) peer.reputation.vouched = false;
   // Whoever accuses this node may be trying to send to it, so it checks on all that it waits for.
   const Reputation& own = engine_.self().reputation;

@@ -45,6 +45,7 @@ class Overlay {
  private:
   void publish(Peer& peer);
   void revisit_a_doubt();
+  void find_the_vouched();
   [[nodiscard]] static bool is_sound(const Peer& peer);
 
   Engine& engine_;

@@ -38,6 +38,7 @@ std::string describe(int error, const Config& config) {
 }  // namespace
 
 void Dialler::dial_control(Peer& peer) {
+  engine_.liveness().attend(peer);
   const Vitals& vitals = peer.vitals;
   const bool is_timed = std::min({vitals.asked_at, vitals.stuck_at, vitals.pinged_at}) != never;
   const bool is_urgent =
@@ -78,13 +79,15 @@ void Dialler::abandon(Peer& peer, std::optional<Purpose> purpose) {
   }
 }
 
-bool Dialler::has_greeted(const Peer& peer) const {
-  return peer.dialling && std::ranges::any_of(handshakes_, [&](const auto& entry) {
-           const Handshake& handshake = entry.second;
-           return handshake.awaits == Handshake::Awaits::answer &&
-                  handshake.dial->rank == peer.rank() &&
-                  handshake.dial->purpose == Purpose::control;
-         });
+bool Dialler::insist_on_own_dial(const Peer& peer) {
+  if (!peer.dialling) return false;
+  for (auto& [token, handshake] : handshakes_) {
+    if (handshake.awaits == Handshake::Awaits::answer &&
+        handshake.dial == Request{peer.rank(), Purpose::control}) {
+      return !std::exchange(handshake.was_insisted_on, true);
+    }
+  }
+  return false;
 }
 
 Duration Dialler::patience(Duration least) const {
@@ -96,9 +99,15 @@ void Dialler::note_success(const Handshake& handshake) {
   if (!handshake.dial) admitted_at_ = engine_.now();
 }
 
-/// A handshake takes several turns at each end, so a late tick foretells slow ones.
 void Dialler::handle_tick(Duration lateness) {
+  // A handshake takes several turns at each end, so a late tick foretells slow ones.
   slowest_ = std::max(slowest_ - slowest_ / 32, 4 * lateness);
+  // A dial stays a probe for as long as it hangs, whatever has been heard or posted since it began.
+  for (const auto& [token, handshake] : handshakes_) {
+    if (!handshake.dial || handshake.dial->purpose != Purpose::control) continue;
+    Peer& peer = engine_.peer(handshake.dial->rank);
+    if (!peer.link) engine_.liveness().note_dialled(peer);
+  }
 }
 
 void Dialler::handle_turn() {

@@ -21,8 +21,9 @@ class Dialler {
   static void note_failure(Peer& peer);
   /// Ends the dials to `peer`, for one purpose or for all.
   void abandon(Peer& peer, std::optional<wire::Purpose> purpose);
-  /// Whether a control dial to `peer` has sent its greeting, and may be accepted at any moment.
-  [[nodiscard]] bool has_greeted(const Peer& peer) const;
+  /// Whether to refuse the peer's call for a control dial that has sent its greeting, and may be
+  /// accepted at any moment. A peer that calls again has not got that greeting, so once is enough.
+  bool insist_on_own_dial(const Peer& peer);
 
   /// How long a handshake may take before it is given up for another: at least `least`, and longer
   /// while those that succeed are slow, or an overloaded job would finish none.
@@ -61,6 +62,7 @@ class Dialler {
     std::size_t input_bytes = 0;
     Peer* supplies = nullptr;  ///< Whose bulk stream it becomes after its last write.
     std::uint64_t session = 0;
+    bool was_insisted_on = false;
   };
 
   using Handshakes = std::map<Token, Handshake>;

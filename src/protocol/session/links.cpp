@@ -46,7 +46,8 @@ void Links::drop(Peer& peer) {
   peer.holding_confirms.unlink();
   if (peer.link->retiring) --retiring_;
   // A node that probes and one that is short of sockets would dial and retire at full speed.
-  if (peer.link->retiring && peer.link->last_used == peer.link->attached_at) {
+  if (peer.link->retiring && peer.link->last_used == peer.link->attached_at &&
+      engine_.liveness().is_young(*peer.link)) {
     Dialler::note_failure(peer);
   }
   if (!peer.lane.is_closed() && !peer.abandoned_link) {
@@ -356,12 +357,14 @@ void Links::retire_spare_links() {
     if (!short_of_sockets && link.last_used > idle_since) return;
     if (link.retiring || !link.synced || has_output(peer) || engine_.overlay().is_neighbour(peer))
       continue;
-    if (peer.vitals.probing && !short_of_sockets) continue;
-    recall(peer);
-    link.retiring = true;
-    ++retiring_;
-    mark_dirty(peer);
+    if (!peer.vitals.probing || short_of_sockets) retire(peer);
   }
+}
+
+void Links::retire(Peer& peer) {
+  recall(peer);
+  if (!std::exchange(peer.link->retiring, true)) ++retiring_;
+  mark_dirty(peer);
 }
 
 }  // namespace landfall::protocol

@@ -38,6 +38,7 @@ class Links {
   [[nodiscard]] bool is_wanted(const Peer& peer) const;
   /// Gives back connections that are idle or, when sockets are short, least recently used.
   void retire_spare_links();
+  void retire(Peer& peer);
   [[nodiscard]] Time deadline() const;
   [[nodiscard]] bool empty() const { return linked_.empty(); }
 

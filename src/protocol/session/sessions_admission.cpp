@@ -90,7 +90,7 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
 
   if (greeting.purpose == Purpose::bulk) return peer.is_live() ? Verdict::accepted : Verdict::busy;
   // Of two crossing dials, the lower rank's is kept.
-  if (engine_.self().rank() < peer.rank() && engine_.dialler().has_greeted(peer)) {
+  if (engine_.self().rank() < peer.rank() && engine_.dialler().insist_on_own_dial(peer)) {
     return Verdict::crossed;
   }
   if (peer.state == PeerState::readmitting) {

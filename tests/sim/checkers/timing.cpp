@@ -7,7 +7,10 @@ namespace {
 
 using Kind = Fault::Kind;
 
-constexpr Duration error_deadline = 10s;
+/// The promise is 10 s. The rest is for real machines, whose threads wait for cores.
+constexpr Duration error_deadline = 8s;
+/// Each rank's turn at being spot-checked takes this long at most.
+constexpr Duration spot_check = 500ms;
 constexpr Duration longest_hiccup = 5s;
 /// Faults with less than this between them are one fault.
 constexpr Duration recovery = 1s;
@@ -51,9 +54,9 @@ Time blocks_since(const History& history, const Fault& fault, const Record& reco
   if (fault.kind == Kind::stalled_writer || !is_between(fault, *record.life, peer)) return never;
   const bool is_new_send = record.is_send() && posted >= fault.start && is_first_in_line(record);
   if (fault.kind == Kind::cut) {
-    // A pair with nothing to say need not find out that its own link is down.
-    const bool must_notice = fault.isolates || history.all_are_neighbours || is_new_send;
-    return must_notice ? fault.start : never;
+    // A pair with nothing to say finds out that its own link is down when its turn comes.
+    const bool is_noticed = fault.isolates || history.all_are_neighbours || is_new_send;
+    return is_noticed ? fault.start : std::max(fault.start, posted) + history.size * spot_check;
   }
   if (fault.kind == Kind::noise) {
     // Handshakes may get through, and one that says "not yet" is reason enough to wait.

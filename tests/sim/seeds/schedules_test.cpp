@@ -60,6 +60,12 @@ TEST(Seeds, AHealedPartitionRejoinsTheOverlay) { expect_sound(296784); }
 TEST(Seeds, AGreetingAnswersNoProbe) { expect_sound({704488, 955580}); }
 TEST(Seeds, AFenceAnswersAWaitingReadmission) { expect_sound({80557, 102688, 103923}); }
 TEST(Seeds, ProbingAndRetiringDoNotChaseEachOther) { expect_sound(122550); }
+TEST(Seeds, AStuckDialDoesNotKeepOutThePeers) { expect_sound(380529); }
+TEST(Seeds, RetiringAConnectionAnswersNoPing) {
+  expect_sound({104330, 186455, 418337, 511710, 570886});
+}
+TEST(Seeds, OnlyAReplacementWaitsOutAFailedReadmission) { expect_sound(179584); }
+TEST(Seeds, AHangingDialIsAProbe) { expect_sound({10125, 34982, 36814}); }
 
 }  // namespace
 }  // namespace landfall::sim
