@@ -67,6 +67,8 @@ class Network::TcpSocket final : public protocol::Socket {
 
   void wake_at(std::size_t bytes) override { set(SOL_SOCKET, SO_RCVLOWAT, bytes); }
   void limit_wire_bytes(std::size_t bytes) override { set(IPPROTO_TCP, TCP_WINDOW_CLAMP, bytes); }
+  /// The kernel doubles what it is given.
+  void limit_held_bytes(std::size_t bytes) override { set(SOL_SOCKET, SO_SNDBUF, bytes / 2); }
 
  private:
   [[nodiscard]] bool peer_has_closed() const {

@@ -61,6 +61,8 @@ class Socket {
   virtual void wake_at(std::size_t bytes) = 0;
   /// Lets the far end have at most this much on the wire, however much waits here unread.
   virtual void limit_wire_bytes(std::size_t bytes) = 0;
+  /// Has `write` take no more while about this much is unsent or unacknowledged.
+  virtual void limit_held_bytes(std::size_t bytes) = 0;
 };
 
 /// Without a socket, `error` says why; 0 means that there was nobody to accept.

@@ -202,8 +202,8 @@ bool Puller::handle_socket(Token token, bool readable) {
 
 void Puller::read_chunks(PullStream& stream) {
   const ChunkRun run(stream.chunks, 0, stream.chunks.size());
-  const Moved moved = move_unlocked(host_, stream, load_,
-                                    [&] { return read_run(stream.connection->socket(), run); });
+  const Moved moved =
+      move_unlocked(host_, stream, [&] { return read_run(stream.connection->socket(), run); });
   if (moved.bytes > 0) source_of(stream.peer).got_bytes = true;
   bool sound = moved.error == 0 && !stream.doomed;
   const Time now = host_.clock();
@@ -226,7 +226,7 @@ bool Puller::take_chunk(PullStream& stream, Time now) {
   window_.arrive(chunk.flight, now);
   source.failed_streams = 0;
   stream.trickles = false;
-  source.load_percent = chunk.header.priority;
+  striping_.note_arrival(chunk.size, now, window_.window_time());
   if (stream.peer != config_.rank) {
     window_.note_round_trip(source.share, std::chrono::microseconds(chunk.header.channel));
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/bulk/stream.hpp"
+#include "protocol/bulk/striping.hpp"
 
 namespace landfall::protocol {
 
@@ -15,7 +16,7 @@ namespace landfall::protocol {
 class Puller {
  public:
   Puller(const Config& config, BulkHost& host)
-      : config_(config), host_(host), window_(config.min_window_bytes) {}
+      : config_(config), host_(host), window_(config.min_window_bytes), striping_(config.movers) {}
 
   void pull(const Transfer& transfer);
   void abort(const Operation& operation);
@@ -63,7 +64,6 @@ class Puller {
     std::uint64_t missing_bytes = 0;
     absl::InlinedVector<PullStream*, 4> streams;
     Window::Share share;
-    std::int32_t load_percent = 0;  ///< Of the sender's movers, as its chunks report.
     std::uint64_t last_grant = 0;
     unsigned ticks_without_headway = 0;
     bool got_bytes = false;       ///< Since the last tick.
@@ -81,7 +81,6 @@ class Puller {
   void grant_chunk(Source& source, Pull& pull, bool overtake, Time now);
   bool outranks_all_in_flight(const Pull& pull) const;
   PullStream& choose_stream(Source& source, bool overtake);
-  [[nodiscard]] unsigned movers_needed(const Source& source) const;
   void check_headway(Source& source);
   void tune(PullStream& stream);
   void flush_later(PullStream& stream);
@@ -99,7 +98,7 @@ class Puller {
   std::map<Token, PullStream> streams_;
   std::vector<Token> to_flush_;
   List<PullStream, &PullStream::active> active_;  ///< Streams with chunks granted.
-  Load load_;
+  Striping striping_;
   std::uint32_t dials_ = 0;
   std::uint64_t grants_ = 0;
   bool short_of_streams_ = false;

@@ -6,9 +6,6 @@
 
 namespace landfall::protocol {
 
-/// One grant in this many goes to whoever has waited longest, so that nothing starves.
-constexpr std::uint64_t fairness_period = 16;
-
 Time Puller::grant() {
   const Time now = host_.clock();
   Time deadline = never;
@@ -66,15 +63,8 @@ bool Puller::outranks_all_in_flight(const Pull& pull) const {
   });
 }
 
-/// One stream is the cheapest, until it keeps a mover at either end busy half of the time.
-unsigned Puller::movers_needed(const Source& source) const {
-  constexpr std::int32_t most_load_percent = 50;
-  const std::int32_t load_percent = std::max(load_.percent(), source.load_percent);
-  return std::min<unsigned>(1 + load_percent / most_load_percent, config_.movers);
-}
-
 Puller::PullStream& Puller::choose_stream(Source& source, bool overtake) {
-  const std::size_t width = overtake ? source.streams.size() : movers_needed(source);
+  const std::size_t width = overtake ? source.streams.size() : striping_.streams();
   const auto candidates = std::span(source.streams).first(std::min(width, source.streams.size()));
   return **std::ranges::min_element(candidates, {}, &PullStream::outstanding_bytes);
 }
@@ -87,6 +77,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, bool overtake, Time now) {
   const std::uint64_t size = last ? range.size : usual;
 
   PullStream& stream = choose_stream(source, overtake);
+  if (active_.empty()) striping_.resume(now);
   if (stream.chunks.empty()) {
     stream.quiet_ticks = 0;
     active_.push_back(stream);

@@ -15,19 +15,12 @@ bool Stream::carries(const Transfer& transfer) const {
   return std::ranges::find(chunks, &transfer, &Chunk::transfer) != chunks.end();
 }
 
-Moved move_unlocked(BulkHost& host, Stream& stream, Load& load, absl::FunctionRef<Moved()> io) {
+Moved move_unlocked(BulkHost& host, Stream& stream, absl::FunctionRef<Moved()> io) {
   Moved moved;
-  Time start;
-  Time end;
   stream.in_use = true;
-  host.unlocked([&] {
-    start = host.clock();
-    moved = io();
-    end = host.clock();
-  });
+  host.unlocked([&] { moved = io(); });
   stream.in_use = false;
   if (moved.bytes > 0) stream.quiet_ticks = 0;
-  load.add(start, end);
   return moved;
 }
 

@@ -20,6 +20,9 @@ struct Urgency {
   auto operator<=>(const Urgency&) const = default;
 };
 
+/// One chunk in this many goes to whoever has waited longest, so that nothing starves.
+inline constexpr std::uint64_t fairness_period = 16;
+
 /// A message whose buffer the movers may touch, until they tell the engine that they let go.
 struct Transfer {
   Operation* operation = nullptr;
@@ -74,26 +77,8 @@ class ChunkRun {
   absl::InlinedVector<Chunk*, 16> chunks_;
 };
 
-/// How many cores' worth of time the movers spend inside reads, or inside writes.
-class Load {
- public:
-  void add(Time start, Time end) {
-    busy_ += end - start;
-    if (end - since_ < 8ms) return;
-    percent_ += (static_cast<std::int32_t>(100 * busy_ / (end - since_)) - percent_) / 2;
-    since_ = end;
-    busy_ = {};
-  }
-  [[nodiscard]] std::int32_t percent() const { return percent_; }
-
- private:
-  Time since_{};
-  Duration busy_{};
-  std::int32_t percent_ = 0;
-};
-
-/// Runs `io` on the stream outside the lock, and times it.
-Moved move_unlocked(BulkHost& host, Stream& stream, Load& load, absl::FunctionRef<Moved()> io);
+/// Runs `io` on the stream outside the lock.
+Moved move_unlocked(BulkHost& host, Stream& stream, absl::FunctionRef<Moved()> io);
 
 /// The mover with the fewest of `streams`, starting the search at a place that depends on `seed`.
 template <typename Streams>

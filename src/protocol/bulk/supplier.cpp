@@ -6,14 +6,15 @@
 namespace landfall::protocol {
 namespace {
 
-constexpr std::uint64_t fairness_period = 16;
+/// A longer path needs more in its send buffer than the system lets a program ask for.
+constexpr Duration short_round_trip = 100us;
+constexpr unsigned chunks_per_round_trip_reading = 8;
 /// A grant is answered after this long whatever the window says, or silence would look like a
 /// stall.
 constexpr unsigned max_ticks_waited = 3;
 
 /// Checksums each new chunk, which also brings it into cache for the kernel's copy.
-Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip,
-                std::int32_t load_percent) {
+Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip) {
   for (Chunk* chunk : run.chunks()) {
     if (chunk->header.type == wire::FrameType::chunk) continue;
     chunk->add_to_checksum(0, chunk->size);
@@ -22,8 +23,6 @@ Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip,
                      .tag = chunk->offset,
                      .id = chunk->transfer->message_id,
                      .size = chunk->size,
-
-                     .priority = load_percent,
                      .payload_checksum = chunk->checksum};
     wire::seal(chunk->header);
   }
@@ -104,7 +103,6 @@ void Supplier::handle_socket(Token token, bool readable, bool writable) {
   SupplyStream& stream = found->second;
   if (writable) {
     stream.blocked = false;
-    stream.connection->await_writable(false);
     requeue(stream);
   }
   if (readable) read_grants(stream);
@@ -113,10 +111,8 @@ void Supplier::handle_socket(Token token, bool readable, bool writable) {
 void Supplier::read_grants(SupplyStream& stream) {
   std::array<std::byte, 128 * sizeof(wire::Frame)> scratch;
   std::span<const std::byte> bytes;
-  Moved moved;
-  stream.in_use = true;
-  host_.unlocked([&] { moved = stream.connection->read(scratch, bytes); });
-  stream.in_use = false;
+  const Moved moved =
+      move_unlocked(host_, stream, [&] { return stream.connection->read(scratch, bytes); });
 
   bool sound = moved.error == 0 && !stream.must_close();
   const Time now = host_.clock();
@@ -159,6 +155,11 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
 }
 
 void Supplier::requeue(SupplyStream& stream) {
+  if (stream.written == stream.admitted) {
+    stream.active.unlink();
+  } else if (!stream.active.is_linked()) {
+    active_.push_back(stream);
+  }
   if (stream.written == stream.admitted || stream.blocked) {
     stream.writing.unlink();
   } else if (!stream.writing.is_linked()) {
@@ -210,6 +211,21 @@ void Supplier::admit_chunk(SupplyStream& stream, Time now, LoopIndex caller) {
   requeue(stream);
 }
 
+/// Keeps a short path's socket from holding more than its part of the wire limit. Bytes that wait
+/// unsent leave when an acknowledgement comes, in the time of whichever thread it interrupts, and
+/// on a fast link that can go on for milliseconds.
+void Supplier::tune(SupplyStream& stream) {
+  if (stream.peer == config_.rank || stream.chunks[stream.written].moved_bytes > 0) return;
+  Socket& socket = stream.connection->socket();
+  Window::Share& share = receivers_[stream.peer].share;
+  if ((stream.chunks_done + stream.written) % chunks_per_round_trip_reading == 0)
+    window_.note_round_trip(share, socket.round_trip());
+  if (share.round_trip > short_round_trip) return;
+  const std::uint64_t part = std::max<std::uint64_t>(
+      window_.wire_limit_bytes(share) / active_.size(), config_.min_window_bytes / 2);
+  socket.limit_held_bytes(part);
+}
+
 bool Supplier::write_some(LoopIndex loop) {
   const auto found =
       std::ranges::find(writing_, loop, [](auto& stream) { return stream.connection->loop(); });
@@ -218,11 +234,10 @@ bool Supplier::write_some(LoopIndex loop) {
 
   const ChunkRun run(stream.chunks, stream.written, stream.admitted);
   Socket& socket = stream.connection->socket();
-  Duration round_trip{};
-  const Moved moved = move_unlocked(host_, stream, load_, [&, load = load_.percent()] {
-    round_trip = socket.round_trip();
-    return write_run(socket, run, round_trip, load);
-  });
+  tune(stream);
+  const Duration round_trip = receivers_[stream.peer].share.round_trip;
+  const Moved moved =
+      move_unlocked(host_, stream, [&] { return write_run(socket, run, round_trip); });
 
   for (Chunk* chunk : run.chunks()) {
     if (chunk->bytes_to_move() > 0) break;
@@ -235,10 +250,9 @@ bool Supplier::write_some(LoopIndex loop) {
     close(stream);
     return true;
   }
-  if (stream.peer != config_.rank)
-    window_.note_round_trip(receivers_[stream.peer].share, round_trip);
   stream.blocked = run.chunks().back()->bytes_to_move() > 0;
-  stream.connection->await_writable(stream.blocked);
+  if (stream.blocked || stream.written == stream.admitted)
+    stream.connection->await_writable(stream.blocked);
   stream.writing.unlink();
   requeue(stream);
   return true;
@@ -249,6 +263,7 @@ void Supplier::close(SupplyStream& stream) {
     for (Chunk& chunk : stream.chunks) window_.abandon(chunk.flight);
     stream.waiting.unlink();
     stream.writing.unlink();
+    stream.active.unlink();
     auto& streams = receivers_[stream.peer].streams;
     streams.erase(std::ranges::find(streams, &stream));
     if (streams.empty()) receivers_.erase(stream.peer);

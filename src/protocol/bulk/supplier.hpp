@@ -39,6 +39,7 @@ class Supplier {
     unsigned ticks_waited = 0;
     bool blocked = false;
     ListHook waiting{};
+    ListHook active{};
     ListHook writing{};
 
     [[nodiscard]] bool must_close() const;
@@ -55,6 +56,7 @@ class Supplier {
   bool take(SupplyStream& stream, const wire::Frame& frame, Time now);
   void requeue(SupplyStream& stream);
   void admit_chunk(SupplyStream& stream, Time now, LoopIndex caller);
+  void tune(SupplyStream& stream);
   void release_if_done(Transfer& transfer);
   void close(SupplyStream& stream);
 
@@ -65,8 +67,8 @@ class Supplier {
   std::map<Rank, Receiver> receivers_;
   std::map<Token, SupplyStream> streams_;
   List<SupplyStream, &SupplyStream::waiting> waiting_;  ///< Longest wait first.
-  List<SupplyStream, &SupplyStream::writing> writing_;
-  Load load_;
+  List<SupplyStream, &SupplyStream::active> active_;    ///< With admitted chunks to write.
+  List<SupplyStream, &SupplyStream::writing> writing_;  ///< Those of them that are not blocked.
   std::uint64_t admissions_ = 0;
 };
 

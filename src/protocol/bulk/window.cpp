@@ -64,7 +64,7 @@ std::uint64_t Window::most_breadth() const {
   return std::clamp<std::uint64_t>(rivals_, 1, bytes_in(usual_wire_time_) / min_bytes_);
 }
 
-std::uint64_t Window::breadth() const { return std::min(breadth_.peers(), most_breadth()); }
+std::uint64_t Window::breadth() const { return std::min(breadth_.count(), most_breadth()); }
 
 /// Each peer needs a second chunk on its way while its first arrives.
 std::uint64_t Window::chunk_bytes() const {

@@ -5,7 +5,7 @@
 
 #include "protocol/base/config.hpp"
 #include "protocol/base/list.hpp"
-#include "protocol/bulk/breadth.hpp"
+#include "protocol/bulk/trials.hpp"
 
 namespace landfall::protocol {
 
@@ -41,6 +41,8 @@ class Window {
 
   [[nodiscard]] std::uint64_t chunk_bytes() const;
   [[nodiscard]] std::uint64_t wire_limit_bytes(const Share& share) const;
+  /// How long a full window takes to arrive.
+  [[nodiscard]] Duration window_time() const;
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
 
   /// Stops counting overdue flights, so that a sick peer cannot hold the window shut.
@@ -77,7 +79,6 @@ class Window {
   [[nodiscard]] Duration time_for(std::uint64_t bytes) const;
   [[nodiscard]] std::uint64_t window_bytes() const;
   [[nodiscard]] Duration wire_time(const Share& share) const;
-  [[nodiscard]] Duration window_time() const;
   [[nodiscard]] std::uint64_t most_breadth() const;
   [[nodiscard]] std::uint64_t breadth() const;
   void uncount(Flight& flight);
@@ -100,7 +101,10 @@ class Window {
   bool demand_lapsed_ = true;
   double headroom_ = 1;  ///< The part in use of the most that a path may get.
 
-  Breadth breadth_;
+  /// How many peers share the window. One is best, since the most urgent message then ends soonest,
+  /// but a peer whose own path is the bottleneck fills the window while the link stands partly
+  /// idle. Short bursts leave no time for trials, and too few peers cost more than too many.
+  Trials breadth_{8};
   std::uint64_t rivals_ = 1;
   std::optional<Meter> breadth_interval_;  ///< It starts once the last change has taken effect.
 };
