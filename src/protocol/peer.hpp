@@ -39,6 +39,7 @@ struct Link : Connection {
 /// The evidence on whether a peer is alive.
 struct Vitals {
   Time heard_at{};
+  Time given_time_at{};
   Time asked_at = never;   ///< The first probe that is still unanswered.
   Time stuck_at = never;   ///< Since when frames have gone unacknowledged.
   Time pinged_at = never;  ///< The first ping that no pong has followed.
@@ -52,6 +53,7 @@ struct Vitals {
   bool probing = false;       ///< Keeps a connection in order to hear from it.
   bool spot_checked = false;  ///< It must show once that the path to it works.
   bool made_headway = false;  ///< Since the last tick.
+  bool reconnected = false;   ///< Since nothing was last stuck.
   bool watched = false;
   bool broke = false;  ///< Its connection failed, and it has not answered since.
   std::uint8_t refusals = 0;

@@ -24,6 +24,7 @@ bool has_undelivered(const Peer& peer) { return peer.out.has_output() || peer.st
 void note_unstuck(Peer& peer) {
   peer.vitals.acknowledged_on = peer.counters.connections;
   peer.vitals.trickling_links = 0;
+  peer.vitals.reconnected = false;
 }
 
 void keep_since(Time& since, bool holds, Time now) { since = holds ? std::min(since, now) : never; }
@@ -73,6 +74,16 @@ void Liveness::note_greeted(Peer& peer) {
   attend(peer);
   peer.vitals.pinged_at = std::min(peer.vitals.pinged_at, peer.vitals.asked_at);
   note_heard(peer);
+}
+
+/// It shows the path as it was when the connection began, and later pings are still owed. The first
+/// repair is also headway, since the frames that it carries need a moment more.
+void Liveness::note_synced(Peer& peer) {
+  Vitals& vitals = peer.vitals;
+  const Link& link = *peer.link;
+  vitals.pinged_at =
+      link.last_ping == Time{} ? never : std::max(vitals.pinged_at, link.attached_at);
+  if (!std::exchange(vitals.reconnected, true)) vitals.made_headway = true;
 }
 
 /// The peer has not heard this node's last pong, so this node had better ask too.
@@ -163,7 +174,8 @@ void Liveness::spot_check() {
   spot_distance_ = (spot_distance_ + 1) % engine_.size();
   Peer& peer = engine_.peer((engine_.self().rank() + spot_distance_) % engine_.size());
   if (engine_.is_self(peer) || !peer.is_live() || needs_attention(peer) || !is_needed(peer)) return;
-  next_spot_check_ = engine_.now() + engine_.config().ping_after();
+  // Dials cost more than pings, and in a large job no affordable pace would be quick anyway.
+  next_spot_check_ = engine_.now() + (engine_.size() <= 32 ? 4 : 10) * engine_.config().tick();
   peer.vitals.spot_checked = true;
   attend(peer);
 }
@@ -206,7 +218,9 @@ void Liveness::note_trickle(Peer& peer) {
 /// Only steady headway stops the clock. One gulp may be a stopped process's kernel, or a peer that
 /// has woken behind a cut and works off what reached it before.
 void Liveness::give_time(Peer& peer) {
-  const Duration gift = std::max(engine_.config().ping_after(), engine_.now() - last_tick_);
+  const Duration gap = engine_.now() - std::exchange(peer.vitals.given_time_at, engine_.now());
+  const Duration gift =
+      std::max(std::min(2 * gap, engine_.config().ping_after()), engine_.now() - last_tick_);
   const auto set_back = [&](Time& since) {
     if (since < engine_.now()) since = std::min(since + gift, engine_.now());
   };

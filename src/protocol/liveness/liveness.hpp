@@ -24,6 +24,7 @@ class Liveness {
   void note_acknowledged(Peer& peer);
   static void note_bulk_moved(Peer& peer);
   void note_greeted(Peer& peer);
+  static void note_synced(Peer& peer);
   void note_unheard(Peer& peer);
   void note_pong(Peer& peer, std::uint64_t ping_id);
   void note_busy(Peer& peer);

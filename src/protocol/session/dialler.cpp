@@ -100,8 +100,9 @@ void Dialler::note_success(const Handshake& handshake) {
 }
 
 void Dialler::handle_tick(Duration lateness) {
-  // A handshake takes several turns at each end, so a late tick foretells slow ones.
-  slowest_ = std::max(slowest_ - slowest_ / 32, 4 * lateness);
+  // A handshake takes several turns at each end, so late ticks foretell slow ones. One is a pause.
+  const Duration steady_lateness = std::min(lateness, std::exchange(last_lateness_, lateness));
+  slowest_ = std::max(slowest_ - slowest_ / 32, 4 * steady_lateness);
   // A dial stays a probe for as long as it hangs, whatever has been heard or posted since it began.
   for (const auto& [token, handshake] : handshakes_) {
     if (!handshake.dial || handshake.dial->purpose != Purpose::control) continue;

@@ -98,6 +98,7 @@ class Dialler {
   Time admitted_at_{};
   Time next_sweep_{};
   Duration slowest_{};  ///< Of the recent handshakes that succeeded.
+  Duration last_lateness_{};
   Time deadline_ = never;
   Token last_token_ = 0;
 };

@@ -172,9 +172,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
     link.synced = true;
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
-    // It shows the path as it was when the connection began, and later pings are still owed.
-    peer.vitals.pinged_at =
-        link.last_ping == Time{} ? never : std::max(peer.vitals.pinged_at, link.attached_at);
+    Liveness::note_synced(peer);
   } else if (frame.type == FrameType::ping) {
     link.pong_owed = link.ack_owed = true;
     link.pong_id = frame.id;

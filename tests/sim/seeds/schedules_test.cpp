@@ -65,6 +65,9 @@ TEST(Seeds, RetiringAConnectionAnswersNoPing) {
   expect_sound({104330, 186455, 418337, 511710, 570886});
 }
 TEST(Seeds, OnlyAReplacementWaitsOutAFailedReadmission) { expect_sound(179584); }
+TEST(Seeds, AGulpBuysLittleTime) { expect_sound(626405); }
+TEST(Seeds, ALateRepairGetsTimeToDeliver) { expect_sound(980892); }
+TEST(Seeds, APauseDoesNotMakeDialsPatient) { expect_sound(969467); }
 TEST(Seeds, AHangingDialIsAProbe) { expect_sound({10125, 34982, 36814}); }
 
 }  // namespace
