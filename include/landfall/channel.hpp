@@ -16,6 +16,8 @@ namespace landfall {
 struct PostOptions {
   std::int32_t priority = 0;  ///< Higher goes first. Order within a tag holds regardless.
   std::string_view label{};   ///< Its first 23 bytes are copied, for errors and status reports.
+  /// Closing the node while this is pending revokes the channel, for ranks that wait on a third.
+  bool revoke_on_close = false;
 };
 
 /// A tag space to send and receive in. Copies are cheap and name the same channel.

@@ -145,6 +145,8 @@ class Receiver final : public Relay {
   }
 
  private:
+  [[nodiscard]] bool is_awaited_by_all() const override { return false; }
+
   void begin() override {
     channel().send(root_, result_.tag, bytes_of(ready_).bytes(), awaited(), options());
     channel().receive(root_, tags()[control_index], bytes_of(start_),

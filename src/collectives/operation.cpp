@@ -26,9 +26,11 @@ void Operation::start() {
   const std::scoped_lock lock(mutex_);
   // A receive that nobody answers costs no socket, and fails when any member is lost: that covers
   // members that this rank never talks to, whether or not the ranks in between have entered.
+  PostOptions guarding = options();
+  guarding.revoke_on_close = is_awaited_by_all();
   guard_ = channel().receive(
       members(), tags().unused(), {},
-      [self = shared_from_this()](const Completion& done) { self->handle_guard(done); }, options());
+      [self = shared_from_this()](const Completion& done) { self->handle_guard(done); }, guarding);
   begin();
   if (outstanding_ > 0) return;
   // Nothing was posted, yet the callback belongs on a worker.

@@ -36,6 +36,8 @@ class Operation : public std::enable_shared_from_this<Operation> {
   virtual void begin() = 0;
   /// Revokes the channel, which ends the outstanding posts here and on the other members.
   virtual void handle_failure(const Completion& done);
+  /// Whether no member can finish without this one, so that its closing midway must fail them all.
+  [[nodiscard]] virtual bool is_awaited_by_all() const { return true; }
 
   /// The callback for a post. `next` runs only if that post and all before it succeeded.
   template <typename Next>

@@ -14,6 +14,7 @@ void address(Operation& operation, ChannelId channel, Sources peers, Tag tag,
   operation.sources = std::move(peers);
   operation.tag = tag;
   operation.priority = options.priority;
+  operation.revoke_on_close = options.revoke_on_close;
   operation.set_label(options.label);
 }
 

@@ -129,6 +129,15 @@ TEST(CollectiveFaults, AMemberThatLeavesEarlyFailsEveryone) {
   });
 }
 
+TEST(CollectiveFaults, AMemberThatClosesMidwayFailsTheOthersBeforeTheRootHasEntered) {
+  Nodes nodes(3);
+  const Transfer staying = enter_barrier(nodes[1].collectives());
+  const Transfer leaving = enter_barrier(nodes[2].collectives());
+  nodes[2].close();
+  EXPECT_EQ(leaving.wait().error.code, ErrorCode::closed);
+  EXPECT_EQ(staying.wait().error.code, ErrorCode::revoked);
+}
+
 TEST(CollectiveFaults, NoOperationMixesTwoLivesOfAMember) {
   Nodes nodes(3);
   const Transfer root = enter_barrier(nodes[0].collectives());

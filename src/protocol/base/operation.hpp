@@ -73,6 +73,7 @@ struct Operation final : Job {
   Kind kind = Kind::send;
   Stage stage = Stage::waiting;
   Delivery delivery = Delivery::delivered;
+  bool revoke_on_close = false;
   ChannelId channel = 0;
   Tag tag = 0;
   Sources sources = Sources::any();  ///< The destination of a send. Narrowed to one by a match.

@@ -12,10 +12,25 @@ constexpr std::size_t max_channels_in_a_frame = wire::max_eager_bytes / sizeof(C
 }  // namespace
 
 void Revocations::revoke(ChannelId channel, Rank origin, std::string_view reason) {
-  if (engine_.obstacle_on(channel)) return;
-  reason = reason.substr(0, wire::max_reason_bytes);
-  std::string text = fmt::format("rank {} revoked the channel: {}", origin, reason);
-  add(channel, Reason{origin, std::string(reason), make_cause(ErrorCode::revoked, text)});
+  if (!engine_.obstacle_on(channel)) add(channel, make_reason(origin, reason));
+}
+
+void Revocations::handle_closing() {
+  std::vector<ChannelId> abandoned;
+  for (const Operation& operation : engine_.ledger().pending()) {
+    if (operation.revoke_on_close) abandoned.push_back(operation.channel);
+  }
+  for (const ChannelId channel : abandoned) {
+    if (cause_for(channel)) continue;
+    add(channel, make_reason(engine_.self().rank(), "it closed its node before doing its part"));
+  }
+}
+
+Revocations::Reason Revocations::make_reason(Rank origin, std::string_view text) {
+  text = text.substr(0, wire::max_reason_bytes);
+  return {
+      origin, std::string(text),
+      make_cause(ErrorCode::revoked, fmt::format("rank {} revoked the channel: {}", origin, text))};
 }
 
 bool Revocations::handle_frame(const wire::Frame& frame, std::span<const std::byte> payload) {
@@ -36,10 +51,9 @@ void Revocations::add(ChannelId channel, std::optional<Reason> reason) {
   engine_.links().mark_all_dirty();
   revoked_.insert(channel);
   order_.push_back(channel);
-  const CauseRef cause = reason ? reason->cause : forgotten_;
   if (reason) reasons_.emplace(channel, std::move(*reason));
   if (count_without_reasons() > 0) reasons_.erase(order_[count_without_reasons() - 1]);
-  engine_.fail_operations_on(channel, cause);
+  engine_.fail_operations_on(channel, engine_.obstacle_on(channel));
   if (order_.size() < engine_.config().max_revoked_channels) return;
 
   exhausted_ = make_cause(

@@ -26,6 +26,7 @@ class Revocations {
   bool handle_frame(const wire::Frame& frame, std::span<const std::byte> payload);
   void revoke_on_restart(ChannelId channel, const Sources& peers);
   void handle_restart(Rank rank);
+  void handle_closing();
   /// Null unless the channel is revoked.
   [[nodiscard]] CauseRef cause_for(ChannelId channel) const;
   [[nodiscard]] bool empty() const { return order_.empty(); }
@@ -44,6 +45,7 @@ class Revocations {
     CauseRef cause;
   };
 
+  static Reason make_reason(Rank origin, std::string_view text);
   void add(ChannelId channel, std::optional<Reason> reason);
   [[nodiscard]] std::size_t count_without_reasons() const;
 

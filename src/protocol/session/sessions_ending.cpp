@@ -118,6 +118,7 @@ void Sessions::begin_closing() {
         peer.is_live() && (!peer.in.arrivals.empty() || peer.awaits_wants.is_linked());
     if (peer.is_live()) engine_.links().mark_dirty(peer);
   }
+  engine_.revocations().handle_closing();
   engine_.fail_local_operations(end_cause_);
   engine_.overlay().note_departure(engine_.self());
 }
