@@ -19,7 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::size_t pipe_bytes = 64 << 10;
+constexpr int bytes_a_read = 64 << 10;
 /// A longer line is broken, so that a rank that never ends one cannot fill our memory.
 constexpr std::size_t longest_line_bytes = 1 << 20;
 /// Starting a rank copies the process's table, and 2,000 pipes in it double the time.
@@ -41,20 +41,26 @@ class LineReader {
 
   [[nodiscard]] int fd() const { return fd_.get(); }
 
-  /// Copies up to a pipeful. Returns false if there was nothing.
+  /// Returns false if there was nothing.
   bool copy_some() {
-    std::array<char, pipe_bytes> bytes;
+    std::array<char, bytes_a_read> bytes;
     const ssize_t count = ::read(fd(), bytes.data(), bytes.size());
     if (count > 0) print_lines({bytes.data(), static_cast<std::size_t>(count)});
     if (count == 0 || unfinished_.size() >= longest_line_bytes) finish_line();
     return count > 0;
   }
 
+  /// No more than the pipe holds, since a process that outlived the job may go on writing.
+  void copy_the_rest() {
+    for (int left = ::fcntl(fd(), F_GETPIPE_SZ); left > 0 && copy_some();) left -= bytes_a_read;
+    finish_line();
+  }
+
+ private:
   void finish_line() {
     if (!unfinished_.empty()) print_lines("\n");
   }
 
- private:
   void print_lines(std::string_view text) {
     std::string lines;
     for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;) {
@@ -93,10 +99,7 @@ class Shard {
       // Watching anew sends a talkative rank to the back of the queue.
       if (reader->copy_some()) watch(EPOLL_CTL_MOD, reader->fd(), reader);
     }
-    for (LineReader& reader : readers_) {
-      reader.copy_some();
-      reader.finish_line();
-    }
+    for (LineReader& reader : readers_) reader.copy_the_rest();
   }
 
  private:

@@ -49,6 +49,17 @@ TEST_F(RunCommand, LongLinesOfManyRanksStayWhole) {
               Each(AnyOf("[0] " + std::string(200'000, '0'), "[1] " + std::string(200'000, '1'))));
 }
 
+// A pipe holds 16 pages, which is 1 MiB on some machines. Here the rank asks for that.
+TEST_F(RunCommand, PrintsAllThatALargePipeHoldsWhenTheJobEnds) {
+  const Command rank{"-n", "1", "--", "python3", "-c", R"(if True:
+      import fcntl, os
+      fcntl.fcntl(1, fcntl.F_SETPIPE_SZ, 1 << 20)
+      os.write(1, b'line\n' * 200000))"};
+  const std::string slow_reader = R"("$@" | { sleep 2; cat; }; exit)";
+  EXPECT_EQ(run(rank, slow_reader), 0) << errors();
+  EXPECT_EQ(output().size(), 200'000);
+}
+
 TEST_F(RunCommand, StartsAThousandRanksUnderALowDescriptorLimit) {
 #ifdef __SANITIZE_THREAD__
   GTEST_SKIP() << "ThreadSanitizer takes equal numbers in separate descriptor tables for one file";
