@@ -32,7 +32,7 @@ struct LANDFALL_API Options {
   std::string hosts_file{};
   std::string host_list{};  ///< The text of a hosts file, in place of one.
   std::string secret_file{};
-  std::string job_id{};          ///< Any text that tells apart jobs with the same hosts and secret.
+  std::string job_id{};          ///< Any text. Tells apart jobs in one folder or on the same hosts.
   std::string interface {};      ///< A name, address or subnet. Empty: one that reaches the peers.
   std::uint16_t first_port = 0;  ///< With `last_port`, the range to listen in. 0: no constraint.
   std::uint16_t last_port = 0;

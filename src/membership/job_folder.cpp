@@ -13,7 +13,8 @@
 namespace landfall::membership {
 namespace {
 
-/// Holds `secret`, `size`, a card `rank-N` for each rank and, once all have met, `started`.
+/// Holds `secret`, `size`, any `id`, a card `rank-N` for each rank and, once all have met,
+/// `started`.
 class JobFolder final : public Directory {
  public:
   JobFolder(const Options& options, Role role)
@@ -28,6 +29,7 @@ class JobFolder final : public Directory {
           "disagree on LANDFALL_SIZE. Give each job a new folder",
           folder_, size_, options.size);
     }
+    if (role == Role::member && !options.job_id.empty()) claim_for(options.job_id);
   }
 
   void publish(Rank rank, const Endpoints& endpoints) override {
@@ -73,6 +75,15 @@ class JobFolder final : public Directory {
     if (error) refuse("cannot create the job folder {}: {}", folder_, error.message());
     if (secret_file_.empty()) write_once("secret", make_secret_text() + '\n');
     write_once("size", fmt::format("{}\n", size));
+  }
+
+  /// Or a job that is submitted twice would replace the ranks of the first.
+  void claim_for(const std::string& job_id) const {
+    write_once("id", job_id);
+    if (const std::string owner = read("id"); owner != job_id) {
+      give_up("the job folder {} belongs to job {}, not {}: give each job a new one", folder_,
+              quote(owner), quote(job_id));
+    }
   }
 
   /// Of many ranks that try at once, one wins, and no reader sees half a file.

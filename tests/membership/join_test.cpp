@@ -86,6 +86,18 @@ TEST(JobFolder, IsRejectedOnceItsJobHasEnded) {
   EXPECT_THAT([&] { join(files.by_folder(0, 4)); }, FailsSaying("job of 3 ranks, not 4"));
 }
 
+TEST(JobFolder, RefusesARankOfAnotherJob) {
+  const JobFiles files;
+  const auto of_job = [&](Rank rank, const char* id) {
+    Options options = files.by_folder(rank, 2);
+    options.job_id = id;
+    return options;
+  };
+  auto joinings = start_all(2, [&](Rank rank) { return of_job(rank, "12.0"); });
+  const auto running = expect_one_job(joinings);
+  EXPECT_THAT([&] { join(of_job(1, "13.0")); }, FailsSaying("belongs to job", "12.0", "13.0"));
+}
+
 TEST(JobFolder, KeepsToTheRangeOfPortsAndSaysWhenItIsFull) {
   if (!isolate()) return;
   const auto in_range = [](Options options) {
