@@ -51,6 +51,13 @@ deadlock. It gives a wrong answer instead. `Throttle` does what rows 2 and 4 do.
 would idle less, but its creator would have to wait without running tasks, which deadlocks a team
 of one.
 
+The throttle counts only the tasks that it is told of. The fault itself is in
+`gomp_task_maybe_wait_for_dependencies`, where the creating thread runs a queued task and frees it
+without looking for its event. So a detached task that finds itself on its creator's thread, outside
+the throttle's `taskwait`, waits there for its operation. A team of one is left out: its `taskwait`
+would run a receive's task before the send's that the peer waits for. There the dependent task gets a
+failed completion instead.
+
 Posting each receive inside its detached task would put receives under that limit too. `Transfer`
 lets the operation and the event come in either order, so 50,000 receives are pending while a few
 dozen tasks exist.
@@ -61,6 +68,9 @@ dozen tasks exist.
 called from callbacks, as its header documents. Releasing submits tasks, under the scheduler's
 locks. So here, as for `omp_fulfill_event`, the node gets a pool of one thread and needs no new
 queue. StarPU cannot fail a task, so a failure that has no callback ends the process.
+
+Handles become ready in any order, so two that shared a tag could swap their blocks. The manual first
+asked for different tags. Now each peer and tag has a queue, which posts in the order of submission.
 
 ## What the adapters cost
 
