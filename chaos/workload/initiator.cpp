@@ -7,9 +7,9 @@ namespace {
 constexpr std::uint64_t heavy_plan_bytes = 2 << 20;
 /// A peer that takes nothing gets no more than this, and the rest of the job goes on.
 constexpr std::uint64_t most_bytes_towards_a_peer = 128 << 20;
-/// A receiver posts these a few at a time, as its callbacks run. Unchecked, the sends to a rank
-/// that is short of CPU would pile up, and wait for their receives for longer than any hang.
-constexpr std::uint32_t most_any_source_sends_towards_a_peer = 32;
+/// A service takes a few messages at a time, as its callbacks run. Unchecked, the sends to a rank
+/// that is short of CPU would pile up, and wait their turn for longer than any hang.
+constexpr std::uint32_t most_service_sends_towards_a_peer = 64;
 constexpr std::uint64_t most_awaited_operations = 50'000;
 
 /// Every fourth rank does four times the work of the others.
@@ -69,8 +69,8 @@ void Initiator::start_due_plans() {
     const RankSet ranks =
         plan.is_collective() ? plan.members(rank, stage_.node.size()) : only(peer);
     if (!can_afford(plan, ranks) || (plan.is_collective() && ranks == only(rank))) continue;
-    if (plan.kind == Plan::Kind::any_source &&
-        stage_.transfers.any_source_sends_towards(peer) > most_any_source_sends_towards_a_peer) {
+    if (!plan.needs_notice() &&
+        stage_.transfers.service_sends_towards(peer) > most_any_source_sends_towards_a_peer) {
       continue;
     }
     const int copies = std::popcount(ranks);

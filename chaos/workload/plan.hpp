@@ -13,6 +13,10 @@ inline constexpr Tag subscribed_tag = 101;
 inline constexpr Tag any_source_tag = 102;
 inline constexpr Tag first_offered_tag = Tag{1} << 63;
 
+constexpr bool is_service(Tag tag) {
+  return tag == subscribed_tag || tag == any_source_tag || tag >= first_offered_tag;
+}
+
 inline constexpr std::uint32_t subscription_bytes = 256 << 10;
 inline constexpr std::uint32_t any_source_bytes = 40 << 10;
 

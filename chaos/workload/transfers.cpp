@@ -47,7 +47,7 @@ Transfers::Transfers(Channel node, Ledger& ledger, Posters& posters, Dice dice)
       posters_(posters),
       dice_(dice),
       pending_bytes_(node_.size()),
-      pending_any_source_(node_.size()) {}
+      pending_service_sends_(node_.size()) {}
 
 std::uint8_t Transfers::draw_style() {
   return (dice_.one_in(5) ? in_pieces : 0) | (dice_.one_in(5) ? through_c : 0);
@@ -92,7 +92,7 @@ OperationId Transfers::send(Operation intent) {
   fill(block.bytes(), intent.message);
   const Rank destination = destination_of(intent);
   pending_bytes_[destination] += intent.size;
-  if (intent.tag == any_source_tag) ++pending_any_source_[destination];
+  if (is_service(intent.tag)) ++pending_service_sends_[destination];
   if (intent.size <= largest_copy_bytes && intent.tolerated != ErrorCode::cancelled &&
       !awaits_room_ && dice_.one_in(4) && send_copy(intent, block)) {
     poison(block.bytes());
@@ -141,7 +141,7 @@ bool Transfers::send_copy(Operation intent, const Block& block) {
 
 void Transfers::finish_send(Operation& operation, const Completion& completion) {
   pending_bytes_[destination_of(operation)] -= operation.size;
-  if (operation.tag == any_source_tag) --pending_any_source_[destination_of(operation)];
+  if (is_service(operation.tag)) --pending_service_sends_[destination_of(operation)];
   inspect_completion(operation, completion);
   ledger_.finish(operation, completion);
 }

@@ -31,8 +31,8 @@ class Transfers {
   void tidy(Micros time_us);
   /// Of sends that have not completed.
   [[nodiscard]] std::uint64_t bytes_towards(Rank peer) const { return pending_bytes_[peer]; }
-  [[nodiscard]] std::uint32_t any_source_sends_towards(Rank peer) const {
-    return pending_any_source_[peer];
+  [[nodiscard]] std::uint32_t service_sends_towards(Rank peer) const {
+    return pending_service_sends_[peer];
   }
 
  private:
@@ -52,7 +52,7 @@ class Transfers {
   Posters& posters_;
   Dice dice_;
   std::vector<std::uint64_t> pending_bytes_;
-  std::vector<std::uint32_t> pending_any_source_;
+  std::vector<std::uint32_t> pending_service_sends_;
   bool awaits_room_ = false;
   Quarantine succeeded_{100 * millisecond, 64 << 20};
   /// A failed operation's data may still be on its way, held up by a fault.
