@@ -70,7 +70,7 @@ void Initiator::start_due_plans() {
         plan.is_collective() ? plan.members(rank, stage_.node.size()) : only(peer);
     if (!can_afford(plan, ranks) || (plan.is_collective() && ranks == only(rank))) continue;
     if (!plan.needs_notice() &&
-        stage_.transfers.service_sends_towards(peer) > most_any_source_sends_towards_a_peer) {
+        stage_.transfers.service_sends_towards(peer) > most_service_sends_towards_a_peer) {
       continue;
     }
     const int copies = std::popcount(ranks);
