@@ -12,15 +12,18 @@ int main() {
   const landfall::Tag tag = 7;
   const std::string greeting = "hello from rank " + std::to_string(node.rank());
   std::string inbox(64, '\0');
+  std::string errors;
   std::latch finished(2);
 
-  node.receive(previous, tag, inbox, [&](const landfall::Completion& done) {  // Runs as a task.
-    std::cout << (done.ok() ? inbox.substr(0, done.size) : done.error.message) << '\n';
+  const auto finish = [&](const landfall::Completion& done) {  // Runs as a task of the pool.
+    if (!done.ok()) errors += done.error.message + '\n';
     finished.count_down();
-  });
-  node.send(next, tag, greeting, [&](const landfall::Completion& done) {  // The receiver has it.
-    if (!done.ok()) std::cerr << done.error.message << '\n';
-    finished.count_down();
-  });
-  finished.wait();  // Asleep: there is nothing to poll.
+  };
+  node.receive(previous, tag, inbox, finish);
+  node.send(next, tag, greeting, finish);  // Finishes when the receiver has it.
+  finished.wait();                         // Asleep: there is nothing to poll.
+
+  std::cerr << errors;
+  std::cout << inbox.c_str() << '\n';
+  return errors.empty() ? 0 : 1;
 }
