@@ -1,7 +1,5 @@
 #include "runtime/run/replay.hpp"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <memory>
 #include <optional>
@@ -180,10 +178,9 @@ class Replay {
 
 Window default_window(unsigned workers, Rank ranks_on_host) {
   constexpr std::uint64_t gib = 1 << 30;
-  const std::uint64_t host_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
   // Room for each worker to turn one 256 MiB tile into another.
   const std::uint64_t wanted = std::clamp(workers * gib / 2, gib, 4 * gib);
-  return {.memory_bytes = std::min(wanted, host_bytes / 4 / ranks_on_host)};
+  return {.memory_bytes = std::min(wanted, usable_memory_bytes() / 4 / ranks_on_host)};
 }
 
 Report replay(const Part& part, Messenger& messenger, Scheduler& scheduler,

@@ -1,7 +1,9 @@
 #include "runtime/run/usage.hpp"
 
 #include <sys/resource.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <ctime>
 #include <filesystem>
 #include <fstream>
@@ -41,6 +43,21 @@ std::uint32_t open_sockets() {
     if (descriptor.is_socket(closed_meanwhile)) ++sockets;
   }
   return sockets;
+}
+
+std::uint64_t usable_memory_bytes() {
+  std::uint64_t bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::")) continue;
+    std::filesystem::path group = "/sys/fs/cgroup";
+    for (const auto& name : std::filesystem::path(line.substr(3))) {
+      std::uint64_t limit = 0;
+      group /= name.relative_path();
+      if (std::ifstream(group / "memory.max") >> limit) bytes = std::min(bytes, limit);
+    }
+  }
+  return bytes;
 }
 
 }  // namespace landfall::runtime

@@ -18,5 +18,7 @@ struct Usage {
 };
 
 std::uint32_t open_sockets();
+/// The host's memory, or less if a batch system or a container has put a limit on this process.
+std::uint64_t usable_memory_bytes();
 
 }  // namespace landfall::runtime
