@@ -12,6 +12,7 @@
 #include "cli/commands.hpp"
 #include "launch/cores.hpp"
 #include "launch/link_rate.hpp"
+#include "os/affinity.hpp"
 #include "runtime/graph/graph_file.hpp"
 #include "runtime/plan/part_file.hpp"
 #include "runtime/plan/simulation.hpp"
@@ -24,7 +25,7 @@ constexpr unsigned max_workers = 1024;
 /// The simulation holds every part at once, and takes several times as long as the rest.
 constexpr std::uint64_t most_tasks_simulated_unasked = 2'000'000;
 
-unsigned usable_cores() { return launch::allowed_cores().size(); }
+unsigned usable_cores() { return os::allowed_cores().size(); }
 
 Rank ranks_for(const GraphArguments& arguments, const runtime::Graph& graph) {
   if (arguments.ranks != 0) return arguments.ranks;

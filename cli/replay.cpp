@@ -11,8 +11,8 @@
 #include "cli/commands.hpp"
 #include "cli/prepare.hpp"
 #include "cli/replay_progress.hpp"
-#include "launch/cores.hpp"
 #include "launch/local_job.hpp"
+#include "os/affinity.hpp"
 #include "runtime/messaging/landfall_messenger.hpp"
 #include "runtime/plan/part_file.hpp"
 #include "runtime/run/trace.hpp"
@@ -105,7 +105,7 @@ runtime::Report run_part(const ReplayArguments& arguments, const Options& job) {
   runtime::Scheduler scheduler(
       {.workers = workers,
        .worker_class = arguments.normal_priority ? WorkerClass::normal : WorkerClass::background,
-       .pin_workers = !arguments.normal_priority && workers == launch::allowed_cores().size()});
+       .pin_workers = !arguments.normal_priority && workers == os::allowed_cores().size()});
   runtime::LandfallMessenger messenger(scheduler, job);
   return replay(part, messenger, scheduler, options);
 }

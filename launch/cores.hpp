@@ -8,9 +8,6 @@ namespace landfall::launch {
 
 using Cores = std::vector<unsigned>;
 
-/// The cores that the calling thread may run on.
-Cores allowed_cores();
-
 /// Deals `each` of `available` to every rank. Throws if there are too few.
 std::vector<Cores> deal_cores(const Cores& available, Rank ranks, unsigned each);
 

@@ -8,13 +8,14 @@
 #include "launch/rank_set.hpp"
 #include "launch/star.hpp"
 #include "launch/supervisor.hpp"
+#include "os/affinity.hpp"
 
 namespace landfall::launch {
 namespace {
 
 std::vector<Cores> cores_for(const JobSpec& spec) {
   if (spec.cores_per_rank == 0) return {};
-  return deal_cores(allowed_cores(), spec.ranks, spec.cores_per_rank);
+  return deal_cores(os::allowed_cores(), spec.ranks, spec.cores_per_rank);
 }
 
 std::unique_ptr<Star> star_for(const JobSpec& spec, const Guardian& guardian) {

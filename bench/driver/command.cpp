@@ -11,7 +11,7 @@
 
 #include "bench/driver/jobs.hpp"
 #include "landfall/options.hpp"
-#include "launch/cores.hpp"
+#include "os/affinity.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -77,7 +77,7 @@ Figures run_case(const System& system, const Scenario& scenario, const Case& cho
   std::vector<std::string> options{"--chosen-case", chosen.name};
   const std::size_t wanted =
       std::size_t{parameters.cores} * std::max(parameters.ranks, parameters.active_ranks());
-  const bool crowded = wanted > launch::allowed_cores().size();
+  const bool crowded = wanted > os::allowed_cores().size();
   if (crowded) {
     parameters.cores = 0;
     options.insert(options.end(), {"--cores", "0"});

@@ -6,8 +6,7 @@
 
 #include <fmt/format.h>
 
-#include "bench/harness/cores.hpp"
-#include "launch/cores.hpp"
+#include "os/affinity.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -81,10 +80,10 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
 }
 
 Figures run_as_rank(const System& system, const Scenario& scenario, Parameters parameters) {
-  std::vector<unsigned> cores = launch::allowed_cores();
+  std::vector<unsigned> cores = os::allowed_cores();
   if (system.reserved_cores > 0 && system.reserved_cores < cores.size()) {
     cores.resize(cores.size() - system.reserved_cores);
-    confine_this_thread(cores);
+    os::confine_this_thread(cores);
     parameters.workers = std::min<unsigned>(parameters.workers, cores.size());
   }
   return scenario.run_rank(system, parameters);

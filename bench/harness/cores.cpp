@@ -8,12 +8,6 @@
 
 namespace landfall::bench {
 
-void confine_this_thread(std::span<const unsigned> cores) {
-  cpu_set_t set{};
-  for (const unsigned core : cores) CPU_SET(core, &set);
-  sched_setaffinity(0, sizeof set, &set);
-}
-
 void ask_for_short_slices() {
   struct {  // The kernel's sched_attr, which the C library does not declare.
     std::uint32_t size = 48, policy = SCHED_OTHER;

@@ -47,7 +47,7 @@ class Timer {
   }
 
   double largest(double value) {
-    complete([&](Callback done) {
+    block_on_success([&](Callback done) {
       group_.allreduce(std::span(&value, 1), Reduce::max, std::move(done));
     });
     return value;
@@ -61,7 +61,7 @@ class Timer {
     for (unsigned round = 0; round <= rounds_; ++round) {
       meet(node_);
       const auto start = Clock::now();
-      complete(post);
+      block_on_success(post);
       rounds.push_back(largest(counts ? seconds_since(start) : 0));
     }
     const std::vector warm(rounds.begin() + 1, rounds.end());

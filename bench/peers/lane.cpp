@@ -8,6 +8,7 @@
 #include <chrono>
 
 #include "bench/harness/cores.hpp"
+#include "os/affinity.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -28,7 +29,7 @@ Lane::Lane(std::unique_ptr<Transport> transport, ReadyQueue& queue, const Setup&
       thread_([this, own_core] {
         pthread_setname_np(pthread_self(), "peer-lane");
         prctl(PR_SET_TIMERSLACK, 1000);
-        if (own_core) confine_this_thread({&*own_core, 1});
+        if (own_core) os::confine_this_thread({&*own_core, 1});
         if (wait_ != Wait::spin) ask_for_short_slices();
         while (!stopping_) drive();
       }) {}

@@ -8,7 +8,7 @@
 #include "bench/peers/congestion.hpp"
 #include "bench/peers/mpi.hpp"
 #include "bench/peers/peer_messenger.hpp"
-#include "launch/cores.hpp"
+#include "os/affinity.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -58,7 +58,7 @@ System peer_system(const std::string& name, const Setup& setup) {
 int run(int argc, char** argv) {
   CLI::App app("Runs a scenario of `landfall bench` on Open MPI, UCX or ZeroMQ", "landfall-peer");
   std::string name;
-  Setup setup{.cores = launch::allowed_cores()};
+  Setup setup{.cores = os::allowed_cores()};
   app.add_option("--system", name)->required()->check(CLI::IsMember({"mpi", "ucx", "zeromq"}));
   add_options(app, setup);
   define_command(app, [&] { return peer_system(name, setup); });

@@ -5,7 +5,7 @@
 #include <fmt/format.h>
 
 #include "bench/scenarios/scenario.hpp"
-#include "launch/cores.hpp"
+#include "os/affinity.hpp"
 #include "runtime/graph/benchmarks.hpp"
 #include "runtime/plan/simulation.hpp"
 #include "runtime/run/replay.hpp"
@@ -41,7 +41,7 @@ std::optional<runtime::Report> replay(const System& system, const Parameters& p,
                                 .prompt_callbacks = p.bulk_sends > 0 || p.receives == "late",
                                 .pin_workers = p.pin &&
                                                p.scheduling_class() == WorkerClass::background &&
-                                               p.workers == launch::allowed_cores().size()});
+                                               p.workers == os::allowed_cores().size()});
   const auto messenger = system.join(scheduler);
   runtime::Report report = runtime::replay(plan.part(messenger->rank()), *messenger, scheduler,
                                            {.window = window_of(p)});

@@ -137,6 +137,7 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
 
   const Stamp stamp{value, clock_.ns(Clock::now())};
   std::memcpy(memory_[task].data(), &stamp, sizeof(stamp));
+  scheduler_.note_task(worker, nanoseconds(stamp.due_ns - begin_ns), cpu);
   if (!spans_.empty()) spans_[task] = {begin_ns, stamp.due_ns, worker};
   advance([&](Actions& actions) {
     tally_.digest += mix(value);

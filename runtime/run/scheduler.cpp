@@ -1,9 +1,10 @@
 #include "runtime/run/scheduler.hpp"
 
 #include <pthread.h>
-#include <sched.h>
 
 #include <ctime>
+
+#include "os/affinity.hpp"
 
 namespace landfall::runtime {
 namespace {
@@ -19,12 +20,6 @@ bool take_one(std::atomic<std::uint32_t>& count) {
   return false;
 }
 
-void pin_this_thread(int core) {
-  cpu_set_t cores{};
-  CPU_SET(core, &cores);
-  sched_setaffinity(0, sizeof(cores), &cores);
-}
-
 }  // namespace
 
 std::chrono::nanoseconds cpu_time(clockid_t clock) {
@@ -35,15 +30,23 @@ std::chrono::nanoseconds cpu_time(clockid_t clock) {
 
 Scheduler::Scheduler(const SchedulerOptions& options) : options_(options), beds_(options.workers) {
   for (Bed& bed : beds_) sem_init(&bed.bell, 0, 0);
-  if (options.pin_workers) assign_cores();
   sem_init(&alerts_, 0, 0);
-  for (unsigned worker = 0; worker < options.workers; ++worker) {
-    threads_.emplace_back([this, worker] { work(worker); });
+  try {
+    for (unsigned worker = 0; worker < options.workers; ++worker) {
+      threads_.emplace_back([this, worker] { work(worker); });
+    }
+  } catch (...) {
+    stop();  // Or those that did start would be waited for while they sleep.
+    throw;
   }
 }
 
 Scheduler::~Scheduler() {
   wait_until_idle();
+  stop();
+}
+
+void Scheduler::stop() {
   stopping_ = true;
   wake(workers());
 }
@@ -72,6 +75,14 @@ void Scheduler::add_tasks(TaskSource& source, std::uint32_t count) {
   wake(employer == this ? std::min(count, waiting - 1) : count);
 }
 
+void Scheduler::note_task(unsigned worker, std::chrono::nanoseconds wall,
+                          std::chrono::nanoseconds cpu) {
+  constexpr std::chrono::duration<float> memory = std::chrono::milliseconds(20);
+  std::atomic<float>& disturbance = beds_[worker].disturbance;
+  disturbance.store((disturbance.load() * memory + (wall - cpu)) / (memory + wall),
+                    std::memory_order_relaxed);
+}
+
 void Scheduler::attend(std::chrono::milliseconds limit) {
   const auto until = std::chrono::nanoseconds((Clock::now() + limit).time_since_epoch()).count();
   const timespec deadline{.tv_sec = until / std::nano::den, .tv_nsec = until % std::nano::den};
@@ -85,21 +96,12 @@ void Scheduler::wait_until_idle() {
   }
 }
 
-void Scheduler::assign_cores() {
-  cpu_set_t allowed{};
-  if (sched_getaffinity(0, sizeof(allowed), &allowed) != 0) return;
-  int core = -1;
-  for (Bed& bed : beds_) {
-    do {
-      core = (core + 1) % CPU_SETSIZE;
-    } while (!CPU_ISSET(core, &allowed));
-    bed.core = core;
-  }
-}
-
 void Scheduler::work(unsigned worker) {
   Bed& bed = beds_[worker];
-  if (bed.core >= 0) pin_this_thread(bed.core);
+  if (options_.pin_workers) {
+    const std::vector<unsigned> cores = os::allowed_cores();
+    os::pin_this_thread(cores[worker % cores.size()]);
+  }
   pthread_setname_np(pthread_self(), "lf-worker");
   if (options_.worker_class == WorkerClass::background) lower_this_thread();
   employer = this;
@@ -128,18 +130,24 @@ bool Scheduler::claim(Bed& bed) {
   return true;
 }
 
-/// The worker on the caller's core comes first. It needs no interrupt, and a progress thread is
-/// about to leave that core free.
+/// The kernel takes a background worker's core for idle, so progress threads stay where they are
+/// even while other cores have nothing to do. Tasks must go round them instead.
+Scheduler::Bed* Scheduler::quietest_taken_bed() {
+  Bed* best = nullptr;
+  for (Bed& bed : beds_) {
+    if (bed.taken && (best == nullptr || bed.disturbance < best->disturbance)) best = &bed;
+  }
+  return best;
+}
+
 std::uint32_t Scheduler::wake(std::uint32_t count) {
-  if (count == 0 || sleepers_ == 0) return 0;
-  const int here = sched_getcpu();
   std::uint32_t woken = 0;
-  for (const bool only_here : {true, false}) {
-    for (Bed& bed : beds_) {
-      if ((only_here && bed.core != here) || !claim(bed)) continue;
-      sem_post(&bed.bell);
-      if (++woken == count) return woken;
-    }
+  while (woken < count && sleepers_ > 0) {
+    Bed* const bed = quietest_taken_bed();
+    if (bed == nullptr) break;
+    if (!claim(*bed)) continue;
+    sem_post(&bed->bell);
+    ++woken;
   }
   return woken;
 }

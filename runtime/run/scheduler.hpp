@@ -50,6 +50,8 @@ class Scheduler final : public ReadyQueue {
   [[nodiscard]] std::size_t backlog() const noexcept override { return tasks_ / workers(); }
   /// Has `source` called `count` more times. Wait until idle before changing to another source.
   void add_tasks(TaskSource& source, std::uint32_t count);
+  /// Tells how long a task took on that worker, and for how much of that it had its core.
+  void note_task(unsigned worker, std::chrono::nanoseconds wall, std::chrono::nanoseconds cpu);
 
   /// Sleeps until `alert` or the time limit, then runs the callbacks that busy workers have left.
   /// That is how a failure gets noticed in the middle of long tasks.
@@ -61,14 +63,16 @@ class Scheduler final : public ReadyQueue {
   struct alignas(64) Bed {
     std::atomic<bool> taken{false};
     sem_t bell{};
-    int core = -1;  ///< Where its worker is pinned, if it is.
+    /// The part of its worker's recent tasks for which other threads had the core.
+    std::atomic<float> disturbance{0};
   };
 
-  void assign_cores();
+  void stop();
   void work(unsigned worker);
   [[nodiscard]] bool has_work() const { return !callbacks_.empty() || tasks_ > 0; }
   void sleep(Bed& bed);
   bool claim(Bed& bed);
+  Bed* quietest_taken_bed();
   /// Returns how many woke.
   std::uint32_t wake(std::uint32_t count);
 

@@ -22,8 +22,9 @@ std::uint32_t default_max_sockets() {
 }
 
 net::ControlLoop::Setup setup_for(const Options& options, membership::Membership membership) {
-  const unsigned threads = options.progress_threads != 0 ? options.progress_threads
-                                                         : std::clamp(os::usable_cores(), 2U, 4U);
+  const unsigned threads = options.progress_threads != 0
+                               ? options.progress_threads
+                               : std::clamp<unsigned>(os::allowed_cores().size(), 2, 4);
   // The standing connections must leave room for some that come and go.
   constexpr std::uint32_t fewest_sockets = 24;
   const std::uint32_t sockets =

@@ -2,22 +2,32 @@
 
 #include <sched.h>
 
+#include <array>
 #include <future>
-#include <thread>
 
 namespace landfall::os {
+namespace {
 
-unsigned usable_cores() {
-  cpu_set_t set;
-  return sched_getaffinity(0, sizeof set, &set) == 0 ? CPU_COUNT(&set)
-                                                     : std::thread::hardware_concurrency();
+/// The most that Linux can be built for. It refuses a mask that is shorter than its own.
+constexpr unsigned most_cores = 8192;
+using Mask = std::array<cpu_set_t, most_cores / CPU_SETSIZE>;
+
+}  // namespace
+
+std::vector<unsigned> allowed_cores() {
+  Mask mask{};
+  sched_getaffinity(0, sizeof mask, mask.data());
+  std::vector<unsigned> cores;
+  for (unsigned core = 0; core < most_cores; ++core) {
+    if (CPU_ISSET_S(core, sizeof mask, mask.data())) cores.push_back(core);
+  }
+  return cores;
 }
 
-bool pin_this_thread(unsigned core) {
-  cpu_set_t set;
-  CPU_ZERO(&set);
-  CPU_SET(core, &set);
-  return sched_setaffinity(0, sizeof set, &set) == 0;
+bool confine_this_thread(std::span<const unsigned> cores) {
+  Mask mask{};
+  for (const unsigned core : cores) CPU_SET_S(core, sizeof mask, mask.data());
+  return sched_setaffinity(0, sizeof mask, mask.data()) == 0;
 }
 
 bool can_pin_to(unsigned core) {

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "launch/cores.hpp"
+#include "os/affinity.hpp"
 #include "tests/launch/fixture.hpp"
 
 namespace landfall::launch {
@@ -152,7 +153,7 @@ TEST_F(RunCommand, RestartsAreBounded) {
 }
 
 TEST_F(RunCommand, DealsOutTheCallersCores) {
-  const Cores cores = allowed_cores();
+  const Cores cores = os::allowed_cores();
   if (cores.size() < 2) GTEST_SKIP() << "needs two cores";
   const std::string first = std::to_string(cores.front());
   const std::string last = std::to_string(cores.back());

@@ -4,7 +4,7 @@
 
 #include <latch>
 
-#include "launch/cores.hpp"
+#include "os/affinity.hpp"
 
 namespace landfall::runtime {
 namespace {
@@ -40,14 +40,14 @@ TEST(Scheduler, TasksThatCallbacksMakeReadyReachEveryWorker) {
 }
 
 TEST(Scheduler, PinnedWorkersCoverTheCoresEvenly) {
-  const launch::Cores allowed = launch::allowed_cores();
+  const std::vector<unsigned> allowed = os::allowed_cores();
   const auto workers = static_cast<unsigned>(2 * allowed.size());
   Scheduler scheduler(
       {.workers = workers, .worker_class = WorkerClass::normal, .pin_workers = true});
   std::latch all_running(workers);
   std::vector<std::atomic<int>> workers_on(allowed.back() + 1);
   FunctionTasks tasks([&] {
-    for (const unsigned core : launch::allowed_cores()) ++workers_on[core];
+    for (const unsigned core : os::allowed_cores()) ++workers_on[core];
     all_running.arrive_and_wait();
   });
   scheduler.add_tasks(tasks, workers);
