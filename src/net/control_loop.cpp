@@ -1,6 +1,7 @@
 #include "net/control_loop.hpp"
 
 #include <sodium.h>
+#include <sys/prctl.h>
 
 namespace landfall::net {
 
@@ -19,6 +20,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
 
 void ControlLoop::run() {
   Poller& poller = network_.poller(protocol::control_loop);
+  prctl(PR_SET_TIMERSLACK, 1'000);  // The default of 50 us is longer than a short pause.
   for (bool busy = true; !engine_.is_finished();) {
     const protocol::Time idle_since = Clock::now();
     const auto events = poller.wait(!busy && mailbox_.fall_asleep(!engine_.could_use_a_receive()));
@@ -46,12 +48,13 @@ void ControlLoop::run() {
   run_after_end();
 }
 
-/// Interrupt moderation. Most of a record's cost is its packet and its wake-up, and workers that
-/// have tasks waiting lose nothing if it is noticed a little later.
+/// A thread that had time to sleep would have nothing to group.
 void ControlLoop::gather(protocol::Duration last_sleep) {
   if (last_sleep > 200us) return;
-  const std::size_t backlog = std::min<std::size_t>(queue_.backlog(), 5);
-  if (backlog > 0) std::this_thread::sleep_for(50us * (1 + backlog));
+  const protocol::Duration pause = moderator_.pause_for(queue_.backlog());
+  if (pause == protocol::Duration::zero()) return;
+  std::this_thread::sleep_for(pause);
+  moderator_.note_backlog_after_pause(queue_.backlog());
 }
 
 /// The closed engine fails whatever it is given, so late posts need no path of their own.

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "net/mailbox.hpp"
+#include "net/moderator.hpp"
 #include "net/movers.hpp"
 #include "net/network.hpp"
 #include "protocol/engine.hpp"
@@ -58,6 +59,7 @@ class ControlLoop final : public protocol::EngineHost {
   Mailbox mailbox_;
   protocol::Engine engine_;
   Movers movers_;
+  Moderator moderator_;
 
   std::recursive_mutex after_end_;  ///< A handler's destructor may post.
   bool ended_ = false;

@@ -10,6 +10,13 @@ CauseRef too_large(std::uint64_t message_bytes, std::uint64_t buffer_bytes) {
       fmt::format("the message has {} bytes, and its buffer only {}", message_bytes, buffer_bytes));
 }
 
+void Operation::run() noexcept {
+  for (std::size_t offset = 0; next != nullptr && offset < sizeof(Operation); offset += 64) {
+    __builtin_prefetch(reinterpret_cast<const std::byte*>(next) + offset, 1);
+  }
+  action(*this);
+}
+
 void Operation::call_back(Operation& operation) {
   Completion done{.peer = operation.names_one_peer() ? operation.peer() : 0,
                   .tag = operation.tag,
