@@ -30,7 +30,7 @@ Options draw_options(Options options, Dice& dice) {
   if (dice.one_in(2)) {
     options.early_budget_bytes = dice.spread(256 << 10, 4 << 20);
     options.copy_budget_bytes = dice.spread(32 << 10, 1 << 20);
-    options.eager_bytes = dice.pick<std::uint32_t>({1 << 10, 32 << 10, 64 << 10});
+    options.eager_bytes = dice.pick<std::uint32_t>({1 << 10, 32 << 10, 128 << 10});
     options.progress_threads = dice.between(2, 4);
   }
   options.log_sink = [](LogLevel, std::string_view line) {

@@ -47,9 +47,9 @@ struct LANDFALL_API Options {
   std::uint64_t early_budget_bytes = 64 << 20;
   /// All that `send_copy` may hold.
   std::uint64_t copy_budget_bytes = 64 << 20;
-  /// Messages up to this size (64 KiB at most) are sent at once. Larger ones are pulled, and so are
-  /// long runs of those over 8 KiB.
-  std::uint32_t eager_bytes = 32 << 10;
+  /// Messages up to this size (128 KiB at most) may be sent at once. Larger ones are pulled, and so
+  /// are those over 8 KiB that come in a stream or go to a crowded receiver.
+  std::uint32_t eager_bytes = 128 << 10;
   /// 0: three quarters of the descriptor limit.
   std::uint32_t max_sockets = 0;
 

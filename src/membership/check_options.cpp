@@ -4,6 +4,7 @@
 
 #include "membership/failure.hpp"
 #include "os/affinity.hpp"
+#include "wire/frame.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -44,7 +45,7 @@ void check_options(const Options& options) {
                largest_budget_bytes);
   check_number("copy_budget_bytes (LANDFALL_COPY_BUDGET)", options.copy_budget_bytes, 0,
                largest_budget_bytes);
-  check_number("eager_bytes (LANDFALL_EAGER_BYTES)", options.eager_bytes, 0, 64 << 10);
+  check_number("eager_bytes (LANDFALL_EAGER_BYTES)", options.eager_bytes, 0, wire::max_eager_bytes);
   if (options.max_sockets != 0) {
     check_number("max_sockets (LANDFALL_MAX_SOCKETS)", options.max_sockets, 32, 1 << 30);
   }

@@ -12,8 +12,9 @@ std::uint32_t checksum_of(const Frame& frame) {
   return checksum(bytes_of(frame).first(offsetof(Frame, header_checksum)));
 }
 
-bool has_payload(FrameType type) {
-  return type == FrameType::eager || type == FrameType::news || type == FrameType::revoke;
+std::uint64_t payload_bytes_of(const Frame& frame) {
+  using enum FrameType;
+  return frame.type == eager || frame.type == news || frame.type == revoke ? frame.size : 0;
 }
 
 }  // namespace
@@ -22,10 +23,14 @@ void seal(Frame& frame) { frame.header_checksum = checksum_of(frame); }
 
 bool is_intact(const Frame& frame) { return frame.header_checksum == checksum_of(frame); }
 
+std::uint64_t frame_length(std::span<const std::byte> bytes) {
+  return sizeof(Frame) + (bytes.size() < sizeof(Frame) ? 0 : payload_bytes_of(load<Frame>(bytes)));
+}
+
 Parsed parse(std::span<const std::byte> bytes) {
   if (bytes.size() < sizeof(Frame)) return {};
   const auto frame = load<Frame>(bytes);
-  const std::uint64_t payload_bytes = has_payload(frame.type) ? frame.size : 0;
+  const std::uint64_t payload_bytes = payload_bytes_of(frame);
   if (!is_intact(frame) || payload_bytes > max_eager_bytes) return {Parsed::Status::corrupt};
   if (bytes.size() < sizeof frame + payload_bytes) return {};
 

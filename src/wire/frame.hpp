@@ -38,7 +38,7 @@ enum class FrameType : std::uint8_t {
   chunk,
 };
 
-inline constexpr std::size_t max_eager_bytes = 64 << 10;
+inline constexpr std::size_t max_eager_bytes = 128 << 10;
 inline constexpr std::size_t max_chunk_bytes = 512 << 10;
 inline constexpr std::size_t max_reason_bytes = 256;
 
@@ -73,6 +73,9 @@ struct Parsed {
 
   [[nodiscard]] std::size_t length() const { return sizeof frame + payload.size(); }
 };
+
+/// The length of the frame that starts with `bytes`, or of a header if less than that is there.
+std::uint64_t frame_length(std::span<const std::byte> bytes);
 
 /// Reads and verifies the frame at the front of `bytes`. Chunks are read in place instead.
 Parsed parse(std::span<const std::byte> bytes);

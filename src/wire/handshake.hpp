@@ -12,7 +12,7 @@
 // Greeting signed over the challenge's nonce, and the acceptor with one signed over the dialler's.
 namespace landfall::wire {
 
-inline constexpr std::uint32_t version = 1;
+inline constexpr std::uint32_t version = 2;
 
 using Nonce = std::array<std::uint8_t, 16>;
 

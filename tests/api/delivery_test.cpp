@@ -181,6 +181,26 @@ TEST(Sizes, AroundEveryPowerOfTwoArriveWhole) {
   }
 }
 
+/// What the receiver holds of early messages shows whether they came with their payloads.
+TEST(MidSizedMessages, GoAtOnceUntilTheyOutrunTheirShare) {
+  constexpr std::size_t size = 100 * kib;
+  constexpr Tag last = 1'000;
+  Nodes nodes(2);
+  const auto held_after_sending = [&](Tag count) {
+    std::vector<Transfer> sends;
+    for (Tag i = 0; i < count; ++i) sends.push_back(send(nodes[0], 1, i, pattern(size, i)));
+    sends.push_back(send(nodes[0], 1, last, pattern(1)));
+    EXPECT_TRUE(receive(nodes[1], 0, last, 1).holds(1));
+    const std::uint64_t held = inspect(nodes[1]).early_bytes / size;
+    for (Tag i = 0; i < count; ++i) EXPECT_TRUE(receive(nodes[1], 0, i, size).holds(size, i));
+    for (const Transfer& sent : sends) EXPECT_THAT(sent.wait(), Succeeded());
+    return held;
+  };
+  EXPECT_EQ(held_after_sending(1), 1U);
+  EXPECT_EQ(held_after_sending(40), 2U);
+  EXPECT_EQ(held_after_sending(1), 1U);
+}
+
 TEST(Identity, ANodeAndItsChannelsKnowTheirPlace) {
   Nodes nodes(3);
   const Channel channel = nodes[2].channel(5);

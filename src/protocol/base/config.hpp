@@ -16,7 +16,7 @@ struct Config {
   LogSink log_sink{};
 
   std::uint64_t early_budget_bytes = 64 << 20;
-  std::uint32_t eager_bytes = 32 << 10;
+  std::uint32_t eager_bytes = 128 << 10;
   std::uint32_t max_sockets = 768;
   unsigned movers = 1;
   std::uint64_t min_window_bytes = 128 << 10;

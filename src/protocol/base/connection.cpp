@@ -49,15 +49,22 @@ int Connection::write(std::span<const std::byte> bytes) {
 }
 
 Moved Connection::read(std::span<std::byte> scratch, std::span<const std::byte>& available) {
-  std::ranges::copy(partial_, scratch.begin());
-  const iovec rest = iovec_of(scratch.subspan(partial_.size()));
+  const std::size_t kept = partial_.size();
+  const iovec rest = iovec_of(scratch.subspan(kept));
   const Moved moved = socket_->read({&rest, 1});
-  available = scratch.first(partial_.size() + moved.bytes);
+  available = scratch.first(kept + moved.bytes);
+  // A long frame that comes packet by packet must not be copied back and forth for each.
+  if (available.size() < wire::frame_length(partial_)) {
+    keep(std::exchange(available, {}).subspan(kept));
+  } else {
+    std::ranges::copy(partial_, scratch.begin());
+    partial_.clear();
+  }
   return moved;
 }
 
 void Connection::keep(std::span<const std::byte> partial_frame) {
-  partial_.assign(partial_frame.begin(), partial_frame.end());
+  partial_.insert(partial_.end(), partial_frame.begin(), partial_frame.end());
   trim(partial_);
 }
 

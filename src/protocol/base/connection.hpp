@@ -33,8 +33,10 @@ class Connection {
   int write(std::span<const std::byte> bytes = {});
   [[nodiscard]] bool holds_output() const { return !unwritten_.empty(); }
 
-  /// Reads into `scratch`, after the part of a frame that was kept. Counts only the new bytes.
+  /// Reads into `scratch`, after the part of a frame that was kept. Nothing is `available` until
+  /// that frame is whole. The result counts only the new bytes.
   Moved read(std::span<std::byte> scratch, std::span<const std::byte>& available);
+  /// Takes back what the caller could not use: the start of a frame, with any header verified.
   void keep(std::span<const std::byte> partial_frame);
   [[nodiscard]] bool holds_input() const { return !partial_.empty(); }
 

@@ -58,7 +58,8 @@ struct Operation final : Job {
   static Operation* find(std::uint64_t id, const Engine& engine);
   void set_claimant(const Engine* claimant) const;
 
-  void run() noexcept override { action(*this); }
+  /// Operations come in batches from another core, so the next one is fetched meanwhile.
+  void run() noexcept override;
   /// The usual last action: recycles the operation and runs its callback.
   static void call_back(Operation& operation);
 
@@ -90,7 +91,7 @@ struct Operation final : Job {
   bool patient = false;      ///< Its confirmation may wait for a ride.
   bool with_movers = false;  ///< Bulk may be touching the buffer.
   bool owes_confirm = false;
-  bool eager = false;          ///< The message that it took came with its payload.
+  bool eager = false;          ///< The message travels with its payload, and is not pulled.
   bool unannounced = false;    ///< Made for a standing receive, so the application did not post it.
   std::uint64_t order = 0;     ///< Its place among all that were posted.
   std::uint64_t sequence = 0;  ///< A written send's place in its session's stream.

@@ -4,6 +4,7 @@
 
 #include "protocol/base/operation.hpp"
 #include "protocol/base/table.hpp"
+#include "protocol/messaging/eager_allowance.hpp"
 
 // The messaging state that belongs to one peer.
 namespace landfall::protocol {
@@ -27,6 +28,7 @@ struct Outflow {
   SortedSet<SendQueue, &SendQueue::ready> ready;
   List<SendQueue, &SendQueue::parked> parked;        ///< In the order of their probes.
   List<Operation, &Operation::in_flight> in_flight;  ///< In the order written.
+  EagerAllowance allowance;
   std::uint32_t cancels = 0;
   bool refused = false;  ///< Send only what the receiver asks for.
   bool probed = false;   ///< The receiver reports its new receives to us.

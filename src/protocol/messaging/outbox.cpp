@@ -72,6 +72,7 @@ void Outbox::post(Operation& send) {
 
 void Outbox::adopt(Operation& send) {
   SendQueue& queue = enqueue(send);
+  send.eager = true;
   mark_written(engine_.peer(send.peer()), send);
   // A revocation goes ahead of any record on the connection, so the receiver will drop this one.
   if (CauseRef obstacle = engine_.obstacle_to(send)) {
@@ -116,9 +117,8 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
 }
 
 void Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& writer) {
-  // A mid-sized message is quickest sent at once, but a run of them is quicker on the movers.
-  const bool is_in_a_run = send.size > 8 << 10 && writer.bytes().size() >= wire::max_eager_bytes;
-  if (send.size <= engine_.config().eager_bytes && !is_in_a_run) {
+  send.eager = send.size <= engine_.config().eager_bytes && peer.out.allowance.allows(send.size);
+  if (send.eager) {
     writer.add_gathered(header_of(send, FrameType::eager), send.pieces);
   } else {
     if (!std::exchange(send.with_movers, true)) {
@@ -134,6 +134,15 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
   send.stage = Stage::written;
   send.sequence = peer.stream.sent++;
   peer.out.in_flight.push_back(send);
+  if (send.size <= engine_.config().eager_bytes)
+    peer.out.allowance.count(send.size, send.eager, +1);
+}
+
+void Outbox::end_flight(Operation& send) {
+  if (!send.in_flight.is_linked()) return;
+  send.in_flight.unlink();
+  if (send.size > engine_.config().eager_bytes) return;
+  engine_.peer(send.peer()).out.allowance.count(send.size, send.eager, -1);
 }
 
 void Outbox::rewind(Peer& peer, std::uint64_t sequence) {
@@ -145,7 +154,7 @@ void Outbox::rewind(Peer& peer, std::uint64_t sequence) {
   }
   while (!out.in_flight.empty() && out.in_flight.back().sequence >= sequence) {
     Operation& send = out.in_flight.back();
-    out.in_flight.pop_back();
+    end_flight(send);
     send.stage = Stage::waiting;
     SendQueue& queue = *send.queue;
     queue.next = &send;
@@ -255,7 +264,7 @@ void Outbox::fail(std::span<Operation* const> sends, const CauseRef& cause, bool
 
 void Outbox::decide(Operation& send, CauseRef failure) {
   send.stage = Stage::decided;
-  send.in_flight.unlink();
+  end_flight(send);
   if (failure) engine_.set_failure(send, std::move(failure));
   if (std::exchange(send.cancels_through, 0) != 0) {
     --send.queue->cancels;

@@ -38,7 +38,8 @@ class Outbox {
   SendQueue& enqueue(Operation& send);
   void schedule(SendQueue& queue);
   void write_message(Peer& peer, Operation& send, wire::FrameWriter& writer);
-  static void mark_written(Peer& peer, Operation& send);
+  void mark_written(Peer& peer, Operation& send);
+  void end_flight(Operation& send);
   void handle_confirm(Peer& peer, const wire::Frame& frame);
   void handle_want(Peer& peer, const wire::Frame& frame);
   void cancel_from(Operation& first);

@@ -10,7 +10,7 @@ namespace {
 using wire::FrameType;
 
 /// Large enough to make system calls cheap, and small enough to stay in cache.
-constexpr std::size_t buffer_bytes = 320 << 10;
+constexpr std::size_t buffer_bytes = (256 << 10) + wire::max_eager_bytes;
 /// The peer keeps control frames until they are acknowledged.
 constexpr std::uint64_t max_unreported_frames = 1024;
 
@@ -163,6 +163,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   Sequencer& stream = peer.stream;
   if (frame.size < stream.acknowledged || frame.size > stream.sent) return false;
   if (link.synced == (frame.type == FrameType::sync)) return false;
+  peer.out.allowance.set_share(frame.channel);
   if (frame.size > stream.acknowledged) {
     stream.acknowledge(frame.size);
     engine_.liveness().note_acknowledged(peer);
@@ -232,7 +233,7 @@ void Links::flush(Peer& peer) {
   if (error == 0 && (!link.holds_output() || link.held_until != never)) {
     const bool hold = may_hold_confirms(peer);
     if (!std::exchange(link.sync_sent, true)) {
-      writer.add({.type = FrameType::sync, .size = peer.stream.reported = peer.stream.received});
+      writer.add(link_frame(peer, FrameType::sync));
     }
     const bool only_link_frames = !link.synced || link.retiring;
     if (only_link_frames || engine_.overlay().tell_news(peer, writer)) {
@@ -290,8 +291,7 @@ void Links::write_stream(Peer& peer, wire::FrameWriter& writer) {
 
 void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
   Link& link = *peer.link;
-  Sequencer& stream = peer.stream;
-  const std::uint64_t unreported = stream.received - stream.reported;
+  const std::uint64_t unreported = peer.stream.received - peer.stream.reported;
   FrameType type = FrameType::ack;
   if (link.retiring && link.synced && !link.bye_sent) {
     type = FrameType::bye;
@@ -302,12 +302,19 @@ void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
   } else if (!link.ack_owed && unreported < (writer.bytes().empty() ? max_unreported_frames : 1)) {
     return;
   }
-  const std::uint64_t id = type == FrameType::pong ? link.pong_id : link.ping_id();
-  const bool is_repeat = type == FrameType::ping && peer.vitals.pinged_at < link.last_ping;
-  stream.reported = stream.received;
-  writer.add({.type = type, .id = id, .size = stream.reported, .extra = is_repeat ? 1U : 0U});
+  wire::Frame frame = link_frame(peer, type);
+  frame.id = type == FrameType::pong ? link.pong_id : link.ping_id();
+  frame.extra = type == FrameType::ping && peer.vitals.pinged_at < link.last_ping ? 1 : 0;
+  writer.add(frame);
   link.bye_sent = link.bye_sent || type == FrameType::bye;
   link.ack_owed = false;
+}
+
+wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
+  peer.stream.reported = peer.stream.received;
+  return {.type = type,
+          .channel = EagerAllowance::share_among(by_token_.size()),
+          .size = peer.stream.reported};
 }
 
 void Links::after_write(Peer& peer) {

@@ -51,7 +51,9 @@ class Links {
 
   void flush(Peer& peer);
   void write_stream(Peer& peer, wire::FrameWriter& writer);
-  static void write_link_frames(Peer& peer, wire::FrameWriter& writer);
+  void write_link_frames(Peer& peer, wire::FrameWriter& writer);
+  /// Reports what has been received, and how much the peer may send ungranted.
+  wire::Frame link_frame(Peer& peer, wire::FrameType type) const;
   bool may_hold_confirms(Peer& peer);
   void after_write(Peer& peer);
 

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "wire/frame.hpp"
+
+namespace landfall::protocol {
+
+/// Decides which of the messages to one peer go at once, and which are announced and pulled.
+///
+/// Pulling costs a round trip and four wake-ups, which is more than a mid-sized message's bytes do.
+/// But only pulled bytes keep to the receiver's window, and only they spread over its movers. So
+/// each receiver shares a few megabytes among its connections, for messages that nobody granted.
+/// A sender that outruns its share has a stream, and announces until that has drained.
+class EagerAllowance {
+ public:
+  /// Each connection's share, at a node that has this many.
+  static std::uint32_t share_among(std::size_t connections) {
+    return static_cast<std::uint32_t>(pool_bytes / std::max<std::size_t>(connections, 1));
+  }
+
+  void set_share(std::uint32_t bytes) {
+    share_bytes_ = std::clamp<std::uint32_t>(bytes, least_share_bytes, 2 * wire::max_eager_bytes);
+  }
+
+  [[nodiscard]] bool allows(std::uint64_t size) const {
+    return size <= always_eager_bytes ||
+           (announced_ == 0 && size <= share_bytes_ / 2 && eager_bytes_ + size <= share_bytes_);
+  }
+
+  /// Counts a message that was written (+1), or has been confirmed or taken back (-1).
+  void count(std::uint64_t size, bool eager, int change) {
+    if (size <= always_eager_bytes) return;
+    if (eager) {
+      eager_bytes_ += change * size;
+    } else {
+      announced_ += change;
+    }
+  }
+
+ private:
+  static constexpr std::uint64_t always_eager_bytes = 8 << 10;
+  static constexpr std::uint32_t least_share_bytes = 64 << 10;
+  static constexpr std::size_t pool_bytes = 4 << 20;
+
+  std::uint64_t eager_bytes_ = 0;
+  std::uint32_t announced_ = 0;
+  std::uint32_t share_bytes_ = least_share_bytes;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,38 @@
+#include "protocol/messaging/eager_allowance.hpp"
+
+#include <gtest/gtest.h>
+
+namespace landfall::protocol {
+namespace {
+
+constexpr std::uint64_t kib = 1 << 10;
+
+EagerAllowance at_a_receiver_with(std::size_t connections) {
+  EagerAllowance allowance;
+  allowance.set_share(EagerAllowance::share_among(connections));
+  return allowance;
+}
+
+TEST(EagerAllowance, ShrinksAsTheReceiverGetsCrowded) {
+  EXPECT_TRUE(at_a_receiver_with(7).allows(128 * kib));
+  EXPECT_FALSE(at_a_receiver_with(1).allows(128 * kib + 1));
+  EXPECT_TRUE(at_a_receiver_with(32).allows(64 * kib));
+  EXPECT_FALSE(at_a_receiver_with(32).allows(64 * kib + 1));
+  EXPECT_TRUE(at_a_receiver_with(511).allows(32 * kib));
+  EXPECT_FALSE(at_a_receiver_with(511).allows(32 * kib + 1));
+}
+
+TEST(EagerAllowance, AStreamIsPulledUntilItHasDrained) {
+  EagerAllowance allowance = at_a_receiver_with(1);
+  allowance.count(200 * kib, true, +1);
+  EXPECT_FALSE(allowance.allows(64 * kib));
+  allowance.count(64 * kib, false, +1);
+  allowance.count(200 * kib, true, -1);
+  EXPECT_FALSE(allowance.allows(64 * kib));
+  EXPECT_TRUE(allowance.allows(8 * kib));
+  allowance.count(64 * kib, false, -1);
+  EXPECT_TRUE(allowance.allows(64 * kib));
+}
+
+}  // namespace
+}  // namespace landfall::protocol
