@@ -95,5 +95,5 @@ lost a survivor whose first `readmit` had timed out. No message was wrong.
 
 With that fixed, seeds 402 and 409 to 417 gave 18,953,181 operations, 627 faults, a slowest error of
 7.35 s and no violation, and 40,000 new schedules passed in the simulator. Real timing does not replay,
-so seed 402's passing does not prove the fix, and no deterministic test covers it yet. These runs were
+so seed 402's passing does not prove the fix, but `Script.AReplacementOutlasts` now fails without it. These runs were
 made by the library's author, with the checker unchanged.

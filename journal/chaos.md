@@ -46,9 +46,13 @@ Each was replaced by a narrower one, and the doctored histories cover the new fo
 | `on_room` is queued when `close` returns | It is not a completion, and follows the copies' callbacks | It must still run exactly once |
 | Memory stays within the budgets plus 32 MiB | 38,000 of the process's own pending operations took about 25 MiB, with the workload's share | 16 MiB, plus 1 KiB for each |
 | A send to a subscription waits only on its own pair's faults | A stopped rival's half-arrived message holds its room | Up to 10 s of each rival's outage does not count |
+| A receive from a set that fails involves all of its sources to the end | It had matched one, and waited only for that | As for one that succeeds, if the size in its completion is that of a failed send from the source that it blames |
 
 Two alarms came from the workload, and the checks stayed. It reused a revoked channel id after 2^19
-plans, and its any-source receives fell 20 s behind their senders on an overloaded machine.
+plans, and its any-source receives fell 20 s behind their senders on an overloaded machine. So did
+its subscription and offer handler, once those receives were relieved: each takes 8 to 64 messages for
+one pass of a worker that was up to 0.9 s behind. More receives only moved the limit, so senders now hold
+back at 64 pending sends to a peer's services.
 
 ## Can it catch anything?
 
@@ -116,7 +120,7 @@ restarts and no violation. Rank 0, which was never restarted, kept 49 to 54 desc
 send of 153 to 233 us. Its memory was not level: 5.6 MiB at first, 8.2 MiB after 6 minutes, and then
 about 2 KiB more each second, to 10.5 MiB.
 
-A node remembers every revoked channel for ever, and this load revoked about 2,600. With revocations
+A node then remembered every revoked channel with its reason ([revocations.md](revocations.md)), and this load revoked about 2,600. With revocations
 and collectives taken out of the load, an 8-minute soak grew by under 1 KiB a second for 400 s, and
 then by one step of 0.5 MiB. So revocations probably explain much of the growth, and the rest is not
 explained. The hour-long soak has not been run.

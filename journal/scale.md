@@ -41,8 +41,8 @@ Not built:
 
 A wrong guess: that the losses in the fourth row were ranks starved of a core. One trace does look like
 a 12 s pause, but a log of gaps between turns was empty in the next two failures, and both ends were
-running. The late error in the last row was not traced. The likely cause is that the engine's clock
-counts at most 300 ms a turn, to leave out its own pauses, and so runs slow at 30 ranks a core.
+running. The late error in the last row was not traced. [error-deadline.md](error-deadline.md) has the
+search for it, and what changed.
 
 ## Other findings
 
@@ -80,9 +80,9 @@ These are extrapolations, in the order in which things would give way.
 
 | From about | What | Measured | At 10,000 | Remedy |
 |---|---|---|---|---|
-| 1,100 to 3,000 | Every tick walks every peer | An idle rank takes 0.125% of a core among 8 and 0.297% among 512: 0.34 us a peer a tick | 3.4 ms in every 100 ms. That is 3.5% of a core, and a record p99 over 2 ms. Idle CPU passes 0.5% at 1,100, and the walk reaches p99 at 3,000 | Walk only the peers that have a link, a clock running or a change of standing |
 | 3,400 | 16 MB for an idle rank | 7.5 MiB among 8, 8.7 among 512 and 9.8 among 1,000, with a receive posted from each | 31 MiB | Make a peer's state on first use |
-| 4,500 | Errors within 10 s of a partition, for a rank that waits on everyone beyond it | The last error at 7.4 s with 48 ranks beyond the cut. At most 128 dials are out, for 50 ms each, and half are retries: 1,280 first probes a second | The smaller side starts on its last of 7,500 after 6 s, so the error comes at 13 s | Start the clock when a rank stops being vouched for, and not at its first dial |
+| 4,500 | Errors within 10 s of a partition, for a rank that waits on everyone beyond it | The last error at 7.4 s with 48 ranks beyond the cut. At most 128 dials are out, for 50 ms each, and half are retries: 1,280 first probes a second | The smaller side starts on its last of 7,500 after 6 s, so the error comes at 13 s | More dials at once. Starting the clock before the dial gains only 0.4 s, which it now does: any more would break the promise that a pause of 5 s fails nothing |
+| Any | One cut link between two quiet ranks | A rank checks one awaited peer a second | Up to 3 hours, if neither sends | Checks by datagram, which cost less than a dial |
 | Any | `prepare` holds the whole graph | 31 s and 4.9 GB for 40 million tasks | 10 minutes and 96 GB for 780 million | Prepare once on a large host, and copy the parts |
 
 What should hold:
@@ -94,4 +94,5 @@ What should hold:
 - **Closing** floods each departure to every rank, which is quadratic for the job. At 1,000 it took
   about 13 ms of CPU a rank, and half of `bench start`'s 4 s on one host. At 10,000 that is 0.13 s
   and 7 MB a rank, on machines of their own.
+- **Ticks** look only at the peers in use. A change in the overlay still walks them all.
 - **Sockets** follow the peers in use: 18, 31 and 33 on the three sizes.

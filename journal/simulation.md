@@ -67,8 +67,12 @@ that it is a repeat.
 These changes excuse more than the first drafts did. None excuses a loss after faults of under 5 s,
 and the planted bug that gives up after 4 s is still caught.
 
-Not checked: a receive that nobody has sent to, across one cut link between ranks that are not
-neighbours, has no deadline. The design needs no socket for such a pair.
+One flaw was the scenario's. The last act posted a receive for each pending send once, and a replacement's
+sends outlasted those if it was readmitted later, so `budget_returns` failed in 1 of 60,000 seeds. The
+receives are now posted again after each readmission, and the rule is unchanged.
+
+The deadline for an error has since been tightened from 10 s to 8, and covers a single cut link between
+quiet ranks too: see [error-deadline.md](error-deadline.md).
 
 ## Results
 
@@ -86,7 +90,7 @@ those that a run closes on purpose.
 `frame_fuzzer` ran 29,596 inputs under the address and undefined-behaviour sanitizers, and found
 nothing. At 100 to 150 inputs a second, that is a short search.
 
-All 25 planted bugs were caught at 32a07a4, each within the first 400 seeds:
+All 26 planted bugs were caught at e25f4db:
 
 | Planted bug | First seed | Rule |
 |---|---|---|
@@ -95,7 +99,7 @@ All 25 planted bugs were caught at 32a07a4, each within the first 400 seeds:
 | `cancel-one-receive-only` | 15 | `cancel_takes_later_ones` |
 | `confirm-on-arrival` | 1 | `no_false_success` |
 | `fill-a-short-buffer` | 1 | `right_bytes` |
-| `forget-unacknowledged-frames` | 4 | `not_delivered` |
+| `forget-unacknowledged-frames` | 15 | `no_hang` |
 | `give-back-a-busy-buffer` | 398 | `crash` |
 | `give-up-too-soon` | 132 | `healthy_pair` |
 | `ignore-sets-of-sources` | 106 | `no_hang` |
@@ -108,10 +112,11 @@ All 25 planted bugs were caught at 32a07a4, each within the first 400 seeds:
 | `never-ask-for-a-refused-tag` | 5 | `no_hang` |
 | `overdraw-the-budget` | 5 | `memory_budget` |
 | `overfill-a-subscription` | 58 | `memory_budget` |
-| `probe-neighbours-only` | 268 | `error_deadline` |
+| `probe-neighbours-only` | 476 | `no_hang` |
 | `resend-what-arrived` | 6 | `at_most_once` |
 | `share-the-express-lane` | 2 | `no_gap` |
-| `take-a-chunk-unverified` | 27 | `right_bytes` |
+| `skip-the-spot-checks` | 7047 | `error_deadline` |
+| `take-a-chunk-unverified` | 45 | `right_bytes` |
 | `take-a-record-unverified` | 15 | `right_bytes` |
 | `take-messages-behind-a-refusal` | 4 | `not_delivered` |
 | `take-not-yet-for-silence` | 25 | `healthy_pair` |
