@@ -54,6 +54,7 @@ struct Vitals {
   bool spot_checked = false;  ///< It must show once that the path to it works.
   bool made_headway = false;  ///< Since the last tick.
   bool reconnected = false;   ///< Since nothing was last stuck.
+  bool was_busy = false;      ///< Likewise.
   bool watched = false;
   bool broke = false;  ///< Its connection failed, and it has not answered since.
   std::uint8_t refusals = 0;

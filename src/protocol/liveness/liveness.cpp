@@ -24,7 +24,7 @@ bool has_undelivered(const Peer& peer) { return peer.out.has_output() || peer.st
 void note_unstuck(Peer& peer) {
   peer.vitals.acknowledged_on = peer.counters.connections;
   peer.vitals.trickling_links = 0;
-  peer.vitals.reconnected = false;
+  peer.vitals.reconnected = peer.vitals.was_busy = false;
 }
 
 void keep_since(Time& since, bool holds, Time now) { since = holds ? std::min(since, now) : never; }
@@ -105,7 +105,9 @@ void Liveness::note_busy(Peer& peer) {
   note_heard(peer);
   Dialler::note_failure(peer);
   vitals.pinged_at = never;
-  vitals.due_by.clear();
+  // A peer that wakes from a pause may say so once, which must not hide that repair keeps failing.
+  for (auto& mark : vitals.due_by) mark.second += engine_.config().turn_away_after();
+  if (std::exchange(vitals.was_busy, true)) vitals.due_by.clear();
   if (vitals.stuck_at != never) vitals.stuck_at = engine_.now();
 }
 

@@ -195,6 +195,8 @@ void Sessions::set_unadmitted(Peer& peer, bool unadmitted) {
 void Sessions::begin(Peer& peer) {
   set_state(peer, PeerState::live);
   peer.cause = nullptr;
+  // However long the readmission took, the new session gets a whole timeout.
+  peer.vitals = {.watched = peer.vitals.watched};
   announce(PeerEvent::Kind::readmitted, peer);
   for (auto next = peer.operations.begin(); next != peer.operations.end();) {
     Operation& operation = *next++;

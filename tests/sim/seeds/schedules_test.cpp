@@ -68,6 +68,7 @@ TEST(Seeds, OnlyAReplacementWaitsOutAFailedReadmission) { expect_sound(179584); 
 TEST(Seeds, AGulpBuysLittleTime) { expect_sound(626405); }
 TEST(Seeds, ALateRepairGetsTimeToDeliver) { expect_sound(980892); }
 TEST(Seeds, APauseDoesNotMakeDialsPatient) { expect_sound(969467); }
+TEST(Seeds, OneBusySignalExcusesLittle) { expect_sound(1951519); }
 TEST(Seeds, AHangingDialIsAProbe) { expect_sound({10125, 34982, 36814}); }
 
 }  // namespace

@@ -85,6 +85,30 @@ TEST_F(Script, AReplacementOutlastsAFailedFirstReadmission) {
   EXPECT_TRUE(cluster_->latest(1).life().notices.empty());
 }
 
+TEST_F(Script, AReadmissionAtTheLastMomentStartsAFreshClock) {
+  world_.physics.latency = 100ms;
+  start(2);
+  // Each round heals a little later, so that one begins its session just before the deadline.
+  for (Duration healing = 4800ms; healing < 6s; healing += 50ms) {
+    SCOPED_TRACE(seconds(healing));
+    for (const Rank rank : {0, 1}) {
+      cluster_->latest(rank).process().post([rank](protocol::Engine& engine) {
+        engine.sessions().lose(engine.peer(1 - rank), "the test says so");
+      });
+    }
+    cut(0, 1, healing);
+    world_.run_for(1ms);
+    const Record& readmit = post(1, {.kind = Kind::readmit, .peers = 0});
+    world_.run_for(healing);
+    post(0, {.kind = Kind::readmit, .peers = 1});
+    const auto& notices = cluster_->latest(1).life().notices;
+    while (!readmit.done) world_.run_for(100us);
+    post(1, {.kind = Kind::receive, .peers = 0});
+    world_.run_for(10s);
+    EXPECT_TRUE(!readmit.succeeded() || notices.back().event.kind == PeerEvent::Kind::readmitted);
+  }
+}
+
 TEST_F(Script, APeerThatWakesBehindACutGainsLittleTime) {
   start(2);
   post(1, {.kind = Kind::receive, .peers = 0});
