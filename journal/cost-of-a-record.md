@@ -33,12 +33,14 @@ Single runs on a quiet 32-core host, by the length of the pause:
 | 200 | 1.31 | 236 / 827 | 1.13 | 0.56 |
 | 400 | 1.27 | 463 / 1,278 | 1.12 | 0.43 |
 
-Graphs with deep queues want a long pause and the stencil a short one, so it now grows with the
-backlog, from 100 to 300 us. This trades record latency for run time, and only while cores are full.
+Graphs with deep queues want a long pause and the stencil a short one, so it grows with the
+backlog, and [follows the length of tasks](fine-tasks.md). This trades record latency for run time, and
+only while cores are full.
 
 ## Instructions
 
 At 50,000 in flight, Abseil's open-addressed table was a fifth of the control thread: every message
 inserts and erases a key, and tombstones force rehashing. A chained, intrusive table replaced it.
 Messages of 16 and 32 KiB ran at 2.2 and 2.1 GB/s sent at once, and at 2.9 and 3.9 pulled by the
-movers, while a lone pulled message takes some 300 us longer. So a run of them is pulled, and a lone one is not.
+movers, while a lone pulled message takes some 300 us longer. So a run of them is pulled, and a lone one is not:
+see [mid-sized-messages.md](mid-sized-messages.md).

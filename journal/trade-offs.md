@@ -10,7 +10,7 @@ Each mechanism below costs code, so its simpler rival was built and run beside i
 | Eager up to 32 KiB | 4, 16 and 64 KiB | Split: eager wins a lone message, and pulling wins a stream from 16 KiB up |
 | Spread doubts | `direct-heartbeats` | Kept: a tenth of the idle CPU, and the rival cannot start 1,000 ranks on a host |
 | The express lane | `no-express-lane` | Kept, narrowly: 6 to 55 us off the median record, and nothing off a graph |
-| Patient confirmations | `prompt-confirmations` | **No gain shown** |
+| Patient confirmations | `prompt-confirmations` | No gain here, but [a fifth on fine tasks](fine-tasks.md) later |
 | Grouping under backlog | `no-grouping` | Kept: seismic at 1.41 times its bound against 1.60, for slower records |
 
 ## Method
@@ -133,7 +133,7 @@ overstates what a cluster would suffer. The idle cost does not depend on it.
   No graph does. `rate` was higher without it in each round, though within base's range.
 - **Patient confirmations** gain nothing that three runs can see. They came before grouping, and a
   likely reason is that grouping now gathers the same confirmations into few packets. Removing both
-  at once was not tried. They are the first candidate for removal.
+  at once was not tried. They were kept for [what they do for fine tasks](fine-tasks.md).
 - **Grouping** takes a third off the seismic graph's time over its bound, and nearly triples its
   median record's wait. On `path-8x4` it adds 240 us to that wait and gains nothing. The pause was a
   fixed 200 us in these runs, and follows the backlog since `eea3a26`.
