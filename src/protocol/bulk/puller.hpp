@@ -44,7 +44,9 @@ class Puller {
     SetHook by_urgency{};
     ListHook by_age{};
 
-    [[nodiscard]] Urgency urgency() const { return {-std::int64_t{priority}, ungranted_bytes}; }
+    [[nodiscard]] Urgency urgency() const {
+      return {-std::int64_t{priority}, ungranted_bytes, operation->size};
+    }
     bool operator<(const Pull& other) const { return urgency() < other.urgency(); }
   };
 
@@ -78,9 +80,9 @@ class Puller {
   void open_streams(Source& source);
   bool make_room_for_stream();
   Source* choose_source(bool longest_waiting);
-  void grant_chunk(Source& source, Pull& pull, bool overtake, Time now);
+  void grant_chunk(Source& source, Pull& pull, Time now);
   bool outranks_all_in_flight(const Pull& pull) const;
-  PullStream& choose_stream(Source& source, bool overtake);
+  PullStream& choose_stream(Source& source, Urgency urgency);
   void check_headway(Source& source);
   void tune(PullStream& stream);
   void flush_later(PullStream& stream);

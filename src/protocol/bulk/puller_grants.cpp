@@ -1,6 +1,7 @@
 // Which chunk the Puller grants next, and on which stream.
 
 #include <algorithm>
+#include <tuple>
 
 #include "protocol/bulk/puller.hpp"
 
@@ -23,7 +24,7 @@ Time Puller::grant() {
         deadline = window_.deadline();
       break;
     }
-    grant_chunk(*source, pull, overtake, now);
+    grant_chunk(*source, pull, now);
   }
   if (wanting_.empty()) window_.note_idle();
   flush_streams();
@@ -55,28 +56,36 @@ Puller::Source* Puller::choose_source(bool longest_waiting) {
   return best;
 }
 
-/// Such a message need not wait for the window, or behind a tile on the same stream.
+/// Such a message need not wait for the window.
 bool Puller::outranks_all_in_flight(const Pull& pull) const {
-  const Urgency urgency{pull.urgency().negated_priority, 4 * pull.operation->size};
   return !active_.empty() && std::ranges::all_of(active_, [&](const PullStream& stream) {
-    return urgency < stream.chunks.back().urgency;
+    return pull.urgency().outranks(stream.chunks.back().urgency);
   });
 }
 
-Puller::PullStream& Puller::choose_stream(Source& source, bool overtake) {
-  const std::size_t width = overtake ? source.streams.size() : striping_.streams();
-  const auto candidates = std::span(source.streams).first(std::min(width, source.streams.size()));
-  return **std::ranges::min_element(candidates, {}, &PullStream::outstanding_bytes);
+/// A stream beyond those that the rate needs is used only to get past something less urgent.
+Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency) {
+  const auto cost = [&](std::size_t index) {
+    const PullStream& stream = *source.streams[index];
+    const auto lesser_chunks = std::ranges::count_if(
+        stream.chunks, [&](const Chunk& chunk) { return urgency.outranks(chunk.urgency); });
+    return std::tuple(lesser_chunks, index >= striping_.streams(), stream.outstanding_bytes);
+  };
+  std::size_t best = 0;
+  for (std::size_t index = 1; index < source.streams.size(); ++index) {
+    if (cost(index) < cost(best)) best = index;
+  }
+  return *source.streams[best];
 }
 
-void Puller::grant_chunk(Source& source, Pull& pull, bool overtake, Time now) {
+void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
   Range& range = pull.ungranted.back();
   // A short last chunk would cost a round of its own.
   const std::uint64_t usual = window_.chunk_bytes();
   const bool last = range.size <= std::min(usual + usual / 2, wire::max_chunk_bytes);
   const std::uint64_t size = last ? range.size : usual;
 
-  PullStream& stream = choose_stream(source, overtake);
+  PullStream& stream = choose_stream(source, pull.urgency());
   if (active_.empty()) striping_.resume(now);
   if (stream.chunks.empty()) {
     stream.quiet_ticks = 0;

@@ -16,8 +16,13 @@ namespace landfall::protocol {
 struct Urgency {
   std::int64_t negated_priority = 0;
   std::uint64_t bytes_left = 0;
+  std::uint64_t message_bytes = 0;
 
   auto operator<=>(const Urgency&) const = default;
+  /// More urgent by enough to be worth interrupting `other` for.
+  [[nodiscard]] bool outranks(const Urgency& other) const {
+    return Urgency{negated_priority, 4 * message_bytes} < other;
+  }
 };
 
 /// One chunk in this many goes to whoever has waited longest, so that nothing starves.

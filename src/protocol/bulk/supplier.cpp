@@ -1,3 +1,5 @@
+// The Supplier's messages and streams: taking grants, writing and closing.
+
 #include "protocol/bulk/supplier.hpp"
 
 #include <algorithm>
@@ -6,9 +8,6 @@
 namespace landfall::protocol {
 namespace {
 
-/// A longer path needs more in its send buffer than the system lets a program ask for.
-constexpr Duration short_round_trip = 100us;
-constexpr unsigned chunks_per_round_trip_reading = 8;
 /// A grant is answered after this long whatever the window says, or silence would look like a
 /// stall.
 constexpr unsigned max_ticks_waited = 3;
@@ -150,7 +149,8 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
   chunk.transfer = &transfer;
   chunk.offset = frame.tag;
   chunk.size = frame.size;
-  chunk.urgency = {-std::int64_t{frame.priority}, transfer.operation->size - chunk.offset};
+  chunk.urgency = {-std::int64_t{frame.priority}, transfer.operation->size - chunk.offset,
+                   transfer.operation->size};
   return true;
 }
 
@@ -160,70 +160,20 @@ void Supplier::requeue(SupplyStream& stream) {
   } else if (!stream.active.is_linked()) {
     active_.push_back(stream);
   }
-  if (stream.written == stream.admitted || stream.blocked) {
+  if (stream.written == stream.admitted || stream.blocked || stream.yielding) {
     stream.writing.unlink();
   } else if (!stream.writing.is_linked()) {
     writing_.push_back(stream);
   }
-  if (stream.admitted == stream.chunks.size()) return stream.waiting.unlink();
-  if (!stream.waiting.is_linked()) waiting_.push_back(stream);
-  for (std::size_t i = stream.admitted; i < stream.chunks.size(); ++i) {
+  if (stream.admitted == stream.chunks.size()) {
+    stream.waiting.unlink();
+  } else if (!stream.waiting.is_linked()) {
+    waiting_.push_back(stream);
+  }
+  for (std::size_t i = stream.written; i < stream.chunks.size(); ++i) {
     const Urgency urgency = stream.chunks[i].urgency;
-    stream.urgency = i == stream.admitted ? urgency : std::min(stream.urgency, urgency);
+    stream.urgency = i == stream.written ? urgency : std::min(stream.urgency, urgency);
   }
-}
-
-Time Supplier::admit(LoopIndex caller) {
-  if (waiting_.empty()) return never;
-  const Time now = host_.clock();
-  window_.expire(now);
-  for (;;) {
-    const bool is_alone = std::ranges::all_of(waiting_, [this](const SupplyStream& stream) {
-      return stream.peer == waiting_.front().peer;
-    });
-    SupplyStream* best = nullptr;
-    for (SupplyStream& stream : waiting_) {
-      if (!is_alone && receivers_[stream.peer].share.lateness > 0 &&
-          !window_.allows(receivers_[stream.peer].share, false))
-        continue;
-      if (best == nullptr || stream.urgency < best->urgency) best = &stream;
-      if (admissions_ % fairness_period == 0) break;
-    }
-    if (waiting_.empty()) window_.note_idle();
-    if (best == nullptr) return never;
-    // A lone receiver's own window already bounds the queue.
-    const bool alone = is_alone && window_.is_used_only_by(receivers_[best->peer].share);
-    const bool is_short = best->urgency.bytes_left < window_.chunk_bytes();
-    if (!alone && !window_.has_room_for(receivers_[best->peer].share, is_short))
-      return window_.deadline();
-    admit_chunk(*best, now, caller);
-  }
-}
-
-void Supplier::admit_chunk(SupplyStream& stream, Time now, LoopIndex caller) {
-  Chunk& chunk = stream.chunks[stream.admitted++];
-  window_.issue(chunk.flight, receivers_[stream.peer].share, chunk.size, now);
-  ++admissions_;
-  stream.ticks_waited = 0;
-  stream.waiting.unlink();
-  const LoopIndex loop = stream.connection->loop();
-  if (!stream.writing.is_linked() && !stream.blocked && loop != caller) host_.wake(loop);
-  requeue(stream);
-}
-
-/// Keeps a short path's socket from holding more than its part of the wire limit. Bytes that wait
-/// unsent leave when an acknowledgement comes, in the time of whichever thread it interrupts, and
-/// on a fast link that can go on for milliseconds.
-void Supplier::tune(SupplyStream& stream) {
-  if (stream.peer == config_.rank || stream.chunks[stream.written].moved_bytes > 0) return;
-  Socket& socket = stream.connection->socket();
-  Window::Share& share = receivers_[stream.peer].share;
-  if ((stream.chunks_done + stream.written) % chunks_per_round_trip_reading == 0)
-    window_.note_round_trip(share, socket.round_trip());
-  if (share.round_trip > short_round_trip) return;
-  const std::uint64_t part = std::max<std::uint64_t>(
-      window_.wire_limit_bytes(share) / active_.size(), config_.min_window_bytes / 2);
-  socket.limit_held_bytes(part);
 }
 
 bool Supplier::write_some(LoopIndex loop) {
@@ -232,12 +182,21 @@ bool Supplier::write_some(LoopIndex loop) {
   if (found == writing_.end()) return false;
   SupplyStream& stream = *found;
 
+  const Time now = host_.clock();
+  if (yields_until(stream) > now) {
+    stream.yielding = true;
+    stream.connection->await_writable(false);
+    requeue(stream);
+    return true;
+  }
+
   const ChunkRun run(stream.chunks, stream.written, stream.admitted);
   Socket& socket = stream.connection->socket();
-  tune(stream);
-  const Duration round_trip = receivers_[stream.peer].share.round_trip;
+  tune(stream, now);
+  const Duration round_trip = stream.round_trip;
   const Moved moved =
       move_unlocked(host_, stream, [&] { return write_run(socket, run, round_trip); });
+  note_written(stream, moved.bytes, now);
 
   for (Chunk* chunk : run.chunks()) {
     if (chunk->bytes_to_move() > 0) break;

@@ -34,15 +34,22 @@ class Supplier {
   struct SupplyStream : Stream {
     std::size_t written = 0;
     std::size_t admitted = 0;
-    Urgency urgency{};  ///< Of the most urgent grant that waits, since all before it must go too.
+    Urgency urgency{};  ///< Of its most urgent unwritten chunk, since all before it must go too.
     std::uint64_t acknowledged_bytes = 0;  ///< At the last tick that looked.
     unsigned ticks_waited = 0;
+    Duration round_trip{};
+    Time round_trip_read_at{};
+    std::uint64_t held_limit_bytes = 0;
+    Time served_at{};
     bool blocked = false;
+    bool yielding = false;  ///< To a stream that outranks it.
     ListHook waiting{};
     ListHook active{};
     ListHook writing{};
 
     [[nodiscard]] bool must_close() const;
+    /// A longer one needs more in its send buffer than the system lets a program ask for.
+    [[nodiscard]] bool is_on_short_path() const { return round_trip <= 100us; }
   };
 
   struct Receiver {
@@ -55,8 +62,14 @@ class Supplier {
   void read_grants(SupplyStream& stream);
   bool take(SupplyStream& stream, const wire::Frame& frame, Time now);
   void requeue(SupplyStream& stream);
+  void requeue_and_wake(SupplyStream& stream, LoopIndex caller);
+  Time admit_waiting(Time now, LoopIndex caller);
+  [[nodiscard]] bool overtakes_all(const SupplyStream& stream) const;
   void admit_chunk(SupplyStream& stream, Time now, LoopIndex caller);
-  void tune(SupplyStream& stream);
+  [[nodiscard]] Time yields_until(const SupplyStream& stream) const;
+  Time resume_yielders(Time now, LoopIndex caller);
+  void note_written(SupplyStream& stream, std::uint64_t bytes, Time now);
+  void tune(SupplyStream& stream, Time now);
   void release_if_done(Transfer& transfer);
   void close(SupplyStream& stream);
 
@@ -68,7 +81,8 @@ class Supplier {
   std::map<Token, SupplyStream> streams_;
   List<SupplyStream, &SupplyStream::waiting> waiting_;  ///< Longest wait first.
   List<SupplyStream, &SupplyStream::active> active_;    ///< With admitted chunks to write.
-  List<SupplyStream, &SupplyStream::writing> writing_;  ///< Those of them that are not blocked.
+  List<SupplyStream, &SupplyStream::writing> writing_;  ///< Those of them that may do so now.
+  Time link_busy_until_{};
   std::uint64_t admissions_ = 0;
 };
 

@@ -7,7 +7,7 @@ namespace landfall::protocol {
 namespace {
 
 /// More must be worth what they cost urgent messages, and fewer must cost almost nothing.
-constexpr double least_gain_to_widen = 1.15;
+constexpr double least_gain_to_widen = 1.1;
 constexpr double least_gain_to_narrow = 0.95;
 /// A rate that moves by more than this factor says that something has changed.
 constexpr double steady_factor = 1.4;

@@ -41,6 +41,7 @@ class Window {
 
   [[nodiscard]] std::uint64_t chunk_bytes() const;
   [[nodiscard]] std::uint64_t wire_limit_bytes(const Share& share) const;
+  [[nodiscard]] Duration time_for(std::uint64_t bytes) const;
   /// How long a full window takes to arrive.
   [[nodiscard]] Duration window_time() const;
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
@@ -76,7 +77,6 @@ class Window {
   };
 
   [[nodiscard]] std::uint64_t bytes_in(Duration duration) const;
-  [[nodiscard]] Duration time_for(std::uint64_t bytes) const;
   [[nodiscard]] std::uint64_t window_bytes() const;
   [[nodiscard]] Duration wire_time(const Share& share) const;
   [[nodiscard]] std::uint64_t most_breadth() const;

@@ -1,0 +1,142 @@
+// Which of the Supplier's streams may write next, and how much.
+
+#include <algorithm>
+
+#include "protocol/bulk/supplier.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+constexpr Duration round_trip_read_every = 4ms;
+/// The link counts as busy while it carries this part of the estimated rate, which errs high.
+constexpr double busy_part = 0.6;
+/// How long a pause in the writes may be before the link counts as idle.
+constexpr Duration longest_pause = 300us;
+/// However busy the link, a stream yields for no longer than this many windows at a time.
+constexpr int most_windows_yielded = 8;
+
+}  // namespace
+
+Time Supplier::admit(LoopIndex caller) {
+  if (waiting_.empty() && active_.empty()) {
+    window_.note_idle();
+    return never;
+  }
+  const Time now = host_.clock();
+  const Time deadline = admit_waiting(now, caller);
+  return std::min(deadline, resume_yielders(now, caller));
+}
+
+Time Supplier::admit_waiting(Time now, LoopIndex caller) {
+  window_.expire(now);
+  while (!waiting_.empty()) {
+    SupplyStream& most_urgent = *std::ranges::min_element(waiting_, {}, &SupplyStream::urgency);
+    if (overtakes_all(most_urgent)) {
+      admit_chunk(most_urgent, now, caller);
+      continue;
+    }
+    const bool is_alone = std::ranges::all_of(waiting_, [this](const SupplyStream& stream) {
+      return stream.peer == waiting_.front().peer;
+    });
+    SupplyStream* best = nullptr;
+    for (SupplyStream& stream : waiting_) {
+      if (!is_alone && receivers_[stream.peer].share.lateness > 0 &&
+          !window_.allows(receivers_[stream.peer].share, false))
+        continue;
+      if (best == nullptr || stream.urgency < best->urgency) best = &stream;
+      if (admissions_ % fairness_period == 0) break;
+    }
+    if (best == nullptr) break;
+    // A lone receiver's own window already bounds the queue.
+    const bool alone = is_alone && window_.is_used_only_by(receivers_[best->peer].share);
+    const bool is_short = best->urgency.bytes_left < window_.chunk_bytes();
+    if (!alone && !window_.has_room_for(receivers_[best->peer].share, is_short))
+      return window_.deadline();
+    admit_chunk(*best, now, caller);
+  }
+  return never;
+}
+
+/// Such a stream needs no room in the window, since those that fill it will yield.
+bool Supplier::overtakes_all(const SupplyStream& stream) const {
+  bool any = false;
+  for (const SupplyStream& other : active_) {
+    if (&other == &stream) continue;
+    if (!other.is_on_short_path() || !stream.urgency.outranks(other.urgency)) return false;
+    any = true;
+  }
+  return any;
+}
+
+void Supplier::admit_chunk(SupplyStream& stream, Time now, LoopIndex caller) {
+  if (!stream.active.is_linked()) stream.served_at = now;
+  Chunk& chunk = stream.chunks[stream.admitted++];
+  window_.issue(chunk.flight, receivers_[stream.peer].share, chunk.size, now);
+  ++admissions_;
+  stream.ticks_waited = 0;
+  stream.waiting.unlink();
+  requeue_and_wake(stream, caller);
+}
+
+void Supplier::requeue_and_wake(SupplyStream& stream, LoopIndex caller) {
+  const bool was_writing = stream.writing.is_linked();
+  requeue(stream);
+  const LoopIndex loop = stream.connection->loop();
+  if (!was_writing && stream.writing.is_linked() && loop != caller) host_.wake(loop);
+}
+
+/// A short path's socket holds so little that an urgent message can have the link almost at once.
+/// It cannot keep the link idle, though, as when its receiver is slow.
+Time Supplier::yields_until(const SupplyStream& stream) const {
+  const auto outranks_it = [&](const SupplyStream& other) {
+    return other.urgency.outranks(stream.urgency);
+  };
+  if (!stream.is_on_short_path() || std::ranges::none_of(active_, outranks_it)) return {};
+  return std::min(link_busy_until_,
+                  stream.served_at + most_windows_yielded * window_.window_time());
+}
+
+Time Supplier::resume_yielders(Time now, LoopIndex caller) {
+  Time deadline = never;
+  for (SupplyStream& stream : active_) {
+    if (!stream.yielding) continue;
+    if (const Time until = yields_until(stream); until > now) {
+      deadline = std::min(deadline, until);
+      window_.note_idle();  // Or holding back would lower the estimate that decides on it.
+    } else {
+      stream.yielding = false;
+      requeue_and_wake(stream, caller);
+    }
+  }
+  return deadline;
+}
+
+void Supplier::note_written(SupplyStream& stream, std::uint64_t bytes, Time now) {
+  stream.served_at = now;
+  link_busy_until_ = std::clamp(link_busy_until_, now, now + longest_pause) +
+                     std::chrono::duration_cast<Duration>(window_.time_for(bytes) / busy_part);
+}
+
+/// Keeps a short path's socket from holding more than its part of the wire limit. Bytes that wait
+/// unsent leave when an acknowledgement comes, in the time of whichever thread it interrupts, and
+/// on a fast link that can go on for milliseconds.
+void Supplier::tune(SupplyStream& stream, Time now) {
+  if (stream.peer == config_.rank) return;
+  Socket& socket = stream.connection->socket();
+  Window::Share& share = receivers_[stream.peer].share;
+  if (now >= stream.round_trip_read_at + round_trip_read_every) {
+    stream.round_trip_read_at = now;
+    stream.round_trip = socket.round_trip();
+    window_.note_round_trip(share, stream.round_trip);
+  }
+  if (!stream.is_on_short_path()) return;
+  // A receiver's further streams share nothing: it uses them only while they raise its rate.
+  const auto writers = 1 + std::ranges::count_if(active_, [&](const SupplyStream& other) {
+                         return other.peer != stream.peer && !other.yielding;
+                       });
+  const std::uint64_t part = std::max<std::uint64_t>(window_.wire_limit_bytes(share) / writers,
+                                                     config_.min_window_bytes / 2);
+  if (std::exchange(stream.held_limit_bytes, part) != part) socket.limit_held_bytes(part);
+}
+
+}  // namespace landfall::protocol
