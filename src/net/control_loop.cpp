@@ -15,8 +15,9 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       network_(std::move(setup.listener), 1 + setup.config.movers),
       mailbox_(network_.poller(protocol::control_loop)),
       engine_(setup.config, *this, setup.roster),
-      movers_(setup.config, network_, setup.cores,
-              [this](Movers::EngineNotice notice) { post(std::move(notice)); }) {}
+      movers_(setup.config, network_, setup.cores, [this](Movers::EngineNotice notice) {
+        post(Job::from([this, notice = std::move(notice)]() mutable { notice(engine_); }), false);
+      }) {}
 
 void ControlLoop::run() {
   Poller& poller = network_.poller(protocol::control_loop);
@@ -36,6 +37,7 @@ void ControlLoop::run() {
     }
     busy = engine_.end_turn();
     movers_.dispatch();
+    movers_.seating().settle(protocol::control_loop, engine_.wall_time());
     poller.wake_by(engine_.deadline(), engine_.wall_time());
 
     if (!busy) gather(engine_.wall_time() - idle_since);

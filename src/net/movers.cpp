@@ -8,7 +8,10 @@ using protocol::LoopIndex;
 
 Movers::Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
                Function<void(EngineNotice)> tell_engine)
-    : network_(network), tell_engine_(std::move(tell_engine)), bulk_(config, *this) {
+    : network_(network),
+      tell_engine_(std::move(tell_engine)),
+      seating_(1 + config.movers),
+      bulk_(config, *this) {
   try {
     for (LoopIndex loop = 1; loop <= config.movers; ++loop) {
       threads_.push_back(start_progress_thread(loop, cores, [this, loop] { run(loop); }));
@@ -36,6 +39,7 @@ void Movers::run(LoopIndex loop) {
     }
     take_turn(loop);
     unlock();
+    seating_.settle(loop, Clock::now());
   }
 }
 

@@ -7,6 +7,7 @@
 
 #include "landfall/job_stack.hpp"
 #include "net/network.hpp"
+#include "net/seating.hpp"
 #include "protocol/bulk/bulk.hpp"
 
 namespace landfall::net {
@@ -25,6 +26,7 @@ class Movers final : public protocol::BulkHost {
   void submit(Function<void(protocol::Bulk&)> command);
   void dispatch();
   void stop();
+  Seating& seating() { return seating_; }
 
   void unlocked(absl::FunctionRef<void()> work) override;
   void wake(protocol::LoopIndex loop) override { network_.poller(loop).wake(); }
@@ -39,6 +41,7 @@ class Movers final : public protocol::BulkHost {
 
   Network& network_;
   Function<void(EngineNotice)> tell_engine_;
+  Seating seating_;
   JobStack commands_;
   std::mutex mutex_;
   protocol::Bulk bulk_;
