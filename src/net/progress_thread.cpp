@@ -27,8 +27,10 @@ struct SchedulingAttributes {
 };
 
 /// From Linux 6.12, a waking thread with a shorter slice pre-empts the running one. Older kernels
-/// ignore the request.
+/// ignore the request. A real-time or batch policy was somebody's choice for the job, and stays.
 void ask_for_slice(std::uint64_t slice_ns) {
+  const int policy = sched_getscheduler(0);
+  if (policy != SCHED_OTHER && policy != SCHED_IDLE) return;
   const SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0), .slice_ns = slice_ns};
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
@@ -50,10 +52,10 @@ std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsi
   const unsigned core = pinned ? cores[loop % cores.size()] : 0;
   return std::thread([loop, pinned, core, body = std::move(body)]() mutable {
     block_signals();
-    pthread_setname_np(pthread_self(), loop == protocol::control_loop ? "lf-control" : "lf-mover");
     // Records come before tiles, and tiles before tasks.
     ask_for_slice(loop == protocol::control_loop ? 100'000 : 300'000);
     if (pinned) os::pin_this_thread(core);  // `join` has checked that it can.
+    pthread_setname_np(pthread_self(), loop == protocol::control_loop ? "lf-control" : "lf-mover");
     body();
   });
 }
