@@ -7,7 +7,7 @@
 namespace landfall::membership {
 
 constexpr unsigned address_bits = 128;
-constexpr unsigned ipv4_offset = 12;
+using wire::ipv4_offset;
 
 std::optional<Address> parse_address(std::string_view text) {
   const std::string terminated(text);

@@ -4,6 +4,8 @@
 #include <netinet/in.h>
 #include <poll.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 
 #include "os/socket.hpp"
@@ -42,7 +44,9 @@ class Network::TcpSocket final : public protocol::Socket {
   void watch(protocol::LoopIndex loop, protocol::Token token, bool writable) override {
     const bool is_new = poller_ == nullptr;
     poller_ = &network_.poller(loop);
-    poller_->watch(descriptor_.get(), token, writable ? EPOLLIN | EPOLLOUT : EPOLLIN, is_new);
+    const std::uint32_t events = writable ? EPOLLIN | EPOLLOUT : EPOLLIN;
+    // The protocol's timers replace a connection that has gone quiet, as after any other fault.
+    if (!poller_->try_to_watch(descriptor_.get(), token, events, is_new)) shut_down();
   }
 
   void unwatch() override {
@@ -69,6 +73,15 @@ class Network::TcpSocket final : public protocol::Socket {
   void limit_wire_bytes(std::size_t bytes) override { set(IPPROTO_TCP, TCP_WINDOW_CLAMP, bytes); }
   /// The kernel doubles what it is given.
   void limit_held_bytes(std::size_t bytes) override { set(SOL_SOCKET, SO_SNDBUF, bytes / 2); }
+
+  void adapt_to_loss() override {
+    constexpr std::uint64_t segments_per_loss = 1000;
+    constexpr std::uint32_t fewest_losses = 3;
+    const tcp_info info = statistics();
+    if (info.tcpi_total_retrans >= fewest_losses &&
+        info.tcpi_total_retrans * segments_per_loss > info.tcpi_data_segs_out)
+      os::disregard_loss(descriptor_);
+  }
 
  private:
   [[nodiscard]] bool peer_has_closed() const {
@@ -122,7 +135,10 @@ protocol::Opened Network::dial(const wire::Endpoint& endpoint) {
 protocol::Opened Network::accept() {
   auto opened = wrap(
       os::Descriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
-  if (opened.error == EAGAIN || opened.error == EINTR || opened.error == ECONNABORTED) return {};
+  // These concern only the one caller, if there was one: see accept(2).
+  constexpr std::array passing{EAGAIN,    EINTR,  ECONNABORTED, ENETDOWN,   EPROTO,     ENOPROTOOPT,
+                               EHOSTDOWN, ENONET, EHOSTUNREACH, EOPNOTSUPP, ENETUNREACH};
+  if (std::ranges::find(passing, opened.error) != passing.end()) return {};
   return opened;
 }
 

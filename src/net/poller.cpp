@@ -28,9 +28,14 @@ Poller::Poller()
   watch(timer_.get(), no_socket, EPOLLIN | EPOLLET, true);
 }
 
-void Poller::watch(int fd, protocol::Token token, std::uint32_t events, bool is_new) {
+bool Poller::try_to_watch(int fd, protocol::Token token, std::uint32_t events, bool is_new) {
   epoll_event event{.events = events, .data = {.u64 = token}};
-  checked(epoll_ctl(epoll_.get(), is_new ? EPOLL_CTL_ADD : EPOLL_CTL_MOD, fd, &event), "epoll_ctl");
+  return epoll_ctl(epoll_.get(), is_new ? EPOLL_CTL_ADD : EPOLL_CTL_MOD, fd, &event) == 0;
+}
+
+void Poller::watch(int fd, protocol::Token token, std::uint32_t events, bool is_new) {
+  if (!try_to_watch(fd, token, events, is_new))
+    throw std::system_error(errno, std::generic_category(), "epoll_ctl");
 }
 
 void Poller::unwatch(int fd) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullptr); }

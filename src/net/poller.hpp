@@ -15,7 +15,11 @@ class Poller {
  public:
   Poller();
 
-  /// Level-triggered. Any thread may call these three.
+  // Any thread may call these four.
+
+  /// Level-triggered. False if the kernel has no room for another.
+  [[nodiscard]] bool try_to_watch(int fd, protocol::Token token, std::uint32_t events, bool is_new);
+  /// The same, for what a node cannot do without. Throws.
   void watch(int fd, protocol::Token token, std::uint32_t events, bool is_new);
   void unwatch(int fd);
   void wake();

@@ -8,8 +8,15 @@
 #include <string_view>
 
 namespace landfall::os {
+namespace {
 
-constexpr std::size_t ipv4_offset = 12;
+using wire::ipv4_offset;
+
+void choose_congestion_control(const Descriptor& socket, std::string_view name) {
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
+}
+
+}  // namespace
 
 SocketAddress::SocketAddress(const wire::Endpoint& endpoint) {
   if (endpoint.is_ipv4()) {
@@ -42,10 +49,9 @@ wire::Endpoint endpoint_of(const sockaddr& address) {
   return endpoint;
 }
 
-void turn_off_pacing(const Descriptor& socket) {
-  constexpr std::string_view reno = "reno";
-  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
-}
+void turn_off_pacing(const Descriptor& socket) { choose_congestion_control(socket, "reno"); }
+
+void disregard_loss(const Descriptor& socket) { choose_congestion_control(socket, "bbr"); }
 
 void reset_on_close(const Descriptor& socket) {
   const linger at_once{.l_onoff = 1, .l_linger = 0};

@@ -23,6 +23,9 @@ wire::Endpoint endpoint_of(const sockaddr& address);
 /// connecting.
 void turn_off_pacing(const Descriptor& socket);
 
+/// Changes to BBR, on a host that allows it.
+void disregard_loss(const Descriptor& socket);
+
 /// For the side that reads last: nothing is in flight, and neither port is left in TIME_WAIT.
 void reset_on_close(const Descriptor& socket);
 

@@ -7,7 +7,8 @@
 
 namespace landfall::wire {
 
-constexpr std::array<std::uint8_t, 12> ipv4_prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
+constexpr std::array<std::uint8_t, ipv4_offset> ipv4_prefix{0, 0, 0, 0, 0,    0,
+                                                            0, 0, 0, 0, 0xff, 0xff};
 
 bool Endpoint::is_ipv4() const {
   return std::equal(ipv4_prefix.begin(), ipv4_prefix.end(), address.begin());

@@ -8,6 +8,9 @@
 
 namespace landfall::wire {
 
+/// Where an IPv4 address starts, when mapped into an IPv6 one.
+inline constexpr unsigned ipv4_offset = 12;
+
 struct Endpoint {
   std::array<std::uint8_t, 16> address{};  ///< IPv6, or IPv4 mapped into it (::ffff:a.b.c.d).
   std::uint16_t port = 0;

@@ -63,6 +63,8 @@ class Socket {
   virtual void limit_wire_bytes(std::size_t bytes) = 0;
   /// Has `write` take no more while about this much is unsent or unacknowledged.
   virtual void limit_held_bytes(std::size_t bytes) = 0;
+  /// If packets are being lost, stops taking that as a sign to slow down.
+  virtual void adapt_to_loss() = 0;
 };
 
 /// Without a socket, `error` says why; 0 means that there was nobody to accept.

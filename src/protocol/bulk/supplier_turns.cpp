@@ -128,6 +128,8 @@ void Supplier::tune(SupplyStream& stream, Time now) {
     stream.round_trip_read_at = now;
     stream.round_trip = socket.round_trip();
     window_.note_round_trip(share, stream.round_trip);
+    // The receiver's window prevents congestion, and a long path is slow to win its rate back.
+    if (!stream.is_on_short_path()) socket.adapt_to_loss();
   }
   if (!stream.is_on_short_path()) return;
   // A receiver's further streams share nothing: it uses them only while they raise its rate.

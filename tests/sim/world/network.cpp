@@ -38,6 +38,7 @@ class Descriptor final : public protocol::Socket {
   void wake_at(std::size_t bytes) override { tcp_.wake_at(bytes); }
   void limit_wire_bytes(std::size_t /*bytes*/) override {}
   void limit_held_bytes(std::size_t /*bytes*/) override {}
+  void adapt_to_loss() override {}
 
  private:
   Tcp& tcp_;
