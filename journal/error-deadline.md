@@ -24,6 +24,7 @@ These are the causes, with those that turned up on the way:
 | A peer that could not hear retired the connection, and the unanswered pings went with it | 104330 | The clock runs on, and the peer is dialled |
 | One pause of the node made hanging dials keep their slots for seconds | 969467 | It takes two late ticks in a row |
 | A stuck dial of the lower rank kept out the other's calls as "crossed", until one lost the other | 380529 | It is refused once |
+| One busy signal from a waking peer restarted the clock of frames on a noisy path: 10.7 s | 1951519 | The first buys 0.6 s, and it takes a second to restart it |
 | A collective's member closed midway, and its neighbour in the tree never entered: 11.3 s | Chaos 701 | Closing revokes the channel |
 
 ## One rule
@@ -40,18 +41,37 @@ burst of any size buys 0.4 s and twice its length.
 
 The second row has no hard bound: each watcher that stops just before it would have spoken adds
 1.4 s. That takes all of a rank's watchers going one after another, and even with two watchers the
-simulator's worst was 7.65 s.
+simulator's worst was 7.73 s.
 
 | Tried or weighed | Outcome |
 |---|---|
 | Headway also gave frames their 0.3 s wait for a ride again | Errors of 7.4 and 7.5 s in chaos, after one-way cuts |
 | 0.4 s for every tick with headway | A stopped process's kernel took four gulps as a cut healed: 8.12 s, seed 626405 |
 | No time for a repair | A 4.75 s cut on a 2,500 B/s link lost a peer just as it delivered: seed 980892 |
+| A readmission's clock ran on into its session | One that succeeded after 6 s lost the peer 30 ms later: chaos seed 104, on saturated cores. `Script.AReadmissionAtTheLastMoment` fails without the fix |
 | Time an unvouched rank wholly from when it lost its voucher | Not built. A rank behind a long queue of dials would get less than 5 s to answer, or be lost undialled |
 | A shorter `peer_timeout` | Not needed. A cut of 5 s takes up to 0.5 s more to redial, so little is spare |
 
 In the simulator, 128 of 512 ranks cut off give their last error at 7.45 s, against 7.86 s before. The
 9.1 s on 512 machines was counted from the first sign of a cut that took 1.7 s to reach them all.
+
+## The campaigns
+
+Runs of 100 s, four at a time on 8 cores. The heavy load is `--messages 40000 --bytes 400000000`. A
+saturated run lasts 90 s and shares 2 cores with another, and with four busy loops.
+
+| Commit | Load and seeds | Slowest error | Violations |
+|---|---|---|---|
+| e1c5389, before | Saturated: 101 to 108, 111 to 118 | 8.29 s | 18,145, and in each run that was read they were `no_hang` on the any-source tag |
+| Between that and 08b2c5a | Heavy: 701 to 712 | 11.32 s | 3: the collective above |
+| e25f4db | Default: 801 to 816. Heavy: 701 to 716. Hiccups: 901 to 916 | 7.17 s | 0 |
+| e25f4db | Saturated: the same 16 | 8.42 s | 4,175 `no_hang` on the offered and subscribed tags: see [chaos.md](chaos.md#checks-that-were-wrong) |
+| 9761ddc | Default: 1001 to 1020. Heavy: 1101 to 1116 | 7.24 s | 0 |
+| 9761ddc | Saturated: the same 16 | 7.13 s | 1 `healthy_pair`: the readmission above |
+| 713ff6d | Default: 1201 to 1220. Heavy: 1301 to 1312. Hiccups: 1401 to 1408. Saturated: 101 to 132 | 7.23 s | 0 |
+
+The 8.42 s was a collective. Its rank's sends and receives had failed after 6.4 s, but its worker posted
+nothing for over 4 s, and a collective finishes on the worker. That can happen again.
 
 ## A starved host
 

@@ -82,6 +82,8 @@ quiet ranks too: see [error-deadline.md](error-deadline.md).
 | Second million, at 32a07a4 | 1,000,000 | 112 million | 1: seed 241731, fixed in the next change |
 | After that fix, seeds from 1,000,001 | 80,000 | 9 million | 1: seed 1031883, the last wrong checker above |
 | Third million, at ad246b3 | 1,000,000 | 112 million | 0 |
+| With the 8 s deadline, seeds from 1,000,001, at 9761ddc | 1,000,000 | 112 million | 1: seed 1951519, fixed in the next change |
+| The first two million, at 713ff6d | 2,000,000 | 224 million | 0 |
 
 A million takes about six minutes on eight cores, and covers 7 million simulated seconds.
 Two fifths of the operations end in an error, which includes
@@ -90,7 +92,7 @@ those that a run closes on purpose.
 `frame_fuzzer` ran 29,596 inputs under the address and undefined-behaviour sanitizers, and found
 nothing. At 100 to 150 inputs a second, that is a short search.
 
-All 26 planted bugs were caught at e25f4db:
+All 26 planted bugs were caught at 713ff6d:
 
 | Planted bug | First seed | Rule |
 |---|---|---|
