@@ -62,7 +62,11 @@ double read_for(Session& session, double seconds) {
   const std::int64_t from_ns = session.now_ns();
   bytes = 0;
   session.sleep_until(from_ns + to_ns(seconds * (1 - ramp_share)));
-  return static_cast<double>(bytes) * 8 / static_cast<double>(session.now_ns() - from_ns);
+  const double gbit_s =
+      static_cast<double>(bytes) * 8 / static_cast<double>(session.now_ns() - from_ns);
+  // All at once, or those still flowing would starve the one that is being joined.
+  for (std::jthread& reader : readers) reader.request_stop();
+  return gbit_s;
 }
 
 }  // namespace
