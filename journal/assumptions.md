@@ -18,10 +18,10 @@ Sources: man-pages 6.03, and `ip-sysctl.rst` of Linux 6.12.
 | `MSG_NOSIGNAL` prevents `SIGPIPE` | send(2) | Holds |
 | A huge backlog is lowered to `somaxconn` | listen(2) | Holds |
 | An accepted socket does not inherit `O_NONBLOCK` | accept(2) | Holds: `accept4` sets it |
-| `accept` fails only for lack of resources | accept(2) | It may also pass on the new socket's network error. That costs a warning and 5 ms, and the next call is made |
+| `accept` fails only for lack of resources | accept(2) | It may also pass on the new socket's network error. Those errors are passed over |
 | A failed `connect` shows up without `SO_ERROR` | connect(2) | Only `SO_ERROR` is documented. The handshake reads or writes first and takes that call's error, and a dial has a timeout |
 | Closing a descriptor may leave it in epoll | epoll(7) | Holds: sockets are removed first |
-| `epoll_ctl` does not fail | epoll_ctl(2) | **Open.** `ENOSPC` at `max_user_watches` throws on a progress thread, which ends the process |
+| `epoll_ctl` does not fail | epoll_ctl(2) | **Fixed,** without a test. `ENOSPC` at `max_user_watches` ended the process, and now shuts down only that connection |
 | A timer set to zero is disarmed | timerfd_create(2) | Holds: deadlines are absolute, and never zero |
 | A wildcard IPv6 listener takes IPv4 | ipv6(7) | Holds: `IPV6_V6ONLY` is cleared |
 | `SCHED_IDLE` cannot be left without privilege | sched(7) | Holds unless `RLIMIT_NICE` allows it |

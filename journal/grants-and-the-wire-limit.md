@@ -68,6 +68,8 @@ it needs rates shared out among senders, and a timer for each packet.
 
 ## What limits the p99
 
+A trace later showed the inference below to be wrong: see [who-sends-the-chunks.md](who-sends-the-chunks.md).
+
 On one 32-core host the median under tiles was 106 us against 73 on an idle link, so the queue is short.
 The p99 was about 850 us with idle cores and 450 us with every core busy, and sleeping UCX showed the
 same tail (1,420 us). A tail that shrinks under load points to the waking of halted virtual CPUs, not to

@@ -101,3 +101,40 @@ At 16 Mbit/s an urgent 14 MB tile ended 5 s after routine ones of 3 MB. A grant'
 only for the grants still counted, so the link time of overdue ones made the next ones overdue too.
 That time is now excused when such a chunk arrives. Two sources of too high a rate went in the same
 change, so their parts are not known: a shaper's opening burst, and chunks that end together.
+
+## A second look, on faster machines
+
+Nine other machines of the same kind, where plain TCP gets 7 to 9.9 Gbit/s. Three runs each, in turn. *Before* is
+`e1c5389`, and *after* has [streams by trial](who-sends-the-chunks.md).
+
+| Case | Before | After | UCX | ZeroMQ |
+|---|---|---|---|---|
+| `tiles`, 8 senders, Gbit/s | 7.09, 6.80, 7.69 | 7.73, 7.48, 7.75 | 7.88, 8.01, 8.51 | 7.90, 7.52, 7.82 |
+| Of plain TCP in the same run | 86, 85, 101% | 99, 102, 86% | 95, 99, 92% | 98, 89, 86% |
+| Record p99, ms | 10, 9.9, 11 | 9.0, 7.6, 8.8 | 38, 44, 35 | 32, 55, 35 |
+| `path-8x4`, s | 2.44, 2.27, 2.32 | 2.29, 2.17, 2.30 | 3.05, 2.75, 3.17 | 2.18, 2.08, 2.27 |
+| `compute-8x4`, s | 2.65, 2.69, 2.70 | 2.57, 2.59, 2.55 | 2.73, 2.61, 2.94 | 3.27, 2.75, 3.41 |
+
+Landfall's `tiles` ran for 10 s and the peers' for 3. In 3 s Landfall got 7.12, 7.84 and 7.61 Gbit/s. Most of the
+earlier gap did not recur on these machines even before the change, so its cause is still unknown. What remains
+is the price of the short queue: tripling the headroom gave 8.3 Gbit/s, and a median wait of 9 ms instead of 3.
+A longer window and a least window of 3 Gbit/s changed nothing.
+
+With 512 senders on eight machines and 1 MiB tiles, goodput was 4.5, 7.1 and 7.3 Gbit/s, or 54, 83 and 105% of plain
+TCP. The first run followed one that had been killed.
+
+## Loss
+
+One sender, with 5 ms of delay and 0.5% loss added. Plain TCP with Reno got 1.0 to 1.6 Gbit/s.
+
+| Design | Gbit/s |
+|---|---|
+| One Reno stream | 1.15, 1.20 |
+| Reno, streams by trial | 2.44, 1.90, 1.99, 2.08 |
+| CUBIC, streams by trial | 2.58, 2.30 |
+| BBR from the start, streams by trial | 3.23, 3.19 |
+| BBR once a long stream has lost one segment in 1,000 (**kept**) | 1.97, 2.97 |
+
+BBR from the start is the fastest here, but leaves a fifth of a short link unused, and a socket must choose before its
+round trip is known. A stream that never loses a packet so stays as it was. Segments here are 60,000 bytes, and
+a network of 1,500 was not measured.
