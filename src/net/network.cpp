@@ -71,8 +71,12 @@ class Network::TcpSocket final : public protocol::Socket {
 
   void wake_at(std::size_t bytes) override { set(SOL_SOCKET, SO_RCVLOWAT, bytes); }
   void limit_wire_bytes(std::size_t bytes) override { set(IPPROTO_TCP, TCP_WINDOW_CLAMP, bytes); }
-  /// The kernel doubles what it is given.
-  void limit_held_bytes(std::size_t bytes) override { set(SOL_SOCKET, SO_SNDBUF, bytes / 2); }
+  /// A lone segment is acknowledged late, and on loopback one is 64 KiB.
+  void limit_held_bytes(std::size_t bytes) override {
+    constexpr std::size_t fewest_segments = 7;
+    const std::size_t held = std::max(bytes, fewest_segments * statistics().tcpi_snd_mss);
+    set(SOL_SOCKET, SO_SNDBUF, held / 2);  // The kernel doubles it.
+  }
 
   void adapt_to_loss() override {
     constexpr std::uint64_t segments_per_loss = 1000;
