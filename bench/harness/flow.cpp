@@ -80,19 +80,24 @@ void FlowReceiver::post(std::size_t slot) {
       });
 }
 
+void FlowReceiver::await_tally() {
+  session_.messenger().receive(peer_, tags::tally, {&tally_, sizeof tally_}, 0, arrive_at(told_));
+}
+
 void FlowReceiver::finish() {
-  std::uint64_t tally = 0;
-  Countdown told(1);
-  session_.messenger().receive(peer_, tags::tally, {&tally, sizeof tally}, 0, arrive_at(told));
-  told.wait();
-  while (messages_ < tally) std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  if (sequence_sum_ != tally * (tally + 1) / 2) {
+  told_.wait();
+  while (messages_ < tally_) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  if (sequence_sum_ != tally_ * (tally_ + 1) / 2) {
     throw std::runtime_error(fmt::format("rank {} had a message lost or repeated", peer_));
   }
 }
 
-Incast::Incast(Session& session, Rank senders, const FlowShape& shape) : bytes_each_(shape.bytes) {
-  if (session.rank() == 0) {
+Flows::Flows(Session& session, Rank senders, const FlowShape& shape) : bytes_each_(shape.bytes) {
+  if (session.parameters().ring) {
+    const Rank ranks = senders + 1;
+    sender_ = &session.keep<FlowSender>(session, (session.rank() + 1) % ranks, shape);
+    receivers_ = {&session.keep<FlowReceiver>(session, (session.rank() + senders) % ranks, shape)};
+  } else if (session.rank() == 0) {
     for (Rank source = 1; source <= senders; ++source) {
       receivers_.push_back(&session.keep<FlowReceiver>(session, source, shape));
     }
@@ -101,16 +106,17 @@ Incast::Incast(Session& session, Rank senders, const FlowShape& shape) : bytes_e
   }
 }
 
-void Incast::start(std::int64_t until_ns) {
+void Flows::start(std::int64_t until_ns) {
   if (sender_ != nullptr) sender_->start(until_ns);
 }
 
-void Incast::finish() {
+void Flows::finish() {
+  for (FlowReceiver* receiver : receivers_) receiver->await_tally();
   if (sender_ != nullptr) sender_->finish();
   for (FlowReceiver* receiver : receivers_) receiver->finish();
 }
 
-std::vector<double> Incast::bytes_by_sender() const {
+std::vector<double> Flows::bytes_by_sender() const {
   std::vector<double> bytes;
   bytes.reserve(receivers_.size());
   for (const FlowReceiver* receiver : receivers_) {
@@ -119,12 +125,12 @@ std::vector<double> Incast::bytes_by_sender() const {
   return bytes;
 }
 
-double Incast::bytes() const {
+double Flows::bytes() const {
   const std::vector<double> each = bytes_by_sender();
   return std::accumulate(each.begin(), each.end(), 0.0);
 }
 
-std::int64_t Incast::last_message_ns() const {
+std::int64_t Flows::last_message_ns() const {
   std::int64_t last_ns = 0;
   for (const FlowReceiver* receiver : receivers_) {
     last_ns = std::max(last_ns, receiver->last_message_ns());

@@ -71,6 +71,8 @@ class FlowReceiver : public FlowEnd {
  public:
   FlowReceiver(Session& session, Rank source, const FlowShape& shape);
 
+  /// Posts the receive for the sender's count of messages. Call it before `finish`.
+  void await_tally();
   /// Waits for every message that was sent. Throws if one came twice or not at all.
   void finish();
 
@@ -78,17 +80,21 @@ class FlowReceiver : public FlowEnd {
   void post(std::size_t slot);
 
   std::atomic<std::uint64_t> sequence_sum_{0};
+  std::uint64_t tally_ = 0;
+  Countdown told_{1};
 };
 
-/// A flow from each of the first `senders` senders to rank 0. Every one of them makes each call.
-class Incast {
+/// A flow from each of the first `senders` senders to rank 0 or, in a ring, from each of those and
+/// rank 0 to the next. Every one of them makes each call.
+class Flows {
  public:
-  Incast(Session& session, Rank senders, const FlowShape& shape);
+  Flows(Session& session, Rank senders, const FlowShape& shape);
 
   void start(std::int64_t until_ns);
   void finish();
 
-  /// On rank 0: the bytes so far from each sender and from all, and when the latest came.
+  /// On a rank that receives: the bytes so far from each sender and from all, and when the latest
+  /// came.
   [[nodiscard]] std::vector<double> bytes_by_sender() const;
   [[nodiscard]] double bytes() const;
   [[nodiscard]] std::int64_t last_message_ns() const;

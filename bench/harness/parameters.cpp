@@ -48,6 +48,7 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--baseline-seconds", p.baseline_seconds, "tiles: time for the idle link and plain TCP each")
       ->check(CLI::Range(0.0, 60.0));
   add("--reverse", p.reverse, "early: receive in reverse tag order (yes or no)");
+  add("--ring", p.ring, "rate, bulk: every rank sends to the next, and not to rank 0 (yes or no)");
   add("--fault", p.fault, "failure: what befalls the last rank")
       ->check(CLI::IsMember({"kill", "stop", "cut"}));
 

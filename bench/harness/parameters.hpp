@@ -33,6 +33,7 @@ struct Parameters {
   std::string tags = "many";
   double baseline_seconds = 0.5;
   bool reverse = false;
+  bool ring = false;
   std::string fault = "kill";
 
   std::string graph{};

@@ -61,7 +61,7 @@ Figures measure(Session& session) {
   warm_up(session, healthy);
 
   const FlowShape shape{.bytes = p.tile_bytes, .in_flight = 2, .receives_each = 2};
-  Incast tiles(session, healthy, shape);
+  Flows tiles(session, healthy, shape);
   const Doomed doomed = involve_victim(session, victim, shape);
   Records& records = records_at_depth(session, healthy, p.seconds + after_seconds);
 

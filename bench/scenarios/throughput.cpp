@@ -12,18 +12,20 @@ namespace {
 /// From the common start to the arrival of the last message, with the CPU of both ends.
 Figures measure(Session& session, const FlowShape& shape) {
   const Parameters& p = session.parameters();
-  Incast flows(session, p.senders, shape);
+  Flows flows(session, p.senders, shape);
   if (p.busy) session.occupy_workers();
 
   const std::int64_t start_ns = session.start_together();
   flows.start(start_ns + to_ns(p.seconds));
   flows.finish();
   const std::vector<Usage> usage = session.gather_usage();
+  const double bytes =
+      session.team().reduce(flows.bytes(), [](double& sum, double part) { sum += part; });
   if (session.rank() != 0) return {};
 
   const double seconds = to_seconds(flows.last_message_ns() - start_ns);
-  const double messages = flows.bytes() / static_cast<double>(shape.bytes);
-  const double gigabytes = flows.bytes() / 1e9;
+  const double messages = bytes / static_cast<double>(shape.bytes);
+  const double gigabytes = bytes / 1e9;
   const Usage all = std::accumulate(usage.begin(), usage.end(), Usage{});
   const double cpu_seconds = all.total - all.verifying;
   return {{"messages_per_s", messages / seconds},
@@ -53,6 +55,7 @@ Figures measure_bulk(Session& session) {
 }  // namespace
 
 Scenario rate_scenario() {
+  const std::string ring = "--ring yes --senders 7 --cores 4 --seconds 3 ";
   return {
       .name = "rate",
       .description = "Small messages a second between two ranks",
@@ -65,6 +68,8 @@ Scenario rate_scenario() {
                 {"50k-8-threads", "--depth 50000 --workers 8"},
                 {"1k-one-tag", "--tags one"},
                 {"500k", "--depth 500000 --seconds 3"},
+                {"1k-ring", ring},
+                {"50k-ring", ring + "--depth 50000"},
                 {"50k-in-512", "--depth 50000 --cores 0 --ranks 512"},
                 {"50k-in-512-one-tag", "--depth 50000 --cores 0 --ranks 512 --tags one"}},
       .run_rank = in_session(measure_rate),

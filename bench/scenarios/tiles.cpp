@@ -35,8 +35,8 @@ Figures measure(Session& session) {
   const Figures baselines = measure_baselines(session);
 
   // A lone sender needs a second tile in flight to keep the link full between two.
-  Incast tiles(session, p.senders,
-               {.bytes = p.tile_bytes, .in_flight = p.senders == 1 ? 2U : 1U, .receives_each = 2});
+  Flows tiles(session, p.senders,
+              {.bytes = p.tile_bytes, .in_flight = p.senders == 1 ? 2U : 1U, .receives_each = 2});
   Records& records = records_at_depth(session, p.senders, p.seconds);
   if (p.busy) session.occupy_workers();
 

@@ -51,6 +51,7 @@ INSTANTIATE_TEST_SUITE_P(
         Smoke{"tiles", "tiles --senders 2 --depth 500 --busy yes --workers 1", "/fairness/jain"},
         Smoke{"notice", "notice --depth 0 --ranks 4 --tags one", "/record_us/p99"},
         Smoke{"rate", "rate --depth 100 --workers 2", "/messages_per_s"},
+        Smoke{"ring", "rate --depth 100 --senders 2 --ring yes", "/messages_per_s"},
         Smoke{"bulk", "bulk --bytes 1m --depth 2", "/cpu_s_per_gb"},
         Smoke{"early", "early --depth 300 --bytes 100k --reverse yes", "/receiving_seconds"},
         Smoke{"idle", "idle --senders 2 --depth 100", "/resident_mib"},
