@@ -54,6 +54,11 @@ one stream was 60% busy at 10 Gbit/s, 97% at 25 where a second gained nothing, a
 where a third still paid. Dividing the send limit among one receiver's streams cost loopback a quarter of
 its rate, so it is divided among receivers only.
 
+**A mistake.** The least send limit, 64 KiB, is a single segment on loopback, and TCP acknowledges a lone segment
+only after 40 ms. No two-rank benchmark showed it here, but an unshaped all-to-all of eight ranks took 23 s instead
+of 0.6. `nstat` showed delayed acknowledgements, and that the clamp had always caused some in the same way. With both
+limits at four segments or more it takes 0.34 s.
+
 Three runs each of 1.2 s, alternately, at `e1c5389` and `c4be3bd`:
 
 | Case | p99 before, us | After | Gbit/s before | After |

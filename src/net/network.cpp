@@ -70,12 +70,14 @@ class Network::TcpSocket final : public protocol::Socket {
   }
 
   void wake_at(std::size_t bytes) override { set(SOL_SOCKET, SO_RCVLOWAT, bytes); }
-  void limit_wire_bytes(std::size_t bytes) override { set(IPPROTO_TCP, TCP_WINDOW_CLAMP, bytes); }
-  /// A lone segment is acknowledged late, and on loopback one is 64 KiB.
+
+  void limit_wire_bytes(std::size_t bytes) override {
+    set(IPPROTO_TCP, TCP_WINDOW_CLAMP, std::max(bytes, least_flowing_bytes()));
+  }
+
   void limit_held_bytes(std::size_t bytes) override {
-    constexpr std::size_t fewest_segments = 7;
-    const std::size_t held = std::max(bytes, fewest_segments * statistics().tcpi_snd_mss);
-    set(SOL_SOCKET, SO_SNDBUF, held / 2);  // The kernel doubles it.
+    set(SOL_SOCKET, SO_SNDBUF,
+        std::max(bytes, least_flowing_bytes()) / 2);  // The kernel doubles it.
   }
 
   void adapt_to_loss() override {
@@ -88,6 +90,13 @@ class Network::TcpSocket final : public protocol::Socket {
   }
 
  private:
+  /// A lone segment is acknowledged only after 40 ms, and on loopback one is 64 KiB.
+  std::size_t least_flowing_bytes() {
+    constexpr std::size_t fewest_segments = 4;
+    if (segment_bytes_ == 0) segment_bytes_ = statistics().tcpi_advmss;
+    return fewest_segments * segment_bytes_;
+  }
+
   [[nodiscard]] bool peer_has_closed() const {
     pollfd watched{.fd = descriptor_.get(), .events = POLLRDHUP, .revents = 0};
     return poll(&watched, 1, 0) > 0;
@@ -120,6 +129,7 @@ class Network::TcpSocket final : public protocol::Socket {
   Network& network_;
   os::Descriptor descriptor_;
   Poller* poller_ = nullptr;
+  std::size_t segment_bytes_ = 0;
 };
 
 Network::Network(os::Descriptor listener, unsigned loops)
