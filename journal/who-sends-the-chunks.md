@@ -55,8 +55,8 @@ where a third still paid. Dividing the send limit among one receiver's streams c
 its rate, so it is divided among receivers only.
 
 **A mistake.** The least send limit, 64 KiB, is a single segment on loopback, and TCP acknowledges a lone segment
-only after 40 ms. No two-rank benchmark showed it here, but an unshaped all-to-all of eight ranks took 23 s instead
-of 0.6. `nstat` showed delayed acknowledgements, and that the clamp had always caused some in the same way. With both
+only after 40 ms. No two-rank benchmark showed it here, but on Linux 6.18 `bulk` fell as low as 0.7 GB/s, and here an
+unshaped all-to-all of eight ranks took 23 s instead of 0.6. `nstat` showed delayed acknowledgements, and that the clamp had always caused some in the same way. With both
 limits at four segments or more it takes 0.34 s.
 
 Three runs each of 1.2 s, alternately, at `e1c5389` and `c4be3bd`:
@@ -70,6 +70,9 @@ Three runs each of 1.2 s, alternately, at `e1c5389` and `c4be3bd`:
 | `8x10g-busy` | 213, 218, 230 | 173, 178, 164 | 9.86 | 9.88 |
 | `8x10g-busy-normal` | 2890, 2746, 2268 | 394, 438, 338 | 8.6 | 8.6 |
 | `1x10g-busy-normal` | 3983, 2606, 3525 | 3105, 3469, 2731 | 9.2 | 8.6 |
+
+On a slower host with Linux 6.18, `1x10g` went from 1640, 1385 and 1568 us to 354, 307 and 388. There `bulk` moved
+4.2 to 5.0 GB/s at 256 KB against 2.9 to 3.6 before, and 5.8 to 8.7 at 4 MB against 6.6 to 7.9.
 
 The price is on the sender, whose mover now wakes for every 64 to 128 KB: 0.62 cores against 0.50 in
 `1x10g`, and 0.9 against 0.35 on the hub of `link-out-8x4`. Part of that was spent in interrupts before,
