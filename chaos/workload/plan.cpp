@@ -113,9 +113,12 @@ Plan::Plan(MessageId plan_id) : id(plan_id) {
     (lane == 4 ? receive_delay_us : send_delay_us) = dice.between(6 * second, 8 * second);
   }
 
-  // A flood overruns the early budget, whatever that is.
+  // Up to 8 KiB, all of a flood comes with its bytes, and can fill half of the default budget.
+  // Beyond that, it starts so and goes on by announcements.
   const bool is_flood = kind <= Kind::fresh_tags && dice.one_in(1000);
-  const std::int64_t flood_size = dice.one_in(3) ? 32 * kib : dice.between(0, 256);
+  const std::int64_t flood_size =
+      dice.one_in(2) ? dice.between(0, 256)
+                     : (dice.one_in(3) ? dice.spread(16 * kib, 128 * kib) : 8 * kib);
   if (is_flood) receive_delay_us += dice.between(200 * millisecond, 2 * second);
   const std::int64_t count = is_collective() ? 1
                              : is_flood      ? dice.spread(500, 4000)

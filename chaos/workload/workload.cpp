@@ -10,6 +10,7 @@
 #include "chaos/workload/initiator.hpp"
 #include "chaos/workload/services.hpp"
 #include "chaos/workload/vitals.hpp"
+#include "landfall/ordered_queue.hpp"
 #include "landfall/thread_pool.hpp"
 
 namespace landfall::chaos {
@@ -28,7 +29,7 @@ std::atomic<bool> asked_to_leave = false;
 /// Half of the processes run with the defaults, and the rest with limits that are easily reached.
 Options draw_options(Options options, Dice& dice) {
   if (dice.one_in(2)) {
-    options.early_budget_bytes = dice.spread(256 << 10, 4 << 20);
+    options.early_budget_bytes = dice.spread(256 << 10, 16 << 20);
     options.copy_budget_bytes = dice.spread(32 << 10, 1 << 20);
     options.eager_bytes = dice.pick<std::uint32_t>({1 << 10, 32 << 10, 128 << 10});
     options.progress_threads = dice.between(2, 4);
@@ -113,10 +114,10 @@ class Player {
 
 /// Runs `task` on the worker, behind all that is queued, and waits for its result.
 template <typename Task>
-auto on_worker(ThreadPool& worker, Task task) {
+auto on_worker(ReadyQueue& worker, Task task) {
   std::packaged_task<decltype(task())()> job(std::move(task));
   auto result = job.get_future();
-  worker.submit(std::move(job));
+  worker.push(Batch(Job::from(std::move(job))));
   return result.get();
 }
 
@@ -134,7 +135,11 @@ void run_workload(const Load& load, const std::filesystem::path& folder) {
   Dice dice(~Plan::first_id(load.seed, options.rank, life));
   options = draw_options(options, dice);
 
-  ThreadPool worker(1, WorkerClass::normal);
+  // With several threads the worker moves among them, and a job that the pool strands stops it all.
+  const unsigned threads = dice.pick<unsigned>({1, 4});
+  ThreadPool pool(threads, WorkerClass::normal);
+  OrderedQueue ordered(pool);
+  ReadyQueue& worker = threads == 1 ? static_cast<ReadyQueue&>(pool) : ordered;
   Ledger ledger(LifeFiles(folder, options.rank, life), worker,
                 dice.pick<std::size_t>({0, 0, 1, 8}));
   std::optional<Node> node;
