@@ -17,6 +17,10 @@ struct Flood {
   Rank senders = 4;
   std::uint64_t budget_bytes = Options{}.early_budget_bytes;
 
+  /// Larger messages soon come as announcements, which take little room.
+  [[nodiscard]] bool overruns_budget() const {
+    return bytes <= 8 * kib && messages * bytes > budget_bytes;
+  }
   [[nodiscard]] Rank sender_of(Tag each) const { return 1 + each % senders; }
   /// Messages are overlapping windows on one block, so that each has its own contents.
   [[nodiscard]] std::span<const std::byte> message(const Bytes& block, Tag each) const {
@@ -78,6 +82,7 @@ void run(const Flood& flood) {
     take_all(node, flood, block, buffers);
     const Snapshot snapshot = inspect(node);
     EXPECT_LE(snapshot.early_bytes_peak, flood.budget_bytes);
+    EXPECT_TRUE(!flood.overruns_budget() || snapshot.early_bytes_peak > flood.budget_bytes / 2);
     EXPECT_EQ(snapshot.early_bytes, 0U);
     if (!sanitized) {
       // By now it has also needed connections for tiles, and operations for its own receives.
@@ -89,12 +94,14 @@ void run(const Flood& flood) {
 
 TEST(Flood, OfMegabyteMessages) { run({.messages = 1'000, .bytes = mib, .reversed = true}); }
 
+TEST(Flood, OfMidSizedMessages) { run({.messages = 10'000, .bytes = 32 * kib, .reversed = true}); }
+
 TEST(Flood, OfEagerMessagesInOrder) {
-  run({.messages = 10'000, .bytes = 32 * kib, .reversed = false});
+  run({.messages = 20'000, .bytes = 8 * kib, .reversed = false});
 }
 
 TEST(Flood, OfEagerMessagesInReverse) {
-  run({.messages = 10'000, .bytes = 32 * kib, .reversed = true});
+  run({.messages = 20'000, .bytes = 8 * kib, .reversed = true});
 }
 
 TEST(Flood, OfTinyMessagesInReverse) {
