@@ -30,22 +30,25 @@ void settle(Cluster& cluster, absl::FunctionRef<void(Verdict&)> check) {
   }
 }
 
-void receive_the_rest(Cluster& cluster) {
+void receive_the_rest(Cluster& cluster, absl::FunctionRef<bool(const Record&)> is_wanted) {
   const History& history = cluster.stage().history;
   for (Application& application : cluster.applications()) {
     const Life& life = application.life();
     for (std::size_t i = 0, count = history.records.size(); i < count && life.is_active(); ++i) {
       const Record& send = history.records[i];
-      if (!send.is_send() || send.done || send.peer() != life.rank) continue;
+      if (!send.is_send() || send.done || send.peer() != life.rank || !is_wanted(send)) continue;
       application.post(
           {Record::Kind::receive, send.life->rank, send.channel, send.tags, send.bytes});
     }
   }
 }
 
-std::size_t count_readmissions(const History& history) {
-  return std::ranges::count_if(history.records, [](const Record& record) {
-    return record.kind == Record::Kind::readmit && record.succeeded();
+/// Whether either end of `send` has readmitted the other since that step.
+bool follows_a_readmission(const History& history, const Record& send, std::uint64_t step) {
+  return std::ranges::any_of(history.records, [&](const Record& record) {
+    return record.kind == Record::Kind::readmit && record.succeeded() && record.done.step > step &&
+           std::minmax({record.life->rank, record.peer()}) ==
+               std::minmax({send.life->rank, send.peer()});
   });
 }
 
@@ -83,12 +86,15 @@ void play(Cluster& cluster, const Settings& settings) {
   // Half of the runs close with messages still unmatched.
   if (world.random.one_in(2)) {
     world.trace("--- all that is left is received");
-    receive_the_rest(cluster);
-    std::size_t readmissions = count_readmissions(stage.history);
+    receive_the_rest(cluster, [](const Record&) { return true; });
+    std::uint64_t step = stage.history.steps;
     settle(cluster, [&](Verdict& owed) {
-      // A replacement's sends outlast the receives that failed before it was readmitted.
-      const std::size_t now = count_readmissions(stage.history);
-      if (std::exchange(readmissions, now) < now) receive_the_rest(cluster);
+      // A replacement's sends outlast the receives that failed before it was readmitted. No other
+      // send gets a second receive, which could free one that is stuck.
+      receive_the_rest(cluster, [&](const Record& send) {
+        return follows_a_readmission(stage.history, send, step);
+      });
+      step = stage.history.steps;
       check_nothing_is_owed(stage.history, owed);
       check_budgets_are_free(cluster, owed);
     });

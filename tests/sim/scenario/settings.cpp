@@ -14,7 +14,7 @@ Settings choose_settings(World& world) {
   config.log_sink = [](LogLevel, std::string_view) {};
   config.early_budget_bytes = random.pick({0, 700, 2000, 8000, 64 << 20});
   config.kept_reasons = config.early_budget_bytes / 700;  // Often too few, with no draw of its own.
-  config.eager_bytes = random.pick({0, 30, 500, 32 << 10});
+  config.eager_bytes = random.pick({0, 30, 500, 128 << 10});
   config.max_sockets = random.pick({24, 768});
   config.movers = random.between(1, 3);
   config.min_window_bytes = random.pick({256, 2048, 128 << 10});
