@@ -121,6 +121,26 @@ TEST(SlowLink, FullOfRecordsIsNotDead) {
   job.start([&](Node& node) { trade(node, 1 - node.rank(), std::vector(64, 32 * kib)); });
 }
 
+/// A stopped process's kernel goes on sending what it was given.
+TEST(SlowLink, DoesNotHideAStoppedSender) {
+  constexpr std::size_t record_bytes = 4 * kib;
+  Scenario job({.ranks = 2, .link_bits_per_second = 2'000'000});
+  job.start([&](Node& node) {
+    std::vector<Transfer> records;
+    while (records.size() < 5'000) {
+      records.push_back(node.rank() == 0 ? send(node, 1, tag, pattern(record_bytes))
+                                         : receive(node, 0, tag, record_bytes));
+    }
+    if (node.rank() == 0) job.linger("posted");
+    job.mark("posted");
+    job.await("fault");
+    EXPECT_TRUE(job.fails_in_time(records.back()));
+  });
+  job.await("posted", 2);
+  std::this_thread::sleep_for(4s);
+  job.stop(0);
+}
+
 /// The routine tiles wait for the link for longer than the timeout.
 TEST(SlowLink, ServesTheUrgentTileFirstAndLosesNoSenderThatWaits) {
   constexpr Rank ranks = 5;
