@@ -19,8 +19,6 @@ class Network::TcpSocket final : public protocol::Socket {
   TcpSocket(Network& network, os::Descriptor descriptor)
       : network_(network), descriptor_(std::move(descriptor)) {
     set(IPPROTO_TCP, TCP_NODELAY, 1);
-    // What the kernel has not taken can still be overtaken by something more urgent.
-    set(IPPROTO_TCP, TCP_NOTSENT_LOWAT, 2 << 20);
     network_.peak_sockets_ = std::max(network_.peak_sockets_, ++network_.open_sockets_);
   }
 
@@ -43,6 +41,10 @@ class Network::TcpSocket final : public protocol::Socket {
 
   void watch(protocol::LoopIndex loop, protocol::Token token, bool writable) override {
     const bool is_new = poller_ == nullptr;
+    if (is_new) {
+      set(IPPROTO_TCP, TCP_NOTSENT_LOWAT,
+          loop == protocol::control_loop ? most_unsent_record_bytes : most_unsent_chunk_bytes);
+    }
     poller_ = &network_.poller(loop);
     const std::uint32_t events = writable ? EPOLLIN | EPOLLOUT : EPOLLIN;
     // The protocol's timers replace a connection that has gone quiet, as after any other fault.
@@ -90,6 +92,11 @@ class Network::TcpSocket final : public protocol::Socket {
   }
 
  private:
+  // What the kernel has taken cannot be overtaken. It also goes on sending it for a process that is
+  // stopped, which passes for life. Grants keep chunks to what the link moves in a moment.
+  static constexpr std::size_t most_unsent_record_bytes = 128 << 10;
+  static constexpr std::size_t most_unsent_chunk_bytes = 2 << 20;
+
   /// A lone segment is acknowledged only after 40 ms, and on loopback one is 64 KiB.
   std::size_t least_flowing_bytes() {
     constexpr std::size_t fewest_segments = 4;
