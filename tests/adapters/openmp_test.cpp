@@ -107,19 +107,17 @@ TEST_P(OpenMpTeam, OneTransferServesEveryStepOfALoop) {
   constexpr Tag steps = 50;
   const std::jthread sender = send_slowly(steps);
   Transfer& transfer = receives[0];
-  for (Tag step = 0; step < steps; ++step) {
-    channel.receive(peer, step, inbox[0], transfer.callback());
 #pragma omp parallel num_threads(GetParam())
 #pragma omp single
-    {
-      Throttle throttle;
-      const auto admitted = throttle.admit(2);
-      omp_event_handle_t event{};
+  for (Tag step = 0; step < steps; ++step) {
+    channel.receive(peer, step, inbox[0], transfer.callback());
+    Throttle throttle;
+    const auto admitted = throttle.admit(2);
+    omp_event_handle_t event{};
 #pragma omp task detach(event) depend(out : transfer)
-      transfer.fulfil_when_done(event, admitted);
+    transfer.fulfil_when_done(event, admitted);
 #pragma omp task depend(in : transfer)
-      if (transfer.completion().ok() && inbox[0] == block_for(step)) ++intact;
-    }
+    if (transfer.completion().ok() && inbox[0] == block_for(step)) ++intact;
   }
   EXPECT_EQ(intact, steps);
 }
