@@ -165,6 +165,32 @@ TEST(SlowLink, ServesTheUrgentTileFirstAndLosesNoSenderThatWaits) {
   });
 }
 
+/// Rank 1 is granted chunks all the time, but none of them need be for its oldest message.
+TEST(SlowLink, StarvesNoRoutineMessageBehindItsSendersUrgentOnes) {
+  constexpr std::size_t block_bytes = 200 * kib;
+  constexpr PostOptions urgent{.priority = 2};
+  constexpr PostOptions middling{.priority = 1};
+  Scenario job({.ranks = 3, .link_bits_per_second = 32'000'000});
+  job.start([&](Node& node) {
+    std::vector<Transfer> all;
+    const auto post = [&](Rank sender, Tag lane, int count, PostOptions options) {
+      for (int i = 0; i < count; ++i) {
+        if (node.rank() == sender)
+          all.push_back(send(node, 0, lane, pattern(block_bytes), options));
+        if (node.rank() == 0) all.push_back(receive(node, sender, lane, block_bytes, options));
+      }
+    };
+    if (node.rank() == 0) job.await("posted", 2);
+    post(2, tag, 15, middling);
+    const std::size_t routine = all.size();
+    post(1, tag + 1, 1, {});
+    post(1, tag, 100, urgent);
+    job.mark("posted");
+    for (const Transfer& each : all) EXPECT_THAT(each.wait(), Succeeded());
+    EXPECT_TRUE(node.rank() != 0 || all[routine].wait().ready_at < all.back().wait().ready_at);
+  });
+}
+
 /// The ranks, progress threads included, share one core with eight busy threads each.
 TEST(Busy, CoresAreNotMistakenForDeath) {
   Scenario job({.ranks = 2, .configure = [](Options&) {
