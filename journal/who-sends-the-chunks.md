@@ -132,3 +132,25 @@ part of the cause.
 
 The 1.05 of the saved results did not recur on this host, even before the change. Packet headers alone
 cost 1.007, so no system can halve a peer's loss here.
+
+Eight ranks in a ring, each sending to one and receiving from one, move 8.3 Gbit/s a link, so traffic in both
+directions costs a sixth before any choice of partner. The all-to-all moves 5.6. That is close to the 59% of a switch
+whose inputs block behind their first packet, which is what a window held by a busy sender amounts to. Single runs:
+
+| Change | Times the bound |
+|---|---|
+| None | 1.79 |
+| No window at the sender | 1.76 |
+| Four times the clamp and the send limit | 1.77 |
+| Grants spread over all seven senders | 1.67 |
+| That, with no window at the sender and no yielding | 1.52 |
+
+The last gives up both things that urgent tiles and records need. A sender that told each receiver how many others
+it serves could spread grants only where that pays. It is not built.
+
+## A message that starved
+
+One grant in 16 went to the sender that had waited longest. A sender with a steady flow of urgent messages never
+waited, so its routine message got nothing: 60 s, in a fault run on eight machines. The turn was also forfeited
+whenever its sender had no room. Now each sender's own grants take fair turns too, and a fair turn may overdraw the
+window or waits for it. `SlowLink.StarvesNoRoutineMessage` fails without this. `tiles` and `path-8x4` did not change.

@@ -67,6 +67,7 @@ class Puller {
     absl::InlinedVector<PullStream*, 4> streams;
     Window::Share share;
     std::uint64_t last_grant = 0;
+    std::uint64_t grants_by_urgency = 0;  ///< Since one went to its oldest message.
     unsigned ticks_without_headway = 0;
     bool got_bytes = false;       ///< Since the last tick.
     unsigned failed_streams = 0;  ///< In mid-chunk, since the last whole one.

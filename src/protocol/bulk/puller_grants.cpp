@@ -12,18 +12,17 @@ Time Puller::grant() {
   Time deadline = never;
   window_.expire(now);
   while (Source* source = choose_source(grants_ % fairness_period == 0)) {
-    bool oldest = grants_ % fairness_period == 0;
-    if (oldest && !window_.has_room_for(source->share)) {
-      source = choose_source(oldest = false);
-    }
+    // Senders take fair turns, and so do the messages of one that is busy with urgent ones.
+    const bool is_fair_turn = grants_ % fairness_period == 0;
+    const bool oldest = is_fair_turn || source->grants_by_urgency >= fairness_period;
     Pull& pull = oldest ? source->by_age.front() : *source->by_urgency.begin();
-    const bool overtake = outranks_all_in_flight(pull);
-    if (!window_.has_room_for(source->share, overtake)) {
+    if (!window_.has_room_for(source->share, oldest || outranks_all_in_flight(pull))) {
       // Only another sender could use what an overdue one gives up.
       if (!window_.is_used_only_by(source->share) || &wanting_.front() != &wanting_.back())
         deadline = window_.deadline();
       break;
     }
+    source->grants_by_urgency = oldest ? 0 : source->grants_by_urgency + 1;
     grant_chunk(*source, pull, now);
   }
   if (wanting_.empty()) window_.note_idle();
