@@ -90,6 +90,16 @@ class DeadlineCheck {
     return sent_us.value_or(never);
   }
 
+  /// By another machine's clock, a replacement may start only after it has been readmitted.
+  [[nodiscard]] bool names_the_replacement(Posted posted, Rank peer, const Outage& outage) const {
+    if (posted->posted_us >= outage.replaced_us) return true;
+    return posted->posted_us + inquiry_.clock_error_us >= outage.replaced_us &&
+           std::ranges::any_of(life_.notes, [&](const Note& note) {
+             return note.kind == Happening::readmitted && note.peer == peer &&
+                    outage.start_us < note.at_us && note.at_us <= posted->posted_us;
+           });
+  }
+
   void check_outages(Posted posted, Micros end_us) {
     Micros waited_us = 0;
     Rank awaited = 0;
@@ -97,7 +107,7 @@ class DeadlineCheck {
       const bool has_other_sources = (posted->style & standing) != 0;
       for (const Outage& outage : outages_[peer]) {
         if (outage.start_us >= end_us) continue;
-        if (posted->posted_us >= outage.replaced_us || (outage.clean && has_other_sources))
+        if (names_the_replacement(posted, peer, outage) || (outage.clean && has_other_sources))
           continue;
         // A readmit that is pending when the replacement comes goes on to meet it.
         const Micros over_us =

@@ -7,6 +7,9 @@
 namespace landfall::chaos {
 namespace {
 
+/// For a greeting's answer, with one retransmission.
+constexpr Micros longest_flight_us = 300 * millisecond;
+
 /// When `life` first readmitted `peer` after `after_us`.
 Micros readmitted_us(const Life& life, Rank peer, Micros after_us) {
   const auto note = std::ranges::find_if(life.notes, [&](const Note& note) {
@@ -15,8 +18,8 @@ Micros readmitted_us(const Life& life, Rank peer, Micros after_us) {
   return note == life.notes.end() ? never : note->at_us;
 }
 
-/// Whether the peer gave up on `life` while the latter's last readmission was pending. A process
-/// that was stopped meanwhile wakes to an acceptance that is already void.
+/// Whether the peer gave up on `life` while the latter's last readmission was pending, or before
+/// the news of its success had arrived. Such an acceptance is already void.
 bool was_readmitted_too_late(const Inquiry& inquiry, const Life& life, const Note& loss) {
   const auto is_readmit = [](const Operation& operation, Rank peer) {
     return operation.kind == Call::readmit && operation.done() && has(operation.peers, peer);
@@ -30,7 +33,9 @@ bool was_readmitted_too_late(const Inquiry& inquiry, const Life& life, const Not
     return last->posted_us < at_us && at_us < last->ready_us;
   };
   const auto failed_to_meet = [&](const Operation& operation) {
-    return is_readmit(operation, life.rank) && !operation.ok() && meanwhile(operation.ready_us);
+    return is_readmit(operation, life.rank) && !operation.ok() &&
+           operation.posted_us < last->ready_us && last->posted_us < operation.ready_us &&
+           operation.ready_us < last->ready_us + longest_flight_us + inquiry.clock_error_us;
   };
   const auto lost_it = [&](const Note& note) {
     return note.kind == Happening::lost && note.peer == life.rank && meanwhile(note.at_us);

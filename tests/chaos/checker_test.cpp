@@ -101,6 +101,19 @@ TEST_F(Checker, SendSucceedsBeforeItsReceiveByMoreThanTheClocksDiffer) {
   EXPECT_THAT(broken_rules({.clock_error_us = 100 * millisecond}), IsEmpty());
 }
 
+TEST_F(Checker, ReplacementIsReadmittedBeforeItsOwnClockSaysThatItStarted) {
+  const Leeway leeway{.clock_error_us = 100 * millisecond};
+  kill(1, 10);
+  start(1, 12.05);
+  apart(0, 1, 11, 12, 1);
+  Operation& receive = post(0, Call::receive, 1, 12.01, 100.001, ErrorCode::closed);
+  receive.style = standing;
+  breaks("error_deadline");
+  EXPECT_THAT(broken_rules(leeway), IsEmpty());
+  receive.posted_us = at(11.99);
+  EXPECT_THAT(broken_rules(leeway), ElementsAre("error_deadline"));
+}
+
 TEST_F(Checker, KilledReceiverExcusesOnlyWhatCouldBeInItsQueue) {
   transfer(0, 1, 1, 2).receive.completions = 0;
   kill(1, 3);
@@ -300,6 +313,18 @@ TEST_F(Checker, WakingToAReadmissionExcusesALossOnlyIfThePeerGaveUpMeanwhile) {
   breaks("healthy_pair");
   post(1, Call::readmit, 0, 23, 29, ErrorCode::peer_lost);
   passes();
+}
+
+TEST_F(Checker, AReadmissionMayTimeOutOnlyWhileItsAcceptanceIsOnItsWay) {
+  fault(Kind::cut, 0, 10, 22, only(1));
+  apart(0, 1, 16, 22.1);
+  apart(1, 0, 16, 23);
+  post(0, Call::readmit, 1, 16.5, 22.1);
+  apart(0, 1, 22.8, 23);
+  Operation& theirs = post(1, Call::readmit, 0, 16.1, 22.2, ErrorCode::peer_lost);
+  passes();
+  theirs.ready_us = at(22.7);
+  breaks("healthy_pair");
 }
 
 TEST_F(Checker, PauseUnderFiveSecondsLosesAPeer) {
