@@ -97,3 +97,83 @@ With that fixed, seeds 402 and 409 to 417 gave 18,953,181 operations, 627 faults
 7.35 s and no violation, and 40,000 new schedules passed in the simulator. Real timing does not replay,
 so seed 402's passing does not prove the fix, but `Script.AReplacementOutlasts` now fails without it. These runs were
 made by the library's author, with the checker unchanged.
+
+# The second audit
+
+Also model-made, by a model that wrote none of the library. It read the changes to the protocol, the
+network and the pool from e1c5389 to 5f5a3b3, held the contract and the docs against the tests, and ran
+new seeds. Every test that `docs/promises.md` and `docs/testing.md` name exists.
+
+## Bugs
+
+| Bug | How it showed | Outcome |
+|---|---|---|
+| A stopped sender's kernel went on sending up to 2 MiB of records, and each byte passed for life | By reading, then 12.4 s to the error at 2 Mbit/s and 7.8 s at 8 | Fixed in b5992ff: a control socket holds 128 KiB unsent. `SlowLink.DoesNotHide` |
+| The fair grant went to the sender that had waited longest, so a routine message starved behind its own sender's urgent ones | Seed 9411 on 8 overloaded machines: 77 kB waited 60.7 s as its sender's oldest | Fixed in 5f5a3b3. In the same run again, the longest such wait was 7.5 s. `SlowLink.StarvesNo` |
+| Six new seeds of the simulator fail | Of two million. The first two million had guided the fixes, so their passing said less than it seemed | Open: see [the list](../docs/simulation.md#seeds-that-fail). They came after the library was frozen, and none gives a wrong message |
+
+The first test for the starvation was wrong: its urgent tile was the older message. The second passed on
+the bad code, for a reason that was not found. A stream of 200 KiB blocks fails every time.
+
+## Claims that were untrue or unchecked
+
+| Claim | Finding | Outcome |
+|---|---|---|
+| Slow is not dead | Behind a 4 MB queue, links of 500 kbit/s and less lose a healthy pair. From 1 Mbit/s they do not | Stated as a limit |
+| The budget covers all that peers can make a node hold | Each connection also holds a frame that has partly arrived, now up to 128 KiB | Stated as a limit |
+| A receive involves all of its sources | Only until it matches | Stated |
+| Chaos floods overrun the default budget | In 4 runs none passed 7 of 64 MiB, since messages of 32 KiB are soon announced. `Flood.OfEagerMessages` had the same size | Both now use 8 KiB. The tests check that they fill the budget; chaos reaches half of it |
+| The simulator covers eager messages | Only to 32 KiB | Now 128 KiB. 20,000 schedules with larger messages in every one, some on slow links, passed too |
+| Callbacks may run on several workers | Chaos had one | Half of the processes now use an `OrderedQueue` on four threads. With the stranded callback of a63126b put back, six runs of 60 s did not catch it, so only the pool's own test does. No chaos callbacks run at the same time |
+| Posting never blocks | As before | Unchecked |
+
+Sizes from 32 to 128 KiB needed nothing: they are 2.4% of the sends, about 400 a second.
+
+## The checks that had been replaced
+
+| Replacement | Judgement |
+|---|---|
+| A failed receive from a set involves the other sources only until it matched | As strict as the promise: the matched source's deadline still holds, and the record must show a failed send that agrees. Of two such sends it takes the later, which gave one false alarm on an overloaded network. Left so |
+| The simulator's deadline | Stricter: 8 s for 10, and a quiet pair's cut now has a deadline where it had none. That one is the documented limit, not the 10 s |
+| The simulator's last act | Slightly too wide: after any late readmission every pending send got a second receive, which could free a stuck one. Now only that pair's do |
+| The load holds back at 64 sends to a peer's services | No rule changes, and those 64 must still complete. Services get 20 to 21% of the sends, where the plans would give them about 23% |
+
+This audit changed two checks itself, so another reader should judge them: the last two rows in
+[chaos.md](chaos.md#checks-that-were-wrong). They had given one `healthy_pair` and three `error_deadline`.
+
+## The runs
+
+On 8-core virtual machines, two or three at a time, with collectives and the C interface in the load.
+None of these had a violation.
+
+| Commit | Load | Seeds | Length | Operations | Faults | Slowest error |
+|---|---|---|---|---|---|---|
+| c272b9b | Default | 9100 to 9105, 9200 to 9205, 9300 to 9305 | 18 x 100 s | 58,672,121 | 1,027 | 7.20 s |
+| 28dae4d, with the new load | Default | 9500 to 9507 | 8 x 100 s | 24,643,040 | 464 | 7.17 s |
+| | 40 and 64 ranks | 9700 to 9702, 9720, 9721 | 11 min | 8,419,888 | 509 | 7.30 s |
+| | Hiccups | 9710 to 9715 | 6 x 120 s | 30,849,216 | 159 | |
+| 0b0c3d5 | Default | 9900 to 9903 | 4 x 240 s | 31,135,241 | 649 | 7.36 s |
+| | 40,000 messages and 500 MB a second | 9910 to 9917 | 8 x 100 s | 48,790,370 | 463 | 6.81 s |
+| | Two jobs on 3 cores | 9920 to 9927 | 8 x 100 s | 24,644,064 | 511 | 6.82 s |
+| 5f5a3b3 | Default | 10001 to 10018 | 18 x 120 s | 67,896,597 | 1,242 | 7.21 s |
+| | Hiccups | 10101 to 10106 | 6 x 120 s | 30,562,444 | 153 | |
+| | 64 ranks | 10301, 10302 | 2 x 120 s | 1,626,424 | 205 | 7.24 s |
+| | Address and undefined-behaviour sanitizers | 10201, 10202 | 2 x 60 s | 856,056 | 74 | 6.41 s |
+| | Thread sanitizer | 10211, 10212 | 2 x 60 s | 390,913 | 38 | 7.04 s |
+
+Across 8 machines of 3 cores, with routes of MTU 1500, a job of 8 ranks and one of 16 ran side by side
+for about 5 min. Both went through four partitions, two one-way ones, pauses of 4 to 12 s and three power
+losses, one of them silent. They were judged with only `--clock-error-ms 100`. At full load each had
+`--messages 4000`, with 60 MB a second and `--largest 16000000` for the first, and 30 MB and 6000000 for
+the second.
+
+| Commit | Round trip, loss | Load | Seeds | Operations | Slowest error | Violations |
+|---|---|---|---|---|---|---|
+| c272b9b | 4 ms, 0.5% | Full | 9401, 9402 | 5,036,485 | 6.92 s | 0 |
+| 5f5a3b3 | 4 ms, 0.5% | Full | 9421, 9422 | 5,333,639 | 7.07 s | 0, after the change for clocks |
+| 0b0c3d5 | 20 ms, 2% | Half | 9411, 9412 | 2,575,376 | 7.23 s | 269,253 `no_hang`, and the `healthy_pair` |
+| 5f5a3b3 | 20 ms, 2% | Half | 9411, 9412 | 2,684,686 | | 274,932 `no_hang`, and the false alarm above |
+
+The worse network also reordered and duplicated 1% of the packets. Half of the load overloads it: rank 0
+was sent 6.2 MB a second and took in 1.4, so queues grew past the 20 s of `no_hang`. That is how the
+starvation showed, but those two runs cannot show that nothing else hung.
