@@ -18,8 +18,10 @@ landfall_example(onetbb_example onetbb.cpp landfall::onetbb)
 landfall_example(openmp_example openmp.cpp landfall::openmp)
 landfall_example(starpu_example starpu.cpp landfall::starpu)
 
-landfall_example(from_mpi_before from_mpi/before.cpp MPI::MPI_CXX)
-landfall_example(from_mpi_mixed from_mpi/mixed.cpp MPI::MPI_CXX landfall::landfall)
+if(MPI_CXX_FOUND)  # CMake defines the target even where there is no MPI.
+  landfall_example(from_mpi_before from_mpi/before.cpp MPI::MPI_CXX)
+  landfall_example(from_mpi_mixed from_mpi/mixed.cpp MPI::MPI_CXX landfall::landfall)
+endif()
 landfall_example(from_mpi_after from_mpi/after.cpp landfall::landfall)
 
 file(GLOB tomography_sources CONFIGURE_DEPENDS tomography/*.cpp)
