@@ -125,10 +125,12 @@ void Liveness::note_dial_failed(Peer& peer, int error, const std::string& why) {
   }
 }
 
+/// A ping is answered at once, but the acknowledgement of a frame may wait for a ride.
 Duration Liveness::unanswered_for(const Peer& peer) const {
-  const Time stuck_at = std::min(peer.vitals.stuck_at, peer.vitals.pinged_at);
-  const Time since = std::min(peer.vitals.asked_at,
-                              stuck_at == never ? never : stuck_at + engine_.config().ping_after());
+  const Vitals& vitals = peer.vitals;
+  const Time due =
+      vitals.stuck_at == never ? never : vitals.stuck_at + engine_.config().ping_after();
+  const Time since = std::min({vitals.asked_at, vitals.pinged_at, due});
   return since < engine_.now() ? engine_.now() - since : Duration::zero();
 }
 
@@ -229,6 +231,13 @@ void Liveness::give_time(Peer& peer) {
   set_back(peer.vitals.asked_at);
   set_back(peer.vitals.pinged_at);
   for (auto& mark : peer.vitals.due_by) set_back(mark.second);
+
+  // A connection that lasts and moves has mended whatever held up the frames before it began.
+  const Link* link = peer.link.get();
+  if (link != nullptr && link->synced &&
+      link->attached_at <= engine_.now() - engine_.config().doubt_after()) {
+    for (auto& mark : peer.vitals.due_by) mark.second = std::max(mark.second, link->attached_at);
+  }
 }
 
 /// Acknowledgements ride on other frames, but one must go before the peer thinks itself stuck.

@@ -55,6 +55,12 @@ void Dialler::dial_control(Peer& peer) {
   retries_.emplace(engine_.now() + jittered, request);
 }
 
+/// Ahead of the control dials, but behind its own kind, or those that keep failing would starve it.
+void Dialler::dial_bulk(Peer& peer) {
+  fresh_.insert(std::ranges::find(fresh_, Purpose::control, &Request::purpose),
+                {peer.rank(), Purpose::bulk});
+}
+
 void Dialler::withdraw_fresh_dial(Peer& peer) {
   if (!std::exchange(peer.dial_is_fresh, false)) return;
   std::erase(fresh_, Request{peer.rank(), Purpose::control});

@@ -16,7 +16,7 @@ class Dialler {
 
   /// A peer whose silence is being timed goes ahead of those that wait, even if it is among them.
   void dial_control(Peer& peer);
-  void dial_bulk(Peer& peer) { fresh_.push_front({peer.rank(), wire::Purpose::bulk}); }
+  void dial_bulk(Peer& peer);
   /// Makes the next dial wait longer.
   static void note_failure(Peer& peer);
   /// Ends the dials to `peer`, for one purpose or for all.

@@ -60,6 +60,8 @@ void Links::drop(Peer& peer) {
 void Links::break_link(Peer& peer, std::string why) {
   if (!peer.link->bye_received) {
     peer.vitals.broke = peer.vitals.broke || peer.link->synced;
+    // The peer would take the refusals that follow for a crash, so it is owed a farewell.
+    if (engine_.sessions().is_closing()) peer.vitals.probing = true;
     peer.trouble = make_cause(ErrorCode::peer_lost, std::move(why));
     // Connections that keep coming to nothing must not be redialled at full speed.
     if (!peer.link->synced || peer.vitals.stuck_at != never ||

@@ -70,6 +70,10 @@ TEST(Seeds, ALateRepairGetsTimeToDeliver) { expect_sound(980892); }
 TEST(Seeds, APauseDoesNotMakeDialsPatient) { expect_sound(969467); }
 TEST(Seeds, OneBusySignalExcusesLittle) { expect_sound(1951519); }
 TEST(Seeds, AHangingDialIsAProbe) { expect_sound({10125, 34982, 36814}); }
+TEST(Seeds, FailingBulkDialsStarveNoOther) { expect_sound(4807131); }
+TEST(Seeds, ALastingRepairClearsTheDebtOfACut) { expect_sound({3103279, 3687854}); }
+TEST(Seeds, ABrokenConnectionIsOwedAFarewell) { expect_sound(3706632); }
+TEST(Seeds, AOneWayCutIsDoubtedAsSoonAsSilence) { expect_sound({3471288, 3728921}); }
 
 }  // namespace
 }  // namespace landfall::sim
