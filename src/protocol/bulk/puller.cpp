@@ -294,8 +294,7 @@ void Puller::handle_tick() {
 /// Part of a chunk is headway unless one attempt after another has come to nothing.
 void Puller::check_headway(Source& source) {
   const Rank rank = source.rank;
-  const bool moved =
-      std::exchange(source.got_bytes, false) && source.failed_streams <= config_.movers + 1;
+  const bool moved = std::exchange(source.got_bytes, false) && !is_failing(source);
   if (moved) host_.tell_engine([rank](BulkClient& engine) { engine.note_bulk_moved(rank); });
   if (moved || source.missing_bytes == 0) source.ticks_without_headway = 0;
 

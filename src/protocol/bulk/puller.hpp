@@ -84,6 +84,9 @@ class Puller {
   void grant_chunk(Source& source, Pull& pull, Time now);
   bool outranks_all_in_flight(const Pull& pull) const;
   PullStream& choose_stream(Source& source, Urgency urgency);
+  [[nodiscard]] bool is_failing(const Source& source) const {
+    return source.failed_streams > config_.movers + 1;
+  }
   void check_headway(Source& source);
   void tune(PullStream& stream);
   void flush_later(PullStream& stream);

@@ -6,6 +6,11 @@
 #include "protocol/bulk/puller.hpp"
 
 namespace landfall::protocol {
+namespace {
+
+constexpr std::uint64_t trial_chunk_bytes = 4096;
+
+}  // namespace
 
 Time Puller::grant() {
   const Time now = host_.clock();
@@ -79,8 +84,11 @@ Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency) {
 
 void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
   Range& range = pull.ungranted.back();
+  // Once parts of chunks no longer count as headway, a whole one must be quick on any link.
+  const std::uint64_t usual = is_failing(source)
+                                  ? std::min(window_.chunk_bytes(), trial_chunk_bytes)
+                                  : window_.chunk_bytes();
   // A short last chunk would cost a round of its own.
-  const std::uint64_t usual = window_.chunk_bytes();
   const bool last = range.size <= std::min(usual + usual / 2, wire::max_chunk_bytes);
   const std::uint64_t size = last ? range.size : usual;
 

@@ -348,7 +348,9 @@ void Liveness::judge(Peer& peer) {
                                         peer.trouble ? " (" + peer.trouble->text + ")" : ""));
   } else if (peer.link && is_overdue(peer)) {
     // The old connection stays until the new one works, in case the peer is only slow.
-    if (peer.link->retiring || !peer.is_live()) return engine_.links().drop(peer);
+    if (peer.link->retiring || !peer.is_live() || engine_.dialler().needs_sockets()) {
+      return engine_.links().drop(peer);
+    }
     engine_.dialler().dial_control(peer);
   }
 }

@@ -121,6 +121,7 @@ void Overlay::handle_turn() {
 }
 
 /// Nobody else would withdraw these doubts, and a partition that has healed would stay apart.
+/// A doubted rank is on no ring, so a revocation too may have no other way to it.
 void Overlay::revisit_a_doubt() {
   next_revisit_ = engine_.now() + engine_.config().redial_after();
   const Rank last = (revisited_ != nullptr ? *revisited_ : engine_.self()).rank();
@@ -128,8 +129,10 @@ void Overlay::revisit_a_doubt() {
   for (Rank distance = 1; distance <= engine_.size() && revisited_ == nullptr; ++distance) {
     Peer& peer = engine_.peer((last + distance) % engine_.size());
     const Reputation& reputation = peer.reputation;
-    if (peer.is_live() && reputation.doubted() && reputation.doubt.raised_here &&
-        !reputation.is_watcher && !reputation.departed) {
+    const bool has_business =
+        reputation.doubt.raised_here || !engine_.revocations().are_known_to(peer);
+    if (peer.is_live() && reputation.doubted() && has_business && !reputation.is_watcher &&
+        !reputation.departed) {
       revisited_ = &peer;
     }
   }

@@ -51,7 +51,7 @@ class Overlay {
   Engine& engine_;
   std::vector<Rank> steps_;  ///< Neighbours are at these distances ahead, modulo the job's size.
   std::array<Peer*, 2> ring_{};
-  Peer* revisited_ = nullptr;  ///< A former ring neighbour that this node doubts, each in turn.
+  Peer* revisited_ = nullptr;  ///< A doubted rank that this node calls, each in turn.
   Time next_revisit_{};
   List<Peer, &Peer::in_the_news> news_;  ///< Least recently changed first.
   std::uint64_t stamp_ = 1;

@@ -102,7 +102,19 @@ Duration Dialler::patience(Duration least) const {
 
 void Dialler::note_success(const Handshake& handshake) {
   slowest_ = std::max(slowest_, engine_.now() - handshake.started);
-  if (!handshake.dial) admitted_at_ = engine_.now();
+  (handshake.dial ? answered_at_ : admitted_at_) = engine_.now();
+}
+
+bool Dialler::needs_sockets() const {
+  const bool dials_wait =
+      !fresh_.empty() || (!retries_.empty() && retries_.begin()->first <= engine_.now());
+  return dials_wait && !has_socket_to_spare() &&
+         answered_at_ <= engine_.now() - engine_.config().tick();
+}
+
+/// It goes a little past the count at which spare connections are retired, so that they make room.
+bool Dialler::has_socket_to_spare() const {
+  return engine_.host().open_sockets() < engine_.config().max_sockets * 13 / 16;
 }
 
 void Dialler::handle_tick(Duration lateness) {
@@ -155,20 +167,27 @@ Dialler::Request Dialler::next_due() {
   return request;
 }
 
+/// Dials that nobody answers must not keep their slots from the rest, whose peers are not timed
+/// until they are dialled. Where there are many, spare sockets serve as further slots.
 bool Dialler::make_room_for_dial() {
   const Config& config = engine_.config();
-  if (dials_ < max_handshakes_each_way(config)) return true;
-  // Dials that nobody answers must not keep their slots from the rest.
+  const std::uint32_t slots = max_handshakes_each_way(config);
+  if (dials_ < slots) return true;
+  Handshake* oldest = nullptr;
+  std::uint32_t unanswered = 0;
   for (auto& [token, handshake] : handshakes_) {
     const Duration age = engine_.now() - handshake.started;
     if (age < config.tick() / 2) break;
-    if (handshake.dial && (age > patience(config.connect_timeout()) ||
-                           !handshake.connection.socket().is_connected())) {
-      fail(handshake, ETIMEDOUT);
-      return true;
+    if (!handshake.dial || (age <= patience(config.connect_timeout()) &&
+                            handshake.connection.socket().is_connected())) {
+      continue;
     }
+    if (oldest == nullptr) oldest = &handshake;
+    if (dials_ >= config.max_sockets / 2 || !has_socket_to_spare()) break;
+    if (++unanswered > slots / 2) return true;
   }
-  return false;
+  if (oldest != nullptr) fail(*oldest, ETIMEDOUT);
+  return oldest != nullptr;
 }
 
 void Dialler::start(Request request) {

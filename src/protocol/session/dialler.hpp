@@ -17,6 +17,8 @@ class Dialler {
   /// A peer whose silence is being timed goes ahead of those that wait, even if it is among them.
   void dial_control(Peer& peer);
   void dial_bulk(Peer& peer);
+  /// Whether dials wait, with none answered of late, and more sockets would speed them up.
+  [[nodiscard]] bool needs_sockets() const;
   /// Makes the next dial wait longer.
   static void note_failure(Peer& peer);
   /// Ends the dials to `peer`, for one purpose or for all.
@@ -71,6 +73,7 @@ class Dialler {
   [[nodiscard]] bool can_retry() const;
   void withdraw_fresh_dial(Peer& peer);
   Request next_due();
+  [[nodiscard]] bool has_socket_to_spare() const;
   bool make_room_for_dial();
   void start(Request request);
   Handshake& add(Opened opened, std::optional<Request> dial);
@@ -95,6 +98,7 @@ class Dialler {
   bool accepting_ = true;
   Time accept_again_at_{};
   Time queue_since_ = never;  ///< Since when callers have been kept waiting without a break.
+  Time answered_at_{};
   Time admitted_at_{};
   Time next_sweep_{};
   Duration slowest_{};  ///< Of the recent handshakes that succeeded.

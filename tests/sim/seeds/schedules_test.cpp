@@ -74,6 +74,9 @@ TEST(Seeds, FailingBulkDialsStarveNoOther) { expect_sound(4807131); }
 TEST(Seeds, ALastingRepairClearsTheDebtOfACut) { expect_sound({3103279, 3687854}); }
 TEST(Seeds, ABrokenConnectionIsOwedAFarewell) { expect_sound(3706632); }
 TEST(Seeds, AOneWayCutIsDoubtedAsSoonAsSilence) { expect_sound({3471288, 3728921}); }
+TEST(Seeds, ARevocationReachesADoubtedRank) { expect_sound(6606865); }
+TEST(Seeds, AFailingSenderIsTriedWithASmallChunk) { expect_sound(6313715); }
+TEST(Seeds, DeadConnectionsGiveUpTheirSockets) { expect_sound(6697050); }
 
 }  // namespace
 }  // namespace landfall::sim

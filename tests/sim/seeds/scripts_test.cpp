@@ -120,6 +120,59 @@ TEST_F(Script, APeerThatWakesBehindACutGainsLittleTime) {
   expect_loss_within(7200ms, receive);
 }
 
+/// Rank 0 waits for all others, and has more to send to them than it has sockets for.
+class ShortOfSockets : public Script, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr Rank size = 120;
+
+  void start_rush(std::uint32_t sockets) {
+    config_.max_sockets = sockets;
+    world_.physics.socket_bytes = 4096;
+    world_.physics.latency = 1ms;
+    start(size);
+    for (Rank peer = 1; peer < size; ++peer) {
+      receives_.push_back(&post(0, {.kind = Kind::receive, .peers = peer}));
+      for (int i = 0; i < 40; ++i) post(0, {.kind = Kind::send, .peers = peer, .bytes = 8000});
+    }
+    world_.run_for(GetParam() * 1ms);
+  }
+
+  void cut_off(Duration duration) {
+    for (Rank peer = 1; peer < size; ++peer) {
+      cut(0, peer, duration);
+      cut(peer, 0, duration);
+    }
+  }
+
+  std::vector<const Record*> receives_;
+};
+
+TEST_P(ShortOfSockets, ARankThatIsCutOffLosesAllInTime) {
+  start_rush(24);
+  cut_off(30s);
+  world_.run_for(9s);
+  for (const Record* receive : receives_) expect_loss_within(0s, *receive);
+}
+
+TEST_P(ShortOfSockets, AShortCutLosesNobody) {
+  start_rush(24);
+  cut_off(4800ms);
+  world_.run_for(15s);
+  EXPECT_THAT(cluster_->latest(0).life().notices, testing::IsEmpty());
+}
+
+TEST_P(ShortOfSockets, AsManyStoppedPeersAsSocketsAreLostInTime) {
+  start_rush(size / 2);
+  for (Rank peer = 1; peer < size; peer += 2) cluster_->pause(cluster_->latest(peer), 30s);
+  world_.run_for(10s);
+  for (const Record* receive : receives_) {
+    const bool is_stopped = receive->peer() % 2 == 1;
+    EXPECT_EQ(receive->code() == ErrorCode::peer_lost, is_stopped) << receive->describe();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(MillisecondsIntoTheRush, ShortOfSockets, testing::Values(5, 50, 200));
+
 TEST_F(Script, AStarvedRankLosesOnlyTheDeadAndInTime) {
   start(3);
   const Record& from_healthy = post(0, {.kind = Kind::receive, .peers = 1});
