@@ -96,6 +96,7 @@ struct Peer {
   bool leave_sent = false;
   bool leave_received = false;
   bool unadmitted = false;  ///< Its application has yet to readmit this node.
+  bool was_met = false;     ///< This process of it has spoken to this node since it joined.
   bool dialling = false;
   bool dial_is_fresh = false;  ///< Its dial waits in line, with no clock running.
   std::uint8_t failed_dials = 0;

@@ -50,6 +50,9 @@ class Sessions {
   wire::Verdict judge(const wire::Greeting& greeting, wire::Greeting& answer);
   wire::Verdict judge_session(Peer& peer, const wire::Greeting& greeting, wire::Greeting& answer);
   std::string members(bool only_restarted);
+  /// Like `learn`, for a process that speaks for itself and has finished joining.
+  bool meet(const wire::Member& member);
+  void replace(Peer& peer, const wire::Member& member);
   void set_unadmitted(Peer& peer, bool unadmitted);
   void begin(Peer& peer);
   void end(Peer& peer, PeerState state, const CauseRef& cause, bool certain);

@@ -58,7 +58,8 @@ Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) 
     return Verdict::wrong_peer;
   }
   Peer& peer = engine_.peer(greeting.sender.rank);
-  const bool is_current = learn(greeting.sender);
+  const bool is_current =
+      greeting.purpose == Purpose::fence ? learn(greeting.sender) : meet(greeting.sender);
   answer.known_generation = peer.member.generation;
   if (!is_current) return Verdict::replaced;
   if (greeting.purpose == Purpose::fence) {
@@ -104,9 +105,10 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
 
 bool Sessions::handle_answer(Peer& peer, const wire::Greeting& answer, Purpose purpose,
                              std::uint64_t session) {
-  if (answer.sender.life != peer.member.life) {
-    // A process that is still joining does not know its generation yet.
-    if (answer.verdict != Verdict::joining) learn(answer.sender);
+  const bool is_as_dialled = answer.sender.life == peer.member.life;
+  // A process that is still joining does not know its generation yet.
+  if (answer.verdict != Verdict::joining) meet(answer.sender);
+  if (!is_as_dialled) {
     if (answer.sender.life != peer.member.life) lose(peer, "another process has its address");
     return false;
   }
@@ -149,9 +151,25 @@ bool Sessions::learn(const wire::Member& member) {
   }
   if (engine_.is_self(peer)) {
     be_replaced(member.generation);
-    return true;
+  } else {
+    replace(peer, member);
   }
+  return true;
+}
 
+/// A process that died while joining may be known only to ranks that its successor could not reach,
+/// which then took the same generation. Of two such, the first that is seen to have joined wins.
+bool Sessions::meet(const wire::Member& member) {
+  Peer& peer = engine_.peer(member.rank);
+  const bool is_rival = member.generation == peer.member.generation && member.generation > 0 &&
+                        member.life != peer.member.life && !engine_.is_self(peer);
+  if (is_rival && !peer.was_met) replace(peer, member);
+  if (!learn(member)) return false;
+  peer.was_met = true;
+  return true;
+}
+
+void Sessions::replace(Peer& peer, const wire::Member& member) {
   const bool was_readmitting = peer.state == PeerState::readmitting;
   peer.reputation.departed = false;
   if (peer.is_live()) lose(peer, "it was restarted");
@@ -159,6 +177,7 @@ bool Sessions::learn(const wire::Member& member) {
   disconnect(peer);
   if (was_readmitting) peer.vitals = vitals;  // The wait for it keeps its deadline.
   peer.member = member;
+  peer.was_met = false;
   peer.session = was_readmitting ? 1 : 0;
   peer.session_offered = 1;
   if (!was_readmitting) {
@@ -171,7 +190,6 @@ bool Sessions::learn(const wire::Member& member) {
   engine_.revocations().handle_restart(peer.rank());
   engine_.overlay().note_restart(peer);
   if (!end_cause_) announce(PeerEvent::Kind::ready, peer);
-  return true;
 }
 
 void Sessions::readmit(Operation& operation) {
