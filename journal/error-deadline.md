@@ -94,3 +94,39 @@ The 12.3 s itself did not come back. The all-to-all with one rank stopped, timed
 completions were queued at 10.35 s, 1.8 s after the last turn that found a loss had begun. So the thread
 probably lost its core in mid-turn, which no clock can mend. At about 110 ranks a core the job collapses
 either way, and the truer clock may bring that a little sooner.
+
+## New seeds, and a rank short of sockets
+
+The first two million seeds had guided the fixes, so their passing said little. Each further few million
+found more.
+
+| Cause | Seed | Now |
+|---|---|---|
+| Bulk dials went to the front of the queue, so those that kept failing starved an older one | 4807131 | First come, first served |
+| Frames kept the debt of a cut although a new connection had long been moving them | 3103279 | A connection that lasts 0.8 s clears it |
+| A closing rank did not redial a broken connection to say farewell | 3706632 | It does |
+| A peer that was heard but answered no ping was doubted 0.4 s later than a silent one | 3471288 | At the same time |
+| Two ranks that each heard the other doubted were on nobody's ring, so a revocation never crossed | 6606865 | Doubted ranks that lack a revocation are called in turn |
+| After several failed streams only a whole chunk counts as headway, and one took 7 s | 6313715 | The next chunk is 4 KiB |
+| A probe waited for a socket | 6697050 | Below |
+
+The last showed only 8.9 s, but nothing bounded that wait. A script made it worse on purpose: one rank of 120,
+sending to all, is cut off. Connections with unsent data kept their sockets until their own peers were lost, and
+only then were the other peers dialled and timed. That is two timeouts in a row. The 12.3 s may have been this, but
+that was never shown. Seconds to the last error, the worst of 28 mixes of load and moment:
+
+| Design | Cut off, 24 sockets | Cut off, 96 | 60 peers stop, 24 | 60 peers stop, 96 |
+|---|---|---|---|---|
+| Before | 15.2 | 12.2 | | |
+| Overdue connections give up their sockets, and idle sockets serve as dialling slots | 8.8 | 7.9 | 13.8 | 8.2 |
+| Also, spare connections are retired for such slots (**kept**) | 8.8 | 7.9 | 13.8 | 8.2 |
+| Also, a dial that loses its slot waits 1.5 s before the next | 8.4 | 7.9 | 12.6 | 7.4 |
+
+The third row helps only the lighter mixes, by up to 3 s. The fourth did not change the worst case of all, which is
+119 stopped peers and 24 sockets (14.7 s), and it would slow repair during a mass failure. A stopped peer's kernel
+completes the connection, so its dial looks like a busy peer's and holds a socket for 0.4 s or more. With as many
+sockets as stopped peers the worst was 9.4 s, and that is the stated limit.
+
+The all-to-all tests on 1,000 and 300 ranks then failed, beside a fault campaign that had most of the host. That looked
+like this change. But with 54 busy processes on 18 of its 26 cores, the 300-rank test lost healthy peers in both runs
+of the old code and in one of two of the new. On the quiet host both passed.

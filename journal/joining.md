@@ -81,3 +81,15 @@ dropped real hosts from two files joined into one, which renumbers every rank. A
 be a host is now an error. Trying spreadsheet variants showed `#N/A` in the port column passing for a
 comment, and the fuzzer found that a host named `host` could not be read back from a table. Both are
 refused now.
+
+## Two processes of one generation
+
+A replacement fenced at one rank and was killed. That rank was paused while the next one joined, so the next took
+the same generation. The rank woke, took the healthy process for a stale one, and told it to exit (chaos seed 21002).
+
+| Option | Outcome |
+|---|---|
+| Break ties by the processes' random ids | The dead one wins half of the time |
+| The newcomer bids again, with a higher generation | So would a stale process that wakes |
+| Probe the known process before answering | Safest, but a dark host takes 6 s to tell, and a lost peer is not dialled at all today |
+| **A process that is known only by its fence, or by hearsay, yields to one that has joined** | Kept. It happens at most once for a generation, so two live rivals cannot take turns |
