@@ -80,8 +80,8 @@ These are extrapolations, in the order in which things would give way.
 
 | From about | What | Measured | At 10,000 | Remedy |
 |---|---|---|---|---|
-| 3,400 | 16 MB for an idle rank | 7.5 MiB among 8, 8.7 among 512 and 9.8 among 1,000, with a receive posted from each | 31 MiB | Make a peer's state on first use |
 | 800 stopped at once | Errors within 10 s of a mass failure, for a rank that waits on all who failed | The last error at 7.4 s with 48 ranks beyond the cut. Up to half of the 756 sockets hold unanswered dials, for 50 ms each, and half of those are retries: 3,800 first probes a second | The smaller side starts on its last of 7,500 after 2 s, so the error comes at 9 s. Stopped peers hold a dial eight times as long, so 756 of them are the limit | A higher `ulimit -n`. Starting the clock before the dial gains only 0.4 s, which it now does: any more would break the promise that a pause of 5 s fails nothing |
+| 3,400 | 16 MB for an idle rank | 7.5 MiB among 8, 8.7 among 512 and 9.8 among 1,000, with a receive posted from each | 31 MiB | Make a peer's state on first use |
 | Any | One cut link between two quiet ranks | A rank checks one awaited peer a second | Up to 3 hours, if neither sends | Checks by datagram, which cost less than a dial |
 | Any | `prepare` holds the whole graph | 31 s and 4.9 GB for 40 million tasks | 10 minutes and 96 GB for 780 million | Prepare once on a large host, and copy the parts |
 
