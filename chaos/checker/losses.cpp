@@ -32,17 +32,22 @@ bool was_readmitted_too_late(const Inquiry& inquiry, const Life& life, const Not
   const auto meanwhile = [&](Micros at_us) {
     return last->posted_us < at_us && at_us < last->ready_us;
   };
-  const auto failed_to_meet = [&](const Operation& operation) {
-    return is_readmit(operation, life.rank) && !operation.ok() &&
-           operation.posted_us < last->ready_us && last->posted_us < operation.ready_us &&
-           operation.ready_us < last->ready_us + longest_flight_us + inquiry.clock_error_us;
+  // A peer that runs on gives up only by timing out, and its next success is a new session.
+  const auto failed_to_meet = [&](const Life& other, const Operation& theirs) {
+    return is_readmit(theirs, life.rank) && !theirs.ok() && theirs.posted_us < last->ready_us &&
+           last->posted_us < theirs.ready_us &&
+           theirs.ready_us < last->ready_us + longest_flight_us + inquiry.clock_error_us &&
+           (theirs.code != ErrorCode::peer_lost ||
+            theirs.ready_us - theirs.posted_us >= longest_hiccup_us) &&
+           readmitted_us(other, life.rank, theirs.ready_us) >= loss.at_us - inquiry.clock_error_us;
   };
   const auto lost_it = [&](const Note& note) {
     return note.kind == Happening::lost && note.peer == life.rank && meanwhile(note.at_us);
   };
   return std::ranges::any_of(inquiry.history.lives, [&](const Life& other) {
+    const auto gave_up = [&](const Operation& theirs) { return failed_to_meet(other, theirs); };
     return other.rank == loss.peer && (std::ranges::any_of(other.notes, lost_it) ||
-                                       std::ranges::any_of(other.operations, failed_to_meet));
+                                       std::ranges::any_of(other.operations, gave_up));
   });
 }
 

@@ -327,6 +327,27 @@ TEST_F(Checker, AReadmissionMayTimeOutOnlyWhileItsAcceptanceIsOnItsWay) {
   breaks("healthy_pair");
 }
 
+TEST_F(Checker, AReadmissionThatFailsEarlyExcusesNoLoss) {
+  fault(Kind::cut, 0, 10, 22, only(1));
+  apart(0, 1, 16, 22.1);
+  apart(1, 0, 16, 23);
+  post(0, Call::readmit, 1, 16.5, 22.1);
+  apart(0, 1, 22.8, 23);
+  post(1, Call::readmit, 0, 22.05, 22.2, ErrorCode::peer_lost);
+  breaks("healthy_pair");
+}
+
+TEST_F(Checker, AFailedReadmissionExcusesNoLossOnceALaterOneHasSucceeded) {
+  fault(Kind::cut, 0, 10, 22, only(1));
+  apart(0, 1, 16, 22.1);
+  apart(1, 0, 16, 22.3);
+  post(0, Call::readmit, 1, 16.5, 22.1);
+  post(1, Call::readmit, 0, 16.1, 22.2, ErrorCode::peer_lost);
+  post(1, Call::readmit, 0, 22.25, 22.3);
+  apart(0, 1, 22.8, 23);
+  breaks("healthy_pair");
+}
+
 TEST_F(Checker, PauseUnderFiveSecondsLosesAPeer) {
   fault(Kind::stop, 1, 10, 14.9);
   apart(0, 1, 15, 16);
