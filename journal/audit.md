@@ -177,3 +177,72 @@ the second.
 The worse network also reordered and duplicated 1% of the packets. Half of the load overloads it: rank 0
 was sent 6.2 MB a second and took in 1.4, so queues grew past the 20 s of `no_hang`. That is how the
 starvation showed, but those two runs cannot show that nothing else hung.
+
+# The third audit
+
+Model-made too, by a model that wrote none of the library. It read the library's changes from 5f5a3b3 to
+e6b0106, judged the two checks that the second audit had loosened, followed the README from a clean
+clone, and ran new seeds.
+
+## Bugs
+
+| Bug | How it showed | Outcome |
+|---|---|---|
+| A replacement that died while joining shared its generation with the next one. A rank that knew only the first told the second that it was replaced | Chaos seed 21002 at c405061: one `told_when_replaced` and five `healthy_pair`. No message was wrong | Fixed in e6b0106. `Restart.IsNotUndone` fails without the fix. Two such processes that are both alive remain [a limit](../docs/joining.md#replacing-a-rank) |
+| A farewell behind 7 s of backlog is never sent, so a rank that closed is `lost` | Simulator seed 20080821 | Open, and stated as a limit |
+| A path that swallows tiles for 4.93 s loses the peer, probably because a slow handshake had made the dialler patient | Simulator seed 21046250 | Open |
+| The chaos recorder set its clock from two readings, and one process's was 1.2 ms ahead | 64-rank seed 22301 at e6b0106: 936 `no_false_success` and 632 `right_message` | Not the library: with that one process's times moved by 1.1, 1.2 or 1.3 ms, the unchanged checker finds nothing. The recorder now takes the quickest of 16 readings |
+
+The two simulator seeds are the only failures in 1,350,000: 450,000 each from 20,000,001 at e8472ce,
+21,000,001 at c405061 and 22,000,001 at e6b0106. Reading those three commits found nothing that delays an
+error past 10 s or hangs a `close`.
+
+## The checks that had been replaced
+
+| Replacement | Judgement |
+|---|---|
+| An operation posted within the clock error of a replacement's start, and after a readmission, names the replacement | Sound. It does nothing on one host, and elsewhere moves a boundary by no more than the clocks differ |
+| A peer's `readmit` that fails up to 0.3 s after this rank's succeeded excuses a loss | Too wide. Two doctored histories passed: a `readmit` that failed after 0.15 s, and a loss after the peer's next `readmit` had succeeded. Now it must have timed out, with no success since. All runs from c405061 on used this form |
+
+## Claims that nothing checked
+
+| Claim | Result |
+|---|---|
+| Posting never blocks | With the peer stopped, and also with the control thread held up, one thread made 40,000 posts and never slept. Four at once slept up to 10 times each, and no post took over 9 ms. `Posting.WaitsForNoProgressThread` now checks the held thread |
+| Errors come within 5/3 of any `peer_timeout` | At 100 ms, 1 s and 20 s, on 2 and 14 ranks, they took at most 1.2 times it. On a busy host, 14 ranks took 2.4 times a timeout of 30 ms, and did not survive one of 10 ms |
+| Nothing central is needed once the job runs | 12 ranks traded tiles all to all after their job folder was removed |
+| Progress threads block signals, and no disposition changes | True, by `/proc` |
+| A `readmit` between healthy ranks does not fail | Unchecked under load: the earlier loss explains any such failure, and chaos objects only if the pair stays apart for 20 s |
+
+The demo, the hello example, the package's build, and an installation used through CMake and pkg-config
+all worked as written.
+
+## The runs
+
+On 18 cores of one virtual machine, up to seven jobs at a time, with collectives and the C interface in
+the load. The violations are those described above.
+
+| Commit | Load | Seeds | Length | Operations | Faults | Slowest error | Violations |
+|---|---|---|---|---|---|---|---|
+| e8472ce | Default | 20001 to 20018 | 18 x 120 s | 70,395,753 | 1,336 | 7.17 s | 0 |
+| | Namespaces | 20401 | 300 s | 2,448,107 | 21 | 7.19 s | 0 |
+| c405061 | Default | 21001 to 21012 | 12 x 125 s | 47,110,916 | 927 | 6.93 s | 6 |
+| | Hiccups | 21101, 21102 | 2 x 120 s | 10,237,170 | 53 | | 0 |
+| | 64 and 40 ranks | 21301, 21302 | 2 x 120 s | 8,471,088 | 144 | 7.08 s | 0 |
+| | Namespaces | 21401 | 300 s | 2,406,796 | 21 | 7.15 s | 0 |
+| e6b0106 | Default | 22001 to 22016 | 16 x 125 s | 64,710,414 | 1,191 | 7.24 s | 0 |
+| | Default, the seed that had failed | 21002 | 125 s | 3,570,081 | 68 | 7.15 s | 0 |
+| | Hiccups | 22101 to 22103 | 3 x 120 s | 15,383,505 | 78 | | 0 |
+| | 64 ranks | 22301 | 120 s | 4,055,746 | 97 | 6.56 s | 1,568, from the recorder |
+| | 64 ranks, with the recorder fixed | 22303 | 120 s | 4,478,988 | 100 | 6.79 s | 0 |
+| | 40 ranks | 22302 | 120 s | 4,641,209 | 83 | 7.33 s | 0 |
+| | 60,000 messages and 900 MB a second | 22501, 22502 | 2 x 100 s | 17,822,060 | 105 | 6.74 s | 0 |
+| | Address and undefined-behaviour sanitizers, 6,000 messages and 50 MB a second | 22201, 22202 | 2 x 60 s | 1,182,033 | 82 | 6.55 s | 0 |
+| | Thread sanitizer, 3,000 messages and 20 MB a second | 22211, 22212 | 2 x 60 s | 540,003 | 50 | 6.90 s | 0 |
+| | Namespaces | 22401 | 300 s | 2,423,897 | 21 | 6.84 s | 0 |
+
+The namespace runs stand in for separate machines, but were 8 network namespaces on one host, with one
+kernel and one clock. They had a hosts file and a secret file, a bridge at MTU 1500 and 1 Gbit/s, and 0.5%
+loss. The kernel had no netem, so no delay was added. Each went through five partitions, five one-way
+ones, six pauses of 4.5 or 12 s and five silent deaths, with `--messages 4000 --bytes 60000000 --largest
+16000000`, and was judged with no clock error. The final commit has not run on real separate machines.
