@@ -47,7 +47,7 @@ Each was replaced by a narrower one, and the doctored histories cover the new fo
 | Memory stays within the budgets plus 32 MiB | 38,000 of the process's own pending operations took about 25 MiB, with the workload's share | 16 MiB, plus 1 KiB for each |
 | A send to a subscription waits only on its own pair's faults | A stopped rival's half-arrived message holds its room | Up to 10 s of each rival's outage does not count |
 | A receive from a set that fails involves all of its sources to the end | It had matched one, and waited only for that | As for one that succeeds, if the size in its completion is that of a failed send from the source that it blames |
-| A peer's `readmit` that fails excuses a loss only if it failed before this rank's succeeded | It timed out 21 ms afterwards, with the acceptance on its way | Up to 0.3 s afterwards, if it was pending by then |
+| A peer's `readmit` that fails excuses a loss only if it failed before this rank's succeeded | It timed out 21 ms afterwards, with the acceptance on its way | Up to 0.3 s afterwards, if it was pending by then and timed out, with no success since |
 | An operation posted before a replacement starts names the dead process | The two times came from different clocks | Not if it was posted within the clock error of that start, and after a readmission |
 
 Two alarms came from the workload, and the checks stayed. It reused a revoked channel id after 2^19

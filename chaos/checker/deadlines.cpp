@@ -17,19 +17,33 @@ RankSet awaited_ranks(Posted posted) {
   return posted->kind == Call::on_room ? ~RankSet{0} : posted->peers;
 }
 
+/// Gathered once, since a soak has thousands of lives.
+struct NotableSends {
+  explicit NotableSends(const Inquiry& inquiry) {
+    for (const auto& [message, send] : inquiry.sends) {
+      if (inquiry.slowest_bytes_per_second != 0 && send->size >= large_bytes)
+        large.push_back(send.operation);
+      if (send->ok()) continue;
+      for (const Rank destination : ranks_in(send->peers)) failed_to[destination].push_back(send);
+    }
+  }
+
+  std::vector<const Operation*> large;
+  std::map<Rank, std::vector<Posted>> failed_to;
+};
+
 class DeadlineCheck {
  public:
-  DeadlineCheck(Inquiry& inquiry, const Life& life)
-      : inquiry_(inquiry), life_(life), pauses_(inquiry.timeline.pauses(life)) {
+  DeadlineCheck(Inquiry& inquiry, NotableSends& sends, const Life& life)
+      : inquiry_(inquiry),
+        life_(life),
+        pauses_(inquiry.timeline.pauses(life)),
+        large_sends_(sends.large),
+        failed_sends_(sends.failed_to[life.rank]) {
     for (Rank peer = 0; peer <= inquiry.history.lives.back().rank; ++peer) {
       outages_.push_back(inquiry.timeline.outages(life, peer));
       disturbances_.push_back(inquiry.timeline.disturbances(life, peer));
       not_awaiting_.push_back(pauses_and_absences(peer));
-    }
-    for (const auto& [message, send] : inquiry.sends) {
-      if (inquiry.slowest_bytes_per_second != 0 && send->size >= large_bytes)
-        large_sends_.push_back(send.operation);
-      if (!send->ok() && has(send->peers, life.rank)) failed_sends_.push_back(send);
     }
   }
 
@@ -186,15 +200,16 @@ class DeadlineCheck {
   std::vector<std::vector<Span>> disturbances_;
   std::vector<std::vector<Span>> not_awaiting_;
   std::map<RankSet, std::vector<Span>> rivals_troubles_;
-  std::vector<const Operation*> large_sends_;
-  std::vector<Posted> failed_sends_;  ///< To this rank.
+  const std::vector<const Operation*>& large_sends_;
+  const std::vector<Posted>& failed_sends_;  ///< To this rank.
 };
 
 }  // namespace
 
 void check_deadlines(Inquiry& inquiry) {
+  NotableSends sends(inquiry);
   for (const Life& life : inquiry.history.lives) {
-    DeadlineCheck deadlines(inquiry, life);
+    DeadlineCheck deadlines(inquiry, sends, life);
     for (const Operation& operation : life.operations) deadlines.check(operation);
   }
 }

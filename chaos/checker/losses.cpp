@@ -53,12 +53,17 @@ bool was_readmitted_too_late(const Inquiry& inquiry, const Life& life, const Not
 
 bool follows_a_fault(const Inquiry& inquiry, const Life& life, const Note& loss) {
   const std::vector<Span> spans = inquiry.timeline.disturbances(life, loss.peer);
-  return std::ranges::any_of(spans, [&](const Span& span) {
-    return loss.at_us + inquiry.clock_error_us >= span.excuses_from_us &&
-           time_outside(spans, span.end_us, loss.at_us) <= error_deadline_us &&
-           (readmitted_us(life, loss.peer, span.mended_us + inquiry.clock_error_us) >= loss.at_us ||
-            was_readmitted_too_late(inquiry, life, loss));
-  });
+  bool is_near_one = false;
+  for (const Span& span : spans) {
+    if (loss.at_us + inquiry.clock_error_us < span.excuses_from_us ||
+        time_outside(spans, span.end_us, loss.at_us) > error_deadline_us) {
+      continue;
+    }
+    is_near_one = true;
+    if (readmitted_us(life, loss.peer, span.mended_us + inquiry.clock_error_us) >= loss.at_us)
+      return true;
+  }
+  return is_near_one && was_readmitted_too_late(inquiry, life, loss);
 }
 
 /// A session that one end has given up is over at the other too. The first loss is judged alone.

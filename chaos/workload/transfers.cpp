@@ -192,7 +192,9 @@ void Transfers::take(const Message& message) {
                                         .style = subscribed,
                                         .kind = Call::receive});
   flag(operation, wrong_bytes, !holds(message.bytes(), operation.message));
-  ledger_.finish(operation, {.peer = message.source()});
+  Completion done;
+  done.peer = message.source();
+  ledger_.finish(operation, done);
 }
 
 void Transfers::cancel(ChannelId channel, OperationId operation) {
