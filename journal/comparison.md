@@ -67,25 +67,26 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 <!-- graph -->
 | Run time / lower bound | Options | seismic-8x4 | compute-8x4 | path-8x4 | link-out-8x4 | link-in-8x4 | depth-8x4 | seismic-2x16 | compute-2x16 | path-2x16 | link-out-2x16 | link-in-2x16 | depth-2x16 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| mpi-plain | `--reserve 1 --worker-class normal` | 2.72 | 1.36 | 1.69 | 1.3 | 1.26 | none | 3.7 | 1.24 | 1.87 | 1.36 | 1.29 | none |
-| mpi-probe | `--probe --reserve 1` | 1.72 | 1.34 | 1.56 | 1.29 | 1.2 | 1.92 | 2.16 | 1.21 | 1.77 | 1.29 | 1.28 | 1.61 |
-| mpi-probe-chunks | `--probe --reserve 1 --receives early --chunk 1m --cap 4` |  |  | 1.26 | 1.25 | 1.15 |  | 1.93 | 1.11 | 1.25 | 1.26 | 1.23 | 1.69 |
-| mpi-probe-chunks-free | `--probe --reserve 1 --receives early --chunk 1m --cap 4 --pin no` |  |  | 1.44 |  |  |  |  | 1.11 | 1.32 |  |  |  |
-| mpi-probe-nap | `--probe --wait nap` | 1.62 | 1.21 | 1.75 | 1.72 | 1.52 | 1.74 | 2.19 | 1.2 | 1.83 | 1.64 | 1.62 | 1.62 |
-| mpi-probe-nap-chunks | `--probe --wait nap --receives early --chunk 1m --cap 4` | 1.5 | 1.2 |  | 1.65 | 1.47 | 1.75 |  |  |  | 1.56 | 1.52 |  |
-| mpi-probe-nap-chunks-free | `--probe --wait nap --receives early --chunk 1m --cap 4 --pin no` | 1.52 | 1.33 |  |  |  |  |  |  |  |  |  |  |
-| ucx-spin-split | `--reserve 1 --record-lane 64k` |  |  | 1.53 | 1.1 | 1.14 |  | 1.53 | 1.23 | 1.75 | 1.02 | 1.02 | 1.46 |
-| ucx-spin-split-free | `--reserve 1 --record-lane 64k --pin no` |  |  |  |  | 1.19 |  | 1.6 |  |  | 1.02 | 1.02 | 1.64 |
-| ucx-sleep-split | `--wait sleep --record-lane 64k` | 1.53 | 1.21 | 1.59 | 1.02 | 1.21 | 1.32 | 1.73 | 1.2 | 1.72 | 1.02 | 1.02 | 1.52 |
-| ucx-sleep-split-free | `--wait sleep --record-lane 64k --pin no` |  |  |  |  |  | 1.47 |  |  |  | 1.02 |  |  |
-| ucx-sleep-split-normal | `--wait sleep --record-lane 64k --worker-class normal` | 1.51 | 1.17 |  |  |  | 1.25 |  |  |  |  |  |  |
-| ucx-sleep-split-cap | `--wait sleep --record-lane 64k --bulk-sends 2` |  |  |  | 1.02 | 1.14 |  |  |  |  | 1.02 | 1.02 |  |
-| ucx-sleep-split-cap-free | `--wait sleep --record-lane 64k --bulk-sends 2 --pin no` |  |  |  | 1.02 | 1.16 |  |  |  |  |  | 1.03 |  |
-| ucx-sleep-split-chunks | `--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4` | 1.53 | 1.2 | 1.44 | 1.02 | 1.14 | 1.32 | 1.76 | 1.13 | 1.52 | 1.02 | 1.02 | 1.53 |
-| ucx-sleep-split-chunks-free | `--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4 --pin no` | 1.57 | 1.22 |  | 1.03 |  | 1.35 |  |  |  |  |  |  |
-| zeromq-split-chunks | `--wait sleep --record-lane 64k --chunk 1m --cap 2` | 1.96 | 1.31 | 1.41 | 1.03 | 1.26 | 1.48 | 1.66 | 1.12 | 1.4 | 1.02 | 1.03 | 1.22 |
-| zeromq-split-chunks-free | `--wait sleep --record-lane 64k --chunk 1m --cap 2 --pin no` |  |  | 1.45 |  |  |  | 1.52 | 1.21 | 1.27 |  |  | 1.25 |
-| Cores used by others |  | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| mpi-plain | `--reserve 1 --worker-class normal` | 2.01 | 1.36 | 1.47 | 1.18 | 1.14 | 4.4 | 2.27 | 1.21 | 1.65 | 1.26 | 1.22 | 5.64 |
+| mpi-probe | `--probe --reserve 1` | 1.49 | 1.34 | 1.49 | 1.17 | 1.15 | 1.6 | 1.65 | 1.2 | 1.73 | 1.25 | 1.22 | 1.1 |
+| mpi-probe-chunks | `--probe --reserve 1 --receives early --chunk 1m --cap 4` | 1.4 | 1.34 | 1.2 | 1.18 | 1.11 | 1.36 | 1.41 | 1.09 | 1.27 | 1.2 | 1.17 | 1.1 |
+| mpi-probe-chunks-free | `--probe --reserve 1 --receives early --chunk 1m --cap 4 --pin no` | 1.43 | 1.34 | 1.2 | 1.18 | 1.11 | 1.36 | 1.42 | 1.09 | 1.27 | 1.2 | 1.16 | 1.1 |
+| mpi-probe-nap | `--probe --wait nap` | 1.44 | 1.13 | 1.65 | 1.37 | 1.31 | 1.31 | 1.68 | 1.17 | 1.73 | 1.51 | 1.42 | 1.1 |
+| mpi-probe-nap-chunks | `--probe --wait nap --receives early --chunk 1m --cap 4` | 1.32 | 1.13 | 1.32 | 1.37 | 1.25 | 1.36 | 1.5 | 1.07 | 1.32 | 1.43 | 1.34 | 1.09 |
+| mpi-probe-nap-chunks-free | `--probe --wait nap --receives early --chunk 1m --cap 4 --pin no` | 1.35 | 1.13 | 1.26 | 1.39 | 1.25 | 1.41 | 1.5 | 1.08 | 1.31 | 1.42 | 1.34 | 1.1 |
+| ucx-spin-split | `--reserve 1 --record-lane 64k` | 1.47 | 1.43 | 1.43 | 1.1 | 1.11 | 1.53 | 1.56 | 1.2 | 1.6 | 1.09 | 1.01 | 1.11 |
+| ucx-spin-split-free | `--reserve 1 --record-lane 64k --pin no` | 1.49 | 1.45 | 1.44 | 1.1 | 1.11 | 2 | 1.33 | 1.21 | 1.61 | 1.02 | 1.01 | 1.11 |
+| ucx-sleep-split | `--wait sleep --record-lane 64k` | 1.51 | 1.11 | 1.47 | 1.14 | 1.13 | 1.18 | 1.29 | 1.15 | 1.61 | 1.01 | 1.03 | 1.1 |
+| ucx-sleep-split-free | `--wait sleep --record-lane 64k --pin no` | 1.42 | 1.11 | 1.46 | 1.16 | 1.17 | 1.19 | 1.26 | 1.16 | 1.65 | 1.03 | 1.03 | 1.11 |
+| ucx-sleep-split-normal | `--wait sleep --record-lane 64k --worker-class normal` | 1.4 | 1.1 | 1.46 | 1.16 | 1.17 | 1.16 | 1.47 | 1.16 | 1.59 | 1.01 | 1.01 | 1.1 |
+| ucx-sleep-split-eager | `--wait sleep --record-lane 64k UCX_RNDV_THRESH=256k` | 1.41 | 1.12 | 1.52 | 1.15 | 1.25 | 1.19 | 1.45 | 1.16 | 1.62 | 1.01 | 1.01 | 1.11 |
+| ucx-sleep-split-cap | `--wait sleep --record-lane 64k --bulk-sends 2` | 1.68 | 1.14 | 1.41 | 1.12 | 1.14 |  | 1.28 | 1.16 | 1.49 | 1.04 | 1.07 |  |
+| ucx-sleep-split-cap-free | `--wait sleep --record-lane 64k --bulk-sends 2 --pin no` | 1.56 | 1.15 | 1.44 | 1.15 | 1.16 |  | 1.35 | 1.17 | 1.5 | 1.01 | 1.05 |  |
+| ucx-sleep-split-chunks | `--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4` | 1.41 | 1.11 | 1.21 | 1.12 | 1.15 | 1.19 | 1.33 | 1.04 | 1.23 | 1.04 | 1.01 | 1.11 |
+| ucx-sleep-split-chunks-free | `--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4 --pin no` | 1.43 | 1.11 | 1.17 | 1.1 | 1.16 | 1.19 | 1.25 | 1.05 | 1.28 | 1.01 | 1.01 | 1.1 |
+| zeromq-split-chunks | `--wait sleep --record-lane 64k --chunk 1m --cap 2` | 1.75 | 1.17 | 1.2 | 1.24 | 1.22 | 1.32 | 1.36 | 1.07 | 1.18 | 1.01 | 1.05 | 1.16 |
+| zeromq-split-chunks-free | `--wait sleep --record-lane 64k --chunk 1m --cap 2 --pin no` | 1.77 | 1.17 | 1.19 | 1.22 | 1.25 | 1.33 | 1.29 | 1.07 | 1.14 | 1.03 | 1.01 | 1.17 |
+| Cores used by others |  | 0 | 0 | 0 | 0 | 0 | 0.1 | 0 | 0 | 0 | 0 | 0 | 0 |
 <!-- /graph -->
 
 ### fine
@@ -93,19 +94,19 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 <!-- fine -->
 | Task length at 50% efficiency, us | Options | 8x4 | 8x4-narrow | 2x16 |
 | --- | --- | --- | --- | --- |
-| mpi-plain | `--reserve 1 --worker-class normal` | 4,210 | 248 | 243 |
-| mpi-probe | `--probe --reserve 1` | 80 | 145 | 104 |
-| mpi-probe-free | `--probe --reserve 1 --pin no` | 91.8 | 224 | 122 |
-| mpi-probe-nap | `--probe --wait nap` | 116 | 1,270 | 162 |
-| ucx-spin | `--reserve 1` | 73.8 | 123 | 106 |
-| ucx-spin-free | `--reserve 1 --pin no` | 194 | 199 |  |
-| ucx-spin-2 | `--lanes 2 --reserve 2` |  |  | 92.7 |
-| ucx-spin-2-free | `--lanes 2 --reserve 2 --pin no` |  |  | 91.9 |
-| ucx-sleep | `--wait sleep` | 129 | 474 | 161 |
-| ucx-sleep-direct | `--wait sleep --direct` | 124 | 411 | 163 |
-| ucx-sleep-4 | `--wait sleep --lanes 4` |  |  | 132 |
-| zeromq-sleep | `--wait sleep` | 184 | 668 | 163 |
-| zeromq-sleep-direct | `--wait sleep --direct` | 161 | 546 | 158 |
+| mpi-plain | `--reserve 1 --worker-class normal` | 92.7 | 143 | 131 |
+| mpi-probe | `--probe --reserve 1` | 37.6 | 64.7 | 70.9 |
+| mpi-probe-free | `--probe --reserve 1 --pin no` | 38.2 | 66.9 | 66 |
+| mpi-probe-nap | `--probe --wait nap` | 52.5 | 303 | 83.1 |
+| ucx-spin | `--reserve 1` | 29.5 | 58.9 | 56 |
+| ucx-spin-free | `--reserve 1 --pin no` | 33 | 58.4 | 65.2 |
+| ucx-spin-2 | `--lanes 2 --reserve 2` |  |  | 52.8 |
+| ucx-spin-2-free | `--lanes 2 --reserve 2 --pin no` |  |  | 55.9 |
+| ucx-sleep | `--wait sleep` | 54.6 | 229 | 82.5 |
+| ucx-sleep-direct | `--wait sleep --direct` | 50.9 | 197 | 85.3 |
+| ucx-sleep-4 | `--wait sleep --lanes 4` |  |  | 51 |
+| zeromq-sleep | `--wait sleep` | 86.3 | 303 | 79.1 |
+| zeromq-sleep-direct | `--wait sleep --direct` | 76.6 | 290 | 85 |
 | Cores used by others |  | 0 | 0 | 0 |
 <!-- /fine -->
 
@@ -149,18 +150,18 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 <!-- rate -->
 | Messages a second | Options | 1k | 50k | 1k-8-threads | 50k-8-threads |
 | --- | --- | --- | --- | --- | --- |
-| mpi-plain | `--reserve 1` | 131,000 | 29,200 | 146,000 | 39,700 |
-| mpi-confirm | `--reserve 1 --confirm` | 111,000 | 56,100 | 78,200 | 80,900 |
-| mpi-probe | `--reserve 1 --probe` | 108,000 | 134,000 | 72,800 | 146,000 |
-| ucx-spin | `--reserve 1` | 131,000 | 118,000 | 143,000 | 138,000 |
-| ucx-spin-confirm | `--reserve 1 --confirm` | 144,000 | 120,000 | 87,900 | 115,000 |
-| ucx-sleep | `--wait sleep` | 149,000 | 126,000 | 140,000 | 153,000 |
-| ucx-sleep-4 | `--wait sleep --lanes 4` | 446,000 | 399,000 | 402,000 | 449,000 |
-| zeromq-sleep | `--wait sleep` | 200,000 | 152,000 | 139,000 | 189,000 |
-| zeromq-spin | `--reserve 1` | 91,700 | 120,000 | 131,000 | 104,000 |
-| zeromq-sleep-2 | `--wait sleep --lanes 2` | 342,000 | 303,000 | 303,000 | 371,000 |
-| zeromq-sleep-4 | `--wait sleep --lanes 4` | 752,000 | 617,000 | 602,000 | 624,000 |
-| Cores used by others |  | 0 | 0 | 0 | 2.3 |
+| mpi-plain | `--reserve 1` | 131,000 | 29,200 | 146,000 | 58,100 |
+| mpi-confirm | `--reserve 1 --confirm` | 111,000 | 56,100 | 78,200 | 133,000 |
+| mpi-probe | `--reserve 1 --probe` | 108,000 | 134,000 | 72,800 | 163,000 |
+| ucx-spin | `--reserve 1` | 131,000 | 118,000 | 143,000 | 172,000 |
+| ucx-spin-confirm | `--reserve 1 --confirm` | 144,000 | 120,000 | 87,900 | 156,000 |
+| ucx-sleep | `--wait sleep` | 149,000 | 126,000 | 140,000 | 176,000 |
+| ucx-sleep-4 | `--wait sleep --lanes 4` | 446,000 | 399,000 | 402,000 | 613,000 |
+| zeromq-sleep | `--wait sleep` | 200,000 | 152,000 | 139,000 | 339,000 |
+| zeromq-spin | `--reserve 1` | 91,700 | 120,000 | 131,000 | 222,000 |
+| zeromq-sleep-2 | `--wait sleep --lanes 2` | 342,000 | 303,000 | 303,000 | 579,000 |
+| zeromq-sleep-4 | `--wait sleep --lanes 4` | 752,000 | 617,000 | 602,000 | 977,000 |
+| Cores used by others |  | 0 | 0 | 0 | 0 |
 <!-- /rate -->
 
 ### bulk
@@ -191,9 +192,9 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 | mpi-plain | `--reserve 1` | 1,800 | 1,140 |
 | mpi-small-eager | `--reserve 1 OMPI_MCA_btl_tcp_eager_limit=1024 OMPI_MCA_btl_tcp_rndv_eager_limit=1024` | 44.6 | 1,710 |
 | ucx-sleep | `--wait sleep` | 1,760 | 2,200 |
-| ucx-sleep-rendezvous | `--wait sleep UCX_RNDV_THRESH=0` | 10.6 | 369 |
+| ucx-sleep-rendezvous | `--wait sleep UCX_RNDV_THRESH=0` | 10.5 | 369 |
 | zeromq-sleep | `--wait sleep` | 1,570 | 633 |
-| Cores used by others |  | 7 | 0 |
+| Cores used by others |  | 0 | 0 |
 <!-- /early -->
 
 ### idle
@@ -211,6 +212,11 @@ crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these 
 ### start
 
 <!-- start -->
+| Seconds from launch to exit | Options | 1000 |
+| --- | --- | --- |
+| mpi-nap | `--wait nap --nap-us 2000` | 40.3 |
+| mpi-long-nap | `--wait nap --nap-us 10000` | 40.3 |
+| Cores used by others |  | 0 |
 <!-- /start -->
 
 ### failure
