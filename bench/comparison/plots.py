@@ -21,6 +21,10 @@ SERIES = [
 LOGARITHMIC_FROM_RATIO = 20
 
 
+def negated_reciprocal(value: float) -> float:
+    return -1 / (value + 1e-9)  # Matplotlib also asks about zero.
+
+
 def draw(scenario: Scenario, comparison: Comparison, path: Path) -> None:
     cases = [case for case in comparison.cases if scenario.has_peers(case)]
     figure = Figure(figsize=(8, 1.5 + 0.42 * len(cases)), layout="constrained")
@@ -37,7 +41,12 @@ def draw(scenario: Scenario, comparison: Comparison, path: Path) -> None:
                 legend = "_in the legend already"
                 drawn += runs
 
-    if drawn and max(drawn) > LOGARITHMIC_FROM_RATIO * min(drawn) > 0:
+    if scenario.metric == "times_bound":
+        # Even in the share of the run that is lost, so that one slow system hides no close race.
+        axes.set_xlim(0.98, 1.5 * max(drawn, default=1))
+        axes.set_xscale("function", functions=(negated_reciprocal, negated_reciprocal))
+        axes.set_xticks([1, 1.1, 1.2, 1.3, 1.5, 2, 3, 8])
+    elif drawn and max(drawn) > LOGARITHMIC_FROM_RATIO * min(drawn) > 0:
         axes.set_xscale("log")
     else:
         axes.set_xlim(left=0)
