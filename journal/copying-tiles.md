@@ -31,3 +31,6 @@ In a later sweep of single runs Landfall moved 14.9 to 18.4 GB/s from 512 KB up,
 2 MB. Beside it UCX moved 19.4 at 4 MB (Landfall 15.4) and 14.1 at 256 MB (14.9), at 0.36 and 0.42. So the target
 is met for CPU and missed for rate. Three doublings lost 10 to 14% in that sweep, which is within the spread of
 repeated runs.
+
+Three sweeps at 21b4d1e had these medians in GB/s, from 4 KB to 256 MB: 3.4, 3.5, 3.5, 6.6, 8.8, 8.9, 8.4, 13.0, 11.8,
+13.6, 13.8, 14.2, 12.7, 15.2, 13.8, 14.3 and 12.9. The runs at 16 MB alone were 14.8, 11.4 and 12.7.
