@@ -218,11 +218,6 @@ TEST(BadOptions, AreRefusedByName) {
   }
 }
 
-/// The simplest queue that a user could write, if not a wise one.
-struct RunsAtOnce final : ReadyQueue {
-  void push(Batch batch) noexcept override { batch.run_all(); }
-};
-
 TEST(FromACallback, OnTheProgressThreadItselfANodeMayPostAndClose) {
   RunsAtOnce queue;
   const Node node = Node::join({}, queue);

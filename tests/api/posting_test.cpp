@@ -6,12 +6,6 @@
 namespace landfall::test {
 namespace {
 
-/// Runs each job on the thread that pushes it, so a callback can hold up the control thread.
-class HoldsItsCaller : public ReadyQueue {
- public:
-  void push(Batch batch) noexcept override { batch.run_all(); }
-};
-
 TEST(Posting, WaitsForNoProgressThread) {
   constexpr int rounds = 20'000;
   const Bytes block = pattern(mib);
@@ -20,7 +14,7 @@ TEST(Posting, WaitsForNoProgressThread) {
   const Inbox<int> held;
   std::promise<void> posted;
   const std::future<void> all_posted = posted.get_future();
-  HoldsItsCaller queue;
+  RunsAtOnce queue;  // So that a callback can hold up the control thread.
   const Node node = Node::join({}, queue);
 
   node.receive(0, tag, {}, [&](const Completion&) {

@@ -16,6 +16,11 @@ inline Configure early_budget(std::uint64_t bytes) {
   return [bytes](Options& options) { options.early_budget_bytes = bytes; };
 }
 
+/// The simplest queue that a user could write, if not a wise one.
+struct RunsAtOnce final : ReadyQueue {
+  void push(Batch batch) noexcept override { batch.run_all(); }
+};
+
 /// Whether the message goes to the sender's own rank, its size, and the early budget.
 using Route = std::tuple<bool, std::size_t, std::uint64_t>;
 

@@ -15,6 +15,15 @@ class Checker : public testing::Test, public Story {
   void passes() const { EXPECT_THAT(broken_rules(), IsEmpty()); }
   void breaks(const std::string& rule) const { EXPECT_THAT(broken_rules(), ElementsAre(rule)); }
 
+  /// Rank 0 readmits rank 1 as a long cut heals, and loses it again 0.7 s later.
+  void lose_again_after_readmitting(double peer_apart_until) {
+    fault(Kind::cut, 0, 10, 22, only(1));
+    apart(0, 1, 16, 22.1);
+    apart(1, 0, 16, peer_apart_until);
+    post(0, Call::readmit, 1, 16.5, 22.1);
+    apart(0, 1, 22.8, 23);
+  }
+
   static void fail(Operation& operation, ErrorCode code, double seconds) {
     operation.code = code;
     operation.delivery = Delivery::unknown;
@@ -316,11 +325,7 @@ TEST_F(Checker, WakingToAReadmissionExcusesALossOnlyIfThePeerGaveUpMeanwhile) {
 }
 
 TEST_F(Checker, AReadmissionMayTimeOutOnlyWhileItsAcceptanceIsOnItsWay) {
-  fault(Kind::cut, 0, 10, 22, only(1));
-  apart(0, 1, 16, 22.1);
-  apart(1, 0, 16, 23);
-  post(0, Call::readmit, 1, 16.5, 22.1);
-  apart(0, 1, 22.8, 23);
+  lose_again_after_readmitting(23);
   Operation& theirs = post(1, Call::readmit, 0, 16.1, 22.2, ErrorCode::peer_lost);
   passes();
   theirs.ready_us = at(22.7);
@@ -328,23 +333,15 @@ TEST_F(Checker, AReadmissionMayTimeOutOnlyWhileItsAcceptanceIsOnItsWay) {
 }
 
 TEST_F(Checker, AReadmissionThatFailsEarlyExcusesNoLoss) {
-  fault(Kind::cut, 0, 10, 22, only(1));
-  apart(0, 1, 16, 22.1);
-  apart(1, 0, 16, 23);
-  post(0, Call::readmit, 1, 16.5, 22.1);
-  apart(0, 1, 22.8, 23);
+  lose_again_after_readmitting(23);
   post(1, Call::readmit, 0, 22.05, 22.2, ErrorCode::peer_lost);
   breaks("healthy_pair");
 }
 
 TEST_F(Checker, AFailedReadmissionExcusesNoLossOnceALaterOneHasSucceeded) {
-  fault(Kind::cut, 0, 10, 22, only(1));
-  apart(0, 1, 16, 22.1);
-  apart(1, 0, 16, 22.3);
-  post(0, Call::readmit, 1, 16.5, 22.1);
+  lose_again_after_readmitting(22.3);
   post(1, Call::readmit, 0, 16.1, 22.2, ErrorCode::peer_lost);
   post(1, Call::readmit, 0, 22.25, 22.3);
-  apart(0, 1, 22.8, 23);
   breaks("healthy_pair");
 }
 
