@@ -146,3 +146,5 @@ become, which took it for a close. Bulk's tokens now carry a mark.
 
 Time ran out before `tiles` with one sender, at 25 Gbit/s with workers at default priority, and with
 64 KiB messages. The second is where movers should matter most.
+
+Waking a worker while its payload is still being read and checked was never built.
