@@ -60,7 +60,17 @@ class Network::TcpSocket final : public protocol::Socket {
     shutdown(descriptor_.get(), SHUT_RDWR);
   }
 
+  void abort() override { os::reset_on_close(descriptor_); }
+
   [[nodiscard]] bool is_connected() const override { return os::is_connected(descriptor_); }
+
+  [[nodiscard]] bool is_stuck() const override {
+    constexpr unsigned timeouts = 2;
+    const tcp_info info = statistics();
+    // What the local firewall drops was never sent, so TCP retries it on its window probe timer.
+    return info.tcpi_retransmits >= timeouts ||
+           (info.tcpi_probes >= timeouts && info.tcpi_notsent_bytes > 0 && has_open_window(info));
+  }
 
   [[nodiscard]] protocol::Duration round_trip() const override {
     const tcp_info info = statistics();
@@ -102,6 +112,12 @@ class Network::TcpSocket final : public protocol::Socket {
     constexpr std::size_t fewest_segments = 4;
     if (segment_bytes_ == 0) segment_bytes_ = statistics().tcpi_advmss;
     return fewest_segments * segment_bytes_;
+  }
+
+  /// Linux before 5.4 does not say.
+  static bool has_open_window(const auto& info) {
+    if constexpr (requires { info.tcpi_snd_wnd; }) return info.tcpi_snd_wnd > 0;
+    return false;
   }
 
   [[nodiscard]] bool peer_has_closed() const {

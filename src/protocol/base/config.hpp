@@ -38,6 +38,8 @@ struct Config {
   [[nodiscard]] Duration longest_turn() const { return 10 * tick(); }
   [[nodiscard]] Duration redial_after() const { return 15 * tick(); }
   [[nodiscard]] Duration connect_timeout() const { return 4 * tick(); }
+  /// A path that fails for less than this never costs a session.
+  [[nodiscard]] Duration longest_hiccup() const { return peer_timeout * 14 / 15; }
   [[nodiscard]] Duration retire_after() const { return 50 * tick(); }
 };
 

@@ -51,7 +51,12 @@ class Socket {
   virtual void unwatch() = 0;
   /// Ends the stream and its reports, while another thread may still be inside `write`.
   virtual void shut_down() = 0;
+  /// Makes closing reset the connection. An orderly end would wait behind bytes that are stuck.
+  virtual void abort() = 0;
   [[nodiscard]] virtual bool is_connected() const = 0;
+  /// TCP has data for the far end, whose window is open, and has timed out twice in a row with no
+  /// progress. That takes about 0.6 s on a LAN. A stopped or slow reader only closes its window.
+  [[nodiscard]] virtual bool is_stuck() const = 0;
 
   /// The least that the transport has measured.
   [[nodiscard]] virtual Duration round_trip() const = 0;
@@ -97,32 +102,28 @@ class EngineHost {
   ~EngineHost() = default;
 };
 
+/// One end of a transfer.
+enum class Side : std::uint8_t { sender, receiver };
+
 /// All that Bulk tells the Engine.
 class BulkClient {
  public:
   /// The movers have let go of the operation's buffer.
   virtual void handle_released(Operation& operation) = 0;
-  virtual void handle_stall(Rank rank) = 0;
+  /// That side's buffer for this transfer is not usable memory. `handle_released` follows.
+  virtual void handle_bad_buffer(Operation& /*operation*/, Side /*side*/) {}
+  /// Tiles to or from `rank` have met one fault after another for too long. Either end may say so.
+  virtual void handle_stall(Rank rank, const std::string& /*why*/) { handle_stall(rank); }
+  virtual void handle_stall(Rank /*rank*/) {}
+  /// Each call is answered once: by the Puller's `add_stream`, `handle_dial_fault` or
+  /// `handle_dial_deferred`.
   virtual void dial_bulk(Rank rank) = 0;
+  /// Bytes have crossed the path to `rank` since the last tick.
   virtual void note_bulk_moved(Rank rank) = 0;
   virtual void note_corruption(Rank rank) = 0;
 
  protected:
   ~BulkClient() = default;
-};
-
-class BulkHost {
- public:
-  /// Releases Bulk's lock around `work`, so that movers copy and checksum side by side.
-  virtual void unlocked(absl::FunctionRef<void()> work) = 0;
-  /// Has `Bulk::handle_turn` called on that loop soon.
-  virtual void wake(LoopIndex loop) = 0;
-  /// Runs `notice` on the control loop, later, in the order of these calls.
-  virtual void tell_engine(Function<void(BulkClient&)> notice) = 0;
-  virtual Time clock() = 0;
-
- protected:
-  ~BulkHost() = default;
 };
 
 }  // namespace landfall::protocol

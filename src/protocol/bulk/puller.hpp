@@ -25,6 +25,12 @@ class Puller {
   void add_stream(Rank peer, std::unique_ptr<Connection> connection);
   /// A dial ended without a stream. An answer such as "busy" shows that the path works.
   void handle_dial_failed(Rank peer, bool answered);
+  /// A dial was refused, reset, garbled or timed out, `took` after its socket was opened.
+  void handle_dial_fault(Rank peer, Duration /*took*/, const std::string& /*why*/) {
+    handle_dial_failed(peer, false);
+  }
+  /// A dial ended through no fault of the path: the peer is busy, or this node lacks a socket.
+  void handle_dial_deferred(Rank peer) { handle_dial_failed(peer, true); }
   /// False if the token is not one of its streams.
   bool handle_socket(Token token, bool readable);
   void handle_tick();

@@ -8,6 +8,7 @@
 
 #include "protocol/base/connection.hpp"
 #include "protocol/base/operation.hpp"
+#include "protocol/bulk/bulk_host.hpp"
 #include "protocol/bulk/window.hpp"
 
 namespace landfall::protocol {

@@ -30,7 +30,9 @@ class Descriptor final : public protocol::Socket {
     Descriptor::unwatch();
     tcp_.close();
   }
+  void abort() override { tcp_.reset_on_close(); }
   [[nodiscard]] bool is_connected() const override { return tcp_.is_connected(); }
+  [[nodiscard]] bool is_stuck() const override { return tcp_.is_stuck(); }
   [[nodiscard]] protocol::Duration round_trip() const override { return tcp_.round_trip(); }
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     return tcp_.acknowledged_bytes();

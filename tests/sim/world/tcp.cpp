@@ -66,6 +66,7 @@ Moved Tcp::write(std::span<const iovec> from) {
   const std::size_t start = written_.size();
   const std::size_t end = start + shorten(std::min(total_bytes(from), room()));
   if (end == start) return {};
+  if (acknowledged_bytes() == start) awaits_acknowledgement_since_ = world_.now();
   for (const iovec& part : from) {
     const std::size_t length = std::min(part.iov_len, end - written_.size());
     if (length == 0) continue;
@@ -112,7 +113,7 @@ void Tcp::close() {
   if (closed_) return;
   if (is_connected()) {
     world_.trace("     {} closes #{}", station_.name, std::min(number_, far_->number_));
-    if (read_bytes_ < arrived_bytes_) {
+    if (resets_on_close_ || read_bytes_ < arrived_bytes_) {
       abort();
     } else {
       send({Packet::Kind::fin});
@@ -153,10 +154,22 @@ bool Tcp::gets_through() const {
 }
 
 std::uint64_t Tcp::acknowledged_bytes() {
-  if (far_ != nullptr && far_->gets_through()) {
-    acknowledged_bytes_ = std::max(acknowledged_bytes_, far_->arrived_bytes_);
-  }
+  if (far_ != nullptr && far_->gets_through()) acknowledge(far_->arrived_bytes_);
   return acknowledged_bytes_;
+}
+
+void Tcp::acknowledge(std::size_t bytes) {
+  if (std::exchange(acknowledged_bytes_, bytes) < bytes) {
+    awaits_acknowledgement_since_ = world_.now();
+  }
+}
+
+/// A path that has healed looks stuck until the next retransmission finds out.
+bool Tcp::is_stuck() {
+  constexpr Duration two_timeouts = 3 * first_retransmission;
+  return is_connected() && (is_backing_off_ || !gets_through() || !far_->gets_through()) &&
+         acknowledged_bytes() < written_.size() &&
+         world_.now() - awaits_acknowledgement_since_ >= two_timeouts;
 }
 
 std::size_t Tcp::room() {
@@ -177,7 +190,8 @@ void Tcp::send(Packet packet) {
 }
 
 void Tcp::transmit(Duration backoff) {
-  if (!gets_through()) {
+  is_backing_off_ = !gets_through();
+  if (is_backing_off_) {
     // Nothing sends a reset a second time.
     if (error_ == 0 && station_.state != Station::State::dark) {
       return world_.after(backoff, [this, backoff] { transmit(2 * backoff); });
@@ -200,7 +214,7 @@ void Tcp::receive(const Packet& packet) {
     abort();
   } else {
     arrived_bytes_ += packet.bytes;
-    if (gets_through()) far_->acknowledged_bytes_ = arrived_bytes_;
+    if (gets_through()) far_->acknowledge(arrived_bytes_);
   }
   report();
 }

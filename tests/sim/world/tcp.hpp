@@ -19,6 +19,7 @@ class Tcp {
   protocol::Moved write(std::span<const iovec> from);
   void close();
   void abort();
+  void reset_on_close() { resets_on_close_ = true; }
 
   void watch(Loop* loop, protocol::Token token, bool writable);
   void wake_at(std::size_t bytes);
@@ -31,6 +32,7 @@ class Tcp {
   [[nodiscard]] bool is_connected() const { return far_ != nullptr && error_ == 0 && !closed_; }
   [[nodiscard]] protocol::Duration round_trip() const;
   std::uint64_t acknowledged_bytes();
+  bool is_stuck();
 
  private:
   struct Packet {
@@ -45,6 +47,7 @@ class Tcp {
   Duration travel_time();
   [[nodiscard]] Path& path() const;
   [[nodiscard]] bool gets_through() const;
+  void acknowledge(std::size_t bytes);
   std::size_t room();
   std::size_t shorten(std::size_t bytes);
   void damage(std::size_t first_new_byte);
@@ -64,11 +67,14 @@ class Tcp {
   std::vector<Packet> packets_;
   std::size_t packets_arrived_ = 0;
   std::size_t acknowledged_bytes_ = 0;
+  Time awaits_acknowledgement_since_{};
   std::size_t freed_bytes_ = 0;
   std::size_t arrived_bytes_ = 0;
   std::size_t read_bytes_ = 0;
   bool ended_ = false;
   bool closed_ = false;
+  bool resets_on_close_ = false;
+  bool is_backing_off_ = false;
   bool is_bulk_ = false;
   int error_ = 0;
 

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "protocol/base/host.hpp"
+
+namespace landfall::protocol {
+
+/// Decides when data no longer gets through to a peer.
+///
+/// Waiting is never evidence, so only a fault can give the verdict: a reset, a corrupt frame, a
+/// failed dial or a stuck socket. The failed attempt must have begun after any hiccup would have
+/// ended, since one that began earlier may have failed because of the hiccup.
+class StallTimer {
+ public:
+  /// Two faults can be bad luck, however far apart they are.
+  static constexpr unsigned fewest_faults = 3;
+
+  void note_progress() { *this = {}; }
+
+  /// Starts the timer if it is not running. Counts no fault.
+  void note_trouble(Time since) {
+    if (!is_running()) started_at_ = since;
+  }
+
+  /// Starts the timer likewise, and counts a fault. Returns whether the peer is to be given up.
+  [[nodiscard]] bool note_fault(Time happened_at, Time attempt_began, Duration longest_hiccup) {
+    note_trouble(happened_at);
+    return ++faults_ >= fewest_faults && attempt_began - started_at_ >= longest_hiccup;
+  }
+
+  [[nodiscard]] bool is_running() const { return started_at_ != never; }
+  /// `never` while it is not running.
+  [[nodiscard]] Time started_at() const { return started_at_; }
+  [[nodiscard]] unsigned faults() const { return faults_; }
+
+ private:
+  Time started_at_ = never;
+  unsigned faults_ = 0;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "protocol/base/host.hpp"
+
+namespace landfall::protocol {
+
+/// What Bulk needs from the threads that run it.
+class BulkHost {
+ public:
+  /// Releases Bulk's lock around `work`, so that movers copy and checksum side by side.
+  virtual void unlocked(absl::FunctionRef<void()> work) = 0;
+  /// Has `Bulk::handle_turn` called on that loop soon.
+  virtual void wake(LoopIndex loop) = 0;
+  /// Runs `notice` on the control loop, later, in the order of these calls.
+  virtual void tell_engine(Function<void(BulkClient&)> notice) = 0;
+  virtual Time clock() = 0;
+
+ protected:
+  ~BulkHost() = default;
+};
+
+}  // namespace landfall::protocol

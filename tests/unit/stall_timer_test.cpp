@@ -1,0 +1,60 @@
+#include "protocol/base/stall_timer.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/base/config.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+constexpr Time start = Time() + 1h;
+constexpr Duration hiccup = 5600ms;
+
+/// An attempt that began and failed these times after `start`.
+bool fail(StallTimer& timer, Duration began, Duration failed) {
+  return timer.note_fault(start + failed, start + began, hiccup);
+}
+
+TEST(StallTimer, TheLongestHiccupFollowsTheTimeout) {
+  EXPECT_EQ(Config().longest_hiccup(), hiccup);
+}
+
+TEST(StallTimer, OnlyAnAttemptThatBeganAfterTheHiccupGivesTheVerdict) {
+  StallTimer timer;
+  EXPECT_FALSE(fail(timer, -1h, 0s));
+  EXPECT_FALSE(fail(timer, 0s, 1s));
+  EXPECT_FALSE(fail(timer, hiccup - 1ns, 1min));
+  EXPECT_TRUE(fail(timer, hiccup, 1min));
+  EXPECT_EQ(timer.started_at(), start);
+  EXPECT_EQ(timer.faults(), 4U);
+}
+
+TEST(StallTimer, TwoFaultsAreNotEnough) {
+  StallTimer timer;
+  EXPECT_FALSE(fail(timer, 0s, 0s));
+  EXPECT_FALSE(fail(timer, 1min, 1min));
+  EXPECT_TRUE(fail(timer, 1min, 1min));
+}
+
+TEST(StallTimer, TroubleStartsItOnceAndCountsNoFault) {
+  StallTimer timer;
+  timer.note_trouble(start);
+  timer.note_trouble(start + 1s);
+  EXPECT_EQ(timer.started_at(), start);
+  EXPECT_EQ(timer.faults(), 0U);
+  EXPECT_FALSE(fail(timer, hiccup, hiccup));
+  EXPECT_FALSE(fail(timer, hiccup, hiccup));
+  EXPECT_TRUE(fail(timer, hiccup, hiccup));
+}
+
+TEST(StallTimer, ProgressClearsIt) {
+  StallTimer timer;
+  for (const Duration time : {0s, 1s, 2s}) EXPECT_FALSE(fail(timer, time, time));
+  timer.note_progress();
+  EXPECT_FALSE(timer.is_running());
+  EXPECT_EQ(timer.faults(), 0U);
+  for (const Duration time : {10s, 11s, 12s}) EXPECT_FALSE(fail(timer, time, time));
+}
+
+}  // namespace
+}  // namespace landfall::protocol
