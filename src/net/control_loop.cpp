@@ -27,7 +27,7 @@ void ControlLoop::run() {
     const auto events = poller.wait(!busy && mailbox_.fall_asleep(!engine_.could_use_a_receive()));
     mailbox_.wake_up();
     engine_.begin_turn();
-    mailbox_.run();
+    run_posted();
     for (const epoll_event& event : events) {
       if (event.data.u64 == Network::listener_token) {
         engine_.handle_listener();
@@ -50,6 +50,10 @@ void ControlLoop::run() {
   run_after_end();
 }
 
+void ControlLoop::run_posted() {
+  engine_.messaging().run_posts(mailbox_.collect(), [this] { mailbox_.run_next(); });
+}
+
 /// A thread that had time to sleep would have nothing to group.
 void ControlLoop::gather(protocol::Duration last_sleep) {
   if (last_sleep > 200us) return;
@@ -64,8 +68,8 @@ void ControlLoop::run_after_end() {
   Batch batch;
   {
     const std::lock_guard lock(after_end_);
-    mailbox_.run();
-    engine_.ledger().deliver(*this);
+    mailbox_.run_all();
+    engine_.messaging().finish_late_work();
     batch.append(std::move(delivered_after_end_));
   }
   if (!batch.empty()) queue_.push(std::move(batch));

@@ -38,7 +38,7 @@ class ControlLoop final : public protocol::EngineHost {
   void set_accepting(bool accepting) override { network_.set_accepting(accepting); }
   [[nodiscard]] std::uint32_t open_sockets() const override { return network_.open_sockets(); }
   [[nodiscard]] std::uint32_t peak_sockets() const override { return network_.peak_sockets(); }
-  void run_posted() override { mailbox_.run(); }
+  void run_posted() override;
   void deliver(Batch batch) override;
   protocol::Time clock() override { return Clock::now(); }
   void tell_bulk(Function<void(protocol::Bulk&)> command) override {

@@ -39,12 +39,23 @@ class Mailbox {
     left_waiting_.store(0, std::memory_order_relaxed);
     State state = State::dozing;
     state_.store(state);
-    return jobs_.empty() && state_.compare_exchange_strong(
-                                state, jobs_may_wait ? State::sound_asleep : State::asleep);
+    return collected_.empty() && jobs_.empty() &&
+           state_.compare_exchange_strong(state,
+                                          jobs_may_wait ? State::sound_asleep : State::asleep);
   }
   void wake_up() { state_.store(State::awake); }
   void end() { state_.store(State::ended); }
-  void run() { jobs_.take().run_all(); }
+  /// Returns how many jobs wait for `run_next`.
+  std::size_t collect() {
+    collected_.append(jobs_.take());
+    return collected_.size();
+  }
+  void run_next() { collected_.pop()->run(); }
+  /// A job may post another, and run it from inside this call.
+  void run_all() {
+    collect();
+    Batch(std::move(collected_)).run_all();
+  }
 
  private:
   enum class State { ended, awake, dozing, asleep, sound_asleep };
@@ -53,6 +64,7 @@ class Mailbox {
   static constexpr unsigned max_left_waiting = 32;
 
   Poller& poller_;
+  Batch collected_;
   alignas(64) JobStack jobs_;
   std::atomic<State> state_{State::awake};
   std::atomic<unsigned> left_waiting_{0};

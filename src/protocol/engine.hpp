@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -8,10 +7,7 @@
 #include "protocol/base/ledger.hpp"
 #include "protocol/liveness/liveness.hpp"
 #include "protocol/liveness/overlay.hpp"
-#include "protocol/messaging/inbox.hpp"
-#include "protocol/messaging/outbox.hpp"
-#include "protocol/messaging/revocations.hpp"
-#include "protocol/messaging/standing.hpp"
+#include "protocol/messaging/messaging.hpp"
 #include "protocol/session/dialler.hpp"
 #include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
@@ -33,13 +29,15 @@ class Engine final : public BulkClient {
   /// When the next turn is due at the latest, on the host's clock.
   [[nodiscard]] Time deadline() const;
   /// False while posting a receive need not start a turn, since it could do nothing but wait.
-  [[nodiscard]] bool could_use_a_receive() const;
+  [[nodiscard]] bool could_use_a_receive() const { return messaging_.could_use_a_receive(); }
   /// After `sessions().begin_closing()`: whether every operation has completed.
-  [[nodiscard]] bool is_finished() const { return closed_ && ledger_.open_count() == 0; }
+  [[nodiscard]] bool is_finished() const {
+    return closed_ && ledger_.open_count() == 0 && !messaging_.has_deferred_work();
+  }
 
   // Inputs from the application. The parts take the rest directly.
-  void post(Operation& operation);
-  void cancel(std::uint64_t id);
+  void post(Operation& operation) { messaging_.post(operation); }
+  void cancel(std::uint64_t id) { messaging_.cancel(id); }
   void watch(const Sources& peers);
   Snapshot snapshot();
   /// Lays `send` out in `space` and claims its peer's lane. Returns the frame, which the caller
@@ -54,7 +52,7 @@ class Engine final : public BulkClient {
   void handle_socket(Token token, bool readable);
 
   // Inputs from Bulk.
-  void handle_released(Operation& operation) override;
+  void handle_released(Operation& operation) override { messaging_.handle_released(operation); }
   void handle_stall(Rank rank) override;
   void dial_bulk(Rank rank) override { dialler_.dial_bulk(peers_[rank]); }
   void note_bulk_moved(Rank rank) override { Liveness::note_bulk_moved(peers_[rank]); }
@@ -69,10 +67,11 @@ class Engine final : public BulkClient {
   Sessions& sessions() { return sessions_; }
   Liveness& liveness() { return liveness_; }
   Overlay& overlay() { return overlay_; }
-  Outbox& outbox() { return outbox_; }
-  Inbox& inbox() { return inbox_; }
-  StandingReceives& standing() { return standing_; }
-  Revocations& revocations() { return revocations_; }
+  Messaging& messaging() { return messaging_; }
+  Outbox& outbox() { return messaging_.outbox(); }
+  Inbox& inbox() { return messaging_.inbox(); }
+  StandingReceives& standing() { return messaging_.standing(); }
+  Revocations& revocations() { return messaging_.revocations(); }
 
   std::span<Peer> peers() { return peers_; }
   Peer& peer(Rank rank) { return peers_[rank]; }
@@ -89,26 +88,13 @@ class Engine final : public BulkClient {
   bool handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
   /// Whether the session is live, with nothing that must reach the peer ahead of a record.
   [[nodiscard]] bool is_undisturbed(const Peer& peer) const;
+  /// Whether receives from this incarnation of the peer may complete at `now`, on the host's clock.
+  [[nodiscard]] bool holds_lease(const Peer& peer, Time now) const;
   void tell_bulk(Function<void(Bulk&)> command) { host_.tell_bulk(std::move(command)); }
   void log(LogLevel level, std::string text);
   void warn_rarely(std::string text);
 
-  // Failing operations (engine_failures.cpp).
-  /// Why nothing can be done on the channel, or null.
-  [[nodiscard]] CauseRef obstacle_on(ChannelId channel) const;
-  /// Why the operation cannot succeed, or null.
-  CauseRef obstacle_to(const Operation& operation);
-  /// The source whose session ended with `cause`, if any.
-  std::optional<Rank> culprit_among(const Sources& sources, const CauseRef& cause);
-  void set_failure(Operation& operation, CauseRef cause);
-  void fail_operations_of(Peer& peer, const CauseRef& cause, bool certain);
-  /// Fails all receives and handlers, and drops all early arrivals.
-  void fail_local_operations(const CauseRef& cause);
-  void fail_operations_on(ChannelId channel, const CauseRef& cause);
-  void fail_operations_on_every_channel(const CauseRef& cause);
-
  private:
-  void fail_revoked_sends(const std::vector<Operation*>& sends, const CauseRef& cause);
   void handle_tick();
   void warn_of_old_operations();
 
@@ -129,10 +115,7 @@ class Engine final : public BulkClient {
   Sessions sessions_{*this};
   Liveness liveness_{*this};
   Overlay overlay_{*this};
-  Outbox outbox_{*this};
-  Inbox inbox_{*this, config_.early_budget_bytes};
-  StandingReceives standing_{*this};
-  Revocations revocations_{*this};
+  Messaging messaging_{*this};
 };
 
 }  // namespace landfall::protocol

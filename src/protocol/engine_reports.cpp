@@ -35,8 +35,8 @@ Snapshot Engine::snapshot() {
   Snapshot snapshot{.rank = config_.rank,
                     .generation = self().member.generation,
                     .pending_operations = ledger_.open_count(),
-                    .early_bytes = inbox_.budget().used_bytes(),
-                    .early_bytes_peak = inbox_.budget().peak_bytes(),
+                    .early_bytes = inbox().budget().used_bytes(),
+                    .early_bytes_peak = inbox().budget().peak_bytes(),
                     .early_budget_bytes = config_.early_budget_bytes,
                     .sockets = host_.open_sockets(),
                     .sockets_peak = host_.peak_sockets()};

@@ -90,7 +90,7 @@ struct Reputation {
 };
 
 /// All that a node keeps about one rank, itself included. Each part of the engine has its share.
-struct Peer {
+struct Peer : Flows {
   wire::Member member;
   PeerState state = PeerState::live;
   bool leave_sent = false;
@@ -106,15 +106,10 @@ struct Peer {
   CauseRef cause;    ///< Why the session ended.
   CauseRef trouble;  ///< What last went wrong with a connection.
 
-  PeerList operations;  ///< Those that name this peer alone, oldest first.
-  std::uint32_t receives_from_sets = 0;
-
   Sequencer stream;
   std::unique_ptr<Link> link;
   std::unique_ptr<Link> abandoned_link;  ///< Kept while a posting thread is still writing to it.
   ExpressLane lane;
-  Outflow out;
-  Inflow in;
   Vitals vitals;
   Reputation reputation;
   PeerCounters counters;
@@ -124,8 +119,6 @@ struct Peer {
   ListHook linked;
   ListHook holding_confirms;
   ListHook in_the_news;
-  ListHook awaits_wants;
-  ListHook awaits_resume;
 
   [[nodiscard]] Rank rank() const { return member.rank; }
   [[nodiscard]] bool is_live() const { return state == PeerState::live; }

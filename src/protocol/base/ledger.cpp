@@ -55,6 +55,14 @@ void Ledger::complete_drains() {
   }
 }
 
+std::vector<ChannelId> Ledger::channels_to_revoke_on_close() const {
+  std::vector<ChannelId> channels;
+  for (const Operation& operation : pending_) {
+    if (operation.revoke_on_close) channels.push_back(operation.channel);
+  }
+  return channels;
+}
+
 void Ledger::deliver(EngineHost& host) {
   if (ready_.empty()) return;
   const Time now = host.clock();

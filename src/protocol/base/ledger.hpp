@@ -26,6 +26,7 @@ class Ledger {
   /// All open operations on the channel, oldest first, among some on others.
   auto& near(ChannelId channel) { return by_channel_.near(channel); }
   [[nodiscard]] std::uint64_t open_count() const { return open_count_; }
+  [[nodiscard]] std::vector<ChannelId> channels_to_revoke_on_close() const;
 
  private:
   void queue(Operation& operation);

@@ -162,7 +162,7 @@ void Liveness::handle_tick() {
 }
 
 bool Liveness::is_needed(const Peer& peer) const {
-  return !peer.operations.empty() || peer.vitals.watched || engine_.inbox().awaits(peer);
+  return peer.vitals.watched || engine_.messaging().awaits(peer);
 }
 
 /// The others are taken up again by a dial, a call, or a change in the overlay.

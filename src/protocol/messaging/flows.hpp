@@ -35,6 +35,10 @@ struct Outflow {
 
   [[nodiscard]] bool has_output() const { return !ready.empty() || (!refused && !parked.empty()); }
   [[nodiscard]] bool is_clear() const { return ready.empty() && parked.empty() && cancels == 0; }
+  /// Whether a record that its posting thread wrote now would overtake nothing.
+  [[nodiscard]] bool allows_express() const { return is_clear() && !refused; }
+  /// Whether the peer may have a message that it has not confirmed.
+  [[nodiscard]] bool has_unconfirmed() const { return !in_flight.empty(); }
 };
 
 /// What a receiver knows of a message before it has a buffer for it.
@@ -62,6 +66,17 @@ struct Inflow {
   std::uint64_t held_bytes = 0;
   std::uint64_t refused_bytes = 0;  ///< What the last refused message would have been charged.
   bool discarding = false;  ///< Between a refusal and the sender's word that it has rewound.
+  Rank rank = 0;
+  std::uint32_t receives_from_sets = 0;
+  ListHook awaits_wants;
+  ListHook awaits_resume;
+};
+
+/// Messaging's share of a Peer. Other parts may ask `out` questions, and use nothing else.
+struct Flows {
+  Outflow out;
+  Inflow in;
+  PeerList operations;  ///< Those that name this peer alone, oldest first.
 };
 
 }  // namespace landfall::protocol

@@ -89,8 +89,8 @@ class Inbox {
   ChannelIndex<Arrival, &Arrival::by_channel> by_channel_;
   PeerList wildcards_;
   std::uint64_t receives_from_any_ = 0;
-  List<Peer, &Peer::awaits_wants> awaiting_wants_;
-  List<Peer, &Peer::awaits_resume> awaiting_resume_;
+  List<Inflow, &Inflow::awaits_wants> awaiting_wants_;
+  List<Inflow, &Inflow::awaits_resume> awaiting_resume_;
 };
 
 }  // namespace landfall::protocol

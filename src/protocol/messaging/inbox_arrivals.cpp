@@ -32,22 +32,22 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
     case FrameType::cancel:
       return handle_cancel(peer, frame);
     case FrameType::probe:
-      if (!peer.awaits_wants.is_linked()) awaiting_wants_.push_back(peer);
+      if (!peer.in.awaits_wants.is_linked()) awaiting_wants_.push_back(peer.in);
       envelope.eager = frame.size <= wire::max_eager_bytes;
       return send_want(peer, key, engine_.standing().room_for(envelope, is_next_in_line(key)));
     case FrameType::rewound:
       peer.in.discarding = false;
       return;
     default:  // caught_up
-      peer.awaits_wants.unlink();
-      if (!peer.in.discarding) peer.awaits_resume.unlink();
+      peer.in.awaits_wants.unlink();
+      if (!peer.in.discarding) peer.in.awaits_resume.unlink();
   }
 }
 
 void Inbox::handle_message(Peer& peer, const Envelope& envelope,
                            std::span<const std::byte> payload) {
   // The sender learns of a revocation or a close from a frame of its own.
-  if (peer.in.discarding || engine_.obstacle_on(envelope.key.channel)) return;
+  if (peer.in.discarding || engine_.messaging().obstacle_on(envelope.key.channel)) return;
 
   if (Operation* const receive = first_receive_for(envelope.key)) {
     remove_posted(*receive);
@@ -62,7 +62,7 @@ void Inbox::handle_message(Peer& peer, const Envelope& envelope,
     peer.in.discarding = true;
     peer.in.refused_bytes = EarlyBudget::charge_for(envelope);
     ++peer.counters.refusals;
-    if (!peer.awaits_resume.is_linked()) awaiting_resume_.push_back(peer);
+    if (!peer.in.awaits_resume.is_linked()) awaiting_resume_.push_back(peer.in);
     engine_.links().send(peer, {.type = FrameType::refuse, .id = peer.stream.received - 1});
   }
 }
@@ -159,16 +159,16 @@ void Inbox::ask_refused(const Sources& sources, const Key& tag) {
   };
   if (sources.is_single()) {
     Peer& peer = engine_.peer(sources.ranks().front());
-    if (peer.awaits_wants.is_linked()) ask(peer);
+    if (peer.in.awaits_wants.is_linked()) ask(peer);
     return;
   }
-  for (Peer& peer : awaiting_wants_) {
-    if (sources.contains(peer.rank())) ask(peer);
+  for (const Inflow& from : awaiting_wants_) {
+    if (sources.contains(from.rank)) ask(engine_.peer(from.rank));
   }
 }
 
 void Inbox::tell_refused(const wire::Frame& frame) {
-  for (Peer& peer : awaiting_wants_) engine_.links().send(peer, frame);
+  for (const Inflow& from : awaiting_wants_) engine_.links().send(engine_.peer(from.rank), frame);
 }
 
 /// Asking for too many is safe: the surplus is held or refused like any other message.
@@ -189,12 +189,12 @@ void Inbox::send_want(Peer& peer, const Key& key, std::uint64_t extra_room) {
 
 void Inbox::resume_a_sender() {
   if (awaiting_resume_.empty()) return;
-  Peer& peer = awaiting_resume_.front();
+  Peer& peer = engine_.peer(awaiting_resume_.front().rank);
   awaiting_resume_.pop_front();
   if (!peer.in.discarding && budget_.has_plenty_for(peer.in)) {
     engine_.links().send(peer, {.type = FrameType::resume});
   } else {
-    awaiting_resume_.push_back(peer);
+    awaiting_resume_.push_back(peer.in);
   }
 }
 

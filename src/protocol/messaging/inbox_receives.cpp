@@ -9,7 +9,7 @@ namespace landfall::protocol {
 using Stage = Operation::Stage;
 
 void Inbox::post(Operation& receive) {
-  if (CauseRef obstacle = engine_.obstacle_to(receive)) {
+  if (CauseRef obstacle = engine_.messaging().obstacle_to(receive)) {
     add_posted(receive);
     return fail(std::array{&receive}, obstacle);
   }
@@ -81,11 +81,11 @@ void Inbox::remove_posted(Operation& receive) {
 
 void Inbox::count_sources(const Sources& sources, int change) {
   if (sources.is_any()) receives_from_any_ += change;
-  for (const Rank rank : sources.ranks()) engine_.peer(rank).receives_from_sets += change;
+  for (const Rank rank : sources.ranks()) engine_.peer(rank).in.receives_from_sets += change;
 }
 
 bool Inbox::awaits(const Peer& peer) const {
-  return receives_from_any_ > 0 || peer.receives_from_sets > 0 || !peer.in.arrivals.empty();
+  return receives_from_any_ > 0 || peer.in.receives_from_sets > 0 || !peer.in.arrivals.empty();
 }
 
 bool Inbox::could_use_a_receive() const {
@@ -112,7 +112,7 @@ void Inbox::line_up(Operation& receive, SourceBucket& bucket) {
 
 void Inbox::fill(Operation& receive, std::span<const std::byte> eager_payload) {
   if (receive.size > receive.capacity) {
-    engine_.set_failure(receive, too_large(receive.size, receive.capacity));
+    engine_.messaging().set_failure(receive, too_large(receive.size, receive.capacity));
   } else if (receive.eager) {
     for_each_slice(receive, 0, eager_payload.size(), [&](std::span<std::byte> slice) {
       std::memcpy(slice.data(), eager_payload.data(), slice.size());
@@ -169,7 +169,7 @@ void Inbox::fail(std::span<Operation* const> receives, const CauseRef& cause) {
       remove_posted(*receive);
       if (receive->bucket != nullptr) {
         line_up(*receive, *receive->bucket);
-      } else if (const auto culprit = engine_.culprit_among(receive->sources, cause)) {
+      } else if (const auto culprit = engine_.messaging().culprit_among(receive->sources, cause)) {
         receive->sources = *culprit;
       }
     } else if (receive->stage == Stage::pulling) {
@@ -177,7 +177,7 @@ void Inbox::fail(std::span<Operation* const> receives, const CauseRef& cause) {
     }
     receive->stage = Stage::decided;
     receive->owes_confirm = false;
-    engine_.set_failure(*receive, cause);
+    engine_.messaging().set_failure(*receive, cause);
   }
   for (Operation* receive : receives) {
     if (receive->stage == Stage::completed) continue;

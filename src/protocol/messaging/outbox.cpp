@@ -62,7 +62,7 @@ SendQueue& Outbox::enqueue(Operation& send) {
 
 void Outbox::post(Operation& send) {
   SendQueue& queue = enqueue(send);
-  if (CauseRef obstacle = engine_.obstacle_to(send)) {
+  if (CauseRef obstacle = engine_.messaging().obstacle_to(send)) {
     decide(send, std::move(obstacle));
     return settle(queue);
   }
@@ -75,7 +75,7 @@ void Outbox::adopt(Operation& send) {
   send.eager = true;
   mark_written(engine_.peer(send.peer()), send);
   // A revocation goes ahead of any record on the connection, so the receiver will drop this one.
-  if (CauseRef obstacle = engine_.obstacle_to(send)) {
+  if (CauseRef obstacle = engine_.messaging().obstacle_to(send)) {
     decide(send, std::move(obstacle));
     settle(queue);
   }
@@ -265,7 +265,7 @@ void Outbox::fail(std::span<Operation* const> sends, const CauseRef& cause, bool
 void Outbox::decide(Operation& send, CauseRef failure) {
   send.stage = Stage::decided;
   end_flight(send);
-  if (failure) engine_.set_failure(send, std::move(failure));
+  if (failure) engine_.messaging().set_failure(send, std::move(failure));
   if (std::exchange(send.cancels_through, 0) != 0) {
     --send.queue->cancels;
     --engine_.peer(send.peer()).out.cancels;

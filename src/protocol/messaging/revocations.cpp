@@ -12,15 +12,11 @@ constexpr std::size_t max_channels_in_a_frame = wire::max_eager_bytes / sizeof(C
 }  // namespace
 
 void Revocations::revoke(ChannelId channel, Rank origin, std::string_view reason) {
-  if (!engine_.obstacle_on(channel)) add(channel, make_reason(origin, reason));
+  if (!engine_.messaging().obstacle_on(channel)) add(channel, make_reason(origin, reason));
 }
 
 void Revocations::handle_closing() {
-  std::vector<ChannelId> abandoned;
-  for (const Operation& operation : engine_.ledger().pending()) {
-    if (operation.revoke_on_close) abandoned.push_back(operation.channel);
-  }
-  for (const ChannelId channel : abandoned) {
+  for (const ChannelId channel : engine_.ledger().channels_to_revoke_on_close()) {
     if (cause_for(channel)) continue;
     add(channel, make_reason(engine_.self().rank(), "it closed its node before doing its part"));
   }
@@ -42,18 +38,19 @@ bool Revocations::handle_frame(const wire::Frame& frame, std::span<const std::by
   if (payload.size() % sizeof(ChannelId) != 0) return false;
   for (; !payload.empty(); payload = payload.subspan(sizeof(ChannelId))) {
     const auto channel = wire::load<ChannelId>(payload);
-    if (!engine_.obstacle_on(channel)) add(channel, std::nullopt);
+    if (!engine_.messaging().obstacle_on(channel)) add(channel, std::nullopt);
   }
   return true;
 }
 
 void Revocations::add(ChannelId channel, std::optional<Reason> reason) {
+  engine_.messaging().settle_receives();
   engine_.links().mark_all_dirty();
   revoked_.insert(channel);
   order_.push_back(channel);
   if (reason) reasons_.emplace(channel, std::move(*reason));
   if (count_without_reasons() > 0) reasons_.erase(order_[count_without_reasons() - 1]);
-  engine_.fail_operations_on(channel, engine_.obstacle_on(channel));
+  engine_.messaging().fail_operations_on(channel, engine_.messaging().obstacle_on(channel));
   if (order_.size() < engine_.config().max_revoked_channels) return;
 
   exhausted_ = make_cause(
@@ -61,7 +58,7 @@ void Revocations::add(ChannelId channel, std::optional<Reason> reason) {
       fmt::format("the job has reached its limit of {} revoked channels, which revokes them all",
                   order_.size()));
   engine_.log(LogLevel::error, exhausted_->text);
-  engine_.fail_operations_on_every_channel(exhausted_);
+  engine_.messaging().fail_operations_on_every_channel(exhausted_);
 }
 
 std::size_t Revocations::count_without_reasons() const {

@@ -45,7 +45,8 @@ void StandingReceives::post(Operation& operation) {
     return other->operation->channel == operation.channel &&
            other->tags.first <= standing.tags.last && standing.tags.first <= other->tags.last;
   };
-  if (const CauseRef obstacle = engine_.obstacle_to(operation)) return end(operation, obstacle);
+  if (const CauseRef obstacle = engine_.messaging().obstacle_to(operation))
+    return end(operation, obstacle);
   if (standing.on_message ? subscriptions_.contains(key_of(standing))
                           : std::ranges::any_of(offer_handlers_, overlaps)) {
     return end(operation, make_cause(ErrorCode::invalid_argument, "the tag already has a handler"));
@@ -226,8 +227,8 @@ void StandingReceives::accept(std::uint64_t offer_id, Operation& receive) {
   engine_.ledger().open(receive);
   Operation* const offer = engine_.ledger().find(offer_id);
   if (offer == nullptr || offer->stage != Stage::offered) {
-    const CauseRef obstacle = engine_.obstacle_to(receive);
-    engine_.set_failure(
+    const CauseRef obstacle = engine_.messaging().obstacle_to(receive);
+    engine_.messaging().set_failure(
         receive,
         obstacle ? obstacle : make_cause(ErrorCode::peer_lost, "the offer ended with its session"));
     return engine_.ledger().complete(receive);

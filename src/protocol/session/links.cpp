@@ -93,8 +93,7 @@ void Links::recall(Peer& peer) {
   mark_dirty(peer);
   Batch sends = peer.lane.recall();
   while (auto* const send = static_cast<Operation*>(sends.pop())) {
-    engine_.ledger().open(*send);
-    engine_.outbox().adopt(*send);
+    engine_.messaging().adopt(*send);
     peer.link->last_used = engine_.now();
     peer.link->held_until = never;
     peer.holding_confirms.unlink();
@@ -126,7 +125,7 @@ void Links::read(Peer& peer) {
   if (moved.bytes == 0) return;
   more_to_read_ = more_to_read_ || moved.bytes > buffer_bytes / 2;
 
-  // Whatever was posted before these bytes came must be in place for them.
+  // Whatever was posted before these bytes came is put in place for them, or counted as ahead.
   engine_.host().run_posted();
   if (is_gone()) return;
   recall(peer);
@@ -168,6 +167,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   peer.out.allowance.set_share(frame.channel);
   if (frame.size > stream.acknowledged) {
     stream.acknowledge(frame.size);
+    engine_.messaging().handle_acknowledged(peer);
     engine_.liveness().note_acknowledged(peer);
   }
 
@@ -220,6 +220,7 @@ void Links::flush(Peer& peer) {
     write_stream(peer, writer);
     take_frames(peer, writer.bytes());
     peer.stream.acknowledge(peer.stream.sent);
+    engine_.messaging().handle_acknowledged(peer);
     if (has_output(peer)) mark_dirty(peer);
     return;
   }
@@ -338,8 +339,7 @@ void Links::after_write(Peer& peer) {
     link.retiring = true;
     ++retiring_;
     mark_dirty(peer);
-  } else if (engine_.is_undisturbed(peer) && peer.out.is_clear() && !peer.out.refused &&
-             peer.lane.is_closed()) {
+  } else if (engine_.is_undisturbed(peer) && peer.out.allows_express() && peer.lane.is_closed()) {
     peer.lane.lend(link);
   }
 }

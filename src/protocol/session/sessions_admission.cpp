@@ -185,7 +185,7 @@ void Sessions::replace(Peer& peer, const wire::Member& member) {
     peer.cause = make_cause(ErrorCode::peer_lost, "it was restarted, and has not been readmitted");
     // If it had left, receives from sets are still waiting, and must not get the new life's
     // messages.
-    engine_.fail_operations_of(peer, peer.cause, true);
+    engine_.messaging().fail_operations_of(peer, peer.cause, true);
   }
   engine_.revocations().handle_restart(peer.rank());
   engine_.overlay().note_restart(peer);
@@ -195,11 +195,11 @@ void Sessions::replace(Peer& peer, const wire::Member& member) {
 void Sessions::readmit(Operation& operation) {
   Peer& peer = engine_.peer(operation.peer());
   if (end_cause_ || peer.state == PeerState::left) {
-    engine_.set_failure(operation, end_cause_ ? end_cause_ : peer.cause);
+    engine_.messaging().set_failure(operation, end_cause_ ? end_cause_ : peer.cause);
   }
   if (operation.failure || peer.is_live()) return engine_.ledger().complete(operation);
 
-  peer.operations.push_back(operation);
+  engine_.messaging().await_session(operation);
   if (peer.state == PeerState::readmitting) return;
   set_state(peer, PeerState::readmitting);
   peer.session = std::max(peer.session + 1, peer.session_offered);
@@ -216,10 +216,7 @@ void Sessions::begin(Peer& peer) {
   // However long the readmission took, the new session gets a whole timeout.
   peer.vitals = {.watched = peer.vitals.watched};
   announce(PeerEvent::Kind::readmitted, peer);
-  for (auto next = peer.operations.begin(); next != peer.operations.end();) {
-    Operation& operation = *next++;
-    if (operation.kind == Operation::Kind::readmit) engine_.ledger().complete(operation);
-  }
+  engine_.messaging().begin_session(peer);
 }
 
 }  // namespace landfall::protocol

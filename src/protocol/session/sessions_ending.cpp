@@ -63,11 +63,7 @@ void Sessions::end(Peer& peer, PeerState state, const CauseRef& cause, bool cert
     announce(state == PeerState::left ? PeerEvent::Kind::left : PeerEvent::Kind::lost, peer,
              cause->text);
   }
-  engine_.fail_operations_of(peer, end_cause_ ? end_cause_ : cause, certain);
-
-  peer.out.refused = peer.out.probed = peer.in.discarding = false;
-  peer.awaits_wants.unlink();
-  peer.awaits_resume.unlink();
+  engine_.messaging().end_session(peer, end_cause_ ? end_cause_ : cause, certain);
   engine_.dialler().abandon(peer, wire::Purpose::bulk);
   engine_.tell_bulk([rank = peer.rank()](Bulk& bulk) {
     bulk.puller().forget(rank);
@@ -97,7 +93,7 @@ void Sessions::be_replaced(std::uint32_t generation) {
   announce(PeerEvent::Kind::replaced, engine_.self(), why);
   engine_.links().mark_all_dirty();
   end_cause_ = make_cause(ErrorCode::replaced, why);
-  engine_.fail_local_operations(end_cause_);
+  engine_.messaging().fail_local_operations(end_cause_);
   for (Peer& peer : engine_.peers()) {
     end(peer, PeerState::lost, end_cause_, false);
     disconnect(peer);
@@ -106,6 +102,7 @@ void Sessions::be_replaced(std::uint32_t generation) {
 
 void Sessions::begin_closing() {
   if (is_closing()) return;
+  engine_.messaging().settle_receives();
   engine_.links().mark_all_dirty();
   closing_since_ = engine_.now();
   // It may hold a channel, and through it this engine. Its destructor belongs on a worker.
@@ -114,19 +111,19 @@ void Sessions::begin_closing() {
   for (Peer& peer : engine_.peers()) {
     if (peer.state == PeerState::readmitting) lose(peer, "this node is closing");
     // It may be waiting for a confirmation that only a farewell can rule out.
-    peer.vitals.probing =
-        peer.is_live() && (!peer.in.arrivals.empty() || peer.awaits_wants.is_linked());
+    peer.vitals.probing = peer.is_live() && engine_.messaging().keeps_waiting(peer);
     if (peer.is_live()) engine_.links().mark_dirty(peer);
   }
   engine_.revocations().handle_closing();
-  engine_.fail_local_operations(end_cause_);
+  engine_.messaging().fail_local_operations(end_cause_);
   engine_.overlay().note_departure(engine_.self());
 }
 
 bool Sessions::owes_farewell(const Peer& peer) const {
   if (!is_closing() || peer.unadmitted) return false;
   if (!peer.is_live()) return peer.link || peer.stream.unsettled();
-  return peer.link || peer.stream.unsettled() || peer.vitals.probing || !peer.operations.empty();
+  return peer.link || peer.stream.unsettled() || peer.vitals.probing ||
+         engine_.messaging().has_operations_with(peer);
 }
 
 /// `leave` follows every confirmation and every message that can go, so it settles both directions.
@@ -152,7 +149,7 @@ void Sessions::handle_leave(Peer& peer, const wire::Frame& frame) {
 void Sessions::handle_departure(Peer& peer) {
   engine_.links().recall(peer);
   // Its last confirmations may be on their way, and then its own `leave` or its silence decides.
-  if (peer.is_live() && !peer.link && peer.out.in_flight.empty()) {
+  if (peer.is_live() && !peer.link && !peer.out.has_unconfirmed()) {
     end(peer, PeerState::left, make_cause(ErrorCode::peer_left), true);
   }
 }

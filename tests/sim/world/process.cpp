@@ -14,6 +14,10 @@ Process::Process(Network& network, Station& station, const protocol::Config& con
       engine_(config, *this, roster),
       movers_(world_, config, [this](Movers::EngineNotice notice) { post(std::move(notice)); }) {
   for (Loop& loop : movers_.loops()) loops_.push_back(&loop);
+  // Simulated queues are shallow, so only very short turns leave work deferred.
+  constexpr std::array steps_per_turn{1U, 3U, 16U, 1024U};
+  const auto variant = static_cast<std::size_t>(world_.now().time_since_epoch().count());
+  engine_.messaging().limit_steps_per_turn(steps_per_turn[(variant + config.rank) % 4]);
   station_.on_call = [this] {
     if (accepting_) loop_.wake();
   };
@@ -22,8 +26,8 @@ Process::Process(Network& network, Station& station, const protocol::Config& con
 
 void Process::take_turn(const Loop::Events& events) {
   if (ended_) {
-    run_posted();
-    return engine_.ledger().deliver(*this);
+    for (auto& command : std::exchange(mailbox_, {})) command(engine_);
+    return engine_.messaging().finish_late_work();
   }
   sleep_ = Sleep::awake;
   engine_.begin_turn();
@@ -39,6 +43,7 @@ void Process::take_turn(const Loop::Events& events) {
     ended_ = true;
     network_.stop_listening(station_);
     movers_.stop();
+    if (!mailbox_.empty()) loop_.wake();
   } else if (busy || !mailbox_.empty() || has_callers()) {
     loop_.wake();
   } else {
@@ -49,7 +54,10 @@ void Process::take_turn(const Loop::Events& events) {
 }
 
 void Process::run_posted() {
-  for (auto& command : std::exchange(mailbox_, {})) command(engine_);
+  auto commands = std::exchange(mailbox_, {});
+  auto next = commands.begin();
+  engine_.messaging().run_posts(commands.size(), [&] { (*next++)(engine_); });
+  mailbox_.insert(mailbox_.begin(), std::move_iterator(next), std::move_iterator(commands.end()));
 }
 
 void Process::post(Function<void(Engine&)> command) {

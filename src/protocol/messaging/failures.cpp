@@ -36,29 +36,31 @@ bool any_source(const Sources& sources, Rank job_size, auto visit) {
 
 }  // namespace
 
-CauseRef Engine::obstacle_on(ChannelId channel) const {
-  return sessions_.end_cause() ? sessions_.end_cause() : revocations_.cause_for(channel);
+CauseRef Messaging::obstacle_on(ChannelId channel) const {
+  return engine_.sessions().end_cause() ? engine_.sessions().end_cause()
+                                        : revocations_.cause_for(channel);
 }
 
-CauseRef Engine::obstacle_to(const Operation& operation) {
+CauseRef Messaging::obstacle_to(const Operation& operation) {
   if (CauseRef cause = obstacle_on(operation.channel)) return cause;
   if (operation.kind == Kind::standing) return nullptr;
-  if (operation.names_one_peer()) return peers_[operation.peer()].cause;
+  if (operation.names_one_peer()) return engine_.peer(operation.peer()).cause;
 
   const Sources& sources = operation.sources;
-  const Rank left = sessions_.count(PeerState::left);
-  const Rank lost = sessions_.count(PeerState::lost) + sessions_.count(PeerState::readmitting);
+  const Rank left = engine_.sessions().count(PeerState::left);
+  const Rank lost =
+      engine_.sessions().count(PeerState::lost) + engine_.sessions().count(PeerState::readmitting);
   const std::size_t others =
-      sources.is_any() ? size() - 1
-                       : sources.ranks().size() - (sources.contains(config_.rank) ? 1 : 0);
+      sources.is_any() ? engine_.size() - 1
+                       : sources.ranks().size() - (sources.contains(engine_.config().rank) ? 1 : 0);
   if (lost == 0 && (left == 0 || left < others)) return nullptr;
 
   CauseRef cause;
   bool one_remains = false;
-  const bool one_is_lost = any_source(sources, size(), [&](Rank rank) {
-    const Peer& peer = peers_[rank];
+  const bool one_is_lost = any_source(sources, engine_.size(), [&](Rank rank) {
+    const Peer& peer = engine_.peer(rank);
     if (peer.is_live()) {
-      one_remains = one_remains || !is_self(peer);
+      one_remains = one_remains || !engine_.is_self(peer);
       return false;
     }
     cause = peer.cause;
@@ -67,26 +69,26 @@ CauseRef Engine::obstacle_to(const Operation& operation) {
   return one_is_lost || !one_remains ? cause : nullptr;
 }
 
-std::optional<Rank> Engine::culprit_among(const Sources& sources, const CauseRef& cause) {
+std::optional<Rank> Messaging::culprit_among(const Sources& sources, const CauseRef& cause) {
   std::optional<Rank> culprit;
   if (cause->code != ErrorCode::peer_lost && cause->code != ErrorCode::peer_left) return culprit;
-  any_source(sources, size(), [&](Rank rank) {
-    if (peers_[rank].cause == cause) culprit = rank;
+  any_source(sources, engine_.size(), [&](Rank rank) {
+    if (engine_.peer(rank).cause == cause) culprit = rank;
     return culprit.has_value();
   });
   return culprit;
 }
 
-void Engine::set_failure(Operation& operation, CauseRef cause) {
+void Messaging::set_failure(Operation& operation, CauseRef cause) {
   if (operation.failure) return;
   operation.failure = std::move(cause);
   if (!operation.names_one_peer()) return;
-  Peer& peer = peers_[operation.peer()];
+  Peer& peer = engine_.peer(operation.peer());
   operation.address = peer.member.endpoint;
   ++peer.counters.failures;
 }
 
-void Engine::fail_operations_of(Peer& peer, const CauseRef& cause, bool certain) {
+void Messaging::fail_operations_of(Peer& peer, const CauseRef& cause, bool certain) {
   inbox_.drop_arrivals_from(peer);
   outbox_.fail(collect(peer.operations, Kind::send), cause, certain);
 
@@ -98,12 +100,12 @@ void Engine::fail_operations_of(Peer& peer, const CauseRef& cause, bool certain)
 
   for (Operation* readmit : collect(peer.operations, Kind::readmit)) {
     set_failure(*readmit, cause);
-    ledger_.complete(*readmit);
+    engine_.ledger().complete(*readmit);
   }
 }
 
-void Engine::fail_local_operations(const CauseRef& cause) {
-  for (Peer& peer : peers_) {
+void Messaging::fail_local_operations(const CauseRef& cause) {
+  for (Peer& peer : engine_.peers()) {
     inbox_.drop_arrivals_from(peer);
     inbox_.fail(collect(peer.operations, Kind::receive), cause);
   }
@@ -111,21 +113,22 @@ void Engine::fail_local_operations(const CauseRef& cause) {
   standing_.end_all(std::nullopt, cause);
 }
 
-void Engine::fail_operations_on(ChannelId channel, const CauseRef& cause) {
+void Messaging::fail_operations_on(ChannelId channel, const CauseRef& cause) {
   inbox_.drop_arrivals_on(channel);
-  inbox_.fail(collect(ledger_.near(channel), Kind::receive, channel), cause);
+  inbox_.fail(collect(engine_.ledger().near(channel), Kind::receive, channel), cause);
   standing_.end_all(channel, cause);
-  fail_revoked_sends(collect(ledger_.near(channel), Kind::send, channel), cause);
+  fail_revoked_sends(collect(engine_.ledger().near(channel), Kind::send, channel), cause);
 }
 
-void Engine::fail_operations_on_every_channel(const CauseRef& cause) {
+void Messaging::fail_operations_on_every_channel(const CauseRef& cause) {
   fail_local_operations(cause);
-  for (Peer& peer : peers_) fail_revoked_sends(collect(peer.operations, Kind::send), cause);
+  for (Peer& peer : engine_.peers())
+    fail_revoked_sends(collect(peer.operations, Kind::send), cause);
 }
 
-void Engine::fail_revoked_sends(const std::vector<Operation*>& sends, const CauseRef& cause) {
+void Messaging::fail_revoked_sends(const std::vector<Operation*>& sends, const CauseRef& cause) {
   // Their receivers may have no connection to hear of it on.
-  for (const Operation* send : sends) revocations_.tell(peers_[send->peer()]);
+  for (const Operation* send : sends) revocations_.tell(engine_.peer(send->peer()));
   outbox_.fail(sends, cause, false);
 }
 
