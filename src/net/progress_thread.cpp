@@ -2,12 +2,18 @@
 
 #include <pthread.h>
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <new>
 
 #include "os/affinity.hpp"
 
@@ -44,7 +50,33 @@ void block_signals() {
   pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
 }
 
+/// The text lives as long as the exception that is being handled.
+const char* describe_current_exception() {
+  try {
+    throw;
+  } catch (const std::bad_alloc&) {
+    return "out of memory (std::bad_alloc)";
+  } catch (const std::exception& error) {
+    return error.what();
+  } catch (...) {
+    return "an exception of unknown type";
+  }
+}
+
 }  // namespace
+
+// It allocates nothing, and avoids stdio's locks, the log sink and the program's terminate handler,
+// any of which could keep a process that no longer works alive.
+void abort_on_current_exception() noexcept {
+  std::array<char, 16> thread_name{};
+  prctl(PR_GET_NAME, thread_name.data());
+  std::array<char, 512> line{};
+  const int length = std::snprintf(
+      line.data(), line.size(), "landfall: aborting process %d, because thread %s failed: %.400s\n",
+      getpid(), thread_name.data(), describe_current_exception());
+  [[maybe_unused]] const auto written = write(STDERR_FILENO, line.data(), std::max(length, 0));
+  std::abort();
+}
 
 std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
                                   Function<void()> body) {
@@ -56,7 +88,11 @@ std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsi
     ask_for_slice(loop == protocol::control_loop ? 100'000 : 300'000);
     if (pinned) os::pin_this_thread(core);  // `join` has checked that it can.
     pthread_setname_np(pthread_self(), loop == protocol::control_loop ? "lf-control" : "lf-mover");
-    body();
+    try {
+      body();
+    } catch (...) {
+      abort_on_current_exception();
+    }
   });
 }
 

@@ -8,7 +8,14 @@
 
 namespace landfall::net {
 
-/// Starts the thread for one loop: named, deaf to signals, and quick to win a busy core.
+/// Call it while handling an exception that has cut a progress thread's work short. It writes the
+/// thread's name and the cause to standard error, and aborts. The protocol's state may be half
+/// changed, so nothing can be completed safely; the peers handle a crash, which they notice at
+/// once.
+[[noreturn]] void abort_on_current_exception() noexcept;
+
+/// Starts the thread for one loop: named, deaf to signals, and quick to win a busy core. An
+/// exception from `body` aborts the process.
 std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
                                   Function<void()> body);
 
