@@ -12,6 +12,7 @@ class LANDFALL_API OrderedQueue final : public ReadyQueue {
   explicit OrderedQueue(ReadyQueue& workers);
 
   void push(Batch batch) noexcept override;
+  [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
 
  private:
   class Strand;

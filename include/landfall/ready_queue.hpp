@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <memory>
 #include <utility>
 
 #include "landfall/function.hpp"
@@ -93,6 +94,12 @@ class LANDFALL_API ReadyQueue {
   /// latency, so records that come thick and fast are handled in groups, up to 0.5 ms apart. It is
   /// asked often, on the network's thread.
   [[nodiscard]] virtual std::size_t backlog() const noexcept { return 0; }
+
+  /// What a node holds and pushes to. By default that is this queue, not owned. A queue that may be
+  /// static can return its inner state, since exit() destroys statics under nodes that still run.
+  [[nodiscard]] virtual std::shared_ptr<ReadyQueue> shared_state() {
+    return {std::shared_ptr<void>(), this};
+  }
 };
 
 }  // namespace landfall

@@ -18,15 +18,19 @@ LANDFALL_API void lower_this_thread();
 class LANDFALL_API ThreadPool final : public ReadyQueue {
  public:
   explicit ThreadPool(unsigned workers = 1, WorkerClass worker_class = WorkerClass::background);
-  /// Runs what is queued, then joins the workers.
+  ThreadPool(const ThreadPool&) = delete;
+  ThreadPool& operator=(const ThreadPool&) = delete;
+  /// Runs what is queued, then joins the workers. One of the pool's own jobs may get here too, as
+  /// through exit(). It waits for the other workers for at most a second, since they may need it.
   ~ThreadPool() override;
 
   void push(Batch batch) noexcept override;
+  [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
   void submit(Function<void()> task) { push(Batch(Job::from(std::move(task)))); }
 
  private:
   class Workers;
-  std::unique_ptr<Workers> workers_;
+  std::shared_ptr<Workers> workers_;
 };
 
 }  // namespace landfall

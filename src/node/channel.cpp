@@ -1,5 +1,7 @@
 #include "landfall/channel.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "node/core.hpp"
 
 namespace landfall {
@@ -25,18 +27,18 @@ OperationId post_standing(detail::Core& core, ChannelId channel, protocol::Stand
                 "a standing receive needs a handler, at least one tag, and room for one message");
     return OperationId::none;
   }
-  Operation* const operation = core.allocate(Kind::standing, ended);
+  detail::Draft operation = core.allocate(Kind::standing, ended);
   if (operation == nullptr) return OperationId::none;
   address(*operation, channel, Sources::any(), standing.tags.first, {});
   operation->account = std::make_shared<protocol::Standing>(std::move(standing));
-  return core.post(*operation);
+  return core.post(std::move(operation));
 }
 
 }  // namespace
 
 Rank Channel::rank() const { return core_->rank; }
 Rank Channel::size() const { return core_->size; }
-ReadyQueue& Channel::ready_queue() const { return core_->queue; }
+ReadyQueue& Channel::ready_queue() const { return core_->users_queue; }
 
 OperationId Channel::send(Rank destination, Tag tag, ConstBuffer block, Callback callback,
                           PostOptions options) const {
@@ -45,23 +47,22 @@ OperationId Channel::send(Rank destination, Tag tag, ConstBuffer block, Callback
 
 OperationId Channel::send_gather(Rank destination, Tag tag, std::span<const ConstBuffer> pieces,
                                  Callback callback, PostOptions options) const {
-  Operation* const send = core_->allocate(Kind::send, callback);
+  detail::Draft send = core_->allocate(Kind::send, callback);
   if (send == nullptr) return OperationId::none;
   address(*send, id_, destination, tag, options);
   detail::set_buffer(*send, pieces);
-  return core_->post(*send);
+  return core_->post(std::move(send));
 }
 
 ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Callback callback,
                              PostOptions options) const {
   const auto bytes = record.bytes();
   if (!core_->copy_budget->could_ever_hold(bytes.size())) return ErrorCode::too_large;
-  if (!core_->copy_budget->charge(bytes.size())) return ErrorCode::no_room;
-  Operation* const send = Operation::allocate(Kind::send);
-  if (send == nullptr) {
-    core_->copy_budget->refund(bytes.size());
-    return ErrorCode::no_room;
-  }
+  const auto alive = core_;  // A refund can run an `on_room` callback, which may destroy the node.
+  if (!alive->copy_budget->charge(bytes.size())) return ErrorCode::no_room;
+  absl::Cleanup refund = [&] { alive->copy_budget->refund(bytes.size()); };
+  detail::Draft send(Operation::allocate(Kind::send));
+  if (send == nullptr) return ErrorCode::no_room;
   address(*send, id_, destination, tag, options);
   if (bytes.data() != nullptr) {
     send->storage = std::make_unique_for_overwrite<std::byte[]>(bytes.size());
@@ -76,12 +77,14 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
     static_cast<detail::CopyBudget*>(done.account.get())->refund(done.size);
     Operation::call_back(done);
   };
-  core_->post(*send);
+  alive->post(std::move(send));
+  std::move(refund).Cancel();
   return ErrorCode::ok;
 }
 
 void Channel::on_room(Function<void()> callback) const {
-  if (callback) core_->copy_budget->on_room(std::move(callback));
+  const auto alive = core_;
+  if (callback) alive->copy_budget->on_room(std::move(callback));
 }
 
 OperationId Channel::receive(Sources sources, Tag tag, MutableBuffer buffer, Callback callback,
@@ -92,11 +95,11 @@ OperationId Channel::receive(Sources sources, Tag tag, MutableBuffer buffer, Cal
 OperationId Channel::receive_scatter(Sources sources, Tag tag,
                                      std::span<const MutableBuffer> pieces, Callback callback,
                                      PostOptions options) const {
-  Operation* const receive = core_->allocate(Kind::receive, callback);
+  detail::Draft receive = core_->allocate(Kind::receive, callback);
   if (receive == nullptr) return OperationId::none;
   address(*receive, id_, std::move(sources), tag, options);
   detail::set_buffer(*receive, pieces);
-  return core_->post(*receive);
+  return core_->post(std::move(receive));
 }
 
 // The handlers hold the core, and the core holds them only until they end, at the latest on close.

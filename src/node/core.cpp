@@ -82,34 +82,43 @@ Core::Core(const Options& options, membership::Membership membership, ReadyQueue
     : rank(membership.rank),
       size(static_cast<Rank>(membership.roster.size())),
       generation(membership.roster[rank].generation),
-      queue(queue),
-      copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, queue)),
-      loop(setup_for(options, std::move(membership)), queue) {}
+      users_queue(queue),
+      queue(queue.shared_state()),
+      copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, *this->queue)),
+      loop(setup_for(options, std::move(membership)), *this->queue) {}
 
 Core::~Core() {
   if (thread_.joinable())
     thread_.detach();  // It was closed from its own thread, which is this one.
 }
 
+// A completion can have the node destroyed while the thread that caused it is still in its call. So
+// each call that can lead to one holds the core until it returns.
+
 void Core::close() {
-  loop.post([](protocol::Engine& engine) { engine.sessions().begin_closing(); });
+  const auto alive = shared_from_this();
+  if (!closing_.exchange(true)) {
+    loop.post(close_request_,
+              [](Operation& request) { request.engine->sessions().begin_closing(); });
+  }
   // A ready queue that runs callbacks inside `push` gets here on the control thread.
   if (std::this_thread::get_id() != thread_id_) std::call_once(joined_, [this] { thread_.join(); });
 }
 
 void Core::refuse(Callback callback, Completion result, ErrorCode code, std::string message) {
   if (!callback) return;
+  const auto alive = shared_from_this();
   result.error = {code, std::move(message)};
   result.delivery = Delivery::not_delivered;
   result.ready_at = Clock::now();
-  queue.push(
+  queue->push(
       Batch(Job::from([callback = std::move(callback), result = std::move(result)]() mutable {
         callback(std::move(result));
       })));
 }
 
-Operation* Core::allocate(Operation::Kind kind, Callback& callback) {
-  Operation* const operation = Operation::allocate(kind);
+Draft Core::allocate(Operation::Kind kind, Callback& callback) {
+  Draft operation(Operation::allocate(kind));
   if (operation == nullptr) {
     refuse(std::move(callback), {}, ErrorCode::no_room,
            fmt::format("this process has reached its limit of {} pending operations",
@@ -120,28 +129,26 @@ Operation* Core::allocate(Operation::Kind kind, Callback& callback) {
   return operation;
 }
 
-bool Core::validate(Operation& operation) {
-  std::string fault = fault_in(operation, size);
+bool Core::validate(Draft& operation) {
+  std::string fault = fault_in(*operation, size);
   if (fault.empty()) return true;
-  operation.failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
-  loop.post(operation, [](Operation& refused) {
+  operation->failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
+  loop.post(*operation.release(), [](Operation& refused) {
     refused.engine->ledger().open(refused);
     refused.engine->ledger().complete(refused);
   });
   return false;
 }
 
-// A completion can have the node destroyed while the thread that caused it is still posting.
-
 void Core::command(Function<void(protocol::Engine&)> work) {
   const auto alive = shared_from_this();
   loop.post(std::move(work));
 }
 
-OperationId Core::post(Operation& operation) {
+OperationId Core::post(Draft operation) {
   const auto alive = shared_from_this();
-  const OperationId id{operation.id};
-  if (validate(operation)) loop.post(operation);
+  const OperationId id{operation->id};
+  if (validate(operation)) loop.post(*operation.release());
   return id;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <thread>
@@ -10,6 +11,12 @@
 
 namespace landfall::detail {
 
+struct Recycle {
+  void operator()(protocol::Operation* operation) const { operation->recycle(); }
+};
+/// An operation that is not posted yet. If filling it in throws, it goes back to the pool.
+using Draft = std::unique_ptr<protocol::Operation, Recycle>;
+
 /// What a Node and all its channels, messages and offers share.
 class Core : public std::enable_shared_from_this<Core> {
  public:
@@ -18,23 +25,25 @@ class Core : public std::enable_shared_from_this<Core> {
   Core(const Options& options, membership::Membership membership, ReadyQueue& queue);
   ~Core();
 
+  /// It allocates nothing, since a node may be destroyed by the unwinding from a std::bad_alloc.
   void close();
 
   /// Completes a post that the engine never sees.
   void refuse(Callback callback, Completion result, ErrorCode code, std::string message);
   /// Null if the process has too many pending, and then the post has been refused.
-  protocol::Operation* allocate(protocol::Operation::Kind kind, Callback& callback);
+  Draft allocate(protocol::Operation::Kind kind, Callback& callback);
   /// Posts it, or refuses it if its ranks or its buffers are not valid.
-  OperationId post(protocol::Operation& operation);
+  OperationId post(Draft operation);
   /// Runs `work` on the control thread.
   void command(Function<void(protocol::Engine&)> work);
   /// False if it was not valid, and has been refused.
-  bool validate(protocol::Operation& operation);
+  bool validate(Draft& operation);
 
   const Rank rank;
   const Rank size;
   const std::uint32_t generation;
-  ReadyQueue& queue;
+  ReadyQueue& users_queue;
+  const std::shared_ptr<ReadyQueue> queue;
   const std::shared_ptr<CopyBudget> copy_budget;
   net::ControlLoop loop;
 
@@ -42,6 +51,8 @@ class Core : public std::enable_shared_from_this<Core> {
   std::thread thread_;
   std::thread::id thread_id_;
   std::once_flag joined_;
+  std::atomic<bool> closing_ = false;
+  protocol::Operation close_request_;
 };
 
 /// Makes `pieces` the operation's buffer.

@@ -48,24 +48,35 @@ void Offer::accept(MutableBuffer buffer, Callback callback) {
     return core_->refuse(std::move(callback), {.peer = source_, .tag = tag_},
                          ErrorCode::invalid_argument, "the offer has been decided already");
   }
-  Operation* const receive = core_->allocate(Operation::Kind::receive, callback);
-  if (receive == nullptr) return reject();
+  // The callback can destroy this offer and its node before the call returns, so a local offer
+  // takes over. Its destructor rejects the message if the receive is refused, or if anything
+  // throws.
+  Offer taken(core_, std::exchange(id_, OperationId::none), channel_, source_, tag_, size_);
+  detail::Draft receive = taken.core_->allocate(Operation::Kind::receive, callback);
+  if (receive == nullptr) return;
   receive->channel = channel_;
   receive->sources = source_;
   receive->tag = tag_;
   receive->posted_at = Clock::now();
   detail::set_buffer(*receive, std::span<const MutableBuffer>(&buffer, 1));
-  if (!core_->validate(*receive)) return reject();
-  receive->message_id = static_cast<std::uint64_t>(std::exchange(id_, OperationId::none));
-  core_->loop.post(*receive, [](Operation& accepted) {
+  if (!taken.core_->validate(receive)) return;
+  receive->message_id = static_cast<std::uint64_t>(std::exchange(taken.id_, OperationId::none));
+  taken.core_->loop.post(*receive.release(), [](Operation& accepted) {
     accepted.engine->standing().accept(accepted.message_id, accepted);
   });
 }
 
 void Offer::reject() {
   if (!core_ || id_ == OperationId::none) return;
-  const auto id = static_cast<std::uint64_t>(std::exchange(id_, OperationId::none));
-  core_->loop.post([id](protocol::Engine& engine) { engine.standing().reject(id); });
+  const OperationId id = std::exchange(id_, OperationId::none);
+  try {
+    core_->command([id](protocol::Engine& engine) {
+      engine.standing().reject(static_cast<std::uint64_t>(id));
+    });
+  } catch (const std::bad_alloc&) {
+    id_ = id;  // Nothing was posted, so the sender still waits for a decision.
+    throw;
+  }
 }
 
 }  // namespace landfall

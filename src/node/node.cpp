@@ -11,12 +11,14 @@ using protocol::Engine;
 using protocol::Operation;
 
 Node Node::join(const Options& options, ReadyQueue& queue) {
-  return Node(detail::Core::start(options, queue));
+  // A whole node first, so that its destructor stops the threads if the next line throws.
+  Node node(detail::Core::start(options, queue));
+  node.collectives_ =
+      std::make_unique<Collectives>(node.channel(std::numeric_limits<ChannelId>::max()));
+  return node;
 }
 
-Node::Node(std::shared_ptr<detail::Core> core)
-    : Channel(std::move(core), 0),
-      collectives_(std::make_unique<Collectives>(channel(std::numeric_limits<ChannelId>::max()))) {}
+Node::Node(std::shared_ptr<detail::Core> core) : Channel(std::move(core), 0) {}
 
 Node::Node(Node&& other) noexcept = default;
 
@@ -41,15 +43,15 @@ void Node::watch(Sources peers) const {
 }
 
 void Node::readmit(Rank peer, Callback callback) const {
-  Operation* const operation = core_->allocate(Operation::Kind::readmit, callback);
+  detail::Draft operation = core_->allocate(Operation::Kind::readmit, callback);
   if (operation == nullptr) return;
   operation->sources = peer;
-  core_->post(*operation);
+  core_->post(std::move(operation));
 }
 
 void Node::drain(Callback callback) const {
-  if (Operation* operation = core_->allocate(Operation::Kind::drain, callback))
-    core_->post(*operation);
+  if (detail::Draft operation = core_->allocate(Operation::Kind::drain, callback))
+    core_->post(std::move(operation));
 }
 
 void Node::inspect(Function<void(Snapshot)> callback) const {

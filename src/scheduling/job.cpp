@@ -8,7 +8,7 @@ class FunctionJob final : public Job {
   explicit FunctionJob(Function<void()> function) : function_(std::move(function)) {}
 
   void run() noexcept override {
-    function_();
+    if (function_) function_();
     delete this;
   }
 

@@ -7,11 +7,13 @@
 namespace landfall {
 
 /// One job on the workers' queue, there for as long as any callback waits.
-class OrderedQueue::Strand final : public Job, public std::enable_shared_from_this<Strand> {
+class OrderedQueue::Strand final : public Job,
+                                   public ReadyQueue,
+                                   public std::enable_shared_from_this<Strand> {
  public:
-  explicit Strand(ReadyQueue& workers) : workers_(workers) {}
+  explicit Strand(ReadyQueue& workers) : workers_(workers.shared_state()) {}
 
-  void push(Batch batch) {
+  void push(Batch batch) noexcept override {
     waiting_.push(std::move(batch));
     if (pushes_.fetch_add(1) == 0) schedule(shared_from_this());
   }
@@ -26,10 +28,10 @@ class OrderedQueue::Strand final : public Job, public std::enable_shared_from_th
  private:
   void schedule(std::shared_ptr<Strand> self) {
     self_ = std::move(self);
-    workers_.push(Batch(this));
+    workers_->push(Batch(this));
   }
 
-  ReadyQueue& workers_;
+  std::shared_ptr<ReadyQueue> workers_;
   JobStack waiting_;
   std::atomic<std::size_t> pushes_{0};
   std::shared_ptr<Strand> self_;  // Queued callbacks still run after the adapter is destroyed.
@@ -38,5 +40,7 @@ class OrderedQueue::Strand final : public Job, public std::enable_shared_from_th
 OrderedQueue::OrderedQueue(ReadyQueue& workers) : strand_(std::make_shared<Strand>(workers)) {}
 
 void OrderedQueue::push(Batch batch) noexcept { strand_->push(std::move(batch)); }
+
+std::shared_ptr<ReadyQueue> OrderedQueue::shared_state() { return strand_; }
 
 }  // namespace landfall

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 #include <atomic>
+#include <chrono>
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -20,16 +22,20 @@ void lower_this_thread() {
 }
 
 /// Pushing takes no lock. Only workers take the mutex, so none of them can hold up the network.
-class ThreadPool::Workers {
+class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_from_this<Workers> {
  public:
-  Workers(unsigned count, WorkerClass worker_class) {
-    sem_init(&wake_ups_, 0, 0);
+  Workers() { sem_init(&wake_ups_, 0, 0); }
+
+  void start(unsigned count, WorkerClass worker_class) {
     try {
       for (unsigned i = 0; i < std::max(count, 1U); ++i) {
-        threads_.emplace_back([this, worker_class] { work(worker_class); });
+        threads_.emplace_back([self = shared_from_this(), worker_class] {
+          self->work(worker_class);
+          self->note_worker_ended();
+        });
       }
     } catch (...) {
-      finish();  // Or those that did start would be waited for while they sleep.
+      finish();  // Or those that did start would sleep for good.
       throw;
     }
   }
@@ -37,15 +43,34 @@ class ThreadPool::Workers {
   void finish() {
     stopping_ = true;
     for (std::size_t i = 0; i < threads_.size(); ++i) sem_post(&wake_ups_);
-    threads_.clear();
+    if (std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) == 0) {
+      std::ranges::for_each(threads_, &std::thread::join);
+    } else {
+      wait_for_other_workers();
+      std::ranges::for_each(threads_, &std::thread::detach);
+    }
   }
 
-  void push(Batch batch) {
+  void push(Batch batch) noexcept override {
     incoming_.push(std::move(batch));
     wake_one();
   }
 
  private:
+  /// During exit() their jobs may use statics that are destroyed next, so they should end first.
+  /// But they may also be stuck on a lock that the calling job holds, or in exit() themselves.
+  void wait_for_other_workers() {
+    std::unique_lock lock(mutex_);
+    worker_ended_.wait_for(lock, std::chrono::seconds(1),
+                           [this] { return ended_workers_ + 1 == threads_.size(); });
+  }
+
+  void note_worker_ended() {
+    const std::lock_guard lock(mutex_);
+    ++ended_workers_;
+    worker_ended_.notify_one();
+  }
+
   void work(WorkerClass worker_class) {
     pthread_setname_np(pthread_self(), "lf-worker");
     if (worker_class == WorkerClass::background) lower_this_thread();
@@ -103,14 +128,20 @@ class ThreadPool::Workers {
   alignas(64) std::mutex mutex_;
   Batch taken_;
   std::atomic<bool> more_{false};
-  std::vector<std::jthread> threads_;
+  std::size_t ended_workers_ = 0;
+  std::condition_variable worker_ended_;
+  std::vector<std::thread> threads_;
 };
 
 ThreadPool::ThreadPool(unsigned workers, WorkerClass worker_class)
-    : workers_(std::make_unique<Workers>(workers, worker_class)) {}
+    : workers_(std::make_shared<Workers>()) {
+  workers_->start(workers, worker_class);
+}
 
 ThreadPool::~ThreadPool() { workers_->finish(); }
 
 void ThreadPool::push(Batch batch) noexcept { workers_->push(std::move(batch)); }
+
+std::shared_ptr<ReadyQueue> ThreadPool::shared_state() { return workers_; }
 
 }  // namespace landfall

@@ -1,0 +1,112 @@
+// A callback may call exit(), which destroys static nodes and queues on the callback's own thread.
+
+#include <cstdlib>
+#include <future>
+#include <thread>
+
+#include "landfall/ordered_queue.hpp"
+#include "tests/support/transfer.hpp"
+
+namespace landfall::test {
+namespace {
+
+constexpr int status = 7;
+constexpr Tag tag = 1;
+
+class ExitDeathTest : public testing::TestWithParam<unsigned> {
+ protected:
+  ExitDeathTest() { GTEST_FLAG_SET(death_test_style, "threadsafe"); }
+
+  const testing::ExitedWithCode exited_{status};
+};
+
+// NOLINTNEXTLINE(concurrency-mt-unsafe): it is what is tested
+void call_exit(const Completion& /*done*/) { std::exit(status); }
+
+/// Leaves a receive pending, so that closing has a completion to queue.
+void exit_from(const Node& node, Callback on_closed = {}, Callback exiting = call_exit) {
+  node.receive(0, tag, {}, std::move(on_closed));
+  node.drain({});
+  node.send(0, tag + 1, {}, {});
+  node.receive(0, tag + 1, {}, std::move(exiting));
+  std::this_thread::sleep_for(patience);
+  std::_Exit(1);
+}
+
+void exit_with_static_pool_and_node(unsigned workers) {
+  static ThreadPool pool(workers, WorkerClass::normal);
+  static const Node node = Node::join({}, pool);
+  exit_from(node);
+}
+
+TEST_P(ExitDeathTest, WithAStaticPoolAndNode) {
+  EXPECT_EXIT(exit_with_static_pool_and_node(GetParam()), exited_, "");
+}
+
+void exit_while_holding_a_lock(unsigned workers) {
+  static std::mutex mutex;
+  static ThreadPool pool(workers, WorkerClass::normal);
+  static const Node node = Node::join({}, pool);
+  exit_from(
+      node, [](const Completion&) { const std::lock_guard lock(mutex); },
+      [](const Completion& done) {
+        const std::lock_guard lock(mutex);
+        call_exit(done);
+      });
+}
+
+TEST_P(ExitDeathTest, WhileHoldingALockThatOtherCallbacksWant) {
+  EXPECT_EXIT(exit_while_holding_a_lock(GetParam()), exited_, "");
+}
+
+/// The node is on a stack, so exit() leaves it running. It completes more after the queue is gone.
+void exit_with_static_queues_only(unsigned workers, bool ordered) {
+  static const Node* running = nullptr;
+  std::atexit([] {
+    running->send(0, tag, {}, [](const Completion&) {});
+    std::this_thread::sleep_for(a_while);
+  });
+  static ThreadPool pool(workers, WorkerClass::normal);
+  static OrderedQueue in_order(pool);
+  const Node node = ordered ? Node::join({}, in_order) : Node::join({}, pool);
+  running = &node;
+  exit_from(node);
+}
+
+TEST_P(ExitDeathTest, WithANodeThatOutlivesItsStaticQueue) {
+  EXPECT_EXIT(exit_with_static_queues_only(GetParam(), false), exited_, "");
+  EXPECT_EXIT(exit_with_static_queues_only(GetParam(), true), exited_, "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Workers, ExitDeathTest, testing::Values(1, 4));
+
+void exit_on_the_control_thread() {
+  static struct : ReadyQueue {
+    void push(Batch batch) noexcept override { batch.run_all(); }
+  } run_at_once;
+  static const Node node = Node::join({}, run_at_once);
+  exit_from(node);
+}
+
+TEST_F(ExitDeathTest, FromAQueueThatRunsCallbacksInsidePush) {
+  EXPECT_EXIT(exit_on_the_control_thread(), exited_, "");
+}
+
+TEST(PoolDestroyedByItsOwnJob, StillRunsWhatIsQueued) {
+  for (const unsigned workers : {1, 4}) {
+    auto pool = std::make_unique<ThreadPool>(workers, WorkerClass::normal);
+    std::promise<void> all_submitted;
+    const Inbox<int> ran;
+    pool->submit([&pool, ran, go = all_submitted.get_future()] {
+      go.wait();
+      pool.reset();
+      ran(1);
+    });
+    pool->submit([ran] { ran(2); });
+    all_submitted.set_value();
+    EXPECT_EQ(ran.next() + ran.next(), 3);
+  }
+}
+
+}  // namespace
+}  // namespace landfall::test
