@@ -63,11 +63,14 @@ std::vector<ChannelId> Ledger::channels_to_revoke_on_close() const {
   return channels;
 }
 
-void Ledger::deliver(EngineHost& host) {
-  if (ready_.empty()) return;
-  const Time now = host.clock();
+void Ledger::stamp(Time now) {
   for (Operation* operation : unstamped_) operation->ready_at = now;
   unstamped_.clear();
+}
+
+void Ledger::deliver(EngineHost& host) {
+  if (ready_.empty()) return;
+  if (!unstamped_.empty()) stamp(host.clock());
   host.deliver(std::move(ready_));
 }
 

@@ -19,6 +19,8 @@ class Ledger {
   void complete(Operation& operation);
   /// Queues a callback that belongs to no operation, in order with those that do.
   void add_job(Function<void()> function) { ready_.push(Job::from(std::move(function))); }
+  /// Gives `now` as their `ready_at` to the completions that have none yet.
+  void stamp(Time now);
   void deliver(EngineHost& host);
 
   /// The application's sends, receives and drains, oldest first.

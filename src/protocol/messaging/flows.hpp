@@ -61,13 +61,24 @@ struct Arrival {
   ListHook by_channel{};
 };
 
+/// One tag from one peer. It never has both unmatched receives and early arrivals.
+struct SourceBucket : TableEntry {
+  TagList posted;
+  std::uint64_t posted_count = 0;
+  List<Arrival, &Arrival::by_source> early;
+  TagList matched;  ///< They complete in this order.
+  ListHook due;
+};
+
 struct Inflow {
+  List<SourceBucket, &SourceBucket::due> due;  ///< Those whose first receive holds its message.
   List<Arrival, &Arrival::by_peer> arrivals;
   std::uint64_t held_bytes = 0;
   std::uint64_t refused_bytes = 0;  ///< What the last refused message would have been charged.
   bool discarding = false;  ///< Between a refusal and the sender's word that it has rewound.
   Rank rank = 0;
   std::uint32_t receives_from_sets = 0;
+  ListHook awaits_settling;
   ListHook awaits_wants;
   ListHook awaits_resume;
 };

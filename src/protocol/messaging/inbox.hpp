@@ -6,14 +6,6 @@
 
 namespace landfall::protocol {
 
-/// One tag from one peer. It never has both unmatched receives and early arrivals.
-struct SourceBucket : TableEntry {
-  TagList posted;
-  std::uint64_t posted_count = 0;
-  List<Arrival, &Arrival::by_source> early;
-  TagList matched;  ///< They complete in this order.
-};
-
 /// One tag from all peers, for the receives that take from several.
 struct TagBucket : TableEntry {
   TagList posted;
@@ -33,6 +25,12 @@ class Inbox {
   void fail(std::span<Operation* const> receives, const CauseRef& cause);
   void handle_released(Operation& receive);
   void handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
+
+  /// The only place where a receive succeeds: it needs a lease on its sender's incarnation.
+  void settle_receives();
+  /// Has `settle_receives` look again at the peers that had no lease.
+  void retry_leases() { to_settle_.splice(to_settle_.end(), without_lease_); }
+  [[nodiscard]] bool has_receives_to_settle() const { return !to_settle_.empty(); }
 
   /// These drop early arrivals, none of which was ever confirmed.
   void drop_arrivals_from(Peer& peer);
@@ -77,7 +75,7 @@ class Inbox {
   void send_want(Peer& peer, const Key& key, std::uint64_t extra_room);
 
   void line_up(Operation& receive, SourceBucket& bucket);
-  void settle(SourceBucket& bucket);
+  void settle(SourceBucket& bucket, bool may_succeed = false);
   void complete(Operation& receive);
   void erase_if_empty(SourceBucket& bucket);
   void erase_if_empty(TagBucket& bucket);
@@ -89,6 +87,8 @@ class Inbox {
   ChannelIndex<Arrival, &Arrival::by_channel> by_channel_;
   PeerList wildcards_;
   std::uint64_t receives_from_any_ = 0;
+  List<Inflow, &Inflow::awaits_settling> to_settle_;
+  List<Inflow, &Inflow::awaits_settling> without_lease_;
   List<Inflow, &Inflow::awaits_wants> awaiting_wants_;
   List<Inflow, &Inflow::awaits_resume> awaiting_resume_;
 };

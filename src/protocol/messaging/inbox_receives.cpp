@@ -194,13 +194,40 @@ void Inbox::handle_released(Operation& receive) {
   settle(*receive.bucket);
 }
 
-void Inbox::settle(SourceBucket& bucket) {
+void Inbox::settle(SourceBucket& bucket, bool may_succeed) {
   while (!bucket.matched.empty()) {
     Operation& first = bucket.matched.front();
     if (first.stage != Stage::decided || first.with_movers) return;
+    if (!first.failure && !may_succeed) {
+      Inflow& from = engine_.peer(bucket.key.peer).in;
+      if (!bucket.due.is_linked()) from.due.push_back(bucket);
+      if (!from.awaits_settling.is_linked()) to_settle_.push_back(from);
+      return;
+    }
     complete(first);
   }
+  bucket.due.unlink();
   erase_if_empty(bucket);
+}
+
+void Inbox::settle_receives() {
+  if (to_settle_.empty()) return;
+  const Time now = engine_.host().clock();
+  while (!to_settle_.empty()) {
+    Inflow& from = to_settle_.front();
+    to_settle_.pop_front();
+    const Peer& peer = engine_.peer(from.rank);
+    if (!from.due.empty() && !engine_.is_self(peer) && !engine_.holds_lease(peer, now)) {
+      without_lease_.push_back(from);
+      continue;
+    }
+    while (!from.due.empty()) {
+      SourceBucket& bucket = from.due.front();
+      from.due.pop_front();
+      settle(bucket, true);
+    }
+  }
+  engine_.ledger().stamp(now);
 }
 
 /// Completions are delivered before frames are written, so a confirmation never runs ahead.

@@ -14,16 +14,22 @@ Messaging::Messaging(Engine& engine)
 }
 
 bool Messaging::take_turn(bool is_tick) {
+  if (is_tick) inbox_.retry_leases();
   standing_.use_new_room(is_tick);
   inbox_.resume_a_sender();
   return has_deferred_work();
 }
 
-bool Messaging::has_deferred_work() const { return standing_.has_new_room(); }
+bool Messaging::has_deferred_work() const {
+  return standing_.has_new_room() || inbox_.has_receives_to_settle();
+}
 
-void Messaging::settle_receives() {}
+void Messaging::settle_receives() { inbox_.settle_receives(); }
 
-void Messaging::deliver() { engine_.ledger().deliver(engine_.host()); }
+void Messaging::deliver() {
+  settle_receives();
+  engine_.ledger().deliver(engine_.host());
+}
 
 void Messaging::finish_late_work() { deliver(); }
 
@@ -95,7 +101,7 @@ void Messaging::handle_released(Operation& operation) {
   inbox_.handle_released(operation);
 }
 
-void Messaging::handle_leases_renewed() {}
+void Messaging::handle_leases_renewed() { inbox_.retry_leases(); }
 
 void Messaging::await_session(Operation& readmit) {
   engine_.peer(readmit.peer()).operations.push_back(readmit);

@@ -27,8 +27,8 @@ class Messaging {
   /// Does a bounded part of the deferred work. Returns `has_deferred_work()`.
   bool take_turn(bool is_tick);
   [[nodiscard]] bool has_deferred_work() const;
-  /// Completes the receives that hold their whole message. It must precede whatever would fail
-  /// them: a `leave`, a revocation, or closing.
+  /// Completes the receives that hold their whole message, if `Engine::holds_lease` says so. It
+  /// must precede whatever would fail them: a `leave`, a revocation, or closing.
   void settle_receives();
   /// Settles receives, and pushes all completions into the ready queue.
   void deliver();
