@@ -10,6 +10,19 @@ CauseRef too_large(std::uint64_t message_bytes, std::uint64_t buffer_bytes) {
       fmt::format("the message has {} bytes, and its buffer only {}", message_bytes, buffer_bytes));
 }
 
+CauseRef bad_buffer(const Operation& operation, BadBuffer whose) {
+  const bool is_senders = whose == BadBuffer::senders;
+  const bool is_own = is_senders == (operation.kind == Operation::Kind::send);
+  std::string name = is_senders ? "the sender's buffer" : "the receiver's buffer";
+  if (is_own && !operation.pieces.empty()) {
+    name = fmt::format("its buffer of {} bytes at {}", operation.capacity,
+                       fmt::ptr(operation.pieces.front().data()));
+  }
+  return make_cause(ErrorCode::invalid_argument,
+                    fmt::format("{} cannot be {} (it is unmapped, protected, or past a file's end)",
+                                name, is_senders ? "read" : "written"));
+}
+
 void Operation::run() noexcept {
   for (std::size_t offset = 0; next != nullptr && offset < sizeof(Operation); offset += 64) {
     __builtin_prefetch(reinterpret_cast<const std::byte*>(next) + offset, 1);

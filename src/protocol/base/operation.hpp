@@ -33,6 +33,9 @@ inline CauseRef make_cause(ErrorCode code, std::string text = {}) {
 
 CauseRef too_large(std::uint64_t message_bytes, std::uint64_t buffer_bytes);
 
+/// Whose buffer a transfer found to be unusable memory.
+enum class BadBuffer : std::uint8_t { none, senders, receivers };
+
 /// One posted operation, from the post to its callback. The same object rides the queue to the
 /// control loop, sits in the protocol's lists, and rides the ready queue back.
 struct Operation final : Job {
@@ -88,8 +91,9 @@ struct Operation final : Job {
   Clock::time_point posted_at{};
 
   // The engine's own.
-  bool patient = false;      ///< Its confirmation may wait for a ride.
-  bool with_movers = false;  ///< Bulk may be touching the buffer.
+  bool patient = false;                    ///< Its confirmation may wait for a ride.
+  bool with_movers = false;                ///< Bulk may be touching the buffer.
+  BadBuffer bad_buffer = BadBuffer::none;  ///< Bulk sets it just before it releases a receive.
   bool owes_confirm = false;
   bool eager = false;          ///< The message travels with its payload, and is not pulled.
   bool unannounced = false;    ///< Made for a standing receive, so the application did not post it.
@@ -115,6 +119,8 @@ struct Operation final : Job {
   std::unique_ptr<std::byte[]> storage;  ///< Payload that Landfall holds itself.
   std::shared_ptr<void> account;         ///< Whatever `storage` is charged to.
 };
+
+CauseRef bad_buffer(const Operation& operation, BadBuffer whose);
 
 using TagList = List<Operation, &Operation::by_tag>;
 using PeerList = List<Operation, &Operation::by_peer>;

@@ -190,6 +190,9 @@ void Inbox::fail(std::span<Operation* const> receives, const CauseRef& cause) {
 }
 
 void Inbox::handle_released(Operation& receive) {
+  if (receive.bad_buffer != BadBuffer::none) {
+    engine_.set_failure(receive, bad_buffer(receive, receive.bad_buffer));
+  }
   receive.stage = Stage::decided;
   settle(*receive.bucket);
 }
@@ -238,7 +241,8 @@ void Inbox::complete(Operation& receive) {
                                 .code = receive.failure ? receive.failure->code : ErrorCode::ok,
                                 .patient = receive.patient,
                                 .id = receive.message_id,
-                                .size = receive.capacity});
+                                .size = receive.capacity,
+                                .extra = static_cast<std::uint32_t>(receive.bad_buffer)});
     if (!receive.failure) {
       ++peer.counters.messages_received;
       peer.counters.bytes_received += receive.size;

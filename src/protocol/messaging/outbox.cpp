@@ -203,6 +203,8 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
     cancel_from(*send);
   } else if (frame.code == ErrorCode::too_large) {
     decide(*send, too_large(send->size, frame.size));
+  } else if (frame.code == ErrorCode::invalid_argument) {
+    decide(*send, bad_buffer(*send, static_cast<BadBuffer>(frame.extra)));
   } else {
     decide(*send, make_cause(frame.code));
   }
