@@ -191,7 +191,7 @@ void Inbox::fail(std::span<Operation* const> receives, const CauseRef& cause) {
 
 void Inbox::handle_released(Operation& receive) {
   if (receive.bad_buffer != BadBuffer::none) {
-    engine_.set_failure(receive, bad_buffer(receive, receive.bad_buffer));
+    engine_.messaging().set_failure(receive, bad_buffer(receive, receive.bad_buffer));
   }
   receive.stage = Stage::decided;
   settle(*receive.bucket);
