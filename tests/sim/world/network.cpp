@@ -49,6 +49,17 @@ class Descriptor final : public protocol::Socket {
 
 }  // namespace
 
+wire::Endpoint endpoint_of(Rank rank, std::uint32_t number) {
+  const auto high = static_cast<std::uint8_t>(rank >> 8);
+  const auto low = static_cast<std::uint8_t>(rank);
+  return {.address = {0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 10, 0, high, low},
+          .port = static_cast<std::uint16_t>(7000 + number)};
+}
+
+Rank rank_at(const wire::Endpoint& endpoint) {
+  return Rank{endpoint.address[14]} << 8 | endpoint.address[15];
+}
+
 Station& Network::add_station(Rank rank, std::string name) {
   return stations_.emplace_back(Station{.rank = rank, .name = std::move(name)});
 }
@@ -56,11 +67,11 @@ Station& Network::add_station(Rank rank, std::string name) {
 void Network::listen(Station& station, const wire::Endpoint& endpoint) {
   // A machine that comes back resets what it is sent on its old connections.
   if (Station* const old = listener_at(endpoint)) old->state = Station::State::gone;
-  listeners_[endpoint.port] = &station;
+  listeners_[{rank_at(endpoint), endpoint.port}] = &station;
 }
 
 Station* Network::listener_at(const wire::Endpoint& endpoint) const {
-  const auto found = listeners_.find(endpoint.port);
+  const auto found = listeners_.find({rank_at(endpoint), endpoint.port});
   return found == listeners_.end() ? nullptr : found->second;
 }
 
@@ -82,6 +93,7 @@ void Network::end(Station& station, Station::State state) {
 protocol::Opened Network::dial(Station& from, std::span<Loop* const> loops,
                                const wire::Endpoint& to) {
   if (from.state != Station::State::up) return {.error = ECONNREFUSED};
+  ++from.dials;
   Tcp& socket = add_socket(from);
   socket.connect(to);
   return {.socket = std::make_unique<Descriptor>(socket, loops)};

@@ -32,13 +32,12 @@ struct Station {
   Function<void()> on_call{};
   std::uint32_t open_sockets = 0;
   std::uint32_t peak_sockets = 0;
+  std::uint64_t dials = 0;
 };
 
-/// Each process of a rank may have a port of its own, but all are behind the same wires.
-inline wire::Endpoint endpoint_of(Rank rank, std::uint32_t number) {
-  return {.port = static_cast<std::uint16_t>(100 * (rank + 1) + number)};
-}
-inline Rank rank_at(const wire::Endpoint& endpoint) { return endpoint.port / 100 - 1; }
+/// Each rank has a machine of its own, 10.0.x.y, and each of its processes may have a port there.
+wire::Endpoint endpoint_of(Rank rank, std::uint32_t number);
+Rank rank_at(const wire::Endpoint& endpoint);
 
 /// Every machine's kernel, and the wires between them.
 class Network {
@@ -71,7 +70,7 @@ class Network {
   Rank size_;
   std::vector<Path> paths_;
   std::deque<Station> stations_;
-  std::map<std::uint16_t, Station*> listeners_;
+  std::map<std::pair<Rank, std::uint16_t>, Station*> listeners_;  ///< By machine and port.
   std::deque<Tcp> sockets_;
   unsigned made_ = 0;
 };
