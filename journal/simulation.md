@@ -22,9 +22,8 @@ Engine and Bulk also run under virtual time, at about 2.5 ms a schedule.
 ## Bugs found
 
 No schedule ever showed a wrong byte, a duplicate, a false success or a misordering. Most of
-the bugs were in liveness and repair. Seeds are kept in `tests/sim/seeds/schedules_test.cpp`. They
-keep their faults when the protocol changes but not their exact interleaving, and it was not checked
-that each still fails with only its own fix taken out.
+the bugs were in liveness and repair. The seeds are those of 0.1.0: see
+[Scripts in place of pinned seeds](#scripts-in-place-of-pinned-seeds).
 
 | Seed | What happened | Fix |
 |---|---|---|
@@ -122,3 +121,19 @@ All 26 planted bugs were caught at 713ff6d:
 | `take-a-record-unverified` | 15 | `right_bytes` |
 | `take-messages-behind-a-refusal` | 4 | `not_delivered` |
 | `take-not-yet-for-silence` | 25 | `healthy_pair` |
+
+## Scripts in place of pinned seeds
+
+0.1.0 kept 34 tests that each replayed the seeds of one bug. A seed keeps its faults when the protocol
+changes, but every timer and packet draws from the same generator, so the interleaving is gone after
+the first change. Such a test still passes, and guards nothing. Each is now a script that states the
+faults, sweeps the timing that mattered, and names the outcome. So are the eleven seeds that 0.1.0
+failed. A script was written from the seed's trace and the tables here. It was not checked that each
+fails with its original fix taken out.
+
+The sweeps found two faults in 0.1.0 that millions of seeds had not:
+
+| Script | In 0.1.0 |
+|---|---|
+| `Noise.ATileThatMovesTheOtherWayExcusesNothing` | The send fails only when the noise ends, after 14 s |
+| `Tiles.PathsThatSwallowThemHoldUpNoOtherPeer` | With 12 such paths and 24 sockets, an error takes 11.4 s |

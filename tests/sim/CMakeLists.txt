@@ -9,3 +9,4 @@ add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE landfall_sim CLI11::CLI11)
 
 add_subdirectory(seeds)
+add_subdirectory(scripts)

@@ -1,142 +1,16 @@
-// A run has four acts: work under faults, settling, receiving all that was left, and closing.
-
 #include "tests/sim/run.hpp"
 
-#include "tests/sim/checkers/checkers.hpp"
 #include "tests/sim/scenario/schedule.hpp"
 
 namespace landfall::sim {
-namespace {
-
-/// Runs until `check` finds nothing, or the history has stood still for longer than any deadline.
-void settle(Cluster& cluster, absl::FunctionRef<void(Verdict&)> check) {
-  Stage& stage = cluster.stage();
-  World& world = stage.world;
-  const Duration patience = world.physics.bytes_per_second < 100'000 ? 120s : 20s;
-  Time last_change = world.now();
-  for (Duration step = 20ms; stage.verdict.violations.empty();
-       step = std::min<Duration>(2 * step, 1s)) {
-    const std::uint64_t steps = stage.history.steps;
-    world.run_for(step);
-    if (world.is_exhausted()) return stage.verdict.add("no_spin", "something never rests");
-    check_members(stage.history, stage.verdict);
-    if (!stage.verdict.violations.empty()) return;
-    if (stage.history.steps != steps || cluster.is_disturbed()) last_change = world.now();
-    if (cluster.is_disturbed()) continue;
-    Verdict owed;
-    check(owed);
-    if (owed.violations.empty()) return;
-    if (world.now() - last_change > patience) stage.verdict = owed;
-  }
-}
-
-void receive_the_rest(Cluster& cluster, absl::FunctionRef<bool(const Record&)> is_wanted) {
-  const History& history = cluster.stage().history;
-  for (Application& application : cluster.applications()) {
-    const Life& life = application.life();
-    for (std::size_t i = 0, count = history.records.size(); i < count && life.is_active(); ++i) {
-      const Record& send = history.records[i];
-      if (!send.is_send() || send.done || send.peer() != life.rank || !is_wanted(send)) continue;
-      application.post(
-          {Record::Kind::receive, send.life->rank, send.channel, send.tags, send.bytes});
-    }
-  }
-}
-
-/// Whether either end of `send` has readmitted the other since that step.
-bool follows_a_readmission(const History& history, const Record& send, std::uint64_t step) {
-  return std::ranges::any_of(history.records, [&](const Record& record) {
-    return record.kind == Record::Kind::readmit && record.succeeded() && record.done.step > step &&
-           std::minmax({record.life->rank, record.peer()}) ==
-               std::minmax({send.life->rank, send.peer()});
-  });
-}
-
-void check_budgets_are_free(Cluster& cluster, Verdict& verdict) {
-  for (Application& application : cluster.applications()) {
-    const std::uint64_t bytes = application.process().engine().inbox().budget().used_bytes();
-    if (bytes == 0 || application.life().crashed) continue;
-    verdict.add("budget_returns", "{} still counts {} B", application.life().name(), bytes);
-  }
-}
-
-void check_all_has_ended(Cluster& cluster, Verdict& verdict) {
-  for (Application& application : cluster.applications()) {
-    Process& process = application.process();
-    const std::string name = application.life().name();
-    if (!process.has_ended() || process.is_writing()) {
-      verdict.add("no_hang", "{} is still closing", name);
-    } else if (process.station().open_sockets > 0 && !application.life().crashed) {
-      verdict.add("sockets_return", "{} has closed, and kept a socket", name);
-    }
-  }
-}
-
-void play(Cluster& cluster, const Settings& settings) {
-  Stage& stage = cluster.stage();
-  World& world = stage.world;
-  const Time last_post = schedule_work(cluster, settings, schedule_faults(cluster));
-  world.run_for(last_post - world.now() + 100ms);
-  settle(cluster, [](Verdict&) {});
-
-  world.trace("--- the faults are over");
-  for (Application& application : cluster.applications()) application.stop_holding();
-  settle(cluster, [&](Verdict& owed) { check_nothing_is_owed(stage.history, owed); });
-
-  // Half of the runs close with messages still unmatched.
-  if (world.random.one_in(2)) {
-    world.trace("--- all that is left is received");
-    receive_the_rest(cluster, [](const Record&) { return true; });
-    std::uint64_t step = stage.history.steps;
-    settle(cluster, [&](Verdict& owed) {
-      // A replacement's sends outlast the receives that failed before it was readmitted. No other
-      // send gets a second receive, which could free one that is stuck.
-      receive_the_rest(cluster, [&](const Record& send) {
-        return follows_a_readmission(stage.history, send, step);
-      });
-      step = stage.history.steps;
-      check_nothing_is_owed(stage.history, owed);
-      check_budgets_are_free(cluster, owed);
-    });
-  }
-
-  world.trace("--- everybody closes");
-  const Duration skew = world.random.spread(1us, 200ms);
-  for (Application& application : cluster.applications()) {
-    world.after(world.random.between(0us, skew), [&application] { application.close(); });
-  }
-  settle(cluster, [&](Verdict& owed) {
-    check_all_has_ended(cluster, owed);
-    check_nothing_is_owed(stage.history, owed);
-    check_budgets_are_free(cluster, owed);
-  });
-  world.run_for(10ms);  // For the last releases.
-}
-
-}  // namespace
 
 Outcome run_schedule(std::uint64_t seed, std::string* trace) {
   World world(seed, trace);
   const Settings settings = choose_settings(world);
   Cluster cluster(world, settings.size, settings.config, settings.habits);
-  play(cluster, settings);
-
-  Stage& stage = cluster.stage();
-  stage.buffers.check_untouched();
-  if (stage.verdict.violations.empty()) {
-    for (const auto check : {check_delivery, check_order, check_sessions, check_timing}) {
-      check(stage.history, stage.verdict);
-    }
-  }
-  const auto& records = stage.history.records;
-  const auto failed =
-      std::ranges::count_if(records, [](auto& record) { return !record.succeeded(); });
-  return {.violations = stage.verdict.violations,
-          .longest_wait = stage.verdict.longest_wait,
-          .operations = records.size(),
-          .failed_operations = static_cast<std::uint64_t>(failed),
-          .events = world.events(),
-          .simulated = world.now() - World::dawn};
+  const Time last_post = schedule_work(cluster, settings, schedule_faults(cluster));
+  world.run_for(last_post - world.now() + 100ms);
+  return conclude(cluster);
 }
 
 }  // namespace landfall::sim

@@ -4,6 +4,9 @@
 
 namespace landfall::sim {
 
+/// The promise is 10 s. The rest is for real machines, whose threads wait for cores.
+inline constexpr Duration error_deadline = 8s;
+
 /// Right bytes, once, to the right receive, and every outcome explained.
 void check_delivery(const History& history, Verdict& verdict);
 /// The order of completions and of matching, and what a cancel takes with it.
@@ -14,7 +17,8 @@ void check_sessions(const History& history, Verdict& verdict);
 void check_members(const History& history, Verdict& verdict);
 /// Long faults are reported in time, and short ones not at all.
 void check_timing(const History& history, Verdict& verdict);
-/// What has yet to happen, and must if no fault is in force and applications hold nothing back.
+/// The first thing that has yet to happen, and must if no fault is in force and applications hold
+/// nothing back.
 void check_nothing_is_owed(const History& history, Verdict& verdict);
 
 }  // namespace landfall::sim

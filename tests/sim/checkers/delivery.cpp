@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <set>
 
 #include "tests/sim/checkers/checkers.hpp"
 
@@ -63,6 +64,14 @@ bool has_lost_a_peer(const History& history, const Record& failed) {
              : !ranks.empty() && std::ranges::all_of(ranks, has_gone);
 }
 
+bool was_revoked(const History& history, const Record& failed) {
+  std::set<ChannelId> channels;
+  for (const Revocation& revocation : history.revocations) {
+    if (revocation.at < failed.done) channels.insert(revocation.channel);
+  }
+  return channels.contains(failed.channel) || channels.size() >= history.max_revoked_channels;
+}
+
 bool is_explained(const History& history, const Record& failed) {
   switch (failed.code()) {
     case ErrorCode::peer_lost:
@@ -77,9 +86,7 @@ bool is_explained(const History& history, const Record& failed) {
     case ErrorCode::cancelled:
       return was_cancelled(failed);
     case ErrorCode::revoked:
-      return std::ranges::any_of(history.revocations, [&](const Revocation& revocation) {
-        return revocation.channel == failed.channel && revocation.at < failed.done;
-      });
+      return was_revoked(history, failed);
     case ErrorCode::closed:
       return failed.life->closing < failed.done;
     default:

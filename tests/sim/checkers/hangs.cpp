@@ -22,10 +22,8 @@ bool is_readmitting(const Life& life, Rank rank) {
 
 /// Whether `peer` has been told that `life` is ready, and its application has not answered.
 bool keeps_waiting(const Life& peer, const Life& life) {
-  const Notice* last = nullptr;
-  for (const Notice& notice : peer.notices) {
-    if (notice.event.peer == life.rank) last = &notice;
-  }
+  const auto notices = peer.notices_about(life.rank);
+  const Notice* const last = notices.empty() ? nullptr : &notices.back();
   return peer.is_active() && last != nullptr && last->event.kind == PeerEvent::Kind::ready &&
          last->event.generation == life.generation && !is_readmitting(peer, life.rank);
 }
@@ -83,7 +81,7 @@ void check_nothing_is_owed(const History& history, Verdict& verdict) {
   for (const Record& record : history.records) {
     if (record.done || record.life->crashed) continue;
     if (const char* const reason = reason_to_end(history, record)) {
-      verdict.require(false, "no_hang", record, reason);
+      return verdict.require(false, "no_hang", record, reason);
     }
   }
   for (const Life& life : history.lives) {
@@ -91,6 +89,7 @@ void check_nothing_is_owed(const History& history, Verdict& verdict) {
       verdict.add("no_hang", "{} is still closing", life.name());
     }
     if (!life.is_active() || !history.all_are_neighbours) continue;
+    if (!history.is_superseded(life, {})) continue;
     for (const Life& peer : history.lives) {
       if (accepts(history, life, peer) && peer.is_active() &&
           peer.view_of(life.rank).generation > life.generation) {

@@ -1,6 +1,7 @@
 #include "tests/sim/checkers/history.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace landfall::sim {
 
@@ -18,10 +19,16 @@ std::string Record::describe() const {
                      tag(), bytes);
 }
 
+void Life::add_notice(const Notice& notice) {
+  notices.push_back(notice);
+  notices_by_peer.resize(std::max<std::size_t>(notices_by_peer.size(), notice.event.peer + 1));
+  notices_by_peer[notice.event.peer].push_back(notice);
+}
+
 View Life::view_of(Rank peer, Moment at) const {
   View view{roster[peer]};
-  for (const auto& [moment, event] : notices) {
-    if (event.peer != peer || peer == rank || !(moment < at)) continue;
+  for (const auto& [moment, event] : notices_about(peer)) {
+    if (peer == rank || !(moment < at)) continue;
     view = {event.generation, PeerState::lost};
     if (event.kind == PeerEvent::Kind::left) view.state = PeerState::left;
     if (event.kind == PeerEvent::Kind::readmitted) view.state = PeerState::live;
@@ -31,22 +38,24 @@ View Life::view_of(Rank peer, Moment at) const {
 
 bool Life::lost_between(Rank peer, Moment from, Moment to,
                         std::optional<std::uint32_t> of_generation) const {
-  return std::ranges::any_of(notices, [&](const Notice& notice) {
+  return std::ranges::any_of(notices_about(peer), [&](const Notice& notice) {
     const PeerEvent& event = notice.event;
-    return event.peer == peer && from < notice.at && notice.at < to &&
+    return from < notice.at && notice.at < to &&
            event.generation == of_generation.value_or(event.generation) &&
            (event.kind == PeerEvent::Kind::lost || event.kind == PeerEvent::Kind::left);
   });
 }
 
 const Life* History::find_life(Rank rank, std::uint32_t generation) const {
-  const auto found = std::ranges::find_if(
-      lives, [&](const Life& life) { return life.rank == rank && life.generation == generation; });
+  if (generation == 0) return rank < size ? &lives[rank] : nullptr;
+  const auto found = std::ranges::find_if(lives | std::views::drop(size), [&](const Life& life) {
+    return life.rank == rank && life.generation == generation;
+  });
   return found == lives.end() ? nullptr : &*found;
 }
 
 bool History::is_superseded(const Life& life, Moment at) const {
-  return std::ranges::any_of(lives, [&](const Life& other) {
+  return std::ranges::any_of(lives | std::views::drop(size), [&](const Life& other) {
     return other.rank == life.rank && other.generation > life.generation && other.born < at;
   });
 }
@@ -55,12 +64,16 @@ std::vector<Rank> History::involved_in(const Record& record) const {
   std::vector<Rank> ranks;
   if (!record.is_send() && !record.is_receive() && record.kind != Record::Kind::readmit)
     return ranks;
-  for (Rank rank = 0; rank < size; ++rank) {
-    // A match narrows a receive to its sender.
-    const bool involved = record.message != nullptr ? record.message->life->rank == rank
-                                                    : record.peers.contains(rank);
-    if (involved && rank != record.life->rank) ranks.push_back(rank);
+  if (record.message != nullptr) {  // A match narrows a receive to its sender.
+    ranks.push_back(record.message->life->rank);
+  } else if (record.peers.is_single()) {
+    ranks.push_back(record.peer());
+  } else {
+    for (Rank rank = 0; rank < size; ++rank) {
+      if (record.peers.contains(rank)) ranks.push_back(rank);
+    }
   }
+  std::erase(ranks, record.life->rank);
   return ranks;
 }
 

@@ -3,6 +3,7 @@
 #include <deque>
 #include <limits>
 #include <optional>
+#include <span>
 
 #include "landfall/message.hpp"
 #include "landfall/peer_event.hpp"
@@ -88,8 +89,13 @@ struct Life {
   Moment closed{};
   Moment told_replaced{};
   std::vector<Notice> notices{};
+  std::vector<std::vector<Notice>> notices_by_peer{};
   std::vector<const Record*> records{};
 
+  void add_notice(const Notice& notice);
+  [[nodiscard]] std::span<const Notice> notices_about(Rank peer) const {
+    return peer < notices_by_peer.size() ? notices_by_peer[peer] : std::span<const Notice>();
+  }
   [[nodiscard]] std::string name() const { return fmt::format("{}.{}", rank, generation); }
   [[nodiscard]] View view_of(Rank peer, Moment at = {}) const;
   /// Whether it heard, between the two moments, that a session with that rank had ended.
@@ -108,6 +114,7 @@ struct Fault {
     bulk_cut,
     noise,
     stalled_writer,  ///< A posting thread has lost its core while it writes to that peer.
+    starved,         ///< `life` gets a core only after each `gap`. That excuses no loss.
   };
 
   Kind kind;
@@ -117,6 +124,7 @@ struct Fault {
   Rank from = 0;
   Rank to = 0;
   bool isolates = false;  ///< Part of a cut that leaves no other way from one to the other.
+  Duration gap{};
 };
 
 struct Revocation {
@@ -145,8 +153,9 @@ struct Wait {
 
 struct History {
   Rank size = 0;
+  std::size_t max_revoked_channels = 0;  ///< The revocation that reaches it revokes them all.
   bool all_are_neighbours = false;
-  std::deque<Life> lives;
+  std::deque<Life> lives;  ///< The first process of each rank, in order, and then replacements.
   std::deque<Record> records;
   std::deque<Fault> faults;
   std::vector<Revocation> revocations;

@@ -72,7 +72,8 @@ void check_sessions(const History& history, Verdict& verdict) {
     if (!record.is_receive() || !record.succeeded() || record.message == nullptr) continue;
     check_transfer(history, *record.message, record, verdict);
     if (!record.is_posted_receive()) continue;
-    for (Rank rank = 0; rank < history.size; ++rank) {
+    for (const Notice& notice : record.life->notices) {
+      const Rank rank = notice.event.peer;
       verdict.require(!record.peers.contains(rank) ||
                           record.life->view_of(rank, record.posted).state != PeerState::lost,
                       "sticky_failure", record, "succeeded although it named a lost peer");

@@ -1,14 +1,13 @@
 #include <algorithm>
 
 #include "tests/sim/checkers/checkers.hpp"
+#include "tests/sim/checkers/faults.hpp"
 
 namespace landfall::sim {
 namespace {
 
 using Kind = Fault::Kind;
 
-/// The promise is 10 s. The rest is for real machines, whose threads wait for cores.
-constexpr Duration error_deadline = 8s;
 /// Each rank's turn at being spot-checked takes this long at most.
 constexpr Duration spot_check = 500ms;
 constexpr Duration longest_hiccup = 5s;
@@ -16,26 +15,6 @@ constexpr Duration longest_hiccup = 5s;
 constexpr Duration recovery = 1s;
 /// "At once" allows for a mover that has to let go of an earlier buffer.
 constexpr Duration at_once = 500ms;
-
-Duration time_awake(const History& history, const Life& life, Time start, Time end) {
-  Duration awake = end - start;
-  for (const Fault& fault : history.faults) {
-    if (fault.kind == Kind::pause && fault.life == &life && fault.start < end &&
-        fault.end > start) {
-      awake -= std::min(fault.end, end) - std::max(fault.start, start);
-    }
-  }
-  return awake;
-}
-
-bool is_between(const Fault& fault, const Life& one, const Life& other) {
-  return std::minmax(fault.from, fault.to) == std::minmax(one.rank, other.rank);
-}
-
-bool concerns(const Fault& fault, const Life& one, const Life& other) {
-  return fault.kind == Kind::pause ? fault.life == &one || fault.life == &other
-                                   : is_between(fault, one, other);
-}
 
 /// A send behind another may have nothing to say to its peer until that one is matched.
 bool is_first_in_line(const Record& send) {
@@ -47,11 +26,11 @@ bool is_first_in_line(const Record& send) {
 }
 
 /// When `fault` began to keep `record` from ever succeeding, or never.
-Time blocks_since(const History& history, const Fault& fault, const Record& record,
-                  const Life& peer) {
+Time blocks_since(const History& history, const FaultIndex::Faults& of_pair, const Fault& fault,
+                  const Record& record, const Life& peer) {
   const Time posted = record.posted.time;
   if (fault.kind == Kind::pause) return fault.life == &peer ? fault.start : never;
-  if (fault.kind == Kind::stalled_writer || !is_between(fault, *record.life, peer)) return never;
+  if (fault.kind == Kind::stalled_writer) return never;
   const bool is_new_send = record.is_send() && posted >= fault.start && is_first_in_line(record);
   if (fault.kind == Kind::cut) {
     // A pair with nothing to say finds out that its own link is down when its turn comes.
@@ -70,22 +49,22 @@ Time blocks_since(const History& history, const Fault& fault, const Record& reco
   if (!is_pulled) return never;
   // Nothing is pulled until the announcement has got through.
   Time since = std::max(posted, send->posted.time);
-  for (const Fault& other : history.faults) {
-    if (other.kind != Kind::bulk_cut && concerns(other, *record.life, peer) &&
-        other.start < since + error_deadline) {
-      since = std::max(since, other.end);
+  for (const Fault* other : of_pair) {
+    if (other->kind != Kind::bulk_cut && other->start < since + error_deadline) {
+      since = std::max(since, other->end);
     }
   }
   return since;
 }
 
-void check_deadline(const History& history, const Record& record, Rank rank, Verdict& verdict) {
+void check_deadline(const History& history, const FaultIndex& faults, const Record& record,
+                    Rank rank, Verdict& verdict) {
   const Life& life = *record.life;
   const auto require_by = [&](Time since, Duration allowed, Time fault_end, const char* rule) {
     if (since == never) return;
     const Time start = std::max(since, record.posted.time);
-    const Duration waited = time_awake(history, life, start,
-                                       std::min({record.done.time, life.crashed.time, fault_end}));
+    const Duration waited =
+        faults.time_awake(life, start, std::min({record.done.time, life.crashed.time, fault_end}));
     if (waited <= std::min(allowed, verdict.longest_wait.duration)) return;
     const std::string text =
         fmt::format("{} was doomed by rank {} from {:.6f}, and ended at {:.6f}", record.describe(),
@@ -105,8 +84,8 @@ void check_deadline(const History& history, const Record& record, Rank rank, Ver
   // A readmission goes on to whichever process turns out to hold the rank.
   const Life& peer = history.peer_of(life, rank, is_readmit ? record.done : record.posted);
   Time known_since{};
-  for (const auto& [at, event] : life.notices) {
-    if (known_since == Time{} && peer.generation != view.generation && event.peer == rank &&
+  for (const auto& [at, event] : life.notices_about(rank)) {
+    if (known_since == Time{} && peer.generation != view.generation &&
         event.generation == peer.generation) {
       known_since = at.time;
     }
@@ -114,30 +93,31 @@ void check_deadline(const History& history, const Record& record, Rank rank, Ver
   if (record.peers.is_single() || !peer.closing) {
     require_by(std::max(known_since, std::min(peer.crashed.time, peer.closed.time)), error_deadline,
                never, "error_deadline");
-    for (const Fault& fault : history.faults) {
-      const Time since = blocks_since(history, fault, record, peer);
-      require_by(fault.kind == Kind::pause ? std::max(since, known_since) : since, error_deadline,
-                 fault.end, "error_deadline");
+    const FaultIndex::Faults of_pair = faults.between(life, peer);
+    for (const Fault* fault : of_pair) {
+      const Time since = blocks_since(history, of_pair, *fault, record, peer);
+      require_by(fault->kind == Kind::pause ? std::max(since, known_since) : since, error_deadline,
+                 fault->end, "error_deadline");
     }
   }
 }
 
 /// Whether the pair was kept apart, at about `time`, for longer than a hiccup.
-bool was_long_disturbed(const History& history, const Life& life, const Life& peer, Time time) {
-  // Faults are in the order of their starts.
+bool was_long_disturbed(const FaultIndex& faults, const Life& life, const Life& peer, Time time) {
   Time since{};
   Time until{};
-  for (const Fault& fault : history.faults) {
-    if (!concerns(fault, life, peer) || fault.start >= time) continue;
-    if (fault.start > until + recovery) since = fault.start;
-    until = std::max(until, fault.end);
+  for (const Fault* fault : faults.between(life, peer)) {
+    if (fault->start >= time) break;
+    if (fault->start > until + recovery) since = fault->start;
+    until = std::max(until, fault->end);
   }
   return time <= until + longest_hiccup && until - since >= longest_hiccup;
 }
 
 bool has_any_trouble(const History& history, Moment at) {
   const auto lasted = [&](const Fault& fault) {
-    return fault.kind != Kind::stalled_writer && fault.start < at.time;
+    return fault.kind != Kind::stalled_writer && fault.kind != Kind::starved &&
+           fault.start < at.time;
   };
   return std::ranges::any_of(history.faults, lasted) ||
          std::ranges::any_of(history.lives, [&](const Life& life) { return life.crashed < at; });
@@ -146,15 +126,16 @@ bool has_any_trouble(const History& history, Moment at) {
 /// When the session that `life` had with `rank` at that moment began.
 Moment session_start(const Life& life, Rank rank, Moment at) {
   Moment start = life.born;
-  for (const auto& [moment, event] : life.notices) {
-    if (event.peer == rank && event.kind == PeerEvent::Kind::readmitted && moment < at) {
+  for (const auto& [moment, event] : life.notices_about(rank)) {
+    if (event.kind == PeerEvent::Kind::readmitted && moment < at) {
       start = moment;
     }
   }
   return start;
 }
 
-bool may_lose(const History& history, const Life& life, const Life& peer, Moment at) {
+bool may_lose(const History& history, const FaultIndex& faults, const Life& life, const Life& peer,
+              Moment at) {
   if (peer.crashed < at || history.is_superseded(peer, at) || history.is_superseded(life, at)) {
     return true;
   }
@@ -169,16 +150,17 @@ bool may_lose(const History& history, const Life& life, const Life& peer, Moment
                start.time - recovery < record->done.time && record->done < at &&
                !record->succeeded();
       });
-  return peer_gave_up_readmitting || was_long_disturbed(history, life, peer, at.time);
+  return peer_gave_up_readmitting || was_long_disturbed(faults, life, peer, at.time);
 }
 
 /// However long the other application takes, "not yet" is not a loss.
-void check_readmission(const History& history, const Record& readmit, Verdict& verdict) {
+void check_readmission(const History& history, const FaultIndex& faults, const Record& readmit,
+                       Verdict& verdict) {
   if (readmit.kind != Record::Kind::readmit || readmit.code() != ErrorCode::peer_lost) return;
   const Life& life = *readmit.life;
   const auto explains = [&](const Life& peer) {
     return !peer.is_active(readmit.done) || history.is_superseded(peer, readmit.done) ||
-           was_long_disturbed(history, life, peer, readmit.done.time);
+           was_long_disturbed(faults, life, peer, readmit.done.time);
   };
   // It shares the deadline of an earlier one, unless the replacement has been in touch since.
   const Life& last = history.peer_of(life, readmit.peer(), readmit.done);
@@ -197,23 +179,24 @@ void check_readmission(const History& history, const Record& readmit, Verdict& v
 }  // namespace
 
 void check_timing(const History& history, Verdict& verdict) {
+  const FaultIndex faults(history);
   for (const Record& record : history.records) {
-    check_readmission(history, record, verdict);
+    check_readmission(history, faults, record, verdict);
     if (record.done.time - record.posted.time <= at_once) continue;
     for (const Rank rank : history.involved_in(record)) {
-      check_deadline(history, record, rank, verdict);
+      check_deadline(history, faults, record, rank, verdict);
     }
   }
   for (const Life& life : history.lives) {
     for (const auto& [at, event] : life.notices) {
       if (event.kind != PeerEvent::Kind::lost) continue;
       const Life& peer = history.life_of(event.peer, event.generation);
-      if (may_lose(history, life, peer, at)) continue;
+      if (may_lose(history, faults, life, peer, at)) continue;
       verdict.add("healthy_pair", "{} lost {} at {:.6f}: {}", life.name(), peer.name(),
                   seconds(at.time), event.cause);
     }
     const Time gone = std::min(life.closed.time, life.crashed.time);
-    if (life.closing && time_awake(history, life, life.closing.time, gone) > error_deadline) {
+    if (life.closing && faults.time_awake(life, life.closing.time, gone) > error_deadline) {
       verdict.add("error_deadline", "{} took too long to close", life.name());
     }
   }

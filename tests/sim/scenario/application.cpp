@@ -196,7 +196,7 @@ void Application::handle_event(const PeerEvent& event) {
   constexpr std::array kinds{"lost", "left", "ready", "readmitted", "replaced"};
   world_.trace("{} hears: {}.{} {} ({})", life_.name(), event.peer, event.generation,
                kinds[static_cast<std::size_t>(event.kind)], event.cause);
-  life_.notices.push_back({stage_.moment(), event});
+  life_.add_notice({stage_.moment(), event});
   if (event.kind == PeerEvent::Kind::replaced) life_.told_replaced = life_.notices.back().at;
   if (event.kind != PeerEvent::Kind::lost && event.kind != PeerEvent::Kind::ready) return;
   if (world_.random.below(4) >= habits_.readmits_in_four) return;

@@ -19,6 +19,8 @@ Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits
       habits_(habits),
       stage_(world, size),
       latest_(size) {
+  world_.max_events = std::max<std::uint64_t>(world_.max_events, 4000ULL * size * size);
+  stage_.history.max_revoked_channels = config_.max_revoked_channels;
   stage_.history.all_are_neighbours = size <= 2 * config_.watched_each_way + 1;
   for (Rank rank = 0; rank < size; ++rank) {
     roster_.push_back(
@@ -56,13 +58,48 @@ void Cluster::pause(Application& application, Duration duration) {
   Fault& fault = stage_.history.faults.emplace_back(
       Fault{.kind = Fault::Kind::pause, .start = world_.now(), .life = &life});
   ++disturbances_;
-  application.process().set_paused(true);
+  stop(application);
   world_.after(duration, [this, &application, &fault] {
     world_.trace("{} resumes", application.life().name());
     fault.end = world_.now();
     --disturbances_;
-    application.process().set_paused(false);
+    resume(application);
   });
+}
+
+void Cluster::starve(Application& application, Duration gap, Duration duration) {
+  const Life& life = application.life();
+  world_.trace("{} gets a core every {:.6f} s, for {:.6f} s", life.name(), seconds(gap),
+               seconds(duration));
+  ++disturbances_;
+  withhold_core(application,
+                stage_.history.faults.emplace_back(Fault{.kind = Fault::Kind::starved,
+                                                         .start = world_.now(),
+                                                         .end = world_.now() + duration,
+                                                         .life = &life,
+                                                         .gap = gap}));
+}
+
+void Cluster::withhold_core(Application& application, const Fault& starved) {
+  if (world_.now() + starved.gap > starved.end) {
+    --disturbances_;
+    return;
+  }
+  stop(application);
+  world_.after(starved.gap, [this, &application, &starved] {
+    resume(application);
+    // Just long enough for each thread to take a turn.
+    world_.after(world_.physics.wake_up + 10us,
+                 [this, &application, &starved] { withhold_core(application, starved); });
+  });
+}
+
+void Cluster::stop(Application& application) {
+  if (stops_[&application]++ == 0) application.process().set_paused(true);
+}
+
+void Cluster::resume(Application& application) {
+  if (--stops_[&application] == 0) application.process().set_paused(false);
 }
 
 void Cluster::spoil(Fault::Kind kind, Rank from, Rank to, Duration duration, bool isolates) {
@@ -79,8 +116,27 @@ void Cluster::spoil(Fault::Kind kind, Rank from, Rank to, Duration duration, boo
   world_.after(duration, [this, kind, &path] {
     --count_of(kind, path);
     --disturbances_;
+    note_healing();
+  });
+}
+
+/// Once for all the paths that heal together, since it visits every socket.
+void Cluster::note_healing() {
+  if (std::exchange(is_healing_, true)) return;
+  world_.after(0s, [this] {
+    is_healing_ = false;
     stage_.network.note_healing();
   });
+}
+
+void Cluster::partition(const std::vector<Rank>& inside, Ways ways, Duration duration) {
+  for (Rank outside = 0; outside < size(); ++outside) {
+    if (std::ranges::find(inside, outside) != inside.end()) continue;
+    for (const Rank rank : inside) {
+      if (ways != Ways::inward) spoil(Fault::Kind::cut, rank, outside, duration, true);
+      if (ways != Ways::outward) spoil(Fault::Kind::cut, outside, rank, duration, true);
+    }
+  }
 }
 
 void Cluster::flip_a_bit(Rank from, Rank to) { ++stage_.network.path(from, to).flips; }

@@ -5,6 +5,9 @@
 
 namespace landfall::sim {
 
+/// Which directions a partition cuts, as seen from inside.
+enum class Ways { outward = 1, inward, both };
+
 /// The processes of a run, and everything that can be done to them.
 class Cluster {
  public:
@@ -20,8 +23,11 @@ class Cluster {
   [[nodiscard]] bool is_disturbed() const { return disturbances_ > 0; }
 
   void pause(Application& application, Duration duration);
+  /// Its threads get a core for a moment after each `gap`.
+  void starve(Application& application, Duration gap, Duration duration);
   /// `kind` is one of the faults of a path.
   void spoil(Fault::Kind kind, Rank from, Rank to, Duration duration, bool isolates = false);
+  void partition(const std::vector<Rank>& inside, Ways ways, Duration duration);
   void flip_a_bit(Rank from, Rank to);
   void reset_connections(Rank rank);
   /// Starts a replacement, whatever state the old process is in.
@@ -30,6 +36,10 @@ class Cluster {
   void intrude(Rank claimed, Rank target);
 
  private:
+  void stop(Application& application);
+  void resume(Application& application);
+  void withhold_core(Application& application, const Fault& starved);
+  void note_healing();
   Life& add_life(Rank rank);
   void start(Life& life, Station& station);
   void finish_joining(Life& life, Station& station, Fault& joining, std::size_t first_call);
@@ -43,7 +53,9 @@ class Cluster {
   std::deque<Application> applications_;
   std::vector<Application*> latest_;
   std::deque<Caller> callers_;
+  std::map<const Application*, unsigned> stops_;  ///< A starved process may be paused as well.
   unsigned disturbances_ = 0;
+  bool is_healing_ = false;
 };
 
 }  // namespace landfall::sim

@@ -101,15 +101,10 @@ class FaultPlanner {
     const Rank size = cluster_.size();
     const Rank count = random_.one_in(2) ? 1 : random_.between(1, size - 1);
     const Duration duration = choose_duration(time);
-    at(time, [=, &cluster = cluster_, ways = random_.between(1, 3)] {
-      for (Rank inside = first; inside < first + count; ++inside) {
-        for (Rank outside = first + count; outside < first + size; ++outside) {
-          if ((ways & 1) != 0)
-            cluster.spoil(Fault::Kind::cut, inside % size, outside % size, duration, true);
-          if ((ways & 2) != 0)
-            cluster.spoil(Fault::Kind::cut, outside % size, inside % size, duration, true);
-        }
-      }
+    std::vector<Rank> inside(count);
+    for (Rank i = 0; i < count; ++i) inside[i] = (first + i) % size;
+    at(time, [=, &cluster = cluster_, ways = Ways(random_.between(1, 3))] {
+      cluster.partition(inside, ways, duration);
     });
   }
 

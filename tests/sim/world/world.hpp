@@ -29,7 +29,8 @@ class World {
   static constexpr Time dawn{1h};
 
   /// Lines of the trace are added to `trace`, if there is one.
-  World(std::uint64_t seed, std::string* trace) : random(seed), trace_(trace) {}
+  World(std::uint64_t seed, std::string* trace, Physics machines = {})
+      : random(seed), physics(machines), trace_(trace) {}
 
   [[nodiscard]] Time now() const { return now_; }
   void at(Time time, Function<void()> action);
@@ -41,7 +42,7 @@ class World {
   /// How many threads are standing still in that way.
   [[nodiscard]] unsigned stalled_threads() const { return depth_ - 1; }
   /// Something spins: far more has happened than any schedule needs.
-  [[nodiscard]] bool is_exhausted() const { return scheduled_ > 4'000'000; }
+  [[nodiscard]] bool is_exhausted() const { return scheduled_ > max_events; }
   [[nodiscard]] std::uint64_t events() const { return scheduled_; }
 
   [[nodiscard]] bool is_traced() const { return trace_ != nullptr; }
@@ -52,6 +53,7 @@ class World {
 
   Random random;
   Physics physics;
+  std::uint64_t max_events = 4'000'000;
 
  private:
   struct Event {

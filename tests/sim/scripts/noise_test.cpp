@@ -1,0 +1,125 @@
+// A path that damages all that it carries fails its pair in time, however well it reconnects.
+
+#include "tests/sim/scripts/script.hpp"
+
+namespace landfall::sim {
+namespace {
+
+/// Too long for any of it to be spared.
+constexpr std::uint64_t record_bytes = 900;
+
+void for_each_noise(absl::FunctionRef<void(std::size_t)> scenario) {
+  for (const std::size_t spared : spared_by_noise) {
+    SCOPED_TRACE(fmt::format("the noise spares {} B", spared));
+    scenario(spared);
+  }
+}
+
+TEST(Noise, ASendFailsInTimeAlthoughHandshakesSucceed) {
+  for_each_noise([](std::size_t spared) {
+    for (const Rank from : {0, 1}) {
+      Script script({.physics = {.latency = 2ms}});
+      script.add_noise(from, 1 - from, outage, spared);
+      const Transfer transfer = script.transfer(from, 1 - from, record_bytes);
+      script.run_for(error_deadline);
+      EXPECT_THAT(transfer.send, LostItsPeer());
+    }
+  });
+}
+
+TEST(Noise, ASendPostedBetweenConnectionsFailsInTime) {
+  for_each_noise([](std::size_t spared) {
+    sweep(0ms, 3s, 300ms, [&](Duration delay) {
+      Script script({.physics = slow_link});
+      script.add_noise(0, 1, outage, spared);
+      script.add_noise(1, 0, outage, spared);
+      script.run_for(delay);
+      const Record& send = script.send(0, 1, record_bytes);
+      script.run_for(error_deadline);
+      EXPECT_THAT(send, LostItsPeer());
+    });
+  });
+}
+
+TEST(Noise, APeerThatWakesToACrowdOfCallsGainsNoTime) {
+  for_each_noise([](std::size_t spared) {
+    sweep(4s, 4900ms, 300ms, [&](Duration pause) {
+      Script script({.size = 30, .config = {.max_sockets = 24, .watched_each_way = 1}});
+      script.add_noise(7, 8, outage, spared);
+      script.add_noise(8, 7, outage, spared);
+      const Record& send = script.send(7, 8, record_bytes);
+      script.run_for(20ms);
+      script.pause(8, pause);
+      for (const Rank caller : ranks(9, 30)) script.send(caller, 8);
+      script.run_for(error_deadline - 20ms);
+      EXPECT_THAT(send, LostItsPeer());
+    });
+  });
+}
+
+TEST(Noise, ThatBeginsAsThePeerPausesIsReportedInTime) {
+  for_each_noise([](std::size_t spared) {
+    sweep(1s, 4900ms, 300ms, [&](Duration pause) {
+      Script script({.physics = {.latency = 2ms, .jitter = 5ms, .wake_up = 2ms}});
+      script.add_noise(1, 0, outage, spared);
+      script.pause(0, pause);
+      const Record& send = script.send(1, 0, record_bytes);
+      script.run_for(error_deadline);
+      EXPECT_THAT(send, LostItsPeer());
+    });
+  });
+}
+
+TEST(Noise, ThatHidesBehindAShortCutIsReportedInTime) {
+  for_each_noise([](std::size_t spared) {
+    sweep(1s, 4900ms, 300ms, [&](Duration cut) {
+      Script script({.physics = {.jitter = 5ms, .wake_up = 2ms}});
+      // These are undamaged, and get through when the cut heals.
+      script.cut_both_ways(0, 1, cut);
+      script.transfer(0, 1, 8, 1);
+      script.transfer(1, 0, 8, 1);
+      script.run_for(10ms);
+      script.add_noise(0, 1, outage, spared);
+      const Record& send = script.send(0, 1, record_bytes);
+      script.run_for(error_deadline);
+      EXPECT_THAT(send, LostItsPeer());
+    });
+  });
+}
+
+TEST(Noise, StartsNoStormOfDials) {
+  for_each_noise([](std::size_t spared) {
+    for (const Rank peer : {1, 6}) {
+      Script script({.size = 12, .config = {.watched_each_way = 2}, .physics = {.latency = 7us}});
+      const auto dials = [&] { return script.station(0).dials + script.station(peer).dials; };
+      const std::uint64_t before = dials();
+      script.add_noise(peer, 0, outage, spared);
+      script.transfer(0, peer, record_bytes);
+      script.transfer(peer, 0, record_bytes);
+      script.run_for(outage);
+      EXPECT_LE(dials() - before, 100 * seconds(outage));
+    }
+  });
+}
+
+TEST(Noise, FailsTheEndThatOnlyWaitsAsWell) {
+  for_each_noise([](std::size_t spared) {
+    // Neighbours, and strangers. With nothing spared, only other ranks can carry the news.
+    for (const Rank peer : {1, 20}) {
+      for (const bool both_ways : {false, true}) {
+        Script script({.size = 40});
+        const std::array beside{&script.await(30, 0), &script.await(30, peer)};
+        script.add_noise(0, peer, outage, spared);
+        if (both_ways) script.add_noise(peer, 0, outage, spared);
+        const Transfer transfer = script.transfer(0, peer, record_bytes);
+        script.run_for(error_deadline);
+        EXPECT_THAT(transfer.send, LostItsPeer());
+        EXPECT_THAT(transfer.receive, LostItsPeer());
+        EXPECT_THAT(beside, Each(Pointee(IsPending())));
+      }
+    }
+  });
+}
+
+}  // namespace
+}  // namespace landfall::sim
