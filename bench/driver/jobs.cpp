@@ -23,6 +23,14 @@ launch::Command own_command_line() {
   return command;
 }
 
+/// A namespace tracks connections once one of its rules asks for their state.
+void track_connections(const launch::LocalJob& job, Rank rank) {
+  launch::run_command(
+      job.on_rank(rank, {"/usr/sbin/nft",
+                         "table inet tracking { chain input { type filter hook input priority 0; "
+                         "ct state established accept; }; }"}));
+}
+
 /// Throws as soon as any of the first `ranks` fails.
 void await_ranks(launch::LocalJob& job, Rank ranks, Clock::time_point deadline) {
   for (Rank running = 0; running < ranks;) {
@@ -56,8 +64,9 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
   const Rank ranks = std::max(parameters.ranks, parameters.active_ranks());
   launch::LocalJob job({.ranks = ranks,
                         .link_bits_per_second = parameters.link_bits_per_second(),
-                        .own_networks = parameters.fault == "cut",
+                        .own_networks = parameters.own_networks(),
                         .cores_per_rank = parameters.cores});
+  if (parameters.conntrack) track_connections(job, 0);
   const std::filesystem::path report = job.job_dir() / "figures.json";
   launch::Command command = own_command_line();
   command.insert(command.end(), options.begin(), options.end());

@@ -47,6 +47,10 @@ void add_options(CLI::App& app, Parameters& p) {
       ->check(CLI::IsMember({"many", "one"}));
   add("--baseline-seconds", p.baseline_seconds, "tiles: time for the idle link and plain TCP each")
       ->check(CLI::Range(0.0, 60.0));
+  add("--settle-seconds", p.settle_seconds, "idle: time for the work of joining to die down")
+      ->check(CLI::Range(0.0, 600.0));
+  add("--conntrack", p.conntrack,
+      "idle: track rank 0's connections, as a firewall does (yes or no)");
   add("--reverse", p.reverse, "early: receive in reverse tag order (yes or no)");
   add("--ring", p.ring, "rate, bulk: every rank sends to the next, and not to rank 0 (yes or no)");
   add("--fault", p.fault, "failure: what befalls the last rank")

@@ -32,6 +32,8 @@ struct Parameters {
   std::uint32_t depth = 0;
   std::string tags = "many";
   double baseline_seconds = 0.5;
+  double settle_seconds = 1;
+  bool conntrack = false;
   bool reverse = false;
   bool ring = false;
   std::string fault = "kill";
@@ -50,6 +52,8 @@ struct Parameters {
   [[nodiscard]] Rank active_ranks() const { return senders + 1; }
   /// 0 on an unshaped link.
   [[nodiscard]] std::uint64_t link_bits_per_second() const;
+  /// Whether a local job gives each rank a network namespace, and so an address, of its own.
+  [[nodiscard]] bool own_networks() const { return link != "none" || fault == "cut" || conntrack; }
   [[nodiscard]] WorkerClass scheduling_class() const;
   [[nodiscard]] bool one_tag() const { return tags == "one"; }
 };

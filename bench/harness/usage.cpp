@@ -1,9 +1,11 @@
 #include "bench/harness/usage.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 #include <stdexcept>
 #include <string>
 
@@ -44,6 +46,30 @@ Usage Usage::so_far() {
     usage.progress += first_word<double>(thread.path() / "schedstat") / 1e9;
   }
   return usage;
+}
+
+std::set<std::uint64_t> socket_inodes() {
+  std::set<std::uint64_t> inodes;
+  for (const fs::directory_entry& descriptor : fs::directory_iterator("/proc/self/fd")) {
+    struct stat status {};
+    if (stat(descriptor.path().c_str(), &status) == 0 && S_ISSOCK(status.st_mode)) {
+      inodes.insert(status.st_ino);
+    }
+  }
+  return inodes;
+}
+
+std::uint64_t connections_opened() {
+  // Each protocol has a line of names, and then a line of values.
+  std::ifstream file("/proc/self/net/snmp");
+  for (std::string names, values; std::getline(file, names) && std::getline(file, values);) {
+    std::istringstream name_words(names);
+    std::istringstream value_words(values);
+    for (std::string name, value; name_words >> name && value_words >> value;) {
+      if (name == "ActiveOpens") return std::stoull(value);
+    }
+  }
+  throw std::runtime_error("/proc/self/net/snmp has no ActiveOpens");
 }
 
 double resident_mib() { return status_mib("VmRSS:"); }

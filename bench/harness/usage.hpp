@@ -1,6 +1,8 @@
 #pragma once
 
+#include <cstdint>
 #include <ctime>
+#include <set>
 
 namespace landfall::bench {
 
@@ -21,6 +23,11 @@ struct Usage {
     return {a.total + b.total, a.progress + b.progress, a.verifying + b.verifying};
   }
 };
+
+/// The inode numbers of this process's sockets.
+std::set<std::uint64_t> socket_inodes();
+/// TCP connections begun from this network namespace, by any process and answered or not.
+std::uint64_t connections_opened();
 
 double resident_mib();
 /// The most since the last `reset_peak_resident`.

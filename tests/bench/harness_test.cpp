@@ -1,4 +1,7 @@
+#include <pthread.h>
+
 #include <algorithm>
+#include <future>
 #include <numeric>
 #include <stdexcept>
 
@@ -6,6 +9,7 @@
 
 #include "bench/harness/figures.hpp"
 #include "bench/harness/payload.hpp"
+#include "bench/harness/usage.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -35,6 +39,26 @@ TEST(BenchPayload, FailsWithOneWrongBitOrAnotherSender) {
   buffers[0].back() ^= std::byte{1};
   EXPECT_THROW(verify(buffers[0], sender), std::runtime_error);
   EXPECT_THROW(verify(buffers[1], sender + 1), std::runtime_error);
+}
+
+TEST(BenchUsage, CountsEveryKindOfProgressThreadAndNoWorker) {
+  constexpr double work_seconds = 0.05;
+  const auto progress_of = [](const char* name) {
+    return std::async(std::launch::async,
+                      [name] {
+                        pthread_setname_np(pthread_self(), name);
+                        const Usage before = Usage::so_far();
+                        const double end = cpu_seconds(CLOCK_THREAD_CPUTIME_ID) + work_seconds;
+                        while (cpu_seconds(CLOCK_THREAD_CPUTIME_ID) < end) {
+                        }
+                        return (Usage::so_far() - before).progress;
+                      })
+        .get();
+  };
+  for (const char* name : {"lf-control", "lf-mover", "lf-health"}) {
+    EXPECT_GT(progress_of(name), work_seconds / 2) << name;
+  }
+  EXPECT_LT(progress_of("lf-worker"), work_seconds / 2);
 }
 
 }  // namespace

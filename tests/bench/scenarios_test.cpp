@@ -70,6 +70,15 @@ TEST(BenchCommand, RunsAsOneRankOfAJobWithItsBaselines) {
   EXPECT_EQ(figures.at("clock_error_us"), 0);
 }
 
+TEST(BenchIdle, CountsConnectionsOnlyWhereTheyAreTheRanksOwn) {
+  const std::string idle = "idle --senders 2 --depth 100 --settle-seconds 0.2";
+  EXPECT_FALSE(only_case(bench(idle)).contains("connections_per_s"));
+  const Figures figures = only_case(bench(idle + " --link 1gbit"));
+  EXPECT_TRUE(figures.contains("connections_per_s")) << figures;
+  EXPECT_GE(figures.at("standing_sockets"), 3) << "the listener, and one for each peer";
+  EXPECT_LE(figures.at("standing_sockets"), figures.at("sockets"));
+}
+
 TEST(BenchCommand, NamesWhatIsWrong) {
   const auto fails_with = [](const std::string& arguments, const std::string& words) {
     EXPECT_THAT([&] { launch::run_command(bench(arguments)); },
