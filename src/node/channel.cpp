@@ -126,6 +126,10 @@ OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ende
                        std::move(ended));
 }
 
+Callback Channel::defer_post(Callback callback) const {
+  return core_->deferred_posts->add(std::move(callback));
+}
+
 void Channel::cancel(OperationId operation) const {
   core_->command([operation](protocol::Engine& engine) {
     engine.cancel(static_cast<std::uint64_t>(operation));

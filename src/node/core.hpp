@@ -8,6 +8,7 @@
 #include "membership/join.hpp"
 #include "net/control_loop.hpp"
 #include "node/copy_budget.hpp"
+#include "node/deferred_posts.hpp"
 
 namespace landfall::detail {
 
@@ -45,6 +46,7 @@ class Core : public std::enable_shared_from_this<Core> {
   ReadyQueue& users_queue;
   const std::shared_ptr<ReadyQueue> queue;
   const std::shared_ptr<CopyBudget> copy_budget;
+  const std::shared_ptr<DeferredPosts> deferred_posts = std::make_shared<DeferredPosts>(queue);
   net::ControlLoop loop;
 
  private:

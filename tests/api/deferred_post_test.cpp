@@ -1,0 +1,59 @@
+#include "tests/support/nodes.hpp"
+#include "tests/support/transfer.hpp"
+
+namespace landfall::test {
+namespace {
+
+constexpr Tag tag = 3;
+
+class DeferredPost : public testing::Test {
+ protected:
+  Completions start_drain() {
+    Completions drained;
+    nodes_[0].drain(drained);
+    return drained;
+  }
+
+  Nodes nodes_{2};
+};
+
+TEST_F(DeferredPost, HoldsADrainBackUntilItHasCompleted) {
+  const Completions sent;
+  Callback callback = nodes_[0].channel(5).defer_post(sent);
+  const Completions drained = start_drain();
+  EXPECT_TRUE(drained.stays_empty());
+  nodes_[0].send(1, tag, {}, std::move(callback));
+  EXPECT_TRUE(drained.stays_empty());
+  receive(nodes_[1], 0, tag, 0).wait();
+  EXPECT_THAT(drained.next(), Succeeded());
+  EXPECT_EQ(sent.size(), 1);
+}
+
+TEST_F(DeferredPost, HoldsBackOnlyLaterDrains) {
+  Callback first = nodes_[0].defer_post({});
+  const Completions after_first = start_drain();
+  Callback second = nodes_[0].defer_post({});
+  const Completions after_second = start_drain();
+  const Callback third = nodes_[0].defer_post({});
+  const auto never_matched = receive(nodes_[0], 1, tag, 0);
+
+  second = {};
+  EXPECT_TRUE(after_second.stays_empty());
+  EXPECT_EQ(after_first.size(), 0);
+  first = {};
+  EXPECT_THAT(after_first.next(), Succeeded());
+  EXPECT_THAT(after_second.next(), Succeeded());
+}
+
+TEST_F(DeferredPost, ADrainStillWaitsForPlainPostsAndCarriesTheirError) {
+  Callback deferred = nodes_[0].defer_post({});
+  const OperationId plain = nodes_[0].receive(1, tag, {}, {});
+  const Completions drained = start_drain();
+  deferred = {};
+  EXPECT_TRUE(drained.stays_empty());
+  nodes_[0].cancel(plain);
+  EXPECT_THAT(drained.next(), FailedWith(ErrorCode::cancelled));
+}
+
+}  // namespace
+}  // namespace landfall::test
