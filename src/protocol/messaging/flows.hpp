@@ -5,6 +5,7 @@
 #include "protocol/base/operation.hpp"
 #include "protocol/base/table.hpp"
 #include "protocol/messaging/eager_allowance.hpp"
+#include "protocol/messaging/frame_window.hpp"
 
 // The messaging state that belongs to one peer.
 namespace landfall::protocol {
@@ -33,7 +34,11 @@ struct Outflow {
   bool refused = false;  ///< Send only what the receiver asks for.
   bool probed = false;   ///< The receiver reports its new receives to us.
 
-  [[nodiscard]] bool has_output() const { return !ready.empty() || (!refused && !parked.empty()); }
+  /// Whether something could be written, now or once the peer has acknowledged more.
+  [[nodiscard]] bool has_unsent() const { return !ready.empty() || (!refused && !parked.empty()); }
+  [[nodiscard]] bool has_output() const { return has_unsent(); }
+  /// How many records posting threads may write before the engine must look again.
+  [[nodiscard]] std::uint32_t express_credit() const { return FrameWindow::least_limit; }
   [[nodiscard]] bool is_clear() const { return ready.empty() && parked.empty() && cancels == 0; }
   /// Whether a record that its posting thread wrote now would overtake nothing.
   [[nodiscard]] bool allows_express() const { return is_clear() && !refused; }

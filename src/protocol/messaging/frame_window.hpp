@@ -1,0 +1,43 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+namespace landfall::protocol {
+
+/// Counts the frames of one kind that a peer has not acknowledged, in constant space. The count may
+/// be too high, by at most those of one round trip.
+///
+/// A peer keeps its replies until they are acknowledged in turn. So a limit on the frames that call
+/// for a reply is a limit on that memory.
+class FrameWindow {
+ public:
+  /// A reader must acknowledge once it has this many frames to report.
+  static constexpr std::uint32_t acknowledge_every = 128;
+  /// A limit must be at least this, so that a full window always earns an acknowledgement.
+  static constexpr std::uint32_t least_limit = 2 * acknowledge_every;
+
+  [[nodiscard]] std::uint32_t count() const { return count_; }
+
+  void add() {
+    ++count_;
+    ++since_mark_;
+  }
+
+  /// Both arguments count all of the stream's frames, of any kind.
+  void acknowledge(std::uint64_t acknowledged, std::uint64_t sent) {
+    if (acknowledged >= mark_) {
+      count_ = std::min(count_, since_mark_);
+      since_mark_ = 0;
+      mark_ = sent;
+    }
+    count_ = static_cast<std::uint32_t>(std::min<std::uint64_t>(count_, sent - acknowledged));
+  }
+
+ private:
+  std::uint64_t mark_ = 0;  ///< A place in the stream that is not acknowledged yet.
+  std::uint32_t count_ = 0;
+  std::uint32_t since_mark_ = 0;
+};
+
+}  // namespace landfall::protocol
