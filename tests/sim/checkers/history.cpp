@@ -1,7 +1,6 @@
 #include "tests/sim/checkers/history.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 namespace landfall::sim {
 
@@ -48,14 +47,14 @@ bool Life::lost_between(Rank peer, Moment from, Moment to,
 
 const Life* History::find_life(Rank rank, std::uint32_t generation) const {
   if (generation == 0) return rank < size ? &lives[rank] : nullptr;
-  const auto found = std::ranges::find_if(lives | std::views::drop(size), [&](const Life& life) {
+  const auto found = std::find_if(first_replacement(), lives.end(), [&](const Life& life) {
     return life.rank == rank && life.generation == generation;
   });
   return found == lives.end() ? nullptr : &*found;
 }
 
 bool History::is_superseded(const Life& life, Moment at) const {
-  return std::ranges::any_of(lives | std::views::drop(size), [&](const Life& other) {
+  return std::any_of(first_replacement(), lives.end(), [&](const Life& other) {
     return other.rank == life.rank && other.generation > life.generation && other.born < at;
   });
 }

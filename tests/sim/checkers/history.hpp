@@ -163,6 +163,7 @@ struct History {
   std::uint64_t steps = 0;
 
   Moment moment(const World& world) { return {world.now(), ++steps}; }
+  [[nodiscard]] auto first_replacement() const { return lives.begin() + size; }
   [[nodiscard]] const Life* find_life(Rank rank, std::uint32_t generation) const;
   [[nodiscard]] const Life& life_of(Rank rank, std::uint32_t generation) const {
     return *find_life(rank, generation);
