@@ -3,6 +3,7 @@
 #include <array>
 #include <concepts>
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <new>
 #include <type_traits>
@@ -13,7 +14,24 @@ namespace landfall {
 template <typename Signature>
 class Function;
 
-/// A move-only callable that keeps up to 48 bytes of captures without allocating.
+namespace detail {
+
+/// Callables that can be empty. Any other's conversion to bool is its own business.
+template <typename F>
+inline constexpr bool is_nullable = std::is_pointer_v<F>;
+template <typename Signature>
+inline constexpr bool is_nullable<std::function<Signature>> = true;
+template <typename Signature>
+inline constexpr bool is_nullable<Function<Signature>> = true;
+#ifdef __cpp_lib_move_only_function
+template <typename Signature>
+inline constexpr bool is_nullable<std::move_only_function<Signature>> = true;
+#endif
+
+}  // namespace detail
+
+/// A move-only callable that keeps up to 48 bytes of captures without allocating. It is
+/// empty if it is made from a null pointer or from another wrapper that is empty.
 template <typename... Args>
 class Function<void(Args...)> {
  public:
@@ -21,6 +39,9 @@ class Function<void(Args...)> {
 
   template <typename F>
   requires(!std::same_as<F, Function> && std::invocable<F&, Args...>) Function(F callable) {
+    if constexpr (detail::is_nullable<F>) {
+      if (!callable) return;
+    }
     if constexpr (fits_inline<F>) {
       ::new (storage_.data()) F(std::move(callable));
       methods_ = &methods_of<F>;

@@ -12,7 +12,7 @@ namespace landfall {
 /// A callback that is ready to run. It carries its own link, so queueing it never allocates.
 class LANDFALL_API Job {
  public:
-  /// Wraps any function, at the cost of one allocation.
+  /// Wraps any function, at the cost of one allocation. An empty one makes a job that does nothing.
   static Job* from(Function<void()> function);
 
   /// Runs the callback and frees the job: call it exactly once. A callback that throws ends the

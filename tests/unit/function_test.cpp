@@ -61,6 +61,26 @@ TEST(Function, TakesMoveOnlyCapturesAndArguments) {
   EXPECT_FALSE(std::is_copy_constructible_v<Function<void()>>);
 }
 
+TEST(Function, IsEmptyIfMadeFromAnEmptyCallable) {
+  using Target = Function<void(int)>;
+  EXPECT_FALSE(Target(std::function<void(int)>()));
+  EXPECT_FALSE(Target(std::function<bool(long)>()));
+  EXPECT_FALSE(Target(Function<void(const int&)>()));
+  EXPECT_FALSE(Target(static_cast<void (*)(int)>(nullptr)));
+
+  EXPECT_TRUE(Target(std::function<void(int)>([](int) {})));
+  EXPECT_TRUE(Target(Function<void(const int&)>([](int) {})));
+  EXPECT_TRUE(Target(+[](int) {}));
+}
+
+TEST(Function, IgnoresAnyOtherCallablesTruthValue) {
+  struct Flag {
+    explicit operator bool() const { return false; }
+    void operator()() const {}
+  };
+  EXPECT_TRUE(Function<void()>(Flag()));
+}
+
 TEST(Function, KeepsFortyEightBytesOfCapturesInsideItself) {
   const void* place = nullptr;
   Function<void()> function = [&place, data = std::array<char, 40>{}] { place = &data; };
