@@ -39,7 +39,9 @@ class OrderedQueue::Strand final : public Job,
 
 OrderedQueue::OrderedQueue(ReadyQueue& workers) : strand_(std::make_shared<Strand>(workers)) {}
 
-void OrderedQueue::push(Batch batch) noexcept { strand_->push(std::move(batch)); }
+void OrderedQueue::push(Batch batch) noexcept {
+  shared_state()->push(std::move(batch));  // A job may destroy this queue before the push ends.
+}
 
 std::shared_ptr<ReadyQueue> OrderedQueue::shared_state() { return strand_; }
 

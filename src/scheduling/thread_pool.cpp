@@ -140,7 +140,9 @@ ThreadPool::ThreadPool(unsigned workers, WorkerClass worker_class)
 
 ThreadPool::~ThreadPool() { workers_->finish(); }
 
-void ThreadPool::push(Batch batch) noexcept { workers_->push(std::move(batch)); }
+void ThreadPool::push(Batch batch) noexcept {
+  shared_state()->push(std::move(batch));  // A job may destroy this pool before the push ends.
+}
 
 std::shared_ptr<ReadyQueue> ThreadPool::shared_state() { return workers_; }
 
