@@ -1,5 +1,7 @@
 #include <fcntl.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -12,6 +14,15 @@
 
 namespace landfall::membership {
 namespace {
+
+bool write_all(int file, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written = ::write(file, text.data(), text.size());
+    if (written < 0 && errno != EINTR) return false;
+    if (written > 0) text.remove_prefix(written);
+  }
+  return true;
+}
 
 /// Holds `secret`, `size`, any `id`, a card `rank-N` for each rank and, once all have met,
 /// `started`.
@@ -34,7 +45,7 @@ class JobFolder final : public Directory {
 
   void publish(Rank rank, const Endpoints& endpoints) override {
     const std::string draft = write_draft(write_card(endpoints));
-    if (std::rename(draft.c_str(), path_of(card_name(rank)).c_str()) != 0) fail_to_write();
+    if (std::rename(draft.c_str(), path_of(card_name(rank)).c_str()) != 0) give_up_on(draft);
   }
 
   Listing look_up(Rank rank) override {
@@ -90,18 +101,30 @@ class JobFolder final : public Directory {
   void write_once(const std::string& name, const std::string& contents) const {
     if (has(name)) return;
     const std::string draft = write_draft(contents);
-    if (::link(draft.c_str(), path_of(name).c_str()) != 0 && errno != EEXIST) fail_to_write();
+    if (::link(draft.c_str(), path_of(name).c_str()) != 0 && errno != EEXIST) give_up_on(draft);
     ::unlink(draft.c_str());
   }
 
   /// A file that only this user can read.
   [[nodiscard]] std::string write_draft(const std::string& contents) const {
     std::string path = path_of(".draft-XXXXXX");
-    const os::Descriptor file(::mkostemp(path.data(), O_CLOEXEC));
-    if (!file || ::write(file.get(), contents.data(), contents.size()) != std::ssize(contents)) {
-      fail_to_write();
+    const int file = ::mkostemp(path.data(), O_CLOEXEC);
+    if (file < 0) fail_to_write();
+    if (!write_all(file, contents)) {
+      const os::Descriptor closed_after_the_report(file);
+      give_up_on(path);
     }
+    // A network file system may report a full disk or quota only here.
+    if (::close(file) != 0) give_up_on(path);
     return path;
+  }
+
+  /// Removes the draft, and reports the error that is in errno.
+  [[noreturn]] void give_up_on(const std::string& draft) const {
+    const int error = errno;
+    ::unlink(draft.c_str());
+    errno = error;
+    fail_to_write();
   }
 
   [[noreturn]] void fail_to_write() const {
