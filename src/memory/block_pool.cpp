@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cassert>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -65,9 +66,28 @@ class BlockPool::Heap {
     Spare* next;
   };
   using Holes = std::map<std::byte*, std::size_t>;
+  using HolesBySize = std::set<std::pair<std::size_t, std::byte*>>;
+  /// What it takes to list one hole.
+  struct HoleNodes {
+    Holes::node_type by_address;
+    HolesBySize::node_type by_size;
+  };
+
+  /// There are never more holes than mappings and large blocks together. With nodes made beforehand
+  /// for each, freeing cannot fail, and a failure while taking changes nothing.
+  void make_nodes_for_one_more() {
+    const std::size_t needed = mappings_.size() + large_blocks_ + 1;
+    if (unused_nodes_.capacity() < needed) unused_nodes_.reserve(2 * needed);
+    while (holes_.size() + unused_nodes_.size() < needed) {
+      unused_nodes_.push_back(
+          {Holes{{nullptr, 0}}.extract(nullptr), HolesBySize{{0, nullptr}}.extract({0, nullptr})});
+    }
+  }
 
   std::byte* take_large(std::size_t bytes) {
     if (by_size_.empty() || by_size_.rbegin()->first < bytes) grow(bytes);
+    make_nodes_for_one_more();
+    ++large_blocks_;
     const auto [size, data] = *by_size_.lower_bound({bytes, nullptr});
     remove_hole(holes_.find(data));
     if (size > bytes) add_hole(data + bytes, size - bytes);
@@ -75,6 +95,7 @@ class BlockPool::Heap {
   }
 
   void give_large(std::byte* data, std::size_t bytes) {
+    --large_blocks_;
     if (const auto after = holes_.find(data + bytes); after != holes_.end()) {
       bytes += after->second;
       remove_hole(after);
@@ -90,19 +111,27 @@ class BlockPool::Heap {
   }
 
   void add_hole(std::byte* data, std::size_t bytes) {
-    holes_.emplace(data, bytes);
-    by_size_.emplace(bytes, data);
+    assert(!unused_nodes_.empty());
+    HoleNodes& nodes = unused_nodes_.back();
+    nodes.by_address.key() = data;
+    nodes.by_address.mapped() = bytes;
+    nodes.by_size.value() = {bytes, data};
+    holes_.insert(std::move(nodes.by_address));
+    by_size_.insert(std::move(nodes.by_size));
+    unused_nodes_.pop_back();
   }
 
   void remove_hole(Holes::iterator hole) {
-    by_size_.erase({hole->second, hole->first});
-    holes_.erase(hole);
+    auto by_size = by_size_.extract({hole->second, hole->first});
+    unused_nodes_.push_back({holes_.extract(hole), std::move(by_size)});
   }
 
   /// Maps at least `bytes`. Only the pages that get used take memory.
   std::span<std::byte> grow(std::size_t bytes) {
     if (bytes > max_message_bytes) throw std::bad_alloc();
     bytes = round_up(std::max({bytes, least_growth_bytes, mapped_bytes_ / 4}), huge_page_bytes);
+    make_nodes_for_one_more();
+    mappings_.reserve(mappings_.size() + 1);
     std::size_t space = bytes + huge_page_bytes;
     void* start = mmap(nullptr, space, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
     if (start == MAP_FAILED) throw std::bad_alloc();
@@ -119,7 +148,9 @@ class BlockPool::Heap {
   std::array<Spare*, max_small_bytes / alignment + 1> spares_{};
   std::span<std::byte> slab_;
   Holes holes_;
-  std::set<std::pair<std::size_t, std::byte*>> by_size_;
+  HolesBySize by_size_;
+  std::vector<HoleNodes> unused_nodes_;
+  std::size_t large_blocks_ = 0;
   std::vector<std::span<std::byte>> mappings_;
   std::size_t mapped_bytes_ = 0;
 };
