@@ -76,6 +76,25 @@ TEST_F(OneTbb, FlowGraphKeepsTheOrderOfOneTag) {
   EXPECT_TRUE(inbox == outbox);
 }
 
+TEST_F(OneTbb, DrainWaitsForEveryRequestThatAFlowGraphHasAccepted) {
+  tbb::flow::graph graph;
+  onetbb::ReceiveNode receive(graph, channel);
+  // Two threads at once, so that a node which posted one request at a time would queue some.
+  const auto put_every_other = [&](Tag first) {
+    for (Tag tag = first; tag < many; tag += 2) receive.try_put({peer, tag, inbox[tag]});
+  };
+  std::jthread other(put_every_other, 0);
+  put_every_other(1);
+  other.join();
+  // A drain covers just what is posted, which is what a snapshot counts.
+  EXPECT_GE(pending_operations(), many);
+  barrier();
+  for (Tag tag = 0; tag < many; ++tag) channel.send(peer, tag, outbox[tag] = block_for(tag), {});
+  block_on_success([](Callback done) { node->drain(std::move(done)); });
+  EXPECT_TRUE(inbox == outbox);
+  graph.wait_for_all();
+}
+
 TEST_F(OneTbb, FlowGraphPassesOnFailures) {
   ErrorCode seen = ErrorCode::ok;
   tbb::flow::graph graph;
@@ -129,6 +148,24 @@ TEST_F(OneTbb, CancellingTheUsersTasksDropsNoCallback) {
     });
   });
   EXPECT_TRUE(ran);
+}
+
+TEST_F(OneTbb, AQueueDestroyedByItsOwnCallbackStillRunsTheOthers) {
+  for (const auto waker : {onetbb::Waker::relay_thread, onetbb::Waker::network_thread}) {
+    auto queue = std::make_unique<onetbb::ArenaQueue>(*arena, waker);
+    std::latch pushed(1);
+    std::latch ran(2);
+    Batch batch(Job::from([&] {
+      pushed.wait();
+      queue.reset();
+      ran.count_down();
+    }));
+    batch.push(Job::from([&] { ran.count_down(); }));
+    queue->push(std::move(batch));
+    pushed.count_down();
+    ran.wait();
+    EXPECT_EQ(queue, nullptr);
+  }
 }
 
 // Last, since it cannot be undone.

@@ -117,6 +117,33 @@ TEST_F(StarPu, AShortMessageFailsBeforeTheWaitingTaskRuns) {
   EXPECT_THAT(seen_by_task.message, testing::HasSubstr("16 bytes on tag 0 for a handle of 256"));
 }
 
+TEST_F(StarPu, DrainWaitsForTransfersWhoseHandlesAreNotReadyYet) {
+  std::atomic<int> tasks_run = 0;
+  const auto slow_task = [&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    outbox[0] = block_for(1);
+    ++tasks_run;
+  };
+  const bool sends = node->rank() == 0;
+  starpu_data_handle_t handle = vector_of(sends ? outbox[0] : inbox[0]);
+  submit(handle, STARPU_RW, slow_task);
+  if (sends) starpu::send(channel, peer, 0, handle);
+  if (!sends) starpu::receive(channel, peer, 0, handle);
+
+  block_on_success([](Callback done) { node->drain(std::move(done)); });
+  EXPECT_EQ(tasks_run, 1);
+  EXPECT_EQ(sends ? outbox[0] : inbox[0], block_for(1));
+  unregister_all();
+}
+
+TEST_F(StarPu, AnEmptyStdFunctionIsNoCallback) {
+  const std::function<void(Completion)> none;
+  starpu::send(channel, peer, 0, vector_of(outbox[0] = block_for(1)), none);
+  starpu::receive(channel, peer, 0, vector_of(inbox[0]), none);
+  unregister_all();
+  EXPECT_EQ(inbox[0], block_for(1));
+}
+
 TEST_F(StarPu, OtherLayoutsAreRefused) {
   starpu_data_handle_t nothing = nullptr;
   starpu_void_data_register(&nothing);

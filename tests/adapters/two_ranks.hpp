@@ -42,17 +42,18 @@ class TwoRanks : public testing::Test {
     EXPECT_TRUE(done.ok()) << done.error.message;
   }
 
+  static std::uint64_t pending_operations() {
+    return block_on<Snapshot>([](auto callback) { node->inspect(std::move(callback)); })
+        .pending_operations;
+  }
+
   /// Call before anything is sent. Returns when both ranks have `many` receives pending, which a
   /// runtime's tasks may still be posting.
   static void expect_many_pending() {
-    const auto pending = [] {
-      return block_on<Snapshot>([](auto callback) { node->inspect(std::move(callback)); })
-          .pending_operations;
-    };
     const auto deadline = Clock::now() + std::chrono::minutes(1);
-    while (pending() < many && Clock::now() < deadline)
+    while (pending_operations() < many && Clock::now() < deadline)
       std::this_thread::sleep_for(std::chrono::milliseconds(10));
-    EXPECT_GE(pending(), many);
+    EXPECT_GE(pending_operations(), many);
     barrier();
   }
 

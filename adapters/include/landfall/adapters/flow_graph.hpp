@@ -31,7 +31,7 @@ struct Send {
 };
 
 struct Receive {
-  Sources sources = Sources::any();
+  Sources sources = []() noexcept { return Sources::any(); }();  // See `TransferNode`.
   Tag tag = 0;
   MutableBuffer buffer{};
   PostOptions options{};
@@ -41,15 +41,21 @@ struct Receive {
   }
 };
 
-/// Takes requests in and puts their completions out, failed ones included. It posts in the order
-/// of its input, and a pending request occupies no worker. Like any `async_node` it buffers no
-/// output, so its successors must accept every message.
+/// Takes requests in and puts their completions out, failed ones included. A pending request
+/// occupies no worker. Like any `async_node` it buffers no output, so its successors must accept
+/// every message.
+///
+/// It posts inside `try_put`, which keeps the order of its input and lets a drain see each request.
+/// oneTBB always runs a body there if the node has no limit on concurrency, and if both the body
+/// and the request's default constructor are `noexcept`.
 template <typename Request>
 class TransferNode : public tbb::flow::async_node<Request, Completion> {
+  static_assert(noexcept(Request()));
+
  public:
   TransferNode(tbb::flow::graph& graph, const Channel& channel)
       : tbb::flow::async_node<Request, Completion>(
-            graph, tbb::flow::serial, [channel](const Request& request, auto& gateway) noexcept {
+            graph, tbb::flow::unlimited, [channel](const Request& request, auto& gateway) noexcept {
               request.post(channel, put_into(gateway));
             }) {}
 };

@@ -6,7 +6,9 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <optional>
+#include <thread>
 #include <utility>
 
 #include "landfall/job_stack.hpp"
@@ -20,24 +22,19 @@ enum class Waker : std::uint8_t {
   network_thread,  ///< Sooner, but a worker that is pre-empted inside the lock stalls the network.
 };
 
-/// Runs each callback as a task of a oneTBB arena, in no particular order.
-class ArenaQueue final : public ReadyQueue, private Job {
+namespace detail {
+
+/// The state of an `ArenaQueue`, which its nodes share.
+class ArenaTasks final : public ReadyQueue, private Job {
  public:
-  /// `arena` must outlive the queue, and needs a slot that is not reserved for application threads.
-  explicit ArenaQueue(tbb::task_arena& arena, Waker waker = Waker::relay_thread)
+  ArenaTasks(tbb::task_arena& arena, Waker waker)
       : arena_(arena), relaying_(waker == Waker::relay_thread) {
     arena_.initialize();
-    if (relaying_) relay_.emplace(1, WorkerClass::normal);
+    if (!relaying_) return;
+    relay_thread_.emplace(1, WorkerClass::normal);
+    relay_ = relay_thread_->shared_state();
   }
-
-  /// Runs what is queued.
-  ~ArenaQueue() noexcept override {
-    const auto finish_tasks = [this] { arena_.execute([this] { tasks_.wait(); }); };
-    relaying_ = false;
-    finish_tasks();  // Callbacks that started earlier may still be using the relay.
-    relay_.reset();
-    finish_tasks();
-  }
+  ~ArenaTasks() noexcept override = default;
 
   void push(Batch batch) noexcept override {
     incoming_.push(std::move(batch));
@@ -46,21 +43,73 @@ class ArenaQueue final : public ReadyQueue, private Job {
     relay_->push(Batch(this));
   }
 
+  /// Whether the calling thread is inside one of these tasks.
+  [[nodiscard]] bool is_running_here() const {
+    for (const Running* task = innermost_; task != nullptr; task = task->outer) {
+      if (task->tasks == this) return true;
+    }
+    return false;
+  }
+
+  /// Runs what is queued, and then stops using the arena.
+  void finish() {
+    const auto finish_tasks = [this] { arena_.execute([this] { tasks_.wait(); }); };
+    relaying_ = false;
+    finish_tasks();  // Callbacks that started earlier may still be using the relay.
+    relay_thread_.reset();
+    finish_tasks();
+    stop_waking();
+  }
+
+  /// Hands what is queued to the arena, and stops using it. The tasks need this state, and a
+  /// task that waited for them could be run inside one of them. So it is never freed.
+  void abandon(std::shared_ptr<ArenaTasks> self) {
+    relaying_ = false;
+    relay_thread_.reset();
+    stop_waking();
+    enqueue_collector();
+    static std::atomic<ArenaTasks*> abandoned = nullptr;  // Keeps leak checkers quiet.
+    self_ = std::move(self);
+    abandoned_before_ = abandoned.exchange(this);
+  }
+
  private:
-  /// One task collects all that is pushed until it starts, so a busy arena is seldom woken.
+  struct Running {
+    const ArenaTasks* tasks;
+    const Running* outer;
+  };
+
   void run() noexcept override {
+    ++wakers_;
+    if (!stopped_) enqueue_collector();
+    --wakers_;
+  }
+
+  /// One task collects all that is pushed until it starts, so a busy arena is seldom woken.
+  void enqueue_collector() {
     arena_.enqueue(tasks_.defer([this] {
       collector_due_ = false;
       run_chain(incoming_.take().pop());
     }));
   }
 
+  /// exit() may destroy a static arena next, under a node that still pushes.
+  void stop_waking() {
+    stopped_ = true;
+    while (wakers_ > 0) std::this_thread::yield();
+  }
+
   /// Leaves the rest for other workers to steal, so that a slow callback holds up no other.
   void run_chain(Job* first) {
     if (first == nullptr) return;
     if (Job* const rest = first->next) tasks_.run([this, rest] { run_chain(rest); });
+    const Running running{this, innermost_};
+    innermost_ = &running;
     first->run();
+    innermost_ = running.outer;
   }
+
+  static inline thread_local const Running* innermost_ = nullptr;
 
   tbb::task_arena& arena_;
   // Isolated, because cancelling the user's tasks must not drop a completion.
@@ -71,7 +120,42 @@ class ArenaQueue final : public ReadyQueue, private Job {
   JobStack incoming_;
   std::atomic<bool> collector_due_{false};
   std::atomic<bool> relaying_;
-  std::optional<ThreadPool> relay_;
+  std::atomic<bool> stopped_{false};
+  std::atomic<unsigned> wakers_{0};
+  std::optional<ThreadPool> relay_thread_;
+  std::shared_ptr<ReadyQueue> relay_;
+  std::shared_ptr<ArenaTasks> self_;
+  const ArenaTasks* abandoned_before_ = nullptr;
+};
+
+}  // namespace detail
+
+/// Runs each callback as a task of a oneTBB arena, in no particular order.
+class ArenaQueue final : public ReadyQueue {
+ public:
+  /// `arena` must outlive the queue, and needs a slot that is not reserved for application threads.
+  explicit ArenaQueue(tbb::task_arena& arena, Waker waker = Waker::relay_thread)
+      : tasks_(std::make_shared<detail::ArenaTasks>(arena, waker)) {}
+  ArenaQueue(const ArenaQueue&) = delete;
+  ArenaQueue& operator=(const ArenaQueue&) = delete;
+
+  /// Runs what is queued. One of the queue's own callbacks may get here too, as through exit(). It
+  /// cannot wait for a task group that includes itself, so it leaves the rest to the arena.
+  ~ArenaQueue() noexcept override {
+    if (tasks_->is_running_here()) {
+      tasks_->abandon(tasks_);
+    } else {
+      tasks_->finish();
+    }
+  }
+
+  void push(Batch batch) noexcept override {
+    shared_state()->push(std::move(batch));  // A job may destroy this queue before the push ends.
+  }
+  [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override { return tasks_; }
+
+ private:
+  std::shared_ptr<detail::ArenaTasks> tasks_;
 };
 
 /// While it lives, moves each worker that enters `arena` to `WorkerClass::background`, for good.

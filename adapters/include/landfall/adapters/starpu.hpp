@@ -15,6 +15,7 @@
 #include "landfall/thread_pool.hpp"
 
 /// Transfers of StarPU data, ordered with the tasks around them as if they were tasks themselves.
+/// A drain waits for them from the call on, even while their handles are not ready.
 ///
 /// Releasing a handle takes the scheduler's locks, so give the node a thread of its own to do it
 /// on: `ThreadPool pool(1, WorkerClass::normal)`.
@@ -51,26 +52,48 @@ struct Lane {
   auto operator<=>(const Lane&) const = default;
 };
 
-/// Handles become ready in any order, and two on one lane would swap their blocks. So the function
-/// returned runs `post` only once the earlier ones of its lane have run.
-inline Function<void()> in_turn(const Lane& lane, Function<void()> post) {
-  struct Turn {
-    Function<void()> post;
-    bool is_ready = false;
-  };
-  static std::mutex mutex;
-  static std::map<Lane, std::list<Turn>> lanes;
+/// A transfer that waits for its handle. Handles become ready in any order, and two on one lane
+/// would swap their blocks. So it is posted only after the earlier ones of its lane.
+class Turn {
+ public:
+  Turn(const Lane& lane, Function<void()> post) : lane_(lane), post_(std::move(post)) {}
 
-  const std::lock_guard lock(mutex);
-  const auto queue = lanes.try_emplace(lane).first;
-  return [queue, &turn = queue->second.emplace_back(Turn{std::move(post)})] {
-    const std::lock_guard lock(mutex);
-    turn.is_ready = true;
-    std::list<Turn>& turns = queue->second;
-    for (; !turns.empty() && turns.front().is_ready; turns.pop_front()) turns.front().post();
-    if (turns.empty()) lanes.erase(queue);
+  /// Puts a turn at the end of its lane. If it throws, the lane is as it was.
+  static Turn& take(const Lane& lane, Function<void()> post) {
+    std::list<Turn> turn;
+    turn.emplace_back(lane, std::move(post));
+    const std::lock_guard lock(lanes().mutex);
+    std::list<Turn>& turns = lanes().turns[lane];
+    turns.splice(turns.end(), turn);
+    return turns.back();
+  }
+
+  /// The turn may be gone when this returns.
+  void note_handle_ready() noexcept {
+    const std::lock_guard lock(lanes().mutex);
+    is_ready_ = true;
+    const auto lane = lanes().turns.find(lane_);
+    std::list<Turn>& turns = lane->second;
+    for (; !turns.empty() && turns.front().is_ready_; turns.pop_front()) turns.front().post_();
+    if (turns.empty()) lanes().turns.erase(lane);
+  }
+
+ private:
+  struct Lanes {
+    std::mutex mutex;
+    std::map<Lane, std::list<Turn>> turns;
   };
-}
+
+  /// Never destroyed, since StarPU's workers still run while exit() destroys statics.
+  static Lanes& lanes() {
+    static auto* const lanes = new Lanes;
+    return *lanes;
+  }
+
+  Lane lane_;
+  Function<void()> post_;
+  bool is_ready_ = false;
+};
 
 /// Runs `post` once the tasks submitted so far allow the lane's mode of access.
 inline void acquire(starpu_data_handle_t handle, const Lane& lane, Function<void()> post) {
@@ -81,8 +104,8 @@ inline void acquire(starpu_data_handle_t handle, const Lane& lane, Function<void
                     "only StarPU variables, vectors and matrices can be transferred");
   }
   starpu_data_acquire_cb(
-      handle, lane.mode, [](void* job) { static_cast<Job*>(job)->run(); },
-      Job::from(in_turn(lane, std::move(post))));
+      handle, lane.mode, [](void* turn) { static_cast<Turn*>(turn)->note_handle_ready(); },
+      &Turn::take(lane, std::move(post)));
 }
 
 inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
@@ -113,8 +136,9 @@ inline void receive(const Channel& channel, const Sources& sources, Tag tag,
                     starpu_data_handle_t handle, Callback callback = {},
                     std::int32_t priority = 0) {
   const Rank peer = sources.is_single() ? sources.ranks().front() : max_ranks;
+  Callback release = channel.defer_post(detail::then_release(handle, std::move(callback)));
   detail::acquire(handle, {STARPU_W, channel.rank(), channel.id(), peer, tag},
-                  [=, release = detail::then_release(handle, std::move(callback))]() mutable {
+                  [=, release = std::move(release)]() mutable {
                     channel.receive_scatter(sources, tag, detail::pieces_of<MutableBuffer>(handle),
                                             std::move(release), {.priority = priority});
                   });
@@ -123,8 +147,9 @@ inline void receive(const Channel& channel, const Sources& sources, Tag tag,
 /// Sends what the tasks submitted so far leave in `handle`. Later writers wait for delivery.
 inline void send(const Channel& channel, Rank destination, Tag tag, starpu_data_handle_t handle,
                  Callback callback = {}, std::int32_t priority = 0) {
+  Callback release = channel.defer_post(detail::then_release(handle, std::move(callback)));
   detail::acquire(handle, {STARPU_R, channel.rank(), channel.id(), destination, tag},
-                  [=, release = detail::then_release(handle, std::move(callback))]() mutable {
+                  [=, release = std::move(release)]() mutable {
                     channel.send_gather(destination, tag, detail::pieces_of<ConstBuffer>(handle),
                                         std::move(release), {.priority = priority});
                   });
