@@ -55,8 +55,8 @@ The throttle counts only the tasks that it is told of. The fault itself is in
 `gomp_task_maybe_wait_for_dependencies`, where the creating thread runs a queued task and frees it
 without looking for its event. So a detached task that finds itself on its creator's thread, outside
 the throttle's `taskwait`, waits there for its operation. A team of one is left out: its `taskwait`
-would run a receive's task before the send's that the peer waits for. There the dependent task gets a
-failed completion instead.
+would run a receive's task before the send's that the peer waits for. [openmp-team-of-one.md](openmp-team-of-one.md)
+tells how that gap was closed later.
 
 Posting each receive inside its detached task would put receives under that limit too. `Transfer`
 lets the operation and the event come in either order, so 50,000 receives are pending while a few

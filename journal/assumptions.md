@@ -68,7 +68,7 @@ Sources: `omp_fulfill_event` in the 5.1 specification, and `libgomp/task.c`.
 |---|---|
 | An event is fulfilled once | **Fixed.** A `Transfer` used a second time fulfilled its old event, and libgomp ended the process. `OneTransferServesEveryStepOfALoop` |
 | The throttle keeps the team under libgomp's limit | **Fixed** for teams of two or more. With other tasks filling the team, none of 20 consumers had its block. `TasksThatTheThrottleDoesNotCount` |
-| The same, in a team of one | **Partly.** The consumer finds a failed completion, but libgomp has freed the event that is fulfilled later. `AnUnfinishedTransferDoesNotReportSuccess` |
+| The same, in a team of one | **Fixed.** libgomp had freed the event that was fulfilled later. See [openmp-team-of-one.md](openmp-team-of-one.md) |
 
 ## StarPU
 

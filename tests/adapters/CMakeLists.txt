@@ -11,15 +11,48 @@ set(environment OMP_WAIT_POLICY=passive STARPU_WORKERS_NOBIND=1
 set(starpu_environment ASAN_OPTIONS=detect_leaks=0)
 
 # Each adapter's tests are one program that runs as both ranks of a job.
+function(landfall_adapter_test name source)
+  add_executable(${name}_tests ${source})
+  target_link_libraries(${name}_tests PRIVATE GTest::gmock ${ARGN})
+  add_test(NAME adapter.${name} COMMAND landfall_cli run -n 2 -- $<TARGET_FILE:${name}_tests>)
+  set_tests_properties(adapter.${name} PROPERTIES LABELS adapters TIMEOUT 600
+    ENVIRONMENT "${environment};${${name}_environment}")
+endfunction()
+
 foreach(adapter onetbb openmp starpu)
   if(TARGET landfall::${adapter})
-    add_executable(${adapter}_tests ${adapter}_test.cpp)
-    target_link_libraries(${adapter}_tests PRIVATE landfall::${adapter} GTest::gmock)
-    add_test(NAME adapter.${adapter}
-             COMMAND landfall_cli run -n 2 -- $<TARGET_FILE:${adapter}_tests>)
-    set_tests_properties(adapter.${adapter} PROPERTIES LABELS adapters TIMEOUT 600
-      ENVIRONMENT "${environment};${${adapter}_environment}")
+    landfall_adapter_test(${adapter} ${adapter}_test.cpp landfall::${adapter})
   endif()
 endforeach()
+
+if(TARGET landfall::onetbb)
+  add_executable(onetbb_exit onetbb_exit.cpp)
+  target_link_libraries(onetbb_exit PRIVATE landfall::onetbb)
+  add_test(NAME adapter.onetbb.exit COMMAND onetbb_exit)
+  set_tests_properties(adapter.onetbb.exit PROPERTIES LABELS adapters TIMEOUT 120)
+endif()
+
+# The OpenMP tests again, on LLVM's runtime. Only clang can compile detached tasks for it.
+find_program(LANDFALL_CLANG clang++)
+if(LANDFALL_CLANG)
+  execute_process(COMMAND ${LANDFALL_CLANG} -print-resource-dir
+                  OUTPUT_VARIABLE clang_resources OUTPUT_STRIP_TRAILING_WHITESPACE)
+  find_library(LANDFALL_LIBOMP omp HINTS ${clang_resources}/../..)
+endif()
+if(LANDFALL_LIBOMP)
+  set(source ${CMAKE_CURRENT_SOURCE_DIR}/openmp_test.cpp)
+  set(object ${CMAKE_CURRENT_BINARY_DIR}/libomp_test.o)
+  add_custom_command(OUTPUT ${object}
+    COMMAND ${LANDFALL_CLANG} -std=c++20 -O1 -fPIE -fopenmp=libomp -Wall -Wextra -MD -MF ${object}.d
+            -I${PROJECT_SOURCE_DIR}/include -I${PROJECT_SOURCE_DIR}/adapters/include
+            -c ${source} -o ${object}
+    DEPENDS ${source}
+    DEPFILE ${object}.d
+    VERBATIM)
+  landfall_adapter_test(libomp ${object} landfall ${LANDFALL_LIBOMP})
+  set_target_properties(libomp_tests PROPERTIES LINKER_LANGUAGE CXX)
+else()
+  message(STATUS "No tests on LLVM's OpenMP runtime: clang or libomp is not installed")
+endif()
 
 add_subdirectory(examples)

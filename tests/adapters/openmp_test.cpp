@@ -24,6 +24,24 @@ class OpenMp : public TwoRanks {
     if (transfer->completion().ok() && inbox[tag] == block_for(tag)) ++intact;
   }
 
+  /// Creates a detached task that posts the send.
+  void send_in_a_task(Tag tag, openmp::Admission admitted) {
+    omp_event_handle_t event{};
+#pragma omp task detach(event)
+    {
+      channel.send(peer, tag, outbox[tag] = block_for(tag), sends[tag].callback());
+      sends[tag].fulfil_when_done(event, admitted);
+    }
+  }
+
+  /// Tasks that no throttle is told of.
+  void create_other_tasks(int count) {
+    for (int task = 0; task < count; ++task) {
+#pragma omp task
+      ++other_tasks_run;
+    }
+  }
+
   /// Sends the blocks one by one, so that their tasks exist first.
   std::jthread send_slowly(Tag count) {
     return std::jthread([this, count] {
@@ -40,6 +58,7 @@ class OpenMp : public TwoRanks {
     }
   }
 
+  std::atomic<int> other_tasks_run = 0;
   std::vector<Transfer> receives{many};
   std::vector<Transfer> sends{many};
 };
@@ -55,12 +74,7 @@ TEST_P(OpenMpTeam, ManyPendingReceivesReleaseTheirTasks) {
     Throttle throttle;
     for (Tag tag = 0; tag < many; ++tag) {
       const auto admitted = throttle.admit(3);
-      omp_event_handle_t event{};
-#pragma omp task detach(event)
-      {
-        channel.send(peer, tag, outbox[tag] = block_for(tag), sends[tag].callback());
-        sends[tag].fulfil_when_done(event, admitted);
-      }
+      send_in_a_task(tag, admitted);
       check_when_received(tag, admitted);
     }
   }
@@ -122,6 +136,111 @@ TEST_P(OpenMpTeam, OneTransferServesEveryStepOfALoop) {
   EXPECT_EQ(intact, steps);
 }
 
+// In the tests below, the number of other tasks sweeps past libgomp's limit of 64 a thread, so that
+// the limit falls before, inside and after each group of tasks.
+
+TEST_P(OpenMpTeam, OtherTasksAmongTheAdmittedOnesReleaseNoConsumerEarly) {
+  constexpr Tag count = 10;
+  post_receives(count);
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+  for (Tag tag = 0; tag < count; ++tag) {
+    barrier();
+    const std::jthread sender([this, tag] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(20));
+      EXPECT_EQ(channel.send_copy(peer, tag, outbox[tag] = block_for(tag)), ErrorCode::ok);
+    });
+    Throttle throttle;
+    const auto admitted = throttle.admit(2);
+    create_other_tasks(64 * GetParam() - 5 + static_cast<int>(tag));
+    check_when_received(tag, admitted);
+  }
+  EXPECT_EQ(intact, count);
+}
+
+TEST_P(OpenMpTeam, RanksExchangeBlocksAmongOtherTasks) {
+  constexpr Tag count = 150;
+  post_receives(count);
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+  for (Tag tag = 0; tag < count; ++tag) {
+    Throttle throttle;
+    create_other_tasks(static_cast<int>(tag));
+    const auto admitted = throttle.admit(3);
+    send_in_a_task(tag, admitted);
+    check_when_received(tag, admitted);
+  }
+  EXPECT_EQ(intact, count);
+}
+
+// No taskwait of the throttle's runs these other tasks, since they are not its children.
+TEST_P(OpenMpTeam, RanksExchangeBlocksAmongTasksLeftByEarlierTasks) {
+  constexpr Tag count = 150;
+  post_receives(count);
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+  for (Tag tag = 0; tag < count; ++tag) {
+    Throttle throttle;
+    const auto admitted = throttle.admit(4);
+#pragma omp task
+    create_other_tasks(1);
+    send_in_a_task(tag, admitted);
+    check_when_received(tag, admitted);
+  }
+  EXPECT_EQ(intact, count);
+  EXPECT_EQ(other_tasks_run, count);
+}
+
+TEST_P(OpenMpTeam, OneAdmissionCoversMoreTasksThanTheRuntimeQueues) {
+  constexpr Tag count = 500;
+  post_receives(count);
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit(3 * count);
+    for (Tag tag = 0; tag < count; ++tag) {
+      send_in_a_task(tag, admitted);
+      check_when_received(tag, admitted);
+    }
+  }
+  EXPECT_EQ(intact, count);
+}
+
+// A taskwait starts the newest task first. If that one waited for its block, no send would start.
+TEST_P(OpenMpTeam, TheProgramsOwnTaskwaitRunsEveryTransfersTask) {
+  post_receives(1);
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit(3);
+    send_in_a_task(0, admitted);
+    check_when_received(0, admitted);
+#pragma omp taskwait
+    EXPECT_EQ(intact, 1);
+  }
+}
+
+TEST_P(OpenMpTeam, AnUndeferredConsumerWaitsForItsBlock) {
+  constexpr Tag count = 50;
+  post_receives(count);
+  const std::jthread sender = send_slowly(count);
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+  for (Tag tag = 0; tag < count; ++tag) {
+    Throttle throttle;
+    const auto admitted = throttle.admit(2);
+    Transfer* const transfer = &receives[tag];
+    omp_event_handle_t event{};
+#pragma omp task detach(event) depend(out : *transfer)
+    transfer->fulfil_when_done(event, admitted);
+#pragma omp task depend(in : *transfer) if (false)
+    if (transfer->completion().ok() && inbox[tag] == block_for(tag)) ++intact;
+  }
+  EXPECT_EQ(intact, count);
+}
+
 INSTANTIATE_TEST_SUITE_P(Threads, OpenMpTeam, testing::Values(1, 2, 4));
 
 TEST_F(OpenMp, TasksThatTheThrottleDoesNotCountReleaseNoConsumerEarly) {
@@ -143,6 +262,44 @@ TEST_F(OpenMp, TasksThatTheThrottleDoesNotCountReleaseNoConsumerEarly) {
       consumer_exists = true;
 #pragma omp taskwait
     }
+  }
+  EXPECT_EQ(intact, count);
+}
+
+TEST_F(OpenMp, ATeamOfOneRunsEveryTaskOnItsOwnThread) {
+  constexpr Tag count = 100;
+  post_receives(count);
+  const std::jthread sender = send_slowly(count);
+  const auto own_thread = std::this_thread::get_id();
+  const int max_active_levels = omp_get_max_active_levels();
+#pragma omp parallel num_threads(1)
+#pragma omp single
+  {
+    {
+      Throttle throttle;
+      for (Tag tag = 0; tag < count; ++tag) {
+        check_when_received(tag, throttle.admit(3));
+#pragma omp task
+        EXPECT_TRUE(std::this_thread::get_id() == own_thread && omp_get_thread_num() == 0);
+      }
+    }
+    EXPECT_EQ(omp_get_num_threads(), 1);
+    EXPECT_EQ(omp_get_max_active_levels(), max_active_levels);
+  }
+  EXPECT_EQ(intact, count);
+}
+
+TEST_F(OpenMp, ATeamOfOneWorksInsideALargerTeam) {
+  constexpr Tag count = 100;
+  post_receives(count);
+  const std::jthread sender = send_slowly(count);
+#pragma omp parallel num_threads(2)
+#pragma omp master
+#pragma omp parallel num_threads(1)
+#pragma omp single
+  {
+    Throttle throttle;
+    for (Tag tag = 0; tag < count; ++tag) check_when_received(tag, throttle.admit(2));
   }
   EXPECT_EQ(intact, count);
 }

@@ -9,22 +9,31 @@
 #include "landfall/completion.hpp"
 #include "landfall/thread_pool.hpp"
 
+#ifdef KMP_VERSION_MAJOR
+#include "landfall/adapters/detail/libomp.hpp"
+#else
+#include "landfall/adapters/detail/libgomp.hpp"
+#endif
+
 namespace landfall::openmp {
 
-/// Shows that a detached task was created under a `Throttle`, without which libgomp gives wrong
-/// answers and hangs.
+/// Shows that a detached task was created under a `Throttle`, without which the runtimes give wrong
+/// answers, hang or abort.
 class Admission {
   friend class Throttle;
   friend class Transfer;
   explicit Admission() = default;
 
-  /// libgomp ignores the event of a task that its creator runs on the way to an undeferred one.
-  [[nodiscard]] bool event_may_be_ignored() const {
-    return std::this_thread::get_id() == creator_ && !throttle_is_waiting_;
+  /// For the task's body. Asking the runtime takes microseconds, so two common cases come first:
+  /// another thread has taken the task, or its throttle is running it.
+  [[nodiscard]] bool event_would_be_ignored() const {
+    return std::this_thread::get_id() == creator_ && throttles_waiting_ == waiting_at_creation_ &&
+           detail::event_would_be_ignored();
   }
 
-  static inline thread_local bool throttle_is_waiting_ = false;
+  static inline thread_local int throttles_waiting_ = 0;
   std::thread::id creator_ = std::this_thread::get_id();
+  int waiting_at_creation_ = throttles_waiting_;
 };
 
 /// Ties one operation to one detached task. Either may come first, so receives can be posted long
@@ -46,8 +55,7 @@ class Transfer {
   /// For the body of the detached task, which then completes when the operation has.
   void fulfil_when_done(omp_event_handle_t event, Admission admitted) {
     event_ = event;
-    // A team's only thread must not wait, since the block may depend on a task that it has to run.
-    if (admitted.event_may_be_ignored() && omp_get_num_threads() > 1) first_.wait(Party::nobody);
+    if (first_ == Party::nobody && admitted.event_would_be_ignored()) first_.wait(Party::nobody);
     meet(Party::task);
   }
 
@@ -72,11 +80,11 @@ class Transfer {
   std::atomic<Party> first_{Party::nobody};
 };
 
-/// Keeps the task that creates detached tasks clear of two faults in GCC's libgomp. Beyond 64 live
-/// tasks a thread, it releases dependent tasks before the event is fulfilled. And a barrier can
-/// miss an event that is fulfilled from outside the team, and wait for ever.
+/// Keeps the task that creates detached tasks clear of faults in the runtimes. Beyond 64 live tasks
+/// a thread, GCC's libgomp stops queueing tasks, and its barrier can miss an event that is
+/// fulfilled from outside the team. LLVM's libomp aborts after a detached task in a team of one.
 ///
-/// Use one for a team, inside its `single` construct.
+/// Use one for a team, as a local variable inside its `single` construct.
 class Throttle {
  public:
   /// The default leaves half of libgomp's limit to tasks that are created elsewhere.
@@ -88,21 +96,25 @@ class Throttle {
   /// Call before creating `tasks` tasks of any kind. At the limit, it first helps to run the
   /// earlier ones and waits for them all.
   Admission admit(int tasks = 1) {
-    if (admitted_ + tasks > limit_) wait();
+    if (admitted_ + tasks > limit_ || !team_.try_reserve(tasks)) {
+      wait();
+      team_.try_reserve(tasks);  // With no earlier task left, either outcome is safe.
+    }
     admitted_ += tasks;
     return Admission();
   }
 
  private:
   void wait() {
-    const bool was_waiting = std::exchange(Admission::throttle_is_waiting_, true);
+    ++Admission::throttles_waiting_;
 #pragma omp taskwait
-    Admission::throttle_is_waiting_ = was_waiting;
+    --Admission::throttles_waiting_;
     admitted_ = 0;
   }
 
   int limit_;
   int admitted_ = 0;
+  detail::Team team_;  // After `limit_`, since it may add a thread that runs no task.
 };
 
 /// Moves the team's threads to `WorkerClass::background`, for good. Call it outside any parallel
