@@ -1,46 +1,92 @@
 #include "net/movers.hpp"
 
+#include <algorithm>
+
+#include "net/page_touch.hpp"
 #include "net/progress_thread.hpp"
 
 namespace landfall::net {
 
 using protocol::LoopIndex;
 
+thread_local Movers::Mover* Movers::this_mover_ = nullptr;
+
 Movers::Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
                Function<void(EngineNotice)> tell_engine)
     : network_(network),
+      cores_(cores.begin(), cores.end()),
+      loops_(config.movers),
       tell_engine_(std::move(tell_engine)),
       seating_(1 + config.movers),
       bulk_(config, *this) {
   try {
-    for (LoopIndex loop = 1; loop <= config.movers; ++loop) {
-      threads_.push_back(start_progress_thread(loop, cores, [this, loop] { run(loop); }));
-    }
+    const std::lock_guard lock(mutex_);
+    for (LoopIndex loop = 1; loop <= loops_; ++loop) start(loop);
   } catch (...) {
     stop();  // Or those that did start would end the process, instead of `join` throwing.
     throw;
   }
 }
 
+void Movers::start(LoopIndex loop) {
+  std::list<Mover> added(1);
+  Mover& mover = added.front();
+  mover.loop = loop;
+  mover.thread = start_progress_thread(loop, cores_, [this, &mover] { run(mover); });
+  movers_.splice(movers_.end(), added);
+}
+
+bool Movers::replace_mover(LoopIndex loop) {
+  constexpr std::size_t most_held_up = 64;
+  if (stopping_) return false;
+  Mover& present = *std::ranges::find_if(
+      movers_, [loop](const Mover& mover) { return mover.loop == loop && !mover.is_replaced; });
+  if (!present.is_unlocked) return true;  // The one that is held up was replaced earlier.
+
+  std::erase_if(movers_, [](Mover& mover) {
+    if (mover.has_ended) mover.thread.join();
+    return !mover.thread.joinable();
+  });
+  if (movers_.size() >= loops_ + most_held_up) return false;
+  try {
+    start(loop);
+  } catch (const std::exception&) {
+    return false;  // Bulk asks again at its next tick.
+  }
+  present.is_replaced = true;
+  wake(loop);
+  return true;
+}
+
 void Movers::stop() {
-  stopping_ = true;
-  for (LoopIndex loop = 1; loop <= threads_.size(); ++loop) wake(loop);
-  for (std::thread& thread : threads_) thread.join();
-  threads_.clear();
+  std::list<Mover> movers;
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+    movers.swap(movers_);
+  }
+  for (LoopIndex loop = 1; loop <= loops_; ++loop) wake(loop);
+  for (Mover& mover : movers) mover.thread.join();
   dispatch();
 }
 
-void Movers::run(LoopIndex loop) {
-  while (!stopping_) {
+void Movers::run(Mover& mover) {
+  this_mover_ = &mover;
+  const LoopIndex loop = mover.loop;
+  for (bool is_replaced = false; !stopping_ && !is_replaced;) {
     const auto events = network_.poller(loop).wait(true);
     lock();
-    for (const epoll_event& event : events) {
+    // The events are the poller's, and a replacement's own overwrite them.
+    for (auto next = events.begin(); next != events.end() && !mover.is_replaced; ++next) {
+      const epoll_event event = *next;
       bulk_.handle_socket(event.data.u64, is_readable(event), is_writable(event));
     }
     take_turn(loop);
+    is_replaced = mover.is_replaced;
     unlock();
-    seating_.settle(loop, Clock::now());
+    if (!is_replaced) seating_.settle(loop, Clock::now());
   }
+  mover.has_ended = true;
 }
 
 void Movers::take_turn(LoopIndex loop) {
@@ -49,8 +95,13 @@ void Movers::take_turn(LoopIndex loop) {
 }
 
 void Movers::submit(Function<void(protocol::Bulk&)> command) {
-  commands_.push(
-      Batch(Job::from([this, command = std::move(command)]() mutable { command(bulk_); })));
+  commands_.push(Batch(Job::from([this, command = std::move(command)]() mutable {
+    try {
+      command(bulk_);
+    } catch (...) {
+      abort_on_current_exception();
+    }
+  })));
 }
 
 /// Whoever holds the lock looks again after releasing it, so no command is left behind. That
@@ -75,9 +126,15 @@ void Movers::unlock() {
 }
 
 void Movers::unlocked(absl::FunctionRef<void()> work) {
+  this_mover_->is_unlocked = true;
   unlock();
   work();
   lock();
+  this_mover_->is_unlocked = false;
+}
+
+bool Movers::touch_pages(std::span<const iovec> memory, protocol::Access access) {
+  return net::touch_pages(memory, access);
 }
 
 }  // namespace landfall::net

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <list>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -29,24 +30,39 @@ class Movers final : public protocol::BulkHost {
   Seating& seating() { return seating_; }
 
   void unlocked(absl::FunctionRef<void()> work) override;
+  bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;
+  bool replace_mover(protocol::LoopIndex loop) override;
   void wake(protocol::LoopIndex loop) override { network_.poller(loop).wake(); }
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
   protocol::Time clock() override { return Clock::now(); }
 
  private:
-  void run(protocol::LoopIndex loop);
+  struct Mover {
+    protocol::LoopIndex loop = 0;
+    std::thread thread{};
+    bool is_unlocked = false;  ///< Within `unlocked`.
+    bool is_replaced = false;  ///< It ends when the turn that it is in does.
+    std::atomic<bool> has_ended = false;
+  };
+
+  void start(protocol::LoopIndex loop);
+  void run(Mover& mover);
   void lock();
   void unlock();
   void take_turn(protocol::LoopIndex loop);
 
+  static thread_local Mover* this_mover_;
+
   Network& network_;
+  const std::vector<unsigned> cores_;
+  const unsigned loops_;
   Function<void(EngineNotice)> tell_engine_;
   Seating seating_;
   JobStack commands_;
   std::mutex mutex_;
   protocol::Bulk bulk_;
   std::atomic<bool> stopping_{false};
-  std::vector<std::thread> threads_;
+  std::list<Mover> movers_;  ///< Under the lock.
 };
 
 }  // namespace landfall::net

@@ -13,7 +13,10 @@ namespace landfall::protocol {
 class Bulk {
  public:
   Bulk(Config config, BulkHost& host)
-      : config_(std::move(config)), puller_(config_, host), supplier_(config_, host) {}
+      : config_(std::move(config)),
+        judge_(config_, host),
+        puller_(config_, host, judge_),
+        supplier_(config_, host, judge_) {}
 
   Puller& puller() { return puller_; }
   Supplier& supplier() { return supplier_; }
@@ -23,7 +26,9 @@ class Bulk {
     if (!puller_.handle_socket(token, readable)) supplier_.handle_socket(token, readable, writable);
   }
 
+  /// Once in each `Config::tick` that the process runs.
   void handle_tick() {
+    judge_.handle_tick();
     puller_.handle_tick();
     supplier_.handle_tick();
   }
@@ -38,6 +43,7 @@ class Bulk {
 
  private:
   Config config_;
+  StallJudge judge_;
   Puller puller_;
   Supplier supplier_;
 };

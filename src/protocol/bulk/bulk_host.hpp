@@ -6,11 +6,19 @@
 
 namespace landfall::protocol {
 
+enum class Access : std::uint8_t { read, write };
+
 /// What Bulk needs from the threads that run it.
 class BulkHost {
  public:
   /// Releases Bulk's lock around `work`, so that movers copy and checksum side by side.
   virtual void unlocked(absl::FunctionRef<void()> work) = 0;
+  /// Only within `unlocked`, since it waits for page faults. False if any page does not allow that
+  /// access. A write leaves the memory's contents unspecified.
+  virtual bool touch_pages(std::span<const iovec> memory, Access access) = 0;
+  /// The loop's thread is held up within `unlocked`. Has another serve the loop from now on. False
+  /// if there is none to be had.
+  virtual bool replace_mover(LoopIndex loop) = 0;
   /// Has `Bulk::handle_turn` called on that loop soon.
   virtual void wake(LoopIndex loop) = 0;
   /// Runs `notice` on the control loop, later, in the order of these calls.

@@ -1,10 +1,12 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <map>
+#include <tuple>
 #include <vector>
 
+#include "protocol/bulk/page_checker.hpp"
+#include "protocol/bulk/repair_limit.hpp"
+#include "protocol/bulk/stall_judge.hpp"
 #include "protocol/bulk/stream.hpp"
 #include "protocol/bulk/striping.hpp"
 
@@ -15,22 +17,25 @@ namespace landfall::protocol {
 /// stream can arrive there, so repair is simple: close the stream and grant its chunks again.
 class Puller {
  public:
-  Puller(const Config& config, BulkHost& host)
-      : config_(config), host_(host), window_(config.min_window_bytes), striping_(config.movers) {}
+  Puller(const Config& config, BulkHost& host, StallJudge& judge)
+      : config_(config),
+        host_(host),
+        judge_(judge),
+        pages_(host, Access::write),
+        window_(config.min_window_bytes),
+        striping_(config.movers) {}
 
   void pull(const Transfer& transfer);
   void abort(const Operation& operation);
   void forget(Rank peer);
 
   void add_stream(Rank peer, std::unique_ptr<Connection> connection);
-  /// A dial ended without a stream. An answer such as "busy" shows that the path works.
-  void handle_dial_failed(Rank peer, bool answered);
   /// A dial was refused, reset, garbled or timed out, `took` after its socket was opened.
-  void handle_dial_fault(Rank peer, Duration /*took*/, const std::string& /*why*/) {
-    handle_dial_failed(peer, false);
-  }
+  void handle_dial_fault(Rank peer, Duration took, const std::string& why);
   /// A dial ended through no fault of the path: the peer is busy, or this node lacks a socket.
-  void handle_dial_deferred(Rank peer) { handle_dial_failed(peer, true); }
+  void handle_dial_deferred(Rank peer);
+  /// For a dialler that knows only whether there was an answer.
+  void handle_dial_failed(Rank peer, bool answered);
   /// False if the token is not one of its streams.
   bool handle_socket(Token token, bool readable);
   void handle_tick();
@@ -43,13 +48,23 @@ class Puller {
     std::uint64_t size;
   };
 
+  struct Source;
+
   struct Pull : Transfer {
+    Source* source = nullptr;
     absl::InlinedVector<Range, 1> ungranted{};
     std::uint64_t ungranted_bytes = 0;
     std::uint64_t missing_bytes = 0;
+    /// The sender's last answer was "not now". It is asked for one small chunk in each tick.
+    bool is_postponed = false;
     SetHook by_urgency{};
     ListHook by_age{};
+    ListHook resting{};
 
+    [[nodiscard]] bool is_grantable() const {
+      return is_available() && !ungranted.empty() && !resting.is_linked() &&
+             (!is_postponed || users == 0);
+    }
     [[nodiscard]] Urgency urgency() const {
       return {-std::int64_t{priority}, ungranted_bytes, operation->size};
     }
@@ -57,63 +72,115 @@ class Puller {
   };
 
   struct PullStream : Stream {
+    Source* source = nullptr;
     std::uint64_t outstanding_bytes = 0;
-    ListHook active{};
-    std::uint32_t chunks_reported = 0;
+    unsigned age_ticks = 0;
+    Time first_chunk_due_since{};
     std::uint64_t wake_at_bytes = 1;
     bool trickles = false;  ///< Its first chunk is taking long.
+    bool owes_receipt = false;
     bool to_flush = false;
+    bool got_bytes = false;  ///< Since the last tick.
+    bool write_failed = false;
+    bool retiring = false;  ///< It gets no more grants, since another source waits for its place.
+    ListHook active{};
+    ListHook spare{};
+
+    [[nodiscard]] bool takes_grants() const {
+      return !retiring && chunks.size() < max_chunks_per_stream;
+    }
   };
 
   struct Source {
     Rank rank = 0;
-    SortedSet<Pull, &Pull::by_urgency> by_urgency;  ///< Those with bytes to grant.
+    std::uint64_t pulls = 0;
+    SortedSet<Pull, &Pull::by_urgency> by_urgency;  ///< Those that are grantable.
     List<Pull, &Pull::by_age> by_age;               ///< The same ones.
     std::uint64_t missing_bytes = 0;
     absl::InlinedVector<PullStream*, 4> streams;
     Window::Share share;
     std::uint64_t last_grant = 0;
     std::uint64_t grants_by_urgency = 0;  ///< Since one went to its oldest message.
-    unsigned ticks_without_headway = 0;
-    bool got_bytes = false;       ///< Since the last tick.
-    unsigned failed_streams = 0;  ///< In mid-chunk, since the last whole one.
-    bool dialling = false;
-    ListHook wanting;
+    Urgency urgency{};                    ///< Of its most urgent pull.
+    std::uint64_t wanting_since = 0;      ///< Breaks ties. 0 while it has nothing to grant.
+    StallTimer stall;
+    RepairLimit repair;
+    bool got_bytes = false;              ///< Since the last tick.
+    absl::InlinedVector<Time, 2> dials;  ///< When each was asked for, oldest first.
+    Time last_fault_at{};
+    SetHook ready_by_urgency;
+    SetHook ready_by_turn;
+    ListHook awaiting_stream;
+
+    bool operator<(const Source& other) const {
+      return std::tie(urgency, wanting_since) < std::tie(other.urgency, other.wanting_since);
+    }
   };
 
+  struct ByTurn {
+    bool operator()(const Source& one, const Source& other) const {
+      return one.last_grant < other.last_grant;
+    }
+  };
+  using SourcesByTurn = boost::intrusive::multiset<
+      Source, boost::intrusive::member_hook<Source, SetHook, &Source::ready_by_turn>,
+      boost::intrusive::compare<ByTurn>, boost::intrusive::constant_time_size<false>>;
+
+  // Messages and chunks.
   Source& source_of(Rank peer);
-  void queue(Pull& pull, Range range);
-  void release_if_done(Pull& pull);
+  static void add_ungranted(Pull& pull, Range range);
+  void settle(Pull& pull);
+  void reschedule(Source& source);
+  bool check_pages(PullStream& stream, Chunk& chunk);
+  void read_chunks(PullStream& stream);
+  void take_chunk(PullStream& stream, Time now);
+
+  // Streams.
   void open_streams(Source& source);
-  bool make_room_for_stream();
-  Source* choose_source(bool longest_waiting);
-  void grant_chunk(Source& source, Pull& pull, Time now);
-  bool outranks_all_in_flight(const Pull& pull) const;
-  PullStream& choose_stream(Source& source, Urgency urgency);
-  [[nodiscard]] bool is_failing(const Source& source) const {
-    return source.failed_streams > config_.movers + 1;
-  }
-  void check_headway(Source& source);
+  void dial(Source& source);
+  Source& end_dial(Rank peer);
+  [[nodiscard]] bool needs_a_deciding_dial(const Source& source) const;
+  void hand_out_streams();
+  void rotate_streams();
   void tune(PullStream& stream);
   void flush_later(PullStream& stream);
   void flush_streams();
-  void read_chunks(PullStream& stream);
-  bool take_chunk(PullStream& stream, Time now);
+  void note_fault(Source& source, const BulkFault& fault);
+  void fail(PullStream& stream, BulkFault::Kind kind);
+  void discard(PullStream& stream);
   void close(PullStream& stream);
+  void examine(PullStream& stream);
+  void examine(Source& source);
+
+  // Grants.
+  Source* choose_source(bool longest_waiting);
+  void retry_at_once(Source& source);
+  void grant_chunk(Source& source, Pull& pull, Time now);
+  [[nodiscard]] bool outranks_all_in_flight(const Pull& pull) const;
+  PullStream& choose_stream(Source& source, Urgency urgency);
 
   const Config& config_;
   BulkHost& host_;
+  StallJudge& judge_;
+  PageChecker pages_;
   Window window_;
   std::map<Rank, Source> sources_;
-  List<Source, &Source::wanting> wanting_;  ///< Sources with bytes to grant.
-  absl::node_hash_map<const Operation*, Pull> pulls_;
+  /// Sources with something to grant and a stream to grant it on.
+  SortedSet<Source, &Source::ready_by_urgency> ready_by_urgency_;
+  SourcesByTurn ready_by_turn_;                             ///< The same ones.
+  List<Source, &Source::awaiting_stream> awaiting_stream_;  ///< Longest wait first.
+  std::uint64_t wanting_sources_ = 0;  ///< With something to grant, whether ready or not.
+  std::uint64_t wants_begun_ = 0;
+  /// A hash table would stop the control loop while it grew.
+  std::map<const Operation*, Pull> pulls_;
+  List<Pull, &Pull::resting> resting_;  ///< Until the next tick.
   std::map<Token, PullStream> streams_;
   std::vector<Token> to_flush_;
   List<PullStream, &PullStream::active> active_;  ///< Streams with chunks granted.
+  List<PullStream, &PullStream::spare> spare_;    ///< Those with none granted, and none to come.
   Striping striping_;
   std::uint32_t dials_ = 0;
   std::uint64_t grants_ = 0;
-  bool short_of_streams_ = false;
 };
 
 }  // namespace landfall::protocol

@@ -6,11 +6,6 @@
 #include "protocol/bulk/puller.hpp"
 
 namespace landfall::protocol {
-namespace {
-
-constexpr std::uint64_t trial_chunk_bytes = 4096;
-
-}  // namespace
 
 Time Puller::grant() {
   const Time now = host_.clock();
@@ -23,41 +18,41 @@ Time Puller::grant() {
     Pull& pull = oldest ? source->by_age.front() : *source->by_urgency.begin();
     if (!window_.has_room_for(source->share, oldest || outranks_all_in_flight(pull))) {
       // Only another sender could use what an overdue one gives up.
-      if (!window_.is_used_only_by(source->share) || &wanting_.front() != &wanting_.back())
+      if (!window_.is_used_only_by(source->share) || wanting_sources_ > 1)
         deadline = window_.deadline();
       break;
     }
     source->grants_by_urgency = oldest ? 0 : source->grants_by_urgency + 1;
     grant_chunk(*source, pull, now);
   }
-  if (wanting_.empty()) window_.note_idle();
+  if (wanting_sources_ == 0) window_.note_idle();
   flush_streams();
-
-  if (std::exchange(short_of_streams_, false)) {
-    for (auto source = wanting_.begin(); source != wanting_.end() && !short_of_streams_; ++source) {
-      if (source->streams.empty()) open_streams(*source);
-    }
-  }
+  hand_out_streams();
   return deadline;
 }
 
+/// It passes over only sources that have chunks in flight, however many others wait.
 Puller::Source* Puller::choose_source(bool longest_waiting) {
-  wanting_.remove_if([](const Source& source) { return source.by_age.empty(); });
-  const bool is_alone = !wanting_.empty() && &wanting_.front() == &wanting_.back();
-  window_.note_rivals(wanting_.size());
-  Source* best = nullptr;
-  for (Source& source : wanting_) {
-    if (source.streams.empty()) continue;
-    if (!window_.allows(source.share, is_alone) &&
-        (source.share.lateness > 0 || !outranks_all_in_flight(*source.by_urgency.begin())))
-      continue;
-    if (best == nullptr ||
-        (longest_waiting ? source.last_grant < best->last_grant
-                         : *source.by_urgency.begin() < *best->by_urgency.begin())) {
-      best = &source;
-    }
+  window_.note_rivals(wanting_sources_);
+  const auto may_have_more = [this](const Source& source) {
+    return source.repair.allows(source.share.outstanding_bytes) &&
+           (window_.allows(source.share, wanting_sources_ == 1) ||
+            (source.share.lateness == 0 && outranks_all_in_flight(*source.by_urgency.begin())));
+  };
+  const auto first_in = [&](auto& sources) -> Source* {
+    const auto found = std::find_if(sources.begin(), sources.end(), may_have_more);
+    return found == sources.end() ? nullptr : &*found;
+  };
+  return longest_waiting ? first_in(ready_by_turn_) : first_in(ready_by_urgency_);
+}
+
+/// After a fault, only another attempt can clear the source or condemn it. So the attempt does not
+/// wait for the window.
+void Puller::retry_at_once(Source& source) {
+  if (source.stall.is_running() && source.share.outstanding_bytes == 0 &&
+      source.ready_by_turn.is_linked()) {
+    grant_chunk(source, *source.by_urgency.begin(), host_.clock());
   }
-  return best;
 }
 
 /// Such a message need not wait for the window.
@@ -69,11 +64,15 @@ bool Puller::outranks_all_in_flight(const Pull& pull) const {
 
 /// A stream beyond those that the rate needs is used only to get past something less urgent.
 Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency) {
+  constexpr std::ptrdiff_t most_chunks_compared = 64;
   const auto cost = [&](std::size_t index) {
     const PullStream& stream = *source.streams[index];
-    const auto lesser_chunks = std::ranges::count_if(
-        stream.chunks, [&](const Chunk& chunk) { return urgency.outranks(chunk.urgency); });
-    return std::tuple(lesser_chunks, index >= striping_.streams(), stream.outstanding_bytes);
+    const auto latest = std::min<std::ptrdiff_t>(std::ssize(stream.chunks), most_chunks_compared);
+    const auto lesser_chunks =
+        std::count_if(stream.chunks.end() - latest, stream.chunks.end(),
+                      [&](const Chunk& chunk) { return urgency.outranks(chunk.urgency); });
+    return std::tuple(!stream.takes_grants(), lesser_chunks, index >= striping_.streams(),
+                      stream.outstanding_bytes);
   };
   std::size_t best = 0;
   for (std::size_t index = 1; index < source.streams.size(); ++index) {
@@ -84,10 +83,9 @@ Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency) {
 
 void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
   Range& range = pull.ungranted.back();
-  // Once parts of chunks no longer count as headway, a whole one must be quick on any link.
-  const std::uint64_t usual = is_failing(source)
-                                  ? std::min(window_.chunk_bytes(), trial_chunk_bytes)
-                                  : window_.chunk_bytes();
+  const std::uint64_t usual =
+      std::min(window_.chunk_bytes(),
+               pull.is_postponed ? RepairLimit::least_bytes : source.repair.chunk_bytes());
   // A short last chunk would cost a round of its own.
   const bool last = range.size <= std::min(usual + usual / 2, wire::max_chunk_bytes);
   const std::uint64_t size = last ? range.size : usual;
@@ -96,6 +94,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
   if (active_.empty()) striping_.resume(now);
   if (stream.chunks.empty()) {
     stream.quiet_ticks = 0;
+    stream.first_chunk_due_since = now;
     active_.push_back(stream);
   }
   Chunk& chunk = stream.chunks.emplace_back();
@@ -105,7 +104,8 @@ void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
   chunk.urgency = pull.urgency();
   window_.issue(chunk.flight, source.share, size, now);
   stream.outstanding_bytes += size;
-  ++pull.chunks;
+  ++pull.users;
+  source.ready_by_turn.unlink();
   source.last_grant = ++grants_;
 
   wire::Frame frame{.type = wire::FrameType::grant,
@@ -113,7 +113,8 @@ void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
                     .id = pull.message_id,
                     .size = size,
                     .priority = pull.priority,
-                    .extra = stream.chunks_reported = stream.chunks_done};
+                    .extra = stream.chunks_done};
+  stream.owes_receipt = false;
   wire::seal(frame);
   stream.connection->hold(wire::bytes_of(frame));
   flush_later(stream);
@@ -122,11 +123,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
   if (last) pull.ungranted.pop_back();
   pull.ungranted_bytes -= size;
   pull.by_urgency.unlink();
-  if (pull.ungranted.empty()) {
-    pull.by_age.unlink();
-  } else {
-    source.by_urgency.insert(pull);
-  }
+  settle(pull);
 }
 
 }  // namespace landfall::protocol

@@ -1,12 +1,15 @@
 #include "protocol/bulk/stream.hpp"
 
 #include <algorithm>
+#include <cassert>
+#include <cerrno>
 
 #include "wire/checksum.hpp"
 
 namespace landfall::protocol {
 
 void Chunk::add_to_checksum(std::uint64_t from, std::uint64_t length) {
+  if (payload != Payload::buffer) return;
   for_each_slice(*transfer->operation, offset + from, length,
                  [this](auto slice) { checksum = wire::checksum(slice, checksum); });
 }
@@ -15,14 +18,42 @@ bool Stream::carries(const Transfer& transfer) const {
   return std::ranges::find(chunks, &transfer, &Chunk::transfer) != chunks.end();
 }
 
-Moved move_unlocked(BulkHost& host, Stream& stream, absl::FunctionRef<Moved()> io) {
+bool Stream::has_new_acknowledgements() {
+  assert(!in_use);
+  const std::uint64_t bytes = connection->socket().acknowledged_bytes();
+  return std::exchange(acknowledged_bytes, bytes) != bytes;
+}
+
+/// When a link slows down, its queue grows faster than TCP's timeout, and a new connection would
+/// only join that queue. A retry has measured its timeout through the queue, and gets no more time.
+bool Stream::is_stuck_for_good(bool is_retry) {
+  constexpr unsigned first_patience_ticks = 9;
+  stuck_ticks = connection->socket().is_stuck() ? stuck_ticks + 1 : 0;
+  return stuck_ticks > (is_retry ? 0 : first_patience_ticks);
+}
+
+bool Stream::abandon_if_held_up(BulkHost& host) {
+  constexpr unsigned most_ticks = 5;  // A thread that has only lost its core is back sooner.
+  if (mover_replaced || ++ticks_in_use < most_ticks) return false;
+  mover_replaced = host.replace_mover(connection->loop());
+  if (mover_replaced) connection->socket().unwatch();
+  return mover_replaced;
+}
+
+Moved move_unlocked(BulkHost& host, Stream& stream, std::size_t chunks,
+                    absl::FunctionRef<Moved()> io) {
+  assert(!stream.is_busy() && !stream.doomed);
   Moved moved;
   stream.in_use = true;
+  stream.chunks_in_use = chunks;
   host.unlocked([&] { moved = io(); });
   stream.in_use = false;
+  stream.chunks_in_use = stream.ticks_in_use = 0;
   if (moved.bytes > 0) stream.quiet_ticks = 0;
   return moved;
 }
+
+bool is_local_error(int error) { return error == EFAULT || error == ENOMEM || error == ENOBUFS; }
 
 ChunkRun::ChunkRun(std::deque<Chunk>& chunks, std::size_t first, std::size_t last) {
   std::uint64_t bytes = 0;
@@ -33,7 +64,7 @@ ChunkRun::ChunkRun(std::deque<Chunk>& chunks, std::size_t first, std::size_t las
   }
 }
 
-absl::InlinedVector<iovec, 64> ChunkRun::unmoved_memory() const {
+absl::InlinedVector<iovec, 64> ChunkRun::unmoved_memory(std::span<const std::byte> filler) const {
   constexpr std::size_t max_parts = 1024;  // IOV_MAX
   absl::InlinedVector<iovec, 64> parts;
   for (Chunk* chunk : chunks_) {
@@ -43,8 +74,15 @@ absl::InlinedVector<iovec, 64> ChunkRun::unmoved_memory() const {
     if (of_header < sizeof(wire::Frame)) {
       parts.push_back(iovec_of(wire::bytes_of(chunk->header).subspan(of_header)));
     }
-    for_each_slice(*chunk->transfer->operation, chunk->offset + of_payload,
-                   chunk->size - of_payload, [&](auto slice) { parts.push_back(iovec_of(slice)); });
+    std::uint64_t left = chunk->size - of_payload;
+    if (chunk->payload == Chunk::Payload::buffer) {
+      for_each_slice(*chunk->transfer->operation, chunk->offset + of_payload, left,
+                     [&](auto slice) { parts.push_back(iovec_of(slice)); });
+      continue;
+    }
+    for (; left > 0; left -= parts.back().iov_len) {
+      parts.push_back(iovec_of(filler.first(std::min<std::uint64_t>(left, filler.size()))));
+    }
   }
   if (parts.size() > max_parts) parts.resize(max_parts);
   return parts;

@@ -29,17 +29,31 @@ struct Urgency {
 /// One chunk in this many goes to whoever has waited longest, so that nothing starves.
 inline constexpr std::uint64_t fairness_period = 16;
 
+/// Granted and not yet known to have arrived. It bounds what a receiver can make a sender hold.
+inline constexpr std::size_t max_chunks_per_stream = 1024;
+
 /// A message whose buffer the movers may touch, until they tell the engine that they let go.
 struct Transfer {
   Operation* operation = nullptr;
   std::uint64_t message_id = 0;
   Rank peer = 0;
   std::int32_t priority = 0;
-  std::uint32_t chunks = 0;  ///< That sit in a stream.
+  std::uint32_t users = 0;  ///< Chunks that sit in a stream, and checks of its pages.
+  /// A check may still write to its range, so no new chunk touches the buffer until these are over.
+  std::uint32_t detached_checks = 0;
+  BadBuffer bad_buffer = BadBuffer::none;
   bool ending = false;
+
+  [[nodiscard]] bool is_available() const {
+    return !ending && detached_checks == 0 && bad_buffer == BadBuffer::none;
+  }
 };
 
 struct Chunk {
+  /// Where its payload comes from or goes to. A chunk whose buffer is not available travels all the
+  /// same, as filler, so that those behind it need neither wait nor find another stream.
+  enum class Payload : std::uint8_t { undecided, buffer, filler };
+
   Transfer* transfer = nullptr;
   std::uint64_t offset = 0;
   std::uint64_t size = 0;
@@ -47,6 +61,7 @@ struct Chunk {
   Window::Flight flight{};
 
   // Only the stream's own mover touches these, so it needs no lock for them.
+  Payload payload = Payload::undecided;
   wire::Frame header{};
   std::uint64_t moved_bytes = 0;  ///< The header's included.
   std::uint32_t checksum = 0;
@@ -56,6 +71,8 @@ struct Chunk {
   void add_to_checksum(std::uint64_t from, std::uint64_t length);
 };
 
+struct PageCheck;
+
 /// One bulk connection. Chunks travel in the order of their grants, so both ends know where every
 /// byte belongs before it moves, and one system call can span several chunks.
 struct Stream {
@@ -63,11 +80,29 @@ struct Stream {
   Rank peer = 0;
   std::deque<Chunk> chunks{};
   std::uint32_t chunks_done = 0;  ///< Since the connection began.
+  Time opened_at{};               ///< On the StallJudge's clock.
+  unsigned awaited_ticks = 0;     ///< In a row, in which it had chunks under way.
   unsigned quiet_ticks = 0;
-  bool in_use = false;  ///< Its mover is working on it outside the lock.
+  unsigned stuck_ticks = 0;              ///< In a row.
+  std::uint64_t acknowledged_bytes = 0;  ///< At the last tick that looked.
+  PageCheck* page_check = nullptr;
+  /// Its mover is reading or writing outside the lock. Nobody else may call the socket, since the
+  /// call would wait for the socket's own lock.
+  bool in_use = false;
+  std::size_t chunks_in_use = 0;  ///< That call reaches none after so many.
+  unsigned ticks_in_use = 0;
+  bool mover_replaced = false;
   bool doomed = false;  ///< Close it as soon as it is not in use.
 
+  [[nodiscard]] bool is_busy() const { return in_use || page_check != nullptr; }
   [[nodiscard]] bool carries(const Transfer& transfer) const;
+  /// Whether the far end's kernel has acknowledged anything since the last time that this asked.
+  bool has_new_acknowledgements();
+  /// For each tick without progress. Whether the stream is stuck, and has been for long enough.
+  bool is_stuck_for_good(bool is_retry);
+  /// For each tick while it is in use. True once, if the call is held up, as by a page that went
+  /// away after its check. The loop then has another thread, and the stream is to be closed.
+  bool abandon_if_held_up(BulkHost& host);
 };
 
 /// The chunks for one read or write: few enough to stay in cache between copy and checksum.
@@ -77,14 +112,22 @@ class ChunkRun {
   ChunkRun(std::deque<Chunk>& chunks, std::size_t first, std::size_t last);
 
   [[nodiscard]] std::span<Chunk* const> chunks() const { return chunks_; }
-  [[nodiscard]] absl::InlinedVector<iovec, 64> unmoved_memory() const;
+  /// `filler` is repeated as often as needed.
+  [[nodiscard]] absl::InlinedVector<iovec, 64> unmoved_memory(
+      std::span<const std::byte> filler) const;
 
  private:
   absl::InlinedVector<Chunk*, 16> chunks_;
 };
 
-/// Runs `io` on the stream outside the lock.
-Moved move_unlocked(BulkHost& host, Stream& stream, absl::FunctionRef<Moved()> io);
+inline constexpr std::size_t filler_bytes = 16 << 10;
+
+/// Runs `io` on the stream, and on no more than its first `chunks`, outside the lock.
+Moved move_unlocked(BulkHost& host, Stream& stream, std::size_t chunks,
+                    absl::FunctionRef<Moved()> io);
+
+/// Whether a socket's error comes from this machine's memory, and says nothing of the path.
+bool is_local_error(int error);
 
 /// The mover with the fewest of `streams`, starting the search at a place that depends on `seed`.
 template <typename Streams>

@@ -4,13 +4,19 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 
 namespace landfall::protocol {
 namespace {
 
-/// A grant is answered after this long whatever the window says, or silence would look like a
-/// stall.
+using Payload = Chunk::Payload;
+
+/// A grant is answered after this long whatever the window says, so that a bad path shows in time.
 constexpr unsigned max_ticks_waited = 3;
+/// A receiver that still wants a message tries again sooner. So a later fault is a new hiccup.
+constexpr unsigned most_ticks_between_faults = 25;
+
+constexpr std::array<std::byte, filler_bytes> zeros{};
 
 /// Checksums each new chunk, which also brings it into cache for the kernel's copy.
 Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip) {
@@ -18,14 +24,15 @@ Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip) {
     if (chunk->header.type == wire::FrameType::chunk) continue;
     chunk->add_to_checksum(0, chunk->size);
     chunk->header = {.type = wire::FrameType::chunk,
+                     .code = chunk->header.code,
                      .channel = static_cast<std::uint32_t>(round_trip / 1us),
                      .tag = chunk->offset,
-                     .id = chunk->transfer->message_id,
+                     .id = chunk->header.id,
                      .size = chunk->size,
                      .payload_checksum = chunk->checksum};
     wire::seal(chunk->header);
   }
-  const Moved moved = socket.write(run.unmoved_memory());
+  const Moved moved = socket.write(run.unmoved_memory(zeros));
   std::uint64_t left = moved.bytes;
   for (Chunk* chunk : run.chunks()) {
     const std::uint64_t taken = std::min(left, chunk->bytes_to_move());
@@ -37,29 +44,45 @@ Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip) {
 
 }  // namespace
 
-bool Supplier::SupplyStream::must_close() const {
-  return doomed || std::ranges::any_of(chunks, [](const Chunk& chunk) {
-           return chunk.transfer != nullptr && chunk.transfer->ending;
-         });
+bool Supplier::SupplyStream::must_close() {
+  const auto is_withdrawn = [](const Chunk& chunk) {
+    return chunk.transfer != nullptr && chunk.transfer->ending;
+  };
+  return doomed ||
+         (std::exchange(lost_a_message, false) && std::ranges::any_of(chunks, is_withdrawn));
 }
 
 void Supplier::withdraw(std::uint64_t message_id) {
   Transfer& transfer = exposed_.at(message_id);
   transfer.ending = true;
-  ++transfer.chunks;  // Keeps it while its streams close.
-  if (transfer.chunks > 1 && receivers_.contains(transfer.peer)) {
-    const auto streams = receivers_[transfer.peer].streams;
+  const auto receiver = receivers_.find(transfer.peer);
+  // The faults so far may have been this message's alone.
+  if (receiver != receivers_.end()) receiver->second.stall = {};
+  if (receiver != receivers_.end() && transfer.users > 0) {
+    ++transfer.users;  // Keeps it while its streams close.
+    const auto streams = receiver->second.streams;
     for (SupplyStream* stream : streams) {
-      // A confirmation can overtake the return of the write that earned it.
-      if (!stream->in_use && stream->carries(transfer)) close(*stream);
+      if (stream->in_use) {
+        // A confirmation can overtake the return of the write that earned it.
+        stream->lost_a_message = true;
+      } else if (stream->carries(transfer)) {
+        close(*stream);
+      }
     }
+    --transfer.users;
   }
-  --transfer.chunks;
   release_if_done(transfer);
 }
 
+void Supplier::let_go_of(Chunk& chunk) {
+  Transfer* const transfer = std::exchange(chunk.transfer, nullptr);
+  if (transfer == nullptr) return;
+  --transfer->users;
+  release_if_done(*transfer);
+}
+
 void Supplier::release_if_done(Transfer& transfer) {
-  if (!transfer.ending || transfer.chunks > 0) return;
+  if (!transfer.ending || transfer.users > 0) return;
   Operation* const operation = transfer.operation;
   exposed_.erase(std::uint64_t{transfer.message_id});
   host_.tell_engine([operation](BulkClient& engine) { engine.handle_released(*operation); });
@@ -69,6 +92,7 @@ void Supplier::forget(Rank peer) {
   if (!receivers_.contains(peer)) return;
   const auto streams = receivers_[peer].streams;
   for (SupplyStream* stream : streams) close(*stream);
+  receivers_.erase(peer);
 }
 
 void Supplier::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
@@ -79,6 +103,8 @@ void Supplier::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   SupplyStream& stream = streams_[connection->token()];
   stream.connection = std::move(connection);
   stream.peer = peer;
+  stream.receiver = &receiver;
+  stream.opened_at = judge_.now();
   receiver.streams.push_back(&stream);
 }
 
@@ -100,6 +126,7 @@ void Supplier::handle_socket(Token token, bool readable, bool writable) {
   const auto found = streams_.find(token);
   if (found == streams_.end()) return;
   SupplyStream& stream = found->second;
+  if (stream.is_busy()) return;  // With a mover that has been replaced.
   if (writable) {
     stream.blocked = false;
     requeue(stream);
@@ -111,7 +138,7 @@ void Supplier::read_grants(SupplyStream& stream) {
   std::array<std::byte, 128 * sizeof(wire::Frame)> scratch;
   std::span<const std::byte> bytes;
   const Moved moved =
-      move_unlocked(host_, stream, [&] { return stream.connection->read(scratch, bytes); });
+      move_unlocked(host_, stream, 0, [&] { return stream.connection->read(scratch, bytes); });
 
   bool sound = moved.error == 0 && !stream.must_close();
   const Time now = host_.clock();
@@ -131,26 +158,42 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
     window_.arrive(stream.chunks.front().flight, now);
     stream.chunks.pop_front();
   }
+  if (arrived > 0) {
+    stream.got_receipt = true;
+    stream.receiver->stall.note_progress();
+  }
   stream.chunks_done += arrived;
   stream.written -= arrived;
   stream.admitted -= arrived;
   if (frame.type == wire::FrameType::receipt) return true;
 
-  // A grant for a withdrawn message ends the stream. The receiver hears why from the engine.
-  const auto found = exposed_.find(frame.id);
-  if (frame.type != wire::FrameType::grant || found == exposed_.end()) return false;
-  Transfer& transfer = found->second;
-  if (transfer.ending || transfer.peer != stream.peer || frame.size > wire::max_chunk_bytes ||
-      frame.tag > transfer.operation->size || frame.size > transfer.operation->size - frame.tag) {
+  if (frame.type != wire::FrameType::grant || frame.size > wire::max_chunk_bytes ||
+      stream.chunks.size() >= max_chunks_per_stream) {
     return false;
   }
-  ++transfer.chunks;
+  // The receiver hears of a withdrawn message from the engine, and until then it gets filler.
+  const auto found = exposed_.find(frame.id);
+  Transfer* const transfer =
+      found == exposed_.end() || found->second.ending ? nullptr : &found->second;
+  const std::uint64_t message_bytes = transfer != nullptr ? transfer->operation->size : 0;
+  if (transfer != nullptr && (transfer->peer != stream.peer || frame.tag > message_bytes ||
+                              frame.size > message_bytes - frame.tag)) {
+    return false;
+  }
   Chunk& chunk = stream.chunks.emplace_back();
-  chunk.transfer = &transfer;
+  chunk.transfer = transfer;
+  chunk.header.id = frame.id;
   chunk.offset = frame.tag;
   chunk.size = frame.size;
-  chunk.urgency = {-std::int64_t{frame.priority}, transfer.operation->size - chunk.offset,
-                   transfer.operation->size};
+  chunk.urgency = {-std::int64_t{frame.priority}, frame.size, frame.size};
+  if (transfer != nullptr) {
+    ++transfer->users;
+    chunk.urgency.bytes_left = message_bytes - chunk.offset;
+    chunk.urgency.message_bytes = message_bytes;
+  }
+  auto& least = stream.least_urgencies;
+  while (!least.empty() && chunk.urgency < least.back()) least.pop_back();
+  least.push_back(chunk.urgency);
   return true;
 }
 
@@ -165,20 +208,42 @@ void Supplier::requeue(SupplyStream& stream) {
   } else if (!stream.writing.is_linked()) {
     writing_.push_back(stream);
   }
+  if (!stream.least_urgencies.empty() && stream.urgency != stream.least_urgencies.front()) {
+    stream.waiting_by_urgency.unlink();
+    stream.urgency = stream.least_urgencies.front();
+  }
   if (stream.admitted == stream.chunks.size()) {
     stream.waiting.unlink();
-  } else if (!stream.waiting.is_linked()) {
-    waiting_.push_back(stream);
+    stream.waiting_by_urgency.unlink();
+    return;
   }
-  for (std::size_t i = stream.written; i < stream.chunks.size(); ++i) {
-    const Urgency urgency = stream.chunks[i].urgency;
-    stream.urgency = i == stream.written ? urgency : std::min(stream.urgency, urgency);
+  if (!stream.waiting.is_linked()) waiting_.push_back(stream);
+  if (!stream.waiting_by_urgency.is_linked()) waiting_by_urgency_.insert(stream);
+}
+
+/// Decides where the chunk's payload comes from. False if the stream is no longer the caller's.
+bool Supplier::check_pages(SupplyStream& stream, Chunk& chunk) {
+  if (chunk.payload != Payload::undecided) return true;
+  Transfer* const transfer = chunk.transfer;
+  if (transfer != nullptr && transfer->is_available() && !pages_.check(stream, chunk)) {
+    release_if_done(*transfer);
+    return false;
   }
+  if (transfer != nullptr && transfer->is_available()) {
+    chunk.payload = Payload::buffer;
+    return true;
+  }
+  const bool is_bad = transfer != nullptr && transfer->bad_buffer != BadBuffer::none;
+  chunk.payload = Payload::filler;
+  chunk.header.code = is_bad ? ErrorCode::invalid_argument : ErrorCode::no_room;
+  let_go_of(chunk);
+  return true;
 }
 
 bool Supplier::write_some(LoopIndex loop) {
-  const auto found =
-      std::ranges::find(writing_, loop, [](auto& stream) { return stream.connection->loop(); });
+  const auto found = std::ranges::find_if(writing_, [loop](const SupplyStream& stream) {
+    return stream.connection->loop() == loop && !stream.is_busy();
+  });
   if (found == writing_.end()) return false;
   SupplyStream& stream = *found;
 
@@ -191,27 +256,31 @@ bool Supplier::write_some(LoopIndex loop) {
   }
 
   const ChunkRun run(stream.chunks, stream.written, stream.admitted);
+  for (Chunk* chunk : run.chunks()) {
+    if (!check_pages(stream, *chunk)) return true;
+  }
   Socket& socket = stream.connection->socket();
   tune(stream, now);
   const Duration round_trip = stream.round_trip;
-  const Moved moved =
-      move_unlocked(host_, stream, [&] { return write_run(socket, run, round_trip); });
+  const Moved moved = move_unlocked(host_, stream, stream.written + run.chunks().size(),
+                                    [&] { return write_run(socket, run, round_trip); });
   note_written(stream, moved.bytes, now);
 
   for (Chunk* chunk : run.chunks()) {
     if (chunk->bytes_to_move() > 0) break;
     ++stream.written;
-    Transfer& transfer = *std::exchange(chunk->transfer, nullptr);
-    --transfer.chunks;
-    release_if_done(transfer);
+    if (stream.least_urgencies.front() == chunk->urgency) stream.least_urgencies.pop_front();
+    let_go_of(*chunk);
   }
-  if (moved.error != 0 || stream.must_close()) {
+  // After EFAULT, the chunk's next check will find the bad page.
+  stream.short_of_memory = is_local_error(moved.error) && moved.error != EFAULT;
+  if ((moved.error != 0 && !stream.short_of_memory) || stream.must_close()) {
     close(stream);
     return true;
   }
   stream.blocked = run.chunks().back()->bytes_to_move() > 0;
   if (stream.blocked || stream.written == stream.admitted)
-    stream.connection->await_writable(stream.blocked);
+    stream.connection->await_writable(stream.blocked && !stream.short_of_memory);
   stream.writing.unlink();
   requeue(stream);
   return true;
@@ -221,40 +290,64 @@ void Supplier::close(SupplyStream& stream) {
   if (!std::exchange(stream.doomed, true)) {
     for (Chunk& chunk : stream.chunks) window_.abandon(chunk.flight);
     stream.waiting.unlink();
+    stream.waiting_by_urgency.unlink();
     stream.writing.unlink();
     stream.active.unlink();
-    auto& streams = receivers_[stream.peer].streams;
+    PageChecker::detach(stream);
+    auto& streams = std::exchange(stream.receiver, nullptr)->streams;
     streams.erase(std::ranges::find(streams, &stream));
-    if (streams.empty()) receivers_.erase(stream.peer);
   }
-  if (stream.in_use) return;
-
-  const auto closed = streams_.extract(stream.connection->token());
-  for (const Chunk& chunk : stream.chunks) {
-    if (chunk.transfer == nullptr) continue;
-    --chunk.transfer->chunks;
-    release_if_done(*chunk.transfer);
+  for (; stream.chunks.size() > stream.chunks_in_use; stream.chunks.pop_back()) {
+    let_go_of(stream.chunks.back());
   }
-}
-
-/// On a very slow link, pings and receipts queue behind chunks, and only TCP shows that they move.
-void Supplier::note_trickle(SupplyStream& stream) {
-  const std::uint64_t bytes = stream.connection->socket().acknowledged_bytes();
-  if (std::exchange(stream.acknowledged_bytes, bytes) == bytes) return;
-  stream.quiet_ticks = 0;
-  host_.tell_engine([rank = stream.peer](BulkClient& engine) { engine.note_bulk_moved(rank); });
+  if (!stream.in_use) streams_.erase(stream.connection->token());
 }
 
 void Supplier::handle_tick() {
+  pages_.handle_tick([](Transfer&) {});
   shed_streams();
-  for (auto next = streams_.begin(); next != streams_.end();) {
-    SupplyStream& stream = (next++)->second;
-    if (stream.admitted > 0) note_trickle(stream);
-    if (++stream.quiet_ticks > 2 * config_.retire_after() / config_.tick()) {
-      close(stream);  // The receiver gave this one up long ago, and its close did not get through.
-    } else if (stream.waiting.is_linked() && ++stream.ticks_waited >= max_ticks_waited) {
-      admit_chunk(stream, host_.clock(), control_loop);
-    }
+  for (auto next = streams_.begin(); next != streams_.end();) examine((next++)->second);
+  for (auto next = receivers_.begin(); next != receivers_.end();) {
+    Receiver& receiver = next->second;
+    if (++receiver.ticks_since_fault > most_ticks_between_faults) receiver.stall = {};
+    const bool is_needed = !receiver.streams.empty() || receiver.stall.is_running();
+    next = is_needed ? std::next(next) : receivers_.erase(next);
+  }
+}
+
+void Supplier::note_moved(SupplyStream& stream) {
+  stream.quiet_ticks = stream.stuck_ticks = 0;
+  if (stream.awaited_ticks >= StallJudge::ticks_to_prove_a_stream) {
+    stream.receiver->stall.note_progress();
+  }
+  host_.tell_engine([rank = stream.peer](BulkClient& engine) { engine.note_bulk_moved(rank); });
+}
+
+void Supplier::examine(SupplyStream& stream) {
+  stream.awaited_ticks = stream.admitted > 0 ? stream.awaited_ticks + 1 : 0;
+  if (stream.in_use && stream.abandon_if_held_up(host_)) return close(stream);
+  if (stream.doomed) return;
+
+  const bool is_awaited = stream.admitted > 0 && !stream.in_use;
+  // On a very slow link, a chunk takes many ticks, and only TCP shows that it moves.
+  if (std::exchange(stream.got_receipt, false) ||
+      (is_awaited && stream.has_new_acknowledgements())) {
+    note_moved(stream);
+  } else if (is_awaited && stream.is_stuck_for_good(stream.receiver->stall.is_running())) {
+    stream.receiver->ticks_since_fault = 0;
+    judge_.note_fault(stream.peer, stream.receiver->stall,
+                      {BulkFault::Kind::stuck_chunks, stream.opened_at, stream.stuck_ticks});
+    stream.connection->socket().abort();
+    return close(stream);
+  }
+  if (std::exchange(stream.short_of_memory, false)) {
+    stream.blocked = false;
+    requeue_and_wake(stream, control_loop);
+  }
+  if (++stream.quiet_ticks > 2 * config_.retire_after() / config_.tick()) {
+    close(stream);  // The receiver gave this one up long ago, and its close did not get through.
+  } else if (stream.waiting.is_linked() && ++stream.ticks_waited >= max_ticks_waited) {
+    admit_chunk(stream, host_.clock(), control_loop);
   }
 }
 

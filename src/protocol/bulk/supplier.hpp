@@ -1,10 +1,10 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
-
 #include <map>
 #include <vector>
 
+#include "protocol/bulk/page_checker.hpp"
+#include "protocol/bulk/stall_judge.hpp"
 #include "protocol/bulk/stream.hpp"
 
 namespace landfall::protocol {
@@ -13,8 +13,12 @@ namespace landfall::protocol {
 /// exposed. It has a window of its own, or many receivers would each fill its link's queue.
 class Supplier {
  public:
-  Supplier(const Config& config, BulkHost& host)
-      : config_(config), host_(host), window_(config.min_window_bytes) {}
+  Supplier(const Config& config, BulkHost& host, StallJudge& judge)
+      : config_(config),
+        host_(host),
+        judge_(judge),
+        pages_(host, Access::read),
+        window_(config.min_window_bytes) {}
 
   void expose(const Transfer& transfer) { exposed_[transfer.message_id] = transfer; }
   void withdraw(std::uint64_t message_id);
@@ -30,24 +34,33 @@ class Supplier {
   bool write_some(LoopIndex loop);
 
  private:
+  struct Receiver;
+
   /// Its chunks are, in order: written and awaiting a receipt, admitted, and merely granted.
   struct SupplyStream : Stream {
+    Receiver* receiver = nullptr;  ///< Until it is doomed.
     std::size_t written = 0;
     std::size_t admitted = 0;
     Urgency urgency{};  ///< Of its most urgent unwritten chunk, since all before it must go too.
-    std::uint64_t acknowledged_bytes = 0;  ///< At the last tick that looked.
+    /// Of the unwritten chunks that have no more urgent one behind them. So the first is the least.
+    std::deque<Urgency> least_urgencies{};
+    bool got_receipt = false;     ///< Since the last tick.
+    bool lost_a_message = false;  ///< One was withdrawn while the stream was in use.
     unsigned ticks_waited = 0;
     Duration round_trip{};
     Time round_trip_read_at{};
     std::uint64_t held_limit_bytes = 0;
     Time served_at{};
     bool blocked = false;
-    bool yielding = false;  ///< To a stream that outranks it.
+    bool short_of_memory = false;  ///< It is blocked until the next tick.
+    bool yielding = false;         ///< To a stream that outranks it.
     ListHook waiting{};
+    SetHook waiting_by_urgency{};
     ListHook active{};
     ListHook writing{};
 
-    [[nodiscard]] bool must_close() const;
+    bool operator<(const SupplyStream& other) const { return urgency < other.urgency; }
+    [[nodiscard]] bool must_close();
     /// A longer one needs more in its send buffer than the system lets a program ask for.
     [[nodiscard]] bool is_on_short_path() const { return round_trip <= 100us; }
   };
@@ -55,14 +68,20 @@ class Supplier {
   struct Receiver {
     absl::InlinedVector<SupplyStream*, 4> streams;
     Window::Share share;
+    StallTimer stall;
+    unsigned ticks_since_fault = 0;
   };
 
   void shed_streams();
-  void note_trickle(SupplyStream& stream);
+  void examine(SupplyStream& stream);
+  void note_moved(SupplyStream& stream);
+  bool check_pages(SupplyStream& stream, Chunk& chunk);
+  void let_go_of(Chunk& chunk);
   void read_grants(SupplyStream& stream);
   bool take(SupplyStream& stream, const wire::Frame& frame, Time now);
   void requeue(SupplyStream& stream);
   void requeue_and_wake(SupplyStream& stream, LoopIndex caller);
+  SupplyStream* choose_waiting(bool is_alone);
   Time admit_waiting(Time now, LoopIndex caller);
   [[nodiscard]] bool overtakes_all(const SupplyStream& stream) const;
   void admit_chunk(SupplyStream& stream, Time now, LoopIndex caller);
@@ -75,11 +94,15 @@ class Supplier {
 
   const Config& config_;
   BulkHost& host_;
+  StallJudge& judge_;
+  PageChecker pages_;
   Window window_;
-  absl::node_hash_map<std::uint64_t, Transfer> exposed_;
+  /// A hash table would stop the control loop while it grew.
+  std::map<std::uint64_t, Transfer> exposed_;
   std::map<Rank, Receiver> receivers_;
   std::map<Token, SupplyStream> streams_;
   List<SupplyStream, &SupplyStream::waiting> waiting_;  ///< Longest wait first.
+  SortedSet<SupplyStream, &SupplyStream::waiting_by_urgency> waiting_by_urgency_;
   List<SupplyStream, &SupplyStream::active> active_;    ///< With admitted chunks to write.
   List<SupplyStream, &SupplyStream::writing> writing_;  ///< Those of them that may do so now.
   Time link_busy_until_{};

@@ -27,10 +27,23 @@ Time Supplier::admit(LoopIndex caller) {
   return std::min(deadline, resume_yielders(now, caller));
 }
 
+/// It passes over only receivers that are late with what they have, however many others wait.
+Supplier::SupplyStream* Supplier::choose_waiting(bool is_alone) {
+  const auto may_have_more = [&](const SupplyStream& stream) {
+    const Window::Share& share = stream.receiver->share;
+    return is_alone || share.lateness == 0 || window_.allows(share, false);
+  };
+  const auto first_in = [&](auto& streams) -> SupplyStream* {
+    const auto found = std::find_if(streams.begin(), streams.end(), may_have_more);
+    return found == streams.end() ? nullptr : &*found;
+  };
+  return admissions_ % fairness_period == 0 ? first_in(waiting_) : first_in(waiting_by_urgency_);
+}
+
 Time Supplier::admit_waiting(Time now, LoopIndex caller) {
   window_.expire(now);
   while (!waiting_.empty()) {
-    SupplyStream& most_urgent = *std::ranges::min_element(waiting_, {}, &SupplyStream::urgency);
+    SupplyStream& most_urgent = *waiting_by_urgency_.begin();
     if (overtakes_all(most_urgent)) {
       admit_chunk(most_urgent, now, caller);
       continue;
@@ -38,20 +51,12 @@ Time Supplier::admit_waiting(Time now, LoopIndex caller) {
     const bool is_alone = std::ranges::all_of(waiting_, [this](const SupplyStream& stream) {
       return stream.peer == waiting_.front().peer;
     });
-    SupplyStream* best = nullptr;
-    for (SupplyStream& stream : waiting_) {
-      if (!is_alone && receivers_[stream.peer].share.lateness > 0 &&
-          !window_.allows(receivers_[stream.peer].share, false))
-        continue;
-      if (best == nullptr || stream.urgency < best->urgency) best = &stream;
-      if (admissions_ % fairness_period == 0) break;
-    }
+    SupplyStream* const best = choose_waiting(is_alone);
     if (best == nullptr) break;
     // A lone receiver's own window already bounds the queue.
-    const bool alone = is_alone && window_.is_used_only_by(receivers_[best->peer].share);
+    const bool alone = is_alone && window_.is_used_only_by(best->receiver->share);
     const bool is_short = best->urgency.bytes_left < window_.chunk_bytes();
-    if (!alone && !window_.has_room_for(receivers_[best->peer].share, is_short))
-      return window_.deadline();
+    if (!alone && !window_.has_room_for(best->receiver->share, is_short)) return window_.deadline();
     admit_chunk(*best, now, caller);
   }
   return never;
@@ -71,10 +76,11 @@ bool Supplier::overtakes_all(const SupplyStream& stream) const {
 void Supplier::admit_chunk(SupplyStream& stream, Time now, LoopIndex caller) {
   if (!stream.active.is_linked()) stream.served_at = now;
   Chunk& chunk = stream.chunks[stream.admitted++];
-  window_.issue(chunk.flight, receivers_[stream.peer].share, chunk.size, now);
+  window_.issue(chunk.flight, stream.receiver->share, chunk.size, now);
   ++admissions_;
   stream.ticks_waited = 0;
   stream.waiting.unlink();
+  stream.waiting_by_urgency.unlink();
   requeue_and_wake(stream, caller);
 }
 
@@ -123,7 +129,7 @@ void Supplier::note_written(SupplyStream& stream, std::uint64_t bytes, Time now)
 void Supplier::tune(SupplyStream& stream, Time now) {
   if (stream.peer == config_.rank) return;
   Socket& socket = stream.connection->socket();
-  Window::Share& share = receivers_[stream.peer].share;
+  Window::Share& share = stream.receiver->share;
   if (now >= stream.round_trip_read_at + round_trip_read_every) {
     stream.round_trip_read_at = now;
     stream.round_trip = socket.round_trip();

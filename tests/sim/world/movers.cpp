@@ -53,6 +53,15 @@ void Movers::unlocked(absl::FunctionRef<void()> work) {
   run_commands();
 }
 
+/// It does damage, as the real one may, so that a touch that comes too late shows.
+bool Movers::touch_pages(std::span<const iovec> memory, protocol::Access access) {
+  if (access == protocol::Access::read) return true;
+  for (const iovec& part : memory) {
+    if (part.iov_len > 0) *static_cast<std::byte*>(part.iov_base) = std::byte{1};
+  }
+  return true;
+}
+
 /// Stalls nest, so each lasts at least as long as those that begin during it.
 void Movers::maybe_stall() {
   if (world_.stalled_threads() >= 3 || !world_.random.one_in(world_.physics.mover_stall_odds)) {

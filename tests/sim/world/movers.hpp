@@ -21,6 +21,9 @@ class Movers final : public protocol::BulkHost {
   void stop();
 
   void unlocked(absl::FunctionRef<void()> work) override;
+  bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;
+  /// A stall here is a nested call, so its loop cannot run until it ends.
+  bool replace_mover(protocol::LoopIndex /*loop*/) override { return false; }
   void wake(protocol::LoopIndex loop) override { loops_[loop - 1].wake(); }
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
   Time clock() override { return world_.now(); }

@@ -1,0 +1,303 @@
+// The Puller's streams: opening, sharing out, examining and replacing them.
+
+#include <algorithm>
+#include <cassert>
+
+#include "protocol/bulk/puller.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+constexpr std::uint64_t backlog_bytes_per_stream = 1 << 20;
+/// With this many streams the movers all have work, and no peer needs a second one.
+constexpr std::size_t plenty_of_streams = 24;
+/// While other sources wait for a stream, one is kept for this long.
+constexpr unsigned ticks_in_a_turn = 5;
+/// After this long without a byte, the link may have slowed or the stream may be dead.
+constexpr unsigned ticks_of_silence = 2;
+/// While chunks still come this often, the acknowledgements of grants may be queued behind them.
+constexpr unsigned ticks_between_slow_packets = 6;
+
+}  // namespace
+
+void Puller::forget(Rank peer) {
+  if (!sources_.contains(peer)) return;
+  Source& source = source_of(peer);
+  const auto streams = source.streams;
+  for (PullStream* stream : streams) close(*stream);
+  source.stall = {};
+  source.repair = {};
+}
+
+void Puller::open_streams(Source& source) {
+  if (!source.dials.empty() || source.by_age.empty()) return;
+  if (source.streams.empty()) {
+    if (!source.awaiting_stream.is_linked()) awaiting_stream_.push_back(source);
+    return;
+  }
+  const std::uint64_t useful = 1 + source.missing_bytes / backlog_bytes_per_stream;
+  if (!source.stall.is_running() &&
+      source.streams.size() < std::min<std::uint64_t>(useful, config_.movers) &&
+      streams_.size() + dials_ <
+          std::min<std::size_t>(plenty_of_streams, config_.max_sockets / 8)) {
+    dial(source);
+  }
+}
+
+void Puller::hand_out_streams() {
+  while (!awaiting_stream_.empty()) {
+    Source& source = awaiting_stream_.front();
+    const bool needs_one = !source.by_age.empty() && source.streams.empty() && source.dials.empty();
+    if (needs_one && streams_.size() + dials_ >= config_.max_sockets / 4) {
+      if (spare_.empty()) return;
+      close(spare_.front());
+    }
+    awaiting_stream_.pop_front();
+    if (needs_one) dial(source);
+  }
+}
+
+/// A source with endless work, or one that does not answer, must not keep its stream from others.
+void Puller::rotate_streams() {
+  if (awaiting_stream_.empty()) return;
+  std::size_t left = 1 + streams_.size() / 32;  // So that dials stay a small cost.
+  for (auto next = streams_.begin(); next != streams_.end() && left > 0;) {
+    PullStream& stream = (next++)->second;
+    if (stream.doomed || stream.age_ticks < ticks_in_a_turn) continue;
+    const bool is_silent = stream.quiet_ticks > 2 * StallJudge::ticks_to_prove_a_stream;
+    if (stream.chunks.empty() ? stream.chunks_done > 0 : is_silent) {
+      close(stream);
+    } else if (stream.chunks_done > 0 && !stream.retiring) {
+      stream.retiring = true;
+      reschedule(*stream.source);
+    } else {
+      continue;
+    }
+    --left;
+  }
+}
+
+void Puller::dial(Source& source) {
+  source.dials.push_back(judge_.now());
+  ++dials_;
+  host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.dial_bulk(rank); });
+}
+
+/// Of two dials, this takes the later one to have ended, which can only delay a verdict.
+Puller::Source& Puller::end_dial(Rank peer) {
+  Source& source = source_of(peer);
+  assert(!source.dials.empty());
+  source.dials.pop_back();
+  --dials_;
+  return source;
+}
+
+/// A dial that began within the longest hiccup cannot give the verdict, and may hang for long.
+bool Puller::needs_a_deciding_dial(const Source& source) const {
+  if (!source.stall.is_running() || !source.streams.empty() || source.dials.size() != 1) {
+    return false;
+  }
+  const Time hiccup_ends = source.stall.started_at() + config_.longest_hiccup();
+  return source.dials.front() < hiccup_ends && hiccup_ends <= judge_.now();
+}
+
+void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
+  Source& source = end_dial(peer);
+  if (peer != config_.rank && source.streams.empty())
+    window_.note_round_trip(source.share, connection->socket().round_trip());
+  // Asking to be woken late is the one way to a large buffer that needs no privilege.
+  connection->socket().wake_at(4 * wire::max_chunk_bytes);
+  connection->socket().wake_at(1);
+  connection->move_to(least_used_loop(source.streams, config_.movers, peer));
+  PullStream& stream = streams_[connection->token()];
+  stream.connection = std::move(connection);
+  stream.peer = peer;
+  stream.source = &source;
+  stream.opened_at = judge_.now();
+  source.streams.push_back(&stream);
+  reschedule(source);
+  retry_at_once(source);
+  open_streams(source);
+}
+
+void Puller::handle_dial_fault(Rank peer, Duration took, const std::string& why) {
+  auto& dials = source_of(peer).dials;
+  // `took` may include a pause of this process, which would date the fault too early.
+  const Time began = std::max(dials.front(), judge_.now() - took);
+  if (dials.size() > 1 && began < dials.back()) std::swap(dials.front(), dials.back());
+  Source& source = end_dial(peer);
+  // A source that has a stream can do without a second. That one's own faults will tell.
+  if (!source.streams.empty() || source.pulls == 0) return;
+  note_fault(source, {BulkFault::Kind::failed_dial, began, 0, why});
+  if (took > config_.tick()) open_streams(source);
+}
+
+/// Faults on either side of a long wait are not one hiccup.
+void Puller::handle_dial_deferred(Rank peer) {
+  Source& source = end_dial(peer);
+  if (judge_.now() - source.last_fault_at > StallJudge::ticks_to_prove_a_stream * config_.tick()) {
+    source.stall = {};
+  }
+}
+
+void Puller::handle_dial_failed(Rank peer, bool answered) {
+  if (answered) return handle_dial_deferred(peer);
+  handle_dial_fault(peer, judge_.now() - source_of(peer).dials.front(), {});
+}
+
+void Puller::flush_later(PullStream& stream) {
+  if (!std::exchange(stream.to_flush, true)) to_flush_.push_back(stream.connection->token());
+}
+
+/// Has the mover sleep until a whole chunk is in, and gives the stream its part of the wire limit.
+void Puller::tune(PullStream& stream) {
+  if (stream.chunks.empty()) return;
+  Socket& socket = stream.connection->socket();
+  const std::uint64_t bytes = stream.trickles ? 1 : stream.chunks.front().bytes_to_move();
+  if (std::exchange(stream.wake_at_bytes, bytes) != bytes) socket.wake_at(bytes);
+
+  const auto rivals = std::ranges::count_if(
+      active_, [](const PullStream& other) { return other.source->share.counted_flights > 0; });
+  const std::uint64_t part =
+      window_.wire_limit_bytes(stream.source->share) / std::max<std::ptrdiff_t>(rivals, 1);
+  // Every time, since the kernel lifts the limit whenever it enlarges the buffer.
+  socket.limit_wire_bytes(std::max<std::uint64_t>(part, config_.min_window_bytes / 2));
+}
+
+void Puller::flush_streams() {
+  for (const Token token : to_flush_) {
+    const auto found = streams_.find(token);
+    if (found == streams_.end() || found->second.doomed) continue;
+    PullStream& stream = found->second;
+    stream.to_flush = false;
+    if (stream.in_use) continue;  // Its mover asks again when the read returns.
+    if (std::exchange(stream.owes_receipt, false)) {
+      wire::Frame receipt{.type = wire::FrameType::receipt, .extra = stream.chunks_done};
+      wire::seal(receipt);
+      stream.connection->hold(wire::bytes_of(receipt));
+    }
+    tune(stream);
+    if (stream.connection->write() != 0) stream.write_failed = true;
+    stream.connection->await_writable(stream.connection->holds_output());
+  }
+  to_flush_.clear();
+}
+
+void Puller::note_fault(Source& source, const BulkFault& fault) {
+  source.last_fault_at = judge_.now();
+  judge_.note_fault(source.rank, source.stall, fault);
+}
+
+void Puller::fail(PullStream& stream, BulkFault::Kind kind) {
+  Source& source = *stream.source;
+  // Where nothing came at all, smaller chunks could only hide a path that drops large packets.
+  if (const std::uint64_t moved_bytes = stream.chunks.front().moved_bytes; moved_bytes > 0) {
+    source.repair.note_loss(moved_bytes, host_.clock() - stream.first_chunk_due_since,
+                            2 * config_.tick());
+  }
+  note_fault(source, {kind, stream.opened_at, stream.stuck_ticks});
+  discard(stream);
+}
+
+/// The source's idle streams go too. They may have died unseen, and would fail one after another.
+void Puller::discard(PullStream& stream) {
+  const auto streams = stream.source->streams;
+  for (PullStream* other : streams) {
+    if (other->chunks.empty()) close(*other);
+  }
+  stream.connection->socket().abort();
+  close(stream);
+}
+
+/// While a read is under way, its chunks stay, since a late byte could still land in their ranges.
+void Puller::close(PullStream& stream) {
+  Source& source = *stream.source;
+  if (!std::exchange(stream.doomed, true)) {
+    stream.active.unlink();
+    stream.spare.unlink();
+    source.streams.erase(std::ranges::find(source.streams, &stream));
+    PageChecker::detach(stream);
+    for (Chunk& chunk : stream.chunks) window_.abandon(chunk.flight);
+  }
+  for (; stream.chunks.size() > stream.chunks_in_use; stream.chunks.pop_back()) {
+    const Chunk& chunk = stream.chunks.back();
+    auto& pull = static_cast<Pull&>(*chunk.transfer);
+    --pull.users;
+    add_ungranted(pull, {chunk.offset, chunk.size});
+    settle(pull);
+  }
+  reschedule(source);
+  // A stream that failed at once is replaced at the next tick, so that a bad path is not hammered.
+  const bool has_lasted = stream.chunks_done > 0 || stream.age_ticks > 1;
+  if (!stream.in_use) streams_.erase(stream.connection->token());
+  if (has_lasted) open_streams(source);
+}
+
+void Puller::handle_tick() {
+  pages_.handle_tick([this](Transfer& transfer) { settle(static_cast<Pull&>(transfer)); });
+  while (!resting_.empty()) {
+    Pull& pull = resting_.front();
+    resting_.pop_front();
+    settle(pull);
+  }
+  for (auto next = streams_.begin(); next != streams_.end();) {
+    const Token token = next->first;
+    examine(next->second);  // It may close others too.
+    next = streams_.upper_bound(token);
+  }
+  rotate_streams();
+  for (auto next = sources_.begin(); next != sources_.end();) examine((next++)->second);
+}
+
+void Puller::examine(PullStream& stream) {
+  ++stream.age_ticks;
+  stream.awaited_ticks = stream.chunks.empty() ? 0 : stream.awaited_ticks + 1;
+  if (stream.in_use) {
+    if (stream.abandon_if_held_up(host_)) close(stream);
+    return;
+  }
+  Source& source = *stream.source;
+  ++stream.quiet_ticks;
+  if (stream.chunks.empty()) {
+    if (stream.quiet_ticks * config_.tick() > config_.retire_after()) close(stream);
+    return;
+  }
+  const bool got_bytes = std::exchange(stream.got_bytes, false);
+  if (source.stall.is_running() && (stream.has_new_acknowledgements() || got_bytes) &&
+      stream.awaited_ticks >= StallJudge::ticks_to_prove_a_stream) {
+    source.stall.note_progress();
+  }
+  if (stream.quiet_ticks < ticks_of_silence) return;
+  // An error from the path would have been read by now, so this node broke the stream itself.
+  if (stream.write_failed && stream.quiet_ticks > 2 * ticks_of_silence) return close(stream);
+  if (stream.quiet_ticks >= ticks_between_slow_packets &&
+      stream.is_stuck_for_good(source.stall.is_running())) {
+    return fail(stream, BulkFault::Kind::stuck_grants);
+  }
+
+  if (stream.quiet_ticks == ticks_of_silence) {
+    // A chunk may no longer be a sensible thing to sleep through.
+    stream.trickles = true;
+    if (window_.is_used_only_by(source.share)) window_.collapse();
+  }
+  // Silence proves nothing, but TCP can tell a dead stream from a slow one if it has bytes to send.
+  if (stream.quiet_ticks % ticks_of_silence == 0) {
+    stream.owes_receipt = !stream.connection->holds_output();
+    flush_later(stream);
+  }
+}
+
+void Puller::examine(Source& source) {
+  if (std::exchange(source.got_bytes, false) && source.stall.faults() < StallTimer::fewest_faults) {
+    host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.note_bulk_moved(rank); });
+  }
+  if (source.by_age.empty() && source.share.outstanding_bytes == 0) source.stall = {};
+  retry_at_once(source);
+  open_streams(source);
+  if (needs_a_deciding_dial(source)) dial(source);
+  if (source.pulls == 0 && source.streams.empty() && source.dials.empty()) {
+    sources_.erase(Rank{source.rank});
+  }
+}
+
+}  // namespace landfall::protocol

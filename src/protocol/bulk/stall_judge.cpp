@@ -1,0 +1,66 @@
+#include "protocol/bulk/stall_judge.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace landfall::protocol {
+namespace {
+
+using Kind = BulkFault::Kind;
+
+/// A longer gap between two ticks is a pause.
+constexpr int most_ticks_in_a_gap = 5;
+/// TCP's first two timeouts.
+constexpr Duration time_to_get_stuck = 600ms;
+
+std::string describe(const BulkFault& fault) {
+  constexpr std::string_view hint =
+      "; if small messages pass, the path may be dropping large packets: check the MTU";
+  switch (fault.kind) {
+    case Kind::failed_dial:
+      return fmt::format("a failed dial{}{}", fault.detail.empty() ? "" : ": ", fault.detail);
+    case Kind::reset:
+      return "a reset connection";
+    case Kind::reset_before_any_byte:
+      return fmt::format("a connection reset before any data came{}", hint);
+    case Kind::corrupt_chunk:
+      return "corrupt data";
+    case Kind::stuck_grants:
+      return "unacknowledged requests for data";
+    case Kind::stuck_chunks:
+      return fmt::format("unacknowledged data{}", hint);
+  }
+  return {};
+}
+
+}  // namespace
+
+Time StallJudge::now() const {
+  return last_tick_ + std::min(host_.clock() - ticked_at_, most_ticks_in_a_gap * config_.tick());
+}
+
+void StallJudge::handle_tick() {
+  last_tick_ = now();
+  ticked_at_ = host_.clock();
+}
+
+void StallJudge::note_fault(Rank peer, StallTimer& timer, const BulkFault& fault) {
+  Time happened_at = now();
+  if (fault.stuck_ticks > 0) {
+    happened_at -= std::min(time_to_get_stuck, config_.peer_timeout / 10) +
+                   (fault.stuck_ticks - 1) * config_.tick();
+  } else if (fault.kind == Kind::failed_dial) {
+    happened_at = fault.attempt_began;
+  }
+  if (!timer.note_fault(happened_at, fault.attempt_began, config_.longest_hiccup())) return;
+
+  std::string why = fmt::format(
+      "a large message has made no progress for {:.1f} s, through {} faults (the last was {})",
+      std::chrono::duration<double>(now() - timer.started_at()).count(), timer.faults(),
+      describe(fault));
+  host_.tell_engine(
+      [peer, why = std::move(why)](BulkClient& engine) { engine.handle_stall(peer, why); });
+}
+
+}  // namespace landfall::protocol

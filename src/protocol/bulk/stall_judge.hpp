@@ -1,0 +1,50 @@
+#pragma once
+
+#include <string_view>
+
+#include "protocol/base/config.hpp"
+#include "protocol/base/stall_timer.hpp"
+#include "protocol/bulk/bulk_host.hpp"
+
+namespace landfall::protocol {
+
+/// Something that went wrong with an attempt to move chunks, and was not this node's own doing.
+struct BulkFault {
+  enum class Kind : std::uint8_t {
+    failed_dial,
+    reset,
+    reset_before_any_byte,
+    corrupt_chunk,
+    stuck_grants,
+    stuck_chunks,
+  };
+
+  Kind kind;
+  Time attempt_began;        ///< On the judge's clock.
+  unsigned stuck_ticks = 0;  ///< That found the stream stuck, this one included.
+  std::string_view detail{};
+};
+
+/// Applies the StallTimer's rule to bulk streams, and words the verdict.
+class StallJudge {
+ public:
+  /// A stream that still moves bytes after this many ticks of work has mended any earlier fault.
+  static constexpr unsigned ticks_to_prove_a_stream = 10;
+
+  StallJudge(const Config& config, BulkHost& host)
+      : config_(config), host_(host), ticked_at_(host.clock()) {}
+
+  /// A clock that leaves out most of this process's own pauses.
+  [[nodiscard]] Time now() const;
+  void handle_tick();
+  /// Counts the fault on `peer`'s timer, and tells the engine if that is a stall.
+  void note_fault(Rank peer, StallTimer& timer, const BulkFault& fault);
+
+ private:
+  const Config& config_;
+  BulkHost& host_;
+  Time ticked_at_;  ///< On the host's clock.
+  Time last_tick_{};
+};
+
+}  // namespace landfall::protocol

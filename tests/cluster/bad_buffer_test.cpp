@@ -1,0 +1,199 @@
+// A tile's buffer that is unusable, or slow to page in, affects only that tile.
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/userfaultfd.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <thread>
+
+#include "os/descriptor.hpp"
+#include "tests/cluster/tap.hpp"
+#include "tests/cluster/traffic.hpp"
+
+namespace landfall::test {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::size_t tile_bytes = 8 * mib;
+constexpr std::size_t page_bytes = 64 * kib;  // A whole number of pages on any machine.
+constexpr Rank sender = 0;
+constexpr Rank receiver = 1;
+constexpr Tag special = tag + 1;
+
+/// A tile's worth of pages, of a file or of none.
+class Mapping {
+ public:
+  explicit Mapping(int file = -1)
+      : bytes_(static_cast<std::byte*>(mmap(nullptr, tile_bytes, PROT_READ | PROT_WRITE,
+                                            file < 0 ? MAP_PRIVATE | MAP_ANONYMOUS : MAP_SHARED,
+                                            file, 0)),
+               tile_bytes) {
+    std::memcpy(bytes_.data(), pattern(tile_bytes).data(), tile_bytes);
+  }
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping() { munmap(bytes_.data(), bytes_.size()); }
+
+  [[nodiscard]] std::span<std::byte> bytes() const { return bytes_; }
+  /// Not at the start or the end of any chunk.
+  [[nodiscard]] std::byte* inner_page() const { return &bytes_[5 * mib + 3 * page_bytes]; }
+
+  [[nodiscard]] Transfer post(const Node& node) const {
+    return {{}, [&](Bytes&, Callback callback) {
+              return node.rank() == sender
+                         ? node.send(receiver, special, bytes_, std::move(callback))
+                         : node.receive(sender, special, bytes_, std::move(callback));
+            }};
+  }
+
+ private:
+  std::span<std::byte> bytes_;
+};
+
+enum class Damage { protected_page, all_protected, truncated };
+
+void move_with_a_bad_buffer(Rank culprit, Damage damage) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    const os::Descriptor file(memfd_create("tile", MFD_CLOEXEC));
+    ASSERT_EQ(ftruncate(file.get(), tile_bytes), 0);
+    const Mapping mapping(file.get());
+    if (node.rank() == culprit) {
+      const int allowed = culprit == sender ? PROT_NONE : PROT_READ;
+      ASSERT_EQ(0, damage == Damage::truncated ? ftruncate(file.get(), 3 * mib)
+                   : damage == Damage::all_protected
+                       ? mprotect(mapping.bytes().data(), tile_bytes, allowed)
+                       : mprotect(mapping.inner_page(), page_bytes, allowed));
+    }
+    const auto post_good = [&](std::uint64_t seed) {
+      return node.rank() == sender ? send(node, receiver, special, pattern(mib, seed))
+                                   : receive(node, sender, special, mib);
+    };
+    const Transfer before = post_good(1);
+    const Transfer bad = mapping.post(node);
+    const Transfer after = post_good(2);
+
+    EXPECT_THAT(bad.wait(), FailedWith(ErrorCode::invalid_argument));
+    const std::string name = node.rank() == culprit
+                                 ? fmt::format("its buffer of {} bytes at {}", tile_bytes,
+                                               fmt::ptr(mapping.bytes().data()))
+                             : culprit == sender ? "the sender's buffer"
+                                                 : "the receiver's buffer";
+    EXPECT_THAT(bad.wait().error.message, HasSubstr(name));
+    EXPECT_TRUE(before.holds(mib, 1));
+    EXPECT_TRUE(after.holds(mib, 2));
+    EXPECT_LE(before.wait().ready_at, bad.wait().ready_at);
+    EXPECT_LE(bad.wait().ready_at, after.wait().ready_at);
+    trade(node, 1 - node.rank(), records_and_tiles);
+    EXPECT_TRUE(has_lost_nobody(node));
+  });
+}
+
+TEST(BadBuffer, ReadOnlyAtTheReceiver) { move_with_a_bad_buffer(receiver, Damage::all_protected); }
+TEST(BadBuffer, UnreadableAtTheSender) { move_with_a_bad_buffer(sender, Damage::all_protected); }
+TEST(BadBuffer, OnePageAtTheReceiver) { move_with_a_bad_buffer(receiver, Damage::protected_page); }
+TEST(BadBuffer, OnePageAtTheSender) { move_with_a_bad_buffer(sender, Damage::protected_page); }
+TEST(BadBuffer, TruncatedAtTheReceiver) { move_with_a_bad_buffer(receiver, Damage::truncated); }
+TEST(BadBuffer, TruncatedAtTheSender) { move_with_a_bad_buffer(sender, Damage::truncated); }
+
+os::Descriptor open_userfaultfd() {
+  return os::Descriptor(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK)));
+}
+
+/// Takes a page away, and makes whoever touches it wait until `page_in`.
+class SlowPage {
+ public:
+  explicit SlowPage(std::byte* page)
+      : range_{reinterpret_cast<std::uintptr_t>(page), page_bytes},
+        contents_(page, page + page_bytes) {
+    uffdio_api api{.api = UFFD_API, .features = 0, .ioctls = 0};
+    uffdio_register watch{.range = range_, .mode = UFFDIO_REGISTER_MODE_MISSING, .ioctls = 0};
+    EXPECT_EQ(ioctl(faults_.get(), UFFDIO_API, &api), 0);
+    EXPECT_EQ(ioctl(faults_.get(), UFFDIO_REGISTER, &watch), 0);
+    EXPECT_EQ(madvise(page, page_bytes, MADV_DONTNEED), 0);
+  }
+
+  void await_touch() const {
+    pollfd watched{.fd = faults_.get(), .events = POLLIN, .revents = 0};
+    EXPECT_EQ(poll(&watched, 1, patience / 1ms), 1);
+  }
+
+  void page_in() const {
+    uffdio_copy copy{.dst = range_.start,
+                     .src = reinterpret_cast<std::uintptr_t>(contents_.data()),
+                     .len = page_bytes,
+                     .mode = 0,
+                     .copy = 0};
+    EXPECT_EQ(ioctl(faults_.get(), UFFDIO_COPY, &copy), 0);
+  }
+
+ private:
+  os::Descriptor faults_ = open_userfaultfd();
+  uffdio_range range_;
+  Bytes contents_;
+};
+
+/// Rank 2 is killed in the middle of a tile each way with the rank whose page is slow.
+void move_with_a_slow_page(Rank culprit, unsigned threads) {
+  if (!open_userfaultfd()) GTEST_SKIP() << "userfaultfd is refused: " << std::strerror(errno);
+  constexpr Rank victim = 2;
+  constexpr std::size_t long_bytes = 128 * mib;
+  Scenario job(
+      {.ranks = 3, .configure = [=](Options& options) { options.progress_threads = threads; }});
+  job.start([&](Node& node) {
+    const auto dawdle = [](auto bytes) {
+      if (bytes.size() > 16 * kib) std::this_thread::sleep_for(100ms);
+    };
+    if (node.rank() == victim) install({.received = dawdle, .sent = dawdle});
+    std::vector<Transfer> doomed;
+    if (node.rank() == victim || node.rank() == culprit) {
+      const Rank other = node.rank() == victim ? culprit : victim;
+      doomed = {send(node, other, tag, Bytes(long_bytes), {.priority = -1}),
+                receive(node, other, tag, long_bytes, {.priority = -1})};
+    }
+    if (node.rank() == victim) job.linger("ready");
+    const Mapping mapping;
+    if (node.rank() == receiver) std::memset(mapping.bytes().data(), 0, tile_bytes);
+    std::optional<SlowPage> page;
+    if (node.rank() == culprit) page.emplace(mapping.inner_page());
+    job.meet("ready", 3);
+
+    const Transfer slow = mapping.post(node);
+    std::jthread pager;
+    if (page) {
+      page->await_touch();
+      pager = std::jthread([&] {
+        std::this_thread::sleep_for(15s);
+        job.mark("paged in");
+        page->page_in();
+      });
+      job.mark("touched");
+    }
+    job.await("fault");
+    for (const Transfer& each : doomed) EXPECT_TRUE(job.fails_in_time(each));
+    trade(node, 1 - node.rank(), records_and_tiles);
+    EXPECT_EQ(job.count("paged in"), 0U) << "other tiles waited for the page";
+
+    EXPECT_THAT(slow.wait(), Succeeded());
+    EXPECT_EQ(job.count("paged in"), 1U);
+    EXPECT_EQ(std::memcmp(mapping.bytes().data(), pattern(tile_bytes).data(), tile_bytes), 0);
+    trade(node, 1 - node.rank(), records_and_tiles);
+  });
+  job.await("touched");
+  job.kill(victim);
+}
+
+TEST(SlowPage, AtAReceiverWithOneMover) { move_with_a_slow_page(receiver, 2); }
+TEST(SlowPage, AtASenderWithOneMover) { move_with_a_slow_page(sender, 2); }
+TEST(SlowPage, AtAReceiverWithThreeMovers) { move_with_a_slow_page(receiver, 4); }
+TEST(SlowPage, AtASenderWithThreeMovers) { move_with_a_slow_page(sender, 4); }
+
+}  // namespace
+}  // namespace landfall::test

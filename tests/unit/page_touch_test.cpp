@@ -1,0 +1,58 @@
+#include "net/page_touch.hpp"
+
+#include <gtest/gtest.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "protocol/base/connection.hpp"
+
+namespace landfall::net {
+namespace {
+
+using protocol::Access;
+
+class PageTouch : public testing::TestWithParam<decltype(&touch_pages)> {
+ protected:
+  static constexpr std::size_t pages = 600;
+
+  PageTouch() { std::ranges::fill(memory, std::byte{7}); }
+  ~PageTouch() override { munmap(memory.data(), memory.size()); }
+
+  [[nodiscard]] bool allows(Access access, std::size_t offset, std::size_t bytes) const {
+    const iovec part = protocol::iovec_of(memory.subspan(offset, bytes));
+    return GetParam()({&part, 1}, access);
+  }
+
+  const std::size_t page_bytes = sysconf(_SC_PAGESIZE);
+  const std::span<std::byte> memory{
+      static_cast<std::byte*>(mmap(nullptr, pages* page_bytes, PROT_READ | PROT_WRITE,
+                                   MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)),
+      pages* page_bytes};
+};
+
+TEST_P(PageTouch, FindsOneBadPageAnywhereAndLooksNoFurtherThanItShould) {
+  for (const std::size_t page : {1, 255, 256, 257, 599}) {
+    const std::size_t start = page * page_bytes;
+    ASSERT_EQ(mprotect(&memory[start], page_bytes, PROT_READ), 0);
+    EXPECT_TRUE(allows(Access::read, 0, memory.size()));
+    EXPECT_FALSE(allows(Access::write, 0, memory.size()));
+    ASSERT_EQ(mprotect(&memory[start], page_bytes, PROT_NONE), 0);
+    EXPECT_TRUE(allows(Access::write, 1, start - 1));
+    EXPECT_FALSE(allows(Access::read, 1, start));
+    ASSERT_EQ(mprotect(&memory[start], page_bytes, PROT_READ | PROT_WRITE), 0);
+  }
+}
+
+TEST_P(PageTouch, ChangesNothingOutsideWhatItMayWrite) {
+  EXPECT_TRUE(allows(Access::read, 0, memory.size()));
+  EXPECT_TRUE(allows(Access::write, 5, page_bytes));
+  std::ranges::fill(memory.subspan(5, page_bytes), std::byte{7});
+  EXPECT_EQ(std::ranges::count(memory, std::byte{7}), std::ssize(memory));
+}
+
+INSTANTIATE_TEST_SUITE_P(, PageTouch, testing::Values(&touch_pages, &touch_pages_singly));
+
+}  // namespace
+}  // namespace landfall::net
