@@ -3,3 +3,9 @@ landfall_test_suite(landfall_test_support)
 # tap.cpp stands between the library and these calls.
 target_link_options(cluster_tests PRIVATE
   "LINKER:--wrap=recv,--wrap=recvmsg,--wrap=send,--wrap=sendmsg,--wrap=listen")
+
+# Hundreds of busy processes on two cores would starve any test beside them.
+set(serial ${CMAKE_CURRENT_BINARY_DIR}/serial_tests.cmake)
+file(WRITE ${serial}
+  "set_tests_properties(DenseStart.OnTwoCoresLosesNobody PROPERTIES RUN_SERIAL ON)\n")
+set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${serial})
