@@ -45,6 +45,7 @@ class DeadlineCheck {
       disturbances_.push_back(inquiry.timeline.disturbances(life, peer));
       not_awaiting_.push_back(pauses_and_absences(peer));
     }
+    add_sessions_ended_by_peers();
   }
 
   void check(const Operation& operation) {
@@ -62,6 +63,26 @@ class DeadlineCheck {
   }
 
  private:
+  /// Loss is mutual: a peer that has lost this process answers nothing more, whatever the network.
+  void add_sessions_ended_by_peers() {
+    const Note* joined = life_.first(Happening::joined);
+    if (joined == nullptr) return;
+    for (const Life& other : inquiry_.history.lives) {
+      for (const Note& note : other.notes) {
+        if (note.kind != Happening::lost || note.peer != life_.rank ||
+            note.generation != joined->generation || note.at_us < joined->at_us) {
+          continue;
+        }
+        outages_[other.rank].push_back(
+            {.start_us = note.at_us,
+             .end_us = std::min(readmitted_us(other, life_.rank, note.at_us),
+                                inquiry_.timeline.last_heard_us(other)),
+             .replaced_us = inquiry_.timeline.successor_started_us(other),
+             .gave_up = true});
+      }
+    }
+  }
+
   /// A receive from several sources does not wait for one that has left.
   [[nodiscard]] std::vector<Span> pauses_and_absences(Rank peer) const {
     std::vector<Span> spans = pauses_;
@@ -120,7 +141,8 @@ class DeadlineCheck {
     for (const Rank peer : known_ranks_in(posted->peers)) {
       const bool has_other_sources = (posted->style & standing) != 0;
       for (const Outage& outage : outages_[peer]) {
-        if (outage.start_us >= end_us) continue;
+        if (outage.start_us >= end_us || (outage.gave_up && posted->kind == Call::readmit))
+          continue;
         if (names_the_replacement(posted, peer, outage) || (outage.clean && has_other_sources))
           continue;
         // A readmit that is pending when the replacement comes goes on to meet it.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "chaos/checker/fence.hpp"
 #include "chaos/checker/inquiry.hpp"
 
 namespace landfall::chaos {
@@ -73,10 +74,10 @@ class DeliveryCheck {
     if (outlived_a_source(send, receive))
       report("sticky_failure", "it went to a receive that had lost one of its sources by then");
     // A send may report late, behind an earlier one. What counts is when the message was taken.
-    if (receive->ready_us > fence_us(*receive.life, *send.life) ||
+    if (had_to_reject(*receive.life, *send.life, receive->ready_us) ||
         (send->ok() &&
-         receive->ready_us > fence_us(*send.life, *receive.life) + inquiry_.clock_error_us)) {
-      report("old_incarnation", "one end had been replaced, and the other knew or had to know");
+         had_to_reject(*send.life, *receive.life, receive->ready_us - inquiry_.clock_error_us))) {
+      report("old_incarnation", "one end had been replaced by then");
     }
   }
 
@@ -107,40 +108,15 @@ class DeliveryCheck {
            });
   }
 
-  /// When `life` heard of a newer process than `other`, or when one joined while nothing kept
-  /// `life` from hearing.
-  [[nodiscard]] Micros fence_us(const Life& life, const Life& other) {
-    if (life.rank == other.rank) return &life == &other ? never : 0;
-    const auto [known, is_new] = fences_.try_emplace({&life, &other});
-    if (is_new) known->second = find_fence_us(life, other);
-    return known->second;
-  }
-
-  [[nodiscard]] Micros find_fence_us(const Life& life, const Life& other) const {
-    const Timeline& timeline = inquiry_.timeline;
-    const Micros fenced_us = timeline.fenced_us(other);
-    const Note* joined = other.first(Happening::joined);
-    if (fenced_us == never || joined == nullptr) return never;
-    const Micros started_us = timeline.successor_started_us(other);
-    const bool reachable =
-        life.time_of(Happening::joined) < started_us &&
-        timeline.successor_started_us(life) > fenced_us &&
-        !overlaps(timeline.pauses(life), started_us, fenced_us) &&
-        !overlaps(timeline.pauses(*timeline.successor(other)), started_us, fenced_us) &&
-        !overlaps(timeline.link_troubles(life.rank, other.rank), started_us, fenced_us);
-    Micros known_us = reachable ? fenced_us + inquiry_.clock_error_us : never;
-    for (const Note& note : life.notes) {
-      if (note.peer == other.rank && note.generation > joined->generation) {
-        known_us = std::min(known_us, note.at_us);
-      }
-    }
-    return known_us;
+  [[nodiscard]] bool had_to_reject(const Life& life, const Life& other, Micros at_us) {
+    const auto [known, is_new] = fences_.try_emplace({&life, &other}, inquiry_, life, other);
+    return known->second.rejects_at(at_us);
   }
 
   Inquiry& inquiry_;
   absl::flat_hash_map<MessageId, Posted> receives_;
   absl::flat_hash_map<const Life*, Micros> last_callback_us_;
-  absl::flat_hash_map<std::pair<const Life*, const Life*>, Micros> fences_;
+  absl::flat_hash_map<std::pair<const Life*, const Life*>, Fence> fences_;
 };
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 namespace landfall::chaos {
 namespace {
 
@@ -29,6 +31,13 @@ std::string describe_outcome(const Operation& operation) {
 }
 
 }  // namespace
+
+Micros readmitted_us(const Life& life, Rank peer, Micros after_us) {
+  const auto note = std::ranges::find_if(life.notes, [&](const Note& note) {
+    return note.kind == Happening::readmitted && note.peer == peer && note.at_us >= after_us;
+  });
+  return note == life.notes.end() ? never : note->at_us;
+}
 
 Inquiry::Inquiry(const History& evidence, Leeway leeway)
     : history(evidence),

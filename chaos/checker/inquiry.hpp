@@ -26,6 +26,9 @@ inline bool blames_peer(const Operation& operation) {
   return operation.code == ErrorCode::peer_lost || operation.code == ErrorCode::peer_left;
 }
 
+/// When `life` first readmitted `peer` after `after_us`.
+Micros readmitted_us(const Life& life, Rank peer, Micros after_us);
+
 /// What every check works with: the evidence, ways to put it in words, and the verdict so far.
 class Inquiry {
  public:

@@ -10,14 +10,6 @@ namespace {
 /// For a greeting's answer, with one retransmission.
 constexpr Micros longest_flight_us = 300 * millisecond;
 
-/// When `life` first readmitted `peer` after `after_us`.
-Micros readmitted_us(const Life& life, Rank peer, Micros after_us) {
-  const auto note = std::ranges::find_if(life.notes, [&](const Note& note) {
-    return note.kind == Happening::readmitted && note.peer == peer && note.at_us >= after_us;
-  });
-  return note == life.notes.end() ? never : note->at_us;
-}
-
 /// Whether the peer gave up on `life` while the latter's last readmission was pending, or before
 /// the news of its success had arrived. Such an acceptance is already void.
 bool was_readmitted_too_late(const Inquiry& inquiry, const Life& life, const Note& loss) {

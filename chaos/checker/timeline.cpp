@@ -130,14 +130,17 @@ std::vector<Span> Timeline::disturbances(const Life& observer, Rank peer) const 
   return spans;
 }
 
-std::vector<Outage> Timeline::outages(const Life& observer, Rank peer) const {
-  std::vector<Outage> outages;
-  if (peer == observer.rank) return outages;
+std::vector<Outage> Timeline::cuts(Rank a, Rank b) const {
+  std::vector<Outage> cuts;
   for (const Fault& fault : history_.faults) {
-    if (is_cut(fault) && fault.lies_between(observer.rank, peer)) {
-      outages.push_back({fault.start_us, fault.end_us});
-    }
+    if (is_cut(fault) && fault.lies_between(a, b)) cuts.push_back({fault.start_us, fault.end_us});
   }
+  return cuts;
+}
+
+std::vector<Outage> Timeline::outages(const Life& observer, Rank peer) const {
+  if (peer == observer.rank) return {};
+  std::vector<Outage> outages = cuts(observer.rank, peer);
   for (const Life& life : history_.lives) {
     if (life.rank != peer) continue;
     const Micros replaced_us = successor_started_us(life);

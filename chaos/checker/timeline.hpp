@@ -23,6 +23,7 @@ struct Outage {
   Micros end_us = 0;
   Micros replaced_us = never;  ///< Operations posted later may have been for the next process.
   bool clean = false;          ///< The peer closed its node.
+  bool gave_up = false;        ///< The peer ran, but had lost the observer.
 };
 
 /// What the faults meant for each process and each pair, worked out from the faults and from the
@@ -48,6 +49,8 @@ class Timeline {
   }
   /// When a fault acted on the link between two ranks.
   [[nodiscard]] std::vector<Span> link_troubles(Rank a, Rank b) const;
+  /// When that link was cut, one way or both.
+  [[nodiscard]] std::vector<Outage> cuts(Rank a, Rank b) const;
   /// When anything stood between `observer` and `peer`: in order, and joined where they are close.
   [[nodiscard]] std::vector<Span> disturbances(const Life& observer, Rank peer) const;
   [[nodiscard]] std::vector<Outage> outages(const Life& observer, Rank peer) const;

@@ -19,6 +19,12 @@ using Place = Troupe::Place;
 /// Ranks give up settling after 25 s, and then have 10 s to close.
 constexpr Micros longest_ending_us = 40 * second;
 
+/// Up to this size, every pair of ranks has a standing connection.
+constexpr int most_ranks_in_a_mesh = 9;
+
+/// Whether a new process starts while the old one is stopped, which then wakes up beside it.
+enum class Replacement : std::uint8_t { none, sometimes, at_once };
+
 /// Starts faults at random times. A rank is the victim of one at a time, and at least half of the
 /// ranks are usually left alone, so that there are healthy pairs to watch.
 class Conductor {
@@ -49,12 +55,17 @@ class Conductor {
   }
 
  private:
+  [[nodiscard]] Micros time_left_us() const { return until_us_ - now_us() - second; }
+
   void strike() {
-    const Micros left_us = until_us_ - now_us() - second;
+    if (repertoire_ == Repertoire::everything) {
+      if (dice_.one_in(8)) return replace_behind_a_ranks_back();
+      if (std::popcount(all_) > most_ranks_in_a_mesh && dice_.one_in(6)) return cut_a_quiet_link();
+    }
     const Kind kind = draw_kind();
     const RankSet victims = draw_victims(kind);
     const Micros duration_us = draw_duration(kind);
-    if (victims == 0 || duration_us > left_us) return;
+    if (victims == 0 || duration_us > time_left_us()) return;
     busy_ |= victims;
     Fault& fault = begin(kind, victims);
     switch (kind) {
@@ -62,15 +73,63 @@ class Conductor {
       case Kind::leave:
         return end_processes(fault, duration_us);
       case Kind::stop:
-        return stop(fault, duration_us);
+        return stop(
+            fault, duration_us,
+            repertoire_ == Repertoire::everything ? Replacement::sometimes : Replacement::none);
       case Kind::cut:
       case Kind::mute:
+        fault.others = draw_others(all_ & ~cut_off_ & ~victims);
         return cut(fault, duration_us);
       case Kind::reset:
         return reset(fault);
       case Kind::corrupt:
         return corrupt(fault, duration_us);
     }
+  }
+
+  /// One rank is paused or cut off for all the time in which another is replaced. The old process
+  /// goes on sending for a moment first, so that its bytes lie in wait.
+  void replace_behind_a_ranks_back() {
+    const Micros absence_us = dice_.between(4'500 * millisecond, 12 * second);
+    const RankSet absentee = draw_victim(0);
+    const RankSet old = draw_victim(absentee);
+    if (!has_room() || old == 0 || absence_us > time_left_us()) return;
+    busy_ |= absentee | old;
+    Fault& absence = begin(dice_.one_in(2) ? Kind::stop : Kind::cut, absentee);
+    if (absence.kind == Kind::stop) {
+      stop(absence, absence_us, Replacement::none);
+    } else {
+      absence.others = all_ & ~cut_off_ & ~absentee;
+      cut(absence, absence_us);
+    }
+    const Micros lead_us = dice_.spread(10 * millisecond, 300 * millisecond);
+    agenda_.after(lead_us, [this, old, rest_us = absence_us - lead_us] {
+      if (dice_.one_in(2)) return end_processes(begin(Kind::kill, old), millisecond);
+      stop(begin(Kind::stop, old), rest_us + dice_.between(-second, second / 2),
+           Replacement::at_once);
+    });
+  }
+
+  /// Only its two ends can notice it, and only by checking a path that they seldom use.
+  void cut_a_quiet_link() {
+    const Micros duration_us = dice_.between(10'500 * millisecond, 12 * second);
+    const RankSet end = draw_victim(only(0));
+    if (!has_room() || end == 0 || duration_us > time_left_us()) return;
+    std::vector<Rank> partners = ranks_in(all_ & ~busy_ & ~end & ~only(0));
+    std::erase_if(partners, [&](Rank rank) { return !rarely_meet(std::countr_zero(end), rank); });
+    if (partners.empty()) return;
+    busy_ |= end;
+    Fault& fault = begin(dice_.one_in(3) ? Kind::mute : Kind::cut, end);
+    fault.others = only(dice_.pick(partners));
+    cut(fault, duration_us);
+  }
+
+  [[nodiscard]] bool has_room() const { return std::popcount(busy_) < std::popcount(all_) / 2; }
+
+  /// One rank that is no victim yet, or none.
+  RankSet draw_victim(RankSet spared) {
+    const RankSet candidates = all_ & ~busy_ & ~spared;
+    return candidates == 0 ? 0 : only(dice_.pick(ranks_in(candidates)));
   }
 
   Fault& begin(Kind kind, RankSet victims) {
@@ -109,7 +168,7 @@ class Conductor {
                                                              : size / 2;
     RankSet victims = 0;
     while (std::popcount(busy_ | victims) < most_busy && (victims == 0 || is_mass)) {
-      victims |= only(dice_.pick(ranks_in(all_ & ~busy_ & ~victims & ~RankSet{spares_first})));
+      victims |= draw_victim(victims | RankSet{spares_first});
     }
     return victims;
   }
@@ -140,14 +199,14 @@ class Conductor {
          });
   }
 
-  /// Sometimes a replacement starts meanwhile, and the old process wakes up beside it.
-  void stop(Fault& fault, Micros duration_us) {
+  void stop(Fault& fault, Micros duration_us, Replacement replacement) {
     for (const Rank rank : ranks_in(fault.ranks)) {
       const Troupe::Host host = troupe_.host_of(rank);
       troupe_.signal(host, SIGSTOP);
-      const bool replaced = repertoire_ == Repertoire::everything && dice_.one_in(4);
+      const bool at_once = replacement == Replacement::at_once;
+      const bool replaced = at_once || (replacement == Replacement::sometimes && dice_.one_in(4));
       if (replaced) {
-        agenda_.after(dice_.between(0, duration_us - 1),
+        agenda_.after(at_once ? 0 : dice_.between(0, duration_us - 1),
                       [this, rank] { troupe_.start(rank, Place::other_host); });
       }
       agenda_.after(duration_us, [this, &fault, rank, host, replaced] {
@@ -160,7 +219,6 @@ class Conductor {
   }
 
   void cut(Fault& fault, Micros duration_us) {
-    fault.others = draw_others(all_ & ~cut_off_ & ~fault.ranks);
     cut_off_ |= fault.ranks;
     troupe_.cut(fault.ranks, fault.others);
     if (fault.kind == Kind::cut) troupe_.cut(fault.others, fault.ranks);

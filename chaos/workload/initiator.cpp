@@ -39,8 +39,7 @@ Rank Initiator::draw_peer() {
   const Rank size = stage_.node.size();
   if (stage_.dice.one_in(4)) return 0;
   const auto peer = static_cast<Rank>(stage_.dice.between(0, size - 1));
-  const bool rarely_met = (rank + peer) % 3 == 2;
-  return rarely_met && !stage_.dice.one_in(200) ? (rank + 1) % size : peer;
+  return rarely_meet(rank, peer) && !stage_.dice.one_in(200) ? (rank + 1) % size : peer;
 }
 
 bool Initiator::can_afford(const Plan& plan, RankSet ranks) const {

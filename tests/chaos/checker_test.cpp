@@ -201,6 +201,54 @@ TEST_F(Checker, OldProcessConfirmsAfterItsReplacementJoined) {
   breaks("old_incarnation");
 }
 
+TEST_F(Checker, DeadProcessIsHeardByARankThatWasPaused) {
+  fault(Kind::stop, 0, 9, 14);
+  kill(1, 10);
+  start(1, 11);
+  const auto [send, receive] = transfer(1, 0, 8, 8.5);
+  send.completions = 0;
+  passes();
+  receive.ready_us = at(14.01);
+  breaks("old_incarnation");
+}
+
+TEST_F(Checker, DeadProcessIsHeardByARankThatIsCutOff) {
+  fault(Kind::cut, 0, 9, 14);
+  kill(1, 10);
+  start(1, 11);
+  const auto [send, receive] = transfer(1, 0, 8, 11);
+  send.completions = 0;
+  passes();
+  receive.ready_us = at(12);
+  breaks("old_incarnation");
+}
+
+TEST_F(Checker, OldProcessMayBeHeardOnlyByARankThatReachesItAndNobodyWhoKnowsBetter) {
+  fault(Kind::stop, 1, 10, 12);
+  start(1, 11);
+  note(2, Happening::ready, 1, 11.05, 1);
+  fault(Kind::stop, 1, 11.2, 14);
+  note(1, Happening::replaced, 1, 13);
+  close(1, 14);
+  transfer(1, 0, 12, 12.5);
+  breaks("old_incarnation");
+  fault(Kind::cut, 0, 9, 13, only(2));
+  passes();
+  fault(Kind::cut, 0, 9, 13, only(1));
+  breaks("old_incarnation");
+}
+
+TEST_F(Checker, OnlyOneEndOfASessionLearnsOfItsLoss) {
+  fault(Kind::cut, 0, 10, 18, only(1));
+  apart(0, 1, 17.5, 30);
+  apart(1, 0, 27, 30);
+  Operation& receive = post(1, Call::receive, 0, 15, 27, ErrorCode::peer_lost);
+  post(1, Call::readmit, 0, 19, 30);
+  passes();
+  receive.ready_us = at(28);
+  breaks("error_deadline");
+}
+
 TEST_F(Checker, OldProcessIsNeverTold) {
   fault(Kind::stop, 1, 10, 12);
   start(1, 11);
