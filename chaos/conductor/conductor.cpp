@@ -9,6 +9,7 @@
 #include "chaos/dice.hpp"
 #include "chaos/record/history.hpp"
 #include "chaos/workload/agenda.hpp"
+#include "chaos/workload/quiet_links.hpp"
 
 namespace landfall::chaos {
 namespace {
@@ -18,9 +19,6 @@ using Place = Troupe::Place;
 
 /// Ranks give up settling after 25 s, and then have 10 s to close.
 constexpr Micros longest_ending_us = 40 * second;
-
-/// Up to this size, every pair of ranks has a standing connection.
-constexpr int most_ranks_in_a_mesh = 9;
 
 /// Whether a new process starts while the old one is stopped, which then wakes up beside it.
 enum class Replacement : std::uint8_t { none, sometimes, at_once };
@@ -35,6 +33,7 @@ class Conductor {
         dice_(Dice(load.seed).fork(0)),
         repertoire_(repertoire),
         all_(everyone(ranks)),
+        quiet_links_(quiet_links(ranks)),
         until_us_(load.until_us),
         folder_(folder) {
     for (const Rank rank : ranks_in(all_)) release_when_joined(rank);
@@ -60,7 +59,7 @@ class Conductor {
   void strike() {
     if (repertoire_ == Repertoire::everything) {
       if (dice_.one_in(8)) return replace_behind_a_ranks_back();
-      if (std::popcount(all_) > most_ranks_in_a_mesh && dice_.one_in(6)) return cut_a_quiet_link();
+      if (!quiet_links_.empty() && dice_.one_in(6)) return cut_a_quiet_link();
     }
     const Kind kind = draw_kind();
     const RankSet victims = draw_victims(kind);
@@ -110,18 +109,17 @@ class Conductor {
     });
   }
 
-  /// Only its two ends can notice it, and only by checking a path that they seldom use.
   void cut_a_quiet_link() {
     const Micros duration_us = dice_.between(10'500 * millisecond, 12 * second);
-    const RankSet end = draw_victim(only(0));
-    if (!has_room() || end == 0 || duration_us > time_left_us()) return;
-    std::vector<Rank> partners = ranks_in(all_ & ~busy_ & ~end & ~only(0));
-    std::erase_if(partners, [&](Rank rank) { return !rarely_meet(std::countr_zero(end), rank); });
-    if (partners.empty()) return;
-    busy_ |= end;
-    Fault& fault = begin(dice_.one_in(3) ? Kind::mute : Kind::cut, end);
-    fault.others = only(dice_.pick(partners));
+    const RankSet link = dice_.pick(quiet_links_);
+    if ((link & busy_) != 0 || duration_us > time_left_us()) return;
+    // Both ends are spared other faults, which would hide this one.
+    busy_ |= link;
+    Fault& fault =
+        begin(dice_.one_in(3) ? Kind::mute : Kind::cut, only(dice_.pick(ranks_in(link))));
+    fault.others = link & ~fault.ranks;
     cut(fault, duration_us);
+    agenda_.after(duration_us, [this, &fault] { release(fault.others); });
   }
 
   [[nodiscard]] bool has_room() const { return std::popcount(busy_) < std::popcount(all_) / 2; }
@@ -273,6 +271,7 @@ class Conductor {
   Dice dice_;
   Repertoire repertoire_;
   RankSet all_;
+  std::vector<RankSet> quiet_links_;
   Micros until_us_;
   std::filesystem::path folder_;
   std::deque<Fault> faults_;

@@ -1,5 +1,9 @@
 #include "chaos/workload/initiator.hpp"
 
+#include <algorithm>
+
+#include "chaos/workload/quiet_links.hpp"
+
 namespace landfall::chaos {
 namespace {
 
@@ -39,7 +43,9 @@ Rank Initiator::draw_peer() {
   const Rank size = stage_.node.size();
   if (stage_.dice.one_in(4)) return 0;
   const auto peer = static_cast<Rank>(stage_.dice.between(0, size - 1));
-  return rarely_meet(rank, peer) && !stage_.dice.one_in(200) ? (rank + 1) % size : peer;
+  const bool never_met = std::ranges::count(quiet_links(size), only(rank) | only(peer)) > 0;
+  const bool rarely_met = (rank + peer) % 3 == 2;
+  return never_met || (rarely_met && !stage_.dice.one_in(200)) ? (rank + 1) % size : peer;
 }
 
 bool Initiator::can_afford(const Plan& plan, RankSet ranks) const {

@@ -1,6 +1,9 @@
 #include "chaos/workload/plan.hpp"
 
+#include <bit>
 #include <numeric>
+
+#include "chaos/workload/quiet_links.hpp"
 
 namespace landfall::chaos {
 namespace {
@@ -142,7 +145,11 @@ std::uint64_t Plan::total_bytes() const {
 RankSet Plan::members(Rank leader, Rank size) const {
   Dice dice(~id);
   const RankSet all = everyone(size);
-  return (dice.one_in(4) ? all : dice.next() & all) | only(leader);
+  RankSet members = (dice.one_in(4) ? all : dice.next() & all) | only(leader);
+  for (const RankSet link : quiet_links(size)) {
+    if ((members & link) == link) members &= ~std::bit_floor(link & ~only(leader));
+  }
+  return members;
 }
 
 }  // namespace landfall::chaos

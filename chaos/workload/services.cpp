@@ -1,9 +1,11 @@
 #include "chaos/workload/services.hpp"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
 #include "chaos/workload/plan.hpp"
+#include "chaos/workload/quiet_links.hpp"
 
 namespace landfall::chaos {
 namespace {
@@ -68,10 +70,21 @@ void Services::handle(Offer offer) {
 void Services::keep_receives_posted() {
   while (!stage_.closing && !peers_.was_replaced()) {
     const RankSet wanted = peers_.live() & ~well_covered(posted_);
-    if (wanted == 0 && posted_.size() >= fewest_receives) return;
+    if (wanted == 0 && posted_.size() >= fewest_receives) return await_quiet_partner();
     const RankSet some = stage_.dice.one_in(3) ? ~RankSet{0} : stage_.dice.next();
     const Rank needed = wanted == 0 ? stage_.node.rank() : std::countr_zero(wanted);
     post_receive((some & peers_.live()) | only(needed));
+  }
+}
+
+/// A receive from a set soon ends through another source, and would never show a late error.
+void Services::await_quiet_partner() {
+  const Rank rank = stage_.node.rank();
+  for (const RankSet link : quiet_links(stage_.node.size())) {
+    const RankSet partner = link & ~only(rank) & peers_.live();
+    if (has(link, rank) && partner != 0 && std::ranges::count(posted_, partner) == 0) {
+      post_receive(partner);
+    }
   }
 }
 

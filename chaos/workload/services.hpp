@@ -19,6 +19,7 @@ class Services {
  private:
   void handle(Message message);
   void handle(Offer offer);
+  void await_quiet_partner();
   void post_receive(RankSet sources);
   Micros draw_hesitation();
 

@@ -20,7 +20,4 @@ struct Load {
 /// in `folder`. SIGTERM makes it close the node at once.
 void run_workload(const Load& load, const std::filesystem::path& folder);
 
-/// Whether the load leaves these two ranks quiet for long. Rank 0 hears from all in any case.
-constexpr bool rarely_meet(Rank a, Rank b) { return (a + b) % 3 == 2; }
-
 }  // namespace landfall::chaos

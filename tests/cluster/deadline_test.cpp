@@ -50,13 +50,17 @@ TEST(HeavyQuietLink, ThatIsCutAmongHundredsOfRanks) {
 using Join = std::function<Node(Options, ReadyQueue&)>;
 
 /// All ranks stop but two, which wait for every other. Nobody is left to pass news between them.
-void stop_all_but_two(Rank stopped, const Join& join) {
+void stop_all_but_two(Rank stopped, const Join& join, bool posts_afterwards) {
   const Rank ranks = stopped + 2;
   const auto survives = [&](Rank rank) { return rank == 0 || rank == ranks / 2; };
   Scenario job({.ranks = ranks, .patience = 120s});
   job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
     const Node node = join(options, queue);
     if (!survives(node.rank())) job.linger("ready");
+    if (posts_afterwards) {
+      job.mark("ready");
+      job.await("fault", 2);
+    }
     const Rank other = ranks / 2 - node.rank();
     const auto from_other = receive(node, other, tag, 10);
     std::vector<Transfer> doomed;
@@ -73,7 +77,19 @@ void stop_all_but_two(Rank stopped, const Join& join) {
   auto victims = ranks_between(0, ranks);
   std::erase_if(victims, survives);
   job.stop(victims);
+  if (posts_afterwards) job.inject([] {});  // The clock starts at the posts.
 }
+
+/// The parameter says whether the receives are posted only after the stop.
+using MassStop = testing::TestWithParam<bool>;
+using HeavyMassStop = testing::TestWithParam<bool>;
+
+std::string name_of_posting(const testing::TestParamInfo<bool>& info) {
+  return info.param ? "posted_afterwards" : "posted_before";
+}
+
+INSTANTIATE_TEST_SUITE_P(, MassStop, testing::Bool(), name_of_posting);
+INSTANTIATE_TEST_SUITE_P(, HeavyMassStop, testing::Bool(), name_of_posting);
 
 Join with_descriptors(std::uint32_t count) {
   return [count](Options options, ReadyQueue& queue) {
@@ -103,23 +119,23 @@ Node join_with_fewest_descriptors(const Options& options, ReadyQueue& queue) {
   }
 }
 
-TEST(MassStop, OfMorePeersThanDescriptorsIsNoticedInTime) {
-  stop_all_but_two(sanitized ? 78 : 158, with_descriptors(56));
+TEST_P(MassStop, OfMorePeersThanDescriptorsIsNoticedInTime) {
+  stop_all_but_two(sanitized ? 78 : 158, with_descriptors(56), GetParam());
 }
 
-TEST(MassStop, IsNoticedInTimeAtTheLowestLimitThatJoinAccepts) {
+TEST_P(MassStop, IsNoticedInTimeAtTheLowestLimitThatJoinAccepts) {
   if (!may_run_out_of_descriptors) GTEST_SKIP() << "the sanitizer needs spare descriptors";
-  stop_all_but_two(78, join_with_fewest_descriptors);
+  stop_all_but_two(78, join_with_fewest_descriptors, GetParam());
 }
 
-TEST(HeavyMassStop, Of450PeersWith128Descriptors) {
+TEST_P(HeavyMassStop, Of450PeersWith128Descriptors) {
   SKIP_UNLESS_MACHINE_HAS(8, 8);
-  stop_all_but_two(450, with_descriptors(128));
+  stop_all_but_two(450, with_descriptors(128), GetParam());
 }
 
-TEST(HeavyMassStop, Of950PeersWith1024Descriptors) {
+TEST_P(HeavyMassStop, Of950PeersWith1024Descriptors) {
   SKIP_UNLESS_MACHINE_HAS(16, 16);
-  stop_all_but_two(950, with_descriptors(1'024));
+  stop_all_but_two(950, with_descriptors(1'024), GetParam());
 }
 
 TEST(DescriptorLimit, ThatIsTooLowIsRefusedByJoinAndNamed) {

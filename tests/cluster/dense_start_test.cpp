@@ -70,7 +70,8 @@ void exchange_with_all(Scenario& job, const Node& node, const Shape& shape) {
 /// Starts from the present core, so that tests which run side by side seldom take the same ones.
 void confine_to(std::size_t count) {
   std::vector<unsigned> cores = os::allowed_cores();
-  std::ranges::rotate(cores, std::ranges::find(cores, static_cast<unsigned>(sched_getcpu())));
+  const auto present = std::ranges::find(cores, static_cast<unsigned>(sched_getcpu()));
+  std::rotate(cores.begin(), present, cores.end());
   cores.resize(std::min(count, cores.size()));
   os::confine_this_thread(cores);
 }

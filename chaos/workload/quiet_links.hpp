@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "chaos/record/entries.hpp"
+
+namespace landfall::chaos {
+
+/// Pairs of ranks that wait for each other and never exchange a message, so that only a check of
+/// their path can show that it is cut. They lie far apart, to have no standing connection either.
+inline std::vector<RankSet> quiet_links(Rank size) {
+  constexpr Rank most_ranks_in_a_mesh = 9;
+  if (size <= most_ranks_in_a_mesh) return {};
+  return {only(2) | only(2 + size / 2), only(3) | only(3 + size / 2)};
+}
+
+}  // namespace landfall::chaos
