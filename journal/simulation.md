@@ -137,3 +137,31 @@ The sweeps found two faults in 0.1.0 that millions of seeds had not:
 |---|---|
 | `Noise.ATileThatMovesTheOtherWayExcusesNothing` | The send fails only when the noise ends, after 14 s |
 | `Tiles.PathsThatSwallowThemHoldUpNoOtherPeer` | With 12 such paths and 24 sockets, an error takes 11.4 s |
+
+## Rules without exceptions
+
+0.1.0's checkers allowed for what its detector could not do: 0.5 s a rank to find one cut link, 9 or
+10 s when short of sockets, and any receive by a rank that had missed a fence. They also had nothing
+to say about a job that works but never calms down, and no job had over 14 ranks. That is why millions
+of seeds missed the collapse at 512 ranks.
+
+The allowances are gone, and the stricter rules were run against the old detector to see them fail:
+
+| Schedules | `settles` | `old_incarnation` | `healthy_pair` | `error_deadline` |
+|---|---|---|---|---|
+| 100,000 ordinary | 4,609 | 67 | 8 | 0 |
+| 12 large | 5 | 0 | 0 | 2 |
+
+- **The model of `join` calls again after a reset.** With one call for each rank, a rank that is in
+  reach of both processes might never hear of the new one, and would go on renewing its lease on the old.
+- **A `join` is no longer counted as a pause.** Each late acknowledgement adds 4 s, so it can outlast
+  any timeout while it answers every call. In each of the 8 `healthy_pair` failures, one replacement
+  lost another. In the one that was read, the other was still joining.
+- **A process that has been replaced itself is excused** for hearing another old process. Nobody
+  calls it, and it may not know where the new ones listen.
+- **`settles` takes the fewest sockets of 13 samples,** which leaves out probes in flight. Sockets that
+  come and go show as dials.
+
+The profile of an ordinary schedule is flat: the event queue has 8%, the allocator 12%, and no other
+function of the simulator over 3%. So `simulate --jobs` is the way to run more of them. For large ones,
+the checkers index faults by pair and notices by peer, and the budget is added up on only some turns.

@@ -4,13 +4,17 @@
 
 namespace landfall::sim {
 
-Outcome run_schedule(std::uint64_t seed, std::string* trace) {
+Outcome run_schedule(std::uint64_t seed, std::string* trace, Scale scale) {
+  const bool is_large = scale == Scale::large;
   World world(seed, trace);
-  const Settings settings = choose_settings(world);
+  const Settings settings = is_large ? choose_large_settings(world) : choose_settings(world);
   Cluster cluster(world, settings.size, settings.config, settings.habits);
-  const Time last_post = schedule_work(cluster, settings, schedule_faults(cluster));
+  const std::vector<Time> moments = schedule_faults(cluster);
+  Time last_post = schedule_work(cluster, settings, moments);
+  if (is_large) last_post = std::max(last_post, schedule_crowds(cluster, settings, moments));
   world.run_for(last_post - world.now() + 100ms);
-  return conclude(cluster);
+  return conclude(cluster,
+                  is_large || world.random.one_in(4) ? Idleness::checked : Idleness::skipped);
 }
 
 }  // namespace landfall::sim

@@ -4,7 +4,11 @@
 
 namespace landfall::sim {
 
+/// An ordinary schedule has up to 14 ranks. A large one has 128 or more, and all pairs talk.
+enum class Scale { ordinary, large };
+
 /// Plays the schedule that `seed` stands for, and checks it. With `trace`, also tells the story.
-Outcome run_schedule(std::uint64_t seed, std::string* trace = nullptr);
+Outcome run_schedule(std::uint64_t seed, std::string* trace = nullptr,
+                     Scale scale = Scale::ordinary);
 
 }  // namespace landfall::sim

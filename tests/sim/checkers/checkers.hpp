@@ -7,12 +7,19 @@ namespace landfall::sim {
 /// The promise is 10 s. The rest is for real machines, whose threads wait for cores.
 inline constexpr Duration error_deadline = 8s;
 
+/// How long a rank may go on taking messages from a process that it has no news of.
+inline constexpr Duration lease = 4s;
+
 /// Right bytes, once, to the right receive, and every outcome explained.
 void check_delivery(const History& history, Verdict& verdict);
 /// The order of completions and of matching, and what a cancel takes with it.
 void check_order(const History& history, Verdict& verdict);
-/// Sticky failure, fresh sessions and incarnations.
+/// Sticky failure, fresh sessions and true events.
 void check_sessions(const History& history, Verdict& verdict);
+/// Nobody takes a message from a process whose replacement has joined. The one exception is a rank
+/// that reaches the old process, still running, and for a lease has reached nobody who knows
+/// better.
+void check_incarnations(const History& history, Verdict& verdict);
 /// No process has heard of one that never joined. The other checks rely on this.
 void check_members(const History& history, Verdict& verdict);
 /// Long faults are reported in time, and short ones not at all.

@@ -5,15 +5,6 @@
 namespace landfall::sim {
 namespace {
 
-bool accepts(const History& history, const Life& life, const Life& peer) {
-  return life.is_active() && life.view_of(peer.rank).is_live() &&
-         &history.peer_of(life, peer.rank) == &peer;
-}
-
-bool are_in_session(const History& history, const Life& one, const Life& other) {
-  return accepts(history, one, other) && accepts(history, other, one);
-}
-
 bool is_readmitting(const Life& life, Rank rank) {
   return std::ranges::any_of(life.records, [&](const Record* record) {
     return record->kind == Record::Kind::readmit && record->peer() == rank && !record->done;
@@ -31,7 +22,7 @@ bool keeps_waiting(const Life& peer, const Life& life) {
 bool is_revoked(const History& history, const Record& record) {
   return std::ranges::any_of(history.revocations, [&](const Revocation& revocation) {
     return revocation.channel == record.channel &&
-           are_in_session(history, *revocation.life, *record.life);
+           history.are_in_session(*revocation.life, *record.life);
   });
 }
 
@@ -60,7 +51,7 @@ const char* reason_to_end(const History& history, const Record& record) {
     if (life.view_of(rank).state == PeerState::lost) return "names a lost peer";
     if (peer.closing) continue;
     const bool waits = keeps_waiting(peer, life) && life.generation > 0;
-    if (!waits && !are_in_session(history, life, peer)) return "names a peer that has gone";
+    if (!waits && !history.are_in_session(life, peer)) return "names a peer that has gone";
     one_remains = true;
     one_keeps_it_waiting |= waits;
   }
@@ -88,10 +79,9 @@ void check_nothing_is_owed(const History& history, Verdict& verdict) {
     if (life.closing && !life.closed && !life.crashed) {
       verdict.add("no_hang", "{} is still closing", life.name());
     }
-    if (!life.is_active() || !history.all_are_neighbours) continue;
-    if (!history.is_superseded(life, {})) continue;
+    if (!life.is_active() || !history.is_superseded(life, {})) continue;
     for (const Life& peer : history.lives) {
-      if (accepts(history, life, peer) && peer.is_active() &&
+      if (history.accepts(life, peer) && peer.is_active() &&
           peer.view_of(life.rank).generation > life.generation) {
         verdict.add("told_when_replaced", "{} has not been told by {}", life.name(), peer.name());
       }

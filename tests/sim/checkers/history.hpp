@@ -83,7 +83,10 @@ struct Life {
   std::uint32_t generation = 0;
   std::vector<std::uint32_t> roster{};  ///< The generations that it joined with.
   std::uint32_t eager_bytes = 0;
+  bool has_handler = true;  ///< For peer events. Without one it has no notices.
+  bool watches = false;
   Moment born{};
+  Moment joined{};
   Moment crashed{};
   Moment closing{};
   Moment closed{};
@@ -109,7 +112,7 @@ struct Life {
 
 struct Fault {
   enum class Kind {
-    pause,  ///< Of `life`. A replacement that is still joining counts too.
+    pause,  ///< Of `life`.
     cut,    ///< From one rank to another, as are the next two.
     bulk_cut,
     noise,
@@ -123,7 +126,6 @@ struct Fault {
   const Life* life = nullptr;
   Rank from = 0;
   Rank to = 0;
-  bool isolates = false;  ///< Part of a cut that leaves no other way from one to the other.
   Duration gap{};
 };
 
@@ -154,7 +156,6 @@ struct Wait {
 struct History {
   Rank size = 0;
   std::size_t max_revoked_channels = 0;  ///< The revocation that reaches it revokes them all.
-  bool all_are_neighbours = false;
   std::deque<Life> lives;  ///< The first process of each rank, in order, and then replacements.
   std::deque<Record> records;
   std::deque<Fault> faults;
@@ -171,6 +172,14 @@ struct History {
   /// The process that `life` took for that rank at that moment.
   [[nodiscard]] const Life& peer_of(const Life& life, Rank rank, Moment at = {}) const {
     return life_of(rank, life.view_of(rank, at).generation);
+  }
+  /// Whether `life` takes `peer` for the live process of its rank.
+  [[nodiscard]] bool accepts(const Life& life, const Life& peer) const {
+    return life.is_active() && life.view_of(peer.rank).is_live() &&
+           &peer_of(life, peer.rank) == &peer;
+  }
+  [[nodiscard]] bool are_in_session(const Life& one, const Life& other) const {
+    return accepts(one, other) && accepts(other, one);
   }
   [[nodiscard]] bool is_superseded(const Life& life, Moment at) const;
   /// The ranks that an operation involves, other than its own.

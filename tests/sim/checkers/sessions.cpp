@@ -18,12 +18,6 @@ void check_transfer(const History& history, const Record& send, const Record& re
                   "fresh_session", receive, "outlived its session");
   verdict.require(sender.view_of(receiver.rank, send.posted).is_live(), "sticky_failure", send,
                   "reached a peer that had not been readmitted");
-
-  const bool is_fenced = std::ranges::any_of(history.fences, [&](const Fence& fence) {
-    return fence.survivor == &receiver && fence.replacement->rank == sender.rank &&
-           fence.replacement->generation > sender.generation && fence.at < receive.done;
-  });
-  verdict.require(!is_fenced, "old_incarnation", receive, "took a message from behind a fence");
 }
 
 void check_notice(const History& history, const Life& life, const Notice& notice,

@@ -8,8 +8,6 @@ namespace {
 
 using Kind = Fault::Kind;
 
-/// Each rank's turn at being spot-checked takes this long at most.
-constexpr Duration spot_check = 500ms;
 constexpr Duration longest_hiccup = 5s;
 /// Faults with less than this between them are one fault.
 constexpr Duration recovery = 1s;
@@ -26,18 +24,14 @@ bool is_first_in_line(const Record& send) {
 }
 
 /// When `fault` began to keep `record` from ever succeeding, or never.
-Time blocks_since(const History& history, const FaultIndex::Faults& of_pair, const Fault& fault,
-                  const Record& record, const Life& peer) {
+Time blocks_since(const FaultIndex::Faults& of_pair, const Fault& fault, const Record& record,
+                  const Life& peer) {
   const Time posted = record.posted.time;
   if (fault.kind == Kind::pause) return fault.life == &peer ? fault.start : never;
   if (fault.kind == Kind::stalled_writer) return never;
-  const bool is_new_send = record.is_send() && posted >= fault.start && is_first_in_line(record);
-  if (fault.kind == Kind::cut) {
-    // A pair with nothing to say finds out that its own link is down when its turn comes.
-    const bool is_noticed = fault.isolates || history.all_are_neighbours || is_new_send;
-    return is_noticed ? fault.start : std::max(fault.start, posted) + history.size * spot_check;
-  }
+  if (fault.kind == Kind::cut) return fault.start;
   if (fault.kind == Kind::noise) {
+    const bool is_new_send = record.is_send() && posted >= fault.start && is_first_in_line(record);
     // Handshakes may get through, and one that says "not yet" is reason enough to wait.
     const View view = peer.view_of(record.life->rank, record.posted);
     const bool is_admitted = view.is_live() && view.generation == record.life->generation;
@@ -95,7 +89,7 @@ void check_deadline(const History& history, const FaultIndex& faults, const Reco
                never, "error_deadline");
     const FaultIndex::Faults of_pair = faults.between(life, peer);
     for (const Fault* fault : of_pair) {
-      const Time since = blocks_since(history, of_pair, *fault, record, peer);
+      const Time since = blocks_since(of_pair, *fault, record, peer);
       require_by(fault->kind == Kind::pause ? std::max(since, known_since) : since, error_deadline,
                  fault->end, "error_deadline");
     }
@@ -120,7 +114,9 @@ bool has_any_trouble(const History& history, Moment at) {
            fault.start < at.time;
   };
   return std::ranges::any_of(history.faults, lasted) ||
-         std::ranges::any_of(history.lives, [&](const Life& life) { return life.crashed < at; });
+         std::ranges::any_of(history.lives, [&](const Life& life) {
+           return life.crashed < at || (life.generation > 0 && life.born < at);
+         });
 }
 
 /// When the session that `life` had with `rank` at that moment began.
@@ -139,6 +135,8 @@ bool may_lose(const History& history, const FaultIndex& faults, const Life& life
   if (peer.crashed < at || history.is_superseded(peer, at) || history.is_superseded(life, at)) {
     return true;
   }
+  // A survivor that hears no events will never readmit a replacement.
+  if (!peer.has_handler && life.generation > peer.roster[life.rank]) return true;
   // The news that it left in good order can be lost with whoever carried it.
   if (peer.closing < at) return has_any_trouble(history, at);
   // The peer gave up first, and is judged for that itself.

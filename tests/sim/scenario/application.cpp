@@ -27,7 +27,8 @@ Application::Application(Stage& stage, Life& life, Station& station, const proto
   life_.eager_bytes = config.eager_bytes;
   process_.after_each_turn = [this] {
     if (life_.crashed) return;
-    check_limits();
+    // It visits every peer, so a large job checks only some turns.
+    if (++turns_ % (1 + stage_.history.size / 16) == 0 || process_.has_ended()) check_limits();
     if (!process_.has_ended()) return;
     life_.closed = stage_.moment();
     world_.trace("{} has closed", life_.name());
@@ -227,7 +228,13 @@ void Application::revoke(ChannelId channel) {
   });
 }
 
+void Application::drop_handler() {
+  life_.has_handler = false;
+  process_.post([](Engine& engine) { engine.sessions().set_handler({}); });
+}
+
 void Application::watch(const Sources& peers) {
+  life_.watches = true;
   process_.post([peers](Engine& engine) { engine.watch(peers); });
 }
 

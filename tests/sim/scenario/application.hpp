@@ -25,6 +25,8 @@ class Application {
   void cancel_something();
   void revoke(ChannelId channel);
   void watch(const Sources& peers);
+  /// From now on it hears no peer events, and so readmits nobody.
+  void drop_handler();
   void close();
   /// Nothing that it does is seen any more. It closes, out of sight, to give its memory back.
   void crash(Station::State state);
@@ -64,6 +66,7 @@ class Application {
   std::deque<Posted> posted_;
   std::map<std::uint64_t, Function<void()>> held_;
   std::uint64_t holds_ = 0;
+  std::uint64_t turns_ = 0;
   /// The messages and bytes that it holds of each subscription, by its record's number.
   std::map<std::size_t, std::pair<std::uint32_t, std::uint64_t>> unreleased_;
 };

@@ -1,6 +1,8 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
 #include <vector>
 
 #include "tests/sim/checkers/history.hpp"
@@ -34,8 +36,8 @@ class Buffers {
   static std::span<const std::byte> message_of(const Record& send);
 
   Verdict& verdict_;
-  std::map<std::size_t, Loan> lent_;
-  std::map<const std::byte*, Loan> returned_;
+  absl::flat_hash_map<std::size_t, Loan> lent_;
+  absl::btree_map<const std::byte*, Loan> returned_;
 };
 
 }  // namespace landfall::sim

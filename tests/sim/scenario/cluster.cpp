@@ -3,9 +3,6 @@
 namespace landfall::sim {
 namespace {
 
-/// How long a replacement waits for a rank that does not answer its fence.
-constexpr Duration fence_timeout = 2s;
-
 int& count_of(Fault::Kind kind, Path& path) {
   if (kind == Fault::Kind::cut) return path.cuts;
   return kind == Fault::Kind::bulk_cut ? path.bulk_cuts : path.noises;
@@ -21,7 +18,6 @@ Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits
       latest_(size) {
   world_.max_events = std::max<std::uint64_t>(world_.max_events, 4000ULL * size * size);
   stage_.history.max_revoked_channels = config_.max_revoked_channels;
-  stage_.history.all_are_neighbours = size <= 2 * config_.watched_each_way + 1;
   for (Rank rank = 0; rank < size; ++rank) {
     roster_.push_back(
         {.life = world_.random.next(), .rank = rank, .endpoint = endpoint_of(rank, 0)});
@@ -43,6 +39,7 @@ Life& Cluster::add_life(Rank rank) {
 
 void Cluster::start(Life& life, Station& station) {
   for (const wire::Member& member : roster_) life.roster[member.rank] = member.generation;
+  life.joined = stage_.moment();
   config_.rank = life.rank;
   latest_[life.rank] =
       &applications_.emplace_back(stage_, life, station, config_, roster_, habits_);
@@ -102,12 +99,11 @@ void Cluster::resume(Application& application) {
   if (--stops_[&application] == 0) application.process().set_paused(false);
 }
 
-void Cluster::spoil(Fault::Kind kind, Rank from, Rank to, Duration duration, bool isolates) {
+void Cluster::spoil(Fault::Kind kind, Rank from, Rank to, Duration duration) {
   constexpr std::array kinds{"", "is cut", "swallows bulk", "turns noisy"};
   world_.trace("the path from {} to {} {} for {:.6f} s", from, to,
                kinds[static_cast<std::size_t>(kind)], seconds(duration));
-  stage_.history.faults.push_back(
-      {kind, world_.now(), world_.now() + duration, nullptr, from, to, isolates});
+  stage_.history.faults.push_back({kind, world_.now(), world_.now() + duration, nullptr, from, to});
   Path& path = stage_.network.path(from, to);
   // Noise may spare the handshake, or that and the first frame, so that repair seems to work.
   if (kind == Fault::Kind::noise) path.clean_bytes = world_.random.pick({0, 160, 208});
@@ -133,8 +129,8 @@ void Cluster::partition(const std::vector<Rank>& inside, Ways ways, Duration dur
   for (Rank outside = 0; outside < size(); ++outside) {
     if (std::ranges::find(inside, outside) != inside.end()) continue;
     for (const Rank rank : inside) {
-      if (ways != Ways::inward) spoil(Fault::Kind::cut, rank, outside, duration, true);
-      if (ways != Ways::outward) spoil(Fault::Kind::cut, outside, rank, duration, true);
+      if (ways != Ways::inward) spoil(Fault::Kind::cut, rank, outside, duration);
+      if (ways != Ways::outward) spoil(Fault::Kind::cut, outside, rank, duration);
     }
   }
 }
@@ -142,11 +138,6 @@ void Cluster::partition(const std::vector<Rank>& inside, Ways ways, Duration dur
 void Cluster::flip_a_bit(Rank from, Rank to) { ++stage_.network.path(from, to).flips; }
 
 void Cluster::reset_connections(Rank rank) { stage_.network.reset_some(rank); }
-
-wire::Greeting Cluster::fence_from(const wire::Member& sender, Rank target) const {
-  return {
-      .sender = sender, .target_rank = target, .job_size = size(), .purpose = wire::Purpose::fence};
-}
 
 void Cluster::restart(Rank rank) {
   wire::Member& member = roster_[rank];
@@ -162,39 +153,12 @@ void Cluster::restart(Rank rank) {
   Station& station = stage_.network.add_station(rank, life.name());
   stage_.network.listen(station, member.endpoint);
 
-  const std::size_t first_call = callers_.size();
-  for (const wire::Member& other : roster_) {
-    if (other.rank == rank) continue;
-    callers_.emplace_back(
-        stage_.network, station, other.endpoint, fence_from(member, other.rank), config_.secret,
-        [this, &life](const wire::Greeting& answer) {
-          if (answer.verdict != wire::Verdict::accepted) return;
-          const wire::Member& by = answer.sender;
-          stage_.history.fences.push_back(
-              {&life, &stage_.history.life_of(by.rank, by.generation), stage_.moment()});
-        });
-  }
   ++disturbances_;
-  finish_joining(life, station,
-                 stage_.history.faults.emplace_back(
-                     Fault{.kind = Fault::Kind::pause, .start = world_.now(), .life = &life}),
-                 first_call);
-}
-
-void Cluster::finish_joining(Life& life, Station& station, Fault& joining, std::size_t first_call) {
-  const auto calls = callers_.begin() + std::ptrdiff_t(first_call);
-  const Duration waited = world_.now() - joining.start;
-  if (waited < fence_timeout &&
-      std::any_of(calls, calls + (size() - 1), std::mem_fn(&Caller::is_waiting))) {
-    return world_.after(waited / 4 + 100us, [this, &life, &station, &joining, first_call] {
-      finish_joining(life, station, joining, first_call);
-    });
-  }
-  std::for_each_n(calls, size() - 1, std::mem_fn(&Caller::hang_up));
-  world_.trace("{} has joined", life.name());
-  joining.end = world_.now();
-  --disturbances_;
-  start(life, station);
+  joiners_.emplace_back(stage_, life, station, roster_, config_.secret, [this, &life, &station] {
+    world_.trace("{} has joined", life.name());
+    --disturbances_;
+    start(life, station);
+  });
 }
 
 void Cluster::intrude(Rank claimed, Rank target) {
@@ -203,7 +167,7 @@ void Cluster::intrude(Rank claimed, Rank target) {
   wire::Secret guess = config_.secret;
   guess.key.back() ^= 1;
   callers_.emplace_back(stage_.network, stage_.network.add_station(claimed, "stranger"),
-                        roster_[target].endpoint, fence_from(member, target), guess,
+                        roster_[target].endpoint, fence_from(member, target, size()), guess,
                         [](const wire::Greeting&) {});
 }
 

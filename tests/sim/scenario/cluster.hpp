@@ -1,7 +1,7 @@
 #pragma once
 
 #include "tests/sim/scenario/application.hpp"
-#include "tests/sim/world/caller.hpp"
+#include "tests/sim/scenario/joiner.hpp"
 
 namespace landfall::sim {
 
@@ -17,6 +17,7 @@ class Cluster {
   Stage& stage() { return stage_; }
   std::deque<Application>& applications() { return applications_; }
   [[nodiscard]] Rank size() const { return stage_.history.size; }
+  [[nodiscard]] const protocol::Config& config() const { return config_; }
   /// The last process of that rank to have joined.
   Application& latest(Rank rank) { return *latest_[rank]; }
   /// Whether a fault is still in force, or a replacement still joining.
@@ -26,7 +27,7 @@ class Cluster {
   /// Its threads get a core for a moment after each `gap`.
   void starve(Application& application, Duration gap, Duration duration);
   /// `kind` is one of the faults of a path.
-  void spoil(Fault::Kind kind, Rank from, Rank to, Duration duration, bool isolates = false);
+  void spoil(Fault::Kind kind, Rank from, Rank to, Duration duration);
   void partition(const std::vector<Rank>& inside, Ways ways, Duration duration);
   void flip_a_bit(Rank from, Rank to);
   void reset_connections(Rank rank);
@@ -42,8 +43,6 @@ class Cluster {
   void note_healing();
   Life& add_life(Rank rank);
   void start(Life& life, Station& station);
-  void finish_joining(Life& life, Station& station, Fault& joining, std::size_t first_call);
-  [[nodiscard]] wire::Greeting fence_from(const wire::Member& sender, Rank target) const;
 
   World& world_;
   protocol::Config config_;
@@ -52,6 +51,7 @@ class Cluster {
   std::vector<wire::Member> roster_;
   std::deque<Application> applications_;
   std::vector<Application*> latest_;
+  std::deque<Joiner> joiners_;
   std::deque<Caller> callers_;
   std::map<const Application*, unsigned> stops_;  ///< A starved process may be paused as well.
   unsigned disturbances_ = 0;

@@ -5,15 +5,19 @@
 #include <set>
 
 #include "tests/sim/checkers/checkers.hpp"
+#include "tests/sim/scenario/idleness.hpp"
 
 namespace landfall::sim {
 namespace {
+
+Duration patience_in(const World& world) {
+  return world.physics.bytes_per_second < 100'000 ? 120s : 20s;
+}
 
 /// Runs until `check` finds nothing, or the history has stood still for longer than any deadline.
 void settle(Cluster& cluster, absl::FunctionRef<void(Verdict&)> check) {
   Stage& stage = cluster.stage();
   World& world = stage.world;
-  const Duration patience = world.physics.bytes_per_second < 100'000 ? 120s : 20s;
   Time last_change = world.now();
   for (Duration step = 20ms; stage.verdict.violations.empty();
        step = std::min<Duration>(2 * step, 1s)) {
@@ -27,7 +31,7 @@ void settle(Cluster& cluster, absl::FunctionRef<void(Verdict&)> check) {
     Verdict owed;
     check(owed);
     if (owed.violations.empty()) return;
-    if (world.now() - last_change > patience) stage.verdict = owed;
+    if (world.now() - last_change > patience_in(world)) stage.verdict = owed;
   }
 }
 
@@ -77,7 +81,7 @@ void check_all_has_ended(Cluster& cluster, Verdict& verdict) {
   }
 }
 
-void wind_down(Cluster& cluster) {
+void finish_work(Cluster& cluster) {
   Stage& stage = cluster.stage();
   World& world = stage.world;
   settle(cluster, [](Verdict&) {});
@@ -103,7 +107,11 @@ void wind_down(Cluster& cluster) {
       check_budgets_are_free(cluster, owed);
     });
   }
+}
 
+void close_all(Cluster& cluster) {
+  Stage& stage = cluster.stage();
+  World& world = stage.world;
   world.trace("--- everybody closes");
   const Duration skew = world.random.spread(1us, 200ms);
   for (Application& application : cluster.applications()) {
@@ -119,15 +127,25 @@ void wind_down(Cluster& cluster) {
 
 }  // namespace
 
-Outcome conclude(Cluster& cluster) {
-  wind_down(cluster);
+Outcome conclude(Cluster& cluster, Idleness idleness) {
   Stage& stage = cluster.stage();
+  finish_work(cluster);
+  // Kept apart, so that a job that is merely restless is still judged by the other rules.
+  Verdict restless;
+  if (idleness == Idleness::checked && stage.verdict.violations.empty()) {
+    stage.world.trace("--- the job is idle");
+    restless = wait_until_idle(cluster, patience_in(stage.world));
+  }
+  close_all(cluster);
+
   stage.buffers.check_untouched();
   if (stage.verdict.violations.empty()) {
-    for (const auto check : {check_delivery, check_order, check_sessions, check_timing}) {
+    for (const auto check :
+         {check_delivery, check_order, check_sessions, check_incarnations, check_timing}) {
       check(stage.history, stage.verdict);
     }
   }
+  std::ranges::move(restless.violations, std::back_inserter(stage.verdict.violations));
   const auto& records = stage.history.records;
   const auto failed =
       std::ranges::count_if(records, [](auto& record) { return !record.succeeded(); });

@@ -13,8 +13,11 @@ struct Outcome {
   Duration simulated{};
 };
 
+/// Whether a run idles before it closes, to check the rule `settles`. That takes 4 s or more.
+enum class Idleness { skipped, checked };
+
 /// Waits for the faults to end and for all that can complete, closes every process, and checks the
 /// whole history against every rule.
-Outcome conclude(Cluster& cluster);
+Outcome conclude(Cluster& cluster, Idleness idleness);
 
 }  // namespace landfall::sim

@@ -1,3 +1,4 @@
+#include "tests/sim/checkers/checkers.hpp"
 #include "tests/sim/scenario/schedule.hpp"
 
 namespace landfall::sim {
@@ -55,7 +56,7 @@ class FaultPlanner {
                       random_.between(10500ms, 13s)});
     moments_.push_back(start + duration);
     // Loss is declared about now.
-    if (duration > 6s) moments_.push_back(start + random_.between(6s, 7s));
+    if (duration > 6s) moments_.push_back(start + random_.between(5500ms, 8s));
     return duration;
   }
 
@@ -123,6 +124,8 @@ class FaultPlanner {
     if (trouble != Trouble::replace && random_.one_in(3)) return;
     moments_.push_back(time + random_.spread(100us, 8s));
     at(moments_.back(), [rank, &cluster = cluster_] { cluster.restart(rank); });
+    // Its join returns about now, if some rank does not answer.
+    if (random_.one_in(2)) moments_.push_back(moments_.back() + lease);
   }
 
   Cluster& cluster_;

@@ -15,10 +15,13 @@ struct Settings {
 
 /// Also sets the world's physics.
 Settings choose_settings(World& world);
+Settings choose_large_settings(World& world);
 
 /// Schedules faults. Returns the moments at which something begins or ends, in any order.
 std::vector<Time> schedule_faults(Cluster& cluster);
 /// Schedules the applications' posts, in bursts around `moments`. Returns when the last is due.
 Time schedule_work(Cluster& cluster, const Settings& settings, const std::vector<Time>& moments);
+/// Adds what only a large schedule has. Returns when the last of it has begun.
+Time schedule_crowds(Cluster& cluster, const Settings& settings, const std::vector<Time>& moments);
 
 }  // namespace landfall::sim

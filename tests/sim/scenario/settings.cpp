@@ -1,6 +1,21 @@
 #include "tests/sim/scenario/schedule.hpp"
 
 namespace landfall::sim {
+namespace {
+
+void trace_settings(World& world, const Settings& settings) {
+  const protocol::Config& config = settings.config;
+  const Physics& physics = world.physics;
+  world.trace(
+      "{} ranks, watching {} each way; budget {} B, eager {} B, window {} B, {} sockets, {} movers",
+      settings.size, config.watched_each_way, config.early_budget_bytes, config.eager_bytes,
+      config.min_window_bytes, config.max_sockets, config.movers);
+  world.trace("latency {:.6f} s + {:.6f} s, {} B/s, sockets of {} B, wake-up {:.6f} s",
+              seconds(physics.latency), seconds(physics.jitter), physics.bytes_per_second,
+              physics.socket_bytes, seconds(physics.wake_up));
+}
+
+}  // namespace
 
 Settings choose_settings(World& world) {
   Random& random = world.random;
@@ -37,13 +52,29 @@ Settings choose_settings(World& world) {
     physics.bytes_per_second = 2500;
     physics.socket_bytes = 1000;
   }
-  world.trace(
-      "{} ranks, watching {} each way; budget {} B, eager {} B, window {} B, {} sockets, {} movers",
-      settings.size, config.watched_each_way, config.early_budget_bytes, config.eager_bytes,
-      config.min_window_bytes, config.max_sockets, config.movers);
-  world.trace("latency {:.6f} s + {:.6f} s, {} B/s, sockets of {} B, wake-up {:.6f} s",
-              seconds(physics.latency), seconds(physics.jitter), physics.bytes_per_second,
-              physics.socket_bytes, seconds(physics.wake_up));
+  trace_settings(world, settings);
+  return settings;
+}
+
+Settings choose_large_settings(World& world) {
+  Random& random = world.random;
+  Settings settings;
+  settings.size = random.one_in(8) ? random.between(160, 256) : random.between(128, 144);
+  settings.habits = {.longest_hold = 10ms, .readmits_in_four = random.pick({0U, 4U})};
+  settings.largest_message_bytes = random.pick({64, 1000});
+
+  protocol::Config& config = settings.config;
+  config.log_sink = [](LogLevel, std::string_view) {};
+  config.early_budget_bytes = random.pick({8000, 64 << 20, 64 << 20});
+  config.eager_bytes = random.pick({30, 128 << 10, 128 << 10, 128 << 10});
+  config.max_sockets = random.pick({24, 40, 64, 768});
+
+  // No mover stalls: one would hold up the faults of the whole job, and a slow host is such a
+  // fault.
+  world.physics.latency = random.spread(20us, 2ms);
+  world.physics.jitter = random.pick<Duration>({0us, 50us, 2ms});
+  world.physics.wake_up = random.pick<Duration>({50us, 2ms, 20ms});
+  trace_settings(world, settings);
   return settings;
 }
 

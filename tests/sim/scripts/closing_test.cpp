@@ -5,6 +5,8 @@
 namespace landfall::sim {
 namespace {
 
+using Event = PeerEvent::Kind;
+
 TEST(Closing, WhileATileConnectsKeepsNoSocket) {
   for (const Rank closer : {0, 1}) {
     sweep(0us, 1500us, 50us, [&](Duration delay) {
@@ -14,7 +16,7 @@ TEST(Closing, WhileATileConnectsKeepsNoSocket) {
       script.close(closer);
       script.run_for(1s);
       script.close(1 - closer);
-      script.run_for(1s);
+      script.run_for(error_deadline);
       EXPECT_EQ(script.station(0).open_sockets + script.station(1).open_sockets, 0);
     });
   }
@@ -48,6 +50,18 @@ TEST(Closing, AsAConnectionBreaksIsStillLeaving) {
     script.run_for(error_deadline);
     EXPECT_THAT(receive, FailedWith(ErrorCode::peer_left));
   });
+}
+
+TEST(Closing, BehindALongBacklogIsStillLeaving) {
+  for (const std::uint64_t bytes : {4000, 20'000, 60'000}) {
+    Script script({.physics = slow_link});
+    script.send(0, 1, bytes);
+    script.await(1, 0);
+    script.run_for(150ms);
+    script.close(0);
+    script.run_for(error_deadline);
+    EXPECT_THAT(script.events(1, 0), ElementsAre(Event::left)) << bytes << " B";
+  }
 }
 
 TEST(Closing, MostOfALargeJobAtOnceIsSeenAsLeavingByTheFewThatStay) {

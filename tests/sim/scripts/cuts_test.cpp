@@ -134,17 +134,33 @@ TEST(Cuts, ARankThatIsPausedBehindACutGainsOnlyItsPause) {
   });
 }
 
-TEST(Cuts, ACutBetweenTwoQuietStrangersIsFound) {
-  constexpr Rank size = 40;
-  Script script({.size = size});
-  const Record& across = script.await(0, size / 2);
-  const Record& beside = script.await(1, size / 2);
-  script.run_for(10s);
-  script.cut(size / 2, 0, 15s);
-  script.run_for(size * 100ms + 6500ms);
-  EXPECT_THAT(across, LostItsPeer());
-  script.run_for(5s);
-  EXPECT_THAT(beside, IsPending());
+TEST(Cuts, OneCutLinkBetweenQuietRanksIsReportedInTime) {
+  constexpr Rank size = 256;
+  sweep(0ms, 1400ms, 700ms, [](Duration offset) {
+    Script script({.size = size});
+    const std::array across{&script.await(0, Sources::any()), &script.await(100, Sources::any())};
+    const Record& beside = script.await(1, Sources::any());
+    script.run_for(3s + offset);
+    script.cut(100, 0, 10s);
+    script.run_for(error_deadline);
+    EXPECT_THAT(across, Each(Pointee(LostItsPeer())));
+    script.run_for(3s);
+    EXPECT_THAT(beside, IsPending());
+  });
+}
+
+TEST(Cuts, ALossIsMutualAlthoughTheCutHasHealed) {
+  // Neighbours, and strangers. Only rank 0 waits during the cut, so only it has a reason.
+  for (const Rank peer : {1, 20}) {
+    Script script({.size = 40});
+    const Record& first = script.await(0, peer);
+    script.cut_both_ways(0, peer, error_deadline);
+    script.run_for(error_deadline);
+    EXPECT_THAT(first, LostItsPeer());
+    const Record& second = script.await(peer, 0);
+    script.run_for(error_deadline);
+    EXPECT_THAT(second, LostItsPeer());
+  }
 }
 
 TEST(Cuts, AStarvedRankLosesOnlyTheDeadAndInTime) {

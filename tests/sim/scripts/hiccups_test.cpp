@@ -25,6 +25,21 @@ TEST(Hiccups, ASlowRecordSurvivesADamagedBit) {
   });
 }
 
+TEST(Hiccups, ASlowRecordSurvivesBeingBrokenOffAgainAndAgain) {
+  sweep(250ms, 2s, 250ms, [](Duration between) {
+    Script script({.physics = slow_link});
+    const Transfer transfer = script.transfer(0, 1, 15'000);
+    // All of the damage is done within one hiccup, though some of it shows only later.
+    for (Duration begun{}; begun < hiccup; begun += between) {
+      script.flip_a_bit(0, 1);
+      script.flip_a_bit(1, 0);
+      script.run_for(between);
+    }
+    script.run_until_done(transfer.send);
+    EXPECT_THAT(transfer, Arrived());
+  });
+}
+
 TEST(Hiccups, ACutOnASlowLinkLeavesTimeToDeliver) {
   for (const std::uint32_t eager_bytes : {0, 128 << 10}) {
     sweep(4500ms, hiccup, 50ms, [&](Duration cut) {

@@ -41,6 +41,18 @@ TEST(Noise, ASendPostedBetweenConnectionsFailsInTime) {
   });
 }
 
+TEST(Noise, ATileThatMovesTheOtherWayExcusesNothing) {
+  for_each_noise([](std::size_t spared) {
+    Script script({.config = {.eager_bytes = 1000}, .physics = {.bytes_per_second = 10'000}});
+    script.transfer(0, 1, tile_bytes);
+    script.run_for(1s);
+    script.add_noise(1, 0, outage, spared);
+    const Record& send = script.send(1, 0, record_bytes);
+    script.run_for(error_deadline);
+    EXPECT_THAT(send, LostItsPeer());
+  });
+}
+
 TEST(Noise, APeerThatWakesToACrowdOfCallsGainsNoTime) {
   for_each_noise([](std::size_t spared) {
     sweep(4s, 4900ms, 300ms, [&](Duration pause) {

@@ -129,6 +129,17 @@ TEST(Readmission, ARankThatMissedARestartHearsOfItFromOtherReplacements) {
   }
 }
 
+TEST(Readmission, ASurvivorWithoutAHandlerFailsTheReplacementsSend) {
+  Script script({.size = 3});
+  script.process(0).drop_handler();
+  script.kill(1);
+  script.replace(1);
+  const Record& send = script.send(1, 0);
+  script.run_for(error_deadline);
+  EXPECT_THAT(send, LostItsPeer());
+  EXPECT_THAT(send.result.error.message, testing::HasSubstr("readmit"));
+}
+
 TEST(Readmission, ASurvivorWithAHandlerMayTakeItsTime) {
   Script script({.size = 3});
   script.kill(1);

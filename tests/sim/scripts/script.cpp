@@ -30,18 +30,14 @@ std::vector<Rank> ranks(Rank first, Rank end) {
 }
 
 Script::Script(Job job)
-    : may_be_late_(job.may_be_late),
-      world_(1, wants_trace() ? &trace_ : nullptr, job.physics),
+    : world_(job.seed, wants_trace() ? &trace_ : nullptr, job.physics),
       cluster_(world_, job.size, without_logging(std::move(job.config)),
                {.readmits_in_four = job.readmits_in_four}) {
   run_for(job.warm_up);
 }
 
 Script::~Script() {
-  Outcome outcome = conclude(cluster_);
-  std::erase_if(outcome.violations, [&](const Violation& violation) {
-    return may_be_late_ && violation.rule == "error_deadline";
-  });
+  const Outcome outcome = conclude(cluster_, Idleness::checked);
   if (!outcome.violations.empty()) {
     ADD_FAILURE() << outcome.violations[0].rule << ": " << outcome.violations[0].text;
   }
@@ -117,6 +113,12 @@ void Script::add_noise(Rank from, Rank to, Duration duration, std::size_t spared
 void Script::swallow_tiles(Rank one, Rank other, Duration duration) {
   cluster_.spoil(Fault::Kind::bulk_cut, one, other, duration);
   cluster_.spoil(Fault::Kind::bulk_cut, other, one, duration);
+}
+
+std::uint64_t Script::dials() {
+  std::uint64_t sum = 0;
+  for (const Rank rank : ranks(0, cluster_.size())) sum += station(rank).dials;
+  return sum;
 }
 
 std::vector<PeerEvent::Kind> Script::events(Rank rank, Rank peer) {

@@ -25,8 +25,8 @@ struct Job {
   protocol::Config config{};
   Physics physics{};
   unsigned readmits_in_four = 0;
-  Duration warm_up = 1s;     ///< How long it has run when the script begins.
-  bool may_be_late = false;  ///< The test sets its own limit, in place of `error_deadline`.
+  Duration warm_up = 1s;   ///< How long it has run when the script begins.
+  std::uint64_t seed = 1;  ///< Of small things, such as which thread wakes first.
 };
 
 struct Transfer {
@@ -81,6 +81,8 @@ class Script {
   // What can be seen.
   Application& process(Rank rank) { return cluster_.latest(rank); }
   const Station& station(Rank rank) { return process(rank).process().station(); }
+  /// How often the latest processes have dialled, in all.
+  std::uint64_t dials();
   /// What the rank's latest process has been told about `peer`, in order.
   std::vector<PeerEvent::Kind> events(Rank rank, Rank peer);
   /// Every loss that any process has reported.
@@ -88,7 +90,6 @@ class Script {
 
  private:
   const bool had_failed_ = testing::Test::HasFailure();
-  const bool may_be_late_;
   std::string trace_;
   World world_;
   Cluster cluster_;

@@ -13,8 +13,7 @@ class ShortOfSockets : public testing::TestWithParam<int> {
   static Job job_with(std::uint32_t sockets) {
     return {.size = size,
             .config = {.max_sockets = sockets},
-            .physics = {.latency = 1ms, .socket_bytes = 4096},
-            .may_be_late = true};
+            .physics = {.latency = 1ms, .socket_bytes = 4096}};
   }
 
   /// Returns the receives.
@@ -33,7 +32,7 @@ TEST_P(ShortOfSockets, ARankThatIsCutOffLosesAllInTime) {
   Script script(job_with(24));
   const auto receives = start_rush(script);
   script.cut_off({0}, outage);
-  script.run_for(9s);
+  script.run_for(error_deadline);
   EXPECT_THAT(receives, Each(Pointee(LostItsPeer())));
 }
 
@@ -46,11 +45,11 @@ TEST_P(ShortOfSockets, AShortCutLosesNobody) {
 }
 
 TEST_P(ShortOfSockets, StoppedPeersAreLostInTimeAndNoOthers) {
-  for (const std::uint32_t sockets : {size / 2}) {
+  for (const std::uint32_t sockets : {size / 2, 24U}) {
     Script script(job_with(sockets));
     const auto receives = start_rush(script);
     for (Rank peer = 1; peer < size; peer += 2) script.pause(peer, outage);
-    script.run_for(10s);
+    script.run_for(error_deadline);
     for (const Record* receive : receives) {
       const bool is_stopped = receive->peer() % 2 == 1;
       EXPECT_EQ(receive->code() == ErrorCode::peer_lost, is_stopped) << *receive;
@@ -65,21 +64,16 @@ TEST(Sockets, ACrowdedRankThatIsDeafIsNotFloodedWithCalls) {
   Script script({.size = size,
                  .config = {.eager_bytes = 500, .max_sockets = 24, .watched_each_way = 2},
                  .physics = {.latency = 8us}});
-  const auto dials = [&] {
-    std::uint64_t sum = 0;
-    for (const Rank rank : ranks(0, size)) sum += script.station(rank).dials;
-    return sum;
-  };
   for (const Rank peer : ranks(1, size)) {
     script.transfer(peer, 0, 4000);
     script.await(peer, 0);
     script.await(0, peer);
   }
   script.run_for(1s);
-  const std::uint64_t before = dials();
+  const std::uint64_t before = script.dials();
   for (const Rank peer : ranks(1, size / 2)) script.cut(peer, 0, outage);
   script.run_for(outage);
-  EXPECT_LE(dials() - before, 20 * size * seconds(outage));
+  EXPECT_LE(script.dials() - before, 20 * size * seconds(outage));
 }
 
 TEST(Sockets, WaitingForEverybodyKeepsNoConnections) {

@@ -29,6 +29,21 @@ TEST(Tiles, ASlowOneSurvivesABurstOfNoise) {
   });
 }
 
+TEST(Tiles, PathsThatSwallowThemHoldUpNoOtherPeer) {
+  constexpr Rank size = 14;
+  sweep(0ms, 2s, 500ms, [](Duration delay) {
+    Script script({.size = size, .config = {.max_sockets = 24, .watched_each_way = 1}});
+    for (const Rank peer : ranks(2, size)) {
+      script.swallow_tiles(0, peer, outage);
+      script.transfer(peer, 0, tile_bytes);
+    }
+    script.run_for(delay);
+    const Transfer healthy = script.transfer(1, 0, tile_bytes);
+    script.run_for(hiccup);
+    EXPECT_THAT(healthy, Arrived());
+  });
+}
+
 TEST(Tiles, APathThatSwallowsThemForAHiccupLosesNobody) {
   sweep(4500ms, hiccup, 50ms, [](Duration swallowed) {
     Script script({.size = 3, .config = {.eager_bytes = 30, .max_sockets = 24, .movers = 2}});

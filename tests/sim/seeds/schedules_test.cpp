@@ -5,11 +5,12 @@
 namespace landfall::sim {
 namespace {
 
-void expect_sound(std::uint64_t seed) {
-  const Outcome outcome = run_schedule(seed);
+void expect_sound(std::uint64_t seed, Scale scale = Scale::ordinary) {
+  const Outcome outcome = run_schedule(seed, nullptr, scale);
   if (outcome.violations.empty()) return;
   ADD_FAILURE() << outcome.violations[0].rule << ": " << outcome.violations[0].text
-                << "\nFor the whole story, run: simulate --trace --seed " << seed;
+                << "\nFor the whole story, run: simulate --trace --seed " << seed
+                << (scale == Scale::large ? " --large" : "");
 }
 
 class Schedules : public testing::TestWithParam<int> {};
@@ -21,6 +22,12 @@ TEST_P(Schedules, KeepEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Fixed, Schedules, testing::Range(1, 2001, seeds_in_a_test));
+
+class LargeSchedules : public testing::TestWithParam<int> {};
+
+TEST_P(LargeSchedules, KeepEveryPromise) { expect_sound(GetParam(), Scale::large); }
+
+INSTANTIATE_TEST_SUITE_P(Fixed, LargeSchedules, testing::Range(1, 7));
 
 TEST(Seeds, ReplayExactlyWhateverRanBefore) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {

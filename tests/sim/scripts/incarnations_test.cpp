@@ -1,0 +1,100 @@
+// Once a replacement has joined, nobody takes a message from the process that it replaced.
+
+#include "tests/sim/scripts/script.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using KeepAway = absl::FunctionRef<void(Script&, Duration)>;
+
+/// Whether a waking rank first reads the message or the news is a matter of chance.
+constexpr std::uint64_t draws = 12;
+
+/// Rank 0 sends to rank 1, which is kept away while rank 0 is killed and replaced. If the receive
+/// is posted early, the message is still on its way. Otherwise it has arrived.
+void expect_rejection(Script& script, KeepAway keep_away, Duration away, bool is_posted_early) {
+  SCOPED_TRACE(fmt::format("away for {} s, posted early: {}", seconds(away), is_posted_early));
+  script.transfer(0, 1, 8, 1);
+  const Record* receive = is_posted_early ? &script.receive(1, 0) : nullptr;
+  script.run_for(10ms);
+  if (is_posted_early) keep_away(script, away);
+  script.send(0, 1);
+  script.run_for(10ms);
+  if (!is_posted_early) keep_away(script, away);
+  const Time back = script.now() + away;
+  script.kill(0);
+  script.replace(0);
+  const Moment joined = script.process(0).life().joined;
+  script.run_for(std::max<Duration>(back - script.now(), 0s));
+  if (!is_posted_early) receive = &script.receive(1, 0);
+  script.run_for(error_deadline);
+  EXPECT_TRUE(receive->succeeded() ? receive->done < joined : bool(receive->done)) << *receive;
+}
+
+void expect_rejection(KeepAway keep_away) {
+  for (const Duration away : {3500ms, 4000ms, 4500ms, 30'000ms}) {
+    for (std::uint64_t seed = 1; seed <= draws && !testing::Test::HasFailure(); ++seed) {
+      Script script({.size = seed % 3 == 0 ? 3U : 2U, .seed = seed});
+      expect_rejection(script, keep_away, away, seed % 4 != 0);
+    }
+  }
+}
+
+TEST(Incarnations, ARankThatWasPausedRejectsTheDeadProcess) {
+  expect_rejection([](Script& script, Duration away) { script.pause(1, away); });
+}
+
+TEST(Incarnations, ARankThatWasCutOffRejectsTheDeadProcess) {
+  expect_rejection([](Script& script, Duration away) { script.cut_off({1}, away); });
+}
+
+TEST(Incarnations, ARankThatIsStillCutOffRejectsAnEarlyArrival) {
+  sweep(0ms, 3s, 500ms, [](Duration delay) {
+    Script script({.size = 3});
+    script.send(0, 1);
+    script.run_for(10ms);
+    script.cut_off({1}, 30s);
+    script.kill(0);
+    script.replace(0);
+    script.run_for(delay);
+    const Record& receive = script.receive(1, 0);
+    script.run_for(error_deadline);
+    EXPECT_THAT(receive, LostItsPeer());
+  });
+}
+
+TEST(Incarnations, AnOldProcessThatWakesWithItsReaderConvincesItOfNothing) {
+  for (const Rank size : {2, 3, 40}) {
+    std::uint64_t seed = 0;
+    sweep(4100ms, 16s, 1s, [&](Duration pause) {
+      Script script({.size = size, .seed = ++seed});
+      const Record& receive = script.receive(1, 0);
+      script.transfer(0, 1, 8, 1);
+      script.run_for(10ms);
+      script.pause(1, pause);
+      script.send(0, 1);
+      script.run_for(10ms);
+      script.pause(0, pause - 20ms);
+      script.replace(0);
+      script.run_for(pause + error_deadline);
+      EXPECT_THAT(receive, LostItsPeer());
+    });
+  }
+}
+
+TEST(Incarnations, JoinWaitsOnlyForRanksThatDoNotAcknowledge) {
+  Script script({.size = 3});
+  const auto time_to_replace = [&](Rank rank) {
+    const Time start = script.now();
+    script.replace(rank);
+    return seconds(script.now() - start);
+  };
+  script.kill(0);
+  EXPECT_LT(time_to_replace(0), 0.1);
+  script.kill(1);
+  script.kill(2);
+  EXPECT_NEAR(time_to_replace(1), seconds(lease), 0.1);
+}
+
+}  // namespace
+}  // namespace landfall::sim

@@ -1,0 +1,69 @@
+#include "tests/sim/world/answerer.hpp"
+
+#include "protocol/base/connection.hpp"
+
+namespace landfall::sim {
+namespace {
+
+void append(std::vector<std::byte>& bytes, std::span<const std::byte> more) {
+  bytes.insert(bytes.end(), more.begin(), more.end());
+}
+
+}  // namespace
+
+Answerer::Answerer(Network& network, Station& station, const wire::Member& self, Rank job_size,
+                   const wire::Secret& secret)
+    : world_(network.world),
+      station_(station),
+      answer_{
+          .sender = self, .job_size = job_size, .verdict = wire::Verdict::joining, .is_answer = 1},
+      secret_(secret),
+      loop_(world_, [this](const Loop::Events&) { take_turn(); }) {
+  station_.on_call = [this] { loop_.wake(); };
+}
+
+void Answerer::stop() {
+  loop_.set_paused(true);
+  calls_.clear();
+}
+
+void Answerer::take_turn() {
+  while (auto socket = Network::accept(station_, loops_).socket) {
+    Call& call = calls_.emplace_back(Call{std::move(socket)});
+    call.nonce = std::bit_cast<wire::Nonce>(std::array{world_.random.next(), world_.random.next()});
+    const wire::Challenge challenge = wire::make_challenge(call.nonce);
+    append(call.output, wire::bytes_of(challenge));
+  }
+  calls_.remove_if([this](Call& call) { return serve(call); });
+}
+
+bool Answerer::serve(Call& call) {
+  std::array<std::byte, 256> space;
+  const iovec into{space.data(), space.size()};
+  const protocol::Moved read = call.socket->read({&into, 1});
+  if (read.error != 0) return true;
+  append(call.input, std::span(space).first(read.bytes));
+  if (!call.is_answered && call.input.size() >= sizeof(wire::Greeting) && !answer(call))
+    return true;
+
+  const iovec from = protocol::iovec_of(call.output);
+  const std::size_t written = call.socket->write({&from, 1}).bytes;
+  call.output.erase(call.output.begin(), call.output.begin() + std::ptrdiff_t(written));
+  call.socket->watch(protocol::control_loop, 1, !call.output.empty());
+  return call.is_answered && call.output.empty();
+}
+
+/// Returns false if the greeting is not a member's.
+bool Answerer::answer(Call& call) const {
+  const auto greeting = wire::load<wire::Greeting>(call.input);
+  if (!wire::is_signed(greeting, secret_, call.nonce)) return false;
+  wire::Greeting answer = answer_;
+  answer.purpose = greeting.purpose;
+  answer.target_rank = greeting.sender.rank;
+  wire::sign(answer, secret_, greeting.nonce);
+  append(call.output, wire::bytes_of(answer));
+  call.is_answered = true;
+  return true;
+}
+
+}  // namespace landfall::sim

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <list>
+
+#include "tests/sim/world/network.hpp"
+#include "wire/handshake.hpp"
+
+namespace landfall::sim {
+
+/// Serves the listener of a process that is still inside `join`: each call is told `joining`.
+class Answerer {
+ public:
+  Answerer(Network& network, Station& station, const wire::Member& self, Rank job_size,
+           const wire::Secret& secret);
+
+  /// Hangs up on all, and leaves the listener to the process.
+  void stop();
+
+ private:
+  struct Call {
+    std::unique_ptr<protocol::Socket> socket;
+    wire::Nonce nonce{};
+    std::vector<std::byte> input{};
+    std::vector<std::byte> output{};
+    bool is_answered = false;
+  };
+
+  void take_turn();
+  /// Returns whether the call is over.
+  bool serve(Call& call);
+  bool answer(Call& call) const;
+
+  World& world_;
+  Station& station_;
+  wire::Greeting answer_;
+  wire::Secret secret_;
+  Loop loop_;
+  const std::array<Loop*, 1> loops_{&loop_};
+  std::list<Call> calls_;
+};
+
+}  // namespace landfall::sim
