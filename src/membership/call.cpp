@@ -58,7 +58,7 @@ void Call::take(Line& line, Clock::time_point now) {
   Outcome outcome = line.conclude();
   const wire::Greeting& answer = outcome.letter.greeting;
   const wire::Greeting& question = letter_.greeting;
-  const bool is_busy = outcome.is(wire::Verdict::busy);
+  const bool is_busy = outcome.is(wire::Verdict::busy) || line.state() == Line::State::busy;
   if (is_busy) outcome = too_busy(outcome.remote);
   const bool is_worth_redial =
       is_busy || (line.state() == Line::State::hung_up && ++hang_ups_ < most_hang_ups);

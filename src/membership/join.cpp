@@ -86,6 +86,7 @@ Roster meet(Newcomer& me) {
 
 Membership join(const Options& options) {
   check_options(options);
+  const Clock::time_point began = Clock::now();
   const auto directory = open_directory(options, Role::member);
   const Interfaces interfaces;
   Doorway doorway = open_doorway(options, *directory, interfaces);
@@ -109,7 +110,7 @@ Membership join(const Options& options) {
   Roster roster = only_as_replacement ? rejoin(me, doorway, *only_as_replacement) : meet(me);
   switchboard.stop_serving();
   me.apply_replacements(roster);
-  return {options.rank, secret, std::move(doorway.listener), std::move(roster)};
+  return {options.rank, secret, std::move(doorway.listener), std::move(roster), began};
 }
 
 }  // namespace landfall::membership

@@ -4,7 +4,7 @@
 
 #include "landfall/options.hpp"
 #include "os/descriptor.hpp"
-#include "wire/handshake.hpp"
+#include "wire/greeting.hpp"
 
 namespace landfall::membership {
 
@@ -14,6 +14,7 @@ struct Membership {
   wire::Secret secret{};
   os::Descriptor listener;           ///< Listening and non-blocking.
   std::vector<wire::Member> roster;  ///< Indexed by rank.
+  Clock::time_point joined_since;    ///< The roster is no older than this.
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.

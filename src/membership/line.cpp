@@ -17,6 +17,7 @@ void Line::advance() {
   while (state_ == State::open && transfer()) {
     if (handshake_.finished()) state_ = State::finished;
     if (stage() == Handshake::Stage::failed) state_ = State::garbled;
+    if (stage() == Handshake::Stage::busy) state_ = State::busy;
   }
 }
 

@@ -6,10 +6,14 @@
 #include <string>
 
 #include "landfall/types.hpp"
-#include "membership/handshake.hpp"
 #include "os/descriptor.hpp"
+#include "wire/handshake.hpp"
 
 namespace landfall::membership {
+
+using wire::Answerer;
+using wire::Handshake;
+using wire::Letter;
 
 /// How a call ended, from the least to the most that it tells of the other side.
 enum class Result : std::uint8_t {
@@ -35,7 +39,7 @@ struct Outcome {
 /// A handshake on a non-blocking socket.
 class Line {
  public:
-  enum class State : std::uint8_t { open, finished, refused, hung_up, garbled };
+  enum class State : std::uint8_t { open, finished, refused, hung_up, garbled, busy };
 
   Line(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake);
 

@@ -1,6 +1,7 @@
 #include "membership/listener.hpp"
 
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <limits>
 
@@ -28,6 +29,8 @@ os::Descriptor try_listen(const wire::Endpoint& endpoint) {
   if (!socket) give_up("cannot open a socket for {}: {}", to_string(endpoint), errno_text());
   os::turn_off_pacing(socket);
   setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
+  // A caller that has said nothing waits a second in the kernel, so a path probe wakes nobody.
+  setsockopt(socket.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &on, sizeof on);
   if (!endpoint.is_ipv4()) setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
   if (::bind(socket.get(), address.get(), address.length) == 0 &&
       ::listen(socket.get(), backlog) == 0) {

@@ -1,6 +1,7 @@
 #include "membership/rejoin.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "membership/failure.hpp"
@@ -31,12 +32,21 @@ struct Fencing {
 };
 
 /// Fences at every rank, and again at each that turns out to have a newer process.
+///
+/// A rank that has not acknowledged may go on accepting the old process's messages until its lease
+/// ends. So this waits that out, and keeps calling meanwhile. Even a refusal may be a firewall's.
 Fencing fence_everywhere(Newcomer& me, Roster& roster) {
   Fencing fencing;
+  std::vector<std::optional<std::uint32_t>> fenced_generation(roster.size());
+  std::set<Rank> unacknowledged;
+  Clock::time_point leases_end = Clock::now() + wire::lease;
   const auto handle = [&](const Outcome& outcome) {
     fencing.job_may_be_running |= outcome.result == Result::silent || outcome.is(Verdict::accepted);
     if (outcome.result != Result::answered) return;
     const wire::Greeting& answer = outcome.letter.greeting;
+    if (!outcome.is(Verdict::wrong_peer) && unacknowledged.erase(answer.sender.rank) > 0) {
+      leases_end = Clock::now() + wire::lease;
+    }
     me.note_replacement(answer.sender);
     for (const auto& member : outcome.letter.enclosed<wire::Member>()) me.note_replacement(member);
     if (outcome.is(Verdict::replaced)) {
@@ -44,18 +54,28 @@ Fencing fence_everywhere(Newcomer& me, Roster& roster) {
           std::max({fencing.rival.value_or(0), answer.known_generation, me.self.generation});
     }
   };
-  std::vector<std::optional<std::uint32_t>> fenced_generation(roster.size());
-  do {
+  const auto call = [&](Rank rank) {
+    unacknowledged.insert(rank);
+    me.switchboard.call({roster[rank].endpoint}, me.letter(Purpose::fence, rank), call_timeout,
+                        handle);
+  };
+  for (bool has_called_all = false; !fencing.rival;) {
     me.apply_replacements(roster);
     for (Rank rank = 0; rank < roster.size(); ++rank) {
       if (rank == me.self.rank || fenced_generation[rank] == roster[rank].generation) continue;
       fenced_generation[rank] = roster[rank].generation;
-      me.switchboard.call({roster[rank].endpoint}, me.letter(Purpose::fence, rank), call_timeout,
-                          handle);
+      has_called_all = false;
+      call(rank);
     }
-    if (!me.switchboard.has_calls()) break;
-    me.switchboard.wait(Clock::time_point::max());
-  } while (!fencing.rival);
+    has_called_all = has_called_all || !me.switchboard.has_calls();
+    const bool is_owed = !unacknowledged.empty() && fencing.job_may_be_running;
+    if (has_called_all && (!is_owed || Clock::now() >= leases_end)) break;
+    if (!me.switchboard.has_calls()) {
+      me.switchboard.wait_for(250ms);
+      std::ranges::for_each(std::set(unacknowledged), call);
+    }
+    me.switchboard.wait(has_called_all ? leases_end : Clock::time_point::max());
+  }
   me.switchboard.abandon_calls();
   return fencing;
 }

@@ -1,7 +1,8 @@
 #include "net/control_loop.hpp"
 
-#include <sodium.h>
 #include <sys/prctl.h>
+
+#include "net/progress_thread.hpp"
 
 namespace landfall::net {
 
@@ -9,15 +10,27 @@ using protocol::Engine;
 using protocol::Operation;
 using namespace std::chrono_literals;
 
+template <typename Command>
+void ControlLoop::post_command(Command command) {
+  post(Job::from([this, command = std::move(command)]() mutable {
+         abort_on_exception([&] { command(engine_); });
+       }),
+       false);
+}
+
 ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
     : queue_(queue),
       status_report_(std::move(setup.status_report)),
-      network_(std::move(setup.listener), 1 + setup.config.movers),
+      shared_(setup.roster.size()),
+      network_(std::move(setup.listener), setup.config.movers),
       mailbox_(network_.poller(protocol::control_loop)),
-      engine_(setup.config, *this, setup.roster),
-      movers_(setup.config, network_, setup.cores, [this](Movers::EngineNotice notice) {
-        post(Job::from([this, notice = std::move(notice)]() mutable { notice(engine_); }), false);
-      }) {}
+      engine_(setup.config, *this, shared_, setup.roster),
+      movers_(setup.config, network_, setup.cores,
+              [this](Movers::EngineNotice notice) { post_command(std::move(notice)); }),
+      health_(setup.config, network_, shared_, setup.roster, setup.joined_since,
+              [this](HealthLoop::EngineNotice notice) { post_command(std::move(notice)); }) {
+  health_.start(setup.cores);
+}
 
 void ControlLoop::run() {
   Poller& poller = network_.poller(protocol::control_loop);
@@ -29,11 +42,7 @@ void ControlLoop::run() {
     engine_.begin_turn();
     run_posted();
     for (const epoll_event& event : events) {
-      if (event.data.u64 == Network::listener_token) {
-        engine_.handle_listener();
-      } else {
-        engine_.handle_socket(event.data.u64, is_readable(event));
-      }
+      engine_.handle_socket(event.data.u64, is_readable(event));
     }
     busy = engine_.end_turn();
     movers_.dispatch();
@@ -43,7 +52,7 @@ void ControlLoop::run() {
     if (!busy) gather(engine_.wall_time() - idle_since);
   }
 
-  network_.stop_listening();
+  health_.stop();
   movers_.stop();
   ended_ = true;
   mailbox_.end();
@@ -87,7 +96,9 @@ void ControlLoop::post(Operation& operation) {
     if (mailbox_.is_asleep() && send_express(operation)) return;
   }
   operation.engine = &engine_;
-  operation.action = [](Operation& posted) { posted.engine->post(posted); };
+  operation.action = [](Operation& posted) {
+    abort_on_exception([&] { posted.engine->post(posted); });
+  };
   post(&operation, operation.kind == Operation::Kind::receive);
 }
 
@@ -97,15 +108,14 @@ void ControlLoop::post(Operation& operation, Operation::Action action) {
   post(&operation, false);
 }
 
-void ControlLoop::post(Function<void(Engine&)> command) {
-  post(Job::from([this, command = std::move(command)]() mutable { command(engine_); }), false);
-}
+void ControlLoop::post(Function<void(Engine&)> command) { post_command(std::move(command)); }
 
 void ControlLoop::post(Job* job, bool can_wait) {
   if (!mailbox_.post(job, can_wait)) run_after_end();
 }
 
-bool ControlLoop::send_express(Operation& send) {
+/// Once it has claimed the lane the send is in flight, and the caller could not take it back.
+bool ControlLoop::send_express(Operation& send) noexcept {
   alignas(64) std::array<std::byte, (16 << 10) + sizeof(wire::Frame)> space;
   protocol::Peer& peer = engine_.peer(send.peer());
   const auto frame = engine_.claim_express_lane(send, space);
@@ -113,12 +123,6 @@ bool ControlLoop::send_express(Operation& send) {
   if (peer.lane.write(frame)) post([&peer](Engine& engine) { engine.links().recall(peer); });
   peer.lane.note_written(Clock::now());
   return true;
-}
-
-wire::Nonce ControlLoop::random_nonce() {
-  wire::Nonce nonce;
-  randombytes_buf(nonce.data(), nonce.size());
-  return nonce;
 }
 
 }  // namespace landfall::net

@@ -3,6 +3,7 @@
 #include <functional>
 #include <mutex>
 
+#include "net/health_loop.hpp"
 #include "net/mailbox.hpp"
 #include "net/moderator.hpp"
 #include "net/movers.hpp"
@@ -18,6 +19,7 @@ class ControlLoop final : public protocol::EngineHost {
     protocol::Config config;
     os::Descriptor listener;
     std::vector<wire::Member> roster;
+    protocol::Time joined_since;
     std::vector<unsigned> cores;
     std::function<std::string(const Snapshot&)> status_report;
   };
@@ -34,8 +36,6 @@ class ControlLoop final : public protocol::EngineHost {
 
   // EngineHost.
   protocol::Opened dial(const wire::Endpoint& endpoint) override { return network_.dial(endpoint); }
-  protocol::Opened accept() override { return network_.accept(); }
-  void set_accepting(bool accepting) override { network_.set_accepting(accepting); }
   [[nodiscard]] std::uint32_t open_sockets() const override { return network_.open_sockets(); }
   [[nodiscard]] std::uint32_t peak_sockets() const override { return network_.peak_sockets(); }
   void run_posted() override;
@@ -44,21 +44,28 @@ class ControlLoop final : public protocol::EngineHost {
   void tell_bulk(Function<void(protocol::Bulk&)> command) override {
     movers_.submit(std::move(command));
   }
-  wire::Nonce random_nonce() override;
+  void tell_health(Function<void(protocol::Health&)> command, bool is_urgent) override {
+    health_.submit(std::move(command), is_urgent);
+  }
+  wire::Nonce random_nonce() override { return wire::random_nonce(); }
   std::string status_report(const Snapshot& snapshot) override { return status_report_(snapshot); }
 
  private:
-  bool send_express(protocol::Operation& send);
+  bool send_express(protocol::Operation& send) noexcept;
+  template <typename Command>
+  void post_command(Command command);
   void post(Job* job, bool can_wait);
   void gather(protocol::Duration last_sleep);
   void run_after_end();
 
   ReadyQueue& queue_;
   std::function<std::string(const Snapshot&)> status_report_;
+  protocol::SharedState shared_;
   Network network_;
   Mailbox mailbox_;
   protocol::Engine engine_;
   Movers movers_;
+  HealthLoop health_;
   Moderator moderator_;
 
   std::recursive_mutex after_end_;  ///< A handler's destructor may post.

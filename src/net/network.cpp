@@ -8,8 +8,6 @@
 #include <array>
 #include <cerrno>
 
-#include "os/socket.hpp"
-
 namespace landfall::net {
 
 using protocol::Moved;
@@ -19,12 +17,15 @@ class Network::TcpSocket final : public protocol::Socket {
   TcpSocket(Network& network, os::Descriptor descriptor)
       : network_(network), descriptor_(std::move(descriptor)) {
     set(IPPROTO_TCP, TCP_NODELAY, 1);
-    network_.peak_sockets_ = std::max(network_.peak_sockets_, ++network_.open_sockets_);
+    const std::uint32_t open = ++network_.open_sockets_;
+    std::uint32_t peak = network_.peak_sockets_;
+    while (peak < open && !network_.peak_sockets_.compare_exchange_weak(peak, open)) {
+    }
   }
 
   ~TcpSocket() override {
     unwatch();  // A forked child's copy of the descriptor would keep it in the poller.
-    if (peer_has_closed()) os::reset_on_close(descriptor_);
+    if (!resets_ && peer_has_closed()) os::reset_on_close(descriptor_);
     --network_.open_sockets_;
   }
 
@@ -41,7 +42,7 @@ class Network::TcpSocket final : public protocol::Socket {
 
   void watch(protocol::LoopIndex loop, protocol::Token token, bool writable) override {
     const bool is_new = poller_ == nullptr;
-    if (is_new) {
+    if (is_new && loop != protocol::health_loop) {
       set(IPPROTO_TCP, TCP_NOTSENT_LOWAT,
           loop == protocol::control_loop ? most_unsent_record_bytes : most_unsent_chunk_bytes);
     }
@@ -60,7 +61,10 @@ class Network::TcpSocket final : public protocol::Socket {
     shutdown(descriptor_.get(), SHUT_RDWR);
   }
 
-  void abort() override { os::reset_on_close(descriptor_); }
+  void abort() override {
+    os::reset_on_close(descriptor_);
+    resets_ = true;
+  }
 
   [[nodiscard]] bool is_connected() const override { return os::is_connected(descriptor_); }
 
@@ -70,6 +74,13 @@ class Network::TcpSocket final : public protocol::Socket {
     // What the local firewall drops was never sent, so TCP retries it on its window probe timer.
     return info.tcpi_retransmits >= timeouts ||
            (info.tcpi_probes >= timeouts && info.tcpi_notsent_bytes > 0 && has_open_window(info));
+  }
+
+  void keep_alive(bool wanted) override {
+    constexpr int seconds = 2;
+    set(IPPROTO_TCP, TCP_KEEPIDLE, seconds);
+    set(IPPROTO_TCP, TCP_KEEPINTVL, seconds);
+    set(SOL_SOCKET, SO_KEEPALIVE, wanted ? 1 : 0);
   }
 
   [[nodiscard]] protocol::Duration round_trip() const override {
@@ -153,11 +164,12 @@ class Network::TcpSocket final : public protocol::Socket {
   os::Descriptor descriptor_;
   Poller* poller_ = nullptr;
   std::size_t segment_bytes_ = 0;
+  bool resets_ = false;
 };
 
-Network::Network(os::Descriptor listener, unsigned loops)
-    : pollers_(loops), listener_(std::move(listener)) {
-  poller(protocol::control_loop).watch(listener_.get(), listener_token, EPOLLIN, true);
+Network::Network(os::Descriptor listener, unsigned movers)
+    : pollers_(movers + 2), listener_(std::move(listener)) {
+  poller(protocol::health_loop).watch(listener_.get(), listener_token, EPOLLIN, true);
 }
 
 protocol::Opened Network::wrap(os::Descriptor descriptor) {
@@ -165,8 +177,8 @@ protocol::Opened Network::wrap(os::Descriptor descriptor) {
   return {.socket = std::make_unique<TcpSocket>(*this, std::move(descriptor))};
 }
 
-protocol::Opened Network::dial(const wire::Endpoint& endpoint) {
-  return wrap(os::start_connecting(endpoint));
+protocol::Opened Network::dial(const wire::Endpoint& endpoint, os::Packets packets) {
+  return wrap(os::start_connecting(endpoint, packets));
 }
 
 protocol::Opened Network::accept() {
@@ -180,13 +192,13 @@ protocol::Opened Network::accept() {
 }
 
 void Network::set_accepting(bool accepting) {
-  if (!listener_) return;
-  poller(protocol::control_loop)
+  // Changing a registration takes no memory, so it cannot fail.
+  poller(protocol::health_loop)
       .watch(listener_.get(), listener_token, accepting ? EPOLLIN : 0U, false);
 }
 
 void Network::stop_listening() {
-  poller(protocol::control_loop).unwatch(listener_.get());
+  poller(protocol::health_loop).unwatch(listener_.get());
   listener_ = {};
   --open_sockets_;
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "net/poller.hpp"
+#include "os/socket.hpp"
 
 namespace landfall::net {
 
@@ -13,14 +14,16 @@ class Network {
  public:
   static constexpr protocol::Token listener_token = std::numeric_limits<protocol::Token>::max();
 
-  Network(os::Descriptor listener, unsigned loops);
+  Network(os::Descriptor listener, unsigned movers);
 
-  protocol::Opened dial(const wire::Endpoint& endpoint);
+  protocol::Opened dial(const wire::Endpoint& endpoint, os::Packets packets = os::Packets::usual);
   protocol::Opened accept();
   void set_accepting(bool accepting);
   void stop_listening();
 
-  Poller& poller(protocol::LoopIndex loop) { return pollers_[loop]; }
+  Poller& poller(protocol::LoopIndex loop) {
+    return loop == protocol::health_loop ? pollers_.back() : pollers_[loop];
+  }
   [[nodiscard]] std::uint32_t open_sockets() const {
     return open_sockets_.load(std::memory_order_relaxed);
   }
@@ -34,7 +37,7 @@ class Network {
   std::vector<Poller> pollers_;
   os::Descriptor listener_;
   std::atomic<std::uint32_t> open_sockets_{1};
-  std::uint32_t peak_sockets_ = 1;
+  std::atomic<std::uint32_t> peak_sockets_{1};
 };
 
 }  // namespace landfall::net

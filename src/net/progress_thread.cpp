@@ -81,13 +81,16 @@ void abort_on_current_exception() noexcept {
 std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
                                   Function<void()> body) {
   const bool pinned = !cores.empty();
-  const unsigned core = pinned ? cores[loop % cores.size()] : 0;
-  return std::thread([loop, pinned, core, body = std::move(body)]() mutable {
+  const bool is_health = loop == protocol::health_loop;
+  const unsigned core = pinned ? cores[is_health ? 0 : loop % cores.size()] : 0;
+  const bool is_mover = !is_health && loop != protocol::control_loop;
+  const char* const name = is_mover ? "lf-mover" : is_health ? "lf-health" : "lf-control";
+  return std::thread([is_mover, name, pinned, core, body = std::move(body)]() mutable {
     block_signals();
     // Records come before tiles, and tiles before tasks.
-    ask_for_slice(loop == protocol::control_loop ? 100'000 : 300'000);
+    ask_for_slice(is_mover ? 300'000 : 100'000);
     if (pinned) os::pin_this_thread(core);  // `join` has checked that it can.
-    pthread_setname_np(pthread_self(), loop == protocol::control_loop ? "lf-control" : "lf-mover");
+    pthread_setname_np(pthread_self(), name);
     try {
       body();
     } catch (...) {

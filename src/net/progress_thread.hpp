@@ -14,6 +14,15 @@ namespace landfall::net {
 /// once.
 [[noreturn]] void abort_on_current_exception() noexcept;
 
+/// For work inside a `Job`, from which no exception can pass.
+void abort_on_exception(const auto& work) noexcept {
+  try {
+    work();
+  } catch (...) {
+    abort_on_current_exception();
+  }
+}
+
 /// Starts the thread for one loop: named, deaf to signals, and quick to win a busy core. An
 /// exception from `body` aborts the process.
 std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,

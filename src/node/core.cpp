@@ -4,43 +4,65 @@
 #include <sys/resource.h>
 
 #include "landfall/report.hpp"
+#include "membership/check_options.hpp"
 #include "net/progress_thread.hpp"
 #include "os/affinity.hpp"
+#include "protocol/health/socket_shares.hpp"
 
 namespace landfall::detail {
 namespace {
 
 using protocol::Operation;
 
-std::uint32_t default_max_sockets() {
+/// Three quarters of the descriptors that Landfall's threads and the standard streams leave.
+std::uint32_t default_max_sockets(std::uint32_t fewest, unsigned progress_threads) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  constexpr rlim_t pollers_and_standard_streams = 16;
-  const rlim_t descriptors =
-      std::clamp<rlim_t>(limit.rlim_cur, pollers_and_standard_streams, 1 << 20);
-  return static_cast<std::uint32_t>((descriptors - pollers_and_standard_streams) * 3 / 4);
+  const rlim_t others = 3 + 3 * (progress_threads + 1) + net::HealthLoop::reserved_descriptors;
+  if (limit.rlim_cur < others + fewest) {
+    throw Exception(ErrorCode::join_failed,
+                    fmt::format("the descriptor limit (ulimit -n) is {}, but this job needs {} to "
+                                "notice failures in time",
+                                limit.rlim_cur, others + fewest));
+  }
+  return std::max<rlim_t>((std::min<rlim_t>(limit.rlim_cur, 1 << 20) - others) * 3 / 4, fewest);
 }
 
-net::ControlLoop::Setup setup_for(const Options& options, membership::Membership membership) {
+/// Throws if there are too few sockets for a job of these members.
+protocol::Config config_for(const Options& options, std::span<const wire::Member> roster) {
   const unsigned threads = options.progress_threads != 0
                                ? options.progress_threads
                                : std::clamp<unsigned>(os::allowed_cores().size(), 2, 4);
-  // The standing connections must leave room for some that come and go.
-  constexpr std::uint32_t fewest_sockets = 24;
-  const std::uint32_t sockets =
-      options.max_sockets != 0 ? options.max_sockets : default_max_sockets();
-  return {.config = {.rank = membership.rank,
-                     .secret = membership.secret,
-                     .log_level = options.log_level,
-                     .log_sink = options.log_sink,
-                     .early_budget_bytes = options.early_budget_bytes,
-                     .eager_bytes = options.eager_bytes,
-                     .max_sockets = std::max(sockets, fewest_sockets),
-                     .movers = threads - 1,
-                     .peer_timeout = options.peer_timeout,
-                     .warn_after = options.warn_after},
+  protocol::Config config{.rank = options.rank,
+                          .log_level = options.log_level,
+                          .log_sink = options.log_sink,
+                          .early_budget_bytes = options.early_budget_bytes,
+                          .eager_bytes = options.eager_bytes,
+                          .movers = threads - 1,
+                          // More neighbours keep a large job's proofs as fresh as a small one's.
+                          .watched_each_way = roster.size() > 2048 ? 8U : 4U,
+                          .peer_timeout = options.peer_timeout,
+                          .warn_after = options.warn_after};
+  const std::uint32_t fewest = protocol::fewest_sockets(config, roster);
+  const std::uint32_t by_default = default_max_sockets(fewest, threads);
+  config.max_sockets = options.max_sockets != 0 ? options.max_sockets : by_default;
+  if (config.max_sockets < fewest) {
+    throw Exception(
+        ErrorCode::invalid_argument,
+        fmt::format("max_sockets (LANDFALL_MAX_SOCKETS) is {}, but this job needs {} to "
+                    "notice failures in time",
+                    config.max_sockets, fewest));
+  }
+  return protocol::divide_sockets(std::move(config), roster);
+}
+
+net::ControlLoop::Setup setup_for(const Options& options, membership::Membership membership) {
+  protocol::Config config = config_for(options, membership.roster);
+  config.secret = membership.secret;
+  return {.config = std::move(config),
           .listener = std::move(membership.listener),
           .roster = std::move(membership.roster),
+          .joined_since = membership.joined_since,
           .cores = options.progress_cores,
           .status_report = [](const Snapshot& snapshot) { return to_json(snapshot); }};
 }
@@ -65,6 +87,10 @@ std::string fault_in(const Operation& operation, Rank job_size) {
 }  // namespace
 
 std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
+  // As far as it can be known, so that the others do not start with a rank that is about to give
+  // up.
+  membership::check_options(options);
+  config_for(options, std::vector<wire::Member>(options.size));
   membership::Membership membership = membership::join(options);
   try {
     auto core = std::make_shared<Core>(options, std::move(membership), queue);

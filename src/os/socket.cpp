@@ -58,12 +58,16 @@ void reset_on_close(const Descriptor& socket) {
   setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
-Descriptor start_connecting(const wire::Endpoint& endpoint) {
+Descriptor start_connecting(const wire::Endpoint& endpoint, Packets packets) {
   const SocketAddress address(endpoint);
   Descriptor socket(
       ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return {};
   turn_off_pacing(socket);
+  if (packets == Packets::small) {
+    constexpr int segment_bytes = 1200;  // The other end keeps to it too.
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, sizeof segment_bytes);
+  }
   if (::connect(socket.get(), address.get(), address.length) != 0 && errno != EINPROGRESS) {
     return {};
   }

@@ -29,8 +29,11 @@ void disregard_loss(const Descriptor& socket);
 /// For the side that reads last: nothing is in flight, and neither port is left in TIME_WAIT.
 void reset_on_close(const Descriptor& socket);
 
+/// `small` ones pass any path, even one that silently drops what exceeds its MTU.
+enum class Packets : std::uint8_t { usual, small };
+
 /// Starts a non-blocking TCP connection. On failure the result is empty and errno says why.
-Descriptor start_connecting(const wire::Endpoint& endpoint);
+Descriptor start_connecting(const wire::Endpoint& endpoint, Packets packets = Packets::usual);
 bool is_connected(const Descriptor& socket);
 
 }  // namespace landfall::os

@@ -15,53 +15,64 @@ std::vector<Peer> peers_of(std::span<const wire::Member> roster) {
 
 }  // namespace
 
-Engine::Engine(Config config, EngineHost& host, std::span<const wire::Member> roster)
+Engine::Engine(Config config, EngineHost& host, SharedState& shared,
+               std::span<const wire::Member> roster)
     : config_(std::move(config)),
       host_(host),
-      wall_time_(host.clock()),
-      now_(wall_time_),
-      next_tick_(now_ + config_.tick()),
+      shared_(shared),
+      clock_(host.clock(), config_.longest_turn()),
+      next_tick_(now() + config_.tick()),
       peers_(peers_of(roster)) {}
 
 void Engine::begin_turn() {
-  const Time before = std::exchange(wall_time_, host_.clock());
-  now_ += std::min(wall_time_ - before, config_.longest_turn());
+  clock_.advance(host_.clock());
+  links_.begin_turn();
+  shared_.turn_began.store(wall_time(), std::memory_order_relaxed);
 }
 
 bool Engine::end_turn() {
-  const bool is_tick = now_ >= next_tick_ && !closed_;
+  const bool is_tick = now() >= next_tick_ && !closed_;
   if (is_tick) handle_tick();
   messaging_.take_turn(is_tick);
-  overlay_.handle_turn();
-  if (is_tick || host_.open_sockets() > config_.max_sockets * 3 / 4) links_.retire_spare_links();
+  if (watchlist_.is_sweeping()) sweep_peers();
+  if (is_tick || connector_.excess_sockets() > 0) links_.retire_spare_links();
 
   messaging_.deliver();
   links_.flush();
-  dialler_.handle_turn();
-  overlay_.handle_turn();
+  connector_.handle_turn();
+  if (!signs_.empty()) pass_on_signs();
   closed_ = sessions_.finish_closing();
   messaging_.deliver();
-  return (!closed_ && links_.has_work()) || messaging_.has_deferred_work();
+  shared_.turn_began.store(never, std::memory_order_relaxed);
+  return (!closed_ && links_.has_work()) || messaging_.has_deferred_work() ||
+         watchlist_.is_sweeping();
 }
 
 void Engine::handle_tick() {
-  dialler_.handle_tick(now_ - next_tick_);
-  next_tick_ = now_ + config_.tick();
-  links_.recall_used_lanes();
-  overlay_.handle_tick();
-  liveness_.handle_tick();
+  next_tick_ = now() + config_.tick();
+  connector_.handle_tick();
+  links_.handle_tick();
+  watchlist_.begin_sweep(wall_time());
   warn_of_old_operations();
   tell_bulk([](Bulk& bulk) { bulk.handle_tick(); });
 }
 
+void Engine::sweep_peers() {
+  auto changes =
+      watchlist_.continue_sweep([this](Rank rank) { return sessions_.review(peers_[rank]); });
+  if (changes.empty()) return;
+  host_.tell_health([changes = std::move(changes), since = watchlist_.changed_since()](
+                        Health& health) { health.set_awaited(changes, since); },
+                    false);
+}
+
 Time Engine::deadline() const {
-  const Time own = std::min(next_tick_, dialler_.deadline());
-  return closed_ ? never : std::min(wall_time_ + (own - now_), links_.deadline());
+  const Time own = std::min(next_tick_, connector_.deadline());
+  return closed_ ? never : std::min(clock_.to_wall(own), links_.deadline());
 }
 
 void Engine::watch(const Sources& peers) {
-  for (Peer& peer : peers_)
-    peer.vitals.watched = peer.vitals.watched || peers.contains(peer.rank());
+  for (Peer& peer : peers_) peer.is_watched = peer.is_watched || peers.contains(peer.rank());
 }
 
 std::span<const std::byte> Engine::claim_express_lane(Operation& send, std::span<std::byte> space) {
@@ -77,7 +88,7 @@ std::span<const std::byte> Engine::claim_express_lane(Operation& send, std::span
 }
 
 void Engine::handle_socket(Token token, bool readable) {
-  if (!links_.handle_socket(token, readable)) dialler_.handle_socket(token, readable);
+  if (!links_.handle_socket(token, readable)) connector_.handle_socket(token, readable);
 }
 
 bool Engine::handle_frame(Peer& peer, const wire::Frame& frame,
@@ -93,20 +104,76 @@ bool Engine::handle_frame(Peer& peer, const wire::Frame& frame,
   return true;
 }
 
-bool Engine::holds_lease(const Peer& /*peer*/, Time /*now*/) const { return true; }
-
-bool Engine::is_undisturbed(const Peer& peer) const {
-  return peer.is_live() && !sessions_.end_cause() && messaging_.revocations().are_known_to(peer) &&
-         !overlay_.has_news_for(peer);
+bool Engine::holds_lease(const Peer& peer, Time now) const {
+  return is_self(peer) || shared_.leases.holds(peer.member, now);
 }
 
-void Engine::handle_stall(Rank rank) {
+bool Engine::is_undisturbed(const Peer& peer) const {
+  return peer.is_live() && !sessions_.end_cause() && messaging_.revocations().are_known_to(peer);
+}
+
+void Engine::handle_stall(Rank rank, const std::string& why) {
   Peer& peer = peers_[rank];
-  if (!messaging_.is_pulling_from(peer)) return;
-  const std::string why = "a large message has made no headway for too long" +
-                          (peer.trouble ? " (" + peer.trouble->text + ")" : "");
-  if (!is_self(peer)) return sessions_.lose(peer, why);
+  if (!peer.is_live() || !messaging_.has_operations_with(peer)) return;
+  if (!is_self(peer)) return sessions_.give_up(peer, why);
   messaging_.fail_operations_of(peer, make_cause(ErrorCode::peer_lost, why), false);
+}
+
+void Engine::pass_on_signs() {
+  host_.tell_health(
+      [signs = std::exchange(signs_, {})](Health& health) {
+        for (const Health::Sign& sign : signs) health.note_sign(sign);
+      },
+      false);
+}
+
+Duration Engine::unanswered_for(const Peer& peer) const {
+  const Time since = std::min(peer.suspected_since, peer.stall.started_at());
+  return peer.is_live() && since < now() ? now() - since : Duration::zero();
+}
+
+Peer* Engine::find(const wire::Member& member) {
+  Peer& peer = peers_[member.rank];
+  return peer.member.life == member.life && !closed_ ? &peer : nullptr;
+}
+
+void Engine::handle_caller(std::unique_ptr<Socket> socket, bool has_knocked) {
+  if (!closed_) connector_.accept(std::move(socket), has_knocked);
+}
+
+void Engine::handle_findings(const FailureDetector::Findings& findings) {
+  for (const Rank rank : findings.suspicion_changed) {
+    Peer& peer = peers_[rank];
+    peer.suspected_since = peer.is_suspected() ? never : now() - config_.suspect_after();
+    connector_.set_suspected(rank, peer.is_suspected());
+  }
+  for (const auto& [rank, epoch, why] : findings.losses) {
+    if (watchlist_.is_current(rank, epoch)) sessions_.lose(peers_[rank], why);
+  }
+}
+
+void Engine::handle_crash(const wire::Member& member, const std::string& why) {
+  Peer* const peer = find(member);
+  if (peer != nullptr && peer->is_live()) sessions_.lose(*peer, why);
+}
+
+void Engine::handle_session_ended(const wire::Member& member, std::uint64_t session,
+                                  const std::string& why) {
+  Peer* const peer = find(member);
+  if (peer != nullptr && peer->session == session) sessions_.lose(*peer, why);
+}
+
+void Engine::handle_member(const wire::Member& member, Acquaintance acquaintance) {
+  if (!closed_) sessions_.learn(member, acquaintance);
+}
+
+void Engine::handle_departure(const wire::Member& member) {
+  if (Peer* const peer = find(member)) sessions_.handle_departure(*peer);
+}
+
+void Engine::handle_loss_notice(const wire::Member& member, std::uint64_t session,
+                                const std::string& why) {
+  if (Peer* const peer = find(member)) sessions_.handle_loss_notice(*peer, session, why);
 }
 
 }  // namespace landfall::protocol

@@ -5,23 +5,24 @@
 
 #include "protocol/base/config.hpp"
 #include "protocol/base/ledger.hpp"
-#include "protocol/liveness/liveness.hpp"
-#include "protocol/liveness/overlay.hpp"
+#include "protocol/health/client.hpp"
 #include "protocol/messaging/messaging.hpp"
-#include "protocol/session/dialler.hpp"
+#include "protocol/session/connector.hpp"
 #include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
+#include "protocol/session/watchlist.hpp"
 
 namespace landfall::protocol {
 
-/// One node's protocol, apart from the moving of large payloads. It routes each input to the part
-/// that it concerns, and is how the parts reach each other.
+/// One node's protocol, apart from health and the moving of large payloads. It routes each input to
+/// the part that it concerns, and is how the parts reach each other.
 ///
 /// One thread drives it, in turns: `begin_turn`, any inputs, `end_turn`. Only `claim_express_lane`
 /// may be called from elsewhere.
-class Engine final : public BulkClient {
+class Engine final : public BulkClient, public HealthClient {
  public:
-  Engine(Config config, EngineHost& host, std::span<const wire::Member> roster);
+  Engine(Config config, EngineHost& host, SharedState& shared,
+         std::span<const wire::Member> roster);
 
   void begin_turn();
   /// Runs timers, delivers completions, and then writes. Returns true if another turn is due now.
@@ -32,7 +33,8 @@ class Engine final : public BulkClient {
   [[nodiscard]] bool could_use_a_receive() const { return messaging_.could_use_a_receive(); }
   /// After `sessions().begin_closing()`: whether every operation has completed.
   [[nodiscard]] bool is_finished() const {
-    return closed_ && ledger_.open_count() == 0 && !messaging_.has_deferred_work();
+    return closed_ && health_finished_ && ledger_.open_count() == 0 &&
+           !messaging_.has_deferred_work();
   }
 
   // Inputs from the application. The parts take the rest directly.
@@ -46,27 +48,42 @@ class Engine final : public BulkClient {
   std::span<const std::byte> claim_express_lane(Operation& send, std::span<std::byte> space);
 
   // Inputs from the network.
-  void handle_listener() {
-    if (!closed_) dialler_.handle_listener();
-  }
   void handle_socket(Token token, bool readable);
 
   // Inputs from Bulk.
   void handle_released(Operation& operation) override { messaging_.handle_released(operation); }
-  void handle_stall(Rank rank) override;
-  void dial_bulk(Rank rank) override { dialler_.dial_bulk(peers_[rank]); }
-  void note_bulk_moved(Rank rank) override { Liveness::note_bulk_moved(peers_[rank]); }
+  void handle_stall(Rank rank, const std::string& why) override;
+  void dial_bulk(Rank rank) override { connector_.dial_bulk(rank); }
+  void note_bulk_moved(Rank rank) override {
+    note_sign(peers_[rank], Health::Sign::Kind::progress, wall_time());
+  }
   void note_corruption(Rank rank) override;
+
+  // Inputs from Health.
+  void handle_caller(std::unique_ptr<Socket> socket, bool has_knocked) override;
+  void handle_findings(const FailureDetector::Findings& findings) override;
+  void handle_crash(const wire::Member& member, const std::string& why) override;
+  void handle_session_ended(const wire::Member& member, std::uint64_t session,
+                            const std::string& why) override;
+  void handle_member(const wire::Member& member, Acquaintance acquaintance) override;
+  void handle_replaced(std::uint32_t generation) override { sessions_.be_replaced(generation); }
+  void handle_departure(const wire::Member& member) override;
+  void handle_revocation(const Revocation& revocation) override {
+    revocations().revoke(revocation);
+  }
+  void handle_loss_notice(const wire::Member& member, std::uint64_t session,
+                          const std::string& why) override;
+  void handle_leases_renewed() override { messaging_.handle_leases_renewed(); }
+  void handle_health_finished() override { health_finished_ = true; }
 
   // For the parts.
   [[nodiscard]] const Config& config() const { return config_; }
   EngineHost& host() { return host_; }
   Ledger& ledger() { return ledger_; }
   Links& links() { return links_; }
-  Dialler& dialler() { return dialler_; }
+  Connector& connector() { return connector_; }
+  Watchlist& watchlist() { return watchlist_; }
   Sessions& sessions() { return sessions_; }
-  Liveness& liveness() { return liveness_; }
-  Overlay& overlay() { return overlay_; }
   Messaging& messaging() { return messaging_; }
   Outbox& outbox() { return messaging_.outbox(); }
   Inbox& inbox() { return messaging_.inbox(); }
@@ -81,8 +98,8 @@ class Engine final : public BulkClient {
 
   /// The node's own clock, which leaves out its pauses: nobody can answer a process that is
   /// stopped.
-  [[nodiscard]] Time now() const { return now_; }
-  [[nodiscard]] Time wall_time() const { return wall_time_; }
+  [[nodiscard]] Time now() const { return clock_.awake(); }
+  [[nodiscard]] Time wall_time() const { return clock_.wall(); }
 
   /// A numbered frame. False if it makes no sense.
   bool handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
@@ -91,30 +108,41 @@ class Engine final : public BulkClient {
   /// Whether receives from this incarnation of the peer may complete at `now`, on the host's clock.
   [[nodiscard]] bool holds_lease(const Peer& peer, Time now) const;
   void tell_bulk(Function<void(Bulk&)> command) { host_.tell_bulk(std::move(command)); }
+  void tell_health(Function<void(Health&)> command) { host_.tell_health(std::move(command), true); }
+  /// Passes it on to Health. `at` is on the host's clock.
+  void note_sign(const Peer& peer, Health::Sign::Kind kind, Time at) {
+    if (!is_self(peer)) signs_.push_back({kind, peer.rank(), peer.member.life, at});
+  }
   void log(LogLevel level, std::string text);
-  void warn_rarely(std::string text);
+  void warn_rarely(std::string text) override;
 
  private:
   void handle_tick();
+  void sweep_peers();
+  void pass_on_signs();
+  /// Null unless `member` is the process that this node takes for that rank.
+  Peer* find(const wire::Member& member);
+  [[nodiscard]] Duration unanswered_for(const Peer& peer) const;
   void warn_of_old_operations();
 
   const Config config_;
   EngineHost& host_;
-  Time wall_time_;
-  Time now_;
+  SharedState& shared_;
+  AwakeClock clock_;
   Time next_tick_;
   Time next_warning_{};
   Time next_age_warning_{};
   std::uint64_t warned_of_ = 0;
   bool closed_ = false;
+  bool health_finished_ = false;
 
   std::vector<Peer> peers_;
+  std::vector<Health::Sign> signs_;
   Ledger ledger_{*this};
   Links links_{*this};
-  Dialler dialler_{*this};
   Sessions sessions_{*this};
-  Liveness liveness_{*this};
-  Overlay overlay_{*this};
+  Connector connector_{config_, clock_, host_, shared_.data_sockets, size(), sessions_};
+  Watchlist watchlist_{size(), clock_.wall()};
   Messaging messaging_{*this};
 };
 

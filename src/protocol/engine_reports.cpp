@@ -46,8 +46,8 @@ Snapshot Engine::snapshot() {
                               .address = wire::to_string(peer.member.endpoint),
                               .generation = peer.member.generation,
                               .state = peer.state,
-                              .connected = peer.link != nullptr,
-                              .unanswered_for = in_ms(liveness_.unanswered_for(peer)),
+                              .connected = peer.link || shared_.has_health_link[peer.rank()],
+                              .unanswered_for = in_ms(unanswered_for(peer)),
                               .early_bytes = peer.in.held_bytes,
                               .counters = peer.counters});
     for (const Operation& operation : peer.operations) {
@@ -67,19 +67,19 @@ Snapshot Engine::snapshot() {
          .size = operation.stage == Stage::waiting ? operation.capacity : operation.size,
          .label = operation.label.data(),
          .stage = stage_of(operation),
-         .age = in_ms(wall_time_ - operation.posted_at)});
+         .age = in_ms(wall_time() - operation.posted_at)});
   }
   return snapshot;
 }
 
 /// Explains the oldest operation once. Receives are often posted far ahead, so it stays terse.
 void Engine::warn_of_old_operations() {
-  if (ledger_.pending().empty() || wall_time_ < next_age_warning_) return;
+  if (ledger_.pending().empty() || wall_time() < next_age_warning_) return;
   const Operation& oldest = ledger_.pending().front();
-  const Duration age = wall_time_ - oldest.posted_at;
+  const Duration age = wall_time() - oldest.posted_at;
   if (age < config_.warn_after || oldest.id == warned_of_ || oldest.stage == Stage::pulling) return;
   warned_of_ = oldest.id;
-  next_age_warning_ = wall_time_ + config_.warn_after;
+  next_age_warning_ = wall_time() + config_.warn_after;
   log(LogLevel::warning,
       fmt::format(
           "{} is unmatched after {:.1f} s, {}. A send completes only when its receive has, "
@@ -95,8 +95,8 @@ void Engine::note_corruption(Rank rank) {
 }
 
 void Engine::warn_rarely(std::string text) {
-  if (now_ < next_warning_) return;
-  next_warning_ = now_ + 10s;
+  if (now() < next_warning_) return;
+  next_warning_ = now() + 10s;
   log(LogLevel::warning, std::move(text));
 }
 

@@ -14,7 +14,9 @@ std::uint32_t checksum_of(const Frame& frame) {
 
 std::uint64_t payload_bytes_of(const Frame& frame) {
   using enum FrameType;
-  return frame.type == eager || frame.type == news || frame.type == revoke ? frame.size : 0;
+  const FrameType type = frame.type;
+  const bool has_payload = type == eager || type == revoke || (type >= heartbeat && type <= loss);
+  return has_payload ? frame.size : 0;
 }
 
 }  // namespace

@@ -15,9 +15,12 @@ enum class FrameType : std::uint8_t {
   sync = 1,
   ack,
   ping,
-  pong,
   bye,
-  news,
+  hang_up,
+  // On health connections, which also carry `hang_up` and `revoke`.
+  heartbeat,
+  members,
+  loss,
   // The session's stream. These are numbered by their position, and survive a reconnection.
   eager,
   announce,

@@ -1,64 +1,132 @@
 #include "wire/handshake.hpp"
 
-#include <fmt/format.h>
-#include <sodium.h>
+#include <algorithm>
+#include <utility>
 
 #include "wire/checksum.hpp"
 
 namespace landfall::wire {
 namespace {
 
-constexpr std::array<char, 8> magic{'L', 'A', 'N', 'D', 'F', 'A', 'L', 'L'};
+constexpr std::uint32_t largest_report_bytes = 32 << 20;
 
-std::uint32_t checksum_of(const Challenge& challenge) {
-  return checksum(bytes_of(challenge).first(offsetof(Challenge, checksum)));
-}
-
-/// Keyed BLAKE2b of the greeting, with the nonce and the job's id standing where the signature
-/// goes.
-auto signature_of(Greeting greeting, const Secret& secret, const Nonce& nonce) {
-  greeting.signature = {};
-  std::memcpy(greeting.signature.data(), nonce.data(), nonce.size());
-  if (greeting.purpose < Purpose::status) {
-    std::memcpy(&greeting.signature[nonce.size()], secret.job.data(), secret.job.size());
-  }
-  decltype(greeting.signature) signature{};
-  crypto_generichash(signature.data(), signature.size(),
-                     reinterpret_cast<const unsigned char*>(&greeting), sizeof greeting,
-                     secret.key.data(), secret.key.size());
-  return signature;
+std::span<const std::byte> bytes_in(const std::string& text) {
+  return std::as_bytes(std::span(text));
 }
 
 }  // namespace
 
-Challenge make_challenge(const Nonce& nonce) {
-  Challenge challenge{.magic = magic, .nonce = nonce, .version = version};
-  challenge.checksum = checksum_of(challenge);
-  return challenge;
+Handshake::Handshake(const Secret& secret, const Nonce& nonce, Letter letter)
+    : secret_(secret), nonce_(nonce), stage_(Stage::challenge), mine_(std::move(letter)) {
+  output_.push_back(knock_for(mine_.greeting.purpose));
 }
 
-std::string fault_in(const Challenge& challenge) {
-  if (challenge.magic != magic || challenge.checksum != checksum_of(challenge)) {
-    return "what listens there is not Landfall";
+Handshake::Handshake(const Secret& secret, const Nonce& nonce, Answerer answerer, bool has_knocked)
+    : secret_(secret),
+      nonce_(nonce),
+      answerer_(std::move(answerer)),
+      stage_(has_knocked ? Stage::greeting : Stage::knock) {
+  send(bytes_of(make_challenge(nonce)));
+}
+
+std::span<const std::byte> Handshake::output() const {
+  return std::span(output_).subspan(written_bytes_);
+}
+
+std::span<std::byte> Handshake::input() {
+  switch (stage_) {
+    case Stage::knock:
+      return {&knock_, 1 - read_bytes_};
+    case Stage::challenge:
+      return writable_bytes_of(challenge_).subspan(read_bytes_);
+    case Stage::greeting:
+      return writable_bytes_of(received_.greeting).subspan(read_bytes_);
+    case Stage::report:
+      return std::as_writable_bytes(std::span(received_.report)).subspan(read_bytes_);
+    default:
+      return {};
   }
-  if (challenge.version == version) return {};
-  return fmt::format("it speaks wire version {}, and this process version {}", challenge.version,
-                     version);
 }
 
-Nonce busy_signal(const Secret& secret, std::uint64_t life) {
-  // No greeting that travels has this mark, so its signature is good for nothing else.
-  const auto signature = signature_of({.target_life = life, .is_answer = 2}, secret, {});
-  return load<Nonce>(std::as_bytes(std::span(signature)));
+void Handshake::read(std::size_t bytes) {
+  read_bytes_ += bytes;
+  if (has_read_busy_signal()) stage_ = Stage::busy;
+  while (stage_ < Stage::done && input().empty()) {
+    read_bytes_ = 0;
+    if (stage_ == Stage::knock) {
+      handle_knock();
+    } else if (stage_ == Stage::challenge) {
+      handle_challenge();
+    } else if (stage_ == Stage::greeting) {
+      handle_greeting();
+    } else {
+      handle_report();
+    }
+  }
 }
 
-void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce) {
-  greeting.signature = signature_of(greeting, secret, their_nonce);
+bool Handshake::has_read_busy_signal() const {
+  if (answerer_ || stage_ > Stage::greeting || read_bytes_ < sizeof(Challenge)) return false;
+  const auto read =
+      stage_ == Stage::challenge ? bytes_of(challenge_) : bytes_of(received_.greeting);
+  return std::ranges::equal(read.first(sizeof(Challenge)), bytes_of(busy_signal()));
 }
 
-bool is_signed(const Greeting& greeting, const Secret& secret, const Nonce& my_nonce) {
-  const auto expected = signature_of(greeting, secret, my_nonce);
-  return crypto_verify_32(expected.data(), greeting.signature.data()) == 0;
+void Handshake::handle_knock() {
+  if (!is_knock(knock_)) return fail("it is not Landfall, or not this version");
+  stage_ = Stage::greeting;
+}
+
+void Handshake::handle_challenge() {
+  if (auto fault = fault_in(challenge_); !fault.empty()) return fail(std::move(fault));
+  send_greeting(challenge_.nonce);
+  stage_ = Stage::greeting;
+}
+
+void Handshake::handle_greeting() {
+  const Greeting& theirs = received_.greeting;
+  const bool is_dialler = !answerer_;
+  if (!is_signed(theirs, secret_, nonce_) || (theirs.is_answer != 0) != is_dialler) {
+    return fail("it does not have this job's secret");
+  }
+  if (theirs.report_bytes > largest_report_bytes) return fail("its report is too long");
+  if (!is_dialler) {
+    mine_ = answerer_(theirs);
+    send_greeting(theirs.nonce);
+    send(bytes_in(mine_.report));
+  }
+  const bool report_follows = is_dialler || mine_.greeting.verdict == Verdict::accepted;
+  if (report_follows) received_.report.resize(theirs.report_bytes);
+  stage_ = report_follows ? Stage::report : Stage::done;
+}
+
+void Handshake::handle_report() {
+  if (checksum(bytes_in(received_.report)) != received_.greeting.report_checksum) {
+    return fail("its report was damaged on the way");
+  }
+  if (!answerer_ && received_.greeting.verdict == Verdict::accepted) {
+    send(bytes_in(mine_.report));
+  }
+  stage_ = Stage::done;
+}
+
+void Handshake::send_greeting(const Nonce& their_nonce) {
+  Greeting& greeting = mine_.greeting;
+  greeting.is_answer = answerer_ ? 1 : 0;
+  greeting.nonce = nonce_;
+  greeting.report_bytes = static_cast<std::uint32_t>(mine_.report.size());
+  greeting.report_checksum = checksum(bytes_in(mine_.report));
+  sign(greeting, secret_, their_nonce);
+  send(bytes_of(greeting));
+}
+
+void Handshake::send(std::span<const std::byte> bytes) {
+  output_.insert(output_.end(), bytes.begin(), bytes.end());
+}
+
+void Handshake::fail(std::string problem) {
+  stage_ = Stage::failed;
+  problem_ = std::move(problem);
 }
 
 }  // namespace landfall::wire

@@ -1,86 +1,83 @@
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <span>
 #include <string>
+#include <vector>
 
-#include "wire/layout.hpp"
-#include "wire/member.hpp"
+#include "wire/greeting.hpp"
 
-// Every connection opens alike. The acceptor sends a Challenge, the dialler answers with a
-// Greeting signed over the challenge's nonce, and the acceptor with one signed over the dialler's.
 namespace landfall::wire {
 
-inline constexpr std::uint32_t version = 2;
+/// A greeting or an answer, with the report that follows it.
+struct Letter {
+  Greeting greeting{};
+  std::string report{};
 
-using Nonce = std::array<std::uint8_t, 16>;
+  template <Packed T>
+  void enclose(const std::vector<T>& items) {
+    report.assign(reinterpret_cast<const char*>(items.data()), items.size() * sizeof(T));
+  }
 
-struct Secret {
-  std::array<std::uint8_t, 32> key{};
-  std::array<std::uint8_t, 16> job{};  ///< Tells apart the jobs that share a key.
-
-  bool operator==(const Secret&) const = default;
+  template <Packed T>
+  [[nodiscard]] std::vector<T> enclosed() const {
+    std::vector<T> items(report.size() / sizeof(T));
+    report.copy(reinterpret_cast<char*>(items.data()), items.size() * sizeof(T));
+    return items;
+  }
 };
 
-/// The same in every version, so that a mismatch can be explained.
-struct Challenge {
-  std::array<char, 8> magic{};
-  Nonce nonce{};
-  std::uint32_t version = 0;
-  std::uint32_t checksum = 0;
+using Answerer = std::function<Letter(const Greeting&)>;
+
+/// One side of a connection that carries a letter each way, without the socket.
+///
+/// Write `output` and call `wrote`; read into `input` and call `read`; until `finished`. The
+/// dialler's report goes last, and only if it is `accepted`, so nobody closes on unread bytes.
+class Handshake {
+ public:
+  enum class Stage : std::uint8_t { knock, challenge, greeting, report, done, busy, failed };
+
+  /// The dialler's side.
+  Handshake(const Secret& secret, const Nonce& nonce, Letter letter);
+  /// The acceptor's side. `answerer` sees only correctly signed greetings.
+  Handshake(const Secret& secret, const Nonce& nonce, Answerer answerer, bool has_knocked = false);
+
+  [[nodiscard]] std::span<const std::byte> output() const;
+  void wrote(std::size_t bytes) { written_bytes_ += bytes; }
+  [[nodiscard]] std::span<std::byte> input();
+  void read(std::size_t bytes);
+
+  /// What it waits to read.
+  [[nodiscard]] Stage stage() const { return stage_; }
+  [[nodiscard]] bool finished() const { return stage_ == Stage::done && output().empty(); }
+  [[nodiscard]] const std::string& problem() const { return problem_; }
+  [[nodiscard]] const Letter& sent() const { return mine_; }
+  [[nodiscard]] Letter& received() { return received_; }
+
+ private:
+  [[nodiscard]] bool has_read_busy_signal() const;
+  void handle_knock();
+  void handle_challenge();
+  void handle_greeting();
+  void handle_report();
+  void send_greeting(const Nonce& their_nonce);
+  void send(std::span<const std::byte> bytes);
+  void fail(std::string problem);
+
+  Secret secret_;
+  Nonce nonce_;
+  Answerer answerer_;  // Empty in the dialler.
+  Stage stage_;
+  std::byte knock_{};
+  Challenge challenge_{};
+  Letter mine_;
+  Letter received_;
+  std::size_t read_bytes_ = 0;
+  std::vector<std::byte> output_;
+  std::size_t written_bytes_ = 0;
+  std::string problem_;
 };
-
-Challenge make_challenge(const Nonce& nonce);
-/// Why a dialler cannot go on. Empty if it came unharmed from Landfall of this version.
-std::string fault_in(const Challenge& challenge);
-/// The nonce with which the process `life` says "alive but swamped: call again", and hangs up.
-Nonce busy_signal(const Secret& secret, std::uint64_t life);
-
-enum class Purpose : std::uint8_t {
-  control,  ///< Carries a session's frames.
-  bulk,     ///< Carries grants from the dialler, and chunks back.
-  join,     ///< A running node answers `running`, and a report of every Member.
-  fence,    ///< Announces a replacement. `accepted` brings a report of each restarted Member.
-  // These come from observers, who need the key but not the job's id.
-  status,  ///< `accepted` brings a report in JSON.
-  roster,  ///< Answered as `join` is.
-};
-
-enum class Verdict : std::uint8_t {
-  accepted,
-  joining,     ///< The acceptor is still inside `join`.
-  running,     ///< The job has started already.
-  busy,        ///< Short of sockets: try again.
-  crossed,     ///< The acceptor's own dial wins.
-  not_yet,     ///< The acceptor's application has not readmitted the dialler.
-  lost,        ///< The dialler's session is over. `session` is the last one that is.
-  left,        ///< The acceptor is closing.
-  replaced,    ///< The acceptor knows a newer process of the dialler's rank: `known_generation`.
-  wrong_peer,  ///< The acceptor is not the process that the dialler meant.
-};
-
-struct Greeting {
-  Member sender{};
-  std::uint64_t target_life = 0;  ///< For `control` and `bulk`.
-  std::uint64_t session = 0;
-  Rank target_rank = 0;
-  Rank job_size = 0;
-  std::uint32_t known_generation = 0;  ///< In an answer: of the dialler's rank.
-  std::uint32_t report_bytes = 0;      ///< In an answer: the length of what follows it.
-  std::uint32_t report_checksum = 0;
-  Purpose purpose = Purpose::control;
-  Verdict verdict = Verdict::accepted;  ///< In an answer.
-  std::uint8_t is_answer = 0;           ///< Keeps a greeting from being played back as its answer.
-  std::uint8_t unused = 0;
-  Nonce nonce{};
-  std::array<std::uint8_t, 32> signature{};
-};
-
-void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce);
-bool is_signed(const Greeting& greeting, const Secret& secret, const Nonce& my_nonce);
-
-static_assert(Packed<Challenge> && sizeof(Challenge) == 32);
-static_assert(Packed<Greeting> && sizeof(Greeting) == 128);
 
 }  // namespace landfall::wire

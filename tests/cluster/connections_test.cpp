@@ -56,8 +56,8 @@ void cross_dials(Node& node, int /*number*/) {
   for (std::size_t i = 0; i < transfers.size(); ++i) {
     ASSERT_TRUE(transfers[i].holds(records[i * records.size() / transfers.size()]));
   }
-  // One for each peer, and the listener.
-  EXPECT_TRUE(eventually([&] { return inspect(node).sockets <= node.size(); }, 5s));
+  // One for data and one for health with each peer, and the listener.
+  EXPECT_TRUE(eventually([&] { return inspect(node).sockets <= 2 * (node.size() - 1) + 1; }, 5s));
   EXPECT_THAT(barrier(node), Succeeded());
 }
 

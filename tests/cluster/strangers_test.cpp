@@ -34,6 +34,7 @@ class Stranger {
 
   /// Answers the challenge as rank 1 of another job would.
   wire::Greeting greeting_of_another_job(wire::Purpose purpose) {
+    say(std::array{wire::knock_for(purpose)});
     wire::Challenge challenge;
     EXPECT_TRUE(ready_for(POLLIN));
     heard_bytes_ += recv(socket_.get(), &challenge, sizeof challenge, 0);
@@ -82,7 +83,7 @@ void pester(std::uint32_t port) {
   strangers.emplace_back(port).say(std::as_bytes(std::span("GET / HTTP/1.1\r\n\r\n")));
 
   using enum wire::Purpose;
-  for (const auto purpose : {control, bulk, join, fence, status}) {
+  for (const auto purpose : {control, bulk, join, fence, health, status}) {
     Stranger& whole = strangers.emplace_back(port);
     whole.say(wire::bytes_of(whole.greeting_of_another_job(purpose)));
   }

@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
   const std::span noise(data + 1, size - 1);
   landfall::test::HandshakePair pair("the arrivals", "the roster");
   const std::size_t reports_start =
-      sizeof(landfall::wire::Challenge) + 2 * sizeof(landfall::wire::Greeting);
+      1 + sizeof(landfall::wire::Challenge) + 2 * sizeof(landfall::wire::Greeting);
   bool is_clean = true;
   bool has_clean_greetings = true;
   pair.run(std::to_integer<std::size_t>(data[0]) + 1, [&](std::size_t place, std::byte byte) {

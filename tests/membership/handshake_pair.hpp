@@ -4,7 +4,7 @@
 #include <functional>
 #include <string>
 
-#include "membership/handshake.hpp"
+#include "wire/handshake.hpp"
 
 namespace landfall::test {
 
@@ -15,10 +15,10 @@ struct HandshakePair {
 
   HandshakePair(const std::string& question, const std::string& answer,
                 wire::Verdict verdict = wire::Verdict::accepted, wire::Secret dialler_secret = {1})
-      : dialler(dialler_secret, wire::Nonce{2}, membership::Letter{{.job_size = 7}, question}),
+      : dialler(dialler_secret, wire::Nonce{2}, wire::Letter{{.job_size = 7}, question}),
         acceptor(wire::Secret{1}, wire::Nonce{3}, [=, this](const wire::Greeting&) {
           was_asked = true;
-          return membership::Letter{{.verdict = verdict}, answer};
+          return wire::Letter{{.verdict = verdict}, answer};
         }) {}
 
   /// Runs until neither side can go on, `step_bytes` at a time.
@@ -28,7 +28,7 @@ struct HandshakePair {
     }
   }
 
-  bool carry(membership::Handshake& from, membership::Handshake& to, std::size_t step_bytes,
+  bool carry(wire::Handshake& from, wire::Handshake& to, std::size_t step_bytes,
              const Channel& channel) {
     const std::size_t bytes = std::min({from.output().size(), to.input().size(), step_bytes});
     for (std::size_t i = 0; i < bytes; ++i, ++carried_bytes) {
@@ -39,8 +39,8 @@ struct HandshakePair {
     return bytes > 0;
   }
 
-  membership::Handshake dialler;
-  membership::Handshake acceptor;
+  wire::Handshake dialler;
+  wire::Handshake acceptor;
   bool was_asked = false;
   std::size_t carried_bytes = 0;
 };

@@ -33,7 +33,8 @@ TEST(Handshake, TellsAStrangerNothingButTheChallenge) {
   HandshakePair pair("question", "answer", wire::Verdict::accepted, wire::Secret{9});
   pair.run(64);
   EXPECT_FALSE(pair.was_asked);
-  EXPECT_EQ(pair.carried_bytes, sizeof(wire::Challenge) + sizeof(wire::Greeting));
+  EXPECT_EQ(pair.carried_bytes,
+            sizeof(wire::knock_for({})) + sizeof(wire::Challenge) + sizeof(wire::Greeting));
 }
 
 TEST(Handshake, HoldsBackTheReportUnlessAccepted) {
@@ -49,7 +50,7 @@ TEST(Handshake, ExplainsAnotherWireVersion) {
   challenge.version = 99;
   challenge.checksum =
       wire::checksum(wire::bytes_of(challenge).first(offsetof(wire::Challenge, checksum)));
-  membership::Handshake dialler({}, {}, membership::Letter{});
+  wire::Handshake dialler({}, {}, wire::Letter{});
   std::ranges::copy(wire::bytes_of(challenge), dialler.input().begin());
   dialler.read(sizeof challenge);
   EXPECT_THAT(dialler.problem(), testing::HasSubstr("wire version 99"));

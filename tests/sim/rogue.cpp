@@ -49,6 +49,7 @@ class Duel {
 
   std::vector<Violation> play() {
     connect(Purpose::control);
+    connect(Purpose::health);
     while (!script_.is_over()) step();
     application_->stop_holding();
     application_->close();
@@ -69,13 +70,14 @@ class Duel {
 
   void step() {
     const unsigned choice = script_.below(32);
-    if (choice < 14) return send(Purpose::control, frame_of(script_.below(24)));
-    if (choice < 16) return send(Purpose::bulk, frame_of(20 + script_.below(2)));
+    if (choice < 2) return send(Purpose::health, frame_of(script_.pick({6U, 7U, 8U, 20U})));
+    if (choice < 14) return send(Purpose::control, frame_of(script_.below(26)));
+    if (choice < 16) return send(Purpose::bulk, frame_of(22 + script_.below(2)));
     if (choice < 22) return post();
     if (choice < 28) return world_.run_for(100us);
     if (choice < 29) return world_.run_for(script_.pick<Duration>({1ms, 10ms, 100ms, 1s}));
     if (choice < 30) return application_->cancel_something();
-    connect(script_.pick({Purpose::control, Purpose::bulk}));
+    connect(script_.pick({Purpose::control, Purpose::bulk, Purpose::health}));
   }
 
   void connect(Purpose purpose) {
@@ -102,9 +104,9 @@ class Duel {
 
   wire::Frame frame_of(unsigned type) {
     // Most of the types that end a connection or a session give way to messages.
-    const bool is_final = type < 2 || FrameType(type) == FrameType::bye ||
-                          FrameType(type) == FrameType::leave ||
-                          FrameType(type) > FrameType::receipt;
+    const bool is_final =
+        type < 2 || FrameType(type) == FrameType::bye || FrameType(type) == FrameType::hang_up ||
+        FrameType(type) == FrameType::leave || FrameType(type) > FrameType::receipt;
     if (is_final && script_.below(8) != 0)
       type = static_cast<unsigned>(FrameType::eager) + type % 2;
     return {.type = FrameType(type),
@@ -119,11 +121,8 @@ class Duel {
 
   void send(Purpose purpose, wire::Frame frame) {
     std::vector<std::byte> payload;
-    if (frame.type == FrameType::news) {
-      wire::Member member = roster_[script_.below(job_size)];
-      member.generation = script_.below(16) / 15;
-      member.rank += script_.below(16) / 15 * job_size;
-      payload.assign(wire::bytes_of(member).begin(), wire::bytes_of(member).end());
+    if (frame.type >= FrameType::heartbeat && frame.type <= FrameType::loss) {
+      payload = health_payload(frame.type);
       frame.size = payload.size();
     } else if (frame.type == FrameType::eager || frame.type == FrameType::revoke) {
       payload.assign(frame.size %= 1000, std::byte{1});
@@ -131,6 +130,26 @@ class Duel {
     std::vector<std::byte> space(sizeof frame + payload.size());
     wire::FrameWriter(space).add(frame, payload);
     if (Caller* const line = lines_[static_cast<std::size_t>(purpose)]) line->send(space);
+  }
+
+  std::vector<std::byte> health_payload(FrameType type) {
+    std::vector<std::byte> payload;
+    const auto add = [&](const auto& part) {
+      std::ranges::copy(wire::bytes_of(part), std::back_inserter(payload));
+    };
+    const auto rank = [this] {
+      return script_.below(job_size) + script_.below(16) / 15 * job_size;
+    };
+    if (type == FrameType::members) {
+      add(wire::Member{.life = value(), .generation = script_.below(16) / 15, .rank = rank()});
+    } else if (type == FrameType::loss) {
+      add(wire::LossNotice{rank(), rank(), value(), rank(), rank(), script_.below(2), rank()});
+    } else {
+      add(wire::Heartbeat{value(), value(), value(), script_.below(8) / 7, script_.below(2)});
+      for (unsigned i = 0; i < job_size; ++i) add(static_cast<std::uint16_t>(value()));
+    }
+    if (script_.below(16) == 15) payload.resize(script_.below(payload.size()));
+    return payload;
   }
 
   void post() {
@@ -155,7 +174,7 @@ class Duel {
   Station& rogue_station_ = stage_.network.add_station(rogue, "rogue");
   std::optional<Application> application_;
   std::deque<Caller> callers_;
-  std::array<Caller*, 2> lines_{};
+  std::array<Caller*, 1 + static_cast<std::size_t>(Purpose::health)> lines_{};
 };
 
 }  // namespace

@@ -64,6 +64,7 @@ class BulkRig::End final : public Socket {
   void limit_wire_bytes(std::size_t /*bytes*/) override { note_call(); }
   void limit_held_bytes(std::size_t /*bytes*/) override { note_call(); }
   void adapt_to_loss() override { note_call(); }
+  void keep_alive(bool /*wanted*/) override {}
 
   [[nodiscard]] bool is_readable() const { return !in_.arrived.empty() || in_.is_reset; }
 
@@ -115,7 +116,8 @@ void BulkRig::Host::take_turn() {
 
 BulkRig::BulkRig(Rank ranks, std::uint32_t max_sockets) {
   for (Rank rank = 0; rank < ranks; ++rank) {
-    hosts_.emplace_back(*this, Config{.rank = rank, .max_sockets = max_sockets, .movers = movers});
+    hosts_.emplace_back(*this,
+                        Config{.rank = rank, .sockets = {.data = max_sockets}, .movers = movers});
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 
@@ -8,6 +9,13 @@
 namespace landfall::protocol {
 
 using namespace std::chrono_literals;
+
+/// How `max_sockets` is divided, so that neither health nor data can starve the other.
+struct SocketShares {
+  std::uint32_t probes = 0;
+  std::uint32_t overlay = 0;
+  std::uint32_t data = 0;
+};
 
 struct Config {
   Rank rank = 0;
@@ -18,9 +26,10 @@ struct Config {
   std::uint64_t early_budget_bytes = 64 << 20;
   std::uint32_t eager_bytes = 128 << 10;
   std::uint32_t max_sockets = 768;
+  SocketShares sockets{};  ///< See `divide_sockets`.
   unsigned movers = 1;
   std::uint64_t min_window_bytes = 128 << 10;
-  /// Each rank watches this many others on either side of it.
+  /// Each rank exchanges heartbeats with this many others on either side of it.
   unsigned watched_each_way = 4;
   std::uint32_t max_revoked_channels = 1 << 22;
   /// Only so many of the latest revocations keep their reasons.
@@ -29,11 +38,9 @@ struct Config {
   Duration peer_timeout = 6s;
   Duration warn_after = 60s;
 
-  // The other times follow the timeout, so that raising it calms everything at once.
+  // These follow the timeout. A tick is 0.1 s by default.
   [[nodiscard]] Duration tick() const { return peer_timeout / 60; }
   [[nodiscard]] Duration ping_after() const { return 4 * tick(); }
-  [[nodiscard]] Duration turn_away_after() const { return 6 * tick(); }
-  [[nodiscard]] Duration doubt_after() const { return 8 * tick(); }
   /// A longer gap between two turns is the node's own pause, and counts for no more than this.
   [[nodiscard]] Duration longest_turn() const { return 10 * tick(); }
   [[nodiscard]] Duration redial_after() const { return 15 * tick(); }
@@ -41,6 +48,13 @@ struct Config {
   /// A path that fails for less than this never costs a session.
   [[nodiscard]] Duration longest_hiccup() const { return peer_timeout * 14 / 15; }
   [[nodiscard]] Duration retire_after() const { return 50 * tick(); }
+  /// An awaited peer is lost when one of its two proofs is this old.
+  [[nodiscard]] Duration lose_after() const { return 77 * tick(); }
+  [[nodiscard]] Duration longest_close() const { return 68 * tick(); }
+
+  // These never exceed their defaults, since the lease that they renew does not grow.
+  [[nodiscard]] Duration pace() const { return std::min<Duration>(tick(), 100ms); }
+  [[nodiscard]] Duration suspect_after() const { return 25 * pace(); }
 };
 
 }  // namespace landfall::protocol

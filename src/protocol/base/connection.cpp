@@ -13,8 +13,8 @@ void trim(std::vector<std::byte>& buffer) {
 
 }  // namespace
 
-Connection::Connection(std::unique_ptr<Socket> socket, Token token)
-    : socket_(std::move(socket)), token_(token) {
+Connection::Connection(std::unique_ptr<Socket> socket, Token token, LoopIndex loop)
+    : socket_(std::move(socket)), token_(token), loop_(loop) {
   socket_->watch(loop_, token_, false);
 }
 
@@ -48,9 +48,16 @@ int Connection::write(std::span<const std::byte> bytes) {
   return moved.error;
 }
 
-Moved Connection::read(std::span<std::byte> scratch, std::span<const std::byte>& available) {
+void Connection::hang_up() {
+  wire::Frame frame{.type = wire::FrameType::hang_up};
+  wire::seal(frame);
+  write(wire::bytes_of(frame));
+}
+
+Moved Connection::read(std::span<std::byte> scratch, std::span<const std::byte>& available,
+                       std::size_t most_bytes) {
   const std::size_t kept = partial_.size();
-  const iovec rest = iovec_of(scratch.subspan(kept));
+  const iovec rest = iovec_of(scratch.subspan(kept, std::min(scratch.size() - kept, most_bytes)));
   const Moved moved = socket_->read({&rest, 1});
   available = scratch.first(kept + moved.bytes);
   // A long frame that comes packet by packet must not be copied back and forth for each.

@@ -17,7 +17,7 @@ inline iovec iovec_of(std::span<const std::byte> bytes) {
 /// read, so that no half-moved frame points into an application's buffer.
 class Connection {
  public:
-  Connection(std::unique_ptr<Socket> socket, Token token);
+  Connection(std::unique_ptr<Socket> socket, Token token, LoopIndex loop = control_loop);
 
   [[nodiscard]] Socket& socket() const { return *socket_; }
   [[nodiscard]] Token token() const { return token_; }
@@ -31,11 +31,15 @@ class Connection {
   void hold(std::span<const std::byte> bytes);
   /// Writes what is held and then `bytes`, and holds the rest. Returns an errno value, or 0.
   int write(std::span<const std::byte> bytes = {});
+  /// Says, as far as the socket takes it, that the close which follows is no fault.
+  void hang_up();
+  [[nodiscard]] std::size_t held_bytes() const { return unwritten_.size(); }
   [[nodiscard]] bool holds_output() const { return !unwritten_.empty(); }
 
   /// Reads into `scratch`, after the part of a frame that was kept. Nothing is `available` until
   /// that frame is whole. The result counts only the new bytes.
-  Moved read(std::span<std::byte> scratch, std::span<const std::byte>& available);
+  Moved read(std::span<std::byte> scratch, std::span<const std::byte>& available,
+             std::size_t most_bytes = wire::max_chunk_bytes);
   /// Takes back what the caller could not use: the start of a frame, with any header verified.
   void keep(std::span<const std::byte> partial_frame);
   [[nodiscard]] bool holds_input() const { return !partial_.empty(); }
@@ -43,7 +47,7 @@ class Connection {
  private:
   std::unique_ptr<Socket> socket_;
   Token token_;
-  LoopIndex loop_ = control_loop;
+  LoopIndex loop_;
   bool awaits_writable_ = false;
   std::vector<std::byte> unwritten_;
   std::vector<std::byte> partial_;

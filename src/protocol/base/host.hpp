@@ -13,13 +13,16 @@
 #include "landfall/peer_event.hpp"
 #include "landfall/ready_queue.hpp"
 #include "landfall/snapshot.hpp"
-#include "wire/handshake.hpp"
+#include "protocol/base/socket_budget.hpp"
+#include "wire/greeting.hpp"
 
 // Everything that the protocol needs from outside. Real sockets and threads implement these
 // interfaces, and so does the simulator.
 namespace landfall::protocol {
 
 class Bulk;
+class Health;
+class HealthClient;
 struct Operation;
 
 using Time = Clock::time_point;
@@ -32,12 +35,17 @@ using Token = std::uint64_t;
 /// Loop 0 runs the Engine. Loops 1 and up are the movers, which run Bulk.
 using LoopIndex = unsigned;
 inline constexpr LoopIndex control_loop = 0;
+/// Runs Health.
+inline constexpr LoopIndex health_loop = ~0U;
 
 /// No bytes and no error means "not now". The end of the stream reads as ECONNRESET.
 struct Moved {
   std::size_t bytes = 0;
   int error = 0;
 };
+
+/// A socket that `is_stuck` has been so for at least this long.
+inline constexpr Duration stuck_after = std::chrono::milliseconds(600);
 
 /// A non-blocking byte stream. Destroying it closes it.
 class Socket {
@@ -58,6 +66,9 @@ class Socket {
   /// progress. That takes about 0.6 s on a LAN. A stopped or slow reader only closes its window.
   [[nodiscard]] virtual bool is_stuck() const = 0;
 
+  /// Has TCP ask every few seconds whether the far end still has the connection.
+  virtual void keep_alive(bool wanted) = 0;
+
   /// The least that the transport has measured.
   [[nodiscard]] virtual Duration round_trip() const = 0;
   /// How much of what was written the far end's kernel has.
@@ -70,6 +81,8 @@ class Socket {
   virtual void limit_held_bytes(std::size_t bytes) = 0;
   /// If packets are being lost, stops taking that as a sign to slow down.
   virtual void adapt_to_loss() = 0;
+
+  SocketBudget::Ticket ticket;  ///< Given back after the socket has closed.
 };
 
 /// Without a socket, `error` says why; 0 means that there was nobody to accept.
@@ -81,9 +94,6 @@ struct Opened {
 class EngineHost {
  public:
   virtual Opened dial(const wire::Endpoint& endpoint) = 0;
-  virtual Opened accept() = 0;
-  /// Whether to call `Engine::handle_listener` while connections wait to be accepted.
-  virtual void set_accepting(bool accepting) = 0;
   [[nodiscard]] virtual std::uint32_t open_sockets() const = 0;
   [[nodiscard]] virtual std::uint32_t peak_sockets() const = 0;
 
@@ -95,6 +105,8 @@ class EngineHost {
 
   /// Runs `command` under Bulk's lock, now or later, in the order of these calls.
   virtual void tell_bulk(Function<void(Bulk&)> command) = 0;
+  /// Likewise on the health loop. Unless it `is_urgent`, it may wait for that loop's next tick.
+  virtual void tell_health(Function<void(Health&)> command, bool is_urgent) = 0;
   virtual wire::Nonce random_nonce() = 0;
   virtual std::string status_report(const Snapshot& snapshot) = 0;
 
@@ -102,19 +114,33 @@ class EngineHost {
   ~EngineHost() = default;
 };
 
-/// One end of a transfer.
-enum class Side : std::uint8_t { sender, receiver };
+class HealthHost {
+ public:
+  /// The connection's packets stay small enough for any path.
+  virtual Opened dial(const wire::Endpoint& endpoint) = 0;
+  virtual Opened accept() = 0;
+  /// Whether to call `Health::handle_listener` while connections wait to be accepted.
+  virtual void set_accepting(bool accepting) = 0;
+  /// Whether the process has no descriptors left but those that are reserved for health.
+  virtual bool is_out_of_descriptors() = 0;
+
+  /// Runs `notice` on the control loop, later, in the order of these calls.
+  virtual void tell_engine(Function<void(HealthClient&)> notice) = 0;
+  /// It goes on while the process is stopped.
+  virtual Time clock() = 0;
+  virtual wire::Nonce random_nonce() = 0;
+
+ protected:
+  ~HealthHost() = default;
+};
 
 /// All that Bulk tells the Engine.
 class BulkClient {
  public:
   /// The movers have let go of the operation's buffer.
   virtual void handle_released(Operation& operation) = 0;
-  /// That side's buffer for this transfer is not usable memory. `handle_released` follows.
-  virtual void handle_bad_buffer(Operation& /*operation*/, Side /*side*/) {}
   /// Tiles to or from `rank` have met one fault after another for too long. Either end may say so.
-  virtual void handle_stall(Rank rank, const std::string& /*why*/) { handle_stall(rank); }
-  virtual void handle_stall(Rank /*rank*/) {}
+  virtual void handle_stall(Rank rank, const std::string& why) = 0;
   /// Each call is answered once: by the Puller's `add_stream`, `handle_dial_fault` or
   /// `handle_dial_deferred`.
   virtual void dial_bulk(Rank rank) = 0;

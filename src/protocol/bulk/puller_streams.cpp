@@ -39,7 +39,7 @@ void Puller::open_streams(Source& source) {
   if (!source.stall.is_running() &&
       source.streams.size() < std::min<std::uint64_t>(useful, config_.movers) &&
       streams_.size() + dials_ <
-          std::min<std::size_t>(plenty_of_streams, config_.max_sockets / 8)) {
+          std::min<std::size_t>(plenty_of_streams, config_.sockets.data / 8)) {
     dial(source);
   }
 }
@@ -48,7 +48,7 @@ void Puller::hand_out_streams() {
   while (!awaiting_stream_.empty()) {
     Source& source = awaiting_stream_.front();
     const bool needs_one = !source.by_age.empty() && source.streams.empty() && source.dials.empty();
-    if (needs_one && streams_.size() + dials_ >= config_.max_sockets / 4) {
+    if (needs_one && streams_.size() + dials_ >= config_.sockets.data / 4) {
       if (spare_.empty()) return;
       close(spare_.front());
     }

@@ -110,7 +110,7 @@ void Supplier::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
 
 /// Short of sockets, receivers take turns: idle streams go first, then any that have been served.
 void Supplier::shed_streams() {
-  while (streams_.size() >= config_.max_sockets / 4) {
+  while (streams_.size() >= config_.sockets.data / 4) {
     SupplyStream* victim = nullptr;
     for (auto& [token, stream] : streams_) {
       if (stream.in_use || (stream.chunks_done == 0 && stream.quiet_ticks <= max_ticks_waited))

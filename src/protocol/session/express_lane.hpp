@@ -34,7 +34,8 @@ class ExpressLane {
 
   /// Returns true if the engine must now be told to look at this peer.
   bool write(std::span<const std::byte> frame) {
-    const bool finished = connection_->write(frame) == 0 && !connection_->holds_output();
+    const bool finished =
+        connection_->write(frame) == 0 && !connection_->holds_output() && --credit_ > 0;
     std::uintptr_t state = state_.load();
     const auto may_go_on = [&] { return finished && (state & recalled) == 0; };
     while (!state_.compare_exchange_weak(state,
@@ -47,8 +48,10 @@ class ExpressLane {
 
   // For the engine.
 
-  /// The engine may not write to `connection`, or destroy it, until `is_closed`.
-  void lend(Connection& connection) {
+  /// The engine may not write to `connection`, or destroy it, until `is_closed`. The lane closes
+  /// by itself after `credit` records.
+  void lend(Connection& connection, std::uint32_t credit) {
+    credit_ = credit;
     connection_ = &connection;
     state_.store(free);
   }
@@ -78,6 +81,7 @@ class ExpressLane {
   std::atomic<std::uintptr_t> state_{0};
   std::atomic<Time> written_at_{};
   Connection* connection_ = nullptr;
+  std::uint32_t credit_ = 0;
 };
 
 }  // namespace landfall::protocol

@@ -1,5 +1,7 @@
 #include "protocol/session/links.hpp"
 
+#include <fmt/format.h>
+
 #include <system_error>
 
 #include "protocol/engine.hpp"
@@ -11,11 +13,20 @@ using wire::FrameType;
 
 /// Large enough to make system calls cheap, and small enough to stay in cache.
 constexpr std::size_t buffer_bytes = (256 << 10) + wire::max_eager_bytes;
+/// Once a turn has read this much, each further socket gets only a little, so that it stays short.
+constexpr std::size_t bytes_in_a_turn = 512 << 10;
+constexpr std::size_t bytes_in_a_long_turn = 32 << 10;
 /// The peer keeps control frames until they are acknowledged.
-constexpr std::uint64_t max_unreported_frames = 1024;
+constexpr std::uint64_t max_unreported_frames = FrameWindow::acknowledge_every;
 
 /// This many are worth a packet of their own.
 constexpr std::size_t max_held_confirms = 24;
+
+/// Starts the timer if `holds`, and otherwise stops it. Returns how long it has run.
+Duration time_held(Time& since, bool holds, Time now) {
+  since = holds ? std::min(since, now) : never;
+  return holds ? now - since : Duration::zero();
+}
 
 bool has_output(const Peer& peer) {
   return !peer.stream.unsent.empty() || (peer.out.has_output() && !peer.leave_sent);
@@ -28,13 +39,27 @@ Links::Links(Engine& engine)
       read_buffer_(std::make_unique_for_overwrite<std::byte[]>(buffer_bytes)),
       write_buffer_(std::make_unique_for_overwrite<std::byte[]>(buffer_bytes)) {}
 
-void Links::attach(Peer& peer, Connection connection) {
-  drop(peer);
+void Links::attach(Peer& peer, Connection connection, bool was_dialled) {
+  hang_up(peer);
   peer.link = std::make_unique<Link>(std::move(connection));
   peer.link->last_used = peer.link->attached_at = engine_.now();
+  peer.link->was_dialled = was_dialled;
   by_token_[peer.link->token()] = &peer;
   linked_.push_back(peer);
   ++peer.counters.connections;
+}
+
+bool Links::insist_on_own_link(Peer& peer) {
+  if (!peer.link || !peer.link->was_dialled || peer.link->retiring) return false;
+  recall(peer);
+  mark_dirty(peer);
+  return peer.link->ping_owed = peer.link->awaits_pong = true;
+}
+
+void Links::hang_up(Peer& peer) {
+  recall(peer);
+  if (peer.link && peer.lane.is_closed()) peer.link->hang_up();
+  drop(peer);
 }
 
 void Links::drop(Peer& peer) {
@@ -45,11 +70,6 @@ void Links::drop(Peer& peer) {
   peer.linked.unlink();
   peer.holding_confirms.unlink();
   if (peer.link->retiring) --retiring_;
-  // A node that probes and one that is short of sockets would dial and retire at full speed.
-  if (peer.link->retiring && peer.link->last_used == peer.link->attached_at &&
-      engine_.liveness().is_young(*peer.link)) {
-    Dialler::note_failure(peer);
-  }
   if (!peer.lane.is_closed() && !peer.abandoned_link) {
     peer.link->socket().shut_down();
     peer.abandoned_link = std::move(peer.link);
@@ -57,19 +77,93 @@ void Links::drop(Peer& peer) {
   peer.link.reset();
 }
 
-void Links::break_link(Peer& peer, std::string why) {
-  if (!peer.link->bye_received) {
-    peer.vitals.broke = peer.vitals.broke || peer.link->synced;
-    // The peer would take the refusals that follow for a crash, so it is owed a farewell.
-    if (engine_.sessions().is_closing()) peer.vitals.probing = true;
-    peer.trouble = make_cause(ErrorCode::peer_lost, std::move(why));
-    // Connections that keep coming to nothing must not be redialled at full speed.
-    if (!peer.link->synced || peer.vitals.stuck_at != never ||
-        engine_.liveness().is_young(*peer.link)) {
-      Dialler::note_failure(peer);
-    }
-  }
+void Links::break_link(Peer& peer, const std::string& why, Duration unnoticed_for) {
+  const bool was_ending = peer.link->bye_received;
+  const bool was_synced = peer.link->synced;
+  const Time attached_at = peer.link->attached_at;
   drop(peer);
+  if (was_ending) return;
+  if (was_synced)
+    engine_.tell_health([member = peer.member](Health& health) { health.note_broken(member); });
+  // The peer would take the refusals that follow for a crash, so it is owed a farewell.
+  if (engine_.sessions().is_closing()) peer.awaits_farewell = true;
+  engine_.connector().back_off(peer.rank(), engine_.config().pace());
+  note_fault(peer, engine_.now() - unnoticed_for, attached_at, why);
+}
+
+void Links::note_fault(Peer& peer, Time happened_at, Time attempt_began, const std::string& why) {
+  if (peer.link || !is_wanted(peer)) return;
+  if (!peer.stall.note_fault(happened_at, attempt_began, engine_.config().longest_hiccup())) return;
+  const std::chrono::duration<double> stalled_for = engine_.now() - peer.stall.started_at();
+  engine_.sessions().give_up(peer,
+                             fmt::format("no headway for {:.1f} s ({})", stalled_for.count(), why));
+}
+
+void Links::handle_tick() {
+  recall_used_lanes();
+  // Giving up one peer closes only its own connection.
+  for (auto next = linked_.begin(); next != linked_.end();) {
+    Peer& peer = *next++;
+    acknowledge_in_time(peer);
+    report_signs_of_life(peer);
+    check_progress(peer);
+  }
+}
+
+/// Acknowledgements ride on other frames, but one must go before the peer has to ask for it.
+void Links::acknowledge_in_time(Peer& peer) {
+  const bool is_owed = peer.stream.reported < peer.stream.received;
+  if (time_held(peer.link->unreported_since, is_owed, engine_.now()) < 2 * engine_.config().tick())
+    return;
+  peer.link->unreported_since = never;
+  peer.link->ack_owed = true;
+  mark_dirty(peer);
+}
+
+/// A peer that acknowledges frames is alive, however slowly the heartbeats travel.
+void Links::report_signs_of_life(Peer& peer) {
+  Link& link = *peer.link;
+  if (std::exchange(link.got_bytes, false))
+    engine_.note_sign(peer, Health::Sign::Kind::progress, engine_.wall_time());
+  const bool is_marked = link.marked_at != never && peer.stream.sent > link.marked_frame;
+  if (!link.synced || (is_marked && peer.stream.acknowledged <= link.marked_frame)) return;
+  if (is_marked) engine_.note_sign(peer, Health::Sign::Kind::round_trip, link.marked_at);
+  link.marked_frame = peer.stream.sent;
+  // A posting thread that is still in the lane may have written that frame already.
+  link.marked_at = peer.lane.was_used() ? never : engine_.wall_time();
+}
+
+/// Only TCP can say that the path has failed. A peer that is merely slow keeps its connection.
+void Links::check_progress(Peer& peer) {
+  const Config& config = engine_.config();
+  const Time now = engine_.now();
+  Link& link = *peer.link;
+  const bool is_lane_held = peer.lane.was_used() && !peer.abandoned_link;
+  if (time_held(link.lane_held_since, is_lane_held, now) > config.redial_after() ||
+      (peer.is_suspected() && (link.retiring || !peer.is_live()))) {
+    return hang_up(peer);
+  }
+  if (link.write_failed) return break_link(peer, "the connection could not be written to");
+
+  const bool is_waiting =
+      !link.synced || link.awaits_pong || link.retiring || peer.stream.unsettled();
+  const Duration waited = time_held(link.waiting_since, is_waiting, now);
+  if (waited <= link.pinged_after) link.pinged_after = {};
+  if (waited < 3 * config.pace()) return;
+  if (link.socket().is_stuck()) {
+    link.socket().abort();
+    break_link(peer,
+               link.synced ? "the handshake gets through, but data is not acknowledged; if only "
+                             "large packets are dropped, check the MTU along the path"
+                           : "the connection was not acknowledged",
+               stuck_after);
+  } else if (waited >= std::max(8 * config.pace(), 2 * link.pinged_after)) {
+    // If the peer has closed this connection unheard, only a write will show it. Ever longer
+    // gaps keep that from adding to a slow peer's load.
+    link.pinged_after = waited;
+    link.ping_owed = true;
+    mark_dirty(peer);
+  }
 }
 
 void Links::send(Peer& peer, const wire::Frame& frame) {
@@ -97,7 +191,6 @@ void Links::recall(Peer& peer) {
     peer.link->last_used = engine_.now();
     peer.link->held_until = never;
     peer.holding_confirms.unlink();
-    engine_.liveness().note_written(peer);
   }
   if (peer.lane.is_closed()) peer.abandoned_link.reset();
 }
@@ -120,16 +213,18 @@ void Links::read(Peer& peer) {
   const Token token = peer.link->token();
   const auto is_gone = [&] { return !peer.link || peer.link->token() != token; };
   std::span<const std::byte> bytes;
-  const Moved moved = peer.link->read({read_buffer_.get(), buffer_bytes}, bytes);
+  const std::size_t most = bytes_read_ < bytes_in_a_turn ? buffer_bytes : bytes_in_a_long_turn;
+  const Moved moved = peer.link->read({read_buffer_.get(), buffer_bytes}, bytes, most);
   if (moved.error != 0) return break_link(peer, std::generic_category().message(moved.error));
   if (moved.bytes == 0) return;
-  more_to_read_ = more_to_read_ || moved.bytes > buffer_bytes / 2;
+  more_to_read_ = more_to_read_ || moved.bytes > most / 2;
+  bytes_read_ += moved.bytes;
+  peer.link->got_bytes = true;
 
   // Whatever was posted before these bytes came is put in place for them, or counted as ahead.
   engine_.host().run_posted();
   if (is_gone()) return;
   recall(peer);
-  engine_.liveness().note_heard(peer);
   bytes = take_frames(peer, bytes);
   if (!is_gone()) peer.link->keep(bytes);
 }
@@ -146,8 +241,6 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
       ++peer.stream.received;
       if (!is_self) peer.link->last_used = engine_.now();
       sound = engine_.handle_frame(peer, parsed.frame, parsed.payload);
-    } else if (sound && parsed.frame.type == FrameType::news) {
-      sound = engine_.overlay().handle_news(parsed.frame, parsed.payload);
     } else if (sound) {
       sound = take_link_frame(peer, parsed.frame);
     }
@@ -162,31 +255,40 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
 bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   Link& link = *peer.link;
   Sequencer& stream = peer.stream;
+  if (frame.type == FrameType::hang_up) {
+    drop(peer);
+    return true;
+  }
+  if (frame.type > FrameType::bye) return false;
   if (frame.size < stream.acknowledged || frame.size > stream.sent) return false;
   if (link.synced == (frame.type == FrameType::sync)) return false;
+  link.awaits_pong = false;
   peer.out.allowance.set_share(frame.channel);
   if (frame.size > stream.acknowledged) {
     stream.acknowledge(frame.size);
     engine_.messaging().handle_acknowledged(peer);
-    engine_.liveness().note_acknowledged(peer);
+    note_progress(peer);
   }
 
   if (frame.type == FrameType::sync) {
     link.synced = true;
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
-    Liveness::note_synced(peer);
+    link.waiting_since = never;
+    if (!peer.has_undelivered()) note_progress(peer);
   } else if (frame.type == FrameType::ping) {
-    link.pong_owed = link.ack_owed = true;
-    link.pong_id = frame.id;
-    if (frame.extra != 0) engine_.liveness().note_unheard(peer);
-  } else if (frame.type == FrameType::pong) {
-    engine_.liveness().note_pong(peer, frame.id);
+    link.ack_owed = true;
   } else if (frame.type == FrameType::bye) {
     link.bye_received = link.ack_owed = true;
     if (!std::exchange(link.retiring, true)) ++retiring_;
   }
   return true;
+}
+
+void Links::note_progress(Peer& peer) {
+  peer.link->waiting_since = never;
+  peer.note_progress();
+  engine_.connector().note_success(peer.rank());
 }
 
 void Links::flush() {
@@ -225,7 +327,7 @@ void Links::flush(Peer& peer) {
     return;
   }
   if (!peer.link) {
-    if (is_wanted(peer)) engine_.dialler().dial_control(peer);
+    if (is_wanted(peer)) engine_.connector().dial_control(peer.rank());
     return;
   }
 
@@ -238,13 +340,8 @@ void Links::flush(Peer& peer) {
     if (!std::exchange(link.sync_sent, true)) {
       writer.add(link_frame(peer, FrameType::sync));
     }
-    const bool only_link_frames = !link.synced || link.retiring;
-    if (only_link_frames || engine_.overlay().tell_news(peer, writer)) {
-      if (!only_link_frames) write_stream(peer, writer);
-      write_link_frames(peer, writer);
-    } else {
-      mark_dirty(peer);
-    }
+    if (link.synced && !link.retiring) write_stream(peer, writer);
+    write_link_frames(peer, writer);
     if (hold) {
       link.hold(writer.bytes());
     } else {
@@ -253,7 +350,9 @@ void Links::flush(Peer& peer) {
       error = link.write(writer.bytes());
     }
   }
-  if (error != 0) return break_link(peer, std::generic_category().message(error));
+  // Reading finds the error too, after any last words that explain it.
+  link.write_failed = error != 0;
+  if (link.write_failed) return link.await_writable(false);
   after_write(peer);
 }
 
@@ -287,9 +386,7 @@ void Links::write_stream(Peer& peer, wire::FrameWriter& writer) {
   if (peer.is_live() && !peer.leave_sent) engine_.outbox().write(peer, writer);
   engine_.sessions().send_leave_if_due(peer);
 
-  if (stream.sent == sent_before || !peer.link) return;
-  peer.link->last_used = engine_.now();
-  engine_.liveness().note_written(peer);
+  if (stream.sent != sent_before && peer.link) peer.link->last_used = engine_.now();
 }
 
 void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
@@ -298,17 +395,12 @@ void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
   FrameType type = FrameType::ack;
   if (link.retiring && link.synced && !link.bye_sent) {
     type = FrameType::bye;
-  } else if (std::exchange(link.pong_owed, false)) {
-    type = FrameType::pong;
   } else if (std::exchange(link.ping_owed, false)) {
     type = FrameType::ping;
   } else if (!link.ack_owed && unreported < (writer.bytes().empty() ? max_unreported_frames : 1)) {
     return;
   }
-  wire::Frame frame = link_frame(peer, type);
-  frame.id = type == FrameType::pong ? link.pong_id : link.ping_id();
-  frame.extra = type == FrameType::ping && peer.vitals.pinged_at < link.last_ping ? 1 : 0;
-  writer.add(frame);
+  writer.add(link_frame(peer, type));
   link.bye_sent = link.bye_sent || type == FrameType::bye;
   link.ack_owed = false;
 }
@@ -340,7 +432,7 @@ void Links::after_write(Peer& peer) {
     ++retiring_;
     mark_dirty(peer);
   } else if (engine_.is_undisturbed(peer) && peer.out.allows_express() && peer.lane.is_closed()) {
-    peer.lane.lend(link);
+    peer.lane.lend(link, peer.out.express_credit());
   }
 }
 
@@ -349,22 +441,29 @@ bool Links::is_wanted(const Peer& peer) const {
   if (peer.state == PeerState::readmitting) return true;
   if (peer.state == PeerState::left)
     return engine_.sessions().is_closing() && peer.stream.unsettled();
-  return peer.is_live() &&
-         (has_output(peer) || peer.stream.unsettled() || peer.vitals.broke || peer.vitals.probing ||
-          engine_.overlay().is_neighbour(peer) || engine_.sessions().owes_farewell(peer));
+  return peer.is_live() && (peer.has_undelivered() || engine_.sessions().has_business_with(peer));
 }
 
 void Links::retire_spare_links() {
-  const std::uint32_t comfortable = engine_.config().max_sockets * 3 / 4;
+  const Connector& connector = engine_.connector();
   const Time idle_since = engine_.now() - engine_.config().retire_after();
+  // A few stay for good, so that a small job never has to dial again.
+  const std::size_t links_kept_warm = 2 * engine_.config().watched_each_way;
+  const Time had_its_turn = engine_.now() - engine_.config().pace();
   for (auto next = linked_.begin(); next != linked_.end();) {
     Peer& peer = *next++;
     Link& link = *peer.link;
-    const bool short_of_sockets = engine_.host().open_sockets() > comfortable + retiring_;
-    if (!short_of_sockets && link.last_used > idle_since) return;
-    if (link.retiring || !link.synced || has_output(peer) || engine_.overlay().is_neighbour(peer))
-      continue;
-    if (!peer.vitals.probing || short_of_sockets) retire(peer);
+    const bool is_short = connector.excess_sockets() > retiring_;
+    const bool is_idle =
+        link.last_used <= idle_since && by_token_.size() > links_kept_warm + retiring_;
+    if (!is_short && !is_idle) return;
+    if (peer.is_suspected()) {
+      hang_up(peer);
+    } else if (!link.retiring && link.synced &&
+               (!has_output(peer) ||
+                (connector.is_exhausted() && link.attached_at < had_its_turn))) {
+      retire(peer);
+    }
   }
 }
 

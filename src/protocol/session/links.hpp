@@ -17,8 +17,12 @@ class Links {
  public:
   explicit Links(Engine& engine);
 
-  void attach(Peer& peer, Connection connection);
+  void attach(Peer& peer, Connection connection, bool was_dialled);
+  /// Whether to refuse the peer's call, as one that was overtaken by this node's own. If the peer
+  /// has really lost that connection, this finds out before it calls again.
+  bool insist_on_own_link(Peer& peer);
   void drop(Peer& peer);
+  void begin_turn() { bytes_read_ = 0; }
   /// False if the token is not a control connection's.
   bool handle_socket(Token token, bool readable);
 
@@ -36,6 +40,10 @@ class Links {
   bool has_work() { return std::exchange(more_to_read_, false) || !dirty_.empty(); }
   /// Whether there is a reason to have a connection to the peer.
   [[nodiscard]] bool is_wanted(const Peer& peer) const;
+  /// Acknowledges, and replaces the connections that have stopped working.
+  void handle_tick();
+  /// A connection or a dial has failed. If that keeps happening, the peer is given up.
+  void note_fault(Peer& peer, Time happened_at, Time attempt_began, const std::string& why);
   /// Gives back connections that are idle or, when sockets are short, least recently used.
   void retire_spare_links();
   void retire(Peer& peer);
@@ -47,7 +55,13 @@ class Links {
   /// Returns what is left: part of a frame, unless the link went away.
   std::span<const std::byte> take_frames(Peer& peer, std::span<const std::byte> bytes);
   bool take_link_frame(Peer& peer, const wire::Frame& frame);
-  void break_link(Peer& peer, std::string why);
+  void break_link(Peer& peer, const std::string& why, Duration unnoticed_for = {});
+
+  void hang_up(Peer& peer);
+  void note_progress(Peer& peer);
+  void acknowledge_in_time(Peer& peer);
+  void report_signs_of_life(Peer& peer);
+  void check_progress(Peer& peer);
 
   void flush(Peer& peer);
   void write_stream(Peer& peer, wire::FrameWriter& writer);
@@ -63,6 +77,7 @@ class Links {
   List<Peer, &Peer::dirty> dirty_;
   List<Peer, &Peer::holding_confirms> holding_confirms_;
   std::uint32_t retiring_ = 0;
+  std::size_t bytes_read_ = 0;  ///< In this turn.
   bool more_to_read_ = false;
   std::unique_ptr<std::byte[]> read_buffer_;
   std::unique_ptr<std::byte[]> write_buffer_;

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "protocol/peer.hpp"
+#include "protocol/session/connector.hpp"
 
 namespace landfall::protocol {
 
@@ -13,20 +14,29 @@ namespace landfall::protocol {
 ///   lost -> readmitting   the application asks
 ///   readmitting -> live   both ends have asked, and agree on a new session number
 ///   live -> left          the two have exchanged `leave`, or news of its departure came
-class Sessions {
+class Sessions final : public Connector::Client {
  public:
   explicit Sessions(Engine& engine) : engine_(engine) {}
 
-  [[nodiscard]] bool may_dial(const Peer& peer) const;
-  [[nodiscard]] wire::Greeting greet(const Peer& peer, wire::Purpose purpose) const;
-  wire::Greeting answer(const wire::Greeting& greeting, std::string& report);
-  /// True if the connection may be used. `session` is the one that the greeting named.
-  bool handle_answer(Peer& peer, const wire::Greeting& answer, wire::Purpose purpose,
-                     std::uint64_t session);
+  // Connector::Client.
+  std::optional<Connector::Call> prepare_dial(Rank rank, wire::Purpose purpose) override;
+  wire::Letter answer(const wire::Greeting& greeting) override;
+  void handle_greeted(Greeted greeted) override;
+  void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
+
   /// Fences off the rank's old process if `member` is newer. False if it is an old one itself.
-  bool learn(const wire::Member& member);
+  bool learn(const wire::Member& member, Acquaintance acquaintance);
+  void be_replaced(std::uint32_t generation);
+
+  /// Once a tick, for each peer. Returns whether this node waits for it.
+  bool review(Peer& peer);
+  /// Whether a live peer is worth a connection although there is no frame for it.
+  [[nodiscard]] bool has_business_with(const Peer& peer) const;
 
   void lose(Peer& peer, const std::string& why);
+  /// Like `lose`, for a fault that only this end can see. The peer is told first.
+  void give_up(Peer& peer, const std::string& why);
+  void handle_loss_notice(Peer& peer, std::uint64_t session, const std::string& why);
   void readmit(Operation& operation);
   void handle_leave(Peer& peer, const wire::Frame& frame);
   void handle_departure(Peer& peer);
@@ -50,14 +60,15 @@ class Sessions {
   wire::Verdict judge(const wire::Greeting& greeting, wire::Greeting& answer);
   wire::Verdict judge_session(Peer& peer, const wire::Greeting& greeting, wire::Greeting& answer);
   std::string members(bool only_restarted);
-  /// Like `learn`, for a process that speaks for itself and has finished joining.
-  bool meet(const wire::Member& member);
+  /// True if the connection may be used.
+  bool take_answer(Peer& peer, const Greeted& greeted);
+  void take_control_answer(Peer& peer, wire::Verdict verdict);
+  void hand_to_bulk(Greeted greeted);
+  [[nodiscard]] bool is_awaited(const Peer& peer) const;
   void replace(Peer& peer, const wire::Member& member);
-  void set_unadmitted(Peer& peer, bool unadmitted);
   void begin(Peer& peer);
   void end(Peer& peer, PeerState state, const CauseRef& cause, bool certain);
   void disconnect(Peer& peer);
-  void be_replaced(std::uint32_t generation);
   void set_state(Peer& peer, PeerState state);
   void announce(PeerEvent::Kind kind, const Peer& peer, std::string cause = {});
 
@@ -66,7 +77,6 @@ class Sessions {
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
   CauseRef end_cause_;
   Time closing_since_ = never;
-  bool news_handed_over_ = false;
   bool closed_ = false;
 };
 

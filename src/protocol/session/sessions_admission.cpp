@@ -1,5 +1,8 @@
 // How sessions begin: judging greetings and answers, and telling processes of one rank apart.
 
+#include <fmt/format.h>
+
+#include "protocol/bulk/bulk.hpp"
 #include "protocol/engine.hpp"
 #include "protocol/session/sessions.hpp"
 
@@ -8,35 +11,32 @@ namespace landfall::protocol {
 using wire::Purpose;
 using wire::Verdict;
 
-bool Sessions::may_dial(const Peer& peer) const {
-  if (closed_ || peer.state == PeerState::lost) return false;
-  return !peer.link || engine_.liveness().is_overdue(peer);
+std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose) {
+  const Peer& peer = engine_.peer(rank);
+  const bool is_wanted =
+      purpose == Purpose::bulk ? peer.is_live() : !peer.link && engine_.links().is_wanted(peer);
+  if (!is_wanted || closed_) return std::nullopt;
+  return Connector::Call{peer.member.endpoint,
+                         {.sender = engine_.self().member,
+                          .target_life = peer.member.life,
+                          .session = peer.session,
+                          .target_rank = rank,
+                          .job_size = engine_.size(),
+                          .purpose = purpose}};
 }
 
-wire::Greeting Sessions::greet(const Peer& peer, Purpose purpose) const {
-  return {.sender = engine_.self().member,
-          .target_life = peer.member.life,
-          .session = peer.session,
-          .target_rank = peer.rank(),
-          .job_size = engine_.size(),
-          .purpose = purpose};
-}
-
-wire::Greeting Sessions::answer(const wire::Greeting& greeting, std::string& report) {
+wire::Letter Sessions::answer(const wire::Greeting& greeting) {
   wire::Greeting answer{.sender = engine_.self().member,
                         .target_rank = greeting.sender.rank,
                         .job_size = engine_.size(),
-                        .purpose = greeting.purpose,
-                        .is_answer = 1};
+                        .purpose = greeting.purpose};
   if (greeting.purpose == Purpose::status) {
-    report = engine_.host().status_report(engine_.snapshot());
-    return answer;
+    return {answer, engine_.host().status_report(engine_.snapshot())};
   }
   answer.verdict = judge(greeting, answer);
-  if (answer.verdict == Verdict::running) report = members(false);
-  if (answer.verdict == Verdict::accepted && greeting.purpose == Purpose::fence)
-    report = members(true);
-  return answer;
+  if (answer.verdict == Verdict::running) return {answer, members(false)};
+  const bool is_fenced = answer.verdict == Verdict::accepted && greeting.purpose == Purpose::fence;
+  return {answer, is_fenced ? members(true) : ""};
 }
 
 std::string Sessions::members(bool only_restarted) {
@@ -59,14 +59,11 @@ Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) 
   }
   Peer& peer = engine_.peer(greeting.sender.rank);
   const bool is_current =
-      greeting.purpose == Purpose::fence ? learn(greeting.sender) : meet(greeting.sender);
+      learn(greeting.sender,
+            greeting.purpose == Purpose::fence ? Acquaintance::heard_of : Acquaintance::met);
   answer.known_generation = peer.member.generation;
   if (!is_current) return Verdict::replaced;
-  if (greeting.purpose == Purpose::fence) {
-    // A readmission that was waiting for the old process has an answer now.
-    engine_.liveness().note_heard(peer);
-    return is_closing() ? Verdict::left : Verdict::accepted;
-  }
+  if (greeting.purpose == Purpose::fence) return is_closing() ? Verdict::left : Verdict::accepted;
   if (greeting.target_life != self.life) return Verdict::wrong_peer;
   return judge_session(peer, greeting, answer);
 }
@@ -82,7 +79,7 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
     if (end_cause_) return is_closing() ? Verdict::left : Verdict::wrong_peer;
     if (std::exchange(peer.session_offered, theirs) < theirs)
       announce(PeerEvent::Kind::ready, peer);
-    return Verdict::not_yet;
+    return handler_ ? Verdict::not_yet : Verdict::unattended;
   }
   if (peer.state == PeerState::left && theirs != peer.session) {
     return is_closing() ? Verdict::left : Verdict::lost;
@@ -91,35 +88,93 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
 
   if (greeting.purpose == Purpose::bulk) return peer.is_live() ? Verdict::accepted : Verdict::busy;
   // Of two crossing dials, the lower rank's is kept.
-  if (engine_.self().rank() < peer.rank() && engine_.dialler().insist_on_own_dial(peer)) {
+  if (engine_.links().insist_on_own_link(peer) ||
+      (engine_.self().rank() < peer.rank() &&
+       engine_.connector().insist_on_own_dial(peer.rank()))) {
     return Verdict::crossed;
   }
   if (peer.state == PeerState::readmitting) {
     peer.session = theirs;
     begin(peer);
   }
-  set_unadmitted(peer, false);
-  engine_.liveness().note_greeted(peer);
+  take_control_answer(peer, Verdict::accepted);
   return Verdict::accepted;
 }
 
-bool Sessions::handle_answer(Peer& peer, const wire::Greeting& answer, Purpose purpose,
-                             std::uint64_t session) {
+void Sessions::handle_greeted(Greeted greeted) {
+  const Purpose purpose = greeted.mine.purpose;
+  if (purpose > Purpose::fence || purpose == Purpose::join) return;
+  Peer& peer = engine_.peer(greeted.mine.target_rank);
+  if (greeted.theirs.sender.rank != peer.rank()) {
+    const std::string why = fmt::format("rank {} has its address", greeted.theirs.sender.rank);
+    if (purpose == Purpose::control)
+      engine_.connector().back_off(peer.rank(), engine_.config().pace());
+    return handle_dial_failed(greeted.mine, {DialFailure::Kind::refused, why, greeted.began});
+  }
+  const bool is_usable = !greeted.was_dialled() || take_answer(peer, greeted);
+  if (greeted.theirs.sender.life == peer.member.life) {
+    engine_.note_sign(peer, Health::Sign::Kind::round_trip, greeted.began.wall);
+  }
+  if (purpose == Purpose::fence) return;
+  if (purpose == Purpose::bulk) {
+    if (is_usable) return hand_to_bulk(std::move(greeted));
+    return handle_dial_failed(greeted.mine, {DialFailure::Kind::busy, {}, greeted.began});
+  }
+  if (is_usable) {
+    engine_.links().attach(peer, std::move(greeted.connection), greeted.was_dialled());
+    return engine_.connector().abandon(peer.rank(), Purpose::control);
+  }
+  // A peer that readmits this node calls it, so there is no hurry to ask again.
+  engine_.connector().back_off(peer.rank(), (peer.unadmitted ? 8 : 1) * engine_.config().pace());
+  engine_.links().mark_dirty(peer);
+}
+
+void Sessions::hand_to_bulk(Greeted greeted) {
+  engine_.tell_bulk([rank = greeted.mine.target_rank, pulls = greeted.was_dialled(),
+                     connection = greeted.connection.hand_over()](Bulk& bulk) mutable {
+    if (pulls) return bulk.puller().add_stream(rank, std::move(connection));
+    bulk.supplier().add_stream(rank, std::move(connection));
+  });
+}
+
+void Sessions::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
+  Peer& peer = engine_.peer(mine.target_rank);
+  if (failure.kind == DialFailure::Kind::local) {
+    engine_.warn_rarely(fmt::format("cannot dial rank {}: {}", peer.rank(), failure.why));
+  }
+  if (mine.purpose == Purpose::bulk) {
+    return engine_.tell_bulk(
+        [rank = peer.rank(), failure, took = engine_.now() - failure.began.awake](Bulk& bulk) {
+          if (failure.is_fault()) return bulk.puller().handle_dial_fault(rank, took, failure.why);
+          bulk.puller().handle_dial_deferred(rank);
+        });
+  }
+  engine_.links().mark_dirty(peer);
+  if (failure.kind == DialFailure::Kind::refused && (peer.has_left || is_closing())) {
+    lose(peer, "its process is gone (" + failure.why + ")");
+  } else if (failure.is_fault()) {
+    engine_.links().note_fault(peer, failure.began.awake + failure.first_sign, failure.began.awake,
+                               failure.why);
+  }
+}
+
+bool Sessions::take_answer(Peer& peer, const Greeted& greeted) {
+  const wire::Greeting& answer = greeted.theirs;
   const bool is_as_dialled = answer.sender.life == peer.member.life;
   // A process that is still joining does not know its generation yet.
-  if (answer.verdict != Verdict::joining) meet(answer.sender);
+  if (answer.verdict != Verdict::joining) learn(answer.sender, Acquaintance::met);
   if (!is_as_dialled) {
     if (answer.sender.life != peer.member.life) lose(peer, "another process has its address");
     return false;
   }
-  if (session != peer.session) return false;
+  if (greeted.mine.session != peer.session) return false;
 
   switch (answer.verdict) {
     case Verdict::replaced:
       be_replaced(answer.known_generation);
       return false;
     case Verdict::left:
-      peer.reputation.departed = true;
+      peer.has_left = true;
       lose(peer, "it is closing");
       return false;
     case Verdict::lost:
@@ -137,47 +192,43 @@ bool Sessions::handle_answer(Peer& peer, const wire::Greeting& answer, Purpose p
     default:
       break;
   }
-  if (purpose == Purpose::control) {
-    set_unadmitted(peer, answer.verdict == Verdict::not_yet);
-    engine_.liveness().note_heard(peer);
-  }
+  if (greeted.mine.purpose == Purpose::control) take_control_answer(peer, answer.verdict);
   return answer.verdict == Verdict::accepted;
 }
 
-bool Sessions::learn(const wire::Member& member) {
-  Peer& peer = engine_.peer(member.rank);
-  if (member.generation <= peer.member.generation) {
-    return member.generation == peer.member.generation && member.life == peer.member.life;
-  }
-  if (engine_.is_self(peer)) {
-    be_replaced(member.generation);
-  } else {
-    replace(peer, member);
-  }
-  return true;
+void Sessions::take_control_answer(Peer& peer, Verdict verdict) {
+  const bool is_unattended = verdict == Verdict::unattended && peer.is_live();
+  peer.unattended_since = is_unattended ? std::min(peer.unattended_since, engine_.now()) : never;
+  peer.unadmitted = verdict == Verdict::not_yet || verdict == Verdict::unattended;
+  // Waiting for the other application is no fault of the path.
+  if (peer.unadmitted || verdict == Verdict::joining) peer.note_progress();
 }
 
-/// A process that died while joining may be known only to ranks that its successor could not reach,
-/// which then took the same generation. Of two such, the first that is seen to have joined wins.
-bool Sessions::meet(const wire::Member& member) {
+bool Sessions::learn(const wire::Member& member, Acquaintance acquaintance) {
   Peer& peer = engine_.peer(member.rank);
-  const bool is_rival = member.generation == peer.member.generation && member.generation > 0 &&
-                        member.life != peer.member.life && !engine_.is_self(peer);
-  if (is_rival && !peer.was_met) replace(peer, member);
-  if (!learn(member)) return false;
-  peer.was_met = true;
+  const Acquaintance known = engine_.is_self(peer) ? Acquaintance::met : peer.acquaintance;
+  const Precedence precedence = precedence_of(member, acquaintance, peer.member, known);
+  if (precedence == Precedence::older) return false;
+  if (engine_.is_self(peer)) {
+    if (precedence == Precedence::newer) be_replaced(member.generation);
+    return true;
+  }
+  if (precedence == Precedence::newer) replace(peer, member);
+  if (precedence == Precedence::newer || (acquaintance > known && member.generation > 0)) {
+    peer.acquaintance = acquaintance;
+    engine_.tell_health([=](Health& health) { health.learn(member, acquaintance); });
+  }
   return true;
 }
 
 void Sessions::replace(Peer& peer, const wire::Member& member) {
   const bool was_readmitting = peer.state == PeerState::readmitting;
-  peer.reputation.departed = false;
+  peer.has_left = false;
   if (peer.is_live()) lose(peer, "it was restarted");
-  const Vitals vitals = peer.vitals;
+  const StallTimer stall = peer.stall;
   disconnect(peer);
-  if (was_readmitting) peer.vitals = vitals;  // The wait for it keeps its deadline.
+  if (was_readmitting) peer.stall = stall;  // The wait for it keeps its deadline.
   peer.member = member;
-  peer.was_met = false;
   peer.session = was_readmitting ? 1 : 0;
   peer.session_offered = 1;
   if (!was_readmitting) {
@@ -188,7 +239,6 @@ void Sessions::replace(Peer& peer, const wire::Member& member) {
     engine_.messaging().fail_operations_of(peer, peer.cause, true);
   }
   engine_.revocations().handle_restart(peer.rank());
-  engine_.overlay().note_restart(peer);
   if (!end_cause_) announce(PeerEvent::Kind::ready, peer);
 }
 
@@ -206,15 +256,10 @@ void Sessions::readmit(Operation& operation) {
   engine_.links().mark_dirty(peer);
 }
 
-void Sessions::set_unadmitted(Peer& peer, bool unadmitted) {
-  if (std::exchange(peer.unadmitted, unadmitted) != unadmitted) engine_.overlay().note_change();
-}
-
 void Sessions::begin(Peer& peer) {
   set_state(peer, PeerState::live);
   peer.cause = nullptr;
-  // However long the readmission took, the new session gets a whole timeout.
-  peer.vitals = {.watched = peer.vitals.watched};
+  peer.note_progress();
   announce(PeerEvent::Kind::readmitted, peer);
   engine_.messaging().begin_session(peer);
 }

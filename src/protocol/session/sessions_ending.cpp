@@ -12,7 +12,7 @@ void Sessions::set_state(Peer& peer, PeerState state) {
   if (!peer.is_live()) --counts_[static_cast<std::size_t>(peer.state)];
   peer.state = state;
   if (!peer.is_live()) ++counts_[static_cast<std::size_t>(state)];
-  engine_.overlay().note_change();
+  engine_.watchlist().restart(peer.rank());
 }
 
 /// The first handler hears of the peers that have gone already, so that it can miss none.
@@ -37,12 +37,67 @@ void Sessions::announce(PeerEvent::Kind kind, const Peer& peer, std::string caus
   engine_.ledger().add_job([handler = handler_, event = std::move(event)] { (*handler)(event); });
 }
 
+bool Sessions::is_awaited(const Peer& peer) const {
+  if (engine_.is_self(peer) || peer.state == PeerState::lost) return false;
+  if (is_closing()) return owes_farewell(peer);
+  return peer.state != PeerState::left && (peer.is_watched || engine_.messaging().awaits(peer));
+}
+
+bool Sessions::has_business_with(const Peer& peer) const {
+  if (is_closing()) return owes_farewell(peer);
+  // Only its farewell or its closed port can settle the sends that it has not confirmed.
+  if (peer.has_left) return true;
+  // A replacement must ask whether it has been readmitted, or its receives could wait for ever.
+  const bool may_be_unadmitted =
+      peer.unadmitted || (engine_.self().member.generation > 0 && peer.counters.connections == 0);
+  return may_be_unadmitted && is_awaited(peer);
+}
+
+bool Sessions::review(Peer& peer) {
+  const Config& config = engine_.config();
+  const bool is_awaited = this->is_awaited(peer);
+  if (!is_awaited) peer.unattended_since = never;
+  if (peer.unattended_since < engine_.now() - config.peer_timeout) {
+    lose(peer,
+         "it has not readmitted this restarted process, and has no peer-event handler to hear of "
+         "it; call readmit there, from on_peer_event");
+    return false;
+  }
+  if (!engine_.links().is_wanted(peer)) {
+    peer.note_progress();
+    return is_awaited;
+  }
+  if (!peer.link) engine_.links().mark_dirty(peer);
+  // A pause of the peer must not hide the start of a fault that shows only when it wakes.
+  peer.stuck_since = std::min(peer.stuck_since, engine_.now());
+  if (peer.is_suspected()) {
+    peer.stall.note_trouble(std::max(peer.stuck_since, engine_.now() - config.longest_turn()));
+  }
+  return is_awaited;
+}
+
+void Sessions::give_up(Peer& peer, const std::string& why) {
+  if (!peer.is_live()) return lose(peer, why);
+  engine_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
+    health.end_session(member, session, why);
+  });
+}
+
+void Sessions::handle_loss_notice(Peer& peer, std::uint64_t session, const std::string& why) {
+  if (session < peer.session) return;
+  if (peer.is_live()) {
+    lose(peer, "it has declared this rank lost: " + why);
+  } else if (peer.state == PeerState::readmitting) {
+    peer.session = session + 1;  // An acceptance that is still on its way is void.
+  }
+}
+
 void Sessions::lose(Peer& peer, const std::string& why) {
   if (peer.state == PeerState::lost || engine_.is_self(peer)) return;
   // A replacement still waits for its first session, and would take a higher number for a loss.
   if (peer.state == PeerState::readmitting && peer.session == 1)
     peer.session = peer.session_offered = 0;
-  if (peer.is_live() && peer.reputation.departed) {
+  if (peer.is_live() && peer.has_left) {
     end(peer, PeerState::left, make_cause(ErrorCode::peer_left), false);
   } else if (peer.state != PeerState::left) {
     if (peer.is_live() && !is_closing()) {
@@ -50,6 +105,11 @@ void Sessions::lose(Peer& peer, const std::string& why) {
                                                  wire::to_string(peer.member.endpoint), why));
     }
     end(peer, PeerState::lost, make_cause(ErrorCode::peer_lost, "the peer is lost: " + why), false);
+    if (peer.session > 0 && !end_cause_) {
+      engine_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
+        health.send_loss_notice(member, session, why);
+      });
+    }
   }
   disconnect(peer);
 }
@@ -64,7 +124,7 @@ void Sessions::end(Peer& peer, PeerState state, const CauseRef& cause, bool cert
              cause->text);
   }
   engine_.messaging().end_session(peer, end_cause_ ? end_cause_ : cause, certain);
-  engine_.dialler().abandon(peer, wire::Purpose::bulk);
+  engine_.connector().abandon(peer.rank(), wire::Purpose::bulk);
   engine_.tell_bulk([rank = peer.rank()](Bulk& bulk) {
     bulk.puller().forget(rank);
     bulk.supplier().forget(rank);
@@ -74,14 +134,14 @@ void Sessions::end(Peer& peer, PeerState state, const CauseRef& cause, bool cert
 /// Leaves nothing of the session's stream for the next one.
 void Sessions::disconnect(Peer& peer) {
   engine_.links().drop(peer);
-  engine_.dialler().abandon(peer, std::nullopt);
+  engine_.connector().abandon(peer.rank(), std::nullopt);
   peer.stream = {};
   // One that has left may still call to finish its farewell, and must not resume an empty stream.
   if (peer.state == PeerState::left) ++peer.session;
-  peer.leave_sent = peer.leave_received = peer.unadmitted = false;
+  peer.leave_sent = peer.leave_received = peer.unadmitted = peer.awaits_farewell = false;
   peer.revocations_told = 0;
-  peer.trouble = nullptr;
-  peer.vitals = {.watched = peer.vitals.watched};
+  peer.unattended_since = never;
+  peer.note_progress();
 }
 
 void Sessions::be_replaced(std::uint32_t generation) {
@@ -90,6 +150,7 @@ void Sessions::be_replaced(std::uint32_t generation) {
       fmt::format("this process has been replaced: rank {} is now at generation {}",
                   engine_.self().rank(), generation);
   engine_.log(LogLevel::error, why);
+  engine_.tell_health(std::mem_fn(&Health::fall_silent));
   announce(PeerEvent::Kind::replaced, engine_.self(), why);
   engine_.links().mark_all_dirty();
   end_cause_ = make_cause(ErrorCode::replaced, why);
@@ -111,24 +172,24 @@ void Sessions::begin_closing() {
   for (Peer& peer : engine_.peers()) {
     if (peer.state == PeerState::readmitting) lose(peer, "this node is closing");
     // It may be waiting for a confirmation that only a farewell can rule out.
-    peer.vitals.probing = peer.is_live() && engine_.messaging().keeps_waiting(peer);
+    peer.awaits_farewell = peer.is_live() && engine_.messaging().keeps_waiting(peer);
     if (peer.is_live()) engine_.links().mark_dirty(peer);
   }
   engine_.revocations().handle_closing();
   engine_.messaging().fail_local_operations(end_cause_);
-  engine_.overlay().note_departure(engine_.self());
+  engine_.tell_health(std::mem_fn(&Health::begin_closing));
 }
 
 bool Sessions::owes_farewell(const Peer& peer) const {
   if (!is_closing() || peer.unadmitted) return false;
   if (!peer.is_live()) return peer.link || peer.stream.unsettled();
-  return peer.link || peer.stream.unsettled() || peer.vitals.probing ||
+  return peer.link || peer.stream.unsettled() || peer.awaits_farewell ||
          engine_.messaging().has_operations_with(peer);
 }
 
 /// `leave` follows every confirmation and every message that can go, so it settles both directions.
 void Sessions::send_leave_if_due(Peer& peer) {
-  if (!is_closing() || peer.leave_sent || peer.out.has_output()) return;
+  if (!is_closing() || peer.leave_sent || peer.out.has_unsent()) return;
   peer.leave_sent = true;
   engine_.links().send(peer, {.type = wire::FrameType::leave, .code = ErrorCode::closed});
 }
@@ -136,9 +197,8 @@ void Sessions::send_leave_if_due(Peer& peer) {
 void Sessions::handle_leave(Peer& peer, const wire::Frame& frame) {
   peer.leave_received = true;
   if (frame.code == ErrorCode::closed) {
-    engine_.overlay().note_departure(peer);
-  } else if (peer.link && peer.link->news_told > 0) {
-    news_handed_over_ = true;
+    peer.has_left = true;
+    engine_.tell_health([member = peer.member](Health& health) { health.note_departure(member); });
   }
   if (peer.is_live()) end(peer, PeerState::left, make_cause(ErrorCode::peer_left), true);
   if (is_closing()) return send_leave_if_due(peer);
@@ -147,21 +207,20 @@ void Sessions::handle_leave(Peer& peer, const wire::Frame& frame) {
 }
 
 void Sessions::handle_departure(Peer& peer) {
+  peer.has_left = true;
   engine_.links().recall(peer);
   // Its last confirmations may be on their way, and then its own `leave` or its silence decides.
   if (peer.is_live() && !peer.link && !peer.out.has_unconfirmed()) {
     end(peer, PeerState::left, make_cause(ErrorCode::peer_left), true);
+  } else if (peer.is_live()) {
+    engine_.links().mark_dirty(peer);
   }
 }
 
-/// A rank that this one never spoke to learns from the news that it left and was not lost. So a
-/// node may go only when one that stays has taken its news, or when nobody stays.
 bool Sessions::finish_closing() {
   if (!is_closing() || closed_) return closed_;
-  const Config& config = engine_.config();
-  if (engine_.now() - closing_since_ < config.peer_timeout + config.doubt_after()) {
+  if (engine_.now() - closing_since_ < engine_.config().longest_close()) {
     if (!engine_.links().empty()) return false;
-    if (!news_handed_over_ && engine_.overlay().has_ring_neighbour()) return false;
     const auto owed = [this](const Peer& peer) { return owes_farewell(peer); };
     if (std::ranges::any_of(engine_.peers(), owed)) return false;
   }
@@ -170,7 +229,8 @@ bool Sessions::finish_closing() {
     if (peer.is_live()) end(peer, PeerState::left, end_cause_, false);
     disconnect(peer);
   }
-  engine_.dialler().hang_up_on_everyone();
+  engine_.connector().hang_up_on_everyone();
+  engine_.tell_health(std::mem_fn(&Health::finish_closing));
   return true;
 }
 

@@ -24,6 +24,11 @@ std::uint64_t allowed_dials(Cluster& cluster, const Life& life) {
     if (record->done) continue;
     for (const Rank rank : history.involved_in(*record)) is_awaited[rank] = true;
   }
+  // A message that came early involves its sender, since it must be dropped if that is lost.
+  for (const Record& record : history.records) {
+    if (record.is_send() && !record.done && record.peer() == life.rank)
+      is_awaited[record.life->rank] = true;
+  }
   std::uint64_t dials = 0;
   for (Rank rank = 0; rank < history.size; ++rank) {
     if (rank == life.rank) continue;

@@ -14,8 +14,9 @@ std::vector<std::byte> any_frame() {
   auto frame = std::bit_cast<wire::Frame>(*rc::gen::arbitrary<std::array<std::uint64_t, 6>>());
   std::vector<std::byte> payload;
   using enum wire::FrameType;
-  frame.type = *rc::gen::element(eager, news, revoke, frame.type);
-  if (frame.type == eager || frame.type == news || frame.type == revoke) {
+  frame.type = *rc::gen::element(eager, heartbeat, revoke, frame.type);
+  if (frame.type == eager || (frame.type >= heartbeat && frame.type <= loss) ||
+      frame.type == revoke) {
     for (const auto byte : *rc::gen::arbitrary<std::vector<std::uint8_t>>()) {
       payload.push_back(std::byte{byte});
     }

@@ -43,8 +43,7 @@ bool Answerer::serve(Call& call) {
   const protocol::Moved read = call.socket->read({&into, 1});
   if (read.error != 0) return true;
   append(call.input, std::span(space).first(read.bytes));
-  if (!call.is_answered && call.input.size() >= sizeof(wire::Greeting) && !answer(call))
-    return true;
+  if (!call.is_answered && call.input.size() > sizeof(wire::Greeting) && !answer(call)) return true;
 
   const iovec from = protocol::iovec_of(call.output);
   const std::size_t written = call.socket->write({&from, 1}).bytes;
@@ -55,7 +54,8 @@ bool Answerer::serve(Call& call) {
 
 /// Returns false if the greeting is not a member's.
 bool Answerer::answer(Call& call) const {
-  const auto greeting = wire::load<wire::Greeting>(call.input);
+  const auto greeting =
+      wire::load<wire::Greeting>(std::span(call.input).subspan(1));  // After the knock.
   if (!wire::is_signed(greeting, secret_, call.nonce)) return false;
   wire::Greeting answer = answer_;
   answer.purpose = greeting.purpose;

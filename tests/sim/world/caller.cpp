@@ -12,7 +12,7 @@ Caller::Caller(Network& network, Station& from, const wire::Endpoint& to,
       greeting_(greeting),
       secret_(secret),
       on_answer_(std::move(on_answer)) {
-  loop_.wake();
+  send(std::array{wire::knock_for(greeting.purpose)});
 }
 
 void Caller::send(std::span<const std::byte> bytes) {
@@ -27,6 +27,7 @@ void Caller::take_turn() {
   const protocol::Moved read = socket_->read({&into, 1});
   if (read.error != 0) return hang_up();
   if (!answered_) take(std::span(space).first(read.bytes));
+  if (!socket_) return;
 
   const iovec from = protocol::iovec_of(output_);
   output_.erase(output_.begin(),
@@ -37,6 +38,7 @@ void Caller::take_turn() {
 void Caller::take(std::span<const std::byte> bytes) {
   input_.insert(input_.end(), bytes.begin(), bytes.end());
   if (input_.size() < sizeof(wire::Challenge)) return;
+  if (wire::load<wire::Challenge>(input_).nonce == wire::busy_signal().nonce) return hang_up();
   if (!std::exchange(greeted_, true)) {
     wire::sign(greeting_, secret_, wire::load<wire::Challenge>(input_).nonce);
     send(wire::bytes_of(greeting_));

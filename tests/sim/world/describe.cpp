@@ -12,13 +12,15 @@ namespace {
 
 using wire::FrameType;
 
-constexpr std::array purposes{"control", "bulk", "join", "fence", "status"};
-constexpr std::array verdicts{"accepted", "joining", "running", "busy",     "crossed",
-                              "not_yet",  "lost",    "left",    "replaced", "wrong_peer"};
-constexpr std::array frame_types{
-    "",         "sync",      "ack",    "ping",   "pong",    "bye",     "news",        "eager",
-    "announce", "confirm",   "cancel", "refuse", "rewound", "probe",   "probe_again", "want",
-    "resume",   "caught_up", "revoke", "leave",  "grant",   "receipt", "chunk"};
+constexpr std::array purposes{"control", "bulk", "join", "fence", "health", "status"};
+constexpr std::array verdicts{"accepted", "joining",    "running",   "busy",
+                              "crossed",  "not_yet",    "lost",      "left",
+                              "replaced", "wrong_peer", "unattended"};
+constexpr std::array frame_types{"",         "sync",        "ack",     "ping",    "bye",
+                                 "hang_up",  "heartbeat",   "members", "loss",    "eager",
+                                 "announce", "confirm",     "cancel",  "refuse",  "rewound",
+                                 "probe",    "probe_again", "want",    "resume",  "caught_up",
+                                 "revoke",   "leave",       "grant",   "receipt", "chunk"};
 static_assert(frame_types.size() == 1 + static_cast<std::size_t>(FrameType::chunk));
 
 const char* name_in(const auto& names, auto value) {
@@ -27,14 +29,8 @@ const char* name_in(const auto& names, auto value) {
 }
 
 /// Ids are left out: they depend on what the process has run before.
-std::string describe(const wire::Frame& frame, std::span<const std::byte> payload) {
+std::string describe(const wire::Frame& frame) {
   const char* const type = name_in(frame_types, frame.type);
-  if (frame.type == FrameType::news) {
-    const auto member = wire::load<wire::Member>(payload);
-    const char* const state = frame.id % 2 == 1 ? "doubted" : "sound";
-    return fmt::format("news({}.{} {})", member.rank, member.generation,
-                       frame.code == ErrorCode::ok ? state : "left");
-  }
   if (frame.type < FrameType::eager) return fmt::format("{}({})", type, frame.size);
   if (frame.type >= FrameType::grant) return fmt::format("{}({}+{})", type, frame.tag, frame.size);
   if (frame.type == FrameType::confirm) return fmt::format("confirm({})", name_of(frame.code));
@@ -46,7 +42,7 @@ std::string describe(const wire::Frame& frame, std::span<const std::byte> payloa
 std::string describe_stream(std::span<const std::byte> stream, std::size_t first_new_byte,
                             bool is_from_dialler) {
   std::string text = fmt::format("{} B", stream.size() - first_new_byte);
-  std::size_t place = is_from_dialler ? 0 : sizeof(wire::Challenge);
+  std::size_t place = is_from_dialler ? 1 : sizeof(wire::Challenge);
   if (stream.size() < place + sizeof(wire::Greeting)) return text;
   const auto greeting = wire::load<wire::Greeting>(stream.subspan(place));
   place += sizeof greeting;
@@ -63,7 +59,7 @@ std::string describe_stream(std::span<const std::byte> stream, std::size_t first
     if (!is_chunk && parsed.status != wire::Parsed::Status::whole) break;
     place += is_chunk ? sizeof frame + frame.size : parsed.length();
     if (place > first_new_byte && place <= stream.size()) {
-      text += " " + describe(frame, parsed.payload);
+      text += " " + describe(frame);
     }
   }
   return text;

@@ -22,8 +22,9 @@ class Descriptor final : public protocol::Socket {
   Moved read(std::span<const iovec> into) override { return tcp_.read(into); }
   Moved write(std::span<const iovec> from) override { return tcp_.write(from); }
   void watch(protocol::LoopIndex loop, protocol::Token token, bool writable) override {
-    if (loop != protocol::control_loop) tcp_.mark_as_bulk();
-    tcp_.watch(loops_[loop], token, writable);
+    const bool is_health = loop == protocol::health_loop;
+    if (loop != protocol::control_loop && !is_health) tcp_.mark_as_bulk();
+    tcp_.watch(is_health ? loops_.back() : loops_[loop], token, writable);
   }
   void unwatch() override { tcp_.watch(nullptr, 0, false); }
   void shut_down() override {
@@ -33,6 +34,7 @@ class Descriptor final : public protocol::Socket {
   void abort() override { tcp_.reset_on_close(); }
   [[nodiscard]] bool is_connected() const override { return tcp_.is_connected(); }
   [[nodiscard]] bool is_stuck() const override { return tcp_.is_stuck(); }
+  void keep_alive(bool wanted) override { tcp_.keep_alive(wanted); }
   [[nodiscard]] protocol::Duration round_trip() const override { return tcp_.round_trip(); }
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     return tcp_.acknowledged_bytes();

@@ -51,7 +51,7 @@ class Network {
   void end(Station& station, Station::State state);
   void stop_listening(Station& station);
 
-  /// `loops` are those that the socket can be told to report to.
+  /// `loops` are those that the socket can be told to report to. The last is for health.
   protocol::Opened dial(Station& from, std::span<Loop* const> loops, const wire::Endpoint& to);
   static protocol::Opened accept(Station& station, std::span<Loop* const> loops);
   Tcp& add_socket(Station& station) { return sockets_.emplace_back(*this, station, ++made_); }

@@ -1,5 +1,7 @@
 #include "tests/sim/world/process.hpp"
 
+#include "protocol/health/socket_shares.hpp"
+
 namespace landfall::sim {
 
 using protocol::Engine;
@@ -11,16 +13,20 @@ Process::Process(Network& network, Station& station, const protocol::Config& con
       world_(network.world),
       station_(station),
       loop_(world_, [this](const Loop::Events& events) { take_turn(events); }),
-      engine_(config, *this, roster),
-      movers_(world_, config, [this](Movers::EngineNotice notice) { post(std::move(notice)); }) {
+      shared_(roster.size()),
+      engine_(protocol::divide_sockets(config, roster), *this, shared_, roster),
+      movers_(world_, engine_.config(),
+              [this](Movers::EngineNotice notice) { post(std::move(notice)); }),
+      // Half are slow to join, and start with leases that have run out.
+      health_(network, station, loops_, engine_.config(), shared_, roster,
+              world_.now() - (roster[config.rank].life % 2) * wire::lease,
+              [this](HealthLoop::EngineNotice notice) { post(std::move(notice)); }) {
   for (Loop& loop : movers_.loops()) loops_.push_back(&loop);
+  loops_.push_back(&health_.loop());
   // Simulated queues are shallow, so only very short turns leave work deferred.
   constexpr std::array steps_per_turn{1U, 3U, 16U, 1024U};
   const auto variant = static_cast<std::size_t>(world_.now().time_since_epoch().count());
   engine_.messaging().limit_steps_per_turn(steps_per_turn[(variant + config.rank) % 4]);
-  station_.on_call = [this] {
-    if (accepting_) loop_.wake();
-  };
   loop_.wake();
 }
 
@@ -32,19 +38,15 @@ void Process::take_turn(const Loop::Events& events) {
   sleep_ = Sleep::awake;
   engine_.begin_turn();
   run_posted();
-  const bool listener_first = has_callers() && world_.random.one_in(2);
-  if (listener_first) engine_.handle_listener();
   for (const Loop::Event& event : events) engine_.handle_socket(event.token, event.readable);
-  if (!listener_first && has_callers()) engine_.handle_listener();
   const bool busy = engine_.end_turn();
   movers_.dispatch();
 
   if (engine_.is_finished()) {
     ended_ = true;
-    network_.stop_listening(station_);
     movers_.stop();
     if (!mailbox_.empty()) loop_.wake();
-  } else if (busy || !mailbox_.empty() || has_callers()) {
+  } else if (busy || !mailbox_.empty()) {
     loop_.wake();
   } else {
     sleep_ = engine_.could_use_a_receive() ? Sleep::asleep : Sleep::sound_asleep;
@@ -115,10 +117,6 @@ void Process::set_paused(bool paused) {
   }
   if (paused) return;
   for (auto& action : std::exchange(on_waking_, {})) action();
-}
-
-wire::Nonce Process::random_nonce() {
-  return std::bit_cast<wire::Nonce>(std::array{world_.random.next(), world_.random.next()});
 }
 
 }  // namespace landfall::sim

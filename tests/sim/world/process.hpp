@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/engine.hpp"
+#include "tests/sim/world/health_loop.hpp"
 #include "tests/sim/world/movers.hpp"
 #include "tests/sim/world/network.hpp"
 
@@ -32,8 +33,6 @@ class Process final : public protocol::EngineHost {
   protocol::Opened dial(const wire::Endpoint& endpoint) override {
     return network_.dial(station_, loops_, endpoint);
   }
-  protocol::Opened accept() override { return Network::accept(station_, loops_); }
-  void set_accepting(bool accepting) override { accepting_ = accepting; }
   [[nodiscard]] std::uint32_t open_sockets() const override { return 1 + station_.open_sockets; }
   [[nodiscard]] std::uint32_t peak_sockets() const override { return 1 + station_.peak_sockets; }
   void run_posted() override;
@@ -42,14 +41,16 @@ class Process final : public protocol::EngineHost {
   void tell_bulk(Function<void(protocol::Bulk&)> command) override {
     movers_.submit(std::move(command));
   }
-  wire::Nonce random_nonce() override;
+  void tell_health(Function<void(protocol::Health&)> command, bool is_urgent) override {
+    health_.submit(std::move(command), is_urgent);
+  }
+  wire::Nonce random_nonce() override { return HealthLoop::nonce_from(world_.random); }
   std::string status_report(const Snapshot& /*snapshot*/) override { return "{}"; }
 
  private:
   enum class Sleep { awake, asleep, sound_asleep };
 
   void take_turn(const Loop::Events& events);
-  [[nodiscard]] bool has_callers() const { return accepting_ && !station_.backlog.empty(); }
   bool send_express(protocol::Operation& send);
 
   Network& network_;
@@ -57,14 +58,15 @@ class Process final : public protocol::EngineHost {
   Station& station_;
   Loop loop_;
   std::vector<Loop*> loops_{&loop_};
+  protocol::SharedState shared_;
   protocol::Engine engine_;
   Movers movers_;
+  HealthLoop health_;
 
   std::vector<Function<void(protocol::Engine&)>> mailbox_;
   std::vector<Function<void()>> on_waking_;
   Sleep sleep_ = Sleep::awake;
   unsigned stalled_writers_ = 0;
-  bool accepting_ = true;
   bool paused_ = false;
   bool ended_ = false;
 };

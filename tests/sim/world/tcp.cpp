@@ -41,8 +41,17 @@ void Tcp::try_to_connect(const wire::Endpoint& endpoint, Duration backoff) {
   if (listener == nullptr) return fail(ECONNREFUSED);
   far_ = &network_.add_socket(*listener);
   far_->far_ = this;
-  listener->backlog.push_back(far_);
-  if (listener->on_call) listener->on_call();
+  far_->dialled_ = endpoint;
+  far_->is_deferred_ = true;
+  report();
+}
+
+/// A listener hears of a caller only when it has spoken, as under TCP_DEFER_ACCEPT.
+void Tcp::enter_backlog() {
+  if (!std::exchange(is_deferred_, false)) return;
+  if (network_.listener_at(dialled_) != &station_) return abort();
+  station_.backlog.push_back(this);
+  if (station_.on_call) station_.on_call();
 }
 
 Moved Tcp::read(std::span<const iovec> into) {
@@ -62,7 +71,7 @@ Moved Tcp::read(std::span<const iovec> into) {
 }
 
 Moved Tcp::write(std::span<const iovec> from) {
-  if (closed_ || error_ != 0) return {.error = EPIPE};
+  if (closed_ || error_ != 0) return {.error = error_ == ECONNREFUSED ? error_ : EPIPE};
   const std::size_t start = written_.size();
   const std::size_t end = start + shorten(std::min(total_bytes(from), room()));
   if (end == start) return {};
@@ -124,7 +133,9 @@ void Tcp::close() {
 }
 
 void Tcp::abort() {
-  world_.trace("     {} resets #{}", station_.name, std::min(number_, far_->number_));
+  if (!written_.empty() || !far_->written_.empty()) {
+    world_.trace("     {} resets #{}", station_.name, std::min(number_, far_->number_));
+  }
   // What had not left the send buffer is lost.
   const std::size_t waiting = packets_.size() - packets_arrived_;
   for (std::size_t i = world_.random.between(0, waiting); i < waiting; ++i) {
@@ -132,6 +143,17 @@ void Tcp::abort() {
   }
   send({Packet::Kind::reset});
   fail(ECONNRESET);
+}
+
+void Tcp::keep_alive(bool wanted) {
+  keeps_alive_ = wanted;
+  if (!wanted) return;
+  world_.after(2s, [this] {
+    if (!keeps_alive_ || !is_connected()) return;
+    const bool is_gone = far_->closed_ || far_->error_ != 0;
+    if (is_gone && gets_through() && far_->gets_through()) return fail(ECONNRESET);
+    keep_alive(true);
+  });
 }
 
 void Tcp::fail(int error) {
@@ -215,6 +237,7 @@ void Tcp::receive(const Packet& packet) {
   } else {
     arrived_bytes_ += packet.bytes;
     if (gets_through()) far_->acknowledge(arrived_bytes_);
+    enter_backlog();
   }
   report();
 }

@@ -19,6 +19,7 @@ class Tcp {
   protocol::Moved write(std::span<const iovec> from);
   void close();
   void abort();
+  void keep_alive(bool wanted);
   void reset_on_close() { resets_on_close_ = true; }
 
   void watch(Loop* loop, protocol::Token token, bool writable);
@@ -44,6 +45,7 @@ class Tcp {
   };
 
   void try_to_connect(const wire::Endpoint& endpoint, Duration backoff);
+  void enter_backlog();
   Duration travel_time();
   [[nodiscard]] Path& path() const;
   [[nodiscard]] bool gets_through() const;
@@ -62,6 +64,7 @@ class Tcp {
   Station& station_;
   const unsigned number_;
   Tcp* far_ = nullptr;
+  wire::Endpoint dialled_{};
 
   std::vector<std::byte> written_;  ///< The whole stream. The far end reads from here.
   std::vector<Packet> packets_;
@@ -71,6 +74,8 @@ class Tcp {
   std::size_t freed_bytes_ = 0;
   std::size_t arrived_bytes_ = 0;
   std::size_t read_bytes_ = 0;
+  bool keeps_alive_ = false;
+  bool is_deferred_ = false;
   bool ended_ = false;
   bool closed_ = false;
   bool resets_on_close_ = false;

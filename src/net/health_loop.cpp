@@ -1,0 +1,88 @@
+#include "net/health_loop.hpp"
+
+#include <sys/eventfd.h>
+
+#include <cerrno>
+
+#include "net/progress_thread.hpp"
+
+namespace landfall::net {
+
+using protocol::health_loop;
+
+HealthLoop::HealthLoop(const protocol::Config& config, Network& network,
+                       protocol::SharedState& shared, std::span<const wire::Member> roster,
+                       protocol::Time joined_since, Function<void(EngineNotice)> tell_engine)
+    : network_(network),
+      tell_engine_(std::move(tell_engine)),
+      health_(config, *this, shared, roster, joined_since) {
+  refill_reserve();
+}
+
+void HealthLoop::start(std::span<const unsigned> cores) {
+  thread_ = start_progress_thread(health_loop, cores, [this] { run(); });
+}
+
+void HealthLoop::run() {
+  Poller& poller = network_.poller(health_loop);
+  for (bool is_first = true; !health_.is_finished() && !stopping_; is_first = false) {
+    const auto events = poller.wait(!is_first);
+    health_.begin_turn();
+    commands_.take().run_all();
+    for (const epoll_event& event : events) {
+      if (event.data.u64 == Network::listener_token) {
+        health_.handle_listener();
+      } else {
+        health_.handle_socket(event.data.u64, is_readable(event));
+      }
+    }
+    health_.end_turn();
+    refill_reserve();
+    poller.wake_by(health_.deadline(), Clock::now());
+  }
+  network_.stop_listening();
+  reserve_.clear();
+}
+
+void HealthLoop::submit(Function<void(protocol::Health&)> command, bool is_urgent) {
+  if (stopping_) return;
+  commands_.push(Batch(Job::from([this, command = std::move(command)]() mutable {
+    if (!stopping_) abort_on_exception([&] { command(health_); });
+  })));
+  if (is_urgent) network_.poller(health_loop).wake();
+}
+
+void HealthLoop::stop() {
+  stopping_ = true;
+  network_.poller(health_loop).wake();
+  if (thread_.joinable()) thread_.join();
+  commands_.take().run_all();
+}
+
+protocol::Opened HealthLoop::dial(const wire::Endpoint& endpoint) {
+  return open_with_reserve([&] { return network_.dial(endpoint, os::Packets::small); });
+}
+
+protocol::Opened HealthLoop::accept() {
+  return open_with_reserve([&] { return network_.accept(); });
+}
+
+protocol::Opened HealthLoop::open_with_reserve(absl::FunctionRef<protocol::Opened()> open) {
+  refill_reserve();
+  protocol::Opened opened = open();
+  if (opened.error != EMFILE || reserve_.empty()) return opened;
+  reserve_.pop_back();
+  return open();
+}
+
+void HealthLoop::refill_reserve() {
+  while (reserve_.size() < reserved_descriptors) {
+    os::Descriptor placeholder(eventfd(0, EFD_CLOEXEC));
+    if (!placeholder) return;
+    reserve_.push_back(std::move(placeholder));
+  }
+}
+
+wire::Nonce HealthLoop::random_nonce() { return wire::random_nonce(); }
+
+}  // namespace landfall::net

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "landfall/job_stack.hpp"
+#include "net/network.hpp"
+#include "protocol/health/health.hpp"
+
+namespace landfall::net {
+
+/// The thread that runs Health. It takes no lock and touches none of the application's memory.
+class HealthLoop final : public protocol::HealthHost {
+ public:
+  using EngineNotice = Function<void(protocol::HealthClient&)>;
+
+  HealthLoop(const protocol::Config& config, Network& network, protocol::SharedState& shared,
+             std::span<const wire::Member> roster, protocol::Time joined_since,
+             Function<void(EngineNotice)> tell_engine);
+  ~HealthLoop() { stop(); }
+
+  void start(std::span<const unsigned> cores);
+  /// For the control loop.
+  void submit(Function<void(protocol::Health&)> command, bool is_urgent);
+  void stop();
+
+  protocol::Opened dial(const wire::Endpoint& endpoint) override;
+  protocol::Opened accept() override;
+  void set_accepting(bool accepting) override { network_.set_accepting(accepting); }
+  bool is_out_of_descriptors() override { return reserve_.size() < reserved_descriptors; }
+  void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
+  protocol::Time clock() override { return Clock::now(); }
+  wire::Nonce random_nonce() override;
+
+  /// These are held open, so that an application that uses up the rest cannot stop the probes.
+  static constexpr std::size_t reserved_descriptors = 2;
+
+ private:
+  void run();
+  protocol::Opened open_with_reserve(absl::FunctionRef<protocol::Opened()> open);
+  void refill_reserve();
+
+  Network& network_;
+  Function<void(EngineNotice)> tell_engine_;
+  protocol::Health health_;
+  std::vector<os::Descriptor> reserve_;
+  JobStack commands_;
+  std::atomic<bool> stopping_{false};
+  std::thread thread_;
+};
+
+}  // namespace landfall::net

@@ -1,0 +1,127 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "protocol/base/awake_clock.hpp"
+#include "protocol/base/config.hpp"
+#include "protocol/base/connection.hpp"
+#include "wire/handshake.hpp"
+
+namespace landfall::protocol {
+
+/// A connection on which both ends have proved the job's secret, whatever the verdict.
+struct Greeted {
+  Connection connection;
+  wire::Greeting mine;
+  wire::Greeting theirs;
+  Instant began;  ///< The other end was running at some time after this.
+
+  [[nodiscard]] bool was_dialled() const { return mine.is_answer == 0; }
+};
+
+struct DialFailure {
+  enum class Kind : std::uint8_t {
+    // These are no evidence of anything.
+    withdrawn,  ///< This process no longer wanted it, or needed its socket.
+    local,      ///< This process is out of descriptors, ports or memory.
+    busy,       ///< The other end said to call again.
+    // These are faults.
+    refused,
+    broken,
+  };
+
+  Kind kind;
+  std::string why;
+  Instant began;
+  Duration first_sign{};  ///< How long after `began` it is known to have gone wrong.
+
+  /// For an errno value.
+  static DialFailure of(int error, Instant began, Duration first_sign = {});
+  [[nodiscard]] bool is_fault() const { return kind >= Kind::refused; }
+};
+
+/// The connections of one loop that have yet to prove the job's secret. Until then each is a
+/// stranger's: it gets a fixed amount of memory, a deadline, and no effect on anything.
+class Handshakes {
+ public:
+  class Owner {
+   public:
+    /// Sees only greetings that are correctly signed.
+    virtual wire::Letter answer(const wire::Greeting& greeting) = 0;
+    /// Every dial that is answered, and every call that `answer` accepted.
+    virtual void handle_greeted(Greeted greeted) = 0;
+    virtual void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) = 0;
+
+   protected:
+    ~Owner() = default;
+  };
+
+  /// What `evict` and `abandon` choose by.
+  struct Attempt {
+    std::optional<Rank> rank;  ///< Empty until a caller has been answered.
+    wire::Purpose purpose;
+    wire::Handshake::Stage stage;
+    bool was_dialled;
+    Duration age;
+  };
+  using Choice = absl::FunctionRef<bool(const Attempt&)>;
+
+  Handshakes(const Config& config, const AwakeClock& clock, LoopIndex loop, Owner& owner)
+      : config_(config), clock_(clock), loop_(loop), owner_(owner) {}
+
+  /// It waits for a reply however long that takes. The owner may hear of a failure at once.
+  void dial(Opened opened, const wire::Greeting& greeting, const wire::Nonce& nonce);
+  void accept(std::unique_ptr<Socket> socket, bool has_knocked, const wire::Nonce& nonce);
+  /// Tells a caller to try again later.
+  static void turn_away(Socket& socket);
+
+  /// False if the token is not one of its own.
+  bool handle_socket(Token token, bool readable);
+  /// Ends those that cannot connect, are stuck, or belong to strangers.
+  void handle_tick();
+
+  /// Gives up the oldest that is chosen, as withdrawn or busy. False if there is none.
+  bool evict(Choice choice);
+  /// Likewise all that are chosen.
+  void abandon(Choice choice);
+  [[nodiscard]] std::size_t count(Choice choice) const;
+  /// Ends all, and tells nobody.
+  void clear() {
+    pending_.clear();
+    dials_ = 0;
+  }
+
+  [[nodiscard]] std::size_t size() const { return pending_.size(); }
+  [[nodiscard]] std::size_t dials() const { return dials_; }
+
+ private:
+  struct Pending {
+    Connection connection;
+    wire::Handshake handshake;
+    Instant began;
+    bool was_dialled;
+    bool is_kept_alive = false;
+  };
+
+  [[nodiscard]] Attempt attempt_of(const Pending& pending) const;
+  void add(std::unique_ptr<Socket> socket, wire::Handshake handshake, bool was_dialled);
+  void advance(Pending& pending, bool readable);
+  static int read(Pending& pending);
+  void finish(Pending& pending);
+  void check(Pending& pending);
+  void give_up(Pending& pending);
+  void fail(Pending& pending, DialFailure::Kind kind, std::string why, Duration first_sign);
+  Pending remove(Pending& pending);
+
+  const Config& config_;
+  const AwakeClock& clock_;
+  const LoopIndex loop_;
+  Owner& owner_;
+  std::map<Token, Pending> pending_;  ///< Oldest first.
+  std::size_t dials_ = 0;
+  Token last_token_ = 0;
+};
+
+}  // namespace landfall::protocol

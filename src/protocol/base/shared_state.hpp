@@ -1,0 +1,58 @@
+#pragma once
+
+#include <atomic>
+#include <vector>
+
+#include "protocol/base/host.hpp"
+
+namespace landfall::protocol {
+
+/// Until when receives from each rank may complete. Health writes it, and the Engine reads it.
+class LeaseTable {
+ public:
+  explicit LeaseTable(Rank size) : leases_(size) {}
+
+  [[nodiscard]] bool holds(const wire::Member& member, Time now) {
+    // The time comes first, so that one incarnation can never use its successor's.
+    const Lease& lease = leases_[member.rank];
+    if (now < lease.until.load() && lease.life.load() == member.life) return true;
+    was_missed_ = true;
+    return false;
+  }
+
+  /// Ends the lease of the rank's last incarnation.
+  void transfer(const wire::Member& member) {
+    leases_[member.rank].until = Time{};
+    leases_[member.rank].life = member.life;
+  }
+  void extend(Rank rank, Time until) {
+    std::atomic<Time>& current = leases_[rank].until;
+    if (until > current.load(std::memory_order_relaxed))
+      current.store(until, std::memory_order_release);
+  }
+  /// Whether `holds` has said no since the last call.
+  bool was_missed() { return was_missed_.exchange(false); }
+
+ private:
+  struct Lease {
+    std::atomic<Time> until{};
+    std::atomic<std::uint64_t> life{0};
+  };
+
+  std::vector<Lease> leases_;
+  std::atomic<bool> was_missed_{false};
+};
+
+/// All that the control loop and the health loop share. For the rest they pass each other commands.
+struct SharedState {
+  explicit SharedState(Rank size) : leases(size), has_health_link(size) {}
+
+  LeaseTable leases;
+  SocketBudget data_sockets;
+  std::vector<std::atomic<bool>> has_health_link;
+  /// When the Engine's turn began, or `never` between turns. A process counts as running only up to
+  /// then, so one whose control thread is stuck for good is lost, and its peers do not hang.
+  std::atomic<Time> turn_began{never};
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <string>
+
+#include "protocol/base/incarnation.hpp"
+#include "protocol/base/revocation_log.hpp"
+#include "protocol/health/failure_detector.hpp"
+
+namespace landfall::protocol {
+
+/// All that Health tells the Engine.
+class HealthClient {
+ public:
+  /// A connection from the listener that is not for health.
+  virtual void handle_caller(std::unique_ptr<Socket> socket, bool has_knocked) = 0;
+
+  // This node's own evidence.
+  virtual void handle_findings(const FailureDetector::Findings& findings) = 0;
+  virtual void handle_crash(const wire::Member& member, const std::string& why) = 0;
+  /// The notice that `Health::end_session` was asked for is on its way.
+  virtual void handle_session_ended(const wire::Member& member, std::uint64_t session,
+                                    const std::string& why) = 0;
+
+  // News from other ranks.
+  virtual void handle_member(const wire::Member& member, Acquaintance acquaintance) = 0;
+  virtual void handle_replaced(std::uint32_t generation) = 0;
+  virtual void handle_departure(const wire::Member& member) = 0;
+  virtual void handle_revocation(const Revocation& revocation) = 0;
+  virtual void handle_loss_notice(const wire::Member& member, std::uint64_t session,
+                                  const std::string& why) = 0;
+
+  virtual void handle_leases_renewed() = 0;
+  virtual void note_corruption(Rank rank) = 0;
+  virtual void warn_rarely(std::string text) = 0;
+  /// The last notice of all.
+  virtual void handle_health_finished() = 0;
+
+ protected:
+  ~HealthClient() = default;
+};
+
+}  // namespace landfall::protocol

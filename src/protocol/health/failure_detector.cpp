@@ -1,0 +1,78 @@
+#include "protocol/health/failure_detector.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace landfall::protocol {
+namespace {
+
+/// A member listens for as long as it lives. The repeats allow for a firewall's brief reset.
+constexpr std::uint8_t refusals_that_prove_a_crash = 4;
+
+}  // namespace
+
+FailureDetector::FailureDetector(const Config& config, const AwakeClock& clock, Rank size)
+    : config_(config), clock_(clock), peers_(size, {.running_at = clock.awake()}) {}
+
+void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since) {
+  peers_[rank].epoch = epoch;
+  // A pause of this process since then would put it further back than it was.
+  peers_[rank].awaited_since =
+      std::max(clock_.to_awake(since), clock_.awake() - 3 * config_.tick());
+}
+
+void FailureDetector::note_running(Rank rank, Time at) {
+  Peer& peer = peers_[rank];
+  peer.running_at = std::max(peer.running_at, clock_.to_awake(at));
+  if (at >= peer.broken_at) peer.broken_at = never;
+}
+
+void FailureDetector::note_path(Rank rank, Time at) {
+  peers_[rank].path_at = std::max(peers_[rank].path_at, clock_.to_awake(at));
+}
+
+void FailureDetector::note_broken_connection(Rank rank) {
+  if (may_have_crashed(rank)) return;
+  peers_[rank].broken_at = clock_.wall();
+  peers_[rank].refusals = 0;
+}
+
+bool FailureDetector::note_refused(Rank rank) {
+  Peer& peer = peers_[rank];
+  if (!may_have_crashed(rank) || ++peer.refusals < refusals_that_prove_a_crash) return false;
+  peer.broken_at = never;
+  return true;
+}
+
+void FailureDetector::note_replaced(Rank rank) { peers_[rank].broken_at = never; }
+
+FailureDetector::Findings FailureDetector::poll() {
+  Findings findings;
+  for (Rank rank = 0; rank < peers_.size(); ++rank) {
+    if (rank == config_.rank) continue;
+    Peer& peer = peers_[rank];
+    if (std::exchange(peer.was_suspected, is_suspected(rank)) != is_suspected(rank)) {
+      findings.suspicion_changed.push_back(rank);
+    }
+    const Time oldest = std::max(std::min(peer.running_at, peer.path_at), peer.awaited_since);
+    if (is_awaited(rank) && clock_.awake() - oldest >= config_.lose_after()) {
+      findings.losses.push_back({rank, std::exchange(peer.epoch, not_awaited), case_against(peer)});
+    }
+  }
+  return findings;
+}
+
+std::string FailureDetector::case_against(const Peer& peer) const {
+  const auto seconds_since = [&](Time proof) {
+    const Time since = std::max(proof, peer.awaited_since);
+    return std::chrono::duration<double>(clock_.awake() - since).count();
+  };
+  if (peer.was_suspected)
+    return fmt::format("no answer for {:.1f} s", seconds_since(peer.running_at));
+  return fmt::format("no answer for {:.1f} s on the path from this rank, although it is running",
+                     seconds_since(peer.path_at));
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/base/awake_clock.hpp"
+#include "protocol/base/config.hpp"
+
+namespace landfall::protocol {
+
+/// Decides who is lost. It takes evidence and returns verdicts, and asks no questions itself.
+///
+/// It keeps two proofs for each peer: that the process was running, and that the path to it worked.
+/// Each is dated from the question that it answers, so it predates any fault. An awaited peer is
+/// lost when either is `lose_after` old, counted from no earlier than the start of the wait.
+class FailureDetector {
+ public:
+  /// Names one wait for a peer, so that a late verdict cannot end a later session.
+  using Epoch = std::uint64_t;
+  static constexpr Epoch not_awaited = 0;
+
+  struct Loss {
+    Rank rank;
+    Epoch epoch;
+    std::string why;
+  };
+
+  struct Findings {
+    std::vector<Loss> losses;
+    std::vector<Rank> suspicion_changed;
+  };
+
+  FailureDetector(const Config& config, const AwakeClock& clock, Rank size);
+
+  // Evidence. Times are on the host's clock.
+  void set_awaited(Rank rank, Epoch epoch, Time since);
+  void note_running(Rank rank, Time at);
+  void note_path(Rank rank, Time at);
+  void note_broken_connection(Rank rank);
+  /// Returns true if that proves a crash.
+  bool note_refused(Rank rank);
+  void note_replaced(Rank rank);
+
+  /// What has changed since the last call. Each wait gets one verdict at most.
+  Findings poll();
+
+  [[nodiscard]] bool is_awaited(Rank rank) const { return peers_[rank].epoch != not_awaited; }
+  /// How long this process has run since the peer was last known to.
+  [[nodiscard]] Duration silence_of(Rank rank) const {
+    return clock_.awake() - peers_[rank].running_at;
+  }
+  /// Suspicion fails nothing. It only makes the peer worth asking directly.
+  [[nodiscard]] bool is_suspected(Rank rank) const {
+    return silence_of(rank) >= config_.suspect_after();
+  }
+  /// Whether a connection to it has broken, and it has not been known to run since.
+  [[nodiscard]] bool may_have_crashed(Rank rank) const { return peers_[rank].broken_at != never; }
+
+ private:
+  struct Peer {
+    // On the awake clock.
+    Time running_at;
+    Time path_at{};
+    Time awaited_since{};
+
+    Time broken_at = never;
+    Epoch epoch = not_awaited;
+    std::uint8_t refusals = 0;
+    bool was_suspected = false;
+  };
+
+  [[nodiscard]] std::string case_against(const Peer& peer) const;
+
+  const Config& config_;
+  const AwakeClock& clock_;
+  std::vector<Peer> peers_;
+};
+
+}  // namespace landfall::protocol

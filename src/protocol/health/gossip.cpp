@@ -1,0 +1,151 @@
+#include "protocol/health/gossip.hpp"
+
+#include <algorithm>
+
+namespace landfall::protocol {
+namespace {
+
+using wire::Age;
+using wire::FrameType;
+
+constexpr Rank ages_in_a_frame = 4096;
+constexpr std::size_t members_in_a_frame = 256;
+
+std::uint64_t in_ns(Duration duration) { return std::chrono::nanoseconds(duration).count(); }
+
+}  // namespace
+
+bool Gossip::write(Conversation& conversation, Time now, wire::FrameWriter& writer) const {
+  if (conversation.roster_told < roster_.changes()) {
+    write_members(conversation, writer);
+    return true;
+  }
+  // A long list of revocations must not hold up the heartbeats, so they take turns.
+  if (conversation.revocations_told < revocations_.size()) {
+    revocations_.write(revocations_.next_frame(conversation.revocations_told), writer);
+    if (conversation.revocations_told == revocations_.size()) conversation.owes_heartbeat = true;
+  }
+  if (std::exchange(conversation.owes_heartbeat, false)) write_heartbeat(conversation, now, writer);
+  return !writer.bytes().empty();
+}
+
+void Gossip::write_members(Conversation& conversation, wire::FrameWriter& writer) const {
+  std::vector<wire::Member> members;
+  for (Rank rank = 0; rank < roster_.size(); ++rank) {
+    if (roster_.changed_at(rank) > conversation.roster_told) members.push_back(roster_[rank]);
+  }
+  std::ranges::sort(members, {}, [this](auto& member) { return roster_.changed_at(member.rank); });
+  members.resize(std::min(members.size(), members_in_a_frame));
+  conversation.roster_told = roster_.changed_at(members.back().rank);
+  const auto bytes = std::as_bytes(std::span(members));
+  writer.add({.type = FrameType::members, .size = bytes.size()}, bytes);
+}
+
+void Gossip::write_heartbeat(Conversation& conversation, Time now,
+                             wire::FrameWriter& writer) const {
+  const Time stamp = conversation.last_stamp = std::max(now, conversation.last_stamp + 1ns);
+  if (conversation.version_told < version_ &&
+      conversation.revocations_told == revocations_.size()) {
+    conversation.version_told = version_;
+    conversation.version_told_at = stamp;
+  }
+  const bool is_closing = roster_.has_left(roster_.self().rank);
+  if (is_closing) conversation.departure_told_at = std::min(conversation.departure_told_at, stamp);
+  const bool awaits_echo =
+      conversation.echoed == Time{} || (is_closing && !is_up_to_date(conversation));
+  wire::Heartbeat heartbeat{.stamp_ns = in_ns(stamp.time_since_epoch()),
+                            .echo_ns = conversation.their_stamp,
+                            .held_ns = in_ns(now - conversation.their_stamp_read_at),
+                            .wants_reply = awaits_echo ? 1U : 0U};
+  std::array<Age, ages_in_a_frame> ages;
+  for (; heartbeat.first_rank < roster_.size(); heartbeat.first_rank += ages_in_a_frame) {
+    const Rank count = std::min(roster_.size() - heartbeat.first_rank, ages_in_a_frame);
+    for (Rank i = 0; i < count; ++i) ages[i] = age_of(heartbeat.first_rank + i, now);
+    const std::array pieces{wire::writable_bytes_of(heartbeat),
+                            std::as_writable_bytes(std::span(ages).first(count))};
+    writer.add_gathered({.type = FrameType::heartbeat, .size = sizeof heartbeat + pieces[1].size()},
+                        pieces);
+  }
+}
+
+/// Ages round up, so that a proof which goes round in a circle only ever gets older.
+Age Gossip::age_of(Rank rank, Time now) const {
+  Age age{.has_left = roster_.has_left(rank) ? std::uint16_t{1} : std::uint16_t{0}};
+  const bool is_self = rank == roster_.self().rank;
+  if (is_self || proofs_[rank].via) {
+    const Time at = std::min(is_self ? running_until_ : proofs_[rank].at, now);
+    age.units = std::min<std::int64_t>((now - at) / Age::unit + 1, Age::no_proof);
+  }
+  return age;
+}
+
+bool Gossip::read(Conversation& conversation, const wire::Frame& frame,
+                  std::span<const std::byte> payload, Time now) {
+  if (frame.type == FrameType::heartbeat) return read_heartbeat(conversation, payload, now);
+  if (frame.type == FrameType::members) return read_members(conversation, payload);
+  return frame.type == FrameType::revoke &&
+         RevocationLog::parse(frame, payload, [this](const Revocation& revocation) {
+           listener_.handle_revocation(revocation);
+         });
+}
+
+bool Gossip::read_members(Conversation& conversation, std::span<const std::byte> payload) {
+  if (payload.size() % sizeof(wire::Member) != 0) return false;
+  for (; !payload.empty(); payload = payload.subspan(sizeof(wire::Member))) {
+    const auto member = wire::load<wire::Member>(payload);
+    if (member.rank >= roster_.size()) return false;
+    conversation.replacements[member.rank] = member.life;
+    listener_.handle_member(member);
+  }
+  return true;
+}
+
+bool Gossip::means_the_same(const Conversation& conversation, Rank rank) const {
+  if (roster_[rank].generation == 0) return true;
+  const auto found = conversation.replacements.find(rank);
+  return found != conversation.replacements.end() && found->second == roster_[rank].life;
+}
+
+bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byte> payload,
+                            Time now) {
+  if (payload.size() < sizeof(wire::Heartbeat) || payload.size() % sizeof(Age) != 0) return false;
+  const auto heartbeat = wire::load<wire::Heartbeat>(payload);
+  payload = payload.subspan(sizeof heartbeat);
+  const std::uint64_t end = heartbeat.first_rank + payload.size() / sizeof(Age);
+  if (end > roster_.size() ||
+      heartbeat.echo_ns > in_ns(conversation.last_stamp.time_since_epoch())) {
+    return false;
+  }
+
+  // It was written no earlier than this, since the stamp was read no earlier than it was sent.
+  const Time echoed{std::chrono::nanoseconds(heartbeat.echo_ns)};
+  const Time written = echoed + std::chrono::nanoseconds(std::min(
+                                    heartbeat.held_ns, in_ns(std::max(now - echoed, Duration{}))));
+  for (Rank rank = heartbeat.first_rank; rank < end; ++rank) {
+    const auto age = wire::load<Age>(payload.subspan((rank - heartbeat.first_rank) * sizeof(Age)));
+    if (rank == roster_.self().rank || !means_the_same(conversation, rank)) continue;
+    if (age.has_left != 0 && !roster_.has_left(rank)) listener_.handle_departure(rank);
+    const Time at = written - age.units * Age::unit;
+    if (heartbeat.echo_ns == 0 || age.units == Age::no_proof || at <= proofs_[rank].at) continue;
+    proofs_[rank] = {at, conversation.peer};
+    listener_.handle_running(rank, at);
+  }
+  if (end < roster_.size()) return true;
+
+  conversation.their_stamp = heartbeat.stamp_ns;
+  conversation.their_stamp_read_at = now;
+  conversation.echoed = echoed;
+  if (heartbeat.wants_reply != 0) conversation.owes_heartbeat = true;
+  if (heartbeat.echo_ns != 0) listener_.handle_round_trip(conversation.peer, echoed);
+  return true;
+}
+
+Time Gossip::informed_at(Time now) const {
+  for (Rank rank = 0; rank < roster_.size(); ++rank) {
+    if (rank != roster_.self().rank && !roster_.has_left(rank))
+      now = std::min(now, proofs_[rank].at);
+  }
+  return now;
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <optional>
+#include <vector>
+
+#include "protocol/base/revocation_log.hpp"
+#include "protocol/health/roster.hpp"
+#include "wire/health.hpp"
+
+namespace landfall::protocol {
+
+/// What ranks tell each other on health connections: who runs, who has left, who has been replaced,
+/// and which channels are revoked.
+///
+/// A heartbeat is dated by the reader's own stamp that it echoes, so one that waited in a buffer
+/// proves nothing new. News goes ahead of it, so a proof of a rank brings all that it then knew.
+class Gossip {
+ public:
+  /// The state of one connection.
+  struct Conversation {
+    Rank peer = 0;
+
+    // What has been written.
+    std::uint64_t roster_told = 0;
+    std::uint32_t revocations_told = 0;
+    std::uint64_t version_told = 0;
+    Time version_told_at{};
+    Time departure_told_at = never;  ///< Of this node.
+    Time last_stamp{};
+    bool owes_heartbeat = true;
+
+    // What has been read.
+    absl::flat_hash_map<Rank, std::uint64_t> replacements{};  ///< The lives that the peer knows.
+    std::uint64_t their_stamp = 0;
+    Time their_stamp_read_at{};
+    Time echoed{};  ///< The last of this node's stamps that the peer has read.
+  };
+
+  class Listener {
+   public:
+    virtual void handle_member(const wire::Member& member) = 0;
+    virtual void handle_departure(Rank rank) = 0;
+    virtual void handle_revocation(const Revocation& revocation) = 0;
+    virtual void handle_running(Rank rank, Time at) = 0;
+    virtual void handle_round_trip(Rank rank, Time asked_at) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  Gossip(const Roster& roster, const RevocationLog& revocations, Listener& listener)
+      : roster_(roster), revocations_(revocations), listener_(listener), proofs_(roster.size()) {}
+
+  /// The roster or the revocations have changed.
+  void note_news() { ++version_; }
+  [[nodiscard]] std::uint64_t version() const { return version_; }
+  void note_replaced(Rank rank) { proofs_[rank] = {}; }
+
+  /// This node vouches for itself only up to then.
+  void set_running_until(Time time) { running_until_ = time; }
+
+  /// Writes some of what is owed. Returns false once nothing is.
+  bool write(Conversation& conversation, Time now, wire::FrameWriter& writer) const;
+  /// False if the frame makes no sense. `now` is no earlier than its arrival.
+  bool read(Conversation& conversation, const wire::Frame& frame,
+            std::span<const std::byte> payload, Time now);
+
+  /// Whether the peer has read all the news that this node has.
+  [[nodiscard]] bool is_up_to_date(const Conversation& conversation) const {
+    return conversation.version_told == version_ &&
+           conversation.echoed >= conversation.version_told_at;
+  }
+  /// Up to when this node has heard all that every rank knew, but for those that have left.
+  [[nodiscard]] Time informed_at(Time now) const;
+  /// The neighbour that brought the newest proof of `rank`, and so leads to it.
+  [[nodiscard]] std::optional<Rank> next_hop_to(Rank rank) const { return proofs_[rank].via; }
+
+ private:
+  struct Proof {
+    Time at{};
+    std::optional<Rank> via;
+  };
+
+  void write_members(Conversation& conversation, wire::FrameWriter& writer) const;
+  void write_heartbeat(Conversation& conversation, Time now, wire::FrameWriter& writer) const;
+  [[nodiscard]] wire::Age age_of(Rank rank, Time now) const;
+  bool read_members(Conversation& conversation, std::span<const std::byte> payload);
+  bool read_heartbeat(Conversation& conversation, std::span<const std::byte> payload, Time now);
+  [[nodiscard]] bool means_the_same(const Conversation& conversation, Rank rank) const;
+
+  const Roster& roster_;
+  const RevocationLog& revocations_;
+  Listener& listener_;
+  std::vector<Proof> proofs_;  ///< Only those that came by heartbeat, since others bring no news.
+  std::uint64_t version_ = 1;
+  Time running_until_ = never;
+};
+
+}  // namespace landfall::protocol

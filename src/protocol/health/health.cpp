@@ -1,0 +1,389 @@
+#include "protocol/health/health.hpp"
+
+#include <algorithm>
+
+namespace landfall::protocol {
+namespace {
+
+using wire::Purpose;
+using wire::Verdict;
+
+constexpr std::uint64_t ticks_between_heartbeats = 4;
+/// News waits this long for more, or a job that closes would send each departure on its own.
+constexpr Duration news_period = 10ms;
+/// In one turn, so that a flood of callers cannot hold up the heartbeats.
+constexpr unsigned most_accepts = 32;
+/// A dial that may give way to another keeps its socket for at least this long.
+constexpr Duration shortest_dial = 30ms;
+/// A stopped process's kernel goes on moving what it was given, so moving bytes count only as a
+/// proof of this age. They keep a peer alive on a link whose queue holds up the heartbeats.
+constexpr int age_of_progress_in_ticks = 15;
+
+}  // namespace
+
+Health::Health(Config config, HealthHost& host, SharedState& shared,
+               std::span<const wire::Member> members, Time joined_since)
+    : config_(std::move(config)),
+      host_(host),
+      shared_(shared),
+      clock_(host.clock(), 10 * config_.pace()),
+      roster_(config_.rank, members),
+      leases_(shared.leases, members, joined_since),
+      next_tick_(clock_.awake() + config_.pace()) {}
+
+// The turn.
+
+void Health::end_turn() {
+  if (is_finished()) return;
+  if (clock_.awake() >= next_tick_) handle_tick();
+  if (stage_ != Stage::running) continue_closing();
+  if (is_replaced_ || is_finished()) {
+    prober_.stop();
+    handshakes_.clear();
+    return overlay_.drop_all();
+  }
+  prober_.handle_turn();
+  if (!is_engine_stuck()) dial();
+  gossip_.set_running_until(shared_.turn_began.load(std::memory_order_relaxed));
+  spread_news();
+  overlay_.flush();
+  if (!std::exchange(has_new_proofs_, false)) return;
+  leases_.renew(gossip_.informed_at(clock_.wall()));
+  if (shared_.leases.was_missed())
+    host_.tell_engine(std::mem_fn(&HealthClient::handle_leases_renewed));
+}
+
+void Health::handle_tick() {
+  // It keeps its phase, so that the period of the probes does not stretch.
+  next_tick_ = std::max(next_tick_ + config_.pace(), clock_.awake() + config_.pace() / 2);
+  if (!std::exchange(is_accepting_, true)) host_.set_accepting(true);
+  if (is_replaced_) return;
+  if (auto findings = detector_.poll();
+      findings.losses.size() + findings.suspicion_changed.size() > 0) {
+    host_.tell_engine([findings = std::move(findings)](HealthClient& engine) {
+      engine.handle_findings(findings);
+    });
+  }
+  if (++ticks_ % ticks_between_heartbeats == 0) {
+    overlay_.send_heartbeats();
+    notices_.repeat([this](auto& notice, auto why) { overlay_.route(notice, why); });
+  }
+  if (ticks_ % (500ms / config_.pace()) == 0) {
+    leases_.settle();
+    has_new_proofs_ = true;
+  }
+  handshakes_.handle_tick();
+  overlay_.handle_tick();
+  prober_.handle_tick();
+  // A rank that is closing looks for an heir instead of substitutes.
+  const std::size_t substitutes =
+      stage_ == Stage::running ? overlay_.substitutes() : roster_.size();
+  topology_.handle_tick(substitutes, (roster_.self().life ^ ticks_) * 0x9E3779B97F4A7C15 >> 32);
+}
+
+Time Health::deadline() const {
+  if (is_finished()) return never;
+  Time deadline = next_tick_;
+  if (is_replaced_) return clock_.to_wall(deadline);
+  if (version_spread_ < gossip_.version()) deadline = std::min(deadline, next_news_);
+  // Whatever is due already is waiting for a socket.
+  const Time dial = topology_.deadline();
+  deadline = std::min(deadline, dial > clock_.awake() ? dial : clock_.awake() + shortest_dial / 2);
+  return clock_.to_wall(std::min(deadline, prober_.deadline()));
+}
+
+/// A handshake would pass for a proof that the whole process runs.
+bool Health::is_engine_stuck() const {
+  return shared_.turn_began.load(std::memory_order_relaxed) < clock_.wall() - 10 * config_.tick();
+}
+
+void Health::spread_news() {
+  if (version_spread_ == gossip_.version() || clock_.awake() < next_news_) return;
+  version_spread_ = gossip_.version();
+  next_news_ = clock_.awake() + news_period;
+  overlay_.send_heartbeats();
+}
+
+void Health::handle_socket(Token token, bool readable) {
+  if (!overlay_.handle_socket(token, readable) && !prober_.handle_socket(token)) {
+    handshakes_.handle_socket(token, readable);
+  }
+}
+
+// Connections.
+
+void Health::handle_listener() {
+  for (unsigned i = 0; i < most_accepts; ++i) {
+    Opened opened = host_.accept();
+    if (opened.socket) {
+      take_call(std::move(opened.socket));
+      continue;
+    }
+    if (opened.error == 0) return;
+    host_.tell_engine([why = DialFailure::of(opened.error, {}).why](HealthClient& engine) {
+      engine.warn_rarely("cannot accept a connection: " + why);
+    });
+    return host_.set_accepting(is_accepting_ = false);
+  }
+}
+
+void Health::take_call(std::unique_ptr<Socket> socket) {
+  std::byte knock{};
+  const iovec into{&knock, 1};
+  const Moved moved = socket->read({&into, 1});
+  const bool has_knocked = moved.bytes > 0;
+  if (moved.error != 0 || (has_knocked && !wire::is_knock(knock))) return;
+
+  if (knock == wire::knock_for(Purpose::health)) {
+    if (is_replaced_ || is_engine_stuck() || !make_room(true))
+      return Handshakes::turn_away(*socket);
+    return handshakes_.accept(std::move(socket), true, host_.random_nonce());
+  }
+  // One is left for this node's own dials, or its callers could starve them.
+  socket->ticket = shared_.data_sockets.take(config_.sockets.data - 1);
+  if (!socket->ticket || host_.is_out_of_descriptors()) return Handshakes::turn_away(*socket);
+  host_.tell_engine([socket = std::move(socket), has_knocked](HealthClient& engine) mutable {
+    engine.handle_caller(std::move(socket), has_knocked);
+  });
+}
+
+/// Frees a socket if all are in use. Only what `is_pressing` may end a working connection for it.
+bool Health::make_room(bool is_pressing) {
+  using Attempt = Handshakes::Attempt;
+  const auto is_unanswered_search = [this](const Attempt& attempt) {
+    return attempt.was_dialled && attempt.stage == wire::Handshake::Stage::challenge &&
+           attempt.age >= shortest_dial && !topology_.is_neighbour(*attempt.rank);
+  };
+  return handshakes_.size() + overlay_.size() < config_.sockets.overlay ||
+         handshakes_.evict(is_unanswered_search) ||
+         handshakes_.evict([](const Attempt& attempt) { return attempt.age >= 1s; }) ||
+         (is_pressing && overlay_.close_a_spare());
+}
+
+void Health::dial() {
+  while (const std::optional<Rank> rank = topology_.next_dial()) {
+    const bool is_pressing =
+        topology_.is_neighbour(*rank) || detector_.is_awaited(*rank) || stage_ != Stage::running;
+    if (!make_room(is_pressing)) return;
+    topology_.note_dial(*rank);
+    handshakes_.dial(host_.dial(roster_[*rank].endpoint),
+                     {.sender = roster_.self(),
+                      .target_life = roster_[*rank].life,
+                      .target_rank = *rank,
+                      .job_size = roster_.size(),
+                      .purpose = Purpose::health},
+                     host_.random_nonce());
+  }
+}
+
+wire::Letter Health::answer(const wire::Greeting& greeting) {
+  wire::Greeting answer{.sender = roster_.self(),
+                        .target_rank = greeting.sender.rank,
+                        .job_size = roster_.size(),
+                        .purpose = Purpose::health,
+                        .verdict = Verdict::wrong_peer};
+  if (greeting.purpose != Purpose::health || greeting.job_size != roster_.size() ||
+      greeting.sender.rank >= roster_.size() || greeting.sender.rank == config_.rank) {
+    return {answer};
+  }
+  if (learn(greeting.sender, Acquaintance::met) == Precedence::older) {
+    answer.verdict = Verdict::replaced;
+    answer.known_generation = roster_[greeting.sender.rank].generation;
+  } else if (greeting.target_life == roster_.self().life) {
+    answer.verdict = Verdict::accepted;
+  }
+  return {answer};
+}
+
+void Health::handle_greeted(Greeted greeted) {
+  const wire::Greeting& theirs = greeted.theirs;
+  const Rank rank = greeted.mine.target_rank;
+  if (greeted.was_dialled()) {
+    topology_.note_dial_ended(rank, false);
+    if (theirs.verdict == Verdict::replaced) return be_replaced(theirs.known_generation);
+    // A process that is still joining does not know its generation yet.
+    if (theirs.verdict != Verdict::joining && theirs.sender.rank == rank)
+      learn(theirs.sender, Acquaintance::met);
+    if (theirs.sender.life != greeted.mine.target_life) {
+      if (!roster_.is_current(rank, greeted.mine.target_life)) return;
+      detector_.note_broken_connection(rank);
+      topology_.check_for_crash(rank);
+      return note_refused(rank, "another process has its address");
+    }
+  }
+  note_sign({Sign::Kind::round_trip, rank, theirs.sender.life, greeted.began.wall});
+  if (theirs.verdict == Verdict::accepted && roster_.is_current(rank, theirs.sender.life)) {
+    overlay_.add(rank, std::move(greeted.connection), greeted.was_dialled());
+  }
+}
+
+void Health::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
+  const Rank rank = mine.target_rank;
+  topology_.note_dial_ended(rank, false);
+  if (failure.kind == DialFailure::Kind::refused && roster_.is_current(rank, mine.target_life)) {
+    note_refused(rank, failure.why);
+  }
+}
+
+// Evidence.
+
+void Health::note_refused(Rank rank, const std::string& why) {
+  topology_.note_dial_ended(rank, true);
+  if (!detector_.note_refused(rank)) return;
+  host_.tell_engine([member = roster_[rank], why](HealthClient& engine) {
+    engine.handle_crash(member, "its process is gone (" + why + ")");
+  });
+}
+
+void Health::set_awaited(std::span<const Interest> changes, Time since) {
+  for (const auto& [rank, epoch] : changes) detector_.set_awaited(rank, epoch, since);
+}
+
+void Health::note_sign(const Sign& sign) {
+  if (!roster_.is_current(sign.rank, sign.life)) return;
+  const bool is_proof = sign.kind == Sign::Kind::round_trip;
+  const Time at = is_proof ? sign.at : sign.at - age_of_progress_in_ticks * config_.pace();
+  if (is_proof) handle_running(sign.rank, at);
+  detector_.note_running(sign.rank, at);
+  detector_.note_path(sign.rank, at);
+}
+
+void Health::handle_running(Rank rank, Time at) {
+  detector_.note_running(rank, at);
+  leases_.note_running(rank, at);
+  has_new_proofs_ = true;
+}
+
+void Health::note_broken(const wire::Member& member) {
+  if (roster_.is_current(member.rank, member.life)) handle_broken(member.rank);
+}
+
+void Health::handle_broken(Rank rank) {
+  if (roster_.has_left(rank)) return;
+  detector_.note_broken_connection(rank);
+  topology_.check_for_crash(rank);
+}
+
+void Health::handle_corruption(Rank rank) {
+  host_.tell_engine([rank](HealthClient& engine) { engine.note_corruption(rank); });
+}
+
+// News.
+
+Precedence Health::learn(const wire::Member& member, Acquaintance acquaintance) {
+  if (member.rank == config_.rank) {
+    if (member.generation > roster_.self().generation) be_replaced(member.generation);
+    return Precedence::same;
+  }
+  const Precedence precedence = roster_.learn(member, acquaintance);
+  if (precedence != Precedence::newer) return precedence;
+  leases_.note_replaced(member);
+  detector_.note_replaced(member.rank);
+  topology_.note_replaced(member.rank);
+  gossip_.note_replaced(member.rank);
+  gossip_.note_news();
+  host_.tell_engine([=](HealthClient& engine) { engine.handle_member(member, acquaintance); });
+  return precedence;
+}
+
+void Health::be_replaced(std::uint32_t generation) {
+  fall_silent();
+  host_.tell_engine([generation](HealthClient& engine) { engine.handle_replaced(generation); });
+}
+
+void Health::note_departure(const wire::Member& member) {
+  if (roster_.is_current(member.rank, member.life) && !roster_.has_left(member.rank))
+    handle_departure(member.rank);
+}
+
+void Health::handle_departure(Rank rank) {
+  roster_.note_departure(rank);
+  gossip_.note_news();
+  has_new_proofs_ = true;
+  host_.tell_engine(
+      [member = roster_[rank]](HealthClient& engine) { engine.handle_departure(member); });
+}
+
+void Health::revoke(const Revocation& revocation) {
+  if (revocations_.add(revocation)) gossip_.note_news();
+}
+
+void Health::handle_revocation(const Revocation& revocation) {
+  if (!revocations_.add(revocation)) return;
+  gossip_.note_news();
+  host_.tell_engine([revocation](HealthClient& engine) { engine.handle_revocation(revocation); });
+}
+
+void Health::send_loss_notice(const wire::Member& member, std::uint64_t session, std::string why) {
+  notices_.add(member, session, std::move(why),
+               [this](auto& notice, auto text) { overlay_.route(notice, text); });
+}
+
+void Health::end_session(const wire::Member& member, std::uint64_t session, std::string why) {
+  send_loss_notice(member, session, why);
+  overlay_.flush();
+  explaining_until_ = clock_.awake() + 5 * config_.pace();
+  host_.tell_engine([member, session, why = std::move(why)](HealthClient& engine) {
+    engine.handle_session_ended(member, session, why);
+  });
+}
+
+void Health::handle_notice(const wire::LossNotice& notice, std::string_view why) {
+  if (notice.to_life != roster_.self().life || !roster_.is_current(notice.from, notice.from_life))
+    return;
+  if (notice.is_acknowledgement != 0) return notices_.handle_acknowledgement(notice);
+  overlay_.route({.from_life = notice.to_life,
+                  .to_life = notice.from_life,
+                  .session = notice.session,
+                  .from = notice.to,
+                  .to = notice.from,
+                  .is_acknowledgement = 1},
+                 {});
+  host_.tell_engine([member = roster_[notice.from], session = notice.session,
+                     why = std::string(why)](HealthClient& engine) {
+    engine.handle_loss_notice(member, session, why);
+  });
+}
+
+// Closing.
+
+void Health::begin_closing() {
+  stage_ = std::max(stage_, Stage::closing);
+  closing_since_ = std::min(closing_since_, clock_.awake());
+}
+
+void Health::continue_closing() {
+  const Duration closing_for = clock_.awake() - closing_since_;
+  // A peer that this rank has lost should hear why, and not just that this rank has left.
+  if (!roster_.has_left(config_.rank) &&
+      (clock_.awake() >= explaining_until_ || !notices_.are_under_way())) {
+    roster_.note_departure(config_.rank);
+    gossip_.note_news();
+  }
+  const bool may_go = is_replaced_ || has_handed_over() || closing_for >= config_.longest_close();
+  if (stage_ != Stage::handing_over || !may_go) return;
+  if (!is_replaced_) overlay_.flush();
+  stage_ = Stage::finished;
+  host_.tell_engine(std::mem_fn(&HealthClient::handle_health_finished));
+}
+
+/// A closed port looks the same after a crash, so the ranks that stay must have the news. A rank
+/// goes once an *heir* has all of it: one that stays, or a lower one, which then has the same duty.
+bool Health::has_handed_over() {
+  if (!roster_.has_left(config_.rank)) return false;
+  bool has_heir = false;
+  bool all_know = true;
+  overlay_.for_each([&](const Gossip::Conversation& conversation, Duration silence) {
+    const bool is_quiet = silence > 5 * config_.pace();
+    const bool is_heir = !roster_.has_left(conversation.peer) || conversation.peer < config_.rank;
+    if (is_heir && gossip_.is_up_to_date(conversation)) version_handed_over_ = gossip_.version();
+    has_heir = has_heir || (is_heir && !is_quiet);
+    // Any other would take the end of its connection for a crash.
+    all_know = all_know && (is_quiet || conversation.echoed >= conversation.departure_told_at);
+  });
+  const bool is_done = version_handed_over_ == gossip_.version() || !topology_.could_find_heir();
+  topology_.set_seeking_heir(!is_done && !has_heir);
+  return is_done && all_know;
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,134 @@
+#pragma once
+
+#include <span>
+
+#include "protocol/base/handshakes.hpp"
+#include "protocol/health/client.hpp"
+#include "protocol/health/leases.hpp"
+#include "protocol/health/loss_notices.hpp"
+#include "protocol/health/overlay.hpp"
+#include "protocol/health/path_prober.hpp"
+
+namespace landfall::protocol {
+
+/// Watches the other ranks, on a thread and connections of its own, so that nothing on the data
+/// path can delay it. It also keeps the listener's queue drained, since a full one drops probes.
+///
+/// It knows nothing of messages or sessions. The Engine says whom it waits for, and hears of losses
+/// and news through `HealthClient`. A turn is `begin_turn`, any inputs, then `end_turn`.
+class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
+ public:
+  struct Interest {
+    Rank rank;
+    FailureDetector::Epoch epoch;
+  };
+
+  /// A sign of life from the data path.
+  struct Sign {
+    enum class Kind : std::uint8_t {
+      round_trip,  ///< The process has answered a question that was asked after `at`.
+      progress,    ///< Bytes were moving at `at`, which its kernel alone could have done.
+    };
+
+    Kind kind;
+    Rank rank;
+    std::uint64_t life;
+    Time at;
+  };
+
+  /// Nobody in `members` had been replaced at `joined_since`.
+  Health(Config config, HealthHost& host, SharedState& shared,
+         std::span<const wire::Member> members, Time joined_since);
+
+  void begin_turn() { clock_.advance(host_.clock()); }
+  void end_turn();
+  /// When the next turn is due at the latest, on the host's clock.
+  [[nodiscard]] Time deadline() const;
+  [[nodiscard]] bool is_finished() const { return stage_ == Stage::finished; }
+
+  // Inputs from the network.
+  void handle_listener();
+  void handle_socket(Token token, bool readable);
+
+  // Inputs from the Engine.
+
+  /// None of these waits began before `since`.
+  void set_awaited(std::span<const Interest> changes, Time since);
+  void note_sign(const Sign& sign);
+  void note_broken(const wire::Member& member);
+  void note_departure(const wire::Member& member);
+  Precedence learn(const wire::Member& member, Acquaintance acquaintance);
+  void revoke(const Revocation& revocation);
+  /// Tells the peer until it acknowledges.
+  void send_loss_notice(const wire::Member& member, std::uint64_t session, std::string why);
+  /// Tells the peer first and the Engine next, since a program may exit at its first error.
+  void end_session(const wire::Member& member, std::uint64_t session, std::string why);
+  /// A replaced process has nothing more to say to anybody.
+  void fall_silent() { is_replaced_ = true; }
+  void begin_closing();
+  /// Lets it finish, once another rank has taken its news.
+  void finish_closing() { stage_ = std::max(stage_, Stage::handing_over); }
+
+ private:
+  enum class Stage : std::uint8_t { running, closing, handing_over, finished };
+
+  // Handshakes::Owner.
+  wire::Letter answer(const wire::Greeting& greeting) override;
+  void handle_greeted(Greeted greeted) override;
+  void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
+
+  // Gossip::Listener.
+  void handle_member(const wire::Member& member) override { learn(member, Acquaintance::heard_of); }
+  void handle_departure(Rank rank) override;
+  void handle_revocation(const Revocation& revocation) override;
+  void handle_running(Rank rank, Time at) override;
+  void handle_round_trip(Rank rank, Time asked_at) override { detector_.note_path(rank, asked_at); }
+
+  // Overlay::Listener.
+  void handle_linked(Rank rank, bool is_linked) override {
+    shared_.has_health_link[rank] = is_linked;
+  }
+  void handle_notice(const wire::LossNotice& notice, std::string_view why) override;
+  void handle_broken(Rank rank) override;
+  void handle_corruption(Rank rank) override;
+
+  void handle_tick();
+  void take_call(std::unique_ptr<Socket> socket);
+  bool make_room(bool is_pressing);
+  void dial();
+  void note_refused(Rank rank, const std::string& why);
+  void be_replaced(std::uint32_t generation);
+  [[nodiscard]] bool is_engine_stuck() const;
+  void spread_news();
+  void continue_closing();
+  bool has_handed_over();
+
+  const Config config_;
+  HealthHost& host_;
+  SharedState& shared_;
+  AwakeClock clock_;
+  Roster roster_;
+  RevocationLog revocations_{config_};
+  FailureDetector detector_{config_, clock_, roster_.size()};
+  Leases leases_;
+  PathProber prober_{config_, clock_, host_, roster_, detector_};
+  Topology topology_{config_, clock_, roster_, detector_};
+  Gossip gossip_{roster_, revocations_, *this};
+  LossNotices notices_{roster_, detector_};
+  Handshakes handshakes_{config_, clock_, health_loop, *this};
+  Overlay overlay_{config_, clock_, host_, roster_, topology_, gossip_, *this};
+
+  Stage stage_ = Stage::running;
+  bool is_replaced_ = false;
+  bool is_accepting_ = true;
+  bool has_new_proofs_ = false;
+  std::uint64_t ticks_ = 0;
+  std::uint64_t version_spread_ = 1;
+  std::uint64_t version_handed_over_ = 0;
+  Time next_tick_;
+  Time next_news_{};
+  Time explaining_until_{};
+  Time closing_since_ = never;
+};
+
+}  // namespace landfall::protocol

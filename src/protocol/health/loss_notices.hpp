@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "protocol/health/failure_detector.hpp"
+#include "protocol/health/roster.hpp"
+#include "wire/frame.hpp"
+#include "wire/health.hpp"
+
+namespace landfall::protocol {
+
+/// The notices that this node owes to peers whose sessions it has ended. Such a peer's own proofs
+/// may all be fresh, and without the notice it would wait for ever.
+class LossNotices {
+ public:
+  using Send = absl::FunctionRef<void(const wire::LossNotice&, std::string_view why)>;
+
+  LossNotices(const Roster& roster, const FailureDetector& detector)
+      : roster_(roster), detector_(detector) {}
+
+  /// It takes the place of any earlier notice to that rank, and is sent at once.
+  void add(const wire::Member& peer, std::uint64_t session, std::string why, Send send) {
+    why.resize(std::min(why.size(), wire::max_reason_bytes));
+    const wire::LossNotice notice{.from_life = roster_.self().life,
+                                  .to_life = peer.life,
+                                  .session = session,
+                                  .from = roster_.self().rank,
+                                  .to = peer.rank};
+    const Owed& owed = owed_[peer.rank] = {notice, std::move(why)};
+    if (can_reach(owed)) send(owed.notice, owed.why);
+  }
+
+  void handle_acknowledgement(const wire::LossNotice& acknowledgement) {
+    const auto found = owed_.find(acknowledgement.from);
+    if (found != owed_.end() && found->second.notice.session == acknowledgement.session &&
+        found->second.notice.to_life == acknowledgement.from_life) {
+      owed_.erase(found);
+    }
+  }
+
+  /// Sends some again, each in turn. A suspect's notice waits until it is known to run.
+  void repeat(Send send) {
+    constexpr std::size_t most = 256;
+    std::erase_if(owed_, [this](const auto& entry) {
+      return !roster_.is_current(entry.first, entry.second.notice.to_life) ||
+             roster_.has_left(entry.first);
+    });
+    auto next = owed_.upper_bound(last_sent_);
+    for (std::size_t seen = 0, sent = 0; seen < owed_.size() && sent < most; ++seen, ++next) {
+      if (next == owed_.end()) next = owed_.begin();
+      if (!can_reach(next->second)) continue;
+      send(next->second.notice, next->second.why);
+      last_sent_ = next->first;
+      ++sent;
+    }
+  }
+
+  /// Whether any could be acknowledged soon.
+  [[nodiscard]] bool are_under_way() const {
+    return std::ranges::any_of(owed_, [this](auto& entry) { return can_reach(entry.second); });
+  }
+
+ private:
+  struct Owed {
+    wire::LossNotice notice;
+    std::string why;
+  };
+
+  [[nodiscard]] bool can_reach(const Owed& owed) const {
+    return !detector_.is_suspected(owed.notice.to);
+  }
+
+  const Roster& roster_;
+  const FailureDetector& detector_;
+  std::map<Rank, Owed> owed_;
+  Rank last_sent_ = 0;
+};
+
+}  // namespace landfall::protocol

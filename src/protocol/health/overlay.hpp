@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/base/connection.hpp"
+#include "protocol/health/gossip.hpp"
+#include "protocol/health/topology.hpp"
+
+namespace landfall::protocol {
+
+/// The health connections that are open: at most one to a rank. It moves their frames, and closes
+/// those that are broken, stuck or not needed.
+///
+/// Silence alone never closes one, so a slow host causes no dials.
+class Overlay {
+ public:
+  class Listener {
+   public:
+    virtual void handle_linked(Rank rank, bool is_linked) = 0;
+    virtual void handle_notice(const wire::LossNotice& notice, std::string_view why) = 0;
+    /// A connection that had carried heartbeats has ended with no `hang_up`.
+    virtual void handle_broken(Rank rank) = 0;
+    virtual void handle_corruption(Rank rank) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  Overlay(const Config& config, AwakeClock& clock, HealthHost& host, const Roster& roster,
+          Topology& topology, Gossip& gossip, Listener& listener);
+
+  void add(Rank rank, Connection connection, bool was_dialled);
+  void drop(Rank rank);
+  void drop_all();
+  /// Closes the oldest connection that is no fixed neighbour's, and has had a second to be of use.
+  bool close_a_spare();
+
+  /// False if the token is not one of its own.
+  bool handle_socket(Token token, bool readable);
+  void handle_tick();
+  void send_heartbeats();
+  /// Passes it on towards its addressee, if there is a way.
+  void route(const wire::LossNotice& notice, std::string_view why);
+  /// Writes what is owed, and drops the connections of processes that have been replaced.
+  void flush();
+
+  [[nodiscard]] std::size_t size() const { return links_.size(); }
+  /// The connections that this node has made in place of its missing neighbours.
+  [[nodiscard]] std::size_t substitutes() const;
+  /// Calls `visit` with each conversation, and how long its peer has been silent in it.
+  void for_each(absl::FunctionRef<void(const Gossip::Conversation&, Duration)> visit) const;
+
+ private:
+  struct Link {
+    Connection connection;
+    Gossip::Conversation conversation;
+    std::uint64_t life;
+    bool was_dialled;
+    Time opened_at;
+    Time heard_at;
+
+    [[nodiscard]] Rank rank() const { return conversation.peer; }
+  };
+
+  Link* link_to(Rank rank);
+  [[nodiscard]] bool is_substitute(const Link& link) const;
+  [[nodiscard]] bool is_new(const Link& link) const;
+  void read(Link& link);
+  bool take(Link& link, const wire::Parsed& parsed);
+  void flush(Link& link);
+  void close(Link& link);
+  void break_off(Link& link);
+  wire::FrameWriter writer();
+
+  const Config& config_;
+  AwakeClock& clock_;
+  HealthHost& host_;
+  const Roster& roster_;
+  Topology& topology_;
+  Gossip& gossip_;
+  Listener& listener_;
+
+  std::map<Token, Link> links_;  ///< Oldest first.
+  std::unique_ptr<std::byte[]> read_buffer_;
+  std::unique_ptr<std::byte[]> write_buffer_;
+};
+
+}  // namespace landfall::protocol

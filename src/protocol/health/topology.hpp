@@ -1,0 +1,93 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/base/backoff.hpp"
+#include "protocol/health/failure_detector.hpp"
+#include "protocol/health/roster.hpp"
+
+namespace landfall::protocol {
+
+/// Decides whom a rank has health connections with, and so whom it dials. Every reason to dial has
+/// a fixed rate, which neither load nor failure can raise.
+///
+/// | Whom | Why | At most |
+/// |---|---|---|
+/// | Fixed neighbours | They carry the heartbeats | Each every 3 ticks |
+/// | A rank whose connection broke | A refusal would prove a crash | Likewise |
+/// | Any running rank | It stands in for a missing neighbour | 1 a tick |
+/// | Awaited suspects | Silent relays must not condemn them | 1 a tick |
+/// | Suspects just above this rank | It may be cut off from other survivors | 20 a tick |
+/// | Ranks below, when closing | Somebody must take this rank's news | 1 at a time |
+class Topology {
+ public:
+  Topology(const Config& config, const AwakeClock& clock, const Roster& roster,
+           const FailureDetector& detector);
+
+  /// Distances grow geometrically, which keeps every rank within a few hops of every other.
+  static std::vector<Rank> neighbours_of(Rank rank, Rank size, unsigned each_way);
+  [[nodiscard]] bool is_neighbour(Rank rank) const { return contacts_[rank].is_neighbour; }
+  /// The fixed neighbours that carry no heartbeats.
+  [[nodiscard]] std::size_t missing_neighbours() const;
+
+  /// Plans the dials of the next tick. `substitutes` is how many this node has.
+  void handle_tick(std::size_t substitutes, std::uint64_t random);
+  void check_for_crash(Rank rank) { crash_checks_.insert(rank); }
+  void set_seeking_heir(bool is_seeking) { is_seeking_heir_ = is_seeking; }
+  /// Whether some rank that has not left might yet answer.
+  [[nodiscard]] bool could_find_heir() const;
+
+  /// Whom to dial now. It stays the same until `note_dial`.
+  [[nodiscard]] std::optional<Rank> next_dial();
+  /// When that may change by itself, on the awake clock.
+  [[nodiscard]] Time deadline() const;
+
+  void note_dial(Rank rank);
+  void note_dial_ended(Rank rank, bool was_refused);
+  void note_linked(Rank rank);
+  void note_unlinked(Rank rank);
+  void note_replaced(Rank rank);
+
+ private:
+  struct Contact {
+    Time dialled_at{};
+    Time changed_at{};  ///< When its connection began or ended.
+    Time next_dial{};
+    Backoff backoff{};
+    bool is_neighbour = false;
+    bool is_linked = false;
+    bool is_dialling = false;
+    bool was_refused = false;
+
+    /// On the awake clock.
+    [[nodiscard]] Time due() const { return is_linked || is_dialling ? never : next_dial; }
+  };
+
+  [[nodiscard]] Rank ahead(Rank distance) const {
+    return (config_.rank + distance) % roster_.size();
+  }
+  [[nodiscard]] bool is_due(Rank rank) const { return contacts_[rank].due() <= clock_.awake(); }
+  [[nodiscard]] bool is_long_gone(Rank rank) const;
+  [[nodiscard]] bool could_be_heir(Rank rank) const;
+  [[nodiscard]] std::optional<Rank> next_heir() const;
+  void plan_longest_undialled(std::vector<Rank> ranks, std::size_t most);
+  void plan_search();
+  void plan_substitute(std::uint64_t random);
+
+  const Config& config_;
+  const AwakeClock& clock_;
+  const Roster& roster_;
+  const FailureDetector& detector_;
+
+  std::vector<Rank> neighbours_;
+  std::vector<Contact> contacts_;
+  std::set<Rank> crash_checks_;
+  std::deque<Rank> plan_;
+  bool is_seeking_heir_ = false;
+  Time next_heir_dial_{};
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,190 @@
+#include "protocol/session/connector.hpp"
+
+#include <algorithm>
+
+namespace landfall::protocol {
+namespace {
+
+using wire::Purpose;
+using Attempt = Handshakes::Attempt;
+
+/// Enough to fill a round trip of milliseconds.
+constexpr std::size_t window = 32;
+/// A dial that is older may be waiting for a stopped peer, and leaves its place in the window.
+constexpr Duration place_in_window = 2s;
+/// How often to look again while dials wait. Movers free sockets too, and do not say so.
+constexpr Duration recheck_period = 5ms;
+
+}  // namespace
+
+Connector::Connector(const Config& config, const AwakeClock& clock, EngineHost& host,
+                     SocketBudget& sockets, Rank size, Client& client)
+    : config_(config),
+      clock_(clock),
+      host_(host),
+      sockets_(sockets),
+      client_(client),
+      contacts_(size),
+      last_dialled_(config.rank) {}
+
+void Connector::dial_control(Rank rank) {
+  if (contacts_[rank].state == Contact::State::idle) enqueue(rank);
+}
+
+void Connector::enqueue(Rank rank) {
+  Contact& contact = contacts_[rank];
+  if (contact.not_before > clock_.awake()) {
+    contact.state = Contact::State::delayed;
+    delayed_.emplace(contact.not_before, rank);
+  } else {
+    contact.state = Contact::State::queued;
+    control_queue_.insert(rank);
+  }
+}
+
+void Connector::withdraw(Rank rank) {
+  Contact& contact = contacts_[rank];
+  if (contact.state == Contact::State::dialling) return;
+  contact.state = Contact::State::idle;
+  delayed_.erase({contact.not_before, rank});
+  control_queue_.erase(rank);
+}
+
+void Connector::back_off(Rank rank, Duration longest) {
+  Contact& contact = contacts_[rank];
+  if (contact.state != Contact::State::idle) return;
+  contact.backoff.note_failure();
+  // Those that were turned away together must not come back together.
+  const Duration delay = contact.backoff.delay(longest);
+  contact.not_before = clock_.awake() + delay / 2 + delay * host_.random_nonce().front() / 512;
+}
+
+void Connector::set_suspected(Rank rank, bool is_suspected) {
+  contacts_[rank].is_suspected = is_suspected;
+}
+
+void Connector::accept(std::unique_ptr<Socket> socket, bool has_knocked) {
+  handshakes_.accept(std::move(socket), has_knocked, host_.random_nonce());
+}
+
+void Connector::abandon(Rank rank, std::optional<Purpose> purpose) {
+  if (purpose == Purpose::control && contacts_[rank].state != Contact::State::dialling) {
+    return withdraw(rank);
+  }
+  handshakes_.abandon([&](const Attempt& attempt) {
+    return attempt.rank == rank && attempt.purpose <= Purpose::bulk &&
+           attempt.purpose == purpose.value_or(attempt.purpose);
+  });
+  if (purpose == Purpose::bulk) return;
+  withdraw(rank);
+  contacts_[rank].not_before = {};
+}
+
+void Connector::hang_up_on_everyone() {
+  handshakes_.clear();
+  delayed_.clear();
+  control_queue_.clear();
+  bulk_queue_.clear();
+}
+
+bool Connector::insist_on_own_dial(Rank rank) {
+  Contact& contact = contacts_[rank];
+  const auto awaits_answer = [&](const Attempt& attempt) {
+    return attempt.was_dialled && attempt.rank == rank && attempt.purpose == Purpose::control &&
+           attempt.stage == wire::Handshake::Stage::greeting;
+  };
+  return contact.state == Contact::State::dialling && handshakes_.count(awaits_answer) > 0 &&
+         !std::exchange(contact.was_insisted_on, true);
+}
+
+std::uint32_t Connector::excess_sockets() const {
+  const std::uint32_t comfortable = config_.sockets.data * 3 / 4;
+  return std::max(sockets_.used(), comfortable) - comfortable;
+}
+
+void Connector::handle_turn() {
+  while (!delayed_.empty() && delayed_.begin()->first <= clock_.awake()) {
+    enqueue(delayed_.extract(delayed_.begin()).value().second);
+  }
+  if (excess_sockets() > 0) {
+    // A member knocks at once, so a silent caller is most likely a stranger.
+    handshakes_.evict([this](const Attempt& attempt) {
+      if (attempt.was_dialled) return contacts_[*attempt.rank].is_suspected;
+      const bool is_silent = attempt.stage == wire::Handshake::Stage::knock;
+      return attempt.age > (is_silent ? 100ms : 2s);
+    });
+  }
+
+  const auto are_waiting = [this] { return !control_queue_.empty() || !bulk_queue_.empty(); };
+  if (are_waiting()) {
+    std::size_t young = handshakes_.count([this](const Attempt& attempt) {
+      return attempt.was_dialled && attempt.age < place_in_window &&
+             !contacts_[*attempt.rank].is_suspected;
+    });
+    while (are_waiting() && young < window && start_next()) ++young;
+  }
+  deadline_ = delayed_.empty() ? never : delayed_.begin()->first;
+  if (are_waiting() || is_exhausted())
+    deadline_ = std::min(deadline_, clock_.awake() + recheck_period);
+}
+
+bool Connector::start_next() {
+  // Dials leave sockets for callers, or two ranks could each turn the other away for ever.
+  const std::uint32_t all = config_.sockets.data;
+  const bool has_its_share = handshakes_.dials() >= all / 4;
+  SocketBudget::Ticket ticket = sockets_.take(has_its_share             ? all / 2
+                                              : handshakes_.dials() > 0 ? all * 7 / 8
+                                                                        : all);
+  if (!ticket) return false;
+  bulk_goes_next_ = !bulk_goes_next_;
+  if (control_queue_.empty() || (bulk_goes_next_ && !bulk_queue_.empty())) {
+    const Rank rank = bulk_queue_.front();
+    bulk_queue_.pop_front();
+    start(rank, Purpose::bulk, std::move(ticket));
+  } else {
+    start(pop_control(), Purpose::control, std::move(ticket));
+  }
+  return true;
+}
+
+Rank Connector::pop_control() {
+  auto next = control_queue_.upper_bound(last_dialled_);
+  if (next == control_queue_.end()) next = control_queue_.begin();
+  last_dialled_ = control_queue_.extract(next).value();
+  Contact& contact = contacts_[last_dialled_];
+  contact.state = Contact::State::dialling;
+  contact.was_insisted_on = false;
+  return last_dialled_;
+}
+
+void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket) {
+  const Contact& contact = contacts_[rank];
+  const bool gives_way = contact.is_suspected && sockets_.used() > config_.sockets.data / 2;
+  const std::optional<Call> call = gives_way ? std::nullopt : client_.prepare_dial(rank, purpose);
+  if (!call) {
+    return handle_dial_failed({.target_rank = rank, .purpose = purpose},
+                              {DialFailure::Kind::withdrawn, {}, clock_.now()});
+  }
+  Opened opened = host_.dial(call->endpoint);
+  if (opened.socket) opened.socket->ticket = std::move(ticket);
+  handshakes_.dial(std::move(opened), call->greeting, host_.random_nonce());
+}
+
+void Connector::handle_greeted(Greeted greeted) {
+  if (greeted.was_dialled() && greeted.mine.purpose == Purpose::control) {
+    contacts_[greeted.mine.target_rank].state = Contact::State::idle;
+  }
+  client_.handle_greeted(std::move(greeted));
+}
+
+void Connector::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
+  const Rank rank = mine.target_rank;
+  Contact& contact = contacts_[rank];
+  if (mine.purpose == Purpose::control) {
+    contact.state = Contact::State::idle;
+    back_off(rank, failure.kind == DialFailure::Kind::busy ? 500ms : config_.pace());
+  }
+  client_.handle_dial_failed(mine, failure);
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "protocol/base/backoff.hpp"
+#include "protocol/base/handshakes.hpp"
+
+namespace landfall::protocol {
+
+/// Opens and accepts the connections that carry data, within their share of the sockets.
+///
+/// Dials wait in line for as long as it takes, and nobody is timed by that. They go out in rank
+/// order from this rank on, a window at a time. So in a dense job each rank is called by few at
+/// once, and most of its peers call it before it would have called them.
+class Connector final : Handshakes::Owner {
+ public:
+  struct Call {
+    wire::Endpoint endpoint;
+    wire::Greeting greeting;
+  };
+
+  class Client : public Handshakes::Owner {
+   public:
+    /// Empty if the reason for the dial has passed while it waited.
+    virtual std::optional<Call> prepare_dial(Rank rank, wire::Purpose purpose) = 0;
+
+   protected:
+    ~Client() = default;
+  };
+
+  Connector(const Config& config, const AwakeClock& clock, EngineHost& host, SocketBudget& sockets,
+            Rank size, Client& client);
+
+  /// Does nothing if one is under way.
+  void dial_control(Rank rank);
+  void dial_bulk(Rank rank) { bulk_queue_.push_back(rank); }
+  void accept(std::unique_ptr<Socket> socket, bool has_knocked);
+  /// Ends the handshakes with `rank`, for one purpose or for all.
+  void abandon(Rank rank, std::optional<wire::Purpose> purpose);
+  void hang_up_on_everyone();
+  /// Whether to refuse the peer's call for a control dial that has sent its greeting, and may be
+  /// accepted at any moment. A peer that calls again has not got that greeting, so once is enough.
+  bool insist_on_own_dial(Rank rank);
+
+  /// Makes the next control dial wait longer, but no more than `longest`.
+  void back_off(Rank rank, Duration longest);
+  void note_success(Rank rank) { contacts_[rank].backoff.reset(); }
+  /// A suspect gets no socket that another peer could use.
+  void set_suspected(Rank rank, bool is_suspected);
+
+  void handle_socket(Token token, bool readable) { handshakes_.handle_socket(token, readable); }
+  void handle_tick() { handshakes_.handle_tick(); }
+  /// Starts the dials that are due.
+  void handle_turn();
+  /// On the awake clock.
+  [[nodiscard]] Time deadline() const { return deadline_; }
+
+  /// How many sockets should be given back, to leave room for those that come and go.
+  [[nodiscard]] std::uint32_t excess_sockets() const;
+  /// Whether calls are being turned away, so that even a busy connection must take turns.
+  [[nodiscard]] bool is_exhausted() const { return sockets_.used() + 1 >= config_.sockets.data; }
+
+ private:
+  struct Contact {
+    enum class State : std::uint8_t { idle, delayed, queued, dialling };
+
+    Time not_before{};
+    Backoff backoff{};
+    State state = State::idle;
+    bool was_insisted_on = false;
+    bool is_suspected = false;
+  };
+
+  wire::Letter answer(const wire::Greeting& greeting) override { return client_.answer(greeting); }
+  void handle_greeted(Greeted greeted) override;
+  void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
+
+  void enqueue(Rank rank);
+  void withdraw(Rank rank);
+  bool start_next();
+  Rank pop_control();
+  void start(Rank rank, wire::Purpose purpose, SocketBudget::Ticket ticket);
+
+  const Config& config_;
+  const AwakeClock& clock_;
+  EngineHost& host_;
+  SocketBudget& sockets_;
+  Client& client_;
+  Handshakes handshakes_{config_, clock_, control_loop, *this};
+
+  std::vector<Contact> contacts_;
+  std::set<std::pair<Time, Rank>> delayed_;
+  std::set<Rank> control_queue_;
+  std::deque<Rank> bulk_queue_;
+  Rank last_dialled_;
+  bool bulk_goes_next_ = false;
+  Time deadline_ = never;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "wire/layout.hpp"
+#include "wire/member.hpp"
+
+// Every connection opens alike. The dialler knocks, the acceptor sends a Challenge, the dialler a
+// Greeting signed over the challenge's nonce, and the acceptor one signed over the dialler's.
+namespace landfall::wire {
+
+inline constexpr std::uint32_t version = 3;
+
+/// How long a proof that a process runs lets its messages be delivered. A replacement waits this
+/// long for the ranks that it cannot reach, so it is the same on all, whatever their options.
+inline constexpr std::chrono::seconds lease{4};
+
+using Nonce = std::array<std::uint8_t, 16>;
+
+Nonce random_nonce();
+
+struct Secret {
+  std::array<std::uint8_t, 32> key{};
+  std::array<std::uint8_t, 16> job{};  ///< Tells apart the jobs that share a key.
+
+  bool operator==(const Secret&) const = default;
+};
+
+/// The same in every version, so that a mismatch can be explained.
+struct Challenge {
+  std::array<char, 8> magic{};
+  Nonce nonce{};
+  std::uint32_t version = 0;
+  std::uint32_t checksum = 0;
+};
+
+Challenge make_challenge(const Nonce& nonce);
+/// Why a dialler cannot go on. Empty if it came unharmed from Landfall of this version.
+std::string fault_in(const Challenge& challenge);
+/// Says "short of sockets: call again", in place of a challenge or an answer.
+inline Challenge busy_signal() { return make_challenge({}); }
+
+enum class Purpose : std::uint8_t {
+  control,  ///< Carries a session's frames.
+  bulk,     ///< Carries grants from the dialler, and chunks back.
+  join,     ///< A running node answers `running`, and a report of every Member.
+  fence,    ///< Announces a replacement. `accepted` brings a report of each restarted Member.
+  health,   ///< Carries heartbeats and news, whatever the state of the session.
+  // These come from observers, who need the key but not the job's id.
+  status,  ///< `accepted` brings a report in JSON.
+  roster,  ///< Answered as `join` is.
+};
+
+/// The dialler's first byte. It proves nothing, and only says which thread is to take the call.
+constexpr std::byte knock_for(Purpose purpose) {
+  return purpose == Purpose::health ? std::byte{0xC7} : std::byte{0xF8};
+}
+constexpr bool is_knock(std::byte byte) {
+  return byte == knock_for(Purpose::health) || byte == knock_for(Purpose::control);
+}
+
+enum class Verdict : std::uint8_t {
+  accepted,
+  joining,     ///< The acceptor is still inside `join`.
+  running,     ///< The job has started already.
+  busy,        ///< Short of sockets: try again.
+  crossed,     ///< The acceptor's own dial wins.
+  not_yet,     ///< The acceptor's application has not readmitted the dialler.
+  lost,        ///< The dialler's session is over. `session` is the last one that is.
+  left,        ///< The acceptor is closing.
+  replaced,    ///< The acceptor knows a newer process of the dialler's rank: `known_generation`.
+  wrong_peer,  ///< The acceptor is not the process that the dialler meant.
+  unattended,  ///< Like `not_yet`, but its application has no handler to hear of the dialler.
+};
+
+struct Greeting {
+  Member sender{};
+  std::uint64_t target_life = 0;  ///< For `control`, `bulk` and `health`.
+  std::uint64_t session = 0;
+  Rank target_rank = 0;
+  Rank job_size = 0;
+  std::uint32_t known_generation = 0;  ///< In an answer: of the dialler's rank.
+  std::uint32_t report_bytes = 0;      ///< In an answer: the length of what follows it.
+  std::uint32_t report_checksum = 0;
+  Purpose purpose = Purpose::control;
+  Verdict verdict = Verdict::accepted;  ///< In an answer.
+  std::uint8_t is_answer = 0;           ///< Keeps a greeting from being played back as its answer.
+  std::uint8_t unused = 0;
+  Nonce nonce{};
+  std::array<std::uint8_t, 32> signature{};
+};
+
+void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce);
+bool is_signed(const Greeting& greeting, const Secret& secret, const Nonce& my_nonce);
+
+static_assert(Packed<Challenge> && sizeof(Challenge) == 32);
+static_assert(Packed<Greeting> && sizeof(Greeting) == 128);
+
+}  // namespace landfall::wire
