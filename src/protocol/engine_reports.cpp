@@ -13,6 +13,7 @@ using Kind = Operation::Kind;
 using Stage = Operation::Stage;
 
 constexpr std::size_t max_listed_operations = 64;
+constexpr std::size_t max_skipped_drains = 4096;
 
 std::chrono::milliseconds in_ms(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration);
@@ -23,9 +24,8 @@ std::string stage_of(const Operation& operation) {
   if (operation.stage == Stage::pulling) return "moving its bytes";
   if (operation.kind == Kind::receive) return "waiting for the peer to send";
   if (operation.stage == Stage::written) return "waiting for the peer to receive it";
-  return operation.queue->parked.is_linked()
-             ? "refused until the peer posts its receive or has room"
-             : "waiting for the connection";
+  return operation.queue->is_parked ? "refused until the peer posts its receive or has room"
+                                    : "waiting for the connection";
 }
 
 }  // namespace
@@ -48,16 +48,18 @@ Snapshot Engine::snapshot() {
                               .state = peer.state,
                               .connected = peer.link || shared_.has_health_link[peer.rank()],
                               .unanswered_for = in_ms(unanswered_for(peer)),
+                              .pending_sends = peer.out.pending,
+                              .pending_receives = peer.in.pending,
                               .early_bytes = peer.in.held_bytes,
                               .counters = peer.counters});
-    for (const Operation& operation : peer.operations) {
-      if (operation.kind == Kind::send) ++snapshot.peers.back().pending_sends;
-      if (operation.kind == Kind::receive) ++snapshot.peers.back().pending_receives;
-    }
   }
+  std::size_t drains = 0;
   for (const Operation& operation : ledger_.pending()) {
-    if (snapshot.oldest.size() == max_listed_operations) break;
-    if (operation.kind == Kind::drain) continue;
+    if (snapshot.oldest.size() == max_listed_operations || drains == max_skipped_drains) break;
+    if (operation.kind == Kind::drain) {
+      ++drains;
+      continue;
+    }
     const auto ranks = operation.sources.ranks();
     snapshot.oldest.push_back(
         {.is_send = operation.kind == Kind::send,
@@ -77,6 +79,7 @@ void Engine::warn_of_old_operations() {
   if (ledger_.pending().empty() || wall_time() < next_age_warning_) return;
   const Operation& oldest = ledger_.pending().front();
   const Duration age = wall_time() - oldest.posted_at;
+  if (oldest.kind == Kind::drain) return;
   if (age < config_.warn_after || oldest.id == warned_of_ || oldest.stage == Stage::pulling) return;
   warned_of_ = oldest.id;
   next_age_warning_ = wall_time() + config_.warn_after;
@@ -103,7 +106,10 @@ void Engine::warn_rarely(std::string text) {
 /// A sink may block, so it runs on a worker.
 void Engine::log(LogLevel level, std::string text) {
   if (level < config_.log_level) return;
-  ledger_.add_job([sink = config_.log_sink, level, text = std::move(text), rank = config_.rank] {
+  ledger_.add_log_job([sink = config_.log_sink, level, text = std::move(text),
+                       rank = config_.rank](std::uint64_t dropped) mutable {
+    if (dropped > 0)
+      text += fmt::format(" ({} earlier lines were dropped while the workers were busy)", dropped);
     if (sink) return sink(level, text);
     std::fputs(fmt::format("landfall[{}]: {}\n", rank, text).c_str(), stderr);
   });

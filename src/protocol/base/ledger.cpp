@@ -6,19 +6,42 @@
 
 namespace landfall::protocol {
 
+namespace {
+
 using Kind = Operation::Kind;
+
+constexpr int max_drains_at_once = 256;
+constexpr long max_log_jobs = 2048;
+
+}  // namespace
+
+[[gnu::noinline]] void Ledger::switch_to(ChannelId channel) {
+  if (last_used_->operations.empty()) by_channel_.erase(*last_used_);
+  last_used_ = &by_channel_.find_or_add({.channel = channel});
+}
+
+Operation* Ledger::take_next_on(ChannelId channel) {
+  auto& operations = use_channel(channel).operations;
+  if (operations.empty()) return nullptr;
+  Operation& oldest = operations.front();
+  operations.pop_front();
+  return &oldest;
+}
 
 void Ledger::open(Operation& operation) {
   operation.set_claimant(&engine_);
   operation.order = ++opened_;
   ++open_count_;
-  by_channel_.near(operation.channel).push_back(operation);
+  if (operation.kind != Kind::drain && operation.kind != Kind::readmit) {
+    use_channel(operation.channel).operations.push_back(operation);
+  }
+  if (operation.revoke_on_close) ++to_revoke_on_close_[operation.channel];
   if (operation.unannounced || operation.kind == Kind::standing ||
       operation.kind == Kind::readmit) {
     return;
   }
   pending_.push_back(operation);
-  if (operation.kind == Kind::drain) complete_drains();
+  if (&pending_.front() == &operation && has_due_drains()) complete_drains();
 }
 
 void Ledger::complete(Operation& operation) {
@@ -27,29 +50,44 @@ void Ledger::complete(Operation& operation) {
         make_cause(operation.failure->code,
                    fmt::format("{} failed: {}", operation.describe(), operation.failure->text));
   }
+  const bool was_oldest = !pending_.empty() && &pending_.front() == &operation;
   queue(operation);
-  complete_drains();
+  if (was_oldest && has_due_drains()) complete_drains();
 }
 
-void Ledger::queue(Operation& operation) {
+void Ledger::discard(Operation& operation) {
+  assert(operation.unannounced);
+  close(operation);
+  operation.recycle();
+}
+
+void Ledger::close(Operation& operation) {
   assert(operation.stage != Operation::Stage::completed && !operation.with_movers);
   operation.stage = Operation::Stage::completed;
-  if (operation.failure && operation.delivery == Delivery::delivered) {
-    operation.delivery = Delivery::not_delivered;
-  }
   operation.set_claimant(nullptr);
   --open_count_;
   operation.by_age.unlink();
+  use_channel(operation.channel);
   operation.by_channel.unlink();
   operation.by_peer.unlink();
   operation.by_tag.unlink();
+  if (operation.revoke_on_close && --to_revoke_on_close_[operation.channel] == 0) {
+    to_revoke_on_close_.erase(operation.channel);
+  }
+}
+
+void Ledger::queue(Operation& operation) {
+  close(operation);
+  if (operation.failure && operation.delivery == Delivery::delivered) {
+    operation.delivery = Delivery::not_delivered;
+  }
   operation.action = operation.on_completion;
   ready_.push(&operation);
   unstamped_.push_back(&operation);
 }
 
 void Ledger::complete_drains() {
-  while (!pending_.empty() && pending_.front().kind == Kind::drain) {
+  for (int n = 0; n < max_drains_at_once && has_due_drains(); ++n) {
     pending_.front().failure = std::exchange(unreported_, nullptr);
     queue(pending_.front());
   }
@@ -57,10 +95,18 @@ void Ledger::complete_drains() {
 
 std::vector<ChannelId> Ledger::channels_to_revoke_on_close() const {
   std::vector<ChannelId> channels;
-  for (const Operation& operation : pending_) {
-    if (operation.revoke_on_close) channels.push_back(operation.channel);
-  }
+  channels.reserve(to_revoke_on_close_.size());
+  for (const auto& [channel, count] : to_revoke_on_close_) channels.push_back(channel);
   return channels;
+}
+
+void Ledger::add_log_job(Function<void(std::uint64_t dropped)> write) {
+  if (log_jobs_.use_count() > max_log_jobs) {
+    ++dropped_log_jobs_;
+    return;
+  }
+  add_job([counted = log_jobs_, dropped = std::exchange(dropped_log_jobs_, 0),
+           write = std::move(write)]() mutable { write(dropped); });
 }
 
 void Ledger::stamp(Time now) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "protocol/base/host.hpp"
 #include "protocol/base/operation.hpp"
+#include "protocol/base/table.hpp"
 
 namespace landfall::protocol {
 
@@ -17,29 +19,54 @@ class Ledger {
   void open(Operation& operation);
   [[nodiscard]] Operation* find(std::uint64_t id) const { return Operation::find(id, engine_); }
   void complete(Operation& operation);
+  /// Ends an operation that has no callback and that the application has never seen.
+  void discard(Operation& operation);
+  /// Completes some of the drains that have nothing left to wait for.
+  void complete_drains();
+  [[nodiscard]] bool has_due_drains() const {
+    return !pending_.empty() && pending_.front().kind == Operation::Kind::drain;
+  }
   /// Queues a callback that belongs to no operation, in order with those that do.
   void add_job(Function<void()> function) { ready_.push(Job::from(std::move(function))); }
+  /// The same for a log line, which is dropped if the workers are too far behind. `write` is told
+  /// how many were dropped just before it.
+  void add_log_job(Function<void(std::uint64_t dropped)> write);
   /// Gives `now` as their `ready_at` to the completions that have none yet.
   void stamp(Time now);
   void deliver(EngineHost& host);
 
   /// The application's sends, receives and drains, oldest first.
   [[nodiscard]] const AgeList& pending() const { return pending_; }
-  /// All open operations on the channel, oldest first, among some on others.
-  auto& near(ChannelId channel) { return by_channel_.near(channel); }
+  /// The oldest send, receive or handler on the channel that this has not returned yet, or null.
+  Operation* take_next_on(ChannelId channel);
+  /// The `order` of the newest operation.
+  [[nodiscard]] std::uint64_t last_order() const { return opened_; }
   [[nodiscard]] std::uint64_t open_count() const { return open_count_; }
   [[nodiscard]] std::vector<ChannelId> channels_to_revoke_on_close() const;
 
  private:
+  struct OnChannel : TableEntry {
+    List<Operation, &Operation::by_channel> operations;
+  };
+
+  OnChannel& use_channel(ChannelId channel) {
+    if (last_used_->key.channel != channel) switch_to(channel);
+    return *last_used_;
+  }
+  void switch_to(ChannelId channel);
+  void close(Operation& operation);
   void queue(Operation& operation);
-  void complete_drains();
 
   const Engine& engine_;
   AgeList pending_;
-  ChannelIndex<Operation, &Operation::by_channel> by_channel_;
+  Table<OnChannel> by_channel_;
+  OnChannel* last_used_ = &by_channel_.find_or_add({});    ///< The only one that may be empty.
+  std::map<ChannelId, std::uint32_t> to_revoke_on_close_;  ///< With a count of operations.
   std::uint64_t opened_ = 0;
   std::uint64_t open_count_ = 0;
   CauseRef unreported_;  ///< The first failure that had no callback to tell.
+  std::shared_ptr<void> log_jobs_ = std::make_shared<char>();  ///< Each holds a reference.
+  std::uint64_t dropped_log_jobs_ = 0;
   Batch ready_;
   std::vector<Operation*> unstamped_;
 };

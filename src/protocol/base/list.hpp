@@ -1,10 +1,7 @@
 #pragma once
 
-#include <array>
 #include <boost/intrusive/list.hpp>
 #include <boost/intrusive/set.hpp>
-
-#include "landfall/types.hpp"
 
 // Intrusive containers: joining one never allocates, and a member can leave by itself.
 namespace landfall::protocol {
@@ -21,16 +18,5 @@ using List = boost::intrusive::list<T, boost::intrusive::member_hook<T, ListHook
 template <typename T, SetHook T::*hook>
 using SortedSet = boost::intrusive::multiset<T, boost::intrusive::member_hook<T, SetHook, hook>,
                                              boost::intrusive::constant_time_size<false>>;
-
-/// Lets a revocation find what is on its channel without walking everything else. A few channels
-/// share each list.
-template <typename T, ListHook T::*hook>
-class ChannelIndex {
- public:
-  List<T, hook>& near(ChannelId channel) { return lists_[channel % lists_.size()]; }
-
- private:
-  std::array<List<T, hook>, 251> lists_;
-};
 
 }  // namespace landfall::protocol

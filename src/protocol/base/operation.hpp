@@ -16,6 +16,7 @@
 namespace landfall::protocol {
 
 class Engine;
+struct ReceiveQueue;
 struct SendQueue;
 struct SourceBucket;
 
@@ -95,14 +96,17 @@ struct Operation final : Job {
   bool with_movers = false;                ///< Bulk may be touching the buffer.
   BadBuffer bad_buffer = BadBuffer::none;  ///< Bulk sets it just before it releases a receive.
   bool owes_confirm = false;
-  bool eager = false;          ///< The message travels with its payload, and is not pulled.
-  bool unannounced = false;    ///< Made for a standing receive, so the application did not post it.
-  std::uint64_t order = 0;     ///< Its place among all that were posted.
-  std::uint64_t sequence = 0;  ///< A written send's place in its session's stream.
+  bool cancel_won = false;   ///< This send is the next that a cancellation fails.
+  bool eager = false;        ///< The message travels with its payload, and is not pulled.
+  bool unannounced = false;  ///< Made for a standing receive, so the application did not post it.
+  std::uint64_t order = 0;   ///< Its place among all that were posted.
+  std::uint64_t sequence =
+      0;  ///< A written send's place in its stream, or a receive's in its queue.
   std::uint64_t cancels_through = 0;  ///< The `order` of the last post before its cancellation.
   std::uint64_t message_id = 0;       ///< The sender's id for the message that this receive took.
   std::uint64_t early_charge = 0;
   SendQueue* queue = nullptr;
+  ReceiveQueue* posted_in = nullptr;  ///< While a receive is unmatched.
   SourceBucket* bucket = nullptr;
   ListHook by_age;
   ListHook by_channel;

@@ -37,14 +37,14 @@ std::uint32_t make_slot(std::uint32_t limit) {
   std::uint32_t index = slots_made.load();
   do {
     if (index >= limit) return no_slot;
+    // The block comes first, or a failure to allocate it would lose the slot for good.
+    auto& block = blocks[index / slots_per_block];
+    if (block.load() == nullptr) {
+      auto* const fresh = new Block;
+      Block* none = nullptr;
+      if (!block.compare_exchange_strong(none, fresh)) delete fresh;
+    }
   } while (!slots_made.compare_exchange_weak(index, index + 1));
-
-  auto& block = blocks[index / slots_per_block];
-  if (block.load() == nullptr) {
-    auto* const fresh = new Block;
-    Block* none = nullptr;
-    if (!block.compare_exchange_strong(none, fresh)) delete fresh;
-  }
   return index;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <boost/intrusive/unordered_set.hpp>
 #include <memory>
@@ -24,6 +25,13 @@ struct Key {
 };
 
 struct TableEntry : boost::intrusive::unordered_set_base_hook<AutoUnlink> {
+  /// glibc leaves freed blocks of up to 128 bytes unmerged, and later merges them all in one call.
+  /// After half a million entries that takes over 10 ms.
+  static void* operator new(std::size_t bytes) {
+    return ::operator new(std::max<std::size_t>(bytes, 136));
+  }
+  static void operator delete(void* entry) { ::operator delete(entry); }
+
   Key key;
 };
 
@@ -49,14 +57,17 @@ class Table {
   }
 
   Entry& find_or_add(const Key& key) {
-    if (Entry* const found = find(key)) return *found;
+    Shard& shard = shard_of(key);
+    if (shard.size >= shard.limit) grow(shard);
+    typename Set::insert_commit_data place;
+    const auto [found, is_new] = shard.entries.insert_check(key, place);
+    if (!is_new) return *found;
     if (spares_.empty()) spares_.push_back(std::make_unique<Entry>());
     Entry& entry = *spares_.back().release();
     spares_.pop_back();
     entry.key = key;
-    Shard& shard = shard_of(key);
-    if (++shard.size > shard.buckets.size() / 2) shard.grow();
-    shard.entries.insert(entry);
+    ++shard.size;
+    shard.entries.insert_commit(entry, place);
     return entry;
   }
 
@@ -95,13 +106,17 @@ class Table {
     std::vector<typename Set::bucket_type> buckets{8};
     Set entries{{buckets.data(), buckets.size()}};
     std::size_t size = 0;
-
-    void grow() {
-      decltype(buckets) more(2 * buckets.size());
-      entries.rehash({more.data(), more.size()});
-      buckets.swap(more);
-    }
+    std::size_t limit = 2;
   };
+
+  [[gnu::noinline]] void grow(Shard& shard) {
+    decltype(shard.buckets) more(2 * shard.buckets.size());
+    shard.entries.rehash({more.data(), more.size()});
+    shard.buckets.swap(more);
+    // Shards fill at the same rate. Their limits differ, or all would grow in one turn.
+    const auto place = static_cast<std::size_t>(&shard - shards_.data());
+    shard.limit = shard.buckets.size() * (shards_.size() + place) / (3 * shards_.size());
+  }
 
   Shard& shard_of(const Key& key) { return shards_[Hash()(key) >> 58]; }
 

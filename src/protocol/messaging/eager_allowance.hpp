@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "protocol/messaging/frame_window.hpp"
 #include "wire/frame.hpp"
 
 namespace landfall::protocol {
@@ -22,7 +23,12 @@ class EagerAllowance {
 
   void set_share(std::uint32_t bytes) {
     share_bytes_ = std::clamp<std::uint32_t>(bytes, least_share_bytes, 2 * wire::max_eager_bytes);
+    window_frames_ =
+        std::clamp(bytes / share_bytes_per_frame, FrameWindow::least_limit, most_window_frames);
   }
+
+  /// How many messages and probes may be unacknowledged. The receiver keeps a reply for each.
+  [[nodiscard]] std::uint32_t window_frames() const { return window_frames_; }
 
   [[nodiscard]] bool allows(std::uint64_t size) const {
     return size <= always_eager_bytes ||
@@ -43,10 +49,13 @@ class EagerAllowance {
   static constexpr std::uint64_t always_eager_bytes = 8 << 10;
   static constexpr std::uint32_t least_share_bytes = 64 << 10;
   static constexpr std::size_t pool_bytes = 4 << 20;
+  static constexpr std::uint32_t share_bytes_per_frame = 128;
+  static constexpr std::uint32_t most_window_frames = 8192;
 
   std::uint64_t eager_bytes_ = 0;
   std::uint32_t announced_ = 0;
   std::uint32_t share_bytes_ = least_share_bytes;
+  std::uint32_t window_frames_ = most_window_frames;
 };
 
 }  // namespace landfall::protocol

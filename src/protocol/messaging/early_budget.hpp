@@ -25,8 +25,8 @@ class EarlyBudget {
            (from.held_bytes + bytes) / share_factor <= free_bytes() - bytes;
   }
   /// Whether a refused peer could send for a good while before it is refused again.
-  [[nodiscard]] bool has_plenty_for(const Inflow& from) const {
-    return admits(from, std::max({from.refused_bytes, from.held_bytes / 2, limit_bytes_ / 8}));
+  [[nodiscard]] bool has_plenty_for(const Inflow& from, std::uint64_t refused_bytes) const {
+    return admits(from, std::max({refused_bytes, from.held_bytes / 2, limit_bytes_ / 8}));
   }
 
   void charge(Inflow& from, std::uint64_t bytes) {

@@ -1,4 +1,11 @@
 // Which operations each kind of ending fails.
+//
+// An ending takes effect at once: from then on, nothing that it concerns can match or succeed. A
+// task then fails those operations one by one, oldest first.
+
+#include <fmt/format.h>
+
+#include <cassert>
 
 #include "protocol/engine.hpp"
 
@@ -7,76 +14,31 @@ namespace {
 
 using Kind = Operation::Kind;
 
-/// A send whose result is known keeps it. A receive may not, as it has confirmed nothing yet.
-bool can_fail(const Operation& operation) {
-  return operation.kind != Kind::send || operation.stage != Operation::Stage::decided;
-}
+constexpr std::size_t ranks_per_step = 64;
 
-/// Those of one kind that can still fail, on one channel or on all.
-std::vector<Operation*> collect(auto& operations, Kind kind,
-                                std::optional<ChannelId> channel = {}) {
-  std::vector<Operation*> found;
-  for (Operation& operation : operations) {
-    if (operation.kind == kind && can_fail(operation) &&
-        operation.channel == channel.value_or(operation.channel)) {
-      found.push_back(&operation);
-    }
-  }
-  return found;
-}
-
-/// Visits ranks until `visit` returns true.
-bool any_source(const Sources& sources, Rank job_size, auto visit) {
-  if (!sources.is_any()) return std::ranges::any_of(sources.ranks(), visit);
-  for (Rank rank = 0; rank < job_size; ++rank) {
-    if (visit(rank)) return true;
-  }
-  return false;
+Operation* take_first(PeerList& operations) {
+  if (operations.empty()) return nullptr;
+  Operation& first = operations.front();
+  operations.pop_front();
+  return &first;
 }
 
 }  // namespace
 
 CauseRef Messaging::obstacle_on(ChannelId channel) const {
-  return engine_.sessions().end_cause() ? engine_.sessions().end_cause()
-                                        : revocations_.cause_for(channel);
+  const CauseRef& end_cause = engine_.sessions().end_cause();
+  return end_cause || revocations_.empty() ? end_cause : revocations_.cause_for(channel);
 }
 
-CauseRef Messaging::obstacle_to(const Operation& operation) {
+CauseRef Messaging::obstacle_to(const Operation& operation) const {
   if (CauseRef cause = obstacle_on(operation.channel)) return cause;
-  if (operation.kind == Kind::standing) return nullptr;
-  if (operation.names_one_peer()) return engine_.peer(operation.peer()).cause;
-
-  const Sources& sources = operation.sources;
-  const Rank left = engine_.sessions().count(PeerState::left);
-  const Rank lost =
-      engine_.sessions().count(PeerState::lost) + engine_.sessions().count(PeerState::readmitting);
-  const std::size_t others =
-      sources.is_any() ? engine_.size() - 1
-                       : sources.ranks().size() - (sources.contains(engine_.config().rank) ? 1 : 0);
-  if (lost == 0 && (left == 0 || left < others)) return nullptr;
-
-  CauseRef cause;
-  bool one_remains = false;
-  const bool one_is_lost = any_source(sources, engine_.size(), [&](Rank rank) {
-    const Peer& peer = engine_.peer(rank);
-    if (peer.is_live()) {
-      one_remains = one_remains || !engine_.is_self(peer);
-      return false;
+  for (const LateSession& session : late_sessions_) {
+    if (operation.kind != Kind::standing && operation.sources.contains(session.rank)) {
+      return make_cause(ErrorCode::peer_lost,
+                        fmt::format("rank {} had not been readmitted yet", session.rank));
     }
-    cause = peer.cause;
-    return peer.state != PeerState::left;
-  });
-  return one_is_lost || !one_remains ? cause : nullptr;
-}
-
-std::optional<Rank> Messaging::culprit_among(const Sources& sources, const CauseRef& cause) {
-  std::optional<Rank> culprit;
-  if (cause->code != ErrorCode::peer_lost && cause->code != ErrorCode::peer_left) return culprit;
-  any_source(sources, engine_.size(), [&](Rank rank) {
-    if (engine_.peer(rank).cause == cause) culprit = rank;
-    return culprit.has_value();
-  });
-  return culprit;
+  }
+  return operation.names_one_peer() ? engine_.peer(operation.peer()).cause : nullptr;
 }
 
 void Messaging::set_failure(Operation& operation, CauseRef cause) {
@@ -88,48 +50,117 @@ void Messaging::set_failure(Operation& operation, CauseRef cause) {
   ++peer.counters.failures;
 }
 
+void Messaging::end_session(Peer& peer, const CauseRef& cause, bool certain) {
+  peer.out.refused = peer.out.probed = false;
+  peer.out.window = {};
+  peer.out.stale_before = 0;
+  inbox_.backpressure().forget(peer);
+  fail_operations_of(peer, cause, certain);
+}
+
 void Messaging::fail_operations_of(Peer& peer, const CauseRef& cause, bool certain) {
-  inbox_.drop_arrivals_from(peer);
-  outbox_.fail(collect(peer.operations, Kind::send), cause, certain);
-
-  std::vector<Operation*> receives = collect(peer.operations, Kind::receive);
-  for (Operation& receive : inbox_.wildcards()) {
-    if (receive.sources.contains(peer.rank()) && obstacle_to(receive)) receives.push_back(&receive);
+  const auto step = [this, &peer, cause, certain] {
+    if (fail_one_from(peer, cause)) return true;
+    Operation* const send = take_first(peer.out.sends);
+    if (send != nullptr) outbox_.fail(*send, cause, certain);
+    return send != nullptr;
+  };
+  // A session that goes on has nothing to tell its old operations from its new ones.
+  if (peer.is_live()) {
+    while (step()) {
+    }
+    return;
   }
-  inbox_.fail(receives, cause);
 
-  for (Operation* readmit : collect(peer.operations, Kind::readmit)) {
-    set_failure(*readmit, cause);
-    engine_.ledger().complete(*readmit);
+  ++peer.in.sessions_ended;
+  inbox_.matcher().sets().note_change(peer.rank());
+  // If an earlier ending is still at work, its cause is the right one.
+  if (!std::exchange(peer.out.failing, true)) {
+    ++endings_;
+    backlog_.run([this, &peer, step] {
+      if (step()) return true;
+      peer.out.failing = false;
+      --endings_;
+      return false;
+    });
   }
+  review_sets();
+  complete_readmits(peer.rank(), cause);
+}
+
+/// Drops an arrival or fails a receive. False if there is neither.
+bool Messaging::fail_one_from(Peer& peer, const CauseRef& cause) {
+  if (Operation* const receive = take_first(peer.in.receives)) {
+    inbox_.fail(*receive, {cause});
+    return true;
+  }
+  if (peer.in.arrivals.empty()) return false;
+  inbox_.take_out(peer.in.arrivals.front());
+  return true;
+}
+
+/// Fails the receives from several sources that can no longer succeed.
+void Messaging::review_sets() {
+  SourceSets& sets = inbox_.matcher().sets();
+  sets.begin_review();
+  if (std::exchange(is_reviewing_, true)) return;
+  backlog_.run([this, &sets] {
+    SourceSet* const set = sets.under_review();
+    if (set == nullptr) return is_reviewing_ = false;
+    // Judging a large set, or forgetting it, is the work of several steps.
+    if (set->receives.empty() || &set->receives.front() == &set->receives.back()) {
+      backlog_.charge(set->sources.ranks().size() / ranks_per_step);
+    }
+    const Obstacle obstacle = local_ending_ ? Obstacle{local_ending_} : sets.obstacle_to(*set);
+    if (!obstacle.cause || set->receives.empty()) {
+      sets.pass(*set);
+    } else {
+      inbox_.fail(set->receives.front(), obstacle);
+    }
+    return true;
+  });
 }
 
 void Messaging::fail_local_operations(const CauseRef& cause) {
-  for (Peer& peer : engine_.peers()) {
-    inbox_.drop_arrivals_from(peer);
-    inbox_.fail(collect(peer.operations, Kind::receive), cause);
-  }
-  inbox_.fail(collect(inbox_.wildcards(), Kind::receive), cause);
-  standing_.end_all(std::nullopt, cause);
+  local_ending_ = cause;
+  backlog_.run([this, cause, rank = Rank{0}]() mutable {
+    if (rank == engine_.size()) return standing_.end_one(cause);
+    if (!fail_one_from(engine_.peer(rank), cause)) ++rank;
+    return true;
+  });
+  review_sets();
 }
 
 void Messaging::fail_operations_on(ChannelId channel, const CauseRef& cause) {
-  inbox_.drop_arrivals_on(channel);
-  inbox_.fail(collect(engine_.ledger().near(channel), Kind::receive, channel), cause);
-  standing_.end_all(channel, cause);
-  fail_revoked_sends(collect(engine_.ledger().near(channel), Kind::send, channel), cause);
+  backlog_.run([this, channel, cause] {
+    if (Operation* const operation = engine_.ledger().take_next_on(channel)) {
+      fail_revoked(*operation, cause);
+      return true;
+    }
+    Arrival* const arrival = inbox_.matcher().first_arrival_from({0, channel});
+    if (arrival != nullptr) inbox_.take_out(*arrival);
+    return arrival != nullptr;
+  });
 }
 
 void Messaging::fail_operations_on_every_channel(const CauseRef& cause) {
   fail_local_operations(cause);
-  for (Peer& peer : engine_.peers())
-    fail_revoked_sends(collect(peer.operations, Kind::send), cause);
+  backlog_.run([this, cause, rank = Rank{0}]() mutable {
+    Peer& peer = engine_.peer(rank);
+    Operation* const send = take_first(peer.out.sends);
+    if (send != nullptr) fail_revoked(*send, cause);
+    return send != nullptr || ++rank < engine_.size();
+  });
 }
 
-void Messaging::fail_revoked_sends(const std::vector<Operation*>& sends, const CauseRef& cause) {
-  // Their receivers may have no connection to hear of it on.
-  for (const Operation* send : sends) revocations_.tell(engine_.peer(send->peer()));
-  outbox_.fail(sends, cause, false);
+void Messaging::fail_revoked(Operation& operation, const CauseRef& cause) {
+  if (operation.kind == Kind::receive) return inbox_.fail(operation, {cause});
+  if (operation.kind == Kind::standing) return standing_.end(operation, cause);
+  assert(operation.kind == Kind::send);
+  if (operation.stage == Operation::Stage::decided) return;
+  // Its receiver may have no connection to hear of it on.
+  revocations_.tell(engine_.peer(operation.peer()));
+  outbox_.fail(operation, cause, false);
 }
 
 }  // namespace landfall::protocol

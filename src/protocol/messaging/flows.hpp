@@ -1,6 +1,8 @@
 #pragma once
 
+#include <limits>
 #include <memory>
+#include <vector>
 
 #include "protocol/base/operation.hpp"
 #include "protocol/base/table.hpp"
@@ -11,7 +13,7 @@
 namespace landfall::protocol {
 
 /// The pending sends on one tag to one peer. It is `ready` to write, `parked` until the receiver
-/// asks for it, or neither, when it has nothing unwritten or a cancellation is undecided.
+/// asks for it, or neither, when it has nothing unwritten or a cancellation is unfinished.
 struct SendQueue : TableEntry {
   TagList sends;
   Operation* next = nullptr;    ///< The first that is not written.
@@ -19,29 +21,80 @@ struct SendQueue : TableEntry {
   std::uint64_t probe_sequence = 0;
   std::uint32_t cancels = 0;
   std::int32_t priority = 0;
-  SetHook ready;
-  ListHook parked;
+  bool completing = false;  ///< A task is completing its decided sends.
+  bool is_parked = false;
+  SetHook by_priority;
+  ListHook in_line;  ///< In `ReadyQueues` or in `Outflow::parked`.
 
   bool operator<(const SendQueue& other) const { return priority > other.priority; }
 };
 
-struct Outflow {
-  SortedSet<SendQueue, &SendQueue::ready> ready;
-  List<SendQueue, &SendQueue::parked> parked;        ///< In the order of their probes.
-  List<Operation, &Operation::in_flight> in_flight;  ///< In the order written.
-  EagerAllowance allowance;
-  std::uint32_t cancels = 0;
-  bool refused = false;  ///< Send only what the receiver asks for.
-  bool probed = false;   ///< The receiver reports its new receives to us.
+/// A peer's queues that have a send to write. Most have priority 0, and those need no sorting.
+class ReadyQueues {
+ public:
+  [[nodiscard]] bool empty() const { return ordinary_.empty() && ranked_.empty(); }
 
+  void add(SendQueue& queue) {
+    queue.priority = queue.next->priority;
+    if (queue.priority == 0) return ordinary_.push_back(queue);
+    ranked_.push_back(queue);
+    by_priority_.insert(by_priority_.end(), queue);
+  }
+
+  SendQueue& most_urgent() {
+    if (ranked_.empty()) return ordinary_.front();
+    SendQueue& best = *by_priority_.begin();
+    return best.priority > 0 || ordinary_.empty() ? best : ordinary_.front();
+  }
+  SendQueue& longest_waiting() {
+    if (ranked_.empty() || ordinary_.empty())
+      return (ranked_.empty() ? ordinary_ : ranked_).front();
+    SendQueue& one = ordinary_.front();
+    SendQueue& other = ranked_.front();
+    return one.next->order < other.next->order ? one : other;
+  }
+
+ private:
+  List<SendQueue, &SendQueue::in_line> ordinary_;
+  List<SendQueue, &SendQueue::in_line> ranked_;
+  SortedSet<SendQueue, &SendQueue::by_priority> by_priority_;
+};
+
+struct Outflow {
+  ReadyQueues ready;
+  List<SendQueue, &SendQueue::in_line> parked;       ///< In the order of their probes.
+  List<Operation, &Operation::in_flight> in_flight;  ///< In the order written.
+  PeerList sends;                                    ///< Oldest first.
+  EagerAllowance allowance;
+  FrameWindow window;              ///< Of messages and probes.
+  std::uint64_t stale_before = 0;  ///< Probes with a lower sequence must be repeated.
+  std::uint32_t pending = 0;
+  std::uint32_t tags = 0;  ///< With pending sends.
+  std::uint32_t cancels = 0;
+  std::uint8_t picks = 0;  ///< Counts the choices of a queue, and wraps.
+  bool refused = false;    ///< Send only what the receiver asks for.
+  bool probed = false;     ///< The receiver reports its new receives to us.
+  /// Links sets this on a connection so slow that whole records keep being broken off.
+  bool pulls_large = false;
+  bool failing = false;  ///< The session is over, and some of its operations have yet to fail.
+
+  [[nodiscard]] bool has_parked_output() const {
+    return !parked.empty() && (!refused || parked.front().probe_sequence < stale_before);
+  }
   /// Whether something could be written, now or once the peer has acknowledged more.
-  [[nodiscard]] bool has_unsent() const { return !ready.empty() || (!refused && !parked.empty()); }
-  [[nodiscard]] bool has_output() const { return has_unsent(); }
-  /// How many records posting threads may write before the engine must look again.
-  [[nodiscard]] std::uint32_t express_credit() const { return FrameWindow::least_limit; }
+  [[nodiscard]] bool has_unsent() const {
+    return (!ready.empty() || has_parked_output()) && !failing;
+  }
+  [[nodiscard]] bool has_output() const { return has_unsent() && express_credit() > 0; }
+  /// How many more messages may be written before the peer has acknowledged some.
+  [[nodiscard]] std::uint32_t express_credit() const {
+    return allowance.window_frames() - std::min(allowance.window_frames(), window.count());
+  }
   [[nodiscard]] bool is_clear() const { return ready.empty() && parked.empty() && cancels == 0; }
   /// Whether a record that its posting thread wrote now would overtake nothing.
-  [[nodiscard]] bool allows_express() const { return is_clear() && !refused; }
+  [[nodiscard]] bool allows_express() const {
+    return is_clear() && !refused && !pulls_large && express_credit() > 0;
+  }
   /// Whether the peer may have a message that it has not confirmed.
   [[nodiscard]] bool has_unconfirmed() const { return !in_flight.empty(); }
 };
@@ -56,43 +109,89 @@ struct Envelope {
   bool patient = false;
 };
 
+struct TagBucket;
+
 /// A message that came before its receive.
 struct Arrival {
   Envelope envelope;
   std::unique_ptr<std::byte[]> payload{};
+  std::uint64_t sequence = 0;     ///< Its place in its session's stream.
+  std::uint64_t posts_ahead = 0;  ///< How many posts the application had made when it came.
+  std::uint64_t order = 0;        ///< Its place among all arrivals.
+  SourceBucket* bucket = nullptr;
+  TagBucket* tag = nullptr;
   ListHook by_source{};
   ListHook by_tag{};
   ListHook by_peer{};
-  ListHook by_channel{};
 };
 
-/// One tag from one peer. It never has both unmatched receives and early arrivals.
-struct SourceBucket : TableEntry {
+/// A reason to ask refused senders for a tag. It belongs to whatever waits for the messages.
+struct Want {
+  Key tag;
+  Sources sources;
+  std::uint64_t serial = 0;
+  bool is_for_subscription = false;
+  SetHook hook{};
+
+  bool operator<(const Want& other) const { return serial < other.serial; }
+};
+
+/// The unmatched receives that have the same tag and the same sources, oldest first.
+struct ReceiveQueue {
+  enum class Kind : std::uint8_t { one_source, any_source, set_of_sources };
+
+  /// Receives that a cancellation has taken out of the queue, and that have yet to fail.
+  struct Cancelled {
+    TagList receives;
+    /// Each cancellation's first and last `order`, rising. The receives themselves bear no mark.
+    std::vector<std::pair<std::uint64_t, std::uint64_t>> ranges;
+  };
+
+  explicit ReceiveQueue(Kind own_kind) : kind(own_kind) {}
+
+  /// Receives leave only at the ends, so their places tell how many there are.
+  [[nodiscard]] std::uint64_t count() const {
+    return posted.empty() ? 0 : posted.back().sequence - posted.front().sequence + 1;
+  }
+  [[nodiscard]] bool has_receives() const { return !posted.empty() || cancelled; }
+
   TagList posted;
-  std::uint64_t posted_count = 0;
+  std::unique_ptr<Cancelled> cancelled;
+  std::unique_ptr<Want> want;
+  Kind kind;
+};
+
+/// One tag from one peer. It never has both unmatched receives and arrivals that they could take.
+struct SourceBucket : TableEntry, ReceiveQueue {
+  static constexpr std::uint64_t none = std::numeric_limits<std::uint64_t>::max();
+
+  SourceBucket() : ReceiveQueue(Kind::one_source) {}
+
+  bool failing = false;  ///< A task is completing its failed receives.
   List<Arrival, &Arrival::by_source> early;
-  TagList matched;  ///< They complete in this order.
+  std::uint64_t withdrawn_from = none;  ///< Its sender has cancelled the arrivals from this on.
+  TagList matched;                      ///< They complete in this order.
   ListHook due;
 };
 
 struct Inflow {
+  PeerList receives;                           ///< Those that name this peer alone.
   List<SourceBucket, &SourceBucket::due> due;  ///< Those whose first receive holds its message.
   List<Arrival, &Arrival::by_peer> arrivals;
   std::uint64_t held_bytes = 0;
-  std::uint64_t refused_bytes = 0;  ///< What the last refused message would have been charged.
-  bool discarding = false;  ///< Between a refusal and the sender's word that it has rewound.
   Rank rank = 0;
-  std::uint32_t receives_from_sets = 0;
+  std::uint32_t pending = 0;
+  std::uint32_t pulls = 0;
+  std::uint32_t sessions_ended = 0;
+  bool discarding = false;  ///< Between a refusal and the sender's word that it has rewound.
   ListHook awaits_settling;
-  ListHook awaits_wants;
-  ListHook awaits_resume;
 };
 
 /// Messaging's share of a Peer. Other parts may ask `out` questions, and use nothing else.
 struct Flows {
   Outflow out;
   Inflow in;
-  PeerList operations;  ///< Those that name this peer alone, oldest first.
+  std::uint32_t transfers = 0;  ///< Operations whose buffers are with the movers.
 };
 
 }  // namespace landfall::protocol

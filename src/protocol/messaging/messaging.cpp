@@ -1,37 +1,82 @@
 #include "protocol/messaging/messaging.hpp"
 
+#include <cassert>
+
 #include "protocol/engine.hpp"
 
 namespace landfall::protocol {
+
+namespace {
 
 using Kind = Operation::Kind;
 using Stage = Operation::Stage;
 using wire::FrameType;
 
-Messaging::Messaging(Engine& engine)
-    : engine_(engine), inbox_(engine, engine.config().early_budget_bytes) {
+constexpr std::uint64_t posts_per_step = 4;
+/// Some posts take far longer than others, as an `inspect` of a large job does.
+constexpr Duration longest_run_of_posts = 1ms;
+constexpr std::size_t posts_between_clock_readings = 4;
+
+}  // namespace
+
+Messaging::Messaging(Engine& engine) : engine_(engine) {
   for (Peer& peer : engine.peers()) peer.in.rank = peer.rank();
 }
 
+void Messaging::run_posts(std::size_t waiting, absl::FunctionRef<void()> run_next) {
+  posts_seen_ = posts_run_ + waiting;
+  const std::uint64_t limit = posts_per_step * backlog_.steps_per_turn();
+  Time deadline = never;
+  for (std::size_t n = 1; n <= waiting && posts_this_turn_ < limit; ++n) {
+    ++posts_run_;
+    ++posts_this_turn_;
+    run_next();
+    while (!late_sessions_.empty() && late_sessions_.front().posts_seen <= posts_run_) {
+      late_sessions_.pop_front();
+    }
+    if (n % posts_between_clock_readings != 0) continue;
+    const Time now = engine_.host().clock();
+    deadline = std::min(deadline, now + longest_run_of_posts);
+    if (now > deadline) posts_this_turn_ = limit;
+  }
+}
+
 bool Messaging::take_turn(bool is_tick) {
-  if (is_tick) inbox_.retry_leases();
-  standing_.use_new_room(is_tick);
-  inbox_.resume_a_sender();
+  posts_this_turn_ = 0;
+  if (is_tick) inbox_.deliveries().retry_leases();
+  standing_.take_turn(is_tick);
+  backlog_.take_turn();
+  for (std::uint32_t n = 0; n < backlog_.steps_per_turn(); ++n) {
+    if (held_readmits_.empty() || is_ending_sessions()) break;
+    Operation& readmit = held_readmits_.front();
+    held_readmits_.pop_front();
+    engine_.sessions().readmit(readmit);
+  }
+  engine_.ledger().complete_drains();
+  inbox_.backpressure().resume_a_sender(is_tick);
+  inbox_.deliveries().take_turn();
   return has_deferred_work();
 }
 
 bool Messaging::has_deferred_work() const {
-  return standing_.has_new_room() || inbox_.has_receives_to_settle();
+  return !backlog_.empty() || inbox_.deliveries().has_receives_to_settle() ||
+         !held_readmits_.empty() || engine_.ledger().has_due_drains() || standing_.awaits_posts();
 }
 
-void Messaging::settle_receives() { inbox_.settle_receives(); }
+void Messaging::settle_receives() { inbox_.deliveries().settle(); }
 
 void Messaging::deliver() {
   settle_receives();
   engine_.ledger().deliver(engine_.host());
 }
 
-void Messaging::finish_late_work() { deliver(); }
+void Messaging::finish_late_work() {
+  while (has_deferred_work()) {
+    take_turn(false);
+    settle_receives();
+  }
+  deliver();
+}
 
 void Messaging::post(Operation& operation) {
   // What posting threads wrote themselves came first.
@@ -46,6 +91,9 @@ void Messaging::post(Operation& operation) {
     case Kind::standing:
       return standing_.post(operation);
     case Kind::readmit:
+      if (is_ending_sessions() && engine_.peer(operation.peer()).state == PeerState::lost) {
+        return held_readmits_.push_back(operation);
+      }
       return engine_.sessions().readmit(operation);
     case Kind::drain:
       return;
@@ -59,7 +107,8 @@ void Messaging::cancel(std::uint64_t id) {
   if (operation->kind == Kind::send) {
     Peer& peer = engine_.peer(operation->peer());
     engine_.links().recall(peer);
-    if (!peer.leave_sent) outbox_.cancel(*operation);
+    // If it is about to fail, the peer's stream may be gone.
+    if (peer.is_live() && !peer.leave_sent) outbox_.cancel(*operation);
   } else if (operation->kind == Kind::receive) {
     inbox_.cancel(*operation);
   } else if (operation->kind == Kind::standing) {
@@ -93,48 +142,52 @@ void Messaging::handle_frame(Peer& peer, const wire::Frame& frame,
   }
 }
 
-void Messaging::handle_acknowledged(Peer& /*peer*/) {}
+void Messaging::handle_acknowledged(Peer& peer) {
+  peer.out.window.acknowledge(peer.stream.acknowledged, peer.stream.sent);
+  inbox_.backpressure().handle_acknowledged(peer);
+}
 
 void Messaging::handle_released(Operation& operation) {
   operation.with_movers = false;
+  --engine_.peer(operation.peer()).transfers;
   if (operation.kind == Kind::send) return outbox_.handle_released(operation);
-  inbox_.handle_released(operation);
+  inbox_.deliveries().handle_released(operation);
 }
 
-void Messaging::handle_leases_renewed() { inbox_.retry_leases(); }
+void Messaging::handle_leases_renewed() { inbox_.deliveries().retry_leases(); }
 
-void Messaging::await_session(Operation& readmit) {
-  engine_.peer(readmit.peer()).operations.push_back(readmit);
-}
+void Messaging::await_session(Operation& readmit) { readmits_[readmit.peer()].push_back(&readmit); }
 
 void Messaging::begin_session(Peer& peer) {
-  for (auto next = peer.operations.begin(); next != peer.operations.end();) {
-    Operation& operation = *next++;
-    if (operation.kind == Kind::readmit) engine_.ledger().complete(operation);
+  assert(peer.in.arrivals.empty() && peer.out.in_flight.empty());
+  inbox_.matcher().sets().note_change(peer.rank());
+  if (posts_run_ < posts_seen_) late_sessions_.push_back({peer.rank(), posts_seen_});
+  complete_readmits(peer.rank(), nullptr);
+}
+
+void Messaging::complete_readmits(Rank rank, const CauseRef& failure) {
+  const auto entry = readmits_.extract(rank);
+  if (!entry) return;
+  for (Operation* readmit : entry.mapped()) {
+    if (failure) set_failure(*readmit, failure);
+    engine_.ledger().complete(*readmit);
   }
 }
 
-void Messaging::end_session(Peer& peer, const CauseRef& cause, bool certain) {
-  fail_operations_of(peer, cause, certain);
-  peer.out.refused = peer.out.probed = peer.in.discarding = false;
-  peer.in.awaits_wants.unlink();
-  peer.in.awaits_resume.unlink();
-}
-
 bool Messaging::awaits(const Peer& peer) const {
-  return has_operations_with(peer) || inbox_.awaits(peer);
+  if (has_operations_with(peer)) return true;
+  return !local_ending_ &&
+         (!peer.in.arrivals.empty() || inbox_.matcher().sets().involve(peer.rank()));
 }
 
-bool Messaging::has_operations_with(const Peer& peer) const { return !peer.operations.empty(); }
+bool Messaging::has_operations_with(const Peer& peer) const {
+  // After a local ending, receives wait for nothing but their turn to fail.
+  return peer.out.pending > 0 || readmits_.contains(peer.rank()) || has_transfers_with(peer) ||
+         (peer.in.pending > 0 && !local_ending_);
+}
 
 bool Messaging::keeps_waiting(const Peer& peer) const {
-  return !peer.in.arrivals.empty() || peer.in.awaits_wants.is_linked();
-}
-
-bool Messaging::is_pulling_from(const Peer& peer) const {
-  return std::ranges::any_of(peer.operations, [](const Operation& operation) {
-    return operation.stage == Stage::pulling;
-  });
+  return !peer.in.arrivals.empty() || inbox_.backpressure().is_probing(peer.rank());
 }
 
 bool Messaging::could_use_a_receive() const {

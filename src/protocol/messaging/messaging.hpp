@@ -1,7 +1,11 @@
 #pragma once
 
-#include <optional>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <map>
 #include <span>
+#include <vector>
 
 #include "protocol/messaging/inbox.hpp"
 #include "protocol/messaging/outbox.hpp"
@@ -21,9 +25,10 @@ class Messaging {
   // The turn.
 
   /// Calls `run_next` for as many of the `waiting` posts as this turn has time for.
-  void run_posts(std::size_t waiting, auto run_next) {
-    for (; waiting > 0; --waiting) run_next();
-  }
+  void run_posts(std::size_t waiting, absl::FunctionRef<void()> run_next);
+  /// Counts of all posts so far. A post that has been seen and not run may be a receive.
+  [[nodiscard]] std::uint64_t posts_seen() const { return posts_seen_; }
+  [[nodiscard]] std::uint64_t posts_run() const { return posts_run_; }
   /// Does a bounded part of the deferred work. Returns `has_deferred_work()`.
   bool take_turn(bool is_tick);
   [[nodiscard]] bool has_deferred_work() const;
@@ -35,7 +40,7 @@ class Messaging {
   /// For work that is posted after the last turn: leaves nothing deferred, and delivers.
   void finish_late_work();
   /// Makes turns shorter than usual, so that a small test spreads its work over many.
-  void limit_steps_per_turn(std::uint32_t steps) { steps_per_turn_ = steps; }
+  void limit_steps_per_turn(std::uint32_t steps) { backlog_.set_steps_per_turn(steps); }
 
   // Inputs from the application.
   void post(Operation& operation);
@@ -74,16 +79,16 @@ class Messaging {
   [[nodiscard]] bool has_operations_with(const Peer& peer) const;
   /// Whether the peer has sends that wait for this node to post a receive.
   [[nodiscard]] bool keeps_waiting(const Peer& peer) const;
-  [[nodiscard]] bool is_pulling_from(const Peer& peer) const;
+  [[nodiscard]] static bool is_pulling_from(const Peer& peer) { return peer.in.pulls > 0; }
+  /// Whether the movers have the buffer of any send to the peer or receive from it.
+  [[nodiscard]] static bool has_transfers_with(const Peer& peer) { return peer.transfers > 0; }
   /// False while posting a receive need not start a turn, since it could do nothing but wait.
   [[nodiscard]] bool could_use_a_receive() const;
 
   /// Why nothing can be done on the channel, or null.
   [[nodiscard]] CauseRef obstacle_on(ChannelId channel) const;
-  /// Why the operation cannot succeed, or null.
-  CauseRef obstacle_to(const Operation& operation);
-  /// The source whose session ended with `cause`, if any.
-  std::optional<Rank> culprit_among(const Sources& sources, const CauseRef& cause);
+  /// The same for the operation's channel, or for the one peer that it names.
+  [[nodiscard]] CauseRef obstacle_to(const Operation& operation) const;
   void set_failure(Operation& operation, CauseRef cause);
 
   Outbox& outbox() { return outbox_; }
@@ -93,13 +98,32 @@ class Messaging {
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
 
  private:
-  void fail_revoked_sends(const std::vector<Operation*>& sends, const CauseRef& cause);
+  /// A session that began while posts were waiting. They were made while the peer was lost.
+  struct LateSession {
+    Rank rank = 0;
+    std::uint64_t posts_seen = 0;
+  };
+
+  [[nodiscard]] bool is_ending_sessions() const { return endings_ > 0 || is_reviewing_; }
+  bool fail_one_from(Peer& peer, const CauseRef& cause);
+  void review_sets();
+  void complete_readmits(Rank rank, const CauseRef& failure);
+  void fail_revoked(Operation& operation, const CauseRef& cause);
 
   Engine& engine_;
-  std::uint32_t steps_per_turn_ = 1024;
-  Outbox outbox_{engine_};
-  Inbox inbox_;
-  StandingReceives standing_{engine_};
+  Backlog backlog_;
+  std::uint64_t posts_seen_ = 0;
+  std::uint64_t posts_run_ = 0;
+  std::uint64_t posts_this_turn_ = 0;
+  Rank endings_ = 0;  ///< Sessions that are over, and still have operations to fail.
+  bool is_reviewing_ = false;
+  PeerList held_readmits_;  ///< A new session must find nothing left of the last.
+  std::map<Rank, std::vector<Operation*>> readmits_;
+  std::deque<LateSession> late_sessions_;
+  CauseRef local_ending_;
+  Outbox outbox_{engine_, backlog_};
+  Inbox inbox_{engine_, backlog_};
+  StandingReceives standing_{engine_, backlog_};
   Revocations revocations_{engine_};
 };
 

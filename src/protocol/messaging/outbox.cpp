@@ -11,6 +11,8 @@ namespace {
 using Stage = Operation::Stage;
 using wire::FrameType;
 
+constexpr std::uint64_t most_eager_bytes_on_a_slow_link = 512;
+
 /// Sends that were refused at their post, as after a close, can only be last.
 Operation* successor(Operation& send) {
   const auto next = std::next(send.queue->sends.iterator_to(send));
@@ -26,8 +28,25 @@ void prefetch_payload(const Operation& send) {
 }
 
 void unschedule(SendQueue& queue) {
-  queue.ready.unlink();
-  queue.parked.unlink();
+  if (!queue.in_line.is_linked()) return;
+  queue.is_parked = false;
+  if (queue.by_priority.is_linked()) queue.by_priority.unlink();
+  queue.in_line.unlink();
+}
+
+/// Priority decides all but two picks in sixteen. Those go to the queues that have waited longest,
+/// so no stream of urgent messages can hold another back for good.
+SendQueue& pick_queue(Outflow& out) {
+  constexpr unsigned period = 16;
+  const unsigned pick = ++out.picks % period;
+  if (out.ready.empty() || (pick == period / 2 && out.has_parked_output())) {
+    return out.parked.front();
+  }
+  return pick == 0 ? out.ready.longest_waiting() : out.ready.most_urgent();
+}
+
+bool can_complete(const TagList& sends) {
+  return !sends.empty() && sends.front().stage == Stage::decided && !sends.front().with_movers;
 }
 
 void count_success(PeerCounters& counters, const Operation& send, Time now) {
@@ -54,9 +73,12 @@ wire::Frame Outbox::header_of(const Operation& send, FrameType type) {
 
 SendQueue& Outbox::enqueue(Operation& send) {
   SendQueue& queue = queues_.find_or_add({send.tag, send.channel, send.peer()});
+  Outflow& out = engine_.peer(send.peer()).out;
+  if (queue.sends.empty() && !queue.completing) ++out.tags;
   queue.sends.push_back(send);
   send.queue = &queue;
-  engine_.peer(send.peer()).operations.push_back(send);
+  out.sends.push_back(send);
+  ++out.pending;
   return queue;
 }
 
@@ -84,27 +106,30 @@ void Outbox::adopt(Operation& send) {
 void Outbox::schedule(SendQueue& queue) {
   if (queue.next == nullptr) queue.allowance = 0;
   if (queue.next == nullptr || queue.cancels > 0) return unschedule(queue);
-  if (queue.ready.is_linked() || queue.parked.is_linked()) return;
+  if (queue.in_line.is_linked()) return;
   Peer& peer = engine_.peer(queue.key.peer);
-  queue.priority = queue.next->priority;
-  peer.out.ready.insert(peer.out.ready.end(), queue);
+  peer.out.ready.add(queue);
   engine_.links().mark_dirty(peer);
 }
 
 void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
   Outflow& out = peer.out;
   while (out.has_output() && writer.has_room()) {
-    SendQueue& queue = out.ready.empty() ? out.parked.front() : *out.ready.begin();
+    SendQueue& queue = pick_queue(out);
     Operation& send = *queue.next;
     unschedule(queue);
     if (out.refused && queue.allowance == 0) {
-      writer.add(header_of(send, FrameType::probe));
+      wire::Frame probe = header_of(send, FrameType::probe);
+      probe.extra = out.tags;
+      writer.add(probe);
+      out.window.add();
       queue.probe_sequence = peer.stream.sent++;
+      queue.is_parked = true;
       out.parked.push_back(queue);
       out.probed = true;
       continue;
     }
-    if (!out.ready.empty()) prefetch_payload(*out.ready.begin()->next);
+    if (!out.ready.empty()) prefetch_payload(*out.ready.most_urgent().next);
     write_message(peer, send, writer);
     if (queue.allowance > 0) --queue.allowance;
     queue.next = successor(send);
@@ -117,11 +142,13 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
 }
 
 void Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& writer) {
-  send.eager = send.size <= engine_.config().eager_bytes && peer.out.allowance.allows(send.size);
+  send.eager = send.size <= engine_.config().eager_bytes && peer.out.allowance.allows(send.size) &&
+               (!peer.out.pulls_large || send.size <= most_eager_bytes_on_a_slow_link);
   if (send.eager) {
     writer.add_gathered(header_of(send, FrameType::eager), send.pieces);
   } else {
     if (!std::exchange(send.with_movers, true)) {
+      ++peer.transfers;
       const Transfer transfer{.operation = &send, .message_id = send.id, .peer = peer.rank()};
       engine_.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
     }
@@ -133,6 +160,7 @@ void Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
 void Outbox::mark_written(Peer& peer, Operation& send) {
   send.stage = Stage::written;
   send.sequence = peer.stream.sent++;
+  peer.out.window.add();
   peer.out.in_flight.push_back(send);
   if (send.size <= engine_.config().eager_bytes)
     peer.out.allowance.count(send.size, send.eager, +1);
@@ -147,10 +175,13 @@ void Outbox::end_flight(Operation& send) {
 
 void Outbox::rewind(Peer& peer, std::uint64_t sequence) {
   Outflow& out = peer.out;
+  if (out.failing) return;
+  out.window.acknowledge(peer.stream.acknowledged, peer.stream.sent);
+  // The window keeps this short.
   std::vector<Key> rewound;
   while (!out.parked.empty() && out.parked.back().probe_sequence >= sequence) {
     rewound.push_back(out.parked.back().key);
-    out.parked.pop_back();
+    unschedule(out.parked.back());
   }
   while (!out.in_flight.empty() && out.in_flight.back().sequence >= sequence) {
     Operation& send = out.in_flight.back();
@@ -182,11 +213,8 @@ void Outbox::handle_frame(Peer& peer, const wire::Frame& frame) {
       peer.out.refused = false;
       return;
     default:  // probe_again
-      while (!peer.out.parked.empty()) {
-        SendQueue& queue = peer.out.parked.front();
-        unschedule(queue);
-        schedule(queue);
-      }
+      // A later probe is answered anyway, and repeating it would make that answer stale.
+      peer.out.stale_before = std::min(frame.id, peer.stream.sent);
   }
 }
 
@@ -194,13 +222,19 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
   Operation* const send = engine_.ledger().find(frame.id);
   // It is gone if its channel was revoked in the meantime.
   if (send == nullptr || send->stage != Stage::written || send->peer() != peer.rank()) return;
+  if (const Revocations& revocations = engine_.revocations(); !revocations.empty()) {
+    if (const CauseRef cause = revocations.cause_for(send->channel))
+      return fail(*send, cause, false);
+  }
+  if (frame.code == ErrorCode::cancelled) {
+    if (send->cancels_through != 0) cancel_from(*send);
+    return;
+  }
   SendQueue& queue = *send->queue;
   if (frame.code == ErrorCode::ok) {
     if (frame.patient != 0) patience_.note_confirm(send->posted_at, engine_.wall_time());
     count_success(peer.counters, *send, engine_.wall_time());
     decide(*send, nullptr);
-  } else if (frame.code == ErrorCode::cancelled) {
-    cancel_from(*send);
   } else if (frame.code == ErrorCode::too_large) {
     decide(*send, too_large(send->size, frame.size));
   } else if (frame.code == ErrorCode::invalid_argument) {
@@ -214,7 +248,7 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
 void Outbox::handle_want(Peer& peer, const wire::Frame& frame) {
   SendQueue* const queue = queues_.find({frame.tag, frame.channel, peer.rank()});
   // A want that crossed the tag's latest probe is stale, and the probe will bring a true one.
-  if (queue == nullptr || !queue->parked.is_linked() || frame.id <= queue->probe_sequence) return;
+  if (queue == nullptr || !queue->is_parked || frame.id <= queue->probe_sequence) return;
   queue->allowance = frame.size;
   unschedule(*queue);
   schedule(*queue);
@@ -227,41 +261,60 @@ void Outbox::cancel(Operation& send) {
   Peer& peer = engine_.peer(send.peer());
   ++queue.cancels;
   ++peer.out.cancels;
-  if (send.stage == Stage::waiting) {
-    cancel_from(send);
-    return settle(queue);
-  }
+  if (send.stage == Stage::waiting) return cancel_from(send);
   // Only the receiver can tell. It answers if cancelling wins; otherwise the confirmation comes.
   schedule(queue);
-  engine_.links().send(peer, header_of(send, FrameType::cancel));
+  wire::Frame frame = header_of(send, FrameType::cancel);
+  frame.size = send.sequence;
+  engine_.links().send(peer, frame);
 }
 
 void Outbox::cancel_from(Operation& first) {
-  SendQueue& queue = *first.queue;
-  const CauseRef cause = make_cause(ErrorCode::cancelled);
-  const std::uint64_t last = first.cancels_through;
-  for (Operation* send = &first; send != nullptr && send->order <= last;) {
-    Operation* const later = successor(*send);
-    if (queue.next == send) queue.next = later;
-    decide(*send, cause);
-    // It was never a message, so it need not wait for the ones before it.
-    send->by_tag.unlink();
-    send->queue = nullptr;
-    cancelled_.push_back(*send);
-    send = later;
-  }
-  complete_in_order(cancelled_);
+  if (std::exchange(first.cancel_won, true)) return;
+  backlog_.run([this, id = first.id]() mutable {
+    Operation* const send = engine_.ledger().find(id);
+    // Whatever failed it in the meantime fails the later ones too.
+    if (send == nullptr || send->stage == Stage::decided) return false;
+    const Operation* const later = cancel_next(*send);
+    if (later != nullptr) id = later->id;
+    return later != nullptr;
+  });
 }
 
-void Outbox::fail(std::span<Operation* const> sends, const CauseRef& cause, bool certain) {
-  for (Operation* send : sends) {
-    if (send->stage == Stage::written && !certain) send->delivery = Delivery::unknown;
-    send->queue->next = nullptr;
-    decide(*send, cause);
+/// Hands the cancellation on to the next send, which keeps the queue from being written until the
+/// last has failed. Returns that send, unless it is spared or another task has it.
+Operation* Outbox::cancel_next(Operation& send) {
+  SendQueue& queue = *send.queue;
+  Outflow& out = engine_.peer(send.peer()).out;
+  Operation* later = successor(send);
+  if (queue.next == &send) queue.next = later;
+  if (later != nullptr && later->order <= send.cancels_through) {
+    if (later->cancels_through == 0) {
+      ++queue.cancels;
+      ++out.cancels;
+    }
+    later->cancels_through = std::max(later->cancels_through, send.cancels_through);
+    if (std::exchange(later->cancel_won, true)) later = nullptr;
+  } else {
+    later = nullptr;
   }
-  for (Operation* send : sends) {
-    if (send->stage != Stage::completed) settle(*send->queue);
-  }
+  decide(send, cancellation_);
+  // It was never a message, so it need not wait for the ones before it.
+  send.by_tag.unlink();
+  send.queue = nullptr;
+  cancelled_.sends.push_back(send);
+  complete_in_order(cancelled_);
+  settle(queue);
+  return later;
+}
+
+void Outbox::fail(Operation& send, const CauseRef& cause, bool certain) {
+  if (send.stage == Stage::decided) return;
+  if (send.stage == Stage::written && !certain) send.delivery = Delivery::unknown;
+  SendQueue& queue = *send.queue;
+  queue.next = nullptr;
+  decide(send, cause);
+  settle(queue);
 }
 
 void Outbox::decide(Operation& send, CauseRef failure) {
@@ -283,15 +336,27 @@ void Outbox::handle_released(Operation& send) {
 }
 
 void Outbox::settle(SendQueue& queue) {
-  complete_in_order(queue.sends);
   schedule(queue);
-  if (queue.sends.empty()) queues_.erase(queue);
+  complete_in_order(queue);
 }
 
-void Outbox::complete_in_order(TagList& sends) {
-  while (!sends.empty() && sends.front().stage == Stage::decided && !sends.front().with_movers) {
-    engine_.ledger().complete(sends.front());
-  }
+/// It erases the queue once that is empty.
+void Outbox::complete_in_order(SendQueue& queue) {
+  if (std::exchange(queue.completing, true)) return;
+  backlog_.run([this, &queue] {
+    if (can_complete(queue.sends)) {
+      Operation& send = queue.sends.front();
+      --engine_.peer(send.peer()).out.pending;
+      engine_.ledger().complete(send);
+      if (can_complete(queue.sends)) return true;
+    }
+    queue.completing = false;
+    if (queue.sends.empty() && &queue != &cancelled_) {
+      --engine_.peer(queue.key.peer).out.tags;
+      queues_.erase(queue);
+    }
+    return false;
+  });
 }
 
 }  // namespace landfall::protocol

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/messaging/backlog.hpp"
 #include "protocol/messaging/patience.hpp"
 #include "protocol/peer.hpp"
 
@@ -13,18 +14,18 @@ namespace landfall::protocol {
 /// receive for it, and for everything with `resume` when it has room again.
 class Outbox {
  public:
-  explicit Outbox(Engine& engine) : engine_(engine) {}
+  Outbox(Engine& engine, Backlog& backlog) : engine_(engine), backlog_(backlog) {}
 
   void post(Operation& send);
   /// Takes over a send that its posting thread has written.
   void adopt(Operation& send);
   void cancel(Operation& send);
-  /// `sends` must be all the undecided ones on their tags. `certain` says that the receiver is
-  /// known to have completed none of them.
-  void fail(std::span<Operation* const> sends, const CauseRef& cause, bool certain);
+  /// The later sends on its tag must be failed too. `certain` says that the receiver is known not
+  /// to have completed it. A send whose result is known keeps it.
+  void fail(Operation& send, const CauseRef& cause, bool certain);
   void handle_released(Operation& send);
 
-  /// Writes messages and probes, most urgent first, while there is room.
+  /// Writes messages and probes, mostly the most urgent first, while there is room.
   void write(Peer& peer, wire::FrameWriter& writer);
   /// Takes back every message and probe from `sequence` on.
   void rewind(Peer& peer, std::uint64_t sequence);
@@ -43,13 +44,16 @@ class Outbox {
   void handle_confirm(Peer& peer, const wire::Frame& frame);
   void handle_want(Peer& peer, const wire::Frame& frame);
   void cancel_from(Operation& first);
+  Operation* cancel_next(Operation& send);
   void decide(Operation& send, CauseRef failure);
   void settle(SendQueue& queue);
-  void complete_in_order(TagList& sends);
+  void complete_in_order(SendQueue& queue);
 
   Engine& engine_;
+  Backlog& backlog_;
   Table<SendQueue> queues_;
-  TagList cancelled_;
+  SendQueue cancelled_;  ///< Only its `sends` are used.
+  CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
   Patience patience_;
 };
 

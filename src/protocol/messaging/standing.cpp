@@ -11,12 +11,19 @@ using Stage = Operation::Stage;
 
 /// Offers that a handler may hold when the early budget is full, so that it always gets some.
 constexpr std::uint32_t offers_outside_budget = 16;
+/// Messages too large for a subscription, that it may keep in line behind an unfinished one.
+constexpr std::uint32_t max_oversized = 16;
 
 Standing& standing_of(const Operation& operation) {
   return *static_cast<Standing*>(operation.account.get());
 }
 
 Key key_of(const Standing& standing) { return {standing.tags.first, standing.operation->channel}; }
+
+bool is_full(const Standing& standing) {
+  return standing.held_messages >=
+         (standing.on_offer ? offers_outside_budget : standing.limits.messages);
+}
 
 void begin_job(Standing& standing) { ++std::atomic_ref(standing.unfinished_jobs); }
 
@@ -28,7 +35,6 @@ void finish_job(Standing& standing) {
 /// The handler may release the message at once, but `ended` keeps the account until this job is
 /// over.
 void hand_over(Operation& message) {
-  if (message.failure) return message.recycle();
   Standing& standing = standing_of(message);
   standing.on_message(message);
   finish_job(standing);
@@ -41,46 +47,51 @@ void StandingReceives::post(Operation& operation) {
   standing.operation = standing.ended = &operation;
   operation.on_completion = [](Operation& ended) { finish_job(standing_of(ended)); };
   all_.push_back(operation);
-  const auto overlaps = [&](const Standing* other) {
-    return other->operation->channel == operation.channel &&
-           other->tags.first <= standing.tags.last && standing.tags.first <= other->tags.last;
-  };
-  if (const CauseRef obstacle = engine_.messaging().obstacle_to(operation))
+  if (const CauseRef obstacle = engine_.messaging().obstacle_to(operation)) {
     return end(operation, obstacle);
-  if (standing.on_message ? subscriptions_.contains(key_of(standing))
-                          : std::ranges::any_of(offer_handlers_, overlaps)) {
+  }
+  if (standing.on_message ? subscriptions_.find(key_of(standing)) != nullptr
+                          : offer_handler_in(operation.channel, standing.tags) != nullptr) {
     return end(operation, make_cause(ErrorCode::invalid_argument, "the tag already has a handler"));
   }
 
   if (standing.on_message) {
-    subscriptions_[key_of(standing)] = &standing;
+    subscriptions_.find_or_add(key_of(standing)).standing = &standing;
   } else {
-    offer_handlers_.push_back(&standing);
+    offer_handlers_[{operation.channel, standing.tags.last}] = &standing;
   }
-  standing.turned_away = true;
-  feed(standing);
+  standing.next_tag = standing.tags.first;
+  standing.found_nothing = true;
+  wake(standing);
 }
 
 void StandingReceives::end(Operation& operation, const CauseRef& cause) {
+  if (operation.stage == Stage::decided) return;
   Standing& standing = standing_of(operation);
   operation.stage = Stage::decided;
   operation.failure = cause;
   operation.by_peer.unlink();
-  std::erase(offer_handlers_, &standing);
-  const auto found = subscriptions_.find(key_of(standing));
-  if (found != subscriptions_.end() && found->second == &standing) {
-    subscriptions_.erase(found);
+  standing.turned_away.unlink();
+  standing.to_feed.unlink();
+  standing.want.reset();
+  Standing* const handler = offer_handler_in(operation.channel, standing.tags);
+  if (handler == &standing) offer_handlers_.erase({operation.channel, standing.tags.last});
+  Subscription* const subscription = subscriptions_.find(key_of(standing));
+  if (subscription != nullptr && subscription->standing == &standing) {
+    subscriptions_.erase(*subscription);
     // An offer handler may cover the tag that is now free.
-    for (Standing* handler : offer_handlers_) has_new_room_ = handler->turned_away = true;
+    if (handler != nullptr) {
+      turn_away(*handler);
+      wake(*handler);
+    }
   }
   complete_if_ended(standing);
 }
 
-void StandingReceives::end_all(std::optional<ChannelId> channel, const CauseRef& cause) {
-  for (auto next = all_.begin(); next != all_.end();) {
-    Operation& operation = *next++;
-    if (operation.channel == channel.value_or(operation.channel)) end(operation, cause);
-  }
+bool StandingReceives::end_one(const CauseRef& cause) {
+  if (all_.empty()) return false;
+  end(all_.front(), cause);
+  return true;
 }
 
 /// `ended` is queued after the handler's last message.
@@ -90,41 +101,61 @@ void StandingReceives::complete_if_ended(Standing& standing) {
   engine_.ledger().complete(*std::exchange(standing.operation, nullptr));
 }
 
-Standing* StandingReceives::find(const Key& key) {
-  const auto found = subscriptions_.find(Key{key.tag, key.channel});
-  if (found != subscriptions_.end()) return found->second;
-  for (Standing* handler : offer_handlers_) {
-    if (handler->operation->channel == key.channel && handler->tags.first <= key.tag &&
-        key.tag <= handler->tags.last) {
-      return handler;
-    }
-  }
-  return nullptr;
+Standing* StandingReceives::offer_handler_in(ChannelId channel, TagRange tags) {
+  const auto found = offer_handlers_.lower_bound({channel, tags.first});
+  if (found == offer_handlers_.end() || found->first.first != channel) return nullptr;
+  return found->second->tags.first <= tags.last ? found->second : nullptr;
 }
 
-std::uint64_t StandingReceives::room_for(const Envelope& envelope, bool is_next_in_line) {
-  Standing* const standing = all_.empty() ? nullptr : find(envelope.key);
-  if (standing == nullptr) return 0;
-  std::uint64_t room = 0;
-  if (!is_next_in_line) {
-    room = 0;
-  } else if (standing->on_offer) {
+Standing* StandingReceives::find(const Key& key) {
+  const Subscription* const found = subscriptions_.find({key.tag, key.channel});
+  return found != nullptr ? found->standing : offer_handler_in(key.channel, {key.tag, key.tag});
+}
+
+std::uint64_t StandingReceives::room_in(const Standing& standing, const Envelope& envelope) {
+  if (standing.on_offer) {
     const Inflow& from = engine_.peer(envelope.key.peer).in;
     const bool in_budget = engine_.inbox().budget().admits(from, EarlyBudget::charge_for(envelope));
-    room = offers_outside_budget - (in_budget ? 0 : standing->held_messages);
-  } else if (envelope.size > standing->limits.bytes) {
-    room = 1;  // It is taken in order to fail it.
-  } else {
-    const std::uint64_t free_bytes = standing->limits.bytes - standing->held_bytes;
-    room = standing->limits.messages - standing->held_messages;
-    if (envelope.size > 0) room = std::min(room, free_bytes / envelope.size);
+    return offers_outside_budget - (in_budget ? 0 : standing.held_messages);
   }
-  standing->turned_away = standing->turned_away || room == 0;
+  // It is taken in order to fail it.
+  if (envelope.size > standing.limits.bytes) return standing.oversized < max_oversized ? 1 : 0;
+  const std::uint64_t room = standing.limits.messages - standing.held_messages;
+  const std::uint64_t free_bytes = standing.limits.bytes - standing.held_bytes;
+  return envelope.size == 0 ? room : std::min(room, free_bytes / envelope.size);
+}
+
+std::uint64_t StandingReceives::room_for(const Envelope& envelope, bool is_probe) {
+  Standing* const standing = all_.empty() ? nullptr : find(envelope.key);
+  if (standing == nullptr) return 0;
+  const Messaging& messaging = engine_.messaging();
+  if (messaging.posts_run() < messaging.posts_seen()) {
+    await_posts(*standing);
+    return 0;
+  }
+  Reservation& reservation = standing->reservation;
+  Matcher& matcher = engine_.inbox().matcher();
+  if (reservation.holder() == envelope.key) {
+    const SourceBucket* const own = matcher.find(envelope.key);
+    // Its earlier messages are in line, and it may not pass those.
+    if (own != nullptr && !own->early.empty()) {
+      reservation.give_up();
+      wake(*standing);
+    }
+  }
+  const bool is_next = reservation.holder() ? reservation.holder() == envelope.key
+                                            : matcher.first_arrival_on(envelope.key) == nullptr;
+  const std::uint64_t room = is_next ? room_in(*standing, envelope) : 0;
+  if (!is_probe) reservation.note_message(envelope.key);
+  if (room == 0 && is_probe) reservation.note_probe_turned_away(envelope.key);
+  if (room == 0) turn_away(*standing);
   return room;
 }
 
 void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[]> payload) {
   Standing& standing = *find(envelope.key);
+  if (standing.reservation.holder()) wake(standing);
+  standing.reservation.note_taken();
   Operation& receive = *Operation::allocate_beyond_limit(Operation::Kind::receive);
   receive.unannounced = true;
   receive.channel = envelope.key.channel;
@@ -150,9 +181,12 @@ void StandingReceives::take_message(Standing& standing, Operation& receive,
     receive.pieces.emplace_back(receive.storage.get(), envelope.size);
     standing.held_bytes += envelope.size;
     ++standing.held_messages;
+  } else {
+    receive.storage.reset();
+    ++standing.oversized;
   }
-  engine_.inbox().match(receive, envelope);
-  engine_.inbox().fill(receive, {});
+  engine_.inbox().deliveries().match(receive, envelope);
+  engine_.inbox().deliveries().fill(receive, {});
 }
 
 void StandingReceives::take_offer(Standing& standing, Operation& receive,
@@ -165,7 +199,7 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
   } else {
     ++standing.held_messages;
   }
-  engine_.inbox().match(receive, envelope);
+  engine_.inbox().deliveries().match(receive, envelope);
   receive.stage = Stage::offered;
   begin_job(standing);
   engine_.ledger().add_job([&standing, id = receive.id, envelope] {
@@ -176,18 +210,27 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
 
 void StandingReceives::complete(Operation& receive) {
   Standing& standing = standing_of(receive);
-  engine_.ledger().complete(receive);
   if (standing.on_offer) {
     engine_.inbox().budget().refund(engine_.peer(receive.peer()).in, receive.early_charge);
     if (receive.early_charge == 0) --standing.held_messages;
-    has_new_room_ = has_new_room_ || (standing.turned_away && standing.held_messages == 0);
-    return;
+    if (standing.turned_away.is_linked() && standing.held_messages == 0) wake(standing);
+    // It may be the last to hold the handler, whose destructor belongs on a worker.
+    receive.storage.reset();
+    return engine_.ledger().complete(receive);
   }
-  if (!receive.failure) begin_job(standing);
-  if (receive.failure && !receive.pieces.empty()) {
-    standing.held_bytes -= receive.size;
-    --standing.held_messages;
-    has_new_room_ = true;
+  if (receive.failure) {
+    if (receive.pieces.empty()) {
+      --standing.oversized;
+    } else {
+      standing.held_bytes -= receive.size;
+      --standing.held_messages;
+    }
+    if (standing.turned_away.is_linked()) wake(standing);
+    // No worker need see it, and a busy one would let such messages pile up.
+    engine_.ledger().discard(receive);
+  } else {
+    begin_job(standing);
+    engine_.ledger().complete(receive);
   }
   --standing.arriving;
   complete_if_ended(standing);
@@ -199,46 +242,148 @@ void StandingReceives::release(Operation& message) {
   standing.held_bytes -= message.size;
   --standing.held_messages;
   message.recycle();
-  has_new_room_ = has_new_room_ || standing.turned_away;
+  if (standing.turned_away.is_linked()) wake(standing);
 }
 
-/// Gives it the early arrivals that it has room for, then tells refused senders to try again.
-void StandingReceives::feed(Standing& standing) {
-  if (standing.held_messages >=
-      (standing.on_offer ? offers_outside_budget : standing.limits.messages))
-    return;
-  if (!std::exchange(standing.turned_away, false)) return;
-  Inbox& inbox = engine_.inbox();
-  if (standing.on_offer) {
-    inbox.feed_standing(standing.operation->channel, standing.tags);
-    inbox.tell_refused({.type = wire::FrameType::probe_again});
-    return;
+void StandingReceives::turn_away(Standing& standing) {
+  standing.found_nothing = false;
+  if (!standing.turned_away.is_linked()) turned_away_.push_back(standing);
+}
+
+void StandingReceives::await_posts(Standing& standing) {
+  turn_away(standing);
+  if (!standing.to_feed.is_linked()) awaiting_posts_.push_back(standing);
+}
+
+void StandingReceives::wake(Standing& standing) {
+  if (!standing.to_feed.is_linked()) to_feed_.push_back(standing);
+  start_feeding();
+}
+
+void StandingReceives::take_turn(bool is_tick) {
+  if (!is_tick && awaiting_posts_.empty()) return;
+  to_feed_.splice(to_feed_.end(), awaiting_posts_);
+  if (is_tick) to_retry_.splice(to_retry_.end(), turned_away_);
+  if (!to_feed_.empty() || !to_retry_.empty()) start_feeding();
+}
+
+void StandingReceives::start_feeding() {
+  if (std::exchange(is_feeding_, true)) return;
+  backlog_.defer([this] {
+    if (!to_retry_.empty()) retry(to_retry_.front());
+    if (!to_feed_.empty()) {
+      Standing& standing = to_feed_.front();
+      to_feed_.pop_front();
+      if (feed(standing)) wake(standing);
+    }
+    return is_feeding_ = !to_feed_.empty() || !to_retry_.empty();
+  });
+}
+
+void StandingReceives::retry(Standing& standing) {
+  standing.turned_away.unlink();
+  turned_away_.push_back(standing);
+  if (standing.reservation.handle_tick()) ask_refused_senders(standing);
+  wake(standing);
+}
+
+/// Gives it one early arrival. Once there are none, refused senders are told to try again. Returns
+/// whether there is more to do now.
+bool StandingReceives::feed(Standing& standing) {
+  // Then a task is on its way to end it.
+  if (engine_.messaging().obstacle_to(*standing.operation)) return false;
+  if (const std::optional<Key>& holder = standing.reservation.holder()) {
+    if (!is_full(standing) && standing.reservation.begin_asking()) {
+      engine_.inbox().backpressure().ask(standing.want, *holder, holder->peer, true);
+    }
+    return false;
   }
-  inbox.feed_standing(key_of(standing));
-  if (!standing.turned_away) inbox.ask_refused(Sources::any(), key_of(standing));
+  if (standing.on_offer) return feed_offer_handler(standing);
+  Arrival* const arrival = engine_.inbox().matcher().first_arrival_on(key_of(standing));
+  if (arrival != nullptr) return give(standing, *arrival);
+  finish_feeding(standing);
+  return false;
 }
 
-void StandingReceives::use_new_room(bool is_tick) {
-  if (!std::exchange(has_new_room_, false) && !is_tick) return;
-  for (const Operation& operation : all_) feed(standing_of(operation));
+/// It goes round its tags, until a whole round has found nothing.
+bool StandingReceives::feed_offer_handler(Standing& standing) {
+  Arrival* const arrival = engine_.inbox().matcher().first_arrival_from(
+      {standing.next_tag, standing.operation->channel});
+  if (arrival != nullptr && arrival->envelope.key.tag <= standing.tags.last) {
+    const Key key = arrival->envelope.key;
+    if (find(key) == &standing) {
+      standing.found_nothing = false;
+      if (!give(standing, *arrival)) return false;
+    }
+    if (key.tag < standing.tags.last) {
+      standing.next_tag = key.tag + 1;
+      return true;
+    }
+  }
+  standing.next_tag = standing.tags.first;
+  if (!std::exchange(standing.found_nothing, true)) return true;
+  finish_feeding(standing);
+  return false;
+}
+
+/// False if the arrival has to stay.
+bool StandingReceives::give(Standing& standing, Arrival& arrival) {
+  Inbox& inbox = engine_.inbox();
+  if (inbox.matcher().is_void(arrival)) {
+    inbox.take_out(arrival);
+    return true;
+  }
+  if (arrival.posts_ahead > engine_.messaging().posts_run()) {
+    await_posts(standing);
+    return false;
+  }
+  // Its own charge must not count against it.
+  Inflow& from = engine_.peer(arrival.envelope.key.peer).in;
+  const std::uint64_t charge = EarlyBudget::charge_for(arrival.envelope);
+  inbox.budget().refund(from, charge);
+  const bool has_room = room_in(standing, arrival.envelope) > 0;
+  inbox.budget().charge(from, charge);
+  if (!has_room) {
+    turn_away(standing);
+    return false;
+  }
+  const auto taken = inbox.take_out(arrival);
+  take(taken->envelope, std::move(taken->payload));
+  return true;
+}
+
+void StandingReceives::finish_feeding(Standing& standing) {
+  const Messaging& messaging = engine_.messaging();
+  if (messaging.posts_run() < messaging.posts_seen()) return await_posts(standing);
+  if (is_full(standing)) return turn_away(standing);
+  standing.turned_away.unlink();
+  ask_refused_senders(standing);
+}
+
+void StandingReceives::ask_refused_senders(Standing& standing) {
+  standing.reservation.note_all_asked();
+  Backpressure& backpressure = engine_.inbox().backpressure();
+  if (standing.on_offer) return backpressure.ask_for_probes();
+  backpressure.ask(standing.want, key_of(standing), Sources::any(), true);
 }
 
 void StandingReceives::accept(std::uint64_t offer_id, Operation& receive) {
   engine_.ledger().open(receive);
   Operation* const offer = engine_.ledger().find(offer_id);
-  if (offer == nullptr || offer->stage != Stage::offered) {
-    const CauseRef obstacle = engine_.messaging().obstacle_to(receive);
+  const CauseRef obstacle = engine_.messaging().obstacle_to(receive);
+  if (offer == nullptr || offer->stage != Stage::offered || obstacle) {
     engine_.messaging().set_failure(
         receive,
         obstacle ? obstacle : make_cause(ErrorCode::peer_lost, "the offer ended with its session"));
     return engine_.ledger().complete(receive);
   }
-  engine_.inbox().replace(*offer, receive);
+  engine_.inbox().deliveries().replace(*offer, receive);
 }
 
 void StandingReceives::reject(std::uint64_t offer_id) {
   Operation* const offer = engine_.ledger().find(offer_id);
-  if (offer != nullptr && offer->stage == Stage::offered) engine_.inbox().reject(*offer);
+  if (offer != nullptr && offer->stage == Stage::offered)
+    engine_.inbox().deliveries().reject(*offer);
 }
 
 }  // namespace landfall::protocol

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <functional>
+#include <map>
 #include <memory>
-#include <optional>
-#include <vector>
 
 #include "landfall/message.hpp"
+#include "protocol/messaging/backlog.hpp"
+#include "protocol/messaging/reservation.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
@@ -31,21 +30,29 @@ struct Standing {
   std::uint64_t held_bytes = 0;
   std::uint32_t held_messages = 0;  ///< Unreleased messages, or offers outside the early budget.
   std::uint32_t arriving = 0;       ///< Messages that the handler has yet to be given.
-  bool turned_away = false;  ///< A sender was told nothing, and must hear when there is room.
+  std::uint32_t oversized = 0;      ///< Those of them that wait for their turn to fail.
+  Tag next_tag = 0;                 ///< Where an offer handler looks for early arrivals next.
+  bool found_nothing = false;       ///< It has looked at every tag before that one in vain.
+  std::unique_ptr<Want> want{};
+  Reservation reservation{};
+  /// Linked while a message or a sender waits for it.
+  ListHook turned_away{};
+  ListHook to_feed{};
 };
 
 /// Takes the messages that no posted receive matches, by making a receive for each.
 class StandingReceives {
  public:
-  explicit StandingReceives(Engine& engine) : engine_(engine) {}
+  StandingReceives(Engine& engine, Backlog& backlog) : engine_(engine), backlog_(backlog) {}
 
   void post(Operation& operation);
   void end(Operation& operation, const CauseRef& cause);
-  /// Ends those on `channel`, or all.
-  void end_all(std::optional<ChannelId> channel, const CauseRef& cause);
+  /// False if there was none.
+  bool end_one(const CauseRef& cause);
 
-  /// How many messages like this one could be taken now. Early arrivals go first.
-  std::uint64_t room_for(const Envelope& envelope, bool is_next_in_line);
+  /// How many messages like this one could be taken now. Early arrivals go first, and so do
+  /// receives that have been posted and not yet run.
+  std::uint64_t room_for(const Envelope& envelope, bool is_probe = false);
   /// Only after `room_for` said yes.
   void take(const Envelope& envelope, std::unique_ptr<std::byte[]> payload);
 
@@ -54,22 +61,42 @@ class StandingReceives {
   void reject(std::uint64_t offer_id);
   /// Completes a receive that `take` made.
   void complete(Operation& receive);
-  /// Takes waiting messages if room has appeared. Each tick also looks for room in the budget.
-  void use_new_room(bool is_tick);
-  [[nodiscard]] bool has_new_room() const { return has_new_room_; }
+  /// Each tick also looks for room that appeared unannounced, as in the budget.
+  void take_turn(bool is_tick);
+  [[nodiscard]] bool awaits_posts() const { return !awaiting_posts_.empty(); }
 
  private:
+  struct Subscription : TableEntry {
+    Standing* standing = nullptr;
+  };
+
   Standing* find(const Key& key);
-  void feed(Standing& standing);
+  Standing* offer_handler_in(ChannelId channel, TagRange tags);
+  std::uint64_t room_in(const Standing& standing, const Envelope& envelope);
+  void turn_away(Standing& standing);
+  void await_posts(Standing& standing);
+  void wake(Standing& standing);
+  void start_feeding();
+  void retry(Standing& standing);
+  bool feed(Standing& standing);
+  bool feed_offer_handler(Standing& standing);
+  bool give(Standing& standing, Arrival& arrival);
+  void finish_feeding(Standing& standing);
+  void ask_refused_senders(Standing& standing);
   void take_message(Standing& standing, Operation& receive, const Envelope& envelope);
   void take_offer(Standing& standing, Operation& receive, const Envelope& envelope);
   void complete_if_ended(Standing& standing);
 
   Engine& engine_;
+  Backlog& backlog_;
   PeerList all_;
-  absl::flat_hash_map<Key, Standing*> subscriptions_;
-  std::vector<Standing*> offer_handlers_;
-  bool has_new_room_ = false;
+  Table<Subscription> subscriptions_;
+  std::map<std::pair<ChannelId, Tag>, Standing*> offer_handlers_;  ///< By their last tags.
+  List<Standing, &Standing::turned_away> turned_away_;
+  List<Standing, &Standing::turned_away> to_retry_;
+  List<Standing, &Standing::to_feed> to_feed_;
+  List<Standing, &Standing::to_feed> awaiting_posts_;
+  bool is_feeding_ = false;
 };
 
 }  // namespace landfall::protocol

@@ -1,0 +1,187 @@
+#include "protocol/messaging/deliveries.hpp"
+
+#include <cassert>
+
+#include "protocol/bulk/bulk.hpp"
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+using Stage = Operation::Stage;
+
+/// The bucket's first receive, if its result is known and its buffer is free.
+Operation* finished_in(SourceBucket& bucket) {
+  if (bucket.matched.empty()) return nullptr;
+  Operation& first = bucket.matched.front();
+  return first.stage == Stage::decided && !first.with_movers ? &first : nullptr;
+}
+
+Operation* failed_in(SourceBucket& bucket) {
+  Operation* const first = finished_in(bucket);
+  return first != nullptr && first->failure ? first : nullptr;
+}
+
+}  // namespace
+
+void Deliveries::enrol(Operation& receive) {
+  Inflow& from = engine_.peer(receive.peer()).in;
+  from.receives.push_back(receive);
+  ++from.pending;
+}
+
+void Deliveries::match(Operation& receive, const Envelope& envelope) {
+  receive.sources = envelope.key.peer;
+  receive.size = envelope.size;
+  receive.message_id = envelope.id;
+  receive.eager = envelope.eager;
+  receive.patient = envelope.patient;
+  receive.owes_confirm = true;
+  if (receive.priority == 0) receive.priority = envelope.priority;
+  if (!receive.by_peer.is_linked()) enrol(receive);
+  if (receive.bucket == nullptr) receive.bucket = &matcher_.find_or_add(envelope.key);
+  receive.bucket->matched.push_back(receive);
+}
+
+void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_payload) {
+  if (receive.size > receive.capacity) {
+    engine_.messaging().set_failure(receive, too_large(receive.size, receive.capacity));
+  } else if (receive.eager) {
+    for_each_slice(receive, 0, eager_payload.size(), [&](std::span<std::byte> slice) {
+      std::memcpy(slice.data(), eager_payload.data(), slice.size());
+      eager_payload = eager_payload.subspan(slice.size());
+    });
+  } else {
+    receive.stage = Stage::pulling;
+    receive.with_movers = true;
+    Peer& peer = engine_.peer(receive.peer());
+    ++peer.transfers;
+    ++peer.in.pulls;
+    const Transfer transfer{.operation = &receive,
+                            .message_id = receive.message_id,
+                            .peer = receive.peer(),
+                            .priority = receive.priority};
+    return engine_.tell_bulk([transfer](Bulk& bulk) { bulk.puller().pull(transfer); });
+  }
+  decide(receive);
+}
+
+void Deliveries::replace(Operation& offer, Operation& receive) {
+  SourceBucket& bucket = *offer.bucket;
+  receive.bucket = &bucket;
+  match(receive, {bucket.key, offer.message_id, offer.size, offer.priority, offer.eager});
+  receive.by_tag.unlink();
+  bucket.matched.insert(bucket.matched.iterator_to(offer), receive);
+  const auto payload = std::move(offer.storage);
+  offer.owes_confirm = false;
+  complete(offer);
+  fill(receive, {payload.get(), receive.eager ? receive.size : 0});
+}
+
+void Deliveries::reject(Operation& offer) {
+  offer.failure = make_cause(ErrorCode::rejected);
+  decide(offer);
+}
+
+void Deliveries::fail(Operation& receive, const CauseRef& cause) {
+  const Stage stage = std::exchange(receive.stage, Stage::decided);
+  receive.owes_confirm = false;
+  engine_.messaging().set_failure(receive, cause);
+  if (receive.bucket == nullptr) return engine_.ledger().complete(receive);
+  if (stage == Stage::waiting) receive.bucket->matched.push_back(receive);
+  if (stage == Stage::pulling) {
+    --engine_.peer(receive.peer()).in.pulls;
+    engine_.tell_bulk([&receive](Bulk& bulk) { bulk.puller().abort(receive); });
+  }
+  advance(*receive.bucket);
+}
+
+void Deliveries::handle_released(Operation& receive) {
+  if (receive.stage == Stage::pulling) --engine_.peer(receive.peer()).in.pulls;
+  if (receive.bad_buffer != BadBuffer::none) {
+    engine_.messaging().set_failure(receive, bad_buffer(receive, receive.bad_buffer));
+  }
+  decide(receive);
+}
+
+void Deliveries::decide(Operation& receive) {
+  receive.stage = Stage::decided;
+  // Whatever a turn had time to take in, it has time to complete.
+  ++settles_left_;
+  advance(*receive.bucket);
+}
+
+/// Completes the failed receives at the front, and leaves a successful one to `settle`.
+void Deliveries::advance(SourceBucket& bucket) {
+  if (std::exchange(bucket.failing, true)) return;
+  backlog_.run([this, &bucket] {
+    if (Operation* const failed = failed_in(bucket)) {
+      complete(*failed);
+      if (failed_in(bucket) != nullptr) return true;
+    }
+    bucket.failing = false;
+    if (finished_in(bucket) == nullptr) {
+      bucket.due.unlink();
+      matcher_.erase_if_unused(bucket);
+    } else if (!bucket.due.is_linked()) {
+      Inflow& from = engine_.peer(bucket.key.peer).in;
+      from.due.push_back(bucket);
+      if (!from.awaits_settling.is_linked()) to_settle_.push_back(from);
+    }
+    return false;
+  });
+}
+
+void Deliveries::settle() {
+  if (!to_settle_.empty()) {
+    const Time now = engine_.host().clock();
+    while (!to_settle_.empty() && settles_left_ > 0) {
+      Inflow& from = to_settle_.front();
+      const Peer& peer = engine_.peer(from.rank);
+      const bool may_succeed =
+          from.due.empty() || engine_.is_self(peer) || engine_.holds_lease(peer, now);
+      const std::uint64_t stop_at =
+          settles_left_ - std::min<std::uint64_t>(settles_left_, Backlog::steps_in_a_row);
+      while (may_succeed && !from.due.empty() && settles_left_ > stop_at) settle(from.due.front());
+      to_settle_.pop_front();
+      if (!from.due.empty()) (may_succeed ? to_settle_ : without_lease_).push_back(from);
+    }
+    engine_.ledger().stamp(now);
+  }
+  settles_left_ = 0;
+}
+
+void Deliveries::settle(SourceBucket& bucket) {
+  bucket.due.unlink();
+  --settles_left_;
+  // Then a task is on its way to fail these receives.
+  if (!engine_.peer(bucket.key.peer).is_live() ||
+      engine_.messaging().obstacle_on(bucket.key.channel)) {
+    return;
+  }
+  if (Operation* const first = finished_in(bucket)) complete(*first);
+  advance(bucket);
+}
+
+/// Completions are delivered before frames are written, so a confirmation never runs ahead.
+void Deliveries::complete(Operation& receive) {
+  Peer& peer = engine_.peer(receive.peer());
+  assert(peer.in.pending > 0);
+  --peer.in.pending;
+  if (receive.owes_confirm && peer.is_live() && !peer.leave_sent) {
+    engine_.links().send(peer, {.type = wire::FrameType::confirm,
+                                .code = receive.failure ? receive.failure->code : ErrorCode::ok,
+                                .patient = receive.patient,
+                                .id = receive.message_id,
+                                .size = receive.capacity,
+                                .extra = static_cast<std::uint32_t>(receive.bad_buffer)});
+  }
+  if (receive.owes_confirm && !receive.failure) {
+    ++peer.counters.messages_received;
+    peer.counters.bytes_received += receive.size;
+  }
+  if (receive.unannounced) return engine_.standing().complete(receive);
+  engine_.ledger().complete(receive);
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,49 @@
+#pragma once
+
+#include "protocol/messaging/backlog.hpp"
+#include "protocol/messaging/matcher.hpp"
+
+namespace landfall::protocol {
+
+/// Takes each receive from its match to its completion, in the order of its tag.
+class Deliveries {
+ public:
+  Deliveries(Engine& engine, Matcher& matcher, Backlog& backlog)
+      : engine_(engine), matcher_(matcher), backlog_(backlog) {}
+
+  /// Counts `receive` among those of the one peer that it names.
+  void enrol(Operation& receive);
+  /// Puts `receive` in line behind the earlier messages on its tag.
+  void match(Operation& receive, const Envelope& envelope);
+  /// Starts moving the payload. `eager_payload` is empty if it is in place already.
+  void fill(Operation& receive, std::span<const std::byte> eager_payload);
+  /// Gives an offer's message, and its place in line, to `receive`.
+  void replace(Operation& offer, Operation& receive);
+  void reject(Operation& offer);
+  /// For a receive that the Matcher no longer has.
+  void fail(Operation& receive, const CauseRef& cause);
+  void handle_released(Operation& receive);
+
+  /// The only place where a receive succeeds: it needs a lease on its sender's incarnation.
+  void settle();
+  /// Gives `settle` time for this turn's share of its backlog.
+  void take_turn() { settles_left_ += backlog_.steps_per_turn(); }
+  /// Has `settle` look again at the peers that had no lease.
+  void retry_leases() { to_settle_.splice(to_settle_.end(), without_lease_); }
+  [[nodiscard]] bool has_receives_to_settle() const { return !to_settle_.empty(); }
+
+ private:
+  void settle(SourceBucket& bucket);
+  void decide(Operation& receive);
+  void advance(SourceBucket& bucket);
+  void complete(Operation& receive);
+
+  Engine& engine_;
+  Matcher& matcher_;
+  Backlog& backlog_;
+  List<Inflow, &Inflow::awaits_settling> to_settle_;
+  List<Inflow, &Inflow::awaits_settling> without_lease_;
+  std::uint64_t settles_left_ = 0;
+};
+
+}  // namespace landfall::protocol

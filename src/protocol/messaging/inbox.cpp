@@ -1,0 +1,172 @@
+#include "protocol/messaging/inbox.hpp"
+
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+using Stage = Operation::Stage;
+using wire::FrameType;
+
+std::unique_ptr<std::byte[]> copy_of(std::span<const std::byte> payload) {
+  if (payload.empty()) return nullptr;
+  auto copy = std::make_unique_for_overwrite<std::byte[]>(payload.size());
+  std::memcpy(copy.get(), payload.data(), payload.size());
+  return copy;
+}
+
+}  // namespace
+
+Inbox::Inbox(Engine& engine, Backlog& backlog)
+    : engine_(engine),
+      backlog_(backlog),
+      budget_(engine.config().early_budget_bytes),
+      matcher_(engine.peers(), engine.config().rank),
+      backpressure_(engine.size(), engine.links(), matcher_, budget_, backlog),
+      deliveries_(engine, matcher_, backlog) {}
+
+void Inbox::post(Operation& receive) {
+  ReceiveQueue& queue = matcher_.queue_for(receive);
+  Obstacle obstacle{engine_.messaging().obstacle_to(receive)};
+  if (SourceSet* const set = matcher_.set_of(queue); set != nullptr && !obstacle.cause) {
+    obstacle = matcher_.sets().obstacle_to(*set);
+  }
+  if (obstacle.cause) {
+    // If earlier ones have yet to fail, they go first, and the task that has them takes this too.
+    add_posted(receive, queue);
+    return fail(queue.posted.front(), obstacle);
+  }
+
+  Arrival* const found = matcher_.arrival_for(queue);
+  if (found == nullptr) {
+    // A sender that was asked for an earlier receive probes again after each message that it owed.
+    if (queue.posted.empty() && backpressure_.has_probers()) {
+      backpressure_.ask(queue.want, {receive.tag, receive.channel}, receive.sources);
+    }
+    return add_posted(receive, queue);
+  }
+  matcher_.erase_if_unused(queue);
+  receive.bucket = found->bucket;
+  deliveries_.match(receive, found->envelope);
+  const auto arrival = take_out(*found);
+  deliveries_.fill(receive, {arrival->payload.get(), receive.eager ? receive.size : 0});
+}
+
+void Inbox::add_posted(Operation& receive, ReceiveQueue& queue) {
+  matcher_.add(receive, queue);
+  if (receive.names_one_peer()) deliveries_.enrol(receive);
+}
+
+void Inbox::cancel(Operation& receive) {
+  if (receive.stage != Stage::waiting || Matcher::is_cancelled(receive)) return;
+  ReceiveQueue& queue = *receive.posted_in;
+  const bool has_task = queue.cancelled != nullptr;
+  matcher_.cancel_from(receive, engine_.ledger().last_order());
+  if (has_task) return;
+  backlog_.run([this, &queue] {
+    TagList& receives = queue.cancelled->receives;
+    if (!receives.empty()) fail(receives.front(), {cancellation_});
+    if (!receives.empty()) return true;
+    queue.cancelled.reset();
+    matcher_.erase_if_unused(queue);
+    return false;
+  });
+}
+
+void Inbox::fail(Operation& receive, const Obstacle& obstacle) {
+  if (Matcher::is_cancelled(receive)) {
+    matcher_.remove(receive);
+    return deliveries_.fail(receive, cancellation_);
+  }
+  if (receive.stage == Stage::waiting) {
+    matcher_.remove(receive);
+    if (obstacle.culprit) receive.sources = *obstacle.culprit;
+  }
+  deliveries_.fail(receive, obstacle.cause);
+}
+
+void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload) {
+  Envelope envelope{.key = {frame.tag, frame.channel, peer.rank()},
+                    .id = frame.id,
+                    .size = frame.size,
+                    .priority = frame.priority,
+                    .eager = frame.type == FrameType::eager,
+                    .patient = frame.patient != 0};
+  switch (frame.type) {
+    case FrameType::eager:
+    case FrameType::announce:
+      return handle_message(peer, envelope, payload);
+    case FrameType::cancel:
+      return handle_cancel(peer, frame);
+    case FrameType::probe:
+      // The operations that would take it are about to fail.
+      if (engine_.messaging().obstacle_on(frame.channel)) return;
+      envelope.eager = frame.size <= wire::max_eager_bytes;
+      return backpressure_.handle_probe(peer, frame, engine_.standing().room_for(envelope, true));
+    case FrameType::rewound:
+      peer.in.discarding = false;
+      return;
+    default:
+      return backpressure_.handle_caught_up(peer);
+  }
+}
+
+void Inbox::handle_message(Peer& peer, const Envelope& envelope,
+                           std::span<const std::byte> payload) {
+  // The sender learns of a revocation or a close from a frame of its own.
+  if (peer.in.discarding || engine_.messaging().obstacle_on(envelope.key.channel)) return;
+
+  const std::uint64_t charge = EarlyBudget::charge_for(envelope);
+  if (ReceiveQueue* const queue = matcher_.receives_for(envelope.key)) {
+    Operation& receive = queue->posted.front();
+    matcher_.remove(receive);
+    deliveries_.match(receive, envelope);
+    deliveries_.fill(receive, payload);
+  } else if (engine_.standing().room_for(envelope) > 0) {
+    engine_.standing().take(envelope, copy_of(payload));
+  } else if (budget_.admits(peer.in, charge)) {
+    budget_.charge(peer.in, charge);
+    matcher_.add(
+        std::make_unique<Arrival>(Arrival{.envelope = envelope,
+                                          .payload = copy_of(payload),
+                                          .sequence = peer.stream.received - 1,
+                                          .posts_ahead = engine_.messaging().posts_seen()}));
+  } else {
+    backpressure_.refuse(peer, charge);
+  }
+}
+
+std::unique_ptr<Arrival> Inbox::take_out(Arrival& arrival) {
+  const Envelope& envelope = arrival.envelope;
+  budget_.refund(engine_.peer(envelope.key.peer).in, EarlyBudget::charge_for(envelope));
+  return matcher_.remove(arrival);
+}
+
+/// The sender writes nothing more on the tag until it has an answer, so that can wait until all of
+/// the withdrawn arrivals are gone.
+void Inbox::handle_cancel(Peer& peer, const wire::Frame& frame) {
+  const Key key{frame.tag, frame.channel, peer.rank()};
+  const std::uint64_t sequence = frame.size;
+  SourceBucket* const bucket = matcher_.find(key);
+  if (bucket == nullptr || bucket->early.empty() || sequence < bucket->early.front().sequence ||
+      sequence > bucket->early.back().sequence || sequence >= bucket->withdrawn_from) {
+    return;
+  }
+  bucket->withdrawn_from = sequence;
+  backlog_.run([this, &peer, key, id = frame.id, session = peer.in.sessions_ended] {
+    if (peer.in.sessions_ended != session) return false;
+    const auto withdrawn = [&]() -> Arrival* {
+      SourceBucket* const rest = matcher_.find(key);
+      const bool has_any = rest != nullptr && rest->withdrawn_from != SourceBucket::none;
+      return has_any ? &rest->early.back() : nullptr;
+    };
+    if (Arrival* const last = withdrawn()) take_out(*last);
+    if (withdrawn() != nullptr) return true;
+    if (peer.leave_sent) return false;
+    engine_.links().send(peer,
+                         {.type = FrameType::confirm, .code = ErrorCode::cancelled, .id = id});
+    return false;
+  });
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,203 @@
+#include "protocol/messaging/matcher.hpp"
+
+#include <cassert>
+
+namespace landfall::protocol {
+namespace {
+
+using Kind = ReceiveQueue::Kind;
+
+Key tag_of(const Key& key) { return {key.tag, key.channel}; }
+
+ReceiveQueue* older_of(ReceiveQueue* one, ReceiveQueue* other) {
+  if (one == nullptr || other == nullptr) return one == nullptr ? other : one;
+  return one->posted.front().order < other->posted.front().order ? one : other;
+}
+
+}  // namespace
+
+void Matcher::erase_if_unused(ReceiveQueue& queue) {
+  if (queue.has_receives()) return;
+  if (queue.kind == Kind::one_source) {
+    auto& bucket = static_cast<SourceBucket&>(queue);
+    if (bucket.early.empty() && bucket.matched.empty() && !bucket.failing) by_source_.erase(bucket);
+  } else if (queue.kind == Kind::any_source) {
+    auto& bucket = static_cast<TagBucket&>(queue);
+    if (bucket.early.empty() && bucket.sets.empty()) by_tag_.erase(bucket);
+  } else {
+    auto& bucket = static_cast<SetBucket&>(queue);
+    sets_.release(*std::exchange(bucket.set, nullptr));
+    by_set_.erase(bucket);
+  }
+}
+
+ReceiveQueue& Matcher::queue_for(const Operation& receive) {
+  if (receive.names_one_peer()) return find_or_add({receive.tag, receive.channel, receive.peer()});
+  if (receive.sources.is_any()) return by_tag_.find_or_add({receive.tag, receive.channel});
+  SourceSet& set = sets_.acquire(receive.sources);
+  SetBucket& bucket = by_set_.find_or_add({receive.tag, receive.channel, set.id});
+  if (std::exchange(bucket.set, &set) != nullptr) sets_.release(set);
+  return bucket;
+}
+
+SourceSet* Matcher::set_of(ReceiveQueue& queue) {
+  if (queue.kind == Kind::one_source) return nullptr;
+  return queue.kind == Kind::any_source ? &sets_.any() : static_cast<SetBucket&>(queue).set;
+}
+
+void Matcher::add(Operation& receive, ReceiveQueue& queue) {
+  const bool is_first = queue.posted.empty();
+  receive.sequence = is_first ? 0 : queue.posted.back().sequence + 1;
+  receive.posted_in = &queue;
+  queue.posted.push_back(receive);
+  if (SourceSet* const set = set_of(queue)) {
+    set->receives.push_back(receive);
+    ++wildcards_;
+    if (is_first) note_new_front(queue);
+  } else {
+    receive.bucket = &static_cast<SourceBucket&>(queue);
+  }
+}
+
+void Matcher::remove(Operation& receive) {
+  ReceiveQueue& queue = *std::exchange(receive.posted_in, nullptr);
+  receive.by_tag.unlink();
+  note_new_front(queue);
+  if (queue.kind == Kind::one_source) return;
+  receive.by_peer.unlink();
+  --wildcards_;
+  erase_if_unused(queue);
+}
+
+void Matcher::note_new_front(ReceiveQueue& queue) {
+  if (queue.posted.empty()) queue.want.reset();
+  if (queue.kind != Kind::set_of_sources) return;
+  auto& bucket = static_cast<SetBucket&>(queue);
+  TagBucket& tag = by_tag_.find_or_add(tag_of(bucket.key));
+  bucket.by_age.unlink();
+  if (queue.posted.empty()) return erase_if_unused(tag);
+  bucket.first_order = queue.posted.front().order;
+  tag.sets.insert(bucket);
+}
+
+ReceiveQueue* Matcher::receives_for(const Key& key) {
+  ReceiveQueue* oldest = by_source_.find(key);
+  if (oldest != nullptr && oldest->posted.empty()) oldest = nullptr;
+  TagBucket* const tag = wildcards_ == 0 ? nullptr : by_tag_.find(tag_of(key));
+  if (tag == nullptr) return oldest;
+  if (!tag->posted.empty() && !sets_.obstacle_to(sets_.any()).cause) oldest = older_of(oldest, tag);
+  return older_of(oldest, first_set_with(key, *tag));
+}
+
+SetBucket* Matcher::first_set_with(const Key& key, TagBucket& tag) {
+  if (tag.sets.empty() || !sets_.is_in_a_set(key.peer)) return nullptr;
+  Search& search = searches_[key.peer];
+  if (search.key != key) search = {key};
+  const auto is_before = [](const SetBucket& bucket, std::uint64_t order) {
+    return bucket.first_order < order;
+  };
+  for (auto next = tag.sets.lower_bound(search.order, is_before); next != tag.sets.end(); ++next) {
+    if (next->set->sources.contains(key.peer) && !sets_.obstacle_to(*next->set).cause)
+      return &*next;
+    search.order = next->first_order + 1;
+  }
+  return nullptr;
+}
+
+void Matcher::cancel_from(Operation& first, std::uint64_t last_order) {
+  assert(!is_cancelled(first));
+  ReceiveQueue& queue = *first.posted_in;
+  if (!queue.cancelled) queue.cancelled = std::make_unique<ReceiveQueue::Cancelled>();
+  auto& [receives, ranges] = *queue.cancelled;
+  receives.splice(receives.end(), queue.posted, queue.posted.iterator_to(first),
+                  queue.posted.end());
+  while (!ranges.empty() && ranges.back().first > first.order) ranges.pop_back();
+  ranges.emplace_back(first.order, last_order);
+  note_new_front(queue);
+}
+
+bool Matcher::is_cancelled(const Operation& receive) {
+  if (receive.posted_in == nullptr || !receive.posted_in->cancelled) return false;
+  const auto& ranges = receive.posted_in->cancelled->ranges;
+  const auto found = std::ranges::partition_point(
+      ranges, [&](const auto& range) { return range.second < receive.order; });
+  return found != ranges.end() && found->first <= receive.order;
+}
+
+void Matcher::add(std::unique_ptr<Arrival> arrival) {
+  Arrival& held = *arrival.release();  // Its lists own it.
+  const Key& key = held.envelope.key;
+  held.order = ++arrivals_;
+  held.bucket = &by_source_.find_or_add(key);
+  held.tag = &by_tag_.find_or_add(tag_of(key));
+  if (held.tag->early.empty()) tags_with_arrivals_.insert(tags_with_arrivals_.end(), *held.tag);
+  held.bucket->early.push_back(held);
+  held.tag->early.push_back(held);
+  peers_[key.peer].in.arrivals.push_back(held);
+}
+
+std::unique_ptr<Arrival> Matcher::remove(Arrival& arrival) {
+  arrival.by_source.unlink();
+  arrival.by_tag.unlink();
+  arrival.by_peer.unlink();
+  SourceBucket& bucket = *arrival.bucket;
+  if (bucket.early.empty() || bucket.early.back().sequence < bucket.withdrawn_from) {
+    bucket.withdrawn_from = SourceBucket::none;
+  }
+  if (arrival.tag->early.empty()) arrival.tag->by_key.unlink();
+  erase_if_unused(bucket);
+  erase_if_unused(*arrival.tag);
+  return std::unique_ptr<Arrival>(&arrival);
+}
+
+bool Matcher::is_void(const Arrival& arrival) const {
+  return arrival.sequence >= arrival.bucket->withdrawn_from ||
+         !peers_[arrival.envelope.key.peer].is_live();
+}
+
+Arrival* Matcher::first_arrival_in(SourceBucket* bucket) const {
+  if (bucket == nullptr || bucket->early.empty() || is_void(bucket->early.front())) return nullptr;
+  return &bucket->early.front();
+}
+
+Arrival* Matcher::arrival_for(ReceiveQueue& queue) {
+  // An earlier receive in the queue would have taken it.
+  if (tags_with_arrivals_.empty() || !queue.posted.empty()) return nullptr;
+  if (queue.kind == Kind::one_source) return first_arrival_in(&static_cast<SourceBucket&>(queue));
+
+  TagBucket* const tag = queue.kind == Kind::any_source
+                             ? &static_cast<TagBucket&>(queue)
+                             : by_tag_.find(tag_of(static_cast<SetBucket&>(queue).key));
+  if (tag == nullptr) return nullptr;
+  // Walking the tag's arrivals usually ends at the first. It stops once asking each source is less.
+  const Sources& sources = set_of(queue)->sources;
+  const std::size_t count = sources.is_any() ? peers_.size() : sources.ranks().size();
+  auto next = tag->early.begin();
+  for (std::size_t i = 0; i < count; ++i, ++next) {
+    if (next == tag->early.end()) return nullptr;
+    if (sources.contains(next->envelope.key.peer) && !is_void(*next)) return &*next;
+  }
+  Arrival* oldest = nullptr;
+  for (Rank i = 0; i < count; ++i) {
+    const Rank rank = sources.is_any() ? i : sources.ranks()[i];
+    Arrival* const first = first_arrival_in(find({tag->key.tag, tag->key.channel, rank}));
+    if (first != nullptr && (oldest == nullptr || first->order < oldest->order)) oldest = first;
+  }
+  return oldest;
+}
+
+Arrival* Matcher::first_arrival_on(const Key& tag) {
+  TagBucket* const bucket = tags_with_arrivals_.empty() ? nullptr : by_tag_.find(tag_of(tag));
+  return bucket == nullptr || bucket->early.empty() ? nullptr : &bucket->early.front();
+}
+
+Arrival* Matcher::first_arrival_from(const Key& tag) {
+  const auto is_before = [](const TagBucket& bucket, const Key& key) {
+    return std::tie(bucket.key.channel, bucket.key.tag) < std::tie(key.channel, key.tag);
+  };
+  const auto found = tags_with_arrivals_.lower_bound(tag, is_before);
+  if (found == tags_with_arrivals_.end() || found->key.channel != tag.channel) return nullptr;
+  return &found->early.front();
+}
+
+}  // namespace landfall::protocol

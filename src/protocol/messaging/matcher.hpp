@@ -1,0 +1,100 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "protocol/messaging/source_sets.hpp"
+
+namespace landfall::protocol {
+
+/// One tag from one set of sources.
+struct SetBucket : TableEntry, ReceiveQueue {
+  SetBucket() : ReceiveQueue(Kind::set_of_sources) {}
+
+  SourceSet* set = nullptr;
+  std::uint64_t first_order = 0;  ///< Of its oldest receive.
+  SetHook by_age;
+
+  bool operator<(const SetBucket& other) const { return first_order < other.first_order; }
+};
+
+/// One tag from all peers. Its own queue has the receives from any source.
+struct TagBucket : TableEntry, ReceiveQueue {
+  TagBucket() : ReceiveQueue(Kind::any_source) {}
+
+  SortedSet<SetBucket, &SetBucket::by_age> sets;
+  List<Arrival, &Arrival::by_tag> early;
+  SetHook by_key;
+
+  bool operator<(const TagBucket& other) const {
+    return std::tie(key.channel, key.tag) < std::tie(other.key.channel, other.key.tag);
+  }
+};
+
+/// Holds the unmatched receives and the early arrivals, and finds the oldest of one kind that fits
+/// one of the other. No call takes longer for there being more of either.
+///
+/// It never offers what is about to fail: a cancelled receive, one from a set that has an obstacle,
+/// or an arrival that its sender has withdrawn or whose session is over.
+class Matcher {
+ public:
+  Matcher(std::span<Peer> peers, Rank self)
+      : peers_(peers), sets_(peers, self), searches_(peers.size()) {}
+
+  SourceSets& sets() { return sets_; }
+  [[nodiscard]] const SourceSets& sets() const { return sets_; }
+  SourceBucket* find(const Key& key) { return by_source_.find(key); }
+  SourceBucket& find_or_add(const Key& key) { return by_source_.find_or_add(key); }
+  void erase_if_unused(ReceiveQueue& queue);
+
+  // Receives.
+
+  ReceiveQueue& queue_for(const Operation& receive);
+  /// Null for a queue with one source.
+  SourceSet* set_of(ReceiveQueue& queue);
+  void add(Operation& receive, ReceiveQueue& queue);
+  /// A receive from one peer keeps its bucket, in which it is about to line up.
+  void remove(Operation& receive);
+  /// The queue whose first receive is the oldest that takes from `key.peer`, or null.
+  ReceiveQueue* receives_for(const Key& key);
+  /// Moves `first` and all behind it to their queue's `cancelled`. `last_order` is the newest post.
+  void cancel_from(Operation& first, std::uint64_t last_order);
+  [[nodiscard]] static bool is_cancelled(const Operation& receive);
+
+  // Arrivals.
+
+  void add(std::unique_ptr<Arrival> arrival);
+  std::unique_ptr<Arrival> remove(Arrival& arrival);
+  /// The oldest arrival that a receive in `queue` would take, or null.
+  Arrival* arrival_for(ReceiveQueue& queue);
+  [[nodiscard]] bool is_void(const Arrival& arrival) const;
+  /// The oldest arrival on the tag, void or not.
+  Arrival* first_arrival_on(const Key& tag);
+  /// The same, on the channel's lowest tag from `tag` on that has any.
+  Arrival* first_arrival_from(const Key& tag);
+
+ private:
+  /// Where a peer's last search among sets ended. Nothing older on that tag takes from the peer.
+  struct Search {
+    Key key;
+    std::uint64_t order = 0;
+  };
+
+  SetBucket* first_set_with(const Key& key, TagBucket& tag);
+  Arrival* first_arrival_in(SourceBucket* bucket) const;
+  void note_new_front(ReceiveQueue& queue);
+
+  std::span<Peer> peers_;
+  SourceSets sets_;
+  SortedSet<TagBucket, &TagBucket::by_key> tags_with_arrivals_;
+  Table<SourceBucket> by_source_;
+  Table<TagBucket> by_tag_;
+  Table<SetBucket> by_set_;
+  std::vector<Search> searches_;
+  std::uint64_t wildcards_ = 0;
+  std::uint64_t arrivals_ = 0;
+};
+
+}  // namespace landfall::protocol

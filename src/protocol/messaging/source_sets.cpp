@@ -1,0 +1,76 @@
+#include "protocol/messaging/source_sets.hpp"
+
+#include <cassert>
+#include <string_view>
+
+namespace landfall::protocol {
+namespace {
+
+std::uint64_t hash_of(std::span<const Rank> ranks) {
+  return std::hash<std::string_view>()(
+      {reinterpret_cast<const char*>(ranks.data()), ranks.size_bytes()});
+}
+
+}  // namespace
+
+SourceSets::SourceSets(std::span<const Peer> peers, Rank self)
+    : peers_(peers), self_(self), sets_with_(peers.size()) {
+  reviewed_.push_back(any_);
+}
+
+SourceSet& SourceSets::acquire(const Sources& sources) {
+  const std::uint64_t hash = hash_of(sources.ranks());
+  std::list<SourceSet>& sets = by_hash_.find_or_add({.tag = hash}).sets;
+  for (SourceSet& set : sets) {
+    if (!std::ranges::equal(set.sources.ranks(), sources.ranks())) continue;
+    ++set.users;
+    return set;
+  }
+  if (free_ids_.empty()) free_ids_.push_back(ids_made_++);
+  SourceSet& set = sets.emplace_back(
+      SourceSet{.sources = sources, .hash = hash, .id = free_ids_.back(), .users = 1});
+  free_ids_.pop_back();
+  reviewed_.push_back(set);
+  for (const Rank rank : sources.ranks()) ++sets_with_[rank];
+  return set;
+}
+
+void SourceSets::release(SourceSet& set) {
+  if (--set.users > 0) return;
+  assert(set.receives.empty());
+  for (const Rank rank : set.sources.ranks()) --sets_with_[rank];
+  free_ids_.push_back(set.id);
+  SameHash& entry = *by_hash_.find({.tag = set.hash});
+  entry.sets.remove_if([unused = &set](const SourceSet& each) { return &each == unused; });
+  if (entry.sets.empty()) by_hash_.erase(entry);
+}
+
+void SourceSets::note_change(Rank rank) {
+  ++changes_;
+  std::erase(gone_, rank);
+  if (!peers_[rank].is_live()) gone_.push_back(rank);
+}
+
+Obstacle SourceSets::judge(const Sources& sources) const {
+  const bool few_are_gone = sources.is_any() || gone_.size() < sources.ranks().size();
+  std::size_t left = 0;
+  Rank last = 0;
+  for (const Rank rank : few_are_gone ? std::span(gone_) : sources.ranks()) {
+    const Peer& peer = peers_[rank];
+    if (peer.is_live() || rank == self_ || !sources.contains(rank)) continue;
+    if (peer.state != PeerState::left) return {peer.cause, rank};
+    ++left;
+    last = rank;
+  }
+  const std::size_t members = sources.is_any() ? peers_.size() : sources.ranks().size();
+  if (left == 0 || left + (sources.contains(self_) ? 1 : 0) < members) return {};
+  if (gone_.back() != self_ && sources.contains(gone_.back())) last = gone_.back();
+  return {peers_[last].cause, last};
+}
+
+void SourceSets::pass(SourceSet& set) {
+  set.hook.unlink();
+  reviewed_.push_back(set);
+}
+
+}  // namespace landfall::protocol
