@@ -51,6 +51,8 @@ if(LANDFALL_LIBOMP)
     VERBATIM)
   landfall_adapter_test(libomp ${object} landfall ${LANDFALL_LIBOMP})
   set_target_properties(libomp_tests PROPERTIES LINKER_LANGUAGE CXX)
+  # libomp polls with sched_yield while tasks are pending, so any busy neighbour starves it.
+  set_tests_properties(adapter.libomp PROPERTIES RUN_SERIAL ON)
 else()
   message(STATUS "No tests on LLVM's OpenMP runtime: clang or libomp is not installed")
 endif()
