@@ -1,5 +1,7 @@
 // A call that throws std::bad_alloc has done nothing, and holds on to nothing.
 
+#include <filesystem>
+
 #include "tests/allocation/failing_allocator.hpp"
 #include "tests/support/nodes.hpp"
 #include "tests/support/transfer.hpp"
@@ -77,6 +79,28 @@ TEST_F(OutOfMemory, ANodeCanStillBeDestroyed) {
   const auto pending = receive(nodes_[0], 0, tag, 8);
   fail_allocation(0, [&] { nodes_.destroy(0); });
   EXPECT_THAT(pending.wait(), FailedWith(ErrorCode::closed));
+}
+
+std::ptrdiff_t entries_in(const char* folder) {
+  return std::distance(std::filesystem::directory_iterator(folder), {});
+}
+
+TEST_F(OutOfMemory, AFailedJoinLeavesNoThreadOrDescriptor) {
+  const auto threads = entries_in("/proc/self/task");
+  const auto descriptors = entries_in("/proc/self/fd");
+  const Options options;
+  const auto join = [&] {
+    try {
+      Node::join(options, nodes_.pool(0));
+    } catch (const Exception& error) {
+      EXPECT_EQ(error.code(), ErrorCode::join_failed);
+    }
+  };
+  fail_each_allocation(join, [&] {
+    ASSERT_TRUE(eventually([&] { return entries_in("/proc/self/task") == threads; },
+                           std::chrono::seconds(10)));
+    EXPECT_EQ(entries_in("/proc/self/fd"), descriptors);
+  });
 }
 
 }  // namespace
