@@ -1,34 +1,44 @@
 #pragma once
 
+#include <atomic>
+
 #include "protocol/bulk/stream.hpp"
 
 namespace landfall::protocol {
 
-/// A mover's wait for the pages of one chunk.
+/// A mover's pass over the pages of some chunks, one chunk after another.
 struct PageCheck {
-  Transfer* transfer = nullptr;
+  static constexpr int stopped = -1;
+
   Stream* stream = nullptr;  ///< Null once the stream has gone on, or closed, without it.
   LoopIndex loop = 0;
+  absl::InlinedVector<Chunk*, 16> chunks{};
+  /// The chunk that it is at. The mover advances it outside the lock, unless it is `stopped`.
+  std::atomic<int> position = 0;
+  Transfer* held = nullptr;  ///< The one that it was in when it was stopped.
   unsigned ticks = 0;
   ListHook hook{};
 };
 
-/// Touches a chunk's pages before any socket or checksum does.
+/// Touches chunks' pages before any socket or checksum does.
 ///
 /// A page fault within a read or write would hold the socket's lock, and the buffers of the other
 /// chunks in that call. A bad page under the checksum would kill the process. Here the first holds
 /// one transfer and a thread that can be replaced, and the second is a return value.
 class PageChecker {
  public:
+  using Visit = absl::FunctionRef<void(Transfer&)>;
+
   PageChecker(BulkHost& host, Access access) : host_(host), access_(access) {}
 
-  /// Releases the lock meanwhile, and sets the transfer's `bad_buffer` if need be. False if the
-  /// stream and the chunk are no longer the caller's to use. The transfer always is.
-  [[nodiscard]] bool check(Stream& stream, const Chunk& chunk);
-  /// Frees the stream from its check, if any. The transfer is held up until that returns.
+  /// Decides the payload of each chunk of the run, and releases the lock meanwhile. Calls
+  /// `on_change` for a transfer that it found bad or let go of. False if the stream is no longer
+  /// the caller's to use.
+  [[nodiscard]] bool check(Stream& stream, const ChunkRun& run, Visit on_change);
+  /// Frees the stream from its check, if any. One transfer is held up until that returns.
   static void detach(Stream& stream);
   /// Detaches the checks that take long, has their movers replaced, and names their transfers.
-  void handle_tick(absl::FunctionRef<void(Transfer&)> on_held_up);
+  void handle_tick(Visit on_held_up);
 
  private:
   BulkHost& host_;

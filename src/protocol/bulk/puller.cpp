@@ -11,6 +11,8 @@ namespace {
 
 using Payload = Chunk::Payload;
 
+Key key_of(const Operation& receive) { return {reinterpret_cast<std::uintptr_t>(&receive)}; }
+
 /// Reads what has come, and checksums it while it is in cache.
 Moved read_run(Socket& socket, const ChunkRun& run) {
   std::array<std::byte, filler_bytes> discarded;
@@ -52,7 +54,7 @@ Puller::Source& Puller::source_of(Rank peer) {
 
 void Puller::pull(const Transfer& transfer) {
   Source& source = source_of(transfer.peer);
-  Pull& pull = pulls_[transfer.operation];
+  Pull& pull = pulls_.find_or_add(key_of(*transfer.operation));
   static_cast<Transfer&>(pull) = transfer;
   pull.source = &source;
   pull.missing_bytes = transfer.operation->size;
@@ -70,9 +72,9 @@ void Puller::add_ungranted(Pull& pull, Range range) {
 }
 
 void Puller::abort(const Operation& operation) {
-  const auto found = pulls_.find(&operation);
-  if (found == pulls_.end()) return;
-  Pull& pull = found->second;
+  Pull* const found = pulls_.find(key_of(operation));
+  if (found == nullptr) return;
+  Pull& pull = *found;
   pull.ending = true;
   if (pull.users > 0) {
     ++pull.users;  // Keeps it while its streams close.
@@ -105,7 +107,11 @@ void Puller::settle(Pull& pull) {
       operation->bad_buffer = bad_buffer;
       engine.handle_released(*operation);
     });
-    pulls_.erase(operation);
+    pull.resting.unlink();
+    pull.ungranted.clear();
+    pull.ungranted_bytes = 0;
+    pull.is_postponed = false;
+    pulls_.erase(pull);
   }
   reschedule(source);
 }
@@ -153,24 +159,10 @@ bool Puller::handle_socket(Token token, bool readable) {
   return true;
 }
 
-/// Decides where the chunk's payload goes. False if the stream is no longer the caller's.
-bool Puller::check_pages(PullStream& stream, Chunk& chunk) {
-  if (chunk.payload != Payload::undecided) return true;
-  auto& pull = static_cast<Pull&>(*chunk.transfer);
-  if (pull.is_available() && !pages_.check(stream, chunk)) {
-    settle(pull);
-    return false;
-  }
-  chunk.payload = pull.is_available() ? Payload::buffer : Payload::filler;
-  if (!pull.is_available()) settle(pull);
-  return true;
-}
-
 void Puller::read_chunks(PullStream& stream) {
   const ChunkRun run(stream.chunks, 0, stream.chunks.size());
-  for (Chunk* chunk : run.chunks()) {
-    if (!check_pages(stream, *chunk)) return;
-  }
+  if (!pages_.check(stream, run, [this](Transfer& pull) { settle(static_cast<Pull&>(pull)); }))
+    return;
   const Moved moved = move_unlocked(host_, stream, run.chunks().size(),
                                     [&] { return read_run(stream.connection->socket(), run); });
   if (stream.doomed || is_local_error(moved.error)) return close(stream);

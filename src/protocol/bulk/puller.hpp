@@ -4,6 +4,7 @@
 #include <tuple>
 #include <vector>
 
+#include "protocol/base/table.hpp"
 #include "protocol/bulk/page_checker.hpp"
 #include "protocol/bulk/repair_limit.hpp"
 #include "protocol/bulk/stall_judge.hpp"
@@ -50,7 +51,7 @@ class Puller {
 
   struct Source;
 
-  struct Pull : Transfer {
+  struct Pull : Transfer, TableEntry {
     Source* source = nullptr;
     absl::InlinedVector<Range, 1> ungranted{};
     std::uint64_t ungranted_bytes = 0;
@@ -131,7 +132,6 @@ class Puller {
   static void add_ungranted(Pull& pull, Range range);
   void settle(Pull& pull);
   void reschedule(Source& source);
-  bool check_pages(PullStream& stream, Chunk& chunk);
   void read_chunks(PullStream& stream);
   void take_chunk(PullStream& stream, Time now);
 
@@ -171,8 +171,7 @@ class Puller {
   List<Source, &Source::awaiting_stream> awaiting_stream_;  ///< Longest wait first.
   std::uint64_t wanting_sources_ = 0;  ///< With something to grant, whether ready or not.
   std::uint64_t wants_begun_ = 0;
-  /// A hash table would stop the control loop while it grew.
-  std::map<const Operation*, Pull> pulls_;
+  Table<Pull> pulls_;
   List<Pull, &Pull::resting> resting_;  ///< Until the next tick.
   std::map<Token, PullStream> streams_;
   std::vector<Token> to_flush_;

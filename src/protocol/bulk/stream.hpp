@@ -38,7 +38,7 @@ struct Transfer {
   std::uint64_t message_id = 0;
   Rank peer = 0;
   std::int32_t priority = 0;
-  std::uint32_t users = 0;  ///< Chunks that sit in a stream, and checks of its pages.
+  std::uint32_t users = 0;  ///< Chunks that sit in a stream, and detached checks.
   /// A check may still write to its range, so no new chunk touches the buffer until these are over.
   std::uint32_t detached_checks = 0;
   BadBuffer bad_buffer = BadBuffer::none;

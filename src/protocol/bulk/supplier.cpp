@@ -53,7 +53,7 @@ bool Supplier::SupplyStream::must_close() {
 }
 
 void Supplier::withdraw(std::uint64_t message_id) {
-  Transfer& transfer = exposed_.at(message_id);
+  Transfer& transfer = *exposed_.find({message_id});
   transfer.ending = true;
   const auto receiver = receivers_.find(transfer.peer);
   // The faults so far may have been this message's alone.
@@ -84,7 +84,7 @@ void Supplier::let_go_of(Chunk& chunk) {
 void Supplier::release_if_done(Transfer& transfer) {
   if (!transfer.ending || transfer.users > 0) return;
   Operation* const operation = transfer.operation;
-  exposed_.erase(std::uint64_t{transfer.message_id});
+  exposed_.erase(static_cast<Exposure&>(transfer));
   host_.tell_engine([operation](BulkClient& engine) { engine.handle_released(*operation); });
 }
 
@@ -172,9 +172,8 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
     return false;
   }
   // The receiver hears of a withdrawn message from the engine, and until then it gets filler.
-  const auto found = exposed_.find(frame.id);
-  Transfer* const transfer =
-      found == exposed_.end() || found->second.ending ? nullptr : &found->second;
+  Transfer* const found = exposed_.find({frame.id});
+  Transfer* const transfer = found == nullptr || found->ending ? nullptr : found;
   const std::uint64_t message_bytes = transfer != nullptr ? transfer->operation->size : 0;
   if (transfer != nullptr && (transfer->peer != stream.peer || frame.tag > message_bytes ||
                               frame.size > message_bytes - frame.tag)) {
@@ -221,22 +220,18 @@ void Supplier::requeue(SupplyStream& stream) {
   if (!stream.waiting_by_urgency.is_linked()) waiting_by_urgency_.insert(stream);
 }
 
-/// Decides where the chunk's payload comes from. False if the stream is no longer the caller's.
-bool Supplier::check_pages(SupplyStream& stream, Chunk& chunk) {
-  if (chunk.payload != Payload::undecided) return true;
-  Transfer* const transfer = chunk.transfer;
-  if (transfer != nullptr && transfer->is_available() && !pages_.check(stream, chunk)) {
-    release_if_done(*transfer);
+/// False if the stream is no longer the caller's. Filler says why it is, and holds no buffer.
+bool Supplier::check_pages(SupplyStream& stream, const ChunkRun& run) {
+  if (!pages_.check(stream, run, [this](Transfer& transfer) { release_if_done(transfer); })) {
     return false;
   }
-  if (transfer != nullptr && transfer->is_available()) {
-    chunk.payload = Payload::buffer;
-    return true;
+  for (Chunk* chunk : run.chunks()) {
+    if (chunk->payload != Payload::filler || chunk->header.code != ErrorCode::ok) continue;
+    const bool is_bad =
+        chunk->transfer != nullptr && chunk->transfer->bad_buffer != BadBuffer::none;
+    chunk->header.code = is_bad ? ErrorCode::invalid_argument : ErrorCode::no_room;
+    let_go_of(*chunk);
   }
-  const bool is_bad = transfer != nullptr && transfer->bad_buffer != BadBuffer::none;
-  chunk.payload = Payload::filler;
-  chunk.header.code = is_bad ? ErrorCode::invalid_argument : ErrorCode::no_room;
-  let_go_of(chunk);
   return true;
 }
 
@@ -256,9 +251,7 @@ bool Supplier::write_some(LoopIndex loop) {
   }
 
   const ChunkRun run(stream.chunks, stream.written, stream.admitted);
-  for (Chunk* chunk : run.chunks()) {
-    if (!check_pages(stream, *chunk)) return true;
-  }
+  if (!check_pages(stream, run)) return true;
   Socket& socket = stream.connection->socket();
   tune(stream, now);
   const Duration round_trip = stream.round_trip;

@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "protocol/base/table.hpp"
 #include "protocol/bulk/page_checker.hpp"
 #include "protocol/bulk/stall_judge.hpp"
 #include "protocol/bulk/stream.hpp"
@@ -20,7 +21,9 @@ class Supplier {
         pages_(host, Access::read),
         window_(config.min_window_bytes) {}
 
-  void expose(const Transfer& transfer) { exposed_[transfer.message_id] = transfer; }
+  void expose(const Transfer& transfer) {
+    static_cast<Transfer&>(exposed_.find_or_add({transfer.message_id})) = transfer;
+  }
   void withdraw(std::uint64_t message_id);
   void forget(Rank peer);
 
@@ -34,6 +37,7 @@ class Supplier {
   bool write_some(LoopIndex loop);
 
  private:
+  struct Exposure : Transfer, TableEntry {};
   struct Receiver;
 
   /// Its chunks are, in order: written and awaiting a receipt, admitted, and merely granted.
@@ -75,7 +79,7 @@ class Supplier {
   void shed_streams();
   void examine(SupplyStream& stream);
   void note_moved(SupplyStream& stream);
-  bool check_pages(SupplyStream& stream, Chunk& chunk);
+  bool check_pages(SupplyStream& stream, const ChunkRun& run);
   void let_go_of(Chunk& chunk);
   void read_grants(SupplyStream& stream);
   bool take(SupplyStream& stream, const wire::Frame& frame, Time now);
@@ -97,8 +101,7 @@ class Supplier {
   StallJudge& judge_;
   PageChecker pages_;
   Window window_;
-  /// A hash table would stop the control loop while it grew.
-  std::map<std::uint64_t, Transfer> exposed_;
+  Table<Exposure> exposed_;  ///< By message id.
   std::map<Rank, Receiver> receivers_;
   std::map<Token, SupplyStream> streams_;
   List<SupplyStream, &SupplyStream::waiting> waiting_;  ///< Longest wait first.
