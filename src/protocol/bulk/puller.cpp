@@ -36,6 +36,11 @@ bool has_delivered(const Chunk& chunk) {
   return chunk.payload == Payload::buffer && chunk.header.code == ErrorCode::ok;
 }
 
+bool is_hang_up(const Chunk& chunk) {
+  return chunk.moved_bytes == sizeof chunk.header && wire::is_intact(chunk.header) &&
+         chunk.header.type == wire::FrameType::hang_up;
+}
+
 bool is_as_granted(const Chunk& chunk) {
   const wire::Frame& header = chunk.header;
   return wire::is_intact(header) && header.type == wire::FrameType::chunk &&
@@ -167,8 +172,8 @@ void Puller::read_chunks(PullStream& stream) {
                                     [&] { return read_run(stream.connection->socket(), run); });
   if (stream.doomed || is_local_error(moved.error)) return close(stream);
   if (moved.error != 0) {
-    // A sender that is short of sockets closes streams that it has served.
-    if (stream.chunks_done > 0) return discard(stream);
+    // A sender that is short of sockets closes streams that it has served, and hangs up idle ones.
+    if (stream.chunks_done > 0 || is_hang_up(stream.chunks.front())) return discard(stream);
     const bool got_any = stream.chunks.front().moved_bytes > 0;
     return fail(stream, got_any ? BulkFault::Kind::reset : BulkFault::Kind::reset_before_any_byte);
   }

@@ -35,8 +35,6 @@ class Puller {
   void handle_dial_fault(Rank peer, Duration took, const std::string& why);
   /// A dial ended through no fault of the path: the peer is busy, or this node lacks a socket.
   void handle_dial_deferred(Rank peer);
-  /// For a dialler that knows only whether there was an answer.
-  void handle_dial_failed(Rank peer, bool answered);
   /// False if the token is not one of its streams.
   bool handle_socket(Token token, bool readable);
   void handle_tick();
@@ -106,13 +104,14 @@ class Puller {
     std::uint64_t wanting_since = 0;      ///< Breaks ties. 0 while it has nothing to grant.
     StallTimer stall;
     RepairLimit repair;
-    bool got_bytes = false;              ///< Since the last tick.
-    absl::InlinedVector<Time, 2> dials;  ///< When each was asked for, oldest first.
+    bool got_bytes = false;   ///< Since the last tick.
+    Time dialled_at = never;  ///< When the dial under way was asked for.
     Time last_fault_at{};
     SetHook ready_by_urgency;
     SetHook ready_by_turn;
     ListHook awaiting_stream;
 
+    [[nodiscard]] bool is_dialling() const { return dialled_at != never; }
     bool operator<(const Source& other) const {
       return std::tie(urgency, wanting_since) < std::tie(other.urgency, other.wanting_since);
     }
@@ -139,7 +138,6 @@ class Puller {
   void open_streams(Source& source);
   void dial(Source& source);
   Source& end_dial(Rank peer);
-  [[nodiscard]] bool needs_a_deciding_dial(const Source& source) const;
   void hand_out_streams();
   void rotate_streams();
   void tune(PullStream& stream);

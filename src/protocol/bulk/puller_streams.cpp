@@ -30,7 +30,7 @@ void Puller::forget(Rank peer) {
 }
 
 void Puller::open_streams(Source& source) {
-  if (!source.dials.empty() || source.by_age.empty()) return;
+  if (source.is_dialling() || source.by_age.empty()) return;
   if (source.streams.empty()) {
     if (!source.awaiting_stream.is_linked()) awaiting_stream_.push_back(source);
     return;
@@ -47,8 +47,9 @@ void Puller::open_streams(Source& source) {
 void Puller::hand_out_streams() {
   while (!awaiting_stream_.empty()) {
     Source& source = awaiting_stream_.front();
-    const bool needs_one = !source.by_age.empty() && source.streams.empty() && source.dials.empty();
-    if (needs_one && streams_.size() + dials_ >= config_.sockets.data / 4) {
+    const bool needs_one =
+        !source.by_age.empty() && source.streams.empty() && !source.is_dialling();
+    if (needs_one && streams_.size() + dials_ >= most_streams(config_)) {
       if (spare_.empty()) return;
       close(spare_.front());
     }
@@ -78,27 +79,17 @@ void Puller::rotate_streams() {
 }
 
 void Puller::dial(Source& source) {
-  source.dials.push_back(judge_.now());
+  source.dialled_at = judge_.now();
   ++dials_;
   host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.dial_bulk(rank); });
 }
 
-/// Of two dials, this takes the later one to have ended, which can only delay a verdict.
 Puller::Source& Puller::end_dial(Rank peer) {
   Source& source = source_of(peer);
-  assert(!source.dials.empty());
-  source.dials.pop_back();
+  assert(source.is_dialling());
+  source.dialled_at = never;
   --dials_;
   return source;
-}
-
-/// A dial that began within the longest hiccup cannot give the verdict, and may hang for long.
-bool Puller::needs_a_deciding_dial(const Source& source) const {
-  if (!source.stall.is_running() || !source.streams.empty() || source.dials.size() != 1) {
-    return false;
-  }
-  const Time hiccup_ends = source.stall.started_at() + config_.longest_hiccup();
-  return source.dials.front() < hiccup_ends && hiccup_ends <= judge_.now();
 }
 
 void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
@@ -121,10 +112,8 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
 }
 
 void Puller::handle_dial_fault(Rank peer, Duration took, const std::string& why) {
-  auto& dials = source_of(peer).dials;
-  // `took` may include a pause of this process, which would date the fault too early.
-  const Time began = std::max(dials.front(), judge_.now() - took);
-  if (dials.size() > 1 && began < dials.back()) std::swap(dials.front(), dials.back());
+  // `took` may include a pause of this process.
+  const Time began = std::max(source_of(peer).dialled_at, judge_.now() - took);
   Source& source = end_dial(peer);
   // A source that has a stream can do without a second. That one's own faults will tell.
   if (!source.streams.empty() || source.pulls == 0) return;
@@ -138,11 +127,6 @@ void Puller::handle_dial_deferred(Rank peer) {
   if (judge_.now() - source.last_fault_at > StallJudge::ticks_to_prove_a_stream * config_.tick()) {
     source.stall = {};
   }
-}
-
-void Puller::handle_dial_failed(Rank peer, bool answered) {
-  if (answered) return handle_dial_deferred(peer);
-  handle_dial_fault(peer, judge_.now() - source_of(peer).dials.front(), {});
 }
 
 void Puller::flush_later(PullStream& stream) {
@@ -271,7 +255,7 @@ void Puller::examine(PullStream& stream) {
   // An error from the path would have been read by now, so this node broke the stream itself.
   if (stream.write_failed && stream.quiet_ticks > 2 * ticks_of_silence) return close(stream);
   if (stream.quiet_ticks >= ticks_between_slow_packets &&
-      stream.is_stuck_for_good(source.stall.is_running())) {
+      stream.is_stuck_for_good(source.stall.is_running() || !awaiting_stream_.empty())) {
     return fail(stream, BulkFault::Kind::stuck_grants);
   }
 
@@ -294,8 +278,7 @@ void Puller::examine(Source& source) {
   if (source.by_age.empty() && source.share.outstanding_bytes == 0) source.stall = {};
   retry_at_once(source);
   open_streams(source);
-  if (needs_a_deciding_dial(source)) dial(source);
-  if (source.pulls == 0 && source.streams.empty() && source.dials.empty()) {
+  if (source.pulls == 0 && source.streams.empty() && !source.is_dialling()) {
     sources_.erase(Rank{source.rank});
   }
 }

@@ -11,8 +11,6 @@ using Kind = BulkFault::Kind;
 
 /// A longer gap between two ticks is a pause.
 constexpr int most_ticks_in_a_gap = 5;
-/// TCP's first two timeouts.
-constexpr Duration time_to_get_stuck = 600ms;
 
 std::string describe(const BulkFault& fault) {
   constexpr std::string_view hint =
@@ -46,12 +44,13 @@ void StallJudge::handle_tick() {
 }
 
 void StallJudge::note_fault(Rank peer, StallTimer& timer, const BulkFault& fault) {
+  // A timeout shows late. The margin in the longest hiccup covers dating it back by this much.
+  const Duration unseen = std::min(stuck_after, config_.peer_timeout / 10);
   Time happened_at = now();
   if (fault.stuck_ticks > 0) {
-    happened_at -= std::min(time_to_get_stuck, config_.peer_timeout / 10) +
-                   (fault.stuck_ticks - 1) * config_.tick();
+    happened_at -= unseen + (fault.stuck_ticks - 1) * config_.tick();
   } else if (fault.kind == Kind::failed_dial) {
-    happened_at = fault.attempt_began;
+    happened_at = std::max(fault.attempt_began, happened_at - unseen);
   }
   if (!timer.note_fault(happened_at, fault.attempt_began, config_.longest_hiccup())) return;
 

@@ -25,11 +25,11 @@ bool Stream::has_new_acknowledgements() {
 }
 
 /// When a link slows down, its queue grows faster than TCP's timeout, and a new connection would
-/// only join that queue. A retry has measured its timeout through the queue, and gets no more time.
-bool Stream::is_stuck_for_good(bool is_retry) {
+/// only join that queue. So it gets more time, unless it is a retry or others wait for its socket.
+bool Stream::is_stuck_for_good(bool is_urgent) {
   constexpr unsigned first_patience_ticks = 9;
   stuck_ticks = connection->socket().is_stuck() ? stuck_ticks + 1 : 0;
-  return stuck_ticks > (is_retry ? 0 : first_patience_ticks);
+  return stuck_ticks > (is_urgent ? 0 : first_patience_ticks);
 }
 
 bool Stream::abandon_if_held_up(BulkHost& host) {

@@ -32,6 +32,9 @@ inline constexpr std::uint64_t fairness_period = 16;
 /// Granted and not yet known to have arrived. It bounds what a receiver can make a sender hold.
 inline constexpr std::size_t max_chunks_per_stream = 1024;
 
+/// For each of pulling and supplying.
+inline std::size_t most_streams(const Config& config) { return config.sockets.data / 4; }
+
 /// A message whose buffer the movers may touch, until they tell the engine that they let go.
 struct Transfer {
   Operation* operation = nullptr;
@@ -99,7 +102,7 @@ struct Stream {
   /// Whether the far end's kernel has acknowledged anything since the last time that this asked.
   bool has_new_acknowledgements();
   /// For each tick without progress. Whether the stream is stuck, and has been for long enough.
-  bool is_stuck_for_good(bool is_retry);
+  bool is_stuck_for_good(bool is_urgent);
   /// For each tick while it is in use. True once, if the call is held up, as by a page that went
   /// away after its check. The loop then has another thread, and the stream is to be closed.
   bool abandon_if_held_up(BulkHost& host);

@@ -96,7 +96,7 @@ void Supplier::forget(Rank peer) {
 }
 
 void Supplier::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
-  shed_streams();
+  shed_streams(1);
   Receiver& receiver = receivers_[peer];
 
   connection->move_to(least_used_loop(receiver.streams, config_.movers, peer + 1));
@@ -109,15 +109,17 @@ void Supplier::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
 }
 
 /// Short of sockets, receivers take turns: idle streams go first, then any that have been served.
-void Supplier::shed_streams() {
-  while (streams_.size() >= config_.sockets.data / 4) {
+/// Breaking off a stream's first chunk would look like a fault of the path.
+void Supplier::shed_streams(std::size_t room) {
+  while (streams_.size() + room > most_streams(config_)) {
     SupplyStream* victim = nullptr;
     for (auto& [token, stream] : streams_) {
-      if (stream.in_use || (stream.chunks_done == 0 && stream.quiet_ticks <= max_ticks_waited))
-        continue;
+      const bool is_unused = stream.chunks.empty() && stream.quiet_ticks > max_ticks_waited;
+      if (stream.in_use || (stream.chunks_done == 0 && !is_unused)) continue;
       if (victim == nullptr || (stream.chunks.empty() && !victim->chunks.empty())) victim = &stream;
     }
     if (victim == nullptr) return;
+    if (victim->chunks.empty()) victim->connection->hang_up();  // A grant may be on its way.
     close(*victim);
   }
 }
@@ -298,7 +300,7 @@ void Supplier::close(SupplyStream& stream) {
 
 void Supplier::handle_tick() {
   pages_.handle_tick([](Transfer&) {});
-  shed_streams();
+  shed_streams(0);
   for (auto next = streams_.begin(); next != streams_.end();) examine((next++)->second);
   for (auto next = receivers_.begin(); next != receivers_.end();) {
     Receiver& receiver = next->second;

@@ -76,7 +76,7 @@ class Supplier {
     unsigned ticks_since_fault = 0;
   };
 
-  void shed_streams();
+  void shed_streams(std::size_t room);
   void examine(SupplyStream& stream);
   void note_moved(SupplyStream& stream);
   bool check_pages(SupplyStream& stream, const ChunkRun& run);

@@ -169,9 +169,9 @@ protocol::Duration Tcp::round_trip() const { return 2 * world_.physics.latency; 
 
 Path& Tcp::path() const { return network_.path(station_.rank, far_->station_.rank); }
 
-bool Tcp::gets_through() const {
+bool Tcp::gets_through(bool is_bulk) const {
   const Path& faults = path();
-  return faults.cuts == 0 && (faults.bulk_cuts == 0 || !is_bulk_) &&
+  return faults.cuts == 0 && (faults.bulk_cuts == 0 || !is_bulk) &&
          station_.state != Station::State::dark && far_->station_.state != Station::State::dark;
 }
 
@@ -203,6 +203,7 @@ std::size_t Tcp::room() {
 void Tcp::send(Packet packet) {
   if (station_.state == Station::State::dark) return;
   const Time free_at = packets_.empty() ? world_.now() : packets_.back().due;
+  packet.is_bulk = is_bulk_;
   packet.due = std::max(free_at, world_.now() + travel_time()) +
                Duration(1s) * packet.bytes / world_.physics.bytes_per_second;
   if (packets_arrived_ == packets_.size()) {
@@ -212,7 +213,7 @@ void Tcp::send(Packet packet) {
 }
 
 void Tcp::transmit(Duration backoff) {
-  is_backing_off_ = !gets_through();
+  is_backing_off_ = !gets_through(packets_[packets_arrived_].is_bulk);
   if (is_backing_off_) {
     // Nothing sends a reset a second time.
     if (error_ == 0 && station_.state != Station::State::dark) {

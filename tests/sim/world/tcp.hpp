@@ -42,13 +42,15 @@ class Tcp {
     Kind kind;
     std::size_t bytes = 0;
     Time due{};
+    bool is_bulk = false;  ///< Sent by a mover, and so not part of the handshake.
   };
 
   void try_to_connect(const wire::Endpoint& endpoint, Duration backoff);
   void enter_backlog();
   Duration travel_time();
   [[nodiscard]] Path& path() const;
-  [[nodiscard]] bool gets_through() const;
+  [[nodiscard]] bool gets_through() const { return gets_through(is_bulk_); }
+  [[nodiscard]] bool gets_through(bool is_bulk) const;
   void acknowledge(std::size_t bytes);
   std::size_t room();
   std::size_t shorten(std::size_t bytes);
