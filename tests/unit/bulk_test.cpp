@@ -136,21 +136,22 @@ TEST(BulkRepair, GetsThroughAFlipEvery3000BytesAt2500BytesASecond) {
   EXPECT_TRUE(delivers(rig, rig.start(sender, receiver, slow_tile_bytes), 120s));
 }
 
-/// With 24 sockets there are 6 streams, and the first 6 senders take them.
-void expect_a_turn_for_the_seventh_sender(bool others_are_paused) {
-  BulkRig rig(8, 24);
+/// With 24 sockets there are 6 streams, or 18 if they are silent. The others take them all.
+void expect_a_turn_for_a_late_sender(bool others_are_paused) {
+  const Rank others = others_are_paused ? 18 : 6;
+  BulkRig rig(others + 2, 24);
   rig.bytes_per_second = 200'000;
-  for (Rank other = 1; other <= 6; ++other) {
+  for (Rank other = 1; other <= others; ++other) {
     rig.start(other, 0, 4 * tile_bytes);
     rig.host(other).is_paused = others_are_paused;
   }
   rig.run_for(100ms);
-  EXPECT_TRUE(delivers(rig, rig.start(7, 0, 1000), 3s));
-  EXPECT_LE(rig.host(0).peak_sockets, 6U);
+  EXPECT_TRUE(delivers(rig, rig.start(others + 1, 0, 1000), 3s));
+  EXPECT_LE(rig.host(0).peak_sockets, others);
 }
 
-TEST(BulkStreams, AreNotKeptByBusySenders) { expect_a_turn_for_the_seventh_sender(false); }
-TEST(BulkStreams, AreNotKeptBySilentSenders) { expect_a_turn_for_the_seventh_sender(true); }
+TEST(BulkStreams, AreNotKeptByBusySenders) { expect_a_turn_for_a_late_sender(false); }
+TEST(BulkStreams, AreNotKeptBySilentSenders) { expect_a_turn_for_a_late_sender(true); }
 
 void expect_all_to_arrive(bool is_fan_in) {
   constexpr Rank ranks = 65;

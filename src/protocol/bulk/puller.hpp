@@ -143,7 +143,7 @@ class Puller {
   void tune(PullStream& stream);
   void flush_later(PullStream& stream);
   void flush_streams();
-  void note_fault(Source& source, const BulkFault& fault);
+  void note_fault(const Pull& pull, const BulkFault& fault);
   void fail(PullStream& stream, BulkFault::Kind kind);
   void discard(PullStream& stream);
   void close(PullStream& stream);
@@ -176,6 +176,7 @@ class Puller {
   List<PullStream, &PullStream::active> active_;  ///< Streams with chunks granted.
   List<PullStream, &PullStream::spare> spare_;    ///< Those with none granted, and none to come.
   Striping striping_;
+  std::size_t troubled_sources_ = 0;  ///< At the last tick.
   std::uint32_t dials_ = 0;
   std::uint64_t grants_ = 0;
 };

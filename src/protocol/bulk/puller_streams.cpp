@@ -44,12 +44,15 @@ void Puller::open_streams(Source& source) {
   }
 }
 
+/// A source in trouble makes room for another, or each would be found out only when its turn came.
 void Puller::hand_out_streams() {
+  const std::size_t most = std::min(most_streams(config_) + troubled_sources_,
+                                    std::size_t{config_.sockets.data} * 3 / 4);
   while (!awaiting_stream_.empty()) {
     Source& source = awaiting_stream_.front();
     const bool needs_one =
         !source.by_age.empty() && source.streams.empty() && !source.is_dialling();
-    if (needs_one && streams_.size() + dials_ >= most_streams(config_)) {
+    if (needs_one && streams_.size() + dials_ >= most) {
       if (spare_.empty()) return;
       close(spare_.front());
     }
@@ -116,8 +119,8 @@ void Puller::handle_dial_fault(Rank peer, Duration took, const std::string& why)
   const Time began = std::max(source_of(peer).dialled_at, judge_.now() - took);
   Source& source = end_dial(peer);
   // A source that has a stream can do without a second. That one's own faults will tell.
-  if (!source.streams.empty() || source.pulls == 0) return;
-  note_fault(source, {BulkFault::Kind::failed_dial, began, 0, why});
+  if (!source.streams.empty() || source.by_age.empty()) return;
+  note_fault(source.by_age.front(), {BulkFault::Kind::failed_dial, began, 0, why});
   if (took > config_.tick()) open_streams(source);
 }
 
@@ -167,9 +170,10 @@ void Puller::flush_streams() {
   to_flush_.clear();
 }
 
-void Puller::note_fault(Source& source, const BulkFault& fault) {
+void Puller::note_fault(const Pull& pull, const BulkFault& fault) {
+  Source& source = *pull.source;
   source.last_fault_at = judge_.now();
-  judge_.note_fault(source.rank, source.stall, fault);
+  judge_.note_fault(pull, source.stall, fault);
 }
 
 void Puller::fail(PullStream& stream, BulkFault::Kind kind) {
@@ -179,7 +183,8 @@ void Puller::fail(PullStream& stream, BulkFault::Kind kind) {
     source.repair.note_loss(moved_bytes, host_.clock() - stream.first_chunk_due_since,
                             2 * config_.tick());
   }
-  note_fault(source, {kind, stream.opened_at, stream.stuck_ticks});
+  note_fault(static_cast<Pull&>(*stream.chunks.front().transfer),
+             {kind, stream.opened_at, stream.stuck_ticks});
   discard(stream);
 }
 
@@ -230,6 +235,7 @@ void Puller::handle_tick() {
     next = streams_.upper_bound(token);
   }
   rotate_streams();
+  troubled_sources_ = 0;
   for (auto next = sources_.begin(); next != sources_.end();) examine((next++)->second);
 }
 
@@ -276,6 +282,12 @@ void Puller::examine(Source& source) {
     host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.note_bulk_moved(rank); });
   }
   if (source.by_age.empty() && source.share.outstanding_bytes == 0) source.stall = {};
+  const auto is_silent = [](const PullStream* stream) {
+    return !stream->chunks.empty() && stream->quiet_ticks >= ticks_of_silence;
+  };
+  if (source.stall.is_running() || std::ranges::any_of(source.streams, is_silent)) {
+    ++troubled_sources_;
+  }
   retry_at_once(source);
   open_streams(source);
   if (source.pulls == 0 && source.streams.empty() && !source.is_dialling()) {

@@ -43,7 +43,7 @@ void StallJudge::handle_tick() {
   ticked_at_ = host_.clock();
 }
 
-void StallJudge::note_fault(Rank peer, StallTimer& timer, const BulkFault& fault) {
+void StallJudge::note_fault(const Transfer& transfer, StallTimer& timer, const BulkFault& fault) {
   // A timeout shows late. The margin in the longest hiccup covers dating it back by this much.
   const Duration unseen = std::min(stuck_after, config_.peer_timeout / 10);
   Time happened_at = now();
@@ -58,8 +58,12 @@ void StallJudge::note_fault(Rank peer, StallTimer& timer, const BulkFault& fault
       "a large message has made no progress for {:.1f} s, through {} faults (the last was {})",
       std::chrono::duration<double>(now() - timer.started_at()).count(), timer.faults(),
       describe(fault));
-  host_.tell_engine(
-      [peer, why = std::move(why)](BulkClient& engine) { engine.handle_stall(peer, why); });
+  // The operation lives until a later notice releases it. If it has been decided meanwhile, its
+  // session may have ended, and the verdict must not fall on the next.
+  host_.tell_engine([operation = transfer.operation, peer = transfer.peer,
+                     why = std::move(why)](BulkClient& engine) {
+    if (operation->stage != Operation::Stage::decided) engine.handle_stall(peer, why);
+  });
 }
 
 }  // namespace landfall::protocol

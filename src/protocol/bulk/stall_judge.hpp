@@ -4,7 +4,7 @@
 
 #include "protocol/base/config.hpp"
 #include "protocol/base/stall_timer.hpp"
-#include "protocol/bulk/bulk_host.hpp"
+#include "protocol/bulk/stream.hpp"
 
 namespace landfall::protocol {
 
@@ -37,8 +37,8 @@ class StallJudge {
   /// A clock that leaves out most of this process's own pauses.
   [[nodiscard]] Time now() const;
   void handle_tick();
-  /// Counts the fault on `peer`'s timer, and tells the engine if that is a stall.
-  void note_fault(Rank peer, StallTimer& timer, const BulkFault& fault);
+  /// Counts a fault that held up `transfer` on its peer's timer, and tells the engine of a stall.
+  void note_fault(const Transfer& transfer, StallTimer& timer, const BulkFault& fault);
 
  private:
   const Config& config_;

@@ -330,8 +330,10 @@ void Supplier::examine(SupplyStream& stream) {
     note_moved(stream);
   } else if (is_awaited && stream.is_stuck_for_good(stream.receiver->stall.is_running())) {
     stream.receiver->ticks_since_fault = 0;
-    judge_.note_fault(stream.peer, stream.receiver->stall,
-                      {BulkFault::Kind::stuck_chunks, stream.opened_at, stream.stuck_ticks});
+    if (const Transfer* const transfer = exposed_.find({stream.chunks.front().header.id})) {
+      judge_.note_fault(*transfer, stream.receiver->stall,
+                        {BulkFault::Kind::stuck_chunks, stream.opened_at, stream.stuck_ticks});
+    }
     stream.connection->socket().abort();
     return close(stream);
   }
