@@ -10,6 +10,8 @@ class BulkRig::End final : public Socket {
   End(BulkRig& rig, Host& host, Pipe& in, Pipe& out) : rig_(rig), host_(host), in_(in), out_(out) {}
   ~End() override {
     End::unwatch();
+    // A lone header has left by now.
+    if (out_.unsent.size() == sizeof(wire::Frame)) rig_.carry(out_);
     out_.unsent.clear();
     if (!rig_.drops_resets) out_.is_reset = true;
     in_.is_reset = true;

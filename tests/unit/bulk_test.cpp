@@ -176,6 +176,26 @@ TEST(BulkStreams, CarryMoreTinyMessagesThanMayBeGrantedAtOnce) {
   EXPECT_EQ(rig.connections, 1U);
 }
 
+/// The sender has room for one stream. The receiver is starved of its core, and each time that it
+/// wakes, its stream has been given to another.
+TEST(BulkStreams, ThatASenderHangsUpOnForWantOfSocketsAreNoFault) {
+  BulkRig rig(3, 6);
+  const auto& message = rig.start(sender, receiver, 1000);
+  BulkRig::Host& starved = rig.host(receiver);
+  while (rig.now < 60s) {
+    rig.drops_grants = true;
+    const unsigned before = rig.connections;
+    ASSERT_TRUE(rig.run_for(1s, [&] { return rig.connections > before; }));
+    starved.is_paused = true;
+    rig.run_for(500ms);
+    const auto rival = rig.connect(2, sender);
+    rig.run_for(100ms);
+    starved.is_paused = false;
+  }
+  rig.drops_grants = false;
+  EXPECT_TRUE(delivers(rig, message));
+}
+
 TEST(BulkStreams, AreClosedByASenderThatIsGrantedTooMuch) {
   BulkRig rig(2);
   const auto connection = rig.connect(receiver, sender);

@@ -94,8 +94,10 @@ TEST(Readmission, ATileThatStalledWithADeadProcessDoesNotCountAgainstTheNext) {
     script.power_off(1);
     script.run_for(delay);
     script.replace(1);
-    script.run_until([&] { return script.process(0).life().view_of(1).generation == 1; });
-    script.run_for(10ms);
+    script.run_until([&] {
+      const View view = script.process(0).life().view_of(1);
+      return view.generation == 1 && view.is_live();
+    });
     const Transfer fresh = script.transfer(1, 0, tile_bytes);
     script.run_for(10s);
     EXPECT_THAT(stalled.receive, LostItsPeer());
