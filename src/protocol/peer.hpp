@@ -36,6 +36,8 @@ struct Link : Connection {
   Time unreported_since = never;   ///< Since when this node has owed an acknowledgement.
   Time lane_held_since = never;    ///< By a posting thread that should have left it.
   Duration pinged_after{};         ///< How far into that wait the last ping was.
+  std::uint64_t acknowledged_bytes = 0;  ///< By TCP.
+  unsigned ticks_trickling = 0;          ///< In that wait, with TCP still moving bytes.
   std::uint64_t marked_frame = 0;  ///< It was not yet written at `marked_at`, on the host's clock.
   Time marked_at = never;
 

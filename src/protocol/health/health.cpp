@@ -8,7 +8,7 @@ namespace {
 using wire::Purpose;
 using wire::Verdict;
 
-constexpr std::uint64_t ticks_between_heartbeats = 4;
+constexpr std::uint64_t ticks_between_notices = 4;
 /// News waits this long for more, or a job that closes would send each departure on its own.
 constexpr Duration news_period = 10ms;
 /// In one turn, so that a flood of callers cannot hold up the heartbeats.
@@ -29,7 +29,8 @@ Health::Health(Config config, HealthHost& host, SharedState& shared,
       clock_(host.clock(), 10 * config_.pace()),
       roster_(config_.rank, members),
       leases_(shared.leases, members, joined_since),
-      next_tick_(clock_.awake() + config_.pace()) {}
+      // Ranks start together. If they also beat together, each hop would take a whole period.
+      next_tick_(clock_.awake() + config_.pace() * host.random_nonce().front() / 256) {}
 
 // The turn.
 
@@ -64,8 +65,7 @@ void Health::handle_tick() {
       engine.handle_findings(findings);
     });
   }
-  if (++ticks_ % ticks_between_heartbeats == 0) {
-    overlay_.send_heartbeats();
+  if (++ticks_ % ticks_between_notices == 0) {
     notices_.repeat([this](auto& notice, auto why) { overlay_.route(notice, why); });
   }
   if (ticks_ % (500ms / config_.pace()) == 0) {

@@ -60,7 +60,8 @@ void Overlay::add(Rank rank, Connection connection, bool was_dialled) {
                              .life = roster_[rank].life,
                              .was_dialled = was_dialled,
                              .opened_at = clock_.awake(),
-                             .heard_at = clock_.awake()});
+                             .heard_at = clock_.awake(),
+ .ticks = host_.random_nonce().front()});
   topology_.note_linked(rank);
   listener_.handle_linked(rank, true);
 }
@@ -113,7 +114,9 @@ void Overlay::for_each(absl::FunctionRef<void(const Gossip::Conversation&, Durat
 
 void Overlay::handle_tick() {
   const bool is_closing = roster_.has_left(config_.rank);
+  const unsigned period = topology_.ticks_between_heartbeats();
   for_each_erasing(links_, [&](Link& link) {
+    if (++link.ticks % period == 0) link.conversation.owes_heartbeat = true;
     const Duration silence = clock_.awake() - link.heard_at;
     if (silence > 5 * config_.pace() && link.connection.socket().is_stuck()) {
       // A new connection gets through a healed path sooner than TCP's backed-off retries would.

@@ -38,6 +38,7 @@ class Overlay {
   /// False if the token is not one of its own.
   bool handle_socket(Token token, bool readable);
   void handle_tick();
+  /// At once, and not when they are due.
   void send_heartbeats();
   /// Passes it on towards its addressee, if there is a way.
   void route(const wire::LossNotice& notice, std::string_view why);
@@ -58,6 +59,7 @@ class Overlay {
     bool was_dialled;
     Time opened_at;
     Time heard_at;
+    unsigned ticks;  ///< It starts at random, so that ranks do not all beat at once.
 
     [[nodiscard]] Rank rank() const { return conversation.peer; }
   };

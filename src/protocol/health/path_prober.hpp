@@ -22,7 +22,7 @@ class PathProber {
 
   /// The sockets that it takes to keep the schedule with this many addresses.
   static std::uint32_t sockets_for(std::size_t addresses) {
-    return std::max<std::size_t>(2, (addresses + 31) / 32);
+    return std::max<std::size_t>(2, (addresses + 63) / 64);
   }
 
   /// Queues the probes that are due.

@@ -39,6 +39,16 @@ std::vector<Rank> Topology::neighbours_of(Rank rank, Rank size, unsigned each_wa
   return {neighbours.begin(), neighbours.end()};
 }
 
+unsigned Topology::ticks_between_heartbeats() const {
+  const Rank size = roster_.size();
+  Rank longest_step = 1;
+  for (const Rank rank : neighbours_) {
+    const Rank distance = (rank + size - config_.rank) % size;
+    longest_step = std::max(longest_step, std::min(distance, size - distance));
+  }
+  return std::clamp(16 / std::max(size / 2 / longest_step, 1U), 1U, 4U);
+}
+
 std::size_t Topology::missing_neighbours() const {
   return std::ranges::count_if(neighbours_, [this](Rank rank) {
     const Contact& contact = contacts_[rank];

@@ -30,6 +30,8 @@ class Topology {
   /// Distances grow geometrically, which keeps every rank within a few hops of every other.
   static std::vector<Rank> neighbours_of(Rank rank, Rank size, unsigned each_way);
   [[nodiscard]] bool is_neighbour(Rank rank) const { return contacts_[rank].is_neighbour; }
+  /// Fewer if ranks are many hops apart, so that a proof is never long on its way.
+  [[nodiscard]] unsigned ticks_between_heartbeats() const;
   /// The fixed neighbours that carry no heartbeats.
   [[nodiscard]] std::size_t missing_neighbours() const;
 

@@ -22,6 +22,8 @@ constexpr std::uint64_t max_unreported_frames = FrameWindow::acknowledge_every;
 /// This many are worth a packet of their own.
 constexpr std::size_t max_held_confirms = 24;
 
+constexpr unsigned ticks_that_show_a_slow_link = 8;
+
 /// Starts the timer if `holds`, and otherwise stops it. Returns how long it has run.
 Duration time_held(Time& since, bool holds, Time now) {
   since = holds ? std::min(since, now) : never;
@@ -81,8 +83,11 @@ void Links::break_link(Peer& peer, const std::string& why, Duration unnoticed_fo
   const bool was_ending = peer.link->bye_received;
   const bool was_synced = peer.link->synced;
   const Time attached_at = peer.link->attached_at;
+  const bool was_trickling = peer.link->ticks_trickling >= ticks_that_show_a_slow_link;
   drop(peer);
   if (was_ending) return;
+  // A record that takes seconds to cross may be hit every time. Chunks make headway in small steps.
+  if (was_trickling && !std::exchange(peer.out.pulls_large, true)) peer.note_progress();
   if (was_synced)
     engine_.tell_health([member = peer.member](Health& health) { health.note_broken(member); });
   // The peer would take the refusals that follow for a crash, so it is owed a farewell.
@@ -150,6 +155,8 @@ void Links::check_progress(Peer& peer) {
   const Duration waited = time_held(link.waiting_since, is_waiting, now);
   if (waited <= link.pinged_after) link.pinged_after = {};
   if (waited < 3 * config.pace()) return;
+  const std::uint64_t bytes = link.socket().acknowledged_bytes();
+  if (std::exchange(link.acknowledged_bytes, bytes) != bytes && !peer.is_suspected()) ++link.ticks_trickling;
   if (link.socket().is_stuck()) {
     link.socket().abort();
     break_link(peer,
@@ -287,6 +294,8 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
 
 void Links::note_progress(Peer& peer) {
   peer.link->waiting_since = never;
+  peer.link->ticks_trickling = 0;
+  peer.out.pulls_large = false;
   peer.note_progress();
   engine_.connector().note_success(peer.rank());
 }

@@ -105,13 +105,19 @@ void Sessions::handle_greeted(Greeted greeted) {
   const Purpose purpose = greeted.mine.purpose;
   if (purpose > Purpose::fence || purpose == Purpose::join) return;
   Peer& peer = engine_.peer(greeted.mine.target_rank);
+  const auto refuse = [&](const std::string& why) {
+    if (purpose == Purpose::control) engine_.connector().back_off(peer.rank(), engine_.config().pace());
+    handle_dial_failed(greeted.mine, {DialFailure::Kind::refused, why, greeted.began});
+  };
   if (greeted.theirs.sender.rank != peer.rank()) {
-    const std::string why = fmt::format("rank {} has its address", greeted.theirs.sender.rank);
-    if (purpose == Purpose::control)
-      engine_.connector().back_off(peer.rank(), engine_.config().pace());
-    return handle_dial_failed(greeted.mine, {DialFailure::Kind::refused, why, greeted.began});
+    return refuse(fmt::format("rank {} has its address", greeted.theirs.sender.rank));
   }
   const bool is_usable = !greeted.was_dialled() || take_answer(peer, greeted);
+  // A process that has been replaced answers so, and will never answer otherwise.
+  if (greeted.was_dialled() && greeted.theirs.verdict == Verdict::wrong_peer &&
+      greeted.mine.target_life == peer.member.life) {
+    return refuse("the process there does not hold that rank");
+  }
   if (greeted.theirs.sender.life == peer.member.life) {
     engine_.note_sign(peer, Health::Sign::Kind::round_trip, greeted.began.wall);
   }
