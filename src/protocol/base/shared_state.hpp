@@ -30,8 +30,9 @@ class LeaseTable {
     if (until > current.load(std::memory_order_relaxed))
       current.store(until, std::memory_order_release);
   }
-  /// Whether `holds` has said no since the last call.
-  bool was_missed() { return was_missed_.exchange(false); }
+  /// Whether `holds` has said no since the last `clear_miss`.
+  [[nodiscard]] bool was_missed() const { return was_missed_; }
+  void clear_miss() { was_missed_ = false; }
 
  private:
   struct Lease {

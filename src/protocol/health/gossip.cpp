@@ -101,7 +101,7 @@ bool Gossip::read_members(Conversation& conversation, std::span<const std::byte>
 }
 
 bool Gossip::means_the_same(const Conversation& conversation, Rank rank) const {
-  if (roster_[rank].generation == 0) return true;
+  if (!roster_.was_replaced(rank)) return true;
   const auto found = conversation.replacements.find(rank);
   return found != conversation.replacements.end() && found->second == roster_[rank].life;
 }
@@ -128,7 +128,6 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
     const Time at = written - age.units * Age::unit;
     if (heartbeat.echo_ns == 0 || age.units == Age::no_proof || at <= proofs_[rank].at) continue;
     proofs_[rank] = {at, conversation.peer};
-    listener_.handle_running(rank, at);
   }
   if (end < roster_.size()) return true;
 

@@ -43,7 +43,6 @@ class Gossip {
     virtual void handle_member(const wire::Member& member) = 0;
     virtual void handle_departure(Rank rank) = 0;
     virtual void handle_revocation(const Revocation& revocation) = 0;
-    virtual void handle_running(Rank rank, Time at) = 0;
     virtual void handle_round_trip(Rank rank, Time asked_at) = 0;
 
    protected:
@@ -74,6 +73,8 @@ class Gossip {
   }
   /// Up to when this node has heard all that every rank knew, but for those that have left.
   [[nodiscard]] Time informed_at(Time now) const;
+  /// When `rank` was last running, by the heartbeats.
+  [[nodiscard]] Time proof_of(Rank rank) const { return proofs_[rank].at; }
   /// The neighbour that brought the newest proof of `rank`, and so leads to it.
   [[nodiscard]] std::optional<Rank> next_hop_to(Rank rank) const { return proofs_[rank].via; }
 

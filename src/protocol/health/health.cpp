@@ -9,8 +9,6 @@ using wire::Purpose;
 using wire::Verdict;
 
 constexpr std::uint64_t ticks_between_notices = 4;
-/// News waits this long for more, or a job that closes would send each departure on its own.
-constexpr Duration news_period = 10ms;
 /// In one turn, so that a flood of callers cannot hold up the heartbeats.
 constexpr unsigned most_accepts = 32;
 /// A dial that may give way to another keeps its socket for at least this long.
@@ -48,10 +46,19 @@ void Health::end_turn() {
   gossip_.set_running_until(shared_.turn_began.load(std::memory_order_relaxed));
   spread_news();
   overlay_.flush();
-  if (!std::exchange(has_new_proofs_, false)) return;
+  if (std::exchange(has_heard_, false) && shared_.leases.was_missed()) take_in_proofs();
+}
+
+/// It visits every rank, so it waits for a tick unless a receive is being held back.
+void Health::take_in_proofs() {
+  for (Rank rank = 0; rank < roster_.size(); ++rank) {
+    detector_.note_running(rank, gossip_.proof_of(rank));
+    leases_.note_running(rank, gossip_.proof_of(rank));
+  }
   leases_.renew(gossip_.informed_at(clock_.wall()));
-  if (shared_.leases.was_missed())
-    host_.tell_engine(std::mem_fn(&HealthClient::handle_leases_renewed));
+  if (!shared_.leases.was_missed()) return;
+  shared_.leases.clear_miss();
+  host_.tell_engine(std::mem_fn(&HealthClient::handle_leases_renewed));
 }
 
 void Health::handle_tick() {
@@ -59,18 +66,16 @@ void Health::handle_tick() {
   next_tick_ = std::max(next_tick_ + config_.pace(), clock_.awake() + config_.pace() / 2);
   if (!std::exchange(is_accepting_, true)) host_.set_accepting(true);
   if (is_replaced_) return;
+  if (++ticks_ % (500ms / config_.pace()) == 0) leases_.settle();
+  take_in_proofs();
   if (auto findings = detector_.poll();
       findings.losses.size() + findings.suspicion_changed.size() > 0) {
     host_.tell_engine([findings = std::move(findings)](HealthClient& engine) {
       engine.handle_findings(findings);
     });
   }
-  if (++ticks_ % ticks_between_notices == 0) {
+  if (ticks_ % ticks_between_notices == 0) {
     notices_.repeat([this](auto& notice, auto why) { overlay_.route(notice, why); });
-  }
-  if (ticks_ % (500ms / config_.pace()) == 0) {
-    leases_.settle();
-    has_new_proofs_ = true;
   }
   handshakes_.handle_tick();
   overlay_.handle_tick();
@@ -100,7 +105,8 @@ bool Health::is_engine_stuck() const {
 void Health::spread_news() {
   if (version_spread_ == gossip_.version() || clock_.awake() < next_news_) return;
   version_spread_ = gossip_.version();
-  next_news_ = clock_.awake() + news_period;
+  // More news waits a moment, or a job that closes would send each departure on its own.
+  next_news_ = clock_.awake() + std::min<Duration>(2ms + 100us * roster_.size(), 100ms);
   overlay_.send_heartbeats();
 }
 
@@ -243,15 +249,15 @@ void Health::note_sign(const Sign& sign) {
   if (!roster_.is_current(sign.rank, sign.life)) return;
   const bool is_proof = sign.kind == Sign::Kind::round_trip;
   const Time at = is_proof ? sign.at : sign.at - age_of_progress_in_ticks * config_.pace();
-  if (is_proof) handle_running(sign.rank, at);
+  if (is_proof) leases_.note_running(sign.rank, at);
   detector_.note_running(sign.rank, at);
   detector_.note_path(sign.rank, at);
 }
 
-void Health::handle_running(Rank rank, Time at) {
-  detector_.note_running(rank, at);
-  leases_.note_running(rank, at);
-  has_new_proofs_ = true;
+void Health::handle_round_trip(Rank rank, Time asked_at) {
+  detector_.note_running(rank, asked_at);
+  detector_.note_path(rank, asked_at);
+  has_heard_ = true;
 }
 
 void Health::note_broken(const wire::Member& member) {
@@ -299,7 +305,6 @@ void Health::note_departure(const wire::Member& member) {
 void Health::handle_departure(Rank rank) {
   roster_.note_departure(rank);
   gossip_.note_news();
-  has_new_proofs_ = true;
   host_.tell_engine(
       [member = roster_[rank]](HealthClient& engine) { engine.handle_departure(member); });
 }

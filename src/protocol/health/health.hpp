@@ -81,8 +81,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void handle_member(const wire::Member& member) override { learn(member, Acquaintance::heard_of); }
   void handle_departure(Rank rank) override;
   void handle_revocation(const Revocation& revocation) override;
-  void handle_running(Rank rank, Time at) override;
-  void handle_round_trip(Rank rank, Time asked_at) override { detector_.note_path(rank, asked_at); }
+  void handle_round_trip(Rank rank, Time asked_at) override;
 
   // Overlay::Listener.
   void handle_linked(Rank rank, bool is_linked) override {
@@ -93,6 +92,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void handle_corruption(Rank rank) override;
 
   void handle_tick();
+  void take_in_proofs();
   void take_call(std::unique_ptr<Socket> socket);
   bool make_room(bool is_pressing);
   void dial();
@@ -121,7 +121,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   Stage stage_ = Stage::running;
   bool is_replaced_ = false;
   bool is_accepting_ = true;
-  bool has_new_proofs_ = false;
+  bool has_heard_ = false;  ///< A heartbeat, in this turn.
   std::uint64_t ticks_ = 0;
   std::uint64_t version_spread_ = 1;
   std::uint64_t version_handed_over_ = 0;
