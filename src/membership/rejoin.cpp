@@ -35,12 +35,11 @@ struct Fencing {
 ///
 /// A rank that has not acknowledged may go on accepting the old process's messages until its lease
 /// ends. So this waits that out, and keeps calling meanwhile. Even a refusal may be a firewall's.
-/// At least one rank must acknowledge, since it is from those that the others will hear.
 Fencing fence_everywhere(Newcomer& me, Roster& roster) {
   Fencing fencing;
   std::vector<std::optional<std::uint32_t>> fenced_generation(roster.size());
   std::set<Rank> unacknowledged;
-  Clock::time_point leases_end = Clock::time_point::max();
+  Clock::time_point leases_end = Clock::now() + wire::lease;
   const auto handle = [&](const Outcome& outcome) {
     fencing.job_may_be_running |= outcome.result == Result::silent || outcome.is(Verdict::accepted);
     if (outcome.result != Result::answered) return;
@@ -71,9 +70,6 @@ Fencing fence_everywhere(Newcomer& me, Roster& roster) {
     has_called_all = has_called_all || !me.switchboard.has_calls();
     const bool is_owed = !unacknowledged.empty() && fencing.job_may_be_running;
     if (has_called_all && (!is_owed || Clock::now() >= leases_end)) break;
-    if (leases_end == Clock::time_point::max() && has_called_all && Clock::now() >= me.deadline) {
-      give_up("no rank of the running job has acknowledged this replacement for rank {}", me.self.rank);
-    }
     if (!me.switchboard.has_calls()) {
       me.switchboard.wait_for(250ms);
       std::ranges::for_each(std::set(unacknowledged), call);

@@ -55,6 +55,7 @@ struct Peer : Flows {
   bool has_left = false;    ///< It is known to have begun closing.
   bool is_watched = false;
   bool awaits_farewell = false;  ///< From this closing node, even with nothing else to say.
+  bool pulls_large = false;      ///< Its link is too slow for a record to cross in one piece.
   Acquaintance acquaintance = Acquaintance::heard_of;
   std::uint32_t revocations_told = 0;
   std::uint64_t session = 1;

@@ -33,6 +33,16 @@ void FailureDetector::note_path(Rank rank, Time at) {
   peers_[rank].path_at = std::max(peers_[rank].path_at, clock_.to_awake(at));
 }
 
+void FailureDetector::note_progress(Rank rank, Time at) {
+  // Only a steady flow needs acknowledgements, and so shows that the path works both ways.
+  Peer& peer = peers_[rank];
+  if (at - std::exchange(peer.moved_at, at) > 6 * config_.tick()) peer.moving_since = at;
+  const Time worth = at - 15 * config_.tick();
+  if (peer.moving_since > worth) return;
+  note_running(rank, worth);
+  note_path(rank, worth);
+}
+
 void FailureDetector::note_broken_connection(Rank rank) {
   if (may_have_crashed(rank)) return;
   peers_[rank].broken_at = clock_.wall();

@@ -36,6 +36,9 @@ class FailureDetector {
   void set_awaited(Rank rank, Epoch epoch, Time since);
   void note_running(Rank rank, Time at);
   void note_path(Rank rank, Time at);
+  /// Bytes have moved to or from it. That keeps a peer alive on a link whose queue holds up the
+  /// heartbeats, but its kernel could have done it alone, so it is only worth an older proof.
+  void note_progress(Rank rank, Time at);
   void note_broken_connection(Rank rank);
   /// Returns true if that proves a crash.
   bool note_refused(Rank rank);
@@ -63,6 +66,9 @@ class FailureDetector {
     Time path_at{};
     Time awaited_since{};
 
+    // On the host's clock.
+    Time moving_since{};
+    Time moved_at{};
     Time broken_at = never;
     Epoch epoch = not_awaited;
     std::uint8_t refusals = 0;

@@ -13,9 +13,6 @@ constexpr std::uint64_t ticks_between_notices = 4;
 constexpr unsigned most_accepts = 32;
 /// A dial that may give way to another keeps its socket for at least this long.
 constexpr Duration shortest_dial = 30ms;
-/// A stopped process's kernel goes on moving what it was given, so moving bytes count only as a
-/// proof of this age. They keep a peer alive on a link whose queue holds up the heartbeats.
-constexpr int age_of_progress_in_ticks = 15;
 
 }  // namespace
 
@@ -55,7 +52,8 @@ void Health::take_in_proofs() {
     detector_.note_running(rank, gossip_.proof_of(rank));
     leases_.note_running(rank, gossip_.proof_of(rank));
   }
-  leases_.renew(gossip_.informed_at(clock_.wall()));
+  // A replacement that every rank slept through is known only to itself, and has yet to call.
+  if (clock_.since_last_pause() > 1s) leases_.renew(gossip_.informed_at(clock_.wall()));
   if (!shared_.leases.was_missed()) return;
   shared_.leases.clear_miss();
   host_.tell_engine(std::mem_fn(&HealthClient::handle_leases_renewed));
@@ -153,7 +151,7 @@ void Health::take_call(std::unique_ptr<Socket> socket) {
   });
 }
 
-/// Frees a socket if all are in use. Only what `is_pressing` may end a working connection for it.
+/// Frees a socket if all are in use. A search must not end the connections that it has found.
 bool Health::make_room(bool is_pressing) {
   using Attempt = Handshakes::Attempt;
   const auto is_unanswered_search = [this](const Attempt& attempt) {
@@ -163,14 +161,12 @@ bool Health::make_room(bool is_pressing) {
   return handshakes_.size() + overlay_.size() < config_.sockets.overlay ||
          handshakes_.evict(is_unanswered_search) ||
          handshakes_.evict([](const Attempt& attempt) { return attempt.age >= 1s; }) ||
-         (is_pressing && overlay_.close_a_spare());
+         ((is_pressing || handshakes_.size() == 0) && overlay_.close_a_spare());
 }
 
 void Health::dial() {
   while (const std::optional<Rank> rank = topology_.next_dial()) {
-    const bool is_pressing =
-        topology_.is_neighbour(*rank) || detector_.is_awaited(*rank) || stage_ != Stage::running;
-    if (!make_room(is_pressing)) return;
+    if (!make_room(!detector_.is_suspected(*rank))) return;
     topology_.note_dial(*rank);
     handshakes_.dial(host_.dial(roster_[*rank].endpoint),
                      {.sender = roster_.self(),
@@ -247,11 +243,10 @@ void Health::set_awaited(std::span<const Interest> changes, Time since) {
 
 void Health::note_sign(const Sign& sign) {
   if (!roster_.is_current(sign.rank, sign.life)) return;
-  const bool is_proof = sign.kind == Sign::Kind::round_trip;
-  const Time at = is_proof ? sign.at : sign.at - age_of_progress_in_ticks * config_.pace();
-  if (is_proof) leases_.note_running(sign.rank, at);
-  detector_.note_running(sign.rank, at);
-  detector_.note_path(sign.rank, at);
+  if (sign.kind == Sign::Kind::progress) return detector_.note_progress(sign.rank, sign.at);
+  leases_.note_running(sign.rank, sign.at);
+  detector_.note_running(sign.rank, sign.at);
+  detector_.note_path(sign.rank, sign.at);
 }
 
 void Health::handle_round_trip(Rank rank, Time asked_at) {

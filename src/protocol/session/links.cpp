@@ -87,7 +87,7 @@ void Links::break_link(Peer& peer, const std::string& why, Duration unnoticed_fo
   drop(peer);
   if (was_ending) return;
   // A record that takes seconds to cross may be hit every time. Chunks make headway in small steps.
-  if (was_trickling && !std::exchange(peer.out.pulls_large, true)) peer.note_progress();
+  if (was_trickling && !std::exchange(peer.pulls_large, true)) peer.note_progress();
   if (was_synced)
     engine_.tell_health([member = peer.member](Health& health) { health.note_broken(member); });
   // The peer would take the refusals that follow for a crash, so it is owed a farewell.
@@ -295,7 +295,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
 void Links::note_progress(Peer& peer) {
   peer.link->waiting_since = never;
   peer.link->ticks_trickling = 0;
-  peer.out.pulls_large = false;
+  peer.pulls_large = false;
   peer.note_progress();
   engine_.connector().note_success(peer.rank());
 }

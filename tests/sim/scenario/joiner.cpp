@@ -75,16 +75,7 @@ bool Joiner::has_acknowledged(Rank rank) const {
 void Joiner::wait_out_the_lease() {
   deadline_ = stage_.world.now() + lease;
   stage_.world.at(deadline_, [this, deadline = deadline_] {
-    if (deadline != deadline_) return;
-    // A real one fails if nobody ever answers. With nobody left to mislead, this one goes on.
-    const auto could_answer = [this](const Life& life) {
-      return life.rank != life_.rank && life.joined && life.is_active();
-    };
-    if (std::ranges::none_of(targets_, &Target::has_acknowledged) &&
-        std::ranges::any_of(stage_.history.lives, could_answer)) {
-      return wait_out_the_lease();
-    }
-    finish();
+    if (deadline == deadline_) finish();
   });
 }
 
