@@ -35,7 +35,8 @@ class Poller {
   os::Descriptor wake_up_;
   os::Descriptor timer_;
   protocol::Time timer_set_for_{};
-  std::array<epoll_event, 64> events_{};
+  /// Each may cost a read and a write, so this bounds a turn. The kernel rotates those that wait.
+  std::array<epoll_event, 24> events_{};
 };
 
 inline bool is_readable(const epoll_event& event) {

@@ -114,7 +114,7 @@ bool Engine::is_undisturbed(const Peer& peer) const {
 
 void Engine::handle_stall(Rank rank, const std::string& why) {
   Peer& peer = peers_[rank];
-  if (!peer.is_live() || !messaging_.has_operations_with(peer)) return;
+  if (!peer.is_live() || !messaging_.has_transfers_with(peer)) return;
   if (!is_self(peer)) return sessions_.give_up(peer, why);
   messaging_.fail_operations_of(peer, make_cause(ErrorCode::peer_lost, why), false);
 }

@@ -32,10 +32,10 @@ struct Link : Connection {
   Time attached_at{};
   Time last_used{};
   // Ticks keep these.
-  Time waiting_since = never;      ///< For an answer of any kind, with none since.
-  Time unreported_since = never;   ///< Since when this node has owed an acknowledgement.
-  Time lane_held_since = never;    ///< By a posting thread that should have left it.
-  Duration pinged_after{};         ///< How far into that wait the last ping was.
+  Time waiting_since = never;            ///< For an answer of any kind, with none since.
+  Time unreported_since = never;         ///< Since when this node has owed an acknowledgement.
+  Time lane_held_since = never;          ///< By a posting thread that should have left it.
+  Duration pinged_after{};               ///< How far into that wait the last ping was.
   std::uint64_t acknowledged_bytes = 0;  ///< By TCP.
   unsigned ticks_trickling = 0;          ///< In that wait, with TCP still moving bytes.
   std::uint64_t marked_frame = 0;  ///< It was not yet written at `marked_at`, on the host's clock.
@@ -55,7 +55,6 @@ struct Peer : Flows {
   bool has_left = false;    ///< It is known to have begun closing.
   bool is_watched = false;
   bool awaits_farewell = false;  ///< From this closing node, even with nothing else to say.
-  bool pulls_large = false;      ///< Its link is too slow for a record to cross in one piece.
   Acquaintance acquaintance = Acquaintance::heard_of;
   std::uint32_t revocations_told = 0;
   std::uint64_t session = 1;

@@ -61,7 +61,7 @@ void Overlay::add(Rank rank, Connection connection, bool was_dialled) {
                              .was_dialled = was_dialled,
                              .opened_at = clock_.awake(),
                              .heard_at = clock_.awake(),
- .ticks = host_.random_nonce().front()});
+                             .ticks = host_.random_nonce().front()});
   topology_.note_linked(rank);
   listener_.handle_linked(rank, true);
 }

@@ -32,9 +32,9 @@ class Roster {
     const Precedence precedence =
         precedence_of(member, acquaintance, entry.member, entry.acquaintance);
     if (precedence == Precedence::newer) {
- entry = {.member = member, .change = ++changes_};
- marks_[member.rank] = {.was_replaced = true};
-}
+      entry = {.member = member, .change = ++changes_};
+      marks_[member.rank] = {.was_replaced = true};
+    }
     if (precedence != Precedence::older && acquaintance == Acquaintance::met)
       entry.acquaintance = acquaintance;
     return precedence;

@@ -14,8 +14,10 @@ using wire::FrameType;
 /// Large enough to make system calls cheap, and small enough to stay in cache.
 constexpr std::size_t buffer_bytes = (256 << 10) + wire::max_eager_bytes;
 /// Once a turn has read this much, each further socket gets only a little, so that it stays short.
-constexpr std::size_t bytes_in_a_turn = 512 << 10;
+constexpr std::size_t bytes_in_a_turn = 128 << 10;
 constexpr std::size_t bytes_in_a_long_turn = 32 << 10;
+/// Each may cost a system call. The rest go first in the next turn.
+constexpr int flushes_in_a_turn = 48;
 /// The peer keeps control frames until they are acknowledged.
 constexpr std::uint64_t max_unreported_frames = FrameWindow::acknowledge_every;
 
@@ -52,7 +54,8 @@ void Links::attach(Peer& peer, Connection connection, bool was_dialled) {
 }
 
 bool Links::insist_on_own_link(Peer& peer) {
-  if (!peer.link || !peer.link->was_dialled || peer.link->retiring) return false;
+  if (!peer.link || !peer.link->was_dialled || peer.link->retiring || peer.link->awaits_pong)
+    return false;
   recall(peer);
   mark_dirty(peer);
   return peer.link->ping_owed = peer.link->awaits_pong = true;
@@ -87,7 +90,7 @@ void Links::break_link(Peer& peer, const std::string& why, Duration unnoticed_fo
   drop(peer);
   if (was_ending) return;
   // A record that takes seconds to cross may be hit every time. Chunks make headway in small steps.
-  if (was_trickling && !std::exchange(peer.pulls_large, true)) peer.note_progress();
+  if (was_trickling && !std::exchange(peer.out.pulls_large, true)) peer.note_progress();
   if (was_synced)
     engine_.tell_health([member = peer.member](Health& health) { health.note_broken(member); });
   // The peer would take the refusals that follow for a crash, so it is owed a farewell.
@@ -156,7 +159,8 @@ void Links::check_progress(Peer& peer) {
   if (waited <= link.pinged_after) link.pinged_after = {};
   if (waited < 3 * config.pace()) return;
   const std::uint64_t bytes = link.socket().acknowledged_bytes();
-  if (std::exchange(link.acknowledged_bytes, bytes) != bytes && !peer.is_suspected()) ++link.ticks_trickling;
+  if (std::exchange(link.acknowledged_bytes, bytes) != bytes && !peer.is_suspected())
+    ++link.ticks_trickling;
   if (link.socket().is_stuck()) {
     link.socket().abort();
     break_link(peer,
@@ -295,7 +299,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
 void Links::note_progress(Peer& peer) {
   peer.link->waiting_since = never;
   peer.link->ticks_trickling = 0;
-  peer.pulls_large = false;
+  peer.out.pulls_large = false;
   peer.note_progress();
   engine_.connector().note_success(peer.rank());
 }
@@ -311,12 +315,13 @@ void Links::flush() {
 
   List<Peer, &Peer::dirty> round;
   round.swap(dirty_);
-  while (!round.empty()) {
+  for (int n = 0; n < flushes_in_a_turn && !round.empty(); ++n) {
     Peer& peer = round.front();
     recall(peer);
     round.pop_front();
     flush(peer);
   }
+  dirty_.splice(dirty_.begin(), round);
 }
 
 Time Links::deadline() const {

@@ -18,8 +18,8 @@ class Links {
   explicit Links(Engine& engine);
 
   void attach(Peer& peer, Connection connection, bool was_dialled);
-  /// Whether to refuse the peer's call, as one that was overtaken by this node's own. If the peer
-  /// has really lost that connection, this finds out before it calls again.
+  /// Whether to refuse the peer's call, as one that was overtaken by this node's own. If it
+  /// calls again before it has answered on that connection, it has really lost it.
   bool insist_on_own_link(Peer& peer);
   void drop(Peer& peer);
   void begin_turn() { bytes_read_ = 0; }

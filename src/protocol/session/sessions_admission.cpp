@@ -106,7 +106,8 @@ void Sessions::handle_greeted(Greeted greeted) {
   if (purpose > Purpose::fence || purpose == Purpose::join) return;
   Peer& peer = engine_.peer(greeted.mine.target_rank);
   const auto refuse = [&](const std::string& why) {
-    if (purpose == Purpose::control) engine_.connector().back_off(peer.rank(), engine_.config().pace());
+    if (purpose == Purpose::control)
+      engine_.connector().back_off(peer.rank(), engine_.config().pace());
     handle_dial_failed(greeted.mine, {DialFailure::Kind::refused, why, greeted.began});
   };
   if (greeted.theirs.sender.rank != peer.rank()) {
