@@ -10,7 +10,7 @@ using wire::FrameType;
 /// Of each kind, before the next sender has its turn.
 constexpr std::uint32_t wants_in_a_row = 64;
 /// Telling a sender anything ends in a system call.
-constexpr std::uint32_t steps_for_a_write = 8;
+constexpr std::uint32_t steps_for_a_write = 32;
 
 }  // namespace
 

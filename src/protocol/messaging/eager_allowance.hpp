@@ -50,7 +50,7 @@ class EagerAllowance {
   static constexpr std::uint32_t least_share_bytes = 64 << 10;
   static constexpr std::size_t pool_bytes = 4 << 20;
   static constexpr std::uint32_t share_bytes_per_frame = 128;
-  static constexpr std::uint32_t most_window_frames = 8192;
+  static constexpr std::uint32_t most_window_frames = 4096;
 
   std::uint64_t eager_bytes_ = 0;
   std::uint32_t announced_ = 0;

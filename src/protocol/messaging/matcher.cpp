@@ -7,6 +7,8 @@ namespace {
 
 using Kind = ReceiveQueue::Kind;
 
+constexpr std::size_t long_search = 32;
+
 Key tag_of(const Key& key) { return {key.tag, key.channel}; }
 
 ReceiveQueue* older_of(ReceiveQueue* one, ReceiveQueue* other) {
@@ -75,7 +77,10 @@ void Matcher::note_new_front(ReceiveQueue& queue) {
   auto& bucket = static_cast<SetBucket&>(queue);
   TagBucket& tag = by_tag_.find_or_add(tag_of(bucket.key));
   bucket.by_age.unlink();
-  if (queue.posted.empty()) return erase_if_unused(tag);
+  if (queue.posted.empty()) {
+    if (tag.sets.empty()) tag.searched.reset();
+    return erase_if_unused(tag);
+  }
   bucket.first_order = queue.posted.front().order;
   tag.sets.insert(bucket);
 }
@@ -86,20 +91,21 @@ ReceiveQueue* Matcher::receives_for(const Key& key) {
   TagBucket* const tag = wildcards_ == 0 ? nullptr : by_tag_.find(tag_of(key));
   if (tag == nullptr) return oldest;
   if (!tag->posted.empty() && !sets_.obstacle_to(sets_.any()).cause) oldest = older_of(oldest, tag);
-  return older_of(oldest, first_set_with(key, *tag));
+  return older_of(oldest, first_set_with(key.peer, *tag));
 }
 
-SetBucket* Matcher::first_set_with(const Key& key, TagBucket& tag) {
-  if (tag.sets.empty() || !sets_.is_in_a_set(key.peer)) return nullptr;
-  Search& search = searches_[key.peer];
-  if (search.key != key) search = {key};
+SetBucket* Matcher::first_set_with(Rank rank, TagBucket& tag) {
+  if (tag.sets.empty() || !sets_.is_in_a_set(rank)) return nullptr;
   const auto is_before = [](const SetBucket& bucket, std::uint64_t order) {
     return bucket.first_order < order;
   };
-  for (auto next = tag.sets.lower_bound(search.order, is_before); next != tag.sets.end(); ++next) {
-    if (next->set->sources.contains(key.peer) && !sets_.obstacle_to(*next->set).cause)
-      return &*next;
-    search.order = next->first_order + 1;
+  auto next = tag.searched ? tag.sets.lower_bound(tag.searched[rank], is_before) : tag.sets.begin();
+  for (std::size_t passed = 0; next != tag.sets.end(); ++next) {
+    if (next->set->sources.contains(rank) && !sets_.obstacle_to(*next->set).cause) return &*next;
+    if (++passed == long_search && !tag.searched) {
+      tag.searched = std::make_unique<std::uint64_t[]>(peers_.size());
+    }
+    if (tag.searched) tag.searched[rank] = next->first_order + 1;
   }
   return nullptr;
 }

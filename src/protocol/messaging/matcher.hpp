@@ -3,7 +3,6 @@
 #include <memory>
 #include <span>
 #include <tuple>
-#include <vector>
 
 #include "protocol/messaging/source_sets.hpp"
 
@@ -25,6 +24,8 @@ struct TagBucket : TableEntry, ReceiveQueue {
   TagBucket() : ReceiveQueue(Kind::any_source) {}
 
   SortedSet<SetBucket, &SetBucket::by_age> sets;
+  /// For each rank, an `order` below which no set takes from it. Only a long search makes this.
+  std::unique_ptr<std::uint64_t[]> searched;
   List<Arrival, &Arrival::by_tag> early;
   SetHook by_key;
 
@@ -34,14 +35,14 @@ struct TagBucket : TableEntry, ReceiveQueue {
 };
 
 /// Holds the unmatched receives and the early arrivals, and finds the oldest of one kind that fits
-/// one of the other. No call takes longer for there being more of either.
+/// one of the other. No call takes longer for there being more of either, but for
+/// one case: a sender passes each distinct set of sources on its tag that leaves it out, once.
 ///
 /// It never offers what is about to fail: a cancelled receive, one from a set that has an obstacle,
 /// or an arrival that its sender has withdrawn or whose session is over.
 class Matcher {
  public:
-  Matcher(std::span<Peer> peers, Rank self)
-      : peers_(peers), sets_(peers, self), searches_(peers.size()) {}
+  Matcher(std::span<Peer> peers, Rank self) : peers_(peers), sets_(peers, self) {}
 
   SourceSets& sets() { return sets_; }
   [[nodiscard]] const SourceSets& sets() const { return sets_; }
@@ -76,13 +77,7 @@ class Matcher {
   Arrival* first_arrival_from(const Key& tag);
 
  private:
-  /// Where a peer's last search among sets ended. Nothing older on that tag takes from the peer.
-  struct Search {
-    Key key;
-    std::uint64_t order = 0;
-  };
-
-  SetBucket* first_set_with(const Key& key, TagBucket& tag);
+  SetBucket* first_set_with(Rank rank, TagBucket& tag);
   Arrival* first_arrival_in(SourceBucket* bucket) const;
   void note_new_front(ReceiveQueue& queue);
 
@@ -92,7 +87,6 @@ class Matcher {
   Table<SourceBucket> by_source_;
   Table<TagBucket> by_tag_;
   Table<SetBucket> by_set_;
-  std::vector<Search> searches_;
   std::uint64_t wildcards_ = 0;
   std::uint64_t arrivals_ = 0;
 };

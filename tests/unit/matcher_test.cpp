@@ -1,0 +1,103 @@
+// The Matcher against the plain rule: the oldest receive that takes from the sender, and the oldest
+// arrival that the receive takes.
+
+#include "protocol/messaging/matcher.hpp"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <list>
+#include <random>
+
+namespace landfall::protocol {
+namespace {
+
+constexpr Rank ranks = 24;
+
+class Matching : public testing::TestWithParam<unsigned> {
+ protected:
+  Matching() {
+    for (Rank rank = 0; rank < ranks; ++rank) peers_[rank].member.rank = rank;
+  }
+  ~Matching() override {
+    for (Operation* receive : posted_) matcher_.remove(*receive);
+    for (Arrival* arrival : held_) matcher_.remove(*arrival);
+  }
+
+  Rank below(Rank limit) { return random_() % limit; }
+
+  Sources some_sources() {
+    if (below(200) == 0) return Sources::any();
+    return Sources::of({below(ranks), below(ranks / 2), below(ranks / 2)});
+  }
+
+  void post() {
+    Operation& receive = receives_.emplace_back();
+    receive.order = receives_.size();
+    receive.tag = below(2);
+    receive.sources = some_sources();
+    const auto expected = std::ranges::find_if(held_, [&](const Arrival* arrival) {
+      const Key& key = arrival->envelope.key;
+      return key.tag == receive.tag && receive.sources.contains(key.peer);
+    });
+    ReceiveQueue& queue = matcher_.queue_for(receive);
+    ASSERT_EQ(matcher_.arrival_for(queue), expected == held_.end() ? nullptr : *expected);
+    if (expected == held_.end()) {
+      posted_.push_back(&receive);
+      return matcher_.add(receive, queue);
+    }
+    matcher_.erase_if_unused(queue);
+    matcher_.remove(**expected);
+    held_.erase(expected);
+  }
+
+  void arrive() {
+    const Key key{.tag = below(2), .peer = below(ranks)};
+    const auto expected = std::ranges::find_if(posted_, [&](const Operation* receive) {
+      return receive->tag == key.tag && receive->sources.contains(key.peer);
+    });
+    ReceiveQueue* const queue = matcher_.receives_for(key);
+    ASSERT_EQ(queue == nullptr ? nullptr : &queue->posted.front(),
+              expected == posted_.end() ? nullptr : *expected);
+    if (queue == nullptr) {
+      auto arrival = std::make_unique<Arrival>(Arrival{.envelope = {key}});
+      held_.push_back(arrival.get());
+      return matcher_.add(std::move(arrival));
+    }
+    matcher_.remove(**expected);
+    posted_.erase(expected);
+  }
+
+  /// The cancelled receives stay in the Matcher, as they do until a task has failed them.
+  void cancel() {
+    if (posted_.empty()) return;
+    Operation& first = **std::next(posted_.begin(), below(posted_.size()));
+    matcher_.cancel_from(first, receives_.size());
+    posted_.remove_if([&](const Operation* later) {
+      const bool goes = later->order >= first.order && later->posted_in == first.posted_in;
+      EXPECT_EQ(Matcher::is_cancelled(*later), goes);
+      return goes;
+    });
+  }
+
+ private:
+  std::mt19937 random_{GetParam()};
+  std::deque<Operation> receives_;
+  std::vector<Peer> peers_{ranks};
+  Matcher matcher_{peers_, 0};
+  std::list<Operation*> posted_;
+  std::list<Arrival*> held_;
+};
+
+INSTANTIATE_TEST_SUITE_P(, Matching, testing::Range(0U, 4U));
+
+TEST_P(Matching, AgreesWithALinearSearch) {
+  // Receives and arrivals take turns at running far ahead.
+  for (unsigned step = 0; step < 20'000 && !HasFailure(); ++step) {
+    if (below(50) == 0) cancel();
+    (below(4) == 0) == (step / 2'000 % 2 == 0) ? arrive() : post();
+  }
+}
+
+}  // namespace
+}  // namespace landfall::protocol
