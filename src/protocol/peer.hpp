@@ -7,10 +7,10 @@
 
 #include "landfall/snapshot.hpp"
 #include "protocol/base/incarnation.hpp"
-#include "protocol/base/stall_timer.hpp"
 #include "protocol/messaging/flows.hpp"
 #include "protocol/session/express_lane.hpp"
 #include "protocol/session/sequencer.hpp"
+#include "protocol/session/stream_stall.hpp"
 
 namespace landfall::protocol {
 
@@ -60,8 +60,7 @@ struct Peer : Flows {
   std::uint64_t session = 1;
   std::uint64_t session_offered = 0;
   CauseRef cause;  ///< Why the session ended.
-  StallTimer stall;
-  Time stuck_since = never;  ///< With work for it, and no progress.
+  StreamStall stall;
   Time suspected_since = never;
   Time unattended_since = never;  ///< Unadmitted, by an application that cannot hear of this node.
 
@@ -78,10 +77,6 @@ struct Peer : Flows {
   [[nodiscard]] Rank rank() const { return member.rank; }
   [[nodiscard]] bool is_live() const { return state == PeerState::live; }
   [[nodiscard]] bool is_suspected() const { return suspected_since != never; }
-  void note_progress() {
-    stall.note_progress();
-    stuck_since = never;
-  }
   /// Whether a frame for it is unwritten or unacknowledged.
   [[nodiscard]] bool has_undelivered() const {
     return stream.unsettled() || (out.has_output() && !leave_sent);

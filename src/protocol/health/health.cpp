@@ -154,9 +154,9 @@ void Health::take_call(std::unique_ptr<Socket> socket) {
 /// Frees a socket if all are in use. A search must not end the connections that it has found.
 bool Health::make_room(bool is_pressing) {
   using Attempt = Handshakes::Attempt;
-  const auto is_unanswered_search = [this](const Attempt& attempt) {
+  const auto is_unanswered_search = [=, this](const Attempt& attempt) {
     return attempt.was_dialled && attempt.stage == wire::Handshake::Stage::challenge &&
-           attempt.age >= shortest_dial && !topology_.is_neighbour(*attempt.rank);
+           (is_pressing || attempt.age >= shortest_dial) && !topology_.is_neighbour(*attempt.rank);
   };
   return handshakes_.size() + overlay_.size() < config_.sockets.overlay ||
          handshakes_.evict(is_unanswered_search) ||
@@ -166,7 +166,7 @@ bool Health::make_room(bool is_pressing) {
 
 void Health::dial() {
   while (const std::optional<Rank> rank = topology_.next_dial()) {
-    if (!make_room(!detector_.is_suspected(*rank))) return;
+    if (!make_room(topology_.is_neighbour(*rank) && !detector_.is_suspected(*rank))) return;
     topology_.note_dial(*rank);
     handshakes_.dial(host_.dial(roster_[*rank].endpoint),
                      {.sender = roster_.self(),

@@ -1,7 +1,5 @@
 #include "protocol/session/links.hpp"
 
-#include <fmt/format.h>
-
 #include <system_error>
 
 #include "protocol/engine.hpp"
@@ -90,7 +88,7 @@ void Links::break_link(Peer& peer, const std::string& why, Duration unnoticed_fo
   drop(peer);
   if (was_ending) return;
   // A record that takes seconds to cross may be hit every time. Chunks make headway in small steps.
-  if (was_trickling && !std::exchange(peer.out.pulls_large, true)) peer.note_progress();
+  if (was_trickling && !std::exchange(peer.out.pulls_large, true)) peer.stall.clear();
   if (was_synced)
     engine_.tell_health([member = peer.member](Health& health) { health.note_broken(member); });
   // The peer would take the refusals that follow for a crash, so it is owed a farewell.
@@ -101,10 +99,9 @@ void Links::break_link(Peer& peer, const std::string& why, Duration unnoticed_fo
 
 void Links::note_fault(Peer& peer, Time happened_at, Time attempt_began, const std::string& why) {
   if (peer.link || !is_wanted(peer)) return;
-  if (!peer.stall.note_fault(happened_at, attempt_began, engine_.config().longest_hiccup())) return;
-  const std::chrono::duration<double> stalled_for = engine_.now() - peer.stall.started_at();
-  engine_.sessions().give_up(peer,
-                             fmt::format("no headway for {:.1f} s ({})", stalled_for.count(), why));
+  if (peer.stall.note_fault(happened_at, attempt_began, why, engine_.config())) {
+    engine_.sessions().give_up(peer, peer.stall.describe(engine_.now()));
+  }
 }
 
 void Links::handle_tick() {
@@ -286,7 +283,10 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;
-    if (!peer.has_undelivered()) note_progress(peer);
+    if (!peer.has_undelivered()) {
+      note_progress(peer);
+      peer.stall.clear();
+    }
   } else if (frame.type == FrameType::ping) {
     link.ack_owed = true;
   } else if (frame.type == FrameType::bye) {
@@ -300,7 +300,7 @@ void Links::note_progress(Peer& peer) {
   peer.link->waiting_since = never;
   peer.link->ticks_trickling = 0;
   peer.out.pulls_large = false;
-  peer.note_progress();
+  peer.stall.note_progress(engine_.now());
   engine_.connector().note_success(peer.rank());
 }
 
@@ -455,7 +455,7 @@ bool Links::is_wanted(const Peer& peer) const {
   if (peer.state == PeerState::readmitting) return true;
   if (peer.state == PeerState::left)
     return engine_.sessions().is_closing() && peer.stream.unsettled();
-  return peer.is_live() && (peer.has_undelivered() || engine_.sessions().has_business_with(peer));
+  return peer.is_live() && engine_.sessions().has_business_with(peer);
 }
 
 void Links::retire_spare_links() {

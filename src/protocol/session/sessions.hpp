@@ -30,7 +30,7 @@ class Sessions final : public Connector::Client {
 
   /// Once a tick, for each peer. Returns whether this node waits for it.
   bool review(Peer& peer);
-  /// Whether a live peer is worth a connection although there is no frame for it.
+  /// Whether a live peer is worth a connection.
   [[nodiscard]] bool has_business_with(const Peer& peer) const;
 
   void lose(Peer& peer, const std::string& why);
@@ -77,6 +77,7 @@ class Sessions final : public Connector::Client {
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
   CauseRef end_cause_;
   Time closing_since_ = never;
+  bool is_replaced_ = false;
   bool closed_ = false;
 };
 

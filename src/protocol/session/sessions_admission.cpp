@@ -208,7 +208,7 @@ void Sessions::take_control_answer(Peer& peer, Verdict verdict) {
   peer.unattended_since = is_unattended ? std::min(peer.unattended_since, engine_.now()) : never;
   peer.unadmitted = verdict == Verdict::not_yet || verdict == Verdict::unattended;
   // Waiting for the other application is no fault of the path.
-  if (peer.unadmitted || verdict == Verdict::joining) peer.note_progress();
+  if (peer.unadmitted || verdict == Verdict::joining) peer.stall.clear();
 }
 
 bool Sessions::learn(const wire::Member& member, Acquaintance acquaintance) {
@@ -232,7 +232,7 @@ void Sessions::replace(Peer& peer, const wire::Member& member) {
   const bool was_readmitting = peer.state == PeerState::readmitting;
   peer.has_left = false;
   if (peer.is_live()) lose(peer, "it was restarted");
-  const StallTimer stall = peer.stall;
+  const StreamStall stall = peer.stall;
   disconnect(peer);
   if (was_readmitting) peer.stall = stall;  // The wait for it keeps its deadline.
   peer.member = member;
@@ -266,7 +266,7 @@ void Sessions::readmit(Operation& operation) {
 void Sessions::begin(Peer& peer) {
   set_state(peer, PeerState::live);
   peer.cause = nullptr;
-  peer.note_progress();
+  peer.stall.clear();
   announce(PeerEvent::Kind::readmitted, peer);
   engine_.messaging().begin_session(peer);
 }

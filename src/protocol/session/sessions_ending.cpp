@@ -45,6 +45,7 @@ bool Sessions::is_awaited(const Peer& peer) const {
 
 bool Sessions::has_business_with(const Peer& peer) const {
   if (is_closing()) return owes_farewell(peer);
+  if (peer.has_undelivered() && !peer.unadmitted) return true;
   // Only its farewell or its closed port can settle the sends that it has not confirmed.
   if (peer.has_left) return true;
   // A replacement must ask whether it has been readmitted, or its receives could wait for ever.
@@ -64,14 +65,12 @@ bool Sessions::review(Peer& peer) {
     return false;
   }
   if (!engine_.links().is_wanted(peer)) {
-    peer.note_progress();
+    peer.stall.clear();
     return is_awaited;
   }
   if (!peer.link) engine_.links().mark_dirty(peer);
-  // A pause of the peer must not hide the start of a fault that shows only when it wakes.
-  peer.stuck_since = std::min(peer.stuck_since, engine_.now());
-  if (peer.is_suspected()) {
-    peer.stall.note_trouble(std::max(peer.stuck_since, engine_.now() - config.longest_turn()));
+  if (peer.stall.review(engine_.now(), peer.is_suspected(), config)) {
+    give_up(peer, peer.stall.describe(engine_.now()));
   }
   return is_awaited;
 }
@@ -141,20 +140,22 @@ void Sessions::disconnect(Peer& peer) {
   peer.leave_sent = peer.leave_received = peer.unadmitted = peer.awaits_farewell = false;
   peer.revocations_told = 0;
   peer.unattended_since = never;
-  peer.note_progress();
+  peer.stall.clear();
 }
 
 void Sessions::be_replaced(std::uint32_t generation) {
-  if (end_cause_) return;
-  const std::string why =
-      fmt::format("this process has been replaced: rank {} is now at generation {}",
-                  engine_.self().rank(), generation);
-  engine_.log(LogLevel::error, why);
+  if (std::exchange(is_replaced_, true)) return;
   engine_.tell_health(std::mem_fn(&Health::fall_silent));
-  announce(PeerEvent::Kind::replaced, engine_.self(), why);
   engine_.links().mark_all_dirty();
-  end_cause_ = make_cause(ErrorCode::replaced, why);
-  engine_.messaging().fail_local_operations(end_cause_);
+  if (!is_closing()) {
+    const std::string why =
+        fmt::format("this process has been replaced: rank {} is now at generation {}",
+                    engine_.self().rank(), generation);
+    engine_.log(LogLevel::error, why);
+    announce(PeerEvent::Kind::replaced, engine_.self(), why);
+    end_cause_ = make_cause(ErrorCode::replaced, why);
+    engine_.messaging().fail_local_operations(end_cause_);
+  }
   for (Peer& peer : engine_.peers()) {
     end(peer, PeerState::lost, end_cause_, false);
     disconnect(peer);

@@ -1,0 +1,43 @@
+#include "protocol/session/stream_stall.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace landfall::protocol {
+
+/// The first progress may be from before the trouble. It takes a second one, or a quiet spell.
+void StreamStall::note_progress(Time now) {
+  const Time started_at = timer_.started_at();
+  const bool is_first = timer_.is_running() && progress_at_ == never;
+  if (owed_since_ == never && !timer_.is_running()) return;
+  clear();
+  if (!is_first) return;
+  timer_.note_trouble(started_at);
+  progress_at_ = now;
+}
+
+bool StreamStall::note_fault(Time happened_at, Time attempt_began, const std::string& why,
+                             const Config& config) {
+  last_attempt_ = attempt_began;
+  last_fault_ = make_cause(ErrorCode::peer_lost, why);
+  return timer_.note_fault(happened_at, attempt_began, config.longest_hiccup());
+}
+
+bool StreamStall::review(Time now, bool is_peer_suspected, const Config& config) {
+  if (timer_.faults() == 0 && progress_at_ < now - 5 * config.tick()) clear();
+  owed_since_ = std::min(owed_since_, now);
+  if (is_peer_suspected) timer_.note_trouble(std::max(owed_since_, now - 10 * config.tick()));
+
+  // The attempt that would decide may be waiting for a peer that has stopped since.
+  if (timer_.faults() < StallTimer::fewest_faults) return false;
+  const bool outlasted_a_hiccup = last_attempt_ - started_at() >= 50 * config.tick();
+  return now - started_at() >= 76 * config.tick() && (is_peer_suspected || outlasted_a_hiccup);
+}
+
+std::string StreamStall::describe(Time now) const {
+  return fmt::format("no headway for {:.1f} s ({})",
+                     std::chrono::duration<double>(now - started_at()).count(), last_fault_->text);
+}
+
+}  // namespace landfall::protocol
