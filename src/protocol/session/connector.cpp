@@ -61,6 +61,11 @@ void Connector::back_off(Rank rank, Duration longest) {
 
 void Connector::set_suspected(Rank rank, bool is_suspected) {
   contacts_[rank].is_suspected = is_suspected;
+  if (is_suspected || contacts_[rank].state != Contact::State::dialling) return;
+  // If it was cut off, it may have given up this call unheard.
+  handshakes_.abandon([&](const Attempt& attempt) {
+    return attempt.was_dialled && attempt.rank == rank && attempt.age > place_in_window;
+  });
 }
 
 void Connector::accept(std::unique_ptr<Socket> socket, bool has_knocked) {

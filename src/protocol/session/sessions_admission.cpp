@@ -232,9 +232,7 @@ void Sessions::replace(Peer& peer, const wire::Member& member) {
   const bool was_readmitting = peer.state == PeerState::readmitting;
   peer.has_left = false;
   if (peer.is_live()) lose(peer, "it was restarted");
-  const StreamStall stall = peer.stall;
   disconnect(peer);
-  if (was_readmitting) peer.stall = stall;  // The wait for it keeps its deadline.
   peer.member = member;
   peer.session = was_readmitting ? 1 : 0;
   peer.session_offered = 1;

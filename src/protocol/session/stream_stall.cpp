@@ -29,10 +29,15 @@ bool StreamStall::review(Time now, bool is_peer_suspected, const Config& config)
   owed_since_ = std::min(owed_since_, now);
   if (is_peer_suspected) timer_.note_trouble(std::max(owed_since_, now - 10 * config.tick()));
 
-  // The attempt that would decide may be waiting for a peer that has stopped since.
-  if (timer_.faults() < StallTimer::fewest_faults) return false;
-  const bool outlasted_a_hiccup = last_attempt_ - started_at() >= 50 * config.tick();
-  return now - started_at() >= 76 * config.tick() && (is_peer_suspected || outlasted_a_hiccup);
+  if (!timer_.is_running()) return false;
+
+  // The attempt that would decide may be waiting for a peer that has fallen silent. Then it is
+  // enough that the trouble has been seen to outlast a hiccup.
+  const Duration age = now - started_at();
+  const bool keeps_failing = timer_.faults() >= StallTimer::fewest_faults;
+  if (timer_.faults() > 0 && is_peer_suspected && age >= 66 * config.tick()) is_lasting_ = true;
+  if (keeps_failing && last_attempt_ - started_at() >= 50 * config.tick()) is_lasting_ = true;
+  return is_lasting_ && age >= 76 * config.tick();
 }
 
 std::string StreamStall::describe(Time now) const {
