@@ -4,8 +4,9 @@ find_package(CLI11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS harness/*.cpp scenarios/*.cpp driver/*.cpp)
 add_library(landfall_bench STATIC ${sources})
+target_include_directories(landfall_bench PUBLIC ..)
 target_link_libraries(landfall_bench
-  PUBLIC landfall_runtime landfall_launch CLI11::CLI11
+  PUBLIC landfall_replay landfall_launch CLI11::CLI11
   PRIVATE Boost::headers)
 
 # The peers are linked into one program of their own, which only bench/build-peers asks for.

@@ -36,7 +36,7 @@ A graph file was saved in 43 ways and two hosts files in 67, and some 50 bad com
 
 ## Design
 
-Includes point one way, among the folders of `src/`, of `runtime/` and of the tools. A search for
+Includes point one way, among the folders of `src/`, of `tools/replay/` and of the tools. A search for
 names that are declared in a header and never used found none.
 
 Waiting for a callback stood in six places, the tomography example among them, so it became

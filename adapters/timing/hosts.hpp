@@ -5,14 +5,14 @@
 
 #include "landfall/adapters/onetbb.hpp"
 #include "landfall/node.hpp"
-#include "runtime/messenger.hpp"
+#include "replay/messenger.hpp"
 
 namespace landfall::timing {
 
 /// A messenger whose callbacks run as tasks of a host runtime. `Host` gives the node its queue,
 /// and posts each operation in the way that its adapter is meant to be used.
 template <typename Host>
-class Hosted final : public runtime::Messenger {
+class Hosted final : public replay::Messenger {
  public:
   template <typename... Arguments>
   explicit Hosted(Arguments... arguments) : host_(arguments...) {}
@@ -34,8 +34,8 @@ class Hosted final : public runtime::Messenger {
   Node node_ = Node::join(Options::from_environment(), host_.queue());
 };
 
-std::unique_ptr<runtime::Messenger> join_on_onetbb(int workers, onetbb::Waker waker);
-std::unique_ptr<runtime::Messenger> join_on_openmp(int workers);
-std::unique_ptr<runtime::Messenger> join_on_starpu(int workers);
+std::unique_ptr<replay::Messenger> join_on_onetbb(int workers, onetbb::Waker waker);
+std::unique_ptr<replay::Messenger> join_on_openmp(int workers);
+std::unique_ptr<replay::Messenger> join_on_starpu(int workers);
 
 }  // namespace landfall::timing

@@ -5,7 +5,7 @@
 
 #include "bench/driver/command.hpp"
 #include "hosts.hpp"
-#include "runtime/messaging/landfall_messenger.hpp"
+#include "replay/messaging/landfall_messenger.hpp"
 
 int main(int argc, char** argv) try {
   using namespace landfall;
@@ -15,8 +15,8 @@ int main(int argc, char** argv) try {
     const CLI::Option* const option = app.get_option("--workers");
     return option->empty() ? 1 : option->as<int>();
   };
-  const std::map<std::string, runtime::MessengerFactory> hosts{
-      {"pool", [](auto& pool) { return std::make_unique<runtime::LandfallMessenger>(pool); }},
+  const std::map<std::string, replay::MessengerFactory> hosts{
+      {"pool", [](auto& pool) { return std::make_unique<replay::LandfallMessenger>(pool); }},
       {"onetbb", [&](auto&) { return timing::join_on_onetbb(workers(), relay_thread); }},
       {"onetbb-direct", [&](auto&) { return timing::join_on_onetbb(workers(), network_thread); }},
       {"openmp", [&](auto&) { return timing::join_on_openmp(workers()); }},

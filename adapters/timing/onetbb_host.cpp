@@ -25,7 +25,7 @@ class OneTbb {
 
 }  // namespace
 
-std::unique_ptr<runtime::Messenger> join_on_onetbb(int workers, onetbb::Waker waker) {
+std::unique_ptr<replay::Messenger> join_on_onetbb(int workers, onetbb::Waker waker) {
   return std::make_unique<Hosted<OneTbb>>(workers, waker);
 }
 

@@ -85,7 +85,7 @@ class OpenMp {
 
 }  // namespace
 
-std::unique_ptr<runtime::Messenger> join_on_openmp(int workers) {
+std::unique_ptr<replay::Messenger> join_on_openmp(int workers) {
   return std::make_unique<Hosted<OpenMp>>(workers);
 }
 

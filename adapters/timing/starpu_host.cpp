@@ -73,7 +73,7 @@ class StarPu {
 
 }  // namespace
 
-std::unique_ptr<runtime::Messenger> join_on_starpu(int workers) {
+std::unique_ptr<replay::Messenger> join_on_starpu(int workers) {
   return std::make_unique<Hosted<StarPu>>(workers);
 }
 

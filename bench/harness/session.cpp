@@ -25,7 +25,7 @@ class InlineQueue final : public ReadyQueue {
 };
 
 /// The first ranks of a job, as if they were all of it.
-class FirstRanks final : public runtime::Messenger {
+class FirstRanks final : public replay::Messenger {
  public:
   FirstRanks(Messenger& job, Rank size) : job_(job), size_(size) {}
 
@@ -90,7 +90,7 @@ Session::Session(const System& system, const Parameters& parameters)
       living_ranks_(messenger_->size()) {
   if (is_idle()) return;
   team_view_ = std::make_unique<FirstRanks>(*messenger_, parameters.active_ranks());
-  team_ = std::make_unique<runtime::Team>(*team_view_);
+  team_ = std::make_unique<replay::Team>(*team_view_);
 }
 
 Session::~Session() = default;
@@ -98,7 +98,7 @@ Session::~Session() = default;
 void Session::shrink_team(Rank ranks) {
   living_ranks_ = ranks;
   team_view_ = std::make_unique<FirstRanks>(*messenger_, ranks);
-  team_ = std::make_unique<runtime::Team>(*team_view_);
+  team_ = std::make_unique<replay::Team>(*team_view_);
 }
 
 void Session::sleep_until(std::int64_t ns) const {
@@ -106,7 +106,7 @@ void Session::sleep_until(std::int64_t ns) const {
 }
 
 void Session::renew_clock() {
-  const runtime::JobClock renewed = team_->synchronize_clocks();
+  const replay::JobClock renewed = team_->synchronize_clocks();
   const bool had_estimate = clock_.error > 0ns;
   const auto drift = had_estimate ? std::chrono::abs(renewed.offset - clock_.offset) : 0ns;
   clock_error_ = std::max(clock_error_, renewed.error + drift);
@@ -152,7 +152,7 @@ void Session::compute() {
 void Session::finish() {
   finished_ = true;
   FirstRanks living(*messenger_, living_ranks_);
-  runtime::Team everyone(living);
+  replay::Team everyone(living);
   // Word from rank 0 comes first, so that idle ranks send nothing while the others measure.
   everyone.broadcast(std::byte{});
   everyone.barrier();

@@ -11,7 +11,7 @@
 #include "bench/harness/parameters.hpp"
 #include "bench/harness/system.hpp"
 #include "bench/harness/usage.hpp"
-#include "runtime/messaging/team.hpp"
+#include "replay/messaging/team.hpp"
 
 namespace landfall::bench {
 
@@ -50,11 +50,11 @@ class Session {
   ~Session();
 
   [[nodiscard]] const Parameters& parameters() const { return parameters_; }
-  [[nodiscard]] runtime::Messenger& messenger() const { return *messenger_; }
+  [[nodiscard]] replay::Messenger& messenger() const { return *messenger_; }
   [[nodiscard]] Rank rank() const { return rank_; }
   [[nodiscard]] bool is_idle() const { return rank_ >= parameters_.active_ranks(); }
   /// The ranks that are not idle.
-  [[nodiscard]] runtime::Team& team() const { return *team_; }
+  [[nodiscard]] replay::Team& team() const { return *team_; }
   /// Leaves all but the first `ranks` out of the team, and out of `finish`.
   void shrink_team(Rank ranks);
 
@@ -90,12 +90,12 @@ class Session {
   std::atomic<bool> finished_{false};
   std::vector<std::shared_ptr<void>> kept_;
   std::unique_ptr<ReadyQueue> queue_;
-  std::unique_ptr<runtime::Messenger> messenger_;
+  std::unique_ptr<replay::Messenger> messenger_;
   Rank rank_;
   Rank living_ranks_;
-  std::unique_ptr<runtime::Messenger> team_view_;
-  std::unique_ptr<runtime::Team> team_;
-  runtime::JobClock clock_{};
+  std::unique_ptr<replay::Messenger> team_view_;
+  std::unique_ptr<replay::Team> team_;
+  replay::JobClock clock_{};
   std::chrono::nanoseconds clock_error_{};
   Usage usage_at_start_{};
 };

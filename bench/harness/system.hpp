@@ -5,14 +5,14 @@
 #include <string>
 
 #include "launch/local_job.hpp"
-#include "runtime/messenger.hpp"
+#include "replay/messenger.hpp"
 
 namespace landfall::bench {
 
 /// A messaging system under test.
 struct System {
   std::string name;
-  runtime::MessengerFactory join;
+  replay::MessengerFactory join;
   /// The system keeps this many of each rank's cores, the last ones, from the workers.
   unsigned reserved_cores = 0;
   /// For a system with its own launcher: the one command that starts `program` as every rank.

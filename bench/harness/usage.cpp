@@ -10,7 +10,7 @@
 #include <string>
 
 #include "bench/harness/payload.hpp"
-#include "runtime/run/scheduler.hpp"
+#include "replay/run/scheduler.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -35,7 +35,7 @@ double status_mib(const std::string& field) {
 }  // namespace
 
 double cpu_seconds(clockid_t clock) {
-  return std::chrono::duration<double>(runtime::cpu_time(clock)).count();
+  return std::chrono::duration<double>(replay::cpu_time(clock)).count();
 }
 
 Usage Usage::so_far() {

@@ -32,7 +32,7 @@ void PeerMessenger::connect_all() {
     for (Rank step = 1; step < size(); ++step) {
       for (const bool is_send : {false, true}) {
         auto* const greeting =
-            new Operation(is_send, (rank() + step) % size(), runtime::Team::first_tag + 1, {});
+            new Operation(is_send, (rank() + step) % size(), replay::Team::first_tag + 1, {});
         greeting->callback = [&pending](const Completion&) { pending.arrive(); };
         lane->post(*greeting);
       }

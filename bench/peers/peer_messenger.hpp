@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "bench/peers/lane.hpp"
-#include "runtime/messenger.hpp"
+#include "replay/messenger.hpp"
 
 namespace landfall::bench {
 
@@ -22,7 +22,7 @@ Endpoint join_ucx(const Setup& setup);
 Endpoint join_zeromq(const Setup& setup);
 
 /// Both ends choose a message's lane by its size and tag, so a buffer must have the exact size.
-class PeerMessenger final : public runtime::Messenger {
+class PeerMessenger final : public replay::Messenger {
  public:
   PeerMessenger(Endpoint endpoint, const Setup& setup, ReadyQueue& queue);
 

@@ -7,7 +7,7 @@
 #include <memory>
 #include <stdexcept>
 
-#include "runtime/messaging/team.hpp"
+#include "replay/messaging/team.hpp"
 
 namespace landfall::bench {
 
@@ -19,7 +19,7 @@ std::vector<std::string> Roster::exchange(const std::string& mine) {
   own.size = mine.copy(own.bytes.data(), own.bytes.size());
   if (own.size < mine.size()) throw std::length_error("a peer's address is too long");
 
-  runtime::Team team(messenger_);
+  replay::Team team(messenger_);
   std::vector<Entry> entries = team.gather(own);
   entries.resize(size());
   std::vector<std::string> all;

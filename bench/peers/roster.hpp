@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "landfall/thread_pool.hpp"
-#include "runtime/messaging/landfall_messenger.hpp"
+#include "replay/messaging/landfall_messenger.hpp"
 
 namespace landfall::bench {
 
@@ -21,7 +21,7 @@ class Roster {
 
  private:
   ThreadPool pool_{1, WorkerClass::normal};
-  runtime::LandfallMessenger messenger_{pool_};
+  replay::LandfallMessenger messenger_{pool_};
 };
 
 struct Interface {

@@ -6,15 +6,15 @@
 
 #include "bench/scenarios/scenario.hpp"
 #include "os/affinity.hpp"
-#include "runtime/graph/benchmarks.hpp"
-#include "runtime/plan/simulation.hpp"
-#include "runtime/run/replay.hpp"
+#include "replay/graph/benchmarks.hpp"
+#include "replay/plan/simulation.hpp"
+#include "replay/run/replay.hpp"
 
 namespace landfall::bench {
 namespace {
 
-using runtime::Graph;
-using runtime::Window;
+using replay::Graph;
+using replay::Window;
 
 constexpr std::uint32_t late_receives = 256;
 constexpr double stencil_seconds = 0.2;
@@ -24,7 +24,7 @@ constexpr std::uint64_t longest_task_us = 8'192;
 unsigned cores_of(const Parameters& p) { return p.cores > 0 ? p.cores : std::max(p.workers, 1U); }
 
 Window window_of(const Parameters& p) {
-  Window window = runtime::default_window(cores_of(p), p.one_host ? p.active_ranks() : 1);
+  Window window = replay::default_window(cores_of(p), p.one_host ? p.active_ranks() : 1);
   if (p.receives == "early") window = {.memory_bytes = UINT64_MAX, .receives = Window::unlimited};
   if (p.receives == "late") window.receives = late_receives;
   if (p.bulk_sends > 0) window.bulk_sends = p.bulk_sends;
@@ -32,39 +32,39 @@ Window window_of(const Parameters& p) {
 }
 
 /// Returns the report on rank 0. The bound counts every core, reserved ones too.
-std::optional<runtime::Report> replay(const System& system, const Parameters& p, const Graph& graph,
-                                      bool simulate) {
-  const runtime::Plan plan(
+std::optional<replay::Report> run_graph(const System& system, const Parameters& p,
+                                        const Graph& graph, bool simulate) {
+  const replay::Plan plan(
       graph, {p.active_ranks(), cores_of(p), static_cast<double>(p.link_bits_per_second())});
-  runtime::Scheduler scheduler({.workers = std::max(p.workers, 1U),
-                                .worker_class = p.scheduling_class(),
-                                .prompt_callbacks = p.bulk_sends > 0 || p.receives == "late",
-                                .pin_workers = p.pin &&
-                                               p.scheduling_class() == WorkerClass::background &&
-                                               p.workers == os::allowed_cores().size()});
+  replay::Scheduler scheduler({.workers = std::max(p.workers, 1U),
+                               .worker_class = p.scheduling_class(),
+                               .prompt_callbacks = p.bulk_sends > 0 || p.receives == "late",
+                               .pin_workers = p.pin &&
+                                              p.scheduling_class() == WorkerClass::background &&
+                                              p.workers == os::allowed_cores().size()});
   const auto messenger = system.join(scheduler);
-  runtime::Report report = runtime::replay(plan.part(messenger->rank()), *messenger, scheduler,
+  replay::Report report = replay::run_part(plan.part(messenger->rank()), *messenger, scheduler,
                                            {.window = window_of(p)});
   if (messenger->rank() != 0) return std::nullopt;
-  if (simulate) report.totals.ideal_seconds = runtime::simulate_ideal_links(plan, window_of(p));
+  if (simulate) report.totals.ideal_seconds = replay::simulate_ideal_links(plan, window_of(p));
   return report;
 }
 
 Figures run_benchmark_graph(const System& system, const Parameters& p) {
-  const auto graphs = runtime::benchmark_graphs();
-  const auto chosen = std::ranges::find(graphs, p.graph, &runtime::BenchmarkGraph::name);
+  const auto graphs = replay::benchmark_graphs();
+  const auto chosen = std::ranges::find(graphs, p.graph, &replay::BenchmarkGraph::name);
   if (chosen == graphs.end()) throw std::invalid_argument("no benchmark graph is named " + p.graph);
-  runtime::Recipe recipe = chosen->recipe;
+  replay::Recipe recipe = chosen->recipe;
   if (p.seed != 0) recipe.seed = p.seed;
 
-  const auto report = replay(system, p, runtime::generate(recipe), p.baseline_seconds > 0);
+  const auto report = run_graph(system, p, replay::generate(recipe), p.baseline_seconds > 0);
   if (!report) return {};
   const double bound_seconds = report->totals.lower_bound_seconds();
   Figures figures{{"times_bound", report->seconds / bound_seconds}};
   if (p.baseline_seconds > 0) {
     figures["ideal_times_bound"] = report->totals.ideal_seconds / bound_seconds;
   }
-  figures.update(runtime::to_json(*report));
+  figures.update(replay::to_json(*report));
   return figures;
 }
 
@@ -72,13 +72,13 @@ Figures run_benchmark_graph(const System& system, const Parameters& p) {
 Graph make_stencil(const Parameters& p) {
   const Rank ranks = p.active_ranks();
   const std::uint32_t columns_per_core = std::max(p.depth, 1U);
-  const runtime::Row columns = std::max(3U, ranks * cores_of(p) * columns_per_core);
-  const auto steps = std::max<runtime::Row>(
+  const replay::Row columns = std::max(3U, ranks * cores_of(p) * columns_per_core);
+  const auto steps = std::max<replay::Row>(
       16, std::lround(stencil_seconds * 1e6 / static_cast<double>(p.work_us * columns_per_core)));
   Graph graph;
-  for (runtime::Row row = 0; row < steps * columns; ++row) {
-    const runtime::Row column = row % columns;
-    const runtime::Row above = row - column - columns;
+  for (replay::Row row = 0; row < steps * columns; ++row) {
+    const replay::Row column = row % columns;
+    const replay::Row above = row - column - columns;
     const std::array inputs{above + (column + columns - 1) % columns, above + column,
                             above + (column + 1) % columns};
     graph.add({.id = row, .rank = column % ranks, .work_us = p.work_us, .bytes = p.bytes},
@@ -89,10 +89,10 @@ Graph make_stencil(const Parameters& p) {
 
 Figures run_stencil(const System& system, const Parameters& p) {
   if (p.work_us == 0) throw std::invalid_argument("inside a running job, fine needs --work-us");
-  const auto report = replay(system, p, make_stencil(p), false);
+  const auto report = run_graph(system, p, make_stencil(p), false);
   if (!report) return {};
   Figures figures{{"efficiency", report->totals.compute_seconds / report->seconds}};
-  figures.update(runtime::to_json(*report));
+  figures.update(replay::to_json(*report));
   return figures;
 }
 
@@ -127,7 +127,7 @@ Figures find_shortest_task(const Parameters& p, const RunJob& run_job) {
 
 Scenario graph_scenario() {
   std::vector<Case> cases;
-  for (const runtime::BenchmarkGraph& graph : runtime::benchmark_graphs()) {
+  for (const replay::BenchmarkGraph& graph : replay::benchmark_graphs()) {
     cases.push_back(
         {std::string(graph.name), fmt::format("--graph {0} --senders {1} --cores {2} --workers {2}",
                                               graph.name, graph.recipe.ranks - 1, graph.cores)});
@@ -136,7 +136,7 @@ Scenario graph_scenario() {
       .name = "graph",
       .description = "The run time of the benchmark graphs over their lower bounds",
       .metric = "times_bound",
-      .options = fmt::format("--link {}gbit", runtime::benchmark_link_bits_per_second / 1e9),
+      .options = fmt::format("--link {}gbit", replay::benchmark_link_bits_per_second / 1e9),
       .cases = std::move(cases),
       .run_rank = run_benchmark_graph,
   };

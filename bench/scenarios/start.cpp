@@ -2,7 +2,7 @@
 
 #include "bench/harness/payload.hpp"
 #include "bench/scenarios/scenario.hpp"
-#include "runtime/run/usage.hpp"
+#include "replay/run/usage.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -47,7 +47,7 @@ Figures measure(Session& session) {
     double resident_mib;
   };
   const Footprint most =
-      session.team().reduce(Footprint{runtime::open_sockets(), resident_mib()},
+      session.team().reduce(Footprint{replay::open_sockets(), resident_mib()},
                             [](Footprint& into, const Footprint& other) {
                               into = {std::max(into.sockets, other.sockets),
                                       std::max(into.resident_mib, other.resident_mib)};

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include "bootstrap/check_options.hpp"
 #include "landfall/report.hpp"
-#include "membership/check_options.hpp"
 #include "net/progress_thread.hpp"
 #include "os/affinity.hpp"
 #include "protocol/health/socket_shares.hpp"
@@ -56,7 +56,7 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
   return protocol::divide_sockets(std::move(config), roster);
 }
 
-net::ControlLoop::Setup setup_for(const Options& options, membership::Membership membership) {
+net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership membership) {
   protocol::Config config = config_for(options, membership.roster);
   config.secret = membership.secret;
   return {.config = std::move(config),
@@ -89,9 +89,9 @@ std::string fault_in(const Operation& operation, Rank job_size) {
 std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   // As far as it can be known, so that the others do not start with a rank that is about to give
   // up.
-  membership::check_options(options);
+  bootstrap::check_options(options);
   config_for(options, std::vector<wire::Member>(options.size));
-  membership::Membership membership = membership::join(options);
+  bootstrap::Membership membership = bootstrap::join(options);
   try {
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
     core->thread_ = net::start_progress_thread(protocol::control_loop, options.progress_cores,
@@ -104,7 +104,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   }
 }
 
-Core::Core(const Options& options, membership::Membership membership, ReadyQueue& queue)
+Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue& queue)
     : rank(membership.rank),
       size(static_cast<Rank>(membership.roster.size())),
       generation(membership.roster[rank].generation),

@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "membership/join.hpp"
+#include "bootstrap/join.hpp"
 #include "net/control_loop.hpp"
 #include "node/copy_budget.hpp"
 #include "node/deferred_posts.hpp"
@@ -23,7 +23,7 @@ class Core : public std::enable_shared_from_this<Core> {
  public:
   static std::shared_ptr<Core> start(const Options& options, ReadyQueue& queue);
 
-  Core(const Options& options, membership::Membership membership, ReadyQueue& queue);
+  Core(const Options& options, bootstrap::Membership membership, ReadyQueue& queue);
   ~Core();
 
   /// It allocates nothing, since a node may be destroyed by the unwinding from a std::bad_alloc.

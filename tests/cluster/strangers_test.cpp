@@ -6,7 +6,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "membership/secret.hpp"
+#include "bootstrap/secret.hpp"
 #include "os/socket.hpp"
 #include "tests/cluster/resources.hpp"
 #include "tests/cluster/tap.hpp"
@@ -187,7 +187,7 @@ TEST(TheSecret, IsInNoCommandLineLogSharedFileOrPacket) {
     }
     const fs::path secret_file = fs::path(options.job_dir) / "secret";
     const std::string text = contents_of(secret_file).substr(0, 16);
-    const auto key = membership::read_secret_file(secret_file).key;
+    const auto key = bootstrap::read_secret_file(secret_file).key;
     ASSERT_GT(exposed.size(), 4U);
     while (exposed.size() > 0) {
       EXPECT_THAT(exposed.next(),

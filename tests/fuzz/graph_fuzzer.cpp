@@ -1,13 +1,13 @@
 #include <cstdlib>
 #include <stdexcept>
 
-#include "runtime/graph/graph_file.hpp"
-#include "runtime/plan/simulation.hpp"
+#include "replay/graph/graph_file.hpp"
+#include "replay/plan/simulation.hpp"
 
 /// Any bytes are refused with std::invalid_argument, or give a graph that runs to its end in the
 /// narrowest window, no faster than its bound.
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
-  using namespace landfall::runtime;
+  using namespace landfall::replay;
   Graph graph;
   try {
     graph = parse_graph({data, size});

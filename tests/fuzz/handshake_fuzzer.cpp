@@ -1,6 +1,6 @@
 #include <cstdlib>
 
-#include "tests/membership/handshake_pair.hpp"
+#include "tests/bootstrap/handshake_pair.hpp"
 
 /// The input is noise laid over an honest handshake. No damaged greeting may be taken, and
 /// without noise both sides must finish.

@@ -2,11 +2,11 @@
 
 #include <cstdlib>
 
+#include "bootstrap/node_list.hpp"
+#include "bootstrap/text.hpp"
 #include "landfall/error.hpp"
-#include "membership/node_list.hpp"
-#include "membership/text.hpp"
 
-using namespace landfall::membership;
+using namespace landfall::bootstrap;
 
 /// The first line is a node list, whose expansion must expand to itself. The last has task counts.
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {

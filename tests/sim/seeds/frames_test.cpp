@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "tests/membership/property.hpp"
+#include "tests/bootstrap/property.hpp"
 #include "tests/sim/rogue.hpp"
 #include "wire/frame.hpp"
 

@@ -1,8 +1,0 @@
-# The graph runner, on the public interface alone: graph <- plan <- run, and messaging <- run.
-file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
-add_library(landfall_runtime STATIC ${sources})
-target_include_directories(landfall_runtime PUBLIC ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src)
-find_package(absl REQUIRED)
-target_link_libraries(landfall_runtime
-  PUBLIC landfall fmt::fmt nlohmann_json::nlohmann_json
-  PRIVATE absl::flat_hash_map absl::strings PkgConfig::isal)

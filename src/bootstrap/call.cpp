@@ -1,0 +1,102 @@
+#include "bootstrap/call.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "bootstrap/failure.hpp"
+#include "bootstrap/secret.hpp"
+#include "os/socket.hpp"
+
+namespace landfall::bootstrap {
+
+using namespace std::chrono_literals;
+
+constexpr auto head_start = 200ms;
+constexpr auto redial_pause = 20ms;
+// A rank hangs up on its callers when it leaves `join`, and when strangers crowd it.
+constexpr unsigned most_hang_ups = 4;
+
+namespace {
+
+Outcome too_busy(wire::Endpoint remote) {
+  return {Result::silent, to_string(remote) + ": it is too busy to answer", {}, {}, remote};
+}
+
+}  // namespace
+
+Call::Call(const Endpoints& endpoints, Letter letter, Clock::duration timeout, CallHandler handler)
+    : untried_(endpoints.begin(), endpoints.end()),
+      letter_(std::move(letter)),
+      timeout_(timeout),
+      handler_(std::move(handler)) {}
+
+bool Call::update(const wire::Secret& secret, Clock::time_point now) {
+  if (deadline_ == Clock::time_point{}) deadline_ = now + timeout_;
+  const bool is_late = now >= deadline_;
+  for (auto line = lines_.begin(); line != lines_.end();) {
+    const bool has_ended = is_late || line->state() != Line::State::open;
+    if (has_ended) take(*line, now);
+    line = has_ended ? lines_.erase(line) : std::next(line);
+  }
+  if (outcome_.result == Result::answered) return true;
+  if (is_late && is_backing_off_) record(too_busy(untried_.back()));
+  if (is_late) return true;
+  while (!untried_.empty() && (now >= next_dial_ || (lines_.empty() && !is_backing_off_))) {
+    dial(secret);
+    is_backing_off_ = false;
+    // However many addresses there are, each is dialled in the first half of the time.
+    next_dial_ = now + std::min<Clock::duration>(head_start, timeout_ / 2 / (untried_.size() + 1));
+  }
+  return lines_.empty() && untried_.empty();
+}
+
+Clock::time_point Call::next_update() const {
+  return untried_.empty() ? deadline_ : std::min(deadline_, next_dial_);
+}
+
+void Call::take(Line& line, Clock::time_point now) {
+  Outcome outcome = line.conclude();
+  const wire::Greeting& answer = outcome.letter.greeting;
+  const wire::Greeting& question = letter_.greeting;
+  const bool is_busy = outcome.is(wire::Verdict::busy) || line.state() == Line::State::busy;
+  if (is_busy) outcome = too_busy(outcome.remote);
+  const bool is_worth_redial =
+      is_busy || (line.state() == Line::State::hung_up && ++hang_ups_ < most_hang_ups);
+  if (is_worth_redial && now + redial_pause < deadline_) {
+    untried_.push_back(outcome.remote);
+    is_backing_off_ = true;
+    next_dial_ = now + redial_pause;
+
+  } else if (outcome.result == Result::answered &&
+             (answer.sender.rank != question.target_rank || answer.job_size != question.job_size)) {
+    record(
+        {Result::foreign, fmt::format("{}: it is rank {} of {}, not rank {} of {}",
+                                      to_string(outcome.remote), answer.sender.rank,
+                                      answer.job_size, question.target_rank, question.job_size)});
+  } else {
+    record(std::move(outcome));
+  }
+}
+
+void Call::record(Outcome outcome) {
+  if (outcome_.result == Result::answered) return;
+  if (outcome.result != Result::answered && !outcome_.problem.empty()) {
+    outcome.problem = fmt::format("{}; {}", outcome_.problem, outcome.problem);
+    outcome.result = std::max(outcome.result, outcome_.result);
+  }
+  outcome_ = std::move(outcome);
+}
+
+void Call::dial(const wire::Secret& secret) {
+  const wire::Endpoint endpoint = untried_.front();
+  untried_.pop_front();
+  if (os::Descriptor socket = os::start_connecting(endpoint)) {
+    lines_.emplace_back(std::move(socket), endpoint,
+                        Handshake(secret, random_value<wire::Nonce>(), letter_));
+  } else {
+    const std::string cause = errno_text();
+    record({Result::unreachable, fmt::format("{}: {}", to_string(endpoint), cause)});
+  }
+}
+
+}  // namespace landfall::bootstrap

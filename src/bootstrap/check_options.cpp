@@ -1,0 +1,64 @@
+#include "bootstrap/check_options.hpp"
+
+#include <chrono>
+
+#include "bootstrap/failure.hpp"
+#include "os/affinity.hpp"
+#include "wire/frame.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+using namespace std::chrono_literals;
+using Seconds = std::chrono::duration<double>;
+
+void check_number(std::string_view name, std::uint64_t value, std::uint64_t least,
+                  std::uint64_t most) {
+  if (value < least || value > most) {
+    refuse("{} is {}, but must be from {} to {}", name, value, least, most);
+  }
+}
+
+void check_duration(std::string_view name, std::chrono::milliseconds value,
+                    std::chrono::milliseconds least) {
+  if (value < least || value > std::chrono::years(1)) {
+    refuse("{} is {:g} s, but must be from {:g} s to a year", name, Seconds(value).count(),
+           Seconds(least).count());
+  }
+}
+
+}  // namespace
+
+void check_options(const Options& options) {
+  constexpr std::uint64_t largest_budget_bytes = std::uint64_t{1} << 48;
+  check_number("size (LANDFALL_SIZE)", options.size, 1, max_ranks);
+  check_number("rank (LANDFALL_RANK)", options.rank, 0, options.size - 1);
+  if ((options.first_port == 0) != (options.last_port == 0) ||
+      options.first_port > options.last_port) {
+    refuse("first_port and last_port (LANDFALL_PORTS) are {} and {}, which is no range of ports",
+           options.first_port, options.last_port);
+  }
+  check_duration("join_timeout (LANDFALL_JOIN_TIMEOUT)", options.join_timeout, 1ms);
+  check_duration("peer_timeout (LANDFALL_PEER_TIMEOUT)", options.peer_timeout, 10ms);
+  check_duration("warn_after (LANDFALL_WARN_AFTER)", options.warn_after, 1ms);
+  check_number("early_budget_bytes (LANDFALL_EARLY_BUDGET)", options.early_budget_bytes, 0,
+               largest_budget_bytes);
+  check_number("copy_budget_bytes (LANDFALL_COPY_BUDGET)", options.copy_budget_bytes, 0,
+               largest_budget_bytes);
+  check_number("eager_bytes (LANDFALL_EAGER_BYTES)", options.eager_bytes, 0, wire::max_eager_bytes);
+  if (options.max_sockets != 0) {
+    check_number("max_sockets (LANDFALL_MAX_SOCKETS)", options.max_sockets, 32, 1 << 30);
+  }
+  if (options.progress_threads != 0) {
+    check_number("progress_threads (LANDFALL_PROGRESS_THREADS)", options.progress_threads, 2, 16);
+  }
+  for (const unsigned core : options.progress_cores) {
+    if (os::can_pin_to(core)) continue;
+    refuse(
+        "progress_cores (LANDFALL_PROGRESS_CORES) has core {}, which is absent, offline or outside "
+        "this process's cpuset",
+        core);
+  }
+}
+
+}  // namespace landfall::bootstrap

@@ -1,0 +1,222 @@
+#include <sched.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstdlib>
+#include <limits>
+#include <map>
+
+#include "bootstrap/check_options.hpp"
+#include "bootstrap/failure.hpp"
+#include "bootstrap/node_list.hpp"
+#include "bootstrap/text.hpp"
+#include "landfall/hosts.hpp"
+#include "landfall/options.hpp"
+#include "landfall/status.hpp"
+
+namespace landfall {
+namespace bootstrap {
+namespace {
+
+using Names = std::initializer_list<const char*>;
+using Units = std::map<std::string_view, double>;
+
+struct Variable {
+  std::string_view name;
+  std::string_view value;
+
+  [[noreturn]] void expected(std::string_view what) const {
+    refuse("{} is {}, but must be {}", name, quote(value), what);
+  }
+};
+
+/// The first of `names` that is set and not blank.
+std::optional<Variable> find(Names names) {
+  for (const char* name : names) {
+    const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): we never set one
+    if (value != nullptr && !trim(value).empty()) return Variable{name, trim(value)};
+  }
+  return std::nullopt;
+}
+
+/// A number and a unit, such as "1.5s". Empty unless the product is from 0 to `most`.
+std::optional<std::uint64_t> parse_quantity(std::string_view text, const Units& units,
+                                            double most) {
+  const std::size_t digits = std::min(text.find_first_not_of("0123456789."), text.size());
+  const auto number = parse_number<double>(text.substr(0, digits));
+  const auto unit = units.find(lower_case(trim(text.substr(digits))));
+  if (!number || unit == units.end() || *number * unit->second > most) return std::nullopt;
+  return std::llround(*number * unit->second);
+}
+
+void parse(const Variable& variable, std::string& text) { text = variable.value; }
+
+void parse(const Variable& variable, std::uint32_t& count) {
+  const auto number = parse_number<std::uint32_t>(variable.value);
+  if (!number) variable.expected("a whole number from 0 to 4294967295");
+  count = *number;
+}
+
+void parse(const Variable& variable, std::chrono::milliseconds& duration) {
+  const Units units{{"", 1e3}, {"ms", 1}, {"s", 1e3}, {"m", 6e4}, {"min", 6e4}, {"h", 3.6e6}};
+  const auto milliseconds = parse_quantity(variable.value, units, 1e15);
+  if (!milliseconds) variable.expected("a time such as 500ms, 6s or 2min");
+  duration = std::chrono::milliseconds(*milliseconds);
+}
+
+void parse(const Variable& variable, LogLevel& level) {
+  constexpr std::array names{"debug", "info", "warning", "error"};
+  const auto* const found = std::ranges::find(names, lower_case(variable.value));
+  if (found == names.end()) variable.expected("debug, info, warning or error");
+  level = static_cast<LogLevel>(found - names.begin());
+}
+
+void parse(const Variable& variable, std::vector<unsigned>& cores) {
+  for (const std::string_view item : split(variable.value, ",")) {
+    const auto range = parse_range(item);
+    if (!range || range->last >= CPU_SETSIZE) variable.expected("a list of cores such as 0,4-5");
+    for (unsigned core = range->first; core <= range->last; ++core) cores.push_back(core);
+  }
+}
+
+template <typename T>
+bool read(Names names, T& field) {
+  const auto variable = find(names);
+  if (variable) parse(*variable, field);
+  return variable.has_value();
+}
+
+template <typename T>
+void read_bytes(const char* name, T& field) {
+  const auto variable = find({name});
+  if (!variable) return;
+  const Units units{{"", 1},     {"b", 1},       {"k", 1 << 10},   {"kib", 1 << 10},
+                    {"kb", 1e3}, {"m", 1 << 20}, {"mib", 1 << 20}, {"mb", 1e6},
+                    {"gb", 1e9}, {"g", 1 << 30}, {"gib", 1 << 30}};
+  const auto most = std::min(static_cast<double>(std::numeric_limits<T>::max()), 1e18);
+  const auto bytes = parse_quantity(variable->value, units, most);
+  if (!bytes) variable->expected("a size such as 4096, 32KiB or 64MiB, within its limit");
+  field = static_cast<T>(*bytes);
+}
+
+void read_ports(Options& options) {
+  const auto variable = find({"LANDFALL_PORTS"});
+  if (!variable) return;
+  const auto range = parse_range(variable->value);
+  if (!range || range->first == 0 || range->last > 65535) {
+    variable->expected("a range of ports such as 7000-7063");
+  }
+  options.first_port = static_cast<std::uint16_t>(range->first);
+  options.last_port = static_cast<std::uint16_t>(range->last);
+}
+
+/// How many consecutive ranks srun's --distribution gives a node before it moves to the next.
+Rank slurm_ranks_a_turn() {
+  const auto distribution = find({"SLURM_DISTRIBUTION"});
+  if (!distribution) return max_ranks;
+  if (distribution->value.starts_with("cyclic")) return 1;
+  if (distribution->value.starts_with("arbitrary")) {
+    distribution->expected("block, cyclic or plane, unless LANDFALL_JOB_DIR is set");
+  }
+  Rank ranks = max_ranks;
+  if (distribution->value.starts_with("plane")) read({"SLURM_DIST_PLANESIZE"}, ranks);
+  return std::clamp<Rank>(ranks, 1, max_ranks);
+}
+
+/// With only a secret file, the ranks of a Slurm step meet on the step's nodes.
+void read_slurm_hosts(Options& options) {
+  const auto nodes = find({"SLURM_STEP_NODELIST", "SLURM_JOB_NODELIST"});
+  const auto tasks = find({"SLURM_STEP_TASKS_PER_NODE", "SLURM_TASKS_PER_NODE"});
+  const bool has_other_way =
+      !options.job_dir.empty() || !options.hosts_file.empty() || !options.host_list.empty();
+  if (nodes && tasks && !has_other_way && !options.secret_file.empty()) {
+    options.host_list = hosts_from_slurm(nodes->value, tasks->value, slurm_ranks_a_turn());
+  }
+}
+
+Options read_whereabouts() {
+  Options options;
+  read({"LANDFALL_JOB_DIR"}, options.job_dir);
+  read({"LANDFALL_HOSTS"}, options.hosts_file);
+  read({"LANDFALL_HOST_LIST"}, options.host_list);
+  read({"LANDFALL_SECRET_FILE"}, options.secret_file);
+  read_ports(options);
+  read_slurm_hosts(options);
+  return options;
+}
+
+/// A launcher's id is the same on all ranks only if that launcher itself started them.
+void read_job_id(Options& options) {
+  if (read({"LANDFALL_JOB_ID"}, options.job_id) || find({"LANDFALL_RANK"})) return;
+  const auto job = find({"SLURM_JOB_ID"});
+  const auto step = find({"SLURM_STEP_ID"});
+  if (find({"OMPI_COMM_WORLD_RANK"})) {
+    read({"PMIX_NAMESPACE"}, options.job_id);
+  } else if (job && step) {
+    options.job_id = fmt::format("{}.{}", job->value, step->value);
+  }
+}
+
+/// sbatch makes its script task 0 of the whole allocation, although it starts no other task.
+bool is_alone_in_batch_script(const Options& options) {
+  const auto kind = find({"ENVIRONMENT"});
+  const bool has_a_way = !options.job_dir.empty() || !options.secret_file.empty();
+  return find({"SLURM_JOB_ID"}) && ((kind && kind->value == "BATCH") || !has_a_way) &&
+         !find({"SLURM_STEP_ID", "LANDFALL_RANK", "LANDFALL_SIZE", "OMPI_COMM_WORLD_RANK",
+                "PMI_RANK"});
+}
+
+/// Inside a Slurm allocation, mpirun's ranks inherit Slurm's variables from their daemons. So
+/// mpirun's come first.
+void read_place(Options& options) {
+  if (is_alone_in_batch_script(options)) return;
+  const bool has_rank =
+      read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID"}, options.rank);
+  const bool has_size = read(
+      {"LANDFALL_SIZE", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"},
+      options.size);
+  if (has_size && !has_rank && options.size > 1) {
+    if (find({"LANDFALL_SIZE"})) refuse("LANDFALL_SIZE is set, but LANDFALL_RANK is not");
+    options.size = 1;  // The shell of an allocation, which is no rank of anything.
+  }
+  if (has_size || !has_rank) return;
+  if (!options.hosts_file.empty()) {
+    options.size = static_cast<Rank>(read_hosts_file(options.hosts_file).size());
+  } else if (!options.host_list.empty()) {
+    options.size = static_cast<Rank>(parse_hosts(options.host_list, "the host list").size());
+  } else if (find({"LANDFALL_RANK"})) {
+    refuse("LANDFALL_RANK is set, but LANDFALL_SIZE is not");
+  }
+}
+
+}  // namespace
+}  // namespace bootstrap
+
+Options job_from_environment() {
+  Options options = bootstrap::read_whereabouts();
+  bootstrap::read({"LANDFALL_SIZE"}, options.size);
+  return options;
+}
+
+Options Options::from_environment() {
+  using namespace bootstrap;
+  Options options = read_whereabouts();
+  read_place(options);
+  read_job_id(options);
+  read({"LANDFALL_INTERFACE"}, options.interface);
+  read({"LANDFALL_JOIN_TIMEOUT"}, options.join_timeout);
+  read({"LANDFALL_PEER_TIMEOUT"}, options.peer_timeout);
+  read({"LANDFALL_WARN_AFTER"}, options.warn_after);
+  read_bytes("LANDFALL_EARLY_BUDGET", options.early_budget_bytes);
+  read_bytes("LANDFALL_COPY_BUDGET", options.copy_budget_bytes);
+  read_bytes("LANDFALL_EAGER_BYTES", options.eager_bytes);
+  read({"LANDFALL_MAX_SOCKETS"}, options.max_sockets);
+  read({"LANDFALL_PROGRESS_THREADS"}, options.progress_threads);
+  read({"LANDFALL_PROGRESS_CORES"}, options.progress_cores);
+  read({"LANDFALL_LOG_LEVEL"}, options.log_level);
+  check_options(options);
+  return options;
+}
+
+}  // namespace landfall

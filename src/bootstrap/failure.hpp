@@ -1,0 +1,30 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <cerrno>
+#include <string>
+#include <system_error>
+#include <utility>
+
+#include "landfall/error.hpp"
+
+namespace landfall::bootstrap {
+
+/// The user has to change an option or a file.
+template <typename... Args>
+[[noreturn]] void refuse(fmt::format_string<Args...> format, Args&&... args) {
+  throw Exception(ErrorCode::invalid_argument, fmt::format(format, std::forward<Args>(args)...));
+}
+
+/// The options are sound, but the machine or the other ranks are not as they describe.
+template <typename... Args>
+[[noreturn]] void give_up(fmt::format_string<Args...> format, Args&&... args) {
+  throw Exception(ErrorCode::join_failed, fmt::format(format, std::forward<Args>(args)...));
+}
+
+inline std::string errno_text(int number = errno) {
+  return std::generic_category().message(number);
+}
+
+}  // namespace landfall::bootstrap

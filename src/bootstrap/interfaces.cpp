@@ -1,0 +1,99 @@
+#include "bootstrap/interfaces.hpp"
+
+#include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
+#include <net/if.h>
+#include <sodium.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <memory>
+#include <tuple>
+
+#include "bootstrap/failure.hpp"
+#include "bootstrap/text.hpp"
+#include "os/socket.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+/// Zero if the driver does not say. Asks the kernel, since /sys may show another namespace.
+int speed_mbit_s_of(const std::string& name) {
+  const os::Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  ethtool_cmd settings{};
+  settings.cmd = ETHTOOL_GSET;
+  ifreq request{};
+  name.copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_data = reinterpret_cast<char*>(&settings);
+  if (::ioctl(socket.get(), SIOCETHTOOL, &request) != 0) return 0;
+  return std::max(static_cast<int>(ethtool_cmd_speed(&settings)), 0);
+}
+
+}  // namespace
+
+Interfaces::Interfaces() {
+  ifaddrs* list = nullptr;
+  if (getifaddrs(&list) != 0) give_up("cannot list the network interfaces: {}", errno_text());
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(list, freeifaddrs);
+  for (const ifaddrs* item = list; item != nullptr; item = item->ifa_next) {
+    if (item->ifa_addr == nullptr || (item->ifa_flags & IFF_UP) == 0) continue;
+    if (item->ifa_addr->sa_family != AF_INET && item->ifa_addr->sa_family != AF_INET6) continue;
+    const Address address = os::endpoint_of(*item->ifa_addr).address;
+    if (is_link_local(address)) continue;
+    entries_.push_back({item->ifa_name, address, (item->ifa_flags & IFF_RUNNING) != 0,
+                        is_loopback(address) ? 0 : speed_mbit_s_of(item->ifa_name)});
+  }
+  if (entries_.empty()) give_up("no network interface is up, not even loopback");
+  std::ranges::stable_sort(entries_, std::greater{}, [](const Entry& entry) {
+    return std::tuple(!is_loopback(entry.address), entry.has_carrier, entry.speed_mbit_s,
+                      is_ipv4(entry.address));
+  });
+}
+
+std::vector<Address> Interfaces::candidates() const {
+  std::vector<Address> addresses;
+  for (const Entry& entry : entries_) {
+    if (addresses.empty() || !is_loopback(entry.address)) addresses.push_back(entry.address);
+  }
+  return addresses;
+}
+
+Address Interfaces::choose(const std::string& wanted) const {
+  if (const auto address = parse_address(wanted); address && owns(*address)) return *address;
+  const auto subnet = Subnet::parse(wanted);
+  std::vector<std::string> present;
+  for (const Entry& entry : entries_) {
+    if (subnet ? subnet->contains(entry.address) : entry.name == wanted) return entry.address;
+    const std::string endpoint = to_string(wire::Endpoint{entry.address});
+    present.push_back(fmt::format("{} {}", entry.name, endpoint.substr(0, endpoint.rfind(':'))));
+  }
+  refuse("LANDFALL_INTERFACE is {}, which matches no interface that is up. This host has: {}",
+         quote(wanted), fmt::join(present, ", "));
+}
+
+Endpoints Interfaces::foreign_first(Endpoints endpoints) const {
+  std::stable_partition(endpoints.begin(), endpoints.end(),
+                        [this](const wire::Endpoint& endpoint) { return !owns(endpoint.address); });
+  return endpoints;
+}
+
+bool Interfaces::owns(const Address& address) const {
+  return is_loopback(address) || std::ranges::count(entries_, address, &Entry::address) > 0;
+}
+
+bool Interfaces::has_ipv6() const {
+  return !std::ranges::all_of(entries_, is_ipv4, &Entry::address);
+}
+
+std::uint64_t Interfaces::host_key() const {
+  std::vector<Address> addresses = candidates();
+  std::ranges::sort(addresses);
+  std::array<std::uint64_t, 2> digest{};
+  crypto_generichash(reinterpret_cast<unsigned char*>(digest.data()), sizeof digest,
+                     reinterpret_cast<const unsigned char*>(addresses.data()),
+                     addresses.size() * sizeof(Address), nullptr, 0);
+  return digest.front();
+}
+
+}  // namespace landfall::bootstrap

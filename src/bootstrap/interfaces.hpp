@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bootstrap/address.hpp"
+
+namespace landfall::bootstrap {
+
+/// The addresses of this host, or rather of this network namespace.
+class Interfaces {
+ public:
+  Interfaces();
+
+  /// Those that another host might reach, most promising first. Loopback only if there is no other.
+  [[nodiscard]] std::vector<Address> candidates() const;
+  /// The best one that `wanted` names, as `Options::interface` does. Throws if there is none.
+  [[nodiscard]] Address choose(const std::string& wanted) const;
+
+  /// Puts this host's own addresses last: another host can share one, but is not reached by it.
+  [[nodiscard]] Endpoints foreign_first(Endpoints endpoints) const;
+
+  [[nodiscard]] bool owns(const Address& address) const;
+  [[nodiscard]] bool has_ipv6() const;
+  /// The same in all processes that have the same addresses.
+  [[nodiscard]] std::uint64_t host_key() const;
+
+ private:
+  struct Entry {
+    std::string name;
+    Address address;
+    bool has_carrier;
+    int speed_mbit_s;
+  };
+
+  std::vector<Entry> entries_;
+};
+
+}  // namespace landfall::bootstrap

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <vector>
+
+#include "landfall/options.hpp"
+#include "os/descriptor.hpp"
+#include "wire/greeting.hpp"
+
+namespace landfall::bootstrap {
+
+/// All that a node needs to start serving.
+struct Membership {
+  Rank rank = 0;
+  wire::Secret secret{};
+  os::Descriptor listener;           ///< Listening and non-blocking.
+  std::vector<wire::Member> roster;  ///< Indexed by rank.
+  Clock::time_point joined_since;    ///< The roster is no older than this.
+};
+
+/// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.
+/// Throws `Exception`.
+Membership join(const Options& options);
+
+}  // namespace landfall::bootstrap

@@ -1,0 +1,72 @@
+#include "bootstrap/line.hpp"
+
+#include <sys/socket.h>
+
+#include <utility>
+
+#include "bootstrap/failure.hpp"
+#include "bootstrap/listener.hpp"
+#include "os/socket.hpp"
+
+namespace landfall::bootstrap {
+
+Line::Line(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake)
+    : socket_(std::move(socket)), remote_(remote), handshake_(std::move(handshake)) {}
+
+void Line::advance() {
+  while (state_ == State::open && transfer()) {
+    if (handshake_.finished()) state_ = State::finished;
+    if (stage() == Handshake::Stage::failed) state_ = State::garbled;
+    if (stage() == Handshake::Stage::busy) state_ = State::busy;
+  }
+}
+
+bool Line::transfer() {
+  const auto output = handshake_.output();
+  const auto input = handshake_.input();
+  const ssize_t moved = output.empty()
+                            ? ::recv(socket_.get(), input.data(), input.size(), 0)
+                            : ::send(socket_.get(), output.data(), output.size(), MSG_NOSIGNAL);
+  if (moved > 0) {
+    const auto bytes = static_cast<std::size_t>(moved);
+    output.empty() ? handshake_.read(bytes) : handshake_.wrote(bytes);
+    if (output.empty() && handshake_.finished()) os::reset_on_close(socket_);
+    return true;
+  }
+  error_ = moved == 0 ? ECONNRESET : errno;
+  if (error_ == ECONNRESET || error_ == EPIPE) {
+    state_ = State::hung_up;
+  } else if (error_ != EAGAIN && error_ != EINTR) {
+    state_ = State::refused;
+  }
+  return false;
+}
+
+pollfd Line::interest() const {
+  return {socket_.get(), static_cast<short>(handshake_.output().empty() ? POLLIN : POLLOUT), 0};
+}
+
+Outcome Line::conclude() {
+  const auto failure = [this](Result result, std::string_view problem) {
+    return Outcome{result, fmt::format("{}: {}", to_string(remote_), problem), {}, {}, remote_};
+  };
+  switch (state_) {
+    case State::finished:
+      return {
+          Result::answered, {}, std::move(handshake_.received()), local_endpoint(socket_), remote_};
+    case State::refused:
+      return failure(Result::unreachable, errno_text(error_));
+    case State::garbled:
+      return failure(Result::foreign, handshake_.problem());
+    case State::hung_up:
+      if (stage() != Handshake::Stage::greeting) return failure(Result::silent, "it hung up");
+      return failure(Result::foreign,
+                     "it hung up on the greeting, as one with another secret or job id does");
+    default:
+      if (!os::is_connected(socket_))
+        return failure(Result::unreachable, "the connection timed out");
+      return failure(Result::silent, "the host is up, but the process does not answer");
+  }
+}
+
+}  // namespace landfall::bootstrap

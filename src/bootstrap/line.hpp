@@ -1,0 +1,68 @@
+#pragma once
+
+#include <poll.h>
+
+#include <cstdint>
+#include <string>
+
+#include "landfall/types.hpp"
+#include "os/descriptor.hpp"
+#include "wire/handshake.hpp"
+
+namespace landfall::bootstrap {
+
+using wire::Answerer;
+using wire::Handshake;
+using wire::Letter;
+
+/// How a call ended, from the least to the most that it tells of the other side.
+enum class Result : std::uint8_t {
+  unlisted,     ///< There was no address to dial.
+  unreachable,  ///< No connection could be made.
+  foreign,      ///< Something else listens there: another job, version or program.
+  silent,       ///< The kernel took the connection, but the process did not answer in time.
+  answered,
+};
+
+struct Outcome {
+  Result result = Result::unreachable;
+  std::string problem{};
+  Letter letter{};
+  wire::Endpoint local{};
+  wire::Endpoint remote{};
+
+  [[nodiscard]] bool is(wire::Verdict verdict) const {
+    return result == Result::answered && letter.greeting.verdict == verdict;
+  }
+};
+
+/// A handshake on a non-blocking socket.
+class Line {
+ public:
+  enum class State : std::uint8_t { open, finished, refused, hung_up, garbled, busy };
+
+  Line(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake);
+
+  /// Moves as many bytes as the socket allows.
+  void advance();
+
+  [[nodiscard]] pollfd interest() const;
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] Handshake::Stage stage() const { return handshake_.stage(); }
+  [[nodiscard]] Clock::time_point opened_at() const { return opened_at_; }
+
+  /// The last use of a line. One that is still open has run out of time.
+  Outcome conclude();
+
+ private:
+  bool transfer();
+
+  os::Descriptor socket_;
+  wire::Endpoint remote_;
+  Handshake handshake_;
+  State state_ = State::open;
+  int error_ = 0;
+  Clock::time_point opened_at_ = Clock::now();
+};
+
+}  // namespace landfall::bootstrap

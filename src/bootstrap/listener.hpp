@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstdint>
+
+#include "bootstrap/address.hpp"
+#include "os/descriptor.hpp"
+
+namespace landfall::bootstrap {
+
+/// Every address of both families, or of IPv4 alone.
+Address wildcard_address(bool with_ipv6);
+
+/// A non-blocking listener. Empty if the port is taken; any other failure throws.
+os::Descriptor try_listen(const wire::Endpoint& endpoint);
+
+/// Takes the first free port from `first + offset` on, wrapping around. Ports 0 to 0 mean any.
+os::Descriptor listen_in_range(const Address& address, std::uint16_t first, std::uint16_t last,
+                               std::uint32_t offset);
+
+wire::Endpoint local_endpoint(const os::Descriptor& socket);
+
+}  // namespace landfall::bootstrap

@@ -1,0 +1,49 @@
+#include "bootstrap/secret.hpp"
+
+#include <sys/stat.h>
+
+#include "bootstrap/failure.hpp"
+#include "bootstrap/text.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+void hash_into(std::span<std::uint8_t> hash, std::string_view text) {
+  crypto_generichash(hash.data(), hash.size(), reinterpret_cast<const unsigned char*>(text.data()),
+                     text.size(), nullptr, 0);
+}
+
+}  // namespace
+
+std::string make_secret_text() {
+  return fmt::format("{:02x}", fmt::join(random_value<wire::Secret>().key, ""));
+}
+
+wire::Secret secret_from_text(std::string_view text) {
+  wire::Secret secret;
+  hash_into(secret.key, trim(text));
+  return secret;
+}
+
+wire::Secret with_job_id(wire::Secret secret, std::string_view job_id) {
+  if (!job_id.empty()) hash_into(secret.job, job_id);
+  return secret;
+}
+
+wire::Secret read_secret_file(const std::string& path) {
+  constexpr std::size_t shortest_bytes = 16;
+  const std::string text = read_file(path, "secret file");
+  struct stat status {};
+  if (::stat(path.c_str(), &status) == 0 && (status.st_mode & (S_IROTH | S_IWOTH)) != 0) {
+    refuse("the secret file {0} is open to every user: run chmod 600 {0}", path);
+  }
+  if (trim(text).size() < shortest_bytes) {
+    refuse(
+        "the secret file {0} holds fewer than {1} bytes: fill it with "
+        "head -c 32 /dev/urandom | base64 > {0}",
+        path, shortest_bytes);
+  }
+  return secret_from_text(text);
+}
+
+}  // namespace landfall::bootstrap

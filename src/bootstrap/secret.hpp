@@ -1,0 +1,29 @@
+#pragma once
+
+#include <sodium.h>
+
+#include <string>
+#include <string_view>
+
+#include "wire/handshake.hpp"
+
+namespace landfall::bootstrap {
+
+template <wire::Packed T>
+T random_value() {
+  [[maybe_unused]] static const int initialised = sodium_init();
+  T value;
+  randombytes_buf(&value, sizeof value);
+  return value;
+}
+
+/// 256 random bits, in hexadecimal.
+std::string make_secret_text();
+/// Spaces and line ends around the text do not count.
+wire::Secret secret_from_text(std::string_view text);
+/// Refuses a file that is short, or open to every user.
+wire::Secret read_secret_file(const std::string& path);
+/// Ranks with different ids refuse each other, as if their secrets differed.
+wire::Secret with_job_id(wire::Secret secret, std::string_view job_id);
+
+}  // namespace landfall::bootstrap

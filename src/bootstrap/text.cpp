@@ -1,0 +1,76 @@
+#include "bootstrap/text.hpp"
+
+#include <absl/strings/ascii.h>
+#include <fcntl.h>
+
+#include <array>
+
+#include "bootstrap/failure.hpp"
+#include "os/descriptor.hpp"
+
+namespace landfall::bootstrap {
+
+std::optional<NumberRange> parse_range(std::string_view text) {
+  const auto ends = split(text, "-");
+  const auto first = parse_number<std::uint32_t>(trim(ends.front()));
+  const auto last = parse_number<std::uint32_t>(trim(ends.back()));
+  if (ends.size() > 2 || !first || !last || *first > *last) return std::nullopt;
+  return NumberRange{*first, *last};
+}
+
+std::vector<std::string_view> split(std::string_view text, std::string_view separators) {
+  std::vector<std::string_view> pieces;
+  for (;;) {
+    const std::size_t end = text.find_first_of(separators);
+    pieces.push_back(text.substr(0, end));
+    if (end == std::string_view::npos) return pieces;
+    text.remove_prefix(end + 1);
+  }
+}
+
+std::string_view trim(std::string_view text, std::string_view unwanted) {
+  const std::size_t first = text.find_first_not_of(unwanted);
+  if (first == std::string_view::npos) return {};
+  return text.substr(first, text.find_last_not_of(unwanted) - first + 1);
+}
+
+std::string lower_case(std::string_view text) {
+  std::string lower(text);
+  absl::AsciiStrToLower(&lower);
+  return lower;
+}
+
+std::string quote(std::string_view text) {
+  constexpr std::size_t longest = 80;
+  return fmt::format("{:?}{}", text.substr(0, longest), text.size() > longest ? "..." : "");
+}
+
+std::string name_ranks(std::span<const Rank> ranks) {
+  constexpr std::size_t longest = 200;
+  std::string text = ranks.size() == 1 ? "rank " : "ranks ";
+  for (std::size_t first = 0; first < ranks.size();) {
+    if (text.size() > longest) return fmt::format("{} and {} more", text, ranks.size() - first);
+    std::size_t last = first;
+    while (last + 1 < ranks.size() && ranks[last + 1] == ranks[last] + 1) ++last;
+    text += fmt::format("{}{}", first == 0 ? "" : ", ", ranks[first]);
+    if (last > first) text += fmt::format("-{}", ranks[last]);
+    first = last + 1;
+  }
+  return text;
+}
+
+std::string read_file(const std::string& path, std::string_view role) {
+  constexpr std::size_t largest_bytes = 16 << 20;
+  const os::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) refuse("cannot open the {} {}: {}", role, path, errno_text());
+  std::string contents;
+  std::array<char, 4096> block{};
+  while (const ssize_t got = TEMP_FAILURE_RETRY(::read(file.get(), block.data(), block.size()))) {
+    if (got < 0) refuse("cannot read the {} {}: {}", role, path, errno_text());
+    contents.append(block.data(), static_cast<std::size_t>(got));
+    if (contents.size() > largest_bytes) refuse("the {} {} is over 16 MiB", role, path);
+  }
+  return contents;
+}
+
+}  // namespace landfall::bootstrap

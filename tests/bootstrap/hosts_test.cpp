@@ -1,0 +1,132 @@
+#include "landfall/hosts.hpp"
+
+#include <fmt/format.h>
+
+#include "bootstrap/node_list.hpp"
+#include "tests/bootstrap/joining.hpp"
+#include "tests/bootstrap/property.hpp"
+
+namespace landfall {
+
+void PrintTo(const HostSlot& slot, std::ostream* out) { *out << slot.host << ' ' << slot.port; }
+
+namespace test {
+namespace {
+
+using bootstrap::expand_node_list;
+using testing::ElementsAre;
+using Slots = std::vector<HostSlot>;
+
+std::string as_utf16(std::string_view ascii) {
+  std::string bytes = "\xff\xfe";
+  for (const char letter : ascii) bytes += {letter, '\0'};
+  return bytes;
+}
+
+TEST(ParseHosts, ReadsTheSameHoweverTheFileWasSaved) {
+  const Slots expected{{"n1", 7000}, {"n1", 7001}, {"fd00::2", 7000}, {"10.0.0.3", 0}};
+  for (const std::string& text : std::vector<std::string>{
+           "n1:7000 slots=2\n[fd00::2]:7000\n10.0.0.3\n",
+           "# rack 4\n\n N1 7000\n n1 port=7001 max_slots=9 # spare\nfd00::2 7000\n10.0.0.3",
+           "\xef\xbb\xbfn1:7000\r\nn1:7001\r\n\r\n[fd00::2]:7000\r\n10.0.0.3\r\n",
+           as_utf16("n1\t7000\r\nn1\t7001\r\nfd00::2\t7000\r\n10.0.0.3\t\r\n"),
+           "sep=;\r\"n1\";7000;\r\"n1\";7001;\r;;\r\"fd00::2\";7000.00;\r10.0.0.3;;\r",
+           "Our hosts, May\n\nHost,Port,Slots,Note\nn1,7000,2,\"a, "
+           "b\"\nfd00::2,7000\n10.0.0.3,,1,\n",
+           "port;rank;hostname\n;3;10.0.0.3\n7000;0;n1\n7000;2;fd00::2\n7001;1;n1\n",
+           "host port\nn1 7000\nn1 7001\nfd00::2 7000\n10.0.0.3\n"}) {
+    EXPECT_EQ(parse_hosts(text, "hosts"), expected) << text;
+  }
+}
+
+TEST(ParseHosts, ExpandsNodeLists) {
+  EXPECT_EQ(parse_hosts("n[1,3] slots=2\ngpu[08-09]:7000", "hosts"),
+            (Slots{{"n1"}, {"n1"}, {"n3"}, {"n3"}, {"gpu08", 7000}, {"gpu09", 7000}}));
+}
+
+TEST(ParseHosts, RefusesAMistakeWithItsLine) {
+  const std::vector<std::pair<std::string, std::string>> mistakes{
+      {"n2:4", "for a count, write slots=N"},
+      {"n2:70000", "not a port"},
+      {"n2:", "lacks the port"},
+      {"n2:7000 7001", "given twice"},
+      {"n2 7.000", "not a port"},
+      {"n2,#N/A", "#n/a"},
+      {";||host", "a column's name"},
+      {"n2 slots=0", "number of slots"},
+      {"n2 slots=", "slots="},
+      {"n2:65535 slots=2", "past 65535"},
+      {"n2 n3", "\"n3\" is unexpected"},
+      {"n1:7000", "rank 0 has port 7000 of n1"},
+      {"10.0.0.256", "not a host name"},
+      {"-oproxy", "not a host name"},
+      {"n$(x)", "not a host name"},
+      {"n[1-", "lacks a ]"},
+      {"n2 rank=0", "listed twice"},
+      {"n[1-9999] slots=99", "at most 65536 ranks"}};
+  for (const auto& mistake : mistakes) {
+    EXPECT_THAT([&] { parse_hosts("n1:7000\r\n\r\n" + mistake.first, "my-hosts"); },
+                FailsSaying("my-hosts, line 3: ", mistake.second));
+  }
+  EXPECT_THAT([] { parse_hosts("# none\n", "hosts"); }, FailsSaying("lists no hosts"));
+  EXPECT_THAT([] { parse_hosts("rank,host\n1,n1", "hosts"); }, FailsSaying("no line for rank 0"));
+  EXPECT_THAT([] { read_hosts_file("/no/such/file"); }, FailsSaying("/no/such/file", "No such"));
+}
+
+TEST(ParseHosts, NeverTakesAHostForATitle) {
+  EXPECT_THAT([] { parse_hosts("n1:7000\nn2:7000\nhost,port\nn3,7000", "hosts"); },
+              FailsSaying("line 3", "header"));
+  EXPECT_THAT([] { parse_hosts("n1\nhost\nn3", "hosts"); }, FailsSaying("line 2", "header"));
+}
+
+TEST(ParseHosts, NeverTakesATotalForAHost) {
+  EXPECT_THAT([] { parse_hosts("host,slots\nn1,2\nn2,2\nTotal,4", "hosts"); },
+              FailsSaying("line 4", "not a host"));
+}
+
+TEST(ParseHosts, ReadsBackAnyTable) {
+  expect_property([] {
+    const auto separator = *rc::gen::element<std::string>(",", ";", "\t", " ", ":");
+    const auto line_end = *rc::gen::element<std::string>("\n", "\r\n", "\r", " \n\n");
+    Slots slots(*rc::gen::inRange(1, 30));
+    std::string text = *rc::gen::arbitrary<bool>() || separator == ":"
+                           ? ""
+                           : fmt::format("Host{}Port{}", separator, line_end);
+    std::uint16_t port = 1024;
+    for (HostSlot& slot : slots) {
+      port += *rc::gen::inRange(1, 2000);
+      slot = {fmt::format("node-{}.example", *rc::gen::inRange(0, 5)), port};
+      text += fmt::format("{}{}{}{}", slot.host, separator, slot.port, line_end);
+    }
+    RC_ASSERT(parse_hosts(*rc::gen::arbitrary<bool>() ? text : as_utf16(text), "hosts") == slots);
+  });
+}
+
+TEST(NodeList, ExpandsAsSlurmDoes) {
+  EXPECT_THAT(expand_node_list("n[098-100,7],login,r[1-2]c[0-1]-ib"),
+              ElementsAre("n098", "n099", "n100", "n7", "login", "r1c0-ib", "r1c1-ib", "r2c0-ib",
+                          "r2c1-ib"));
+}
+
+TEST(NodeList, RefusesWhatIsMalformedOrHuge) {
+  for (const char* list : {"", "a,", "n[", "n]", "n[]", "n[3-1]", "n[a-b]", "n[[1]]",
+                           "n[0-4294967295]", "a[0-999]b[0-999]"}) {
+    EXPECT_THROW(expand_node_list(list), Exception) << list;
+  }
+  EXPECT_THAT([] { bootstrap::hosts_from_slurm("n[1-2]", "4(x3)"); }, FailsSaying("2 nodes", "3"));
+}
+
+TEST(NodeList, ARangeIsItsNumbersPadded) {
+  expect_property([] {
+    const int first = *rc::gen::inRange(0, 2000);
+    const int last = first + *rc::gen::inRange(0, 200);
+    const int width = *rc::gen::inRange(1, 7);
+    std::vector<std::string> names;
+    for (int i = first; i <= last; ++i) names.push_back(fmt::format("n{:0{}}x", i, width));
+    RC_ASSERT(expand_node_list(fmt::format("n[{0:0{2}}-{1:0{2}}]x", first, last, width)) == names);
+  });
+}
+
+}  // namespace
+}  // namespace test
+}  // namespace landfall

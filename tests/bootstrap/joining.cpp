@@ -1,0 +1,77 @@
+#include "tests/bootstrap/joining.hpp"
+
+#include <algorithm>
+#include <fstream>
+#include <span>
+
+#include "bootstrap/listener.hpp"
+
+namespace landfall::test {
+
+using namespace std::chrono_literals;
+
+std::string JobFiles::write(const std::string& name, const std::string& contents) const {
+  std::ofstream(path(name), std::ios::binary) << contents;
+  using std::filesystem::perms;
+  std::filesystem::permissions(path(name), perms::owner_read | perms::owner_write);
+  return path(name);
+}
+
+Options JobFiles::by_folder(Rank rank, Rank size) const {
+  return {
+      .rank = rank, .size = size, .job_dir = path("job"), .interface = "lo", .join_timeout = 60s};
+}
+
+Options JobFiles::by_hosts(Rank rank, Rank size) const {
+  return {.rank = rank,
+          .size = size,
+          .hosts_file = path("hosts"),
+          .secret_file = path("secret"),
+          .join_timeout = 60s};
+}
+
+void JobFiles::write_hosts(const std::string& hosts) const {
+  write("hosts", hosts);
+  write("secret", "the secret of a test job\n");
+}
+
+Joining start_joining(const Options& options) {
+  return std::async(std::launch::async, bootstrap::join, options);
+}
+
+std::string error_of(Joining& joining) {
+  try {
+    joining.get();
+    return {};
+  } catch (const Exception& error) {
+    return error.what();
+  }
+}
+
+std::vector<Membership> expect_one_job(std::vector<Joining>& joinings) {
+  std::vector<Membership> members;
+  members.reserve(joinings.size());
+  for (Joining& joining : joinings) members.push_back(joining.get());
+  const Membership& first = members.front();
+  for (const Membership& member : members) {
+    EXPECT_EQ(member.roster.size(), members.size());
+    EXPECT_EQ(member.secret, first.secret);
+    EXPECT_TRUE(std::ranges::equal(std::as_bytes(std::span(member.roster)),
+                                   std::as_bytes(std::span(first.roster))));
+    const wire::Member& listed = first.roster.at(member.rank);
+    EXPECT_EQ(listed.rank, member.rank);
+    EXPECT_EQ(listed.endpoint.port, bootstrap::local_endpoint(member.listener).port);
+  }
+  return members;
+}
+
+std::vector<std::string> addresses_in(const Membership& membership) {
+  std::vector<std::string> addresses;
+  for (const wire::Member& member : membership.roster) {
+    const std::string endpoint = to_string(member.endpoint);
+    addresses.push_back(endpoint.substr(0, endpoint.rfind(':')));
+  }
+  return addresses;
+}
+
+}  // namespace landfall::test

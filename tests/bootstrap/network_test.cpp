@@ -1,0 +1,182 @@
+#include <fmt/format.h>
+
+#include "tests/bootstrap/host.hpp"
+#include "tests/bootstrap/joining.hpp"
+#include "tests/support/scenario.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+
+constexpr const char* dead_end_bridge = R"(link add docker0 type bridge
+link add inner type veth peer name outer
+link set outer master docker0 up
+link set inner up
+link set docker0 up
+addr add 172.17.0.1/16 dev docker0
+)";
+
+/// Two hosts with one working link. Each has interfaces that look just as good, and come first.
+struct TwoHosts {
+  TwoHosts() {
+    for (const Host* host : {&a, &b}) host->ip(dead_end_bridge);
+    a.ip("addr add 192.168.7.1/24 dev inner");
+    b.ip("addr add 192.168.7.2/24 dev inner");
+    a.connect(b, "cable");
+  }
+
+  void use_ipv4() const {
+    a.ip("addr add 10.9.0.1/24 dev cable");
+    b.ip("addr add 10.9.0.2/24 dev cable");
+  }
+
+  /// `layout` has the letter of each rank's host.
+  template <typename MakeOptions>
+  std::vector<Joining> start(std::string_view layout, MakeOptions make_options) const {
+    std::vector<Joining> joinings;
+    for (Rank rank = 0; rank < layout.size(); ++rank) {
+      const Options options = make_options(rank, static_cast<Rank>(layout.size()));
+      joinings.push_back(
+          (layout[rank] == 'a' ? a : b).start([options] { return bootstrap::join(options); }));
+    }
+    return joinings;
+  }
+
+  [[nodiscard]] std::vector<Joining> start_by_folder(std::string_view layout,
+                                                     const std::string& interface = "") const {
+    return start(layout, [&](Rank rank, Rank size) {
+      Options options = files.by_folder(rank, size);
+      options.interface = interface;
+      return options;
+    });
+  }
+
+  Host a;
+  Host b;
+  JobFiles files;
+};
+
+TEST(Interfaces, DeadEndsAreNeverAdvertised) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  // Rank 1 and its children 17 and 18 are all on the root's host, where every address works.
+  const std::string layout = "aabbbbbbbbbbbbbbbaa";
+  auto joinings = hosts.start_by_folder(layout);
+  const auto addresses = addresses_in(expect_one_job(joinings).front());
+  for (std::size_t rank = 0; rank < layout.size(); ++rank) {
+    EXPECT_EQ(addresses[rank], layout[rank] == 'a' ? "10.9.0.1" : "10.9.0.2") << rank;
+  }
+}
+
+TEST(Interfaces, TheRootLearnsItsAddressFromADistantRelative) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  auto joinings = hosts.start_by_folder("aaaaaaaaaaaaaaaaab");
+  EXPECT_EQ(addresses_in(expect_one_job(joinings).front()).front(), "10.9.0.1");
+}
+
+TEST(Interfaces, Ipv6IsUsedWhereItIsTheOnlyWay) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.a.ip("addr add fd09::1/64 dev cable nodad");
+  hosts.b.ip("addr add fd09::2/64 dev cable nodad");
+  auto joinings = hosts.start_by_folder("aab");
+  EXPECT_THAT(addresses_in(expect_one_job(joinings).front()),
+              ElementsAre("[fd09::1]", "[fd09::1]", "[fd09::2]"));
+}
+
+TEST(Interfaces, ASubnetChoosesAmongWorkingNetworks) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  hosts.a.ip("addr add 10.64.0.1/24 dev cable");
+  hosts.b.ip("addr add 10.64.0.2/24 dev cable");
+  auto joinings = hosts.start_by_folder("ab", "10.64.0.0/10");
+  EXPECT_THAT(addresses_in(expect_one_job(joinings).front()),
+              ElementsAre("10.64.0.1", "10.64.0.2"));
+}
+
+TEST(Interfaces, ForcingTheBridgeNamesPeerAndAddressWithinTenSeconds) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  const auto start = Clock::now();
+  auto joinings = hosts.start_by_folder("ab", "docker0");
+  EXPECT_THAT(error_of(joinings[0]),
+              Says("cannot reach rank 1 (172.17.0.1:", "LANDFALL_INTERFACE"));
+  EXPECT_THAT(error_of(joinings[1]),
+              Says("cannot reach rank 0 (172.17.0.1:", "LANDFALL_INTERFACE"));
+  EXPECT_LT(Clock::now() - start, 10s);
+}
+
+TEST(Interfaces, AnUnknownOneIsRefusedWithTheChoices) {
+  if (!isolate()) return;
+  EXPECT_THAT([] { bootstrap::join({.interface = "ib0"}); },
+              FailsSaying("\"ib0\"", "lo 127.0.0.1"));
+}
+
+TEST(Interfaces, AReplacementFindsTheWorkingAddressOnEitherHost) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  ThreadPool pool(1, WorkerClass::normal);
+  const auto start_on = [&](const Host& host, Rank rank) {
+    Options options = hosts.files.by_folder(rank, 2);
+    options.interface.clear();
+    return host.start([&pool, options] { return Node::join(options, pool); });
+  };
+  auto first = start_on(hosts.b, 1);
+  const Node survivor = start_on(hosts.a, 0).get();
+  first.get();
+  for (const auto& [host, address] :
+       {std::pair(&hosts.a, "10.9.0.1:"), std::pair(&hosts.b, "10.9.0.2:")}) {
+    const Node replacement = start_on(*host, 1).get();
+    EXPECT_THAT(inspect(survivor).peers[1].address, testing::StartsWith(address));
+  }
+}
+
+TEST(Interfaces, ProcessesWithIdenticalBridgesExchangeTilesWithDefaults) {
+  Scenario job({.ranks = 3, .own_networks = true, .configure = [](Options& options) {
+                  options.interface.clear();
+                }});
+  job.prepare([&] {
+    for (const Rank rank : {0, 1, 2}) {
+      launch::run_command(job.processes().on_rank(rank, {"ip", "-batch", "-"}), dead_end_bridge);
+    }
+  });
+  job.start([](Node& node) {
+    const auto received = receive(node, (node.rank() + 2) % 3, 1, 1 << 20);
+    EXPECT_THAT(send(node, (node.rank() + 1) % 3, 1, pattern(1 << 20)).wait(), Succeeded());
+    EXPECT_TRUE(received.holds(1 << 20));
+  });
+}
+
+class OwnName : public testing::TestWithParam<std::string> {};
+
+TEST_P(OwnName, NeverMakesARankAdvertiseLoopback) {
+  if (!isolate()) return;
+  TwoHosts hosts;
+  hosts.use_ipv4();
+  const auto own = [](const char* name) {
+    return GetParam().empty() ? "" : fmt::format("{} {}\n", GetParam(), name);
+  };
+  hosts.a.set_names("anna", hosts.files.write("a", own("anna") + "10.9.0.2 boris\n"));
+  hosts.b.set_names("boris", hosts.files.write("b", own("boris") + "10.9.0.1 anna\n"));
+  hosts.files.write_hosts("anna slots=2\nboris slots=2\n");
+  auto by_hosts =
+      hosts.start("aabb", [&](Rank rank, Rank size) { return hosts.files.by_hosts(rank, size); });
+  auto by_folder = hosts.start_by_folder("aabb");
+  for (auto* joinings : {&by_hosts, &by_folder}) {
+    EXPECT_THAT(addresses_in(expect_one_job(*joinings).front()),
+                ElementsAre("10.9.0.1", "10.9.0.1", "10.9.0.2", "10.9.0.2"));
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(MappedTo, OwnName, testing::Values("127.0.1.1", "127.0.0.1", ""));
+
+}  // namespace
+}  // namespace landfall::test

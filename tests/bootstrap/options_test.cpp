@@ -1,0 +1,166 @@
+#include <unistd.h>
+
+#include <map>
+
+#include "tests/bootstrap/joining.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using Variables = std::map<std::string, std::string>;
+
+/// Reads the options with `variables` as the whole environment.
+Options options_from(const Variables& variables) {
+  std::vector<std::string> entries;
+  for (const auto& [name, value] : variables) entries.emplace_back(name).append("=").append(value);
+  std::vector<char*> pointers(entries.size() + 1);
+  for (std::size_t i = 0; i < entries.size(); ++i) pointers[i] = entries[i].data();
+  const std::shared_ptr<char*> restore(std::exchange(environ, pointers.data()),
+                                       [](char** saved) { environ = saved; });
+  return Options::from_environment();
+}
+
+std::pair<Rank, Rank> place_from(const Variables& variables) {
+  const Options options = options_from(variables);
+  return {options.rank, options.size};
+}
+
+TEST(Options, ReadsEveryVariable) {
+  const Options options = options_from({{"LANDFALL_RANK", "3"},
+                                        {"LANDFALL_SIZE", " 8\r"},
+                                        {"LANDFALL_JOB_DIR", "/jobs/a b"},
+                                        {"LANDFALL_HOSTS", "hosts"},
+                                        {"LANDFALL_HOST_LIST", "n[1-8]"},
+                                        {"LANDFALL_SECRET_FILE", "secret"},
+                                        {"LANDFALL_INTERFACE", "ib0"},
+                                        {"LANDFALL_PORTS", "7000-7063"},
+                                        {"LANDFALL_JOIN_TIMEOUT", "2min"},
+                                        {"LANDFALL_PEER_TIMEOUT", "1.5"},
+                                        {"LANDFALL_WARN_AFTER", "250ms"},
+                                        {"LANDFALL_EARLY_BUDGET", "1GiB"},
+                                        {"LANDFALL_COPY_BUDGET", "2 MB"},
+                                        {"LANDFALL_EAGER_BYTES", "8k"},
+                                        {"LANDFALL_MAX_SOCKETS", "100"},
+                                        {"LANDFALL_PROGRESS_THREADS", "3"},
+                                        {"LANDFALL_PROGRESS_CORES", "1,0-1"},
+                                        {"LANDFALL_LOG_LEVEL", "Debug"}});
+  EXPECT_EQ(options.rank, 3);
+  EXPECT_EQ(options.size, 8);
+  EXPECT_EQ(options.job_dir, "/jobs/a b");
+  EXPECT_EQ(options.hosts_file, "hosts");
+  EXPECT_EQ(options.host_list, "n[1-8]");
+  EXPECT_EQ(options.secret_file, "secret");
+  EXPECT_EQ(options.interface, "ib0");
+  EXPECT_EQ(options.first_port, 7000);
+  EXPECT_EQ(options.last_port, 7063);
+  EXPECT_EQ(options.join_timeout, 120s);
+  EXPECT_EQ(options.peer_timeout, 1500ms);
+  EXPECT_EQ(options.warn_after, 250ms);
+  EXPECT_EQ(options.early_budget_bytes, 1 << 30);
+  EXPECT_EQ(options.copy_budget_bytes, 2'000'000);
+  EXPECT_EQ(options.eager_bytes, 8192);
+  EXPECT_EQ(options.max_sockets, 100);
+  EXPECT_EQ(options.progress_threads, 3);
+  EXPECT_THAT(options.progress_cores, testing::ElementsAre(1, 0, 1));
+  EXPECT_EQ(options.log_level, LogLevel::debug);
+}
+
+TEST(Options, TakesItsPlaceFromTheInnermostLauncher) {
+  using testing::Pair;
+  Variables variables;
+  EXPECT_THAT(place_from(variables), Pair(0, 1));
+  variables["SLURM_NTASKS"] = "9";
+  EXPECT_THAT(place_from(variables), Pair(0, 1));
+  variables["SLURM_PROCID"] = "1";
+  EXPECT_THAT(place_from(variables), Pair(1, 9));
+  variables.insert({{"OMPI_COMM_WORLD_RANK", "2"}, {"OMPI_COMM_WORLD_SIZE", "8"}});
+  EXPECT_THAT(place_from(variables), Pair(2, 8));
+  variables.insert({{"LANDFALL_RANK", "3"}, {"LANDFALL_SIZE", "7"}});
+  EXPECT_THAT(place_from(variables), Pair(3, 7));
+  EXPECT_THAT(place_from({{"LANDFALL_RANK", "4"}, {"LANDFALL_HOST_LIST", "n[1-3] slots=2"}}),
+              Pair(4, 6));
+}
+
+TEST(Options, ASlurmStepNeedsOnlyASecret) {
+  const Options options = options_from({{"SLURM_PROCID", "4"},
+                                        {"SLURM_STEP_NUM_TASKS", "5"},
+                                        {"SLURM_STEP_NODELIST", "n[09-10],gpu"},
+                                        {"SLURM_STEP_TASKS_PER_NODE", "2(x2),1"},
+                                        {"LANDFALL_SECRET_FILE", "secret"}});
+  EXPECT_EQ(options.host_list, "n09 slots=2\nn10 slots=2\ngpu slots=1\n");
+}
+
+TEST(Options, SlurmsRanksFollowItsDistribution) {
+  const auto hosts_under = [](const char* distribution) {
+    return options_from({{"SLURM_STEP_NODELIST", "a,b"},
+                         {"SLURM_STEP_TASKS_PER_NODE", "3,1"},
+                         {"SLURM_DISTRIBUTION", distribution},
+                         {"SLURM_DIST_PLANESIZE", "2"},
+                         {"LANDFALL_SECRET_FILE", "secret"}})
+        .host_list;
+  };
+  EXPECT_EQ(hosts_under("block:cyclic"), "a slots=3\nb slots=1\n");
+  EXPECT_EQ(hosts_under("cyclic:block"), "a slots=1\nb slots=1\na slots=1\na slots=1\n");
+  EXPECT_EQ(hosts_under("plane"), "a slots=2\nb slots=1\na slots=1\n");
+  EXPECT_THAT([&] { hosts_under("arbitrary"); }, FailsSaying("arbitrary", "LANDFALL_JOB_DIR"));
+}
+
+TEST(Options, ABatchScriptIsNoRankOfItsAllocation) {
+  Variables variables{{"SLURM_JOB_ID", "12"}, {"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "4"}};
+  EXPECT_THAT(place_from(variables), testing::Pair(0, 1));
+  variables.insert({{"ENVIRONMENT", "BATCH"}, {"LANDFALL_JOB_DIR", "job"}});
+  EXPECT_THAT(place_from(variables), testing::Pair(0, 1));
+  variables["SLURM_STEP_ID"] = "0";
+  EXPECT_THAT(place_from(variables), testing::Pair(0, 4));
+}
+
+TEST(Options, TheJobIdIsSlurmsOnlyForRanksThatSrunStarted) {
+  Variables variables{{"SLURM_JOB_ID", "12"}, {"SLURM_STEP_ID", "3"}, {"SLURM_PROCID", "0"}};
+  EXPECT_EQ(options_from(variables).job_id, "12.3");
+  variables["OMPI_COMM_WORLD_RANK"] = "0";
+  EXPECT_EQ(options_from(variables).job_id, "");
+  variables["LANDFALL_JOB_ID"] = "12.1";
+  EXPECT_EQ(options_from(variables).job_id, "12.1");
+}
+
+TEST(Options, TwoJobsOfMpirunHaveDifferentIds) {
+  Variables variables{{"OMPI_COMM_WORLD_RANK", "0"}, {"PMIX_NAMESPACE", "731906049"}};
+  EXPECT_EQ(options_from(variables).job_id, "731906049");
+  variables.insert({{"LANDFALL_RANK", "0"}, {"LANDFALL_SIZE", "2"}});
+  EXPECT_EQ(options_from(variables).job_id, "");
+}
+
+TEST(Options, ABadValueIsRefusedByName) {
+  const std::vector<Variables::value_type> mistakes{{"LANDFALL_RANK", "0"},
+                                                    {"LANDFALL_RANK", "-1"},
+                                                    {"LANDFALL_SIZE", "2"},
+                                                    {"LANDFALL_SIZE", "0"},
+                                                    {"LANDFALL_SIZE", "4294967297"},
+                                                    {"LANDFALL_PORTS", "7010-7000"},
+                                                    {"LANDFALL_PORTS", "1-70000"},
+                                                    {"LANDFALL_JOIN_TIMEOUT", "soon"},
+                                                    {"LANDFALL_PEER_TIMEOUT", "0"},
+                                                    {"LANDFALL_WARN_AFTER", "99999999h"},
+                                                    {"LANDFALL_EARLY_BUDGET", "1,5G"},
+                                                    {"LANDFALL_EAGER_BYTES", "129KiB"},
+                                                    {"LANDFALL_EAGER_BYTES", "4GiB"},
+                                                    {"LANDFALL_MAX_SOCKETS", "1"},
+                                                    {"LANDFALL_PROGRESS_THREADS", "1"},
+                                                    {"LANDFALL_PROGRESS_CORES", "0-4000000000"},
+                                                    {"LANDFALL_LOG_LEVEL", "loud"}};
+  for (const auto& mistake : mistakes) {
+    EXPECT_THAT([&] { options_from({mistake}); }, FailsSaying(mistake.first)) << mistake.second;
+  }
+}
+
+TEST(Options, ValuesSetInCodeAreCheckedToo) {
+  using bootstrap::join;
+  EXPECT_THAT([] { join({.rank = 2, .size = 2}); }, FailsSaying("rank", "from 0 to 1"));
+  EXPECT_THAT([] { join({.size = max_ranks + 1}); }, FailsSaying("from 1 to 65536"));
+  EXPECT_THAT([] { join({.first_port = 7000}); }, FailsSaying("last_port"));
+  EXPECT_THAT([] { join({.join_timeout = -1s}); }, FailsSaying("join_timeout"));
+}
+
+}  // namespace
+}  // namespace landfall::test

@@ -1,0 +1,176 @@
+#include <fmt/format.h>
+#include <sys/resource.h>
+
+#include <set>
+
+#include "landfall/status.hpp"
+#include "tests/bootstrap/host.hpp"
+#include "tests/bootstrap/joining.hpp"
+#include "tests/support/scenario.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Waits until `node` knows these generations of all ranks.
+bool learns(const Node& node, const std::vector<std::uint32_t>& generations) {
+  return eventually([&] {
+    return std::ranges::equal(inspect(node).peers, generations, {}, &PeerSnapshot::generation);
+  });
+}
+
+TEST(Rejoin, AnyRankComesBackAgainAndAgain) {
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    job.mark(fmt::format("rank {} generation {}", node.rank(), node.generation()));
+    job.await("over");
+    EXPECT_TRUE(learns(node, {2, 1, 1}));
+    job.meet("checked", 3);
+  });
+  std::array<int, 3> generations{};
+  for (const Rank rank : {0, 1, 2}) job.await(fmt::format("rank {} generation 0", rank));
+  for (const Rank rank : {0, 2, 1, 0}) {
+    job.kill(rank);
+    job.restart(rank);
+    job.await(fmt::format("rank {} generation {}", rank, ++generations.at(rank)));
+  }
+  job.mark("over");
+}
+
+TEST(Rejoin, RanksThatRestartAtOnceLearnOfEachOther) {
+  Scenario job({.ranks = 6});
+  job.start([&](Node& node) {
+    job.meet("joined", 6);
+    EXPECT_TRUE(learns(node, {1, 1, 1, 1, 1, 0}));
+    job.meet("checked", 6);
+  });
+  job.await("joined", 6);
+  for (Rank rank = 0; rank < 5; ++rank) job.kill(rank);
+  for (Rank rank = 0; rank < 5; ++rank) job.restart(rank);
+}
+
+TEST(Rejoin, StoppedRanksDelayItOnlyBriefly) {
+  Scenario job({.ranks = 8});
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const auto start = Clock::now();
+    const Node node = Node::join(options, queue);
+    if (node.generation() == 0) job.linger("joined");
+    job.mark("joined");
+    EXPECT_LT(Clock::now() - start, 8s);
+  });
+  job.await("joined", 8);
+  for (Rank rank = 1; rank < 7; ++rank) job.stop(rank);
+  job.kill(0);
+  job.restart(0);
+  job.await("joined", 9);
+  job.kill(7);
+}
+
+TEST(Rejoin, ARankThatDiesWhileJoiningMayStartAgain) {
+  constexpr Rank size = 19;  // Rank 1 is the parent of 17 and 18.
+  Scenario job({.ranks = size});
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    if (options.rank == 18) job.await("restarted");
+    const Node node = Node::join(options, queue);
+    EXPECT_THAT(barrier(node), Succeeded());
+  });
+  ASSERT_TRUE(eventually([&] { return exists(job.processes().job_dir() / "rank-0"); }));
+  ASSERT_TRUE(eventually([&] {
+    const auto ranks = ask_status({.job_dir = job.processes().job_dir()}, 1s);
+    return std::ranges::count(ranks, RankStatus::State::joining, &RankStatus::state) == size - 1;
+  }));
+  for (const Rank rank : {0, 1}) {
+    job.kill(rank);
+    job.restart(rank);
+  }
+  job.mark("restarted");
+}
+
+/// Nodes in this process that meet by a hosts file, so that a replacement has no folder to go by.
+struct HostsJob {
+  explicit HostsJob(Rank size) : nodes(size) {
+    files.write_hosts(fmt::format("localhost slots={}\n", size));
+    std::vector<std::future<Node>> joinings;
+    for (Rank rank = 0; rank < size; ++rank) joinings.push_back(start(files.by_hosts(rank, size)));
+    for (Rank rank = 0; rank < size; ++rank) nodes[rank].emplace(joinings[rank].get());
+  }
+
+  std::future<Node> start(Options options, const char* job_id = "12.0") {
+    options.job_id = job_id;
+    return std::async(std::launch::async, [this, options] { return Node::join(options, pool); });
+  }
+
+  JobFiles files;
+  ThreadPool pool{1, WorkerClass::normal};
+  std::vector<std::optional<Node>> nodes;
+};
+
+TEST(Rejoin, ByHostsFileTheRootAndItsChildComeBackTogether) {
+  if (!isolate()) return;
+  HostsJob job(3);
+  job.nodes[0].reset();
+  job.nodes[1].reset();
+  auto root = job.start(job.files.by_hosts(0, 3));
+  auto child = job.start(job.files.by_hosts(1, 3));
+  job.nodes[0].emplace(root.get());
+  job.nodes[1].emplace(child.get());
+  for (const auto& node : job.nodes) EXPECT_TRUE(learns(*node, {1, 1, 0}));
+}
+
+TEST(Rejoin, ByHostsFileAtANewAddressThatStatusFollows) {
+  if (!isolate()) return;
+  HostsJob job(2);
+  job.nodes[1].reset();
+  Options moved = job.files.by_hosts(1, 2);
+  moved.hosts_file = job.files.write("moved", "localhost\n127.0.0.9:7000\n");
+  const Node replacement = job.start(moved).get();
+  EXPECT_EQ(inspect(*job.nodes[0]).peers[1].address, "127.0.0.9:7000");
+  const RankStatus status = ask_status(job.files.by_hosts(0, 1), patience).at(1);
+  EXPECT_EQ(status.state, RankStatus::State::running);
+  EXPECT_EQ(status.address, "127.0.0.9:7000");
+}
+
+TEST(Rejoin, ByHostsFileBesideTheOldProcessThatHoldsThePort) {
+  if (!isolate()) return;
+  HostsJob job(2);
+  const Node replacement = job.start(job.files.by_hosts(0, 2)).get();
+  EXPECT_EQ(replacement.generation(), 1);
+  EXPECT_TRUE(learns(*job.nodes[1], {1, 0}));
+}
+
+TEST(Rejoin, ARankOfTheNextJobReplacesNobody) {
+  if (!isolate()) return;
+  HostsJob job(2);
+  auto next = job.start(job.files.by_hosts(1, 2), "12.1");
+  EXPECT_THAT([&] { next.get(); }, FailsSaying("port", "in use", "another secret or job id"));
+  EXPECT_EQ(inspect(*job.nodes[0]).peers[1].generation, 0);
+}
+
+TEST(Rejoin, RivalsForOneRankEndUpInOneOrderEverywhere) {
+  if (!isolate()) return;
+  HostsJob job(4);
+  std::vector<std::future<Node>> rivals(3);
+  for (auto& rival : rivals) rival = job.start(job.files.by_hosts(3, 4));
+  std::vector<Node> nodes;
+  std::set<std::uint32_t> generations;
+  for (auto& rival : rivals) generations.insert(nodes.emplace_back(rival.get()).generation());
+  EXPECT_EQ(generations.size(), rivals.size());
+  for (const Rank rank : {0, 1, 2}) {
+    EXPECT_TRUE(learns(*job.nodes[rank], {0, 0, 0, *generations.rbegin()}));
+  }
+}
+
+TEST(HeavyJoin, AThousandProcessesMeetWithFewDescriptors) {
+  Scenario job({.ranks = 1000});
+  job.start_unjoined([&](const Options& options, ReadyQueue&) {
+    const rlimit few{64, 64};
+    setrlimit(RLIMIT_NOFILE, &few);
+    const Membership member = bootstrap::join(options);
+    EXPECT_EQ(member.roster.back().rank, 999);
+    EXPECT_EQ(member.roster[options.rank].generation, 0);
+  });
+}
+
+}  // namespace
+}  // namespace landfall::test

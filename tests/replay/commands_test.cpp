@@ -1,0 +1,156 @@
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "launch/local_job.hpp"
+#include "tests/support/temporary_folder.hpp"
+
+namespace landfall::replay {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using testing::HasSubstr;
+
+class Commands : public testing::Test {
+ protected:
+  static launch::Command landfall(launch::Command words) {
+    words.insert(words.begin(), LANDFALL_COMMAND);
+    return words;
+  }
+  static json run_for_json(launch::Command words) {
+    words.emplace_back("--json");
+    return json::parse(launch::run_command(landfall(words)));
+  }
+  static launch::Command replay(const std::string& graph) {
+    return landfall({"replay", graph, "--json", "--workers=1", "--normal-priority"});
+  }
+
+  [[nodiscard]] std::string path(const std::string& name) const { return folder_.path() / name; }
+  [[nodiscard]] std::string write(const std::string& text) const {
+    std::ofstream(path("graph.csv")) << text;
+    return path("graph.csv");
+  }
+  [[nodiscard]] std::string small_graph() const {
+    return write(launch::run_command(landfall({"generate", "seismic", "--ranks=3", "--tasks=600",
+                                               "--block-scale=0.02", "--work-scale=0.1"})));
+  }
+
+  /// Rank 2 gets `signal` while every worker of the job is inside a task of an hour.
+  void expect_all_to_name_the_victim(int signal) const {
+    const std::string graph = write(
+        "task,rank,work_us,bytes,inputs\n0,0,0,0,\n1,2,0,0,\n2,1,0,0,0\n3,0,3600000000,8,0\n"
+        "4,1,3600000000,8,2 3\n5,3,3600000000,8,\n");
+    launch::Command command = replay(graph);
+    command.push_back("--outbox=" + folder_.path().string());
+    std::ofstream(path("progress")).close();
+    launch::LocalJob job({.ranks = 4, .command = command, .output = launch::Output::captured});
+    while (std::filesystem::file_size(path("progress")) < 4 * sizeof(std::uint64_t)) {
+      ASSERT_FALSE(job.wait(3, 10ms)) << job.errors(3);
+    }
+
+    job.signal(2, signal);
+    const Clock::time_point deadline = Clock::now() + 10s;
+    for (const Rank rank : {0, 1, 3}) {
+      const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+      const std::optional<launch::Exit> exit = job.wait(rank, std::max(left, 0ms));
+      ASSERT_TRUE(exit) << "rank " << rank << " is still running";
+      EXPECT_EQ(exit->code, 1);
+      EXPECT_THAT(job.errors(rank), HasSubstr("rank 2"));
+    }
+  }
+
+  test::TemporaryFolder folder_;
+};
+
+TEST_F(Commands, NumbersAreDecimalAndNeverWrap) {
+  const auto generate = [](const std::string& seed) {
+    return launch::run_command(landfall({"generate", "random", "--tasks=50", "--seed=" + seed}));
+  };
+  EXPECT_EQ(generate("010"), generate("10"));
+  EXPECT_EQ(generate("08"), generate("8"));
+  for (const char* seed : {"-1", "18446744073709551616"}) {
+    EXPECT_THAT([&] { generate(seed); },
+                testing::ThrowsMessage<std::exception>(HasSubstr("not a whole number")));
+  }
+}
+
+TEST_F(Commands, AnEmptyRankVariableCountsAsUnset) {
+  const launch::Command command = launch::wrapped({"env", "LANDFALL_RANK="}, replay(small_graph()));
+  EXPECT_EQ(json::parse(launch::run_command(command))["ranks"], 3);
+}
+
+TEST_F(Commands, ReplayGivesOneDigestFromAFileAFolderOrAJob) {
+  const std::string graph = small_graph();
+  const json alone = run_for_json({"replay", graph, "--ranks=1", "--normal-priority"});
+  EXPECT_EQ(alone["tasks"], 600);
+  EXPECT_EQ(alone["transfers"], 0);
+
+  const json spread = run_for_json({"replay", graph, "--normal-priority"});
+  EXPECT_EQ(spread["digest"], alone["digest"]);
+  EXPECT_EQ(spread["ranks"], 3);
+  EXPECT_GE(spread["seconds"], spread["lower_bound_seconds"]);
+  for (const char* key : {"transfers", "bytes", "record_p99_us", "peak_rss_mb", "max_sockets"}) {
+    EXPECT_GT(spread.at(key), 0) << key;
+  }
+
+  // Each rank has only its own part, as on machines that share no file system.
+  launch::LocalJob job({.ranks = 3, .output = launch::Output::captured});
+  for (Rank rank = 0; rank < 3; ++rank) {
+    const std::string own = path(std::to_string(rank));
+    EXPECT_EQ(run_for_json({"prepare", graph, own, fmt::format("--only={}", rank)})["tasks"], 600);
+    job.start(rank, replay(own));
+  }
+  ASSERT_EQ(job.supervise(), 0) << job.errors(0);
+  EXPECT_EQ(json::parse(job.output(0))["digest"], alone["digest"]);
+}
+
+TEST_F(Commands, WaitsAreMeasuredAcrossClocksThatDisagree) {
+  launch::Command shifted{"unshare", "--map-root-user", "--fork", "--time", "--monotonic=3600"};
+  try {
+    launch::Command probe = shifted;
+    probe.emplace_back("true");
+    launch::run_command(probe);
+  } catch (const std::exception& error) {
+    GTEST_SKIP() << "no time namespaces here: " << error.what();
+  }
+  const launch::Command command = replay(small_graph());
+  shifted.insert(shifted.end(), command.begin(), command.end());
+  launch::LocalJob job({.ranks = 2, .output = launch::Output::captured});
+  job.start(0, command);
+  job.start(1, shifted);
+  ASSERT_EQ(job.supervise(), 0) << job.errors(0) << job.errors(1);
+
+  const json report = json::parse(job.output(0));
+  EXPECT_GT(report["clock_error_us"], 0);
+  EXPECT_LT(report["seconds"], 600);
+  EXPECT_LT(report["record_max_us"], 600e6);
+}
+
+TEST_F(Commands, TraceHoldsEveryTaskAndTransfer) {
+  const json report =
+      run_for_json({"replay", small_graph(), "--normal-priority", "--trace", path("trace.json")});
+  std::map<std::string, int> events;
+  for (const json& event : json::parse(std::ifstream(path("trace.json")))) ++events[event["ph"]];
+  EXPECT_EQ(events["X"], report["tasks"]);
+  EXPECT_EQ(events["b"], report["transfers"]);
+  EXPECT_EQ(events["e"], report["transfers"]);
+}
+
+TEST_F(Commands, ABadRowStopsReplayBeforeAnythingRuns) {
+  const std::string graph = write("task,rank,work_us,bytes,inputs\n0,0,3600000000,1,\n1,1,1,1,5\n");
+  EXPECT_THAT([&] { launch::run_command(replay(graph)); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("line 3: input 5")));
+}
+
+TEST_F(Commands, EveryRankNamesOneThatIsKilled) { expect_all_to_name_the_victim(SIGKILL); }
+
+TEST_F(Commands, EveryRankNamesOneThatIsStopped) { expect_all_to_name_the_victim(SIGSTOP); }
+
+}  // namespace
+}  // namespace landfall::replay

@@ -1,0 +1,149 @@
+#include "replay/graph/graph_file.hpp"
+
+#include <gmock/gmock.h>
+
+#include <fmt/format.h>
+
+#include "replay/graph/number.hpp"
+#include "replay/graph/shapes.hpp"
+#include "tests/bootstrap/property.hpp"
+#include "tests/replay/graphs.hpp"
+#include "tests/support/temporary_folder.hpp"
+
+namespace landfall::replay {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+Graph clean() { return graph_of("0,0,500,4096,\n1,1,90000,268435456,\n2,0,50000,0,0 1\n"); }
+
+std::string utf16(std::string_view ascii, bool big_endian) {
+  std::string bytes = big_endian ? "\xFE\xFF" : "\xFF\xFE";
+  for (const char letter : ascii) {
+    bytes += big_endian ? std::string{'\0', letter} : std::string{letter, '\0'};
+  }
+  return bytes;
+}
+
+TEST(GraphFile, ReadsEveryField) {
+  const Graph graph = clean();
+  ASSERT_EQ(graph.size(), 3);
+  EXPECT_EQ(graph.task(1), (Task{.id = 1, .rank = 1, .work_us = 90'000, .bytes = 256 << 20}));
+  EXPECT_THAT(graph.inputs(0), ElementsAre());
+  EXPECT_THAT(graph.inputs(2), ElementsAre(0, 1));
+}
+
+TEST(GraphFile, IdsNeedNotBeRows) {
+  const Graph graph = graph_of(
+      "2,0,1,1,\n1,0,1,1,2\n18446744073709551615,0,1,1,\n"
+      "0,0,1,1,18446744073709551615 1 2 1\n");
+  EXPECT_THAT(graph.inputs(1), ElementsAre(0));
+  EXPECT_THAT(graph.inputs(3), ElementsAre(0, 1, 2));
+}
+
+TEST(GraphFile, FilesAsPeopleSaveThemReadLikeCleanOnes) {
+  const std::string tabs =
+      "task\trank\twork_us\tbytes\tinputs\r\n0\t0\t500\t4096\t\r\n1\t1\t90000\t268435456\t\r\n"
+      "2\t0\t50000\t0\t0 1\r\n";
+  // NOLINTBEGIN(bugprone-suspicious-missing-comma): long files take several lines
+  const std::vector<std::string> files{
+      tabs,
+      utf16(tabs, false),
+      utf16(tabs, true),
+      "\xEF\xBB\xBF" + tabs,
+      "task,rank,work_us,bytes,inputs\r0,0,500,4096\r1,1,90000,268435456\r2,0,50000,0,0 1",
+      "sep=;\nSurvey 12, \"north\";;;;\n;;;;\nTask;Rank;Work us;BYTES;Inputs;;\n0;0;500,0;4 "
+      "096;;;\n"
+      ";;;;\n1;1;90000;268.435.456;;;\n2;0;50000;0;0 1;;\n",
+      "\"task\", \"rank\",work_us,bytes,inputs\n\"0\",0, 500 ,\"4,096\",\"\"\n# 5\" nodes, old\n"
+      "1,1,9E+04,2.68435456E+08,\n\n2.0,0,50000.00,0,\" 0  1 \"\n",
+      ",inputs,note,bytes,work_us,rank,task\n0,,\"two\nlines, \"\"quoted\"\"\",4096,500,0,0\n"
+      "1,,caf\xE9,268435456,90000,1,1\n2,0 1,,0,50000,0,2\n"};
+  // NOLINTEND(bugprone-suspicious-missing-comma)
+  for (const std::string& file : files) EXPECT_EQ(parse_graph(file), clean()) << file;
+}
+
+TEST(GraphFile, BadRowsAreRefusedWithTheirLine) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"1,0,1,1,7", "input 7 of task 1 is not a task on an earlier row"},
+      {"1,0,1,1,1", "input 1 of task 1 is not a task on an earlier row"},
+      {"0,0,1,1,", "task 0 is on an earlier row too"},
+      {"1,0,1,-4096,", "bytes \"-4096\" is negative"},
+      {"1,0,1.5,1,", "work_us \"1.5\" is not a whole number"},
+      {"1,0,1", "bytes \"\" is empty"},
+      {"#REF!,0,1,1,", "task \"#REF!\" is not a whole number"},
+      {"1,0,1,2.68E+08,", "bytes \"2.68E+08\" may have been rounded"},
+      {"1,0,90.000,1,", "work_us \"90.000\" could be thousands or a fraction"},
+      {"1,0,1,1,0,0", "6 fields under a header of 5"},
+      {"1,0,1,1,\"0,0\"", "inputs \"0,0\": separate them with spaces"},
+      {"1,0,1,99999999999999999999,", "bytes \"99999999999999999999\" is too large"},
+      {"1,0,1,68719476737,", "bytes 68719476737 is over the limit"},
+      {"1,4294967296,1,1,", "rank 4294967296 is over the limit"},
+      {"\x1B[2J,0,1,1,", R"(task "\x1b[2J" is not)"}};
+  for (const auto& test : cases) {
+    EXPECT_THAT([&] { graph_of("0,0,1,1,\r\n\r\n" + test.first); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("line 4: " + test.second)));
+  }
+}
+
+TEST(GraphFile, BadHeadersAreRefused) {
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"", "the file is empty"},
+      {"\n", "expected the header"},
+      {"0,0,500,4096,\n", "line 1: a task comes before the header"},
+      {"task,rank,work_ms,bytes,inputs\n", "no column \"work_us\""},
+      {"task,rank,rank,work_us,bytes,inputs\n", "more than one column \"rank\""},
+      {"task,rank,work_us,bytes,inputs\n", "no task"},
+      {"\xFF\xFEt", "not valid UTF-16"}};
+  for (const auto& test : cases) {
+    EXPECT_THAT([&] { parse_graph(test.first); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr(test.second)));
+  }
+}
+
+TEST(GraphFile, WhatIsWrittenReadsBack) {
+  const test::TemporaryFolder folder;
+  const std::string path = folder.path() / "graph.csv";
+  const Recipe recipe{.shape = "random", .tasks = 50'000};
+  std::FILE* const file = std::fopen(path.c_str(), "w");
+  GraphWriter writer(file);
+  generate(recipe, std::bind_front(&GraphWriter::write, &writer));
+  writer.flush();
+  std::fclose(file);
+  EXPECT_EQ(read_graph(path), generate(recipe));
+  EXPECT_THAT([&] { read_graph(path + "x"); },
+              ThrowsMessage<std::system_error>(HasSubstr("graph.csvx: No such file")));
+}
+
+TEST(GraphFile, FormDoesNotChangeMeaning) {
+  test::expect_property([]() {
+    const Graph graph = arbitrary_graph();
+    const auto separator = *rc::gen::element<std::string>(",", ";", "\t", " , ");
+    const auto line_end = *rc::gen::element<std::string>("\n", "\r\n", "\r", "\n\n");
+    const auto quote = *rc::gen::element<std::string>("", "\"");
+    std::string text;
+    const auto add_row = [&](const auto&... fields) {
+      const std::vector<std::string> row{fmt::format("{0}{1}{0}", quote, fields)...};
+      text += fmt::format("{}{}", fmt::join(row, separator), line_end);
+    };
+    add_row("task", "rank", "work_us", "bytes", "inputs");
+    for (Row row = 0; row < graph.size(); ++row) {
+      const Task& task = graph.task(row);
+      add_row(task.id, task.rank, task.work_us, task.bytes,
+              fmt::format("{}", fmt::join(graph.inputs(row), " ")));
+    }
+    RC_ASSERT(parse_graph(*rc::gen::arbitrary<bool>() ? utf16(text, false) : text) == graph);
+  });
+}
+
+TEST(GraphFile, GroupedNumbersKeepTheirValue) {
+  test::expect_property([](std::uint64_t value) {
+    RC_ASSERT(read_whole_number(fmt::format("{}", fmt::group_digits(value)), ',') == value);
+    RC_ASSERT(read_whole_number(fmt::format("{}.0", fmt::group_digits(value)), ',') == value);
+  });
+}
+
+}  // namespace
+}  // namespace landfall::replay

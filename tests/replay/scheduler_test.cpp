@@ -1,0 +1,75 @@
+#include "replay/run/scheduler.hpp"
+
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "os/affinity.hpp"
+
+namespace landfall::replay {
+namespace {
+
+struct FunctionTasks final : TaskSource {
+  explicit FunctionTasks(std::function<void()> task) : run(std::move(task)) {}
+  void run_most_urgent(unsigned /*worker*/) override { run(); }
+
+  std::function<void()> run;
+};
+
+TEST(Scheduler, LosesNoWakeUp) {
+  Scheduler scheduler({.workers = 3, .worker_class = WorkerClass::normal});
+  std::atomic<int> done = 0;
+  FunctionTasks tasks([&] { ++done; });
+  for (int round = 1; round <= 5'000; ++round) {
+    scheduler.push(Batch(Job::from([&] { scheduler.add_tasks(tasks, 2); })));
+    while (done < 2 * round) std::this_thread::yield();
+  }
+  scheduler.wait_until_idle();
+  EXPECT_EQ(done, 10'000);
+}
+
+TEST(Scheduler, TasksThatCallbacksMakeReadyReachEveryWorker) {
+  Scheduler scheduler({.workers = 4, .worker_class = WorkerClass::normal});
+  std::latch all_running(4);
+  FunctionTasks tasks([&] { all_running.arrive_and_wait(); });
+  Batch batch;
+  for (int job = 0; job < 4; ++job) batch.push(Job::from([&] { scheduler.add_tasks(tasks, 1); }));
+  scheduler.push(std::move(batch));
+  scheduler.wait_until_idle();
+  EXPECT_TRUE(all_running.try_wait());
+}
+
+TEST(Scheduler, PinnedWorkersCoverTheCoresEvenly) {
+  const std::vector<unsigned> allowed = os::allowed_cores();
+  const auto workers = static_cast<unsigned>(2 * allowed.size());
+  Scheduler scheduler(
+      {.workers = workers, .worker_class = WorkerClass::normal, .pin_workers = true});
+  std::latch all_running(workers);
+  std::vector<std::atomic<int>> workers_on(allowed.back() + 1);
+  FunctionTasks tasks([&] {
+    for (const unsigned core : os::allowed_cores()) ++workers_on[core];
+    all_running.arrive_and_wait();
+  });
+  scheduler.add_tasks(tasks, workers);
+  scheduler.wait_until_idle();
+  for (const unsigned core : allowed) EXPECT_EQ(workers_on[core], 2) << "core " << core;
+}
+
+TEST(Scheduler, AttendingRunsCallbacksWhileEveryWorkerIsBusy) {
+  Scheduler scheduler({.worker_class = WorkerClass::normal});
+  std::latch started(1);
+  std::latch called_back(1);
+  FunctionTasks tasks([&] {
+    started.count_down();
+    called_back.wait();
+  });
+  scheduler.add_tasks(tasks, 1);
+  started.wait();
+  scheduler.push(Batch(Job::from([&] { called_back.count_down(); })));
+  scheduler.attend(std::chrono::milliseconds(1));
+  EXPECT_TRUE(called_back.try_wait());
+  scheduler.wait_until_idle();
+}
+
+}  // namespace
+}  // namespace landfall::replay

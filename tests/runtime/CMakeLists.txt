@@ -1,7 +1,0 @@
-if(NOT LANDFALL_BUILD_TOOLS)
-  return()
-endif()
-find_package(rapidcheck REQUIRED)
-landfall_test_suite(landfall_runtime landfall_test_support rapidcheck)
-target_compile_definitions(runtime_tests PRIVATE LANDFALL_COMMAND="$<TARGET_FILE:landfall_cli>")
-add_dependencies(runtime_tests landfall_cli)

@@ -1,0 +1,220 @@
+#include "replay/run/replay.hpp"
+
+#include <cstdlib>
+#include <fstream>
+#include <iostream>
+#include <memory>
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "cli/commands.hpp"
+#include "cli/prepare.hpp"
+#include "cli/replay_progress.hpp"
+#include "launch/local_job.hpp"
+#include "os/affinity.hpp"
+#include "replay/messaging/landfall_messenger.hpp"
+#include "replay/plan/part_file.hpp"
+#include "replay/run/trace.hpp"
+
+namespace landfall::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// A stray number in the rank column should not start tens of thousands of processes.
+constexpr Rank most_local_ranks_unasked = 2048;
+/// Above this share of their time in tasks, workers lost their cores to more than messaging.
+constexpr double preemption_worth_a_note = 0.3;
+
+struct ReplayArguments : GraphArguments {
+  fs::path trace;
+  bool normal_priority = false;
+  /// Set for the ranks that `replay` starts: where they leave their progress and their report.
+  fs::path outbox;
+
+  [[nodiscard]] bool is_prepared() const { return fs::is_directory(path); }
+};
+
+/// "run.json" gives "run.3.json".
+fs::path trace_of_rank(fs::path trace, Rank rank) {
+  return trace.replace_extension(fmt::format("{}{}", rank, trace.extension().string()));
+}
+
+void require_writable(const fs::path& path) {
+  if (std::ofstream(path, std::ios::app)) return;
+  throw std::system_error(errno, std::generic_category(), "cannot write " + path.string());
+}
+
+/// Priorities and parts depend on the ranks and the link, so those must be as prepared.
+replay::Part read_prepared(const ReplayArguments& arguments, Rank rank) {
+  replay::Part part = replay::read_part(arguments.path, rank);
+  const replay::Machine& prepared = part.totals.machine;
+  if (arguments.ranks != 0 && arguments.ranks != prepared.ranks) {
+    throw std::invalid_argument(fmt::format("{} was prepared for {} ranks, not {}", arguments.path,
+                                            prepared.ranks, arguments.ranks));
+  }
+  if (!arguments.link.empty() &&
+      static_cast<double>(arguments.link_bits_per_second()) != prepared.link_bits_per_second) {
+    throw std::invalid_argument(
+        fmt::format("{} was not prepared with --link {}", arguments.path, arguments.link));
+  }
+  return part;
+}
+
+replay::Part load_part(const ReplayArguments& arguments, Rank rank, Rank ranks_on_host) {
+  if (arguments.is_prepared()) {
+    replay::Part part = read_prepared(arguments, rank);
+    part.totals.set_cores(arguments.cores_among(ranks_on_host));
+    return part;
+  }
+  Preparation preparation(arguments, ranks_on_host);
+  if (rank == 0) preparation.simulate();
+  return preparation.part(rank);
+}
+
+/// How many ranks share this host's cores and memory, as far as the launcher tells.
+Rank ranks_on_this_host(const Options& job) {
+  if (job.interface == "lo" || job.interface == "star0") return job.size;
+  for (const char* name : {"OMPI_COMM_WORLD_LOCAL_SIZE", "SLURM_STEP_TASKS_PER_NODE"}) {
+    if (const char* value = std::getenv(name))
+      return std::max(std::strtoul(value, nullptr, 10), 1UL);
+  }
+  return 1;
+}
+
+replay::Report run_part(const ReplayArguments& arguments, const Options& job) {
+  replay::ReplayOptions options;
+  const Rank ranks_on_host = ranks_on_this_host(job);
+  options.window = arguments.window_among(ranks_on_host);
+  if (!arguments.trace.empty()) {
+    options.trace_path = trace_of_rank(arguments.trace, job.rank);
+    require_writable(options.trace_path);
+  }
+  const replay::Part part = load_part(arguments, job.rank, ranks_on_host);
+
+  if (!arguments.outbox.empty()) {
+    options.on_progress =
+        std::bind_front(&ProgressWriter::write,
+                        std::make_shared<ProgressWriter>(arguments.outbox / "progress", job.rank));
+  } else if (job.rank == 0) {
+    options.on_progress =
+        std::bind_front(&ProgressLine::show, std::make_shared<ProgressLine>(part.tasks.size()));
+  }
+  const unsigned workers = arguments.workers_among(ranks_on_host);
+  replay::Scheduler scheduler(
+      {.workers = workers,
+       .worker_class = arguments.normal_priority ? WorkerClass::normal : WorkerClass::background,
+       .pin_workers = !arguments.normal_priority && workers == os::allowed_cores().size()});
+  replay::LandfallMessenger messenger(scheduler, job);
+  return run_part(part, messenger, scheduler, options);
+}
+
+std::string note(const ReplayArguments& arguments, const replay::Report& report) {
+  const replay::WorkerTime& time = report.worker_time;
+  if (time.preempted <= preemption_worth_a_note * (time.work + time.overrun + time.preempted))
+    return {};
+  return fmt::format("note      workers shared their cores, which the bound does not allow for{}\n",
+                     arguments.normal_priority ? "" : "; on a busy host, try --normal-priority");
+}
+
+void run_as_rank(ReplayArguments arguments, const Options& job) {
+  if (arguments.ranks != 0 && arguments.ranks != job.size) {
+    throw std::invalid_argument(
+        fmt::format("--ranks is {}, but this job has {} ranks", arguments.ranks, job.size));
+  }
+  arguments.ranks = job.size;
+  const replay::Report report = run_part(arguments, job);
+  if (job.rank != 0) return;
+  const std::string text =
+      arguments.json ? to_json(report).dump() + '\n' : summary(report) + note(arguments, report);
+  if (arguments.outbox.empty()) {
+    std::cout << text;
+  } else {
+    std::ofstream(arguments.outbox / "report") << text;
+  }
+}
+
+launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, const fs::path& outbox) {
+  launch::Command command{launch::this_program(), "replay",
+                          arguments.is_prepared() ? fs::absolute(arguments.path) : outbox};
+  const auto add = [&](std::string_view option, const auto& value) {
+    command.push_back(fmt::format("--{}={}", option, value));
+  };
+  add("outbox", outbox.string());
+  add("workers", arguments.workers_among(ranks));
+  add("cores", arguments.cores_among(ranks));
+  add("memory", arguments.window_among(ranks).memory_bytes);
+  add("json", arguments.json);
+  add("normal-priority", arguments.normal_priority);
+  if (!arguments.trace.empty()) add("trace", (outbox / "trace").string());
+  return command;
+}
+
+void run_local_ranks(const ReplayArguments& arguments) {
+  std::optional<Preparation> preparation;
+  if (!arguments.is_prepared()) preparation.emplace(arguments, std::nullopt).simulate();
+  const replay::Totals totals =
+      preparation ? preparation->totals() : read_prepared(arguments, 0).totals;
+  const Rank ranks = totals.machine.ranks;
+  if (arguments.ranks == 0 && ranks > most_local_ranks_unasked) {
+    throw std::invalid_argument(
+        fmt::format("{} needs {} processes: confirm that, or choose fewer, with --ranks",
+                    arguments.path, ranks));
+  }
+  if (!arguments.trace.empty()) require_writable(arguments.trace);
+
+  launch::LocalJob job(
+      {.ranks = ranks,
+       .output = launch::Output::labelled_to_errors,
+       .link_bits_per_second = static_cast<std::uint64_t>(totals.machine.link_bits_per_second),
+       .cores_per_rank = arguments.cores});
+  const fs::path outbox = job.job_dir() / "replay";
+  fs::create_directory(outbox);
+  if (preparation) preparation->write(outbox);
+  preparation.reset();
+  {
+    const ProgressReader progress(outbox / "progress", totals.tasks);
+    const launch::Command command = rank_command(arguments, ranks, outbox);
+    for (Rank rank = 0; rank < ranks; ++rank) job.start(rank, command);
+    exit_with(job.supervise());
+  }
+
+  if (!arguments.trace.empty()) {
+    std::vector<fs::path> traces;
+    for (Rank rank = 0; rank < ranks; ++rank)
+      traces.push_back(trace_of_rank(outbox / "trace", rank));
+    replay::merge_traces(traces, arguments.trace);
+  }
+  if (!(std::cout << std::ifstream(outbox / "report").rdbuf() << std::flush)) {
+    throw std::runtime_error("cannot print the report");
+  }
+}
+
+}  // namespace
+
+void add_replay_command(CLI::App& app) {
+  const auto arguments = std::make_shared<ReplayArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "replay", "Run a task graph on local ranks or, as one rank of a job, that rank's part");
+  command
+      .add_option("file", arguments->path, "The graph, - for standard input, or a prepared folder")
+      ->required();
+  arguments->add_to(command);
+  command.add_option("--trace", arguments->trace, "Write tasks and transfers here, for Perfetto");
+  command.add_flag("--normal-priority", arguments->normal_priority,
+                   "Keep workers out of the background class, for a host busy with other programs");
+  command.add_option("--outbox", arguments->outbox)->group("");
+
+  command.callback([arguments] {
+    const Options job = Options::from_environment();
+    const char* const rank = std::getenv("LANDFALL_RANK");
+    if (job.size > 1 || (rank != nullptr && *rank != '\0')) {
+      run_as_rank(*arguments, job);
+    } else {
+      run_local_ranks(*arguments);
+    }
+  });
+}
+
+}  // namespace landfall::cli

@@ -1,0 +1,218 @@
+#include "replay/graph/graph_file.hpp"
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <fstream>
+#include <optional>
+#include <stdexcept>
+#include <system_error>
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_cat.h>
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+
+#include "replay/graph/csv.hpp"
+#include "replay/graph/number.hpp"
+
+namespace landfall::replay {
+namespace {
+
+enum Column : std::uint8_t { task_id, rank, work_us, bytes, inputs };
+constexpr std::array<std::string_view, 5> column_names{"task", "rank", "work_us", "bytes",
+                                                       "inputs"};
+constexpr std::size_t absent = SIZE_MAX;
+constexpr int most_title_rows = 50;
+constexpr std::size_t io_bytes = 1 << 20;
+
+/// Where each column is in a row.
+using Layout = std::array<std::size_t, column_names.size()>;
+
+[[noreturn]] void refuse(const CsvReader& csv, const std::string& problem) {
+  throw std::invalid_argument(fmt::format("line {}: {}", csv.line(), problem));
+}
+
+/// A value as it is safe to show on a terminal.
+std::string shown(std::string_view value) {
+  constexpr std::size_t most_bytes = 40;
+  return fmt::format("\"{}{}\"", absl::CHexEscape(std::string(value.substr(0, most_bytes))),
+                     value.size() > most_bytes ? "..." : "");
+}
+
+bool names(std::string_view field, std::string_view column) {
+  const auto letters = [](std::string_view text) {
+    return absl::StrReplaceAll(absl::AsciiStrToLower(std::string(text)),
+                               {{"_", ""}, {" ", ""}, {"-", ""}});
+  };
+  return letters(field) == letters(column);
+}
+
+/// Nothing unless the row looks like a header, which takes three of the five names.
+std::optional<Layout> read_header(const CsvReader& csv) {
+  Layout layout{};
+  std::ranges::transform(column_names, layout.begin(), [&](std::string_view name) {
+    const auto field =
+        std::ranges::find_if(csv.fields(), [&](auto text) { return names(text, name); });
+    return field == csv.fields().end() ? absent : field - csv.fields().begin();
+  });
+  if (std::ranges::count(layout, absent) > 2) return std::nullopt;
+  for (const std::string_view name : column_names) {
+    const auto count =
+        std::ranges::count_if(csv.fields(), [&](auto text) { return names(text, name); });
+    if (count == 1) continue;
+    refuse(csv, fmt::format("the header has {} column \"{}\"", count == 0 ? "no" : "more than one",
+                            name));
+  }
+  return layout;
+}
+
+class Parser {
+ public:
+  Parser(CsvReader at_header, const Layout& layout)
+      : csv_(std::move(at_header)), header_(csv_.fields()), width_(csv_.width()), layout_(layout) {}
+
+  Graph parse() && {
+    while (csv_.next()) {
+      if (csv_.fields() != header_) add_row();
+    }
+    if (graph_.size() == 0) throw std::invalid_argument("there is a header but no task");
+    return std::move(graph_);
+  }
+
+ private:
+  void add_row() {
+    if (csv_.fields().size() > width_) {
+      refuse(csv_, fmt::format("{} fields under a header of {}: separate inputs with spaces",
+                               csv_.fields().size(), width_));
+    }
+    if (graph_.size() == max_tasks) refuse(csv_, fmt::format("more than {} tasks", max_tasks));
+    const Task task{.id = number(task_id, UINT64_MAX),
+                    .rank = static_cast<std::uint32_t>(number(rank, UINT32_MAX)),
+                    .work_us = number(work_us, max_work_us),
+                    .bytes = number(bytes, max_block_bytes)};
+    if (row_of(task.id)) refuse(csv_, fmt::format("task {} is on an earlier row too", task.id));
+    read_inputs(task.id);
+    if (task.id != graph_.size()) rows_by_id_.emplace(task.id, graph_.size());
+    graph_.add(task, inputs_);
+  }
+
+  void read_inputs(std::uint64_t consumer) {
+    inputs_.clear();
+    for (std::string_view rest = field(inputs); !rest.empty();) {
+      const std::string_view word(rest.begin(), std::ranges::find_if(rest, absl::ascii_isspace));
+      rest.remove_prefix(std::min(word.size() + 1, rest.size()));
+      if (word.empty()) continue;
+      // "1,234" may as well be two inputs.
+      if (word.find_first_of(",;") != std::string_view::npos) {
+        refuse(csv_, fmt::format("inputs {}: separate them with spaces", shown(field(inputs))));
+      }
+      const std::uint64_t id = number("input", word);
+      const std::optional<Row> row = row_of(id);
+      if (!row) {
+        refuse(csv_,
+               fmt::format("input {} of task {} is not a task on an earlier row", id, consumer));
+      }
+      inputs_.push_back(*row);
+    }
+    std::ranges::sort(inputs_);
+    inputs_.erase(std::unique(inputs_.begin(), inputs_.end()), inputs_.end());
+  }
+
+  /// Most files number their tasks by row, and then the table stays empty.
+  [[nodiscard]] std::optional<Row> row_of(std::uint64_t id) const {
+    if (id < graph_.size() && (rows_by_id_.empty() || graph_.task(id).id == id)) return id;
+    const auto found = rows_by_id_.find(id);
+    if (found == rows_by_id_.end()) return std::nullopt;
+    return found->second;
+  }
+
+  [[nodiscard]] std::string_view field(Column column) const {
+    return layout_[column] < csv_.fields().size() ? csv_.fields()[layout_[column]] : "";
+  }
+
+  [[nodiscard]] std::uint64_t number(Column column, std::uint64_t most) const {
+    const std::uint64_t value = number(column_names[column], field(column));
+    if (value <= most) return value;
+    refuse(csv_, fmt::format("{} {} is over the limit of {}", column_names[column], value, most));
+  }
+
+  [[nodiscard]] std::uint64_t number(std::string_view name, std::string_view text) const {
+    try {
+      return read_whole_number(text, csv_.separator());
+    } catch (const std::invalid_argument& problem) {
+      refuse(csv_, fmt::format("{} {} {}", name, shown(text), problem.what()));
+    }
+  }
+
+  CsvReader csv_;
+  std::vector<std::string_view> header_;
+  std::size_t width_;
+  Layout layout_;
+  Graph graph_;
+  absl::flat_hash_map<std::uint64_t, Row> rows_by_id_;
+  std::vector<Row> inputs_;
+};
+
+/// A row above the header is a title, unless it is all numbers: then a task would be lost.
+bool looks_like_a_task(const CsvReader& csv) {
+  return csv.fields().size() >= 4 && std::ranges::all_of(csv.fields(), [](std::string_view field) {
+           return field.find_first_not_of("0123456789 ") == std::string_view::npos;
+         });
+}
+
+}  // namespace
+
+Graph parse_graph(std::string bytes) {
+  const std::string text = to_utf8(std::move(bytes));
+  if (text.empty()) throw std::invalid_argument("the file is empty");
+  const std::string expected = fmt::format("the header \"{}\"", fmt::join(column_names, ","));
+  for (const char separator : {',', ';', '\t', '|'}) {
+    CsvReader csv(text, separator);
+    for (int row = 0; row <= most_title_rows && csv.next(); ++row) {
+      if (const auto layout = read_header(csv)) return Parser(csv, *layout).parse();
+      if (looks_like_a_task(csv)) refuse(csv, "a task comes before " + expected);
+    }
+  }
+  throw std::invalid_argument(fmt::format(
+      "line 1: expected {}, in UTF-8 text or in UTF-16 with a byte-order mark", expected));
+}
+
+Graph read_graph(const std::string& path) {
+  std::ifstream file(path == "-" ? "/dev/stdin" : path, std::ios::binary);
+  std::string bytes;
+  if (std::filesystem::is_regular_file(path)) bytes.reserve(std::filesystem::file_size(path));
+  for (std::string piece(io_bytes, '\0'); file; bytes.append(piece, 0, file.gcount())) {
+    file.read(piece.data(), io_bytes);
+  }
+  if (!file.eof()) throw std::system_error(errno, std::generic_category(), "cannot read " + path);
+  try {
+    return parse_graph(std::move(bytes));
+  } catch (const std::invalid_argument& problem) {
+    throw std::invalid_argument(fmt::format("{}: {}", path, problem.what()));
+  }
+}
+
+GraphWriter::GraphWriter(std::FILE* file)
+    : file_(file), pending_(fmt::format("{}\n", fmt::join(column_names, ","))) {}
+
+void GraphWriter::write(const Task& task, std::span<const Row> inputs) {
+  absl::StrAppend(&pending_, task.id, ",", task.rank, ",", task.work_us, ",", task.bytes, ",");
+  for (const Row& input : inputs) {
+    absl::StrAppend(&pending_, &input == inputs.data() ? "" : " ", input);
+  }
+  pending_ += '\n';
+  if (pending_.size() >= io_bytes) flush();
+}
+
+void GraphWriter::flush() {
+  if (std::fwrite(pending_.data(), 1, pending_.size(), file_) != pending_.size() ||
+      std::fflush(file_) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write the graph");
+  }
+  pending_.clear();
+}
+
+}  // namespace landfall::replay

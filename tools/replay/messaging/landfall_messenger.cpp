@@ -1,0 +1,49 @@
+#include "replay/messaging/landfall_messenger.hpp"
+
+#include <limits>
+#include <thread>
+
+#include <fmt/core.h>
+
+#include "landfall/block_on.hpp"
+
+namespace landfall::replay {
+namespace {
+
+constexpr Tag never_sent = std::numeric_limits<Tag>::max();
+constexpr std::chrono::milliseconds revocation_head_start{250};
+
+}  // namespace
+
+void LandfallMessenger::on_failure(std::function<void(const Error&)> handler) {
+  // A rank with nothing else pending hears of a revocation when this subscription ends.
+  node_.subscribe(
+      never_sent, {}, [](const Message&) {},
+      [handler](const Completion& ended) {
+        if (ended.error.code == ErrorCode::revoked) handler(ended.error);
+      });
+  node_.on_peer_event([handler = std::move(handler)](const PeerEvent& event) {
+    if (event.kind != PeerEvent::Kind::lost) return;
+    handler({ErrorCode::peer_lost, fmt::format("rank {}: {}", event.peer, event.cause)});
+  });
+  node_.watch(Sources::any());
+}
+
+void LandfallMessenger::abort(std::string_view reason) {
+  node_.revoke(reason);
+  // The reason must spread before this rank's leaving does, or others would blame this rank.
+  std::this_thread::sleep_for(revocation_head_start);
+  node_.close();
+}
+
+std::string LandfallMessenger::host() {
+  const std::string address = snapshot().peers.at(rank()).address;
+  const std::string host = address.substr(0, address.rfind(':'));
+  return host.starts_with('[') ? host.substr(1, host.size() - 2) : host;
+}
+
+Snapshot LandfallMessenger::snapshot() const {
+  return block_on<Snapshot>([this](auto then) { node_.inspect(std::move(then)); });
+}
+
+}  // namespace landfall::replay

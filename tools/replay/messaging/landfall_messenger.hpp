@@ -1,0 +1,39 @@
+#pragma once
+
+#include "landfall/node.hpp"
+#include "replay/messenger.hpp"
+
+namespace landfall::replay {
+
+class LandfallMessenger final : public Messenger {
+ public:
+  /// Joins the job.
+  explicit LandfallMessenger(ReadyQueue& queue,
+                             const Options& options = Options::from_environment())
+      : node_(Node::join(options, queue)) {}
+
+  [[nodiscard]] const Node& node() const { return node_; }
+  [[nodiscard]] Rank rank() const override { return node_.rank(); }
+  [[nodiscard]] Rank size() const override { return node_.size(); }
+
+  void send(Rank destination, Tag tag, ConstBuffer block, std::int32_t priority,
+            Callback callback) override {
+    node_.send(destination, tag, block, std::move(callback), {.priority = priority});
+  }
+  void receive(Rank source, Tag tag, MutableBuffer buffer, std::int32_t priority,
+               Callback callback) override {
+    node_.receive(source, tag, buffer, std::move(callback), {.priority = priority});
+  }
+
+  void on_failure(std::function<void(const Error&)> handler) override;
+  void abort(std::string_view reason) override;
+  [[nodiscard]] std::uint32_t peak_sockets() override { return snapshot().sockets_peak; }
+  [[nodiscard]] std::string host() override;
+
+ private:
+  [[nodiscard]] Snapshot snapshot() const;
+
+  Node node_;
+};
+
+}  // namespace landfall::replay

@@ -1,0 +1,148 @@
+#include "replay/plan/dataflow.hpp"
+
+#include <algorithm>
+
+namespace landfall::replay {
+namespace {
+
+constexpr std::uint64_t max_uncapped_bytes = 64 << 10;
+
+}  // namespace
+
+Dataflow::Dataflow(const Part& part, const Window& window)
+    : part_(part),
+      window_(window),
+      consumers_(part.blocks.size(), part.tasks.size(),
+                 [&](BlockIndex task) { return part.inputs_of(task); }),
+      bytes_before_{0},
+      done_(part.tasks.size()),
+      send_state_(part.sends.size(), SendState::waiting),
+      next_incoming_(part.tasks.size()) {
+  for (BlockIndex block = 0; block < part.blocks.size(); ++block) {
+    uses_.push_back(consumers_.of(block).size());
+  }
+  for (BlockIndex task = 0; task < part.tasks.size(); ++task) {
+    missing_.push_back(part.inputs_of(task).size() + 1);
+    uses_[task] += part.tasks[task].sends_end - part.sends_begin(task) + 1;
+    std::uint64_t bytes = part.blocks[task].bytes;
+    for (const BlockIndex input : part.inputs_of(task)) {
+      const bool first_use = part.is_incoming(input) && consumers_.of(input).front() == task;
+      if (first_use) bytes += part.blocks[input].bytes;
+    }
+    bytes_before_.push_back(bytes_before_.back() + bytes);
+  }
+}
+
+BlockIndex Dataflow::take_ready() {
+  const BlockIndex task = ready_.top().index;
+  ready_.pop();
+  return task;
+}
+
+void Dataflow::handle_task_done(BlockIndex task, Actions& actions) {
+  ++tasks_done_;
+  done_[task] = true;
+  while (oldest_open_ < next_task_ && done_[oldest_open_]) ++oldest_open_;
+
+  for (std::uint32_t index = part_.sends_begin(task); index < part_.tasks[task].sends_end;
+       ++index) {
+    const Part::Send& send = part_.sends[index];
+    ++sends_open_;
+    sends_by_need_.push({-std::int64_t{send.needed_at}, index, task});
+    if (is_capped(task)) {
+      capped_sends_.push({send.priority, index, task});
+    } else {
+      send_state_[index] = SendState::posted;
+      actions.sends.push_back({task, index});
+    }
+  }
+  post_capped_sends(actions);
+
+  publish(task, actions);
+  use(task, actions);
+  for (const BlockIndex input : part_.inputs_of(task)) use(input, actions);
+  admit(actions);
+}
+
+void Dataflow::handle_received(BlockIndex block, Actions& actions) {
+  --receives_open_;
+  publish(block, actions);
+  admit(actions);
+}
+
+void Dataflow::handle_sent(Actions::Send send, Actions& actions) {
+  --sends_open_;
+  send_state_[send.index] = SendState::done;
+  while (!sends_by_need_.empty() && send_state_[sends_by_need_.top().index] == SendState::done) {
+    sends_by_need_.pop();
+  }
+  if (is_capped(send.block)) --capped_in_flight_;
+  post_capped_sends(actions);
+  use(send.block, actions);
+  admit(actions);
+}
+
+void Dataflow::admit(Actions& actions) {
+  for (; next_task_ < part_.tasks.size() && next_fits(); ++next_task_) {
+    reserved_bytes_ += bytes_before_[next_task_ + 1] - bytes_before_[next_task_];
+    for (const BlockIndex input : part_.inputs_of(next_task_)) {
+      if (input != next_incoming_) continue;
+      actions.receives.push_back(next_incoming_++);
+      ++receives_open_;
+    }
+    satisfy(next_task_, actions);
+  }
+  peak_in_flight_ = std::max(peak_in_flight_, receives_open_ + sends_open_);
+}
+
+/// No deadlock: take the first unfinished task of the whole job. Everything before it on its rank
+/// is done, and so are the consumers of any send needed before it, so it is admitted.
+bool Dataflow::next_fits() const {
+  if (receives_open_ >= window_.receives) return false;
+  const std::uint64_t bytes = bytes_before_[next_task_ + 1] - bytes_before_[next_task_];
+  if (reserved_bytes_ + bytes <= window_.memory_bytes) return true;
+
+  // A rank that has run ahead of its consumers gets memory back by waiting for them.
+  const bool ahead = !sends_by_need_.empty() && part_.sends[sends_by_need_.top().index].needed_at <
+                                                    part_.blocks[oldest_open_].position;
+  if (ahead) return false;
+  // Otherwise the graph itself holds the memory, and a narrower window keeps the workers busy.
+  return oldest_open_ == next_task_ ||
+         bytes_before_[next_task_ + 1] - bytes_before_[oldest_open_] <= window_.memory_bytes / 4;
+}
+
+void Dataflow::satisfy(BlockIndex task, Actions& actions) {
+  if (--missing_[task] != 0) return;
+  ready_.push({part_.blocks[task].priority, task, task});
+  ++actions.ready_tasks;
+}
+
+void Dataflow::publish(BlockIndex block, Actions& actions) {
+  for (const BlockIndex task : consumers_.of(block)) satisfy(task, actions);
+}
+
+void Dataflow::use(BlockIndex block, Actions& actions) {
+  if (--uses_[block] != 0) return;
+  reserved_bytes_ -= part_.blocks[block].bytes;
+  actions.releases.push_back(block);
+}
+
+bool Dataflow::is_capped(BlockIndex block) const {
+  return window_.bulk_sends != Window::unlimited && part_.blocks[block].bytes > max_uncapped_bytes;
+}
+
+void Dataflow::post_capped_sends(Actions& actions) {
+  const auto post = [&](const Entry& send) {
+    if (send_state_[send.index] != SendState::waiting) return;
+    send_state_[send.index] = SendState::posted;
+    ++capped_in_flight_;
+    actions.sends.push_back({send.block, send.index});
+  };
+  // The send needed first always goes: those in flight may wait for receives that depend on it.
+  if (!sends_by_need_.empty()) post(sends_by_need_.top());
+  for (; !capped_sends_.empty() && capped_in_flight_ < window_.bulk_sends; capped_sends_.pop()) {
+    post(capped_sends_.top());
+  }
+}
+
+}  // namespace landfall::replay

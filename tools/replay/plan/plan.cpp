@@ -1,0 +1,160 @@
+#include "replay/plan/plan.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <stdexcept>
+#include <tuple>
+
+#include <absl/container/flat_hash_map.h>
+#include <fmt/core.h>
+
+#include "replay/graph/mix.hpp"
+
+namespace landfall::replay {
+namespace {
+
+constexpr double us_per_second = 1e6;
+constexpr Position unplaced = std::numeric_limits<Position>::max();
+constexpr double top_priority = 2e9;
+
+}  // namespace
+
+Plan::Plan(const Graph& graph, const Machine& machine)
+    : graph_(graph),
+      totals_{.machine = machine, .tasks = graph.size(), .edges = graph.edges()},
+      consumers_(graph.size(), graph.size(), [&](Row row) { return graph.inputs(row); }) {
+  rank_.reserve(graph.size());
+  for (Row row = 0; row < graph.size(); ++row) {
+    const Task& task = graph.task(row);
+    rank_.push_back(task.rank % machine.ranks);
+    std::uint64_t& hash = totals_.fingerprint;
+    for (const std::uint64_t field : {task.id, task.work_us, task.bytes}) hash = mix(hash ^ field);
+    for (const Row input : graph.inputs(row)) hash = mix(hash ^ input);
+    hash = mix(hash + rank_.back());
+  }
+  order_tasks();
+  measure_paths();
+  measure_loads();
+}
+
+/// The file's order, except that a task without inputs waits for its first consumer. A file that
+/// lists all its sources first would otherwise have them all in memory at once.
+void Plan::order_tasks() {
+  position_.assign(graph_.size(), unplaced);
+  rows_of_rank_.resize(totals_.machine.ranks);
+  Position next = 0;
+  const auto place = [&](Row row) {
+    if (position_[row] != unplaced) return;
+    position_[row] = next++;
+    rows_of_rank_[rank_[row]].push_back(row);
+  };
+  for (Row row = 0; row < graph_.size(); ++row) {
+    if (graph_.inputs(row).empty() && !consumers_.of(row).empty()) continue;
+    for (const Row input : graph_.inputs(row)) place(input);
+    place(row);
+  }
+}
+
+void Plan::measure_paths() {
+  tail_us_.resize(graph_.size());
+  double longest_us = 0;
+  for (Row row = graph_.size(); row-- > 0;) {
+    const double travel_us = hop_us + totals_.machine.link_us(graph_.task(row).bytes);
+    double after_us = 0;
+    for (const Row consumer : consumers_.of(row)) {
+      const bool crosses = rank_[consumer] != rank_[row];
+      totals_.crossing_edges += crosses ? 1 : 0;
+      after_us = std::max(after_us, tail_us_[consumer] + (crosses ? travel_us : 0));
+    }
+    tail_us_[row] = static_cast<double>(graph_.task(row).work_us) + after_us;
+    longest_us = std::max(longest_us, tail_us_[row]);
+  }
+  totals_.critical_path_seconds = longest_us / us_per_second;
+  priority_per_us_ = top_priority / std::max(longest_us, top_priority);
+}
+
+void Plan::measure_loads() {
+  struct Load {
+    double work_us = 0;
+    double out_us = 0;
+    double in_us = 0;
+    Row last_received = unplaced;
+  };
+  std::vector<Load> loads(totals_.machine.ranks);
+  for (Row row = 0; row < graph_.size(); ++row) {
+    const Task& task = graph_.task(row);
+    Load& source = loads[rank_[row]];
+    source.work_us += static_cast<double>(task.work_us);
+    for (const Row consumer : consumers_.of(row)) {
+      Load& destination = loads[rank_[consumer]];
+      if (&destination == &source || destination.last_received == row) continue;
+      destination.last_received = row;
+      source.out_us += totals_.machine.link_us(task.bytes);
+      destination.in_us += totals_.machine.link_us(task.bytes);
+      ++totals_.transfers;
+      totals_.bytes += task.bytes;
+    }
+  }
+  const auto busiest_seconds = [&](double Load::*us) {
+    return std::ranges::max(loads, {}, us).*us / us_per_second;
+  };
+  totals_.compute_seconds = busiest_seconds(&Load::work_us) / totals_.machine.cores;
+  totals_.link_out_seconds = busiest_seconds(&Load::out_us);
+  totals_.link_in_seconds = busiest_seconds(&Load::in_us);
+}
+
+std::int32_t Plan::priority(Row row) const {
+  return static_cast<std::int32_t>(tail_us_[row] * priority_per_us_);
+}
+
+/// One send for each other rank with a consumer, as urgent as the most urgent of them.
+void Plan::append_sends(Row row, std::vector<Part::Send>& sends) const {
+  const auto first = std::ssize(sends);
+  for (const Row consumer : consumers_.of(row)) {
+    if (rank_[consumer] == rank_[row]) continue;
+    sends.push_back({rank_[consumer], priority(consumer), position_[consumer]});
+  }
+  if (std::ssize(sends) - first < 2) return;
+
+  std::ranges::sort(sends.begin() + first, sends.end(), {}, &Part::Send::destination);
+  auto merged = sends.begin() + first;
+  for (auto send = merged + 1; send != sends.end(); ++send) {
+    if (send->destination != merged->destination) *++merged = *send;
+    merged->priority = std::max(merged->priority, send->priority);
+    merged->needed_at = std::min(merged->needed_at, send->needed_at);
+  }
+  sends.erase(merged + 1, sends.end());
+  std::ranges::sort(sends.begin() + first, sends.end(), {}, [](const Part::Send& send) {
+    return std::pair(-send.priority, send.needed_at);
+  });
+}
+
+Part Plan::part(Rank rank) const {
+  const std::vector<Row>& rows = rows_of_rank_[rank];
+  Part part{.totals = totals_, .rank = rank};
+  absl::flat_hash_map<Row, BlockIndex> block_of(rows.size());
+  const auto add_block = [&](Row row, std::int32_t priority) {
+    const Task& task = graph_.task(row);
+    const auto [entry, is_new] = block_of.try_emplace(row, part.blocks.size());
+    if (is_new) part.blocks.push_back({task.id, task.bytes, position_[row], rank_[row], priority});
+    return entry->second;
+  };
+
+  for (const Row row : rows) add_block(row, priority(row));
+  for (const Row row : rows) {
+    for (const Row input : graph_.inputs(row)) {
+      const BlockIndex block = add_block(input, 0);
+      part.inputs.push_back(block);
+      part.blocks[block].priority = std::max(part.blocks[block].priority, priority(row));
+    }
+    append_sends(row, part.sends);
+    if (std::max(part.inputs.size(), part.sends.size()) > max_tasks) {
+      throw std::length_error(fmt::format("rank {} has over {} edges", rank, max_tasks));
+    }
+    part.tasks.push_back({graph_.task(row).work_us, static_cast<std::uint32_t>(part.inputs.size()),
+                          static_cast<std::uint32_t>(part.sends.size())});
+  }
+  return part;
+}
+
+}  // namespace landfall::replay

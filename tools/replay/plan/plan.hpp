@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "replay/graph/graph.hpp"
+#include "replay/plan/consumers.hpp"
+#include "replay/plan/part.hpp"
+
+namespace landfall::replay {
+
+/// A graph laid out on a machine: its order, priorities and lower bound, in linear time.
+class Plan {
+ public:
+  /// `graph` must outlive the plan.
+  Plan(const Graph& graph, const Machine& machine);
+
+  [[nodiscard]] const Totals& totals() const { return totals_; }
+  /// Takes time in proportion to the part. Any number of threads may call it at once.
+  [[nodiscard]] Part part(Rank rank) const;
+
+ private:
+  [[nodiscard]] std::int32_t priority(Row row) const;
+  void append_sends(Row row, std::vector<Part::Send>& sends) const;
+
+  void order_tasks();
+  void measure_paths();
+  void measure_loads();
+
+  const Graph& graph_;
+  Totals totals_;
+  std::vector<Rank> rank_;
+  Consumers consumers_;
+  std::vector<Position> position_;
+  std::vector<std::vector<Row>> rows_of_rank_;  ///< By position.
+  std::vector<double> tail_us_;  ///< The longest path from a task's start to the graph's end.
+  double priority_per_us_ = 1;
+};
+
+}  // namespace landfall::replay

@@ -1,0 +1,235 @@
+#include "replay/run/runner.hpp"
+
+#include <cstring>
+#include <ctime>
+
+#include <fmt/core.h>
+
+#include "replay/graph/mix.hpp"
+#include "replay/run/payload.hpp"
+
+namespace landfall::replay {
+namespace {
+
+using std::chrono::nanoseconds;
+
+/// The start of every block. The rest is the pattern for its value and its task's id.
+struct Stamp {
+  std::uint64_t value;  ///< A hash of the task and of its inputs' values.
+  std::int64_t due_ns;  ///< When the task ended, on the job's clock.
+};
+
+/// Smaller blocks are padded to this, to hold a stamp and some pattern that vouches for it.
+constexpr std::uint64_t least_block_bytes = 32;
+
+Stamp stamp_of(const Block& block) {
+  Stamp stamp{};
+  std::memcpy(&stamp, block.data(), sizeof(stamp));
+  return stamp;
+}
+
+std::span<std::byte> pattern_of(const Block& block) {
+  return {block.data() + sizeof(Stamp), block.size() - sizeof(Stamp)};
+}
+
+/// Spins until the thread's CPU clock reads `until`, and returns its last reading. That clock takes
+/// a system call, so the wall clock, which can only be ahead of it, paces the readings.
+nanoseconds burn_cpu(nanoseconds until, const Failure& failure) {
+  for (;;) {
+    const nanoseconds used = cpu_time(CLOCK_THREAD_CPUTIME_ID);
+    if (used >= until || failure.raised()) return used;
+    const Clock::time_point end = Clock::now() + (until - used);
+    while (Clock::now() < end && !failure.raised()) {
+    }
+  }
+}
+
+/// What transfers may pin at once, and a little for the rest. Warming the whole budget would make
+/// a long graph of small blocks look as if it needed all that.
+std::uint64_t bytes_to_warm(const Part& part, const Window& window) {
+  constexpr std::uint64_t spare_bytes = 16 << 20;
+  std::uint64_t pinned = 0;
+  std::uint64_t others = 0;
+  std::uint64_t largest_other = 0;
+  std::uint64_t records_posted = 0;
+  for (BlockIndex block = 0; block < part.blocks.size(); ++block) {
+    const std::uint64_t bytes = part.blocks[block].bytes;
+    const bool is_record = bytes <= max_record_bytes;
+    if (part.is_incoming(block)
+            ? !is_record || ++records_posted <= window.receives
+            : !is_record && part.tasks[block].sends_end > part.sends_begin(block)) {
+      pinned += bytes;
+    } else {
+      others += bytes;
+      largest_other = std::max(largest_other, bytes);
+    }
+  }
+  return std::min(window.memory_bytes, pinned + std::min(others, 2 * largest_other + spare_bytes));
+}
+
+Error no_memory() {
+  return {ErrorCode::no_room, "out of memory for blocks: lower --memory, or use more ranks"};
+}
+
+}  // namespace
+
+Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Scheduler& scheduler,
+               Failure& failure)
+    : part_(part),
+      messenger_(messenger),
+      scheduler_(scheduler),
+      failure_(failure),
+      dataflow_(part, window),
+      pool_(bytes_to_warm(part, window)),
+      memory_(part.blocks.size()),
+      checked_(part.blocks.size()) {}
+
+void Runner::post_receives(const JobClock& clock) {
+  clock_ = clock;
+  advance([&](Actions& actions) {
+    dataflow_.start(actions);
+    first_ready_tasks_ = std::exchange(actions.ready_tasks, 0);
+  });
+}
+
+bool Runner::finished() {
+  const std::lock_guard lock(mutex_);
+  return dataflow_.finished();
+}
+
+std::uint32_t Runner::tasks_done() {
+  const std::lock_guard lock(mutex_);
+  return dataflow_.tasks_done();
+}
+
+Tally Runner::tally() {
+  const std::lock_guard lock(mutex_);
+  tally_.peak_in_flight = dataflow_.peak_in_flight();
+  return tally_;
+}
+
+void Runner::run_most_urgent(unsigned worker) {
+  if (failure_.raised()) return;
+  try {
+    run_task(take_task(), worker);
+  } catch (const std::bad_alloc&) {
+    fail(no_memory());
+  }
+}
+
+BlockIndex Runner::take_task() {
+  const std::lock_guard lock(mutex_);
+  const BlockIndex task = dataflow_.take_ready();
+  allocate(task);
+  return task;
+}
+
+void Runner::run_task(BlockIndex task, unsigned worker) {
+  const Part::Block& block = part_.blocks[task];
+  const std::chrono::microseconds work(part_.tasks[task].work_us);
+  const std::int64_t begin_ns = clock_.ns(Clock::now());
+  const nanoseconds cpu_before = cpu_time(CLOCK_THREAD_CPUTIME_ID);
+
+  const std::uint64_t value = mix(mix(mix(block.task_id) + block.bytes) + read_inputs(task));
+  fill(pattern_of(memory_[task]), value + mix(block.task_id));
+  const nanoseconds cpu = burn_cpu(cpu_before + work, failure_) - cpu_before;
+  if (failure_.raised()) return;
+
+  const Stamp stamp{value, clock_.ns(Clock::now())};
+  std::memcpy(memory_[task].data(), &stamp, sizeof(stamp));
+  scheduler_.note_task(worker, nanoseconds(stamp.due_ns - begin_ns), cpu);
+  if (!spans_.empty()) spans_[task] = {begin_ns, stamp.due_ns, worker};
+  advance([&](Actions& actions) {
+    tally_.digest += mix(value);
+    tally_.last_task_ns = std::max(tally_.last_task_ns, stamp.due_ns);
+    tally_.work += work;
+    tally_.task_cpu += cpu;
+    tally_.task_wall += nanoseconds(stamp.due_ns - begin_ns);
+    dataflow_.handle_task_done(task, actions);
+  });
+}
+
+/// A block's first consumer on this rank checks all of it. Returns a hash of the inputs' values.
+std::uint64_t Runner::read_inputs(BlockIndex task) {
+  std::uint64_t sum = 0;
+  for (const BlockIndex input : part_.inputs_of(task)) {
+    const Part::Block& block = part_.blocks[input];
+    const std::uint64_t value = stamp_of(memory_[input]).value;
+    sum += mix(value);
+    if (checked_[input].exchange(true, std::memory_order_relaxed)) continue;
+    if (!check(pattern_of(memory_[input]), value + mix(block.task_id))) {
+      fail({ErrorCode::rejected,
+            fmt::format("the block of task {}, from rank {}, has the wrong contents on rank {}",
+                        block.task_id, block.source, part_.rank)});
+    }
+  }
+  return sum;
+}
+
+void Runner::handle_received(BlockIndex block, const Completion& done) {
+  if (!done.ok()) return fail(done.error);
+  const std::int64_t called_ns = clock_.ns(Clock::now());
+  const std::int64_t ready_ns = clock_.ns(done.ready_at);
+  // The stamp is not checked yet, and a wild one must not overflow.
+  const std::int64_t due_ns = std::max<std::int64_t>(stamp_of(memory_[block]).due_ns, 0);
+  if (!spans_.empty()) spans_[block] = {due_ns, ready_ns};
+  advance([&](Actions& actions) {
+    if (part_.blocks[block].bytes <= max_record_bytes) {
+      tally_.record_waits.add(ready_ns - due_ns);
+      tally_.callback_waits.add(called_ns - due_ns);
+    }
+    dataflow_.handle_received(block, actions);
+  });
+}
+
+void Runner::handle_sent(Actions::Send send, const Completion& done) {
+  if (!done.ok()) return fail(done.error);
+  advance([&](Actions& actions) { dataflow_.handle_sent(send, actions); });
+}
+
+template <typename Step>
+void Runner::advance(Step step) {
+  if (failure_.raised()) return;
+  thread_local Actions actions;
+  actions.clear();
+  try {
+    std::unique_lock lock(mutex_);
+    step(actions);
+    for (const BlockIndex block : actions.releases) memory_[block] = {};
+    for (const BlockIndex block : actions.receives) allocate(block);
+    const bool finished = dataflow_.finished();
+    lock.unlock();
+    post(actions);
+    if (finished) scheduler_.alert();
+  } catch (const std::bad_alloc&) {
+    fail(no_memory());
+  }
+}
+
+void Runner::post(const Actions& actions) {
+  scheduler_.add_tasks(*this, actions.ready_tasks);
+  for (const Actions::Send send : actions.sends) {
+    const Part::Send& route = part_.sends[send.index];
+    messenger_.send(route.destination, part_.blocks[send.block].position, memory_[send.block],
+                    route.priority,
+                    [this, send](const Completion& done) { handle_sent(send, done); });
+  }
+  for (const BlockIndex incoming : actions.receives) {
+    const Part::Block& block = part_.blocks[incoming];
+    messenger_.receive(
+        block.source, block.position, memory_[incoming], block.priority,
+        [this, incoming](const Completion& done) { handle_received(incoming, done); });
+  }
+}
+
+void Runner::allocate(BlockIndex block) {
+  memory_[block] = pool_.allocate(std::max(part_.blocks[block].bytes, least_block_bytes));
+}
+
+void Runner::fail(const Error& error) {
+  if (failure_.raised()) return;
+  failure_.raise(error);
+  scheduler_.alert();
+}
+
+}  // namespace landfall::replay

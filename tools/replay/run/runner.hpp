@@ -1,0 +1,83 @@
+#pragma once
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <vector>
+
+#include "landfall/block_pool.hpp"
+#include "replay/messaging/team.hpp"
+#include "replay/plan/dataflow.hpp"
+#include "replay/run/brief_mutex.hpp"
+#include "replay/run/failure.hpp"
+#include "replay/run/scheduler.hpp"
+#include "replay/run/trace.hpp"
+#include "replay/run/waits.hpp"
+
+namespace landfall::replay {
+
+/// What a rank's tasks and transfers add up to.
+struct Tally {
+  std::uint64_t digest = 0;
+  std::int64_t last_task_ns = 0;
+  std::chrono::nanoseconds work{};
+  std::chrono::nanoseconds task_cpu{};
+  std::chrono::nanoseconds task_wall{};
+  std::uint32_t peak_in_flight = 0;
+  Waits record_waits{};
+  Waits callback_waits{};
+};
+
+/// Drives one part's `Dataflow` with real workers, memory and messages. Only workers take its lock.
+///
+/// Call `post_receives`, then `start`, then wait for `finished` or a failure. Before destroying
+/// it, see that the messenger has nothing pending and the scheduler is idle.
+class Runner final : private TaskSource {
+ public:
+  Runner(const Part& part, const Window& window, Messenger& messenger, Scheduler& scheduler,
+         Failure& failure);
+
+  void record_spans() { spans_.resize(part_.blocks.size()); }
+  void post_receives(const JobClock& clock);
+  void start() { scheduler_.add_tasks(*this, first_ready_tasks_); }
+
+  [[nodiscard]] bool finished();
+  [[nodiscard]] std::uint32_t tasks_done();
+  // Once finished:
+  [[nodiscard]] Tally tally();
+  [[nodiscard]] const std::vector<Span>& spans() const { return spans_; }
+
+ private:
+  void run_most_urgent(unsigned worker) override;
+  BlockIndex take_task();
+  void run_task(BlockIndex task, unsigned worker);
+  std::uint64_t read_inputs(BlockIndex task);
+  void handle_received(BlockIndex block, const Completion& done);
+  void handle_sent(Actions::Send send, const Completion& done);
+
+  /// Calls `step(actions)` under the lock, and acts after letting go of it.
+  template <typename Step>
+  void advance(Step step);
+  void post(const Actions& actions);
+  void allocate(BlockIndex block);
+  void fail(const Error& error);
+
+  const Part& part_;
+  Messenger& messenger_;
+  Scheduler& scheduler_;
+  Failure& failure_;
+  JobClock clock_;
+  std::uint32_t first_ready_tasks_ = 0;
+
+  BriefMutex mutex_;
+  Dataflow dataflow_;
+  Tally tally_;
+  BlockPool pool_;  ///< Used under `mutex_`, so that no worker ever sleeps on the pool's own lock.
+
+  // Each entry is handed from thread to thread by the dataflow, and needs no lock.
+  std::vector<Block> memory_;
+  std::vector<std::atomic<bool>> checked_;
+  std::vector<Span> spans_;
+};
+
+}  // namespace landfall::replay

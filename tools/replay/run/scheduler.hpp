@@ -1,0 +1,93 @@
+#pragma once
+
+#include <semaphore.h>
+
+#include <atomic>
+#include <chrono>
+#include <cstdint>
+#include <thread>
+#include <vector>
+
+#include "landfall/job_stack.hpp"
+#include "landfall/thread_pool.hpp"
+
+namespace landfall::replay {
+
+struct SchedulerOptions {
+  unsigned workers = 1;
+  WorkerClass worker_class = WorkerClass::background;
+  /// While every worker is busy, `attend` runs callbacks at once, at the cost of a wake-up. It
+  /// helps a narrow `Window`, whose next post waits for a callback.
+  bool prompt_callbacks = false;
+  /// Gives each worker one of the caller's cores, for a rank that has those to itself. Otherwise
+  /// the kernel wakes a worker on a core where a background one runs, while another core stays
+  /// idle. Not beside a thread that polls, which would starve the worker on its core.
+  bool pin_workers = false;
+};
+
+/// Holds ready tasks, and chooses among them only when a worker is free to run one.
+class TaskSource {
+ public:
+  virtual void run_most_urgent(unsigned worker) = 0;
+
+ protected:
+  ~TaskSource() = default;
+};
+
+/// Workers that run callbacks first and tasks second, and sleep when there are neither. It has no
+/// lock, so a pre-empted worker cannot hold up a progress thread.
+class Scheduler final : public ReadyQueue {
+ public:
+  explicit Scheduler(const SchedulerOptions& options);
+  /// Runs what is queued, then joins the workers.
+  ~Scheduler() override;
+
+  [[nodiscard]] unsigned workers() const { return options_.workers; }
+  /// The CPU time that the workers have used.
+  [[nodiscard]] std::chrono::nanoseconds cpu_time();
+
+  void push(Batch batch) noexcept override;
+  [[nodiscard]] std::size_t backlog() const noexcept override { return tasks_ / workers(); }
+  /// Has `source` called `count` more times. Wait until idle before changing to another source.
+  void add_tasks(TaskSource& source, std::uint32_t count);
+  /// Tells how long a task took on that worker, and for how much of that it had its core.
+  void note_task(unsigned worker, std::chrono::nanoseconds wall, std::chrono::nanoseconds cpu);
+
+  /// Sleeps until `alert` or the time limit, then runs the callbacks that busy workers have left.
+  /// That is how a failure gets noticed in the middle of long tasks.
+  void attend(std::chrono::milliseconds limit);
+  void alert() { sem_post(&alerts_); }
+  void wait_until_idle();
+
+ private:
+  struct alignas(64) Bed {
+    std::atomic<bool> taken{false};
+    sem_t bell{};
+    /// The part of its worker's recent tasks for which other threads had the core.
+    std::atomic<float> disturbance{0};
+  };
+
+  void stop();
+  void work(unsigned worker);
+  [[nodiscard]] bool has_work() const { return !callbacks_.empty() || tasks_ > 0; }
+  void sleep(Bed& bed);
+  bool claim(Bed& bed);
+  Bed* quietest_taken_bed();
+  /// Returns how many woke.
+  std::uint32_t wake(std::uint32_t count);
+
+  SchedulerOptions options_;
+  std::vector<Bed> beds_;
+  JobStack callbacks_;
+  std::atomic<std::uint32_t> sleepers_{0};
+  alignas(64) std::atomic<std::uint32_t> tasks_{0};
+  std::atomic<TaskSource*> source_{nullptr};
+  std::atomic<bool> stopping_{false};
+  sem_t alerts_{};
+  std::vector<std::jthread> threads_;
+};
+
+/// Reads one of the kernel's CPU-time clocks.
+std::chrono::nanoseconds cpu_time(clockid_t clock);
+
+}  // namespace landfall::replay

@@ -1,0 +1,60 @@
+#include "replay/run/trace.hpp"
+
+#include <fstream>
+#include <string>
+
+#include <fmt/os.h>
+
+namespace landfall::replay {
+
+// A trace has one event a line, and each but the first starts with its comma, so that merging
+// needs no parser.
+
+void write_trace(const std::filesystem::path& path, const Part& part,
+                 const std::vector<Span>& spans, std::int64_t start_ns) {
+  const auto us = [](std::int64_t ns) { return static_cast<double>(ns) / 1e3; };
+  fmt::ostream file = fmt::output_file(path.string());
+  file.print("[\n");
+  file.print(R"({{"ph":"M","name":"process_name","pid":{},"args":{{"name":"rank {}"}}}})"
+             "\n",
+             part.rank + 1, part.rank);
+  for (BlockIndex index = 0; index < spans.size(); ++index) {
+    const Part::Block& block = part.blocks[index];
+    const Span& span = spans[index];
+    const std::string details = fmt::format(
+        R"("pid":{},"ts":{:.3f},"args":{{"task":{},"bytes":{},"priority":{}}})", part.rank + 1,
+        us(span.begin_ns - start_ns), block.task_id, block.bytes, block.priority);
+    if (!part.is_incoming(index)) {
+      // Thread ids are the whole trace's, not a process's.
+      const std::uint64_t thread = (std::uint64_t{part.rank} + 1) * 10'000 + span.worker;
+      file.print(R"(,{{"ph":"X","cat":"task","name":"task {}","tid":{},"dur":{:.3f},{}}})"
+                 "\n",
+                 block.task_id, thread, us(span.end_ns - span.begin_ns), details);
+      continue;
+    }
+    const std::string transfer =
+        fmt::format(R"("cat":"transfer","name":"{} from rank {}","id2":{{"local":"{}"}})",
+                    block.bytes > max_record_bytes ? "tile" : "record", block.source, index);
+    file.print(",{{\"ph\":\"b\",{},{}}}\n", transfer, details);
+    file.print(",{{\"ph\":\"e\",{},\"pid\":{},\"ts\":{:.3f}}}\n", transfer, part.rank + 1,
+               us(std::max(span.end_ns, span.begin_ns) - start_ns));
+  }
+  file.print("]\n");
+  file.close();
+}
+
+void merge_traces(const std::vector<std::filesystem::path>& traces,
+                  const std::filesystem::path& path) {
+  fmt::ostream file = fmt::output_file(path.string());
+  for (const std::filesystem::path& trace : traces) {
+    file.print("{}", &trace == traces.data() ? "[\n" : ",");
+    std::ifstream events(trace);
+    for (std::string line; std::getline(events, line);) {
+      if (line != "[" && line != "]") file.print("{}\n", line);
+    }
+  }
+  file.print("]\n");
+  file.close();
+}
+
+}  // namespace landfall::replay

@@ -1,0 +1,63 @@
+#include "replay/run/usage.hpp"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <ctime>
+#include <filesystem>
+#include <fstream>
+#include <string>
+
+namespace landfall::replay {
+namespace {
+
+/// Not getrusage's figure, which starts at the size of the process that launched this one.
+std::uint64_t read_peak_rss_bytes() {
+  std::ifstream status("/proc/self/status");
+  std::string word;
+  while (status >> word && word != "VmHWM:") {
+  }
+  std::uint64_t kib = 0;
+  status >> kib;
+  return kib << 10;
+}
+
+}  // namespace
+
+Usage Usage::now(Scheduler& scheduler) {
+  rusage self{};
+  getrusage(RUSAGE_SELF, &self);
+  const std::chrono::nanoseconds workers = scheduler.cpu_time();
+  const std::chrono::nanoseconds caller = cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  return {.worker_cpu = workers,
+          .progress_cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID) - workers - caller,
+          .page_faults = static_cast<std::uint64_t>(self.ru_minflt + self.ru_majflt),
+          .peak_rss_bytes = read_peak_rss_bytes()};
+}
+
+std::uint32_t open_sockets() {
+  std::uint32_t sockets = 0;
+  for (const auto& descriptor : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code closed_meanwhile;
+    if (descriptor.is_socket(closed_meanwhile)) ++sockets;
+  }
+  return sockets;
+}
+
+std::uint64_t usable_memory_bytes() {
+  std::uint64_t bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    if (!line.starts_with("0::")) continue;
+    std::filesystem::path group = "/sys/fs/cgroup";
+    for (const auto& name : std::filesystem::path(line.substr(3))) {
+      std::uint64_t limit = 0;
+      group /= name.relative_path();
+      if (std::ifstream(group / "memory.max") >> limit) bytes = std::min(bytes, limit);
+    }
+  }
+  return bytes;
+}
+
+}  // namespace landfall::replay

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+#include "replay/run/scheduler.hpp"
+
+namespace landfall::replay {
+
+/// What this process has used so far. Read it from the thread that attends the scheduler.
+struct Usage {
+  static Usage now(Scheduler& scheduler);
+
+  std::chrono::nanoseconds worker_cpu{};
+  std::chrono::nanoseconds progress_cpu{};  ///< Of every thread but the workers and the caller.
+  std::uint64_t page_faults = 0;
+  std::uint64_t peak_rss_bytes = 0;
+};
+
+std::uint32_t open_sockets();
+/// The host's memory, or less if a batch system or a container has put a limit on this process.
+std::uint64_t usable_memory_bytes();
+
+}  // namespace landfall::replay
