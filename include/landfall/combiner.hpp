@@ -25,6 +25,9 @@ struct Combiner {
   template <typename T, std::invocable<const T&, const T&> F>
   static Combiner of(F function, std::uint32_t identity = 0) {
     static_assert(alignof(T) <= alignof(std::max_align_t));
+    if constexpr (detail::is_nullable<F>) {
+      if (!function) return {};
+    }
     auto each = [function = std::move(function)](void* lower, const void* higher,
                                                  std::size_t count) mutable {
       T* const into = static_cast<T*>(lower);

@@ -37,14 +37,26 @@ struct Collectives::State {
 
   /// Pending operations notice a restart by themselves.
   ~State() {
-    if (reductions > 0) channel.revoke_on_restart(Sources::of({}));
+    if (watches_restarts) channel.revoke_on_restart(Sources::of({}));
   }
 
   void reduce(std::string_view kind, std::span<std::byte> values, Combiner combiner,
               Callback callback) {
-    const std::uint64_t number = reductions++;
     // A replacement would count from zero, and wait for an operation that the others are past.
-    if (number == 0) channel.revoke_on_restart(members);
+    if (!watches_restarts) {
+      channel.revoke_on_restart(members);
+      watches_restarts = true;
+    }
+    try {
+      reduce(reductions++, kind, values, std::move(combiner), std::move(callback));
+    } catch (const std::bad_alloc&) {
+      --reductions;  // Nothing was posted, so the other members still wait on that number.
+      throw;
+    }
+  }
+
+  void reduce(std::uint64_t number, std::string_view kind, std::span<std::byte> values,
+              Combiner combiner, Callback callback) {
     Setting setting{.channel = channel,
                     .members = members,
                     .tags = TagBlock::shared(number),
@@ -78,6 +90,7 @@ struct Collectives::State {
   Channel channel;
   Sources members;
   std::optional<collectives::Trees> trees;
+  std::atomic<bool> watches_restarts = false;
   std::atomic<std::uint64_t> reductions = 0;
   std::atomic<std::uint64_t> multicasts = 0;
 };

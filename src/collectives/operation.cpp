@@ -31,10 +31,14 @@ void Operation::start() {
   guard_ = channel().receive(
       members(), tags().unused(), {},
       [self = shared_from_this()](const Completion& done) { self->handle_guard(done); }, guarding);
-  begin();
-  if (outstanding_ > 0) return;
-  // Nothing was posted, yet the callback belongs on a worker.
-  channel().ready_queue().push(Batch(Job::from([finish = awaited()]() mutable { finish({}); })));
+  attempt([this] { begin(); });
+  // If nothing was posted, the callback still belongs on a worker.
+  while (outstanding_ == 0) {
+    attempt([this] {
+      Job* const job = Job::from([finish = awaited()]() mutable { finish({}); });
+      channel().ready_queue().push(Batch(job));
+    });
+  }
 }
 
 void Operation::handle_guard(const Completion& done) {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <memory>
 #include <mutex>
+#include <new>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -29,6 +30,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
   explicit Operation(Setting setting) : setting_(std::move(setting)) {}
   virtual ~Operation() = default;
 
+  /// If it throws, nothing was posted. Running out of memory any later fails the operation.
   void start();
 
  protected:
@@ -42,11 +44,11 @@ class Operation : public std::enable_shared_from_this<Operation> {
   /// The callback for a post. `next` runs only if that post and all before it succeeded.
   template <typename Next>
   Callback then(Next next) {
-    ++outstanding_;
-    return [self = shared_from_this(), next = std::move(next)](Completion done) mutable {
+    return [claim = Claim(*this), next = std::move(next)](Completion done) mutable {
+      const std::shared_ptr<Operation> self = claim.redeem();
       std::unique_lock lock(self->mutex_);
       if (!done.ok()) self->handle_failure(done);
-      if (self->result_.ok()) next();
+      if (self->result_.ok()) self->attempt(next);
       self->retire(std::move(lock));
     };
   }
@@ -65,6 +67,31 @@ class Operation : public std::enable_shared_from_this<Operation> {
   Completion result_;
 
  private:
+  /// Counts a post as outstanding. A post that throws destroys its callback, which takes that back.
+  class Claim {
+   public:
+    explicit Claim(Operation& operation) : operation_(operation.shared_from_this()) {
+      ++operation.outstanding_;
+    }
+    Claim(Claim&&) noexcept = default;
+    ~Claim() {
+      if (operation_) --operation_->outstanding_;
+    }
+    std::shared_ptr<Operation> redeem() { return std::move(operation_); }
+
+   private:
+    std::shared_ptr<Operation> operation_;
+  };
+
+  /// Earlier posts may borrow the user's buffer, so a step cannot be left by an exception.
+  void attempt(auto&& step) noexcept {
+    try {
+      step();
+    } catch (const std::bad_alloc&) {
+      fail(ErrorCode::no_room, channel().rank(), "out of memory");
+    }
+  }
+
   void handle_guard(const Completion& done);
   void retire(std::unique_lock<std::mutex> lock);
 
