@@ -160,7 +160,11 @@ void run(const System& system, const Request& request) {
     dup2(STDERR_FILENO, STDOUT_FILENO);  // Some peers log to standard output.
     const Figures figures =
         run_as_rank(system, scenario, parameters_of(scenario, cases.front(), request));
-    if (!figures.is_null()) std::ofstream(request.report_path) << figures;
+    if (figures.is_null()) return;
+    std::ofstream file(request.report_path);
+    file << figures;
+    file.close();
+    if (!file) throw std::runtime_error("cannot write " + std::string(request.report_path));
     return;
   }
   if (const Rank size = Options::from_environment().size; size > 1 && !request.list) {

@@ -131,7 +131,10 @@ void run_as_rank(ReplayArguments arguments, const Options& job) {
   if (arguments.outbox.empty()) {
     std::cout << text;
   } else {
-    std::ofstream(arguments.outbox / "report") << text;
+    std::ofstream file(arguments.outbox / "report");
+    file << text;
+    file.close();
+    if (!file) throw std::runtime_error("cannot write the report in " + arguments.outbox.string());
   }
 }
 

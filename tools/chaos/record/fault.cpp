@@ -85,9 +85,10 @@ void write_faults(const std::filesystem::path& path, const std::vector<Fault>& f
     if (fault.others != ~fault.ranks) entry["others"] = ranks_in(fault.others);
     lines.push_back(entry.dump());
   }
-  if (!(std::ofstream(path) << fmt::format("[{}]\n", fmt::join(lines, ",\n ")) << std::flush)) {
-    throw std::runtime_error("cannot write " + path.string());
-  }
+  std::ofstream file(path);
+  file << fmt::format("[{}]\n", fmt::join(lines, ",\n "));
+  file.close();
+  if (!file) throw std::runtime_error("cannot write " + path.string());
 }
 
 }  // namespace landfall::chaos
