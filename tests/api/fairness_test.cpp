@@ -74,6 +74,7 @@ TEST(Fairness, ARefusedSenderGetsItsTurnAtASubscriptionThatAnotherKeepsFull) {
     const Stream hog(nodes[1], tag, 1, 0, 16);
     ASSERT_TRUE(hog.reaches(16));
     std::vector<Transfer> unmatched;
+    unmatched.reserve(100);
     for (int i = 0; i < 100; ++i) unmatched.push_back(send(nodes[2], 0, tag + 1, pattern(kib)));
     ASSERT_TRUE(eventually([&] { return inspect(nodes[0]).peers.at(2).counters.refusals > 0; }));
     const auto sent = send(nodes[2], 0, tag, pattern(8 * kib));

@@ -417,5 +417,36 @@ TEST_P(Depth, CompletingAllThatWaitedBehindOneMessage) {
   });
 }
 
+/// The new session begins while most of the sends still wait to be run.
+TEST(DeepMailbox, CarriesNoSendToALostPeerIntoItsNextSession) {
+  constexpr std::size_t sends = sanitized ? 50'000 : 200'000;
+  Scenario job({.ranks = 2});
+  job.start_unjoined([&](const Options& options, ReadyQueue& pool) {
+    TurnMeter runs_callbacks_inline;
+    Node node = Node::join(options, options.rank == 0U ? runs_callbacks_inline : pool);
+    if (node.rank() == 1) {
+      if (node.generation() == 0) job.linger("joined");
+      node.subscribe(0, {}, [](const Message&) {});
+      job.mark("replaced");
+      return job.await("over");
+    }
+    job.mark("joined");
+    job.await("replaced");
+    const Outcomes readmitted;
+    const Outcomes sent;
+    node.inspect([&](const Snapshot&) {
+      node.readmit(1, readmitted);
+      for (std::size_t i = 0; i < sends; ++i) node.send(1, 0, {}, sent);
+    });
+    EXPECT_TRUE(readmitted.reach(1, ErrorCode::ok));
+    EXPECT_TRUE(sent.reach(sends, ErrorCode::peer_lost));
+    EXPECT_THAT(send(node, 1, 0, {}).wait(), Succeeded());
+    job.mark("over");
+  });
+  job.await("joined", 2);
+  job.kill(1);
+  job.restart(1);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -99,5 +99,21 @@ TEST_P(Matching, AgreesWithALinearSearch) {
   }
 }
 
+TEST(Withdrawn, ArrivalsMatchNothingWhileTheyWaitToBeDropped) {
+  std::vector<Peer> peers(2);
+  Matcher matcher(peers, 0);
+  const Key key{.peer = 1};
+  for (std::uint64_t sequence = 0; sequence < 2; ++sequence) {
+    matcher.add(std::make_unique<Arrival>(Arrival{.envelope = {key}, .sequence = sequence}));
+  }
+  SourceBucket& bucket = *matcher.find(key);
+  bucket.withdrawn_from = 1;
+  matcher.remove(*matcher.arrival_for(bucket));
+  EXPECT_EQ(matcher.arrival_for(bucket), nullptr);
+  EXPECT_EQ(matcher.arrival_for(matcher.queue_for(Operation())), nullptr);
+  matcher.remove(*matcher.first_arrival_on(key));
+  EXPECT_EQ(matcher.find(key), nullptr);
+}
+
 }  // namespace
 }  // namespace landfall::protocol
