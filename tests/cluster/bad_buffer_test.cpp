@@ -140,8 +140,9 @@ class SlowPage {
   Bytes contents_;
 };
 
-/// Rank 2 is killed in the middle of a tile each way with the rank whose page is slow.
-void move_with_a_slow_page(Rank culprit, unsigned threads) {
+/// Rank 2 is killed in the middle of a tile each way with the rank whose page is slow. Once
+/// the window `is_warm`, the page lies in a chunk of full size.
+void move_with_a_slow_page(Rank culprit, unsigned threads, bool is_warm = false) {
   if (!open_userfaultfd()) GTEST_SKIP() << "userfaultfd is refused: " << std::strerror(errno);
   constexpr Rank victim = 2;
   constexpr std::size_t long_bytes = 128 * mib;
@@ -164,6 +165,7 @@ void move_with_a_slow_page(Rank culprit, unsigned threads) {
     std::optional<SlowPage> page;
     if (node.rank() == culprit) page.emplace(mapping.inner_page());
     job.meet("ready", 3);
+    if (is_warm) trade(node, 1 - node.rank(), {32 * mib});
 
     const Transfer slow = mapping.post(node);
     std::jthread pager;
@@ -191,6 +193,7 @@ void move_with_a_slow_page(Rank culprit, unsigned threads) {
 }
 
 TEST(SlowPage, AtAReceiverWithOneMover) { move_with_a_slow_page(receiver, 2); }
+TEST(SlowPage, InALargeChunkAtTheReceiver) { move_with_a_slow_page(receiver, 2, true); }
 TEST(SlowPage, AtASenderWithOneMover) { move_with_a_slow_page(sender, 2); }
 TEST(SlowPage, AtAReceiverWithThreeMovers) { move_with_a_slow_page(receiver, 4); }
 TEST(SlowPage, AtASenderWithThreeMovers) { move_with_a_slow_page(sender, 4); }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cassert>
+#include <cerrno>
 
 namespace landfall::protocol {
 namespace {
@@ -165,11 +166,20 @@ bool Puller::handle_socket(Token token, bool readable) {
 }
 
 void Puller::read_chunks(PullStream& stream) {
-  const ChunkRun run(stream.chunks, 0, stream.chunks.size());
+  // A large chunk is read alone, so a bad or slow page in it costs other transfers only a new
+  // stream. Until that has happened once, it is not worth the time that its check would take.
+  Chunk& first = stream.chunks.front();
+  const bool is_large = first.size >= wire::max_chunk_bytes / 2;
+  if (is_large && trusts_pages_ && first.payload == Payload::undecided &&
+      first.transfer->is_available()) {
+    first.payload = Payload::buffer;
+  }
+  const ChunkRun run(stream.chunks, 0, is_large ? 1 : stream.chunks.size());
   if (!pages_.check(stream, run, [this](Transfer& pull) { settle(static_cast<Pull&>(pull)); }))
     return;
   const Moved moved = move_unlocked(host_, stream, run.chunks().size(),
                                     [&] { return read_run(stream.connection->socket(), run); });
+  if (moved.error == EFAULT) trusts_pages_ = false;
   if (stream.doomed || is_local_error(moved.error)) return close(stream);
   if (moved.error != 0) {
     // A sender that is short of sockets closes streams that it has served, and hangs up idle ones.
@@ -178,7 +188,8 @@ void Puller::read_chunks(PullStream& stream) {
     return fail(stream, got_any ? BulkFault::Kind::reset : BulkFault::Kind::reset_before_any_byte);
   }
   if (moved.bytes > 0) {
-    stream.got_bytes = stream.source->got_bytes = true;
+    stream.got_bytes = true;
+    stream.source->progress.note_bytes();
     stream.stuck_ticks = 0;
   }
 

@@ -8,6 +8,7 @@
 #include "protocol/bulk/page_checker.hpp"
 #include "protocol/bulk/repair_limit.hpp"
 #include "protocol/bulk/stall_judge.hpp"
+#include "protocol/bulk/steady_progress.hpp"
 #include "protocol/bulk/stream.hpp"
 #include "protocol/bulk/striping.hpp"
 
@@ -104,7 +105,7 @@ class Puller {
     std::uint64_t wanting_since = 0;      ///< Breaks ties. 0 while it has nothing to grant.
     StallTimer stall;
     RepairLimit repair;
-    bool got_bytes = false;   ///< Since the last tick.
+    SteadyProgress progress;
     Time dialled_at = never;  ///< When the dial under way was asked for.
     Time last_fault_at{};
     SetHook ready_by_urgency;
@@ -161,6 +162,7 @@ class Puller {
   BulkHost& host_;
   StallJudge& judge_;
   PageChecker pages_;
+  bool trusts_pages_ = true;  ///< No read has met a bad or slow page yet.
   Window window_;
   std::map<Rank, Source> sources_;
   /// Sources with something to grant and a stream to grant it on.

@@ -243,8 +243,9 @@ void Puller::examine(PullStream& stream) {
   ++stream.age_ticks;
   stream.awaited_ticks = stream.chunks.empty() ? 0 : stream.awaited_ticks + 1;
   if (stream.in_use) {
-    if (stream.abandon_if_held_up(host_)) close(stream);
-    return;
+    if (!stream.abandon_if_held_up(host_)) return;
+    trusts_pages_ = false;
+    return close(stream);
   }
   Source& source = *stream.source;
   ++stream.quiet_ticks;
@@ -278,7 +279,7 @@ void Puller::examine(PullStream& stream) {
 }
 
 void Puller::examine(Source& source) {
-  if (std::exchange(source.got_bytes, false) && source.stall.faults() < StallTimer::fewest_faults) {
+  if (source.progress.handle_tick() && source.stall.faults() < StallTimer::fewest_faults) {
     host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.note_bulk_moved(rank); });
   }
   if (source.by_age.empty() && source.share.outstanding_bytes == 0) source.stall = {};

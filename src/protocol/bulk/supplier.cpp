@@ -304,6 +304,9 @@ void Supplier::handle_tick() {
   for (auto next = streams_.begin(); next != streams_.end();) examine((next++)->second);
   for (auto next = receivers_.begin(); next != receivers_.end();) {
     Receiver& receiver = next->second;
+    if (receiver.progress.handle_tick()) {
+      host_.tell_engine([rank = next->first](BulkClient& engine) { engine.note_bulk_moved(rank); });
+    }
     if (++receiver.ticks_since_fault > most_ticks_between_faults) receiver.stall = {};
     const bool is_needed = !receiver.streams.empty() || receiver.stall.is_running();
     next = is_needed ? std::next(next) : receivers_.erase(next);
@@ -315,7 +318,7 @@ void Supplier::note_moved(SupplyStream& stream) {
   if (stream.awaited_ticks >= StallJudge::ticks_to_prove_a_stream) {
     stream.receiver->stall.note_progress();
   }
-  host_.tell_engine([rank = stream.peer](BulkClient& engine) { engine.note_bulk_moved(rank); });
+  stream.receiver->progress.note_bytes();
 }
 
 void Supplier::examine(SupplyStream& stream) {

@@ -6,6 +6,7 @@
 #include "protocol/base/table.hpp"
 #include "protocol/bulk/page_checker.hpp"
 #include "protocol/bulk/stall_judge.hpp"
+#include "protocol/bulk/steady_progress.hpp"
 #include "protocol/bulk/stream.hpp"
 
 namespace landfall::protocol {
@@ -72,6 +73,7 @@ class Supplier {
   struct Receiver {
     absl::InlinedVector<SupplyStream*, 4> streams;
     Window::Share share;
+    SteadyProgress progress;
     StallTimer stall;
     unsigned ticks_since_fault = 0;
   };
