@@ -66,6 +66,7 @@ void Health::handle_tick() {
   if (is_replaced_) return;
   if (++ticks_ % (500ms / config_.pace()) == 0) leases_.settle();
   take_in_proofs();
+  prober_.handle_tick();
   if (auto findings = detector_.poll();
       findings.losses.size() + findings.suspicion_changed.size() > 0) {
     host_.tell_engine([findings = std::move(findings)](HealthClient& engine) {
@@ -77,7 +78,6 @@ void Health::handle_tick() {
   }
   handshakes_.handle_tick();
   overlay_.handle_tick();
-  prober_.handle_tick();
   // A rank that is closing looks for an heir instead of substitutes.
   const std::size_t substitutes =
       stage_ == Stage::running ? overlay_.substitutes() : roster_.size();

@@ -100,8 +100,8 @@ bool Overlay::close_a_spare() {
 }
 
 bool Overlay::is_substitute(const Link& link) const {
-  return link.was_dialled && !topology_.is_neighbour(link.rank()) &&
-         !roster_.has_left(link.rank()) && clock_.awake() - link.heard_at < config_.suspect_after();
+  return !topology_.is_neighbour(link.rank()) && !roster_.has_left(link.rank()) &&
+         clock_.awake() - link.heard_at < config_.suspect_after();
 }
 
 std::size_t Overlay::substitutes() const {
@@ -114,6 +114,10 @@ void Overlay::for_each(absl::FunctionRef<void(const Gossip::Conversation&, Durat
 
 void Overlay::handle_tick() {
   const bool is_closing = roster_.has_left(config_.rank);
+  const Link* newest_own = nullptr;
+  for (const auto& [token, link] : links_) {
+    if (link.was_dialled && is_substitute(link)) newest_own = &link;
+  }
   const unsigned period = topology_.ticks_between_heartbeats();
   for_each_erasing(links_, [&](Link& link) {
     if (++link.ticks % period == 0) link.conversation.owes_heartbeat = true;
@@ -124,9 +128,10 @@ void Overlay::handle_tick() {
       drop(link.rank());
     } else if (!topology_.is_neighbour(link.rank()) && silence > config_.lose_after()) {
       close(link);
-    } else if (is_substitute(link) && !is_new(link) && !is_closing &&
+    } else if (is_substitute(link) && link.was_dialled && !is_new(link) && !is_closing &&
+               (&link != newest_own || topology_.missing_neighbours() == 0) &&
                substitutes() > topology_.missing_neighbours()) {
-      close(link);  // The oldest goes first, since a newer one may be a bridge to other survivors.
+      close(link);  // The newest stays, since it may be a bridge to other survivors.
     }
   });
 }

@@ -46,7 +46,7 @@ class Overlay {
   void flush();
 
   [[nodiscard]] std::size_t size() const { return links_.size(); }
-  /// The connections that this node has made in place of its missing neighbours.
+  /// The working connections to ranks that are not fixed neighbours.
   [[nodiscard]] std::size_t substitutes() const;
   /// Calls `visit` with each conversation, and how long its peer has been silent in it.
   void for_each(absl::FunctionRef<void(const Gossip::Conversation&, Duration)> visit) const;

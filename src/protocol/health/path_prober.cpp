@@ -7,7 +7,8 @@
 namespace landfall::protocol {
 namespace {
 
-constexpr std::uint64_t ticks_in_a_period = 20;
+constexpr int ticks_in_a_period = 20;
+constexpr int ticks_to_last_probe = 50;
 constexpr int ticks_between_retries = 2;
 /// Beyond the share of each tick in the regular probes.
 constexpr std::size_t spare_probes_in_a_tick = 4;
@@ -30,7 +31,7 @@ bool PathProber::is_awaited(const Path& path) const {
 
 bool PathProber::needs_last_probe(const Path& path) const {
   if (path.unanswered_since == never) return false;
-  const Time due = path.unanswered_since + 50 * config_.tick();
+  const Time due = path.unanswered_since + ticks_to_last_probe * config_.tick();
   return path.probed_at < due && due <= clock_.awake();
 }
 
@@ -42,9 +43,11 @@ void PathProber::handle_tick() {
   });
 
   std::vector<std::pair<Time, const Address*>> retries;
+  const auto period =
+      static_cast<std::uint64_t>(ticks_in_a_period * config_.tick() / config_.pace());
   std::uint64_t phase = ++ticks_ + config_.rank;
   for (auto& [address, path] : paths_) {
-    const bool has_its_turn = ++phase % ticks_in_a_period == 0;
+    const bool has_its_turn = ++phase % period == 0;
     if (!is_awaited(path)) {
       path.unanswered_since = never;
     } else if (address == roster_.self().endpoint.address) {
@@ -55,14 +58,28 @@ void PathProber::handle_tick() {
                now - path.probed_at >= ticks_between_retries * config_.pace()) {
       retries.emplace_back(path.probed_at, &address);
     }
+    excuse_delay(path);
   }
 
   std::ranges::sort(retries, {},
                     [](const auto& retry) { return std::tie(retry.first, *retry.second); });
   for (const auto& [probed_at, address] : retries) {
-    if (queue_.size() >= paths_.size() / ticks_in_a_period + spare_probes_in_a_tick) break;
+    if (queue_.size() >= paths_.size() / period + spare_probes_in_a_tick) break;
     enqueue(*address, paths_[*address]);
   }
+}
+
+/// A probe that waits for a socket, or for this thread to get a core, is no evidence. So a path
+/// is never older than it would be if its first and last probes had gone out on time.
+void PathProber::excuse_delay(const Path& path) {
+  const Time now = clock_.wall();
+  Time at{};
+  if (path.unanswered_since == never) {
+    at = now - (ticks_in_a_period + 1) * config_.tick();
+  } else if (needs_last_probe(path)) {
+    at = now - (ticks_in_a_period + ticks_to_last_probe + 2) * config_.tick();
+  }
+  for (const Rank rank : path.ranks) detector_.note_path(rank, at);
 }
 
 void PathProber::enqueue(const Address& address, Path& path) {

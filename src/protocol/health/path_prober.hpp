@@ -55,6 +55,7 @@ class PathProber {
   void regroup();
   [[nodiscard]] bool is_awaited(const Path& path) const;
   [[nodiscard]] bool needs_last_probe(const Path& path) const;
+  void excuse_delay(const Path& path);
   void enqueue(const Address& address, Path& path);
   Rank choose_target(Path& path) const;
   void start(const Address& address, Path& path);

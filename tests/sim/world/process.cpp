@@ -23,10 +23,11 @@ Process::Process(Network& network, Station& station, const protocol::Config& con
               [this](HealthLoop::EngineNotice notice) { post(std::move(notice)); }) {
   for (Loop& loop : movers_.loops()) loops_.push_back(&loop);
   loops_.push_back(&health_.loop());
-  // Simulated queues are shallow, so only very short turns leave work deferred.
+  // A small job's queues are shallow, so only very short turns leave work deferred.
   constexpr std::array steps_per_turn{1U, 3U, 16U, 1024U};
   const auto variant = static_cast<std::size_t>(world_.now().time_since_epoch().count());
-  engine_.messaging().limit_steps_per_turn(steps_per_turn[(variant + config.rank) % 4]);
+  if (roster.size() < 100)
+    engine_.messaging().limit_steps_per_turn(steps_per_turn[(variant + config.rank) % 4]);
   loop_.wake();
 }
 
