@@ -10,6 +10,8 @@ using protocol::Engine;
 using protocol::Operation;
 using namespace std::chrono_literals;
 
+thread_local const ControlLoop* ControlLoop::this_threads_loop_ = nullptr;
+
 template <typename Command>
 void ControlLoop::post_command(Command command) {
   post(Job::from([this, command = std::move(command)]() mutable {
@@ -27,15 +29,54 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       engine_(setup.config, *this, shared_, setup.roster),
       movers_(setup.config, network_, setup.cores,
               [this](Movers::EngineNotice notice) { post_command(std::move(notice)); }),
-      health_(setup.config, network_, shared_, setup.roster, setup.joined_since,
+      copiers_(setup.cores,
+               [this](Operation& copied) {
+                 post_command([&copied](Engine& engine) { engine.handle_released(copied); });
+               }),
+      watchdog_(setup.config, shared_, setup.cores, [this](Operation& held) { stand_in(held); }),
+      health_(setup.config, network_, shared_, setup.roster, setup.joined_since, watchdog_,
               [this](HealthLoop::EngineNotice notice) { post_command(std::move(notice)); }) {
   health_.start(setup.cores);
 }
 
 void ControlLoop::run() {
+  while (!engine_.is_finished()) {
+    try {
+      serve();
+    } catch (const protocol::CopyWatch::Displaced& displaced) {
+      relieve_stand_in(*displaced.operation);
+    }
+  }
+
+  health_.stop();
+  watchdog_.join();
+  copiers_.stop();
+  movers_.stop();
+  ended_ = true;
+  mailbox_.end();
+  run_after_end();
+}
+
+void ControlLoop::stand_in(Operation& held) {
+  engine_.take_over(held);
+  serve();
+}
+
+/// The engine cannot finish before this, since `held` is still open.
+void ControlLoop::relieve_stand_in(Operation& held) {
+  post_command([this, &held](Engine& engine) {
+    engine.handle_released(held);
+    is_relieved_ = true;
+  });
+  shared_.copy_watch.await_hand_back();
+  is_relieved_ = false;
+}
+
+void ControlLoop::serve() {
+  this_threads_loop_ = this;
   Poller& poller = network_.poller(protocol::control_loop);
   prctl(PR_SET_TIMERSLACK, 1'000);  // The default of 50 us is longer than a short pause.
-  for (bool busy = true; !engine_.is_finished();) {
+  for (bool busy = true; !engine_.is_finished() && !is_relieved_;) {
     const protocol::Time idle_since = Clock::now();
     const auto events = poller.wait(!busy && mailbox_.fall_asleep(!engine_.could_use_a_receive()));
     mailbox_.wake_up();
@@ -45,18 +86,15 @@ void ControlLoop::run() {
       engine_.handle_socket(event.data.u64, is_readable(event));
     }
     busy = engine_.end_turn();
+    const protocol::Time next_look =
+        movers_.watch_closely(!shared_.copy_watch.is_calm(), engine_.wall_time());
     movers_.dispatch();
+    copiers_.take_turn();
     movers_.seating().settle(protocol::control_loop, engine_.wall_time());
-    poller.wake_by(engine_.deadline(), engine_.wall_time());
+    poller.wake_by(std::min(engine_.deadline(), next_look), engine_.wall_time());
 
     if (!busy) gather(engine_.wall_time() - idle_since);
   }
-
-  health_.stop();
-  movers_.stop();
-  ended_ = true;
-  mailbox_.end();
-  run_after_end();
 }
 
 void ControlLoop::run_posted() {

@@ -3,6 +3,7 @@
 #include <functional>
 #include <mutex>
 
+#include "net/copiers.hpp"
 #include "net/health_loop.hpp"
 #include "net/mailbox.hpp"
 #include "net/moderator.hpp"
@@ -30,6 +31,8 @@ class ControlLoop final : public protocol::EngineHost {
   void run();
 
   // Any thread may call these.
+  /// Whether the caller is the control thread or its stand-in.
+  [[nodiscard]] bool is_own_thread() const { return this_threads_loop_ == this; }
   void post(protocol::Operation& operation);
   void post(protocol::Operation& operation, protocol::Operation::Action action);
   void post(Function<void(protocol::Engine&)> command);
@@ -47,16 +50,23 @@ class ControlLoop final : public protocol::EngineHost {
   void tell_health(Function<void(protocol::Health&)> command, bool is_urgent) override {
     health_.submit(std::move(command), is_urgent);
   }
+  void copy_aside(protocol::Operation& operation) override { copiers_.submit(operation); }
+  void withdraw_copy(protocol::Operation& operation) override { copiers_.withdraw(operation); }
   wire::Nonce random_nonce() override { return wire::random_nonce(); }
   std::string status_report(const Snapshot& snapshot) override { return status_report_(snapshot); }
 
  private:
+  void serve();
+  void stand_in(protocol::Operation& held);
+  void relieve_stand_in(protocol::Operation& held);
   bool send_express(protocol::Operation& send) noexcept;
   template <typename Command>
   void post_command(Command command);
   void post(Job* job, bool can_wait);
   void gather(protocol::Duration last_sleep);
   void run_after_end();
+
+  static thread_local const ControlLoop* this_threads_loop_;
 
   ReadyQueue& queue_;
   std::function<std::string(const Snapshot&)> status_report_;
@@ -65,8 +75,11 @@ class ControlLoop final : public protocol::EngineHost {
   Mailbox mailbox_;
   protocol::Engine engine_;
   Movers movers_;
+  Copiers copiers_;
+  Watchdog watchdog_;
   HealthLoop health_;
   Moderator moderator_;
+  bool is_relieved_ = false;
 
   std::recursive_mutex after_end_;  ///< A handler's destructor may post.
   bool ended_ = false;

@@ -12,8 +12,10 @@ using protocol::health_loop;
 
 HealthLoop::HealthLoop(const protocol::Config& config, Network& network,
                        protocol::SharedState& shared, std::span<const wire::Member> roster,
-                       protocol::Time joined_since, Function<void(EngineNotice)> tell_engine)
+                       protocol::Time joined_since, Watchdog& watchdog,
+                       Function<void(EngineNotice)> tell_engine)
     : network_(network),
+      watchdog_(watchdog),
       tell_engine_(std::move(tell_engine)),
       health_(config, *this, shared, roster, joined_since) {
   refill_reserve();
@@ -37,6 +39,7 @@ void HealthLoop::run() {
       }
     }
     health_.end_turn();
+    watchdog_.look();
     refill_reserve();
     poller.wake_by(health_.deadline(), Clock::now());
   }

@@ -6,17 +6,19 @@
 
 #include "landfall/job_stack.hpp"
 #include "net/network.hpp"
+#include "net/watchdog.hpp"
 #include "protocol/health/health.hpp"
 
 namespace landfall::net {
 
-/// The thread that runs Health. It takes no lock and touches none of the application's memory.
+/// The thread that runs Health and the Watchdog. It shares no lock with the other loops, and
+/// touches none of the application's memory.
 class HealthLoop final : public protocol::HealthHost {
  public:
   using EngineNotice = Function<void(protocol::HealthClient&)>;
 
   HealthLoop(const protocol::Config& config, Network& network, protocol::SharedState& shared,
-             std::span<const wire::Member> roster, protocol::Time joined_since,
+             std::span<const wire::Member> roster, protocol::Time joined_since, Watchdog& watchdog,
              Function<void(EngineNotice)> tell_engine);
   ~HealthLoop() { stop(); }
 
@@ -42,6 +44,7 @@ class HealthLoop final : public protocol::HealthHost {
   void refill_reserve();
 
   Network& network_;
+  Watchdog& watchdog_;
   Function<void(EngineNotice)> tell_engine_;
   protocol::Health health_;
   std::vector<os::Descriptor> reserve_;

@@ -37,7 +37,7 @@ void Movers::start(LoopIndex loop) {
 }
 
 bool Movers::replace_mover(LoopIndex loop) {
-  constexpr std::size_t most_held_up = 64;
+  constexpr std::size_t most_held_up = 1024;
   if (stopping_) return false;
   Mover& present = *std::ranges::find_if(
       movers_, [loop](const Mover& mover) { return mover.loop == loop && !mover.is_replaced; });
@@ -54,6 +54,7 @@ bool Movers::replace_mover(LoopIndex loop) {
     return false;  // Bulk asks again at its next tick.
   }
   present.is_replaced = true;
+  ++held_up_;
   wake(loop);
   return true;
 }
@@ -73,7 +74,8 @@ void Movers::stop() {
 void Movers::run(Mover& mover) {
   this_mover_ = &mover;
   const LoopIndex loop = mover.loop;
-  for (bool is_replaced = false; !stopping_ && !is_replaced;) {
+  bool is_replaced = false;
+  while (!stopping_ && !is_replaced) {
     const auto events = network_.poller(loop).wait(true);
     lock();
     // The events are the poller's, and a replacement's own overwrite them.
@@ -86,6 +88,7 @@ void Movers::run(Mover& mover) {
     unlock();
     if (!is_replaced) seating_.settle(loop, Clock::now());
   }
+  if (is_replaced) --held_up_;
   mover.has_ended = true;
 }
 
@@ -102,6 +105,15 @@ void Movers::submit(Function<void(protocol::Bulk&)> command) {
       abort_on_current_exception();
     }
   })));
+}
+
+protocol::Time Movers::watch_closely(bool is_wary, protocol::Time now) {
+  if (!is_wary && held_up_.load(std::memory_order_relaxed) == 0) return protocol::never;
+  if (now >= next_close_look_) {
+    next_close_look_ = now + std::chrono::milliseconds(1);
+    submit(std::mem_fn(&protocol::Bulk::detach_slow_checks));
+  }
+  return next_close_look_;
 }
 
 /// Whoever holds the lock looks again after releasing it, so no command is left behind. That

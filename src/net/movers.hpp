@@ -26,6 +26,9 @@ class Movers final : public protocol::BulkHost {
   /// runs the submitted commands if the lock is free, and otherwise leaves them to its holder.
   void submit(Function<void(protocol::Bulk&)> command);
   void dispatch();
+  /// Slow buffers tend to come together, and at a tick each they would hold up the healthy ones. So
+  /// while a mover is held up, or if `is_wary`, the control loop calls this by the time it returns.
+  protocol::Time watch_closely(bool is_wary, protocol::Time now);
   void stop();
   Seating& seating() { return seating_; }
 
@@ -62,6 +65,8 @@ class Movers final : public protocol::BulkHost {
   std::mutex mutex_;
   protocol::Bulk bulk_;
   std::atomic<bool> stopping_{false};
+  std::atomic<std::size_t> held_up_{0};  ///< Replaced movers that have not ended.
+  protocol::Time next_close_look_{};
   std::list<Mover> movers_;  ///< Under the lock.
 };
 

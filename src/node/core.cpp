@@ -96,7 +96,6 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
     core->thread_ = net::start_progress_thread(protocol::control_loop, options.progress_cores,
                                                [core] { core->loop.run(); });
-    core->thread_id_ = core->thread_.get_id();
     return core;
   } catch (const std::system_error& error) {
     throw Exception(ErrorCode::join_failed,
@@ -128,7 +127,7 @@ void Core::close() {
               [](Operation& request) { request.engine->sessions().begin_closing(); });
   }
   // A ready queue that runs callbacks inside `push` gets here on the control thread.
-  if (std::this_thread::get_id() != thread_id_) std::call_once(joined_, [this] { thread_.join(); });
+  if (!loop.is_own_thread()) std::call_once(joined_, [this] { thread_.join(); });
 }
 
 void Core::refuse(Callback callback, Completion result, ErrorCode code, std::string message) {

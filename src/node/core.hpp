@@ -51,7 +51,6 @@ class Core : public std::enable_shared_from_this<Core> {
 
  private:
   std::thread thread_;
-  std::thread::id thread_id_;
   std::once_flag joined_;
   std::atomic<bool> closing_ = false;
   protocol::Operation close_request_;

@@ -48,6 +48,12 @@ bool Engine::end_turn() {
          watchlist_.is_sweeping();
 }
 
+void Engine::take_over(Operation& held) {
+  Copies::begin(peers_[held.peer()], held);
+  links_.abandon_turn();
+  warn_rarely(held.describe() + " waits for its buffer, probably in a slow page fault");
+}
+
 void Engine::handle_tick() {
   next_tick_ = now() + config_.tick();
   connector_.handle_tick();

@@ -6,6 +6,7 @@
 #include "protocol/base/config.hpp"
 #include "protocol/base/ledger.hpp"
 #include "protocol/health/client.hpp"
+#include "protocol/messaging/copies.hpp"
 #include "protocol/messaging/messaging.hpp"
 #include "protocol/session/connector.hpp"
 #include "protocol/session/links.hpp"
@@ -36,6 +37,10 @@ class Engine final : public BulkClient, public HealthClient {
     return closed_ && health_finished_ && ledger_.open_count() == 0 &&
            !messaging_.has_deferred_work();
   }
+
+  /// Call it before the next `begin_turn`, if the last turn is held up in the copy of `held` and
+  /// will never end. `handle_released` must follow when that copy does.
+  void take_over(Operation& held);
 
   // Inputs from the application. The parts take the rest directly.
   void post(Operation& operation) { messaging_.post(operation); }
@@ -79,6 +84,7 @@ class Engine final : public BulkClient, public HealthClient {
   // For the parts.
   [[nodiscard]] const Config& config() const { return config_; }
   EngineHost& host() { return host_; }
+  Copies& copies() { return copies_; }
   Ledger& ledger() { return ledger_; }
   Links& links() { return links_; }
   Connector& connector() { return connector_; }
@@ -138,6 +144,7 @@ class Engine final : public BulkClient, public HealthClient {
 
   std::vector<Peer> peers_;
   std::vector<Health::Sign> signs_;
+  Copies copies_{host_, shared_.copy_watch};
   Ledger ledger_{*this};
   Links links_{*this};
   Sessions sessions_{*this};

@@ -2,17 +2,14 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <linux/userfaultfd.h>
-#include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstring>
 #include <thread>
 
 #include "os/descriptor.hpp"
+#include "tests/cluster/slow_page.hpp"
 #include "tests/cluster/tap.hpp"
 #include "tests/cluster/traffic.hpp"
 
@@ -22,7 +19,6 @@ namespace {
 using testing::HasSubstr;
 
 constexpr std::size_t tile_bytes = 8 * mib;
-constexpr std::size_t page_bytes = 64 * kib;  // A whole number of pages on any machine.
 constexpr Rank sender = 0;
 constexpr Rank receiver = 1;
 constexpr Tag special = tag + 1;
@@ -102,43 +98,6 @@ TEST(BadBuffer, OnePageAtTheReceiver) { move_with_a_bad_buffer(receiver, Damage:
 TEST(BadBuffer, OnePageAtTheSender) { move_with_a_bad_buffer(sender, Damage::protected_page); }
 TEST(BadBuffer, TruncatedAtTheReceiver) { move_with_a_bad_buffer(receiver, Damage::truncated); }
 TEST(BadBuffer, TruncatedAtTheSender) { move_with_a_bad_buffer(sender, Damage::truncated); }
-
-os::Descriptor open_userfaultfd() {
-  return os::Descriptor(static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK)));
-}
-
-/// Takes a page away, and makes whoever touches it wait until `page_in`.
-class SlowPage {
- public:
-  explicit SlowPage(std::byte* page)
-      : range_{reinterpret_cast<std::uintptr_t>(page), page_bytes},
-        contents_(page, page + page_bytes) {
-    uffdio_api api{.api = UFFD_API, .features = 0, .ioctls = 0};
-    uffdio_register watch{.range = range_, .mode = UFFDIO_REGISTER_MODE_MISSING, .ioctls = 0};
-    EXPECT_EQ(ioctl(faults_.get(), UFFDIO_API, &api), 0);
-    EXPECT_EQ(ioctl(faults_.get(), UFFDIO_REGISTER, &watch), 0);
-    EXPECT_EQ(madvise(page, page_bytes, MADV_DONTNEED), 0);
-  }
-
-  void await_touch() const {
-    pollfd watched{.fd = faults_.get(), .events = POLLIN, .revents = 0};
-    EXPECT_EQ(poll(&watched, 1, patience / 1ms), 1);
-  }
-
-  void page_in() const {
-    uffdio_copy copy{.dst = range_.start,
-                     .src = reinterpret_cast<std::uintptr_t>(contents_.data()),
-                     .len = page_bytes,
-                     .mode = 0,
-                     .copy = 0};
-    EXPECT_EQ(ioctl(faults_.get(), UFFDIO_COPY, &copy), 0);
-  }
-
- private:
-  os::Descriptor faults_ = open_userfaultfd();
-  uffdio_range range_;
-  Bytes contents_;
-};
 
 /// Rank 2 is killed in the middle of a tile each way with the rank whose page is slow. Once
 /// the window `is_warm`, the page lies in a chunk of full size.

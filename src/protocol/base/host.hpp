@@ -107,6 +107,10 @@ class EngineHost {
   virtual void tell_bulk(Function<void(Bulk&)> command) = 0;
   /// Likewise on the health loop. Unless it `is_urgent`, it may wait for that loop's next tick.
   virtual void tell_health(Function<void(Health&)> command, bool is_urgent) = 0;
+  /// Has another thread call `Copies::run`. A later turn then calls `Engine::handle_released`.
+  virtual void copy_aside(Operation& operation) = 0;
+  /// The operation has failed, so its release should not wait for a copy that has not begun.
+  virtual void withdraw_copy(Operation& operation) = 0;
   virtual wire::Nonce random_nonce() = 0;
   virtual std::string status_report(const Snapshot& snapshot) = 0;
 

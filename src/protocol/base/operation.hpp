@@ -93,7 +93,8 @@ struct Operation final : Job {
 
   // The engine's own.
   bool patient = false;                    ///< Its confirmation may wait for a ride.
-  bool with_movers = false;                ///< Bulk may be touching the buffer.
+  bool with_movers = false;                ///< Another thread may be touching the buffer.
+  bool in_copy = false;                    ///< That thread is copying a record, and is not Bulk's.
   BadBuffer bad_buffer = BadBuffer::none;  ///< Bulk sets it just before it releases a receive.
   bool owes_confirm = false;
   bool cancel_won = false;   ///< This send is the next that a cancellation fails.

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <vector>
 
+#include "protocol/base/copy_watch.hpp"
 #include "protocol/base/host.hpp"
 
 namespace landfall::protocol {
@@ -48,6 +49,7 @@ class LeaseTable {
 struct SharedState {
   explicit SharedState(Rank size) : leases(size), has_health_link(size) {}
 
+  CopyWatch copy_watch;
   LeaseTable leases;
   SocketBudget data_sockets;
   std::vector<std::atomic<bool>> has_health_link;

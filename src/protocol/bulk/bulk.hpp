@@ -33,6 +33,12 @@ class Bulk {
     supplier_.handle_tick();
   }
 
+  /// Frees each stream whose page check has lasted since the last call. Each tick does so too.
+  void detach_slow_checks() {
+    puller_.detach_slow_checks();
+    supplier_.detach_slow_checks();
+  }
+
   /// Grants, admits and, on a mover, writes. Returns when another turn is due at the latest.
   Time handle_turn(LoopIndex loop) {
     for (;;) {

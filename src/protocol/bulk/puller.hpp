@@ -39,6 +39,7 @@ class Puller {
   /// False if the token is not one of its streams.
   bool handle_socket(Token token, bool readable);
   void handle_tick();
+  void detach_slow_checks();
   /// Grants what the window allows. Returns when to call it again, if nothing else happens.
   Time grant();
 

@@ -222,8 +222,12 @@ void Puller::close(PullStream& stream) {
   if (has_lasted) open_streams(source);
 }
 
-void Puller::handle_tick() {
+void Puller::detach_slow_checks() {
   pages_.handle_tick([this](Transfer& transfer) { settle(static_cast<Pull&>(transfer)); });
+}
+
+void Puller::handle_tick() {
+  detach_slow_checks();
   while (!resting_.empty()) {
     Pull& pull = resting_.front();
     resting_.pop_front();

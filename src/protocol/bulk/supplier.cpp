@@ -298,8 +298,12 @@ void Supplier::close(SupplyStream& stream) {
   if (!stream.in_use) streams_.erase(stream.connection->token());
 }
 
-void Supplier::handle_tick() {
+void Supplier::detach_slow_checks() {
   pages_.handle_tick([](Transfer&) {});
+}
+
+void Supplier::handle_tick() {
+  detach_slow_checks();
   shed_streams(0);
   for (auto next = streams_.begin(); next != streams_.end();) examine((next++)->second);
   for (auto next = receivers_.begin(); next != receivers_.end();) {

@@ -31,6 +31,7 @@ class Supplier {
   void add_stream(Rank peer, std::unique_ptr<Connection> connection);
   void handle_socket(Token token, bool readable, bool writable);
   void handle_tick();
+  void detach_slow_checks();
   /// Admits grants to the window. Returns when to call it again, if nothing else happens.
   /// Wakes any mover but `caller` that has chunks to write.
   Time admit(LoopIndex caller);

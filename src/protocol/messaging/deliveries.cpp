@@ -47,10 +47,8 @@ void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_paylo
   if (receive.size > receive.capacity) {
     engine_.messaging().set_failure(receive, too_large(receive.size, receive.capacity));
   } else if (receive.eager) {
-    for_each_slice(receive, 0, eager_payload.size(), [&](std::span<std::byte> slice) {
-      std::memcpy(slice.data(), eager_payload.data(), slice.size());
-      eager_payload = eager_payload.subspan(slice.size());
-    });
+    Peer& peer = engine_.peer(receive.peer());
+    if (!eager_payload.empty() && !engine_.copies().scatter(peer, receive, eager_payload)) return;
   } else {
     receive.stage = Stage::pulling;
     receive.with_movers = true;
@@ -66,16 +64,28 @@ void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_paylo
   decide(receive);
 }
 
+void Deliveries::fill_after_post(Operation& receive, std::unique_ptr<std::byte[]> eager_payload) {
+  if (!eager_payload || receive.size > receive.capacity) return fill(receive, {});
+  assert(unfilled_ == nullptr);
+  receive.storage = std::move(eager_payload);
+  unfilled_ = &receive;
+}
+
+void Deliveries::finish_post() {
+  Operation* const receive = std::exchange(unfilled_, nullptr);
+  if (receive != nullptr) fill(*receive, {receive->storage.get(), receive->size});
+}
+
 void Deliveries::replace(Operation& offer, Operation& receive) {
   SourceBucket& bucket = *offer.bucket;
   receive.bucket = &bucket;
   match(receive, {bucket.key, offer.message_id, offer.size, offer.priority, offer.eager});
   receive.by_tag.unlink();
   bucket.matched.insert(bucket.matched.iterator_to(offer), receive);
-  const auto payload = std::move(offer.storage);
+  auto payload = std::move(offer.storage);
   offer.owes_confirm = false;
   complete(offer);
-  fill(receive, {payload.get(), receive.eager ? receive.size : 0});
+  fill_after_post(receive, std::move(payload));
 }
 
 void Deliveries::reject(Operation& offer) {
@@ -89,6 +99,7 @@ void Deliveries::fail(Operation& receive, const CauseRef& cause) {
   engine_.messaging().set_failure(receive, cause);
   if (receive.bucket == nullptr) return engine_.ledger().complete(receive);
   if (stage == Stage::waiting) receive.bucket->matched.push_back(receive);
+  if (receive.in_copy) engine_.host().withdraw_copy(receive);
   if (stage == Stage::pulling) {
     --engine_.peer(receive.peer()).in.pulls;
     engine_.tell_bulk([&receive](Bulk& bulk) { bulk.puller().abort(receive); });

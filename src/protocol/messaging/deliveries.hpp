@@ -17,6 +17,9 @@ class Deliveries {
   void match(Operation& receive, const Envelope& envelope);
   /// Starts moving the payload. `eager_payload` is empty if it is in place already.
   void fill(Operation& receive, std::span<const std::byte> eager_payload);
+  /// The same from within a post, where no copy may be made: `finish_post` makes it.
+  void fill_after_post(Operation& receive, std::unique_ptr<std::byte[]> eager_payload);
+  void finish_post();
   /// Gives an offer's message, and its place in line, to `receive`.
   void replace(Operation& offer, Operation& receive);
   void reject(Operation& offer);
@@ -44,6 +47,7 @@ class Deliveries {
   List<Inflow, &Inflow::awaits_settling> to_settle_;
   List<Inflow, &Inflow::awaits_settling> without_lease_;
   std::uint64_t settles_left_ = 0;
+  Operation* unfilled_ = nullptr;
 };
 
 }  // namespace landfall::protocol

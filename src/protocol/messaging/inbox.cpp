@@ -48,8 +48,7 @@ void Inbox::post(Operation& receive) {
   matcher_.erase_if_unused(queue);
   receive.bucket = found->bucket;
   deliveries_.match(receive, found->envelope);
-  const auto arrival = take_out(*found);
-  deliveries_.fill(receive, {arrival->payload.get(), receive.eager ? receive.size : 0});
+  deliveries_.fill_after_post(receive, std::move(take_out(*found)->payload));
 }
 
 void Inbox::add_posted(Operation& receive, ReceiveQueue& queue) {

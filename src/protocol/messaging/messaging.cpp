@@ -34,6 +34,7 @@ void Messaging::run_posts(std::size_t waiting, absl::FunctionRef<void()> run_nex
     while (!late_sessions_.empty() && late_sessions_.front().posts_seen <= posts_run_) {
       late_sessions_.pop_front();
     }
+    inbox_.deliveries().finish_post();
     if (n % posts_between_clock_readings != 0) continue;
     const Time now = engine_.host().clock();
     deadline = std::min(deadline, now + longest_run_of_posts);
@@ -149,7 +150,9 @@ void Messaging::handle_acknowledged(Peer& peer) {
 
 void Messaging::handle_released(Operation& operation) {
   operation.with_movers = false;
-  --engine_.peer(operation.peer()).transfers;
+  Peer& peer = engine_.peer(operation.peer());
+  --peer.transfers;
+  if (operation.in_copy) Copies::end(peer, operation);
   if (operation.kind == Kind::send) return outbox_.handle_released(operation);
   inbox_.deliveries().handle_released(operation);
 }

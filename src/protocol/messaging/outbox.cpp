@@ -105,7 +105,7 @@ void Outbox::adopt(Operation& send) {
 
 void Outbox::schedule(SendQueue& queue) {
   if (queue.next == nullptr) queue.allowance = 0;
-  if (queue.next == nullptr || queue.cancels > 0) return unschedule(queue);
+  if (queue.next == nullptr || queue.cancels > 0 || queue.next->in_copy) return unschedule(queue);
   if (queue.in_line.is_linked()) return;
   Peer& peer = engine_.peer(queue.key.peer);
   peer.out.ready.add(queue);
@@ -130,7 +130,7 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
       continue;
     }
     if (!out.ready.empty()) prefetch_payload(*out.ready.most_urgent().next);
-    write_message(peer, send, writer);
+    if (!write_message(peer, send, writer)) continue;
     if (queue.allowance > 0) --queue.allowance;
     queue.next = successor(send);
     schedule(queue);
@@ -141,11 +141,13 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
   }
 }
 
-void Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& writer) {
-  send.eager = send.size <= engine_.config().eager_bytes && peer.out.allowance.allows(send.size) &&
+bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& writer) {
+  send.eager = !send.with_movers && send.size <= engine_.config().eager_bytes &&
+               peer.out.allowance.allows(send.size) &&
                (!peer.out.pulls_large || send.size <= most_eager_bytes_on_a_slow_link);
   if (send.eager) {
-    writer.add_gathered(header_of(send, FrameType::eager), send.pieces);
+    if (!engine_.copies().gather(peer, send, header_of(send, FrameType::eager), writer))
+      return false;
   } else {
     if (!std::exchange(send.with_movers, true)) {
       ++peer.transfers;
@@ -155,6 +157,7 @@ void Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
     writer.add(header_of(send, FrameType::announce));
   }
   mark_written(peer, send);
+  return true;
 }
 
 void Outbox::mark_written(Peer& peer, Operation& send) {
@@ -325,7 +328,9 @@ void Outbox::decide(Operation& send, CauseRef failure) {
     --send.queue->cancels;
     --engine_.peer(send.peer()).out.cancels;
   }
-  if (send.with_movers) {
+  if (send.in_copy) {
+    engine_.host().withdraw_copy(send);
+  } else if (send.with_movers) {
     engine_.tell_bulk([id = send.id](Bulk& bulk) { bulk.supplier().withdraw(id); });
   }
 }

@@ -38,7 +38,8 @@ class Outbox {
  private:
   SendQueue& enqueue(Operation& send);
   void schedule(SendQueue& queue);
-  void write_message(Peer& peer, Operation& send, wire::FrameWriter& writer);
+  /// False if the send has gone to a copier first.
+  bool write_message(Peer& peer, Operation& send, wire::FrameWriter& writer);
   void mark_written(Peer& peer, Operation& send);
   void end_flight(Operation& send);
   void handle_confirm(Peer& peer, const wire::Frame& frame);

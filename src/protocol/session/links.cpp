@@ -30,6 +30,10 @@ Duration time_held(Time& since, bool holds, Time now) {
   return holds ? now - since : Duration::zero();
 }
 
+std::unique_ptr<std::byte[]> make_buffer() {
+  return std::make_unique_for_overwrite<std::byte[]>(buffer_bytes);
+}
+
 bool has_output(const Peer& peer) {
   return !peer.stream.unsent.empty() || (peer.out.has_output() && !peer.leave_sent);
 }
@@ -37,9 +41,21 @@ bool has_output(const Peer& peer) {
 }  // namespace
 
 Links::Links(Engine& engine)
-    : engine_(engine),
-      read_buffer_(std::make_unique_for_overwrite<std::byte[]>(buffer_bytes)),
-      write_buffer_(std::make_unique_for_overwrite<std::byte[]>(buffer_bytes)) {}
+    : engine_(engine), read_buffer_(make_buffer()), write_buffer_(make_buffer()) {}
+
+void Links::abandon_turn() {
+  abandoned_buffers_ = {std::exchange(read_buffer_, make_buffer()),
+                        std::exchange(write_buffer_, make_buffer())};
+  dirty_.splice(dirty_.begin(), flushing_);
+  if (in_service_ == nullptr) return;
+  // The frames in the buffers are gone, just as if their connection had lost them.
+  Peer& peer = *std::exchange(in_service_, nullptr);
+  hang_up(peer);
+  if (!engine_.is_self(peer)) return;
+  peer.stream.acknowledge(peer.stream.received);
+  peer.stream.rewind();
+  engine_.outbox().rewind(peer, peer.stream.sent);
+}
 
 void Links::attach(Peer& peer, Connection connection, bool was_dialled) {
   hang_up(peer);
@@ -212,8 +228,10 @@ void Links::recall_used_lanes() {
 bool Links::handle_socket(Token token, bool readable) {
   const auto found = by_token_.find(token);
   if (found == by_token_.end()) return false;
-  mark_dirty(*found->second);
-  if (readable) read(*found->second);
+  in_service_ = found->second;
+  mark_dirty(*in_service_);
+  if (readable) read(*in_service_);
+  in_service_ = nullptr;
   return true;
 }
 
@@ -313,15 +331,15 @@ void Links::flush() {
     mark_dirty(peer);
   }
 
-  List<Peer, &Peer::dirty> round;
-  round.swap(dirty_);
-  for (int n = 0; n < flushes_in_a_turn && !round.empty(); ++n) {
-    Peer& peer = round.front();
-    recall(peer);
-    round.pop_front();
-    flush(peer);
+  flushing_.swap(dirty_);
+  for (int n = 0; n < flushes_in_a_turn && !flushing_.empty(); ++n) {
+    in_service_ = &flushing_.front();
+    recall(*in_service_);
+    flushing_.pop_front();
+    flush(*in_service_);
   }
-  dirty_.splice(dirty_.begin(), round);
+  in_service_ = nullptr;
+  dirty_.splice(dirty_.begin(), flushing_);
 }
 
 Time Links::deadline() const {

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <vector>
 
 #include "protocol/peer.hpp"
@@ -23,6 +24,8 @@ class Links {
   bool insist_on_own_link(Peer& peer);
   void drop(Peer& peer);
   void begin_turn() { bytes_read_ = 0; }
+  /// Repairs a turn that stopped for good in a record's copy. That turn keeps its buffers.
+  void abandon_turn();
   /// False if the token is not a control connection's.
   bool handle_socket(Token token, bool readable);
 
@@ -75,12 +78,15 @@ class Links {
   absl::flat_hash_map<Token, Peer*> by_token_;
   List<Peer, &Peer::linked> linked_;  ///< Least recently used first.
   List<Peer, &Peer::dirty> dirty_;
+  List<Peer, &Peer::dirty> flushing_;
+  Peer* in_service_ = nullptr;  ///< Frames to or from it may be in the buffers.
   List<Peer, &Peer::holding_confirms> holding_confirms_;
   std::uint32_t retiring_ = 0;
   std::size_t bytes_read_ = 0;  ///< In this turn.
   bool more_to_read_ = false;
   std::unique_ptr<std::byte[]> read_buffer_;
   std::unique_ptr<std::byte[]> write_buffer_;
+  std::array<std::unique_ptr<std::byte[]>, 2> abandoned_buffers_;
 };
 
 }  // namespace landfall::protocol

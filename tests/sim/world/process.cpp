@@ -69,6 +69,13 @@ void Process::post(Function<void(Engine&)> command) {
   loop_.wake();
 }
 
+void Process::copy_aside(Operation& operation) {
+  post([&operation](Engine& engine) {
+    protocol::Copies::run(operation);
+    engine.handle_released(operation);
+  });
+}
+
 void Process::post(Operation& operation) {
   operation.posted_at = world_.now();
   if (operation.kind == Operation::Kind::send) {

@@ -44,6 +44,8 @@ class Process final : public protocol::EngineHost {
   void tell_health(Function<void(protocol::Health&)> command, bool is_urgent) override {
     health_.submit(std::move(command), is_urgent);
   }
+  void copy_aside(protocol::Operation& operation) override;
+  void withdraw_copy(protocol::Operation& /*operation*/) override {}
   wire::Nonce random_nonce() override { return HealthLoop::nonce_from(world_.random); }
   std::string status_report(const Snapshot& /*snapshot*/) override { return "{}"; }
 

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "protocol/base/config.hpp"
+#include "protocol/base/shared_state.hpp"
+
+namespace landfall::net {
+
+/// Notices that records' buffers are holding up the control thread. Records then go to the Copiers
+/// for a while, and if the copy in progress does not end, a stand-in thread runs the Engine.
+class Watchdog {
+ public:
+  /// `stand_in` runs on the new thread, and has the Engine until it returns. It gets the operation
+  /// whose copy holds the control thread.
+  Watchdog(const protocol::Config& config, protocol::SharedState& shared,
+           std::span<const unsigned> cores, Function<void(protocol::Operation&)> stand_in)
+      : pace_(config.pace()),
+        shared_(shared),
+        cores_(cores.begin(), cores.end()),
+        stand_in_(std::move(stand_in)) {}
+  ~Watchdog() { join(); }
+
+  /// For the health loop, at least once a tick.
+  void look();
+  /// Call it after the last `look`.
+  void join();
+
+ private:
+  void start_stand_in();
+
+  const protocol::Duration pace_;
+  protocol::SharedState& shared_;
+  const std::vector<unsigned> cores_;
+  Function<void(protocol::Operation&)> stand_in_;
+  protocol::Time troubled_at_{};  ///< The doubt, or the last sight of a stand-in.
+  std::atomic<bool> has_stand_in_{false};
+  std::thread thread_;
+};
+
+}  // namespace landfall::net

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "protocol/base/copy_watch.hpp"
+#include "protocol/peer.hpp"
+
+namespace landfall::protocol {
+
+/// Every copy that the Engine makes to or from an application's buffer.
+///
+/// Each is made in place, under the CopyWatch. While that is not calm, a copier thread makes it
+/// instead, by way of the operation's `storage`. Such an operation is `in_copy` until its release.
+class Copies {
+ public:
+  Copies(EngineHost& host, CopyWatch& watch) : host_(host), watch_(watch) {}
+
+  /// Adds the record to `writer`. False if a copier has it, and it must be written after its
+  /// release.
+  bool gather(Peer& peer, Operation& send, const wire::Frame& header, wire::FrameWriter& writer) {
+    if (send.storage || send.size == 0) {
+      writer.add_gathered(header, send.pieces);
+    } else if (watch_.is_calm()) {
+      watch_.copy(send, [&] { writer.add_gathered(header, send.pieces); });
+    } else {
+      copy_aside(peer, send, {});
+    }
+    return !send.in_copy;
+  }
+
+  /// `payload` may be the receive's own `storage`. False if a copier has it.
+  bool scatter(Peer& peer, Operation& receive, std::span<const std::byte> payload) {
+    if (watch_.is_calm()) {
+      watch_.copy(receive, [&] { copy_into(receive, payload); });
+      receive.storage.reset();
+    } else {
+      copy_aside(peer, receive, payload);
+    }
+    return !receive.in_copy;
+  }
+
+  /// Keeps the operation from completing, and a send's tag from being written, until `end`.
+  static void begin(Peer& peer, Operation& operation);
+  static void end(Peer& peer, Operation& operation);
+  /// A copier's work. It touches nothing that the Engine does meanwhile.
+  static void run(const Operation& operation);
+
+ private:
+  static void copy_into(const Operation& receive, std::span<const std::byte> payload);
+  void copy_aside(Peer& peer, Operation& operation, std::span<const std::byte> payload);
+
+  EngineHost& host_;
+  CopyWatch& watch_;
+};
+
+}  // namespace landfall::protocol
