@@ -26,6 +26,10 @@ find_package(nlohmann_json REQUIRED)
 add_subdirectory(src)
 add_subdirectory(adapters)
 
+if(LANDFALL_BUILD_TOOLS OR LANDFALL_BUILD_TESTS)
+  add_subdirectory(tools/common)
+endif()
+
 if(LANDFALL_BUILD_TOOLS)
   add_subdirectory(tools/launch)
   add_subdirectory(tools/replay)

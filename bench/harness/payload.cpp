@@ -7,7 +7,7 @@
 #include <fmt/format.h>
 
 #include "bench/harness/usage.hpp"
-#include "replay/run/payload.hpp"
+#include "common/pattern.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -32,7 +32,7 @@ void Buffers::fill(Rank sender) const {
   for (std::size_t slot = 0; slot < count_; ++slot) {
     const Stamp stamp{.slot = slot};
     std::memcpy((*this)[slot].data(), &stamp, sizeof stamp);
-    replay::fill((*this)[slot].subspan(sizeof stamp), key_of(sender, slot));
+    common::fill_pattern((*this)[slot].subspan(sizeof stamp), key_of(sender, slot));
   }
 }
 
@@ -49,7 +49,7 @@ Stamp verify(std::span<std::byte> message, Rank sender) {
   Stamp stamp;
   std::memcpy(&stamp, message.data(), sizeof stamp);
   const std::span<std::byte> body = message.subspan(sizeof stamp);
-  if (!replay::check(body, key_of(sender, stamp.slot))) {
+  if (!common::is_pattern(body, key_of(sender, stamp.slot))) {
     throw std::runtime_error(
         fmt::format("a message of {} bytes from rank {} arrived damaged", message.size(), sender));
   }

@@ -6,8 +6,8 @@
 #include <thread>
 #include <vector>
 
+#include "common/pattern.hpp"
 #include "landfall/buffer.hpp"
-#include "replay/run/payload.hpp"
 
 namespace landfall {
 namespace {
@@ -49,11 +49,11 @@ TEST(BlockPool, BlocksOfManyThreadsNeverOverlap) {
       for (int step = 0; step < 2'000; ++step) {
         const std::size_t slot = random() % blocks.size();
         Block& block = blocks[slot];
-        ASSERT_TRUE(replay::check({block.data(), block.size()}, seed << 8 | slot));
+        ASSERT_TRUE(common::is_pattern({block.data(), block.size()}, seed << 8 | slot));
         const std::size_t limit = std::size_t{1} << random() % 19;
         block = pool.allocate(random() % limit);
         ASSERT_EQ(reinterpret_cast<std::uintptr_t>(block.data()) % 64, 0);
-        replay::fill({block.data(), block.size()}, seed << 8 | slot);
+        common::fill_pattern({block.data(), block.size()}, seed << 8 | slot);
       }
     });
   }

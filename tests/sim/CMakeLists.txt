@@ -3,7 +3,7 @@ find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS world/*.cpp checkers/*.cpp scenario/*.cpp)
 add_library(landfall_sim STATIC ${sources} rogue.cpp run.cpp)
 target_include_directories(landfall_sim PUBLIC ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(landfall_sim PUBLIC landfall fmt::fmt)
+target_link_libraries(landfall_sim PUBLIC landfall landfall_common fmt::fmt)
 
 add_executable(simulate main.cpp)
 target_link_libraries(simulate PRIVATE landfall_sim CLI11::CLI11)

@@ -10,4 +10,5 @@ target_link_libraries(landfall_chaos_judge
 file(GLOB sources CONFIGURE_DEPENDS workload/*.cpp conductor/*.cpp report/*.cpp)
 add_library(landfall_chaos STATIC ${sources})
 target_link_libraries(landfall_chaos
-  PUBLIC landfall_chaos_judge PRIVATE landfall_launch absl::any_invocable absl::hash fmt::fmt)
+  PUBLIC landfall_chaos_judge landfall_common
+  PRIVATE landfall_launch absl::any_invocable absl::hash fmt::fmt)

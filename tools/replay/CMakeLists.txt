@@ -4,5 +4,5 @@ add_library(landfall_replay STATIC ${sources})
 target_include_directories(landfall_replay PUBLIC .. ${PROJECT_SOURCE_DIR}/src)
 find_package(absl REQUIRED)
 target_link_libraries(landfall_replay
-  PUBLIC landfall fmt::fmt nlohmann_json::nlohmann_json
+  PUBLIC landfall landfall_common fmt::fmt nlohmann_json::nlohmann_json
   PRIVATE absl::flat_hash_map absl::strings PkgConfig::isal)

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "chaos/dice.hpp"
+#include "common/pattern.hpp"
 
 namespace landfall::chaos {
 namespace {
@@ -11,26 +11,23 @@ namespace {
 constexpr std::byte poison_byte{0xdb};
 constexpr std::size_t word_bytes = sizeof(MessageId);
 
-std::uint64_t step_of(MessageId message) { return Dice(message).next() | 1; }
+/// As much of the id as a message of `size` bytes has room for.
+std::span<const std::byte> header_of(const MessageId& message, std::size_t size) {
+  return std::as_bytes(std::span(&message, 1)).first(std::min(size, word_bytes));
+}
 
 }  // namespace
 
 void fill(std::span<std::byte> bytes, MessageId message) {
-  const std::uint64_t step = step_of(message);
-  std::uint64_t word = message;
-  for (; bytes.size() >= word_bytes; bytes = bytes.subspan(word_bytes), word += step) {
-    std::memcpy(bytes.data(), &word, word_bytes);
-  }
-  std::ranges::copy(std::as_bytes(std::span(&word, 1)).first(bytes.size()), bytes.begin());
+  const auto header = header_of(message, bytes.size());
+  std::ranges::copy(header, bytes.begin());
+  common::fill_pattern(bytes.subspan(header.size()), message);
 }
 
 bool holds(std::span<const std::byte> bytes, MessageId message) {
-  const std::uint64_t step = step_of(message);
-  std::uint64_t word = message;
-  for (; bytes.size() >= word_bytes; bytes = bytes.subspan(word_bytes), word += step) {
-    if (std::memcmp(bytes.data(), &word, word_bytes) != 0) return false;
-  }
-  return std::ranges::equal(std::as_bytes(std::span(&word, 1)).first(bytes.size()), bytes);
+  const auto header = header_of(message, bytes.size());
+  return std::ranges::equal(header, bytes.first(header.size())) &&
+         common::is_pattern(bytes.subspan(header.size()), message);
 }
 
 MessageId id_in(std::span<const std::byte> bytes) {

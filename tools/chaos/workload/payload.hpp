@@ -5,7 +5,7 @@
 
 #include "chaos/record/entries.hpp"
 
-/// Contents that give away any byte that is wrong, out of place or from another message.
+/// A message is its id followed by the pattern for that id.
 namespace landfall::chaos {
 
 void fill(std::span<std::byte> bytes, MessageId message);

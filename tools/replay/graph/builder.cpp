@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "replay/graph/mix.hpp"
+#include "common/random.hpp"
 
 namespace landfall::replay {
 namespace {
@@ -19,7 +19,7 @@ std::uint64_t scaled(std::uint64_t value, double scale, std::uint64_t least, std
 }  // namespace
 
 Builder::Builder(const Recipe& recipe, const TaskSink& sink)
-    : recipe_(recipe), sink_(sink), random_state_(mix(recipe.seed)) {
+    : recipe_(recipe), sink_(sink), random_state_(common::mix(recipe.seed)) {
   for (Rank rank = 0; rank < ranks(); ++rank) {
     owners_.push_back(rank);
     const Rank own_hub = hub(group_of(rank));
@@ -51,7 +51,7 @@ void Builder::add_checkpoint() {
   add(store, 1'000, record_bytes, {add(member_near(store), 1'000, largest_tile_bytes, {})});
 }
 
-std::uint64_t Builder::below(std::uint64_t limit) { return mix(random_state_++) % limit; }
+std::uint64_t Builder::below(std::uint64_t limit) { return common::mix(random_state_++) % limit; }
 
 std::uint64_t Builder::size_between(std::uint64_t least, std::uint64_t most) {
   const std::uint64_t octave = least << below(std::countr_zero(most / least));

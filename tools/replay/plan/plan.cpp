@@ -8,7 +8,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fmt/core.h>
 
-#include "replay/graph/mix.hpp"
+#include "common/random.hpp"
 
 namespace landfall::replay {
 namespace {
@@ -28,9 +28,10 @@ Plan::Plan(const Graph& graph, const Machine& machine)
     const Task& task = graph.task(row);
     rank_.push_back(task.rank % machine.ranks);
     std::uint64_t& hash = totals_.fingerprint;
-    for (const std::uint64_t field : {task.id, task.work_us, task.bytes}) hash = mix(hash ^ field);
-    for (const Row input : graph.inputs(row)) hash = mix(hash ^ input);
-    hash = mix(hash + rank_.back());
+    for (const std::uint64_t field : {task.id, task.work_us, task.bytes})
+      hash = common::mix(hash ^ field);
+    for (const Row input : graph.inputs(row)) hash = common::mix(hash ^ input);
+    hash = common::mix(hash + rank_.back());
   }
   order_tasks();
   measure_paths();

@@ -5,8 +5,8 @@
 
 #include <fmt/core.h>
 
-#include "replay/graph/mix.hpp"
-#include "replay/run/payload.hpp"
+#include "common/pattern.hpp"
+#include "common/random.hpp"
 
 namespace landfall::replay {
 namespace {
@@ -130,8 +130,9 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
   const std::int64_t begin_ns = clock_.ns(Clock::now());
   const nanoseconds cpu_before = cpu_time(CLOCK_THREAD_CPUTIME_ID);
 
-  const std::uint64_t value = mix(mix(mix(block.task_id) + block.bytes) + read_inputs(task));
-  fill(pattern_of(memory_[task]), value + mix(block.task_id));
+  const std::uint64_t value =
+      common::mix(common::mix(common::mix(block.task_id) + block.bytes) + read_inputs(task));
+  common::fill_pattern(pattern_of(memory_[task]), value + common::mix(block.task_id));
   const nanoseconds cpu = burn_cpu(cpu_before + work, failure_) - cpu_before;
   if (failure_.raised()) return;
 
@@ -140,7 +141,7 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
   scheduler_.note_task(worker, nanoseconds(stamp.due_ns - begin_ns), cpu);
   if (!spans_.empty()) spans_[task] = {begin_ns, stamp.due_ns, worker};
   advance([&](Actions& actions) {
-    tally_.digest += mix(value);
+    tally_.digest += common::mix(value);
     tally_.last_task_ns = std::max(tally_.last_task_ns, stamp.due_ns);
     tally_.work += work;
     tally_.task_cpu += cpu;
@@ -155,9 +156,9 @@ std::uint64_t Runner::read_inputs(BlockIndex task) {
   for (const BlockIndex input : part_.inputs_of(task)) {
     const Part::Block& block = part_.blocks[input];
     const std::uint64_t value = stamp_of(memory_[input]).value;
-    sum += mix(value);
+    sum += common::mix(value);
     if (checked_[input].exchange(true, std::memory_order_relaxed)) continue;
-    if (!check(pattern_of(memory_[input]), value + mix(block.task_id))) {
+    if (!common::is_pattern(pattern_of(memory_[input]), value + common::mix(block.task_id))) {
       fail({ErrorCode::rejected,
             fmt::format("the block of task {}, from rank {}, has the wrong contents on rank {}",
                         block.task_id, block.source, part_.rank)});

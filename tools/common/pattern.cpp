@@ -1,8 +1,8 @@
-#include "replay/run/payload.hpp"
+#include "common/pattern.hpp"
 
 #include <cstring>
 
-#include "replay/graph/mix.hpp"
+#include "common/random.hpp"
 
 // ThreadSanitizer instruments the resolver of a clone, which runs before its runtime is ready.
 #if defined(__x86_64__) && !defined(__SANITIZE_THREAD__) && !defined(__clang__)
@@ -11,7 +11,7 @@
 #define LANDFALL_FOR_EACH_CPU
 #endif
 
-namespace landfall::replay {
+namespace landfall::common {
 namespace {
 
 using Words = std::uint64_t __attribute__((vector_size(32)));
@@ -32,7 +32,7 @@ struct Pattern {
 
 }  // namespace
 
-LANDFALL_FOR_EACH_CPU void fill(std::span<std::byte> block, std::uint64_t key) {
+LANDFALL_FOR_EACH_CPU void fill_pattern(std::span<std::byte> block, std::uint64_t key) {
   const Pattern pattern(key);
   Words words = pattern.words;
   const std::size_t whole = block.size() - block.size() % sizeof(Words);
@@ -45,7 +45,7 @@ LANDFALL_FOR_EACH_CPU void fill(std::span<std::byte> block, std::uint64_t key) {
   if (whole < block.size()) std::memcpy(&block[whole], &last, block.size() - whole);
 }
 
-LANDFALL_FOR_EACH_CPU bool check(std::span<const std::byte> block, std::uint64_t key) {
+LANDFALL_FOR_EACH_CPU bool is_pattern(std::span<const std::byte> block, std::uint64_t key) {
   const Pattern pattern(key);
   Words words = pattern.words;
   Words wrong{};
@@ -64,4 +64,4 @@ LANDFALL_FOR_EACH_CPU bool check(std::span<const std::byte> block, std::uint64_t
   return (wrong[0] | wrong[1] | wrong[2] | wrong[3]) == 0;
 }
 
-}  // namespace landfall::replay
+}  // namespace landfall::common
