@@ -11,6 +11,8 @@
 
 #include "bench/harness/payload.hpp"
 #include "replay/run/scheduler.hpp"
+#include "replay/run/usage.hpp"
+#include "scheduling/worker_thread.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -42,7 +44,8 @@ Usage Usage::so_far() {
   Usage usage{.total = cpu_seconds(CLOCK_PROCESS_CPUTIME_ID), .verifying = verify_cpu_seconds()};
   for (const fs::directory_entry& thread : fs::directory_iterator("/proc/self/task")) {
     const bool is_main = thread.path().filename() == std::to_string(getpid());
-    if (is_main || first_word<std::string>(thread.path() / "comm") == "lf-worker") continue;
+    const auto name = first_word<std::string>(thread.path() / "comm");
+    if (is_main || name == scheduling::worker_thread_name) continue;
     usage.progress += first_word<double>(thread.path() / "schedstat") / 1e9;
   }
   return usage;

@@ -2,7 +2,6 @@
 
 #include <pthread.h>
 #include <sched.h>
-#include <semaphore.h>
 
 #include <algorithm>
 #include <atomic>
@@ -13,6 +12,8 @@
 #include <vector>
 
 #include "landfall/job_stack.hpp"
+#include "scheduling/idle_slot.hpp"
+#include "scheduling/worker_thread.hpp"
 
 namespace landfall {
 
@@ -24,8 +25,6 @@ void lower_this_thread() {
 /// Pushing takes no lock. Only workers take the mutex, so none of them can hold up the network.
 class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_from_this<Workers> {
  public:
-  Workers() { sem_init(&wake_ups_, 0, 0); }
-
   void start(unsigned count, WorkerClass worker_class) {
     try {
       for (unsigned i = 0; i < std::max(count, 1U); ++i) {
@@ -42,7 +41,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   void finish() {
     stopping_ = true;
-    for (std::size_t i = 0; i < threads_.size(); ++i) sem_post(&wake_ups_);
+    for (std::size_t i = 0; i < threads_.size(); ++i) idle_.signal();
     if (std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) == 0) {
       std::ranges::for_each(threads_, &std::thread::join);
     } else {
@@ -72,8 +71,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
   void work(WorkerClass worker_class) {
-    pthread_setname_np(pthread_self(), "lf-worker");
-    if (worker_class == WorkerClass::background) lower_this_thread();
+    scheduling::become_worker(worker_class);
     for (;;) {
       const bool stopping = stopping_;
       if (Job* const job = take()) {
@@ -83,17 +81,8 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
       } else if (stopping) {
         return;
       } else {
-        sleep();
+        idle_.sleep_unless([this] { return has_jobs(); });
       }
-    }
-  }
-
-  /// Looks once more after signing up as a sleeper, since a push just before it woke nobody. It
-  /// takes no job: any sleeper may get any wake-up, so one that held a job could be left asleep.
-  void sleep() {
-    ++sleepers_;
-    if (has_jobs() && claim_sleeper()) return;
-    while (sem_wait(&wake_ups_) != 0) {
     }
   }
 
@@ -111,20 +100,12 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
   void wake_one() {
-    if (claim_sleeper()) sem_post(&wake_ups_);
-  }
-
-  bool claim_sleeper() {
-    unsigned sleepers = sleepers_.load();
-    while (sleepers > 0 && !sleepers_.compare_exchange_weak(sleepers, sleepers - 1)) {
-    }
-    return sleepers > 0;
+    if (idle_.claim()) idle_.signal();
   }
 
   JobStack incoming_;
-  std::atomic<unsigned> sleepers_{0};
   std::atomic<bool> stopping_{false};
-  sem_t wake_ups_{};  // Not std::counting_semaphore, which spins before it sleeps.
+  scheduling::IdleSlot idle_;  // One for all, so that a pre-empted sleeper delays no job.
   alignas(64) std::mutex mutex_;
   Batch taken_;
   std::atomic<bool> more_{false};

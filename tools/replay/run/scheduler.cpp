@@ -5,20 +5,12 @@
 #include <ctime>
 
 #include "os/affinity.hpp"
+#include "scheduling/worker_thread.hpp"
 
 namespace landfall::replay {
 namespace {
 
-thread_local const Scheduler* employer = nullptr;
-
-/// Takes one from `count` unless it is zero.
-bool take_one(std::atomic<std::uint32_t>& count) {
-  std::uint32_t seen = count.load();
-  while (seen != 0) {
-    if (count.compare_exchange_weak(seen, seen - 1)) return true;
-  }
-  return false;
-}
+thread_local const Scheduler* this_threads_scheduler = nullptr;
 
 }  // namespace
 
@@ -28,8 +20,8 @@ std::chrono::nanoseconds cpu_time(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
-Scheduler::Scheduler(const SchedulerOptions& options) : options_(options), beds_(options.workers) {
-  for (Bed& bed : beds_) sem_init(&bed.bell, 0, 0);
+Scheduler::Scheduler(const SchedulerOptions& options)
+    : options_(options), states_(options.workers) {
   sem_init(&alerts_, 0, 0);
   try {
     for (unsigned worker = 0; worker < options.workers; ++worker) {
@@ -72,15 +64,15 @@ void Scheduler::add_tasks(TaskSource& source, std::uint32_t count) {
   source_.store(&source, std::memory_order_relaxed);
   const std::uint32_t waiting = tasks_.fetch_add(count) + count;
   // A worker is about to look for a task itself, and needs no wake-up to get one.
-  wake(employer == this ? std::min(count, waiting - 1) : count);
+  wake(this_threads_scheduler == this ? std::min(count, waiting - 1) : count);
 }
 
 void Scheduler::note_task(unsigned worker, std::chrono::nanoseconds wall,
                           std::chrono::nanoseconds cpu) {
   constexpr std::chrono::duration<float> memory = std::chrono::milliseconds(20);
-  std::atomic<float>& disturbance = beds_[worker].disturbance;
-  disturbance.store((disturbance.load() * memory + (wall - cpu)) / (memory + wall),
-                    std::memory_order_relaxed);
+  std::atomic<float>& preempted_share = states_[worker].preempted_share;
+  preempted_share.store((preempted_share.load() * memory + (wall - cpu)) / (memory + wall),
+                        std::memory_order_relaxed);
 }
 
 void Scheduler::attend(std::chrono::milliseconds limit) {
@@ -97,45 +89,34 @@ void Scheduler::wait_until_idle() {
 }
 
 void Scheduler::work(unsigned worker) {
-  Bed& bed = beds_[worker];
   if (options_.pin_workers) {
     const std::vector<unsigned> cores = os::allowed_cores();
     os::pin_this_thread(cores[worker % cores.size()]);
   }
-  pthread_setname_np(pthread_self(), "lf-worker");
-  if (options_.worker_class == WorkerClass::background) lower_this_thread();
-  employer = this;
+  scheduling::become_worker(options_.worker_class);
+  this_threads_scheduler = this;
   while (!stopping_) {
     callbacks_.take().run_all();
-    if (take_one(tasks_)) {
+    if (scheduling::try_decrement(tasks_)) {
       source_.load(std::memory_order_relaxed)->run_most_urgent(worker);
     } else {
-      sleep(bed);
+      sleep(states_[worker].idle);
     }
   }
 }
 
-/// Signs up before the last look, so that work arriving meanwhile either is seen or wakes someone.
-void Scheduler::sleep(Bed& bed) {
+void Scheduler::sleep(scheduling::IdleSlot& slot) {
   ++sleepers_;
-  bed.taken = true;
-  if ((has_work() || stopping_) && claim(bed)) return;
-  while (sem_wait(&bed.bell) != 0) {
-  }
-}
-
-bool Scheduler::claim(Bed& bed) {
-  if (!bed.taken || !bed.taken.exchange(false)) return false;
-  --sleepers_;
-  return true;
+  if (!slot.sleep_unless([this] { return has_work() || stopping_; })) --sleepers_;
 }
 
 /// The kernel takes a background worker's core for idle, so progress threads stay where they are
 /// even while other cores have nothing to do. Tasks must go round them instead.
-Scheduler::Bed* Scheduler::quietest_taken_bed() {
-  Bed* best = nullptr;
-  for (Bed& bed : beds_) {
-    if (bed.taken && (best == nullptr || bed.disturbance < best->disturbance)) best = &bed;
+Scheduler::WorkerState* Scheduler::least_preempted_sleeper() {
+  WorkerState* best = nullptr;
+  for (WorkerState& state : states_) {
+    if (!state.idle.has_sleeper()) continue;
+    if (best == nullptr || state.preempted_share < best->preempted_share) best = &state;
   }
   return best;
 }
@@ -143,10 +124,11 @@ Scheduler::Bed* Scheduler::quietest_taken_bed() {
 std::uint32_t Scheduler::wake(std::uint32_t count) {
   std::uint32_t woken = 0;
   while (woken < count && sleepers_ > 0) {
-    Bed* const bed = quietest_taken_bed();
-    if (bed == nullptr) break;
-    if (!claim(*bed)) continue;
-    sem_post(&bed->bell);
+    WorkerState* const sleeper = least_preempted_sleeper();
+    if (sleeper == nullptr) break;
+    if (!sleeper->idle.claim()) continue;
+    --sleepers_;  // Before it runs, or `wait_until_idle` could count it as asleep.
+    sleeper->idle.signal();
     ++woken;
   }
   return woken;

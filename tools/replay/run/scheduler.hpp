@@ -10,6 +10,7 @@
 
 #include "landfall/job_stack.hpp"
 #include "landfall/thread_pool.hpp"
+#include "scheduling/idle_slot.hpp"
 
 namespace landfall::replay {
 
@@ -60,24 +61,22 @@ class Scheduler final : public ReadyQueue {
   void wait_until_idle();
 
  private:
-  struct alignas(64) Bed {
-    std::atomic<bool> taken{false};
-    sem_t bell{};
+  struct alignas(64) WorkerState {
+    scheduling::IdleSlot idle;
     /// The part of its worker's recent tasks for which other threads had the core.
-    std::atomic<float> disturbance{0};
+    std::atomic<float> preempted_share{0};
   };
 
   void stop();
   void work(unsigned worker);
   [[nodiscard]] bool has_work() const { return !callbacks_.empty() || tasks_ > 0; }
-  void sleep(Bed& bed);
-  bool claim(Bed& bed);
-  Bed* quietest_taken_bed();
+  void sleep(scheduling::IdleSlot& slot);
+  WorkerState* least_preempted_sleeper();
   /// Returns how many woke.
   std::uint32_t wake(std::uint32_t count);
 
   SchedulerOptions options_;
-  std::vector<Bed> beds_;
+  std::vector<WorkerState> states_;
   JobStack callbacks_;
   std::atomic<std::uint32_t> sleepers_{0};
   alignas(64) std::atomic<std::uint32_t> tasks_{0};
