@@ -15,14 +15,6 @@ using namespace std::chrono_literals;
 
 constexpr const char* overtime = "the job ran past its time limit";
 
-launch::Command own_command_line() {
-  launch::Command command;
-  std::ifstream file("/proc/self/cmdline");
-  for (std::string word; std::getline(file, word, '\0');) command.push_back(word);
-  command.front() = launch::this_program();
-  return command;
-}
-
 /// A namespace tracks connections once one of its rules asks for their state.
 void track_connections(const launch::LocalJob& job, Rank rank) {
   launch::run_command(
@@ -68,7 +60,7 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
                         .cores_per_rank = parameters.cores});
   if (parameters.conntrack) track_connections(job, 0);
   const std::filesystem::path report = job.job_dir() / "figures.json";
-  launch::Command command = own_command_line();
+  launch::Command command = launch::own_command_line();
   command.insert(command.end(), options.begin(), options.end());
   command.insert(command.end(), {"--report", report});
 

@@ -27,11 +27,9 @@ T first_word(const fs::path& path) {
 }
 
 double status_mib(const std::string& field) {
-  std::ifstream status("/proc/self/status");
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with(field)) return std::stod(line.substr(field.size())) / 1024;
-  }
-  throw std::runtime_error("/proc/self/status has no " + field);
+  const auto bytes = replay::process_status_bytes(field);
+  if (!bytes) throw std::runtime_error("/proc/self/status has no " + field);
+  return static_cast<double>(*bytes) / (1 << 20);
 }
 
 }  // namespace

@@ -38,7 +38,7 @@ bool is_loopback(const Address& address) {
 bool is_link_local(const Address& address) { return Subnet{{0xfe, 0x80}, 10}.contains(address); }
 
 std::optional<Subnet> Subnet::parse(std::string_view text) {
-  const auto parts = split(text, "/");
+  const auto parts = split(text, '/');
   const auto base = parse_address(parts.front());
   if (!base || parts.size() > 2) return std::nullopt;
   if (parts.size() == 1) return Subnet{*base, address_bits};

@@ -32,7 +32,7 @@ std::string write_card(const Endpoints& endpoints) {
 
 Listing read_card(std::string_view card) {
   Listing listing;
-  for (const std::string_view line : split(trim(card), "\n")) {
+  for (const std::string_view line : split(trim(card), '\n')) {
     const auto endpoint = parse_endpoint(line);
     if (!endpoint) return {.problem = fmt::format("it is listed at {}", quote(line))};
     listing.endpoints.push_back(*endpoint);

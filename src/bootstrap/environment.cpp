@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <sched.h>
 
 #include <algorithm>
@@ -45,7 +46,7 @@ std::optional<std::uint64_t> parse_quantity(std::string_view text, const Units& 
                                             double most) {
   const std::size_t digits = std::min(text.find_first_not_of("0123456789."), text.size());
   const auto number = parse_number<double>(text.substr(0, digits));
-  const auto unit = units.find(lower_case(trim(text.substr(digits))));
+  const auto unit = units.find(absl::AsciiStrToLower(std::string(trim(text.substr(digits)))));
   if (!number || unit == units.end() || *number * unit->second > most) return std::nullopt;
   return std::llround(*number * unit->second);
 }
@@ -67,13 +68,14 @@ void parse(const Variable& variable, std::chrono::milliseconds& duration) {
 
 void parse(const Variable& variable, LogLevel& level) {
   constexpr std::array names{"debug", "info", "warning", "error"};
-  const auto* const found = std::ranges::find(names, lower_case(variable.value));
+  const auto* const found =
+      std::ranges::find(names, absl::AsciiStrToLower(std::string(variable.value)));
   if (found == names.end()) variable.expected("debug, info, warning or error");
   level = static_cast<LogLevel>(found - names.begin());
 }
 
 void parse(const Variable& variable, std::vector<unsigned>& cores) {
-  for (const std::string_view item : split(variable.value, ",")) {
+  for (const std::string_view item : split(variable.value, ',')) {
     const auto range = parse_range(item);
     if (!range || range->last >= CPU_SETSIZE) variable.expected("a list of cores such as 0,4-5");
     for (unsigned core = range->first; core <= range->last; ++core) cores.push_back(core);

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <netdb.h>
 #include <unistd.h>
 
@@ -25,8 +26,8 @@ std::optional<Address> literal_address(const std::string& host) {
 bool is_own_name(std::string_view host) {
   std::array<char, 256> buffer{};
   gethostname(buffer.data(), buffer.size() - 1);
-  const std::string name = lower_case(buffer.data());
-  return host == name || host == split(name, ".").front();
+  const std::string name = absl::AsciiStrToLower(buffer.data());
+  return host == name || host == split(name, '.').front();
 }
 
 Listing resolve(const std::string& host) {

@@ -1,5 +1,6 @@
 #include "landfall/hosts.hpp"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
@@ -32,7 +33,7 @@ Column column_named(std::string_view name) {
 
 /// In lower case, with \n for line ends. Host names are ASCII, so UTF-16 only adds zero bytes.
 std::string plain_text(std::string_view bytes) {
-  std::string text = lower_case(bytes);
+  std::string text = absl::AsciiStrToLower(std::string(bytes));
   std::erase(text, '\0');
   absl::StrReplaceAll({{"\xef\xbb\xbf", ""},
                        {"\xff\xfe", ""},
@@ -116,7 +117,7 @@ Row read_plain_row(const Cells& words) {
   Row row;
   cell_of(row, Column::host) = words.front();
   for (const std::string_view word : std::span(words).subspan(1)) {
-    const auto parts = split(word, "=");
+    const auto parts = split(word, '=');
     if (parts.front() == "max_slots" || parts.front() == "max-slots") continue;  // Open MPI's.
     const bool is_number = word.front() >= '0' && word.front() <= '9';
     const Column column = parts.size() == 2 ? column_named(parts.front())
@@ -235,7 +236,7 @@ bool might_be_a_host(std::string_view line, const Header& header) {
 std::vector<HostSlot> parse_hosts(std::string_view text, std::string_view source) {
   using namespace bootstrap;
   const std::string plain = plain_text(text);
-  const Cells lines = split(plain, "\n");
+  const Cells lines = split(plain, '\n');
   const auto header_line = std::ranges::find_if(
       lines, [](std::string_view line) { return Header::parse(line).has_value(); });
   const auto header = header_line == lines.end() ? std::nullopt : Header::parse(*header_line);

@@ -20,11 +20,11 @@ void check_count(std::uint64_t count) {
 /// The inside of one pair of brackets. The first number of a range sets the padding.
 Names expand_numbers(std::string_view ranges) {
   Names numbers;
-  for (const std::string_view text : split(ranges, ",")) {
+  for (const std::string_view text : split(ranges, ',')) {
     const auto range = parse_range(text);
     if (!range) refuse("{} in a node list is not a number or a rising range", quote(text));
     check_count(numbers.size() + std::uint64_t{range->last} - range->first + 1);
-    const std::size_t width = std::min(trim(split(text, "-").front()).size(), longest_name + 1);
+    const std::size_t width = std::min(trim(split(text, '-').front()).size(), longest_name + 1);
     for (std::uint64_t number = range->first; number <= range->last; ++number) {
       numbers.push_back(fmt::format("{:0{}}", number, width));
     }
@@ -66,8 +66,8 @@ Names take_item(std::string_view& list) {
 
 std::vector<Rank> expand_task_counts(std::string_view text) {
   std::vector<Rank> counts;
-  for (const std::string_view item : split(text, ",")) {
-    const auto parts = split(item, "(");
+  for (const std::string_view item : split(text, ',')) {
+    const auto parts = split(item, '(');
     const auto count = parse_number<Rank>(parts.front());
     const auto repeats = parts.size() == 1 ? 1 : parse_number<Rank>(trim(parts.back(), "x)"));
     if (!count || !repeats || parts.size() > 2) refuse("{} is not a task count", quote(item));

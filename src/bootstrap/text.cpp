@@ -1,6 +1,6 @@
 #include "bootstrap/text.hpp"
 
-#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 
 #include <array>
@@ -11,33 +11,26 @@
 namespace landfall::bootstrap {
 
 std::optional<NumberRange> parse_range(std::string_view text) {
-  const auto ends = split(text, "-");
+  const auto ends = split(text, '-');
   const auto first = parse_number<std::uint32_t>(trim(ends.front()));
   const auto last = parse_number<std::uint32_t>(trim(ends.back()));
   if (ends.size() > 2 || !first || !last || *first > *last) return std::nullopt;
   return NumberRange{*first, *last};
 }
 
-std::vector<std::string_view> split(std::string_view text, std::string_view separators) {
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  if (text.empty()) return {text};  // Abseil would give no piece for a null view.
   std::vector<std::string_view> pieces;
-  for (;;) {
-    const std::size_t end = text.find_first_of(separators);
-    pieces.push_back(text.substr(0, end));
-    if (end == std::string_view::npos) return pieces;
-    text.remove_prefix(end + 1);
+  for (const auto piece : absl::StrSplit(absl::string_view(text.data(), text.size()), separator)) {
+    pieces.emplace_back(piece.data(), piece.size());
   }
+  return pieces;
 }
 
 std::string_view trim(std::string_view text, std::string_view unwanted) {
   const std::size_t first = text.find_first_not_of(unwanted);
   if (first == std::string_view::npos) return {};
   return text.substr(first, text.find_last_not_of(unwanted) - first + 1);
-}
-
-std::string lower_case(std::string_view text) {
-  std::string lower(text);
-  absl::AsciiStrToLower(&lower);
-  return lower;
 }
 
 std::string quote(std::string_view text) {

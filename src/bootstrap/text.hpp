@@ -29,10 +29,11 @@ struct NumberRange {
 /// "7" or "7-9", not falling.
 std::optional<NumberRange> parse_range(std::string_view text);
 
-/// The pieces of `text` between any of `separators`, empty ones included.
-std::vector<std::string_view> split(std::string_view text, std::string_view separators);
+/// `absl::StrSplit` for `std::string_view`, which Debian's Abseil treats as a different type from
+/// its own. Empty pieces are kept.
+std::vector<std::string_view> split(std::string_view text, char separator);
+/// Abseil strips only its own set of white space.
 std::string_view trim(std::string_view text, std::string_view unwanted = " \t\r\n");
-std::string lower_case(std::string_view text);
 
 /// Shortened, with control characters escaped: safe to show in a message.
 std::string quote(std::string_view text);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "bootstrap/node_list.hpp"
+#include "bootstrap/text.hpp"
 #include "tests/bootstrap/joining.hpp"
 #include "tests/bootstrap/property.hpp"
 
@@ -100,6 +101,11 @@ TEST(ParseHosts, ReadsBackAnyTable) {
     }
     RC_ASSERT(parse_hosts(*rc::gen::arbitrary<bool>() ? text : as_utf16(text), "hosts") == slots);
   });
+}
+
+TEST(Split, EmptyTextIsOneEmptyPiece) {
+  EXPECT_THAT(bootstrap::split({}, ','), ElementsAre(""));
+  EXPECT_THAT(bootstrap::split(",a,", ','), ElementsAre("", "a", ""));
 }
 
 TEST(NodeList, ExpandsAsSlurmDoes) {

@@ -10,7 +10,7 @@ using namespace landfall::bootstrap;
 
 /// The first line is a node list, whose expansion must expand to itself. The last has task counts.
 extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
-  const auto lines = split({data, size}, "\n");
+  const auto lines = split({data, size}, '\n');
   std::vector<std::string> names;
   try {
     names = expand_node_list(lines.front());

@@ -1,6 +1,7 @@
 #include "launch/command.hpp"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 
@@ -36,6 +37,13 @@ Command wrapped(Command wrapper, const Command& command) {
 }
 
 std::string this_program() { return std::filesystem::read_symlink("/proc/self/exe"); }
+
+Command own_command_line() {
+  Command own = absl::StrSplit(contents_of("/proc/self/cmdline"), '\0');
+  own.pop_back();  // What follows the last terminator.
+  own.front() = this_program();
+  return own;
+}
 
 std::string run_command(const Command& command, const std::string& input) {
   const os::Descriptor given = memory_file();

@@ -27,6 +27,8 @@ Command wrapped(Command wrapper, const Command& command);
 
 /// The path of the running program, for one that starts itself as the ranks.
 std::string this_program();
+/// That path, and the arguments that the program was started with.
+Command own_command_line();
 
 /// Runs a short command to its end and returns what it printed. Throws, with that text, if it
 /// fails.

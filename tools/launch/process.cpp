@@ -1,6 +1,5 @@
 #include "launch/process.hpp"
 
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -123,10 +122,7 @@ Environment current_environment() {
 }
 
 void restart_through(const Command& wrapper) {
-  Command own = absl::StrSplit(contents_of("/proc/self/cmdline"), '\0');
-  own.pop_back();  // What follows the last terminator.
-  own.front() = this_program();
-  const StringTable arguments(wrapped(wrapper, own));
+  const StringTable arguments(wrapped(wrapper, own_command_line()));
   ::execvp(arguments.data()[0], arguments.data());
   throw std::system_error(errno, std::generic_category(), "cannot start " + wrapper.front());
 }

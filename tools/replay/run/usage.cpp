@@ -10,20 +10,16 @@
 #include <string>
 
 namespace landfall::replay {
-namespace {
 
-/// Not getrusage's figure, which starts at the size of the process that launched this one.
-std::uint64_t read_peak_rss_bytes() {
+std::optional<std::uint64_t> process_status_bytes(std::string_view field) {
   std::ifstream status("/proc/self/status");
   std::string word;
-  while (status >> word && word != "VmHWM:") {
+  while (status >> word && word != field) {
   }
   std::uint64_t kib = 0;
-  status >> kib;
+  if (!(status >> kib)) return std::nullopt;
   return kib << 10;
 }
-
-}  // namespace
 
 Usage Usage::now(Scheduler& scheduler) {
   rusage self{};
@@ -33,7 +29,8 @@ Usage Usage::now(Scheduler& scheduler) {
   return {.worker_cpu = workers,
           .progress_cpu = cpu_time(CLOCK_PROCESS_CPUTIME_ID) - workers - caller,
           .page_faults = static_cast<std::uint64_t>(self.ru_minflt + self.ru_majflt),
-          .peak_rss_bytes = read_peak_rss_bytes()};
+          // Not getrusage's figure, which starts at the size of the process that launched this one.
+          .peak_rss_bytes = process_status_bytes("VmHWM:").value_or(0)};
 }
 
 std::uint32_t open_sockets() {

@@ -2,6 +2,8 @@
 
 #include <chrono>
 #include <cstdint>
+#include <optional>
+#include <string_view>
 
 #include "replay/run/scheduler.hpp"
 
@@ -18,6 +20,9 @@ struct Usage {
 };
 
 std::uint32_t open_sockets();
+/// A size from /proc/self/status, such as "VmRSS:".
+std::optional<std::uint64_t> process_status_bytes(std::string_view field);
+
 /// The host's memory, or less if a batch system or a container has put a limit on this process.
 std::uint64_t usable_memory_bytes();
 
