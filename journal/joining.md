@@ -18,7 +18,7 @@ start-up. A rank may also crash and be restarted at any point, rank 0 included.
 A child reports its subtree in one call, and the parent calls back with the roster. The report is
 repeated each second, and the answer to it is either who has been seen so far or, from a running node,
 the roster. So the call back is only an accelerator, a crash anywhere loses nothing that is not sent
-again, and a replacement discovers that it is one by the same path. One class, `Switchboard`, places
+again, and a replacement discovers that it is one by the same path. One class, `RpcLoop`, places
 these calls, the fences and the status queries.
 
 Fan-out was measured with 1,000 processes forked from one, from the first fork to the last exit, with

@@ -11,9 +11,9 @@ namespace landfall::bootstrap {
 
 using namespace std::chrono_literals;
 
-constexpr auto head_start = 200ms;
+constexpr auto attempt_delay = 200ms;
 constexpr auto redial_pause = 20ms;
-// A rank hangs up on its callers when it leaves `join`, and when strangers crowd it.
+// A rank drops inbound connections when it leaves `join`, and when it has too many.
 constexpr unsigned most_hang_ups = 4;
 
 namespace {
@@ -24,44 +24,46 @@ Outcome too_busy(wire::Endpoint remote) {
 
 }  // namespace
 
-Call::Call(const Endpoints& endpoints, Letter letter, Clock::duration timeout, CallHandler handler)
+Call::Call(const Endpoints& endpoints, Letter message, Clock::duration timeout, CallHandler handler)
     : untried_(endpoints.begin(), endpoints.end()),
-      letter_(std::move(letter)),
+      request_(std::move(message)),
       timeout_(timeout),
       handler_(std::move(handler)) {}
 
 bool Call::update(const wire::Secret& secret, Clock::time_point now) {
   if (deadline_ == Clock::time_point{}) deadline_ = now + timeout_;
   const bool is_late = now >= deadline_;
-  for (auto line = lines_.begin(); line != lines_.end();) {
-    const bool has_ended = is_late || line->state() != Line::State::open;
-    if (has_ended) take(*line, now);
-    line = has_ended ? lines_.erase(line) : std::next(line);
+  for (auto connection = connections_.begin(); connection != connections_.end();) {
+    const bool has_ended = is_late || connection->state() != Connection::State::open;
+    if (has_ended) take(*connection, now);
+    connection = has_ended ? connections_.erase(connection) : std::next(connection);
   }
   if (outcome_.result == Result::answered) return true;
   if (is_late && is_backing_off_) record(too_busy(untried_.back()));
   if (is_late) return true;
-  while (!untried_.empty() && (now >= next_dial_ || (lines_.empty() && !is_backing_off_))) {
+  while (!untried_.empty() && (now >= next_dial_ || (connections_.empty() && !is_backing_off_))) {
     dial(secret);
     is_backing_off_ = false;
     // However many addresses there are, each is dialled in the first half of the time.
-    next_dial_ = now + std::min<Clock::duration>(head_start, timeout_ / 2 / (untried_.size() + 1));
+    next_dial_ =
+        now + std::min<Clock::duration>(attempt_delay, timeout_ / 2 / (untried_.size() + 1));
   }
-  return lines_.empty() && untried_.empty();
+  return connections_.empty() && untried_.empty();
 }
 
 Clock::time_point Call::next_update() const {
   return untried_.empty() ? deadline_ : std::min(deadline_, next_dial_);
 }
 
-void Call::take(Line& line, Clock::time_point now) {
-  Outcome outcome = line.conclude();
-  const wire::Greeting& answer = outcome.letter.greeting;
-  const wire::Greeting& question = letter_.greeting;
-  const bool is_busy = outcome.is(wire::Verdict::busy) || line.state() == Line::State::busy;
+void Call::take(Connection& connection, Clock::time_point now) {
+  Outcome outcome = connection.conclude();
+  const wire::Greeting& answer = outcome.message.greeting;
+  const wire::Greeting& question = request_.greeting;
+  const bool is_busy =
+      outcome.is(wire::Verdict::busy) || connection.state() == Connection::State::busy;
   if (is_busy) outcome = too_busy(outcome.remote);
   const bool is_worth_redial =
-      is_busy || (line.state() == Line::State::hung_up && ++hang_ups_ < most_hang_ups);
+      is_busy || (connection.state() == Connection::State::hung_up && ++hang_ups_ < most_hang_ups);
   if (is_worth_redial && now + redial_pause < deadline_) {
     untried_.push_back(outcome.remote);
     is_backing_off_ = true;
@@ -91,8 +93,8 @@ void Call::dial(const wire::Secret& secret) {
   const wire::Endpoint endpoint = untried_.front();
   untried_.pop_front();
   if (os::Descriptor socket = os::start_connecting(endpoint)) {
-    lines_.emplace_back(std::move(socket), endpoint,
-                        Handshake(secret, random_value<wire::Nonce>(), letter_));
+    connections_.emplace_back(std::move(socket), endpoint,
+                              Handshake(secret, random_value<wire::Nonce>(), request_));
   } else {
     const std::string cause = errno_text();
     record({Result::unreachable, fmt::format("{}: {}", to_string(endpoint), cause)});

@@ -24,15 +24,15 @@ std::unique_ptr<Directory> open_directory(const Options& options, Role role) {
   return open_exchange(alone);
 }
 
-std::string write_card(const Endpoints& endpoints) {
-  std::string card;
-  for (const wire::Endpoint& endpoint : endpoints) card += to_string(endpoint) + '\n';
-  return card;
+std::string format_endpoints(const Endpoints& endpoints) {
+  std::string text;
+  for (const wire::Endpoint& endpoint : endpoints) text += to_string(endpoint) + '\n';
+  return text;
 }
 
-Listing read_card(std::string_view card) {
+Listing parse_endpoints(std::string_view text) {
   Listing listing;
-  for (const std::string_view line : split(trim(card), '\n')) {
+  for (const std::string_view line : split(trim(text), '\n')) {
     const auto endpoint = parse_endpoint(line);
     if (!endpoint) return {.problem = fmt::format("it is listed at {}", quote(line))};
     listing.endpoints.push_back(*endpoint);

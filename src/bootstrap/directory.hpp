@@ -17,8 +17,8 @@ struct Listing {
   std::string problem{};  ///< Why there are none.
 };
 
-/// The endpoint at which the other ranks will look for one.
-struct Appointment {
+/// The endpoint that a hosts file assigns to a rank.
+struct Assignment {
   std::optional<Address> address;  ///< Empty if its host is listed by name.
   std::uint16_t port;
 };
@@ -28,9 +28,9 @@ class Directory {
  public:
   virtual ~Directory() = default;
 
-  /// Empty where ranks pick their own endpoints and publish them. A rank that is listed in such a
-  /// directory has listened already, so it is no use waiting for it to start.
-  [[nodiscard]] virtual std::optional<Appointment> appointment(Rank /*rank*/) const { return {}; }
+  /// Empty if ranks pick their own endpoints and publish them. They listen before they publish, so
+  /// a listed rank that refuses a connection is not merely slow to start.
+  [[nodiscard]] virtual std::optional<Assignment> assignment(Rank /*rank*/) const { return {}; }
   virtual void publish(Rank /*rank*/, const Endpoints& /*endpoints*/) {}
   virtual Listing look_up(Rank rank) = 0;
 
@@ -39,13 +39,13 @@ class Directory {
   [[nodiscard]] virtual Rank size() const = 0;
 
   virtual void mark_started() {}
-  /// If the job is known to have started, what to say should none of its ranks answer.
-  [[nodiscard]] virtual std::optional<std::string> sign_of_start() const { return {}; }
+  /// Set if the job is known to have started: the error to give if none of its ranks answers.
+  [[nodiscard]] virtual std::optional<std::string> error_if_started() const { return {}; }
 };
 
-/// The one that `options` asks for. With `Role::observer`, nothing is created and the job's size
-/// comes from the directory.
+/// An observer creates nothing, and takes the job's size from the directory.
 enum class Role : std::uint8_t { member, observer };
+/// The directory that `options` asks for.
 std::unique_ptr<Directory> open_directory(const Options& options, Role role);
 
 std::unique_ptr<Directory> open_job_folder(const Options& options, Role role);
@@ -53,7 +53,7 @@ std::unique_ptr<Directory> open_host_directory(const Options& options, Role role
 std::unique_ptr<Directory> open_exchange(const Options& options);
 
 /// A rank's endpoints as text, one a line.
-std::string write_card(const Endpoints& endpoints);
-Listing read_card(std::string_view card);
+std::string format_endpoints(const Endpoints& endpoints);
+Listing parse_endpoints(std::string_view text);
 
 }  // namespace landfall::bootstrap

@@ -114,7 +114,7 @@ void read_ports(Options& options) {
 }
 
 /// How many consecutive ranks srun's --distribution gives a node before it moves to the next.
-Rank slurm_ranks_a_turn() {
+Rank slurm_block_size() {
   const auto distribution = find({"SLURM_DISTRIBUTION"});
   if (!distribution) return max_ranks;
   if (distribution->value.starts_with("cyclic")) return 1;
@@ -126,18 +126,18 @@ Rank slurm_ranks_a_turn() {
   return std::clamp<Rank>(ranks, 1, max_ranks);
 }
 
-/// With only a secret file, the ranks of a Slurm step meet on the step's nodes.
+/// Given only a secret file, a Slurm step uses its node list as the hosts file.
 void read_slurm_hosts(Options& options) {
   const auto nodes = find({"SLURM_STEP_NODELIST", "SLURM_JOB_NODELIST"});
   const auto tasks = find({"SLURM_STEP_TASKS_PER_NODE", "SLURM_TASKS_PER_NODE"});
-  const bool has_other_way =
+  const bool has_other_rendezvous =
       !options.job_dir.empty() || !options.hosts_file.empty() || !options.host_list.empty();
-  if (nodes && tasks && !has_other_way && !options.secret_file.empty()) {
-    options.host_list = hosts_from_slurm(nodes->value, tasks->value, slurm_ranks_a_turn());
+  if (nodes && tasks && !has_other_rendezvous && !options.secret_file.empty()) {
+    options.host_list = hosts_from_slurm(nodes->value, tasks->value, slurm_block_size());
   }
 }
 
-Options read_whereabouts() {
+Options read_rendezvous() {
   Options options;
   read({"LANDFALL_JOB_DIR"}, options.job_dir);
   read({"LANDFALL_HOSTS"}, options.hosts_file);
@@ -163,15 +163,15 @@ void read_job_id(Options& options) {
 /// sbatch makes its script task 0 of the whole allocation, although it starts no other task.
 bool is_alone_in_batch_script(const Options& options) {
   const auto kind = find({"ENVIRONMENT"});
-  const bool has_a_way = !options.job_dir.empty() || !options.secret_file.empty();
-  return find({"SLURM_JOB_ID"}) && ((kind && kind->value == "BATCH") || !has_a_way) &&
+  const bool has_rendezvous = !options.job_dir.empty() || !options.secret_file.empty();
+  return find({"SLURM_JOB_ID"}) && ((kind && kind->value == "BATCH") || !has_rendezvous) &&
          !find({"SLURM_STEP_ID", "LANDFALL_RANK", "LANDFALL_SIZE", "OMPI_COMM_WORLD_RANK",
                 "PMI_RANK"});
 }
 
 /// Inside a Slurm allocation, mpirun's ranks inherit Slurm's variables from their daemons. So
 /// mpirun's come first.
-void read_place(Options& options) {
+void read_rank_and_size(Options& options) {
   if (is_alone_in_batch_script(options)) return;
   const bool has_rank =
       read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID"}, options.rank);
@@ -180,7 +180,7 @@ void read_place(Options& options) {
       options.size);
   if (has_size && !has_rank && options.size > 1) {
     if (find({"LANDFALL_SIZE"})) refuse("LANDFALL_SIZE is set, but LANDFALL_RANK is not");
-    options.size = 1;  // The shell of an allocation, which is no rank of anything.
+    options.size = 1;  // An allocation's shell, which is not a rank.
   }
   if (has_size || !has_rank) return;
   if (!options.hosts_file.empty()) {
@@ -196,15 +196,15 @@ void read_place(Options& options) {
 }  // namespace bootstrap
 
 Options job_from_environment() {
-  Options options = bootstrap::read_whereabouts();
+  Options options = bootstrap::read_rendezvous();
   bootstrap::read({"LANDFALL_SIZE"}, options.size);
   return options;
 }
 
 Options Options::from_environment() {
   using namespace bootstrap;
-  Options options = read_whereabouts();
-  read_place(options);
+  Options options = read_rendezvous();
+  read_rank_and_size(options);
   read_job_id(options);
   read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_JOIN_TIMEOUT"}, options.join_timeout);

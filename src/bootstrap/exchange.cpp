@@ -7,14 +7,15 @@
 namespace landfall::bootstrap {
 namespace {
 
-/// Each rank contributes a line of random text and then its card. Rank 0's is the secret.
+/// Each rank contributes a line of random text and then its endpoints. The secret is derived from
+/// rank 0's contribution.
 class ExchangeDirectory final : public Directory {
  public:
   explicit ExchangeDirectory(const Options& options)
       : exchange_(options.exchange), secret_file_(options.secret_file), size_(options.size) {}
 
   void publish(Rank rank, const Endpoints& endpoints) override {
-    const std::string mine = make_secret_text() + '\n' + write_card(endpoints);
+    const std::string mine = make_secret_text() + '\n' + format_endpoints(endpoints);
     contributions_ = exchange_(mine);
     if (contributions_.size() != size_) {
       refuse("Options::exchange returned {} items for {} ranks", contributions_.size(), size_);
@@ -26,7 +27,7 @@ class ExchangeDirectory final : public Directory {
 
   Listing look_up(Rank rank) override {
     const std::string_view contribution = contributions_[rank];
-    return read_card(contribution.substr(contribution.find('\n') + 1));
+    return parse_endpoints(contribution.substr(contribution.find('\n') + 1));
   }
 
   [[nodiscard]] wire::Secret secret() const override {

@@ -11,13 +11,14 @@
 
 namespace landfall::bootstrap {
 
-/// The user has to change an option or a file.
+/// Throws `invalid_argument`: the user has to change an option or a file.
 template <typename... Args>
 [[noreturn]] void refuse(fmt::format_string<Args...> format, Args&&... args) {
   throw Exception(ErrorCode::invalid_argument, fmt::format(format, std::forward<Args>(args)...));
 }
 
-/// The options are sound, but the machine or the other ranks are not as they describe.
+/// Throws `join_failed`: the options are valid, but the machine or the other ranks do not match
+/// them.
 template <typename... Args>
 [[noreturn]] void give_up(fmt::format_string<Args...> format, Args&&... args) {
   throw Exception(ErrorCode::join_failed, fmt::format(format, std::forward<Args>(args)...));

@@ -90,8 +90,8 @@ class HostDirectory final : public Directory {
     secret_ = with_job_id(read_secret_file(options.secret_file), options.job_id);
   }
 
-  [[nodiscard]] std::optional<Appointment> appointment(Rank rank) const override {
-    return Appointment{literal_address(slots_[rank].host), slots_[rank].port};
+  [[nodiscard]] std::optional<Assignment> assignment(Rank rank) const override {
+    return Assignment{literal_address(slots_[rank].host), slots_[rank].port};
   }
 
   Listing look_up(Rank rank) override {

@@ -18,7 +18,8 @@ class Interfaces {
   /// The best one that `wanted` names, as `Options::interface` does. Throws if there is none.
   [[nodiscard]] Address choose(const std::string& wanted) const;
 
-  /// Puts this host's own addresses last: another host can share one, but is not reached by it.
+  /// Puts this host's own addresses last. Another host may have the same one, as on a Docker
+  /// bridge, and dialling it would only reach this host.
   [[nodiscard]] Endpoints foreign_first(Endpoints endpoints) const;
 
   [[nodiscard]] bool owns(const Address& address) const;

@@ -24,7 +24,7 @@ bool write_all(int file, std::string_view text) {
   return true;
 }
 
-/// Holds `secret`, `size`, any `id`, a card `rank-N` for each rank and, once all have met,
+/// Holds `secret`, `size`, any `id`, each rank's endpoints in `rank-N` and, once all have joined,
 /// `started`.
 class JobFolder final : public Directory {
  public:
@@ -44,13 +44,13 @@ class JobFolder final : public Directory {
   }
 
   void publish(Rank rank, const Endpoints& endpoints) override {
-    const std::string draft = write_draft(write_card(endpoints));
-    if (std::rename(draft.c_str(), path_of(card_name(rank)).c_str()) != 0) give_up_on(draft);
+    const std::string draft = write_draft(format_endpoints(endpoints));
+    if (std::rename(draft.c_str(), path_of(endpoints_file(rank)).c_str()) != 0) give_up_on(draft);
   }
 
   Listing look_up(Rank rank) override {
-    if (!has(card_name(rank))) return {.problem = "it has not appeared in " + folder_};
-    return read_card(read(card_name(rank)));
+    if (!has(endpoints_file(rank))) return {.problem = "it has not appeared in " + folder_};
+    return parse_endpoints(read(endpoints_file(rank)));
   }
 
   [[nodiscard]] wire::Secret secret() const override {
@@ -61,13 +61,13 @@ class JobFolder final : public Directory {
 
   void mark_started() override { write_once("started", ""); }
 
-  [[nodiscard]] std::optional<std::string> sign_of_start() const override {
+  [[nodiscard]] std::optional<std::string> error_if_started() const override {
     if (!has("started")) return std::nullopt;
     return fmt::format("the job folder {} is stale (give each job a new one)", folder_);
   }
 
  private:
-  static std::string card_name(Rank rank) { return fmt::format("rank-{}", rank); }
+  static std::string endpoints_file(Rank rank) { return fmt::format("rank-{}", rank); }
   [[nodiscard]] std::string path_of(const std::string& name) const { return folder_ + '/' + name; }
   [[nodiscard]] std::string read(const std::string& name) const {
     return read_file(path_of(name), "job file");
@@ -88,7 +88,7 @@ class JobFolder final : public Directory {
     write_once("size", fmt::format("{}\n", size));
   }
 
-  /// Or a job that is submitted twice would replace the ranks of the first.
+  /// Stops a job that is submitted twice from replacing the ranks of the first.
   void claim_for(const std::string& job_id) const {
     write_once("id", job_id);
     if (const std::string owner = read("id"); owner != job_id) {

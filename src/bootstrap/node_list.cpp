@@ -89,7 +89,7 @@ std::vector<std::string> expand_node_list(std::string_view list) {
 }
 
 std::string hosts_from_slurm(std::string_view node_list, std::string_view tasks_per_node,
-                             Rank ranks_a_turn) {
+                             Rank block_size) {
   const Names names = expand_node_list(node_list);
   const std::vector<Rank> counts = expand_task_counts(tasks_per_node);
   if (names.size() != counts.size()) {
@@ -99,10 +99,10 @@ std::string hosts_from_slurm(std::string_view node_list, std::string_view tasks_
     refuse("a job has at most {} ranks", max_ranks);
   }
   std::string hosts;
-  for (Rank dealt = 0, most = std::ranges::max(counts); dealt < most; dealt += ranks_a_turn) {
+  for (Rank dealt = 0, most = std::ranges::max(counts); dealt < most; dealt += block_size) {
     for (std::size_t i = 0; i < names.size(); ++i) {
       if (counts[i] <= dealt) continue;
-      hosts += fmt::format("{} slots={}\n", names[i], std::min(counts[i] - dealt, ranks_a_turn));
+      hosts += fmt::format("{} slots={}\n", names[i], std::min(counts[i] - dealt, block_size));
     }
   }
   return hosts;

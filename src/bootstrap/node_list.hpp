@@ -12,9 +12,9 @@ namespace landfall::bootstrap {
 /// on a malformed list, and on one of more than `max_ranks` names.
 std::vector<std::string> expand_node_list(std::string_view list);
 
-/// The text of a hosts file, from a node list and task counts such as "2(x3),1". The nodes take
-/// turns, and each takes up to `ranks_a_turn`: all of its own in Slurm's block distribution.
+/// The text of a hosts file, from a node list and task counts such as "2(x3),1". Ranks are dealt
+/// round-robin, up to `block_size` at a time. The default is Slurm's block distribution.
 std::string hosts_from_slurm(std::string_view node_list, std::string_view tasks_per_node,
-                             Rank ranks_a_turn = max_ranks);
+                             Rank block_size = max_ranks);
 
 }  // namespace landfall::bootstrap

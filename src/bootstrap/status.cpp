@@ -5,7 +5,7 @@
 
 #include "bootstrap/directory.hpp"
 #include "bootstrap/interfaces.hpp"
-#include "bootstrap/switchboard.hpp"
+#include "bootstrap/rpc_loop.hpp"
 
 namespace landfall {
 namespace bootstrap {
@@ -14,11 +14,11 @@ namespace {
 using wire::Purpose;
 using wire::Verdict;
 
-class Survey {
+class StatusQuery {
  public:
-  Survey(const Options& job, std::chrono::milliseconds timeout)
+  StatusQuery(const Options& job, std::chrono::milliseconds timeout)
       : directory_(open_directory(job, Role::observer)),
-        switchboard_(directory_->secret()),
+        rpc_(directory_->secret()),
         timeout_(timeout),
         ranks_(directory_->size()),
         tried_(directory_->size()) {}
@@ -31,18 +31,18 @@ class Survey {
       tried_[rank] = interfaces_.foreign_first(std::move(listing.endpoints));
       if (!tried_[rank].empty()) ask(rank, tried_[rank]);
     }
-    switchboard_.finish_calls();
+    rpc_.finish_calls();
     return std::move(ranks_);
   }
 
  private:
-  [[nodiscard]] Letter letter(Purpose purpose, Rank target) const {
+  [[nodiscard]] Letter make_message(Purpose purpose, Rank target) const {
     return {{.target_rank = target, .job_size = directory_->size(), .purpose = purpose}};
   }
 
   void ask(Rank rank, const Endpoints& endpoints) {
-    switchboard_.call(endpoints, letter(Purpose::status, rank), timeout_,
-                      [this, rank](Outcome& outcome) { take(rank, outcome); });
+    rpc_.call(endpoints, make_message(Purpose::status, rank), timeout_,
+              [this, rank](Outcome& outcome) { take(rank, outcome); });
   }
 
   void take(Rank rank, Outcome& outcome) {
@@ -52,7 +52,7 @@ class Survey {
     if (outcome.result != Result::answered) {
       status.problem = std::move(outcome.problem);
     } else if (outcome.is(Verdict::accepted)) {
-      status = {State::running, to_string(outcome.remote), std::move(outcome.letter.report)};
+      status = {State::running, to_string(outcome.remote), std::move(outcome.message.report)};
       if (!std::exchange(has_asked_for_roster_, true)) follow_roster(rank, outcome.remote);
     } else if (outcome.is(Verdict::joining) || outcome.is(Verdict::left)) {
       status = {outcome.is(Verdict::left) ? State::closing : State::joining,
@@ -62,23 +62,22 @@ class Survey {
     }
   }
 
-  /// A replacement may be somewhere that the hosts file does not say, but the job knows where.
+  /// A replacement may not be at the hosts file's address. A running rank's roster has the new one.
   void follow_roster(Rank rank, const wire::Endpoint& endpoint) {
-    switchboard_.call({endpoint}, letter(Purpose::roster, rank), timeout_,
-                      [this](Outcome& outcome) {
-                        for (const wire::Member& member : outcome.letter.enclosed<wire::Member>()) {
-                          if (member.rank >= ranks_.size()) continue;
-                          if (ranks_[member.rank].state == RankStatus::State::silent &&
-                              std::ranges::count(tried_[member.rank], member.endpoint) == 0) {
-                            ask(member.rank, {member.endpoint});
-                          }
-                        }
-                      });
+    rpc_.call({endpoint}, make_message(Purpose::roster, rank), timeout_, [this](Outcome& outcome) {
+      for (const wire::Member& member : outcome.message.enclosed<wire::Member>()) {
+        if (member.rank >= ranks_.size()) continue;
+        if (ranks_[member.rank].state == RankStatus::State::silent &&
+            std::ranges::count(tried_[member.rank], member.endpoint) == 0) {
+          ask(member.rank, {member.endpoint});
+        }
+      }
+    });
   }
 
   std::unique_ptr<Directory> directory_;
   Interfaces interfaces_;
-  Switchboard switchboard_;
+  RpcLoop rpc_;
   std::chrono::milliseconds timeout_;
   std::vector<RankStatus> ranks_;
   std::vector<Endpoints> tried_;
@@ -89,7 +88,7 @@ class Survey {
 }  // namespace bootstrap
 
 std::vector<RankStatus> ask_status(const Options& job, std::chrono::milliseconds timeout) {
-  return bootstrap::Survey(job, timeout).run();
+  return bootstrap::StatusQuery(job, timeout).run();
 }
 
 }  // namespace landfall

@@ -90,7 +90,7 @@ void ControlLoop::serve() {
         movers_.watch_closely(!shared_.copy_watch.is_calm(), engine_.wall_time());
     movers_.dispatch();
     copiers_.take_turn();
-    movers_.seating().settle(protocol::control_loop, engine_.wall_time());
+    movers_.placement().update(protocol::control_loop, engine_.wall_time());
     poller.wake_by(std::min(engine_.deadline(), next_look), engine_.wall_time());
 
     if (!busy) gather(engine_.wall_time() - idle_since);

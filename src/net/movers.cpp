@@ -17,7 +17,7 @@ Movers::Movers(const protocol::Config& config, Network& network, std::span<const
       cores_(cores.begin(), cores.end()),
       loops_(config.movers),
       tell_engine_(std::move(tell_engine)),
-      seating_(1 + config.movers),
+      placement_(1 + config.movers),
       bulk_(config, *this) {
   try {
     const std::lock_guard lock(mutex_);
@@ -86,7 +86,7 @@ void Movers::run(Mover& mover) {
     take_turn(loop);
     is_replaced = mover.is_replaced;
     unlock();
-    if (!is_replaced) seating_.settle(loop, Clock::now());
+    if (!is_replaced) placement_.update(loop, Clock::now());
   }
   if (is_replaced) --held_up_;
   mover.has_ended = true;

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "landfall/job_stack.hpp"
+#include "net/cpu_placement.hpp"
 #include "net/network.hpp"
-#include "net/seating.hpp"
 #include "protocol/bulk/bulk.hpp"
 
 namespace landfall::net {
@@ -30,7 +30,7 @@ class Movers final : public protocol::BulkHost {
   /// while a mover is held up, or if `is_wary`, the control loop calls this by the time it returns.
   protocol::Time watch_closely(bool is_wary, protocol::Time now);
   void stop();
-  Seating& seating() { return seating_; }
+  CpuPlacement& placement() { return placement_; }
 
   void unlocked(absl::FunctionRef<void()> work) override;
   bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;
@@ -60,7 +60,7 @@ class Movers final : public protocol::BulkHost {
   const std::vector<unsigned> cores_;
   const unsigned loops_;
   Function<void(EngineNotice)> tell_engine_;
-  Seating seating_;
+  CpuPlacement placement_;
   JobStack commands_;
   std::mutex mutex_;
   protocol::Bulk bulk_;

@@ -6,7 +6,7 @@
 
 namespace landfall {
 
-/// One job on the workers' queue, there for as long as any callback waits.
+/// Runs the callbacks in order, as one job that stays on the workers' queue while any is waiting.
 class OrderedQueue::Strand final : public Job,
                                    public ReadyQueue,
                                    public std::enable_shared_from_this<Strand> {

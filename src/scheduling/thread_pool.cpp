@@ -34,7 +34,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
         });
       }
     } catch (...) {
-      finish();  // Or those that did start would sleep for good.
+      finish();  // Otherwise the workers that did start would never exit.
       throw;
     }
   }
@@ -56,8 +56,9 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
  private:
-  /// During exit() their jobs may use statics that are destroyed next, so they should end first.
-  /// But they may also be stuck on a lock that the calling job holds, or in exit() themselves.
+  /// For a pool that one of its own jobs destroys, as through exit(). The other workers' jobs may
+  /// use statics that are destroyed next, so they should end first. The wait is bounded, since they
+  /// may be blocked on a lock that the calling job holds, or in exit() themselves.
   void wait_for_other_workers() {
     std::unique_lock lock(mutex_);
     worker_ended_.wait_for(lock, std::chrono::seconds(1),
@@ -75,7 +76,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     for (;;) {
       const bool stopping = stopping_;
       if (Job* const job = take()) {
-        // Each worker wakes the next, so the network's thread pays for one wake-up a batch.
+        // Each worker wakes the next, so a progress thread pays for one wake-up per batch.
         if (more_.load(std::memory_order_relaxed) || !incoming_.empty()) wake_one();
         job->run();
       } else if (stopping) {

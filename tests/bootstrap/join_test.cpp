@@ -8,7 +8,7 @@
 
 #include "bootstrap/directory.hpp"
 #include "bootstrap/listener.hpp"
-#include "bootstrap/switchboard.hpp"
+#include "bootstrap/rpc_loop.hpp"
 #include "launch/command.hpp"
 #include "os/socket.hpp"
 #include "tests/bootstrap/host.hpp"
@@ -47,10 +47,10 @@ os::Descriptor connect_to(const wire::Endpoint& endpoint) {
 }
 
 Outcome ask(const wire::Endpoint& endpoint, const wire::Secret& secret, wire::Greeting greeting) {
-  Switchboard switchboard(secret);
+  RpcLoop rpc(secret);
   Outcome result;
-  switchboard.call({endpoint}, {greeting}, 30s, [&](Outcome& outcome) { result = outcome; });
-  switchboard.finish_calls();
+  rpc.call({endpoint}, {greeting}, 30s, [&](Outcome& outcome) { result = outcome; });
+  rpc.finish_calls();
   return result;
 }
 
@@ -176,7 +176,7 @@ TEST(Join, SilentStrangersCannotUseUpItsDescriptors) {
   std::vector<Joining> joinings;
   joinings.push_back(start_joining(files.by_folder(0, 2)));
   const wire::Endpoint root = await_card(files.by_folder(0, 2));
-  ask(root, {}, {});  // By now it has sized its switchboard.
+  ask(root, {}, {});  // By now it has sized its RPC loop.
   setrlimit(RLIMIT_NOFILE, &limit);
 
   std::vector<os::Descriptor> strangers(100);
@@ -200,7 +200,7 @@ TEST(Join, TellsEarlyCallersThatItIsJoining) {
   for (const auto purpose : {control, bulk, join, fence, status}) {
     const Outcome outcome = ask(root, secret, {.job_size = 2, .purpose = purpose});
     EXPECT_TRUE(outcome.is(wire::Verdict::joining));
-    lives.push_back(outcome.letter.greeting.sender.life);
+    lives.push_back(outcome.message.greeting.sender.life);
   }
   joinings.push_back(start_joining(files.by_folder(1, 2)));
   EXPECT_THAT(lives, testing::Each(expect_one_job(joinings).front().roster.front().life));
@@ -251,7 +251,7 @@ TEST(HostsFile, ANewJobDoesNotJoinTheEndOfTheLastOne) {
         {.life = 1, .rank = 0, .endpoint = {loopback_address, 7000}},
         {.life = 2, .rank = 1, .endpoint = {loopback_address, 7001}}};
     const auto listener = try_listen(old[0].endpoint);
-    Switchboard closing_root(open_directory(files.by_hosts(0, 2), Role::observer)->secret());
+    RpcLoop closing_root(open_directory(files.by_hosts(0, 2), Role::observer)->secret());
     bool was_fenced = false;
     const auto answer = [&](const wire::Greeting& greeting) {
       const bool is_join = greeting.purpose == wire::Purpose::join;

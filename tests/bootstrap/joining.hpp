@@ -48,7 +48,7 @@ Joining start_joining(const Options& options);
 /// Waits for the join to end. Empty if it succeeded.
 std::string error_of(Joining& joining);
 
-/// Expects one roster at all ranks, each entry of which leads to that rank's listener.
+/// Expects all ranks to have the same roster, with each rank's listener in its entry.
 std::vector<Membership> expect_one_job(std::vector<Joining>& joinings);
 
 /// The addresses in a roster, without their ports.

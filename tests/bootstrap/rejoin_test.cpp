@@ -87,7 +87,8 @@ TEST(Rejoin, ARankThatDiesWhileJoiningMayStartAgain) {
   job.mark("restarted");
 }
 
-/// Nodes in this process that meet by a hosts file, so that a replacement has no folder to go by.
+/// Nodes in this process that join by a hosts file, so that no job folder tells a replacement that
+/// the job has started.
 struct HostsJob {
   explicit HostsJob(Rank size) : nodes(size) {
     files.write_hosts(fmt::format("localhost slots={}\n", size));

@@ -1,4 +1,4 @@
-#include "bootstrap/line.hpp"
+#include "bootstrap/connection.hpp"
 
 #include <sys/socket.h>
 
@@ -10,10 +10,10 @@
 
 namespace landfall::bootstrap {
 
-Line::Line(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake)
+Connection::Connection(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake)
     : socket_(std::move(socket)), remote_(remote), handshake_(std::move(handshake)) {}
 
-void Line::advance() {
+void Connection::advance() {
   while (state_ == State::open && transfer()) {
     if (handshake_.finished()) state_ = State::finished;
     if (stage() == Handshake::Stage::failed) state_ = State::garbled;
@@ -21,7 +21,7 @@ void Line::advance() {
   }
 }
 
-bool Line::transfer() {
+bool Connection::transfer() {
   const auto output = handshake_.output();
   const auto input = handshake_.input();
   const ssize_t moved = output.empty()
@@ -42,11 +42,11 @@ bool Line::transfer() {
   return false;
 }
 
-pollfd Line::interest() const {
+pollfd Connection::interest() const {
   return {socket_.get(), static_cast<short>(handshake_.output().empty() ? POLLIN : POLLOUT), 0};
 }
 
-Outcome Line::conclude() {
+Outcome Connection::conclude() {
   const auto failure = [this](Result result, std::string_view problem) {
     return Outcome{result, fmt::format("{}: {}", to_string(remote_), problem), {}, {}, remote_};
   };

@@ -8,18 +8,18 @@
 
 namespace landfall::bootstrap {
 
-/// Places and answers short calls on the calling thread, within the descriptor limit. Handlers
-/// run inside `wait`.
-class Switchboard {
+/// The bootstrap RPC client and server: one request and one reply for each connection. It runs on
+/// the calling thread, within the descriptor limit. Handlers run inside `wait`.
+class RpcLoop {
  public:
-  explicit Switchboard(const wire::Secret& secret);
+  explicit RpcLoop(const wire::Secret& secret);
 
-  /// From now on, `answerer` answers each member that calls. `on_letter` then gets its letter,
-  /// with the report if the answer was `accepted`.
-  void serve(const os::Descriptor& listener, Answerer answerer, CallHandler on_letter);
+  /// From now on, `answerer` replies to each authenticated request. `on_request` then gets the
+  /// request, with its report if the reply was `accepted`.
+  void serve(const os::Descriptor& listener, Answerer answerer, CallHandler on_request);
 
-  /// The timeout starts when the call gets its turn.
-  void call(const Endpoints& endpoints, Letter letter, Clock::duration timeout,
+  /// Calls queue for descriptors. The timeout starts when this one leaves the queue.
+  void call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
             CallHandler handler);
   [[nodiscard]] bool has_calls() const { return !calls_.empty() || !queued_.empty(); }
   /// Drops every outgoing call, without running its handler.
@@ -27,7 +27,7 @@ class Switchboard {
 
   /// Returns when something has happened, or at `deadline`.
   void wait(Clock::time_point deadline);
-  /// Carries on for all of `duration`.
+  /// Keeps serving for all of `duration`.
   void wait_for(Clock::duration duration);
   void finish_calls();
   /// Takes no more connections, and gives those in mid-handshake a moment to get their answer.
@@ -35,20 +35,20 @@ class Switchboard {
 
  private:
   bool update_calls();
-  void update_visitors();
-  void accept_visitors();
+  void update_inbound();
+  void accept_inbound();
   [[nodiscard]] Clock::time_point next_accept() const;
 
   wire::Secret secret_;
-  std::size_t most_lines_;  // Of outgoing calls.
-  std::size_t most_visitors_;
+  std::size_t max_outbound_;
+  std::size_t max_inbound_;
   std::list<Call> queued_;
   std::list<Call> calls_;
 
   int listener_ = -1;
   Answerer answerer_;
-  CallHandler on_letter_;
-  std::list<Line> visitors_;  // Oldest first.
+  CallHandler on_request_;
+  std::list<Connection> inbound_;  // Oldest first.
   Clock::time_point accept_paused_until_{};
 };
 

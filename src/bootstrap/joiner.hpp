@@ -7,7 +7,7 @@
 
 #include "bootstrap/directory.hpp"
 #include "bootstrap/interfaces.hpp"
-#include "bootstrap/switchboard.hpp"
+#include "bootstrap/rpc_loop.hpp"
 
 namespace landfall::bootstrap {
 
@@ -16,36 +16,36 @@ using Roster = std::vector<wire::Member>;
 /// How long one call may take. It outlasts a lost SYN, which is sent again after a second.
 inline constexpr std::chrono::seconds call_timeout{3};
 
-/// A process inside `join`: what every stage of it works with.
-struct Newcomer {
+/// The state that the stages of `join` share.
+struct Joiner {
   const Options& options;
   Directory& directory;
   const Interfaces& interfaces;
   const os::Descriptor& listener;
-  Switchboard& switchboard;
+  RpcLoop& rpc;
   Clock::time_point deadline;
 
   wire::Member self;
-  /// Whether the address in `self` is more than a guess.
-  bool is_settled;
-  /// Replacements that have fenced here meanwhile.
+  /// Whether the user chose the address in `self`, rather than this process guessing it.
+  bool is_verified;
+  /// Replacements of other ranks whose fence arrived during this join.
   std::map<Rank, wire::Member> replacements{};
 
-  [[nodiscard]] Letter letter(wire::Purpose purpose, Rank target) const;
-  /// The answer `joining`. A fence is noted, for the roster.
-  Letter put_off(const wire::Greeting& greeting);
+  [[nodiscard]] Letter make_message(wire::Purpose purpose, Rank target) const;
+  /// Answers `joining`. If the request is a fence, its sender goes into `replacements`.
+  Letter answer_joining(const wire::Greeting& greeting);
   /// Gives that answer to everyone from now on.
-  void put_off_everyone();
+  void serve_as_joining();
   /// Keeps `member` if it is the newest process of another rank so far.
   void note_replacement(const wire::Member& member);
   void apply_replacements(Roster& roster) const;
 
   /// Calls a rank where the directory lists it. The handler may run at once.
-  void call(Letter letter, const CallHandler& handler);
-  /// The roster that `letter` carries, if it is whole.
-  [[nodiscard]] std::optional<Roster> roster_in(const Letter& letter) const;
+  void call(Letter message, const CallHandler& handler);
+  /// The roster that `message` carries, if it is whole.
+  [[nodiscard]] std::optional<Roster> roster_in(const Letter& message) const;
   /// Takes this process's address from a connection to a rank that has the roster.
-  void settle_by(const Outcome& outcome);
+  void learn_own_address(const Outcome& outcome);
 };
 
 }  // namespace landfall::bootstrap

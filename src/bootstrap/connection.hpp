@@ -15,7 +15,7 @@ using wire::Answerer;
 using wire::Handshake;
 using wire::Letter;
 
-/// How a call ended, from the least to the most that it tells of the other side.
+/// How a call ended, in rising order of how far it got.
 enum class Result : std::uint8_t {
   unlisted,     ///< There was no address to dial.
   unreachable,  ///< No connection could be made.
@@ -27,21 +27,21 @@ enum class Result : std::uint8_t {
 struct Outcome {
   Result result = Result::unreachable;
   std::string problem{};
-  Letter letter{};
+  Letter message{};
   wire::Endpoint local{};
   wire::Endpoint remote{};
 
   [[nodiscard]] bool is(wire::Verdict verdict) const {
-    return result == Result::answered && letter.greeting.verdict == verdict;
+    return result == Result::answered && message.greeting.verdict == verdict;
   }
 };
 
 /// A handshake on a non-blocking socket.
-class Line {
+class Connection {
  public:
   enum class State : std::uint8_t { open, finished, refused, hung_up, garbled, busy };
 
-  Line(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake);
+  Connection(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake);
 
   /// Moves as many bytes as the socket allows.
   void advance();
@@ -51,7 +51,7 @@ class Line {
   [[nodiscard]] Handshake::Stage stage() const { return handshake_.stage(); }
   [[nodiscard]] Clock::time_point opened_at() const { return opened_at_; }
 
-  /// The last use of a line. One that is still open has run out of time.
+  /// Call it last. A connection that is still open counts as timed out.
   Outcome conclude();
 
  private:
