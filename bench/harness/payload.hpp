@@ -39,8 +39,8 @@ class Buffers {
   Block memory_;
 };
 
-/// Checks every byte, and throws if one is wrong. It then spoils each page, so that a later
-/// message into the same buffer cannot pass on what this one left behind.
+/// Checks every byte, and throws if one is wrong. It then inverts a byte of each page, so that
+/// stale contents cannot pass for the next message into the same buffer.
 Stamp verify(std::span<std::byte> message, Rank sender);
 
 /// CPU time that this process has spent verifying messages of 256 KiB and more.

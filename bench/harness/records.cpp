@@ -13,7 +13,7 @@ namespace {
 /// With fewer, a callback that is a little late would leave a record without its receive.
 constexpr std::size_t fewest_posted = 64;
 constexpr std::int32_t record_priority = 1;
-/// A sender gets up this much early and spins, or its own wake-up would be most of each wait.
+/// A sender wakes this much early and spins. Otherwise its own wake-up would dominate the latency.
 constexpr std::int64_t idle_core_wake_up_ns = 120'000;
 constexpr double warm_up_seconds = 0.05;
 

@@ -50,7 +50,7 @@ void post_unmatched_receives(Session& session, Rank sources, std::size_t count);
 /// Makes a `Records`, and on rank 0 adds unmatched receives up to the depth asked for.
 Records& records_at_depth(Session& session, Rank senders, double seconds);
 
-/// Sends a few untimed records, so that connections stand and code is warm.
+/// Sends a few untimed records, to open the connections and warm the caches.
 void warm_up(Session& session, Rank senders);
 
 }  // namespace landfall::bench

@@ -153,7 +153,7 @@ void Session::finish() {
   finished_ = true;
   FirstRanks living(*messenger_, living_ranks_);
   replay::Team everyone(living);
-  // Word from rank 0 comes first, so that idle ranks send nothing while the others measure.
+  // Idle ranks first wait for rank 0, so that they send nothing while the others measure.
   everyone.broadcast(std::byte{});
   everyone.barrier();
 }

@@ -28,7 +28,8 @@ constexpr double to_seconds(std::int64_t ns) { return static_cast<double>(ns) / 
 
 /// Ends this rank at once. A run that has gone wrong has no figures worth an orderly exit.
 [[noreturn]] void give_up(std::string_view reason);
-/// True if the operation succeeded, and false if the end of the run cut it short. Gives up else.
+/// True if the operation succeeded, and false if the end of the run cut it short. Any other error
+/// ends the process.
 bool succeeded(const Completion& completion);
 
 /// Lets the main thread wait for callbacks. It may be destroyed as soon as `wait` returns.

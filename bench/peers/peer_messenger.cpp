@@ -5,7 +5,7 @@
 namespace landfall::bench {
 namespace {
 
-/// In a larger job, a full mesh would be a handicap and no longer a favour.
+/// In a larger job, connecting a full mesh in advance would hurt the peer's results.
 constexpr Rank connect_all_up_to = 32;
 
 }  // namespace

@@ -10,8 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Each sender's `depth` messages. Both ends make do with a few buffers: the sender's never
-/// change, and the receiver uses each of its own again once it is verified.
+/// Each sender's `depth` messages. Both ends reuse a few buffers: the sender's never change, and
+/// the receiver posts each of its own again once it is verified.
 class EarlyMessages {
  public:
   explicit EarlyMessages(Session& session)
@@ -66,7 +66,7 @@ class EarlyMessages {
   Countdown pending_;
 };
 
-/// Returns once this process has all but stopped growing.
+/// Returns once this process's memory has nearly stopped growing.
 void wait_for_arrivals(double at_least_seconds) {
   std::this_thread::sleep_for(std::chrono::duration<double>(at_least_seconds));
   for (double before_mib = 0; resident_mib() > before_mib + 0.5;) {

@@ -23,7 +23,7 @@ Figures measure(Session& session) {
       std::ranges::count_if(sockets, [&](auto inode) { return sockets_before.contains(inode); });
   const double mib = resident_mib();
 
-  // No rank may speak before the slowest has read its clock.
+  // No rank may send before the slowest has read its clock.
   session.sleep_until(from_ns + to_ns(p.seconds + 0.1));
   const std::vector<double> percents = session.team().gather(percent);
   if (session.rank() != 0) return {};

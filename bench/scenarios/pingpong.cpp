@@ -7,9 +7,9 @@ namespace {
 constexpr std::size_t warm_up_trips = 100;
 
 /// Each message is sent from the callback that received the one before.
-class Rally {
+class PingPong {
  public:
-  explicit Rally(Session& session)
+  explicit PingPong(Session& session)
       : session_(session),
         peer_(1 - session.rank()),
         outgoing_(slots, session.parameters().bytes),
@@ -77,9 +77,9 @@ Figures measure(Session& session) {
   if (p.senders != 1 || p.workers > 1) {
     throw std::invalid_argument("pingpong takes one sender and at most one worker");
   }
-  auto& rally = session.keep<Rally>(session);
+  auto& ping_pong = session.keep<PingPong>(session);
   const std::int64_t start_ns = session.start_together();
-  std::vector<double> half_trips_us = rally.play(start_ns + to_ns(p.seconds));
+  std::vector<double> half_trips_us = ping_pong.play(start_ns + to_ns(p.seconds));
   const std::vector<Usage> usage = session.gather_usage();
   if (session.rank() != 0) return {};
   return {{"half_trip_us", percentiles(std::move(half_trips_us))},

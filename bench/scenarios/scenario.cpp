@@ -10,7 +10,7 @@ std::function<Figures(const System&, const Parameters&)> in_session(Figures (*me
       session.finish();
       return session.rank() == 0 ? figures : Figures{};
     } catch (const std::exception& error) {
-      give_up(error.what());  // Leaving in good order would look like the end of the run.
+      give_up(error.what());  // A graceful close would look like the end of the run.
     }
   };
 }

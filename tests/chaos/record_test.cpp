@@ -86,7 +86,7 @@ TEST(Quarantine, LateWriteShows) {
   quarantine.admit(std::move(block), touched);
   quarantine.admit(Block(100), spared);
   bytes[99] = std::byte{0};
-  quarantine.discharge(never);
+  quarantine.release(never);
   EXPECT_EQ(touched.flaws, touched_afterwards);
   EXPECT_EQ(spared.flaws, 0);
 }

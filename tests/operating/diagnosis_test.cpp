@@ -33,17 +33,17 @@ struct Scene {
     snapshots[rank].oldest.push_back({.peers = sources, .tag = 7, .label = label, .age = 5s});
   }
 
-  [[nodiscard]] Picture picture() const {
+  [[nodiscard]] WaitGraph graph() const {
     std::vector<RankStatus> answers;
     answers.reserve(snapshots.size());
     for (const Snapshot& snapshot : snapshots) {
       answers.push_back({.state = states[snapshot.rank], .report = to_json(snapshot)});
     }
-    return Picture(std::move(answers));
+    return WaitGraph(std::move(answers));
   }
 
-  [[nodiscard]] std::vector<Finding> findings() const { return diagnose(picture()); }
-  [[nodiscard]] std::string text() const { return summarize(picture(), findings(), 16); }
+  [[nodiscard]] std::vector<Finding> findings() const { return diagnose(graph()); }
+  [[nodiscard]] std::string text() const { return summarize(graph(), findings(), 16); }
 
   std::vector<Snapshot> snapshots;
   std::vector<State> states;
@@ -141,7 +141,7 @@ TEST(StatusText, ALabelStaysText) {
   Scene scene(2);
   scene.receive(0, {1}, "\"\x1b[2J\n\xe2\x82");
   EXPECT_THAT(scene.text(), HasSubstr(R"("\"\x1b[2J\n)"));
-  const Json json = Json::parse(as_json(scene.picture(), scene.findings()).dump());
+  const Json json = Json::parse(as_json(scene.graph(), scene.findings()).dump());
   EXPECT_EQ(json["reports"][0]["oldest"][0]["label"], "\"\x1b[2J\n\ufffd");
 }
 

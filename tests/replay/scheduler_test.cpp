@@ -66,7 +66,7 @@ TEST(Scheduler, AttendingRunsCallbacksWhileEveryWorkerIsBusy) {
   scheduler.add_tasks(tasks, 1);
   started.wait();
   scheduler.push(Batch(Job::from([&] { called_back.count_down(); })));
-  scheduler.attend(std::chrono::milliseconds(1));
+  scheduler.wait_for_alert(std::chrono::milliseconds(1));
   EXPECT_TRUE(called_back.try_wait());
   scheduler.wait_until_idle();
 }

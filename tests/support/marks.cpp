@@ -47,8 +47,8 @@ Marks::Slot& Marks::slot(std::string_view name) const {
   throw std::length_error("a test uses too many marks");
 }
 
-// A waiter sleeps on the bit of the count that it wants, so that 1,000 ranks that wait for each
-// other are not all woken 1,000 times.
+// The futex bitset is chosen by the count awaited, so that 1,000 ranks at a barrier are not all
+// woken 1,000 times.
 void Marks::add(std::string_view name, std::uint32_t amount) {
   Slot& mark = slot(name);
   mark.last_added = Clock::now();

@@ -5,9 +5,9 @@
 #include <map>
 #include <memory>
 
-#include "chaos/conductor/bit_flipper.hpp"
-#include "chaos/conductor/conductor.hpp"
-#include "chaos/dice.hpp"
+#include "chaos/injector/bit_flipper.hpp"
+#include "chaos/injector/fault_injector.hpp"
+#include "chaos/random.hpp"
 #include "chaos/report/report.hpp"
 #include "cli/commands.hpp"
 
@@ -32,11 +32,11 @@ struct Arguments {
   Micros duration_us = 0;
 };
 
-const std::map<std::string, chaos::Repertoire> repertoires{
-    {"everything", chaos::Repertoire::everything},
-    {"hiccups", chaos::Repertoire::hiccups},
-    {"restarts", chaos::Repertoire::restarts},
-    {"none", chaos::Repertoire::none}};
+const std::map<std::string, chaos::FaultMix> fault_mixes{
+    {"everything", chaos::FaultMix::everything},
+    {"hiccups", chaos::FaultMix::hiccups},
+    {"restarts", chaos::FaultMix::restarts},
+    {"none", chaos::FaultMix::none}};
 
 Micros micros(double seconds) { return static_cast<Micros>(seconds * chaos::second); }
 
@@ -64,14 +64,14 @@ void run(Arguments arguments) {
   if (!create_directories(arguments.records) && !is_empty(arguments.records)) {
     throw std::runtime_error(arguments.records.string() + " is not empty");
   }
-  // Up to 9 ranks all watch each other. In a larger job, most hear of a failure at second hand.
-  chaos::Dice dice(load.seed);
+  // Up to 9 ranks all monitor each other. In a larger job, most learn of a failure by gossip.
+  chaos::Random random(load.seed);
   if (arguments.ranks == 0)
-    arguments.ranks = load.seed % 2 == 0 ? dice.between(10, 20) : dice.between(3, 9);
+    arguments.ranks = load.seed % 2 == 0 ? random.between(10, 20) : random.between(3, 9);
   load.until_us = chaos::now_us() + micros(arguments.seconds);
-  const auto bad_endings =
-      conduct(arguments.ranks, load, repertoires.at(arguments.soak ? "restarts" : arguments.faults),
-              arguments.records);
+  const auto bad_endings = run_with_faults(
+      arguments.ranks, load, fault_mixes.at(arguments.soak ? "restarts" : arguments.faults),
+      arguments.records);
   exit_with(judge(arguments, bad_endings, keeps) ? EXIT_SUCCESS : EXIT_FAILURE);
   if (!keeps) remove_all(arguments.records);
 }
@@ -150,7 +150,7 @@ void add_chaos_command(CLI::App& app) {
       ->check(CLI::Range(Rank{2}, chaos::most_ranks));
   auto* faults = command.add_option("--faults", arguments->faults, "Which faults to inject")
                      ->capture_default_str()
-                     ->check(CLI::IsMember(repertoires));
+                     ->check(CLI::IsMember(fault_mixes));
   command
       .add_flag("--soak", arguments->soak,
                 "Only restart ranks, and show memory, descriptors and latency over time")

@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 
 /// A stray number in the rank column should not start tens of thousands of processes.
 constexpr Rank most_local_ranks_unasked = 2048;
-/// Above this share of their time in tasks, workers lost their cores to more than messaging.
+/// Pre-emption above this share of task time points to other programs, not to messaging.
 constexpr double preemption_worth_a_note = 0.3;
 
 struct ReplayArguments : GraphArguments {

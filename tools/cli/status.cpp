@@ -29,25 +29,25 @@ void show_status(const Request& request) {
   if (job.hosts_file.empty() && !job.job_dir.empty()) launch::move_to_network_of(job.job_dir);
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
       std::chrono::duration<double>(request.timeout_s));
-  const status::Picture picture(ask_status(job, timeout));
-  if (request.rank >= picture.size()) {
-    throw std::invalid_argument(fmt::format("--rank must be under {}", picture.size()));
+  const status::WaitGraph graph(ask_status(job, timeout));
+  if (request.rank >= graph.size()) {
+    throw std::invalid_argument(fmt::format("--rank must be under {}", graph.size()));
   }
-  const bool is_there = !picture.in_state(RankStatus::State::silent).all();
-  const auto findings = status::diagnose(picture);
+  const bool is_there = !graph.in_state(RankStatus::State::silent).all();
+  const auto findings = status::diagnose(graph);
   if (request.json) {
     fmt::print(
         "{}\n",
-        as_json(picture, findings).dump(-1, ' ', false, status::Json::error_handler_t::replace));
+        as_json(graph, findings).dump(-1, ' ', false, status::Json::error_handler_t::replace));
   } else if (is_there) {
-    fmt::print("{}", request.rank ? describe_rank(picture, *request.rank)
-                                  : summarize(picture, findings,
-                                              request.all ? picture.size() : rows_on_a_screen));
+    fmt::print("{}", request.rank ? describe_rank(graph, *request.rank)
+                                  : summarize(graph, findings,
+                                              request.all ? graph.size() : rows_on_a_screen));
   }
   if (!is_there) {
     throw std::runtime_error(
         fmt::format("no rank answers: the job has ended, or is out of reach from here (rank 0: {})",
-                    picture.answer(0).problem));
+                    graph.answer(0).problem));
   }
 }
 

@@ -90,8 +90,8 @@ class LocalJob {
   std::unique_ptr<State> state_;
 };
 
-/// Ranks with their own networks are out of the host's reach. If those of the job in `job_dir` are,
-/// this starts the running program over on their switch, and does not return.
+/// The host cannot reach ranks that have their own networks. If the job in `job_dir` has such
+/// ranks, this re-executes the program in the namespace of their switch, and does not return.
 void move_to_network_of(const std::filesystem::path& job_dir);
 
 }  // namespace landfall::launch

@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 constexpr int bytes_a_read = 64 << 10;
 /// A longer line is broken, so that a rank that never ends one cannot fill our memory.
 constexpr std::size_t longest_line_bytes = 1 << 20;
-/// Starting a rank copies the process's table, and 2,000 pipes in it double the time.
+/// Each fork copies the descriptor table, and 2,000 pipes in it double the time to start a rank.
 constexpr std::size_t max_pipes_per_table = 512;
 
 os::Descriptor open_pipe(const fs::path& path, int access) {
@@ -96,7 +96,7 @@ class Shard {
       if (::epoll_wait(epoll_.get(), &event, 1, -1) != 1) continue;
       auto* reader = static_cast<LineReader*>(event.data.ptr);
       if (reader == nullptr) break;
-      // Watching anew sends a talkative rank to the back of the queue.
+      // Registering again moves a busy pipe to the back of epoll's ready list.
       if (reader->copy_some()) watch(EPOLL_CTL_MOD, reader->fd(), reader);
     }
     for (LineReader& reader : readers_) reader.copy_the_rest();

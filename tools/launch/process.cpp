@@ -93,7 +93,7 @@ bool redirect(int stream, const std::filesystem::path& file) {
   return checked(pid, "start another process (see ulimit -u)");
 }
 
-/// The kernel discards them while SIGCHLD is ignored, which is inherited.
+/// While SIGCHLD is ignored, the kernel discards exit statuses. A parent can pass that setting on.
 void keep_exit_codes() {
   struct sigaction action {};
   ::sigaction(SIGCHLD, nullptr, &action);

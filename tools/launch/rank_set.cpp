@@ -8,7 +8,7 @@
 namespace landfall::launch {
 namespace {
 
-/// A command that has ended no longer reads, which its exit code explains better than we could.
+/// Write errors are ignored: if the command has ended, its exit code gives the cause.
 void tell(const os::Descriptor& input, const std::string& text) {
   ::send(input.get(), text.data(), text.size(), MSG_NOSIGNAL);
 }

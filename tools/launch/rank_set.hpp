@@ -17,8 +17,8 @@ namespace landfall::launch {
 struct RankSpec {
   Command command{};
   Environment environment{};
-  /// For a command that only stands for a rank on another host. It reads this text on its standard
-  /// input, followed by a line with the name of each signal that it is to pass on.
+  /// For a proxy, such as ssh, of a rank on another host. It reads this text on its standard input,
+  /// followed by a line with the name of each signal that it is to pass on.
   std::optional<std::string> remote_input{};
 };
 
@@ -59,7 +59,7 @@ class RankSet {
   Output output_;
   const Guardian& guardian_;
   std::optional<OutputRelay> relay_;
-  std::vector<Slot> slots_;  // After the relay, so that it sees the ranks' last words.
+  std::vector<Slot> slots_;  // Destroyed first, so that the relay gets their last output.
   std::vector<std::unique_ptr<Process>> set_aside_;
 };
 

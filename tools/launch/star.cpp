@@ -24,7 +24,7 @@ std::string mac(Rank host) {
   return fmt::format("02:00:c6:12:{:02x}:{:02x}", host >> 8, host & 255);
 }
 
-/// Without an IPv6 address a link sends nothing of its own accord.
+/// Without an IPv6 address, a link sends no neighbour discovery or other background traffic.
 std::string bring_up(const std::string& device) {
   return fmt::format("link set {0} addrgenmode none\nlink set {0} up\n", device);
 }
@@ -34,7 +34,7 @@ std::string configure_host(Rank host) {
                      Star::interface, bring_up(Star::interface));
 }
 
-/// Neighbours are fixed because the kernel keeps only 1,024 learned ones for all namespaces
+/// ARP entries are static, because the kernel keeps only 1,024 learned ones for all namespaces
 /// together, which 33 ranks can use up.
 std::string neighbour(Rank host, Rank owner_of_mac) {
   return fmt::format("neighbour replace {} lladdr {} dev {} nud permanent\n", Star::address(host),
@@ -114,7 +114,7 @@ Star::Star(Rank ranks, std::uint64_t bits_per_second, const Guardian& guardian)
                     "veth, bridge and tbf: {}",
                     error.what()));
   }
-  // By way of the scratch folder, so that the link is dead once the job is.
+  // The symlink goes through the scratch folder, so that it dangles once the job has ended.
   fs::create_directory_symlink(holder_folder_, guardian.scratch() / network_link);
   fs::create_directory_symlink(guardian.scratch() / network_link,
                                guardian.job_dir() / network_link);

@@ -12,8 +12,8 @@
 namespace landfall::launch {
 
 /// A network namespace for each rank, joined to one bridge by a veth pair with a token bucket on
-/// both ends. It all lives in a user namespace, so it needs no privilege and touches nothing of the
-/// host's. A stopped process keeps it in being.
+/// both ends. It all lives in a user namespace, so it needs no privilege and changes nothing on the
+/// host. A stopped process holds the namespaces open.
 class Star {
  public:
   static constexpr const char* interface = "star0";

@@ -4,7 +4,7 @@
 
 namespace landfall::launch {
 
-/// Sees a job to its end: see `LocalJob::supervise`.
+/// Waits for the ranks, and restarts or ends them: see `LocalJob::supervise`.
 int supervise(RankSet& ranks, unsigned restarts);
 
 }  // namespace landfall::launch

@@ -6,7 +6,7 @@
 
 #include "landfall/completion.hpp"
 
-/// What a process writes down. A zero in an entry's last field means that it was never finished.
+/// The entries of a process's history. One whose last field is zero was only partly written.
 namespace landfall::chaos {
 
 /// Microseconds: a duration, or a time since 1970.
@@ -45,14 +45,14 @@ enum class Call : std::uint8_t {
 /// Bits that say how an operation was posted.
 enum Style : std::uint8_t {
   standing = 1,  ///< A receive that no message was promised for. It may wait for ever.
-  offered = 2,   ///< Timed from the offer, which the workload may sit on.
+  offered = 2,   ///< Timed from the offer, which the workload may accept late.
   copied = 4,
   in_pieces = 8,
   through_c = 16,
   subscribed = 32,
 };
 
-/// Bits for what only the process itself can see.
+/// Violations that the process finds itself, since the history does not hold the evidence.
 enum Flaw : std::uint8_t {
   wrong_bytes = 1,
   wrong_size = 2,

@@ -9,7 +9,8 @@
 
 namespace landfall::chaos {
 
-LifeFiles::LifeFiles(const std::filesystem::path& folder, Rank rank, unsigned number) {
+IncarnationFiles::IncarnationFiles(const std::filesystem::path& folder, Rank rank,
+                                   unsigned number) {
   const auto named = [&](std::string_view kind) {
     return folder / fmt::format("{}.{}.{}", rank, number, kind);
   };
@@ -19,9 +20,9 @@ LifeFiles::LifeFiles(const std::filesystem::path& folder, Rank rank, unsigned nu
   output = named("log");
 }
 
-unsigned count_lives(const std::filesystem::path& folder, Rank rank) {
+unsigned count_incarnations(const std::filesystem::path& folder, Rank rank) {
   unsigned count = 0;
-  while (exists(LifeFiles(folder, rank, count).notes)) ++count;
+  while (exists(IncarnationFiles(folder, rank, count).notes)) ++count;
   return count;
 }
 
@@ -38,8 +39,8 @@ Micros Life::time_of(Happening kind) const {
 History History::read(const std::filesystem::path& folder) {
   History history;
   for (Rank rank = 0; rank < most_ranks; ++rank) {
-    for (unsigned number = 0, count = count_lives(folder, rank); number < count; ++number) {
-      const LifeFiles files(folder, rank, number);
+    for (unsigned number = 0, count = count_incarnations(folder, rank); number < count; ++number) {
+      const IncarnationFiles files(folder, rank, number);
       history.lives.push_back({rank, number, read_log<Operation>(files.operations),
                                read_log<Note>(files.notes), read_log<Sample>(files.samples)});
     }

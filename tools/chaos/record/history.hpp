@@ -9,8 +9,8 @@
 namespace landfall::chaos {
 
 /// Where the record of one process lies in a run's folder.
-struct LifeFiles {
-  LifeFiles(const std::filesystem::path& folder, Rank rank, unsigned number);
+struct IncarnationFiles {
+  IncarnationFiles(const std::filesystem::path& folder, Rank rank, unsigned number);
 
   std::filesystem::path operations;
   std::filesystem::path notes;
@@ -19,13 +19,13 @@ struct LifeFiles {
 };
 
 /// The number of processes that have begun a record as `rank`.
-unsigned count_lives(const std::filesystem::path& folder, Rank rank);
+unsigned count_incarnations(const std::filesystem::path& folder, Rank rank);
 
 inline std::filesystem::path faults_file(const std::filesystem::path& folder) {
   return folder / "faults.json";
 }
 
-/// All that one process wrote down.
+/// The history of one incarnation of a rank.
 struct Life {
   Rank rank = 0;
   unsigned number = 0;                  ///< 0 for the rank's first process.

@@ -27,7 +27,7 @@ class MappedFile {
   std::size_t file_bytes_ = 0;
 };
 
-/// Entries that outlive a killed process: each store is in the kernel's cache once it is made.
+/// An append-only log that survives SIGKILL, since each store goes straight to the page cache.
 template <typename Entry>
 class Log {
  public:

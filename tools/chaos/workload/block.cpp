@@ -27,16 +27,16 @@ std::int64_t Block::bytes_in_use() { return total_bytes; }
 void Quarantine::admit(Block block, Operation& operation) {
   poison(block.whole());
   held_bytes_ += block.whole().size();
-  inmates_.push_back({std::move(block), &operation});
+  entries_.push_back({std::move(block), &operation});
 }
 
-void Quarantine::discharge(Micros time_us) {
-  while (!inmates_.empty()) {
-    const auto& [block, operation] = inmates_.front();
-    if (held_bytes_ <= room_bytes_ && time_us - operation->ready_us < stay_us_) return;
+void Quarantine::release(Micros time_us) {
+  while (!entries_.empty()) {
+    const auto& [block, operation] = entries_.front();
+    if (held_bytes_ <= capacity_bytes_ && time_us - operation->ready_us < hold_us_) return;
     if (!is_poisoned(block.whole())) operation->flaws |= touched_afterwards;
     held_bytes_ -= block.whole().size();
-    inmates_.pop_front();
+    entries_.pop_front();
   }
 }
 

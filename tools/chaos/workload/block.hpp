@@ -20,7 +20,7 @@ class Block {
     return {memory_.get(), size_bytes() + margin_bytes};
   }
 
-  /// What all blocks of this process add up to, so that it can be told from the library's memory.
+  /// The total size of this process's blocks, to subtract from its memory use.
   static std::int64_t bytes_in_use();
 
  private:
@@ -40,22 +40,23 @@ class Block {
 /// and a late read shows as wrong bytes at the other end.
 class Quarantine {
  public:
-  Quarantine(Micros stay_us, std::size_t room_bytes) : stay_us_(stay_us), room_bytes_(room_bytes) {}
+  Quarantine(Micros hold_us, std::size_t capacity_bytes)
+      : hold_us_(hold_us), capacity_bytes_(capacity_bytes) {}
 
   void admit(Block block, Operation& operation);
-  /// Inspects and frees the blocks that have stayed long enough by `time_us`, or have no room.
-  void discharge(Micros time_us);
+  /// Checks and frees the blocks whose hold has ended by `time_us`, and any over the capacity.
+  void release(Micros time_us);
 
  private:
-  struct Inmate {
+  struct Entry {
     Block block;
     Operation* operation;
   };
 
-  Micros stay_us_;
-  std::size_t room_bytes_;
+  Micros hold_us_;
+  std::size_t capacity_bytes_;
   std::size_t held_bytes_ = 0;
-  std::deque<Inmate> inmates_;
+  std::deque<Entry> entries_;
 };
 
 }  // namespace landfall::chaos

@@ -5,32 +5,32 @@
 
 namespace landfall::chaos {
 
-Exchanges::Exchanges(Stage& stage, Peers& peers) : stage_(stage), peers_(peers) {
-  stage.node.subscribe(plan_tag, notice_limits,
-                       [this](const Message& notice) { handle_notice(notice); });
+Exchanges::Exchanges(Context& context, Peers& peers) : context_(context), peers_(peers) {
+  context.node.subscribe(plan_tag, notice_limits,
+                         [this](const Message& notice) { handle_notice(notice); });
 }
 
 void Exchanges::start(Plan plan, RankSet ranks) {
   if (!plan.is_collective()) {
     const Rank peer = std::countr_zero(ranks);
     if (plan.needs_notice()) {
-      stage_.transfers.send({.message = plan.id, .tag = plan_tag, .peers = ranks, .size = 64});
+      context_.transfers.send({.message = plan.id, .tag = plan_tag, .peers = ranks, .size = 64});
     }
     return schedule(std::move(plan), peer, End::sender);
   }
-  const Rank leader = stage_.node.rank();
+  const Rank leader = context_.node.rank();
   for (const Rank member : ranks_in(ranks & ~only(leader))) {
-    stage_.transfers.send(
+    context_.transfers.send(
         {.message = plan.id + 2 + member, .tag = plan_tag, .peers = only(member), .size = 64});
   }
-  take_part(stage_, plan, leader);
+  take_part(context_, plan, leader);
 }
 
 void Exchanges::handle_notice(const Message& notice) {
-  stage_.transfers.take(notice);
-  if (stage_.closing || !has(peers_.live(), notice.source())) return;
+  context_.transfers.take(notice);
+  if (context_.closing || !has(peers_.live(), notice.source())) return;
   Plan plan(id_in(notice.bytes()) / Plan::id_step * Plan::id_step);
-  if (plan.is_collective()) return take_part(stage_, plan, notice.source());
+  if (plan.is_collective()) return take_part(context_, plan, notice.source());
   schedule(std::move(plan), notice.source(), End::receiver);
 }
 
@@ -46,7 +46,7 @@ void Exchanges::schedule(Plan plan, Rank peer, End end) {
 
 void Exchanges::play(const Plan& plan, Rank peer, End end) {
   std::vector<Plan::Item> items = plan.items;
-  if (end == End::receiver && plan.kind == Plan::Kind::fresh_tags && stage_.dice.one_in(2)) {
+  if (end == End::receiver && plan.kind == Plan::Kind::fresh_tags && context_.random.one_in(2)) {
     std::ranges::reverse(items);
   }
   if (end == End::receiver && plan.kind == Plan::Kind::revoked) {
@@ -62,30 +62,33 @@ void Exchanges::play(const Plan& plan, Rank peer, End end) {
                            .expected = item.expected,
                            .tolerated = plan.tolerated(),
                            .style = plan.kind == Plan::Kind::subscribed ? subscribed : Style{}};
-    operations.push_back(end == End::sender ? stage_.transfers.send(intent)
-                                            : stage_.transfers.receive(intent, item.capacity));
+    operations.push_back(end == End::sender ? context_.transfers.send(intent)
+                                            : context_.transfers.receive(intent, item.capacity));
   }
   if (plan.kind == Plan::Kind::cancelled) cancel_later(plan, std::move(operations));
   if (plan.kind == Plan::Kind::revoked && plan.sender_revokes == (end == End::sender)) {
-    stage_.agenda.after(stage_.dice.spread(10, 50 * millisecond), [this, channel = plan.channel] {
-      stage_.node.channel(channel).revoke("the plan says so");
-    });
+    context_.timers.after(context_.random.spread(10, 50 * millisecond),
+                          [this, channel = plan.channel] {
+                            context_.node.channel(channel).revoke("the plan says so");
+                          });
   }
 }
 
-/// One cancel races with the messages. A sweep then ends what the other end's cancel left alone.
+/// The first cancel races with the messages. A later one ends the operations whose other half the
+/// peer has cancelled.
 void Exchanges::cancel_later(const Plan& plan, std::vector<OperationId> operations) {
-  const auto race = [this, channel = plan.channel, chosen = stage_.dice.pick(operations)] {
-    stage_.transfers.cancel(channel, chosen);
+  const auto race = [this, channel = plan.channel, chosen = context_.random.pick(operations)] {
+    context_.transfers.cancel(channel, chosen);
   };
-  if (stage_.dice.one_in(3)) race();
-  if (stage_.dice.one_in(2)) stage_.agenda.after(stage_.dice.spread(10, 20 * millisecond), race);
-  stage_.agenda.after(stage_.dice.spread(5 * millisecond, 500 * millisecond),
-                      [this, channel = plan.channel, operations = std::move(operations)] {
-                        for (const OperationId operation : operations) {
-                          stage_.transfers.cancel(channel, operation);
-                        }
-                      });
+  if (context_.random.one_in(3)) race();
+  if (context_.random.one_in(2))
+    context_.timers.after(context_.random.spread(10, 20 * millisecond), race);
+  context_.timers.after(context_.random.spread(5 * millisecond, 500 * millisecond),
+                        [this, channel = plan.channel, operations = std::move(operations)] {
+                          for (const OperationId operation : operations) {
+                            context_.transfers.cancel(channel, operation);
+                          }
+                        });
 }
 
 }  // namespace landfall::chaos

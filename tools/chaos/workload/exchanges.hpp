@@ -9,12 +9,12 @@
 
 namespace landfall::chaos {
 
-/// Plays both halves of plans: those that this rank starts, and those that it gets notice of.
+/// Runs this rank's side of each plan: those that it starts, and those that a peer announces.
 class Exchanges {
  public:
   static constexpr SubscriptionLimits notice_limits{1 << 20, 4096};
 
-  Exchanges(Stage& stage, Peers& peers);
+  Exchanges(Context& context, Peers& peers);
 
   /// Sends the plan's messages to `ranks`, which is one rank unless the plan is a collective.
   void start(Plan plan, RankSet ranks);
@@ -27,7 +27,7 @@ class Exchanges {
   void play(const Plan& plan, Rank peer, End end);
   void cancel_later(const Plan& plan, std::vector<OperationId> operations);
 
-  Stage& stage_;
+  Context& context_;
   Peers& peers_;
   /// When the latest plan for a reused tag is due. The next must not overtake it.
   std::map<std::tuple<Rank, End, ChannelId, Tag>, Micros> lanes_;

@@ -7,12 +7,12 @@
 namespace landfall::chaos {
 namespace {
 
-/// Larger plans have an allowance of their own, so that records flow while it recovers.
+/// Larger plans have a separate token bucket, so that records flow while it refills.
 constexpr std::uint64_t heavy_plan_bytes = 2 << 20;
-/// A peer that takes nothing gets no more than this, and the rest of the job goes on.
+/// Caps the sends pending to a stalled peer, so that traffic to the others goes on.
 constexpr std::uint64_t most_bytes_towards_a_peer = 128 << 20;
-/// A service takes a few messages at a time, as its callbacks run. Unchecked, the sends to a rank
-/// that is short of CPU would pile up, and wait their turn for longer than any hang.
+/// A service receives only a few messages at a time. Without this cap, sends to a rank that is
+/// short of CPU would queue for so long that the checker would report a hang.
 constexpr std::uint32_t most_service_sends_towards_a_peer = 64;
 constexpr std::uint64_t most_awaited_operations = 50'000;
 
@@ -24,14 +24,14 @@ double share_of(Rank rank, Rank size) {
 
 }  // namespace
 
-Initiator::Initiator(Stage& stage, const Peers& peers, Exchanges& exchanges, const Load& load,
-                     unsigned life)
-    : stage_(stage),
+Initiator::Initiator(Context& context, const Peers& peers, Exchanges& exchanges, const Load& load,
+                     unsigned incarnation)
+    : context_(context),
       peers_(peers),
       exchanges_(exchanges),
       load_(load),
-      next_id_(Plan::first_id(load.seed, stage.node.rank(), life)) {
-  const double share = share_of(stage.node.rank(), stage.node.size());
+      next_id_(Plan::first_id(load.seed, context.node.rank(), incarnation)) {
+  const double share = share_of(context.node.rank(), context.node.size());
   messages_.per_second = share * static_cast<double>(load.messages_per_second);
   record_bytes_.per_second = share * static_cast<double>(load.bytes_per_second) / 2;
   tile_bytes_.per_second = record_bytes_.per_second;
@@ -39,13 +39,13 @@ Initiator::Initiator(Stage& stage, const Peers& peers, Exchanges& exchanges, con
 
 /// Rank 0 is everybody's hot spot. Some pairs meet so rarely that they fall idle in between.
 Rank Initiator::draw_peer() {
-  const Rank rank = stage_.node.rank();
-  const Rank size = stage_.node.size();
-  if (stage_.dice.one_in(4)) return 0;
-  const auto peer = static_cast<Rank>(stage_.dice.between(0, size - 1));
+  const Rank rank = context_.node.rank();
+  const Rank size = context_.node.size();
+  if (context_.random.one_in(4)) return 0;
+  const auto peer = static_cast<Rank>(context_.random.between(0, size - 1));
   const bool never_met = std::ranges::count(quiet_links(size), only(rank) | only(peer)) > 0;
   const bool rarely_met = (rank + peer) % 3 == 2;
-  return never_met || (rarely_met && !stage_.dice.one_in(200)) ? (rank + 1) % size : peer;
+  return never_met || (rarely_met && !context_.random.one_in(200)) ? (rank + 1) % size : peer;
 }
 
 bool Initiator::can_afford(const Plan& plan, RankSet ranks) const {
@@ -64,18 +64,18 @@ void Initiator::start_due_plans() {
 
   // Bounded, because with every peer gone most plans are passed over.
   for (int tries = 0; tries < 200 && messages_.left > 0; ++tries) {
-    if (stage_.ledger.awaited() > most_awaited_operations) return;
-    const Rank rank = stage_.node.rank();
+    if (context_.recorder.awaited() > most_awaited_operations) return;
+    const Rank rank = context_.node.rank();
     const Rank peer = draw_peer();
     if (!has(peers_.live(), peer) ||
-        stage_.transfers.bytes_towards(peer) > most_bytes_towards_a_peer)
+        context_.transfers.bytes_towards(peer) > most_bytes_towards_a_peer)
       continue;
     Plan plan(next_id_ += Plan::id_step);
     const RankSet ranks =
-        plan.is_collective() ? plan.members(rank, stage_.node.size()) : only(peer);
+        plan.is_collective() ? plan.members(rank, context_.node.size()) : only(peer);
     if (!can_afford(plan, ranks) || (plan.is_collective() && ranks == only(rank))) continue;
     if (!plan.needs_notice() &&
-        stage_.transfers.service_sends_towards(peer) > most_service_sends_towards_a_peer) {
+        context_.transfers.service_sends_towards(peer) > most_service_sends_towards_a_peer) {
       continue;
     }
     const int copies = std::popcount(ranks);

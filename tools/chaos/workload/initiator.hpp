@@ -8,13 +8,13 @@ namespace landfall::chaos {
 /// Starts plans at this rank's share of the job's rates, with some peers far busier than others.
 class Initiator {
  public:
-  Initiator(Stage& stage, const Peers& peers, Exchanges& exchanges, const Load& load,
-            unsigned life);
+  Initiator(Context& context, const Peers& peers, Exchanges& exchanges, const Load& load,
+            unsigned incarnation);
 
   void start_due_plans();
 
  private:
-  /// Grows with time, and may be overdrawn once.
+  /// A token bucket, which may go negative once.
   struct Allowance {
     double per_second = 0;
     double left = 0;
@@ -25,7 +25,7 @@ class Initiator {
   Rank draw_peer();
   [[nodiscard]] bool can_afford(const Plan& plan, RankSet ranks) const;
 
-  Stage& stage_;
+  Context& context_;
   const Peers& peers_;
   Exchanges& exchanges_;
   Load load_;

@@ -6,14 +6,14 @@
 
 namespace landfall::chaos {
 
-Peers::Peers(Stage& stage)
-    : stage_(stage), peers_(stage.node.size()), live_(everyone(stage.node.size())) {
-  stage.node.on_peer_event([this](const PeerEvent& event) { handle(event); });
+Peers::Peers(Context& context)
+    : context_(context), peers_(context.node.size()), live_(everyone(context.node.size())) {
+  context.node.on_peer_event([this](const PeerEvent& event) { handle(event); });
 }
 
 void Peers::in_this_session(Rank peer, Micros due_us, Function<void()> task) {
-  stage_.agenda.at(due_us, [this, peer, session = peers_[peer].sessions_ended,
-                            task = std::move(task)]() mutable {
+  context_.timers.at(due_us, [this, peer, session = peers_[peer].sessions_ended,
+                              task = std::move(task)]() mutable {
     if (peers_[peer].sessions_ended == session) task();
   });
 }
@@ -24,7 +24,7 @@ void Peers::handle(const PeerEvent& event) {
                                   Happening::readmitted, Happening::replaced};
   constexpr std::array names{"lost", "left", "ready", "readmitted", "replaced"};
   const auto index = static_cast<std::size_t>(event.kind);
-  stage_.ledger.note_event(happenings.at(index), event.peer, event.generation, event.cause);
+  context_.recorder.note_event(happenings.at(index), event.peer, event.generation, event.cause);
   fmt::print(stderr, "{:.6f} event: rank {} (generation {}) {}: {}\n", in_seconds(now_us()),
              event.peer, event.generation, names.at(index), event.cause);
 
@@ -47,19 +47,20 @@ void Peers::handle(const PeerEvent& event) {
 
 /// Failure is sticky: until this rank asks to readmit the peer, these must fail at once.
 void Peers::probe(Rank peer) {
-  if (stage_.closing) return;
-  const Operation doomed{.message = stage_.dice.next() | MessageId{1} << 63,
+  if (context_.closing) return;
+  const Operation doomed{.message = context_.random.next() | MessageId{1} << 63,
                          .tag = plan_tag,
                          .peers = only(peer),
                          .size = sizeof(MessageId),
                          .expected = ErrorCode::peer_lost};
-  stage_.transfers.send(doomed);
-  stage_.transfers.receive(doomed, doomed.size);
+  context_.transfers.send(doomed);
+  context_.transfers.receive(doomed, doomed.size);
 }
 
 void Peers::readmit_soon(Rank peer) {
   if (!peers_[peer].wanted_back || std::exchange(peers_[peer].readmitting, true)) return;
-  stage_.agenda.after(stage_.dice.spread(millisecond, second), [this, peer] { readmit(peer); });
+  context_.timers.after(context_.random.spread(millisecond, second),
+                        [this, peer] { readmit(peer); });
 }
 
 void Peers::readmit(Rank peer) {
@@ -67,10 +68,10 @@ void Peers::readmit(Rank peer) {
     peers_[peer].readmitting = false;
     return;
   }
-  stage_.posters.catch_up();  // No post of the old session may land in the new one.
-  Operation& operation = stage_.ledger.begin({.peers = only(peer), .kind = Call::readmit});
-  stage_.node.readmit(peer, [this, peer, &operation](const Completion& done) {
-    stage_.ledger.finish(operation, done);
+  context_.posters.catch_up();  // No post of the old session may land in the new one.
+  Operation& operation = context_.recorder.begin({.peers = only(peer), .kind = Call::readmit});
+  context_.node.readmit(peer, [this, peer, &operation](const Completion& done) {
+    context_.recorder.finish(operation, done);
     peers_[peer].readmitting = false;
     readmit_soon(peer);
   });

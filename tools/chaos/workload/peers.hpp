@@ -2,19 +2,19 @@
 
 #include <vector>
 
-#include "chaos/workload/stage.hpp"
+#include "chaos/workload/context.hpp"
 
 namespace landfall::chaos {
 
 /// Follows the peer events, and readmits every peer that can be.
 class Peers {
  public:
-  explicit Peers(Stage& stage);
+  explicit Peers(Context& context);
 
   [[nodiscard]] RankSet live() const { return live_; }
   [[nodiscard]] bool was_replaced() const { return replaced_; }
 
-  /// Runs `task` unless the session with `peer` ends first: its other half is gone by then.
+  /// Runs `task`, unless the session with `peer` ends first and takes the peer's side with it.
   void in_this_session(Rank peer, Micros due_us, Function<void()> task);
 
  private:
@@ -29,7 +29,7 @@ class Peers {
   void readmit_soon(Rank peer);
   void readmit(Rank peer);
 
-  Stage& stage_;
+  Context& context_;
   std::vector<Peer> peers_;
   RankSet live_;
   bool replaced_ = false;

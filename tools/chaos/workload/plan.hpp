@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "chaos/dice.hpp"
+#include "chaos/random.hpp"
 #include "chaos/record/entries.hpp"
 
 namespace landfall::chaos {
@@ -20,7 +20,7 @@ constexpr bool is_service(Tag tag) {
 inline constexpr std::uint32_t subscription_bytes = 256 << 10;
 inline constexpr std::uint32_t any_source_bytes = 40 << 10;
 
-/// What the receiver does with an offer, which shows it little but the size.
+/// What the receiver does with an offer. It decides by the size, having little else to go on.
 ErrorCode fate_of_offer(std::uint64_t size);
 
 /// An exchange of a few messages, or of thousands. It follows from its id alone, so a sender that
@@ -50,7 +50,7 @@ struct Plan {
   };
 
   /// Where the ids of one process begin, and how far apart they are.
-  static MessageId first_id(std::uint64_t seed, Rank rank, unsigned life);
+  static MessageId first_id(std::uint64_t seed, Rank rank, unsigned incarnation);
   static constexpr MessageId id_step = 4096;
 
   explicit Plan(MessageId plan_id);

@@ -9,8 +9,8 @@
 
 namespace landfall::chaos {
 
-/// Threads that post beside the worker, so that posts race with each other. Operations with the
-/// same ranks, channel and tag are a lane, and a lane keeps to one thread and so to its order.
+/// Threads that post concurrently with the worker, so that posts race. Operations with the same
+/// ranks, channel and tag form a lane. Each lane uses one thread, which preserves its order.
 class Posters {
  public:
   explicit Posters(unsigned threads) : threads_(threads) {}

@@ -28,59 +28,60 @@ RankSet well_covered(const std::vector<RankSet>& sets) {
 
 }  // namespace
 
-Services::Services(Stage& stage, const Peers& peers) : stage_(stage), peers_(peers) {
-  stage.node.subscribe(subscribed_tag, limits,
-                       [this](Message message) { handle(std::move(message)); });
-  stage.node.on_offer({.first = first_offered_tag},
-                      [this](Offer offer) { handle(std::move(offer)); });
+Services::Services(Context& context, const Peers& peers) : context_(context), peers_(peers) {
+  context.node.subscribe(subscribed_tag, limits,
+                         [this](Message message) { handle(std::move(message)); });
+  context.node.on_offer({.first = first_offered_tag},
+                        [this](Offer offer) { handle(std::move(offer)); });
 }
 
 Micros Services::draw_hesitation() {
-  return stage_.dice.spread(10, stage_.dice.one_in(200) ? 200 * millisecond : 2 * millisecond);
+  return context_.random.spread(10,
+                                context_.random.one_in(200) ? 200 * millisecond : 2 * millisecond);
 }
 
 /// Holding the message for a while makes senders wait at the subscription's limits.
 void Services::handle(Message message) {
-  stage_.transfers.take(message);
-  stage_.agenda.after(draw_hesitation(), [held = std::move(message)] {});
+  context_.transfers.take(message);
+  context_.timers.after(draw_hesitation(), [held = std::move(message)] {});
 }
 
 void Services::handle(Offer offer) {
   const ErrorCode fate = fate_of_offer(offer.size());
   if (fate == ErrorCode::rejected) {
-    stage_.agenda.after(draw_hesitation(), [offer = std::move(offer)]() mutable {
+    context_.timers.after(draw_hesitation(), [offer = std::move(offer)]() mutable {
       if (offer.size() % 64 < 32) offer.reject();  // Dropping it must do the same.
     });
     return;
   }
   const auto size = static_cast<std::uint32_t>(offer.size());
-  stage_.agenda.after(draw_hesitation(), [this, fate, size, offered_us = now_us(),
-                                          offer = std::move(offer)]() mutable {
-    Operation& operation = stage_.ledger.begin({.tag = offer.tag(),
-                                                .peers = only(offer.source()),
-                                                .size = size,
-                                                .expected = fate,
-                                                .style = offered,
-                                                .kind = Call::receive});
+  context_.timers.after(draw_hesitation(), [this, fate, size, offered_us = now_us(),
+                                            offer = std::move(offer)]() mutable {
+    Operation& operation = context_.recorder.begin({.tag = offer.tag(),
+                                                    .peers = only(offer.source()),
+                                                    .size = size,
+                                                    .expected = fate,
+                                                    .style = offered,
+                                                    .kind = Call::receive});
     operation.posted_us = offered_us;
-    stage_.transfers.accept(std::move(offer), operation, fate == ErrorCode::ok ? size : size - 1);
+    context_.transfers.accept(std::move(offer), operation, fate == ErrorCode::ok ? size : size - 1);
   });
 }
 
 void Services::keep_receives_posted() {
-  while (!stage_.closing && !peers_.was_replaced()) {
+  while (!context_.closing && !peers_.was_replaced()) {
     const RankSet wanted = peers_.live() & ~well_covered(posted_);
     if (wanted == 0 && posted_.size() >= fewest_receives) return await_quiet_partner();
-    const RankSet some = stage_.dice.one_in(3) ? ~RankSet{0} : stage_.dice.next();
-    const Rank needed = wanted == 0 ? stage_.node.rank() : std::countr_zero(wanted);
+    const RankSet some = context_.random.one_in(3) ? ~RankSet{0} : context_.random.next();
+    const Rank needed = wanted == 0 ? context_.node.rank() : std::countr_zero(wanted);
     post_receive((some & peers_.live()) | only(needed));
   }
 }
 
-/// A receive from a set soon ends through another source, and would never show a late error.
+/// A receive from a set of ranks soon matches another source, which would hide a late error.
 void Services::await_quiet_partner() {
-  const Rank rank = stage_.node.rank();
-  for (const RankSet link : quiet_links(stage_.node.size())) {
+  const Rank rank = context_.node.rank();
+  for (const RankSet link : quiet_links(context_.node.size())) {
     const RankSet partner = link & ~only(rank) & peers_.live();
     if (has(link, rank) && partner != 0 && std::ranges::count(posted_, partner) == 0) {
       post_receive(partner);
@@ -90,11 +91,11 @@ void Services::await_quiet_partner() {
 
 void Services::post_receive(RankSet sources) {
   posted_.push_back(sources);
-  stage_.transfers.receive({.tag = any_source_tag, .peers = sources, .style = standing},
-                           any_source_bytes, [this, sources] {
-                             posted_.erase(std::ranges::find(posted_, sources));
-                             keep_receives_posted();
-                           });
+  context_.transfers.receive({.tag = any_source_tag, .peers = sources, .style = standing},
+                             any_source_bytes, [this, sources] {
+                               posted_.erase(std::ranges::find(posted_, sources));
+                               keep_receives_posted();
+                             });
 }
 
 }  // namespace landfall::chaos

@@ -11,9 +11,9 @@ class Services {
  public:
   static constexpr SubscriptionLimits limits{256 << 10, 64};
 
-  Services(Stage& stage, const Peers& peers);
+  Services(Context& context, const Peers& peers);
 
-  /// Sees to it that several receives are there for every live peer.
+  /// Keeps several receives posted for every live peer.
   void keep_receives_posted();
 
  private:
@@ -23,7 +23,7 @@ class Services {
   void post_receive(RankSet sources);
   Micros draw_hesitation();
 
-  Stage& stage_;
+  Context& context_;
   const Peers& peers_;
   std::vector<RankSet> posted_;
 };

@@ -41,35 +41,35 @@ void inspect_buffer(Operation& operation, const Completion& completion, const Bl
 
 }  // namespace
 
-Transfers::Transfers(Channel node, Ledger& ledger, Posters& posters, Dice dice)
+Transfers::Transfers(Channel node, Recorder& recorder, Posters& posters, Random random)
     : node_(std::move(node)),
-      ledger_(ledger),
+      recorder_(recorder),
       posters_(posters),
-      dice_(dice),
+      random_(random),
       pending_bytes_(node_.size()),
       pending_service_sends_(node_.size()) {}
 
 std::uint8_t Transfers::draw_style() {
-  return (dice_.one_in(5) ? in_pieces : 0) | (dice_.one_in(5) ? through_c : 0);
+  return (random_.one_in(5) ? in_pieces : 0) | (random_.one_in(5) ? through_c : 0);
 }
 
 PostOptions Transfers::draw_options() {
-  if (dice_.one_in(2)) return {};
-  return {.priority = static_cast<std::int32_t>(dice_.between(-3, 3)), .label = "chaos"};
+  if (random_.one_in(2)) return {};
+  return {.priority = static_cast<std::int32_t>(random_.between(-3, 3)), .label = "chaos"};
 }
 
 Sources Transfers::sources_of(RankSet peers) {
   if (std::has_single_bit(peers)) return std::countr_zero(peers);
   const bool is_everyone = static_cast<Rank>(std::popcount(peers)) == node_.size();
-  return is_everyone && !dice_.one_in(3) ? Sources::any() : Sources::of(ranks_in(peers));
+  return is_everyone && !random_.one_in(3) ? Sources::any() : Sources::of(ranks_in(peers));
 }
 
 template <typename Buffer>
 std::vector<Buffer> Transfers::pieces_of(const Block& block, std::uint8_t style) {
   std::vector<Buffer> pieces;
   std::span<std::byte> rest = block.bytes();
-  for (auto cuts = (style & in_pieces) != 0 ? dice_.spread(1, 32) : 0; cuts > 0; --cuts) {
-    const std::size_t size = dice_.between(0, std::ssize(rest) / (dice_.one_in(2) ? 1 : cuts));
+  for (auto cuts = (style & in_pieces) != 0 ? random_.spread(1, 32) : 0; cuts > 0; --cuts) {
+    const std::size_t size = random_.between(0, std::ssize(rest) / (random_.one_in(2) ? 1 : cuts));
     pieces.emplace_back(rest.first(size));
     rest = rest.subspan(size);
   }
@@ -94,14 +94,14 @@ OperationId Transfers::send(Operation intent) {
   pending_bytes_[destination] += intent.size;
   if (is_service(intent.tag)) ++pending_service_sends_[destination];
   if (intent.size <= largest_copy_bytes && intent.tolerated != ErrorCode::cancelled &&
-      !awaits_room_ && dice_.one_in(4) && send_copy(intent, block)) {
+      !awaits_room_ && random_.one_in(4) && send_copy(intent, block)) {
     poison(block.bytes());
     return OperationId::none;
   }
 
   intent.style |= draw_style();
   auto pieces = pieces_of<ConstBuffer>(block, intent.style);
-  Operation& operation = ledger_.begin(intent);
+  Operation& operation = recorder_.begin(intent);
   Callback callback = [this, &operation, block = std::move(block)](const Completion& done) mutable {
     finish_send(operation, done);
     retire(std::move(block), operation);
@@ -121,7 +121,7 @@ OperationId Transfers::send(Operation intent) {
 bool Transfers::send_copy(Operation intent, const Block& block) {
   intent.style |= copied;
   posters_.catch_up(intent);
-  Operation& operation = ledger_.begin(intent);
+  Operation& operation = recorder_.begin(intent);
   const ErrorCode refusal =
       node_.channel(intent.channel)
           .send_copy(
@@ -129,12 +129,12 @@ bool Transfers::send_copy(Operation intent, const Block& block) {
               [this, &operation](const Completion& done) { finish_send(operation, done); },
               draw_options());
   if (refusal == ErrorCode::ok) return true;
-  ledger_.refuse(operation);
+  recorder_.refuse(operation);
   flag(operation, vague_error, refusal != ErrorCode::no_room);
   awaits_room_ = true;
-  node_.on_room([this, &wait = ledger_.begin({.kind = Call::on_room})] {
+  node_.on_room([this, &wait = recorder_.begin({.kind = Call::on_room})] {
     awaits_room_ = false;
-    ledger_.finish(wait, {});
+    recorder_.finish(wait, {});
   });
   return false;
 }
@@ -143,7 +143,7 @@ void Transfers::finish_send(Operation& operation, const Completion& completion) 
   pending_bytes_[destination_of(operation)] -= operation.size;
   if (is_service(operation.tag)) --pending_service_sends_[destination_of(operation)];
   inspect_completion(operation, completion);
-  ledger_.finish(operation, completion);
+  recorder_.finish(operation, completion);
 }
 
 OperationId Transfers::receive(Operation intent, std::uint32_t capacity, Function<void()> then) {
@@ -152,7 +152,7 @@ OperationId Transfers::receive(Operation intent, std::uint32_t capacity, Functio
   Block block(capacity);
   poison(block.bytes());
   auto pieces = pieces_of<MutableBuffer>(block, intent.style);
-  Callback callback = receive_callback(ledger_.begin(intent), std::move(block), std::move(then));
+  Callback callback = receive_callback(recorder_.begin(intent), std::move(block), std::move(then));
   Sources sources = sources_of(intent.peers);
   return post(intent, [intent, sources = std::move(sources),
                        channel = node_.channel(intent.channel), options = draw_options(),
@@ -178,27 +178,28 @@ Callback Transfers::receive_callback(Operation& operation, Block block, Function
           then = std::move(then)](const Completion& done) mutable {
     inspect_buffer(operation, done, block);
     inspect_completion(operation, done);
-    ledger_.finish(operation, done);
+    recorder_.finish(operation, done);
     retire(std::move(block), operation);
     if (then) then();
   };
 }
 
 void Transfers::take(const Message& message) {
-  Operation& operation = ledger_.begin({.message = id_in(message.bytes()),
-                                        .tag = message.tag(),
-                                        .peers = only(message.source()),
-                                        .size = static_cast<std::uint32_t>(message.bytes().size()),
-                                        .style = subscribed,
-                                        .kind = Call::receive});
+  Operation& operation =
+      recorder_.begin({.message = id_in(message.bytes()),
+                       .tag = message.tag(),
+                       .peers = only(message.source()),
+                       .size = static_cast<std::uint32_t>(message.bytes().size()),
+                       .style = subscribed,
+                       .kind = Call::receive});
   flag(operation, wrong_bytes, !holds(message.bytes(), operation.message));
   Completion done;
   done.peer = message.source();
-  ledger_.finish(operation, done);
+  recorder_.finish(operation, done);
 }
 
 void Transfers::cancel(ChannelId channel, OperationId operation) {
-  if (dice_.one_in(5)) return cancel_through_c(node_.channel(channel), operation);
+  if (random_.one_in(5)) return cancel_through_c(node_.channel(channel), operation);
   node_.channel(channel).cancel(operation);
 }
 
@@ -206,9 +207,9 @@ void Transfers::retire(Block block, Operation& operation) {
   (operation.code == operation.expected ? succeeded_ : failed_).admit(std::move(block), operation);
 }
 
-void Transfers::tidy(Micros time_us) {
-  succeeded_.discharge(time_us);
-  failed_.discharge(time_us);
+void Transfers::inspect_finished(Micros time_us) {
+  succeeded_.release(time_us);
+  failed_.release(time_us);
 }
 
 }  // namespace landfall::chaos

@@ -4,10 +4,10 @@
 
 #include <vector>
 
-#include "chaos/dice.hpp"
+#include "chaos/random.hpp"
 #include "chaos/workload/block.hpp"
-#include "chaos/workload/ledger.hpp"
 #include "chaos/workload/posters.hpp"
+#include "chaos/workload/recorder.hpp"
 #include "landfall/channel.hpp"
 
 namespace landfall::chaos {
@@ -16,7 +16,7 @@ namespace landfall::chaos {
 /// buffers. Each `Operation` says what to post and what should come of it.
 class Transfers {
  public:
-  Transfers(Channel node, Ledger& ledger, Posters& posters, Dice dice);
+  Transfers(Channel node, Recorder& recorder, Posters& posters, Random random);
 
   /// These two return an id only for an operation that may be cancelled.
   OperationId send(Operation intent);
@@ -28,7 +28,7 @@ class Transfers {
   void cancel(ChannelId channel, OperationId operation);
 
   /// Inspects the buffers of finished operations, as far as they are due by `time_us`.
-  void tidy(Micros time_us);
+  void inspect_finished(Micros time_us);
   /// Of sends that have not completed.
   [[nodiscard]] std::uint64_t bytes_towards(Rank peer) const { return pending_bytes_[peer]; }
   [[nodiscard]] std::uint32_t service_sends_towards(Rank peer) const {
@@ -48,9 +48,9 @@ class Transfers {
   std::vector<Buffer> pieces_of(const Block& block, std::uint8_t style);
 
   Channel node_;
-  Ledger& ledger_;
+  Recorder& recorder_;
   Posters& posters_;
-  Dice dice_;
+  Random random_;
   std::vector<std::uint64_t> pending_bytes_;
   std::vector<std::uint32_t> pending_service_sends_;
   bool awaits_room_ = false;

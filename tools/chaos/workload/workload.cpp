@@ -8,8 +8,8 @@
 #include <thread>
 
 #include "chaos/workload/initiator.hpp"
+#include "chaos/workload/sampling.hpp"
 #include "chaos/workload/services.hpp"
-#include "chaos/workload/vitals.hpp"
 #include "landfall/ordered_queue.hpp"
 #include "landfall/thread_pool.hpp"
 
@@ -19,20 +19,20 @@ namespace {
 constexpr std::chrono::milliseconds tick_interval{1};
 constexpr Micros idle_enough_us = 300 * millisecond;
 /// Longer than the checker's limit for a hang.
-constexpr Micros longest_settling_us = 25 * second;
+constexpr Micros drain_timeout_us = 25 * second;
 
-/// What a process posts is its own doing, and no budget covers it. The workload's share is in here.
+/// No budget covers pending operations, so each gets this much, including the workload's own state.
 constexpr std::uint64_t bytes_per_operation = 1 << 10;
 
 std::atomic<bool> asked_to_leave = false;
 
 /// Half of the processes run with the defaults, and the rest with limits that are easily reached.
-Options draw_options(Options options, Dice& dice) {
-  if (dice.one_in(2)) {
-    options.early_budget_bytes = dice.spread(256 << 10, 16 << 20);
-    options.copy_budget_bytes = dice.spread(32 << 10, 1 << 20);
-    options.eager_bytes = dice.pick<std::uint32_t>({1 << 10, 32 << 10, 128 << 10});
-    options.progress_threads = dice.between(2, 4);
+Options draw_options(Options options, Random& random) {
+  if (random.one_in(2)) {
+    options.early_budget_bytes = random.spread(256 << 10, 16 << 20);
+    options.copy_budget_bytes = random.spread(32 << 10, 1 << 20);
+    options.eager_bytes = random.pick<std::uint32_t>({1 << 10, 32 << 10, 128 << 10});
+    options.progress_threads = random.between(2, 4);
   }
   options.log_sink = [](LogLevel, std::string_view line) {
     fmt::print(stderr, "{:.6f} log: {}\n", in_seconds(now_us()), line);
@@ -44,11 +44,12 @@ Options draw_options(Options options, Dice& dice) {
 }
 
 /// One rank's workload. Everything here runs on the worker.
-class Player {
+class Workload {
  public:
-  Player(const Node& node, Ledger& ledger, const Options& options, const Load& load, unsigned life)
-      : stage_{node, ledger, Dice(Plan::first_id(load.seed, node.rank(), life))},
-        initiator_(stage_, peers_, exchanges_, load, life),
+  Workload(const Node& node, Recorder& recorder, const Options& options, const Load& load,
+           unsigned incarnation)
+      : context_{node, recorder, Random(Plan::first_id(load.seed, node.rank(), incarnation))},
+        initiator_(context_, peers_, exchanges_, load, incarnation),
         until_us_(load.until_us),
         allowed_bytes_(options.early_budget_bytes + options.copy_budget_bytes +
                        Services::limits.bytes + Exchanges::notice_limits.bytes) {}
@@ -57,33 +58,33 @@ class Player {
   bool tick() {
     const Micros time_us = now_us();
     if (time_us < until_us_) initiator_.start_due_plans();
-    stage_.agenda.run_due();
+    context_.timers.run_due();
     services_.keep_receives_posted();
-    stage_.transfers.tidy(time_us);
+    context_.transfers.inspect_finished(time_us);
     if (time_us >= next_sample_us_) take_sample();
 
-    if (time_us < until_us_ || stage_.ledger.awaited() > 0 || !stage_.agenda.empty())
+    if (time_us < until_us_ || context_.recorder.awaited() > 0 || !context_.timers.empty())
       busy_us_ = time_us;
-    const bool gives_up = time_us > until_us_ + longest_settling_us;
-    stage_.closing =
+    const bool gives_up = time_us > until_us_ + drain_timeout_us;
+    context_.closing =
         asked_to_leave || peers_.was_replaced() || gives_up || time_us > busy_us_ + idle_enough_us;
-    if (!stage_.closing) return true;
-    stage_.posters.catch_up();
-    stage_.ledger.note_step(Happening::closing);
+    if (!context_.closing) return true;
+    context_.posters.catch_up();
+    context_.recorder.note_step(Happening::closing);
     return false;
   }
 
   void finish() {
-    stage_.transfers.tidy(never);
-    stage_.ledger.note_step(Happening::closed);
+    context_.transfers.inspect_finished(never);
+    context_.recorder.note_step(Happening::closed);
   }
 
  private:
   void take_sample() {
     next_sample_us_ = now_us() + second;
-    stage_.node.inspect([this](const Snapshot& snapshot) {
-      const std::uint64_t own_bytes = stage_.ledger.most_awaited() * bytes_per_operation;
-      stage_.ledger.sample(measure_vitals(snapshot, allowed_bytes_ + own_bytes));
+    context_.node.inspect([this](const Snapshot& snapshot) {
+      const std::uint64_t own_bytes = context_.recorder.most_awaited() * bytes_per_operation;
+      context_.recorder.sample(sample_resources(snapshot, allowed_bytes_ + own_bytes));
       show_pending(snapshot);
     });
   }
@@ -101,10 +102,10 @@ class Player {
     }
   }
 
-  Stage stage_;
-  Peers peers_{stage_};
-  Exchanges exchanges_{stage_, peers_};
-  Services services_{stage_, peers_};
+  Context context_;
+  Peers peers_{context_};
+  Exchanges exchanges_{context_, peers_};
+  Services services_{context_, peers_};
   Initiator initiator_;
   Micros until_us_;
   std::uint64_t allowed_bytes_;
@@ -124,41 +125,41 @@ auto on_worker(ReadyQueue& worker, Task task) {
 }  // namespace
 
 void run_workload(const Load& load, const std::filesystem::path& folder) {
-  keep_heap_tight();
+  return_freed_memory_promptly();
   std::signal(SIGTERM, [](int) { asked_to_leave = true; });
   Options options = Options::from_environment();
   if (options.size > most_ranks) {
     throw std::invalid_argument(fmt::format("the workload takes at most {} ranks", most_ranks));
   }
   create_directories(folder);
-  const unsigned life = count_lives(folder, options.rank);
-  Dice dice(~Plan::first_id(load.seed, options.rank, life));
-  options = draw_options(options, dice);
+  const unsigned incarnation = count_incarnations(folder, options.rank);
+  Random random(~Plan::first_id(load.seed, options.rank, incarnation));
+  options = draw_options(options, random);
 
-  // With several threads the worker moves among them, and a job that the pool strands stops it all.
-  const unsigned threads = dice.pick<unsigned>({1, 4});
+  // With several threads, the ordered queue moves among them. A lost wake-up then shows as a hang.
+  const unsigned threads = random.pick<unsigned>({1, 4});
   ThreadPool pool(threads, WorkerClass::normal);
   OrderedQueue ordered(pool);
   ReadyQueue& worker = threads == 1 ? static_cast<ReadyQueue&>(pool) : ordered;
-  Ledger ledger(LifeFiles(folder, options.rank, life), worker,
-                dice.pick<std::size_t>({0, 0, 1, 8}));
+  Recorder recorder(IncarnationFiles(folder, options.rank, incarnation), worker,
+                    random.pick<std::size_t>({0, 0, 1, 8}));
   std::optional<Node> node;
-  std::optional<Player> player;
+  std::optional<Workload> workload;
   // In one job, so that no callback runs before the handlers are in place.
   on_worker(worker, [&] {
-    ledger.note_step(Happening::started);
-    node.emplace(Node::join(options, ledger));
-    ledger.note_step(Happening::joined, node->generation());
-    player.emplace(*node, ledger, options, load, life);
+    recorder.note_step(Happening::started);
+    node.emplace(Node::join(options, recorder));
+    recorder.note_step(Happening::joined, node->generation());
+    workload.emplace(*node, recorder, options, load, incarnation);
   });
-  while (on_worker(worker, [&] { return player->tick(); })) {
+  while (on_worker(worker, [&] { return workload->tick(); })) {
     std::this_thread::sleep_for(tick_interval);
   }
   node->close();
-  on_worker(worker, [&] { player->finish(); });
+  on_worker(worker, [&] { workload->finish(); });
   // A collective or an `on_room` is queued only when the callback of a transfer runs.
-  const Micros patience_us = now_us() + second;
-  while (on_worker(worker, [&] { return ledger.awaited() > 0; }) && now_us() < patience_us) {
+  const Micros deadline_us = now_us() + second;
+  while (on_worker(worker, [&] { return recorder.awaited() > 0; }) && now_us() < deadline_us) {
     std::this_thread::sleep_for(tick_interval);
   }
 }

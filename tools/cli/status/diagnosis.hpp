@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "cli/status/picture.hpp"
+#include "cli/status/wait_graph.hpp"
 
 namespace landfall::cli::status {
 
@@ -23,6 +23,6 @@ struct Finding {
 };
 
 /// The likeliest cause first.
-std::vector<Finding> diagnose(const Picture& picture);
+std::vector<Finding> diagnose(const WaitGraph& graph);
 
 }  // namespace landfall::cli::status

@@ -48,8 +48,8 @@ std::string age_text(double milliseconds) {
   return fmt::format("{:.1f} h", seconds / 3600);
 }
 
-std::string describe_operation(const Picture& picture, const Json& operation) {
-  const RankSet peers = picture.ranks_in(operation.at("peers"));
+std::string describe_operation(const WaitGraph& graph, const Json& operation) {
+  const RankSet peers = graph.ranks_in(operation.at("peers"));
   const ChannelId channel = operation.at("channel");
   const std::string label = operation.at("label");
   std::string text = fmt::format("{} {} {}, ", age_text(operation.at("age_ms")),
@@ -66,24 +66,24 @@ std::string describe_operation(const Picture& picture, const Json& operation) {
                      operation.at("stage").get<std::string>());
 }
 
-std::string explain_circle(const Picture& picture, const Finding& finding) {
+std::string explain_circle(const WaitGraph& graph, const Finding& finding) {
   constexpr std::size_t most_shown = 12;
   const std::span shown(finding.ranks.data(), std::min(finding.ranks.size(), most_shown));
-  const auto wait = [&](Rank rank) { return picture.longest_wait(rank); };
+  const auto wait = [&](Rank rank) { return graph.longest_wait(rank); };
   return fmt::format(
       "Ranks wait for each other in a circle ({} -> {}{}), each for {} or more.\n"
       "  That is a deadlock, unless one of them is still computing or data is still moving.\n"
       "  Rank {} is the most awaited of them, by {}.\n",
       fmt::join(shown, " -> "), shown.size() < finding.ranks.size() ? "... -> " : "", shown.front(),
       age_text(static_cast<double>(wait(std::ranges::min(finding.ranks, {}, wait)).count())),
-      shown.front(), name_ranks(picture.waiters_for(shown.front())));
+      shown.front(), name_ranks(graph.waiters_for(shown.front())));
 }
 
-std::string explain(const Picture& picture, const Finding& finding) {
-  if (finding.kind == Kind::circle) return explain_circle(picture, finding);
+std::string explain(const WaitGraph& graph, const Finding& finding) {
+  if (finding.kind == Kind::circle) return explain_circle(graph, finding);
   constexpr std::array labels{"Not answering", "Missing from the start-up", "Still joining",
                               "Awaited, but waiting for no particular rank"};
-  RankSet ranks(picture.size());
+  RankSet ranks(graph.size());
   for (const Rank rank : finding.ranks) ranks.set(rank);
   const Rank first = finding.ranks.front();
   std::string text =
@@ -91,22 +91,22 @@ std::string explain(const Picture& picture, const Finding& finding) {
   if (finding.held_up.any()) text += ", holding up " + name_ranks(finding.held_up);
   if (finding.kind == Kind::idle) {
     text += fmt::format(".\n  Rank {} has yet to post what {} for: look at its program", first,
-                        name_ranks(picture.waiters_for(first)) +
-                            (picture.waiters_for(first).count() == 1 ? " waits" : " wait"));
+                        name_ranks(graph.waiters_for(first)) +
+                            (graph.waiters_for(first).count() == 1 ? " waits" : " wait"));
   } else if (finding.kind != Kind::joining) {
-    text += fmt::format(".\n  Rank {}: {}", first, picture.answer(first).problem);
+    text += fmt::format(".\n  Rank {}: {}", first, graph.answer(first).problem);
   }
   return text + ".\n";
 }
 
 /// Links that are broken although both ends answer us.
-std::string list_broken_links(const Picture& picture) {
+std::string list_broken_links(const WaitGraph& graph) {
   constexpr std::size_t most_lines = 5;
-  const RankSet running = picture.in_state(State::running);
+  const RankSet running = graph.in_state(State::running);
   std::string text;
   std::size_t lines = 0;
   for (const Rank rank : members_of(running)) {
-    const RankSet lost = picture.ranks_in(picture.report(rank).at("lost")) & running;
+    const RankSet lost = graph.ranks_in(graph.report(rank).at("lost")) & running;
     if (lost.none() || ++lines > most_lines) continue;
     text +=
         fmt::format("Rank {} has lost {}, which it has not readmitted.\n", rank, name_ranks(lost));
@@ -115,31 +115,31 @@ std::string list_broken_links(const Picture& picture) {
   return text;
 }
 
-std::string headline(const Picture& picture) {
+std::string headline(const WaitGraph& graph) {
   std::vector<std::string> counts;
   for (const char* name : {"running", "joining", "closing", "left", "silent"}) {
     Rank count = 0;
-    for (Rank rank = 0; rank < picture.size(); ++rank) count += picture.state_name(rank) == name;
+    for (Rank rank = 0; rank < graph.size(); ++rank) count += graph.state_name(rank) == name;
     if (count > 0) counts.push_back(fmt::format("{} {}", count, name));
   }
-  return fmt::format("{} rank{}: {}\n", picture.size(), picture.size() == 1 ? "" : "s",
+  return fmt::format("{} rank{}: {}\n", graph.size(), graph.size() == 1 ? "" : "s",
                      fmt::join(counts, ", "));
 }
 
 /// A few ranks of each finding, then those that have waited longest.
-std::vector<Rank> choose_rows(const Picture& picture, const std::vector<Finding>& findings,
+std::vector<Rank> choose_rows(const WaitGraph& graph, const std::vector<Finding>& findings,
                               std::size_t most_rows) {
   constexpr std::size_t rows_each_finding = 4;
-  RankSet is_cause(picture.size());
+  RankSet is_cause(graph.size());
   for (const Finding& finding : findings) {
     for (std::size_t i = 0; i < std::min(finding.ranks.size(), rows_each_finding); ++i) {
       is_cause.set(finding.ranks[i]);
     }
   }
-  std::vector<Rank> ranks(picture.size());
+  std::vector<Rank> ranks(graph.size());
   std::iota(ranks.begin(), ranks.end(), 0);
   std::ranges::stable_sort(ranks, std::greater{}, [&](Rank rank) {
-    return std::tuple(is_cause.test(rank), picture.longest_wait(rank));
+    return std::tuple(is_cause.test(rank), graph.longest_wait(rank));
   });
   ranks.resize(std::min(ranks.size(), most_rows));
   std::ranges::sort(ranks);
@@ -148,17 +148,17 @@ std::vector<Rank> choose_rows(const Picture& picture, const std::vector<Finding>
 
 using Row = std::array<std::string, 6>;
 
-Row make_row(const Picture& picture, Rank rank) {
-  const Json& report = picture.report(rank);
-  if (report.is_null()) return {fmt::to_string(rank), picture.state_name(rank), "-", "-", "-", "-"};
-  const Json* oldest = picture.telling_operation(rank);
+Row make_row(const WaitGraph& graph, Rank rank) {
+  const Json& report = graph.report(rank);
+  if (report.is_null()) return {fmt::to_string(rank), graph.state_name(rank), "-", "-", "-", "-"};
+  const Json* oldest = graph.blocking_operation(rank);
   const double budget_bytes = std::max(report.at("early_budget_bytes").get<double>(), 1.0);
   return {fmt::to_string(rank),
-          picture.state_name(rank),
+          graph.state_name(rank),
           report.at("pending_operations").dump(),
           fmt::format("{:.0f}%", 100 * report.at("early_bytes").get<double>() / budget_bytes),
-          list_ranks(picture.awaited_by(rank), 3),
-          oldest == nullptr ? "-" : describe_operation(picture, *oldest)};
+          list_ranks(graph.awaited_by(rank), 3),
+          oldest == nullptr ? "-" : describe_operation(graph, *oldest)};
 }
 
 std::string tabulate(const std::vector<Row>& rows) {
@@ -177,39 +177,39 @@ std::string tabulate(const std::vector<Row>& rows) {
 
 }  // namespace
 
-std::string summarize(const Picture& picture, const std::vector<Finding>& findings,
+std::string summarize(const WaitGraph& graph, const std::vector<Finding>& findings,
                       std::size_t most_rows) {
   constexpr std::size_t most_findings = 5;
-  std::string text = headline(picture);
+  std::string text = headline(graph);
   for (std::size_t i = 0; i < std::min(findings.size(), most_findings); ++i) {
-    text += explain(picture, findings[i]);
+    text += explain(graph, findings[i]);
   }
   if (findings.size() > most_findings) {
     text += fmt::format("There are {} more circles.\n", findings.size() - most_findings);
   }
   if (findings.empty()) text += "No rank is holding up another.\n";
-  text += list_broken_links(picture);
+  text += list_broken_links(graph);
 
   std::vector<Row> rows{{"RANK", "STATE", "PENDING", "BUDGET", "WAITS FOR", "OLDEST OPERATION"}};
-  for (const Rank rank : choose_rows(picture, findings, most_rows)) {
-    rows.push_back(make_row(picture, rank));
+  for (const Rank rank : choose_rows(graph, findings, most_rows)) {
+    rows.push_back(make_row(graph, rank));
   }
   text += '\n' + tabulate(rows);
-  if (picture.size() > most_rows) {
+  if (graph.size() > most_rows) {
     text += fmt::format("{} more ranks: --all lists them, and --rank N shows one in full.\n",
-                        picture.size() - most_rows);
+                        graph.size() - most_rows);
   }
   return text;
 }
 
-std::string describe_rank(const Picture& picture, Rank rank) {
-  const RankStatus& answer = picture.answer(rank);
+std::string describe_rank(const WaitGraph& graph, Rank rank) {
+  const RankStatus& answer = graph.answer(rank);
   std::string text =
-      fmt::format("Rank {}: {} ({})\nAwaited by: {}\n", rank, picture.state_name(rank),
-                  answer.address + answer.problem, list_ranks(picture.waiters_for(rank)));
-  const Json& report = picture.report(rank);
+      fmt::format("Rank {}: {} ({})\nAwaited by: {}\n", rank, graph.state_name(rank),
+                  answer.address + answer.problem, list_ranks(graph.waiters_for(rank)));
+  const Json& report = graph.report(rank);
   if (report.is_null()) return text;
-  const auto ranks = [&](const char* key) { return list_ranks(picture.ranks_in(report.at(key))); };
+  const auto ranks = [&](const char* key) { return list_ranks(graph.ranks_in(report.at(key))); };
   const auto number = [&](const char* key) { return report.at(key).dump(); };
   text += fmt::format("Sending to: {}\nReceiving from: {}\n", ranks("sending_to"),
                       ranks("receiving_from"));
@@ -228,15 +228,15 @@ std::string describe_rank(const Picture& picture, Rank rank) {
   }
   text += fmt::format("Pending operations: {}\n", number("pending_operations"));
   for (const Json& operation : report.at("oldest")) {
-    text += fmt::format("  {}\n", describe_operation(picture, operation));
+    text += fmt::format("  {}\n", describe_operation(graph, operation));
   }
   return text;
 }
 
-Json as_json(const Picture& picture, const std::vector<Finding>& findings) {
+Json as_json(const WaitGraph& graph, const std::vector<Finding>& findings) {
   constexpr std::array kinds{"silent", "absent", "joining", "idle", "circle"};
-  Json json{{"ranks", picture.size()},
-            {"silent_ranks", members_of(picture.in_state(State::silent))},
+  Json json{{"ranks", graph.size()},
+            {"silent_ranks", members_of(graph.in_state(State::silent))},
             {"holding_up", findings.empty() ? std::vector<Rank>{} : findings.front().ranks},
             {"findings", Json::array()},
             {"reports", Json::array()}};
@@ -245,12 +245,12 @@ Json as_json(const Picture& picture, const std::vector<Finding>& findings) {
                                 {"ranks", finding.ranks},
                                 {"held_up", members_of(finding.held_up)}});
   }
-  for (Rank rank = 0; rank < picture.size(); ++rank) {
-    const RankStatus& answer = picture.answer(rank);
-    Json entry{{"rank", rank}, {"state", picture.state_name(rank)}};
+  for (Rank rank = 0; rank < graph.size(); ++rank) {
+    const RankStatus& answer = graph.answer(rank);
+    Json entry{{"rank", rank}, {"state", graph.state_name(rank)}};
     if (!answer.address.empty()) entry["address"] = answer.address;
     if (!answer.problem.empty()) entry["problem"] = answer.problem;
-    if (!picture.report(rank).is_null()) entry.update(picture.report(rank));
+    if (!graph.report(rank).is_null()) entry.update(graph.report(rank));
     json["reports"].push_back(std::move(entry));
   }
   return json;

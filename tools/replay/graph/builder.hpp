@@ -51,7 +51,7 @@ class Builder {
 
   /// Who owns a lane of work. Neighbouring lanes are mostly on different ranks.
   [[nodiscard]] Rank owner(std::uint64_t lane) const { return owners_[lane % owners_.size()]; }
-  /// Enough lanes to keep the cores of every rank busy, as far as the tasks go round.
+  /// Enough lanes to keep every rank's cores busy, if there are enough tasks.
   [[nodiscard]] std::uint64_t lanes() const;
   [[nodiscard]] Rank hubs() const { return (ranks() + group_size - 1) / group_size; }
   /// The hubs in turn.

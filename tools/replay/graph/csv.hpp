@@ -11,7 +11,8 @@ namespace landfall::replay {
 /// Drops a byte-order mark, and converts UTF-16 that starts with one.
 std::string to_utf8(std::string bytes);
 
-/// Splits text into rows of fields, without copying it. Lines may end in LF, CRLF or CR.
+/// Splits text into rows of fields, without copying it. Lines may end in LF, CRLF or CR. Hosts
+/// files have a different grammar, with [ranges] and trailing comments, and their own reader.
 class CsvReader {
  public:
   CsvReader(std::string_view text, char separator) : text_(text), separator_(separator) {}

@@ -31,7 +31,8 @@ void LandfallMessenger::on_failure(std::function<void(const Error&)> handler) {
 
 void LandfallMessenger::abort(std::string_view reason) {
   node_.revoke(reason);
-  // The reason must spread before this rank's leaving does, or others would blame this rank.
+  // Peers must get the abort's reason before this rank leaves, or they would report it as the
+  // cause.
   std::this_thread::sleep_for(revocation_head_start);
   node_.close();
 }

@@ -8,7 +8,7 @@
 
 namespace landfall::replay {
 
-/// Who consumes each block: the inputs of all tasks, turned round in linear time.
+/// The consumers of each block: the tasks' input lists, transposed in linear time.
 class Consumers {
  public:
   /// `inputs_of(task)` gives a range of block indices.

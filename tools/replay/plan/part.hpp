@@ -63,7 +63,7 @@ struct Part {
     std::uint64_t bytes;
     Position position;  ///< Of its producer. It is also the tag that the block travels under.
     Rank source;
-    std::int32_t priority;  ///< Of its producer or, if it comes from afar, of its transfer.
+    std::int32_t priority;  ///< Of its producer or, if that is remote, of its transfer.
     std::uint32_t unused = 0;
   };
   struct Task {

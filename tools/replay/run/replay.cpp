@@ -128,7 +128,7 @@ class Replay {
         next_progress = Clock::now() + attention_period / 2;
       }
       if (finished) return;
-      scheduler_.attend(attention_period);
+      scheduler_.wait_for_alert(attention_period);
     }
   }
 

@@ -19,7 +19,7 @@ struct Stamp {
   std::int64_t due_ns;  ///< When the task ended, on the job's clock.
 };
 
-/// Smaller blocks are padded to this, to hold a stamp and some pattern that vouches for it.
+/// Smaller blocks are padded to this, to hold a stamp and enough pattern to verify it.
 constexpr std::uint64_t least_block_bytes = 32;
 
 Stamp stamp_of(const Block& block) {
@@ -171,7 +171,7 @@ void Runner::handle_received(BlockIndex block, const Completion& done) {
   if (!done.ok()) return fail(done.error);
   const std::int64_t called_ns = clock_.ns(Clock::now());
   const std::int64_t ready_ns = clock_.ns(done.ready_at);
-  // The stamp is not checked yet, and a wild one must not overflow.
+  // The stamp is not verified yet, and a corrupt one must not cause an overflow.
   const std::int64_t due_ns = std::max<std::int64_t>(stamp_of(memory_[block]).due_ns, 0);
   if (!spans_.empty()) spans_[block] = {due_ns, ready_ns};
   advance([&](Actions& actions) {

@@ -8,7 +8,7 @@
 #include "landfall/block_pool.hpp"
 #include "replay/messaging/team.hpp"
 #include "replay/plan/dataflow.hpp"
-#include "replay/run/brief_mutex.hpp"
+#include "replay/run/adaptive_mutex.hpp"
 #include "replay/run/failure.hpp"
 #include "replay/run/scheduler.hpp"
 #include "replay/run/trace.hpp"
@@ -69,7 +69,7 @@ class Runner final : private TaskSource {
   JobClock clock_;
   std::uint32_t first_ready_tasks_ = 0;
 
-  BriefMutex mutex_;
+  AdaptiveMutex mutex_;
   Dataflow dataflow_;
   Tally tally_;
   BlockPool pool_;  ///< Used under `mutex_`, so that no worker ever sleeps on the pool's own lock.

@@ -28,7 +28,7 @@ Scheduler::Scheduler(const SchedulerOptions& options)
       threads_.emplace_back([this, worker] { work(worker); });
     }
   } catch (...) {
-    stop();  // Or those that did start would be waited for while they sleep.
+    stop();  // Otherwise the workers that did start would never exit.
     throw;
   }
 }
@@ -75,7 +75,7 @@ void Scheduler::note_task(unsigned worker, std::chrono::nanoseconds wall,
                         std::memory_order_relaxed);
 }
 
-void Scheduler::attend(std::chrono::milliseconds limit) {
+void Scheduler::wait_for_alert(std::chrono::milliseconds limit) {
   const auto until = std::chrono::nanoseconds((Clock::now() + limit).time_since_epoch()).count();
   const timespec deadline{.tv_sec = until / std::nano::den, .tv_nsec = until % std::nano::den};
   sem_clockwait(&alerts_, CLOCK_MONOTONIC, &deadline);
@@ -110,8 +110,8 @@ void Scheduler::sleep(scheduling::IdleSlot& slot) {
   if (!slot.sleep_unless([this] { return has_work() || stopping_; })) --sleepers_;
 }
 
-/// The kernel takes a background worker's core for idle, so progress threads stay where they are
-/// even while other cores have nothing to do. Tasks must go round them instead.
+/// The kernel counts a core that runs a background worker as idle, so it leaves progress threads
+/// there even while other cores are free. So tasks go to the workers that are pre-empted least.
 Scheduler::WorkerState* Scheduler::least_preempted_sleeper() {
   WorkerState* best = nullptr;
   for (WorkerState& state : states_) {

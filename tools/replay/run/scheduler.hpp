@@ -17,12 +17,12 @@ namespace landfall::replay {
 struct SchedulerOptions {
   unsigned workers = 1;
   WorkerClass worker_class = WorkerClass::background;
-  /// While every worker is busy, `attend` runs callbacks at once, at the cost of a wake-up. It
-  /// helps a narrow `Window`, whose next post waits for a callback.
+  /// While every worker is busy, `wait_for_alert` runs callbacks at once, at the cost of a wake-up.
+  /// It helps a narrow `Window`, whose next post waits for a callback.
   bool prompt_callbacks = false;
-  /// Gives each worker one of the caller's cores, for a rank that has those to itself. Otherwise
-  /// the kernel wakes a worker on a core where a background one runs, while another core stays
-  /// idle. Not beside a thread that polls, which would starve the worker on its core.
+  /// Pins each worker to one of the caller's cores, for a rank that has those to itself. Otherwise
+  /// the kernel may wake a worker on a core that runs a background worker, while another core is
+  /// idle. Do not use it with a polling thread, which would starve the worker on its core.
   bool pin_workers = false;
 };
 
@@ -56,14 +56,14 @@ class Scheduler final : public ReadyQueue {
 
   /// Sleeps until `alert` or the time limit, then runs the callbacks that busy workers have left.
   /// That is how a failure gets noticed in the middle of long tasks.
-  void attend(std::chrono::milliseconds limit);
+  void wait_for_alert(std::chrono::milliseconds limit);
   void alert() { sem_post(&alerts_); }
   void wait_until_idle();
 
  private:
   struct alignas(64) WorkerState {
     scheduling::IdleSlot idle;
-    /// The part of its worker's recent tasks for which other threads had the core.
+    /// The share of its recent task time in which other threads had the core.
     std::atomic<float> preempted_share{0};
   };
 

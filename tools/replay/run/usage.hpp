@@ -9,7 +9,7 @@
 
 namespace landfall::replay {
 
-/// What this process has used so far. Read it from the thread that attends the scheduler.
+/// What this process has used so far. Read it from the thread that calls `wait_for_alert`.
 struct Usage {
   static Usage now(Scheduler& scheduler);
 

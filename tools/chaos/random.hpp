@@ -10,12 +10,12 @@
 namespace landfall::chaos {
 
 /// The draws that the campaign needs. Two machines derive the same exchange from the same seed.
-class Dice : public common::SplitMix {
+class Random : public common::SplitMix {
  public:
   using SplitMix::SplitMix;
 
   /// An independent stream for each value of `key`.
-  [[nodiscard]] Dice fork(std::uint64_t key) const { return Dice(seed_for(key)); }
+  [[nodiscard]] Random fork(std::uint64_t key) const { return Random(seed_for(key)); }
 
   /// Both ends are included, and may be negative.
   std::int64_t between(std::int64_t low, std::int64_t high) {

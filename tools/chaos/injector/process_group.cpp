@@ -1,4 +1,4 @@
-#include "chaos/conductor/troupe.hpp"
+#include "chaos/injector/process_group.hpp"
 
 #include <fmt/format.h>
 
@@ -10,25 +10,25 @@
 
 namespace landfall::chaos {
 
-Troupe::Troupe(Rank ranks, const Load& load, std::filesystem::path folder)
+ProcessGroup::ProcessGroup(Rank ranks, const Load& load, std::filesystem::path folder)
     : load_(load),
       folder_(std::move(folder)),
       job_({.ranks = 2 * ranks, .output = launch::Output::inherited, .own_networks = true}),
       members_(ranks),
-      tenants_(job_.size()) {
+      running_(job_.size()) {
   for (Rank rank = 0; rank < ranks; ++rank) {
     members_[rank].host = rank;
     start(rank, Place::same_address);
   }
 }
 
-void Troupe::start(Rank rank, Place place) {
+void ProcessGroup::start(Rank rank, Place place) {
   Member& member = members_[rank];
   if (place == Place::other_port) ++member.port;
   if (place == Place::other_host) member.host = (member.host + members_.size()) % job_.size();
-  evict(member.host, second);
-  tenants_[member.host] = {rank, member.lives};
-  const LifeFiles files(folder_, rank, member.lives++);
+  reap(member.host, second);
+  running_[member.host] = {rank, member.incarnations};
+  const IncarnationFiles files(folder_, rank, member.incarnations++);
   job_.start(member.host,
              {"/bin/sh", "-c", R"(exec "$@" >"$0" 2>&1)", files.output, launch::this_program(),
               "chaos", "rank", "--records", folder_, fmt::format("--seed={}", load_.seed),
@@ -41,14 +41,15 @@ void Troupe::start(Rank rank, Place place) {
               {"LANDFALL_PORTS", fmt::format("{0}-{0}", member.port)}});
 }
 
-bool Troupe::has_ended(Host host) { return !tenants_[host] || job_.wait(host).has_value(); }
+bool ProcessGroup::has_ended(Host host) { return !running_[host] || job_.wait(host).has_value(); }
 
-bool Troupe::has_reached(Rank rank, Happening step) const {
-  const auto notes = read_log<Note>(LifeFiles(folder_, rank, members_[rank].lives - 1).notes);
+bool ProcessGroup::has_reached(Rank rank, Happening step) const {
+  const auto notes =
+      read_log<Note>(IncarnationFiles(folder_, rank, members_[rank].incarnations - 1).notes);
   return std::ranges::count(notes, step, &Note::kind) > 0;
 }
 
-std::vector<Troupe::Host> Troupe::hosts_of(RankSet ranks) const {
+std::vector<ProcessGroup::Host> ProcessGroup::hosts_of(RankSet ranks) const {
   std::vector<Host> hosts;
   for (Host host = 0; host < job_.size(); ++host) {
     if (has(ranks, host % members_.size())) hosts.push_back(host);
@@ -56,7 +57,7 @@ std::vector<Troupe::Host> Troupe::hosts_of(RankSet ranks) const {
   return hosts;
 }
 
-void Troupe::reset_connections(Rank rank, RankSet others) {
+void ProcessGroup::reset_connections(Rank rank, RankSet others) {
   std::vector<std::string> filters;
   for (const Host host : hosts_of(others)) filters.push_back("dst " + job_.address(host));
   launch::run_command(
@@ -64,7 +65,8 @@ void Troupe::reset_connections(Rank rank, RankSet others) {
                                    fmt::format("( {} )", fmt::join(filters, " or "))}));
 }
 
-std::future<std::string> Troupe::flip_bits(Rank rank, Micros duration_us, std::uint64_t seed) {
+std::future<std::string> ProcessGroup::flip_bits(Rank rank, Micros duration_us,
+                                                 std::uint64_t seed) {
   const Host host = host_of(rank);
   const launch::Command command =
       job_.on_rank(host, {launch::this_program(), "chaos", "flip-bits", job_.interface(),
@@ -72,19 +74,20 @@ std::future<std::string> Troupe::flip_bits(Rank rank, Micros duration_us, std::u
   return std::async(std::launch::async, [command] { return launch::run_command(command); });
 }
 
-void Troupe::evict(Host host, Micros patience_us) {
-  const std::optional<Tenant> tenant = std::exchange(tenants_[host], std::nullopt);
-  if (!tenant) return;
+void ProcessGroup::reap(Host host, Micros timeout_us) {
+  const std::optional<Process> process = std::exchange(running_[host], std::nullopt);
+  if (!process) return;
   const auto exit =
-      job_.wait(host, std::chrono::milliseconds(std::max<Micros>(patience_us / millisecond, 0)));
+      job_.wait(host, std::chrono::milliseconds(std::max<Micros>(timeout_us / millisecond, 0)));
   if (exit && (exit->ok() || exit->signal == SIGKILL)) return;
-  bad_endings_.push_back(fmt::format("process {}.{} {}; see its log", tenant->rank, tenant->life,
-                                     exit ? exit->describe() : "did not end"));
+  abnormal_exits_.push_back(fmt::format("process {}.{} {}; see its log", process->rank,
+                                        process->incarnation,
+                                        exit ? exit->describe() : "did not end"));
 }
 
-std::vector<std::string> Troupe::wait_for_all(Micros deadline_us) {
-  for (Host host = 0; host < job_.size(); ++host) evict(host, deadline_us - now_us());
-  return bad_endings_;
+std::vector<std::string> ProcessGroup::wait_for_all(Micros deadline_us) {
+  for (Host host = 0; host < job_.size(); ++host) reap(host, deadline_us - now_us());
+  return abnormal_exits_;
 }
 
 }  // namespace landfall::chaos

@@ -7,8 +7,8 @@
 
 namespace landfall::chaos {
 
-/// Things to do later. Those due at the same time keep their order.
-class Agenda {
+/// Tasks to run at given times. Those due at the same time keep their order.
+class TimerQueue {
  public:
   void at(Micros due_us, Function<void()> task) { tasks_.emplace(due_us, std::move(task)); }
   void after(Micros delay_us, Function<void()> task) { at(now_us() + delay_us, std::move(task)); }

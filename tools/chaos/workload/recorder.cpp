@@ -1,4 +1,4 @@
-#include "chaos/workload/ledger.hpp"
+#include "chaos/workload/recorder.hpp"
 
 #include <fmt/format.h>
 
@@ -9,14 +9,14 @@ bool is_awaited(const Operation& operation) { return (operation.style & standing
 
 }  // namespace
 
-Ledger::Ledger(const LifeFiles& files, ReadyQueue& worker, std::size_t other_tasks)
+Recorder::Recorder(const IncarnationFiles& files, ReadyQueue& worker, std::size_t other_tasks)
     : worker_(worker),
       backlog_(other_tasks),
       notes_(files.notes),
       operations_(files.operations),
       samples_(files.samples) {}
 
-void Ledger::push(Batch batch) noexcept {
+void Recorder::push(Batch batch) noexcept {
   backlog_ += batch.size();
   Batch stamped(Job::from([this, at_us = now_us(), jobs = batch.size()] {
     batch_us_ = at_us;
@@ -26,13 +26,13 @@ void Ledger::push(Batch batch) noexcept {
   worker_.push(std::move(stamped));
 }
 
-Operation& Ledger::begin(Operation operation) {
+Operation& Recorder::begin(Operation operation) {
   if (is_awaited(operation)) most_awaited_ = std::max(most_awaited_, ++awaited_);
   operation.posted_us = now_us();
   return operations_.append(operation);
 }
 
-void Ledger::finish(Operation& operation, const Completion& completion) {
+void Recorder::finish(Operation& operation, const Completion& completion) {
   if (is_awaited(operation)) --awaited_;
   operation.ready_us = batch_us_;
   operation.order = ++order_;
@@ -52,20 +52,20 @@ void Ledger::finish(Operation& operation, const Completion& completion) {
   }
 }
 
-void Ledger::refuse(Operation& operation) {
+void Recorder::refuse(Operation& operation) {
   --awaited_;
   operation.kind = Call::refused;
 }
 
-void Ledger::note_event(Happening kind, Rank peer, std::uint32_t generation,
-                        std::string_view cause) {
+void Recorder::note_event(Happening kind, Rank peer, std::uint32_t generation,
+                          std::string_view cause) {
   Note note{
       .at_us = batch_us_, .order = ++order_, .peer = peer, .generation = generation, .kind = kind};
   cause.copy(note.cause.data(), note.cause.size() - 1);
   notes_.append(note);
 }
 
-void Ledger::note_step(Happening kind, std::uint32_t generation) {
+void Recorder::note_step(Happening kind, std::uint32_t generation) {
   notes_.append({.at_us = now_us(),
                  .order = ++order_,
                  .peer = no_peer,
@@ -73,7 +73,7 @@ void Ledger::note_step(Happening kind, std::uint32_t generation) {
                  .kind = kind});
 }
 
-void Ledger::sample(Sample sample) {
+void Recorder::sample(Sample sample) {
   sample.at_us = now_us();
   sample.kind = Sample::Kind::taken;
   samples_.append(sample);

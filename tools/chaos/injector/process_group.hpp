@@ -11,23 +11,23 @@
 
 namespace landfall::chaos {
 
-/// The processes of a run, and the means to harm them. Each rank has two hosts, so that it can come
-/// back at another address, even while its old process is still there.
-class Troupe {
+/// The processes of a run, and the faults that can be applied to them. Each rank has two hosts, so
+/// that it can restart at another address, even while its old process still exists.
+class ProcessGroup {
  public:
   enum class Place : std::uint8_t { same_address, other_port, other_host };
 
   /// Starts every rank.
-  Troupe(Rank ranks, const Load& load, std::filesystem::path folder);
+  ProcessGroup(Rank ranks, const Load& load, std::filesystem::path folder);
 
-  /// A process's host. It names the process for as long as that lives.
+  /// A process's host, which also identifies the process while it runs.
   using Host = Rank;
   [[nodiscard]] Host host_of(Rank rank) const { return members_[rank].host; }
 
   void start(Rank rank, Place place);
   void signal(Host host, int signal_number) { job_.signal(host, signal_number); }
   [[nodiscard]] bool has_ended(Host host);
-  /// Whether the rank's newest process has got so far.
+  /// Whether the rank's newest process has recorded `step`.
   [[nodiscard]] bool has_reached(Rank rank, Happening step) const;
 
   void cut(RankSet from, RankSet to) { job_.cut(hosts_of(from), hosts_of(to)); }
@@ -37,29 +37,29 @@ class Troupe {
   [[nodiscard]] std::future<std::string> flip_bits(Rank rank, Micros duration_us,
                                                    std::uint64_t seed);
 
-  /// Waits for every process, and returns how the ones ended that were neither content nor killed.
+  /// Waits for every process. Describes each that neither exited with 0 nor got SIGKILL.
   std::vector<std::string> wait_for_all(Micros deadline_us);
 
  private:
   struct Member {
     Host host = 0;
     unsigned port = 7000;
-    unsigned lives = 0;
+    unsigned incarnations = 0;
   };
-  struct Tenant {
+  struct Process {
     Rank rank = 0;
-    unsigned life = 0;
+    unsigned incarnation = 0;
   };
 
   [[nodiscard]] std::vector<Host> hosts_of(RankSet ranks) const;
-  void evict(Host host, Micros patience_us);
+  void reap(Host host, Micros timeout_us);
 
   Load load_;
   std::filesystem::path folder_;
   launch::LocalJob job_;
   std::vector<Member> members_;
-  std::vector<std::optional<Tenant>> tenants_;  ///< Indexed by host.
-  std::vector<std::string> bad_endings_;
+  std::vector<std::optional<Process>> running_;  ///< Indexed by host.
+  std::vector<std::string> abnormal_exits_;
 };
 
 }  // namespace landfall::chaos

@@ -14,15 +14,15 @@ using Json = nlohmann::ordered_json;
 using RankSet = boost::dynamic_bitset<>;
 
 /// The answers of all ranks, and who waits for whom.
-class Picture {
+class WaitGraph {
  public:
-  explicit Picture(std::vector<RankStatus> answers);
+  explicit WaitGraph(std::vector<RankStatus> answers);
 
   [[nodiscard]] Rank size() const { return static_cast<Rank>(answers_.size()); }
   [[nodiscard]] const RankStatus& answer(Rank rank) const { return answers_[rank]; }
   /// Null unless the rank is running.
   [[nodiscard]] const Json& report(Rank rank) const { return reports_[rank]; }
-  /// "running", "joining", "closing", "silent", or "left" for a silent rank that said goodbye.
+  /// "running", "joining", "closing", "silent", or "left" for a silent rank that closed gracefully.
   [[nodiscard]] std::string state_name(Rank rank) const;
 
   [[nodiscard]] RankSet in_state(RankStatus::State state) const;
@@ -30,9 +30,9 @@ class Picture {
   [[nodiscard]] const RankSet& awaited_by(Rank rank) const { return awaited_[rank]; }
   [[nodiscard]] const RankSet& waiters_for(Rank rank) const { return waiters_[rank]; }
   /// Those whose only receives take a message from any rank. They count as waiting for all.
-  [[nodiscard]] const RankSet& undiscerning() const { return undiscerning_; }
+  [[nodiscard]] const RankSet& wildcard_waiters() const { return wildcard_waiters_; }
   /// The oldest operation that names its peers, or else the oldest. Null if there is none.
-  [[nodiscard]] const Json* telling_operation(Rank rank) const;
+  [[nodiscard]] const Json* blocking_operation(Rank rank) const;
   /// The age of that operation, or zero.
   [[nodiscard]] std::chrono::milliseconds longest_wait(Rank rank) const;
 
@@ -47,7 +47,7 @@ class Picture {
   std::vector<RankSet> awaited_;
   std::vector<RankSet> waiters_;
   RankSet left_;
-  RankSet undiscerning_;
+  RankSet wildcard_waiters_;
 };
 
 /// In rising order.

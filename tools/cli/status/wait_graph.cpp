@@ -1,17 +1,17 @@
-#include "cli/status/picture.hpp"
+#include "cli/status/wait_graph.hpp"
 
 #include <array>
 #include <utility>
 
 namespace landfall::cli::status {
 
-Picture::Picture(std::vector<RankStatus> answers)
+WaitGraph::WaitGraph(std::vector<RankStatus> answers)
     : answers_(std::move(answers)),
       reports_(size()),
       awaited_(size(), RankSet(size())),
       waiters_(size(), RankSet(size())),
       left_(size()),
-      undiscerning_(size()) {
+      wildcard_waiters_(size()) {
   for (const Rank rank : members_of(in_state(RankStatus::State::running))) {
     reports_[rank] = Json::parse(answers_[rank].report);
     left_ |= ranks_in(reports_[rank].at("left"));
@@ -21,7 +21,7 @@ Picture::Picture(std::vector<RankStatus> answers)
   left_ &= in_state(RankStatus::State::silent);
 }
 
-void Picture::find_awaited(Rank rank) {
+void WaitGraph::find_awaited(Rank rank) {
   const Json& report = reports_[rank];
   RankSet& awaited = awaited_[rank];
   awaited = ranks_in(report.at("sending_to")) | ranks_in(report.at("receiving_from"));
@@ -30,23 +30,23 @@ void Picture::find_awaited(Rank rank) {
     awaited |= ranks_in(operation.at("peers"));
     takes_any |= operation.at("peers").empty();
   }
-  // A receive from any rank says little, so it counts only if nothing says more.
-  undiscerning_[rank] = takes_any && awaited.none();
-  if (undiscerning_[rank]) awaited.set().reset(rank);
+  // A wildcard receive names no culprit, so it counts only if the rank has no other operation.
+  wildcard_waiters_[rank] = takes_any && awaited.none();
+  if (wildcard_waiters_[rank]) awaited.set().reset(rank);
 }
 
-std::string Picture::state_name(Rank rank) const {
+std::string WaitGraph::state_name(Rank rank) const {
   constexpr std::array names{"running", "joining", "closing", "silent"};
   return left_[rank] ? "left" : names.at(static_cast<std::size_t>(answers_[rank].state));
 }
 
-RankSet Picture::in_state(RankStatus::State state) const {
+RankSet WaitGraph::in_state(RankStatus::State state) const {
   RankSet ranks(size());
   for (Rank rank = 0; rank < size(); ++rank) ranks[rank] = answers_[rank].state == state;
   return ranks;
 }
 
-const Json* Picture::telling_operation(Rank rank) const {
+const Json* WaitGraph::blocking_operation(Rank rank) const {
   if (reports_[rank].is_null()) return nullptr;
   const Json& oldest = reports_[rank].at("oldest");
   for (const Json& operation : oldest) {
@@ -55,12 +55,12 @@ const Json* Picture::telling_operation(Rank rank) const {
   return oldest.empty() ? nullptr : &oldest.front();
 }
 
-std::chrono::milliseconds Picture::longest_wait(Rank rank) const {
-  const Json* operation = telling_operation(rank);
+std::chrono::milliseconds WaitGraph::longest_wait(Rank rank) const {
+  const Json* operation = blocking_operation(rank);
   return std::chrono::milliseconds(operation != nullptr ? operation->at("age_ms").get<long>() : 0);
 }
 
-RankSet Picture::ranks_in(const Json& ranges) const {
+RankSet WaitGraph::ranks_in(const Json& ranges) const {
   RankSet ranks(size());
   for (const Json& range : ranges) {
     const Rank last = range.at(1);

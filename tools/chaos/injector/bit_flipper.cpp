@@ -1,4 +1,4 @@
-#include "chaos/conductor/bit_flipper.hpp"
+#include "chaos/injector/bit_flipper.hpp"
 
 #include <arpa/inet.h>
 #include <fmt/format.h>
@@ -13,7 +13,7 @@
 #include <cstring>
 #include <span>
 
-#include "chaos/dice.hpp"
+#include "chaos/random.hpp"
 #include "launch/command.hpp"
 #include "launch/system.hpp"
 #include "os/descriptor.hpp"
@@ -36,14 +36,14 @@ std::uint64_t sum_of(Bytes bytes) {
 /// Takes packets from the far end of the detour and sends them out of the real interface.
 class Relay {
  public:
-  Relay(const std::string& interface, std::uint64_t seed) : dice_(seed) {
+  Relay(const std::string& interface, std::uint64_t seed) : random_(seed) {
     sockaddr_ll tap{};
     tap.sll_family = AF_PACKET;
     tap.sll_protocol = htons(ETH_P_IP);
     tap.sll_ifindex = static_cast<int>(::if_nametoindex("detour1"));
     checked(::bind(in_.get(), reinterpret_cast<sockaddr*>(&tap), sizeof tap), "tap the detour");
-    const int room_bytes = 16 << 20;
-    checked(::setsockopt(in_.get(), SOL_SOCKET, SO_RCVBUF, &room_bytes, sizeof room_bytes),
+    const int capacity_bytes = 16 << 20;
+    checked(::setsockopt(in_.get(), SOL_SOCKET, SO_RCVBUF, &capacity_bytes, sizeof capacity_bytes),
             "size the tap");
     checked(
         ::setsockopt(out_.get(), SOL_SOCKET, SO_BINDTODEVICE, interface.c_str(), interface.size()),
@@ -90,11 +90,11 @@ class Relay {
 
   /// Half of the flips go to the front, where a frame's header is likely to be.
   void maybe_flip(Bytes payload) {
-    if (payload.empty() || now_us() < next_flip_us_ || !dice_.one_in(8)) return;
+    if (payload.empty() || now_us() < next_flip_us_ || !random_.one_in(8)) return;
     const std::int64_t reach =
-        std::min(std::ssize(payload), dice_.one_in(2) ? 64 : std::ssize(payload));
-    payload[dice_.between(0, reach - 1)] ^= 1 << dice_.between(0, 7);
-    next_flip_us_ = now_us() + dice_.between(0, 100 * millisecond);
+        std::min(std::ssize(payload), random_.one_in(2) ? 64 : std::ssize(payload));
+    payload[random_.between(0, reach - 1)] ^= 1 << random_.between(0, 7);
+    next_flip_us_ = now_us() + random_.between(0, 100 * millisecond);
     ++flips_;
   }
 
@@ -103,15 +103,15 @@ class Relay {
   os::Descriptor out_{
       checked(::socket(AF_INET, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_RAW), "open a raw socket")};
   std::array<std::uint8_t, IP_MAXPACKET> buffer_{};
-  Dice dice_;
+  Random random_;
   Micros next_flip_us_ = 0;
   std::uint64_t flips_ = 0;
 };
 
 }  // namespace
 
-// The detour is a pair of links that leads nowhere. Its route is the more specific one, and the
-// relay's own socket ignores it by being bound to the real interface.
+// The detour is a veth pair with nothing behind it. Its route is the more specific one, so traffic
+// takes it. The relay's own socket bypasses it by binding to the real interface.
 std::uint64_t flip_bits(const std::string& interface, const std::string& address,
                         Micros duration_us, std::uint64_t seed) {
   const Micros end_us = now_us() + duration_us;

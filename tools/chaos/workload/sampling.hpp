@@ -6,9 +6,9 @@
 namespace landfall::chaos {
 
 /// Makes the allocator give large blocks back at once, so that resident memory is memory in use.
-void keep_heap_tight();
+void return_freed_memory_promptly();
 
-/// What the node says of itself, and what the kernel says of the process.
-Sample measure_vitals(const Snapshot& snapshot, std::uint64_t allowed_bytes);
+/// Combines the node's snapshot with the kernel's figures for the process.
+Sample sample_resources(const Snapshot& snapshot, std::uint64_t allowed_bytes);
 
 }  // namespace landfall::chaos

@@ -1,4 +1,4 @@
-#include "chaos/workload/vitals.hpp"
+#include "chaos/workload/sampling.hpp"
 
 #include <malloc.h>
 #include <unistd.h>
@@ -27,9 +27,9 @@ std::int64_t library_memory_bytes() {
 }  // namespace
 
 // NOLINTNEXTLINE(concurrency-mt-unsafe): called before any thread starts
-void keep_heap_tight() { ::mallopt(M_MMAP_THRESHOLD, 1 << 20); }
+void return_freed_memory_promptly() { ::mallopt(M_MMAP_THRESHOLD, 1 << 20); }
 
-Sample measure_vitals(const Snapshot& snapshot, std::uint64_t allowed_bytes) {
+Sample sample_resources(const Snapshot& snapshot, std::uint64_t allowed_bytes) {
   Sample sample{.memory_bytes = library_memory_bytes(),
                 .allowed_bytes = static_cast<std::int64_t>(allowed_bytes),
                 .early_peak_bytes = snapshot.early_bytes_peak,

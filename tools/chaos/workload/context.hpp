@@ -1,8 +1,8 @@
 #pragma once
 
-#include "chaos/dice.hpp"
-#include "chaos/workload/agenda.hpp"
-#include "chaos/workload/ledger.hpp"
+#include "chaos/random.hpp"
+#include "chaos/workload/recorder.hpp"
+#include "chaos/workload/timer_queue.hpp"
 #include "chaos/workload/transfers.hpp"
 #include "landfall/node.hpp"
 
@@ -10,13 +10,13 @@ namespace landfall::chaos {
 
 /// What the parts of one rank's workload share. All of it belongs to the one worker, which runs
 /// callbacks in the order of the ready queue: a loss is seen before anything that follows it.
-struct Stage {
+struct Context {
   const Node& node;
-  Ledger& ledger;
-  Dice dice;
-  Posters posters{static_cast<unsigned>(dice.between(0, 3))};
-  Transfers transfers{node, ledger, posters, dice.fork(1)};
-  Agenda agenda{};
+  Recorder& recorder;
+  Random random;
+  Posters posters{static_cast<unsigned>(random.between(0, 3))};
+  Transfers transfers{node, recorder, posters, random.fork(1)};
+  TimerQueue timers{};
   bool closing = false;  ///< Then nothing more is posted.
 };
 

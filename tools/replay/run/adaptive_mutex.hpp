@@ -7,15 +7,15 @@ namespace landfall::replay {
 
 /// A mutex for sections of well under a microsecond. Going to sleep and waking takes tens of
 /// microseconds, so a thread that finds it held first tries again for about as long.
-class alignas(64) BriefMutex {
+class alignas(64) AdaptiveMutex {
  public:
   void lock() {
-    int look = 0;
-    for (; look < most_looks; ++look) {
+    int spins = 0;
+    for (; spins < max_spins; ++spins) {
       if (!held_.load(std::memory_order_relaxed) && mutex_.try_lock()) break;
       relax();
     }
-    if (look == most_looks) mutex_.lock();
+    if (spins == max_spins) mutex_.lock();
     held_.store(true, std::memory_order_relaxed);
   }
 
@@ -25,7 +25,7 @@ class alignas(64) BriefMutex {
   }
 
  private:
-  static constexpr int most_looks = 1000;
+  static constexpr int max_spins = 1000;
 
   static void relax() {
 #if defined(__x86_64__)
@@ -36,7 +36,7 @@ class alignas(64) BriefMutex {
   }
 
   std::mutex mutex_;
-  std::atomic<bool> held_{false};  ///< Waiters only read it, which leaves the holder in peace.
+  std::atomic<bool> held_{false};  ///< Waiters spin on reads of this, not on the mutex.
 };
 
 }  // namespace landfall::replay

@@ -9,13 +9,14 @@
 
 namespace landfall::chaos {
 
-/// Writes one process's record. As the node's ready queue it sees for itself when each completion
-/// enters. `worker` must run jobs one at a time and in order; the other methods are for those jobs.
-class Ledger final : public ReadyQueue {
+/// Writes one process's history. It is the node's ready queue, so it can timestamp each completion.
+/// `worker` must run jobs one at a time and in order, and only those jobs may call the other
+/// methods. It adds `other_tasks` to the backlog that it reports, to imitate a busy scheduler.
+class Recorder final : public ReadyQueue {
  public:
   /// The backlog that it reports is the true one plus `other_tasks`, as a busy scheduler's would
   /// be.
-  Ledger(const LifeFiles& files, ReadyQueue& worker, std::size_t other_tasks);
+  Recorder(const IncarnationFiles& files, ReadyQueue& worker, std::size_t other_tasks);
 
   void push(Batch batch) noexcept override;
   [[nodiscard]] std::size_t backlog() const noexcept override { return backlog_; }
@@ -27,9 +28,9 @@ class Ledger final : public ReadyQueue {
   /// For a `send_copy` that returned an error.
   void refuse(Operation& operation);
 
-  /// Something that came through the ready queue.
+  /// Records a peer event.
   void note_event(Happening kind, Rank peer, std::uint32_t generation, std::string_view cause);
-  /// Something that this process is doing now.
+  /// Records a step of this process, such as joining or closing.
   void note_step(Happening kind, std::uint32_t generation = 0);
   void sample(Sample sample);
 
