@@ -99,6 +99,8 @@ void BulkRig::Host::dial_bulk(Rank rank) {
       return bulk.puller().add_stream(rank, rig_.connect(rank_, rank));
     case Dials::are_deferred:
       return bulk.puller().handle_dial_deferred(rank);
+    case Dials::hang:
+      return;
     case Dials::fail:
       return bulk.puller().handle_dial_fault(rank, {}, "No route to host");
   }

@@ -94,7 +94,7 @@ class BulkRig {
   /// Returns whether `is_done` came true before `limit` had passed.
   bool run_for(Duration limit, const std::function<bool()>& is_done = {});
 
-  enum class Dials : std::uint8_t { succeed, are_deferred, fail };
+  enum class Dials : std::uint8_t { succeed, are_deferred, fail, hang };
 
   Duration now{};
   std::uint64_t bytes_per_second = 100'000'000;  ///< Of each pipe.

@@ -72,6 +72,15 @@ INSTANTIATE_TEST_SUITE_P(
                             receiver, "No route to host"}),
     [](const auto& each) { return each.param.name; });
 
+TEST(BulkWaiting, ForTheDecidingAttemptDoesNotPutOffAVerdict) {
+  BulkRig rig(2);
+  rig.start(sender, receiver, tile_bytes);
+  rig.dials = BulkRig::Dials::fail;
+  rig.run_for(5300ms);
+  rig.dials = BulkRig::Dials::hang;
+  EXPECT_TRUE(rig.run_for(verdict_deadline - rig.now, [&] { return !rig.verdicts.empty(); }));
+}
+
 /// A short fault on either side of the wait must not add up to a long one.
 void expect_no_verdict_from(const std::function<void(BulkRig&, bool)>& set_waiting) {
   BulkRig rig(2);

@@ -109,6 +109,7 @@ class Puller {
     SteadyProgress progress;
     Time dialled_at = never;  ///< When the dial under way was asked for.
     Time last_fault_at{};
+    Time last_failed_attempt{};  ///< When it began.
     SetHook ready_by_urgency;
     SetHook ready_by_turn;
     ListHook awaiting_stream;

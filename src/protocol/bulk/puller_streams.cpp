@@ -173,6 +173,7 @@ void Puller::flush_streams() {
 void Puller::note_fault(const Pull& pull, const BulkFault& fault) {
   Source& source = *pull.source;
   source.last_fault_at = judge_.now();
+  source.last_failed_attempt = fault.attempt_began;
   judge_.note_fault(pull, source.stall, fault);
 }
 
@@ -287,6 +288,9 @@ void Puller::examine(Source& source) {
     host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.note_bulk_moved(rank); });
   }
   if (source.by_age.empty() && source.share.outstanding_bytes == 0) source.stall = {};
+  if (source.streams.empty() && !source.by_age.empty()) {
+    judge_.review(source.by_age.front(), source.stall, source.last_failed_attempt);
+  }
   const auto is_silent = [](const PullStream* stream) {
     return !stream->chunks.empty() && stream->quiet_ticks >= ticks_of_silence;
   };

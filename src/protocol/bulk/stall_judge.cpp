@@ -52,12 +52,25 @@ void StallJudge::note_fault(const Transfer& transfer, StallTimer& timer, const B
   } else if (fault.kind == Kind::failed_dial) {
     happened_at = std::max(fault.attempt_began, happened_at - unseen);
   }
-  if (!timer.note_fault(happened_at, fault.attempt_began, config_.longest_hiccup())) return;
+  if (timer.note_fault(happened_at, fault.attempt_began, config_.longest_hiccup())) {
+    condemn(transfer, timer, describe(fault));
+  }
+}
 
+void StallJudge::review(const Transfer& transfer, const StallTimer& timer, Time last_attempt) {
+  if (timer.faults() >= StallTimer::fewest_faults &&
+      last_attempt - timer.started_at() >= 50 * config_.tick() &&
+      now() - timer.started_at() >= 74 * config_.tick()) {
+    condemn(transfer, timer, "followed by silence");
+  }
+}
+
+void StallJudge::condemn(const Transfer& transfer, const StallTimer& timer,
+                         std::string_view last_fault) {
   std::string why = fmt::format(
       "a large message has made no progress for {:.1f} s, through {} faults (the last was {})",
       std::chrono::duration<double>(now() - timer.started_at()).count(), timer.faults(),
-      describe(fault));
+      last_fault);
   // The operation lives until a later notice releases it. If it has been decided meanwhile, its
   // session may have ended, and the verdict must not fall on the next.
   host_.tell_engine([operation = transfer.operation, peer = transfer.peer,

@@ -39,8 +39,13 @@ class StallJudge {
   void handle_tick();
   /// Counts a fault that held up `transfer` on its peer's timer, and tells the engine of a stall.
   void note_fault(const Transfer& transfer, StallTimer& timer, const BulkFault& fault);
+  /// For each tick. The deciding attempt may be waiting for a peer that has paused. Then it is
+  /// enough that one which began at `last_attempt` showed the trouble to outlast a hiccup.
+  void review(const Transfer& transfer, const StallTimer& timer, Time last_attempt);
 
  private:
+  void condemn(const Transfer& transfer, const StallTimer& timer, std::string_view last_fault);
+
   const Config& config_;
   BulkHost& host_;
   Time ticked_at_;  ///< On the host's clock.
