@@ -182,6 +182,8 @@ void Puller::read_chunks(PullStream& stream) {
   if (moved.error == EFAULT) trusts_pages_ = false;
   if (stream.doomed || is_local_error(moved.error)) return close(stream);
   if (moved.error != 0) {
+    // The sender may have found it stuck too, and given it up first.
+    if (stream.stuck_ticks > 0) return fail(stream, BulkFault::Kind::stuck_grants);
     // A sender that is short of sockets closes streams that it has served, and hangs up idle ones.
     if (stream.chunks_done > 0 || is_hang_up(stream.chunks.front())) return discard(stream);
     const bool got_any = stream.chunks.front().moved_bytes > 0;
