@@ -35,12 +35,13 @@ struct Fencing {
 ///
 /// A rank that has not acknowledged may accept the old process's messages until its lease ends, so
 /// this waits for that, and keeps retrying. A refused connection does not prove that a rank is
-/// gone, since a firewall may have sent it.
+/// gone, since a firewall may have sent it. One rank at least must acknowledge, since it is from
+/// those that the others will hear.
 Fencing fence_everywhere(Joiner& joiner, Roster& roster) {
   Fencing fencing;
   std::vector<std::optional<std::uint32_t>> fenced_generation(roster.size());
   std::set<Rank> unacknowledged;
-  Clock::time_point leases_end = Clock::now() + wire::lease;
+  Clock::time_point leases_end = Clock::time_point::max();
   const auto handle = [&](const Outcome& outcome) {
     fencing.job_may_be_running |= outcome.result == Result::silent || outcome.is(Verdict::accepted);
     if (outcome.result != Result::answered) return;
@@ -72,6 +73,11 @@ Fencing fence_everywhere(Joiner& joiner, Roster& roster) {
     has_called_all = has_called_all || !joiner.rpc.has_calls();
     const bool awaits_acknowledgement = !unacknowledged.empty() && fencing.job_may_be_running;
     if (has_called_all && (!awaits_acknowledgement || Clock::now() >= leases_end)) break;
+    if (leases_end == Clock::time_point::max() && has_called_all &&
+        Clock::now() >= joiner.deadline) {
+      give_up("no rank of the running job has acknowledged this replacement for rank {}",
+              joiner.self.rank);
+    }
     if (!joiner.rpc.has_calls()) {
       joiner.rpc.wait_for(250ms);
       std::ranges::for_each(std::set(unacknowledged), call);

@@ -12,6 +12,21 @@ using namespace std::chrono_literals;
 
 thread_local const ControlLoop* ControlLoop::this_threads_loop_ = nullptr;
 
+namespace {
+
+/// Has the engine look at a peer whose express lane has closed.
+struct LaneRecall final : Job {
+  void run() noexcept override {
+    const std::unique_ptr<LaneRecall> self(this);
+    abort_on_exception([this] { engine->links().recall(*peer); });
+  }
+
+  Engine* engine = nullptr;
+  protocol::Peer* peer = nullptr;
+};
+
+}  // namespace
+
 template <typename Command>
 void ControlLoop::post_command(Command command) {
   post(Job::from([this, command = std::move(command)]() mutable {
@@ -49,6 +64,7 @@ void ControlLoop::run() {
   }
 
   health_.stop();
+  network_.stop_listening();
   watchdog_.join();
   copiers_.stop();
   movers_.stop();
@@ -83,7 +99,11 @@ void ControlLoop::serve() {
     engine_.begin_turn();
     run_posted();
     for (const epoll_event& event : events) {
-      engine_.handle_socket(event.data.u64, is_readable(event));
+      if (event.data.u64 == Network::listener_token) {
+        engine_.handle_listener();
+      } else {
+        engine_.handle_socket(event.data.u64, is_readable(event));
+      }
     }
     busy = engine_.end_turn();
     const protocol::Time next_look =
@@ -152,13 +172,21 @@ void ControlLoop::post(Job* job, bool can_wait) {
   if (!mailbox_.post(job, can_wait)) run_after_end();
 }
 
-/// Once it has claimed the lane the send is in flight, and the caller could not take it back.
-bool ControlLoop::send_express(Operation& send) noexcept {
+bool ControlLoop::send_express(Operation& send) {
+  // Made ahead, since after the claim the send is in flight, and an exception could not undo that.
+  thread_local std::unique_ptr<LaneRecall> recall;
+  if (!recall) recall = std::make_unique<LaneRecall>();
+
   alignas(64) std::array<std::byte, (16 << 10) + sizeof(wire::Frame)> space;
   protocol::Peer& peer = engine_.peer(send.peer());
   const auto frame = engine_.claim_express_lane(send, space);
   if (frame.empty()) return false;
-  if (peer.lane.write(frame)) post([&peer](Engine& engine) { engine.links().recall(peer); });
+  abort_on_exception([&] {
+    if (!peer.lane.write(frame)) return;
+    recall->engine = &engine_;
+    recall->peer = &peer;
+    post(recall.release(), false);
+  });
   peer.lane.note_written(Clock::now());
   return true;
 }

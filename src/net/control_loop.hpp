@@ -39,6 +39,10 @@ class ControlLoop final : public protocol::EngineHost {
 
   // EngineHost.
   protocol::Opened dial(const wire::Endpoint& endpoint) override { return network_.dial(endpoint); }
+  protocol::Opened accept() override { return network_.accept(); }
+  void set_accepting(bool accepting) override {
+    network_.set_accepting(protocol::control_loop, accepting);
+  }
   [[nodiscard]] std::uint32_t open_sockets() const override { return network_.open_sockets(); }
   [[nodiscard]] std::uint32_t peak_sockets() const override { return network_.peak_sockets(); }
   void run_posted() override;
@@ -59,7 +63,7 @@ class ControlLoop final : public protocol::EngineHost {
   void serve();
   void stand_in(protocol::Operation& held);
   void relieve_stand_in(protocol::Operation& held);
-  bool send_express(protocol::Operation& send) noexcept;
+  bool send_express(protocol::Operation& send);
   template <typename Command>
   void post_command(Command command);
   void post(Job* job, bool can_wait);

@@ -43,7 +43,6 @@ void HealthLoop::run() {
     refill_reserve();
     poller.wake_by(health_.deadline(), Clock::now());
   }
-  network_.stop_listening();
   reserve_.clear();
 }
 

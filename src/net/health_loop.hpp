@@ -29,7 +29,9 @@ class HealthLoop final : public protocol::HealthHost {
 
   protocol::Opened dial(const wire::Endpoint& endpoint) override;
   protocol::Opened accept() override;
-  void set_accepting(bool accepting) override { network_.set_accepting(accepting); }
+  void set_accepting(bool accepting) override {
+    network_.set_accepting(protocol::health_loop, accepting);
+  }
   bool is_out_of_descriptors() override { return reserve_.size() < reserved_descriptors; }
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
   protocol::Time clock() override { return Clock::now(); }

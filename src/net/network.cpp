@@ -169,7 +169,8 @@ class Network::TcpSocket final : public protocol::Socket {
 
 Network::Network(os::Descriptor listener, unsigned movers)
     : pollers_(movers + 2), listener_(std::move(listener)) {
-  poller(protocol::health_loop).watch(listener_.get(), listener_token, EPOLLIN, true);
+  poller(protocol::control_loop).watch(listener_.get(), listener_token, EPOLLIN, true);
+  poller(protocol::health_loop).watch(listener_.get(), listener_token, 0, true);
 }
 
 protocol::Opened Network::wrap(os::Descriptor descriptor) {
@@ -191,13 +192,13 @@ protocol::Opened Network::accept() {
   return opened;
 }
 
-void Network::set_accepting(bool accepting) {
+void Network::set_accepting(protocol::LoopIndex loop, bool accepting) {
   // Changing a registration takes no memory, so it cannot fail.
-  poller(protocol::health_loop)
-      .watch(listener_.get(), listener_token, accepting ? EPOLLIN : 0U, false);
+  poller(loop).watch(listener_.get(), listener_token, accepting ? EPOLLIN : 0U, false);
 }
 
 void Network::stop_listening() {
+  poller(protocol::control_loop).unwatch(listener_.get());
   poller(protocol::health_loop).unwatch(listener_.get());
   listener_ = {};
   --open_sockets_;

@@ -18,7 +18,7 @@ class Network {
 
   protocol::Opened dial(const wire::Endpoint& endpoint, os::Packets packets = os::Packets::usual);
   protocol::Opened accept();
-  void set_accepting(bool accepting);
+  void set_accepting(protocol::LoopIndex loop, bool accepting);
   void stop_listening();
 
   Poller& poller(protocol::LoopIndex loop) {

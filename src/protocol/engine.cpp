@@ -51,7 +51,7 @@ bool Engine::end_turn() {
 void Engine::take_over(Operation& held) {
   Copies::begin(peers_[held.peer()], held);
   links_.abandon_turn();
-  warn_rarely(held.describe() + " waits for its buffer, probably in a slow page fault");
+  log(LogLevel::info, held.describe() + " waits for its buffer, or its thread for a core");
 }
 
 void Engine::handle_tick() {
@@ -90,7 +90,9 @@ std::span<const std::byte> Engine::claim_express_lane(Operation& send, std::span
   // The copy comes first, since the send may complete at any moment after the claim.
   wire::FrameWriter writer(space);
   writer.add_gathered(Outbox::header_of(send, FrameType::eager), send.pieces);
-  return lane.claim(send) ? writer.bytes() : std::span<const std::byte>();
+  if (!lane.claim(send)) return {};
+  links_.note_lane_used();
+  return writer.bytes();
 }
 
 void Engine::handle_socket(Token token, bool readable) {
@@ -143,8 +145,8 @@ Peer* Engine::find(const wire::Member& member) {
   return peer.member.life == member.life && !closed_ ? &peer : nullptr;
 }
 
-void Engine::handle_caller(std::unique_ptr<Socket> socket, bool has_knocked) {
-  if (!closed_) connector_.accept(std::move(socket), has_knocked);
+void Engine::handle_caller(Caller caller) {
+  if (!closed_) connector_.accept(std::move(caller));
 }
 
 void Engine::handle_findings(const FailureDetector::Findings& findings) {
@@ -152,6 +154,7 @@ void Engine::handle_findings(const FailureDetector::Findings& findings) {
     Peer& peer = peers_[rank];
     peer.suspected_since = peer.is_suspected() ? never : now() - config_.suspect_after();
     connector_.set_suspected(rank, peer.is_suspected());
+    if (peer.link) links_.mark_dirty(peer);
   }
   for (const auto& [rank, epoch, why] : findings.losses) {
     if (watchlist_.is_current(rank, epoch)) sessions_.lose(peers_[rank], why);

@@ -53,6 +53,7 @@ class Engine final : public BulkClient, public HealthClient {
   std::span<const std::byte> claim_express_lane(Operation& send, std::span<std::byte> space);
 
   // Inputs from the network.
+  void handle_listener() { connector_.handle_listener(); }
   void handle_socket(Token token, bool readable);
 
   // Inputs from Bulk.
@@ -65,7 +66,7 @@ class Engine final : public BulkClient, public HealthClient {
   void note_corruption(Rank rank) override;
 
   // Inputs from Health.
-  void handle_caller(std::unique_ptr<Socket> socket, bool has_knocked) override;
+  void handle_caller(Caller caller) override;
   void handle_findings(const FailureDetector::Findings& findings) override;
   void handle_crash(const wire::Member& member, const std::string& why) override;
   void handle_session_ended(const wire::Member& member, std::uint64_t session,
@@ -120,7 +121,7 @@ class Engine final : public BulkClient, public HealthClient {
     if (!is_self(peer)) signs_.push_back({kind, peer.rank(), peer.member.life, at});
   }
   void log(LogLevel level, std::string text);
-  void warn_rarely(std::string text) override;
+  void warn_rarely(std::string text);
 
  private:
   void handle_tick();

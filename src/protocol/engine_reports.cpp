@@ -51,7 +51,7 @@ Snapshot Engine::snapshot() {
                               .pending_sends = peer.out.pending,
                               .pending_receives = peer.in.pending,
                               .early_bytes = peer.in.held_bytes,
-                              .counters = peer.counters});
+                              .counters = peer.counters()});
   }
   std::size_t drains = 0;
   for (const Operation& operation : ledger_.pending()) {
@@ -92,9 +92,9 @@ void Engine::warn_of_old_operations() {
 
 void Engine::note_corruption(Rank rank) {
   Peer& peer = peers_[rank];
-  ++peer.counters.corrupt_frames;
+  ++peer.counters().corrupt_frames;
   warn_rarely(fmt::format("repairing a corrupt frame from rank {} ({}), {} so far", rank,
-                          wire::to_string(peer.member.endpoint), peer.counters.corrupt_frames));
+                          wire::to_string(peer.member.endpoint), peer.counters().corrupt_frames));
 }
 
 void Engine::warn_rarely(std::string text) {

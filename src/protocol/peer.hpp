@@ -68,14 +68,22 @@ struct Peer : Flows {
   std::unique_ptr<Link> link;
   std::unique_ptr<Link> abandoned_link;  ///< Kept while a posting thread is still writing to it.
   ExpressLane lane;
-  PeerCounters counters;
+  std::unique_ptr<PeerCounters> counted;  ///< Made on first use, since most peers stay idle.
 
   ListHook dirty;
   ListHook linked;
+  ListHook active;
   ListHook holding_confirms;
 
   [[nodiscard]] Rank rank() const { return member.rank; }
   [[nodiscard]] bool is_live() const { return state == PeerState::live; }
+  PeerCounters& counters() {
+    return *(counted ? counted : counted = std::make_unique<PeerCounters>());
+  }
+  [[nodiscard]] const PeerCounters& counters() const {
+    static const PeerCounters none;
+    return counted ? *counted : none;
+  }
   [[nodiscard]] bool is_suspected() const { return suspected_since != never; }
   /// Whether a frame for it is unwritten or unacknowledged.
   [[nodiscard]] bool has_undelivered() const {

@@ -15,6 +15,11 @@ struct SocketShares {
   std::uint32_t probes = 0;
   std::uint32_t overlay = 0;
   std::uint32_t data = 0;
+
+  /// Above this many, idle connections are closed to leave room for those that come and go.
+  [[nodiscard]] std::uint32_t comfortable_data() const { return data * 3 / 4; }
+  /// One is left for this node's own dials, or its callers could starve them.
+  [[nodiscard]] std::uint32_t data_for_callers() const { return data - 1; }
 };
 
 struct Config {

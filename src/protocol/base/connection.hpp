@@ -33,6 +33,7 @@ class Connection {
   int write(std::span<const std::byte> bytes = {});
   /// Says, as far as the socket takes it, that the close which follows is no fault.
   void hang_up();
+  [[nodiscard]] std::uint64_t written_bytes() const { return written_bytes_; }
   [[nodiscard]] std::size_t held_bytes() const { return unwritten_.size(); }
   [[nodiscard]] bool holds_output() const { return !unwritten_.empty(); }
 
@@ -49,6 +50,7 @@ class Connection {
   Token token_;
   LoopIndex loop_;
   bool awaits_writable_ = false;
+  std::uint64_t written_bytes_ = 0;
   std::vector<std::byte> unwritten_;
   std::vector<std::byte> partial_;
 };

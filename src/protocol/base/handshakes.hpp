@@ -25,9 +25,10 @@ struct DialFailure {
   enum class Kind : std::uint8_t {
     // These are no evidence of anything.
     withdrawn,  ///< This process no longer wanted it, or needed its socket.
-    local,      ///< This process is out of descriptors, ports or memory.
     busy,       ///< The other end said to call again.
     // These are faults.
+    local,  ///< This process is out of descriptors, ports or memory. The application may never give
+            ///< them back.
     refused,
     broken,
   };
@@ -39,7 +40,7 @@ struct DialFailure {
 
   /// For an errno value.
   static DialFailure of(int error, Instant began, Duration first_sign = {});
-  [[nodiscard]] bool is_fault() const { return kind >= Kind::refused; }
+  [[nodiscard]] bool is_fault() const { return kind >= Kind::local; }
 };
 
 /// The connections of one loop that have yet to prove the job's secret. Until then each is a

@@ -94,6 +94,9 @@ struct Opened {
 class EngineHost {
  public:
   virtual Opened dial(const wire::Endpoint& endpoint) = 0;
+  virtual Opened accept() = 0;
+  /// Whether to call `Engine::handle_listener` while connections wait to be accepted.
+  virtual void set_accepting(bool accepting) = 0;
   [[nodiscard]] virtual std::uint32_t open_sockets() const = 0;
   [[nodiscard]] virtual std::uint32_t peak_sockets() const = 0;
 

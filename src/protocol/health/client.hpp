@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "protocol/base/caller.hpp"
 #include "protocol/base/incarnation.hpp"
 #include "protocol/base/revocation_log.hpp"
 #include "protocol/health/failure_detector.hpp"
@@ -12,7 +13,7 @@ namespace landfall::protocol {
 class HealthClient {
  public:
   /// A connection from the listener that is not for health.
-  virtual void handle_caller(std::unique_ptr<Socket> socket, bool has_knocked) = 0;
+  virtual void handle_caller(Caller caller) = 0;
 
   // This node's own evidence.
   virtual void handle_findings(const FailureDetector::Findings& findings) = 0;
@@ -31,7 +32,6 @@ class HealthClient {
 
   virtual void handle_leases_renewed() = 0;
   virtual void note_corruption(Rank rank) = 0;
-  virtual void warn_rarely(std::string text) = 0;
   /// The last notice of all.
   virtual void handle_health_finished() = 0;
 

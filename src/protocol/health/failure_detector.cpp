@@ -38,9 +38,11 @@ void FailureDetector::note_progress(Rank rank, Time at) {
   Peer& peer = peers_[rank];
   if (at - std::exchange(peer.moved_at, at) > 6 * config_.tick()) peer.moving_since = at;
   const Time worth = at - 15 * config_.tick();
-  if (peer.moving_since > worth) return;
+  // If probes are answered, heartbeats would get through too, and their absence means what it says.
+  const bool is_all_held_up = clock_.to_awake(at) - peer.path_at > 25 * config_.tick();
+  if (peer.moving_since > worth || !is_all_held_up) return;
   note_running(rank, worth);
-  note_path(rank, worth);
+  peer.flowing_at = clock_.to_awake(worth);
 }
 
 void FailureDetector::note_broken_connection(Rank rank) {
@@ -66,7 +68,8 @@ FailureDetector::Findings FailureDetector::poll() {
     if (std::exchange(peer.was_suspected, is_suspected(rank)) != is_suspected(rank)) {
       findings.suspicion_changed.push_back(rank);
     }
-    const Time oldest = std::max(std::min(peer.running_at, peer.path_at), peer.awaited_since);
+    const Time oldest = std::max(std::min(peer.running_at, std::max(peer.path_at, peer.flowing_at)),
+                                 peer.awaited_since);
     if (is_awaited(rank) && clock_.awake() - oldest >= config_.lose_after()) {
       findings.losses.push_back({rank, std::exchange(peer.epoch, not_awaited), case_against(peer)});
     }

@@ -16,7 +16,7 @@ namespace landfall::protocol {
 class FailureDetector {
  public:
   /// Names one wait for a peer, so that a late verdict cannot end a later session.
-  using Epoch = std::uint64_t;
+  using Epoch = std::uint32_t;
   static constexpr Epoch not_awaited = 0;
 
   struct Loss {
@@ -64,6 +64,7 @@ class FailureDetector {
     // On the awake clock.
     Time running_at;
     Time path_at{};
+    Time flowing_at{};  ///< What moving bytes were last worth as a proof of the path.
     Time awaited_since{};
 
     // On the host's clock.

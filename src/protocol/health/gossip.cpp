@@ -13,6 +13,14 @@ constexpr std::size_t members_in_a_frame = 256;
 
 std::uint64_t in_ns(Duration duration) { return std::chrono::nanoseconds(duration).count(); }
 
+/// Ages round up, so that a proof which goes round in a circle only ever gets older.
+Age age_of(Time proof, Time now) {
+  Age age;
+  if (proof != Time{})
+    age.units = std::min<std::int64_t>((now - proof) / Age::unit + 1, Age::no_proof);
+  return age;
+}
+
 }  // namespace
 
 bool Gossip::write(Conversation& conversation, Time now, wire::FrameWriter& writer) const {
@@ -49,34 +57,27 @@ void Gossip::write_heartbeat(Conversation& conversation, Time now,
     conversation.version_told = version_;
     conversation.version_told_at = stamp;
   }
-  const bool is_closing = roster_.has_left(roster_.self().rank);
+  const Rank self = roster_.self().rank;
+  const bool is_closing = roster_.has_left(self);
   if (is_closing) conversation.departure_told_at = std::min(conversation.departure_told_at, stamp);
-  const bool awaits_echo =
-      conversation.echoed == Time{} || (is_closing && !is_up_to_date(conversation));
-  wire::Heartbeat heartbeat{.stamp_ns = in_ns(stamp.time_since_epoch()),
-                            .echo_ns = conversation.their_stamp,
-                            .held_ns = in_ns(now - conversation.their_stamp_read_at),
-                            .wants_reply = awaits_echo ? 1U : 0U};
+  wire::Heartbeat heartbeat{
+      .stamp_ns = in_ns(stamp.time_since_epoch()),
+      .echo_ns = conversation.their_stamp,
+      .held_ns = in_ns(now - conversation.their_stamp_read_at),
+      .wants_reply = std::exchange(conversation.wants_reply, false) ? 1U : 0U};
   std::array<Age, ages_in_a_frame> ages;
   for (; heartbeat.first_rank < roster_.size(); heartbeat.first_rank += ages_in_a_frame) {
     const Rank count = std::min(roster_.size() - heartbeat.first_rank, ages_in_a_frame);
-    for (Rank i = 0; i < count; ++i) ages[i] = age_of(heartbeat.first_rank + i, now);
+    for (Rank i = 0; i < count; ++i) {
+      const Rank rank = heartbeat.first_rank + i;
+      ages[i] = age_of(rank == self ? std::min(running_until_, now) : proofs_[rank], now);
+      ages[i].has_left = roster_.has_left(rank) ? 1 : 0;
+    }
     const std::array pieces{wire::writable_bytes_of(heartbeat),
                             std::as_writable_bytes(std::span(ages).first(count))};
     writer.add_gathered({.type = FrameType::heartbeat, .size = sizeof heartbeat + pieces[1].size()},
                         pieces);
   }
-}
-
-/// Ages round up, so that a proof which goes round in a circle only ever gets older.
-Age Gossip::age_of(Rank rank, Time now) const {
-  Age age{.has_left = roster_.has_left(rank) ? std::uint16_t{1} : std::uint16_t{0}};
-  const bool is_self = rank == roster_.self().rank;
-  if (is_self || proofs_[rank].via) {
-    const Time at = std::min(is_self ? running_until_ : proofs_[rank].at, now);
-    age.units = std::min<std::int64_t>((now - at) / Age::unit + 1, Age::no_proof);
-  }
-  return age;
 }
 
 bool Gossip::read(Conversation& conversation, const wire::Frame& frame,
@@ -101,7 +102,6 @@ bool Gossip::read_members(Conversation& conversation, std::span<const std::byte>
 }
 
 bool Gossip::means_the_same(const Conversation& conversation, Rank rank) const {
-  if (!roster_.was_replaced(rank)) return true;
   const auto found = conversation.replacements.find(rank);
   return found != conversation.replacements.end() && found->second == roster_[rank].life;
 }
@@ -117,23 +117,29 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
     return false;
   }
 
+  const Rank self = roster_.self().rank;
   // It was written no earlier than this, since the stamp was read no earlier than it was sent.
   const Time echoed{std::chrono::nanoseconds(heartbeat.echo_ns)};
   const Time written = echoed + std::chrono::nanoseconds(std::min(
                                     heartbeat.held_ns, in_ns(std::max(now - echoed, Duration{}))));
   for (Rank rank = heartbeat.first_rank; rank < end; ++rank) {
     const auto age = wire::load<Age>(payload.subspan((rank - heartbeat.first_rank) * sizeof(Age)));
-    if (rank == roster_.self().rank || !means_the_same(conversation, rank)) continue;
+    if (rank == self || (roster_.was_replaced(rank) && !means_the_same(conversation, rank)))
+      continue;
     if (age.has_left != 0 && !roster_.has_left(rank)) listener_.handle_departure(rank);
     const Time at = written - age.units * Age::unit;
-    if (heartbeat.echo_ns == 0 || age.units == Age::no_proof || at <= proofs_[rank].at) continue;
-    proofs_[rank] = {at, conversation.peer};
+    if (heartbeat.echo_ns == 0 || age.units == Age::no_proof || at <= proofs_[rank]) continue;
+    proofs_[rank] = at;
+    next_hops_[rank] = conversation.peer;
   }
   if (end < roster_.size()) return true;
 
   conversation.their_stamp = heartbeat.stamp_ns;
   conversation.their_stamp_read_at = now;
   conversation.echoed = echoed;
+  if (echoed >= conversation.version_told_at)
+    conversation.version_echoed = conversation.version_told;
+  listener_.handle_heartbeat(conversation.peer);
   if (heartbeat.wants_reply != 0) conversation.owes_heartbeat = true;
   if (heartbeat.echo_ns != 0) listener_.handle_round_trip(conversation.peer, echoed);
   return true;
@@ -141,8 +147,7 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
 
 Time Gossip::informed_at(Time now) const {
   for (Rank rank = 0; rank < roster_.size(); ++rank) {
-    if (rank != roster_.self().rank && !roster_.has_left(rank))
-      now = std::min(now, proofs_[rank].at);
+    if (rank != roster_.self().rank && !roster_.has_left(rank)) now = std::min(now, proofs_[rank]);
   }
   return now;
 }

@@ -30,12 +30,14 @@ class Gossip {
     Time departure_told_at = never;  ///< Of this node.
     Time last_stamp{};
     bool owes_heartbeat = true;
+    bool wants_reply = true;
 
     // What has been read.
     absl::flat_hash_map<Rank, std::uint64_t> replacements{};  ///< The lives that the peer knows.
     std::uint64_t their_stamp = 0;
     Time their_stamp_read_at{};
-    Time echoed{};  ///< The last of this node's stamps that the peer has read.
+    Time echoed{};                     ///< The last of this node's stamps that the peer has read.
+    std::uint64_t version_echoed = 0;  ///< The news that it had read by then.
   };
 
   class Listener {
@@ -43,6 +45,7 @@ class Gossip {
     virtual void handle_member(const wire::Member& member) = 0;
     virtual void handle_departure(Rank rank) = 0;
     virtual void handle_revocation(const Revocation& revocation) = 0;
+    virtual void handle_heartbeat(Rank rank) = 0;
     virtual void handle_round_trip(Rank rank, Time asked_at) = 0;
 
    protected:
@@ -50,7 +53,11 @@ class Gossip {
   };
 
   Gossip(const Roster& roster, const RevocationLog& revocations, Listener& listener)
-      : roster_(roster), revocations_(revocations), listener_(listener), proofs_(roster.size()) {}
+      : roster_(roster),
+        revocations_(revocations),
+        listener_(listener),
+        proofs_(roster.size()),
+        next_hops_(roster.size()) {}
 
   /// The roster or the revocations have changed.
   void note_news() { ++version_; }
@@ -66,27 +73,18 @@ class Gossip {
   bool read(Conversation& conversation, const wire::Frame& frame,
             std::span<const std::byte> payload, Time now);
 
-  /// Whether the peer has read all the news that this node has.
-  [[nodiscard]] bool is_up_to_date(const Conversation& conversation) const {
-    return conversation.version_told == version_ &&
-           conversation.echoed >= conversation.version_told_at;
-  }
   /// Up to when this node has heard all that every rank knew, but for those that have left.
   [[nodiscard]] Time informed_at(Time now) const;
   /// When `rank` was last running, by the heartbeats.
-  [[nodiscard]] Time proof_of(Rank rank) const { return proofs_[rank].at; }
+  [[nodiscard]] Time proof_of(Rank rank) const { return proofs_[rank]; }
   /// The neighbour that brought the newest proof of `rank`, and so leads to it.
-  [[nodiscard]] std::optional<Rank> next_hop_to(Rank rank) const { return proofs_[rank].via; }
+  [[nodiscard]] std::optional<Rank> next_hop_to(Rank rank) const {
+    return proofs_[rank] == Time{} ? std::nullopt : std::optional(next_hops_[rank]);
+  }
 
  private:
-  struct Proof {
-    Time at{};
-    std::optional<Rank> via;
-  };
-
   void write_members(Conversation& conversation, wire::FrameWriter& writer) const;
   void write_heartbeat(Conversation& conversation, Time now, wire::FrameWriter& writer) const;
-  [[nodiscard]] wire::Age age_of(Rank rank, Time now) const;
   bool read_members(Conversation& conversation, std::span<const std::byte> payload);
   bool read_heartbeat(Conversation& conversation, std::span<const std::byte> payload, Time now);
   [[nodiscard]] bool means_the_same(const Conversation& conversation, Rank rank) const;
@@ -94,7 +92,8 @@ class Gossip {
   const Roster& roster_;
   const RevocationLog& revocations_;
   Listener& listener_;
-  std::vector<Proof> proofs_;  ///< Only those that came by heartbeat, since others bring no news.
+  std::vector<Time> proofs_;  ///< Only those that came by heartbeat, since others bring no news.
+  std::vector<Rank> next_hops_;
   std::uint64_t version_ = 1;
   Time running_until_ = never;
 };

@@ -8,9 +8,6 @@ namespace {
 using wire::Purpose;
 using wire::Verdict;
 
-constexpr std::uint64_t ticks_between_notices = 4;
-/// In one turn, so that a flood of callers cannot hold up the heartbeats.
-constexpr unsigned most_accepts = 32;
 /// A dial that may give way to another keeps its socket for at least this long.
 constexpr Duration shortest_dial = 30ms;
 
@@ -33,6 +30,7 @@ void Health::end_turn() {
   if (is_finished()) return;
   if (clock_.awake() >= next_tick_) handle_tick();
   if (stage_ != Stage::running) continue_closing();
+  watch_listener();
   if (is_replaced_ || is_finished()) {
     prober_.stop();
     handshakes_.clear();
@@ -52,8 +50,8 @@ void Health::take_in_proofs() {
     detector_.note_running(rank, gossip_.proof_of(rank));
     leases_.note_running(rank, gossip_.proof_of(rank));
   }
-  // A replacement that every rank slept through is known only to itself, and has yet to call.
-  if (clock_.since_last_pause() > 1s) leases_.renew(gossip_.informed_at(clock_.wall()));
+  // A replacement that every rank slept through is known only to itself, and its call is waiting.
+  if (clock_.since_last_pause() > 50ms) leases_.renew(gossip_.informed_at(clock_.wall()));
   if (!shared_.leases.was_missed()) return;
   shared_.leases.clear_miss();
   host_.tell_engine(std::mem_fn(&HealthClient::handle_leases_renewed));
@@ -62,9 +60,13 @@ void Health::take_in_proofs() {
 void Health::handle_tick() {
   // It keeps its phase, so that the period of the probes does not stretch.
   next_tick_ = std::max(next_tick_ + config_.pace(), clock_.awake() + config_.pace() / 2);
-  if (!std::exchange(is_accepting_, true)) host_.set_accepting(true);
+  handle_listener();
   if (is_replaced_) return;
-  if (++ticks_ % (500ms / config_.pace()) == 0) leases_.settle();
+  running_time_ += config_.pace();
+  if (running_time_ >= 500ms) {
+    running_time_ = {};
+    leases_.settle();
+  }
   take_in_proofs();
   prober_.handle_tick();
   if (auto findings = detector_.poll();
@@ -73,7 +75,8 @@ void Health::handle_tick() {
       engine.handle_findings(findings);
     });
   }
-  if (ticks_ % ticks_between_notices == 0) {
+  if (clock_.awake() >= next_notices_) {
+    next_notices_ = clock_.awake() + 7 * config_.pace() / 2;
     notices_.repeat([this](auto& notice, auto why) { overlay_.route(notice, why); });
   }
   handshakes_.handle_tick();
@@ -81,7 +84,10 @@ void Health::handle_tick() {
   // A rank that is closing looks for an heir instead of substitutes.
   const std::size_t substitutes =
       stage_ == Stage::running ? overlay_.substitutes() : roster_.size();
-  topology_.handle_tick(substitutes, (roster_.self().life ^ ticks_) * 0x9E3779B97F4A7C15 >> 32);
+  topology_.handle_tick(substitutes, [this] {
+    return wire::load<std::uint64_t>(
+        std::as_bytes(std::span<const std::uint8_t>(host_.random_nonce())));
+  });
 }
 
 Time Health::deadline() const {
@@ -116,38 +122,39 @@ void Health::handle_socket(Token token, bool readable) {
 
 // Connections.
 
+/// The Engine accepts while it has sockets to spare, which saves each caller a wake-up. In case it
+/// is held up, each tick looks too.
+void Health::watch_listener() {
+  const bool engine_declines =
+      stage_ != Stage::running || shared_.data_sockets.used() > config_.sockets.comfortable_data();
+  const bool accepts = (engine_declines || has_backlog_) && !cannot_accept_ && !is_finished();
+  if (std::exchange(is_accepting_, accepts) != accepts) host_.set_accepting(accepts);
+}
+
 void Health::handle_listener() {
-  for (unsigned i = 0; i < most_accepts; ++i) {
+  for (unsigned i = 0; i < Caller::most_in_a_turn; ++i) {
     Opened opened = host_.accept();
-    if (opened.socket) {
-      take_call(std::move(opened.socket));
-      continue;
-    }
-    if (opened.error == 0) return;
-    host_.tell_engine([why = DialFailure::of(opened.error, {}).why](HealthClient& engine) {
-      engine.warn_rarely("cannot accept a connection: " + why);
-    });
-    return host_.set_accepting(is_accepting_ = false);
+    has_backlog_ = opened.socket != nullptr;
+    cannot_accept_ = opened.error != 0;
+    if (!has_backlog_) return;
+    if (auto caller = Caller::from(std::move(opened.socket))) take_call(std::move(*caller));
   }
 }
 
-void Health::take_call(std::unique_ptr<Socket> socket) {
-  std::byte knock{};
-  const iovec into{&knock, 1};
-  const Moved moved = socket->read({&into, 1});
-  const bool has_knocked = moved.bytes > 0;
-  if (moved.error != 0 || (has_knocked && !wire::is_knock(knock))) return;
-
-  if (knock == wire::knock_for(Purpose::health)) {
-    if (is_replaced_ || is_engine_stuck() || !make_room(true))
-      return Handshakes::turn_away(*socket);
-    return handshakes_.accept(std::move(socket), true, host_.random_nonce());
+void Health::take_call(Caller caller) {
+  Socket& socket = *caller.socket;
+  if (caller.is_for_health) {
+    const bool takes_calls = !is_replaced_ && !is_finished() && !is_engine_stuck();
+    if (!takes_calls || !make_room(true)) return Handshakes::turn_away(socket);
+    socket.ticket.reset();
+    return handshakes_.accept(std::move(caller.socket), true, host_.random_nonce());
   }
-  // One is left for this node's own dials, or its callers could starve them.
-  socket->ticket = shared_.data_sockets.take(config_.sockets.data - 1);
-  if (!socket->ticket || host_.is_out_of_descriptors()) return Handshakes::turn_away(*socket);
-  host_.tell_engine([socket = std::move(socket), has_knocked](HealthClient& engine) mutable {
-    engine.handle_caller(std::move(socket), has_knocked);
+  // The application has the descriptors and may never give them back, so this is not "busy".
+  if (host_.is_out_of_descriptors()) return;
+  socket.ticket = shared_.data_sockets.take(config_.sockets.data_for_callers());
+  if (!socket.ticket) return Handshakes::turn_away(socket);
+  host_.tell_engine([caller = std::move(caller)](HealthClient& engine) mutable {
+    engine.handle_caller(std::move(caller));
   });
 }
 
@@ -250,9 +257,13 @@ void Health::note_sign(const Sign& sign) {
 }
 
 void Health::handle_round_trip(Rank rank, Time asked_at) {
-  detector_.note_running(rank, asked_at);
   detector_.note_path(rank, asked_at);
   has_heard_ = true;
+}
+
+/// A higher rank that is closing takes this node's echo as leave to go.
+void Health::handle_heartbeat(Rank rank) {
+  if (rank > config_.rank && roster_.has_left(rank)) version_owed_ = gossip_.version();
 }
 
 void Health::note_broken(const wire::Member& member) {
@@ -278,6 +289,9 @@ Precedence Health::learn(const wire::Member& member, Acquaintance acquaintance) 
   }
   const Precedence precedence = roster_.learn(member, acquaintance);
   if (precedence != Precedence::newer) return precedence;
+  handshakes_.abandon([&](const Handshakes::Attempt& attempt) {
+    return attempt.was_dialled && attempt.rank == member.rank;
+  });
   leases_.note_replaced(member);
   detector_.note_replaced(member.rank);
   topology_.note_replaced(member.rank);
@@ -293,7 +307,8 @@ void Health::be_replaced(std::uint32_t generation) {
 }
 
 void Health::note_departure(const wire::Member& member) {
-  if (roster_.is_current(member.rank, member.life) && !roster_.has_left(member.rank))
+  if (member.rank != config_.rank && roster_.is_current(member.rank, member.life) &&
+      !roster_.has_left(member.rank))
     handle_departure(member.rank);
 }
 
@@ -359,6 +374,7 @@ void Health::continue_closing() {
       (clock_.awake() >= explaining_until_ || !notices_.are_under_way())) {
     roster_.note_departure(config_.rank);
     gossip_.note_news();
+    version_owed_ = gossip_.version();
   }
   const bool may_go = is_replaced_ || has_handed_over() || closing_for >= config_.longest_close();
   if (stage_ != Stage::handing_over || !may_go) return;
@@ -376,12 +392,12 @@ bool Health::has_handed_over() {
   overlay_.for_each([&](const Gossip::Conversation& conversation, Duration silence) {
     const bool is_quiet = silence > 5 * config_.pace();
     const bool is_heir = !roster_.has_left(conversation.peer) || conversation.peer < config_.rank;
-    if (is_heir && gossip_.is_up_to_date(conversation)) version_handed_over_ = gossip_.version();
+    if (is_heir) version_handed_over_ = std::max(version_handed_over_, conversation.version_echoed);
     has_heir = has_heir || (is_heir && !is_quiet);
     // Any other would take the end of its connection for a crash.
     all_know = all_know && (is_quiet || conversation.echoed >= conversation.departure_told_at);
   });
-  const bool is_done = version_handed_over_ == gossip_.version() || !topology_.could_find_heir();
+  const bool is_done = version_handed_over_ >= version_owed_ || !topology_.could_find_heir();
   topology_.set_seeking_heir(!is_done && !has_heir);
   return is_done && all_know;
 }

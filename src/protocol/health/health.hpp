@@ -12,7 +12,8 @@
 namespace landfall::protocol {
 
 /// Watches the other ranks, on a thread and connections of its own, so that nothing on the data
-/// path can delay it. It also keeps the listener's queue drained, since a full one drops probes.
+/// path can delay it. It also drains the listener's queue when the Engine does not, since a full
+/// one drops probes.
 ///
 /// It knows nothing of messages or sessions. The Engine says whom it waits for, and hears of losses
 /// and news through `HealthClient`. A turn is `begin_turn`, any inputs, then `end_turn`.
@@ -52,6 +53,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
 
   // Inputs from the Engine.
 
+  void take_call(Caller caller);
   /// None of these waits began before `since`.
   void set_awaited(std::span<const Interest> changes, Time since);
   void note_sign(const Sign& sign);
@@ -81,6 +83,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void handle_member(const wire::Member& member) override { learn(member, Acquaintance::heard_of); }
   void handle_departure(Rank rank) override;
   void handle_revocation(const Revocation& revocation) override;
+  void handle_heartbeat(Rank rank) override;
   void handle_round_trip(Rank rank, Time asked_at) override;
 
   // Overlay::Listener.
@@ -93,7 +96,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
 
   void handle_tick();
   void take_in_proofs();
-  void take_call(std::unique_ptr<Socket> socket);
+  void watch_listener();
   bool make_room(bool is_pressing);
   void dial();
   void note_refused(Rank rank, const std::string& why);
@@ -120,13 +123,17 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
 
   Stage stage_ = Stage::running;
   bool is_replaced_ = false;
-  bool is_accepting_ = true;
+  bool is_accepting_ = false;
+  bool has_backlog_ = false;
+  bool cannot_accept_ = false;
   bool has_heard_ = false;  ///< A heartbeat, in this turn.
-  std::uint64_t ticks_ = 0;
   std::uint64_t version_spread_ = 1;
+  std::uint64_t version_owed_ = 0;  ///< The news that this closing node must hand over.
   std::uint64_t version_handed_over_ = 0;
   Time next_tick_;
   Time next_news_{};
+  Time next_notices_{};
+  Duration running_time_{};  ///< Since leases last settled.
   Time explaining_until_{};
   Time closing_since_ = never;
 };

@@ -55,13 +55,15 @@ void Overlay::add(Rank rank, Connection connection, bool was_dialled) {
   }
   drop(rank);
   const Token token = connection.token();
-  links_.emplace(token, Link{.connection = std::move(connection),
-                             .conversation = {.peer = rank},
-                             .life = roster_[rank].life,
-                             .was_dialled = was_dialled,
-                             .opened_at = clock_.awake(),
-                             .heard_at = clock_.awake(),
-                             .ticks = host_.random_nonce().front()});
+  links_.emplace(
+      token, Link{.connection = std::move(connection),
+                  .conversation = {.peer = rank},
+                  .life = roster_[rank].life,
+                  .was_dialled = was_dialled,
+                  .opened_at = clock_.awake(),
+                  .heard_at = clock_.awake(),
+                  // Ranks that all beat at once would make each hop take a whole period.
+                  .next_heartbeat = clock_.wall() + period() * host_.random_nonce().front() / 256});
   topology_.note_linked(rank);
   listener_.handle_linked(rank, true);
 }
@@ -118,10 +120,13 @@ void Overlay::handle_tick() {
   for (const auto& [token, link] : links_) {
     if (link.was_dialled && is_substitute(link)) newest_own = &link;
   }
-  const unsigned period = topology_.ticks_between_heartbeats();
   for_each_erasing(links_, [&](Link& link) {
-    if (++link.ticks % period == 0) link.conversation.owes_heartbeat = true;
     const Duration silence = clock_.awake() - link.heard_at;
+    if (link.next_heartbeat <= clock_.wall() + config_.pace() / 2) {
+      link.next_heartbeat = clock_.wall() + period();
+      // The peer may have a longer timeout, and beat too slowly for this node's.
+      beat(link, silence > period() + config_.pace());
+    }
     if (silence > 5 * config_.pace() && link.connection.socket().is_stuck()) {
       // A new connection gets through a healed path sooner than TCP's backed-off retries would.
       link.connection.socket().abort();
@@ -194,8 +199,15 @@ void Overlay::route(const wire::LossNotice& notice, std::string_view why) {
   link->connection.hold(frame.bytes());
 }
 
+Duration Overlay::period() const { return topology_.ticks_between_heartbeats() * config_.pace(); }
+
+void Overlay::beat(Link& link, bool wants_reply) {
+  link.conversation.owes_heartbeat = true;
+  if (wants_reply || roster_.has_left(config_.rank)) link.conversation.wants_reply = true;
+}
+
 void Overlay::send_heartbeats() {
-  for (auto& [token, link] : links_) link.conversation.owes_heartbeat = true;
+  for (auto& [token, link] : links_) beat(link, false);
 }
 
 void Overlay::flush() {

@@ -59,7 +59,7 @@ class Overlay {
     bool was_dialled;
     Time opened_at;
     Time heard_at;
-    unsigned ticks;  ///< It starts at random, so that ranks do not all beat at once.
+    Time next_heartbeat;  ///< On the host's clock, so that a process that wakes says so at once.
 
     [[nodiscard]] Rank rank() const { return conversation.peer; }
   };
@@ -67,6 +67,8 @@ class Overlay {
   Link* link_to(Rank rank);
   [[nodiscard]] bool is_substitute(const Link& link) const;
   [[nodiscard]] bool is_new(const Link& link) const;
+  [[nodiscard]] Duration period() const;
+  void beat(Link& link, bool wants_reply);
   void read(Link& link);
   bool take(Link& link, const wire::Parsed& parsed);
   void flush(Link& link);

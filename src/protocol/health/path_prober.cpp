@@ -43,11 +43,17 @@ void PathProber::handle_tick() {
   });
 
   std::vector<std::pair<Time, const Address*>> retries;
+  // Ticks that came late are made up for.
   const auto period =
       static_cast<std::uint64_t>(ticks_in_a_period * config_.tick() / config_.pace());
-  std::uint64_t phase = ++ticks_ + config_.rank;
+  const std::uint64_t elapsed =
+      ticked_at_ == never
+          ? 1
+          : std::max<std::int64_t>((now - ticked_at_ + config_.pace() / 2) / config_.pace(), 1);
+  ticked_at_ = now;
+  std::uint64_t phase = (ticks_ += elapsed) + config_.rank;
   for (auto& [address, path] : paths_) {
-    const bool has_its_turn = ++phase % period == 0;
+    const bool has_its_turn = ++phase % period < elapsed;
     if (!is_awaited(path)) {
       path.unanswered_since = never;
     } else if (address == roster_.self().endpoint.address) {
@@ -121,7 +127,7 @@ void PathProber::start(const Address& address, Path& path) {
     opened.socket->abort();
     opened.socket->watch(health_loop, ++last_token_, true);
     probes_.emplace(last_token_, Probe{std::move(opened.socket), address, clock_.now()});
-  } else if (!DialFailure::of(opened.error, {}).is_fault()) {
+  } else if (DialFailure::of(opened.error, {}).kind == DialFailure::Kind::local) {
     note_proof(path, clock_.wall());  // This node's own shortage is not the peer's fault.
   }
 }

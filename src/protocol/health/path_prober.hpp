@@ -73,6 +73,7 @@ class PathProber {
   std::map<Token, Probe> probes_;      ///< Oldest first.
   Token last_token_ = Token{1} << 62;  ///< Apart from those of connections.
   std::uint64_t ticks_ = 0;
+  Time ticked_at_ = never;
 };
 
 }  // namespace landfall::protocol

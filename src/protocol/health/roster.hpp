@@ -51,7 +51,7 @@ class Roster {
  private:
   struct Entry {
     wire::Member member;
-    std::uint64_t change = 0;
+    std::uint32_t change = 0;
     Acquaintance acquaintance = Acquaintance::heard_of;
   };
 
@@ -64,7 +64,7 @@ class Roster {
   Rank self_;
   std::vector<Marks> marks_;
   std::vector<Entry> entries_;
-  std::uint64_t changes_ = 0;
+  std::uint32_t changes_ = 0;
 };
 
 }  // namespace landfall::protocol

@@ -61,9 +61,9 @@ bool Topology::is_long_gone(Rank rank) const {
   return detector_.silence_of(rank) > config_.lose_after();
 }
 
-void Topology::handle_tick(std::size_t substitutes, std::uint64_t random) {
+void Topology::handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint64_t()> random) {
   plan_.clear();
-  if (substitutes < missing_neighbours()) plan_substitute(random);
+  if (substitutes < missing_neighbours()) plan_substitute(random());
   std::vector<Rank> awaited;
   for (Rank distance = 1; distance < roster_.size(); ++distance) {
     const Rank rank = ahead(distance);

@@ -36,7 +36,7 @@ class Topology {
   [[nodiscard]] std::size_t missing_neighbours() const;
 
   /// Plans the dials of the next tick. `substitutes` is how many this node has.
-  void handle_tick(std::size_t substitutes, std::uint64_t random);
+  void handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint64_t()> random);
   void check_for_crash(Rank rank) { crash_checks_.insert(rank); }
   void set_seeking_heir(bool is_seeking) { is_seeking_heir_ = is_seeking; }
   /// Whether some rank that has not left might yet answer.

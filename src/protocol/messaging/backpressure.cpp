@@ -27,7 +27,7 @@ Backpressure::Sender& Backpressure::sender_of(Peer& peer) {
 void Backpressure::refuse(Peer& peer, std::uint64_t charge) {
   // Everything behind it is discarded too, which keeps each tag's order with no state per tag.
   peer.in.discarding = true;
-  ++peer.counters.refusals;
+  ++peer.counters().refusals;
   Sender& sender = sender_of(peer);
   sender.refused_bytes = charge;
   sender.held_bytes = peer.in.held_bytes;

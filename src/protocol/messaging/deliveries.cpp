@@ -188,8 +188,8 @@ void Deliveries::complete(Operation& receive) {
                                 .extra = static_cast<std::uint32_t>(receive.bad_buffer)});
   }
   if (receive.owes_confirm && !receive.failure) {
-    ++peer.counters.messages_received;
-    peer.counters.bytes_received += receive.size;
+    ++peer.counters().messages_received;
+    peer.counters().bytes_received += receive.size;
   }
   if (receive.unannounced) return engine_.standing().complete(receive);
   engine_.ledger().complete(receive);

@@ -47,7 +47,7 @@ void Messaging::set_failure(Operation& operation, CauseRef cause) {
   if (!operation.names_one_peer()) return;
   Peer& peer = engine_.peer(operation.peer());
   operation.address = peer.member.endpoint;
-  ++peer.counters.failures;
+  ++peer.counters().failures;
 }
 
 void Messaging::end_session(Peer& peer, const CauseRef& cause, bool certain) {

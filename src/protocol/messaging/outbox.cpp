@@ -236,7 +236,7 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
   SendQueue& queue = *send->queue;
   if (frame.code == ErrorCode::ok) {
     if (frame.patient != 0) patience_.note_confirm(send->posted_at, engine_.wall_time());
-    count_success(peer.counters, *send, engine_.wall_time());
+    count_success(peer.counters(), *send, engine_.wall_time());
     decide(*send, nullptr);
   } else if (frame.code == ErrorCode::too_large) {
     decide(*send, too_large(send->size, frame.size));

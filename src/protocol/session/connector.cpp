@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/health/health.hpp"
+
 namespace landfall::protocol {
 namespace {
 
@@ -9,7 +11,7 @@ using wire::Purpose;
 using Attempt = Handshakes::Attempt;
 
 /// Enough to fill a round trip of milliseconds.
-constexpr std::size_t window = 32;
+constexpr std::size_t window = 64;
 /// A dial that is older may be waiting for a stopped peer, and leaves its place in the window.
 constexpr Duration place_in_window = 2s;
 /// How often to look again while dials wait. Movers free sockets too, and do not say so.
@@ -68,8 +70,32 @@ void Connector::set_suspected(Rank rank, bool is_suspected) {
   });
 }
 
-void Connector::accept(std::unique_ptr<Socket> socket, bool has_knocked) {
-  handshakes_.accept(std::move(socket), has_knocked, host_.random_nonce());
+void Connector::accept(Caller caller) {
+  handshakes_.accept(std::move(caller.socket), caller.has_knocked, host_.random_nonce());
+}
+
+void Connector::handle_listener() {
+  for (unsigned i = 0; i < Caller::most_in_a_turn && is_accepting_; ++i) {
+    SocketBudget::Ticket ticket = sockets_.take(config_.sockets.data_for_callers());
+    Opened opened = ticket ? host_.accept() : Opened{};
+    if (!ticket || opened.error != 0) host_.set_accepting(is_accepting_ = false);
+    if (opened.error != 0) note_shortage(DialFailure::of(opened.error, clock_.now()));
+    if (!opened.socket) return;
+    opened.socket->ticket = std::move(ticket);
+    std::optional<Caller> caller = Caller::from(std::move(opened.socket));
+    if (caller && caller->is_for_health) {
+      host_.tell_health([caller = std::move(*caller)](
+                            Health& health) mutable { health.take_call(std::move(caller)); },
+                        true);
+    } else if (caller) {
+      accept(std::move(*caller));
+    }
+  }
+}
+
+void Connector::note_shortage(const DialFailure& failure) {
+  short_until_ = clock_.awake() + 100ms;
+  client_.handle_shortage(failure.why);
 }
 
 void Connector::abandon(Rank rank, std::optional<Purpose> purpose) {
@@ -87,6 +113,8 @@ void Connector::abandon(Rank rank, std::optional<Purpose> purpose) {
 
 void Connector::hang_up_on_everyone() {
   handshakes_.clear();
+  has_hung_up_ = true;
+  host_.set_accepting(is_accepting_ = false);
   delayed_.clear();
   control_queue_.clear();
   bulk_queue_.clear();
@@ -103,8 +131,13 @@ bool Connector::insist_on_own_dial(Rank rank) {
 }
 
 std::uint32_t Connector::excess_sockets() const {
-  const std::uint32_t comfortable = config_.sockets.data * 3 / 4;
+  const std::uint32_t comfortable =
+      clock_.awake() < short_until_ ? sockets_.used() * 3 / 4 : config_.sockets.comfortable_data();
   return std::max(sockets_.used(), comfortable) - comfortable;
+}
+
+bool Connector::is_to_suspect(const Attempt& attempt) const {
+  return attempt.was_dialled && contacts_[*attempt.rank].is_suspected;
 }
 
 void Connector::handle_turn() {
@@ -114,23 +147,30 @@ void Connector::handle_turn() {
   if (excess_sockets() > 0) {
     // A member knocks at once, so a silent caller is most likely a stranger.
     handshakes_.evict([this](const Attempt& attempt) {
-      if (attempt.was_dialled) return contacts_[*attempt.rank].is_suspected;
+      if (attempt.was_dialled) return is_to_suspect(attempt) && attempt.age > 250ms;
       const bool is_silent = attempt.stage == wire::Handshake::Stage::knock;
       return attempt.age > (is_silent ? 100ms : 2s);
     });
   }
 
   const auto are_waiting = [this] { return !control_queue_.empty() || !bulk_queue_.empty(); };
+  if (!is_accepting_ && !has_hung_up_ && !is_exhausted() && clock_.awake() >= short_until_) {
+    host_.set_accepting(is_accepting_ = true);
+  }
+
+  bool must_recheck = is_exhausted();
   if (are_waiting()) {
     std::size_t young = handshakes_.count([this](const Attempt& attempt) {
       return attempt.was_dialled && attempt.age < place_in_window &&
              !contacts_[*attempt.rank].is_suspected;
     });
     while (are_waiting() && young < window && start_next()) ++young;
+    // A full window opens when a dial ends, which starts a turn anyway.
+    must_recheck =
+        must_recheck || (are_waiting() && (young < window || handshakes_.dials() < window));
   }
   deadline_ = delayed_.empty() ? never : delayed_.begin()->first;
-  if (are_waiting() || is_exhausted())
-    deadline_ = std::min(deadline_, clock_.awake() + recheck_period);
+  if (must_recheck) deadline_ = std::min(deadline_, clock_.awake() + recheck_period);
 }
 
 bool Connector::start_next() {
@@ -164,7 +204,9 @@ Rank Connector::pop_control() {
 
 void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket) {
   const Contact& contact = contacts_[rank];
-  const bool gives_way = contact.is_suspected && sockets_.used() > config_.sockets.data / 2;
+  const bool gives_way = contact.is_suspected && handshakes_.count([this](const Attempt& attempt) {
+    return is_to_suspect(attempt);
+  }) >= std::max(config_.sockets.data / 4, 1U);
   const std::optional<Call> call = gives_way ? std::nullopt : client_.prepare_dial(rank, purpose);
   if (!call) {
     return handle_dial_failed({.target_rank = rank, .purpose = purpose},
@@ -185,6 +227,7 @@ void Connector::handle_greeted(Greeted greeted) {
 void Connector::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
   const Rank rank = mine.target_rank;
   Contact& contact = contacts_[rank];
+  if (failure.kind == DialFailure::Kind::local) note_shortage(failure);
   if (mine.purpose == Purpose::control) {
     contact.state = Contact::State::idle;
     back_off(rank, failure.kind == DialFailure::Kind::busy ? 500ms : config_.pace());

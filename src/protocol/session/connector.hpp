@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/base/backoff.hpp"
+#include "protocol/base/caller.hpp"
 #include "protocol/base/handshakes.hpp"
 
 namespace landfall::protocol {
@@ -26,6 +27,7 @@ class Connector final : Handshakes::Owner {
    public:
     /// Empty if the reason for the dial has passed while it waited.
     virtual std::optional<Call> prepare_dial(Rank rank, wire::Purpose purpose) = 0;
+    virtual void handle_shortage(const std::string& why) = 0;
 
    protected:
     ~Client() = default;
@@ -37,7 +39,9 @@ class Connector final : Handshakes::Owner {
   /// Does nothing if one is under way.
   void dial_control(Rank rank);
   void dial_bulk(Rank rank) { bulk_queue_.push_back(rank); }
-  void accept(std::unique_ptr<Socket> socket, bool has_knocked);
+  void accept(Caller caller);
+  /// Accepts while there are sockets to spare. Health sees to the rest.
+  void handle_listener();
   /// Ends the handshakes with `rank`, for one purpose or for all.
   void abandon(Rank rank, std::optional<wire::Purpose> purpose);
   void hang_up_on_everyone();
@@ -48,7 +52,7 @@ class Connector final : Handshakes::Owner {
   /// Makes the next control dial wait longer, but no more than `longest`.
   void back_off(Rank rank, Duration longest);
   void note_success(Rank rank) { contacts_[rank].backoff.reset(); }
-  /// A suspect gets no socket that another peer could use.
+  /// Suspects get only a few of the sockets, since a stopped process would keep them.
   void set_suspected(Rank rank, bool is_suspected);
 
   void handle_socket(Token token, bool readable) { handshakes_.handle_socket(token, readable); }
@@ -78,6 +82,8 @@ class Connector final : Handshakes::Owner {
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
 
+  [[nodiscard]] bool is_to_suspect(const Handshakes::Attempt& attempt) const;
+  void note_shortage(const DialFailure& failure);
   void enqueue(Rank rank);
   void withdraw(Rank rank);
   bool start_next();
@@ -96,6 +102,9 @@ class Connector final : Handshakes::Owner {
   std::set<Rank> control_queue_;
   std::deque<Rank> bulk_queue_;
   Rank last_dialled_;
+  Time short_until_{};  ///< The process has run out of something that closing a socket frees.
+  bool is_accepting_ = true;
+  bool has_hung_up_ = false;
   bool bulk_goes_next_ = false;
   Time deadline_ = never;
 };

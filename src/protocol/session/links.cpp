@@ -41,7 +41,11 @@ bool has_output(const Peer& peer) {
 }  // namespace
 
 Links::Links(Engine& engine)
-    : engine_(engine), read_buffer_(make_buffer()), write_buffer_(make_buffer()) {}
+    : engine_(engine),
+      neighbours_(Topology::neighbours_of(engine.config().rank, engine.size(),
+                                          engine.config().watched_each_way)),
+      read_buffer_(make_buffer()),
+      write_buffer_(make_buffer()) {}
 
 void Links::abandon_turn() {
   abandoned_buffers_ = {std::exchange(read_buffer_, make_buffer()),
@@ -64,7 +68,7 @@ void Links::attach(Peer& peer, Connection connection, bool was_dialled) {
   peer.link->was_dialled = was_dialled;
   by_token_[peer.link->token()] = &peer;
   linked_.push_back(peer);
-  ++peer.counters.connections;
+  ++peer.counters().connections;
 }
 
 bool Links::insist_on_own_link(Peer& peer) {
@@ -87,6 +91,7 @@ void Links::drop(Peer& peer) {
   recall(peer);
   by_token_.erase(peer.link->token());
   peer.linked.unlink();
+  peer.active.unlink();
   peer.holding_confirms.unlink();
   if (peer.link->retiring) --retiring_;
   if (!peer.lane.is_closed() && !peer.abandoned_link) {
@@ -123,11 +128,16 @@ void Links::note_fault(Peer& peer, Time happened_at, Time attempt_began, const s
 void Links::handle_tick() {
   recall_used_lanes();
   // Giving up one peer closes only its own connection.
-  for (auto next = linked_.begin(); next != linked_.end();) {
+  for (auto next = active_.begin(); next != active_.end();) {
     Peer& peer = *next++;
     acknowledge_in_time(peer);
     report_signs_of_life(peer);
     check_progress(peer);
+    const Link* const link = peer.link.get();
+    if (link != nullptr &&
+        std::min({link->waiting_since, link->unreported_since, link->lane_held_since}) == never) {
+      peer.active.unlink();
+    }
   }
 }
 
@@ -154,6 +164,16 @@ void Links::report_signs_of_life(Peer& peer) {
   link.marked_at = peer.lane.was_used() ? never : engine_.wall_time();
 }
 
+/// Asks TCP only while it has something unacknowledged, since a slow job has many waits.
+bool Links::is_stuck(Peer& peer) {
+  Link& link = *peer.link;
+  if (link.acknowledged_bytes >= link.written_bytes()) return false;
+  const std::uint64_t bytes = link.socket().acknowledged_bytes();
+  if (std::exchange(link.acknowledged_bytes, bytes) == bytes) return link.socket().is_stuck();
+  if (!peer.is_suspected()) ++link.ticks_trickling;
+  return false;
+}
+
 /// Only TCP can say that the path has failed. A peer that is merely slow keeps its connection.
 void Links::check_progress(Peer& peer) {
   const Config& config = engine_.config();
@@ -171,17 +191,14 @@ void Links::check_progress(Peer& peer) {
   const Duration waited = time_held(link.waiting_since, is_waiting, now);
   if (waited <= link.pinged_after) link.pinged_after = {};
   if (waited < 3 * config.pace()) return;
-  const std::uint64_t bytes = link.socket().acknowledged_bytes();
-  if (std::exchange(link.acknowledged_bytes, bytes) != bytes && !peer.is_suspected())
-    ++link.ticks_trickling;
-  if (link.socket().is_stuck()) {
+  if (is_stuck(peer)) {
     link.socket().abort();
     break_link(peer,
                link.synced ? "the handshake gets through, but data is not acknowledged; if only "
                              "large packets are dropped, check the MTU along the path"
                            : "the connection was not acknowledged",
                stuck_after);
-  } else if (waited >= std::max(8 * config.pace(), 2 * link.pinged_after)) {
+  } else if (waited >= std::max(15 * config.pace(), 2 * link.pinged_after)) {
     // If the peer has closed this connection unheard, only a write will show it. Ever longer
     // gaps keep that from adding to a slow peer's load.
     link.pinged_after = waited;
@@ -220,6 +237,7 @@ void Links::recall(Peer& peer) {
 }
 
 void Links::recall_used_lanes() {
+  if (!a_lane_was_used_.exchange(false)) return;
   for (Peer& peer : linked_) {
     if (peer.lane.was_used()) recall(peer);
   }
@@ -359,9 +377,12 @@ void Links::flush(Peer& peer) {
     return;
   }
   if (!peer.link) {
-    if (is_wanted(peer)) engine_.connector().dial_control(peer.rank());
-    return;
+    if (!is_wanted(peer)) return;
+    peer.stall.note_owed(engine_.now());
+    return engine_.connector().dial_control(peer.rank());
   }
+  if (!peer.active.is_linked()) active_.push_back(peer);
+  if (peer.has_undelivered()) peer.stall.note_owed(engine_.now());
 
   Link& link = *peer.link;
   // A posting thread that is inside the lane will ask for another flush when it leaves.
@@ -479,16 +500,14 @@ bool Links::is_wanted(const Peer& peer) const {
 void Links::retire_spare_links() {
   const Connector& connector = engine_.connector();
   const Time idle_since = engine_.now() - engine_.config().retire_after();
-  // A few stay for good, so that a small job never has to dial again.
-  const std::size_t links_kept_warm = 2 * engine_.config().watched_each_way;
   const Time had_its_turn = engine_.now() - engine_.config().pace();
   for (auto next = linked_.begin(); next != linked_.end();) {
     Peer& peer = *next++;
     Link& link = *peer.link;
     const bool is_short = connector.excess_sockets() > retiring_;
-    const bool is_idle =
-        link.last_used <= idle_since && by_token_.size() > links_kept_warm + retiring_;
-    if (!is_short && !is_idle) return;
+    if (!is_short && link.last_used > idle_since) return;
+    // These few stay for good, so that a small job never has to dial again.
+    if (!is_short && std::ranges::binary_search(neighbours_, peer.rank())) continue;
     if (peer.is_suspected()) {
       hang_up(peer);
     } else if (!link.retiring && link.synced &&

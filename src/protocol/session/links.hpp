@@ -35,6 +35,10 @@ class Links {
   /// Takes the connection back from posting threads, along with any send that one of them wrote.
   void recall(Peer& peer);
   void recall_used_lanes();
+  /// For a posting thread that has claimed a lane.
+  void note_lane_used() {
+    if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
+  }
   void mark_all_dirty();
 
   /// Writes once to each peer that has something queued.
@@ -65,6 +69,7 @@ class Links {
   void acknowledge_in_time(Peer& peer);
   void report_signs_of_life(Peer& peer);
   void check_progress(Peer& peer);
+  static bool is_stuck(Peer& peer);
 
   void flush(Peer& peer);
   void write_stream(Peer& peer, wire::FrameWriter& writer);
@@ -75,14 +80,17 @@ class Links {
   void after_write(Peer& peer);
 
   Engine& engine_;
+  const std::vector<Rank> neighbours_;
   absl::flat_hash_map<Token, Peer*> by_token_;
   List<Peer, &Peer::linked> linked_;  ///< Least recently used first.
+  List<Peer, &Peer::active> active_;  ///< Those that the next tick must look at.
   List<Peer, &Peer::dirty> dirty_;
   List<Peer, &Peer::dirty> flushing_;
   Peer* in_service_ = nullptr;  ///< Frames to or from it may be in the buffers.
   List<Peer, &Peer::holding_confirms> holding_confirms_;
   std::uint32_t retiring_ = 0;
   std::size_t bytes_read_ = 0;  ///< In this turn.
+  std::atomic<bool> a_lane_was_used_{false};
   bool more_to_read_ = false;
   std::unique_ptr<std::byte[]> read_buffer_;
   std::unique_ptr<std::byte[]> write_buffer_;

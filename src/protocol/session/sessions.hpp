@@ -20,6 +20,7 @@ class Sessions final : public Connector::Client {
 
   // Connector::Client.
   std::optional<Connector::Call> prepare_dial(Rank rank, wire::Purpose purpose) override;
+  void handle_shortage(const std::string& why) override;
   wire::Letter answer(const wire::Greeting& greeting) override;
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;

@@ -129,7 +129,10 @@ void Sessions::handle_greeted(Greeted greeted) {
   }
   if (is_usable) {
     engine_.links().attach(peer, std::move(greeted.connection), greeted.was_dialled());
-    return engine_.connector().abandon(peer.rank(), Purpose::control);
+    engine_.connector().abandon(peer.rank(), Purpose::control);
+    // The peer's `sync` came with its answer, so this node's own can take the first messages along.
+    if (greeted.was_dialled()) engine_.links().handle_socket(peer.link->token(), true);
+    return;
   }
   // A peer that readmits this node calls it, so there is no hurry to ask again.
   engine_.connector().back_off(peer.rank(), (peer.unadmitted ? 8 : 1) * engine_.config().pace());
@@ -144,11 +147,12 @@ void Sessions::hand_to_bulk(Greeted greeted) {
   });
 }
 
+void Sessions::handle_shortage(const std::string& why) {
+  engine_.warn_rarely("cannot open a connection: " + why);
+}
+
 void Sessions::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
   Peer& peer = engine_.peer(mine.target_rank);
-  if (failure.kind == DialFailure::Kind::local) {
-    engine_.warn_rarely(fmt::format("cannot dial rank {}: {}", peer.rank(), failure.why));
-  }
   if (mine.purpose == Purpose::bulk) {
     return engine_.tell_bulk(
         [rank = peer.rank(), failure, took = engine_.now() - failure.began.awake](Bulk& bulk) {

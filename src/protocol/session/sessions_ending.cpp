@@ -50,13 +50,16 @@ bool Sessions::has_business_with(const Peer& peer) const {
   if (peer.has_left) return true;
   // A replacement must ask whether it has been readmitted, or its receives could wait for ever.
   const bool may_be_unadmitted =
-      peer.unadmitted || (engine_.self().member.generation > 0 && peer.counters.connections == 0);
+      peer.unadmitted || (engine_.self().member.generation > 0 && peer.counters().connections == 0);
   return may_be_unadmitted && is_awaited(peer);
 }
 
 bool Sessions::review(Peer& peer) {
   const Config& config = engine_.config();
   const bool is_awaited = this->is_awaited(peer);
+  // Nearly all peers, at nearly all ticks.
+  if (peer.stall.is_idle() && !is_closing() && engine_.self().member.generation == 0)
+    return is_awaited;
   if (!is_awaited) peer.unattended_since = never;
   if (peer.unattended_since < engine_.now() - config.peer_timeout) {
     lose(peer,

@@ -10,8 +10,7 @@ namespace landfall::protocol {
 void StreamStall::note_progress(Time now) {
   const Time started_at = timer_.started_at();
   const bool is_first = timer_.is_running() && progress_at_ == never;
-  if (owed_since_ == never && !timer_.is_running()) return;
-  clear();
+  if (!is_idle()) clear();
   if (!is_first) return;
   timer_.note_trouble(started_at);
   progress_at_ = now;
@@ -21,12 +20,15 @@ bool StreamStall::note_fault(Time happened_at, Time attempt_began, const std::st
                              const Config& config) {
   last_attempt_ = attempt_began;
   last_fault_ = make_cause(ErrorCode::peer_lost, why);
+  // A pause too short for suspicion may have hidden the start of this.
+  if (owed_since_ < happened_at - 20 * config.tick())
+    timer_.note_trouble(happened_at - 5 * config.tick());
   return timer_.note_fault(happened_at, attempt_began, config.longest_hiccup());
 }
 
 bool StreamStall::review(Time now, bool is_peer_suspected, const Config& config) {
   if (timer_.faults() == 0 && progress_at_ < now - 5 * config.tick()) clear();
-  owed_since_ = std::min(owed_since_, now);
+  note_owed(now);
   if (is_peer_suspected) timer_.note_trouble(std::max(owed_since_, now - 10 * config.tick()));
 
   if (!timer_.is_running()) return false;

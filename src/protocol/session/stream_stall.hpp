@@ -16,6 +16,7 @@ class StreamStall {
  public:
   /// Nothing is owed, or the wait is for the other application.
   void clear() { *this = {}; }
+  void note_owed(Time now) { owed_since_ = std::min(owed_since_, now); }
   void note_progress(Time now);
   /// Both return whether the peer is to be given up.
   bool note_fault(Time happened_at, Time attempt_began, const std::string& why,
@@ -23,6 +24,7 @@ class StreamStall {
   /// For each tick with something owed.
   bool review(Time now, bool is_peer_suspected, const Config& config);
 
+  [[nodiscard]] bool is_idle() const { return owed_since_ == never && !timer_.is_running(); }
   [[nodiscard]] Time started_at() const { return timer_.started_at(); }
   [[nodiscard]] std::string describe(Time now) const;
 

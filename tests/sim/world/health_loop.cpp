@@ -12,7 +12,6 @@ HealthLoop::HealthLoop(Network& network, Station& station, const std::vector<Loo
       tell_engine_(std::move(tell_engine)),
       loop_(network.world, [this](const Loop::Events& events) { take_turn(events); }),
       health_(config, *this, shared, roster, joined_since) {
-  station_.on_call = [this] { loop_.wake(); };
   loop_.wake();
 }
 
@@ -26,14 +25,14 @@ void HealthLoop::take_turn(const Loop::Events& events) {
   if (health_.is_finished()) return;
   health_.begin_turn();
   for (auto& command : std::exchange(commands_, {})) command(health_);
-  const bool listener_first = !station_.backlog.empty() && network_.world.random.one_in(2);
+  const bool listener_first = has_callers() && network_.world.random.one_in(2);
   if (listener_first) health_.handle_listener();
   for (const Loop::Event& event : events) health_.handle_socket(event.token, event.readable);
-  if (!listener_first) health_.handle_listener();
+  if (!listener_first && has_callers()) health_.handle_listener();
   health_.end_turn();
 
-  if (health_.is_finished()) return network_.stop_listening(station_);
-  if (!station_.backlog.empty()) loop_.wake();
+  if (health_.is_finished()) return commands_.clear();
+  handle_call();
   loop_.wake_by(health_.deadline());
 }
 

@@ -17,13 +17,16 @@ class HealthLoop final : public protocol::HealthHost {
              Function<void(EngineNotice)> tell_engine);
 
   Loop& loop() { return loop_; }
+  void handle_call() {
+    if (has_callers()) loop_.wake();
+  }
   void submit(Function<void(protocol::Health&)> command, bool is_urgent);
 
   protocol::Opened dial(const wire::Endpoint& endpoint) override {
     return network_.dial(station_, loops_, endpoint);
   }
   protocol::Opened accept() override { return Network::accept(station_, loops_); }
-  void set_accepting(bool /*accepting*/) override {}
+  void set_accepting(bool accepting) override { accepting_ = accepting; }
   bool is_out_of_descriptors() override { return false; }
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
   Time clock() override { return network_.world.now(); }
@@ -34,12 +37,14 @@ class HealthLoop final : public protocol::HealthHost {
   }
 
  private:
+  [[nodiscard]] bool has_callers() const { return accepting_ && !station_.backlog.empty(); }
   void take_turn(const Loop::Events& events);
 
   Network& network_;
   Station& station_;
   const std::vector<Loop*>& loops_;
   Function<void(EngineNotice)> tell_engine_;
+  bool accepting_ = false;
   Loop loop_;
   protocol::Health health_;
   std::vector<Function<void(protocol::Health&)>> commands_;

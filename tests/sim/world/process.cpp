@@ -28,6 +28,10 @@ Process::Process(Network& network, Station& station, const protocol::Config& con
   const auto variant = static_cast<std::size_t>(world_.now().time_since_epoch().count());
   if (roster.size() < 100)
     engine_.messaging().limit_steps_per_turn(steps_per_turn[(variant + config.rank) % 4]);
+  station_.on_call = [this] {
+    if (accepting_) loop_.wake();
+    health_.handle_call();
+  };
   loop_.wake();
 }
 
@@ -39,15 +43,19 @@ void Process::take_turn(const Loop::Events& events) {
   sleep_ = Sleep::awake;
   engine_.begin_turn();
   run_posted();
+  const bool listener_first = has_callers() && world_.random.one_in(2);
+  if (listener_first) engine_.handle_listener();
   for (const Loop::Event& event : events) engine_.handle_socket(event.token, event.readable);
+  if (!listener_first && has_callers()) engine_.handle_listener();
   const bool busy = engine_.end_turn();
   movers_.dispatch();
 
   if (engine_.is_finished()) {
     ended_ = true;
+    network_.stop_listening(station_);
     movers_.stop();
     if (!mailbox_.empty()) loop_.wake();
-  } else if (busy || !mailbox_.empty()) {
+  } else if (busy || !mailbox_.empty() || has_callers()) {
     loop_.wake();
   } else {
     sleep_ = engine_.could_use_a_receive() ? Sleep::asleep : Sleep::sound_asleep;

@@ -33,6 +33,8 @@ class Process final : public protocol::EngineHost {
   protocol::Opened dial(const wire::Endpoint& endpoint) override {
     return network_.dial(station_, loops_, endpoint);
   }
+  protocol::Opened accept() override { return Network::accept(station_, loops_); }
+  void set_accepting(bool accepting) override { accepting_ = accepting; }
   [[nodiscard]] std::uint32_t open_sockets() const override { return 1 + station_.open_sockets; }
   [[nodiscard]] std::uint32_t peak_sockets() const override { return 1 + station_.peak_sockets; }
   void run_posted() override;
@@ -53,6 +55,7 @@ class Process final : public protocol::EngineHost {
   enum class Sleep { awake, asleep, sound_asleep };
 
   void take_turn(const Loop::Events& events);
+  [[nodiscard]] bool has_callers() const { return accepting_ && !station_.backlog.empty(); }
   bool send_express(protocol::Operation& send);
 
   Network& network_;
@@ -69,6 +72,7 @@ class Process final : public protocol::EngineHost {
   std::vector<Function<void()>> on_waking_;
   Sleep sleep_ = Sleep::awake;
   unsigned stalled_writers_ = 0;
+  bool accepting_ = true;
   bool paused_ = false;
   bool ended_ = false;
 };
