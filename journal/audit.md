@@ -246,3 +246,101 @@ kernel and one clock. They had a hosts file and a secret file, a bridge at MTU 1
 loss. The kernel had no netem, so no delay was added. Each went through five partitions, five one-way
 ones, six pauses of 4.5 or 12 s and five silent deaths, with `--messages 4000 --bytes 60000000 --largest
 16000000`, and was judged with no clock error. The final commit has not run on real separate machines.
+
+# The audit of the new failure detector
+
+This is a model-made review, by a model that wrote none of the library. It covers a94c53e, with shorter
+passes at e7be92f and 9b9c174. At the first it read `protocol/health`, `protocol/session`, the handshakes and most of `net`, the chaos
+checker, and the tests of the protocol that had changed since 0.1.0. Every run used real
+processes on one shared 32-core virtual machine, whose load average was between 12 and 255.
+
+## The promises, and what checked them
+
+| Promise | Check | Result |
+|---|---|---|
+| One completion; whole, once, and no false success | Chaos | Held |
+| Order on a tag; cancel; a message too large | Chaos | Held |
+| Sticky failure, fresh sessions, mutual loss | Chaos | Held |
+| An old incarnation is rejected, and told | Chaos | Held |
+| Errors within 10 s, and no hang | Chaos; 300,000 operations with a stopped peer (7.8 s); timeouts of 0.1, 1 and 20 s (1.3 times each) | Held there. Broken by 1, 4 and 5 below |
+| A hiccup costs only time | Chaos; a whole job stopped for 15 s; a pause of 24.5 s with a timeout of 30 s | No single pause or cut under 5 s failed anything. Repeated pauses did: 2, 3 and 6 |
+| A healthy peer is never lost | Chaos | Held there. Broken by 2, 6 and 7 |
+| Bounded memory, and nothing dropped | Chaos; 500 MiB of early messages against 64 MiB | The flood added 60 MiB, and all 64,000 arrived. See 9 |
+| Only members get in | A second process for a rank, with another secret | It failed to join, and disturbed nobody |
+
+The warning about an unmatched operation was not checked.
+
+## Findings
+
+Chaos found only the last. The others came from reading, and each was then reproduced with a small
+program, built against both this commit and 0.1.0.
+
+| | Finding at a94c53e | 0.1.0 | Cause |
+|---|---|---|---|
+| 1 | While a rank's `ReadyQueue::push` blocks, its neighbour's operations with it hang (24 s watched) | Error at 6.3 s | Any heartbeat counted as a proof of running, whatever the control thread did |
+| 2 | A rank that runs 20 ms in every 0.5 s loses a healthy, quiet peer | No loss | Probes were scheduled by ticks taken, and judged by the clock |
+| 3 | A rank that runs 0.6 s between pauses of 4.5 s completes no receive in 25 s | 21,000 | No lease is renewed within 1 s of a pause, and a settled proof is too old by then |
+| 4 | While an application holds all descriptors, matched operations hang at both ends (25 s watched) | Errors at 6 to 7 s | A local shortage and a busy signal are never evidence |
+| 5 | At 250 kbit/s, a stopped sender is reported after 11.4 s. At 500 kbit/s it is 8.9 s | 10.7 s | Its kernel goes on sending, which counts as progress |
+| 6 | A rank that runs 30 ms between pauses of 4 s is lost | No loss | A heartbeat was owed only at every fourth tick taken |
+| 7 | A rank with a timeout of 200 ms loses healthy peers that have the default | No loss | Proofs come at the other ranks' pace |
+| 8 | A replacement's crash takes 7.4 s to notice while the old process is still stopped | 0.05 s | A health dial to the old process never ends, and blocks any to the new one |
+| 9 | Seed 31203 breaks `memory_budget` twice, by up to 14 MB, and three times on a rerun | Not run | Unproved. Early arrivals kept to their budget. A heap profile shows about 35 MB live in the library where 85 MB was charged, beside 670 MB of the workload's blocks, which suggests fragmentation |
+
+Finding 2 was gone at e7be92f. At 9b9c174, findings 1 to 8 no longer reproduced, in one run each: the errors
+of 1, 4, 5 and 8 came after 8.0, 5.8, 7.5 and 0.03 s, receives went on in 3, and nobody was lost in 2, 6 or 7.
+That commit's code was not read. Finding 9 and the weak checks below were left open.
+
+By reading only: leases use `steady_clock`, which stops while a host is suspended. No use after free or
+data race was found, by reading or by the sanitizers.
+
+## The runs
+
+*Strict* is a private build of chaos in which a cut counts once, a late readmission excuses nothing, and
+short cuts last 3.5 to 4.8 s.
+
+| Commit | Load | Seeds | Operations | Faults | Slowest error | Violations |
+|---|---|---|---|---|---|---|
+| a94c53e | Default | 31001, 31002 | 4,753,160 | 106 | 7.79 s | 0 |
+| | 60,000 messages a second; up to 86,000 in flight | 31202 | 8,160,802 | 45 | 7.76 s | 0 |
+| | 150,000 a second; a median of 75,000 in flight | 31203 | 17,390,268 | 49 | 7.76 s | 2 |
+| | 64 ranks | 31301 | 1,609,646 | 76 | 7.77 s | 0 |
+| | 20 ranks with 64 descriptors | 31402 | 1,656,866 | 64 | 7.79 s | 0 |
+| | Hiccups | 31101, 31102 | 7,591,832 | 38 | No peer lost | 0 |
+| | Strict, hiccups | 31501, 31503 | 7,517,367 | 45 | No peer lost | 0 |
+| | Strict | 31502 | 2,202,720 | 79 | 7.77 s | 0 |
+| | Address and thread sanitizers | 31602, 31612 | 821,499 | 82 | 7.76 s | 0 |
+| e7be92f | Default, and 150,000 a second | 32001, 32002 | 13,530,878 | 53 | 7.75 s | 0 |
+| | 150,000 a second, under a heap profiler | 31203 | 12,957,599 | 49 | 7.85 s | 3 |
+| | 64 ranks, and 32 ranks with 32 sockets | 32005, 32006 | 2,687,103 | 120 | 7.78 s | 0 |
+| | Hiccups: strict, and with 64 descriptors | 32003, 32007, 33003 | 4,196,305 | 36 | No peer lost | 0 |
+| | Strict | 32004 | 1,264,205 | 47 | 7.71 s | 0 |
+| 9b9c174 | 15 ranks, 32 ranks with 32 sockets, and 64 ranks | 33002, 33004, 33006 | 2,961,000 | 119 | 7.78 s | 0 |
+| | Hiccups, judged strictly, but with no long cut | 33005, 33007 | 2,251,782 | 19 | No peer lost | 0 |
+
+Each lasted 50 to 120 s. Seeds 31501, 31503 and 32003 had 14 cuts of 3.6 to 4.8 s between them.
+
+## Where chaos is weaker than the promises
+
+- A cut counts double, so none of 2.5 to 5 s is held to `healthy_pair`. The strict runs did not need this
+  excuse, nor the one for a late readmission.
+- Hiccups less than 0.5 s apart count as one, and a rank is never stopped again and again. That hides
+  findings 2, 3 and 6.
+- `old_incarnation` stops applying once the old process has run at all since its successor started, unless
+  an informed rank is in reach. The lease ends that exception 4 s after the old process stops.
+- `no_hang` allows 20 s, and "at once" allows 1 s. Each outage is timed alone, so two that adjoin do not add up.
+
+## The tests that had been changed
+
+| Change | Judgement |
+|---|---|
+| `CrossedDials` allows two sockets a peer | A little weaker: a spare data socket passes while one health connection is not yet up |
+| The knock, in the handshake and stranger tests | As strict. Strangers now try the health purpose too |
+| The knock, in the handshake fuzzer | Too strict: noise of 0x3F turns one valid knock into the other, and the fuzzer aborts on it |
+| An early arrival awaits its sender, in the check of idleness | Sound, and new since 0.1.0. A little wide, since any unfinished send counts, arrived or not |
+| The simulator's check of incarnations | Stricter than 0.1.0, whose rule it keeps. Weaker than the contract, by 4 s after the old process stops, and it wants an informed rank in reach for 4 s where the design needs 1 s. Excusing a replaced receiver is sound |
+| A starved rank gets two gaps beyond 8 s | Within the contract, which leaves out all time off the core. Random gaps end at 400 ms, and did not show finding 2 |
+| A script waits for readmission before it posts | As strict: the wait is bounded and asserted, and the expectations are unchanged |
+| Any replacement counts as trouble in the simulator | Weaker: after one, any rank that closes may be reported lost |
+| The simulator's deadline for a quiet link, and `told_when_replaced` | Stricter: both exceptions are gone |
+| 34 tests with pinned seeds gave way to scripts | Not compared one by one |
