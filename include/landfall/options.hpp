@@ -38,7 +38,8 @@ struct LANDFALL_API Options {
   std::uint16_t last_port = 0;
   std::chrono::milliseconds join_timeout{120'000};
 
-  /// How long a probe may go unanswered. Errors follow a failure by at most 5/3 of this.
+  /// A silent peer is lost after about 1.3 times this, and errors follow a failure by at most 5/3.
+  /// A pause or cut under 5/6 of it fails nothing. A path must connect within 1/15 of it.
   std::chrono::milliseconds peer_timeout{6'000};
   /// An operation left unmatched for this long is explained in the log.
   std::chrono::milliseconds warn_after{60'000};
@@ -50,7 +51,8 @@ struct LANDFALL_API Options {
   /// Messages up to this size (128 KiB at most) may be sent at once. Larger ones are pulled, and so
   /// are those over 8 KiB that come in a stream or go to a crowded receiver.
   std::uint32_t eager_bytes = 128 << 10;
-  /// 0: three quarters of the descriptor limit.
+  /// For data, heartbeats and probes together. 0: about three quarters of the descriptor limit.
+  /// `join` refuses too few to notice failures in time, and says how many the job needs.
   std::uint32_t max_sockets = 0;
 
   /// One for records and the rest for tiles, 2 to 16. 0: one for each core, at most 4.

@@ -36,8 +36,9 @@ struct PeerSnapshot {
   std::string address{};
   std::uint32_t generation = 0;
   PeerState state = PeerState::live;
-  bool connected = false;
-  std::chrono::milliseconds unanswered_for{};  ///< Zero unless a probe is waiting for an answer.
+  bool connected = false;  ///< A control or health connection to it is open.
+  /// How long a live peer has been silent, once it is suspected, or data to it stalled. Else zero.
+  std::chrono::milliseconds unanswered_for{};
   std::uint64_t pending_sends = 0;
   std::uint64_t pending_receives = 0;
   std::uint64_t early_bytes = 0;
