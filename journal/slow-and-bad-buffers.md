@@ -26,8 +26,9 @@ Prefetching ahead of the checksum, to win the cost back, made the checksum slowe
 ## The design
 
 - A mover touches the pages of its next chunks outside every lock, one transfer at a time.
-- If it is not back within two ticks, a new thread takes over its loop. At most 64 wait at once. Beyond
-  that tiles wait too, but errors do not: releasing a buffer needs no mover.
+- If it is not back within two ticks, a new thread takes over its loop. While any is held up, two
+  milliseconds are enough. At most 1,024 wait at once. Beyond that tiles wait too, but errors do not:
+  releasing a buffer needs no mover.
 - A chunk whose buffer is bad or held up still travels, as filler with a code in its header. So the
   stream stays open, and the far end sees no reset that it would count as a fault.
 - A write check scribbles, so no chunk is read into a transfer while a check of it is unaccounted for.

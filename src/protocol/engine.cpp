@@ -154,6 +154,7 @@ void Engine::handle_findings(const FailureDetector::Findings& findings) {
     Peer& peer = peers_[rank];
     peer.suspected_since = peer.is_suspected() ? never : now() - config_.suspect_after();
     connector_.set_suspected(rank, peer.is_suspected());
+    tell_bulk([rank, is = peer.is_suspected()](Bulk& bulk) { bulk.set_suspected(rank, is); });
     if (peer.link) links_.mark_dirty(peer);
   }
   for (const auto& [rank, epoch, why] : findings.losses) {

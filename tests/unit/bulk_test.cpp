@@ -81,6 +81,43 @@ TEST(BulkWaiting, ForTheDecidingAttemptDoesNotPutOffAVerdict) {
   EXPECT_TRUE(rig.run_for(verdict_deadline - rig.now, [&] { return !rig.verdicts.empty(); }));
 }
 
+TEST(BulkWaiting, ForAPausedReceiverDoesNotPutOffTheSendersVerdict) {
+  BulkRig rig(2);
+  rig.start(sender, receiver, tile_bytes);
+  rig.drops_chunks = true;
+  rig.run_for(4s);
+  rig.host(receiver).is_paused = true;
+  rig.run_for(Config().suspect_after());
+  rig.host(sender).bulk.set_suspected(receiver, true);
+  EXPECT_TRUE(rig.run_for(verdict_deadline - rig.now, [&] { return !rig.verdicts.empty(); }));
+}
+
+TEST(BulkWaiting, ForASenderThatPausesLongAfterAFaultIsNoEvidence) {
+  BulkRig rig(2);
+  rig.start(sender, receiver, tile_bytes);
+  rig.dials = BulkRig::Dials::fail;
+  rig.run_for(1s);
+  rig.dials = BulkRig::Dials::hang;
+  rig.run_for(10s);
+  rig.host(receiver).bulk.set_suspected(sender, true);
+  rig.run_for(2s);
+  EXPECT_TRUE(rig.verdicts.empty());
+}
+
+TEST(BulkWaiting, ForAMessageThatIsNotExposedJoinsNoTwoHiccups) {
+  BulkRig rig(2);
+  auto& message = rig.start(sender, receiver, tile_bytes, true);
+  for (int hiccup = 0; hiccup < 2; ++hiccup) {
+    rig.reset_connections();
+    rig.dials = BulkRig::Dials::fail;
+    rig.run_for(1s);
+    rig.dials = BulkRig::Dials::succeed;
+    rig.run_for(10s);
+  }
+  rig.expose(message);
+  EXPECT_TRUE(delivers(rig, message));
+}
+
 /// A short fault on either side of the wait must not add up to a long one.
 void expect_no_verdict_from(const std::function<void(BulkRig&, bool)>& set_waiting) {
   BulkRig rig(2);

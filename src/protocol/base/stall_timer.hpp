@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/base/config.hpp"
 #include "protocol/base/host.hpp"
 
 namespace landfall::protocol {
@@ -24,9 +25,25 @@ class StallTimer {
   /// Starts the timer likewise, and counts a fault. Returns whether the peer is to be given up.
   [[nodiscard]] bool note_fault(Time happened_at, Time attempt_began, Duration longest_hiccup) {
     note_trouble(happened_at);
+    last_attempt_ = attempt_began;
     return ++faults_ >= fewest_faults && attempt_began - started_at_ >= longest_hiccup;
   }
 
+  /// For each tick. Returns whether the peer is to be given up. The attempt that would decide may
+  /// be waiting for a peer that has fallen silent. Then it is enough that the trouble has been seen
+  /// to outlast a hiccup.
+  [[nodiscard]] bool review(Time now, bool is_peer_suspected, const Config& config) {
+    if (faults_ == 0) return false;
+    const Duration age = now - started_at_;
+    if (is_peer_suspected && age >= 66 * config.tick()) is_lasting_ = true;
+    if (faults_ >= fewest_faults && last_attempt_ >= telling_from(config)) is_lasting_ = true;
+    return is_lasting_ && age >= 76 * config.tick();
+  }
+
+  /// While it runs. If an attempt begins from then on and fails, the trouble is no hiccup.
+  [[nodiscard]] Time telling_from(const Config& config) const {
+    return started_at_ + 50 * config.tick();
+  }
   [[nodiscard]] bool is_running() const { return started_at_ != never; }
   /// `never` while it is not running.
   [[nodiscard]] Time started_at() const { return started_at_; }
@@ -34,7 +51,9 @@ class StallTimer {
 
  private:
   Time started_at_ = never;
+  Time last_attempt_{};  ///< When the last one that failed began.
   unsigned faults_ = 0;
+  bool is_lasting_ = false;
 };
 
 }  // namespace landfall::protocol

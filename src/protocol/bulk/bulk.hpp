@@ -21,6 +21,8 @@ class Bulk {
   Puller& puller() { return puller_; }
   Supplier& supplier() { return supplier_; }
 
+  void set_suspected(Rank peer, bool is_suspected) { judge_.set_suspected(peer, is_suspected); }
+
   /// Only on the loop that the socket reports to.
   void handle_socket(Token token, bool readable, bool writable) {
     if (!puller_.handle_socket(token, readable)) supplier_.handle_socket(token, readable, writable);

@@ -224,6 +224,7 @@ void Puller::take_chunk(PullStream& stream, Time now) {
     pull.missing_bytes -= chunk.size;
   } else {
     add_ungranted(pull, {chunk.offset, chunk.size});
+    note_put_off(source);
   }
   if (chunk.header.code == ErrorCode::invalid_argument) pull.bad_buffer = BadBuffer::senders;
   pull.is_postponed = chunk.header.code != ErrorCode::ok;

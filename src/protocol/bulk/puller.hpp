@@ -84,11 +84,12 @@ class Puller {
     bool got_bytes = false;  ///< Since the last tick.
     bool write_failed = false;
     bool retiring = false;  ///< It gets no more grants, since another source waits for its place.
+    bool is_early = false;  ///< It gets none before its `opened_at`.
     ListHook active{};
     ListHook spare{};
 
     [[nodiscard]] bool takes_grants() const {
-      return !retiring && chunks.size() < max_chunks_per_stream;
+      return !retiring && !is_early && chunks.size() < max_chunks_per_stream;
     }
   };
 
@@ -109,12 +110,16 @@ class Puller {
     SteadyProgress progress;
     Time dialled_at = never;  ///< When the dial under way was asked for.
     Time last_fault_at{};
-    Time last_failed_attempt{};  ///< When it began.
+    bool last_fault_was_stuck = false;
+    bool gave_way = false;           ///< When it last asked for a stream.
+    unsigned ticks_passed_over = 0;  ///< In a row, ready and with nothing granted.
     SetHook ready_by_urgency;
     SetHook ready_by_turn;
     ListHook awaiting_stream;
 
     [[nodiscard]] bool is_dialling() const { return dialled_at != never; }
+    /// One that is granted or grantable, or null.
+    [[nodiscard]] const Transfer* any_transfer() const;
     bool operator<(const Source& other) const {
       return std::tie(urgency, wanting_since) < std::tie(other.urgency, other.wanting_since);
     }
@@ -139,13 +144,19 @@ class Puller {
 
   // Streams.
   void open_streams(Source& source);
+  [[nodiscard]] bool gives_way(const Source& source) const;
+  [[nodiscard]] bool are_streams_awaited() const {
+    return !awaiting_stream_.empty() || !giving_way_.empty();
+  }
   void dial(Source& source);
   Source& end_dial(Rank peer);
+  [[nodiscard]] Time next_attempt_at(const Source& source) const;
   void hand_out_streams();
   void rotate_streams();
   void tune(PullStream& stream);
   void flush_later(PullStream& stream);
   void flush_streams();
+  void note_put_off(Source& source);
   void note_fault(const Pull& pull, const BulkFault& fault);
   void fail(PullStream& stream, BulkFault::Kind kind);
   void discard(PullStream& stream);
@@ -156,7 +167,8 @@ class Puller {
   // Grants.
   Source* choose_source(bool longest_waiting);
   void retry_at_once(Source& source);
-  void grant_chunk(Source& source, Pull& pull, Time now);
+  void probe_if_passed_over(Source& source);
+  void grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, Time now);
   [[nodiscard]] bool outranks_all_in_flight(const Pull& pull) const;
   PullStream& choose_stream(Source& source, Urgency urgency);
 
@@ -171,6 +183,7 @@ class Puller {
   SortedSet<Source, &Source::ready_by_urgency> ready_by_urgency_;
   SourcesByTurn ready_by_turn_;                             ///< The same ones.
   List<Source, &Source::awaiting_stream> awaiting_stream_;  ///< Longest wait first.
+  List<Source, &Source::awaiting_stream> giving_way_;       ///< They get one after those.
   std::uint64_t wanting_sources_ = 0;  ///< With something to grant, whether ready or not.
   std::uint64_t wants_begun_ = 0;
   Table<Pull> pulls_;

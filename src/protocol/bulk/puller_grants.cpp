@@ -23,7 +23,7 @@ Time Puller::grant() {
       break;
     }
     source->grants_by_urgency = oldest ? 0 : source->grants_by_urgency + 1;
-    grant_chunk(*source, pull, now);
+    grant_chunk(*source, pull, window_.chunk_bytes(), now);
   }
   if (wanting_sources_ == 0) window_.note_idle();
   flush_streams();
@@ -51,7 +51,23 @@ Puller::Source* Puller::choose_source(bool longest_waiting) {
 void Puller::retry_at_once(Source& source) {
   if (source.stall.is_running() && source.share.outstanding_bytes == 0 &&
       source.ready_by_turn.is_linked()) {
-    grant_chunk(source, *source.by_urgency.begin(), host_.clock());
+    grant_chunk(source, *source.by_urgency.begin(), window_.chunk_bytes(), host_.clock());
+  }
+}
+
+/// For each tick. A bad path shows only when it is tried, and other bad paths may hold the window
+/// for seconds. So a source that waits gets a small chunk outside it: at once on a new stream, and
+/// later as often as a small part of the link can carry.
+void Puller::probe_if_passed_over(Source& source) {
+  constexpr std::uint64_t probe_bytes = RepairLimit::most_first_bytes;
+  constexpr unsigned fewest_ticks_between = 5;
+  if (source.share.outstanding_bytes > 0 || !source.ready_by_turn.is_linked()) return;
+  const bool is_untried = source.streams.front()->chunks_done == 0;
+  const bool is_due = ++source.ticks_passed_over >= fewest_ticks_between &&
+                      source.ticks_passed_over * config_.tick() >=
+                          window_.time_for(fairness_period * wanting_sources_ * probe_bytes);
+  if (is_untried || is_due) {
+    grant_chunk(source, *source.by_urgency.begin(), probe_bytes, host_.clock());
   }
 }
 
@@ -81,11 +97,10 @@ Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency) {
   return *source.streams[best];
 }
 
-void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
+void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, Time now) {
   Range& range = pull.ungranted.back();
-  const std::uint64_t usual =
-      std::min(window_.chunk_bytes(),
-               pull.is_postponed ? RepairLimit::least_bytes : source.repair.chunk_bytes());
+  const std::uint64_t usual = std::min(
+      usual_bytes, pull.is_postponed ? RepairLimit::least_bytes : source.repair.chunk_bytes());
   // A short last chunk would cost a round of its own.
   const bool last = range.size <= std::min(usual + usual / 2, wire::max_chunk_bytes);
   const std::uint64_t size = last ? range.size : usual;
@@ -107,6 +122,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, Time now) {
   ++pull.users;
   source.ready_by_turn.unlink();
   source.last_grant = ++grants_;
+  source.ticks_passed_over = 0;
 
   wire::Frame frame{.type = wire::FrameType::grant,
                     .tag = chunk.offset,

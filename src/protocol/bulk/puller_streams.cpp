@@ -20,6 +20,13 @@ constexpr unsigned ticks_between_slow_packets = 6;
 
 }  // namespace
 
+const Transfer* Puller::Source::any_transfer() const {
+  for (const PullStream* stream : streams) {
+    if (!stream->chunks.empty()) return stream->chunks.front().transfer;
+  }
+  return by_age.empty() ? nullptr : &by_age.front();
+}
+
 void Puller::forget(Rank peer) {
   if (!sources_.contains(peer)) return;
   Source& source = source_of(peer);
@@ -32,7 +39,12 @@ void Puller::forget(Rank peer) {
 void Puller::open_streams(Source& source) {
   if (source.is_dialling() || source.by_age.empty()) return;
   if (source.streams.empty()) {
-    if (!source.awaiting_stream.is_linked()) awaiting_stream_.push_back(source);
+    if (source.gave_way != gives_way(source)) {
+      source.gave_way = !source.gave_way;
+      source.awaiting_stream.unlink();
+    }
+    auto& queue = source.gave_way ? giving_way_ : awaiting_stream_;
+    if (!source.awaiting_stream.is_linked()) queue.push_back(source);
     return;
   }
   const std::uint64_t useful = 1 + source.missing_bytes / backlog_bytes_per_stream;
@@ -44,26 +56,32 @@ void Puller::open_streams(Source& source) {
   }
 }
 
+/// Whether another failed attempt would bring its verdict no nearer.
+bool Puller::gives_way(const Source& source) const {
+  return source.stall.faults() + 1 >= StallTimer::fewest_faults &&
+         judge_.now() - source.stall.started_at() < config_.longest_hiccup();
+}
+
 /// A source in trouble makes room for another, or each would be found out only when its turn came.
 void Puller::hand_out_streams() {
   const std::size_t most = std::min(most_streams(config_) + troubled_sources_,
                                     std::size_t{config_.sockets.data} * 3 / 4);
-  while (!awaiting_stream_.empty()) {
-    Source& source = awaiting_stream_.front();
+  while (are_streams_awaited()) {
+    Source& source = awaiting_stream_.empty() ? giving_way_.front() : awaiting_stream_.front();
     const bool needs_one =
         !source.by_age.empty() && source.streams.empty() && !source.is_dialling();
     if (needs_one && streams_.size() + dials_ >= most) {
       if (spare_.empty()) return;
       close(spare_.front());
     }
-    awaiting_stream_.pop_front();
+    source.awaiting_stream.unlink();
     if (needs_one) dial(source);
   }
 }
 
 /// A source with endless work, or one that does not answer, must not keep its stream from others.
 void Puller::rotate_streams() {
-  if (awaiting_stream_.empty()) return;
+  if (!are_streams_awaited()) return;
   std::size_t left = 1 + streams_.size() / 32;  // So that dials stay a small cost.
   for (auto next = streams_.begin(); next != streams_.end() && left > 0;) {
     PullStream& stream = (next++)->second;
@@ -95,6 +113,17 @@ Puller::Source& Puller::end_dial(Rank peer) {
   return source;
 }
 
+/// An attempt that gets stuck takes long, and the peer may pause before the next one has a stream.
+/// So one that would begin just too soon to tell a hiccup from an outage keeps its stream and
+/// waits.
+Time Puller::next_attempt_at(const Source& source) const {
+  const Time now = judge_.now();
+  if (!source.stall.is_running() || !source.last_fault_was_stuck) return now;
+  const Time telling = source.stall.telling_from(config_);
+  const bool is_near = telling - now <= stuck_after + 2 * config_.tick();
+  return is_near && !are_streams_awaited() ? std::max(now, telling) : now;
+}
+
 void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   Source& source = end_dial(peer);
   if (peer != config_.rank && source.streams.empty())
@@ -107,7 +136,8 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   stream.connection = std::move(connection);
   stream.peer = peer;
   stream.source = &source;
-  stream.opened_at = judge_.now();
+  stream.opened_at = next_attempt_at(source);
+  stream.is_early = stream.opened_at > judge_.now();
   source.streams.push_back(&stream);
   reschedule(source);
   retry_at_once(source);
@@ -124,9 +154,10 @@ void Puller::handle_dial_fault(Rank peer, Duration took, const std::string& why)
   if (took > config_.tick()) open_streams(source);
 }
 
+void Puller::handle_dial_deferred(Rank peer) { note_put_off(end_dial(peer)); }
+
 /// Faults on either side of a long wait are not one hiccup.
-void Puller::handle_dial_deferred(Rank peer) {
-  Source& source = end_dial(peer);
+void Puller::note_put_off(Source& source) {
   if (judge_.now() - source.last_fault_at > StallJudge::ticks_to_prove_a_stream * config_.tick()) {
     source.stall = {};
   }
@@ -173,7 +204,7 @@ void Puller::flush_streams() {
 void Puller::note_fault(const Pull& pull, const BulkFault& fault) {
   Source& source = *pull.source;
   source.last_fault_at = judge_.now();
-  source.last_failed_attempt = fault.attempt_began;
+  source.last_fault_was_stuck = fault.stuck_ticks > 0;
   judge_.note_fault(pull, source.stall, fault);
 }
 
@@ -253,6 +284,10 @@ void Puller::examine(PullStream& stream) {
     return close(stream);
   }
   Source& source = *stream.source;
+  if (stream.is_early && stream.opened_at <= judge_.now()) {
+    stream.is_early = false;
+    reschedule(source);
+  }
   ++stream.quiet_ticks;
   if (stream.chunks.empty()) {
     if (stream.quiet_ticks * config_.tick() > config_.retire_after()) close(stream);
@@ -267,7 +302,7 @@ void Puller::examine(PullStream& stream) {
   // An error from the path would have been read by now, so this node broke the stream itself.
   if (stream.write_failed && stream.quiet_ticks > 2 * ticks_of_silence) return close(stream);
   if (stream.quiet_ticks >= ticks_between_slow_packets &&
-      stream.is_stuck_for_good(source.stall.is_running() || !awaiting_stream_.empty())) {
+      stream.is_stuck_for_good(source.stall.is_running() || are_streams_awaited())) {
     return fail(stream, BulkFault::Kind::stuck_grants);
   }
 
@@ -288,8 +323,8 @@ void Puller::examine(Source& source) {
     host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.note_bulk_moved(rank); });
   }
   if (source.by_age.empty() && source.share.outstanding_bytes == 0) source.stall = {};
-  if (source.streams.empty() && !source.by_age.empty()) {
-    judge_.review(source.by_age.front(), source.stall, source.last_failed_attempt);
+  if (const Transfer* const held_up = source.any_transfer()) {
+    judge_.review(*held_up, source.stall, source.last_fault_at);
   }
   const auto is_silent = [](const PullStream* stream) {
     return !stream->chunks.empty() && stream->quiet_ticks >= ticks_of_silence;
@@ -298,6 +333,7 @@ void Puller::examine(Source& source) {
     ++troubled_sources_;
   }
   retry_at_once(source);
+  probe_if_passed_over(source);
   open_streams(source);
   if (source.pulls == 0 && source.streams.empty() && !source.is_dialling()) {
     sources_.erase(Rank{source.rank});

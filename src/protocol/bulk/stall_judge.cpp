@@ -57,11 +57,22 @@ void StallJudge::note_fault(const Transfer& transfer, StallTimer& timer, const B
   }
 }
 
-void StallJudge::review(const Transfer& transfer, const StallTimer& timer, Time last_attempt) {
-  if (timer.faults() >= StallTimer::fewest_faults &&
-      last_attempt - timer.started_at() >= 50 * config_.tick() &&
-      now() - timer.started_at() >= 74 * config_.tick()) {
+void StallJudge::review(const Transfer& transfer, StallTimer& timer, Time last_fault_at) {
+  // A silence that began well after the last fault is a hiccup of its own.
+  const auto suspect = suspects_.find(transfer.peer);
+  const bool fell_silent_meanwhile =
+      suspect != suspects_.end() &&
+      suspect->second - last_fault_at <= ticks_to_prove_a_stream * config_.tick();
+  if (timer.review(now(), fell_silent_meanwhile, config_)) {
     condemn(transfer, timer, "followed by silence");
+  }
+}
+
+void StallJudge::set_suspected(Rank peer, bool is_suspected) {
+  if (is_suspected) {
+    suspects_.emplace(peer, now() - config_.suspect_after());
+  } else {
+    suspects_.erase(peer);
   }
 }
 

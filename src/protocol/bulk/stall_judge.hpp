@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string_view>
 
 #include "protocol/base/config.hpp"
@@ -39,9 +40,10 @@ class StallJudge {
   void handle_tick();
   /// Counts a fault that held up `transfer` on its peer's timer, and tells the engine of a stall.
   void note_fault(const Transfer& transfer, StallTimer& timer, const BulkFault& fault);
-  /// For each tick. The deciding attempt may be waiting for a peer that has paused. Then it is
-  /// enough that one which began at `last_attempt` showed the trouble to outlast a hiccup.
-  void review(const Transfer& transfer, const StallTimer& timer, Time last_attempt);
+  /// Likewise for each tick, since the attempt that would decide may never end.
+  void review(const Transfer& transfer, StallTimer& timer, Time last_fault_at);
+  void set_suspected(Rank peer, bool is_suspected);
+  [[nodiscard]] bool is_suspected(Rank peer) const { return suspects_.contains(peer); }
 
  private:
   void condemn(const Transfer& transfer, const StallTimer& timer, std::string_view last_fault);
@@ -50,6 +52,7 @@ class StallJudge {
   BulkHost& host_;
   Time ticked_at_;  ///< On the host's clock.
   Time last_tick_{};
+  std::map<Rank, Time> suspects_;  ///< With when each fell silent.
 };
 
 }  // namespace landfall::protocol

@@ -308,12 +308,22 @@ void Supplier::handle_tick() {
   for (auto next = streams_.begin(); next != streams_.end();) examine((next++)->second);
   for (auto next = receivers_.begin(); next != receivers_.end();) {
     Receiver& receiver = next->second;
-    if (receiver.progress.handle_tick()) {
-      host_.tell_engine([rank = next->first](BulkClient& engine) { engine.note_bulk_moved(rank); });
-    }
-    if (++receiver.ticks_since_fault > most_ticks_between_faults) receiver.stall = {};
+    examine(next->first, receiver);
     const bool is_needed = !receiver.streams.empty() || receiver.stall.is_running();
     next = is_needed ? std::next(next) : receivers_.erase(next);
+  }
+}
+
+void Supplier::examine(Rank peer, Receiver& receiver) {
+  if (receiver.progress.handle_tick()) {
+    host_.tell_engine([peer](BulkClient& engine) { engine.note_bulk_moved(peer); });
+  }
+  if (!receiver.stall.is_running()) return;
+  if (judge_.is_suspected(peer)) receiver.ticks_since_fault = 0;  // It cannot try again.
+  if (++receiver.ticks_since_fault > most_ticks_between_faults) {
+    receiver.stall = {};
+  } else if (const Transfer* const transfer = exposed_.find({receiver.stuck_message_id})) {
+    judge_.review(*transfer, receiver.stall, receiver.last_fault_at);
   }
 }
 
@@ -337,7 +347,9 @@ void Supplier::examine(SupplyStream& stream) {
     note_moved(stream);
   } else if (is_awaited && stream.is_stuck_for_good(stream.receiver->stall.is_running())) {
     stream.receiver->ticks_since_fault = 0;
+    stream.receiver->last_fault_at = judge_.now();
     if (const Transfer* const transfer = exposed_.find({stream.chunks.front().header.id})) {
+      stream.receiver->stuck_message_id = transfer->message_id;
       judge_.note_fault(*transfer, stream.receiver->stall,
                         {BulkFault::Kind::stuck_chunks, stream.opened_at, stream.stuck_ticks});
     }

@@ -77,10 +77,13 @@ class Supplier {
     SteadyProgress progress;
     StallTimer stall;
     unsigned ticks_since_fault = 0;
+    Time last_fault_at{};
+    std::uint64_t stuck_message_id = 0;  ///< At that fault.
   };
 
   void shed_streams(std::size_t room);
   void examine(SupplyStream& stream);
+  void examine(Rank peer, Receiver& receiver);
   void note_moved(SupplyStream& stream);
   bool check_pages(SupplyStream& stream, const ChunkRun& run);
   void let_go_of(Chunk& chunk);

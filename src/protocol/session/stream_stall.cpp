@@ -18,7 +18,6 @@ void StreamStall::note_progress(Time now) {
 
 bool StreamStall::note_fault(Time happened_at, Time attempt_began, const std::string& why,
                              const Config& config) {
-  last_attempt_ = attempt_began;
   last_fault_ = make_cause(ErrorCode::peer_lost, why);
   // A pause too short for suspicion may have hidden the start of this.
   if (owed_since_ < happened_at - 20 * config.tick())
@@ -30,16 +29,7 @@ bool StreamStall::review(Time now, bool is_peer_suspected, const Config& config)
   if (timer_.faults() == 0 && progress_at_ < now - 5 * config.tick()) clear();
   note_owed(now);
   if (is_peer_suspected) timer_.note_trouble(std::max(owed_since_, now - 10 * config.tick()));
-
-  if (!timer_.is_running()) return false;
-
-  // The attempt that would decide may be waiting for a peer that has fallen silent. Then it is
-  // enough that the trouble has been seen to outlast a hiccup.
-  const Duration age = now - started_at();
-  const bool keeps_failing = timer_.faults() >= StallTimer::fewest_faults;
-  if (timer_.faults() > 0 && is_peer_suspected && age >= 66 * config.tick()) is_lasting_ = true;
-  if (keeps_failing && last_attempt_ - started_at() >= 50 * config.tick()) is_lasting_ = true;
-  return is_lasting_ && age >= 76 * config.tick();
+  return timer_.review(now, is_peer_suspected, config);
 }
 
 std::string StreamStall::describe(Time now) const {

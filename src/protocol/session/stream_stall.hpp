@@ -32,9 +32,7 @@ class StreamStall {
   StallTimer timer_;
   Time owed_since_ = never;
   Time progress_at_ = never;  ///< The one that has not yet stopped the timer.
-  Time last_attempt_{};       ///< When the last one that failed began.
   CauseRef last_fault_;
-  bool is_lasting_ = false;
 };
 
 }  // namespace landfall::protocol

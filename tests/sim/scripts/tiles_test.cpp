@@ -44,6 +44,34 @@ TEST(Tiles, PathsThatSwallowThemHoldUpNoOtherPeer) {
   });
 }
 
+TEST(Tiles, APauseDoesNotPutOffTheVerdictOnAPathThatSwallowsThem) {
+  for (const Duration pause : {Duration(1s), Duration(2s), Duration(2400ms), hiccup}) {
+    SCOPED_TRACE(testing::Message() << "a pause of " << pause / 1ms << " ms");
+    sweep(3s, 7700ms, 70ms, [&](Duration delay) {
+      Script script({.size = 3});
+      script.swallow_tiles(0, 1, outage);
+      const Transfer transfer = script.transfer(1, 0, tile_bytes);
+      script.run_for(delay);
+      script.pause(1, pause);
+      script.run_for(error_deadline - delay);
+      EXPECT_THAT(transfer.receive, LostItsPeer());
+    });
+  }
+}
+
+TEST(Tiles, MorePathsThatSwallowThemThanStreamsAllFailInTime) {
+  for (const Rank size : {13, 15, 17, 19}) {
+    Script script({.size = size, .config = {.max_sockets = 24, .watched_each_way = 1}});
+    std::vector<Transfer> transfers;
+    for (const Rank peer : ranks(1, size)) {
+      script.swallow_tiles(0, peer, outage);
+      transfers.push_back(script.transfer(peer, 0, tile_bytes));
+    }
+    script.run_for(error_deadline);
+    for (const Transfer& transfer : transfers) EXPECT_THAT(transfer.receive, LostItsPeer());
+  }
+}
+
 TEST(Tiles, APathThatSwallowsThemForAHiccupLosesNobody) {
   sweep(4500ms, hiccup, 50ms, [](Duration swallowed) {
     Script script({.size = 3, .config = {.eager_bytes = 30, .max_sockets = 24, .movers = 2}});
