@@ -18,14 +18,12 @@ struct Heartbeat {
   std::uint32_t wants_reply = 0;
 };
 
-/// The age of the newest proof that a rank was running, and whether it has begun to close.
-struct Age {
-  static constexpr std::chrono::milliseconds unit{4};
-  static constexpr std::uint16_t no_proof = 0x7FFF;
-
-  std::uint16_t units : 15 = no_proof;
-  std::uint16_t has_left : 1 = 0;
-};
+/// The age of the newest proof that a rank was running, and in the top bit whether it has begun to
+/// close.
+using Age = std::uint16_t;
+inline constexpr std::chrono::nanoseconds age_unit = std::chrono::milliseconds(4);
+inline constexpr Age no_proof = 0x7FFF;
+inline constexpr Age has_left = 0x8000;
 
 /// Tells a process, by relay, that its peer has ended their session. The reason follows as text.
 struct LossNotice {
@@ -39,7 +37,6 @@ struct LossNotice {
 };
 
 static_assert(Packed<Heartbeat> && sizeof(Heartbeat) == 32);
-static_assert(Packed<Age> && sizeof(Age) == 2);
 static_assert(Packed<LossNotice> && sizeof(LossNotice) == 40);
 
 }  // namespace landfall::wire

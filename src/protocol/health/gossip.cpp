@@ -15,10 +15,10 @@ std::uint64_t in_ns(Duration duration) { return std::chrono::nanoseconds(duratio
 
 /// Ages round up, so that a proof which goes round in a circle only ever gets older.
 Age age_of(Time proof, Time now) {
-  Age age;
-  if (proof != Time{})
-    age.units = std::min<std::int64_t>((now - proof) / Age::unit + 1, Age::no_proof);
-  return age;
+  return static_cast<Age>(
+      proof == Time{} ? wire::no_proof
+                      : std::min<std::uint64_t>(in_ns(now - proof) / wire::age_unit.count() + 1,
+                                                wire::no_proof));
 }
 
 }  // namespace
@@ -70,8 +70,8 @@ void Gossip::write_heartbeat(Conversation& conversation, Time now,
     const Rank count = std::min(roster_.size() - heartbeat.first_rank, ages_in_a_frame);
     for (Rank i = 0; i < count; ++i) {
       const Rank rank = heartbeat.first_rank + i;
-      ages[i] = age_of(rank == self ? std::min(running_until_, now) : proofs_[rank], now);
-      ages[i].has_left = roster_.has_left(rank) ? 1 : 0;
+      const Time proof = rank == self ? std::min(running_until_, now) : proofs_[rank];
+      ages[i] = age_of(proof, now) | (roster_.has_left(rank) ? wire::has_left : 0);
     }
     const std::array pieces{wire::writable_bytes_of(heartbeat),
                             std::as_writable_bytes(std::span(ages).first(count))};
@@ -126,9 +126,10 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
     const auto age = wire::load<Age>(payload.subspan((rank - heartbeat.first_rank) * sizeof(Age)));
     if (rank == self || (roster_.was_replaced(rank) && !means_the_same(conversation, rank)))
       continue;
-    if (age.has_left != 0 && !roster_.has_left(rank)) listener_.handle_departure(rank);
-    const Time at = written - age.units * Age::unit;
-    if (heartbeat.echo_ns == 0 || age.units == Age::no_proof || at <= proofs_[rank]) continue;
+    if ((age & wire::has_left) != 0 && !roster_.has_left(rank)) listener_.handle_departure(rank);
+    const Age units = age & wire::no_proof;
+    const Time at = written - units * wire::age_unit;
+    if (heartbeat.echo_ns == 0 || units == wire::no_proof || at <= proofs_[rank]) continue;
     proofs_[rank] = at;
     next_hops_[rank] = conversation.peer;
   }

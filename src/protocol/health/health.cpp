@@ -399,7 +399,10 @@ bool Health::has_handed_over() {
   });
   const bool is_done = version_handed_over_ >= version_owed_ || !topology_.could_find_heir();
   topology_.set_seeking_heir(!is_done && !has_heir);
-  return is_done && all_know;
+  // A rank whose connection has just broken would take the refusals that follow for a crash too.
+  const bool is_reconnecting =
+      topology_.is_checking_for_crashes() && clock_.awake() - closing_since_ < 10 * config_.pace();
+  return is_done && all_know && !is_reconnecting;
 }
 
 }  // namespace landfall::protocol

@@ -11,7 +11,7 @@ using wire::Purpose;
 using Attempt = Handshakes::Attempt;
 
 /// Enough to fill a round trip of milliseconds.
-constexpr std::size_t window = 64;
+constexpr std::size_t window = 128;
 /// A dial that is older may be waiting for a stopped peer, and leaves its place in the window.
 constexpr Duration place_in_window = 2s;
 /// How often to look again while dials wait. Movers free sockets too, and do not say so.
