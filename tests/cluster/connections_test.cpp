@@ -49,6 +49,17 @@ void run_many_jobs(Rank ranks, int jobs, const std::function<void(Node&, int)>& 
   });
 }
 
+/// One look is not enough: a spare socket may be standing in for a link that is not up yet.
+bool settles_at_sockets(const Node& node, std::uint32_t expected) {
+  int in_a_row = 0;
+  return eventually(
+      [&] {
+        in_a_row = inspect(node).sockets == expected ? in_a_row + 1 : 0;
+        return in_a_row == 5;
+      },
+      5s);
+}
+
 void cross_dials(Node& node, int /*number*/) {
   std::vector<Transfer> transfers;
   for (const std::size_t size : records)
@@ -57,7 +68,7 @@ void cross_dials(Node& node, int /*number*/) {
     ASSERT_TRUE(transfers[i].holds(records[i * records.size() / transfers.size()]));
   }
   // One for data and one for health with each peer, and the listener.
-  EXPECT_TRUE(eventually([&] { return inspect(node).sockets <= 2 * (node.size() - 1) + 1; }, 5s));
+  EXPECT_TRUE(settles_at_sockets(node, 2 * (node.size() - 1) + 1)) << inspect(node).sockets;
   EXPECT_THAT(barrier(node), Succeeded());
 }
 
