@@ -10,10 +10,12 @@ int& count_of(Fault::Kind kind, Path& path) {
 
 }  // namespace
 
-Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits)
+Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits,
+                 std::map<Rank, Duration> peer_timeouts)
     : world_(world),
       config_(std::move(config)),
       habits_(habits),
+      peer_timeouts_(std::move(peer_timeouts)),
       stage_(world, size),
       latest_(size) {
   world_.max_events = std::max<std::uint64_t>(world_.max_events, 4000ULL * size * size);
@@ -40,9 +42,10 @@ Life& Cluster::add_life(Rank rank) {
 void Cluster::start(Life& life, Station& station) {
   for (const wire::Member& member : roster_) life.roster[member.rank] = member.generation;
   life.joined = stage_.moment();
-  config_.rank = life.rank;
-  latest_[life.rank] =
-      &applications_.emplace_back(stage_, life, station, config_, roster_, habits_);
+  protocol::Config config = config_;
+  config.rank = life.rank;
+  if (peer_timeouts_.contains(life.rank)) config.peer_timeout = peer_timeouts_.at(life.rank);
+  latest_[life.rank] = &applications_.emplace_back(stage_, life, station, config, roster_, habits_);
 }
 
 void Cluster::pause(Application& application, Duration duration) {

@@ -11,8 +11,10 @@ enum class Ways { outward = 1, inward, both };
 /// The processes of a run, and everything that can be done to them.
 class Cluster {
  public:
-  /// Starts one process for each rank. `config` is every process's, but for its rank.
-  Cluster(World& world, Rank size, protocol::Config config, Habits habits);
+  /// Starts one process for each rank. `config` is every process's, but for its rank and
+  /// the `peer_timeouts` of some.
+  Cluster(World& world, Rank size, protocol::Config config, Habits habits,
+          std::map<Rank, Duration> peer_timeouts = {});
 
   Stage& stage() { return stage_; }
   std::deque<Application>& applications() { return applications_; }
@@ -47,6 +49,7 @@ class Cluster {
   World& world_;
   protocol::Config config_;
   Habits habits_;
+  std::map<Rank, Duration> peer_timeouts_;
   Stage stage_;
   std::vector<wire::Member> roster_;
   std::deque<Application> applications_;

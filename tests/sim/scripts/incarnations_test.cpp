@@ -96,5 +96,23 @@ TEST(Incarnations, JoinWaitsOnlyForRanksThatDoNotAcknowledge) {
   EXPECT_NEAR(time_to_replace(1), seconds(lease), 0.1);
 }
 
+/// A dial to the stopped process is never answered, and must not stand in for one to the next.
+TEST(Incarnations, ACrashIsNoticedAtOnceWhileAnOlderProcessIsStillStopped) {
+  Script script({.size = 20, .readmits_in_four = 4});
+  script.await(3, 13);
+  script.pause(13, 30s);
+  script.run_for(9s);
+  script.replace(13);
+  script.run_for(5s);
+  const Transfer transfer = script.transfer(13, 3);
+  const Record& pending = script.await(3, 13);
+  script.run_for(1s);
+  EXPECT_THAT(transfer, Arrived());
+  EXPECT_THAT(pending, IsPending());
+  script.kill(13);
+  script.run_for(1s);
+  EXPECT_THAT(pending, LostItsPeer());
+}
+
 }  // namespace
 }  // namespace landfall::sim

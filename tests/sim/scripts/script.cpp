@@ -32,7 +32,7 @@ std::vector<Rank> ranks(Rank first, Rank end) {
 Script::Script(Job job)
     : world_(job.seed, wants_trace() ? &trace_ : nullptr, job.physics),
       cluster_(world_, job.size, without_logging(std::move(job.config)),
-               {.readmits_in_four = job.readmits_in_four}) {
+               {.readmits_in_four = job.readmits_in_four}, std::move(job.peer_timeouts)) {
   run_for(job.warm_up);
 }
 

@@ -23,6 +23,7 @@ inline constexpr Physics slow_link{.bytes_per_second = 2500, .socket_bytes = 100
 struct Job {
   Rank size = 2;
   protocol::Config config{};
+  std::map<Rank, Duration> peer_timeouts{};  ///< Of the ranks that differ from `config`.
   Physics physics{};
   unsigned readmits_in_four = 0;
   Duration warm_up = 1s;   ///< How long it has run when the script begins.

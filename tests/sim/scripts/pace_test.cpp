@@ -1,0 +1,94 @@
+// Healthy ranks that keep different paces: one runs only in short bursts, or has a shorter timeout.
+
+#include "tests/sim/scripts/script.hpp"
+
+namespace landfall::sim {
+namespace {
+
+struct Throttle {
+  Duration stopped;
+  Duration running;
+
+  [[nodiscard]] std::string describe() const {
+    return fmt::format("stopped for {} s, running for {} s", seconds(stopped), seconds(running));
+  }
+
+  /// Stops the rank again and again for 25 s, and calls `after_burst` before each new stop.
+  void apply(
+      Script& script, Rank rank, absl::FunctionRef<void()> after_burst = [] {}) const {
+    for (const Time end = script.now() + 25s; script.now() < end;) {
+      script.pause(rank, stopped);
+      script.run_for(stopped + running);
+      after_burst();
+    }
+  }
+};
+
+/// The sender is no neighbour, so only probes show that the path to it works.
+TEST(Pace, AThrottledRankKeepsAQuietPeer) {
+  for (const Throttle throttle : {Throttle{500ms, 20ms}, {800ms, 1ms}, {1s, 150ms}, {3s, 50ms}}) {
+    SCOPED_TRACE(throttle.describe());
+    Script script({.size = 20});
+    const Record& receive = script.receive(0, 10);
+    script.run_for(3s);
+    throttle.apply(script, 0);
+    script.send(10, 0);
+    script.run_for(3s);
+    EXPECT_THAT(receive, Succeeded());
+    EXPECT_THAT(script.losses(), IsEmpty());
+  }
+}
+
+TEST(Pace, AThrottledRankIsKeptByThePeerThatAwaitsIt) {
+  for (const Throttle throttle : {Throttle{2s, 30ms}, {4s, 30ms}, {hiccup, 30ms}}) {
+    SCOPED_TRACE(throttle.describe());
+    sweep(0ms, 300ms, 100ms, [&](Duration phase) {
+      Script script({});
+      const Record& receive = script.receive(0, 1);
+      script.run_for(1s + phase);
+      throttle.apply(script, 1);
+      script.send(1, 0);
+      script.run_for(3s);
+      EXPECT_THAT(receive, Succeeded());
+      EXPECT_THAT(script.losses(), IsEmpty());
+    });
+  }
+}
+
+/// It never runs for long enough to settle a proof, but every rank answers in each burst.
+TEST(Pace, AThrottledRankCompletesReceivesInEveryBurst) {
+  for (const Throttle throttle : {Throttle{1500ms, 300ms}, {4500ms, 600ms}}) {
+    SCOPED_TRACE(throttle.describe());
+    Script script({.size = 3});
+    std::vector<const Record*> receives;
+    while (receives.size() < 20) receives.push_back(&script.receive(0, 1));
+    script.run_for(1s);
+    std::size_t sent = 0;
+    throttle.apply(script, 0, [&] {
+      if (sent > 0) {
+        EXPECT_THAT(*receives.at(sent - 1), Succeeded());
+      }
+      // The receiver is stopped again before this one can reach it.
+      script.send(1, 0);
+      ++sent;
+    });
+    EXPECT_THAT(script.losses(), IsEmpty());
+  }
+}
+
+TEST(Pace, ARankWithAShorterTimeoutKeepsItsHealthyPeers) {
+  for (const Duration timeout : {200ms, 500ms, 1000ms}) {
+    SCOPED_TRACE(fmt::format("its timeout is {} s", seconds(timeout)));
+    Script script({.size = 20, .peer_timeouts = {{0, timeout}}});
+    const std::array receives{&script.receive(0, 1), &script.receive(0, 10)};
+    script.run_for(10s);
+    script.send(1, 0);
+    script.send(10, 0);
+    script.run_for(1s);
+    EXPECT_THAT(receives, Each(Pointee(Succeeded())));
+    EXPECT_THAT(script.losses(), IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace landfall::sim
