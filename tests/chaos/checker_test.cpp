@@ -15,15 +15,6 @@ class Checker : public testing::Test, public Story {
   void passes() const { EXPECT_THAT(broken_rules(), IsEmpty()); }
   void breaks(const std::string& rule) const { EXPECT_THAT(broken_rules(), ElementsAre(rule)); }
 
-  /// Rank 0 readmits rank 1 as a long cut heals, and loses it again 0.7 s later.
-  void lose_again_after_readmitting(double peer_apart_until) {
-    fault(Kind::cut, 0, 10, 22, only(1));
-    apart(0, 1, 16, 22.1);
-    apart(1, 0, 16, peer_apart_until);
-    post(0, Call::readmit, 1, 16.5, 22.1);
-    apart(0, 1, 22.8, 23);
-  }
-
   static void fail(Operation& operation, ErrorCode code, double seconds) {
     operation.code = code;
     operation.delivery = Delivery::unknown;
@@ -238,6 +229,21 @@ TEST_F(Checker, OldProcessMayBeHeardOnlyByARankThatReachesItAndNobodyWhoKnowsBet
   breaks("old_incarnation");
 }
 
+TEST_F(Checker, OldProcessMayBeHeardOnlyForALeaseAfterItWasLastInReach) {
+  fault(Kind::cut, 0, 9, 18, only(2));
+  fault(Kind::stop, 1, 10, 10.5);
+  const std::size_t replacement = start(1, 11);
+  close(replacement, 11.2);
+  fault(Kind::cut, 0, 12, 18, only(1));
+  note(1, Happening::replaced, 1, 13);
+  close(1, 19);
+  const auto [send, receive] = transfer(1, 0, 11.5, 15.9);
+  passes();
+  send.ready_us = at(16.2);
+  receive.ready_us = at(16.1);
+  breaks("old_incarnation");
+}
+
 TEST_F(Checker, OnlyOneEndOfASessionLearnsOfItsLoss) {
   fault(Kind::cut, 0, 10, 18, only(1));
   apart(0, 1, 17.5, 30);
@@ -360,36 +366,20 @@ TEST_F(Checker, CloseHangs) {
   breaks("no_hang");
 }
 
-TEST_F(Checker, WakingToAReadmissionExcusesALossOnlyIfThePeerGaveUpMeanwhile) {
+TEST_F(Checker, AReadmissionThatTimesOutAtThePeerExcusesNoLoss) {
   fault(Kind::cut, 0, 10, 22, only(1));
-  apart(0, 1, 16, 34.1);
-  apart(1, 0, 16, 35);
-  post(0, Call::readmit, 1, 21, 34.1);
-  fault(Kind::stop, 0, 23, 34);
-  apart(0, 1, 34.2, 35);
-  breaks("healthy_pair");
-  post(1, Call::readmit, 0, 23, 29, ErrorCode::peer_lost);
-  passes();
-}
-
-TEST_F(Checker, AReadmissionMayTimeOutOnlyWhileItsAcceptanceIsOnItsWay) {
-  lose_again_after_readmitting(23);
-  Operation& theirs = post(1, Call::readmit, 0, 16.1, 22.2, ErrorCode::peer_lost);
-  passes();
-  theirs.ready_us = at(22.7);
-  breaks("healthy_pair");
-}
-
-TEST_F(Checker, AReadmissionThatFailsEarlyExcusesNoLoss) {
-  lose_again_after_readmitting(23);
-  post(1, Call::readmit, 0, 22.05, 22.2, ErrorCode::peer_lost);
-  breaks("healthy_pair");
-}
-
-TEST_F(Checker, AFailedReadmissionExcusesNoLossOnceALaterOneHasSucceeded) {
-  lose_again_after_readmitting(22.3);
+  apart(0, 1, 16, 22.1);
+  apart(1, 0, 16, 23);
+  post(0, Call::readmit, 1, 16.5, 22.1);
   post(1, Call::readmit, 0, 16.1, 22.2, ErrorCode::peer_lost);
-  post(1, Call::readmit, 0, 22.25, 22.3);
+  passes();
+  apart(0, 1, 22.8, 23);
+  breaks("healthy_pair");
+}
+
+TEST_F(Checker, CutUnderFiveSecondsLosesAPeer) {
+  fault(Kind::cut, 0, 10, 14.9, only(1));
+  apart(0, 1, 16, 17);
   breaks("healthy_pair");
 }
 

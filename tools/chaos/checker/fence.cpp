@@ -7,6 +7,8 @@ namespace {
 
 /// A process is in reach when it has run, on a sound link, for long enough to be asked and answer.
 constexpr Micros time_to_ask_us = second;
+/// A proof that the old process ran is good for this long.
+constexpr Micros lease_us = 4 * second;
 
 /// When `life` first heard of a newer process than `old`.
 Micros heard_of_successor_us(const Life& life, const Life& old) {
@@ -47,18 +49,18 @@ Fence::Fence(const Inquiry& inquiry, const Life& observer, const Life& old)
 bool Fence::rejects_at(Micros at_us) const {
   if (at_us > heard_us_) return true;
   return at_us > joined_us_ &&
-         (!reached_old_process_by(at_us) || reaches_an_informed_process_at(at_us));
+         (!lately_reached_old_process(at_us) || reaches_an_informed_process_at(at_us));
 }
 
-bool Fence::reached_old_process_by(Micros at_us) const {
+bool Fence::lately_reached_old_process(Micros at_us) const {
   const Timeline& timeline = inquiry_.timeline;
+  const Micros from_us =
+      std::max(timeline.successor_started_us(old_), at_us - lease_us - inquiry_.clock_error_us);
   std::vector<Span> spans = timeline.pauses(old_);
-  // A link may carry packets again as soon as its cut has ended.
   for (const Outage& outage : timeline.cuts(observer_.rank, old_.rank)) {
     spans.push_back({outage.start_us, outage.end_us});
   }
-  return time_outside(joined(spans), timeline.successor_started_us(old_),
-                      std::min(at_us, timeline.killed_us(old_))) > 0;
+  return time_outside(joined(spans), from_us, std::min(at_us, timeline.killed_us(old_))) > 0;
 }
 
 bool Fence::reaches_an_informed_process_at(Micros at_us) const {

@@ -15,7 +15,7 @@ class Fence {
  private:
   /// The contract's one exception takes both of these: the observer reaches the old process, still
   /// running, and nobody who knows of the new one.
-  [[nodiscard]] bool reached_old_process_by(Micros at_us) const;
+  [[nodiscard]] bool lately_reached_old_process(Micros at_us) const;
   [[nodiscard]] bool reaches_an_informed_process_at(Micros at_us) const;
 
   const Inquiry& inquiry_;

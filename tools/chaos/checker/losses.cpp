@@ -7,55 +7,13 @@
 namespace landfall::chaos {
 namespace {
 
-/// For a greeting's answer, with one retransmission.
-constexpr Micros longest_flight_us = 300 * millisecond;
-
-/// Whether the peer gave up on `life` while the latter's last readmission was pending, or before
-/// the news of its success had arrived. Such an acceptance is already void.
-bool was_readmitted_too_late(const Inquiry& inquiry, const Life& life, const Note& loss) {
-  const auto is_readmit = [](const Operation& operation, Rank peer) {
-    return operation.kind == Call::readmit && operation.done() && has(operation.peers, peer);
-  };
-  const Operation* last = nullptr;
-  for (const Operation& operation : life.operations) {
-    if (is_readmit(operation, loss.peer) && operation.posted_us < loss.at_us) last = &operation;
-  }
-  if (last == nullptr || last->ready_us + second < loss.at_us) return false;
-  const auto meanwhile = [&](Micros at_us) {
-    return last->posted_us < at_us && at_us < last->ready_us;
-  };
-  // A peer that runs on gives up only by timing out, and its next success is a new session.
-  const auto failed_to_meet = [&](const Life& other, const Operation& theirs) {
-    return is_readmit(theirs, life.rank) && !theirs.ok() && theirs.posted_us < last->ready_us &&
-           last->posted_us < theirs.ready_us &&
-           theirs.ready_us < last->ready_us + longest_flight_us + inquiry.clock_error_us &&
-           (theirs.code != ErrorCode::peer_lost ||
-            theirs.ready_us - theirs.posted_us >= longest_hiccup_us) &&
-           readmitted_us(other, life.rank, theirs.ready_us) >= loss.at_us - inquiry.clock_error_us;
-  };
-  const auto lost_it = [&](const Note& note) {
-    return note.kind == Happening::lost && note.peer == life.rank && meanwhile(note.at_us);
-  };
-  return std::ranges::any_of(inquiry.history.lives, [&](const Life& other) {
-    const auto gave_up = [&](const Operation& theirs) { return failed_to_meet(other, theirs); };
-    return other.rank == loss.peer && (std::ranges::any_of(other.notes, lost_it) ||
-                                       std::ranges::any_of(other.operations, gave_up));
-  });
-}
-
 bool follows_a_fault(const Inquiry& inquiry, const Life& life, const Note& loss) {
   const std::vector<Span> spans = inquiry.timeline.disturbances(life, loss.peer);
-  bool is_near_one = false;
-  for (const Span& span : spans) {
-    if (loss.at_us + inquiry.clock_error_us < span.excuses_from_us ||
-        time_outside(spans, span.end_us, loss.at_us) > error_deadline_us) {
-      continue;
-    }
-    is_near_one = true;
-    if (readmitted_us(life, loss.peer, span.mended_us + inquiry.clock_error_us) >= loss.at_us)
-      return true;
-  }
-  return is_near_one && was_readmitted_too_late(inquiry, life, loss);
+  return std::ranges::any_of(spans, [&](const Span& span) {
+    return loss.at_us + inquiry.clock_error_us >= span.excuses_from_us &&
+           time_outside(spans, span.end_us, loss.at_us) <= error_deadline_us &&
+           readmitted_us(life, loss.peer, span.end_us + inquiry.clock_error_us) >= loss.at_us;
+  });
 }
 
 /// A session that one end has given up is over at the other too. The first loss is judged alone.

@@ -8,11 +8,6 @@ namespace {
 /// Two hiccups closer than this count as one, since the first may not have been repaired yet.
 constexpr Micros repair_us = 500 * millisecond;
 
-/// TCP doubles its retransmission timer, so a cut can be felt for twice as long as it lasted.
-Micros felt_until_us(const Fault& cut) {
-  return cut.end_us + std::min(cut.end_us - cut.start_us, longest_hiccup_us / 2);
-}
-
 Micros last_time_in(const Life& life) {
   Micros last_us = 0;
   for (const Note& note : life.notes) last_us = std::max(last_us, note.at_us);
@@ -39,7 +34,6 @@ std::vector<Span> joined(std::vector<Span> spans, Micros gap_us) {
     }
     Span& last = result.back();
     last.end_us = std::max(last.end_us, span.end_us);
-    last.mended_us = std::max(last.mended_us, span.mended_us);
     last.excuses_from_us = std::min(last.excuses_from_us, span.excuses_from_us);
   }
   return result;
@@ -95,8 +89,7 @@ std::vector<Span> Timeline::link_troubles(Rank a, Rank b) const {
   std::vector<Span> spans;
   for (const Fault& fault : history_.faults) {
     if (!fault.lies_between(a, b)) continue;
-    if (is_cut(fault)) spans.push_back({fault.start_us, felt_until_us(fault), never, fault.end_us});
-    if (fault.kind == Fault::Kind::reset || fault.kind == Fault::Kind::corrupt) {
+    if (is_cut(fault) || fault.kind == Fault::Kind::reset || fault.kind == Fault::Kind::corrupt) {
       spans.push_back({fault.start_us, fault.end_us});
     }
   }

@@ -14,7 +14,6 @@ struct Span {
   Micros start_us = 0;
   Micros end_us = 0;
   Micros excuses_from_us = never;  ///< From when on it is reason enough to lose the peer.
-  Micros mended_us = end_us;       ///< When the fault itself ended. TCP may notice later.
 };
 
 /// A time in which a peer could not answer.

@@ -151,9 +151,8 @@ class FaultInjector {
     const bool is_long = fault_mix_ == FaultMix::everything && random_.one_in(3);
     if (is_long)
       return random_.between(random_.one_in(3) ? 3 * second : 10'500 * millisecond, 12 * second);
-    if (kind == Kind::stop && random_.one_in(2))
-      return random_.between(4 * second, 4'850 * millisecond);
-    return random_.spread(20 * millisecond, kind == Kind::stop ? 4 * second : 2'300 * millisecond);
+    if (random_.one_in(2)) return random_.between(4 * second, 4'850 * millisecond);
+    return random_.spread(20 * millisecond, 4 * second);
   }
 
   /// Usually one rank, and occasionally the most that are allowed.
