@@ -6,6 +6,9 @@
 namespace landfall::sim {
 namespace {
 
+/// How long a receiver must have run, with another process in reach, to have heard its news.
+constexpr Duration time_to_ask = 1s;
+
 /// One completed receive, and a replacement of its sender.
 class Case {
  public:
@@ -30,7 +33,11 @@ class Case {
     }
     if (!has_run_lately(old_)) return true;
     // Nor does anybody call one that has been replaced since.
-    const auto could_tell = [&](const Life& life) { return could_have_told(life); };
+    const Time since = asking_since();
+    // It cannot ask the replacement itself, whose address it does not know.
+    const auto could_tell = [&](const Life& life) {
+      return could_have_told(life, &life == &replacement_ ? lately_ : since);
+    };
     return !history_.is_superseded(receiver_, done_) &&
            std::ranges::any_of(history_.lives, could_tell);
   }
@@ -48,18 +55,27 @@ class Case {
     return end > lately_ && faults_.time_awake(life, lately_, end) > 0s;
   }
 
-  /// Whether `life` has known of the replacement, and been within the receiver's reach, for a whole
-  /// lease. The receiver's own pauses excuse nothing: it must ask when it wakes.
-  [[nodiscard]] bool could_have_told(const Life& life) const {
+  /// Since when the receiver has run for `time_to_ask`. Its own pauses excuse nothing beyond a
+  /// lease: after that it must ask when it wakes.
+  [[nodiscard]] Time asking_since() const {
+    Time since = done_.time - time_to_ask;
+    while (since > lately_ && faults_.time_awake(receiver_, since, done_.time) < time_to_ask) {
+      since -= 10ms;
+    }
+    return std::max(since, lately_);
+  }
+
+  /// Whether `life` has known of the replacement, and been within the receiver's reach, since then.
+  [[nodiscard]] bool could_have_told(const Life& life, Time since) const {
     if (&life == &receiver_ || !life.is_active(done_) || history_.is_superseded(life, done_)) {
       return false;
     }
     const auto is_in_the_way = [&](const Fault* fault) {
       const bool parts_them = fault->kind == Fault::Kind::cut ||
                               fault->kind == Fault::Kind::noise || fault->life == &life;
-      return parts_them && fault->start < done_.time && fault->end > lately_;
+      return parts_them && fault->start < done_.time && fault->end > since;
     };
-    return knew_by(life, lately_) &&
+    return knew_by(life, since) &&
            std::ranges::none_of(faults_.between(receiver_, life), is_in_the_way);
   }
 

@@ -108,14 +108,16 @@ bool was_long_disturbed(const FaultIndex& faults, const Life& life, const Life& 
   return time <= until + longest_hiccup && until - since >= longest_hiccup;
 }
 
-bool has_any_trouble(const History& history, Moment at) {
+bool could_have_missed_departure(const History& history, const Life& peer, Moment at) {
   const auto lasted = [&](const Fault& fault) {
     return fault.kind != Kind::stalled_writer && fault.kind != Kind::starved &&
            fault.start < at.time;
   };
   return std::ranges::any_of(history.faults, lasted) ||
          std::ranges::any_of(history.lives, [&](const Life& life) {
-           return life.crashed < at || (life.generation > 0 && life.born < at);
+           // A process that was replaced before the peer began to close carried no news of that.
+           return life.crashed < at ||
+                  (life.generation > 0 && life.born < at && peer.closing < life.joined);
          });
 }
 
@@ -138,7 +140,7 @@ bool may_lose(const History& history, const FaultIndex& faults, const Life& life
   // A survivor that hears no events will never readmit a replacement.
   if (!peer.has_handler && life.generation > peer.roster[life.rank]) return true;
   // The news that it left in good order can be lost with whoever carried it.
-  if (peer.closing < at) return has_any_trouble(history, at);
+  if (peer.closing < at) return could_have_missed_departure(history, peer, at);
   // The peer gave up first, and is judged for that itself.
   const Moment start = session_start(life, peer.rank, at);
   if (peer.lost_between(life.rank, start, at, life.generation)) return true;
