@@ -33,7 +33,7 @@ struct LossNotice {
   Rank from = 0;
   Rank to = 0;
   std::uint32_t is_acknowledgement = 0;
-  std::uint32_t hops_left = 32;
+  std::uint32_t hops_left = 0;
 };
 
 static_assert(Packed<Heartbeat> && sizeof(Heartbeat) == 32);

@@ -107,8 +107,8 @@ void Handshakes::finish(Pending& pending) {
   if (done.is_kept_alive) done.connection.socket().keep_alive(false);
   const wire::Greeting& mine = done.handshake.sent().greeting;
   if (!done.was_dialled && mine.verdict != wire::Verdict::accepted) return;
-  owner_.handle_greeted(
-      {std::move(done.connection), mine, done.handshake.received().greeting, done.began});
+  owner_.handle_greeted({std::move(done.connection), mine, done.handshake.received().greeting,
+                         std::move(done.handshake.received().report), done.began});
 }
 
 void Handshakes::handle_tick() {

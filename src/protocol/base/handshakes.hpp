@@ -16,7 +16,8 @@ struct Greeted {
   Connection connection;
   wire::Greeting mine;
   wire::Greeting theirs;
-  Instant began;  ///< The other end was running at some time after this.
+  std::string report;  ///< What came with `theirs`.
+  Instant began;       ///< The other end was running at some time after this.
 
   [[nodiscard]] bool was_dialled() const { return mine.is_answer == 0; }
 };

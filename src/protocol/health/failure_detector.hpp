@@ -56,6 +56,9 @@ class FailureDetector {
   [[nodiscard]] bool is_suspected(Rank rank) const {
     return silence_of(rank) >= config_.suspect_after();
   }
+  [[nodiscard]] bool is_long_gone(Rank rank) const {
+    return silence_of(rank) >= config_.lose_after();
+  }
   /// Whether a connection to it has broken, and it has not been known to run since.
   [[nodiscard]] bool may_have_crashed(Rank rank) const { return peers_[rank].broken_at != never; }
 

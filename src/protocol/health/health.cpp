@@ -352,7 +352,8 @@ void Health::handle_notice(const wire::LossNotice& notice, std::string_view why)
                   .session = notice.session,
                   .from = notice.to,
                   .to = notice.from,
-                  .is_acknowledgement = 1},
+                  .is_acknowledgement = 1,
+                  .hops_left = roster_.size()},
                  {});
   host_.tell_engine([member = roster_[notice.from], session = notice.session,
                      why = std::string(why)](HealthClient& engine) {

@@ -26,7 +26,8 @@ class LossNotices {
                                   .to_life = peer.life,
                                   .session = session,
                                   .from = roster_.self().rank,
-                                  .to = peer.rank};
+                                  .to = peer.rank,
+                                  .hops_left = roster_.size()};
     const Owed& owed = owed_[peer.rank] = {notice, std::move(why)};
     if (can_reach(owed)) send(owed.notice, owed.why);
   }
@@ -39,7 +40,8 @@ class LossNotices {
     }
   }
 
-  /// Sends some again, each in turn. A suspect's notice waits until it is known to run.
+  /// Sends some again, each in turn. One to a rank that is long gone waits until it is known to
+  /// run.
   void repeat(Send send) {
     constexpr std::size_t most = 256;
     std::erase_if(owed_, [this](const auto& entry) {
@@ -68,7 +70,7 @@ class LossNotices {
   };
 
   [[nodiscard]] bool can_reach(const Owed& owed) const {
-    return !detector_.is_suspected(owed.notice.to);
+    return !detector_.is_long_gone(owed.notice.to);
   }
 
   const Roster& roster_;

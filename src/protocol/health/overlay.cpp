@@ -127,16 +127,18 @@ void Overlay::handle_tick() {
       // The peer may have a longer timeout, and beat too slowly for this node's.
       beat(link, silence > period() + config_.pace());
     }
+    const bool is_dead_end = !topology_.is_neighbour(link.rank()) && silence > config_.lose_after();
+    // The newest stays, since it may be a bridge to other survivors.
+    const bool is_surplus = is_substitute(link) && link.was_dialled && !is_new(link) &&
+                            !is_closing &&
+                            (&link != newest_own || topology_.missing_neighbours() == 0) &&
+                            substitutes() > topology_.missing_neighbours();
     if (silence > 5 * config_.pace() && link.connection.socket().is_stuck()) {
       // A new connection gets through a healed path sooner than TCP's backed-off retries would.
       link.connection.socket().abort();
       drop(link.rank());
-    } else if (!topology_.is_neighbour(link.rank()) && silence > config_.lose_after()) {
+    } else if (is_dead_end || is_surplus) {
       close(link);
-    } else if (is_substitute(link) && link.was_dialled && !is_new(link) && !is_closing &&
-               (&link != newest_own || topology_.missing_neighbours() == 0) &&
-               substitutes() > topology_.missing_neighbours()) {
-      close(link);  // The newest stays, since it may be a bridge to other survivors.
     }
   });
 }

@@ -57,10 +57,6 @@ std::size_t Topology::missing_neighbours() const {
   });
 }
 
-bool Topology::is_long_gone(Rank rank) const {
-  return detector_.silence_of(rank) > config_.lose_after();
-}
-
 void Topology::handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint64_t()> random) {
   plan_.clear();
   if (substitutes < missing_neighbours()) plan_substitute(random());
@@ -89,7 +85,7 @@ void Topology::plan_search() {
     const Rank rank = ahead(distance);
     if (roster_.has_left(rank)) continue;
     if (!detector_.is_suspected(rank)) break;
-    (is_long_gone(rank) ? long_gone : recent).push_back(rank);
+    (detector_.is_long_gone(rank) ? long_gone : recent).push_back(rank);
   }
   plan_longest_undialled(std::move(long_gone), 1);
   plan_longest_undialled(std::move(recent), searched_in_a_tick);
@@ -134,7 +130,7 @@ std::optional<Rank> Topology::next_dial() {
     if (is_due(rank) && !roster_.has_left(rank)) return rank;
   }
   std::erase_if(crash_checks_, [this](Rank rank) {
-    return !detector_.may_have_crashed(rank) || is_long_gone(rank);
+    return !detector_.may_have_crashed(rank) || detector_.is_long_gone(rank);
   });
   for (const Rank rank : crash_checks_) {
     if (is_due(rank)) return rank;
@@ -161,7 +157,7 @@ void Topology::note_dial(Rank rank) {
   contact.is_dialling = true;
   contact.dialled_at = clock_.awake();
   contact.backoff.note_failure();  // Until its connection has lasted.
-  const int most_ticks = is_long_gone(rank) ? 10 : 3;
+  const int most_ticks = detector_.is_long_gone(rank) ? 10 : 3;
   contact.next_dial = clock_.awake() + contact.backoff.delay(most_ticks * config_.pace());
   if (is_seeking_heir_) next_heir_dial_ = clock_.awake() + head_start;
   std::erase(plan_, rank);

@@ -73,7 +73,6 @@ class Topology {
     return (config_.rank + distance) % roster_.size();
   }
   [[nodiscard]] bool is_due(Rank rank) const { return contacts_[rank].due() <= clock_.awake(); }
-  [[nodiscard]] bool is_long_gone(Rank rank) const;
   [[nodiscard]] bool could_be_heir(Rank rank) const;
   [[nodiscard]] std::optional<Rank> next_heir() const;
   void plan_longest_undialled(std::vector<Rank> ranks, std::size_t most);

@@ -22,7 +22,7 @@ constexpr std::uint64_t max_unreported_frames = FrameWindow::acknowledge_every;
 /// This many are worth a packet of their own.
 constexpr std::size_t max_held_confirms = 24;
 
-constexpr unsigned ticks_that_show_a_slow_link = 8;
+constexpr unsigned ticks_that_show_a_slow_link = 5;
 
 /// Starts the timer if `holds`, and otherwise stops it. Returns how long it has run.
 Duration time_held(Time& since, bool holds, Time now) {
@@ -109,7 +109,7 @@ void Links::break_link(Peer& peer, const std::string& why, Duration unnoticed_fo
   drop(peer);
   if (was_ending) return;
   // A record that takes seconds to cross may be hit every time. Chunks make headway in small steps.
-  if (was_trickling && !std::exchange(peer.out.pulls_large, true)) peer.stall.clear();
+  if (was_trickling) peer.out.pulls_large = true;
   if (was_synced)
     engine_.tell_health([member = peer.member](Health& health) { health.note_broken(member); });
   // The peer would take the refusals that follow for a crash, so it is owed a farewell.
@@ -170,7 +170,12 @@ bool Links::is_stuck(Peer& peer) {
   if (link.acknowledged_bytes >= link.written_bytes()) return false;
   const std::uint64_t bytes = link.socket().acknowledged_bytes();
   if (std::exchange(link.acknowledged_bytes, bytes) == bytes) return link.socket().is_stuck();
-  if (!peer.is_suspected()) ++link.ticks_trickling;
+  // A frame that takes seconds to cross is under way, and `break_link` sees that it is so only
+  // once.
+  if (!peer.is_suspected() && ++link.ticks_trickling >= ticks_that_show_a_slow_link &&
+      !peer.out.pulls_large) {
+    peer.stall.clear();
+  }
   return false;
 }
 

@@ -58,6 +58,8 @@ class Sessions final : public Connector::Client {
   }
 
  private:
+  static constexpr std::string_view lost_prefix = "the peer is lost: ";
+
   wire::Verdict judge(const wire::Greeting& greeting, wire::Greeting& answer);
   wire::Verdict judge_session(Peer& peer, const wire::Greeting& greeting, wire::Greeting& answer);
   std::string members(bool only_restarted);

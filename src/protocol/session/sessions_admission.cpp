@@ -35,6 +35,12 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
   }
   answer.verdict = judge(greeting, answer);
   if (answer.verdict == Verdict::running) return {answer, members(false)};
+  if (answer.verdict == Verdict::lost) {
+    // This may overtake the loss notice, and only this end may know the cause.
+    const CauseRef& cause = engine_.peer(greeting.sender.rank).cause;
+    const bool says_why = cause && cause->text.starts_with(lost_prefix);
+    return {answer, says_why ? cause->text.substr(lost_prefix.size(), wire::max_reason_bytes) : ""};
+  }
   const bool is_fenced = answer.verdict == Verdict::accepted && greeting.purpose == Purpose::fence;
   return {answer, is_fenced ? members(true) : ""};
 }
@@ -190,7 +196,8 @@ bool Sessions::take_answer(Peer& peer, const Greeted& greeted) {
       return false;
     case Verdict::lost:
       if (peer.state != PeerState::readmitting) {
-        lose(peer, "it has declared this rank lost");
+        lose(peer, "it has declared this rank lost" +
+                       (greeted.report.empty() ? "" : ": " + greeted.report));
         return false;
       }
       peer.session = std::max(peer.session, answer.session + 1);

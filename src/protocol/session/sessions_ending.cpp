@@ -106,7 +106,8 @@ void Sessions::lose(Peer& peer, const std::string& why) {
       engine_.log(LogLevel::warning, fmt::format("lost rank {} ({}): {}", peer.rank(),
                                                  wire::to_string(peer.member.endpoint), why));
     }
-    end(peer, PeerState::lost, make_cause(ErrorCode::peer_lost, "the peer is lost: " + why), false);
+    end(peer, PeerState::lost, make_cause(ErrorCode::peer_lost, std::string(lost_prefix) + why),
+        false);
     if (peer.session > 0 && !end_cause_) {
       engine_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
         health.send_loss_notice(member, session, why);

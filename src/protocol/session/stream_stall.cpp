@@ -22,7 +22,9 @@ bool StreamStall::note_fault(Time happened_at, Time attempt_began, const std::st
   // A pause too short for suspicion may have hidden the start of this.
   if (owed_since_ < happened_at - 20 * config.tick())
     timer_.note_trouble(happened_at - 5 * config.tick());
-  return timer_.note_fault(happened_at, attempt_began, config.longest_hiccup());
+  const bool keeps_failing = timer_.note_fault(happened_at, attempt_began, config.longest_hiccup());
+  // Attempts that fail at once leave time to spare, in case a hiccup was followed by bad luck.
+  return keeps_failing && happened_at - std::min(owed_since_, started_at()) >= 66 * config.tick();
 }
 
 bool StreamStall::review(Time now, bool is_peer_suspected, const Config& config) {
