@@ -9,10 +9,12 @@ namespace landfall::protocol {
 /// The first progress may be from before the trouble. It takes a second one, or a quiet spell.
 void StreamStall::note_progress(Time now) {
   const Time started_at = timer_.started_at();
+  const Time owed_since = owed_since_;
   const bool is_first = timer_.is_running() && progress_at_ == never;
   if (!is_idle()) clear();
   if (!is_first) return;
   timer_.note_trouble(started_at);
+  owed_since_ = owed_since;
   progress_at_ = now;
 }
 
