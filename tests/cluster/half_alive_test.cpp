@@ -97,7 +97,14 @@ TEST(HalfAlive, AReceiverWithoutDescriptorsLeavesNeitherEndWaiting) { send_witho
 
 /// At this rate the stopped sender's kernel goes on sending for seconds.
 void stop_a_sender_on_a_very_slow_link(std::size_t bytes, std::size_t count) {
-  Scenario job({.ranks = 2, .link_bits_per_second = 250'000});
+  Scenario job({.ranks = 2, .own_networks = true});
+  // The queue is short, so that heartbeats and probes get through while the data drains.
+  job.prepare([&] {
+    job.run_on(0,
+               {"sh", "-c",
+                "/sbin/ip link set star0 mtu 1500 && "
+                "/sbin/tc qdisc replace dev star0 root tbf rate 250kbit burst 4k latency 200ms"});
+  });
   job.start([&](Node& node) {
     catch_up(node, 1 - node.rank());
     std::vector<Transfer> transfers;
