@@ -24,7 +24,7 @@ std::vector<Rank> choose_crowd(Random& random, Rank size) {
 
 void schedule_slow_hosts(Cluster& cluster, Time start) {
   World& world = cluster.stage().world;
-  const Duration longest_gap = world.random.pick<Duration>({20ms, 100ms, 400ms});
+  const Duration longest_gap = world.random.pick<Duration>({20ms, 100ms, 400ms, 800ms});
   for (const Rank rank : choose_crowd(world.random, cluster.size())) {
     world.at(start, [&cluster, rank, gap = world.random.between(longest_gap / 2, longest_gap),
                      duration = world.random.between(3s, 13s)] {
