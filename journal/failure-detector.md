@@ -52,3 +52,57 @@ acknowledgement.
 **Leaving.** Departures travel in the heartbeats. A closing rank exits when a rank that stays, or a
 closing one of a lower rank, has echoed a heartbeat with all its news; or when every other rank has left
 or refuses its calls.
+
+## Weighed and not built
+
+| Option | Why not |
+|---|---|
+| Datagrams: one signed ping to each awaited peer | One proof instead of two, and no descriptors. But sites open TCP ports for Landfall and no others, a datagram's path is not TCP's, and 1,000 ranks on one host would trade 500,000 a second |
+| A second listener for health | A hosts file gives a rank one port, so released programs would break |
+| Flooding loss notices | A quarter of 512 ranks cut off makes 49,000 of them. Routed along the proofs, each costs about four hops |
+| Asking every awaited suspect at once | On a starved host everybody is a suspect, and that is the old storm. Searching only the gap above oneself costs nothing while neighbours answer |
+| Raising the soft descriptor limit | `ulimit -n` lowers the hard limit too, so scarcity has to work anyway |
+
+## What changed after that
+
+[model-checking.md](model-checking.md) has the six flaws that spin found. The largest was in the leases:
+one that never quite lapsed skipped the settling second. Now a proof counts only up to the oldest proof of
+the whole job, or once it has settled, and there is no lapsed state. These came from tests:
+
+| Found | By | Now |
+|---|---|---|
+| A dial that was silent for 2 s was repeated. The acceptor took the hang-up for a fault, and 256 ranks on 2 cores lost each other after 14 s | `DenseStart` | A silent dial waits, with TCP keepalive. Whoever gives up says `hang_up` or busy |
+| At 250 kbit/s behind a 4 MB queue, heartbeats wait 10 s behind one tile | `SlowLink` | A steady flow is worth a proof 1.5 s old, but only while probes go unanswered too. Without that condition a stopped sender took 11.4 s to notice |
+| One write across a one-way cut passed for a flow: 12 s | Seed 195 | The flow must have lasted 1.5 s |
+| Ranks start together, so they beat together and each hop took a whole period | The `settles` rule | Each connection has a random phase |
+| Two survivors turned each other away, because their own searches had every socket | `Crowds.TwoSurvivors` | A caller pre-empts a search |
+| A starved rank with three probe sockets lost healthy paths that it had not got round to | 21 of 200 large schedules | A probe that waits is no evidence |
+| Any heartbeat counted as a proof, so neighbours never lost a rank whose control thread was stuck | [audit.md](audit.md) | A rank vouches for itself only up to the start of its present turn |
+| Periods were counted in ticks, so a rank that ran for 30 ms in 4 s never spoke | The same | They follow the clock |
+| A lack of descriptors was "never evidence", so a leak in the application hung the job | The same | It is a fault that names the limit, after idle connections have been given back |
+| A pause hid the start of lasting noise, and its first acknowledgement restarted the clock: 10.5 s | Seed 20488 | Suspicion starts the clock, and the first progress does not stop it |
+
+Wrong guesses:
+
+- That attempts which fail at once could be judged after 5.1 s instead of 5.6. Eight of 60,000 schedules
+  then lost a peer to a flipped bit just after a hiccup. The rule went the other way: they get 6.6 s.
+- That a rank which wakes could be made to wait 1 s before it trusts the whole job's proofs. One that is
+  paused again and again then never receives anything. It waits 50 ms, and a replacement's `join` needs one
+  acknowledgement at least.
+- That the health thread should accept every connection. It then costs each a wake-up. The control thread
+  accepts, and health looks once a tick, or takes over when sockets are short.
+
+## What it costs
+
+`all-pairs` on 512 ranks and 16 cores, against 0.1.0 with a timeout of 60 s, three alternating runs each:
+
+| Commit | Seconds | 0.1.0 |
+|---|---|---|
+| The first that passed | 5.7, 6.2, 6.7 | 4.1, 4.3, 4.4 |
+| The control thread accepts, ticks visit only active connections, and the first messages ride on `sync` | 5.7, 6.0, 6.0 | 4.4, 4.5, 5.2 |
+
+With 32 ranks on a core, whatever a rank does by the clock is multiplied by 32. The health thread's 0.2% of
+a core is 6 to 8% of that machine, and 0.1.0 at 60 s does a tenth of its periodic work. In one profile of the
+timed part, health had 1,200 of 12,700 samples, the movers 700 more than in 0.1.0, and the control thread 900
+more. A second design, such as a handshake of one round trip, has not been tried. Nor has the yardstick of a
+paced connection to each awaited peer been run beside it.

@@ -1,5 +1,6 @@
 #include "protocol/messaging/copies.hpp"
 
+#include <algorithm>
 #include <cassert>
 
 namespace landfall::protocol {
@@ -8,7 +9,8 @@ using Kind = Operation::Kind;
 
 void Copies::copy_into(const Operation& receive, std::span<const std::byte> payload) {
   for_each_slice(receive, 0, payload.size(), [&](std::span<std::byte> slice) {
-    std::ranges::copy(payload.first(slice.size()), slice.begin());
+    // GCC 12 compiles std::ranges::copy between spans to a loop over single bytes.
+    std::copy_n(payload.data(), slice.size(), slice.data());
     payload = payload.subspan(slice.size());
   });
 }
@@ -16,7 +18,7 @@ void Copies::copy_into(const Operation& receive, std::span<const std::byte> payl
 void Copies::copy_aside(Peer& peer, Operation& operation, std::span<const std::byte> payload) {
   if (!operation.storage) {
     operation.storage = std::make_unique_for_overwrite<std::byte[]>(operation.size);
-    std::ranges::copy(payload, operation.storage.get());
+    std::copy_n(payload.data(), payload.size(), operation.storage.get());
   }
   begin(peer, operation);
   host_.copy_aside(operation);
@@ -25,7 +27,7 @@ void Copies::copy_aside(Peer& peer, Operation& operation, std::span<const std::b
 void Copies::run(const Operation& operation) {
   std::byte* next = operation.storage.get();
   if (operation.kind == Kind::receive) return copy_into(operation, {next, operation.size});
-  for (const auto piece : operation.pieces) next = std::ranges::copy(piece, next).out;
+  for (const auto piece : operation.pieces) next = std::copy_n(piece.data(), piece.size(), next);
 }
 
 void Copies::begin(Peer& peer, Operation& operation) {
