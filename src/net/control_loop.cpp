@@ -25,6 +25,9 @@ struct LaneRecall final : Job {
   protocol::Peer* peer = nullptr;
 };
 
+// Made ahead, since after the claim the send is in flight, and an exception could not undo that.
+thread_local std::unique_ptr<LaneRecall> spare_recall;
+
 }  // namespace
 
 template <typename Command>
@@ -147,6 +150,10 @@ void ControlLoop::deliver(Batch batch) {
   queue_.push(std::move(batch));
 }
 
+void ControlLoop::prepare_to_post() {
+  if (!spare_recall) spare_recall = std::make_unique<LaneRecall>();
+}
+
 void ControlLoop::post(Operation& operation) {
   operation.posted_at = Clock::now();
   if (operation.kind == Operation::Kind::send) {
@@ -173,19 +180,15 @@ void ControlLoop::post(Job* job, bool can_wait) {
 }
 
 bool ControlLoop::send_express(Operation& send) {
-  // Made ahead, since after the claim the send is in flight, and an exception could not undo that.
-  thread_local std::unique_ptr<LaneRecall> recall;
-  if (!recall) recall = std::make_unique<LaneRecall>();
-
   alignas(64) std::array<std::byte, (16 << 10) + sizeof(wire::Frame)> space;
   protocol::Peer& peer = engine_.peer(send.peer());
   const auto frame = engine_.claim_express_lane(send, space);
   if (frame.empty()) return false;
   abort_on_exception([&] {
     if (!peer.lane.write(frame)) return;
-    recall->engine = &engine_;
-    recall->peer = &peer;
-    post(recall.release(), false);
+    spare_recall->engine = &engine_;
+    spare_recall->peer = &peer;
+    post(spare_recall.release(), false);
   });
   peer.lane.note_written(Clock::now());
   return true;

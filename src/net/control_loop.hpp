@@ -33,6 +33,8 @@ class ControlLoop final : public protocol::EngineHost {
   // Any thread may call these.
   /// Whether the caller is the control thread or its stand-in.
   [[nodiscard]] bool is_own_thread() const { return this_threads_loop_ == this; }
+  /// Allocates what this thread's next `post(operation)` may need, so that the post cannot throw.
+  static void prepare_to_post();
   void post(protocol::Operation& operation);
   void post(protocol::Operation& operation, protocol::Operation::Action action);
   void post(Function<void(protocol::Engine&)> command);

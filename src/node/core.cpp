@@ -173,6 +173,7 @@ void Core::command(Function<void(protocol::Engine&)> work) {
 OperationId Core::post(Draft operation) {
   const auto alive = shared_from_this();
   const OperationId id{operation->id};
+  net::ControlLoop::prepare_to_post();
   if (validate(operation)) loop.post(*operation.release());
   return id;
 }

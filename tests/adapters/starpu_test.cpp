@@ -170,6 +170,9 @@ TEST_F(StarPu, WorkersAreLoweredOnlyWhenAsked) {
 }  // namespace landfall::test
 
 int main(int argc, char** argv) {
+  // Ranks that StarPU takes for one host would write and read one calibration file at once.
+  const std::string host = "rank" + std::to_string(landfall::Options::from_environment().rank);
+  setenv("STARPU_HOSTNAME", host.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
   starpu_conf configuration;
   starpu_conf_init(&configuration);
   configuration.ncpus = 2;

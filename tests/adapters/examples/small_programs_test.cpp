@@ -31,12 +31,15 @@ class AdapterExample : public WithFolder, public testing::WithParamInterface<con
   [[nodiscard]] launch::Command command() const {
     if (GetParam() != std::string_view("starpu_example"))
       return {"env", "OMP_NUM_THREADS=2", program(GetParam())};
-    // StarPU has leaks of its own.
+    // StarPU has leaks of its own, and ranks with one host name race to write its calibration.
     return {"env",
             "ASAN_OPTIONS=detect_leaks=0",
             "STARPU_HOME=" + folder.string(),
             "STARPU_WORKERS_NOBIND=1",
             "STARPU_NCPU=2",
+            "sh",
+            "-c",
+            "STARPU_HOSTNAME=rank$LANDFALL_RANK exec \"$0\"",
             program(GetParam())};
   }
 };
