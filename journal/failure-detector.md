@@ -100,9 +100,16 @@ Wrong guesses:
 |---|---|---|
 | The first that passed | 5.7, 6.2, 6.7 | 4.1, 4.3, 4.4 |
 | The control thread accepts, ticks visit only active connections, and the first messages ride on `sync` | 5.7, 6.0, 6.0 | 4.4, 4.5, 5.2 |
+| 251d7d9, 21 runs, each with the right digest | 5.0 to 8.1, median 5.9 | 3.9, 4.1, 5.0 |
 
 With 32 ranks on a core, whatever a rank does by the clock is multiplied by 32. The health thread's 0.2% of
 a core is 6 to 8% of that machine, and 0.1.0 at 60 s does a tenth of its periodic work. In one profile of the
 timed part, health had 1,200 of 12,700 samples, the movers 700 more than in 0.1.0, and the control thread 900
 more. A second design, such as a handshake of one round trip, has not been tried. Nor has the yardstick of a
 paced connection to each awaited peer been run beside it.
+
+At 1,000 ranks on 32 cores the gap is wider: 15.6 to 16.7 s in three runs, against 8.1 to 10.1 s.
+
+An idle rank that awaits 511 addresses took 2.4 to 2.9% of a core at 1c54425, with 10 standing sockets and 255
+probes a second. With 16 awaited it took 0.41 to 0.44%. The aims were 2% and 0.3%, and the host was not quiet.
+The next thing to try is a probe that skips the socket options and the epoll registration.

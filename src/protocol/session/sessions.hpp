@@ -34,7 +34,7 @@ class Sessions final : public Connector::Client {
   /// Whether a live peer is worth a connection.
   [[nodiscard]] bool has_business_with(const Peer& peer) const;
 
-  void lose(Peer& peer, const std::string& why);
+  void lose(Peer& peer, const std::string& why, bool send_notice = true);
   /// Like `lose`, for a fault that only this end can see. The peer is told first.
   void give_up(Peer& peer, const std::string& why);
   void handle_loss_notice(Peer& peer, std::uint64_t session, const std::string& why);

@@ -242,7 +242,8 @@ bool Sessions::learn(const wire::Member& member, Acquaintance acquaintance) {
 void Sessions::replace(Peer& peer, const wire::Member& member) {
   const bool was_readmitting = peer.state == PeerState::readmitting;
   peer.has_left = false;
-  if (peer.is_live()) lose(peer, "it was restarted");
+  // The old process must hear that it is replaced. A loss notice could overtake that news.
+  if (peer.is_live()) lose(peer, "it was restarted", /*send_notice=*/false);
   disconnect(peer);
   peer.member = member;
   peer.session = was_readmitting ? 1 : 0;

@@ -94,7 +94,7 @@ void Sessions::handle_loss_notice(Peer& peer, std::uint64_t session, const std::
   }
 }
 
-void Sessions::lose(Peer& peer, const std::string& why) {
+void Sessions::lose(Peer& peer, const std::string& why, bool send_notice) {
   if (peer.state == PeerState::lost || engine_.is_self(peer)) return;
   // A replacement still waits for its first session, and would take a higher number for a loss.
   if (peer.state == PeerState::readmitting && peer.session == 1)
@@ -108,7 +108,7 @@ void Sessions::lose(Peer& peer, const std::string& why) {
     }
     end(peer, PeerState::lost, make_cause(ErrorCode::peer_lost, std::string(lost_prefix) + why),
         false);
-    if (peer.session > 0 && !end_cause_) {
+    if (send_notice && peer.session > 0 && !end_cause_) {
       engine_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
         health.send_loss_notice(member, session, why);
       });
