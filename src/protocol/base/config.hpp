@@ -45,7 +45,6 @@ struct Config {
 
   // These follow the timeout. A tick is 0.1 s by default.
   [[nodiscard]] Duration tick() const { return peer_timeout / 60; }
-  [[nodiscard]] Duration ping_after() const { return 4 * tick(); }
   /// A longer gap between two turns is the node's own pause, and counts for no more than this.
   [[nodiscard]] Duration longest_turn() const { return 10 * tick(); }
   [[nodiscard]] Duration redial_after() const { return 15 * tick(); }

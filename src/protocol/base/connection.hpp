@@ -43,7 +43,6 @@ class Connection {
              std::size_t most_bytes = wire::max_chunk_bytes);
   /// Takes back what the caller could not use: the start of a frame, with any header verified.
   void keep(std::span<const std::byte> partial_frame);
-  [[nodiscard]] bool holds_input() const { return !partial_.empty(); }
 
  private:
   std::unique_ptr<Socket> socket_;

@@ -79,7 +79,6 @@ class Messaging {
   [[nodiscard]] bool has_operations_with(const Peer& peer) const;
   /// Whether the peer has sends that wait for this node to post a receive.
   [[nodiscard]] bool keeps_waiting(const Peer& peer) const;
-  [[nodiscard]] static bool is_pulling_from(const Peer& peer) { return peer.in.pulls > 0; }
   /// Whether the movers have the buffer of any send to the peer or receive from it.
   [[nodiscard]] static bool has_transfers_with(const Peer& peer) { return peer.transfers > 0; }
   /// False while posting a receive need not start a turn, since it could do nothing but wait.
