@@ -87,8 +87,7 @@ std::string fault_in(const Operation& operation, Rank job_size) {
 }  // namespace
 
 std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
-  // As far as it can be known, so that the others do not start with a rank that is about to give
-  // up.
+  // Checked before joining too, so that the others do not start with a rank that will give up.
   bootstrap::check_options(options);
   config_for(options, std::vector<wire::Member>(options.size));
   bootstrap::Membership membership = bootstrap::join(options);

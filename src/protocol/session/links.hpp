@@ -65,6 +65,7 @@ class Links {
   void break_link(Peer& peer, const std::string& why, Duration unnoticed_for = {});
 
   void hang_up(Peer& peer);
+  void mark_retiring(Link& link);
   void note_progress(Peer& peer);
   void acknowledge_in_time(Peer& peer);
   void report_signs_of_life(Peer& peer);
