@@ -8,6 +8,7 @@
 #include "bootstrap/listener.hpp"
 #include "bootstrap/rejoin.hpp"
 #include "bootstrap/secret.hpp"
+#include "os/elapsed_clock.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -87,7 +88,7 @@ Roster join_or_replace(Joiner& joiner) {
 
 Membership join(const Options& options) {
   check_options(options);
-  const Clock::time_point began = Clock::now();
+  const Clock::time_point began = os::ElapsedClock::look_for_gaps();
   const auto directory = open_directory(options, Role::member);
   const Interfaces interfaces;
   Listener listener = open_listener(options, *directory, interfaces);

@@ -14,7 +14,7 @@ struct Membership {
   wire::Secret secret{};
   os::Descriptor listener;           ///< Listening and non-blocking.
   std::vector<wire::Member> roster;  ///< Indexed by rank.
-  Clock::time_point joined_since;    ///< The roster is no older than this.
+  Clock::time_point joined_since;    ///< The roster is no older, by `os::ElapsedClock`.
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.

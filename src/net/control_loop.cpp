@@ -96,7 +96,7 @@ void ControlLoop::serve() {
   Poller& poller = network_.poller(protocol::control_loop);
   prctl(PR_SET_TIMERSLACK, 1'000);  // The default of 50 us is longer than a short pause.
   for (bool busy = true; !engine_.is_finished() && !is_relieved_;) {
-    const protocol::Time idle_since = Clock::now();
+    const protocol::Time idle_since = os::ElapsedClock::now();
     const auto events = poller.wait(!busy && mailbox_.fall_asleep(!engine_.could_use_a_receive()));
     mailbox_.wake_up();
     engine_.begin_turn();
@@ -155,7 +155,7 @@ void ControlLoop::prepare_to_post() {
 }
 
 void ControlLoop::post(Operation& operation) {
-  operation.posted_at = Clock::now();
+  operation.posted_at = os::ElapsedClock::now();
   if (operation.kind == Operation::Kind::send) {
     operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
     if (mailbox_.is_asleep() && send_express(operation)) return;
@@ -190,7 +190,7 @@ bool ControlLoop::send_express(Operation& send) {
     spare_recall->peer = &peer;
     post(spare_recall.release(), false);
   });
-  peer.lane.note_written(Clock::now());
+  peer.lane.note_written(os::ElapsedClock::now());
   return true;
 }
 

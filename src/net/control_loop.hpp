@@ -9,6 +9,7 @@
 #include "net/moderator.hpp"
 #include "net/movers.hpp"
 #include "net/network.hpp"
+#include "os/elapsed_clock.hpp"
 #include "protocol/engine.hpp"
 
 namespace landfall::net {
@@ -49,7 +50,10 @@ class ControlLoop final : public protocol::EngineHost {
   [[nodiscard]] std::uint32_t peak_sockets() const override { return network_.peak_sockets(); }
   void run_posted() override;
   void deliver(Batch batch) override;
-  protocol::Time clock() override { return Clock::now(); }
+  protocol::Time clock() override { return os::ElapsedClock::look_for_gaps(); }
+  protocol::Time to_application_clock(protocol::Time time) override {
+    return os::ElapsedClock::to_steady(time);
+  }
   void tell_bulk(Function<void(protocol::Bulk&)> command) override {
     movers_.submit(std::move(command));
   }

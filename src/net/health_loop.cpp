@@ -41,7 +41,7 @@ void HealthLoop::run() {
     health_.end_turn();
     watchdog_.look();
     refill_reserve();
-    poller.wake_by(health_.deadline(), Clock::now());
+    poller.wake_by(health_.deadline(), os::ElapsedClock::now());
   }
   reserve_.clear();
 }

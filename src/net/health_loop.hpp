@@ -7,6 +7,7 @@
 #include "landfall/job_stack.hpp"
 #include "net/network.hpp"
 #include "net/watchdog.hpp"
+#include "os/elapsed_clock.hpp"
 #include "protocol/health/health.hpp"
 
 namespace landfall::net {
@@ -34,7 +35,7 @@ class HealthLoop final : public protocol::HealthHost {
   }
   bool is_out_of_descriptors() override { return reserve_.size() < reserved_descriptors; }
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
-  protocol::Time clock() override { return Clock::now(); }
+  protocol::Time clock() override { return os::ElapsedClock::look_for_gaps(); }
   wire::Nonce random_nonce() override;
 
   /// These are held open, so that an application that uses up the rest cannot stop the probes.

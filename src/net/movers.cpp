@@ -86,7 +86,7 @@ void Movers::run(Mover& mover) {
     take_turn(loop);
     is_replaced = mover.is_replaced;
     unlock();
-    if (!is_replaced) placement_.update(loop, Clock::now());
+    if (!is_replaced) placement_.update(loop, os::ElapsedClock::now());
   }
   if (is_replaced) --held_up_;
   mover.has_ended = true;
@@ -94,7 +94,7 @@ void Movers::run(Mover& mover) {
 
 void Movers::take_turn(LoopIndex loop) {
   const protocol::Time deadline = bulk_.handle_turn(loop);
-  if (deadline != protocol::never) network_.poller(1).wake_by(deadline, Clock::now());
+  if (deadline != protocol::never) network_.poller(1).wake_by(deadline, os::ElapsedClock::now());
 }
 
 void Movers::submit(Function<void(protocol::Bulk&)> command) {

@@ -9,6 +9,7 @@
 #include "landfall/job_stack.hpp"
 #include "net/cpu_placement.hpp"
 #include "net/network.hpp"
+#include "os/elapsed_clock.hpp"
 #include "protocol/bulk/bulk.hpp"
 
 namespace landfall::net {
@@ -37,7 +38,7 @@ class Movers final : public protocol::BulkHost {
   bool replace_mover(protocol::LoopIndex loop) override;
   void wake(protocol::LoopIndex loop) override { network_.poller(loop).wake(); }
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
-  protocol::Time clock() override { return Clock::now(); }
+  protocol::Time clock() override { return os::ElapsedClock::now(); }
 
  private:
   struct Mover {

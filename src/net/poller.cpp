@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "os/elapsed_clock.hpp"
+
 namespace landfall::net {
 namespace {
 
@@ -47,7 +49,8 @@ void Poller::wake() { eventfd_write(wake_up_.get(), 1); }
 void Poller::wake_by(protocol::Time deadline, protocol::Time now) {
   if (deadline == protocol::never || (now < timer_set_for_ && timer_set_for_ <= deadline)) return;
   timer_set_for_ = deadline;
-  const auto nanoseconds = std::chrono::nanoseconds(deadline.time_since_epoch()).count();
+  const auto nanoseconds =
+      std::chrono::nanoseconds(os::ElapsedClock::to_steady(deadline).time_since_epoch()).count();
   const itimerspec setting{.it_interval = {},
                            .it_value = {nanoseconds / 1'000'000'000, nanoseconds % 1'000'000'000}};
   timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);

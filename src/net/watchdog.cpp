@@ -1,6 +1,7 @@
 #include "net/watchdog.hpp"
 
 #include "net/progress_thread.hpp"
+#include "os/elapsed_clock.hpp"
 
 namespace landfall::net {
 namespace {
@@ -12,14 +13,14 @@ constexpr unsigned wary_ticks = 30;
 
 void Watchdog::look() {
   protocol::CopyWatch& watch = shared_.copy_watch;
-  const protocol::Time now = Clock::now();
+  const protocol::Time now = os::ElapsedClock::now();
   if (has_stand_in_) {
     troubled_at_ = now;
   } else if (watch.is_calm()) {
     // It judges the turn, since many short faults add up just like a long one.
     if (shared_.turn_began.load() > now - pace_ || !watch.is_copying()) return;
     watch.doubt();
-    troubled_at_ = Clock::now();
+    troubled_at_ = os::ElapsedClock::now();
   } else if (watch.is_copying()) {
     if (now - troubled_at_ > pace_ * 3 / 2) start_stand_in();
   } else if (now - troubled_at_ > wary_ticks * pace_) {

@@ -1,6 +1,7 @@
 #include "landfall/message.hpp"
 
 #include "node/core.hpp"
+#include "os/elapsed_clock.hpp"
 
 namespace landfall {
 
@@ -57,7 +58,7 @@ void Offer::accept(MutableBuffer buffer, Callback callback) {
   receive->channel = channel_;
   receive->sources = source_;
   receive->tag = tag_;
-  receive->posted_at = Clock::now();
+  receive->posted_at = os::ElapsedClock::now();
   detail::set_buffer(*receive, std::span<const MutableBuffer>(&buffer, 1));
   if (!taken.core_->validate(receive)) return;
   receive->message_id = static_cast<std::uint64_t>(std::exchange(taken.id_, OperationId::none));

@@ -105,6 +105,8 @@ class EngineHost {
   /// Pushes callbacks into the ready queue, and `clock` says when.
   virtual void deliver(Batch batch) = 0;
   virtual Time clock() = 0;
+  /// `clock` goes on while the host is suspended, and the one that `ready_at` is read by does not.
+  virtual Time to_application_clock(Time time) { return time; }
 
   /// Runs `command` under Bulk's lock, now or later, in the order of these calls.
   virtual void tell_bulk(Function<void(Bulk&)> command) = 0;
@@ -133,7 +135,7 @@ class HealthHost {
 
   /// Runs `notice` on the control loop, later, in the order of these calls.
   virtual void tell_engine(Function<void(HealthClient&)> notice) = 0;
-  /// It goes on while the process is stopped.
+  /// It goes on while the process is stopped or the host is suspended.
   virtual Time clock() = 0;
   virtual wire::Nonce random_nonce() = 0;
 

@@ -116,7 +116,7 @@ void Ledger::stamp(Time now) {
 
 void Ledger::deliver(EngineHost& host) {
   if (ready_.empty()) return;
-  if (!unstamped_.empty()) stamp(host.clock());
+  if (!unstamped_.empty()) stamp(host.to_application_clock(host.clock()));
   host.deliver(std::move(ready_));
 }
 

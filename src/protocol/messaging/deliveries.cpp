@@ -157,7 +157,7 @@ void Deliveries::settle() {
       to_settle_.pop_front();
       if (!from.due.empty()) (may_succeed ? to_settle_ : without_lease_).push_back(from);
     }
-    engine_.ledger().stamp(now);
+    engine_.ledger().stamp(engine_.host().to_application_clock(now));
   }
   settles_left_ = 0;
 }

@@ -1,0 +1,84 @@
+// To a process, its host's suspension is a jump of some clock other than the steady one.
+
+#include <atomic>
+#include <ctime>
+
+#include "tests/support/payload.hpp"
+#include "tests/support/scenario.hpp"
+
+namespace {
+
+std::atomic<clockid_t> moved_clock{CLOCK_BOOTTIME};
+std::atomic<time_t> moved_by_seconds{0};
+
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming): the linker's names
+extern "C" int __real_clock_gettime(clockid_t clock, timespec* time);
+extern "C" int __wrap_clock_gettime(clockid_t clock, timespec* time) {
+  const int result = __real_clock_gettime(clock, time);
+  if (clock == moved_clock) time->tv_sec += moved_by_seconds;
+  return result;
+}
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Tag held_tag = 1;
+constexpr Tag later_tag = 2;
+constexpr std::size_t size = 100;
+
+class Suspension : public testing::TestWithParam<clockid_t> {
+ protected:
+  static void move_clock(std::chrono::seconds by) {
+    moved_clock = GetParam();
+    moved_by_seconds += by.count();
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, Suspension, testing::Values(CLOCK_BOOTTIME, CLOCK_REALTIME),
+                         [](const auto& info) {
+                           return info.param == CLOCK_BOOTTIME ? "boot_clock" : "wall_clock";
+                         });
+
+/// The sender may have been replaced meanwhile, and the cut keeps that news away.
+TEST_P(Suspension, EndsEveryLease) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  job.start([&](Node& node) {
+    if (node.rank() == 0) {
+      const auto held = send(node, 1, held_tag, pattern(size));
+      EXPECT_TRUE(send(node, 1, later_tag, pattern(size)).wait().ok());
+      job.mark("ready");
+      EXPECT_FALSE(held.wait().ok());
+    } else {
+      EXPECT_TRUE(receive(node, 0, later_tag, size).wait().ok());
+      job.await("fault");
+      move_clock(1min);
+      EXPECT_TRUE(job.fails_in_time(receive(node, 0, held_tag, size)));
+    }
+  });
+  job.await("ready");
+  job.cut_both_ways({0}, {1});
+}
+
+TEST_P(Suspension, CostsAHealthyJobOnlyTime) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    const Rank other = 1 - node.rank();
+    for (const std::chrono::seconds jump : {2s, 60s, -3600s, 100'000'000s}) {
+      if (node.rank() == 0) move_clock(jump);
+      const Clock::time_point began = Clock::now();
+      const auto received = receive(node, other, held_tag, 1 << 20);
+      EXPECT_TRUE(send(node, other, held_tag, pattern(1 << 20)).wait().ok());
+      EXPECT_TRUE(received.wait().ok());
+      EXPECT_GE(received.wait().ready_at, began);
+      EXPECT_LE(received.wait().ready_at, Clock::now());
+    }
+  });
+}
+
+}  // namespace
+}  // namespace landfall::test
