@@ -29,7 +29,8 @@ if(LANDFALL_BUILD_TOOLS)
 endif()
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/landfall)
-write_basic_package_version_file(landfall-config-version.cmake COMPATIBILITY SameMinorVersion)
+# A project that asks for an earlier version still compiles.
+write_basic_package_version_file(landfall-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT landfall-targets NAMESPACE landfall:: DESTINATION ${package_dir})
 install(FILES cmake/landfall-config.cmake ${PROJECT_BINARY_DIR}/landfall-config-version.cmake
         DESTINATION ${package_dir})
