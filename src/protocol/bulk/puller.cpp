@@ -58,15 +58,16 @@ Puller::Source& Puller::source_of(Rank peer) {
   return source;
 }
 
-void Puller::pull(const Transfer& transfer) {
+void Puller::pull(const Transfer& transfer, std::uint64_t from) {
+  assert(from <= transfer.operation->size);
   Source& source = source_of(transfer.peer);
   Pull& pull = pulls_.find_or_add(key_of(*transfer.operation));
   static_cast<Transfer&>(pull) = transfer;
   pull.source = &source;
-  pull.missing_bytes = transfer.operation->size;
+  pull.missing_bytes = transfer.operation->size - from;
   ++source.pulls;
   source.missing_bytes += pull.missing_bytes;
-  add_ungranted(pull, {0, pull.missing_bytes});
+  if (pull.missing_bytes > 0) add_ungranted(pull, {from, pull.missing_bytes});
   settle(pull);
   open_streams(source);
 }

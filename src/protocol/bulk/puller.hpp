@@ -27,7 +27,8 @@ class Puller {
         window_(config.min_window_bytes),
         striping_(config.movers) {}
 
-  void pull(const Transfer& transfer);
+  /// Fetches the message from byte `from` on. Nothing before that byte is touched.
+  void pull(const Transfer& transfer, std::uint64_t from = 0);
   void abort(const Operation& operation);
   void forget(Rank peer);
 
