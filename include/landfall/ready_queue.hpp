@@ -95,6 +95,10 @@ class LANDFALL_API ReadyQueue {
   /// asked often, on the network's thread.
   [[nodiscard]] virtual std::size_t backlog() const noexcept { return 0; }
 
+  /// How many workers run this queue's jobs, or 0 if it does not say. A queue that reports several
+  /// lets a node borrow one's core while large messages need it, with a job that sleeps.
+  [[nodiscard]] virtual unsigned worker_count() const noexcept { return 0; }
+
   /// What a node holds and pushes to. By default that is this queue, not owned. A queue that may be
   /// static can return its inner state, since exit() destroys statics under nodes that still run.
   [[nodiscard]] virtual std::shared_ptr<ReadyQueue> shared_state() {

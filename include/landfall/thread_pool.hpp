@@ -17,7 +17,7 @@ LANDFALL_API void lower_this_thread();
 /// A ready queue with its own workers. With one worker, callbacks run in completion order.
 class LANDFALL_API ThreadPool final : public ReadyQueue {
  public:
-  explicit ThreadPool(unsigned workers = 1, WorkerClass worker_class = WorkerClass::background);
+  explicit ThreadPool(unsigned workers = 1, WorkerClass worker_class = WorkerClass::normal);
   ThreadPool(const ThreadPool&) = delete;
   ThreadPool& operator=(const ThreadPool&) = delete;
   /// Runs what is queued, then joins the workers. One of the pool's own jobs may get here too, as
@@ -25,6 +25,7 @@ class LANDFALL_API ThreadPool final : public ReadyQueue {
   ~ThreadPool() override;
 
   void push(Batch batch) noexcept override;
+  [[nodiscard]] unsigned worker_count() const noexcept override;
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
   void submit(Function<void()> task) { push(Batch(Job::from(std::move(task)))); }
 

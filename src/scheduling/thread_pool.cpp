@@ -55,6 +55,10 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     wake_one();
   }
 
+  [[nodiscard]] unsigned worker_count() const noexcept override {
+    return static_cast<unsigned>(threads_.size());
+  }
+
  private:
   /// For a pool that one of its own jobs destroys, as through exit(). The other workers' jobs may
   /// use statics that are destroyed next, so they should end first. The wait is bounded, since they
@@ -125,6 +129,8 @@ ThreadPool::~ThreadPool() { workers_->finish(); }
 void ThreadPool::push(Batch batch) noexcept {
   shared_state()->push(std::move(batch));  // A job may destroy this pool before the push ends.
 }
+
+unsigned ThreadPool::worker_count() const noexcept { return workers_->worker_count(); }
 
 std::shared_ptr<ReadyQueue> ThreadPool::shared_state() { return workers_; }
 

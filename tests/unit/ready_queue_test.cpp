@@ -170,12 +170,19 @@ TEST(ThreadPoolDeathTest, ThrowsIfOnlySomeWorkersCanStart) {
   EXPECT_EXIT(start_too_many(), testing::ExitedWithCode(0), "");
 }
 
+TEST(ThreadPool, SaysHowManyWorkersItHasUnlessTheyAreTakenInTurn) {
+  ThreadPool pool(3);
+  EXPECT_EQ(pool.worker_count(), 3);
+  EXPECT_EQ(pool.shared_state()->worker_count(), 3);
+  EXPECT_EQ(OrderedQueue(pool).shared_state()->worker_count(), 0);
+}
+
 TEST(ThreadPool, LowersOnlyItsOwnWorkersAndOnlyWhenAsked) {
   const int mine = sched_getscheduler(0);
   int background = -1;
   int normal = -1;
-  ThreadPool().submit([&] { background = sched_getscheduler(0); });
-  ThreadPool(1, WorkerClass::normal).submit([&] { normal = sched_getscheduler(0); });
+  ThreadPool(1, WorkerClass::background).submit([&] { background = sched_getscheduler(0); });
+  ThreadPool().submit([&] { normal = sched_getscheduler(0); });
   EXPECT_EQ(background, SCHED_IDLE);
   EXPECT_EQ(normal, mine);
   EXPECT_EQ(sched_getscheduler(0), mine);
