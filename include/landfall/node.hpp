@@ -43,7 +43,8 @@ class LANDFALL_API Node : public Channel {
   /// the last drain, of any that had no callback.
   void drain(Callback callback) const;
 
-  /// Takes a snapshot and hands it to `callback` through the ready queue.
+  /// Takes a snapshot and hands it to `callback` through the ready queue. These callbacks run one
+  /// at a time.
   void inspect(Function<void(Snapshot)> callback) const;
 
   /// Ends pending operations with `closed`, tells the peers, and returns when every completion is

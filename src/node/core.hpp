@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "bootstrap/join.hpp"
+#include "landfall/ordered_queue.hpp"
 #include "net/control_loop.hpp"
 #include "node/copy_budget.hpp"
 #include "node/deferred_posts.hpp"
@@ -47,6 +48,8 @@ class Core : public std::enable_shared_from_this<Core> {
   const std::shared_ptr<ReadyQueue> queue;
   const std::shared_ptr<CopyBudget> copy_budget;
   const std::shared_ptr<DeferredPosts> deferred_posts = std::make_shared<DeferredPosts>(queue);
+  /// Callbacks of `inspect` pile up behind long tasks, and usually write to the same place.
+  const std::shared_ptr<ReadyQueue> inspections = OrderedQueue(*queue).shared_state();
   net::ControlLoop loop;
 
  private:

@@ -57,12 +57,14 @@ void Node::drain(Callback callback) const {
 
 void Node::inspect(Function<void(Snapshot)> callback) const {
   if (!callback) return;
-  core_->command([callback = std::move(callback)](Engine& engine) mutable {
-    engine.ledger().add_job(
-        [callback = std::move(callback), snapshot = engine.snapshot()]() mutable {
-          callback(std::move(snapshot));
-        });
-  });
+  core_->command(
+      [callback = std::move(callback), in_turn = core_->inspections](Engine& engine) mutable {
+        Job* const job =
+            Job::from([callback = std::move(callback), snapshot = engine.snapshot()]() mutable {
+              callback(std::move(snapshot));
+            });
+        engine.ledger().add_job([in_turn, job] { in_turn->push(Batch(job)); });
+      });
 }
 
 void Node::close() const { core_->close(); }
