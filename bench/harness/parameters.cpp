@@ -4,6 +4,7 @@
 
 #include "bench/harness/payload.hpp"
 #include "launch/link_rate.hpp"
+#include "replay/run/workers.hpp"
 
 namespace landfall::bench {
 
@@ -12,7 +13,7 @@ std::uint64_t Parameters::link_bits_per_second() const {
 }
 
 WorkerClass Parameters::scheduling_class() const {
-  return worker_class == "normal" ? WorkerClass::normal : WorkerClass::background;
+  return replay::worker_class_named(worker_class);
 }
 
 void add_options(CLI::App& app, Parameters& p) {
@@ -34,6 +35,7 @@ void add_options(CLI::App& app, Parameters& p) {
       ->check(CLI::Range(0, 1024));
   add("--worker-class", p.worker_class, "Scheduling class of the workers")
       ->check(CLI::IsMember({"background", "normal"}));
+  add("--pin", p.pin, "Pin each worker to a core (yes or no)");
   add("--busy", p.busy, "Keep every worker computing (yes or no)");
 
   add("--seconds", p.seconds, "Length of the measurement")->check(CLI::Range(0.01, 600.0));
@@ -62,8 +64,6 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--receives", p.receives, "graph, fine: post all receives early, in a window, or late")
       ->check(CLI::IsMember({"early", "window", "late"}));
   add("--bulk-sends", p.bulk_sends, "graph: cap on large sends in flight (0: none)");
-  add("--pin", p.pin,
-      "graph, fine: pin background workers that fill the cores, as replay does (yes or no)");
 }
 
 }  // namespace landfall::bench

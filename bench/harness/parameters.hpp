@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "landfall/thread_pool.hpp"
@@ -22,7 +23,8 @@ struct Parameters {
   std::string link = "none";
   unsigned cores = 0;
   unsigned workers = 1;
-  std::string worker_class = "background";
+  std::string worker_class = "normal";
+  std::optional<bool> pin{};
   bool busy = false;
 
   double seconds = 1.5;
@@ -43,7 +45,6 @@ struct Parameters {
   std::uint64_t work_us = 0;
   std::string receives = "window";
   std::uint32_t bulk_sends = 0;
-  bool pin = true;
 
   /// Not an option: false in a job that someone else started, which may span hosts.
   bool one_host = true;

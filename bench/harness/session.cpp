@@ -4,10 +4,14 @@
 #include <cstdio>
 #include <cstdlib>
 #include <future>
+#include <latch>
 #include <numeric>
 #include <thread>
 
 #include <fmt/format.h>
+
+#include "os/affinity.hpp"
+#include "replay/run/task_clock.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -45,9 +49,24 @@ class FirstRanks final : public replay::Messenger {
   Rank size_;
 };
 
-std::unique_ptr<ReadyQueue> make_queue(unsigned workers, WorkerClass worker_class) {
-  if (workers == 0) return std::make_unique<InlineQueue>();
-  return std::make_unique<ThreadPool>(workers, worker_class);
+/// Each job holds its worker until all have one, so every worker runs exactly one.
+void pin_workers(ThreadPool& pool, unsigned workers) {
+  const std::vector<unsigned> cores = os::allowed_cores();
+  const auto pinned = std::make_shared<std::latch>(workers);
+  for (unsigned worker = 0; worker < workers; ++worker) {
+    pool.submit([pinned, core = cores[worker % cores.size()]] {
+      os::pin_this_thread(core);
+      pinned->arrive_and_wait();
+    });
+  }
+  pinned->wait();
+}
+
+std::unique_ptr<ReadyQueue> make_queue(const Parameters& p) {
+  if (p.workers == 0) return std::make_unique<InlineQueue>();
+  auto pool = std::make_unique<ThreadPool>(p.workers, p.scheduling_class());
+  if (p.pin.value_or(false)) pin_workers(*pool, p.workers);
+  return pool;
 }
 
 }  // namespace
@@ -84,7 +103,7 @@ void Countdown::wait() const { state_->zero.wait(); }
 
 Session::Session(const System& system, const Parameters& parameters)
     : parameters_(parameters),
-      queue_(make_queue(parameters.workers, parameters.scheduling_class())),
+      queue_(make_queue(parameters)),
       messenger_(system.join(*queue_)),
       rank_(messenger_->rank()),
       living_ranks_(messenger_->size()) {
@@ -143,8 +162,7 @@ void Session::occupy_workers() {
 void Session::compute() {
   if (finished_) return;
   static_cast<ThreadPool&>(*queue_).submit([this] {
-    for (const auto end = Clock::now() + busy_task; Clock::now() < end;) {
-    }
+    replay::TaskClock().spin_until(busy_task, [] { return false; });
     compute();
   });
 }

@@ -64,6 +64,7 @@ Figures measure(Session& session) {
 Scenario tiles_scenario() {
   const std::string eight = "--senders 8 --cores 3 --workers 3 ";
   const std::string large = "--depth 1000 --records-per-second 100 --bytes ";
+  const std::string wide = "--cores 16 --busy yes ";
   const std::string crowd = "--cores 0 --workers 1 ";
   return {
       .name = "tiles",
@@ -79,6 +80,12 @@ Scenario tiles_scenario() {
                 {"1x10g-busy-normal", "--busy yes --worker-class normal"},
                 {"8x10g-busy-normal", eight + "--busy yes --worker-class normal"},
                 {"8x25g-busy-normal", eight + "--busy yes --worker-class normal --link 25gbit"},
+                {"1x10g-free-core", "--busy yes --workers 3"},
+                {"1x10g-16-busy", wide + "--workers 16"},
+                {"1x10g-16-free-core", wide + "--workers 15"},
+                {"1x25g-16-busy", wide + "--workers 16 --link 25gbit"},
+                {"1x25g-16-free-core", wide + "--workers 15 --link 25gbit"},
+                {"8x10g-200k", eight + "--tile-bytes 200k"},
                 {"8x10g-64k", eight + large + "64k"},
                 {"8x10g-1m", eight + large + "1m"},
                 {"8x10g-unpinned", crowd + "--senders 8"},

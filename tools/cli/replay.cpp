@@ -12,10 +12,10 @@
 #include "cli/prepare.hpp"
 #include "cli/replay_progress.hpp"
 #include "launch/local_job.hpp"
-#include "os/affinity.hpp"
 #include "replay/messaging/landfall_messenger.hpp"
 #include "replay/plan/part_file.hpp"
 #include "replay/run/trace.hpp"
+#include "replay/run/workers.hpp"
 
 namespace landfall::cli {
 namespace {
@@ -29,7 +29,8 @@ constexpr double preemption_worth_a_note = 0.3;
 
 struct ReplayArguments : GraphArguments {
   fs::path trace;
-  bool normal_priority = false;
+  std::string worker_class = "normal";
+  std::optional<bool> pin;
   /// Set for the ranks that `replay` starts: where they leave their progress and their report.
   fs::path outbox;
 
@@ -102,10 +103,8 @@ replay::Report run_part(const ReplayArguments& arguments, const Options& job) {
         std::bind_front(&ProgressLine::show, std::make_shared<ProgressLine>(part.tasks.size()));
   }
   const unsigned workers = arguments.workers_among(ranks_on_host);
-  replay::Scheduler scheduler(
-      {.workers = workers,
-       .worker_class = arguments.normal_priority ? WorkerClass::normal : WorkerClass::background,
-       .pin_workers = !arguments.normal_priority && workers == os::allowed_cores().size()});
+  replay::Scheduler scheduler(replay::worker_options(
+      workers, replay::worker_class_named(arguments.worker_class), arguments.pin));
   replay::LandfallMessenger messenger(scheduler, job);
   return run_part(part, messenger, scheduler, options);
 }
@@ -115,7 +114,7 @@ std::string note(const ReplayArguments& arguments, const replay::Report& report)
   if (time.preempted <= preemption_worth_a_note * (time.work + time.overrun + time.preempted))
     return {};
   return fmt::format("note      workers shared their cores, which the bound does not allow for{}\n",
-                     arguments.normal_priority ? "" : "; on a busy host, try --normal-priority");
+                     arguments.worker_class == "normal" ? "" : "; try --worker-class normal");
 }
 
 void run_as_rank(ReplayArguments arguments, const Options& job) {
@@ -149,7 +148,8 @@ launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, const
   add("cores", arguments.cores_among(ranks));
   add("memory", arguments.window_among(ranks).memory_bytes);
   add("json", arguments.json);
-  add("normal-priority", arguments.normal_priority);
+  add("worker-class", arguments.worker_class);
+  if (arguments.pin) add("pin", *arguments.pin);
   if (!arguments.trace.empty()) add("trace", (outbox / "trace").string());
   return command;
 }
@@ -205,8 +205,13 @@ void add_replay_command(CLI::App& app) {
       ->required();
   arguments->add_to(command);
   command.add_option("--trace", arguments->trace, "Write tasks and transfers here, for Perfetto");
-  command.add_flag("--normal-priority", arguments->normal_priority,
-                   "Keep workers out of the background class, for a host busy with other programs");
+  command.add_option("--worker-class", arguments->worker_class, "Scheduling class of the workers")
+      ->check(CLI::IsMember({"background", "normal"}))
+      ->capture_default_str();
+  command.add_flag_callback(
+      "--normal-priority", [arguments] { arguments->worker_class = "normal"; },
+      "The same as --worker-class normal");
+  command.add_option("--pin", arguments->pin, "Pin each worker to a core (yes or no)");
   command.add_option("--outbox", arguments->outbox)->group("");
 
   command.callback([arguments] {

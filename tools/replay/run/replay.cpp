@@ -150,8 +150,8 @@ class Replay {
         .worker_time = {.work = seconds(tally.work),
                         .overrun = seconds(tally.task_cpu - tally.work),
                         .preempted = seconds(tally.task_wall - tally.task_cpu),
-                        .overhead =
-                            seconds(after.worker_cpu - before_.worker_cpu - tally.task_cpu)},
+                        .overhead = std::max(
+                            0.0, seconds(after.worker_cpu - before_.worker_cpu - tally.task_cpu))},
         .progress_cores_mean = progress_cpu,
         .progress_cores_max = progress_cpu,
         .page_faults = after.page_faults - before_.page_faults,

@@ -1,7 +1,6 @@
 #include "replay/run/runner.hpp"
 
 #include <cstring>
-#include <ctime>
 
 #include <fmt/core.h>
 
@@ -28,19 +27,14 @@ Stamp stamp_of(const Block& block) {
   return stamp;
 }
 
-std::span<std::byte> pattern_of(const Block& block) {
-  return {block.data() + sizeof(Stamp), block.size() - sizeof(Stamp)};
-}
-
-/// Spins until the thread's CPU clock reads `until`, and returns its last reading. That clock takes
-/// a system call, so the wall clock, which can only be ahead of it, paces the readings.
-nanoseconds burn_cpu(nanoseconds until, const Failure& failure) {
-  for (;;) {
-    const nanoseconds used = cpu_time(CLOCK_THREAD_CPUTIME_ID);
-    if (used >= until || failure.raised()) return used;
-    const Clock::time_point end = Clock::now() + (until - used);
-    while (Clock::now() < end && !failure.raised()) {
-    }
+/// Calls `step(piece, key)` for each piece of the block's pattern. Pieces are small, so that the
+/// task's clock can tell filling or checking one from being pre-empted.
+void for_each_piece(const Block& block, std::uint64_t key, TaskClock& clock, const auto& step) {
+  constexpr std::size_t piece_bytes = 16 << 10;
+  constexpr std::chrono::microseconds longest_piece{8};
+  for (std::size_t at = sizeof(Stamp); at < block.size(); at += piece_bytes) {
+    step(std::span(block.data() + at, std::min(piece_bytes, block.size() - at)), key + at);
+    clock.end_step(longest_piece);
   }
 }
 
@@ -128,12 +122,14 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
   const Part::Block& block = part_.blocks[task];
   const std::chrono::microseconds work(part_.tasks[task].work_us);
   const std::int64_t begin_ns = clock_.ns(Clock::now());
-  const nanoseconds cpu_before = cpu_time(CLOCK_THREAD_CPUTIME_ID);
+  TaskClock task_clock;
 
-  const std::uint64_t value =
-      common::mix(common::mix(common::mix(block.task_id) + block.bytes) + read_inputs(task));
-  common::fill_pattern(pattern_of(memory_[task]), value + common::mix(block.task_id));
-  const nanoseconds cpu = burn_cpu(cpu_before + work, failure_) - cpu_before;
+  const std::uint64_t value = common::mix(common::mix(common::mix(block.task_id) + block.bytes) +
+                                          read_inputs(task, task_clock));
+  for_each_piece(memory_[task], value + common::mix(block.task_id), task_clock,
+                 common::fill_pattern);
+  task_clock.spin_until(work, [this] { return failure_.raised(); });
+  const nanoseconds cpu = task_clock.used();
   if (failure_.raised()) return;
 
   const Stamp stamp{value, clock_.ns(Clock::now())};
@@ -151,14 +147,18 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
 }
 
 /// A block's first consumer on this rank checks all of it. Returns a hash of the inputs' values.
-std::uint64_t Runner::read_inputs(BlockIndex task) {
+std::uint64_t Runner::read_inputs(BlockIndex task, TaskClock& task_clock) {
   std::uint64_t sum = 0;
   for (const BlockIndex input : part_.inputs_of(task)) {
     const Part::Block& block = part_.blocks[input];
     const std::uint64_t value = stamp_of(memory_[input]).value;
     sum += common::mix(value);
     if (checked_[input].exchange(true, std::memory_order_relaxed)) continue;
-    if (!common::is_pattern(pattern_of(memory_[input]), value + common::mix(block.task_id))) {
+    bool intact = true;
+    for_each_piece(
+        memory_[input], value + common::mix(block.task_id), task_clock,
+        [&](auto piece, std::uint64_t key) { intact &= common::is_pattern(piece, key); });
+    if (!intact) {
       fail({ErrorCode::rejected,
             fmt::format("the block of task {}, from rank {}, has the wrong contents on rank {}",
                         block.task_id, block.source, part_.rank)});

@@ -11,6 +11,7 @@
 #include "replay/run/adaptive_mutex.hpp"
 #include "replay/run/failure.hpp"
 #include "replay/run/scheduler.hpp"
+#include "replay/run/task_clock.hpp"
 #include "replay/run/trace.hpp"
 #include "replay/run/waits.hpp"
 
@@ -51,7 +52,7 @@ class Runner final : private TaskSource {
   void run_most_urgent(unsigned worker) override;
   BlockIndex take_task();
   void run_task(BlockIndex task, unsigned worker);
-  std::uint64_t read_inputs(BlockIndex task);
+  std::uint64_t read_inputs(BlockIndex task, TaskClock& task_clock);
   void handle_received(BlockIndex block, const Completion& done);
   void handle_sent(Actions::Send send, const Completion& done);
 

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "os/affinity.hpp"
+#include "replay/run/scheduler.hpp"
+
+namespace landfall::replay {
+
+inline WorkerClass worker_class_named(std::string_view name) {
+  return name == "background" ? WorkerClass::background : WorkerClass::normal;
+}
+
+/// Unless `pin` says otherwise, only background workers that fill the cores are pinned: the kernel
+/// takes their cores for idle, and would put two on one.
+inline SchedulerOptions worker_options(unsigned workers, WorkerClass worker_class,
+                                       std::optional<bool> pin) {
+  const bool fill_cores = workers == os::allowed_cores().size();
+  return {.workers = workers,
+          .worker_class = worker_class,
+          .pin_workers = pin.value_or(fill_cores && worker_class == WorkerClass::background)};
+}
+
+}  // namespace landfall::replay
