@@ -13,6 +13,8 @@ namespace landfall {
 struct HostSlot {
   std::string host{};      ///< A name in lower case, or an address without brackets.
   std::uint16_t port = 0;  ///< 0 if the file gives none.
+  /// The destination for ssh, if the file gives a user, capitals or a port for it. Else empty.
+  std::string login{};
 
   bool operator==(const HostSlot&) const = default;
 };

@@ -166,7 +166,7 @@ bool is_alone_in_batch_script(const Options& options) {
   const bool has_rendezvous = !options.job_dir.empty() || !options.secret_file.empty();
   return find({"SLURM_JOB_ID"}) && ((kind && kind->value == "BATCH") || !has_rendezvous) &&
          !find({"SLURM_STEP_ID", "LANDFALL_RANK", "LANDFALL_SIZE", "OMPI_COMM_WORLD_RANK",
-                "PMI_RANK"});
+                "PMI_RANK", "PMIX_RANK"});
 }
 
 /// Inside a Slurm allocation, mpirun's ranks inherit Slurm's variables from their daemons. So
@@ -174,7 +174,8 @@ bool is_alone_in_batch_script(const Options& options) {
 void read_rank_and_size(Options& options) {
   if (is_alone_in_batch_script(options)) return;
   const bool has_rank =
-      read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID"}, options.rank);
+      read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID", "PMIX_RANK"},
+           options.rank);
   const bool has_size = read(
       {"LANDFALL_SIZE", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"},
       options.size);
@@ -187,8 +188,8 @@ void read_rank_and_size(Options& options) {
     options.size = static_cast<Rank>(read_hosts_file(options.hosts_file).size());
   } else if (!options.host_list.empty()) {
     options.size = static_cast<Rank>(parse_hosts(options.host_list, "the host list").size());
-  } else if (find({"LANDFALL_RANK"})) {
-    refuse("LANDFALL_RANK is set, but LANDFALL_SIZE is not");
+  } else if (const auto rank = find({"LANDFALL_RANK", "PMI_RANK", "PMIX_RANK"})) {
+    refuse("{} is set, but LANDFALL_SIZE is not", rank->name);
   }
 }
 

@@ -9,7 +9,9 @@
 
 namespace landfall {
 
-void PrintTo(const HostSlot& slot, std::ostream* out) { *out << slot.host << ' ' << slot.port; }
+void PrintTo(const HostSlot& slot, std::ostream* out) {
+  *out << slot.host << ' ' << slot.port << ' ' << slot.login;
+}
 
 namespace test {
 namespace {
@@ -28,7 +30,7 @@ TEST(ParseHosts, ReadsTheSameHoweverTheFileWasSaved) {
   const Slots expected{{"n1", 7000}, {"n1", 7001}, {"fd00::2", 7000}, {"10.0.0.3", 0}};
   for (const std::string& text : std::vector<std::string>{
            "n1:7000 slots=2\n[fd00::2]:7000\n10.0.0.3\n",
-           "# rack 4\n\n N1 7000\n n1 port=7001 max_slots=9 # spare\nfd00::2 7000\n10.0.0.3",
+           "# rack 4\n\n n1 7000\n n1:7001 SLOTS=1 max_slots=9 # spare\nfd00::2 7000\n10.0.0.3",
            "\xef\xbb\xbfn1:7000\r\nn1:7001\r\n\r\n[fd00::2]:7000\r\n10.0.0.3\r\n",
            as_utf16("n1\t7000\r\nn1\t7001\r\nfd00::2\t7000\r\n10.0.0.3\t\r\n"),
            "sep=;\r\"n1\";7000;\r\"n1\";7001;\r;;\r\"fd00::2\";7000.00;\r10.0.0.3;;\r",
@@ -45,6 +47,25 @@ TEST(ParseHosts, ExpandsNodeLists) {
             (Slots{{"n1"}, {"n1"}, {"n3"}, {"n3"}, {"gpu08", 7000}, {"gpu09", 7000}}));
 }
 
+TEST(ParseHosts, ReadsWhatOtherLaunchersRead) {
+  for (const char* two_slots : {"a max_slots=2", "a slots = 2", "a  slots  =  2 max-slots = 8",
+                                "a\na\n", "a,a", "a 2 all.q@a UNDEFINED"}) {
+    EXPECT_EQ(parse_hosts(two_slots, "hosts"), (Slots{{"a"}, {"a"}})) << two_slots;
+  }
+  EXPECT_EQ(parse_hosts("login\ngpu-[01,07],cpu[1-2]x[5]", "hosts"),
+            (Slots{{"login"}, {"gpu-01"}, {"gpu-07"}, {"cpu1x5"}, {"cpu2x5"}}));
+  EXPECT_EQ(parse_hosts("10.0.0.1,10.0.0.2,7000", "hosts"),
+            (Slots{{"10.0.0.1", 7000}, {"10.0.0.2", 7000}}));
+}
+
+TEST(ParseHosts, KeepsWhatSshNeeds) {
+  EXPECT_EQ(parse_hosts("Alice@a:7000\nGPU-Box1\nbob@c port=2222\nfd00::1 port=22", "hosts"),
+            (Slots{{"a", 7000, "Alice@a"},
+                   {"gpu-box1", 0, "GPU-Box1"},
+                   {"c", 0, "ssh://bob@c:2222"},
+                   {"fd00::1", 0, "ssh://[fd00::1]:22"}}));
+}
+
 TEST(ParseHosts, RefusesAMistakeWithItsLine) {
   const std::vector<std::pair<std::string, std::string>> mistakes{
       {"n2:4", "for a count, write slots=N"},
@@ -52,7 +73,12 @@ TEST(ParseHosts, RefusesAMistakeWithItsLine) {
       {"n2:", "lacks the port"},
       {"n2:7000 7001", "given twice"},
       {"n2 7.000", "not a port"},
-      {"n2,#N/A", "#n/a"},
+      {"n2,#N/A", "#N/A"},
+      {"n2,rack1", "\"rack1\" is unexpected"},
+      {"-o@n2", "a user's name"},
+      {"a$(x)@n2", "a user's name"},
+      {"alice@", "the host is missing"},
+      {"n2 port=70000", "not a port"},
       {";||host", "a column's name"},
       {"n2 slots=0", "number of slots"},
       {"n2 slots=", "slots="},

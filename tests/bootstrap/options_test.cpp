@@ -82,6 +82,13 @@ TEST(Options, TakesItsPlaceFromTheInnermostLauncher) {
               Pair(4, 6));
 }
 
+TEST(Options, ARankWithoutASizeIsNeverAJobOfOne) {
+  EXPECT_THAT(place_from({{"PMIX_RANK", "1"}, {"LANDFALL_SIZE", "3"}}), testing::Pair(1, 3));
+  for (const char* name : {"PMIX_RANK", "PMI_RANK"}) {
+    EXPECT_THAT([&] { place_from({{name, "0"}}); }, FailsSaying(name, "LANDFALL_SIZE"));
+  }
+}
+
 TEST(Options, ASlurmStepNeedsOnlyASecret) {
   const Options options = options_from({{"SLURM_PROCID", "4"},
                                         {"SLURM_STEP_NUM_TASKS", "5"},

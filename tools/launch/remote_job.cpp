@@ -99,7 +99,9 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
     const Command place{fmt::format("LANDFALL_RANK={}", rank),
                         fmt::format("LANDFALL_SIZE={}", size)};
     const std::string line = shell_line(wrapped(wrapped(with_options, place), kept));
-    ranks.start(rank, {.command = wrapped(spec.remote_start, {slots[rank].host, line}),
+    const HostSlot& slot = slots[rank];
+    ranks.start(rank, {.command = wrapped(spec.remote_start,
+                                          {slot.login.empty() ? slot.host : slot.login, line}),
                        .remote_input = input});
   }
   return supervise(ranks, restarts);
