@@ -6,6 +6,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/time_slice.hpp"
 #include "os/affinity.hpp"
 
 namespace landfall::bench {
@@ -56,6 +57,7 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
   const Rank ranks = std::max(parameters.ranks, parameters.active_ranks());
   launch::LocalJob job({.ranks = ranks,
                         .link_bits_per_second = parameters.link_bits_per_second(),
+                        .paths = parameters.paths,
                         .own_networks = parameters.own_networks(),
                         .cores_per_rank = parameters.cores});
   if (parameters.conntrack) track_connections(job, 0);
@@ -81,6 +83,7 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
 }
 
 Figures run_as_rank(const System& system, const Scenario& scenario, Parameters parameters) {
+  if (!parameters.short_slice) launch::ignore_slice_requests();
   std::vector<unsigned> cores = os::allowed_cores();
   if (system.reserved_cores > 0 && system.reserved_cores < cores.size()) {
     cores.resize(cores.size() - system.reserved_cores);

@@ -4,6 +4,7 @@
 
 #include "bench/harness/payload.hpp"
 #include "launch/link_rate.hpp"
+#include "launch/path_options.hpp"
 #include "replay/run/workers.hpp"
 
 namespace landfall::bench {
@@ -17,8 +18,11 @@ WorkerClass Parameters::scheduling_class() const {
 }
 
 void add_options(CLI::App& app, Parameters& p) {
-  const auto add = [&app](const char* name, auto& field, const char* help) {
-    return app.add_option(name, field, help)->take_last()->group("Parameters");
+  const auto as_parameter = [](CLI::Option* option) {
+    return option->take_last()->group("Parameters");
+  };
+  const auto add = [&](const char* name, auto& field, const char* help) {
+    return as_parameter(app.add_option(name, field, help));
   };
   const auto add_size = [&add](const char* name, std::uint64_t& field, const char* help) {
     add(name, field, help)
@@ -30,6 +34,8 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--ranks", p.ranks, "Size of the job, if it is to hold idle ranks too")
       ->check(CLI::Range(0, 4096));
   add("--link", p.link, "Rate of each rank's link, such as 10gbit, or none");
+  for (CLI::Option* option : launch::add_path_options(app, p.paths)) as_parameter(option);
+  as_parameter(launch::add_short_slice_option(app, p.short_slice));
   add("--cores", p.cores, "Cores that each rank has to itself (0: ranks share all)");
   add("--workers", p.workers, "Threads that run callbacks and post from them (0: no pool)")
       ->check(CLI::Range(0, 1024));
@@ -60,7 +66,8 @@ void add_options(CLI::App& app, Parameters& p) {
 
   add("--graph", p.graph, "graph: the benchmark graph");
   add("--seed", p.seed, "graph: another seed than the benchmark's, for a fresh graph");
-  add("--work-us", p.work_us, "fine: one task length instead of the search");
+  add("--work-us", p.work_us,
+      "The length of busy tasks (default: 500); fine: one length instead of the search");
   add("--receives", p.receives, "graph, fine: post all receives early, in a window, or late")
       ->check(CLI::IsMember({"early", "window", "late"}));
   add("--bulk-sends", p.bulk_sends, "graph: cap on large sends in flight (0: none)");

@@ -6,6 +6,7 @@
 
 #include "landfall/thread_pool.hpp"
 #include "landfall/types.hpp"
+#include "launch/paths.hpp"
 
 namespace CLI {
 class App;
@@ -21,6 +22,8 @@ struct Parameters {
   Rank senders = 1;
   Rank ranks = 0;
   std::string link = "none";
+  launch::Paths paths{};
+  bool short_slice = true;
   unsigned cores = 0;
   unsigned workers = 1;
   std::string worker_class = "normal";
@@ -54,7 +57,9 @@ struct Parameters {
   /// 0 on an unshaped link.
   [[nodiscard]] std::uint64_t link_bits_per_second() const;
   /// Whether a local job gives each rank a network namespace, and so an address, of its own.
-  [[nodiscard]] bool own_networks() const { return link != "none" || fault == "cut" || conntrack; }
+  [[nodiscard]] bool own_networks() const {
+    return link != "none" || paths != launch::Paths{} || fault == "cut" || conntrack;
+  }
   [[nodiscard]] WorkerClass scheduling_class() const;
   [[nodiscard]] bool one_tag() const { return tags == "one"; }
 };

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "bench/harness/cores.hpp"
+#include "launch/time_slice.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -70,28 +70,51 @@ void Records::receive(std::size_t record) {
                                });
 }
 
-void Records::send_all(std::int64_t start_ns) {
+std::size_t Records::record_in(std::size_t slot) const {
+  return slot * senders_ + session_.rank() - 1;
+}
+
+std::int64_t Records::turn_ns(std::size_t slot) const {
+  return start_ns_ +
+         to_ns(static_cast<double>(record_in(slot)) / session_.parameters().records_per_second);
+}
+
+void Records::send(std::size_t slot, std::int64_t due_ns) {
+  const std::size_t record = record_in(slot);
+  const auto message = buffers_.stamped({slot, record, due_ns, session_.now_ns()});
+  session_.messenger().send(0, tag_of(record), message, record_priority,
+                            [this](const Completion& sent) {
+                              if (succeeded(sent)) pending_.arrive();
+                            });
+}
+
+void Records::send_on_time() {
   // This thread stands for a task that has just ended, so the kernel must wake it on time.
   prctl(PR_SET_TIMERSLACK, 1);
-  ask_for_short_slices();
-  const std::int64_t lead_ns = session_.parameters().busy ? 0 : idle_core_wake_up_ns;
-  const double interval_seconds = 1 / session_.parameters().records_per_second;
+  launch::ask_for_short_slices();
   for (std::size_t slot = 0; slot < buffers_.size(); ++slot) {
-    const std::size_t record = slot * senders_ + session_.rank() - 1;
-    const std::int64_t due_ns = start_ns + to_ns(static_cast<double>(record) * interval_seconds);
-    session_.sleep_until(due_ns - lead_ns);
+    const std::int64_t due_ns = turn_ns(slot);
+    session_.sleep_until(due_ns - idle_core_wake_up_ns);
     while (session_.now_ns() < due_ns) {
     }
-    const auto message = buffers_.stamped({slot, record, due_ns, session_.now_ns()});
-    session_.messenger().send(0, tag_of(record), message, record_priority,
-                              [this](const Completion& sent) {
-                                if (succeeded(sent)) pending_.arrive();
-                              });
+    send(slot, due_ns);
+  }
+}
+
+void Records::after_task() {
+  const std::int64_t ended_ns = session_.now_ns();
+  for (std::size_t slot = next_slot_; slot < buffers_.size() && turn_ns(slot) <= ended_ns;) {
+    if (next_slot_.compare_exchange_weak(slot, slot + 1)) send(slot++, ended_ns);
   }
 }
 
 void Records::run(std::int64_t start_ns) {
-  if (session_.rank() != 0) send_all(start_ns);
+  start_ns_ = start_ns;
+  if (session_.rank() != 0 && session_.workers_are_occupied()) {
+    session_.end_tasks_with(*this);
+  } else if (session_.rank() != 0) {
+    send_on_time();
+  }
   pending_.wait();
 
   std::vector<bool> seen(arrivals_.size());

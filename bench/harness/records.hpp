@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <vector>
 
@@ -8,9 +9,12 @@
 
 namespace landfall::bench {
 
-/// Timed messages to rank 0, due at even intervals and from the senders in turn. A sender that
-/// falls behind catches up, and its lateness counts. Every rank of the team makes each call.
-class Records {
+/// Timed messages to rank 0, at even intervals and from the senders in turn. Every rank of the team
+/// makes each call.
+///
+/// Busy workers post them, as in a task runtime: a record is due when the first task ends after its
+/// turn has come. Otherwise a thread posts each at its turn, and any lateness counts.
+class Records final : private TaskEpilogue {
  public:
   /// Rank 0 posts a receive for every record at once, if the depth allows that many.
   Records(Session& session, Rank senders, double seconds);
@@ -34,7 +38,11 @@ class Records {
   [[nodiscard]] Rank sender_of(std::size_t record) const { return 1 + record % senders_; }
   [[nodiscard]] Tag tag_of(std::size_t record) const;
   void receive(std::size_t record);
-  void send_all(std::int64_t start_ns);
+  [[nodiscard]] std::size_t record_in(std::size_t slot) const;
+  [[nodiscard]] std::int64_t turn_ns(std::size_t slot) const;
+  void send(std::size_t slot, std::int64_t due_ns);
+  void send_on_time();
+  void after_task() override;
 
   Session& session_;
   Rank senders_;
@@ -42,6 +50,8 @@ class Records {
   Buffers buffers_;
   std::vector<Arrival> arrivals_;
   Countdown pending_;
+  std::int64_t start_ns_ = 0;
+  std::atomic<std::size_t> next_slot_{0};
 };
 
 /// Posts `count` receives, from the first `sources` senders in turn, that nothing will match.

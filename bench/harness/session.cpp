@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 
 /// Long enough for the start time to reach every rank of a large job on a crowded host.
 constexpr std::int64_t start_delay_ns = 30'000'000;
-constexpr auto busy_task = 500us;
+constexpr std::uint64_t busy_task_us = 500;
 
 /// Runs callbacks on the thread that completes them.
 class InlineQueue final : public ReadyQueue {
@@ -139,6 +139,7 @@ std::int64_t Session::start_together() {
   sleep_until(start_ns - start_delay_ns / 30);
   usage_at_start_ = Usage::so_far();
   sleep_until(start_ns);
+  task_ns_ = 0;
   return start_ns;
 }
 
@@ -156,13 +157,18 @@ std::vector<Usage> Session::gather_usage() {
 }
 
 void Session::occupy_workers() {
+  occupied_ = parameters_.workers > 0;
   for (unsigned worker = 0; worker < parameters_.workers; ++worker) compute();
 }
 
 void Session::compute() {
   if (finished_) return;
   static_cast<ThreadPool&>(*queue_).submit([this] {
-    replay::TaskClock().spin_until(busy_task, [] { return false; });
+    const std::chrono::nanoseconds work =
+        std::chrono::microseconds(parameters_.work_us > 0 ? parameters_.work_us : busy_task_us);
+    replay::TaskClock().spin_until(work, [] { return false; });
+    task_ns_ += work.count();
+    if (TaskEpilogue* const epilogue = epilogue_) epilogue->after_task();
     compute();
   });
 }

@@ -44,6 +44,15 @@ class Countdown {
   std::shared_ptr<State> state_;
 };
 
+/// Something that a busy worker does at the end of each task.
+class TaskEpilogue {
+ public:
+  virtual void after_task() = 0;
+
+ protected:
+  ~TaskEpilogue() = default;
+};
+
 /// One rank of one run: its workers, the system under test and a clock shared with rank 0.
 class Session {
  public:
@@ -80,6 +89,11 @@ class Session {
 
   /// Keeps every worker computing, in tasks between which callbacks run, until `finish`.
   void occupy_workers();
+  [[nodiscard]] bool workers_are_occupied() const { return occupied_; }
+  /// `epilogue` must have come from `keep`.
+  void end_tasks_with(TaskEpilogue& epilogue) { epilogue_ = &epilogue; }
+  /// The work that those tasks have done on this rank since `start_together`.
+  [[nodiscard]] double task_seconds() const { return to_seconds(task_ns_); }
   /// Returns when every rank, idle or not, is done.
   void finish();
 
@@ -89,6 +103,9 @@ class Session {
 
   Parameters parameters_;
   std::atomic<bool> finished_{false};
+  bool occupied_ = false;
+  std::atomic<TaskEpilogue*> epilogue_{nullptr};
+  std::atomic<std::int64_t> task_ns_{0};
   std::vector<std::shared_ptr<void>> kept_;
   std::unique_ptr<ReadyQueue> queue_;
   std::unique_ptr<replay::Messenger> messenger_;

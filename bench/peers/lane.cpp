@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <chrono>
 
-#include "bench/harness/cores.hpp"
+#include "launch/time_slice.hpp"
 #include "os/affinity.hpp"
 
 namespace landfall::bench {
@@ -30,7 +30,7 @@ Lane::Lane(std::unique_ptr<Transport> transport, ReadyQueue& queue, const Setup&
         pthread_setname_np(pthread_self(), "peer-lane");
         prctl(PR_SET_TIMERSLACK, 1000);
         if (own_core) os::confine_this_thread({&*own_core, 1});
-        if (wait_ != Wait::spin) ask_for_short_slices();
+        if (wait_ != Wait::spin) launch::ask_for_short_slices();
         while (!stopping_) drive();
       }) {}
 

@@ -46,6 +46,7 @@ Figures measure(Session& session) {
   tiles.finish();
   const std::vector<Usage> usage = session.gather_usage();
   const double usage_seconds = to_seconds(session.now_ns() - start_ns);
+  const double task_seconds = session.task_seconds();
   const double clock_error_us = session.clock_error_us();
   if (session.rank() != 0) return {};
 
@@ -55,6 +56,7 @@ Figures measure(Session& session) {
   figures.update(baselines);
   if (p.senders > 1) figures["fairness"] = fairness(tiles.bytes_by_sender());
   figures["cores"] = cores_used(usage, usage_seconds);
+  if (p.busy) figures["cores"]["receiver_tasks"] = task_seconds / usage_seconds;
   figures["clock_error_us"] = clock_error_us;
   return figures;
 }

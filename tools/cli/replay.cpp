@@ -12,6 +12,8 @@
 #include "cli/prepare.hpp"
 #include "cli/replay_progress.hpp"
 #include "launch/local_job.hpp"
+#include "launch/path_options.hpp"
+#include "launch/time_slice.hpp"
 #include "replay/messaging/landfall_messenger.hpp"
 #include "replay/plan/part_file.hpp"
 #include "replay/run/trace.hpp"
@@ -31,6 +33,8 @@ struct ReplayArguments : GraphArguments {
   fs::path trace;
   std::string worker_class = "normal";
   std::optional<bool> pin;
+  bool short_slice = true;
+  launch::Paths paths;
   /// Set for the ranks that `replay` starts: where they leave their progress and their report.
   fs::path outbox;
 
@@ -122,6 +126,10 @@ void run_as_rank(ReplayArguments arguments, const Options& job) {
     throw std::invalid_argument(
         fmt::format("--ranks is {}, but this job has {} ranks", arguments.ranks, job.size));
   }
+  if (arguments.paths != launch::Paths{}) {
+    throw std::invalid_argument("a rank cannot shape its job's paths: give that to `landfall run`");
+  }
+  if (!arguments.short_slice) launch::ignore_slice_requests();
   arguments.ranks = job.size;
   const replay::Report report = run_part(arguments, job);
   if (job.rank != 0) return;
@@ -149,6 +157,7 @@ launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, const
   add("memory", arguments.window_among(ranks).memory_bytes);
   add("json", arguments.json);
   add("worker-class", arguments.worker_class);
+  add("short-slice", arguments.short_slice);
   if (arguments.pin) add("pin", *arguments.pin);
   if (!arguments.trace.empty()) add("trace", (outbox / "trace").string());
   return command;
@@ -171,6 +180,7 @@ void run_local_ranks(const ReplayArguments& arguments) {
       {.ranks = ranks,
        .output = launch::Output::labelled_to_errors,
        .link_bits_per_second = static_cast<std::uint64_t>(totals.machine.link_bits_per_second),
+       .paths = arguments.paths,
        .cores_per_rank = arguments.cores});
   const fs::path outbox = job.job_dir() / "replay";
   fs::create_directory(outbox);
@@ -212,6 +222,8 @@ void add_replay_command(CLI::App& app) {
       "--normal-priority", [arguments] { arguments->worker_class = "normal"; },
       "The same as --worker-class normal");
   command.add_option("--pin", arguments->pin, "Pin each worker to a core (yes or no)");
+  launch::add_short_slice_option(command, arguments->short_slice);
+  launch::add_path_options(command, arguments->paths);
   command.add_option("--outbox", arguments->outbox)->group("");
 
   command.callback([arguments] {

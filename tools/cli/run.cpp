@@ -6,7 +6,9 @@
 #include "cli/commands.hpp"
 #include "launch/link_rate.hpp"
 #include "launch/local_job.hpp"
+#include "launch/path_options.hpp"
 #include "launch/remote_job.hpp"
+#include "launch/time_slice.hpp"
 
 namespace landfall::cli {
 namespace {
@@ -15,6 +17,8 @@ struct RunArguments {
   Rank ranks = 0;
   launch::Command program;
   std::optional<std::string> link;
+  launch::Paths paths;
+  bool short_slice = true;
   unsigned cores = 0;
   std::string job_dir;
   bool restart = false;
@@ -38,11 +42,13 @@ int run(const RunArguments& arguments) {
   if (arguments.ranks == 0) throw CLI::RequiredError("-n");
   launch::LocalJob job({
       .ranks = arguments.ranks,
-      .command = arguments.program,
       .link_bits_per_second = arguments.link ? launch::parse_link_rate(*arguments.link) : 0,
+      .paths = arguments.paths,
       .cores_per_rank = arguments.cores,
       .job_dir = arguments.job_dir,
   });
+  if (!arguments.short_slice) launch::ignore_slice_requests();
+  for (Rank rank = 0; rank < job.size(); ++rank) job.start(rank, arguments.program);
   return job.supervise(restarts);
 }
 
@@ -66,6 +72,10 @@ void add_options(CLI::App& command, RunArguments& arguments) {
       command.add_option("--hosts", arguments.hosts_file, "Start the ranks on these hosts")
           ->type_name("FILE")
           ->excludes(link, cores, job_dir);
+  for (CLI::Option* option : launch::add_path_options(command, arguments.paths)) {
+    hosts->excludes(option);
+  }
+  hosts->excludes(launch::add_short_slice_option(command, arguments.short_slice));
   command.add_option("--remote-start", arguments.remote_start, "A command that works as ssh does")
       ->capture_default_str()
       ->needs(hosts);

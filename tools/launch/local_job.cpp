@@ -19,8 +19,8 @@ std::vector<Cores> cores_for(const JobSpec& spec) {
 }
 
 std::unique_ptr<Star> star_for(const JobSpec& spec, const Guardian& guardian) {
-  if (!spec.own_networks && spec.link_bits_per_second == 0) return nullptr;
-  return std::make_unique<Star>(spec.ranks, spec.link_bits_per_second, guardian);
+  if (!spec.own_networks && spec.link_bits_per_second == 0 && spec.paths == Paths{}) return nullptr;
+  return std::make_unique<Star>(spec.ranks, spec.link_bits_per_second, spec.paths, guardian);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "landfall/types.hpp"
 #include "launch/command.hpp"
 #include "launch/output.hpp"
+#include "launch/paths.hpp"
 #include "launch/process.hpp"
 
 namespace landfall::launch {
@@ -26,6 +27,8 @@ struct JobSpec {
 
   /// Gives each rank a network namespace and a link, shaped both ways, to one switch. 0: loopback.
   std::uint64_t link_bits_per_second = 0;
+  /// Anything but the default gives ranks their namespaces too.
+  Paths paths{};
   /// Gives ranks their namespaces even with no rate, so that links can be cut.
   bool own_networks = false;
   /// Each rank gets this many of the caller's cores to itself. 0: ranks share them all.

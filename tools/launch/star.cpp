@@ -4,8 +4,11 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <functional>
 #include <future>
+
+#include "launch/rate_caps.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -48,8 +51,16 @@ std::string all_neighbours(Rank ranks) {
 }
 
 std::string shape(const std::string& device, std::uint64_t bits_per_second) {
-  return fmt::format("qdisc add dev {} root tbf rate {}bit burst 128kb limit 4mb\n", device,
-                     bits_per_second);
+  return fmt::format("qdisc add dev {} root handle 1: tbf rate {}bit burst 128kb limit 4mb\n",
+                     device, bits_per_second);
+}
+
+/// The receiver drops, so that the sender's kernel learns nothing of it.
+Command drop_at_random(double percent) {
+  return {"/usr/sbin/nft",
+          fmt::format("table ip loss {{ chain input {{ type filter hook input priority 0; "
+                      "iifname {} numgen random mod 1000000 <= {} drop; }}; }}",
+                      Star::interface, std::max(std::lround(percent * 1e4), 1L) - 1)};
 }
 
 fs::path holder_log(const Guardian& guardian) { return guardian.scratch() / "star.log"; }
@@ -87,8 +98,9 @@ void for_each_in_parallel(Rank count, const std::function<void(Rank)>& action) {
 
 }  // namespace
 
-Star::Star(Rank ranks, std::uint64_t bits_per_second, const Guardian& guardian)
+Star::Star(Rank ranks, std::uint64_t bits_per_second, const Paths& paths, const Guardian& guardian)
     : ranks_(ranks),
+      paths_(paths),
       holder_(holder(guardian)),
       holder_folder_(fmt::format("/proc/{}", holder_.pid())),
       cuts_(ranks) {
@@ -111,8 +123,12 @@ Star::Star(Rank ranks, std::uint64_t bits_per_second, const Guardian& guardian)
   } catch (const std::runtime_error& error) {
     throw std::runtime_error(
         fmt::format("cannot give ranks links of their own, which takes iproute2 and a kernel with "
-                    "veth, bridge and tbf: {}",
+                    "veth, bridge and tbf (for caps, htb and cls_bpf too; for loss, nftables): {}",
                     error.what()));
+  }
+  for (Rank rank = 0; paths.delay_us > 0 && rank < ranks; ++rank) {
+    delay_lines_.emplace_back(holder_folder_, fmt::format("port{}", rank), interface,
+                              std::chrono::microseconds(paths.delay_us));
   }
   // The symlink goes through the scratch folder, so that it dangles once the job has ended.
   fs::create_directory_symlink(holder_folder_, guardian.scratch() / network_link);
@@ -131,6 +147,9 @@ void Star::build_switch(std::uint64_t bits_per_second) const {
         "link add {1} mtu 9000 master {2} type veth peer name {2} address {3} mtu 9000 "
         "netns rank{0}\n{4}",
         rank, port, interface, mac(rank), bring_up(port));
+    if (paths_.delay_us > 0) {  // The bridge then leaves forwarding to the delay lines.
+      links += fmt::format("link set {} type bridge_slave isolated on\n", port);
+    }
     queues += shape(port, bits_per_second);
   }
   links += configure_host(switch_host) + all_neighbours(ranks_);
@@ -140,9 +159,18 @@ void Star::build_switch(std::uint64_t bits_per_second) const {
 }
 
 void Star::build_rank(Rank rank, std::uint64_t bits_per_second) const {
-  run_command(on_rank(rank, ip_batch),
-              configure_host(rank) + all_neighbours(ranks_) + neighbour(switch_host, switch_host));
-  if (bits_per_second != 0) run_command(on_rank(rank, tc_batch), shape(interface, bits_per_second));
+  std::string link = fmt::format("link set {} mtu {}\n", interface, paths_.mtu);
+  // Otherwise up to 64 KiB would cross as one packet, and be lost as one.
+  if (paths_.loss_percent > 0) link += fmt::format("link set {} gso_max_segs 1\n", interface);
+  run_command(on_rank(rank, ip_batch), link + configure_host(rank) + all_neighbours(ranks_) +
+                                           neighbour(switch_host, switch_host));
+
+  std::string queues = bits_per_second == 0 ? "" : shape(interface, bits_per_second);
+  if (paths_.capped()) {
+    queues += rate_caps(interface, queues.empty() ? "root" : "parent 1:1", ranks_, paths_);
+  }
+  if (!queues.empty()) run_command(on_rank(rank, tc_batch), queues);
+  if (paths_.loss_percent > 0) run_command(on_rank(rank, drop_at_random(paths_.loss_percent)));
 }
 
 // From the range set aside for benchmarks (RFC 2544), which no real site uses.

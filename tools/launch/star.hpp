@@ -1,12 +1,15 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "landfall/types.hpp"
+#include "launch/delay_line.hpp"
 #include "launch/guardian.hpp"
+#include "launch/paths.hpp"
 #include "launch/process.hpp"
 
 namespace landfall::launch {
@@ -19,7 +22,7 @@ class Star {
   static constexpr const char* interface = "star0";
 
   /// A rate of 0 leaves the links unshaped.
-  Star(Rank ranks, std::uint64_t bits_per_second, const Guardian& guardian);
+  Star(Rank ranks, std::uint64_t bits_per_second, const Paths& paths, const Guardian& guardian);
 
   static std::string address(Rank rank);
   [[nodiscard]] Command on_rank(Rank rank, const Command& command) const;
@@ -34,9 +37,11 @@ class Star {
   void build_rank(Rank rank, std::uint64_t bits_per_second) const;
 
   Rank ranks_;
+  Paths paths_;
   Process holder_;
   std::string holder_folder_;
   std::vector<std::set<Rank>> cuts_;  ///< For each sender, the ranks that it cannot reach.
+  std::deque<DelayLine> delay_lines_;
 };
 
 }  // namespace landfall::launch
