@@ -17,8 +17,9 @@ constexpr unsigned first_flow_class = 0x100;
 
 /// The kernel has no queue that gives each connection a class, so a path's connections are hashed
 /// by their ports. Two that collide share a cap. The count is odd, since dialled ports are even.
+/// More classes would collide less, but the time to make them grows with their square.
 unsigned flow_classes(Rank ranks, const Paths& paths) {
-  return paths.flow_bits_per_second == 0 ? 1 : std::min(4096 / ranks, 508U) | 1;
+  return paths.flow_bits_per_second == 0 ? 1 : std::min(1024 / ranks, 508U) | 1;
 }
 
 /// A classic BPF program that returns the class of an Ethernet frame, in tc's notation.
