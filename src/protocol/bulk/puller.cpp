@@ -58,13 +58,13 @@ Puller::Source& Puller::source_of(Rank peer) {
   return source;
 }
 
-void Puller::pull(const Transfer& transfer, std::uint64_t from) {
+void Puller::pull(const Transfer& transfer, std::uint64_t from, std::uint64_t to) {
   assert(from <= transfer.operation->size);
   Source& source = source_of(transfer.peer);
   Pull& pull = pulls_.find_or_add(key_of(*transfer.operation));
   static_cast<Transfer&>(pull) = transfer;
   pull.source = &source;
-  pull.missing_bytes = transfer.operation->size - from;
+  pull.missing_bytes = std::min(to, transfer.operation->size) - from;
   ++source.pulls;
   source.missing_bytes += pull.missing_bytes;
   if (pull.missing_bytes > 0) add_ungranted(pull, {from, pull.missing_bytes});

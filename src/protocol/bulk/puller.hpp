@@ -27,8 +27,8 @@ class Puller {
         window_(config.min_window_bytes),
         striping_(config.movers) {}
 
-  /// Fetches the message from byte `from` on. Nothing before that byte is touched.
-  void pull(const Transfer& transfer, std::uint64_t from = 0);
+  /// Fetches bytes [from, to) of the message, or up to its end. No others are touched.
+  void pull(const Transfer& transfer, std::uint64_t from = 0, std::uint64_t to = ~std::uint64_t{0});
   void abort(const Operation& operation);
   void forget(Rank peer);
 
