@@ -27,6 +27,7 @@ struct LaneRecall final : Job {
 
 // Made ahead, since after the claim the send is in flight, and an exception could not undo that.
 thread_local std::unique_ptr<LaneRecall> spare_recall;
+thread_local std::unique_ptr<protocol::ExpressLane::Space> express_space;
 
 }  // namespace
 
@@ -49,7 +50,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
               [this](Movers::EngineNotice notice) { post_command(std::move(notice)); }),
       copiers_(setup.cores,
                [this](Operation& copied) {
-                 post_command([&copied](Engine& engine) { engine.handle_released(copied); });
+                 post_command([&copied](Engine& engine) { engine.handle_copied(copied); });
                }),
       watchdog_(setup.config, shared_, setup.cores, [this](Operation& held) { stand_in(held); }),
       health_(setup.config, network_, shared_, setup.roster, setup.joined_since, watchdog_,
@@ -84,7 +85,7 @@ void ControlLoop::stand_in(Operation& held) {
 /// The engine cannot finish before this, since `held` is still open.
 void ControlLoop::relieve_stand_in(Operation& held) {
   post_command([this, &held](Engine& engine) {
-    engine.handle_released(held);
+    engine.handle_copied(held);
     is_relieved_ = true;
   });
   shared_.copy_watch.await_hand_back();
@@ -139,6 +140,7 @@ void ControlLoop::run_after_end() {
   {
     const std::lock_guard lock(after_end_);
     mailbox_.run_all();
+    movers_.dispatch();  // A posting thread may have exposed its send before the lane closed.
     engine_.messaging().finish_late_work();
     batch.append(std::move(delivered_after_end_));
   }
@@ -152,6 +154,8 @@ void ControlLoop::deliver(Batch batch) {
 
 void ControlLoop::prepare_to_post() {
   if (!spare_recall) spare_recall = std::make_unique<LaneRecall>();
+  if (!express_space)
+    express_space = std::make_unique_for_overwrite<protocol::ExpressLane::Space>();
 }
 
 void ControlLoop::post(Operation& operation) {
@@ -180,9 +184,8 @@ void ControlLoop::post(Job* job, bool can_wait) {
 }
 
 bool ControlLoop::send_express(Operation& send) {
-  alignas(64) std::array<std::byte, (16 << 10) + sizeof(wire::Frame)> space;
   protocol::Peer& peer = engine_.peer(send.peer());
-  const auto frame = engine_.claim_express_lane(send, space);
+  const auto frame = engine_.claim_express_lane(send, *express_space);
   if (frame.empty()) return false;
   abort_on_exception([&] {
     if (!peer.lane.write(frame)) return;

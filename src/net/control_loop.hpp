@@ -9,6 +9,7 @@
 #include "net/moderator.hpp"
 #include "net/movers.hpp"
 #include "net/network.hpp"
+#include "net/page_touch.hpp"
 #include "os/elapsed_clock.hpp"
 #include "protocol/engine.hpp"
 
@@ -59,6 +60,12 @@ class ControlLoop final : public protocol::EngineHost {
   }
   void tell_health(Function<void(protocol::Health&)> command, bool is_urgent) override {
     health_.submit(std::move(command), is_urgent);
+  }
+  bool is_ready_to_read(std::span<const iovec> memory) override {
+    return net::is_ready_to_read(memory);
+  }
+  bool copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) override {
+    return net::copy_if_ready(memory, from);
   }
   void copy_aside(protocol::Operation& operation) override { copiers_.submit(operation); }
   void withdraw_copy(protocol::Operation& operation) override { copiers_.withdraw(operation); }

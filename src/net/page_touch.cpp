@@ -1,12 +1,16 @@
 #include "net/page_touch.hpp"
 
 #include <linux/futex.h>
+#include <sys/mman.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <utility>
+
+#include "protocol/base/connection.hpp"
 
 namespace landfall::net {
 namespace {
@@ -15,25 +19,46 @@ using protocol::Access;
 
 constexpr std::size_t pages_per_call = 256;
 
+std::uintptr_t page_bytes() {
+  static const auto bytes = static_cast<std::uintptr_t>(sysconf(_SC_PAGESIZE));
+  return bytes;
+}
+
+/// Copies between `memory` and `own`, as if that were another process's. Returns the bytes copied.
+long copy_in_kernel(std::span<const iovec> memory, const iovec& own, Access access) {
+  thread_local const pid_t self = getpid();
+  return syscall(access == Access::read ? SYS_process_vm_writev : SYS_process_vm_readv, self,
+                 memory.data(), memory.size(), &own, 1UL, 0UL);
+}
+
+bool is_resident(const iovec& part) {
+  std::array<unsigned char, pages_per_call> flags;
+  const auto start = reinterpret_cast<std::uintptr_t>(part.iov_base);
+  const std::uintptr_t end = start + part.iov_len;
+  for (auto at = start & ~(page_bytes() - 1); at < end; at += flags.size() * page_bytes()) {
+    const std::size_t pages = std::min((end - at - 1) / page_bytes() + 1, flags.size());
+    if (mincore(reinterpret_cast<void*>(at), pages * page_bytes(), flags.data()) != 0) return false;
+    if (!std::all_of(flags.begin(), flags.begin() + pages, [](auto flag) { return flag & 1; }))
+      return false;
+  }
+  return true;
+}
+
 /// Calls `touch` with one address in each page, until it returns false.
 bool for_each_page(std::span<const iovec> memory, auto touch) {
-  static const auto page_bytes = static_cast<std::uintptr_t>(sysconf(_SC_PAGESIZE));
   for (const iovec& part : memory) {
     const auto start = reinterpret_cast<std::uintptr_t>(part.iov_base);
-    for (auto at = start; at - start < part.iov_len; at = (at | (page_bytes - 1)) + 1) {
+    for (auto at = start; at - start < part.iov_len; at = (at | (page_bytes() - 1)) + 1) {
       if (!touch(at)) return false;
     }
   }
   return true;
 }
 
-/// Copies between these single bytes and some scratch space, as if that were another process's.
+/// Copies between these single bytes and some scratch space.
 bool touch_bytes(std::span<const iovec> bytes, Access access) {
   std::array<std::byte, pages_per_call> scratch{};
-  const iovec other{scratch.data(), bytes.size()};
-  thread_local const pid_t self = getpid();
-  const long copied = syscall(access == Access::read ? SYS_process_vm_writev : SYS_process_vm_readv,
-                              self, bytes.data(), bytes.size(), &other, 1UL, 0UL);
+  const long copied = copy_in_kernel(bytes, {scratch.data(), bytes.size()}, access);
   // It may have failed for a reason of its own, so the verdict is left to the slow way.
   return copied == std::ssize(bytes) || touch_pages_singly(bytes, access);
 }
@@ -64,6 +89,15 @@ bool touch_pages_singly(std::span<const iovec> memory, Access access) {
                                       FUTEX_OP(FUTEX_OP_ADD, 0, FUTEX_OP_CMP_EQ, 1));
     return result >= 0 || errno != EFAULT;
   });
+}
+
+bool is_ready_to_read(std::span<const iovec> memory) {
+  return std::ranges::all_of(memory, is_resident) && touch_pages(memory, Access::read);
+}
+
+bool copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) {
+  return std::ranges::all_of(memory, is_resident) &&
+         copy_in_kernel(memory, protocol::iovec_of(from), Access::write) == std::ssize(from);
 }
 
 }  // namespace landfall::net

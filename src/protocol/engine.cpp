@@ -81,20 +81,6 @@ void Engine::watch(const Sources& peers) {
   for (Peer& peer : peers_) peer.is_watched = peer.is_watched || peers.contains(peer.rank());
 }
 
-std::span<const std::byte> Engine::claim_express_lane(Operation& send, std::span<std::byte> space) {
-  ExpressLane& lane = peers_[send.peer()].lane;
-  if (!lane.is_open(send.posted_at) || send.size > config_.eager_bytes ||
-      sizeof(wire::Frame) + send.size > space.size()) {
-    return {};
-  }
-  // The copy comes first, since the send may complete at any moment after the claim.
-  wire::FrameWriter writer(space);
-  writer.add_gathered(Outbox::header_of(send, FrameType::eager), send.pieces);
-  if (!lane.claim(send)) return {};
-  links_.note_lane_used();
-  return writer.bytes();
-}
-
 void Engine::handle_socket(Token token, bool readable) {
   if (!links_.handle_socket(token, readable)) connector_.handle_socket(token, readable);
 }

@@ -39,18 +39,21 @@ class Engine final : public BulkClient, public HealthClient {
   }
 
   /// Call it before the next `begin_turn`, if the last turn is held up in the copy of `held` and
-  /// will never end. `handle_released` must follow when that copy does.
+  /// will never end. `handle_copied` must follow when that copy does.
   void take_over(Operation& held);
+  void handle_copied(Operation& operation) { messaging_.handle_copied(operation); }
 
   // Inputs from the application. The parts take the rest directly.
   void post(Operation& operation) { messaging_.post(operation); }
   void cancel(std::uint64_t id) { messaging_.cancel(id); }
   void watch(const Sources& peers);
   Snapshot snapshot();
-  /// Lays `send` out in `space` and claims its peer's lane. Returns the frame, which the caller
+  /// Lays `send` out in `space` and claims its peer's lane. Returns the frames, which the caller
   /// must pass to that lane's `write`, or nothing if the send has to be posted. Call it only while
   /// no earlier post waits for a turn, or the send would overtake it.
-  std::span<const std::byte> claim_express_lane(Operation& send, std::span<std::byte> space);
+  std::span<const std::byte> claim_express_lane(Operation& send, ExpressLane::Space& space) {
+    return links_.claim_lane(send, space);
+  }
 
   // Inputs from the network.
   void handle_listener() { connector_.handle_listener(); }

@@ -108,11 +108,16 @@ class EngineHost {
   /// `clock` goes on while the host is suspended, and the one that `ready_at` is read by does not.
   virtual Time to_application_clock(Time time) { return time; }
 
-  /// Runs `command` under Bulk's lock, now or later, in the order of these calls.
+  /// Runs `command` under Bulk's lock, now or later, in the order of these calls. A posting thread
+  /// may call it too.
   virtual void tell_bulk(Function<void(Bulk&)> command) = 0;
   /// Likewise on the health loop. Unless it `is_urgent`, it may wait for that loop's next tick.
   virtual void tell_health(Function<void(Health&)> command, bool is_urgent) = 0;
-  /// Has another thread call `Copies::run`. A later turn then calls `Engine::handle_released`.
+  /// Whether all of `memory` is resident and may be read. Any thread may ask.
+  virtual bool is_ready_to_read(std::span<const iovec> memory) = 0;
+  /// False if any of `memory` is not resident, or may not be written. Some may have been, even so.
+  virtual bool copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) = 0;
+  /// Has another thread call `Copies::run`. A later turn then calls `Engine::handle_copied`.
   virtual void copy_aside(Operation& operation) = 0;
   /// The operation has failed, so its release should not wait for a copy that has not begun.
   virtual void withdraw_copy(Operation& operation) = 0;

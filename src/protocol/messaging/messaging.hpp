@@ -54,6 +54,7 @@ class Messaging {
   /// The peer has acknowledged more of its stream.
   void handle_acknowledged(Peer& peer);
   void handle_released(Operation& operation);
+  void handle_copied(Operation& operation) { handle_released(operation); }
   /// `Engine::holds_lease` may have become true for some peer.
   void handle_leases_renewed();
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 
@@ -16,6 +17,9 @@ namespace landfall::protocol {
 /// heartbeats fail and the connection is replaced.
 class ExpressLane {
  public:
+  /// Room for the most that one posting thread writes at once, headers included.
+  using Space = std::array<std::byte, 2 * wire::max_eager_bytes + 16 * sizeof(wire::Frame)>;
+
   // For posting threads.
 
   /// A record on the heels of another is part of a burst, which the engine writes in one call.

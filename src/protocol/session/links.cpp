@@ -122,6 +122,20 @@ void Links::recall(Peer& peer) {
   if (peer.lane.is_closed()) peer.abandoned_link.reset();
 }
 
+std::span<const std::byte> Links::claim_lane(Operation& send, ExpressLane::Space& space) {
+  ExpressLane& lane = engine_.peer(send.peer()).lane;
+  if (!lane.is_open(send.posted_at) || send.size > engine_.config().eager_bytes ||
+      send.size > 16 << 10) {
+    return {};
+  }
+  // The copy comes first, since the send may complete at any moment after the claim.
+  wire::FrameWriter writer(space);
+  writer.add_gathered(Outbox::header_of(send, FrameType::eager), send.pieces);
+  if (!lane.claim(send)) return {};
+  if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
+  return writer.bytes();
+}
+
 void Links::recall_used_lanes() {
   if (!a_lane_was_used_.exchange(false)) return;
   for (Peer& peer : linked_) {

@@ -35,10 +35,8 @@ class Links {
   /// Takes the connection back from posting threads, along with any send that one of them wrote.
   void recall(Peer& peer);
   void recall_used_lanes();
-  /// For a posting thread that has claimed a lane.
-  void note_lane_used() {
-    if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
-  }
+  /// For posting threads: see `Engine::claim_express_lane`.
+  std::span<const std::byte> claim_lane(Operation& send, ExpressLane::Space& space);
   void mark_all_dirty();
 
   /// Writes once to each peer that has something queued.
