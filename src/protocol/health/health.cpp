@@ -41,17 +41,21 @@ void Health::end_turn() {
   gossip_.set_running_until(shared_.turn_began.load(std::memory_order_relaxed));
   spread_news();
   overlay_.flush();
-  if (std::exchange(has_heard_, false) && shared_.leases.was_missed()) take_in_proofs();
+  const bool settles = leases_.advance(clock_.wall());
+  if ((std::exchange(has_heard_, false) && shared_.leases.was_missed()) || settles)
+    take_in_proofs(settles);
 }
 
 /// It visits every rank, so it waits for a tick unless a receive is being held back.
-void Health::take_in_proofs() {
+void Health::take_in_proofs(bool settles) {
   for (Rank rank = 0; rank < roster_.size(); ++rank) {
     detector_.note_running(rank, gossip_.proof_of(rank));
     leases_.note_running(rank, gossip_.proof_of(rank));
   }
   // A replacement that every rank slept through is known only to itself, and its call is waiting.
-  if (clock_.since_last_pause() > 50ms) leases_.renew(gossip_.informed_at(clock_.wall()));
+  if (clock_.since_last_pause() >= leases_.step() / 10)
+    leases_.renew(gossip_.informed_at(clock_.wall()));
+  if (settles) leases_.settle();
   if (!shared_.leases.was_missed()) return;
   shared_.leases.clear_miss();
   host_.tell_engine(std::mem_fn(&HealthClient::handle_leases_renewed));
@@ -62,12 +66,7 @@ void Health::handle_tick() {
   next_tick_ = std::max(next_tick_ + config_.pace(), clock_.awake() + config_.pace() / 2);
   handle_listener();
   if (is_replaced_) return;
-  running_time_ += config_.pace();
-  if (running_time_ >= 500ms) {
-    running_time_ = {};
-    leases_.settle();
-  }
-  take_in_proofs();
+  take_in_proofs(false);
   prober_.handle_tick();
   if (auto findings = detector_.poll();
       findings.losses.size() + findings.suspicion_changed.size() > 0) {
@@ -98,7 +97,7 @@ Time Health::deadline() const {
   // Whatever is due already is waiting for a socket.
   const Time dial = topology_.deadline();
   deadline = std::min(deadline, dial > clock_.awake() ? dial : clock_.awake() + shortest_dial / 2);
-  return clock_.to_wall(std::min(deadline, prober_.deadline()));
+  return std::min(clock_.to_wall(std::min(deadline, prober_.deadline())), leases_.deadline());
 }
 
 /// A handshake would pass for a proof that the whole process runs.

@@ -95,7 +95,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void handle_corruption(Rank rank) override;
 
   void handle_tick();
-  void take_in_proofs();
+  void take_in_proofs(bool settles);
   void watch_listener();
   bool make_room(bool is_pressing);
   void dial();
@@ -133,7 +133,6 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   Time next_tick_;
   Time next_news_{};
   Time next_notices_{};
-  Duration running_time_{};  ///< Since leases last settled.
   Time explaining_until_{};
   Time closing_since_ = never;
 };

@@ -3,6 +3,7 @@
 #include <array>
 #include <vector>
 
+#include "protocol/base/config.hpp"
 #include "protocol/base/shared_state.hpp"
 
 namespace landfall::protocol {
@@ -13,6 +14,9 @@ namespace landfall::protocol {
 /// process may still run, and its proofs must not renew a lease at a rank that is about to hear the
 /// news. So a proof counts only as far as this node has had the news of the whole job, or once it
 /// has *settled*: this node has run for a second since, and had time to hear from whoever it can.
+///
+/// A process that only runs in short bursts would see every proof go stale first. It waits for half
+/// of a burst instead. One pause changes nothing, so only a run of them shortens the wait.
 class Leases {
  public:
   /// Nobody in `members` had been replaced at `joined_since`.
@@ -23,12 +27,21 @@ class Leases {
   }
   void note_replaced(const wire::Member& member);
 
-  /// Call it for every half second that this process runs.
+  /// For each turn. Returns whether it is time to `settle`.
+  [[nodiscard]] bool advance(Time now);
   void settle();
+  /// When `advance` will say so, if the process goes on running.
+  [[nodiscard]] Time deadline() const;
+  /// How long this process runs between two calls of `settle`.
+  [[nodiscard]] Duration step() const {
+    return std::min(std::max(usual_burst_, burst_), 2 * settling_time) / 4;
+  }
   /// This node has heard all that the other ranks knew at `informed_at`.
   void renew(Time informed_at);
 
  private:
+  static constexpr Duration settling_time = 1s;
+
   struct Proofs {
     Time newest{};
     std::array<Time, 2> settling{};
@@ -36,6 +49,11 @@ class Leases {
 
   LeaseTable& table_;
   std::vector<Proofs> proofs_;
+  Time now_;
+  Time missed_at_{};
+  Duration ran_{};    ///< Since the last `settle`.
+  Duration burst_{};  ///< Since the last pause.
+  Duration usual_burst_ = 8 * settling_time;
 };
 
 }  // namespace landfall::protocol

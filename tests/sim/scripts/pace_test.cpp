@@ -76,6 +76,34 @@ TEST(Pace, AThrottledRankCompletesReceivesInEveryBurst) {
   }
 }
 
+/// No news will ever come from the absent rank, so each proof has to settle.
+TEST(Pace, AThrottledRankCompletesReceivesWhateverBecameOfAThirdRank) {
+  using Fate = void (*)(Script&);
+  const std::array<Fate, 5> fates{
+      [](Script& script) { script.kill(2); }, [](Script& script) { script.power_off(2); },
+      [](Script& script) { script.pause(2, 200s); },
+      [](Script& script) { script.close(2), script.power_off(3); },
+      [](Script& script) { script.kill(2), script.kill(3), script.replace(3); }};
+  for (const Throttle throttle :
+       {Throttle{900ms, 100ms}, {300ms, 1ms}, {800ms, 1ms}, {4500ms, 600ms}, {4s, 30ms}}) {
+    for (std::size_t fate = 0; fate < fates.size(); ++fate) {
+      SCOPED_TRACE(fmt::format("{}, fate {}", throttle.describe(), fate));
+      Script script({.size = 4});
+      fates[fate](script);
+      throttle.apply(script, 0);
+      for (int round = 0; round < 4; ++round) {
+        const Transfer transfer = script.transfer(1, 0);
+        const Time due = script.now() + 2 * throttle.stopped + 2s;
+        throttle.apply(script, 0, [&] {
+          if (script.now() > due) {
+            ASSERT_THAT(transfer.receive, Succeeded());
+          }
+        });
+      }
+    }
+  }
+}
+
 TEST(Pace, ARankWithAShorterTimeoutKeepsItsHealthyPeers) {
   for (const Duration timeout : {200ms, 500ms, 1000ms}) {
     SCOPED_TRACE(fmt::format("its timeout is {} s", seconds(timeout)));
