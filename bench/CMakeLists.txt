@@ -19,7 +19,7 @@ if(LANDFALL_PEERS)
   target_include_directories(landfall-peer SYSTEM PRIVATE ${LANDFALL_PEERS}/include)
   target_compile_definitions(landfall-peer PRIVATE
     OMPI_SKIP_MPICXX LANDFALL_MPIRUN="${LANDFALL_PEERS}/bin/mpirun")
-  target_link_libraries(landfall-peer PRIVATE landfall_bench absl::flat_hash_map
+  target_link_libraries(landfall-peer PRIVATE landfall_bench absl::flat_hash_map ${CMAKE_DL_LIBS}
     ${LANDFALL_PEERS}/lib/libmpi.so ${LANDFALL_PEERS}/lib/libucp.so
     ${LANDFALL_PEERS}/lib/libucs.so ${LANDFALL_PEERS}/lib/libzmq.so)
 endif()

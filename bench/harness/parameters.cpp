@@ -64,8 +64,13 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--fault", p.fault, "failure: what befalls the last rank")
       ->check(CLI::IsMember({"kill", "stop", "cut"}));
 
-  add("--graph", p.graph, "graph: the benchmark graph");
+  add("--graph", p.graph, "graph: a benchmark graph, a pattern or a graph file");
   add("--seed", p.seed, "graph: another seed than the benchmark's, for a fresh graph");
+  add("--tasks", p.tasks, "graph: another number of tasks than the benchmark's");
+  add_size("--block-bytes", p.block_bytes, "graph: the size of a pattern's largest block");
+  add("--steps", p.steps, "graph: a pattern's hops, rounds or iterations");
+  add("--pattern", p.pattern, "fine: the columns that a task depends on")
+      ->check(CLI::IsMember({"stencil", "nearest", "fft", "tree", "all-to-all"}));
   add("--work-us", p.work_us,
       "The length of busy tasks (default: 500); fine: one length instead of the search");
   add("--receives", p.receives, "graph, fine: post all receives early, in a window, or late")

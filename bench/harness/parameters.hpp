@@ -45,6 +45,10 @@ struct Parameters {
 
   std::string graph{};
   std::uint64_t seed = 0;
+  std::uint64_t tasks = 0;
+  std::uint64_t block_bytes = 0;
+  std::uint32_t steps = 0;
+  std::string pattern = "stencil";
   std::uint64_t work_us = 0;
   std::string receives = "window";
   std::uint32_t bulk_sends = 0;

@@ -6,6 +6,7 @@
 
 #include "bench/driver/command.hpp"
 #include "bench/peers/congestion.hpp"
+#include "bench/peers/earlier.hpp"
 #include "bench/peers/mpi.hpp"
 #include "bench/peers/peer_messenger.hpp"
 #include "os/affinity.hpp"
@@ -59,9 +60,16 @@ int run(int argc, char** argv) {
   CLI::App app("Runs a scenario of `landfall bench` on Open MPI, UCX or ZeroMQ", "landfall-peer");
   std::string name;
   Setup setup{.cores = os::allowed_cores()};
-  app.add_option("--system", name)->required()->check(CLI::IsMember({"mpi", "ucx", "zeromq"}));
+  app.add_option("--system", name)
+      ->required()
+      ->check(CLI::IsMember({"mpi", "ucx", "zeromq", "earlier"}));
+  std::string library;
+  app.add_option("--library", library, "earlier: a Landfall that bench/build-earlier has built")
+      ->check(CLI::ExistingFile);
   add_options(app, setup);
-  define_command(app, [&] { return peer_system(name, setup); });
+  define_command(app, [&] {
+    return name == "earlier" ? earlier_landfall(library) : peer_system(name, setup);
+  });
   CLI11_PARSE(app, argc, argv);
   return EXIT_SUCCESS;
 }

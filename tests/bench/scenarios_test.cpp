@@ -1,8 +1,11 @@
 #include <absl/strings/str_split.h>
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "bench/harness/figures.hpp"
 #include "launch/local_job.hpp"
+#include "tests/support/temporary_folder.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -48,6 +51,8 @@ INSTANTIATE_TEST_SUITE_P(
     Small, BenchScenario,
     testing::Values(
         Smoke{"fine", "fine --senders 1 --workers 1 --work-us 500", "/efficiency"},
+        Smoke{"fft", "fine --senders 2 --workers 1 --work-us 500 --pattern fft", "/transfers"},
+        Smoke{"pattern", "graph --senders 2 --workers 1 --graph halo --steps 3", "/times_bound"},
         Smoke{"tiles", "tiles --senders 2 --depth 500 --busy yes --workers 1", "/fairness/jain"},
         Smoke{"notice", "notice --depth 0 --ranks 4 --tags one", "/record_us/p99"},
         Smoke{"rate", "rate --depth 100 --workers 2", "/messages_per_s"},
@@ -77,6 +82,29 @@ TEST(BenchIdle, CountsConnectionsOnlyWhereTheyAreTheRanksOwn) {
   EXPECT_TRUE(figures.contains("connections_per_s")) << figures;
   EXPECT_GE(figures.at("standing_sockets"), 3) << "the listener, and one for each peer";
   EXPECT_LE(figures.at("standing_sockets"), figures.at("sockets"));
+}
+
+TEST(BenchGraph, RunsAFileOrNamesItsFault) {
+  const test::TemporaryFolder folder;
+  const std::string file = folder.path() / "graph.csv";
+  const launch::Command command = bench("graph --senders 1 --workers 1 --graph " + file);
+  std::ofstream(file) << "task,rank,work_us,bytes,inputs\n0,0,100,5000,\n1,3,100,0,0\n";
+  const Figures figures = only_case(command);
+  EXPECT_EQ(figures.at("bytes"), 5000);
+  EXPECT_THAT(figures.at("folded").get<std::string>(), HasSubstr("ranks 0 to 3 ran on 2"));
+
+  std::ofstream(file, std::ios::app) << "2,0,100,0,7\n";
+  EXPECT_THAT([&] { launch::run_command(command); },
+              ThrowsMessage<std::exception>(HasSubstr("line 4")));
+}
+
+// Noise only ever slows a run, so these limits hold on any host.
+TEST(BenchPaths, AreNoFasterThanTheirCapsAndDelay) {
+  for (const std::string cap : {"--path-rate", "--link 10gbit --flow-rate"}) {
+    const Figures figures = only_case(bench("rate --depth 20 --seconds 1 " + cap + " 20mbit"));
+    EXPECT_LT(figures.at("gb_per_s").get<double>() * 8, 0.025) << cap;
+  }
+  EXPECT_GE(only_case(bench("pingpong --delay-us 3000")).at("half_trip_us").at("p50"), 3000);
 }
 
 TEST(BenchCommand, NamesWhatIsWrong) {

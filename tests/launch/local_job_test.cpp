@@ -1,8 +1,13 @@
 #include "launch/local_job.hpp"
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <csignal>
+#include <thread>
 
 #include "launch/link_rate.hpp"
+#include "launch/time_slice.hpp"
 #include "tests/launch/fixture.hpp"
 
 namespace landfall::launch {
@@ -68,6 +73,36 @@ TEST(Star, CutsOneWayAndHeals) {
   job.heal();
   send_stray(job, 0, 1);
   EXPECT_TRUE(eventually([&] { return strays_at(job, 1) == 1; }));
+}
+
+TEST(Star, DelaysWithoutRepeatingAndStillCuts) {
+  LocalJob job({.ranks = 3, .paths = {.delay_us = 1000}});
+  job.cut({0}, {1});
+  send_stray(job, 0, 1);
+  send_stray(job, 0, 2);
+  EXPECT_TRUE(eventually([&] { return strays_at(job, 2) > 0; }));
+  std::this_thread::sleep_for(50ms);
+  EXPECT_EQ(strays_at(job, 2), 1);
+  EXPECT_EQ(strays_at(job, 1), 0);
+}
+
+TEST(Star, LosesItsShareOfPackets) {
+  const LocalJob job({.ranks = 2, .paths = {.loss_percent = 50, .mtu = 1500}});
+  const std::string burst = "for i in {1..400}; do echo >/dev/udp/" + job.address(1) + "/9; done";
+  run_command(job.on_rank(0, {"bash", "-c", burst}));
+  EXPECT_TRUE(eventually([&] { return strays_at(job, 1) > 120; }));
+  EXPECT_LT(strays_at(job, 1), 280);  // Eight standard deviations either way.
+  EXPECT_THAT(run_command(job.on_rank(1, {"/sbin/ip", "link", "show", "star0"})),
+              HasSubstr("mtu 1500"));
+}
+
+TEST(TimeSlice, RequestsCanBeMadeToDoNothing) {
+  const auto empty_request = [] { return ::syscall(SYS_sched_setattr, 0, nullptr, 0); };
+  std::jthread([&] {
+    ignore_slice_requests();
+    std::jthread([&] { EXPECT_EQ(empty_request(), 0) << "the kernel should not have seen it"; });
+  });
+  EXPECT_EQ(empty_request(), -1);
 }
 
 TEST(Star, ShapesBothEndsOfALink) {

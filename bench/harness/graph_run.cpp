@@ -1,0 +1,44 @@
+#include "bench/harness/graph_run.hpp"
+
+#include <algorithm>
+
+#include "replay/plan/simulation.hpp"
+#include "replay/run/replay.hpp"
+#include "replay/run/workers.hpp"
+
+namespace landfall::bench {
+namespace {
+
+using replay::Window;
+
+constexpr std::uint32_t late_receives = 256;
+
+Window window_of(const Parameters& p) {
+  Window window = replay::default_window(cores_of(p), p.one_host ? p.active_ranks() : 1);
+  if (p.receives == "early") window = {.memory_bytes = UINT64_MAX, .receives = Window::unlimited};
+  if (p.receives == "late") window.receives = late_receives;
+  if (p.bulk_sends > 0) window.bulk_sends = p.bulk_sends;
+  return window;
+}
+
+}  // namespace
+
+unsigned cores_of(const Parameters& p) { return p.cores > 0 ? p.cores : std::max(p.workers, 1U); }
+
+std::optional<replay::Report> run_graph(const System& system, const Parameters& p,
+                                        const replay::Graph& graph, bool simulate) {
+  const replay::Plan plan(
+      graph, {p.active_ranks(), cores_of(p), static_cast<double>(p.link_bits_per_second())});
+  replay::SchedulerOptions options =
+      replay::worker_options(std::max(p.workers, 1U), p.scheduling_class(), p.pin);
+  options.prompt_callbacks = p.bulk_sends > 0 || p.receives == "late";
+  replay::Scheduler scheduler(options);
+  const auto messenger = system.join(scheduler);
+  replay::Report report = replay::run_part(plan.part(messenger->rank()), *messenger, scheduler,
+                                           {.window = window_of(p)});
+  if (messenger->rank() != 0) return std::nullopt;
+  if (simulate) report.totals.ideal_seconds = replay::simulate_ideal_links(plan, window_of(p));
+  return report;
+}
+
+}  // namespace landfall::bench

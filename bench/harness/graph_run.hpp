@@ -1,0 +1,19 @@
+#pragma once
+
+#include <optional>
+
+#include "bench/harness/parameters.hpp"
+#include "bench/harness/system.hpp"
+#include "replay/graph/graph.hpp"
+#include "replay/run/report.hpp"
+
+namespace landfall::bench {
+
+/// The cores of each rank, as the bound counts them: reserved ones too.
+unsigned cores_of(const Parameters& parameters);
+
+/// Runs this rank's part of the graph, and returns the report on rank 0.
+std::optional<replay::Report> run_graph(const System& system, const Parameters& parameters,
+                                        const replay::Graph& graph, bool simulate);
+
+}  // namespace landfall::bench

@@ -1,0 +1,143 @@
+#include <algorithm>
+#include <filesystem>
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include "bench/harness/graph_run.hpp"
+#include "bench/scenarios/scenario.hpp"
+#include "replay/graph/benchmarks.hpp"
+#include "replay/graph/graph_file.hpp"
+#include "replay/graph/patterns.hpp"
+
+namespace landfall::bench {
+namespace {
+
+/// Empty unless `--graph` names a benchmark graph.
+std::optional<replay::Recipe> recipe_of(const Parameters& p) {
+  const auto graphs = replay::benchmark_graphs();
+  const auto chosen = std::ranges::find(graphs, p.graph, &replay::BenchmarkGraph::name);
+  if (chosen == graphs.end()) return std::nullopt;
+  replay::Recipe recipe = chosen->recipe;
+  if (p.seed != 0) recipe.seed = p.seed;
+  if (p.tasks != 0) recipe.tasks = p.tasks;
+  return recipe;
+}
+
+bool names_a_pattern(const Parameters& p) {
+  return std::ranges::count(replay::pattern_names(), p.graph) > 0;
+}
+
+replay::Graph read_file(const Parameters& p) {
+  if (!std::filesystem::exists(p.graph)) {
+    throw std::invalid_argument(fmt::format(
+        "no benchmark graph is named {}, and there is no such file or pattern. The patterns are {}",
+        p.graph, fmt::join(replay::pattern_names(), ", ")));
+  }
+  if (!std::filesystem::is_regular_file(p.graph)) {
+    throw std::invalid_argument(
+        fmt::format("{} is not a regular file, and every rank must read the graph", p.graph));
+  }
+  return replay::read_graph(p.graph);
+}
+
+replay::Graph graph_of(const Parameters& p) {
+  if (const auto recipe = recipe_of(p)) return replay::generate(*recipe);
+  if (!names_a_pattern(p)) return read_file(p);
+  return replay::generate(replay::PatternRecipe{.name = p.graph,
+                                                .ranks = p.active_ranks(),
+                                                .cores = cores_of(p),
+                                                .bytes = p.block_bytes,
+                                                .steps = p.steps,
+                                                .seed = p.seed});
+}
+
+Figures run_rank(const System& system, const Parameters& p) {
+  const auto report = run_graph(system, p, graph_of(p), p.baseline_seconds > 0);
+  if (!report) return {};
+  const double bound_seconds = report->totals.lower_bound_seconds();
+  if (bound_seconds == 0) throw std::invalid_argument(p.graph + " has no work to measure");
+  Figures figures{{"times_bound", report->seconds / bound_seconds}};
+  if (p.baseline_seconds > 0) {
+    figures["ideal_times_bound"] = report->totals.ideal_seconds / bound_seconds;
+  }
+  figures.update(replay::to_json(*report));
+  return figures;
+}
+
+/// A faulty file is reported once, and not by every rank.
+Figures check_and_run(const Parameters& p, const RunJob& run_job) {
+  if (recipe_of(p) || names_a_pattern(p)) return run_job({});
+  const Rank highest = read_file(p).highest_rank();
+  Figures figures = run_job({});
+  if (highest >= p.active_ranks()) {
+    figures["folded"] = fmt::format("the file's ranks 0 to {} ran on {}; --senders sets how many",
+                                    highest, p.active_ranks());
+  }
+  return figures;
+}
+
+std::string machine(Rank ranks, unsigned cores) {
+  return fmt::format(" --senders {0} --cores {1} --workers {1}", ranks - 1, cores);
+}
+
+void add_pattern_cases(std::vector<Case>& cases) {
+  const auto add = [&](const std::string& graph, const std::string& variant,
+                       const std::string& options) {
+    cases.push_back({graph + variant, "--graph " + graph + options});
+  };
+  const std::string eight = machine(8, 4);
+  for (const char* solver : {"halo", "sweep", "multigrid"}) {
+    add(solver, "-8x4", eight);
+    add(solver, "-2x16", machine(2, 16));
+  }
+
+  add("record-chain", "", eight);
+  // Fewer hops for larger blocks, so that each chain takes about as long.
+  for (const auto& [size, hops] :
+       {std::pair{"16k", 5'000}, {"200k", 2'000}, {"1m", 600}, {"4m", 160}}) {
+    const std::string blocks = fmt::format("{} --block-bytes {}", eight, size);
+    add("block-chain", fmt::format("-{}", size), fmt::format("{} --steps {}", blocks, hops));
+    add("block-chain", fmt::format("-{}-2ms", size),
+        fmt::format("{} --steps {} --delay-us 1000", blocks, std::min(hops / 2, 400)));
+  }
+  add("open-chain", "", " --senders 65 --cores 0 --workers 1");
+
+  add("incast", "-2", machine(3, 4));
+  add("incast", "-7", eight);
+  add("incast", "-15", machine(16, 2));
+  add("incast", "-31", machine(32, 1));
+  add("busy-sink", "", eight);
+  add("ranked-fan-out", "", eight);
+  add("ranked-fan-out", "-paths", eight + " --path-rate 2.5gbit");
+  add("ranked-fan-out", "-flows", eight + " --flow-rate 1gbit");
+  add("transpose", "-32", machine(32, 1) + " --link 2gbit");
+  add("transpose", "-32-warm", machine(32, 1) + " --link 2gbit --steps 5");
+  add("all-pairs", "-128", " --senders 127 --cores 0 --workers 1 --link none");
+}
+
+}  // namespace
+
+Scenario graph_scenario() {
+  std::vector<Case> cases;
+  for (const replay::BenchmarkGraph& graph : replay::benchmark_graphs()) {
+    cases.push_back(
+        {std::string(graph.name),
+         fmt::format("--graph {}{}", graph.name, machine(graph.recipe.ranks, graph.cores))});
+  }
+  // The headline: long enough that even the bound is over 5 s.
+  cases.push_back({"seismic-8x4-long", "--graph seismic-8x4 --tasks 600000" + machine(8, 4)});
+  cases.push_back({"seismic-2x16-long", "--graph seismic-2x16 --tasks 800000" + machine(2, 16)});
+  add_pattern_cases(cases);
+  return {
+      .name = "graph",
+      .description = "The run time of task graphs over their lower bounds",
+      .metric = "times_bound",
+      .options = fmt::format("--link {}gbit", replay::benchmark_link_bits_per_second / 1e9),
+      .cases = std::move(cases),
+      .run_rank = run_rank,
+      .run_case = check_and_run,
+  };
+}
+
+}  // namespace landfall::bench

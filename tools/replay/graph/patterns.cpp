@@ -1,0 +1,140 @@
+#include "replay/graph/patterns.hpp"
+
+#include <array>
+
+#include <fmt/format.h>
+
+#include "replay/graph/sketch.hpp"
+#include "replay/graph/solvers.hpp"
+
+namespace landfall::replay {
+namespace {
+
+/// So short that only the messages count.
+constexpr std::uint64_t brief_us = 10;
+
+void add_chain(Sketch& sketch, Rank ranks, Row last) {
+  for (std::uint32_t hop = 0; hop < sketch.steps; ++hop) {
+    last = sketch.add(hop % ranks, brief_us, sketch.bytes, {last});
+  }
+}
+
+/// One block goes from rank to rank.
+void draw_chain(Sketch& sketch) { add_chain(sketch, sketch.ranks, Sketch::none); }
+
+/// The same between ranks 0 and 1, once every other rank has opened a connection to both.
+void draw_open_chain(Sketch& sketch) {
+  Rows greetings;
+  for (Rank rank = 2; rank < sketch.ranks; ++rank) {
+    greetings.push_back(sketch.add(rank, brief_us, 64));
+  }
+  Rows heard{sketch.add(1, brief_us, 64, greetings)};
+  heard.push_back(sketch.add(0, brief_us, 64, greetings));
+  add_chain(sketch, 2, sketch.add(0, brief_us, 64, heard));
+}
+
+/// Every rank hears from every other, while blocks of four sizes cross at random.
+void draw_all_pairs(Sketch& sketch) {
+  const std::array<std::uint64_t, 4> sizes{4096, sketch.bytes / 15, sketch.bytes / 5, sketch.bytes};
+  Rows last;
+  for (Rank rank = 0; rank < sketch.ranks; ++rank) {
+    for (std::uint32_t step = 0; step < sketch.steps; ++step) {
+      const Row block = sketch.add(rank, brief_us, sizes[sketch.dice.below(sizes.size())]);
+      sketch.add(sketch.other_than(rank), brief_us, 0, {block});
+    }
+    last.push_back(sketch.add(rank, brief_us, 64));
+  }
+  for (Rank rank = 0; rank < sketch.ranks; ++rank) sketch.add(rank, brief_us, 0, last);
+}
+
+/// A block from every rank to every other. A rank starts a round when it has all of the last.
+void draw_transpose(Sketch& sketch) {
+  std::vector<Rows> arrived(sketch.ranks);
+  for (std::uint32_t round = 0; round < sketch.steps; ++round) {
+    const std::vector<Rows> before = std::exchange(arrived, std::vector<Rows>(sketch.ranks));
+    for (Rank distance = 1; distance < sketch.ranks; ++distance) {
+      for (Rank rank = 0; rank < sketch.ranks; ++rank) {
+        const Rank to = (rank + distance) % sketch.ranks;
+        const Row block = sketch.add(rank, brief_us, sketch.bytes, before[rank]);
+        arrived[to].push_back(sketch.add(to, brief_us, 0, {block}));
+      }
+    }
+  }
+}
+
+/// Rank 0 has tiles for each other rank, and the higher that rank, the more work waits for them.
+void draw_ranked_fan_out(Sketch& sketch) {
+  for (Rank rank = 1; rank < sketch.ranks; ++rank) {
+    Rows tiles(sketch.steps);
+    for (Row& tile : tiles) tile = sketch.add(0, brief_us, sketch.bytes);
+    sketch.add(rank, std::uint64_t{20'000} * rank, 0, tiles);
+  }
+}
+
+/// Blocks of five octaves of size converge on rank 0, which consumes them by the hundred.
+void draw_incast(Sketch& sketch) {
+  Rows blocks(sketch.steps);
+  for (Row& block : blocks) {
+    const std::uint64_t bytes = sketch.dice.log_uniform(0, sketch.bytes, 5);
+    block = sketch.add(sketch.other_than(0), brief_us, bytes);
+  }
+  for (auto next = blocks.begin(); next != blocks.end();) {
+    const auto first = std::exchange(next, std::ranges::next(next, 100, blocks.end()));
+    sketch.add(0, brief_us, 0, {first, next});
+  }
+}
+
+/// An incast while every worker of rank 0 has two seconds of long tasks to do.
+void draw_busy_sink(Sketch& sketch) {
+  Rows busy(sketch.cores, Sketch::none);
+  for (int turn = 0; turn < 40; ++turn) {
+    for (Row& task : busy) task = sketch.add(0, 50'000, 0, {task});
+  }
+  draw_incast(sketch);
+}
+
+struct Pattern {
+  std::string_view name;
+  void (*draw)(Sketch&);
+  std::uint64_t bytes;
+  std::uint32_t steps;
+};
+
+constexpr std::array patterns{
+    Pattern{"record-chain", draw_chain, 4096, 10'000},
+    Pattern{"block-chain", draw_chain, 200'000, 2'000},
+    Pattern{"open-chain", draw_open_chain, 200'000, 2'000},
+    Pattern{"all-pairs", draw_all_pairs, 300'000, 150},
+    Pattern{"transpose", draw_transpose, 2 << 20, 1},
+    Pattern{"ranked-fan-out", draw_ranked_fan_out, 96 << 20, 1},
+    Pattern{"incast", draw_incast, 256 << 10, 20'000},
+    Pattern{"busy-sink", draw_busy_sink, 256 << 10, 35'000},
+    Pattern{"halo", draw_halo, 128 << 10, 400},
+    Pattern{"sweep", draw_sweep, 32 << 10, 24},
+    Pattern{"multigrid", draw_multigrid, 256 << 10, 100},
+};
+
+}  // namespace
+
+std::vector<std::string_view> pattern_names() {
+  std::vector<std::string_view> names(patterns.size());
+  std::ranges::transform(patterns, names.begin(), &Pattern::name);
+  return names;
+}
+
+Graph generate(const PatternRecipe& recipe) {
+  const auto* const pattern = std::ranges::find(patterns, recipe.name, &Pattern::name);
+  if (pattern == patterns.end()) {
+    throw std::invalid_argument(fmt::format("there is no pattern \"{}\"", recipe.name));
+  }
+  if (recipe.ranks < 2 || recipe.cores == 0) {
+    throw std::invalid_argument(recipe.name + " needs at least two ranks, with a core each");
+  }
+  Sketch sketch(recipe);
+  if (sketch.bytes == 0) sketch.bytes = pattern->bytes;
+  if (sketch.steps == 0) sketch.steps = pattern->steps;
+  pattern->draw(sketch);
+  return std::move(sketch.graph);
+}
+
+}  // namespace landfall::replay
