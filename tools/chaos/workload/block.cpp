@@ -1,28 +1,51 @@
 #include "chaos/workload/block.hpp"
 
-#include <atomic>
+#include <sys/mman.h>
+
+#include <memory_resource>
 
 #include "chaos/workload/payload.hpp"
 
 namespace landfall::chaos {
 namespace {
 
-std::atomic<std::int64_t> total_bytes = 0;
+/// The kernel counts shared pages apart from private ones.
+class SharedPages final : public std::pmr::memory_resource {
+  void* do_allocate(std::size_t bytes, std::size_t /*alignment*/) override {
+    void* const pages =
+        ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (pages == MAP_FAILED) throw std::bad_alloc();
+    return pages;
+  }
+  void do_deallocate(void* pages, std::size_t bytes, std::size_t /*alignment*/) override {
+    ::munmap(pages, bytes);
+  }
+  [[nodiscard]] bool do_is_equal(const memory_resource& other) const noexcept override {
+    return this == &other;
+  }
+};
+
+std::pmr::polymorphic_allocator<std::byte> allocator() {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  return std::pmr::new_delete_resource();  // The sanitizers watch only the heap.
+#else
+  static SharedPages pages;
+  static std::pmr::synchronized_pool_resource pools({.largest_required_pool_block = 1 << 20},
+                                                    &pages);
+  return &pools;
+#endif
+}
 
 }  // namespace
 
 Block::Block(std::size_t size_bytes)
-    : memory_(std::allocator<std::byte>().allocate(size_bytes + margin_bytes), {size_bytes}) {
-  total_bytes += static_cast<std::int64_t>(size_bytes + margin_bytes);
+    : memory_(allocator().allocate(size_bytes + margin_bytes), {size_bytes}) {
   poison(whole().last(margin_bytes));
 }
 
 void Block::Release::operator()(std::byte* memory) const {
-  total_bytes -= static_cast<std::int64_t>(size_bytes + margin_bytes);
-  std::allocator<std::byte>().deallocate(memory, size_bytes + margin_bytes);
+  allocator().deallocate(memory, size_bytes + margin_bytes);
 }
-
-std::int64_t Block::bytes_in_use() { return total_bytes; }
 
 void Quarantine::admit(Block block, Operation& operation) {
   poison(block.whole());

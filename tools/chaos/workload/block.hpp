@@ -9,7 +9,8 @@
 
 namespace landfall::chaos {
 
-/// Memory for one message, followed by a poisoned margin.
+/// Memory for one message, followed by a poisoned margin. It is no part of the heap, or of the
+/// process's private memory, so that what remains there is the library's.
 class Block {
  public:
   explicit Block(std::size_t size_bytes);
@@ -19,9 +20,6 @@ class Block {
   [[nodiscard]] std::span<std::byte> whole() const {
     return {memory_.get(), size_bytes() + margin_bytes};
   }
-
-  /// The total size of this process's blocks, to subtract from its memory use.
-  static std::int64_t bytes_in_use();
 
  private:
   static constexpr std::size_t margin_bytes = 16;

@@ -6,8 +6,6 @@
 #include <filesystem>
 #include <fstream>
 
-#include "chaos/workload/block.hpp"
-
 namespace landfall::chaos {
 namespace {
 
@@ -18,9 +16,9 @@ std::int64_t library_memory_bytes() {
   ::malloc_trim(0);
   std::int64_t mapped_pages = 0;
   std::int64_t resident_pages = 0;
-  std::int64_t file_pages = 0;
-  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages >> file_pages;
-  return (resident_pages - file_pages) * ::getpagesize() - Block::bytes_in_use();
+  std::int64_t shared_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages >> shared_pages;
+  return (resident_pages - shared_pages) * ::getpagesize();
 #endif
 }
 
