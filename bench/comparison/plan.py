@@ -47,9 +47,10 @@ class Scenario:
     time_limit: int
     alone: list[str] = field(default_factory=list)
     groups: dict[str, str] = field(default_factory=dict)
-    unfit: dict[str, list[str]] = field(default_factory=dict)
+    fit: dict[str, list[str]] = field(default_factory=dict)
     columns: dict[str, str] = field(default_factory=dict)
     peer_options: str = ""
+    must_keep: str = ""
     slow: bool = False
 
     def select_cases(self, patterns: str) -> list[str]:
@@ -59,7 +60,8 @@ class Scenario:
         return not fits(case, self.alone)
 
     def setups_for(self, case: str) -> list[str]:
-        return [setup for setup in self.setups if not fits(setup, self.unfit.get(case, []))]
+        wanted = next((each for cases, each in self.fit.items() if fits(case, [cases])), ["*"])
+        return [setup for setup in self.setups if fits(setup, wanted)]
 
     def command(self, setup: str, case: str) -> list[str]:
         """The command for one run, with any variables in front as in a shell."""

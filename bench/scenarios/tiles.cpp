@@ -85,6 +85,8 @@ Scenario tiles_scenario() {
                 {"1x10g-free-core", "--busy yes --workers 3"},
                 {"1x10g-16-busy", wide + "--workers 16"},
                 {"1x10g-16-free-core", wide + "--workers 15"},
+                {"1x10g-16-busy-long-slice", wide + "--workers 16 --short-slice no"},
+                {"1x10g-16-free-core-long-slice", wide + "--workers 15 --short-slice no"},
                 {"1x25g-16-busy", wide + "--workers 16 --link 25gbit"},
                 {"1x25g-16-free-core", wide + "--workers 15 --link 25gbit"},
                 {"8x10g-200k", eight + "--tile-bytes 200k"},
