@@ -12,6 +12,8 @@ from comparison.runner import Figures
 
 # A set-up this close to the best might be the best in another run.
 CONTENDS_WITHIN = 1.15
+# Records wait less on a link that is left partly idle, so such a set-up does not count.
+MUST_KEEP_SHARE = 0.9
 
 
 def run_once(scenario: Scenario, case: str, setup: str) -> Figures:
@@ -43,15 +45,20 @@ def tune(scenario: Scenario, case: str) -> Trials:
     """Tries every set-up once, and the best two again where they are close."""
     trials = Trials({setup: [] for setup in scenario.setups_for(case)})
     others_cores: list[float] = []
+    kept: dict[str, float] = {}
 
     def attempt(setups: list[str]) -> None:
         for setup in setups:
             figures = run_once(scenario, case, setup)
             if figures.get(scenario.metric) is not None:
                 trials.figures[setup].append(figures[scenario.metric])
+            kept[setup] = max(kept.get(setup, 0), figures.get(scenario.must_keep, 0))
             others_cores.append(figures.get(runner.OTHERS_CORES, 0))
 
     attempt(list(trials.figures))
+    for setup, figure in kept.items():
+        if figure < MUST_KEEP_SHARE * max(kept.values()):
+            trials.figures[setup].clear()
     for pattern in ["*"] if scenario.slow else [f"{system}-*" for system in SYSTEMS]:
         if len(close := contenders(costs(scenario, trials, pattern))) > 1:
             attempt(close[:2])

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 
-from comparison.paths import PLAN, PROGRAMS
+from comparison.paths import EARLIER_BUILDS, PLAN, PROGRAMS
 
 LANDFALL = "landfall"
 PLAIN_MPI = "mpi-plain"
@@ -17,6 +17,10 @@ SYSTEMS = ("mpi", "ucx", "zeromq")
 
 def system_of(setup: str) -> str:
     return setup.partition("-")[0]
+
+
+def is_peer(setup: str) -> bool:
+    return system_of(setup) in SYSTEMS
 
 
 def fits(name: str, patterns: Iterable[str]) -> bool:
@@ -51,6 +55,7 @@ class Scenario:
     columns: dict[str, str] = field(default_factory=dict)
     peer_options: str = ""
     must_keep: str = ""
+    options: str = ""  # For every system.
     slow: bool = False
 
     def select_cases(self, patterns: str) -> list[str]:
@@ -66,13 +71,19 @@ class Scenario:
     def command(self, setup: str, case: str) -> list[str]:
         """The command for one run, with any variables in front as in a shell."""
         run = [self.name, "--case", case, "--time-limit", str(self.time_limit), "--json"]
-        if setup == LANDFALL:
-            return [str(PROGRAMS / "landfall"), "bench", *run]
-        system = system_of(setup)
+        run += shlex.split(self.options)
+        system, _, variant = setup.partition("-")
+        if system == LANDFALL:
+            queue = ["--queue", variant] if variant else []
+            return [str(PROGRAMS / "landfall"), "bench", *run, *queue]
+        peer = [str(PROGRAMS / "landfall-peer"), *run, "--system", system]
+        if system == "earlier":
+            library = EARLIER_BUILDS / variant / "libmodule.so"
+            return [*peer, "--library", str(library), *shlex.split(self.peer_options)]
         words = shlex.split(f"{self.defaults[system]} {self.setups[setup]} {self.peer_options}")
         variables = [word for word in words if "=" in word]
         options = [word for word in words if "=" not in word]
-        return [*variables, str(PROGRAMS / "landfall-peer"), *run, "--system", system, *options]
+        return [*variables, *peer, *options]
 
 
 def scenario_names() -> list[str]:

@@ -61,6 +61,8 @@ void add_options(CLI::App& app, Parameters& p) {
       "idle: track rank 0's connections, as a firewall does (yes or no)");
   add("--reverse", p.reverse, "early: receive in reverse tag order (yes or no)");
   add("--ring", p.ring, "rate, bulk: every rank sends to the next, and not to rank 0 (yes or no)");
+  add("--face", p.face, "swap: one piece, or 16-byte runs packed by hand or given as they are")
+      ->check(CLI::IsMember({"whole", "packed", "runs"}));
   add("--fault", p.fault, "failure: what befalls the last rank")
       ->check(CLI::IsMember({"kill", "stop", "cut"}));
 
@@ -68,7 +70,7 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--seed", p.seed, "graph: another seed than the benchmark's, for a fresh graph");
   add("--tasks", p.tasks, "graph: another number of tasks than the benchmark's");
   add_size("--block-bytes", p.block_bytes, "graph: the size of a pattern's largest block");
-  add("--steps", p.steps, "graph: a pattern's hops, rounds or iterations");
+  add("--steps", p.steps, "graph: a pattern's hops, rounds or iterations; swap: swaps");
   add("--pattern", p.pattern, "fine: the columns that a task depends on")
       ->check(CLI::IsMember({"stencil", "nearest", "fft", "tree", "all-to-all"}));
   add("--work-us", p.work_us,

@@ -41,6 +41,7 @@ struct Parameters {
   bool conntrack = false;
   bool reverse = false;
   bool ring = false;
+  std::string face = "whole";
   std::string fault = "kill";
 
   std::string graph{};

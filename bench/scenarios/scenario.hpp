@@ -48,6 +48,7 @@ Scenario idle_scenario();
 Scenario start_scenario();
 Scenario failure_scenario();
 Scenario pingpong_scenario();
+Scenario swap_scenario();
 
 std::vector<Scenario> scenarios();
 

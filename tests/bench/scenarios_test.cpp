@@ -63,6 +63,8 @@ INSTANTIATE_TEST_SUITE_P(
         Smoke{"start", "start --senders 11 --depth 1", "/call_seconds"},
         Smoke{"failure", "failure --senders 3 --depth 0 --records-per-second 100",
               "/slowest_error_seconds"},
+        Smoke{"packed", "swap --steps 3 --face packed", "/step_us/p50"},
+        Smoke{"runs", "swap --steps 3 --face runs", "/send_us/p50"},
         Smoke{"pingpong", "pingpong --workers 0", "/half_trip_us/p50"}),
     testing::PrintToStringParamName());
 

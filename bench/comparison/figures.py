@@ -1,0 +1,135 @@
+"""The figures of the performance page: what to measure, and the text file that holds them.
+
+The file is lines of text, so that the output of several runs can simply be joined:
+
+    # commit, machine
+    [SCENARIO CASE]
+    SET-UP RUN RUN RUN NAME=MEDIAN... failed=COUNT
+"""
+
+import statistics
+import tomllib
+from collections.abc import Iterator
+from dataclasses import dataclass, field, replace
+
+from comparison import contest, plan, results
+from comparison.paths import FIGURES_PLAN
+from comparison.plan import LANDFALL, Scenario, fits, is_peer
+
+
+@dataclass
+class Reading:
+    """How the page reads a scenario. figures.toml explains the fields."""
+
+    unit: str
+    figure: str = ""
+    keep: dict[str, str] = field(default_factory=dict)
+    options: str = ""
+
+
+@dataclass
+class Group:
+    part: int
+    table: str
+    scenario: str
+    cases: list[str]
+    beside: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Entry:
+    """One system's runs of one case."""
+
+    setup: str
+    runs: list[float]
+    kept: dict[str, float]
+
+    @property
+    def median(self) -> float:
+        return statistics.median(self.runs)
+
+    def line(self) -> str:
+        kept = (f"{name}={value:g}" for name, value in self.kept.items())
+        return " ".join([self.setup, *(f"{run:g}" for run in self.runs), *kept])
+
+
+@dataclass
+class Case:
+    scenario: str
+    name: str
+    entries: dict[str, Entry] = field(default_factory=dict)
+
+    def get(self, setup: str) -> Entry | None:
+        entry = self.entries.get(setup)
+        return entry if entry and entry.runs else None
+
+    def best_peer(self, pattern: str = "*") -> Entry | None:
+        peers = [e for s, e in self.entries.items() if e.runs and is_peer(s) and fits(s, [pattern])]
+        best = max if self.scenario in ("rate", "bulk") else min
+        return best(peers, key=lambda entry: entry.median, default=None)
+
+
+@dataclass
+class Figures:
+    measured: list[str] = field(default_factory=list)
+    cases: dict[tuple[str, str], Case] = field(default_factory=dict)
+
+
+def load_plan() -> tuple[dict[str, Reading], list[Group]]:
+    tables = tomllib.loads(FIGURES_PLAN.read_text())
+    readings = {name: Reading(**each) for name, each in tables["scenarios"].items()}
+    return readings, [Group(**each) for each in tables["groups"]]
+
+
+def parse(text: str) -> Figures:
+    """A case that appears again replaces the earlier one."""
+    figures = Figures()
+    case = None
+    for number, line in enumerate(map(str.strip, text.splitlines()), 1):
+        try:
+            if line.startswith("#"):
+                figures.measured.append(line.lstrip("# "))
+            elif line.startswith("["):
+                scenario, name = line.strip("[]").split()
+                case = figures.cases[scenario, name] = Case(scenario, name)
+            elif line and case:
+                setup, *words = line.split()
+                pairs = (word.split("=") for word in words if "=" in word)
+                runs = [float(word) for word in words if "=" not in word]
+                case.entries[setup] = Entry(setup, runs, {k: float(v) for k, v in pairs})
+            elif line:
+                raise ValueError("it belongs to no case")
+        except ValueError as error:
+            raise ValueError(f"line {number} of the figures, '{line}': {error}") from error
+    return figures
+
+
+def rivals(scenario: Scenario, case: str, patterns: list[str]) -> list[str]:
+    # A longer run of a graph is not tuned afresh.
+    trials = results.load_trials(scenario.name).get(case.removesuffix("-long"), results.Trials())
+    setups: list[str] = []
+    for pattern in patterns:
+        if "*" in pattern:
+            setups += list(contest.costs(scenario, trials, pattern))[:1]
+        elif not is_peer(pattern) or pattern in scenario.setups_for(case):
+            setups.append(pattern)
+    return list(dict.fromkeys(setups))
+
+
+def measure(group: Group, reading: Reading, cases: list[str], runs: int) -> Iterator[str]:
+    """Runs the cases, and yields the lines of the file."""
+    scenario = plan.load(group.scenario)
+    scenario = replace(
+        scenario, metric=reading.figure or scenario.metric, alone=[], options=reading.options
+    )
+    for case in cases:
+        result = contest.alternate(scenario, case, rivals(scenario, case, group.beside), runs)
+        yield f"[{scenario.name} {case}]"
+        for setup, values in result.runs.items():
+            medians = result.figures[setup]
+            kept = {name: medians[key] for name, key in reading.keep.items() if medians.get(key)}
+            if scenario.name == "graph" and not case.endswith("-long"):
+                kept = {"ideal": kept["ideal"]} if setup == LANDFALL and kept else {}
+            if errors := result.errors.get(setup):
+                kept["failed"] = len(errors)
+            yield Entry(setup, values, kept).line()
