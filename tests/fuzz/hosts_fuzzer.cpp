@@ -15,7 +15,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   }
   std::string clean = "rank,host,port\n";
   for (std::size_t rank = 0; rank < slots.size(); ++rank) {
-    const auto& [host, port] = slots[rank];
+    auto& [host, port, login] = slots[rank];
+    login.clear();  // A table has no column for it.
     clean += fmt::format("{},{},{}\n", rank, host, port == 0 ? "" : fmt::to_string(port));
   }
   if (landfall::parse_hosts(clean, "output") != slots) std::abort();
