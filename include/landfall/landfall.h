@@ -165,6 +165,22 @@ LANDFALL_API landfall_code landfall_close(const landfall_node* node);
 /// Closes the node if it is open. Callbacks that are still queued must not use it afterwards.
 LANDFALL_API void landfall_node_free(landfall_node* node);
 
+// Idle workers ----------------------------------------------------------------------------------
+
+/// Where one idle worker sleeps on a node's sockets, in place of a semaphore. It is optional.
+typedef struct landfall_idle_wait landfall_idle_wait;
+
+LANDFALL_API landfall_code landfall_idle_wait_create(const landfall_node* node,
+                                                     landfall_idle_wait** wait);
+/// Returns after `landfall_idle_wake`. Meanwhile it may call the queue's push function.
+LANDFALL_API void landfall_idle_sleep(landfall_idle_wait* wait);
+/// False if the sleeper is busy with the sockets: then wake another worker too.
+LANDFALL_API bool landfall_idle_wake(landfall_idle_wait* wait);
+/// Before or after its node, but not while a thread uses it.
+LANDFALL_API void landfall_idle_wait_free(landfall_idle_wait* wait);
+/// Has the idle workers of a queue from `landfall_pool_create` sleep on the node's sockets.
+LANDFALL_API landfall_code landfall_pool_cooperate(landfall_queue* pool, const landfall_node* node);
+
 // Channels --------------------------------------------------------------------------------------
 
 /// Channel 0, which belongs to the node.

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "landfall/channel.hpp"
+#include "landfall/idle_wait.hpp"
 #include "landfall/options.hpp"
 #include "landfall/peer_event.hpp"
 #include "landfall/snapshot.hpp"
@@ -46,6 +47,10 @@ class LANDFALL_API Node : public Channel {
   /// Takes a snapshot and hands it to `callback` through the ready queue. These callbacks run one
   /// at a time.
   void inspect(Function<void(Snapshot)> callback) const;
+
+  /// For a scheduler whose idle workers should sleep on this node's sockets: one for each worker.
+  /// It holds two descriptors, and may outlive the node. Throws `Exception` if it cannot have them.
+  [[nodiscard]] std::unique_ptr<IdleWait> make_idle_wait() const;
 
   /// Ends pending operations with `closed`, tells the peers, and returns when every completion is
   /// in the ready queue. It waits for no callback, so a callback may call it.

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
+#include "landfall/idle_wait.hpp"
 #include "landfall/ready_queue.hpp"
 
 namespace landfall {
@@ -28,6 +30,9 @@ class LANDFALL_API ThreadPool final : public ReadyQueue {
   [[nodiscard]] unsigned worker_count() const noexcept override;
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
   void submit(Function<void()> task) { push(Batch(Job::from(std::move(task)))); }
+  /// From now on each idle worker sleeps in what `make_wait` makes for it, as a rule
+  /// `Node::make_idle_wait`. Only the first call counts.
+  void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait);
 
  private:
   class Workers;

@@ -1,6 +1,9 @@
 #include "net/control_loop.hpp"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <absl/cleanup/cleanup.h>
 
 #include "net/progress_thread.hpp"
 
@@ -29,6 +32,20 @@ struct LaneRecall final : Job {
 thread_local std::unique_ptr<LaneRecall> spare_recall;
 thread_local std::unique_ptr<protocol::ExpressLane::Space> express_space;
 
+class WorkerWait final : public IdleWait {
+ public:
+  explicit WorkerWait(std::shared_ptr<LeaderFollowers> group) : group_(std::move(group)) {}
+
+  void sleep() noexcept override {
+    abort_on_exception([this] { sleeper_.sleep(); });
+  }
+  bool wake() noexcept override { return sleeper_.wake(); }
+
+ private:
+  std::shared_ptr<LeaderFollowers> group_;
+  LeaderFollowers::Sleeper sleeper_{*group_};
+};
+
 }  // namespace
 
 template <typename Command>
@@ -44,7 +61,6 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       status_report_(std::move(setup.status_report)),
       shared_(setup.roster.size()),
       network_(std::move(setup.listener), setup.config.movers),
-      mailbox_(network_.poller(protocol::control_loop)),
       engine_(setup.config, *this, shared_, setup.roster),
       movers_(setup.config, network_, setup.cores,
               [this](Movers::EngineNotice notice) { post_command(std::move(notice)); }),
@@ -54,7 +70,8 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
                }),
       watchdog_(setup.config, shared_, setup.cores, [this](Operation& held) { stand_in(held); }),
       health_(setup.config, network_, shared_, setup.roster, setup.joined_since, watchdog_,
-              [this](HealthLoop::EngineNotice notice) { post_command(std::move(notice)); }) {
+              [this](HealthLoop::EngineNotice notice) { post_command(std::move(notice)); }),
+      nice_(getpriority(PRIO_PROCESS, 0)) {
   health_.start(setup.cores);
 }
 
@@ -67,6 +84,7 @@ void ControlLoop::run() {
     }
   }
 
+  if (shared_turns_ != nullptr) shared_turns_->end();
   health_.stop();
   network_.stop_listening();
   watchdog_.join();
@@ -79,7 +97,13 @@ void ControlLoop::run() {
 
 void ControlLoop::stand_in(Operation& held) {
   engine_.take_over(held);
-  serve();
+  if (!std::exchange(is_on_worker_, false)) return serve();
+  // The control thread is free to go on. The job wakes a worker for those that the held one pushed.
+  engine_.ledger().add_job([] {});
+  poller_.wake();
+  shared_turns_->unlock();
+  worker_has_returned_.wait(false);
+  worker_has_returned_ = false;
 }
 
 /// The engine cannot finish before this, since `held` is still open.
@@ -94,31 +118,67 @@ void ControlLoop::relieve_stand_in(Operation& held) {
 
 void ControlLoop::serve() {
   this_threads_loop_ = this;
-  Poller& poller = network_.poller(protocol::control_loop);
   prctl(PR_SET_TIMERSLACK, 1'000);  // The default of 50 us is longer than a short pause.
-  for (bool busy = true; !engine_.is_finished() && !is_relieved_;) {
+  for (bool busy = true; should_serve();) {
     const protocol::Time idle_since = os::ElapsedClock::now();
-    const auto events = poller.wait(!busy && mailbox_.fall_asleep(!engine_.could_use_a_receive()));
-    mailbox_.wake_up();
-    engine_.begin_turn();
-    run_posted();
-    for (const epoll_event& event : events) {
-      if (event.data.u64 == Network::listener_token) {
-        engine_.handle_listener();
-      } else {
-        engine_.handle_socket(event.data.u64, is_readable(event));
-      }
+    const bool is_idle = !busy && fall_asleep();
+    if (is_idle && shared_turns_ != nullptr) {
+      shared_turns_->await_events();
+      if (!should_serve()) return;
     }
-    busy = engine_.end_turn();
-    const protocol::Time next_look =
-        movers_.watch_closely(!shared_.copy_watch.is_calm(), engine_.wall_time());
-    movers_.dispatch();
-    copiers_.take_turn();
+    busy = take_turn(poller_.wait(is_idle && shared_turns_ == nullptr));
     movers_.placement().update(protocol::control_loop, engine_.wall_time());
-    poller.wake_by(std::min(engine_.deadline(), next_look), engine_.wall_time());
-
     if (!busy) gather(engine_.wall_time() - idle_since);
   }
+}
+
+bool ControlLoop::take_turn(std::span<const epoll_event> events) {
+  mailbox_.wake_up();
+  engine_.begin_turn();
+  run_posted();
+  for (const epoll_event& event : events) {
+    if (event.data.u64 == Network::listener_token) {
+      engine_.handle_listener();
+    } else {
+      engine_.handle_socket(event.data.u64, is_readable(event));
+    }
+  }
+  const bool busy = engine_.end_turn();
+  const protocol::Time next_look =
+      movers_.watch_closely(!shared_.copy_watch.is_calm(), engine_.wall_time());
+  movers_.dispatch();
+  copiers_.take_turn();
+  poller_.wake_by(std::min(engine_.deadline(), next_look), engine_.wall_time());
+  return busy;
+}
+
+LeaderFollowers::Outcome ControlLoop::take_turn_on_worker() {
+  // Only one thread at a time can be stood in for.
+  if (!should_serve() || !shared_.copy_watch.is_calm()) return {.needs_control_thread = true};
+  const absl::Cleanup restore = [outer = std::exchange(this_threads_loop_, this)] {
+    this_threads_loop_ = outer;
+  };
+  is_on_worker_ = true;
+  try {
+    const bool has_more = take_turn(poller_.wait(false)) || !should_serve() || !fall_asleep();
+    is_on_worker_ = false;
+    if (has_more) poller_.wake();
+    return {.needs_control_thread = has_more};
+  } catch (const protocol::CopyWatch::Displaced& displaced) {
+    post_command([&held = *displaced.operation](Engine& engine) { engine.handle_copied(held); });
+    worker_has_returned_ = true;
+    worker_has_returned_.notify_one();
+    return {.needs_control_thread = true, .was_displaced = true};
+  }
+}
+
+std::unique_ptr<IdleWait> ControlLoop::make_idle_wait() {
+  std::call_once(group_made_, [this] {
+    group_ = std::make_shared<LeaderFollowers>(poller_, engine_.config().pace(), nice_,
+                                               [this] { return take_turn_on_worker(); });
+    post_command([this](Engine&) { shared_turns_ = group_.get(); });
+  });
+  return std::make_unique<WorkerWait>(group_);
 }
 
 void ControlLoop::run_posted() {
@@ -130,7 +190,8 @@ void ControlLoop::gather(protocol::Duration last_sleep) {
   if (last_sleep > 200us) return;
   const protocol::Duration pause = moderator_.pause_for(queue_.backlog());
   if (pause == protocol::Duration::zero()) return;
-  std::this_thread::sleep_for(pause);
+  const auto sleep = [pause] { std::this_thread::sleep_for(pause); };
+  shared_turns_ != nullptr ? shared_turns_->while_pausing(sleep) : sleep();
   moderator_.note_backlog_after_pause(queue_.backlog());
 }
 

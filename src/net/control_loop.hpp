@@ -3,8 +3,10 @@
 #include <functional>
 #include <mutex>
 
+#include "landfall/idle_wait.hpp"
 #include "net/copiers.hpp"
 #include "net/health_loop.hpp"
+#include "net/leader_followers.hpp"
 #include "net/mailbox.hpp"
 #include "net/moderator.hpp"
 #include "net/movers.hpp"
@@ -33,13 +35,15 @@ class ControlLoop final : public protocol::EngineHost {
   void run();
 
   // Any thread may call these.
-  /// Whether the caller is the control thread or its stand-in.
+  /// Whether the caller is the control thread, its stand-in, or a worker inside a turn.
   [[nodiscard]] bool is_own_thread() const { return this_threads_loop_ == this; }
   /// Allocates what this thread's next `post(operation)` may need, so that the post cannot throw.
   static void prepare_to_post();
   void post(protocol::Operation& operation);
   void post(protocol::Operation& operation, protocol::Operation::Action action);
   void post(Function<void(protocol::Engine&)> command);
+  /// A place for one idle worker to sleep and take turns. It may outlive the loop.
+  std::unique_ptr<IdleWait> make_idle_wait();
 
   // EngineHost.
   protocol::Opened dial(const wire::Endpoint& endpoint) override { return network_.dial(endpoint); }
@@ -74,6 +78,11 @@ class ControlLoop final : public protocol::EngineHost {
 
  private:
   void serve();
+  /// Returns true if another turn is due now.
+  bool take_turn(std::span<const epoll_event> events);
+  LeaderFollowers::Outcome take_turn_on_worker();
+  bool fall_asleep() { return mailbox_.fall_asleep(!engine_.could_use_a_receive()); }
+  [[nodiscard]] bool should_serve() const { return !engine_.is_finished() && !is_relieved_; }
   void stand_in(protocol::Operation& held);
   void relieve_stand_in(protocol::Operation& held);
   bool send_express(protocol::Operation& send);
@@ -89,7 +98,8 @@ class ControlLoop final : public protocol::EngineHost {
   std::function<std::string(const Snapshot&)> status_report_;
   protocol::SharedState shared_;
   Network network_;
-  Mailbox mailbox_;
+  Poller& poller_ = network_.poller(protocol::control_loop);
+  Mailbox mailbox_{poller_};
   protocol::Engine engine_;
   Movers movers_;
   Copiers copiers_;
@@ -97,6 +107,13 @@ class ControlLoop final : public protocol::EngineHost {
   HealthLoop health_;
   Moderator moderator_;
   bool is_relieved_ = false;
+
+  const int nice_;
+  std::once_flag group_made_;
+  std::shared_ptr<LeaderFollowers> group_;   ///< Made for the first idle wait.
+  LeaderFollowers* shared_turns_ = nullptr;  ///< The same, once a turn has heard of it.
+  bool is_on_worker_ = false;
+  std::atomic<bool> worker_has_returned_{false};  ///< From the copy that displaced it.
 
   std::recursive_mutex after_end_;  ///< A handler's destructor may post.
   bool ended_ = false;

@@ -1,5 +1,6 @@
 #include "net/poller.hpp"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
@@ -21,12 +22,13 @@ int checked(int result, const char* what) {
 
 }  // namespace
 
-Poller::Poller()
+Poller::Poller(Timer timer)
     : epoll_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
-      wake_up_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")),
-      timer_(checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")) {
+      wake_up_(checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd")) {
   // Edge-triggered, so each reports once a firing and neither ever needs to be read.
   watch(wake_up_.get(), no_socket, EPOLLIN | EPOLLET, true);
+  if (timer == Timer::none) return;
+  timer_ = os::Descriptor(checked(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create"));
   watch(timer_.get(), no_socket, EPOLLIN | EPOLLET, true);
 }
 
@@ -44,6 +46,11 @@ void Poller::unwatch(int fd) { epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, fd, nullpt
 
 void Poller::wake() { eventfd_write(wake_up_.get(), 1); }
 
+bool Poller::has_events() const {
+  pollfd watched{.fd = epoll_.get(), .events = POLLIN, .revents = 0};
+  return poll(&watched, 1, 0) > 0;
+}
+
 /// A timer that is set too early is left alone: a spare wake-up costs less than moving it each
 /// turn.
 void Poller::wake_by(protocol::Time deadline, protocol::Time now) {
@@ -56,9 +63,10 @@ void Poller::wake_by(protocol::Time deadline, protocol::Time now) {
   timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
-std::span<const epoll_event> Poller::wait(bool block) {
-  const int count =
-      epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), block ? -1 : 0);
+std::span<const epoll_event> Poller::wait_for(std::chrono::milliseconds limit,
+                                              const sigset_t* signals) {
+  const int count = epoll_pwait(epoll_.get(), events_.data(), static_cast<int>(events_.size()),
+                                static_cast<int>(limit.count()), signals);
   const auto end =
       std::remove_if(events_.begin(), events_.begin() + std::max(count, 0),
                      [](const epoll_event& event) { return event.data.u64 == no_socket; });

@@ -13,9 +13,12 @@ namespace landfall::net {
 /// Where one progress thread sleeps: until a socket is ready, a deadline passes or it is woken.
 class Poller {
  public:
-  Poller();
+  enum class Timer { none, wanted };
+  static constexpr std::chrono::milliseconds for_ever{-1};
 
-  // Any thread may call these four.
+  explicit Poller(Timer timer = Timer::wanted);
+
+  // Any thread may call these.
 
   /// Level-triggered. False if the kernel has no room for another.
   [[nodiscard]] bool try_to_watch(int fd, protocol::Token token, std::uint32_t events, bool is_new);
@@ -23,12 +26,20 @@ class Poller {
   void watch(int fd, protocol::Token token, std::uint32_t events, bool is_new);
   void unwatch(int fd);
   void wake();
+  /// Readable while `wait` would return at once, so that another poller can watch this one.
+  [[nodiscard]] int descriptor() const { return epoll_.get(); }
+  [[nodiscard]] bool has_events() const;
 
   /// Any thread, one at a time. Wakes the poller at `deadline` or before.
   void wake_by(protocol::Time deadline, protocol::Time now);
 
   /// Returns the sockets that are ready, which may be none.
-  std::span<const epoll_event> wait(bool block);
+  std::span<const epoll_event> wait(bool block) {
+    return wait_for(block ? for_ever : std::chrono::milliseconds::zero());
+  }
+  /// `signals`, if given, is the thread's signal mask while it sleeps.
+  std::span<const epoll_event> wait_for(std::chrono::milliseconds limit,
+                                        const sigset_t* signals = nullptr);
 
  private:
   os::Descriptor epoll_;

@@ -41,15 +41,6 @@ void ask_for_slice(std::uint64_t slice_ns) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-/// Profilers should see these threads too. A fault that is blocked, as from a buffer that was freed
-/// too soon, would kill the process without running its crash handler.
-void block_signals() {
-  sigset_t blocked;
-  sigfillset(&blocked);
-  for (const int kept : {SIGPROF, SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked, kept);
-  pthread_sigmask(SIG_BLOCK, &blocked, nullptr);
-}
-
 /// The text lives as long as the exception that is being handled.
 const char* describe_current_exception() {
   try {
@@ -64,6 +55,17 @@ const char* describe_current_exception() {
 }
 
 }  // namespace
+
+// Profilers should see these threads too. A fault that is blocked, as from a buffer that was freed
+// too soon, would kill the process without running its crash handler.
+sigset_t block_signals() {
+  sigset_t blocked;
+  sigfillset(&blocked);
+  for (const int kept : {SIGPROF, SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&blocked, kept);
+  sigset_t before;
+  pthread_sigmask(SIG_BLOCK, &blocked, &before);
+  return before;
+}
 
 // It allocates nothing, and avoids stdio's locks, the log sink and the program's terminate handler,
 // any of which could keep a process that no longer works alive.

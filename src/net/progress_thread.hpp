@@ -1,5 +1,6 @@
 #pragma once
 
+#include <csignal>
 #include <span>
 #include <thread>
 
@@ -22,6 +23,9 @@ void abort_on_exception(const auto& work) noexcept {
     abort_on_current_exception();
   }
 }
+
+/// Makes the calling thread as deaf to signals as a progress thread. Returns its earlier mask.
+sigset_t block_signals();
 
 /// Starts the thread for one loop: named, deaf to signals, and quick to win a busy core. An
 /// exception from `body` aborts the process.

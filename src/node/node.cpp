@@ -1,6 +1,7 @@
 #include "landfall/node.hpp"
 
 #include <limits>
+#include <system_error>
 
 #include "landfall/collectives.hpp"
 #include "node/core.hpp"
@@ -65,6 +66,14 @@ void Node::inspect(Function<void(Snapshot)> callback) const {
             });
         engine.ledger().add_job([in_turn, job] { in_turn->push(Batch(job)); });
       });
+}
+
+std::unique_ptr<IdleWait> Node::make_idle_wait() const {
+  try {
+    return core_->loop.make_idle_wait();
+  } catch (const std::system_error& error) {
+    throw Exception(ErrorCode::no_room, std::string("cannot make an idle wait: ") + error.what());
+  }
 }
 
 void Node::close() const { core_->close(); }

@@ -13,6 +13,7 @@
 
 #include "landfall/job_stack.hpp"
 #include "scheduling/idle_slot.hpp"
+#include "scheduling/worker_slot.hpp"
 #include "scheduling/worker_thread.hpp"
 
 namespace landfall {
@@ -26,10 +27,11 @@ void lower_this_thread() {
 class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_from_this<Workers> {
  public:
   void start(unsigned count, WorkerClass worker_class) {
+    slots_ = std::vector<scheduling::WorkerSlot>(std::max(count, 1U));
     try {
-      for (unsigned i = 0; i < std::max(count, 1U); ++i) {
-        threads_.emplace_back([self = shared_from_this(), worker_class] {
-          self->work(worker_class);
+      for (scheduling::WorkerSlot& slot : slots_) {
+        threads_.emplace_back([self = shared_from_this(), worker_class, &slot] {
+          self->work(worker_class, slot);
           self->note_worker_ended();
         });
       }
@@ -41,7 +43,10 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   void finish() {
     stopping_ = true;
-    for (std::size_t i = 0; i < threads_.size(); ++i) idle_.signal();
+    for (scheduling::WorkerSlot& slot : slots_) {
+      idle_.signal();
+      wake(slot);
+    }
     if (std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) == 0) {
       std::ranges::for_each(threads_, &std::thread::join);
     } else {
@@ -57,6 +62,14 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   [[nodiscard]] unsigned worker_count() const noexcept override {
     return static_cast<unsigned>(threads_.size());
+  }
+
+  void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait) {
+    std::vector<std::unique_ptr<IdleWait>> waits(slots_.size());
+    std::ranges::generate(waits, std::ref(make_wait));
+    if (cooperates_.exchange(true)) return;
+    for (std::size_t i = 0; i < slots_.size(); ++i) slots_[i].use(std::move(waits[i]));
+    while (idle_.claim()) idle_.signal();
   }
 
  private:
@@ -75,7 +88,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     worker_ended_.notify_one();
   }
 
-  void work(WorkerClass worker_class) {
+  void work(WorkerClass worker_class, scheduling::WorkerSlot& slot) {
     scheduling::become_worker(worker_class);
     for (;;) {
       const bool stopping = stopping_;
@@ -85,8 +98,10 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
         job->run();
       } else if (stopping) {
         return;
+      } else if (cooperates_) {
+        slot.sleep_unless([this] { return has_jobs() || stopping_; });
       } else {
-        idle_.sleep_unless([this] { return has_jobs(); });
+        idle_.sleep_unless([this] { return has_jobs() || cooperates_; });
       }
     }
   }
@@ -105,12 +120,25 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
   void wake_one() {
-    if (idle_.claim()) idle_.signal();
+    if (idle_.claim()) return idle_.signal();
+    if (!cooperates_) return;
+    const auto own = std::ranges::find_if(slots_, &scheduling::WorkerSlot::is_callers);
+    if (own != slots_.end() && wake(*own)) return;
+    for (scheduling::WorkerSlot& slot : slots_) {
+      if (wake(slot)) return;
+    }
+  }
+
+  static bool wake(scheduling::WorkerSlot& slot) {
+    IdleWait* const wait = slot.claim();
+    return wait != nullptr && wait->wake();
   }
 
   JobStack incoming_;
   std::atomic<bool> stopping_{false};
   scheduling::IdleSlot idle_;  // One for all, so that a pre-empted sleeper delays no job.
+  std::atomic<bool> cooperates_{false};
+  std::vector<scheduling::WorkerSlot> slots_;  // In place of `idle_`, once it cooperates.
   alignas(64) std::mutex mutex_;
   Batch taken_;
   std::atomic<bool> more_{false};
@@ -131,6 +159,10 @@ void ThreadPool::push(Batch batch) noexcept {
 }
 
 unsigned ThreadPool::worker_count() const noexcept { return workers_->worker_count(); }
+
+void ThreadPool::cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait) {
+  workers_->cooperate(make_wait);
+}
 
 std::shared_ptr<ReadyQueue> ThreadPool::shared_state() { return workers_; }
 

@@ -23,5 +23,27 @@ TEST(CHandles, LendANodeAndAQueueToC) {
   landfall_node_free(joined);
 }
 
+TEST(CHandles, LetIdleWorkersSleepOnTheSockets) {
+  ThreadPool pool;
+  OrderedQueue not_a_pool(pool);
+  const Node node = Node::join({}, pool);
+  EXPECT_EQ(landfall_pool_cooperate(c_queue(not_a_pool), c_node(node)), landfall_invalid_argument);
+  EXPECT_EQ(landfall_pool_cooperate(c_queue(pool), nullptr), landfall_invalid_argument);
+  EXPECT_EQ(landfall_pool_cooperate(c_queue(pool), c_node(node)), landfall_ok);
+
+  landfall_idle_wait* wait = nullptr;
+  ASSERT_EQ(landfall_idle_wait_create(c_node(node), &wait), landfall_ok);
+  std::atomic<bool> has_drained = false;
+  const Inbox<bool> woken;
+  node.drain([&, woken](const Completion& done) {
+    has_drained = done.ok();
+    woken(landfall_idle_wake(wait));
+  });
+  landfall_idle_sleep(wait);
+  EXPECT_TRUE(has_drained);
+  woken.next();
+  landfall_idle_wait_free(wait);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -43,6 +43,7 @@ Settings choose_settings(World& world) {
   physics.short_io_odds = random.pick({0, 0, 10, 2});
   physics.mover_stall_odds = random.pick({0, 20, 3});
   physics.writer_stall_odds = random.pick({0, 10, 2});
+  physics.leader_stall_odds = random.pick({0, 0, 300, 30});
 
   if (random.one_in(100)) {  // Enough for full-sized chunks, and several streams to one peer.
     settings.largest_message_bytes = Buffers::max_bytes / 2;

@@ -7,7 +7,10 @@ namespace landfall::sim {
 void Loop::wake() {
   woken_ = true;
   if (paused_ || in_turn_ || std::exchange(scheduled_, true)) return;
-  world_.after(world_.random.between(1us, world_.physics.wake_up), [this] { run(); });
+  const bool leader_is_stopped =
+      check_period_ > 0us && world_.random.one_in(world_.physics.leader_stall_odds);
+  const Duration longest = world_.physics.wake_up + (leader_is_stopped ? check_period_ : 0us);
+  world_.after(world_.random.between(1us, longest), [this] { run(); });
 }
 
 void Loop::wake_by(Time deadline) {

@@ -23,6 +23,9 @@ class Loop {
   void wake();
   void wake_by(Time deadline);
   void set_paused(bool paused);
+  /// Idle workers take this loop's turns. One that is stopped as it leads delays a turn until the
+  /// loop's own thread checks, which it does this often.
+  void share_with_workers(Duration check_period) { check_period_ = check_period; }
 
   void add(Tcp& socket) { sockets_.push_back(&socket); }
   void remove(Tcp& socket) { std::erase(sockets_, &socket); }
@@ -35,6 +38,7 @@ class Loop {
   Function<void(const Events&)> turn_;
   std::vector<Tcp*> sockets_;
   Time timer_ = never;
+  Duration check_period_{};
   bool woken_ = false;
   bool scheduled_ = false;
   bool in_turn_ = false;

@@ -32,6 +32,7 @@ Process::Process(Network& network, Station& station, const protocol::Config& con
     if (accepting_) loop_.wake();
     health_.handle_call();
   };
+  loop_.share_with_workers(config.pace());
   loop_.wake();
 }
 

@@ -21,6 +21,7 @@ struct Physics {
   unsigned short_io_odds = 0;
   unsigned mover_stall_odds = 0;
   unsigned writer_stall_odds = 0;
+  unsigned leader_stall_odds = 0;
 };
 
 /// Virtual time, and the one source of chance.

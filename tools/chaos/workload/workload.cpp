@@ -150,6 +150,7 @@ void run_workload(const Load& load, const std::filesystem::path& folder) {
     recorder.note_step(Happening::started);
     node.emplace(Node::join(options, recorder));
     recorder.note_step(Happening::joined, node->generation());
+    if (random.one_in(2)) pool.cooperate([&] { return node->make_idle_wait(); });
     workload.emplace(*node, recorder, options, load, incarnation);
   });
   while (on_worker(worker, [&] { return workload->tick(); })) {
