@@ -34,6 +34,7 @@ std::optional<replay::Report> run_graph(const System& system, const Parameters& 
   options.prompt_callbacks = p.bulk_sends > 0 || p.receives == "late";
   replay::Scheduler scheduler(options);
   const auto messenger = system.join(scheduler);
+  if (p.queue == "cooperating") scheduler.cooperate([&] { return messenger->make_idle_wait(); });
   replay::Report report = replay::run_part(plan.part(messenger->rank()), *messenger, scheduler,
                                            {.window = window_of(p)});
   if (messenger->rank() != 0) return std::nullopt;

@@ -42,6 +42,8 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--worker-class", p.worker_class, "Scheduling class of the workers")
       ->check(CLI::IsMember({"background", "normal"}));
   add("--pin", p.pin, "Pin each worker to a core (yes or no)");
+  add("--queue", p.queue, "Whether idle workers sleep on the sockets, where the system allows it")
+      ->check(CLI::IsMember({"plain", "cooperating"}));
   add("--busy", p.busy, "Keep every worker computing (yes or no)");
 
   add("--seconds", p.seconds, "Length of the measurement")->check(CLI::Range(0.01, 600.0));

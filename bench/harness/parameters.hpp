@@ -28,6 +28,7 @@ struct Parameters {
   unsigned workers = 1;
   std::string worker_class = "normal";
   std::optional<bool> pin{};
+  std::string queue = "plain";
   bool busy = false;
 
   double seconds = 1.5;

@@ -107,6 +107,9 @@ Session::Session(const System& system, const Parameters& parameters)
       messenger_(system.join(*queue_)),
       rank_(messenger_->rank()),
       living_ranks_(messenger_->size()) {
+  if (parameters.queue == "cooperating" && parameters.workers > 0) {
+    static_cast<ThreadPool&>(*queue_).cooperate([this] { return messenger_->make_idle_wait(); });
+  }
   if (is_idle()) return;
   team_view_ = std::make_unique<FirstRanks>(*messenger_, parameters.active_ranks());
   team_ = std::make_unique<replay::Team>(*team_view_);

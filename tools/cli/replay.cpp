@@ -33,6 +33,7 @@ struct ReplayArguments : GraphArguments {
   fs::path trace;
   std::string worker_class = "normal";
   std::optional<bool> pin;
+  std::string queue = "plain";
   bool short_slice = true;
   launch::Paths paths;
   /// Set for the ranks that `replay` starts: where they leave their progress and their report.
@@ -110,6 +111,9 @@ replay::Report run_part(const ReplayArguments& arguments, const Options& job) {
   replay::Scheduler scheduler(replay::worker_options(
       workers, replay::worker_class_named(arguments.worker_class), arguments.pin));
   replay::LandfallMessenger messenger(scheduler, job);
+  if (arguments.queue == "cooperating") {
+    scheduler.cooperate([&] { return messenger.make_idle_wait(); });
+  }
   return run_part(part, messenger, scheduler, options);
 }
 
@@ -158,6 +162,7 @@ launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, const
   add("json", arguments.json);
   add("worker-class", arguments.worker_class);
   add("short-slice", arguments.short_slice);
+  add("queue", arguments.queue);
   if (arguments.pin) add("pin", *arguments.pin);
   if (!arguments.trace.empty()) add("trace", (outbox / "trace").string());
   return command;
@@ -221,6 +226,8 @@ void add_replay_command(CLI::App& app) {
   command.add_flag_callback(
       "--normal-priority", [arguments] { arguments->worker_class = "normal"; },
       "The same as --worker-class normal");
+  command.add_option("--queue", arguments->queue, "Whether idle workers sleep on the sockets")
+      ->check(CLI::IsMember({"plain", "cooperating"}));
   command.add_option("--pin", arguments->pin, "Pin each worker to a core (yes or no)");
   launch::add_short_slice_option(command, arguments->short_slice);
   launch::add_path_options(command, arguments->paths);

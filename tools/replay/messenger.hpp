@@ -11,6 +11,7 @@
 
 #include "landfall/buffer.hpp"
 #include "landfall/completion.hpp"
+#include "landfall/idle_wait.hpp"
 #include "landfall/ready_queue.hpp"
 
 namespace landfall::replay {
@@ -41,6 +42,8 @@ class Messenger {
     fmt::print(stderr, "rank {}: {}\n", rank(), reason);
     std::_Exit(EXIT_FAILURE);
   }
+  /// Where one idle worker may sleep on the system's sockets, or null if it has no such place.
+  [[nodiscard]] virtual std::unique_ptr<IdleWait> make_idle_wait() { return nullptr; }
   /// The most sockets held at once, or 0 if the system does not count them. It may block.
   [[nodiscard]] virtual std::uint32_t peak_sockets() { return 0; }
   /// This rank's numeric address as the others reach it, or nothing. It may block.

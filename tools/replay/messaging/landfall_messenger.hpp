@@ -27,6 +27,9 @@ class LandfallMessenger final : public Messenger {
 
   void on_failure(std::function<void(const Error&)> handler) override;
   void abort(std::string_view reason) override;
+  [[nodiscard]] std::unique_ptr<IdleWait> make_idle_wait() override {
+    return node_.make_idle_wait();
+  }
   [[nodiscard]] std::uint32_t peak_sockets() override { return snapshot().sockets_peak; }
   [[nodiscard]] std::string host() override;
 

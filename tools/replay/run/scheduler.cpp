@@ -5,6 +5,7 @@
 #include <ctime>
 
 #include "os/affinity.hpp"
+#include "scheduling/idle_slot.hpp"
 #include "scheduling/worker_thread.hpp"
 
 namespace landfall::replay {
@@ -59,6 +60,10 @@ void Scheduler::push(Batch batch) noexcept {
   if (wake(1) == 0 && options_.prompt_callbacks) alert();
 }
 
+void Scheduler::cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait) {
+  for (WorkerState& state : states_) state.idle.use(make_wait());
+}
+
 void Scheduler::add_tasks(TaskSource& source, std::uint32_t count) {
   if (count == 0) return;
   source_.store(&source, std::memory_order_relaxed);
@@ -105,17 +110,18 @@ void Scheduler::work(unsigned worker) {
   }
 }
 
-void Scheduler::sleep(scheduling::IdleSlot& slot) {
+void Scheduler::sleep(scheduling::WorkerSlot& slot) {
   ++sleepers_;
   if (!slot.sleep_unless([this] { return has_work() || stopping_; })) --sleepers_;
 }
 
 /// The kernel counts a core that runs a background worker as idle, so it leaves progress threads
 /// there even while other cores are free. So tasks go to the workers that are pre-empted least.
-Scheduler::WorkerState* Scheduler::least_preempted_sleeper() {
+Scheduler::WorkerState* Scheduler::best_sleeper() {
   WorkerState* best = nullptr;
   for (WorkerState& state : states_) {
     if (!state.idle.has_sleeper()) continue;
+    if (state.idle.is_callers()) return &state;
     if (best == nullptr || state.preempted_share < best->preempted_share) best = &state;
   }
   return best;
@@ -124,12 +130,12 @@ Scheduler::WorkerState* Scheduler::least_preempted_sleeper() {
 std::uint32_t Scheduler::wake(std::uint32_t count) {
   std::uint32_t woken = 0;
   while (woken < count && sleepers_ > 0) {
-    WorkerState* const sleeper = least_preempted_sleeper();
+    WorkerState* const sleeper = best_sleeper();
     if (sleeper == nullptr) break;
-    if (!sleeper->idle.claim()) continue;
+    IdleWait* const wait = sleeper->idle.claim();
+    if (wait == nullptr) continue;
     --sleepers_;  // Before it runs, or `wait_until_idle` could count it as asleep.
-    sleeper->idle.signal();
-    ++woken;
+    if (wait->wake()) ++woken;
   }
   return woken;
 }

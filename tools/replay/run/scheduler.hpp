@@ -5,12 +5,13 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <thread>
 #include <vector>
 
 #include "landfall/job_stack.hpp"
 #include "landfall/thread_pool.hpp"
-#include "scheduling/idle_slot.hpp"
+#include "scheduling/worker_slot.hpp"
 
 namespace landfall::replay {
 
@@ -49,6 +50,8 @@ class Scheduler final : public ReadyQueue {
 
   void push(Batch batch) noexcept override;
   [[nodiscard]] std::size_t backlog() const noexcept override { return tasks_ / workers(); }
+  /// From now on each worker sleeps in what `make_wait` makes for it, unless that is null.
+  void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait);
   /// Has `source` called `count` more times. Wait until idle before changing to another source.
   void add_tasks(TaskSource& source, std::uint32_t count);
   /// Tells how long a task took on that worker, and for how much of that it had its core.
@@ -62,7 +65,7 @@ class Scheduler final : public ReadyQueue {
 
  private:
   struct alignas(64) WorkerState {
-    scheduling::IdleSlot idle;
+    scheduling::WorkerSlot idle;
     /// The share of its recent task time in which other threads had the core.
     std::atomic<float> preempted_share{0};
   };
@@ -70,8 +73,8 @@ class Scheduler final : public ReadyQueue {
   void stop();
   void work(unsigned worker);
   [[nodiscard]] bool has_work() const { return !callbacks_.empty() || tasks_ > 0; }
-  void sleep(scheduling::IdleSlot& slot);
-  WorkerState* least_preempted_sleeper();
+  void sleep(scheduling::WorkerSlot& slot);
+  WorkerState* best_sleeper();
   /// Returns how many woke.
   std::uint32_t wake(std::uint32_t count);
 
