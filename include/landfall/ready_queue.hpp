@@ -19,6 +19,9 @@ class LANDFALL_API Job {
   /// process through std::terminate, as it would on a std::thread.
   virtual void run() noexcept = 0;
 
+  /// True of the job with which a node borrows a worker's core. No job should wait behind it.
+  [[nodiscard]] virtual bool sleeps() const noexcept { return false; }
+
   /// Belongs to whichever queue holds the job.
   Job* next = nullptr;
 
@@ -71,8 +74,11 @@ class Batch {
     return std::exchange(first_, first_->next);
   }
 
+  /// Runs the jobs in order, except that one which sleeps comes last.
   void run_all() {
-    while (Job* job = pop()) job->run();
+    Batch sleepers;
+    while (Job* job = pop()) job->sleeps() ? sleepers.push(job) : job->run();
+    while (Job* job = sleepers.pop()) job->run();
   }
 
  private:
@@ -92,7 +98,7 @@ class LANDFALL_API ReadyQueue {
 
   /// How many tasks wait for each busy worker, rounded down. With a backlog, CPU matters more than
   /// latency, so records that come thick and fast are handled in groups, up to 0.5 ms apart. It is
-  /// asked often, on the network's thread.
+  /// asked often, on any thread.
   [[nodiscard]] virtual std::size_t backlog() const noexcept { return 0; }
 
   /// How many workers run this queue's jobs, or 0 if it does not say. A queue that reports several

@@ -56,6 +56,13 @@ struct PendingOperation {
   std::chrono::milliseconds age{};
 };
 
+/// What the control thread and the movers have had since the node joined, summed over them.
+struct ProgressUsage {
+  std::chrono::nanoseconds running{};
+  std::chrono::nanoseconds waiting{};   ///< Ready to run, but without a core.
+  std::chrono::nanoseconds borrowed{};  ///< A worker slept to leave them its core.
+};
+
 /// A node's state at one moment.
 struct Snapshot {
   Rank rank = 0;
@@ -68,6 +75,7 @@ struct Snapshot {
   std::uint32_t sockets_peak = 0;
   std::vector<PeerSnapshot> peers{};       ///< Indexed by rank.
   std::vector<PendingOperation> oldest{};  ///< At most 64, oldest first.
+  ProgressUsage progress{};
 };
 
 }  // namespace landfall

@@ -62,7 +62,14 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       shared_(setup.roster.size()),
       network_(std::move(setup.listener), setup.config.movers),
       engine_(setup.config, *this, shared_, setup.roster),
-      movers_(setup.config, network_, setup.cores,
+      placement_(std::make_shared<CpuPlacement>(1 + setup.config.movers, setup.cores.empty(), queue,
+                                                [this](std::string text) {
+                                                  post_command(
+                                                      [text = std::move(text)](Engine& engine) {
+                                                        engine.log(LogLevel::warning, text);
+                                                      });
+                                                })),
+      movers_(setup.config, network_, setup.cores, *placement_,
               [this](Movers::EngineNotice notice) { post_command(std::move(notice)); }),
       copiers_(setup.cores,
                [this](Operation& copied) {
@@ -76,6 +83,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
 }
 
 void ControlLoop::run() {
+  placement_->enrol(protocol::control_loop);
   while (!engine_.is_finished()) {
     try {
       serve();
@@ -127,7 +135,7 @@ void ControlLoop::serve() {
       if (!should_serve()) return;
     }
     busy = take_turn(poller_.wait(is_idle && shared_turns_ == nullptr));
-    movers_.placement().update(protocol::control_loop, engine_.wall_time());
+    placement_->update();
     if (!busy) gather(engine_.wall_time() - idle_since);
   }
 }

@@ -53,6 +53,7 @@ class ControlLoop final : public protocol::EngineHost {
   }
   [[nodiscard]] std::uint32_t open_sockets() const override { return network_.open_sockets(); }
   [[nodiscard]] std::uint32_t peak_sockets() const override { return network_.peak_sockets(); }
+  [[nodiscard]] ProgressUsage progress_usage() const override { return placement_->usage(); }
   void run_posted() override;
   void deliver(Batch batch) override;
   protocol::Time clock() override { return os::ElapsedClock::look_for_gaps(); }
@@ -101,6 +102,7 @@ class ControlLoop final : public protocol::EngineHost {
   Poller& poller_ = network_.poller(protocol::control_loop);
   Mailbox mailbox_{poller_};
   protocol::Engine engine_;
+  std::shared_ptr<CpuPlacement> placement_;
   Movers movers_;
   Copiers copiers_;
   Watchdog watchdog_;

@@ -1,32 +1,84 @@
 #pragma once
 
 #include <atomic>
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <string>
 #include <vector>
 
+#include "landfall/ready_queue.hpp"
+#include "landfall/snapshot.hpp"
+#include "net/placement_policy.hpp"
+#include "os/cpu_time.hpp"
 #include "protocol/base/host.hpp"
 
 namespace landfall::net {
 
-/// Keeps a node's progress threads on different cores, without pinning them.
+/// Measures the control thread and the movers, and keeps them where the PlacementPolicy says.
 ///
-/// When workers keep every core busy, the kernel tends to put the progress threads on one. Together
-/// they exceed their fair share of it, and then wait for the next scheduler tick. So a mover that
-/// finds another progress thread on its core migrates to a free one.
-class CpuPlacement {
+/// To borrow a core, it pushes itself to the ready queue, and the worker that runs it sleeps. Each
+/// loan is short, and then another worker takes over, so no task waits long for a certain worker.
+/// Nothing depends on the job being run, and a progress thread never waits for that worker.
+class CpuPlacement final : public std::enable_shared_from_this<CpuPlacement>, private Job {
  public:
-  explicit CpuPlacement(unsigned loops) : claims_(loops) {}
+  /// Unless `may_move`, it only measures. `warn` is called when the threads lack a core for long.
+  CpuPlacement(unsigned loops, bool may_move, ReadyQueue& queue, Function<void(std::string)> warn);
 
-  /// Each loop's thread calls this before it sleeps. It claims the current core, or migrates.
-  void update(protocol::LoopIndex loop, protocol::Time now);
+  /// From now on, the calling thread is the one that serves this loop.
+  void enrol(protocol::LoopIndex loop);
+  /// For a thread that ends before `stop`.
+  void withdraw();
+  /// Call it after each turn. It is cheap, and never waits.
+  void update();
+  /// For a mover, between two chunks. The control thread may be waiting for the same core.
+  void give_way() const;
+  /// Ends the loan. Afterwards neither the threads nor the queue are touched.
+  void stop();
+
+  [[nodiscard]] ProgressUsage usage() const;
 
  private:
-  struct alignas(64) Claim {
-    std::atomic<unsigned> core{0};
-    std::atomic<protocol::Time> expires_at{};
-    protocol::Time next_move_at{};
+  struct Member {
+    pid_t id;
+    os::ThreadTimer timer{};
   };
 
-  std::vector<Claim> claims_;
+  /// The worker's side of a loan.
+  void run() noexcept override;
+  [[nodiscard]] bool sleeps() const noexcept override { return true; }
+  void lend_core(std::unique_lock<std::mutex>& lock);
+
+  void review(protocol::Time now);
+  PlacementPolicy::Sample take_sample();
+  std::vector<unsigned> survey(protocol::Time now);
+  void apply_policy();
+  void confine(const Member& member) const;
+  void warn_of_long_waits(protocol::Time now);
+
+  ReadyQueue& queue_;
+  const std::vector<unsigned> cores_;
+  std::atomic<protocol::Time> reviewed_at_;
+  std::atomic<bool> has_home_{false};
+  std::atomic<protocol::Duration> running_{};
+  std::atomic<protocol::Duration> waiting_{};
+  std::atomic<protocol::Duration> borrowed_{};
+
+  std::mutex mutex_;  ///< For all that follows.
+  std::condition_variable loan_ended_;
+  std::vector<std::optional<Member>> members_;  ///< By loop.
+  PlacementPolicy policy_;
+  std::vector<unsigned> home_;
+  std::map<unsigned, std::chrono::milliseconds> user_times_;
+  protocol::Time surveyed_at_{};
+  std::shared_ptr<CpuPlacement> queued_;  ///< Itself, while it is on the ready queue.
+  pid_t lender_ = 0;
+  protocol::Time lent_at_{};
+  bool is_stopped_ = false;
+
+  Function<void(std::string)> warn_;
+  protocol::Time watched_since_;
+  protocol::Duration stalled_for_{};  ///< Since then.
 };
 
 }  // namespace landfall::net

@@ -12,12 +12,12 @@ using protocol::LoopIndex;
 thread_local Movers::Mover* Movers::this_mover_ = nullptr;
 
 Movers::Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
-               Function<void(EngineNotice)> tell_engine)
+               CpuPlacement& placement, Function<void(EngineNotice)> tell_engine)
     : network_(network),
       cores_(cores.begin(), cores.end()),
       loops_(config.movers),
       tell_engine_(std::move(tell_engine)),
-      placement_(1 + config.movers),
+      placement_(placement),
       bulk_(config, *this) {
   try {
     const std::lock_guard lock(mutex_);
@@ -60,6 +60,7 @@ bool Movers::replace_mover(LoopIndex loop) {
 }
 
 void Movers::stop() {
+  placement_.stop();
   std::list<Mover> movers;
   {
     const std::lock_guard lock(mutex_);
@@ -74,6 +75,7 @@ void Movers::stop() {
 void Movers::run(Mover& mover) {
   this_mover_ = &mover;
   const LoopIndex loop = mover.loop;
+  placement_.enrol(loop);
   bool is_replaced = false;
   while (!stopping_ && !is_replaced) {
     const auto events = network_.poller(loop).wait(true);
@@ -86,8 +88,8 @@ void Movers::run(Mover& mover) {
     take_turn(loop);
     is_replaced = mover.is_replaced;
     unlock();
-    if (!is_replaced) placement_.update(loop, os::ElapsedClock::now());
   }
+  placement_.withdraw();
   if (is_replaced) --held_up_;
   mover.has_ended = true;
 }
@@ -141,6 +143,8 @@ void Movers::unlocked(absl::FunctionRef<void()> work) {
   this_mover_->is_unlocked = true;
   unlock();
   work();
+  placement_.update();
+  placement_.give_way();
   lock();
   this_mover_->is_unlocked = false;
 }

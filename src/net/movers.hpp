@@ -20,7 +20,7 @@ class Movers final : public protocol::BulkHost {
   using EngineNotice = Function<void(protocol::BulkClient&)>;
 
   Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
-         Function<void(EngineNotice)> tell_engine);
+         CpuPlacement& placement, Function<void(EngineNotice)> tell_engine);
   ~Movers() { stop(); }
 
   /// For the control loop, which must never wait for a mover that has lost its core. `dispatch`
@@ -31,7 +31,6 @@ class Movers final : public protocol::BulkHost {
   /// while a mover is held up, or if `is_wary`, the control loop calls this by the time it returns.
   protocol::Time watch_closely(bool is_wary, protocol::Time now);
   void stop();
-  CpuPlacement& placement() { return placement_; }
 
   void unlocked(absl::FunctionRef<void()> work) override;
   bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;
@@ -61,7 +60,7 @@ class Movers final : public protocol::BulkHost {
   const std::vector<unsigned> cores_;
   const unsigned loops_;
   Function<void(EngineNotice)> tell_engine_;
-  CpuPlacement placement_;
+  CpuPlacement& placement_;
   JobStack commands_;
   std::mutex mutex_;
   protocol::Bulk bulk_;

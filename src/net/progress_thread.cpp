@@ -20,6 +20,10 @@
 namespace landfall::net {
 namespace {
 
+/// The rank's cores. A progress thread hands them to those that it starts, since it may be confined
+/// to fewer at the time.
+thread_local std::vector<unsigned> this_threads_allocation;
+
 /// The kernel's sched_attr, which this glibc does not declare.
 struct SchedulingAttributes {
   std::uint32_t size = sizeof(SchedulingAttributes);
@@ -85,13 +89,18 @@ std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsi
   const bool pinned = !cores.empty();
   const bool is_health = loop == protocol::health_loop;
   const unsigned core = pinned ? cores[is_health ? 0 : loop % cores.size()] : 0;
+  std::vector<unsigned> allocation =
+      this_threads_allocation.empty() ? os::allowed_cores() : this_threads_allocation;
   const bool is_mover = !is_health && loop != protocol::control_loop;
   const char* const name = is_mover ? "lf-mover" : is_health ? "lf-health" : "lf-control";
-  return std::thread([is_mover, name, pinned, core, body = std::move(body)]() mutable {
+  return std::thread([is_mover, name, pinned, core, allocation = std::move(allocation),
+                      body = std::move(body)]() mutable {
     block_signals();
     // Records come before tiles, and tiles before tasks.
     ask_for_slice(is_mover ? 300'000 : 100'000);
-    if (pinned) os::pin_this_thread(core);  // `join` has checked that it can.
+    this_threads_allocation = std::move(allocation);
+    // `join` has checked that it can be pinned.
+    os::confine_this_thread(pinned ? std::span(&core, 1) : this_threads_allocation);
     pthread_setname_np(pthread_self(), name);
     try {
       body();

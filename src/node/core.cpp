@@ -18,7 +18,8 @@ using protocol::Operation;
 std::uint32_t default_max_sockets(std::uint32_t fewest, unsigned progress_threads) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  const rlim_t others = 3 + 3 * (progress_threads + 1) + net::HealthLoop::reserved_descriptors;
+  // Each loop's poller has three, and CpuPlacement one for each thread and one for the cores.
+  const rlim_t others = 3 + 4 * (progress_threads + 1) + net::HealthLoop::reserved_descriptors;
   if (limit.rlim_cur < others + fewest) {
     throw Exception(ErrorCode::join_failed,
                     fmt::format("the descriptor limit (ulimit -n) is {}, but this job needs {} to "

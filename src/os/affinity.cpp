@@ -14,9 +14,9 @@ using Mask = std::array<cpu_set_t, most_cores / CPU_SETSIZE>;
 
 }  // namespace
 
-std::vector<unsigned> allowed_cores() {
+std::vector<unsigned> allowed_cores(pid_t thread) {
   Mask mask{};
-  sched_getaffinity(0, sizeof mask, mask.data());
+  sched_getaffinity(thread, sizeof mask, mask.data());
   std::vector<unsigned> cores;
   for (unsigned core = 0; core < most_cores; ++core) {
     if (CPU_ISSET_S(core, sizeof mask, mask.data())) cores.push_back(core);
@@ -24,10 +24,10 @@ std::vector<unsigned> allowed_cores() {
   return cores;
 }
 
-bool confine_this_thread(std::span<const unsigned> cores) {
+bool confine_thread(pid_t thread, std::span<const unsigned> cores) {
   Mask mask{};
   for (const unsigned core : cores) CPU_SET_S(core, sizeof mask, mask.data());
-  return sched_setaffinity(0, sizeof mask, mask.data()) == 0;
+  return sched_setaffinity(thread, sizeof mask, mask.data()) == 0;
 }
 
 bool can_pin_to(unsigned core) {

@@ -1,16 +1,21 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <span>
 #include <vector>
 
 namespace landfall::os {
 
-/// The cores that the calling thread may run on.
-std::vector<unsigned> allowed_cores();
+/// The cores that a thread may run on: by default, the calling one.
+std::vector<unsigned> allowed_cores(pid_t thread = 0);
 
 /// Threads that it starts afterwards inherit the limit. False if none of the cores exists, is
 /// online and is in the process's cpuset.
-bool confine_this_thread(std::span<const unsigned> cores);
+bool confine_thread(pid_t thread, std::span<const unsigned> cores);
+inline bool confine_this_thread(std::span<const unsigned> cores) {
+  return confine_thread(0, cores);
+}
 inline bool pin_this_thread(unsigned core) { return confine_this_thread({&core, 1}); }
 
 /// Tries it on a spare thread, since a cpuset may allow more than the affinity mask shows.

@@ -39,7 +39,8 @@ Snapshot Engine::snapshot() {
                     .early_bytes_peak = inbox().budget().peak_bytes(),
                     .early_budget_bytes = config_.early_budget_bytes,
                     .sockets = host_.open_sockets(),
-                    .sockets_peak = host_.peak_sockets()};
+                    .sockets_peak = host_.peak_sockets(),
+                    .progress = host_.progress_usage()};
   snapshot.peers.reserve(size());
   for (const Peer& peer : peers_) {
     snapshot.peers.push_back({.rank = peer.rank(),

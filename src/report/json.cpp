@@ -74,6 +74,13 @@ Json totals(const Snapshot& snapshot) {
           {"refusals", sum(&PeerCounters::refusals)}};
 }
 
+Json describe(const ProgressUsage& usage) {
+  constexpr std::chrono::milliseconds unit(1);
+  return {{"cpu_ms", usage.running / unit},
+          {"wait_ms", usage.waiting / unit},
+          {"borrowed_ms", usage.borrowed / unit}};
+}
+
 }  // namespace
 
 std::string to_json(const Snapshot& snapshot) {
@@ -97,6 +104,7 @@ std::string to_json(const Snapshot& snapshot) {
       {"left", peers_where(snapshot, [](Peer peer) { return peer.state == PeerState::left; })},
       {"troubled_peers", troubled_peers(snapshot)},
       {"totals", totals(snapshot)},
+      {"progress", describe(snapshot.progress)},
       {"oldest", std::move(oldest)}};
   // A label is cut to length, perhaps in the middle of a character.
   return report.dump(-1, ' ', false, Json::error_handler_t::replace);

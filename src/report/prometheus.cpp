@@ -48,8 +48,11 @@ class Exposition {
   }
 
   void node_gauge(std::string_view name, std::uint64_t value, std::string_view help) {
-    begin(name, "gauge", help);
-    fmt::format_to(out(), "landfall_{}{{rank=\"{}\"}} {}\n", name, rank_, value);
+    node_value(name, "gauge", value, help);
+  }
+
+  void node_seconds(std::string_view name, Seconds total, std::string_view help) {
+    node_value(name, "counter", total.count(), help);
   }
 
   template <typename Getter>
@@ -75,6 +78,11 @@ class Exposition {
   std::string take() { return std::move(text_); }
 
  private:
+  void node_value(std::string_view name, std::string_view type, auto value, std::string_view help) {
+    begin(name, type, help);
+    fmt::format_to(out(), "landfall_{}{{rank=\"{}\"}} {}\n", name, rank_, value);
+  }
+
   void latency(const PeerSnapshot& peer) {
     const Histogram& histogram = peer.counters.send_latency;
     std::uint64_t count = 0;
@@ -119,6 +127,12 @@ std::string to_prometheus(const Snapshot& snapshot) {
   page.node_gauge("early_budget_bytes", snapshot.early_budget_bytes, "The most that may be held.");
   page.node_gauge("sockets", snapshot.sockets, "Open sockets.");
   page.node_gauge("sockets_peak", snapshot.sockets_peak, "The most that were open.");
+  page.node_seconds("progress_cpu_seconds_total", snapshot.progress.running,
+                    "CPU time of the control thread and the movers.");
+  page.node_seconds("progress_wait_seconds_total", snapshot.progress.waiting,
+                    "Time that they waited for a core.");
+  page.node_seconds("borrowed_core_seconds_total", snapshot.progress.borrowed,
+                    "Time that a worker slept to leave them its core.");
   page.states();
   page.for_peers(
       "peer_connected", "gauge", [](Peer peer) { return peer.connected ? 1 : 0; },

@@ -60,8 +60,9 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     wake_one();
   }
 
+  /// A pool that is ending has no worker to spare.
   [[nodiscard]] unsigned worker_count() const noexcept override {
-    return static_cast<unsigned>(threads_.size());
+    return stopping_ ? 0 : static_cast<unsigned>(threads_.size());
   }
 
   void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait) {

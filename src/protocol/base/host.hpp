@@ -99,6 +99,7 @@ class EngineHost {
   virtual void set_accepting(bool accepting) = 0;
   [[nodiscard]] virtual std::uint32_t open_sockets() const = 0;
   [[nodiscard]] virtual std::uint32_t peak_sockets() const = 0;
+  [[nodiscard]] virtual ProgressUsage progress_usage() const { return {}; }
 
   /// Runs what the application has posted so far.
   virtual void run_posted() = 0;

@@ -48,6 +48,7 @@ class Scheduler final : public ReadyQueue {
   /// The CPU time that the workers have used.
   [[nodiscard]] std::chrono::nanoseconds cpu_time();
 
+  [[nodiscard]] unsigned worker_count() const noexcept override { return workers(); }
   void push(Batch batch) noexcept override;
   [[nodiscard]] std::size_t backlog() const noexcept override { return tasks_ / workers(); }
   /// From now on each worker sleeps in what `make_wait` makes for it, unless that is null.
