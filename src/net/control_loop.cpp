@@ -5,6 +5,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <ctime>
+
 #include "net/progress_thread.hpp"
 
 namespace landfall::net {
@@ -31,6 +33,17 @@ struct LaneRecall final : Job {
 // Made ahead, since after the claim the send is in flight, and an exception could not undo that.
 thread_local std::unique_ptr<LaneRecall> spare_recall;
 thread_local std::unique_ptr<protocol::ExpressLane::Space> express_space;
+
+/// A progress thread that wakes on a busy core soon after its last turn may have to wait, and the
+/// kernel looks again only at its next tick, milliseconds later. It also looks when the running
+/// thread reads its CPU clock. Unlike a yield, that costs the caller none of its share.
+void prompt_rescheduling(protocol::Time now) {
+  thread_local protocol::Time prompted_at{};
+  if (now - prompted_at < 120us) return;
+  prompted_at = now;
+  timespec unused{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &unused);
+}
 
 class WorkerWait final : public IdleWait {
  public:
@@ -229,6 +242,7 @@ void ControlLoop::prepare_to_post() {
 
 void ControlLoop::post(Operation& operation) {
   operation.posted_at = os::ElapsedClock::now();
+  const absl::Cleanup prompt = [now = operation.posted_at] { prompt_rescheduling(now); };
   if (operation.kind == Operation::Kind::send) {
     operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
     if (mailbox_.is_asleep() && send_express(operation)) return;
