@@ -51,7 +51,7 @@ class CpuPlacement final : public std::enable_shared_from_this<CpuPlacement>, pr
 
   void review(protocol::Time now);
   PlacementPolicy::Sample take_sample();
-  std::vector<unsigned> survey(protocol::Time now);
+  std::map<unsigned, double> survey(protocol::Time now);
   void apply_policy();
   void confine(const Member& member) const;
   void warn_of_long_waits(protocol::Time now);

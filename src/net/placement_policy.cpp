@@ -16,14 +16,15 @@ constexpr Duration memory = 8ms;
 constexpr Duration stall = 1ms;
 /// The kernel counts a core's time in steps of 10 ms.
 constexpr Duration survey_interval = 40ms;
+constexpr Duration recently = 3 * survey_interval;
 /// The kernel needs a few ticks to move a worker away from a new home.
 constexpr Duration settling_time = 20ms;
 constexpr Duration longest_rest = 2s;
 
 /// In cores. With less work than this, the threads need no free core.
 constexpr double least_running = 0.02;
-/// In cores. Records alone are no reason to take a worker.
-constexpr double least_moving = 0.1;
+/// In cores. With less than this, they take no worker, however many there are.
+constexpr double least_load = 0.1;
 /// How much of the rank's CPU time a borrowed core may spend idle. It is less while tasks wait.
 constexpr double most_waste = 0.22;
 constexpr double most_waste_under_backlog = 0.05;
@@ -41,47 +42,53 @@ void PlacementPolicy::handle_sample(const Sample& sample, Time now) {
   intruders_ += weight * (ratio(sample.longest_ready - sample.running, span) - intruders_);
   workers_fill_cores_ = sample.workers > 1 && sample.workers == cores_;
   if (sample.longest_waiting >= stall) stalled_at_ = now;
+  if (sample.backlog > 0) backlog_seen_at_ = now;
 
-  if (wants_worker_ || !home_.empty()) return review_home(sample);
-  wants_worker_ = now - stalled_at_ < memory && now >= rest_until_ &&
-                  now - idle_cores_seen_at_ > 3 * survey_interval && is_worth_a_worker(sample, 1);
+  if (wants_worker_ || !home_.empty()) return review_home();
+  wants_worker_ = now - stalled_at_ < memory && now >= rest_until_ && is_worth_a_worker(1);
 }
 
 /// A loan outlasts a dip in the load, since ending it and beginning another costs a stall.
-void PlacementPolicy::review_home(const Sample& sample) {
-  if (wants_worker_ ? !is_worth_a_worker(sample, 2) : running_ < least_running) return give_up();
-  const Duration stay = sampled_at_ - settled_at_;
-  if (home_.empty() || stay < settling_time || intruders_ < 0.5) return;
-  // Where other processes share the cores, no home lasts. So it is tried ever more rarely.
-  last_rest_ = stay > 10 * settling_time ? 0s : std::min(2 * last_rest_ + memory, longest_rest);
-  rest_until_ = sampled_at_ + last_rest_;
-  give_up();
+void PlacementPolicy::review_home() {
+  if (wants_worker_ ? !is_worth_a_worker(2) : running_ < least_running) return give_up();
+  if (!home_.empty() && sampled_at_ - settled_at_ >= settling_time && intruders_ > 0.5) back_off();
 }
 
-bool PlacementPolicy::is_worth_a_worker(const Sample& sample, double leniency) const {
+/// With a backlog the other workers lose nothing but the lent core's idle time. Without one, the
+/// program may run one task on each worker in lockstep, and then it would take twice as long.
+bool PlacementPolicy::is_worth_a_worker(double leniency) const {
+  if (!workers_fill_cores_) return false;
   const double waste = (1 - leniency * running_) / static_cast<double>(cores_);
-  return workers_fill_cores_ && leniency * moving_ >= least_moving &&
-         waste <= (sample.backlog > 0 ? most_waste_under_backlog : most_waste);
+  if (has_backlog()) return waste <= most_waste_under_backlog && leniency * running_ >= least_load;
+  return waste <= most_waste && leniency * moving_ >= least_load &&
+         sampled_at_ - idle_workers_seen_at_ > recently;
 }
+
+bool PlacementPolicy::has_backlog() const { return sampled_at_ - backlog_seen_at_ < recently; }
 
 bool PlacementPolicy::wants_survey() const {
   if (sampled_at_ - surveyed_at_ < survey_interval || sampled_at_ < rest_until_) return false;
   return !home_.empty() || (stalled_at_ > surveyed_at_ && running_ >= 2 * least_running);
 }
 
-void PlacementPolicy::handle_survey(const Cores& free_cores) {
-  // After a longer time, the survey is mostly about the past.
-  const bool is_recent =
-      sampled_at_ - std::exchange(surveyed_at_, sampled_at_) < 3 * survey_interval;
+void PlacementPolicy::handle_survey(const std::map<unsigned, double>& shares) {
+  const Duration span = sampled_at_ - std::exchange(surveyed_at_, sampled_at_);
+  if (shares.empty()) return;
+  Cores free_cores;
+  double busy_cores = 0;
+  for (const auto& [core, share] : shares) {
+    if (share < 1. / 3) free_cores.push_back(core);
+    busy_cores += share;
+  }
   if (workers_fill_cores_) {
-    // A free core is an idle worker's, which may want it back at any moment. One is the lent one.
-    if (!is_recent || free_cores.size() < 2) return;
-    idle_cores_seen_at_ = sampled_at_;
-    give_up();
+    // A free core is then an idle worker's, which may want it back at any moment.
+    if (span > recently || busy_cores >= 0.75 * static_cast<double>(cores_ - 1)) return;
+    idle_workers_seen_at_ = sampled_at_;
+    if (!home_.empty() && !has_backlog()) back_off();
   } else if (free_cores.size() == cores_) {
     give_up();
   } else if (!free_cores.empty()) {
-    settle(free_cores);
+    settle(std::move(free_cores));
   }
 }
 
@@ -98,6 +105,14 @@ void PlacementPolicy::settle(Cores home) {
     intruders_ = 0;
   }
   home_ = std::move(home);
+}
+
+/// Where no home lasts, as when other processes share the cores, one is tried ever more rarely.
+void PlacementPolicy::back_off() {
+  const bool has_lasted = sampled_at_ - settled_at_ > 2 * recently;
+  last_rest_ = has_lasted ? 0s : std::min(2 * last_rest_ + memory, longest_rest);
+  rest_until_ = sampled_at_ + last_rest_;
+  give_up();
 }
 
 void PlacementPolicy::give_up() {

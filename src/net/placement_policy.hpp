@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
 #include <vector>
 
 #include "protocol/base/config.hpp"
@@ -31,8 +32,8 @@ class PlacementPolicy {
   void handle_sample(const Sample& sample, protocol::Time now);
   /// Whether `handle_survey` should follow the last sample.
   [[nodiscard]] bool wants_survey() const;
-  /// Takes the cores that have had no worker lately.
-  void handle_survey(const Cores& free_cores);
+  /// Takes the share of each core that tasks have had since the last survey.
+  void handle_survey(const std::map<unsigned, double>& shares);
 
   /// Whether a worker should lend its core, or go on doing so.
   [[nodiscard]] bool wants_worker() const { return wants_worker_; }
@@ -44,10 +45,12 @@ class PlacementPolicy {
   [[nodiscard]] const Cores& home() const { return home_; }
 
  private:
-  void review_home(const Sample& sample);
+  void review_home();
   void settle(Cores home);
   void give_up();
-  [[nodiscard]] bool is_worth_a_worker(const Sample& sample, double leniency) const;
+  void back_off();
+  [[nodiscard]] bool has_backlog() const;
+  [[nodiscard]] bool is_worth_a_worker(double leniency) const;
 
   const std::size_t cores_;
   protocol::Time sampled_at_;
@@ -62,7 +65,8 @@ class PlacementPolicy {
   protocol::Time stalled_at_{};
   protocol::Time surveyed_at_{};
   protocol::Time settled_at_{};
-  protocol::Time idle_cores_seen_at_{};
+  protocol::Time backlog_seen_at_{};
+  protocol::Time idle_workers_seen_at_{};
   protocol::Time rest_until_{};
   protocol::Duration last_rest_{};
 };

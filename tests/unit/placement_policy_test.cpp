@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 namespace landfall::net {
 namespace {
 
@@ -12,7 +14,13 @@ using testing::IsEmpty;
 
 /// A rank under a steady load, whose ready queue lends core 0 as soon as it is asked.
 struct BusyRank {
-  explicit BusyRank(unsigned cores) : policy(cores, now), workers(cores) {}
+  explicit BusyRank(unsigned cores) : policy(cores, now), workers(cores) {
+    for (unsigned core = 0; core < cores; ++core) shares[core] = 1;
+  }
+
+  void leave_free(const std::set<unsigned>& cores) {
+    for (auto& [core, share] : shares) share = cores.contains(core) ? 0.1 : 1;
+  }
 
   /// Returns for how long the threads had a home.
   Duration run(Duration length) {
@@ -30,7 +38,10 @@ struct BusyRank {
                             .workers = workers,
                             .backlog = backlog},
                            now);
-      if (policy.wants_survey()) policy.handle_survey(free_cores);
+      if (idles_half_the_time_when_lending) {
+        for (auto& [core, share] : shares) share = has_home ? 0.5 : 1;
+      }
+      if (policy.wants_survey()) policy.handle_survey(shares);
       if (policy.wants_worker()) policy.handle_loan(0);
       if (has_home) at_home += step;
     }
@@ -41,7 +52,8 @@ struct BusyRank {
   PlacementPolicy policy;
   unsigned workers;
   std::size_t backlog = 0;
-  PlacementPolicy::Cores free_cores{};
+  std::map<unsigned, double> shares;
+  bool idles_half_the_time_when_lending = false;
   // In cores.
   double moving = 0.3;
   double records = 0;
@@ -60,7 +72,7 @@ TEST(PlacementPolicy, BorrowsAWorkerSoonAndOnlyWhileTheLoadLasts) {
 TEST(PlacementPolicy, LeavesThreadsThatDoNotWaitToTheKernel) {
   BusyRank rank(4);
   rank.waiting_elsewhere = 0.1;
-  rank.free_cores = {3};
+  rank.leave_free({3});
   EXPECT_EQ(rank.run(1s), 0s);
 }
 
@@ -86,14 +98,14 @@ TEST(PlacementPolicy, WhileTasksWaitOnlyALargeRankLetsACoreIdle) {
 TEST(PlacementPolicy, UsesTheFreeCoresAndFollowsThem) {
   BusyRank rank(4);
   rank.workers = 0;
-  rank.free_cores = {2};
+  rank.leave_free({2});
   rank.run(100ms);
   EXPECT_THAT(rank.policy.home(), ElementsAre(2));
   EXPECT_FALSE(rank.policy.wants_worker());
-  rank.free_cores = {1, 3};
+  rank.leave_free({1, 3});
   rank.run(100ms);
   EXPECT_THAT(rank.policy.home(), ElementsAre(1, 3));
-  rank.free_cores = {0, 1, 2, 3};
+  rank.leave_free({0, 1, 2, 3});
   rank.run(100ms);
   EXPECT_THAT(rank.policy.home(), IsEmpty());
 }
@@ -101,8 +113,22 @@ TEST(PlacementPolicy, UsesTheFreeCoresAndFollowsThem) {
 TEST(PlacementPolicy, ReturnsTheWorkerWhenOthersFallIdle) {
   BusyRank rank(4);
   rank.run(1s);
-  rank.free_cores = {0, 1, 2};
+  rank.leave_free({0, 1, 2});
   EXPECT_LE(rank.run(1s), 50ms);
+}
+
+TEST(PlacementPolicy, SeldomBorrowsFromAProgramInLockstep) {
+  BusyRank rank(16);
+  rank.idles_half_the_time_when_lending = true;
+  EXPECT_LE(rank.run(20s), 1s);
+}
+
+TEST(PlacementPolicy, BorrowsForRecordsAloneOnlyWhileTasksWait) {
+  BusyRank rank(16);
+  rank.records = std::exchange(rank.moving, 0);
+  EXPECT_EQ(rank.run(1s), 0s);
+  rank.backlog = 1;
+  EXPECT_GE(rank.run(1s), 990ms);
 }
 
 TEST(PlacementPolicy, SeldomTriesAHomeThatOthersUseToo) {
