@@ -44,6 +44,14 @@ TEST_F(OneTbb, ManyPendingReceivesCompleteAsTasksOfTheArena) {
   EXPECT_EQ(intact, 2 * many);
 }
 
+TEST_F(OneTbb, ReportsItsThreadsOnlyIfAWorkerIsSureToBeLeft) {
+  const tbb::global_control limit(tbb::global_control::max_allowed_parallelism, threads);
+  for (const auto& [slots, reported] : {std::pair{2, 0}, {threads, threads}, {64, threads}}) {
+    tbb::task_arena other(slots);
+    EXPECT_EQ(onetbb::ArenaQueue(other).shared_state()->worker_count(), reported) << slots;
+  }
+}
+
 TEST_F(OneTbb, FlowGraphWaitsForManyPendingReceives) {
   arena->execute([&] {
     tbb::flow::graph graph;

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <oneapi/tbb/global_control.h>
 #include <oneapi/tbb/task_arena.h>
 #include <oneapi/tbb/task_group.h>
 #include <oneapi/tbb/task_scheduler_observer.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <memory>
@@ -30,6 +32,11 @@ class ArenaTasks final : public ReadyQueue, private Job {
   ArenaTasks(tbb::task_arena& arena, Waker waker)
       : arena_(arena), relaying_(waker == Waker::relay_thread) {
     arena_.initialize();
+    const unsigned threads = std::min<std::size_t>(
+        arena_.max_concurrency(),
+        tbb::global_control::active_value(tbb::global_control::max_allowed_parallelism));
+    // One of them may be an application thread that is elsewhere, and one worker must be left.
+    if (threads > 2) worker_count_ = threads;
     if (!relaying_) return;
     relay_thread_.emplace(1, WorkerClass::normal);
     relay_ = relay_thread_->shared_state();
@@ -43,6 +50,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
     relay_->push(Batch(this));
   }
 
+  [[nodiscard]] unsigned worker_count() const noexcept override { return worker_count_; }
+
   /// Whether the calling thread is inside one of these tasks.
   [[nodiscard]] bool is_running_here() const {
     for (const Running* task = innermost_; task != nullptr; task = task->outer) {
@@ -54,6 +63,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   /// Runs what is queued, and then stops using the arena.
   void finish() {
     const auto finish_tasks = [this] { arena_.execute([this] { tasks_.wait(); }); };
+    worker_count_ = 0;
     relaying_ = false;
     finish_tasks();  // Callbacks that started earlier may still be using the relay.
     relay_thread_.reset();
@@ -64,6 +74,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   /// Hands what is queued to the arena, and stops using it. The tasks need this state, and a
   /// task that waited for them could be run inside one of them. So it is never freed.
   void abandon(std::shared_ptr<ArenaTasks> self) {
+    worker_count_ = 0;
     relaying_ = false;
     relay_thread_.reset();
     stop_waking();
@@ -121,6 +132,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::atomic<bool> collector_due_{false};
   std::atomic<bool> relaying_;
   std::atomic<bool> stopped_{false};
+  std::atomic<unsigned> worker_count_{0};  // 0 once it ends, so that no worker is borrowed.
   std::atomic<unsigned> wakers_{0};
   std::optional<ThreadPool> relay_thread_;
   std::shared_ptr<ReadyQueue> relay_;
@@ -152,6 +164,7 @@ class ArenaQueue final : public ReadyQueue {
   void push(Batch batch) noexcept override {
     shared_state()->push(std::move(batch));  // A job may destroy this queue before the push ends.
   }
+  [[nodiscard]] unsigned worker_count() const noexcept override { return tasks_->worker_count(); }
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override { return tasks_; }
 
  private:
