@@ -32,7 +32,7 @@ thread_local bool is_asking = false;
 CpuPlacement::CpuPlacement(unsigned loops, bool may_move, ReadyQueue& queue,
                            Function<void(std::string)> warn)
     : queue_(queue),
-      cores_(may_move ? os::allowed_cores() : std::vector<unsigned>()),
+      cores_(may_move ? os::rank_cores() : std::vector<unsigned>()),
       reviewed_at_(Clock::now()),
       members_(loops),
       policy_(cores_.size(), reviewed_at_),

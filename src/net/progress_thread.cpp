@@ -90,7 +90,7 @@ std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsi
   const bool is_health = loop == protocol::health_loop;
   const unsigned core = pinned ? cores[is_health ? 0 : loop % cores.size()] : 0;
   std::vector<unsigned> allocation =
-      this_threads_allocation.empty() ? os::allowed_cores() : this_threads_allocation;
+      this_threads_allocation.empty() ? os::rank_cores() : this_threads_allocation;
   const bool is_mover = !is_health && loop != protocol::control_loop;
   const char* const name = is_mover ? "lf-mover" : is_health ? "lf-health" : "lf-control";
   return std::thread([is_mover, name, pinned, core, allocation = std::move(allocation),

@@ -33,7 +33,7 @@ std::uint32_t default_max_sockets(std::uint32_t fewest, unsigned progress_thread
 protocol::Config config_for(const Options& options, std::span<const wire::Member> roster) {
   const unsigned threads = options.progress_threads != 0
                                ? options.progress_threads
-                               : std::clamp<unsigned>(os::allowed_cores().size(), 2, 4);
+                               : std::clamp<unsigned>(os::rank_cores().size(), 2, 4);
   protocol::Config config{.rank = options.rank,
                           .log_level = options.log_level,
                           .log_sink = options.log_sink,

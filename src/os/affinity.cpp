@@ -4,6 +4,15 @@
 
 #include <array>
 #include <future>
+#include <set>
+
+// Null in a program without OpenMP.
+extern "C" {
+[[gnu::weak]] int omp_get_proc_bind();
+[[gnu::weak]] int omp_get_num_places();
+[[gnu::weak]] int omp_get_place_num_procs(int place);
+[[gnu::weak]] void omp_get_place_proc_ids(int place, int* cores);
+}
 
 namespace landfall::os {
 namespace {
@@ -22,6 +31,18 @@ std::vector<unsigned> allowed_cores(pid_t thread) {
     if (CPU_ISSET_S(core, sizeof mask, mask.data())) cores.push_back(core);
   }
   return cores;
+}
+
+// libgomp binds the main thread as it is loaded, so the earlier mask cannot be read any more.
+std::vector<unsigned> rank_cores() {
+  if (omp_get_num_places == nullptr || omp_get_proc_bind() == 0) return allowed_cores();
+  std::set<unsigned> cores;
+  for (int place = 0; place < omp_get_num_places(); ++place) {
+    std::vector<int> of_place(omp_get_place_num_procs(place));
+    omp_get_place_proc_ids(place, of_place.data());
+    cores.insert(of_place.begin(), of_place.end());
+  }
+  return cores.empty() ? allowed_cores() : std::vector(cores.begin(), cores.end());
 }
 
 bool confine_thread(pid_t thread, std::span<const unsigned> cores) {

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "landfall/job_stack.hpp"
+#include "os/affinity.hpp"
 #include "scheduling/idle_slot.hpp"
 #include "scheduling/worker_slot.hpp"
 #include "scheduling/worker_thread.hpp"
@@ -28,9 +29,11 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
  public:
   void start(unsigned count, WorkerClass worker_class) {
     slots_ = std::vector<scheduling::WorkerSlot>(std::max(count, 1U));
+    const std::vector<unsigned> cores = os::rank_cores();
     try {
       for (scheduling::WorkerSlot& slot : slots_) {
-        threads_.emplace_back([self = shared_from_this(), worker_class, &slot] {
+        threads_.emplace_back([self = shared_from_this(), worker_class, cores, &slot] {
+          os::confine_this_thread(cores);
           self->work(worker_class, slot);
           self->note_worker_ended();
         });

@@ -32,6 +32,14 @@ if(TARGET landfall::onetbb)
   set_tests_properties(adapter.onetbb.exit PROPERTIES LABELS adapters TIMEOUT 120)
 endif()
 
+if(TARGET landfall::openmp)
+  add_executable(openmp_binding openmp_binding.cpp)
+  target_link_libraries(openmp_binding PRIVATE landfall::openmp GTest::gtest_main)
+  add_test(NAME adapter.openmp.binding COMMAND openmp_binding)
+  set_tests_properties(adapter.openmp.binding PROPERTIES LABELS adapters TIMEOUT 120
+    ENVIRONMENT OMP_PLACES=threads)
+endif()
+
 # The OpenMP tests again, on LLVM's runtime. Only clang can compile detached tasks for it.
 find_program(LANDFALL_CLANG clang++)
 if(LANDFALL_CLANG)
