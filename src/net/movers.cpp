@@ -1,7 +1,5 @@
 #include "net/movers.hpp"
 
-#include <algorithm>
-
 #include "net/page_touch.hpp"
 #include "net/progress_thread.hpp"
 
@@ -18,41 +16,31 @@ Movers::Movers(const protocol::Config& config, Network& network, std::span<const
       loops_(config.movers),
       tell_engine_(std::move(tell_engine)),
       placement_(placement),
-      bulk_(config, *this) {
+      bulk_(config, *this),
+      serving_(1 + loops_),
+      threads_(loops_, start_spare_thread) {
   try {
     const std::lock_guard lock(mutex_);
     for (LoopIndex loop = 1; loop <= loops_; ++loop) start(loop);
   } catch (...) {
-    stop();  // Or those that did start would end the process, instead of `join` throwing.
+    stop();  // Or those that did start would never end.
     throw;
   }
 }
 
 void Movers::start(LoopIndex loop) {
-  std::list<Mover> added(1);
-  Mover& mover = added.front();
-  mover.loop = loop;
-  mover.thread = start_progress_thread(loop, cores_, [this, &mover] { run(mover); });
-  movers_.splice(movers_.end(), added);
+  auto mover = std::make_shared<Mover>();
+  threads_.run([this, loop, mover] { run(loop, *mover); });
+  serving_[loop] = std::move(mover);
 }
 
 bool Movers::replace_mover(LoopIndex loop) {
   constexpr std::size_t most_held_up = 1024;
   if (stopping_) return false;
-  Mover& present = *std::ranges::find_if(
-      movers_, [loop](const Mover& mover) { return mover.loop == loop && !mover.is_replaced; });
+  Mover& present = *serving_[loop];
   if (!present.is_unlocked) return true;  // The one that is held up was replaced earlier.
-
-  std::erase_if(movers_, [](Mover& mover) {
-    if (mover.has_ended) mover.thread.join();
-    return !mover.thread.joinable();
-  });
-  if (movers_.size() >= loops_ + most_held_up) return false;
-  try {
-    start(loop);
-  } catch (const std::exception&) {
-    return false;  // Bulk asks again at its next tick.
-  }
+  if (held_up_ >= most_held_up) return false;
+  start(loop);
   present.is_replaced = true;
   ++held_up_;
   wake(loop);
@@ -61,20 +49,15 @@ bool Movers::replace_mover(LoopIndex loop) {
 
 void Movers::stop() {
   placement_.stop();
-  std::list<Mover> movers;
-  {
-    const std::lock_guard lock(mutex_);
-    stopping_ = true;
-    movers.swap(movers_);
-  }
+  stopping_ = true;
   for (LoopIndex loop = 1; loop <= loops_; ++loop) wake(loop);
-  for (Mover& mover : movers) mover.thread.join();
+  threads_.join();
   dispatch();
 }
 
-void Movers::run(Mover& mover) {
+void Movers::run(LoopIndex loop, Mover& mover) {
   this_mover_ = &mover;
-  const LoopIndex loop = mover.loop;
+  take_role(loop, cores_);
   placement_.enrol(loop);
   bool is_replaced = false;
   while (!stopping_ && !is_replaced) {
@@ -91,7 +74,7 @@ void Movers::run(Mover& mover) {
   }
   placement_.withdraw();
   if (is_replaced) --held_up_;
-  mover.has_ended = true;
+  leave_role();
 }
 
 void Movers::take_turn(LoopIndex loop) {

@@ -1,14 +1,14 @@
 #pragma once
 
 #include <atomic>
-#include <list>
+#include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "landfall/job_stack.hpp"
 #include "net/cpu_placement.hpp"
 #include "net/network.hpp"
+#include "net/thread_reserve.hpp"
 #include "os/elapsed_clock.hpp"
 #include "protocol/bulk/bulk.hpp"
 
@@ -41,15 +41,12 @@ class Movers final : public protocol::BulkHost {
 
  private:
   struct Mover {
-    protocol::LoopIndex loop = 0;
-    std::thread thread{};
     bool is_unlocked = false;  ///< Within `unlocked`.
     bool is_replaced = false;  ///< It ends when the turn that it is in does.
-    std::atomic<bool> has_ended = false;
   };
 
   void start(protocol::LoopIndex loop);
-  void run(Mover& mover);
+  void run(protocol::LoopIndex loop, Mover& mover);
   void lock();
   void unlock();
   void take_turn(protocol::LoopIndex loop);
@@ -67,7 +64,8 @@ class Movers final : public protocol::BulkHost {
   std::atomic<bool> stopping_{false};
   std::atomic<std::size_t> held_up_{0};  ///< Replaced movers that have not ended.
   protocol::Time next_close_look_{};
-  std::list<Mover> movers_;  ///< Under the lock.
+  std::vector<std::shared_ptr<Mover>> serving_;  ///< By loop, and under the lock.
+  ThreadReserve threads_;
 };
 
 }  // namespace landfall::net

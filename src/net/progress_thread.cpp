@@ -84,30 +84,45 @@ void abort_on_current_exception() noexcept {
   std::abort();
 }
 
-std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
-                                  Function<void()> body) {
-  const bool pinned = !cores.empty();
+void take_role(protocol::LoopIndex loop, std::span<const unsigned> cores) {
   const bool is_health = loop == protocol::health_loop;
-  const unsigned core = pinned ? cores[is_health ? 0 : loop % cores.size()] : 0;
+  const bool is_mover = !is_health && loop != protocol::control_loop;
+  // Records come before tiles, and tiles before tasks.
+  ask_for_slice(is_mover ? 300'000 : 100'000);
+  // `join` has checked that it can be pinned.
+  os::confine_this_thread(cores.empty() ? this_threads_allocation
+                                        : cores.subspan(is_health ? 0 : loop % cores.size(), 1));
+  pthread_setname_np(pthread_self(), is_mover    ? "lf-mover"
+                                     : is_health ? "lf-health"
+                                                 : "lf-control");
+}
+
+void leave_role() {
+  os::confine_this_thread(this_threads_allocation);
+  pthread_setname_np(pthread_self(), "lf-spare");
+}
+
+std::thread start_spare_thread(Function<void()> body) {
   std::vector<unsigned> allocation =
       this_threads_allocation.empty() ? os::rank_cores() : this_threads_allocation;
-  const bool is_mover = !is_health && loop != protocol::control_loop;
-  const char* const name = is_mover ? "lf-mover" : is_health ? "lf-health" : "lf-control";
-  return std::thread([is_mover, name, pinned, core, allocation = std::move(allocation),
-                      body = std::move(body)]() mutable {
+  return std::thread([allocation = std::move(allocation), body = std::move(body)]() mutable {
     block_signals();
-    // Records come before tiles, and tiles before tasks.
-    ask_for_slice(is_mover ? 300'000 : 100'000);
-    this_threads_allocation = std::move(allocation);
-    // `join` has checked that it can be pinned.
-    os::confine_this_thread(pinned ? std::span(&core, 1) : this_threads_allocation);
-    pthread_setname_np(pthread_self(), name);
-    try {
+    abort_on_exception([&] {
+      // A copy, since a thread's first allocation maps memory, and later that may have to wait.
+      this_threads_allocation = allocation;
+      leave_role();
       body();
-    } catch (...) {
-      abort_on_current_exception();
-    }
+    });
   });
+}
+
+std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
+                                  Function<void()> body) {
+  return start_spare_thread(
+      [loop, cores = std::vector(cores.begin(), cores.end()), body = std::move(body)]() mutable {
+        take_role(loop, cores);
+        body();
+      });
 }
 
 }  // namespace landfall::net

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <list>
+#include <mutex>
+#include <thread>
+
+#include "landfall/function.hpp"
+
+namespace landfall::net {
+
+/// Threads that are started before they are needed.
+///
+/// Starting or joining a thread takes the lock on the address space, which a page fault on some
+/// file systems holds for as long as it lasts. That is just when a thread must be replaced. So the
+/// first replacement is ready, and later ones are started by a thread that nobody waits for.
+class ThreadReserve {
+ public:
+  using Start = std::function<std::thread(Function<void()> body)>;
+
+  /// Has threads for `lasting` works, and the spares. Throws what `start` throws.
+  ThreadReserve(std::size_t lasting, Start start);
+  ~ThreadReserve() { join(); }
+
+  /// Runs `work` on a thread of its own, as soon as there is one. It never waits.
+  void run(Function<void()> work);
+  /// Waits for the works that have begun, and drops the rest.
+  void join();
+
+ private:
+  using Threads = std::list<std::thread>;
+
+  void add_thread(std::unique_lock<std::mutex>& lock);
+  void serve(Threads::iterator self);
+
+  Start start_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<Function<void()>> waiting_;
+  Threads threads_;
+  std::thread last_ended_;  ///< Joined by the next to end.
+  std::size_t idle_ = 0;
+  bool is_stopping_ = false;
+};
+
+}  // namespace landfall::net
