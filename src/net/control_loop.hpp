@@ -46,8 +46,10 @@ class ControlLoop final : public protocol::EngineHost {
   std::unique_ptr<IdleWait> make_idle_wait();
 
   // EngineHost.
-  protocol::Opened dial(const wire::Endpoint& endpoint) override { return network_.dial(endpoint); }
-  protocol::Opened accept() override { return network_.accept(); }
+  protocol::Opened dial(const wire::Endpoint& endpoint) override {
+    return health_.unless_reserved(network_.dial(endpoint));
+  }
+  protocol::Opened accept() override { return health_.unless_reserved(network_.accept()); }
   void set_accepting(bool accepting) override {
     network_.set_accepting(protocol::control_loop, accepting);
   }

@@ -2,8 +2,6 @@
 
 #include <sys/eventfd.h>
 
-#include <cerrno>
-
 #include "net/progress_thread.hpp"
 
 namespace landfall::net {
@@ -73,6 +71,7 @@ protocol::Opened HealthLoop::open_with_reserve(absl::FunctionRef<protocol::Opene
   refill_reserve();
   protocol::Opened opened = open();
   if (opened.error != EMFILE || reserve_.empty()) return opened;
+  is_lending_ = true;
   reserve_.pop_back();
   return open();
 }
@@ -83,6 +82,7 @@ void HealthLoop::refill_reserve() {
     if (!placeholder) return;
     reserve_.push_back(std::move(placeholder));
   }
+  is_lending_ = false;
 }
 
 wire::Nonce HealthLoop::random_nonce() { return wire::random_nonce(); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <cerrno>
 #include <thread>
 #include <vector>
 
@@ -38,6 +39,12 @@ class HealthLoop final : public protocol::HealthHost {
   protocol::Time clock() override { return os::ElapsedClock::look_for_gaps(); }
   wire::Nonce random_nonce() override;
 
+  /// For the control loop, which must not keep a descriptor that the reserve has lent.
+  [[nodiscard]] protocol::Opened unless_reserved(protocol::Opened opened) const {
+    if (opened.socket && is_lending_) return {.error = EMFILE};
+    return opened;
+  }
+
   /// These are held open, so that an application that uses up the rest cannot stop the probes.
   static constexpr std::size_t reserved_descriptors = 2;
 
@@ -51,6 +58,7 @@ class HealthLoop final : public protocol::HealthHost {
   Function<void(EngineNotice)> tell_engine_;
   protocol::Health health_;
   std::vector<os::Descriptor> reserve_;
+  std::atomic<bool> is_lending_{false};
   JobStack commands_;
   std::atomic<bool> stopping_{false};
   std::thread thread_;

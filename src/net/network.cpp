@@ -68,19 +68,8 @@ class Network::TcpSocket final : public protocol::Socket {
 
   [[nodiscard]] bool is_connected() const override { return os::is_connected(descriptor_); }
 
-  [[nodiscard]] bool is_stuck() const override {
-    constexpr unsigned timeouts = 2;
-    const tcp_info info = statistics();
-    // What the local firewall drops was never sent, so TCP retries it on its window probe timer.
-    return info.tcpi_retransmits >= timeouts ||
-           (info.tcpi_probes >= timeouts && info.tcpi_notsent_bytes > 0 && has_open_window(info));
-  }
-
-  void keep_alive(bool wanted) override {
-    constexpr int seconds = 2;
-    set(IPPROTO_TCP, TCP_KEEPIDLE, seconds);
-    set(IPPROTO_TCP, TCP_KEEPINTVL, seconds);
-    set(SOL_SOCKET, SO_KEEPALIVE, wanted ? 1 : 0);
+  [[nodiscard]] protocol::Ports ports() const override {
+    return {port_by(getsockname), port_by(getpeername)};
   }
 
   [[nodiscard]] protocol::Duration round_trip() const override {
@@ -125,10 +114,11 @@ class Network::TcpSocket final : public protocol::Socket {
     return fewest_segments * segment_bytes_;
   }
 
-  /// Linux before 5.4 does not say.
-  static bool has_open_window(const auto& info) {
-    if constexpr (requires { info.tcpi_snd_wnd; }) return info.tcpi_snd_wnd > 0;
-    return false;
+  std::uint16_t port_by(decltype(getsockname) ask) const {
+    sockaddr_storage storage{};
+    socklen_t length = sizeof storage;
+    auto& address = reinterpret_cast<sockaddr&>(storage);
+    return ask(descriptor_.get(), &address, &length) == 0 ? os::endpoint_of(address).port : 0;
   }
 
   [[nodiscard]] bool peer_has_closed() const {

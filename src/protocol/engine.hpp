@@ -63,7 +63,9 @@ class Engine final : public BulkClient, public HealthClient {
   void handle_released(Operation& operation) override { messaging_.handle_released(operation); }
   void handle_stall(Rank rank, const std::string& why) override;
   void dial_bulk(Rank rank) override { connector_.dial_bulk(rank); }
+  void redial_bulk(Rank rank) override { connector_.redial_bulk(rank); }
   void note_bulk_moved(Rank rank) override {
+    peers_[rank].supply_stall.note_progress();
     note_sign(peers_[rank], Health::Sign::Kind::progress, wall_time());
   }
   void note_corruption(Rank rank) override;
@@ -152,7 +154,7 @@ class Engine final : public BulkClient, public HealthClient {
   Ledger ledger_{*this};
   Links links_{*this};
   Sessions sessions_{*this};
-  Connector connector_{config_, clock_, host_, shared_.data_sockets, size(), sessions_};
+  Connector connector_{config_, clock_, host_, shared_, size(), sessions_};
   Watchlist watchlist_{size(), clock_.wall()};
   Messaging messaging_{*this};
 };

@@ -23,8 +23,10 @@ struct Link : Connection {
   bool synced = false;  ///< The peer has said where its stream stands.
   bool ack_owed = false;
   bool ping_owed = false;
-  bool awaits_pong = false;  ///< Any frame about the connection will do.
-  bool got_bytes = false;    ///< Since the last tick.
+  bool awaits_pong = false;   ///< Any frame about the connection will do.
+  bool got_bytes = false;     ///< Since the last tick.
+  bool has_advanced = false;  ///< The peer has more of a frame that is under way, likewise.
+  bool is_stalled = false;    ///< It is worth trying a second connection.
   bool write_failed = false;
   bool retiring = false;
   bool bye_sent = false;
@@ -32,13 +34,13 @@ struct Link : Connection {
   Time attached_at{};
   Time last_used{};
   // Ticks keep these.
-  Time waiting_since = never;            ///< For an answer of any kind, with none since.
-  Time unreported_since = never;         ///< Since when this node has owed an acknowledgement.
-  Time lane_held_since = never;          ///< By a posting thread that should have left it.
-  Duration pinged_after{};               ///< How far into that wait the last ping was.
-  std::uint64_t acknowledged_bytes = 0;  ///< By TCP.
-  unsigned ticks_trickling = 0;          ///< In that wait, with TCP still moving bytes.
-  std::uint64_t marked_frame = 0;  ///< It was not yet written at `marked_at`, on the host's clock.
+  Time waiting_since = never;     ///< For an answer of any kind, with none since.
+  Time unreported_since = never;  ///< Since when this node has owed an acknowledgement.
+  Time lane_held_since = never;   ///< By a posting thread that should have left it.
+  Time heard_at{};
+  std::uint64_t partial_bytes = 0;  ///< What the peer last had of a frame that is under way.
+  unsigned ticks_trickling = 0;     ///< In which that has grown, since the last whole frame.
+  std::uint64_t marked_frame = 0;   ///< It was not yet written at `marked_at`, on the host's clock.
   Time marked_at = never;
 
   std::size_t held_confirms = 0;
@@ -61,6 +63,7 @@ struct Peer : Flows {
   std::uint64_t session_offered = 0;
   CauseRef cause;  ///< Why the session ended.
   StreamStall stall;
+  StallTimer supply_stall;  ///< Of the tiles that it pulls, by its own word.
   Time suspected_since = never;
   Time unattended_since = never;  ///< Unadmitted, by an application that cannot hear of this node.
 

@@ -63,6 +63,14 @@ constexpr bool is_knock(std::byte byte) {
   return byte == knock_for(Purpose::health) || byte == knock_for(Purpose::control);
 }
 
+/// A path probe's knock. Either thread answers it, and hangs up.
+inline constexpr std::byte probe_knock{0xA5};
+struct ProbeAnswer {
+  std::byte knock = probe_knock;
+  std::uint8_t unused = 0;
+  std::uint16_t port = 0;  ///< That the probe came from. A proxy changes it.
+};
+
 enum class Verdict : std::uint8_t {
   accepted,
   joining,     ///< The acceptor is still inside `join`.
@@ -89,7 +97,7 @@ struct Greeting {
   Purpose purpose = Purpose::control;
   Verdict verdict = Verdict::accepted;  ///< In an answer.
   std::uint8_t is_answer = 0;           ///< Keeps a greeting from being played back as its answer.
-  std::uint8_t unused = 0;
+  std::uint8_t is_retry = 0;            ///< The dialler's connection of this kind has stalled.
   Nonce nonce{};
   std::array<std::uint8_t, 32> signature{};
 };

@@ -25,18 +25,24 @@ inline constexpr std::chrono::nanoseconds age_unit = std::chrono::milliseconds(4
 inline constexpr Age no_proof = 0x7FFF;
 inline constexpr Age has_left = 0x8000;
 
-/// Tells a process, by relay, that its peer has ended their session. The reason follows as text.
-struct LossNotice {
+/// A word to a process, by relay.
+struct Notice {
+  enum class Kind : std::uint32_t {
+    loss,             ///< Its peer has ended their session. The reason follows as text.
+    acknowledgement,  ///< Of a loss.
+    call_back,        ///< Its peer's probes go unanswered, so it is to try the path from its end.
+  };
+
   std::uint64_t from_life = 0;
   std::uint64_t to_life = 0;
   std::uint64_t session = 0;  ///< 0 if a replacement's first session has yet to begin.
   Rank from = 0;
   Rank to = 0;
-  std::uint32_t is_acknowledgement = 0;
+  Kind kind = Kind::loss;
   std::uint32_t hops_left = 0;
 };
 
 static_assert(Packed<Heartbeat> && sizeof(Heartbeat) == 32);
-static_assert(Packed<LossNotice> && sizeof(LossNotice) == 40);
+static_assert(Packed<Notice> && sizeof(Notice) == 40);
 
 }  // namespace landfall::wire

@@ -57,13 +57,13 @@ TEST(HalfAlive, AStuckControlThreadIsLostByItsNeighbour) {
   job.inject([&] { job.await("blocked"); });
 }
 
-/// The send has its match, but rank 0 has no descriptor for its connection.
+/// The send has its match, but rank 0 can neither dial nor accept a connection for it.
 void send_without_descriptors(Rank sender) {
   if (!may_run_out_of_descriptors) GTEST_SKIP() << "the sanitizer needs spare descriptors";
   Scenario job(
       {.ranks = 2, .configure = [](Options& options) { limit_descriptors(options, 128); }});
   job.start([&](Node& node) {
-    // Only the listener and the health link, so that the node has little to give back.
+    // Only the listener and the health link, so that the node has nothing to give back.
     EXPECT_TRUE(eventually([&] { return inspect(node).sockets == 2; }));
     std::this_thread::sleep_for(1s);
     std::vector<os::Descriptor> hoard;
@@ -74,26 +74,20 @@ void send_without_descriptors(Rank sender) {
     const Rank peer = 1 - node.rank();
     const Transfer transfer =
         node.rank() == sender ? send(node, peer, tag, pattern(8)) : receive(node, peer, tag, 8);
-    if (transfer.wait().ok()) {
-      // A dial can win a descriptor that health has just let go of.
-      EXPECT_TRUE(transfer.holds(8));
-      EXPECT_LT(job.since_fault(transfer.wait().ready_at), 10s);
-    } else {
-      EXPECT_TRUE(job.fails_in_time(transfer));
-      if (sender == 0) {
-        EXPECT_THAT(transfer.wait().error.message, ContainsRegex("descriptor|open files|ulimit"));
-      }
+    EXPECT_TRUE(job.fails_in_time(transfer));
+    if (sender == 0) {
+      EXPECT_THAT(transfer.wait().error.message, ContainsRegex("descriptor|open files|ulimit"));
     }
-    job.meet("ended", 2);
+    job.meet("failed", 2);
   });
   job.inject([&] { job.await("exhausted", 2); });
 }
 
-TEST(HalfAlive, ASenderWithoutDescriptorsFinishesOrNamesTheLimitInTime) {
+TEST(HalfAlive, ASenderWithoutDescriptorsFailsBothEndsAndNamesTheLimit) {
   send_without_descriptors(0);
 }
 
-TEST(HalfAlive, AReceiverWithoutDescriptorsLeavesNeitherEndWaiting) { send_without_descriptors(1); }
+TEST(HalfAlive, AReceiverWithoutDescriptorsFailsBothEnds) { send_without_descriptors(1); }
 
 /// At this rate the stopped sender's kernel goes on sending for seconds.
 void stop_a_sender_on_a_very_slow_link(std::size_t bytes, std::size_t count) {

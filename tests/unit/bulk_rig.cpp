@@ -53,10 +53,7 @@ class BulkRig::End final : public Socket {
   void shut_down() override { note_call(); }
   void abort() override { note_call(); }
   [[nodiscard]] bool is_connected() const override { return true; }
-  [[nodiscard]] bool is_stuck() const override {
-    note_call();
-    return out_.stuck_for >= 600ms;
-  }
+  [[nodiscard]] Ports ports() const override { return {}; }
   [[nodiscard]] Duration round_trip() const override { return 2 * step_time; }
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     note_call();
@@ -66,7 +63,6 @@ class BulkRig::End final : public Socket {
   void limit_wire_bytes(std::size_t /*bytes*/) override { note_call(); }
   void limit_held_bytes(std::size_t /*bytes*/) override { note_call(); }
   void adapt_to_loss() override { note_call(); }
-  void keep_alive(bool /*wanted*/) override {}
 
   [[nodiscard]] bool is_readable() const { return !in_.arrived.empty() || in_.is_reset; }
 
@@ -102,8 +98,15 @@ void BulkRig::Host::dial_bulk(Rank rank) {
     case Dials::hang:
       return;
     case Dials::fail:
-      return bulk.puller().handle_dial_fault(rank, {}, "No route to host");
+      return bulk.puller().handle_dial_fault(rank, {}, {}, "No route to host");
   }
+}
+
+/// A process that is stopped, or cannot write, answers no handshake meanwhile.
+void BulkRig::Host::redial_bulk(Rank rank) {
+  const Host& callee = rig_.host(rank);
+  if (!callee.is_paused && callee.write_error == 0) return dial_bulk(rank);
+  tell_engine([rank](BulkClient& engine) { engine.redial_bulk(rank); });
 }
 
 void BulkRig::Host::take_turn() {
@@ -166,11 +169,7 @@ void BulkRig::reset_connections() {
 
 void BulkRig::carry(Pipe& pipe) {
   if (pipe.unsent.empty() || pipe.is_reset) return;
-  if (pipe.carries_chunks ? drops_chunks : drops_grants) {
-    pipe.stuck_for += step_time;
-    return;
-  }
-  pipe.stuck_for = {};
+  if (pipe.carries_chunks ? drops_chunks : drops_grants) return;
   for (auto left = bytes_per_second / (1s / step_time); left > 0 && !pipe.unsent.empty(); --left) {
     const bool flips = pipe.carries_chunks && bytes_between_flips != 0 &&
                        ++chunk_bytes_carried_ % bytes_between_flips == 0;

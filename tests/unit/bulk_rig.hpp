@@ -38,7 +38,6 @@ class BulkRig {
     std::deque<std::byte> unsent{};
     std::deque<std::byte> arrived{};
     std::uint64_t acknowledged_bytes = 0;
-    Duration stuck_for{};
     bool carries_chunks = false;
     bool is_reset = false;
   };
@@ -62,6 +61,7 @@ class BulkRig {
     void handle_released(Operation& operation) override;
     void handle_stall(Rank rank, const std::string& why) override;
     void dial_bulk(Rank rank) override;
+    void redial_bulk(Rank rank) override;
     void note_bulk_moved(Rank /*rank*/) override {}
     void note_corruption(Rank /*rank*/) override {}
 

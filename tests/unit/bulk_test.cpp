@@ -22,7 +22,6 @@ bool delivers(BulkRig& rig, const BulkRig::Message& message, Duration limit = 2s
 struct Trouble {
   const char* name;
   std::function<void(BulkRig&, bool)> set;
-  Rank judge;
   const char* words;
 };
 
@@ -33,7 +32,7 @@ TEST_P(BulkFaults, ThatLastGiveAVerdictInTime) {
   rig.start(sender, receiver, 4 * tile_bytes);  // Enough for a stream to each mover.
   GetParam().set(rig, true);
   ASSERT_TRUE(rig.run_for(verdict_deadline, [&] { return !rig.verdicts.empty(); }));
-  EXPECT_EQ(rig.verdicts.front().judge, GetParam().judge);
+  EXPECT_EQ(rig.verdicts.front().judge, receiver);
   EXPECT_THAT(rig.verdicts.front().why, HasSubstr(GetParam().words));
 }
 
@@ -55,21 +54,19 @@ TEST_P(BulkFaults, UnderFiveSecondsCostOnlyTime) {
 
 INSTANTIATE_TEST_SUITE_P(
     , BulkFaults,
-    testing::Values(Trouble{"LargePacketsDropped",
-                            [](BulkRig& rig, bool on) { rig.drops_chunks = on; }, sender, "MTU"},
-                    Trouble{"ResetsDroppedToo",
-                            [](BulkRig& rig, bool on) { rig.drops_chunks = rig.drops_resets = on; },
-                            sender, "MTU"},
-                    Trouble{"GrantsDropped", [](BulkRig& rig, bool on) { rig.drops_grants = on; },
-                            receiver, "requests"},
-                    Trouble{"Corruption",
-                            [](BulkRig& rig, bool on) { rig.bytes_between_flips = on ? 200 : 0; },
-                            receiver, "corrupt"},
-                    Trouble{"FailedDials",
-                            [](BulkRig& rig, bool on) {
-                              rig.dials = on ? BulkRig::Dials::fail : BulkRig::Dials::succeed;
-                            },
-                            receiver, "No route to host"}),
+    testing::Values(
+        Trouble{"LargePacketsDropped", [](BulkRig& rig, bool on) { rig.drops_chunks = on; }, "MTU"},
+        Trouble{"ResetsDroppedToo",
+                [](BulkRig& rig, bool on) { rig.drops_chunks = rig.drops_resets = on; }, "MTU"},
+        Trouble{"GrantsDropped", [](BulkRig& rig, bool on) { rig.drops_grants = on; },
+                "data does not"},
+        Trouble{"Corruption", [](BulkRig& rig, bool on) { rig.bytes_between_flips = on ? 200 : 0; },
+                "corrupt"},
+        Trouble{"FailedDials",
+                [](BulkRig& rig, bool on) {
+                  rig.dials = on ? BulkRig::Dials::fail : BulkRig::Dials::succeed;
+                },
+                "No route to host"}),
     [](const auto& each) { return each.param.name; });
 
 TEST(BulkWaiting, ForTheDecidingAttemptDoesNotPutOffAVerdict) {
@@ -78,17 +75,6 @@ TEST(BulkWaiting, ForTheDecidingAttemptDoesNotPutOffAVerdict) {
   rig.dials = BulkRig::Dials::fail;
   rig.run_for(5300ms);
   rig.dials = BulkRig::Dials::hang;
-  EXPECT_TRUE(rig.run_for(verdict_deadline - rig.now, [&] { return !rig.verdicts.empty(); }));
-}
-
-TEST(BulkWaiting, ForAPausedReceiverDoesNotPutOffTheSendersVerdict) {
-  BulkRig rig(2);
-  rig.start(sender, receiver, tile_bytes);
-  rig.drops_chunks = true;
-  rig.run_for(4s);
-  rig.host(receiver).is_paused = true;
-  rig.run_for(Config().suspect_after());
-  rig.host(sender).bulk.set_suspected(receiver, true);
   EXPECT_TRUE(rig.run_for(verdict_deadline - rig.now, [&] { return !rig.verdicts.empty(); }));
 }
 

@@ -66,7 +66,7 @@ class Talker final : public Gossip::Listener {
   void handle_departure(Rank other) override { roster.note_departure(other); }
   void handle_revocation(const Revocation& /*revocation*/) override {}
   void handle_heartbeat(Rank /*rank*/) override {}
-  void handle_round_trip(Rank /*rank*/, Time asked_at) override {
+  void handle_round_trip(Rank /*rank*/, Time asked_at, Duration /*took*/) override {
     round_trips.push_back(asked_at - clock(0s));
   }
 

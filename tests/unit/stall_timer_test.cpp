@@ -12,7 +12,8 @@ constexpr Duration hiccup = 5600ms;
 
 /// An attempt that began and failed these times after `start`.
 bool fail(StallTimer& timer, Duration began, Duration failed) {
-  return timer.note_fault(start + failed, start + began, hiccup);
+  timer.note_fault({start + failed, start + began}, start + failed);
+  return timer.review(start + failed, never, Config(), start - 1s);
 }
 
 TEST(StallTimer, TheLongestHiccupFollowsTheTimeout) {
@@ -23,10 +24,17 @@ TEST(StallTimer, OnlyAnAttemptThatBeganAfterTheHiccupGivesTheVerdict) {
   StallTimer timer;
   EXPECT_FALSE(fail(timer, -1h, 0s));
   EXPECT_FALSE(fail(timer, 0s, 1s));
-  EXPECT_FALSE(fail(timer, hiccup - 1ns, 1min));
+  EXPECT_FALSE(fail(timer, 5s - 1ns, 1min));
   EXPECT_TRUE(fail(timer, hiccup, 1min));
   EXPECT_EQ(timer.started_at(), start);
   EXPECT_EQ(timer.faults(), 4U);
+}
+
+TEST(StallTimer, AnAttemptAtTheVeryEndOfAHiccupLeavesTimeForAnother) {
+  StallTimer timer;
+  for (const Duration time : {0s, 1s}) EXPECT_FALSE(fail(timer, time, time));
+  EXPECT_FALSE(fail(timer, hiccup - 1ns, 7400ms));
+  EXPECT_TRUE(timer.review(start + 7500ms, never, Config()));
 }
 
 TEST(StallTimer, TwoFaultsAreNotEnough) {

@@ -47,8 +47,12 @@ struct Config {
   [[nodiscard]] Duration tick() const { return peer_timeout / 60; }
   /// A longer gap between two turns is the node's own pause, and counts for no more than this.
   [[nodiscard]] Duration longest_turn() const { return 10 * tick(); }
-  [[nodiscard]] Duration redial_after() const { return 15 * tick(); }
-  [[nodiscard]] Duration connect_timeout() const { return 4 * tick(); }
+  /// Bytes that have gone unanswered for so long are tried on a second connection.
+  [[nodiscard]] Duration redial_after() const { return 12 * tick(); }
+  /// The same after a fault.
+  [[nodiscard]] Duration retry_after() const { return 5 * tick(); }
+  /// Outlasts the longest round trip that a path may have.
+  [[nodiscard]] Duration connect_timeout() const { return 22 * tick(); }
   /// A path that fails for less than this never costs a session.
   [[nodiscard]] Duration longest_hiccup() const { return peer_timeout * 14 / 15; }
   [[nodiscard]] Duration retire_after() const { return 50 * tick(); }

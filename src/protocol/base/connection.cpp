@@ -41,7 +41,6 @@ int Connection::write(std::span<const std::byte> bytes) {
   const std::array parts{iovec_of(unwritten_), iovec_of(bytes)};
   const Moved moved = socket_->write(std::span(parts).subspan(unwritten_.empty() ? 1 : 0));
 
-  written_bytes_ += moved.bytes;
   const std::size_t old_bytes = std::min(moved.bytes, unwritten_.size());
   unwritten_.erase(unwritten_.begin(), unwritten_.begin() + std::ptrdiff_t(old_bytes));
   hold(bytes.subspan(moved.bytes - old_bytes));

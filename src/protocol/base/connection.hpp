@@ -33,9 +33,9 @@ class Connection {
   int write(std::span<const std::byte> bytes = {});
   /// Says, as far as the socket takes it, that the close which follows is no fault.
   void hang_up();
-  [[nodiscard]] std::uint64_t written_bytes() const { return written_bytes_; }
   [[nodiscard]] std::size_t held_bytes() const { return unwritten_.size(); }
   [[nodiscard]] bool holds_output() const { return !unwritten_.empty(); }
+  [[nodiscard]] std::size_t partial_bytes_read() const { return partial_.size(); }
 
   /// Reads into `scratch`, after the part of a frame that was kept. Nothing is `available` until
   /// that frame is whole. The result counts only the new bytes.
@@ -49,7 +49,6 @@ class Connection {
   Token token_;
   LoopIndex loop_;
   bool awaits_writable_ = false;
-  std::uint64_t written_bytes_ = 0;
   std::vector<std::byte> unwritten_;
   std::vector<std::byte> partial_;
 };

@@ -15,8 +15,8 @@ constexpr Duration patience_with_callers = 15s;
 
 }  // namespace
 
-DialFailure DialFailure::of(int error, Instant began, Duration first_sign) {
-  DialFailure failure{Kind::local, std::generic_category().message(error), began, first_sign};
+DialFailure DialFailure::of(int error, Fault fault) {
+  DialFailure failure{Kind::local, std::generic_category().message(error), fault};
   if (error == EMFILE || error == ENFILE) {
     failure.why += " (raise the descriptor limit, ulimit -n)";
   } else if (error == EADDRNOTAVAIL) {
@@ -27,17 +27,19 @@ DialFailure DialFailure::of(int error, Instant began, Duration first_sign) {
   return failure;
 }
 
-void Handshakes::dial(Opened opened, const wire::Greeting& greeting, const wire::Nonce& nonce) {
-  if (!opened.socket) {
-    return owner_.handle_dial_failed(greeting, DialFailure::of(opened.error, clock_.now()));
+void Handshakes::dial(Opened opened, const wire::Greeting& greeting, const wire::Nonce& nonce,
+                      Token first) {
+  if (opened.socket) {
+    add(std::move(opened.socket), {config_.secret, nonce, wire::Letter{greeting}}, true, first);
+  } else if (first == 0) {
+    owner_.handle_dial_failed(greeting, DialFailure::of(opened.error, Fault::at(clock_.awake())));
   }
-  add(std::move(opened.socket), {config_.secret, nonce, wire::Letter{greeting}}, true);
 }
 
 void Handshakes::accept(std::unique_ptr<Socket> socket, bool has_knocked,
                         const wire::Nonce& nonce) {
   const auto answer = [this](const wire::Greeting& greeting) { return owner_.answer(greeting); };
-  add(std::move(socket), {config_.secret, nonce, answer, has_knocked}, false);
+  add(std::move(socket), {config_.secret, nonce, answer, has_knocked}, false, 0);
 }
 
 void Handshakes::turn_away(Socket& socket) {
@@ -46,30 +48,79 @@ void Handshakes::turn_away(Socket& socket) {
   socket.write({&part, 1});
 }
 
-void Handshakes::add(std::unique_ptr<Socket> socket, wire::Handshake handshake, bool was_dialled) {
+void Handshakes::add(std::unique_ptr<Socket> socket, wire::Handshake handshake, bool was_dialled,
+                     Token first) {
   if (was_dialled) ++dials_;
   const Token token = ++last_token_;
+  if (first != 0) find(first)->rival = token;
   Pending pending{Connection(std::move(socket), token, loop_), std::move(handshake), clock_.now(),
-                  was_dialled};
+                  was_dialled, first};
   advance(pending_.emplace(token, std::move(pending)).first->second, false);
 }
 
-bool Handshakes::handle_socket(Token token, bool readable) {
+Handshakes::Pending* Handshakes::find(Token token) {
   const auto found = pending_.find(token);
-  if (found == pending_.end()) return false;
-  advance(found->second, readable);
+  return found == pending_.end() ? nullptr : &found->second;
+}
+
+bool Handshakes::handle_socket(Token token, bool readable) {
+  Pending* const pending = find(token);
+  if (pending != nullptr) advance(*pending, readable);
+  return pending != nullptr;
+}
+
+/// A dial has connected, or has its challenge.
+void Handshakes::note_step(Pending& pending) {
+  drop_rival(pending);
+  if (Pending* const first = find(pending.first); first != nullptr && !first->is_connected) {
+    first->rival = pending.first = 0;
+    remove(*first);
+  }
+  if (std::exchange(pending.is_connected, true)) {
+    note_delay(clock_.awake() - pending.began.awake);
+    pending.is_waiting = pending.first != 0 || pending.handshake.sent().greeting.is_retry != 0;
+  }
+  pending.began = clock_.now();
+}
+
+/// One delay may be a pause, so it takes a few to have much effect.
+void Handshakes::note_delay(Duration delay) {
+  slowness_ = std::max(
+      slowness_, std::min({delay, 2 * slowness_ + config_.pace() / 4, config_.longest_turn()}));
+}
+
+bool Handshakes::must_wait(const Pending& pending) const {
+  return pending.is_waiting &&
+         clock_.awake() - pending.began.awake + config_.pace() < 4 * slowness_;
+}
+
+bool Handshakes::may_add_load() {
+  if (clock_.awake() - added_load_at_ + 3 * config_.pace() < 10 * slowness_) return false;
+  added_load_at_ = clock_.awake();
   return true;
+}
+
+void Handshakes::drop_rival(Pending& pending) {
+  if (Pending* const rival = find(pending.rival)) remove(*rival);
 }
 
 void Handshakes::advance(Pending& pending, bool readable) {
   wire::Handshake& handshake = pending.handshake;
   Connection& connection = pending.connection;
-  const Duration age = clock_.awake() - pending.began.awake;
+  const Stage stage = handshake.stage();
   int error = readable ? read(pending) : 0;
   const bool has_read_error = error != 0;
-  if (handshake.stage() == Stage::busy) return fail(pending, Kind::busy, "it is busy", age);
-  if (handshake.stage() == Stage::failed)
-    return fail(pending, Kind::broken, handshake.problem(), age);
+  if (handshake.stage() == Stage::busy) return fail(pending, Kind::busy, "it is busy");
+  if (handshake.stage() == Stage::failed) return fail(pending, Kind::broken, handshake.problem());
+  if (pending.was_dialled && stage == Stage::challenge && handshake.stage() != stage)
+    note_step(pending);
+  if (error == 0 && must_wait(pending)) return;
+  if (Pending* const first = find(pending.first);
+      std::exchange(pending.is_waiting, false) && first) {
+    say_goodbye(*first);
+    return fail(*first, {Kind::broken, "the handshake was not answered, although a later call was",
+                         Fault::at(first->began.awake)});
+  }
 
   connection.hold(handshake.output());
   handshake.wrote(handshake.output().size());
@@ -86,9 +137,10 @@ void Handshakes::advance(Pending& pending, bool readable) {
     return connection.await_writable(false);
   }
   if (error != 0) {
-    DialFailure failure = DialFailure::of(error, pending.began);
-    return fail(pending, failure.kind, std::move(failure.why), age);
+    return fail(pending, DialFailure::of(error, {clock_.awake(), pending.began.awake}));
   }
+  if (pending.was_dialled && !pending.is_connected && !connection.holds_output())
+    note_step(pending);
   connection.await_writable(connection.holds_output());
   if (is_done && !connection.holds_output()) finish(pending);
 }
@@ -104,7 +156,6 @@ int Handshakes::read(Pending& pending) {
 
 void Handshakes::finish(Pending& pending) {
   Pending done = remove(pending);
-  if (done.is_kept_alive) done.connection.socket().keep_alive(false);
   const wire::Greeting& mine = done.handshake.sent().greeting;
   if (!done.was_dialled && mine.verdict != wire::Verdict::accepted) return;
   owner_.handle_greeted({std::move(done.connection), mine, done.handshake.received().greeting,
@@ -112,38 +163,58 @@ void Handshakes::finish(Pending& pending) {
 }
 
 void Handshakes::handle_tick() {
+  slowness_ = slowness_ * 19 / 20;
+  note_delay(clock_.awake() - std::exchange(ticked_at_, clock_.awake()) - config_.tick());
   for (auto next = pending_.begin(); next != pending_.end();) {
     const Token token = next->first;
-    check(next->second);
+    if (next->second.is_waiting) {
+      advance(next->second, false);
+    } else if (next->second.first == 0) {
+      check(next->second);
+    }
     next = pending_.upper_bound(token);
   }
 }
 
 void Handshakes::check(Pending& pending) {
-  Socket& socket = pending.connection.socket();
-  const Duration age = clock_.awake() - pending.began.awake;
-  if (age < std::min<Duration>(config_.connect_timeout(), patience_with_callers)) return;
-  if (pending.was_dialled && !pending.is_kept_alive && !socket.is_connected()) {
-    // A new dial gets through a healed path sooner than TCP's own backed-off retries would.
-    fail(pending, Kind::broken, "the connection timed out", {});
-  } else if (socket.is_stuck()) {
-    socket.abort();
-    fail(pending, Kind::broken, "the handshake was not acknowledged",
-         std::max(age - stuck_after, Duration::zero()));
-  } else if (!pending.was_dialled && age >= patience_with_callers) {
-    remove(pending);
-  } else if (!std::exchange(pending.is_kept_alive, true)) {
-    // Dialling again would only add to a slow peer's work, but it may have hung up unheard.
-    socket.keep_alive(true);
+  const Time now = clock_.awake();
+  const Duration age = now - pending.began.awake;
+  if (!pending.was_dialled) {
+    if (age >= patience_with_callers) remove(pending);
+    return;
   }
+  // The newest socket decides. If the peer's own kernel has taken it, the peer is merely slow.
+  Pending* const rival = find(pending.rival);
+  if (rival != nullptr && rival->is_waiting) return;
+  const Pending& judged = pending.is_connected && rival != nullptr ? *rival : pending;
+  const bool is_late = now - judged.began.awake >= config_.connect_timeout();
+  if (is_late && (!judged.is_connected || (&judged == rival && shared_.is_proxied))) {
+    // TCP has repeated the call meanwhile, so this counts as two attempts.
+    return fail(pending, {Kind::broken,
+                          "the connection timed out",
+                          {pending.began.awake, now - config_.connect_timeout() * 6 / 11, 2}});
+  }
+  // A new call gets through a healed path sooner than TCP's own backed-off retries would.
+  const bool is_due =
+      !pending.is_connected
+          ? now - (rival != nullptr ? *rival : pending).began.awake >= 4 * config_.tick()
+      : rival != nullptr ? is_late
+                         : age >= config_.redial_after();
+  if (!is_due || (pending.is_connected && !may_add_load())) return;
+  drop_rival(pending);
+  owner_.dial_rival(pending.handshake.sent().greeting, pending.connection.token());
 }
 
 Handshakes::Attempt Handshakes::attempt_of(const Pending& pending) const {
   const wire::Greeting& mine = pending.handshake.sent().greeting;
   const Stage stage = pending.handshake.stage();
   const bool is_known = pending.was_dialled || stage > Stage::greeting;
-  return {is_known ? std::optional(mine.target_rank) : std::nullopt, mine.purpose, stage,
-          pending.was_dialled, clock_.awake() - pending.began.awake};
+  return {is_known ? std::optional(mine.target_rank) : std::nullopt,
+          mine.purpose,
+          stage,
+          pending.was_dialled,
+          pending.is_connected,
+          clock_.awake() - pending.began.awake};
 }
 
 std::size_t Handshakes::count(Choice choice) const {
@@ -154,7 +225,8 @@ std::size_t Handshakes::count(Choice choice) const {
 bool Handshakes::evict(Choice choice) {
   for (auto& [token, pending] : pending_) {
     if (!choice(attempt_of(pending))) continue;
-    give_up(pending);
+    say_goodbye(pending);
+    fail(pending, Kind::withdrawn, {});
     return true;
   }
   return false;
@@ -166,25 +238,33 @@ void Handshakes::abandon(Choice choice) {
 }
 
 /// The other end would take a bare hang-up for a fault.
-void Handshakes::give_up(Pending& pending) {
+void Handshakes::say_goodbye(Pending& pending) {
   Connection& connection = pending.connection;
-  if (pending.handshake.stage() == Stage::greeting && !connection.holds_output()) {
+  if (pending.handshake.stage() == Stage::greeting && !connection.holds_output() &&
+      !pending.is_waiting) {
     if (!pending.was_dialled) {
       turn_away(connection.socket());
     } else if (pending.handshake.sent().greeting.purpose != wire::Purpose::bulk) {
       connection.hang_up();
     }
   }
-  fail(pending, Kind::withdrawn, {}, {});
 }
 
-void Handshakes::fail(Pending& pending, Kind kind, std::string why, Duration first_sign) {
-  const DialFailure failure{kind, std::move(why), pending.began, first_sign};
-  const wire::Greeting mine = pending.handshake.sent().greeting;
-  if (remove(pending).was_dialled) owner_.handle_dial_failed(mine, failure);
+void Handshakes::fail(Pending& pending, Kind kind, std::string why) {
+  fail(pending, {kind, std::move(why), {clock_.awake(), pending.began.awake}});
+}
+
+/// What a rival hears, such as a refusal, holds for its first dial too.
+void Handshakes::fail(Pending& pending, DialFailure failure) {
+  Pending* const first = failure.kind == Kind::withdrawn ? nullptr : find(pending.first);
+  if (first != nullptr) say_goodbye(*first);
+  const Pending failed = remove(first != nullptr ? *first : pending);
+  if (failed.was_dialled && failed.first == 0)
+    owner_.handle_dial_failed(failed.handshake.sent().greeting, failure);
 }
 
 Handshakes::Pending Handshakes::remove(Pending& pending) {
+  drop_rival(pending);
   if (pending.was_dialled) --dials_;
   return std::move(pending_.extract(pending.connection.token()).mapped());
 }

@@ -7,6 +7,8 @@
 #include "protocol/base/awake_clock.hpp"
 #include "protocol/base/config.hpp"
 #include "protocol/base/connection.hpp"
+#include "protocol/base/shared_state.hpp"
+#include "protocol/base/stall_timer.hpp"
 #include "wire/handshake.hpp"
 
 namespace landfall::protocol {
@@ -36,16 +38,21 @@ struct DialFailure {
 
   Kind kind;
   std::string why;
-  Instant began;
-  Duration first_sign{};  ///< How long after `began` it is known to have gone wrong.
+  Fault fault;  ///< On the awake clock.
 
   /// For an errno value.
-  static DialFailure of(int error, Instant began, Duration first_sign = {});
+  static DialFailure of(int error, Fault fault);
   [[nodiscard]] bool is_fault() const { return kind >= Kind::local; }
 };
 
 /// The connections of one loop that have yet to prove the job's secret. Until then each is a
 /// stranger's: it gets a fixed amount of memory, a deadline, and no effect on anything.
+///
+/// A dial that is slow is not given up, since its answer may only be late. It gets a *rival*: a
+/// second socket, which is dropped as soon as the first gets any further.
+///
+/// A busy host answers out of order. So a second connection of any kind waits, once it has its
+/// challenge, for a few times as long as turns have been taking. Only then has it overtaken.
 class Handshakes {
  public:
   class Owner {
@@ -55,6 +62,8 @@ class Handshakes {
     /// Every dial that is answered, and every call that `answer` accepted.
     virtual void handle_greeted(Greeted greeted) = 0;
     virtual void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) = 0;
+    /// A dial is slow. If it is worth a second socket, call `dial` again with `first`.
+    virtual void dial_rival(const wire::Greeting& mine, Token first) = 0;
 
    protected:
     ~Owner() = default;
@@ -66,23 +75,29 @@ class Handshakes {
     wire::Purpose purpose;
     wire::Handshake::Stage stage;
     bool was_dialled;
-    Duration age;
+    bool is_connected;
+    Duration age;  ///< Since it last got further.
   };
   using Choice = absl::FunctionRef<bool(const Attempt&)>;
 
-  Handshakes(const Config& config, const AwakeClock& clock, LoopIndex loop, Owner& owner)
-      : config_(config), clock_(clock), loop_(loop), owner_(owner) {}
+  Handshakes(const Config& config, const AwakeClock& clock, const SharedState& shared,
+             LoopIndex loop, Owner& owner)
+      : config_(config), clock_(clock), shared_(shared), loop_(loop), owner_(owner) {}
 
-  /// It waits for a reply however long that takes. The owner may hear of a failure at once.
-  void dial(Opened opened, const wire::Greeting& greeting, const wire::Nonce& nonce);
+  /// The owner hears of one ending for a dial and its rivals, and may hear of a failure at once.
+  void dial(Opened opened, const wire::Greeting& greeting, const wire::Nonce& nonce,
+            Token first = 0);
   void accept(std::unique_ptr<Socket> socket, bool has_knocked, const wire::Nonce& nonce);
   /// Tells a caller to try again later.
   static void turn_away(Socket& socket);
 
   /// False if the token is not one of its own.
   bool handle_socket(Token token, bool readable);
-  /// Ends those that cannot connect, are stuck, or belong to strangers.
+  /// Gives slow dials rivals, and ends those that cannot connect or belong to strangers.
   void handle_tick();
+
+  /// Whether to try a second connection now. The slower hosts are, the rarer that gets.
+  bool may_add_load();
 
   /// Gives up the oldest that is chosen, as withdrawn or busy. False if there is none.
   bool evict(Choice choice);
@@ -102,28 +117,42 @@ class Handshakes {
   struct Pending {
     Connection connection;
     wire::Handshake handshake;
-    Instant began;
+    Instant began;  ///< Or last got further.
     bool was_dialled;
-    bool is_kept_alive = false;
+    Token first = 0;  ///< Of a rival.
+    Token rival = 0;
+    bool is_connected = false;
+    bool is_waiting = false;  ///< With its challenge, to see whether it has overtaken.
   };
 
   [[nodiscard]] Attempt attempt_of(const Pending& pending) const;
-  void add(std::unique_ptr<Socket> socket, wire::Handshake handshake, bool was_dialled);
+  void add(std::unique_ptr<Socket> socket, wire::Handshake handshake, bool was_dialled,
+           Token first);
+  Pending* find(Token token);
+  void note_step(Pending& pending);
+  void note_delay(Duration delay);
+  [[nodiscard]] bool must_wait(const Pending& pending) const;
+  void drop_rival(Pending& pending);
   void advance(Pending& pending, bool readable);
   static int read(Pending& pending);
   void finish(Pending& pending);
   void check(Pending& pending);
-  void give_up(Pending& pending);
-  void fail(Pending& pending, DialFailure::Kind kind, std::string why, Duration first_sign);
+  static void say_goodbye(Pending& pending);
+  void fail(Pending& pending, DialFailure::Kind kind, std::string why);
+  void fail(Pending& pending, DialFailure failure);
   Pending remove(Pending& pending);
 
   const Config& config_;
   const AwakeClock& clock_;
+  const SharedState& shared_;
   const LoopIndex loop_;
   Owner& owner_;
   std::map<Token, Pending> pending_;  ///< Oldest first.
   std::size_t dials_ = 0;
   Token last_token_ = 0;
+  Duration slowness_{};  ///< How long turns have been taking, here and at the ranks dialled.
+  Time ticked_at_ = clock_.awake();
+  Time added_load_at_{};
 };
 
 }  // namespace landfall::protocol

@@ -44,8 +44,10 @@ struct Moved {
   int error = 0;
 };
 
-/// A socket that `is_stuck` has been so for at least this long.
-inline constexpr Duration stuck_after = std::chrono::milliseconds(600);
+struct Ports {
+  std::uint16_t local = 0;
+  std::uint16_t remote = 0;
+};
 
 /// A non-blocking byte stream. Destroying it closes it.
 class Socket {
@@ -62,16 +64,11 @@ class Socket {
   /// Makes closing reset the connection. An orderly end would wait behind bytes that are stuck.
   virtual void abort() = 0;
   [[nodiscard]] virtual bool is_connected() const = 0;
-  /// TCP has data for the far end, whose window is open, and has timed out twice in a row with no
-  /// progress. That takes about 0.6 s on a LAN. A stopped or slow reader only closes its window.
-  [[nodiscard]] virtual bool is_stuck() const = 0;
-
-  /// Has TCP ask every few seconds whether the far end still has the connection.
-  virtual void keep_alive(bool wanted) = 0;
+  [[nodiscard]] virtual Ports ports() const = 0;
 
   /// The least that the transport has measured.
   [[nodiscard]] virtual Duration round_trip() const = 0;
-  /// How much of what was written the far end's kernel has.
+  /// How much of what was written has been acknowledged. A relay may have done that.
   [[nodiscard]] virtual std::uint64_t acknowledged_bytes() const = 0;
   /// Reports readable only once this many bytes wait, or the stream has ended.
   virtual void wake_at(std::size_t bytes) = 0;
@@ -159,6 +156,8 @@ class BulkClient {
   /// Each call is answered once: by the Puller's `add_stream`, `handle_dial_fault` or
   /// `handle_dial_deferred`.
   virtual void dial_bulk(Rank rank) = 0;
+  /// The same, when granted chunks do not come. The sender is told so.
+  virtual void redial_bulk(Rank rank) = 0;
   /// Bytes have crossed the path to `rank` since the last tick.
   virtual void note_bulk_moved(Rank rank) = 0;
   virtual void note_corruption(Rank rank) = 0;

@@ -53,6 +53,8 @@ struct SharedState {
   LeaseTable leases;
   SocketBudget data_sockets;
   std::vector<std::atomic<bool>> has_health_link;
+  /// Something has accepted a connection in a peer's place, so a TCP handshake proves nothing.
+  std::atomic<bool> is_proxied{false};
   /// When the Engine's turn began, or `never` between turns. A process counts as running only up to
   /// then, so one whose control thread is stuck for good is lost, and its peers do not hang.
   std::atomic<Time> turn_began{never};

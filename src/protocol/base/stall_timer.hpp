@@ -1,15 +1,25 @@
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/base/config.hpp"
-#include "protocol/base/host.hpp"
 
 namespace landfall::protocol {
 
-/// Decides when data no longer gets through to a peer.
+/// An attempt to move bytes has failed: by a reset, a corrupt frame or a failed dial, or because a
+/// fresh connection answered while the bytes on the old one had still not arrived.
+struct Fault {
+  Time happened_at;
+  Time attempt_began;
+  unsigned attempts = 1;
+
+  static Fault at(Time time) { return {time, time}; }
+};
+
+/// Decides when data no longer gets through to a peer, for records and for tiles.
 ///
-/// Waiting is never evidence, so only a fault can give the verdict: a reset, a corrupt frame, a
-/// failed dial or a stuck socket. The failed attempt must have begun after any hiccup would have
-/// ended, since one that began earlier may have failed because of the hiccup.
+/// Waiting is never evidence, so only faults can give the verdict. The last failed attempt must
+/// have begun after any hiccup would have ended, unless the peer fell silent straight after it.
 class StallTimer {
  public:
   /// Two faults can be bad luck, however far apart they are.
@@ -22,38 +32,56 @@ class StallTimer {
     if (!is_running()) started_at_ = since;
   }
 
-  /// Starts the timer likewise, and counts a fault. Returns whether the peer is to be given up.
-  [[nodiscard]] bool note_fault(Time happened_at, Time attempt_began, Duration longest_hiccup) {
-    note_trouble(happened_at);
-    last_attempt_ = attempt_began;
-    return ++faults_ >= fewest_faults && attempt_began - started_at_ >= longest_hiccup;
+  void note_fault(const Fault& fault, Time now) {
+    note_trouble(fault.happened_at);
+    last_attempt_ = fault.attempt_began;
+    last_fault_at_ = now;
+    faults_ += fault.attempts;
   }
 
-  /// For each tick. Returns whether the peer is to be given up. The attempt that would decide may
-  /// be waiting for a peer that has fallen silent. Then it is enough that the trouble has been seen
-  /// to outlast a hiccup.
-  [[nodiscard]] bool review(Time now, bool is_peer_suspected, const Config& config) {
-    if (faults_ == 0) return false;
+  /// For each tick. `silent_since` is `never` unless the peer is suspected, and the bytes may have
+  /// been `owed_since` before the first fault. Returns whether the peer is to be given up.
+  [[nodiscard]] bool review(Time now, Time silent_since, const Config& config,
+                            Time owed_since = never) {
+    if (faults_ < fewest_faults) return false;
     const Duration age = now - started_at_;
-    if (is_peer_suspected && age >= 66 * config.tick()) is_lasting_ = true;
-    if (faults_ >= fewest_faults && last_attempt_ >= telling_from(config)) is_lasting_ = true;
-    return is_lasting_ && age >= 76 * config.tick();
+    // Attempts that fail at once leave time to spare, in case a hiccup was followed by bad luck.
+    if (last_attempt_ - started_at_ >= config.longest_hiccup() &&
+        now - std::min(owed_since, started_at_) >= 66 * config.tick())
+      return true;
+    // The attempt that would decide may be waiting. It is then enough to have outlasted a hiccup.
+    // A silence that began well after the last fault is a hiccup of its own.
+    if (silent_since <= last_fault_at_ + 10 * config.tick() && age >= 66 * config.tick())
+      is_lasting_ = true;
+    if (last_attempt_ >= telling_from(config)) is_lasting_ = true;
+    return is_lasting_ && age >= 75 * config.tick();
   }
 
   /// While it runs. If an attempt begins from then on and fails, the trouble is no hiccup.
   [[nodiscard]] Time telling_from(const Config& config) const {
     return started_at_ + 50 * config.tick();
   }
+  /// How long bytes may go unanswered before they are tried on a second connection.
+  [[nodiscard]] Duration patience(const Config& config) const {
+    return faults_ > 0 ? config.retry_after() : config.redial_after();
+  }
   [[nodiscard]] bool is_running() const { return started_at_ != never; }
   /// `never` while it is not running.
   [[nodiscard]] Time started_at() const { return started_at_; }
+  [[nodiscard]] Time last_fault_at() const { return last_fault_at_; }
   [[nodiscard]] unsigned faults() const { return faults_; }
 
  private:
   Time started_at_ = never;
   Time last_attempt_{};  ///< When the last one that failed began.
+  Time last_fault_at_{};
   unsigned faults_ = 0;
   bool is_lasting_ = false;
 };
+
+/// What to say when a fresh connection has overtaken the bytes on an old one.
+inline constexpr std::string_view overtaken =
+    "handshakes get through, but data does not; if only large packets are dropped, check the MTU "
+    "along the path";
 
 }  // namespace landfall::protocol

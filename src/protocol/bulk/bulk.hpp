@@ -16,7 +16,7 @@ class Bulk {
       : config_(std::move(config)),
         judge_(config_, host),
         puller_(config_, host, judge_),
-        supplier_(config_, host, judge_) {}
+        supplier_(config_, host) {}
 
   Puller& puller() { return puller_; }
   Supplier& supplier() { return supplier_; }

@@ -183,24 +183,20 @@ void Puller::read_chunks(PullStream& stream) {
   if (moved.error == EFAULT) trusts_pages_ = false;
   if (stream.doomed || is_local_error(moved.error)) return close(stream);
   if (moved.error != 0) {
-    // The sender may have found it stuck too, and given it up first.
-    if (stream.stuck_ticks > 0) return fail(stream, BulkFault::Kind::stuck_grants);
     // A sender that is short of sockets closes streams that it has served, and hangs up idle ones.
     if (stream.chunks_done > 0 || is_hang_up(stream.chunks.front())) return discard(stream);
-    const bool got_any = stream.chunks.front().moved_bytes > 0;
-    return fail(stream, got_any ? BulkFault::Kind::reset : BulkFault::Kind::reset_before_any_byte);
+    return fail(stream, "a reset connection");
   }
   if (moved.bytes > 0) {
-    stream.got_bytes = true;
-    stream.source->progress.note_bytes();
-    stream.stuck_ticks = 0;
+    stream.got_bytes = stream.source->has_moved = true;
+    stream.is_stalled = false;
   }
 
   const Time now = host_.clock();
   while (!stream.chunks.empty() && stream.chunks.front().bytes_to_move() == 0) {
     if (!is_as_granted(stream.chunks.front())) {
       host_.tell_engine([peer = stream.peer](BulkClient& engine) { engine.note_corruption(peer); });
-      return fail(stream, BulkFault::Kind::corrupt_chunk);
+      return fail(stream, "corrupt data");
     }
     take_chunk(stream, now);
   }

@@ -8,7 +8,6 @@
 #include "protocol/bulk/page_checker.hpp"
 #include "protocol/bulk/repair_limit.hpp"
 #include "protocol/bulk/stall_judge.hpp"
-#include "protocol/bulk/steady_progress.hpp"
 #include "protocol/bulk/stream.hpp"
 #include "protocol/bulk/striping.hpp"
 
@@ -33,8 +32,9 @@ class Puller {
   void forget(Rank peer);
 
   void add_stream(Rank peer, std::unique_ptr<Connection> connection);
-  /// A dial was refused, reset, garbled or timed out, `took` after its socket was opened.
-  void handle_dial_fault(Rank peer, Duration took, const std::string& why);
+  /// A dial was refused, reset, garbled or timed out. `reported_at` is on the same clock as
+  /// `fault`.
+  void handle_dial_fault(Rank peer, Fault fault, Time reported_at, const std::string& why);
   /// A dial ended through no fault of the path: the peer is busy, or this node lacks a socket.
   void handle_dial_deferred(Rank peer);
   /// False if the token is not one of its streams.
@@ -76,13 +76,16 @@ class Puller {
   struct PullStream : Stream {
     Source* source = nullptr;
     std::uint64_t outstanding_bytes = 0;
+    Time opened_at{};  ///< On the StallJudge's clock.
     unsigned age_ticks = 0;
+    unsigned awaited_ticks = 0;  ///< In a row, in which it had chunks under way.
     Time first_chunk_due_since{};
     std::uint64_t wake_at_bytes = 1;
     bool trickles = false;  ///< Its first chunk is taking long.
     bool owes_receipt = false;
     bool to_flush = false;
-    bool got_bytes = false;  ///< Since the last tick.
+    bool got_bytes = false;   ///< Since the last tick.
+    bool is_stalled = false;  ///< A second stream is being tried.
     bool write_failed = false;
     bool retiring = false;  ///< It gets no more grants, since another source waits for its place.
     bool is_early = false;  ///< It gets none before its `opened_at`.
@@ -108,10 +111,10 @@ class Puller {
     std::uint64_t wanting_since = 0;      ///< Breaks ties. 0 while it has nothing to grant.
     StallTimer stall;
     RepairLimit repair;
-    SteadyProgress progress;
-    Time dialled_at = never;  ///< When the dial under way was asked for.
-    Time last_fault_at{};
-    bool last_fault_was_stuck = false;
+    bool has_moved = false;    ///< Since the last tick.
+    Time dialled_at = never;   ///< When the dial under way was asked for.
+    bool is_retrying = false;  ///< That dial is to take the place of a stream, and needs no room.
+    std::string last_fault;
     bool gave_way = false;           ///< When it last asked for a stream.
     unsigned ticks_passed_over = 0;  ///< In a row, ready and with nothing granted.
     SetHook ready_by_urgency;
@@ -149,7 +152,7 @@ class Puller {
   [[nodiscard]] bool are_streams_awaited() const {
     return !awaiting_stream_.empty() || !giving_way_.empty();
   }
-  void dial(Source& source);
+  void dial(Source& source, bool is_retry = false);
   Source& end_dial(Rank peer);
   [[nodiscard]] Time next_attempt_at(const Source& source) const;
   void hand_out_streams();
@@ -158,8 +161,9 @@ class Puller {
   void flush_later(PullStream& stream);
   void flush_streams();
   void note_put_off(Source& source);
-  void note_fault(const Pull& pull, const BulkFault& fault);
-  void fail(PullStream& stream, BulkFault::Kind kind);
+  [[nodiscard]] Time failed_at(const PullStream& stream) const;
+  void note_fault(Source& source, const Fault& fault, std::string_view why);
+  void fail(PullStream& stream, std::string_view why);
   void discard(PullStream& stream);
   void close(PullStream& stream);
   void examine(PullStream& stream);

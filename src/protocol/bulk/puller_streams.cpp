@@ -15,8 +15,6 @@ constexpr std::size_t plenty_of_streams = 24;
 constexpr unsigned ticks_in_a_turn = 5;
 /// After this long without a byte, the link may have slowed or the stream may be dead.
 constexpr unsigned ticks_of_silence = 2;
-/// While chunks still come this often, the acknowledgements of grants may be queued behind them.
-constexpr unsigned ticks_between_slow_packets = 6;
 
 }  // namespace
 
@@ -99,33 +97,47 @@ void Puller::rotate_streams() {
   }
 }
 
-void Puller::dial(Source& source) {
+void Puller::dial(Source& source, bool is_retry) {
   source.dialled_at = judge_.now();
-  ++dials_;
-  host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.dial_bulk(rank); });
+  source.is_retrying = is_retry;
+  if (!is_retry) ++dials_;
+  host_.tell_engine([rank = source.rank, is_retry](BulkClient& engine) {
+    is_retry ? engine.redial_bulk(rank) : engine.dial_bulk(rank);
+  });
 }
 
 Puller::Source& Puller::end_dial(Rank peer) {
   Source& source = source_of(peer);
   assert(source.is_dialling());
   source.dialled_at = never;
-  --dials_;
+  if (!source.is_retrying) --dials_;
   return source;
 }
 
-/// An attempt that gets stuck takes long, and the peer may pause before the next one has a stream.
+/// An attempt that stalls takes long, and the peer may pause before the next one has a stream.
 /// So one that would begin just too soon to tell a hiccup from an outage keeps its stream and
 /// waits.
 Time Puller::next_attempt_at(const Source& source) const {
   const Time now = judge_.now();
-  if (!source.stall.is_running() || !source.last_fault_was_stuck) return now;
+  if (!source.stall.is_running() || source.last_fault != overtaken) return now;
   const Time telling = source.stall.telling_from(config_);
-  const bool is_near = telling - now <= stuck_after + 2 * config_.tick();
+  const bool is_near = telling - now <= config_.retry_after() + 2 * config_.tick();
   return is_near && !are_streams_awaited() ? std::max(now, telling) : now;
 }
 
 void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
+  // The sender has answered this call, and has still not answered grants that it had before.
+  const auto is_overtaken = [&](const PullStream* stream) {
+    return stream->is_stalled &&
+           stream->quiet_ticks * config_.tick() > (judge_.now() - stream->source->dialled_at) / 2;
+  };
+  const auto& streams = source_of(peer).streams;
+  const bool has_overtaken = std::ranges::any_of(streams, is_overtaken);
+  for (auto old = streams.begin();
+       (old = std::ranges::find_if(streams, is_overtaken)) != streams.end();)
+    fail(**old, overtaken);
   Source& source = end_dial(peer);
+  if (has_overtaken && are_streams_awaited()) return open_streams(source);
   if (peer != config_.rank && source.streams.empty())
     window_.note_round_trip(source.share, connection->socket().round_trip());
   // Asking to be woken late is the one way to a large buffer that needs no privilege.
@@ -144,13 +156,17 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   open_streams(source);
 }
 
-void Puller::handle_dial_fault(Rank peer, Duration took, const std::string& why) {
-  // `took` may include a pause of this process.
-  const Time began = std::max(source_of(peer).dialled_at, judge_.now() - took);
+void Puller::handle_dial_fault(Rank peer, Fault fault, Time reported_at, const std::string& why) {
+  const Duration took = judge_.now() - source_of(peer).dialled_at;
+  // The other clock may count more of a pause of this process.
+  for (Time* time : {&fault.happened_at, &fault.attempt_began})
+    *time = judge_.now() - std::min(reported_at - *time, took);
   Source& source = end_dial(peer);
-  // A source that has a stream can do without a second. That one's own faults will tell.
-  if (!source.streams.empty() || source.by_age.empty()) return;
-  note_fault(source.by_age.front(), {BulkFault::Kind::failed_dial, began, 0, why});
+  // A source that has a working stream can do without a second.
+  if (!std::ranges::all_of(source.streams, &PullStream::is_stalled) || !source.any_transfer())
+    return;
+  for (const PullStream* stream : source.streams) source.stall.note_trouble(failed_at(*stream));
+  note_fault(source, fault, "a failed dial: " + why);
   if (took > config_.tick()) open_streams(source);
 }
 
@@ -158,7 +174,8 @@ void Puller::handle_dial_deferred(Rank peer) { note_put_off(end_dial(peer)); }
 
 /// Faults on either side of a long wait are not one hiccup.
 void Puller::note_put_off(Source& source) {
-  if (judge_.now() - source.last_fault_at > StallJudge::ticks_to_prove_a_stream * config_.tick()) {
+  if (judge_.now() - source.stall.last_fault_at() >
+      StallJudge::ticks_to_prove_a_stream * config_.tick()) {
     source.stall = {};
   }
 }
@@ -201,22 +218,25 @@ void Puller::flush_streams() {
   to_flush_.clear();
 }
 
-void Puller::note_fault(const Pull& pull, const BulkFault& fault) {
-  Source& source = *pull.source;
-  source.last_fault_at = judge_.now();
-  source.last_fault_was_stuck = fault.stuck_ticks > 0;
-  judge_.note_fault(pull, source.stall, fault);
+/// A stall shows late. After a silence that outlasts every deadline, the wait was for the sender.
+Time Puller::failed_at(const PullStream& stream) const {
+  const Duration quiet = stream.quiet_ticks * config_.tick();
+  return judge_.now() - (stream.is_stalled && quiet < config_.lose_after() ? quiet : Duration{});
 }
 
-void Puller::fail(PullStream& stream, BulkFault::Kind kind) {
+void Puller::note_fault(Source& source, const Fault& fault, std::string_view why) {
+  source.last_fault = why;
+  source.stall.note_fault(fault, judge_.now());
+}
+
+void Puller::fail(PullStream& stream, std::string_view why) {
   Source& source = *stream.source;
   // Where nothing came at all, smaller chunks could only hide a path that drops large packets.
   if (const std::uint64_t moved_bytes = stream.chunks.front().moved_bytes; moved_bytes > 0) {
     source.repair.note_loss(moved_bytes, host_.clock() - stream.first_chunk_due_since,
                             2 * config_.tick());
   }
-  note_fault(static_cast<Pull&>(*stream.chunks.front().transfer),
-             {kind, stream.opened_at, stream.stuck_ticks});
+  note_fault(source, {failed_at(stream), stream.opened_at}, why);
   discard(stream);
 }
 
@@ -293,38 +313,36 @@ void Puller::examine(PullStream& stream) {
     if (stream.quiet_ticks * config_.tick() > config_.retire_after()) close(stream);
     return;
   }
-  const bool got_bytes = std::exchange(stream.got_bytes, false);
-  if (source.stall.is_running() && (stream.has_new_acknowledgements() || got_bytes) &&
+  if (std::exchange(stream.got_bytes, false) &&
       stream.awaited_ticks >= StallJudge::ticks_to_prove_a_stream) {
     source.stall.note_progress();
   }
   if (stream.quiet_ticks < ticks_of_silence) return;
   // An error from the path would have been read by now, so this node broke the stream itself.
   if (stream.write_failed && stream.quiet_ticks > 2 * ticks_of_silence) return close(stream);
-  if (stream.quiet_ticks >= ticks_between_slow_packets &&
-      stream.is_stuck_for_good(source.stall.is_running() || are_streams_awaited())) {
-    return fail(stream, BulkFault::Kind::stuck_grants);
-  }
 
   if (stream.quiet_ticks == ticks_of_silence) {
     // A chunk may no longer be a sensible thing to sleep through.
     stream.trickles = true;
     if (window_.is_used_only_by(source.share)) window_.collapse();
-  }
-  // Silence proves nothing, but TCP can tell a dead stream from a slow one if it has bytes to send.
-  if (stream.quiet_ticks % ticks_of_silence == 0) {
-    stream.owes_receipt = !stream.connection->holds_output();
     flush_later(stream);
   }
+  // Silence proves nothing, unless the sender answers a fresh connection meanwhile.
+  if (stream.quiet_ticks * config_.tick() >= config_.lose_after()) note_put_off(source);
+  const Duration patience =
+      are_streams_awaited() ? config_.retry_after() : source.stall.patience(config_);
+  stream.is_stalled = stream.quiet_ticks * config_.tick() >= patience && !stream.is_busy() &&
+                      !judge_.is_suspected(source.rank);
+  if (stream.is_stalled && !source.is_dialling()) dial(source, true);
 }
 
 void Puller::examine(Source& source) {
-  if (source.progress.handle_tick() && source.stall.faults() < StallTimer::fewest_faults) {
+  if (std::exchange(source.has_moved, false) && !source.stall.is_running()) {
     host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.note_bulk_moved(rank); });
   }
   if (source.by_age.empty() && source.share.outstanding_bytes == 0) source.stall = {};
   if (const Transfer* const held_up = source.any_transfer()) {
-    judge_.review(*held_up, source.stall, source.last_fault_at);
+    judge_.review(*held_up, source.stall, source.last_fault);
   }
   const auto is_silent = [](const PullStream* stream) {
     return !stream->chunks.empty() && stream->quiet_ticks >= ticks_of_silence;

@@ -7,30 +7,8 @@
 namespace landfall::protocol {
 namespace {
 
-using Kind = BulkFault::Kind;
-
 /// A longer gap between two ticks is a pause.
 constexpr int most_ticks_in_a_gap = 5;
-
-std::string describe(const BulkFault& fault) {
-  constexpr std::string_view hint =
-      "; if small messages pass, the path may be dropping large packets: check the MTU";
-  switch (fault.kind) {
-    case Kind::failed_dial:
-      return fmt::format("a failed dial{}{}", fault.detail.empty() ? "" : ": ", fault.detail);
-    case Kind::reset:
-      return "a reset connection";
-    case Kind::reset_before_any_byte:
-      return fmt::format("a connection reset before any data came{}", hint);
-    case Kind::corrupt_chunk:
-      return "corrupt data";
-    case Kind::stuck_grants:
-      return "unacknowledged requests for data";
-    case Kind::stuck_chunks:
-      return fmt::format("unacknowledged data{}", hint);
-  }
-  return {};
-}
 
 }  // namespace
 
@@ -43,31 +21,6 @@ void StallJudge::handle_tick() {
   ticked_at_ = host_.clock();
 }
 
-void StallJudge::note_fault(const Transfer& transfer, StallTimer& timer, const BulkFault& fault) {
-  // A timeout shows late. The margin in the longest hiccup covers dating it back by this much.
-  const Duration unseen = std::min(stuck_after, config_.peer_timeout / 10);
-  Time happened_at = now();
-  if (fault.stuck_ticks > 0) {
-    happened_at -= unseen + (fault.stuck_ticks - 1) * config_.tick();
-  } else if (fault.kind == Kind::failed_dial) {
-    happened_at = std::max(fault.attempt_began, happened_at - unseen);
-  }
-  if (timer.note_fault(happened_at, fault.attempt_began, config_.longest_hiccup())) {
-    condemn(transfer, timer, describe(fault));
-  }
-}
-
-void StallJudge::review(const Transfer& transfer, StallTimer& timer, Time last_fault_at) {
-  // A silence that began well after the last fault is a hiccup of its own.
-  const auto suspect = suspects_.find(transfer.peer);
-  const bool fell_silent_meanwhile =
-      suspect != suspects_.end() &&
-      suspect->second - last_fault_at <= ticks_to_prove_a_stream * config_.tick();
-  if (timer.review(now(), fell_silent_meanwhile, config_)) {
-    condemn(transfer, timer, "followed by silence");
-  }
-}
-
 void StallJudge::set_suspected(Rank peer, bool is_suspected) {
   if (is_suspected) {
     suspects_.emplace(peer, now() - config_.suspect_after());
@@ -76,12 +29,12 @@ void StallJudge::set_suspected(Rank peer, bool is_suspected) {
   }
 }
 
-void StallJudge::condemn(const Transfer& transfer, const StallTimer& timer,
-                         std::string_view last_fault) {
-  std::string why = fmt::format(
-      "a large message has made no progress for {:.1f} s, through {} faults (the last was {})",
-      std::chrono::duration<double>(now() - timer.started_at()).count(), timer.faults(),
-      last_fault);
+void StallJudge::review(const Transfer& transfer, StallTimer& timer, std::string_view last_fault) {
+  const auto suspect = suspects_.find(transfer.peer);
+  if (!timer.review(now(), suspect == suspects_.end() ? never : suspect->second, config_)) return;
+  std::string why =
+      fmt::format("a large message has made no progress for {:.1f} s ({})",
+                  std::chrono::duration<double>(now() - timer.started_at()).count(), last_fault);
   // The operation lives until a later notice releases it. If it has been decided meanwhile, its
   // session may have ended, and the verdict must not fall on the next.
   host_.tell_engine([operation = transfer.operation, peer = transfer.peer,

@@ -18,20 +18,6 @@ bool Stream::carries(const Transfer& transfer) const {
   return std::ranges::find(chunks, &transfer, &Chunk::transfer) != chunks.end();
 }
 
-bool Stream::has_new_acknowledgements() {
-  assert(!in_use);
-  const std::uint64_t bytes = connection->socket().acknowledged_bytes();
-  return std::exchange(acknowledged_bytes, bytes) != bytes;
-}
-
-/// When a link slows down, its queue grows faster than TCP's timeout, and a new connection would
-/// only join that queue. So it gets more time, unless it is a retry or others wait for its socket.
-bool Stream::is_stuck_for_good(bool is_urgent) {
-  constexpr unsigned first_patience_ticks = 9;
-  stuck_ticks = connection->socket().is_stuck() ? stuck_ticks + 1 : 0;
-  return stuck_ticks > (is_urgent ? 0 : first_patience_ticks);
-}
-
 bool Stream::abandon_if_held_up(BulkHost& host) {
   constexpr unsigned most_ticks = 5;  // A thread that has only lost its core is back sooner.
   if (mover_replaced || ++ticks_in_use < most_ticks) return false;

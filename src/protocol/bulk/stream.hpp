@@ -83,11 +83,7 @@ struct Stream {
   Rank peer = 0;
   std::deque<Chunk> chunks{};
   std::uint32_t chunks_done = 0;  ///< Since the connection began.
-  Time opened_at{};               ///< On the StallJudge's clock.
-  unsigned awaited_ticks = 0;     ///< In a row, in which it had chunks under way.
   unsigned quiet_ticks = 0;
-  unsigned stuck_ticks = 0;              ///< In a row.
-  std::uint64_t acknowledged_bytes = 0;  ///< At the last tick that looked.
   PageCheck* page_check = nullptr;
   /// Its mover is reading or writing outside the lock. Nobody else may call the socket, since the
   /// call would wait for the socket's own lock.
@@ -99,10 +95,6 @@ struct Stream {
 
   [[nodiscard]] bool is_busy() const { return in_use || page_check != nullptr; }
   [[nodiscard]] bool carries(const Transfer& transfer) const;
-  /// Whether the far end's kernel has acknowledged anything since the last time that this asked.
-  bool has_new_acknowledgements();
-  /// For each tick without progress. Whether the stream is stuck, and has been for long enough.
-  bool is_stuck_for_good(bool is_urgent);
   /// For each tick while it is in use. True once, if the call is held up, as by a page that went
   /// away after its check. The loop then has another thread, and the stream is to be closed.
   bool abandon_if_held_up(BulkHost& host);

@@ -13,8 +13,6 @@ using Payload = Chunk::Payload;
 
 /// A grant is answered after this long whatever the window says, so that a bad path shows in time.
 constexpr unsigned max_ticks_waited = 3;
-/// A receiver that still wants a message tries again sooner. So a later fault is a new hiccup.
-constexpr unsigned most_ticks_between_faults = 25;
 
 constexpr std::array<std::byte, filler_bytes> zeros{};
 
@@ -56,8 +54,6 @@ void Supplier::withdraw(std::uint64_t message_id) {
   Transfer& transfer = *exposed_.find({message_id});
   transfer.ending = true;
   const auto receiver = receivers_.find(transfer.peer);
-  // The faults so far may have been this message's alone.
-  if (receiver != receivers_.end()) receiver->second.stall = {};
   if (receiver != receivers_.end() && transfer.users > 0) {
     ++transfer.users;  // Keeps it while its streams close.
     const auto streams = receiver->second.streams;
@@ -104,7 +100,6 @@ void Supplier::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   stream.connection = std::move(connection);
   stream.peer = peer;
   stream.receiver = &receiver;
-  stream.opened_at = judge_.now();
   receiver.streams.push_back(&stream);
 }
 
@@ -160,10 +155,7 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
     window_.arrive(stream.chunks.front().flight, now);
     stream.chunks.pop_front();
   }
-  if (arrived > 0) {
-    stream.got_receipt = true;
-    stream.receiver->stall.note_progress();
-  }
+  if (arrived > 0) stream.receiver->has_moved = true;
   stream.chunks_done += arrived;
   stream.written -= arrived;
   stream.admitted -= arrived;
@@ -308,55 +300,28 @@ void Supplier::handle_tick() {
   for (auto next = streams_.begin(); next != streams_.end();) examine((next++)->second);
   for (auto next = receivers_.begin(); next != receivers_.end();) {
     Receiver& receiver = next->second;
-    examine(next->first, receiver);
-    const bool is_needed = !receiver.streams.empty() || receiver.stall.is_running();
-    next = is_needed ? std::next(next) : receivers_.erase(next);
+    if (std::exchange(receiver.has_moved, false))
+      host_.tell_engine([peer = next->first](BulkClient& engine) { engine.note_bulk_moved(peer); });
+    next = receiver.streams.empty() ? receivers_.erase(next) : std::next(next);
   }
-}
-
-void Supplier::examine(Rank peer, Receiver& receiver) {
-  if (receiver.progress.handle_tick()) {
-    host_.tell_engine([peer](BulkClient& engine) { engine.note_bulk_moved(peer); });
-  }
-  if (!receiver.stall.is_running()) return;
-  if (judge_.is_suspected(peer)) receiver.ticks_since_fault = 0;  // It cannot try again.
-  if (++receiver.ticks_since_fault > most_ticks_between_faults) {
-    receiver.stall = {};
-  } else if (const Transfer* const transfer = exposed_.find({receiver.stuck_message_id})) {
-    judge_.review(*transfer, receiver.stall, receiver.last_fault_at);
-  }
-}
-
-void Supplier::note_moved(SupplyStream& stream) {
-  stream.quiet_ticks = stream.stuck_ticks = 0;
-  if (stream.awaited_ticks >= StallJudge::ticks_to_prove_a_stream) {
-    stream.receiver->stall.note_progress();
-  }
-  stream.receiver->progress.note_bytes();
 }
 
 void Supplier::examine(SupplyStream& stream) {
-  stream.awaited_ticks = stream.admitted > 0 ? stream.awaited_ticks + 1 : 0;
   if (stream.in_use && stream.abandon_if_held_up(host_)) return close(stream);
   if (stream.doomed) return;
 
-  const bool is_awaited = stream.admitted > 0 && !stream.in_use;
-  // On a very slow link, a chunk takes many ticks, and only TCP shows that it moves.
-  if (std::exchange(stream.got_receipt, false) ||
-      (is_awaited && stream.has_new_acknowledgements())) {
-    note_moved(stream);
-  } else if (is_awaited && stream.is_stuck_for_good(stream.receiver->stall.is_running())) {
-    stream.receiver->ticks_since_fault = 0;
-    stream.receiver->last_fault_at = judge_.now();
-    if (const Transfer* const transfer = exposed_.find({stream.chunks.front().header.id})) {
-      stream.receiver->stuck_message_id = transfer->message_id;
-      judge_.note_fault(*transfer, stream.receiver->stall,
-                        {BulkFault::Kind::stuck_chunks, stream.opened_at, stream.stuck_ticks});
+  // Behind a queue of many seconds no receipt gets through, and only TCP shows the flow. A single
+  // burst shows nothing, since a relay or a stopped process's kernel takes one too.
+  if (stream.admitted > 0 && !stream.in_use) {
+    const std::uint64_t bytes = stream.connection->socket().acknowledged_bytes();
+    if (std::exchange(stream.acknowledged_bytes, bytes) != bytes &&
+        ++stream.ticks_acknowledged > 3) {
+      stream.quiet_ticks = 0;
+      stream.receiver->has_moved = true;
     }
-    stream.connection->socket().abort();
-    return close(stream);
   }
   if (std::exchange(stream.short_of_memory, false)) {
+    stream.quiet_ticks = 0;
     stream.blocked = false;
     requeue_and_wake(stream, control_loop);
   }

@@ -5,8 +5,6 @@
 
 #include "protocol/base/table.hpp"
 #include "protocol/bulk/page_checker.hpp"
-#include "protocol/bulk/stall_judge.hpp"
-#include "protocol/bulk/steady_progress.hpp"
 #include "protocol/bulk/stream.hpp"
 
 namespace landfall::protocol {
@@ -15,10 +13,9 @@ namespace landfall::protocol {
 /// exposed. It has a window of its own, or many receivers would each fill its link's queue.
 class Supplier {
  public:
-  Supplier(const Config& config, BulkHost& host, StallJudge& judge)
+  Supplier(const Config& config, BulkHost& host)
       : config_(config),
         host_(host),
-        judge_(judge),
         pages_(host, Access::read),
         window_(config.min_window_bytes) {}
 
@@ -50,9 +47,10 @@ class Supplier {
     Urgency urgency{};  ///< Of its most urgent unwritten chunk, since all before it must go too.
     /// Of the unwritten chunks that have no more urgent one behind them. So the first is the least.
     std::deque<Urgency> least_urgencies{};
-    bool got_receipt = false;     ///< Since the last tick.
     bool lost_a_message = false;  ///< One was withdrawn while the stream was in use.
     unsigned ticks_waited = 0;
+    std::uint64_t acknowledged_bytes = 0;  ///< By TCP, at the last tick that looked.
+    unsigned ticks_acknowledged = 0;       ///< In which that grew.
     Duration round_trip{};
     Time round_trip_read_at{};
     std::uint64_t held_limit_bytes = 0;
@@ -74,17 +72,11 @@ class Supplier {
   struct Receiver {
     absl::InlinedVector<SupplyStream*, 4> streams;
     Window::Share share;
-    SteadyProgress progress;
-    StallTimer stall;
-    unsigned ticks_since_fault = 0;
-    Time last_fault_at{};
-    std::uint64_t stuck_message_id = 0;  ///< At that fault.
+    bool has_moved = false;  ///< Since the last tick.
   };
 
   void shed_streams(std::size_t room);
   void examine(SupplyStream& stream);
-  void examine(Rank peer, Receiver& receiver);
-  void note_moved(SupplyStream& stream);
   bool check_pages(SupplyStream& stream, const ChunkRun& run);
   void let_go_of(Chunk& chunk);
   void read_grants(SupplyStream& stream);
@@ -104,7 +96,6 @@ class Supplier {
 
   const Config& config_;
   BulkHost& host_;
-  StallJudge& judge_;
   PageChecker pages_;
   Window window_;
   Table<Exposure> exposed_;  ///< By message id.

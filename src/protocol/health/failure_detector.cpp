@@ -45,6 +45,15 @@ void FailureDetector::note_progress(Rank rank, Time at) {
   peer.flowing_at = clock_.to_awake(worth);
 }
 
+/// The end of a cut or a pause brings a few slow answers too, but not a steady run of them.
+void FailureDetector::note_round_trip(Duration took) {
+  const Time now = clock_.awake();
+  const bool is_steady = now - std::exchange(sampled_at_, now) < 6 * config_.pace();
+  if (took < config_.pace() || !is_steady) slow_since_ = now;
+  const bool is_lasting = now - slow_since_ >= 10 * config_.pace();
+  round_trip_ = std::min(took, is_lasting ? 20 * config_.tick() : round_trip_);
+}
+
 void FailureDetector::note_broken_connection(Rank rank) {
   if (may_have_crashed(rank)) return;
   peers_[rank].broken_at = clock_.wall();
@@ -70,7 +79,7 @@ FailureDetector::Findings FailureDetector::poll() {
     }
     const Time oldest = std::max(std::min(peer.running_at, std::max(peer.path_at, peer.flowing_at)),
                                  peer.awaited_since);
-    if (is_awaited(rank) && clock_.awake() - oldest >= config_.lose_after()) {
+    if (is_awaited(rank) && clock_.awake() - round_trip_ - oldest >= config_.lose_after()) {
       findings.losses.push_back({rank, std::exchange(peer.epoch, not_awaited), case_against(peer)});
     }
   }

@@ -39,6 +39,8 @@ class FailureDetector {
   /// Bytes have moved to or from it. That keeps a peer alive on a link whose queue holds up the
   /// heartbeats, but its kernel could have done it alone, so it is only worth an older proof.
   void note_progress(Rank rank, Time at);
+  /// To any peer.
+  void note_round_trip(Duration took);
   void note_broken_connection(Rank rank);
   /// Returns true if that proves a crash.
   bool note_refused(Rank rank);
@@ -47,6 +49,9 @@ class FailureDetector {
   /// What has changed since the last call. Each wait gets one verdict at most.
   Findings poll();
 
+  /// What this host's own link adds to every round trip, as far as heartbeats show. Each proof is
+  /// that old when it arrives, so verdicts wait that much longer.
+  [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] bool is_awaited(Rank rank) const { return peers_[rank].epoch != not_awaited; }
   /// How long this process has run since the peer was last known to.
   [[nodiscard]] Duration silence_of(Rank rank) const {
@@ -84,6 +89,9 @@ class FailureDetector {
   const Config& config_;
   const AwakeClock& clock_;
   std::vector<Peer> peers_;
+  Duration round_trip_{};
+  Time slow_since_{};  ///< No round trip has been quick since.
+  Time sampled_at_{};
 };
 
 }  // namespace landfall::protocol

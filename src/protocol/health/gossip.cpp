@@ -120,8 +120,11 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
   const Rank self = roster_.self().rank;
   // It was written no earlier than this, since the stamp was read no earlier than it was sent.
   const Time echoed{std::chrono::nanoseconds(heartbeat.echo_ns)};
-  const Time written = echoed + std::chrono::nanoseconds(std::min(
-                                    heartbeat.held_ns, in_ns(std::max(now - echoed, Duration{}))));
+  const Time written =
+      heartbeat.echo_ns == 0
+          ? conversation.greeted_at
+          : echoed + std::chrono::nanoseconds(
+                         std::min(heartbeat.held_ns, in_ns(std::max(now - echoed, Duration{}))));
   for (Rank rank = heartbeat.first_rank; rank < end; ++rank) {
     const auto age = wire::load<Age>(payload.subspan((rank - heartbeat.first_rank) * sizeof(Age)));
     if (rank == self || (roster_.was_replaced(rank) && !means_the_same(conversation, rank)))
@@ -129,7 +132,7 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
     if ((age & wire::has_left) != 0 && !roster_.has_left(rank)) listener_.handle_departure(rank);
     const Age units = age & wire::no_proof;
     const Time at = written - units * wire::age_unit;
-    if (heartbeat.echo_ns == 0 || units == wire::no_proof || at <= proofs_[rank]) continue;
+    if (units == wire::no_proof || at <= proofs_[rank]) continue;
     proofs_[rank] = at;
     next_hops_[rank] = conversation.peer;
   }
@@ -142,7 +145,7 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
     conversation.version_echoed = conversation.version_told;
   listener_.handle_heartbeat(conversation.peer);
   if (heartbeat.wants_reply != 0) conversation.owes_heartbeat = true;
-  if (heartbeat.echo_ns != 0) listener_.handle_round_trip(conversation.peer, echoed);
+  if (heartbeat.echo_ns != 0) listener_.handle_round_trip(conversation.peer, echoed, now - written);
   return true;
 }
 

@@ -21,6 +21,7 @@ class Gossip {
   /// The state of one connection.
   struct Conversation {
     Rank peer = 0;
+    Time greeted_at{};  ///< The peer wrote nothing here before then.
 
     // What has been written.
     std::uint64_t roster_told = 0;
@@ -46,7 +47,8 @@ class Gossip {
     virtual void handle_departure(Rank rank) = 0;
     virtual void handle_revocation(const Revocation& revocation) = 0;
     virtual void handle_heartbeat(Rank rank) = 0;
-    virtual void handle_round_trip(Rank rank, Time asked_at) = 0;
+    /// `took` leaves out the time that the peer held the question.
+    virtual void handle_round_trip(Rank rank, Time asked_at, Duration took) = 0;
 
    protected:
     ~Listener() = default;

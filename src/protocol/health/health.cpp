@@ -67,9 +67,10 @@ void Health::handle_tick() {
   handle_listener();
   if (is_replaced_) return;
   take_in_proofs(false);
-  prober_.handle_tick();
+  prober_.handle_tick([this](Rank rank) { send_notice(rank, wire::Notice::Kind::call_back, 0); });
   if (auto findings = detector_.poll();
       findings.losses.size() + findings.suspicion_changed.size() > 0) {
+    for (FailureDetector::Loss& loss : findings.losses) loss.why += prober_.shortage();
     host_.tell_engine([findings = std::move(findings)](HealthClient& engine) {
       engine.handle_findings(findings);
     });
@@ -78,8 +79,15 @@ void Health::handle_tick() {
     next_notices_ = clock_.awake() + 7 * config_.pace() / 2;
     notices_.repeat([this](auto& notice, auto why) { overlay_.route(notice, why); });
   }
-  handshakes_.handle_tick();
   overlay_.handle_tick();
+  handshakes_.abandon([this](const Handshakes::Attempt& attempt) {
+    if (!attempt.was_dialled || attempt.stage > wire::Handshake::Stage::challenge) return false;
+    // Dials to the dead would otherwise hold their sockets for most of the time.
+    return topology_.has_working_link(*attempt.rank) ||
+           (!attempt.is_connected && detector_.is_long_gone(*attempt.rank) &&
+            attempt.age > 4 * config_.pace() + 2 * detector_.round_trip());
+  });
+  handshakes_.handle_tick();
   // A rank that is closing looks for an heir instead of substitutes.
   const std::size_t substitutes =
       stage_ == Stage::running ? overlay_.substitutes() : roster_.size();
@@ -157,22 +165,31 @@ void Health::take_call(Caller caller) {
   });
 }
 
+/// The descriptors in reserve are for probes first.
+bool Health::has_room() const {
+  return handshakes_.size() + overlay_.size() < config_.sockets.overlay &&
+         !host_.is_out_of_descriptors();
+}
+
 /// Frees a socket if all are in use. A search must not end the connections that it has found.
 bool Health::make_room(bool is_pressing) {
   using Attempt = Handshakes::Attempt;
   const auto is_unanswered_search = [=, this](const Attempt& attempt) {
     return attempt.was_dialled && attempt.stage == wire::Handshake::Stage::challenge &&
-           (is_pressing || attempt.age >= shortest_dial) && !topology_.is_neighbour(*attempt.rank);
+           (is_pressing || attempt.age >= shortest_dial) && !topology_.lacks_link(*attempt.rank);
   };
-  return handshakes_.size() + overlay_.size() < config_.sockets.overlay ||
-         handshakes_.evict(is_unanswered_search) ||
+  return has_room() || handshakes_.evict(is_unanswered_search) ||
          handshakes_.evict([](const Attempt& attempt) { return attempt.age >= 1s; }) ||
          ((is_pressing || handshakes_.size() == 0) && overlay_.close_a_spare());
 }
 
 void Health::dial() {
   while (const std::optional<Rank> rank = topology_.next_dial()) {
-    if (!make_room(topology_.is_neighbour(*rank) && !detector_.is_suspected(*rank))) return;
+    if (topology_.is_linked(*rank) && !handshakes_.may_add_load()) {
+      topology_.set_stalled(*rank, false);  // Until the next tick.
+      continue;
+    }
+    if (!make_room(topology_.lacks_link(*rank) && !detector_.is_suspected(*rank))) return;
     topology_.note_dial(*rank);
     handshakes_.dial(host_.dial(roster_[*rank].endpoint),
                      {.sender = roster_.self(),
@@ -182,6 +199,13 @@ void Health::dial() {
                       .purpose = Purpose::health},
                      host_.random_nonce());
   }
+}
+
+void Health::dial_rival(const wire::Greeting& mine, Token first) {
+  const Rank rank = mine.target_rank;
+  // Everybody may be calling a suspect, so only its neighbours call it more often than TCP does.
+  if (!has_room() || !topology_.is_neighbour(rank) || detector_.is_long_gone(rank)) return;
+  handshakes_.dial(host_.dial(roster_[rank].endpoint), mine, host_.random_nonce(), first);
 }
 
 wire::Letter Health::answer(const wire::Greeting& greeting) {
@@ -220,8 +244,12 @@ void Health::handle_greeted(Greeted greeted) {
     }
   }
   note_sign({Sign::Kind::round_trip, rank, theirs.sender.life, greeted.began.wall});
+  prober_.note_round_trip(rank, greeted.began.wall);
   if (theirs.verdict == Verdict::accepted && roster_.is_current(rank, theirs.sender.life)) {
-    overlay_.add(rank, std::move(greeted.connection), greeted.was_dialled());
+    // Notices follow proofs, so those should wait for an echo unless that is long in coming.
+    const bool is_slow = clock_.wall() - greeted.began.wall > config_.pace();
+    overlay_.add(rank, std::move(greeted.connection), greeted.was_dialled(),
+                 is_slow ? greeted.began.wall : Time{});
   }
 }
 
@@ -249,14 +277,19 @@ void Health::set_awaited(std::span<const Interest> changes, Time since) {
 
 void Health::note_sign(const Sign& sign) {
   if (!roster_.is_current(sign.rank, sign.life)) return;
-  if (sign.kind == Sign::Kind::progress) return detector_.note_progress(sign.rank, sign.at);
+  if (sign.kind == Sign::Kind::progress) {
+    if (!prober_.is_deaf(sign.rank)) detector_.note_progress(sign.rank, sign.at);
+    return;
+  }
   leases_.note_running(sign.rank, sign.at);
   detector_.note_running(sign.rank, sign.at);
   detector_.note_path(sign.rank, sign.at);
 }
 
-void Health::handle_round_trip(Rank rank, Time asked_at) {
+void Health::handle_round_trip(Rank rank, Time asked_at, Duration took) {
   detector_.note_path(rank, asked_at);
+  detector_.note_round_trip(took);
+  prober_.note_round_trip(rank, asked_at);
   has_heard_ = true;
 }
 
@@ -342,18 +375,18 @@ void Health::end_session(const wire::Member& member, std::uint64_t session, std:
   });
 }
 
-void Health::handle_notice(const wire::LossNotice& notice, std::string_view why) {
+void Health::send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session) {
+  overlay_.route(
+      {roster_.self().life, roster_[to].life, session, config_.rank, to, kind, roster_.size()}, {});
+}
+
+void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
   if (notice.to_life != roster_.self().life || !roster_.is_current(notice.from, notice.from_life))
     return;
-  if (notice.is_acknowledgement != 0) return notices_.handle_acknowledgement(notice);
-  overlay_.route({.from_life = notice.to_life,
-                  .to_life = notice.from_life,
-                  .session = notice.session,
-                  .from = notice.to,
-                  .to = notice.from,
-                  .is_acknowledgement = 1,
-                  .hops_left = roster_.size()},
-                 {});
+  using Kind = wire::Notice::Kind;
+  if (notice.kind == Kind::call_back) return topology_.note_call_wanted(notice.from);
+  if (notice.kind != Kind::loss) return notices_.handle_acknowledgement(notice);
+  send_notice(notice.from, Kind::acknowledgement, notice.session);
   host_.tell_engine([member = roster_[notice.from], session = notice.session,
                      why = std::string(why)](HealthClient& engine) {
     engine.handle_loss_notice(member, session, why);

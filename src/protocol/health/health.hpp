@@ -78,28 +78,31 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   wire::Letter answer(const wire::Greeting& greeting) override;
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
+  void dial_rival(const wire::Greeting& mine, Token first) override;
 
   // Gossip::Listener.
   void handle_member(const wire::Member& member) override { learn(member, Acquaintance::heard_of); }
   void handle_departure(Rank rank) override;
   void handle_revocation(const Revocation& revocation) override;
   void handle_heartbeat(Rank rank) override;
-  void handle_round_trip(Rank rank, Time asked_at) override;
+  void handle_round_trip(Rank rank, Time asked_at, Duration took) override;
 
   // Overlay::Listener.
   void handle_linked(Rank rank, bool is_linked) override {
     shared_.has_health_link[rank] = is_linked;
   }
-  void handle_notice(const wire::LossNotice& notice, std::string_view why) override;
+  void handle_notice(const wire::Notice& notice, std::string_view why) override;
   void handle_broken(Rank rank) override;
   void handle_corruption(Rank rank) override;
 
   void handle_tick();
   void take_in_proofs(bool settles);
   void watch_listener();
+  [[nodiscard]] bool has_room() const;
   bool make_room(bool is_pressing);
   void dial();
   void note_refused(Rank rank, const std::string& why);
+  void send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session);
   void be_replaced(std::uint32_t generation);
   [[nodiscard]] bool is_engine_stuck() const;
   void spread_news();
@@ -114,11 +117,11 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   RevocationLog revocations_{config_};
   FailureDetector detector_{config_, clock_, roster_.size()};
   Leases leases_;
-  PathProber prober_{config_, clock_, host_, roster_, detector_};
+  PathProber prober_{config_, clock_, host_, shared_, roster_, detector_};
   Topology topology_{config_, clock_, roster_, detector_};
   Gossip gossip_{roster_, revocations_, *this};
   LossNotices notices_{roster_, detector_};
-  Handshakes handshakes_{config_, clock_, health_loop, *this};
+  Handshakes handshakes_{config_, clock_, shared_, health_loop, *this};
   Overlay overlay_{config_, clock_, host_, roster_, topology_, gossip_, *this};
 
   Stage stage_ = Stage::running;

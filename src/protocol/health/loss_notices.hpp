@@ -14,7 +14,7 @@ namespace landfall::protocol {
 /// may all be fresh, and without the notice it would wait for ever.
 class LossNotices {
  public:
-  using Send = absl::FunctionRef<void(const wire::LossNotice&, std::string_view why)>;
+  using Send = absl::FunctionRef<void(const wire::Notice&, std::string_view why)>;
 
   LossNotices(const Roster& roster, const FailureDetector& detector)
       : roster_(roster), detector_(detector) {}
@@ -22,17 +22,17 @@ class LossNotices {
   /// It takes the place of any earlier notice to that rank, and is sent at once.
   void add(const wire::Member& peer, std::uint64_t session, std::string why, Send send) {
     why.resize(std::min(why.size(), wire::max_reason_bytes));
-    const wire::LossNotice notice{.from_life = roster_.self().life,
-                                  .to_life = peer.life,
-                                  .session = session,
-                                  .from = roster_.self().rank,
-                                  .to = peer.rank,
-                                  .hops_left = roster_.size()};
+    const wire::Notice notice{.from_life = roster_.self().life,
+                              .to_life = peer.life,
+                              .session = session,
+                              .from = roster_.self().rank,
+                              .to = peer.rank,
+                              .hops_left = roster_.size()};
     const Owed& owed = owed_[peer.rank] = {notice, std::move(why)};
     if (can_reach(owed)) send(owed.notice, owed.why);
   }
 
-  void handle_acknowledgement(const wire::LossNotice& acknowledgement) {
+  void handle_acknowledgement(const wire::Notice& acknowledgement) {
     const auto found = owed_.find(acknowledgement.from);
     if (found != owed_.end() && found->second.notice.session == acknowledgement.session &&
         found->second.notice.to_life == acknowledgement.from_life) {
@@ -65,7 +65,7 @@ class LossNotices {
 
  private:
   struct Owed {
-    wire::LossNotice notice;
+    wire::Notice notice;
     std::string why;
   };
 

@@ -46,7 +46,7 @@ bool Overlay::is_new(const Link& link) const {
   return clock_.awake() - link.opened_at < 10 * config_.pace();
 }
 
-void Overlay::add(Rank rank, Connection connection, bool was_dialled) {
+void Overlay::add(Rank rank, Connection connection, bool was_dialled, Time greeted_at) {
   // Of two dials that crossed, both ends keep the lower rank's.
   const Link* const other = link_to(rank);
   if (other != nullptr && is_new(*other) && other->life == roster_[rank].life &&
@@ -57,11 +57,12 @@ void Overlay::add(Rank rank, Connection connection, bool was_dialled) {
   const Token token = connection.token();
   links_.emplace(
       token, Link{.connection = std::move(connection),
-                  .conversation = {.peer = rank},
+                  .conversation = {.peer = rank, .greeted_at = greeted_at},
                   .life = roster_[rank].life,
                   .was_dialled = was_dialled,
                   .opened_at = clock_.awake(),
                   .heard_at = clock_.awake(),
+                  .echoed_at = clock_.awake(),
                   // Ranks that all beat at once would make each hop take a whole period.
                   .next_heartbeat = clock_.wall() + period() * host_.random_nonce().front() / 256});
   topology_.note_linked(rank);
@@ -130,16 +131,12 @@ void Overlay::handle_tick() {
     const bool is_dead_end = !topology_.is_neighbour(link.rank()) && silence > config_.lose_after();
     // The newest stays, since it may be a bridge to other survivors.
     const bool is_surplus = is_substitute(link) && link.was_dialled && !is_new(link) &&
-                            !is_closing &&
+                            !is_closing && !topology_.wants_call(link.rank(), 100) &&
                             (&link != newest_own || topology_.missing_neighbours() == 0) &&
                             substitutes() > topology_.missing_neighbours();
-    if (silence > 5 * config_.pace() && link.connection.socket().is_stuck()) {
-      // A new connection gets through a healed path sooner than TCP's backed-off retries would.
-      link.connection.socket().abort();
-      drop(link.rank());
-    } else if (is_dead_end || is_surplus) {
-      close(link);
-    }
+    topology_.set_stalled(link.rank(),
+                          clock_.awake() - link.echoed_at > period() + 7 * config_.pace());
+    if (is_dead_end || is_surplus) close(link);
   });
 }
 
@@ -173,10 +170,14 @@ void Overlay::read(Link& link) {
 
 bool Overlay::take(Link& link, const wire::Parsed& parsed) {
   if (parsed.frame.type != FrameType::loss) {
-    return gossip_.read(link.conversation, parsed.frame, parsed.payload, clock_.wall());
+    const Time echoed = link.conversation.echoed;
+    const bool is_sound =
+        gossip_.read(link.conversation, parsed.frame, parsed.payload, clock_.wall());
+    if (link.conversation.echoed > echoed) link.echoed_at = clock_.awake();
+    return is_sound;
   }
-  if (parsed.payload.size() < sizeof(wire::LossNotice)) return false;
-  auto notice = wire::load<wire::LossNotice>(parsed.payload);
+  if (parsed.payload.size() < sizeof(wire::Notice)) return false;
+  auto notice = wire::load<wire::Notice>(parsed.payload);
   const auto text = parsed.payload.subspan(sizeof notice);
   if (std::max(notice.from, notice.to) >= roster_.size() || text.size() > wire::max_reason_bytes)
     return false;
@@ -190,7 +191,7 @@ bool Overlay::take(Link& link, const wire::Parsed& parsed) {
 }
 
 /// A notice that cannot go on is dropped, since its author repeats it.
-void Overlay::route(const wire::LossNotice& notice, std::string_view why) {
+void Overlay::route(const wire::Notice& notice, std::string_view why) {
   const std::optional<Rank> hop = gossip_.next_hop_to(notice.to);
   Link* const link = hop ? link_to(*hop) : nullptr;
   if (link == nullptr || link->connection.held_bytes() > most_bytes_at_once) return;

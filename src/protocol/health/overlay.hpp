@@ -9,15 +9,15 @@
 namespace landfall::protocol {
 
 /// The health connections that are open: at most one to a rank. It moves their frames, and closes
-/// those that are broken, stuck or not needed.
+/// those that are broken or not needed.
 ///
-/// Silence alone never closes one, so a slow host causes no dials.
+/// Silence never closes a neighbour's. It is kept until a fresh connection takes its place.
 class Overlay {
  public:
   class Listener {
    public:
     virtual void handle_linked(Rank rank, bool is_linked) = 0;
-    virtual void handle_notice(const wire::LossNotice& notice, std::string_view why) = 0;
+    virtual void handle_notice(const wire::Notice& notice, std::string_view why) = 0;
     /// A connection that had carried heartbeats has ended with no `hang_up`.
     virtual void handle_broken(Rank rank) = 0;
     virtual void handle_corruption(Rank rank) = 0;
@@ -29,7 +29,7 @@ class Overlay {
   Overlay(const Config& config, AwakeClock& clock, HealthHost& host, const Roster& roster,
           Topology& topology, Gossip& gossip, Listener& listener);
 
-  void add(Rank rank, Connection connection, bool was_dialled);
+  void add(Rank rank, Connection connection, bool was_dialled, Time greeted_at);
   void drop(Rank rank);
   void drop_all();
   /// Closes the oldest connection that is no fixed neighbour's, and has had a second to be of use.
@@ -41,7 +41,7 @@ class Overlay {
   /// At once, and not when they are due.
   void send_heartbeats();
   /// Passes it on towards its addressee, if there is a way.
-  void route(const wire::LossNotice& notice, std::string_view why);
+  void route(const wire::Notice& notice, std::string_view why);
   /// Writes what is owed, and drops the connections of processes that have been replaced.
   void flush();
 
@@ -59,6 +59,7 @@ class Overlay {
     bool was_dialled;
     Time opened_at;
     Time heard_at;
+    Time echoed_at;       ///< When the peer last showed that it had heard more from this node.
     Time next_heartbeat;  ///< On the host's clock, so that a process that wakes says so at once.
 
     [[nodiscard]] Rank rank() const { return conversation.peer; }

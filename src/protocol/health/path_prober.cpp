@@ -9,10 +9,10 @@ namespace {
 
 constexpr int ticks_in_a_period = 20;
 constexpr int ticks_to_last_probe = 50;
-constexpr int ticks_between_retries = 2;
-/// Beyond the share of each tick in the regular probes.
-constexpr std::size_t spare_probes_in_a_tick = 4;
-/// A probe keeps its socket for at least this long, and for a period if no other needs it.
+constexpr int ticks_between_requests = 4;
+/// Heartbeats bring a round trip more often than this.
+constexpr int ticks_of_cover = 12;
+/// A probe keeps its socket for at least this long, and until it times out if no other needs it.
 constexpr Duration shortest_life = 25ms;
 
 }  // namespace
@@ -23,6 +23,8 @@ void PathProber::regroup() {
   for (Rank rank = 0; rank < roster_.size(); ++rank) {
     paths_[roster_[rank].endpoint.address].ranks.push_back(rank);
   }
+  std::uint64_t phase = config_.rank;
+  for (auto& [address, path] : paths_) path.phase = ++phase;
 }
 
 bool PathProber::is_awaited(const Path& path) const {
@@ -35,14 +37,20 @@ bool PathProber::needs_last_probe(const Path& path) const {
   return path.probed_at < due && due <= clock_.awake();
 }
 
-void PathProber::handle_tick() {
+void PathProber::note_round_trip(Rank rank, Time asked_at) {
+  Time& crossed_at = paths_[roster_[rank].endpoint.address].crossed_at;
+  crossed_at = std::max(crossed_at, asked_at);
+}
+
+void PathProber::handle_tick(absl::FunctionRef<void(Rank)> ask_for_call) {
   const Time now = clock_.awake();
   if (grouped_at_change_ != roster_.changes()) regroup();
   std::erase_if(probes_, [&](const auto& entry) {
-    return now - entry.second.began.awake > ticks_in_a_period * config_.tick();
+    return now - entry.second.began.awake >= config_.connect_timeout() ||
+           paths_[entry.second.address].unanswered_since == never;
   });
+  most_probes_ = config_.sockets.probes;
 
-  std::vector<std::pair<Time, const Address*>> retries;
   // Ticks that came late are made up for.
   const auto period =
       static_cast<std::uint64_t>(ticks_in_a_period * config_.tick() / config_.pace());
@@ -51,27 +59,29 @@ void PathProber::handle_tick() {
           ? 1
           : std::max<std::int64_t>((now - ticked_at_ + config_.pace() / 2) / config_.pace(), 1);
   ticked_at_ = now;
-  std::uint64_t phase = (ticks_ += elapsed) + config_.rank;
+  ticks_ += elapsed;
   for (auto& [address, path] : paths_) {
-    const bool has_its_turn = ++phase % period < elapsed;
+    const Duration since_crossed = clock_.wall() - path.crossed_at;
+    const bool was_covered = std::exchange(
+        path.is_covered, since_crossed < ticks_of_cover * config_.pace() + detector_.round_trip());
+    if (was_covered && !path.is_covered) path.phase = period - ticks_ % period;
+    const bool has_its_turn = (ticks_ + path.phase) % period < elapsed;
+    const bool may_ask = (ticks_ + path.phase) % ticks_between_requests < elapsed;
     if (!is_awaited(path)) {
       path.unanswered_since = never;
     } else if (address == roster_.self().endpoint.address) {
       note_proof(path, clock_.wall());
+    } else if (path.is_covered) {
+      note_proof(path, path.crossed_at);
     } else if (path.unanswered_since == never ? has_its_turn : needs_last_probe(path)) {
       enqueue(address, path);
-    } else if (path.unanswered_since != never &&
-               now - path.probed_at >= ticks_between_retries * config_.pace()) {
-      retries.emplace_back(path.probed_at, &address);
+    } else if (may_ask && path.unanswered_since < now - ticks_between_requests * config_.pace() -
+                                                      detector_.round_trip()) {
+      ask_for_call(choose_target(path));
+      // With a longer timeout at this end, or a wait that goes on after the verdict.
+      if (now - path.probed_at > ticks_to_last_probe * config_.tick()) enqueue(address, path);
     }
     excuse_delay(path);
-  }
-
-  std::ranges::sort(retries, {},
-                    [](const auto& retry) { return std::tie(retry.first, *retry.second); });
-  for (const auto& [probed_at, address] : retries) {
-    if (queue_.size() >= paths_.size() / period + spare_probes_in_a_tick) break;
-    enqueue(*address, paths_[*address]);
   }
 }
 
@@ -94,17 +104,24 @@ void PathProber::enqueue(const Address& address, Path& path) {
 
 void PathProber::handle_turn() {
   auto next = queue_.begin();
-  for (; next != queue_.end() && deadline() <= clock_.awake(); ++next) {
-    if (probes_.size() >= config_.sockets.probes) probes_.erase(probes_.begin());
-    start(*next, paths_[*next]);
+  while (next != queue_.end() && deadline() <= clock_.awake()) {
+    if (probes_.size() >= most_probes_) evict_oldest();
+    if (start(*next, paths_[*next])) ++next;
   }
   queue_.erase(queue_.begin(), next);
 }
 
+/// There is no socket to wait for its answer on, so the handshake has to do.
+void PathProber::evict_oldest() {
+  const Probe probe = std::move(probes_.extract(probes_.begin()).mapped());
+  if (probe.has_knocked && trusts_handshakes()) note_proof(paths_[probe.address], probe.began.wall);
+}
+
 Time PathProber::deadline() const {
   if (queue_.empty()) return never;
-  if (probes_.size() < config_.sockets.probes) return clock_.awake();
-  return probes_.begin()->second.began.awake + shortest_life;
+  if (probes_.size() < most_probes_) return clock_.awake();
+  return probes_.begin()->second.began.awake + shortest_life +
+         detector_.round_trip() * (trusts_handshakes() ? 3 : 5) / 2;
 }
 
 /// A port that is closed, or whose process has stopped accepting, says nothing of its neighbours.
@@ -117,31 +134,58 @@ Rank PathProber::choose_target(Path& path) const {
   return path.ranks[path.target % path.ranks.size()];
 }
 
-void PathProber::start(const Address& address, Path& path) {
-  path.is_queued = false;
-  if (path.ranks.empty()) return;
-  Opened opened = host_.dial(roster_[choose_target(path)].endpoint);
+/// Returns false if it has to wait for another probe's descriptor. With none to wait for, the path
+/// stays unproven, since only a proof may put off a verdict.
+bool PathProber::start(const Address& address, Path& path) {
+  Opened opened = path.ranks.empty() ? Opened{} : host_.dial(roster_[choose_target(path)].endpoint);
+  const DialFailure failure = DialFailure::of(opened.error, {});
+  const bool is_short = failure.kind == DialFailure::Kind::local;
+  if (is_short && !probes_.empty()) {
+    most_probes_ = probes_.size();
+    return false;
+  }
+  shortage_ = is_short ? "; this process cannot probe: " + failure.why : "";
+  path.is_queued = path.has_connected = false;
   path.probed_at = clock_.awake();
   path.unanswered_since = std::min(path.unanswered_since, path.probed_at);
-  if (opened.socket) {
-    opened.socket->abort();
-    opened.socket->watch(health_loop, ++last_token_, true);
-    probes_.emplace(last_token_, Probe{std::move(opened.socket), address, clock_.now()});
-  } else if (DialFailure::of(opened.error, {}).kind == DialFailure::Kind::local) {
-    note_proof(path, clock_.wall());  // This node's own shortage is not the peer's fault.
-  }
+  if (!opened.socket) return true;
+  opened.socket->abort();
+  opened.socket->watch(health_loop, ++last_token_, true);
+  probes_.emplace(last_token_, Probe{std::move(opened.socket), address, clock_.now()});
+  return true;
 }
 
 bool PathProber::handle_socket(Token token) {
-  const auto entry = probes_.extract(token);
+  auto entry = probes_.extract(token);
   if (!entry) return false;
-  const Probe& probe = entry.mapped();
-  if (probe.socket->is_connected()) note_proof(paths_[probe.address], probe.began.wall);
+  Probe& probe = entry.mapped();
+  Socket& socket = *probe.socket;
+  Path& path = paths_[probe.address];
+  if (probe.has_knocked) {
+    wire::ProbeAnswer answer{.knock = {}};
+    const iovec into = iovec_of(wire::writable_bytes_of(answer));
+    const std::size_t bytes = socket.read({&into, 1}).bytes;
+    if (bytes > 0) note_proof(path, probe.began.wall);
+    if (bytes < sizeof answer || answer.knock != wire::probe_knock) return true;
+    path.is_direct = answer.port == probe.port;
+    if (!path.is_direct) shared_.is_proxied = true;
+  } else if (socket.is_connected() && path.is_direct && trusts_handshakes()) {
+    note_proof(path, probe.began.wall);
+  } else if (const iovec knock = iovec_of({&wire::probe_knock, 1});
+             socket.write({&knock, 1}).bytes > 0) {
+    probe.port = socket.ports().local;
+    probe.has_knocked = true;
+    path.has_connected = trusts_handshakes();
+    probe.began = clock_.now();
+    socket.watch(health_loop, token, false);
+    probes_.insert(std::move(entry));
+  }
   return true;
 }
 
 void PathProber::note_proof(Path& path, Time at) {
   path.unanswered_since = never;
+  path.has_connected = false;
   for (const Rank rank : path.ranks) detector_.note_path(rank, at);
 }
 

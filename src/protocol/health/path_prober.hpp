@@ -2,23 +2,33 @@
 
 #include <algorithm>
 #include <map>
+#include <string>
 #include <vector>
 
+#include "protocol/base/shared_state.hpp"
 #include "protocol/health/failure_detector.hpp"
 #include "protocol/health/roster.hpp"
 
 namespace landfall::protocol {
 
-/// Shows the detector which paths work, with bare TCP handshakes that wake nobody.
+/// Shows the detector which paths work.
 ///
 /// A path joins two addresses, so one probe serves all ranks at an address. Each awaited path has a
-/// fixed place in a period of 20 ticks. One that has not answered is probed again as often as the
-/// fixed total rate allows, and in any case once after the longest hiccup would have ended.
+/// fixed place in a period of 20 ticks, which it skips while heartbeats cross it. One that does not
+/// answer gets no more probes than that: its far end is asked, by relay, to call back.
+///
+/// A probe knocks, and the far end answers with the port that it saw. Once that has shown that
+/// nothing accepts in its place, a bare TCP handshake will do, which wakes nobody.
 class PathProber {
  public:
-  PathProber(const Config& config, const AwakeClock& clock, HealthHost& host, const Roster& roster,
-             FailureDetector& detector)
-      : config_(config), clock_(clock), host_(host), roster_(roster), detector_(detector) {}
+  PathProber(const Config& config, const AwakeClock& clock, HealthHost& host, SharedState& shared,
+             const Roster& roster, FailureDetector& detector)
+      : config_(config),
+        clock_(clock),
+        host_(host),
+        shared_(shared),
+        roster_(roster),
+        detector_(detector) {}
 
   /// The sockets that it takes to keep the schedule with this many addresses.
   static std::uint32_t sockets_for(std::size_t addresses) {
@@ -26,11 +36,19 @@ class PathProber {
   }
 
   /// Queues the probes that are due.
-  void handle_tick();
+  void handle_tick(absl::FunctionRef<void(Rank)> ask_for_call);
   /// Starts those that there are sockets for.
   void handle_turn();
   /// False if the token is not one of its own.
   bool handle_socket(Token token);
+  /// On a health connection.
+  void note_round_trip(Rank rank, Time asked_at);
+  /// Whether its kernel has taken a probe that nobody answers, as when the process is stopped.
+  [[nodiscard]] bool is_deaf(Rank rank) {
+    return paths_[roster_[rank].endpoint.address].has_connected;
+  }
+  /// To add to a verdict. Empty unless the last probe could not be made.
+  [[nodiscard]] const std::string& shortage() const { return shortage_; }
   /// On the awake clock.
   [[nodiscard]] Time deadline() const;
   void stop();
@@ -42,28 +60,38 @@ class PathProber {
     std::vector<Rank> ranks;
     Time probed_at{};
     Time unanswered_since = never;
-    std::size_t target = 0;  ///< Which of `ranks` lends its port.
+    Time crossed_at{};        ///< By a round trip on a health connection, on the host's clock.
+    std::uint64_t phase = 0;  ///< Its place in the period.
+    std::size_t target = 0;   ///< Which of `ranks` lends its port.
     bool is_queued = false;
+    bool is_covered = false;  ///< By such round trips.
+    bool is_direct = false;
+    bool has_connected = false;
   };
 
   struct Probe {
     std::unique_ptr<Socket> socket;
     Address address;
     Instant began;
+    bool has_knocked = false;
+    std::uint16_t port = 0;
   };
 
   void regroup();
   [[nodiscard]] bool is_awaited(const Path& path) const;
   [[nodiscard]] bool needs_last_probe(const Path& path) const;
+  [[nodiscard]] bool trusts_handshakes() const { return !shared_.is_proxied; }
+  void evict_oldest();
   void excuse_delay(const Path& path);
   void enqueue(const Address& address, Path& path);
   Rank choose_target(Path& path) const;
-  void start(const Address& address, Path& path);
+  bool start(const Address& address, Path& path);
   void note_proof(Path& path, Time at);
 
   const Config& config_;
   const AwakeClock& clock_;
   HealthHost& host_;
+  SharedState& shared_;
   const Roster& roster_;
   FailureDetector& detector_;
 
@@ -74,6 +102,8 @@ class PathProber {
   Token last_token_ = Token{1} << 62;  ///< Apart from those of connections.
   std::uint64_t ticks_ = 0;
   Time ticked_at_ = never;
+  std::size_t most_probes_ = 0;  ///< Fewer than its share, while descriptors are short.
+  std::string shortage_;
 };
 
 }  // namespace landfall::protocol

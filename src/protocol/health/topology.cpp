@@ -61,10 +61,13 @@ void Topology::handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint6
   plan_.clear();
   if (substitutes < missing_neighbours()) plan_substitute(random());
   std::vector<Rank> awaited;
+  std::vector<Rank> asking;
   for (Rank distance = 1; distance < roster_.size(); ++distance) {
     const Rank rank = ahead(distance);
     if (detector_.is_awaited(rank) && detector_.is_suspected(rank)) awaited.push_back(rank);
+    if (wants_call(rank, 6)) asking.push_back(rank);
   }
+  plan_longest_undialled(std::move(asking), 1 + roster_.size() / 20);
   plan_longest_undialled(std::move(awaited), 1);
   plan_search();
 }
@@ -172,6 +175,7 @@ void Topology::note_dial_ended(Rank rank, bool was_refused) {
 void Topology::note_linked(Rank rank) {
   Contact& contact = contacts_[rank];
   contact.is_linked = true;
+  contact.is_stalled = false;
   contact.was_refused = false;
   contact.changed_at = clock_.awake();
 }

@@ -20,6 +20,7 @@ namespace landfall::protocol {
 /// | A rank whose connection broke | A refusal would prove a crash | Likewise |
 /// | Any running rank | It stands in for a missing neighbour | 1 a tick |
 /// | Awaited suspects | Silent relays must not condemn them | 1 a tick |
+/// | Ranks that ask for a call | Their probes go unanswered | As often as probes go out |
 /// | Suspects just above this rank | It may be cut off from other survivors | 20 a tick |
 /// | Ranks below, when closing | Somebody must take this rank's news | 1 at a time |
 class Topology {
@@ -30,6 +31,14 @@ class Topology {
   /// Distances grow geometrically, which keeps every rank within a few hops of every other.
   static std::vector<Rank> neighbours_of(Rank rank, Rank size, unsigned each_way);
   [[nodiscard]] bool is_neighbour(Rank rank) const { return contacts_[rank].is_neighbour; }
+  [[nodiscard]] bool is_linked(Rank rank) const { return contacts_[rank].is_linked; }
+  /// A neighbour with no connection, not even a stalled one.
+  [[nodiscard]] bool lacks_link(Rank rank) const {
+    return is_neighbour(rank) && !contacts_[rank].is_linked;
+  }
+  [[nodiscard]] bool has_working_link(Rank rank) const {
+    return contacts_[rank].is_linked && !contacts_[rank].is_stalled;
+  }
   /// Fewer if ranks are many hops apart, so that a proof is never long on its way.
   [[nodiscard]] unsigned ticks_between_heartbeats() const;
   /// The fixed neighbours that carry no heartbeats.
@@ -52,6 +61,13 @@ class Topology {
   void note_dial_ended(Rank rank, bool was_refused);
   void note_linked(Rank rank);
   void note_unlinked(Rank rank);
+  /// Its connection gets no answers, so it may be dialled as if there were none.
+  void set_stalled(Rank rank, bool is_stalled) { contacts_[rank].is_stalled = is_stalled; }
+  void note_call_wanted(Rank rank) { contacts_[rank].asked_at = clock_.awake(); }
+  /// Whether it has asked for a call within so many ticks.
+  [[nodiscard]] bool wants_call(Rank rank, int ticks) const {
+    return clock_.awake() - ticks * config_.pace() < contacts_[rank].asked_at;
+  }
   void note_replaced(Rank rank);
 
  private:
@@ -59,14 +75,18 @@ class Topology {
     Time dialled_at{};
     Time changed_at{};  ///< When its connection began or ended.
     Time next_dial{};
+    Time asked_at{};  ///< For a call.
     Backoff backoff{};
     bool is_neighbour = false;
     bool is_linked = false;
+    bool is_stalled = false;
     bool is_dialling = false;
     bool was_refused = false;
 
     /// On the awake clock.
-    [[nodiscard]] Time due() const { return is_linked || is_dialling ? never : next_dial; }
+    [[nodiscard]] Time due() const {
+      return (is_linked && !is_stalled) || is_dialling ? never : next_dial;
+    }
   };
 
   [[nodiscard]] Rank ahead(Rank distance) const {

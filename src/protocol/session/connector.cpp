@@ -20,17 +20,28 @@ constexpr Duration recheck_period = 5ms;
 }  // namespace
 
 Connector::Connector(const Config& config, const AwakeClock& clock, EngineHost& host,
-                     SocketBudget& sockets, Rank size, Client& client)
+                     SharedState& shared, Rank size, Client& client)
     : config_(config),
       clock_(clock),
       host_(host),
-      sockets_(sockets),
+      sockets_(shared.data_sockets),
       client_(client),
+      handshakes_(config, clock, shared, control_loop, *this),
       contacts_(size),
       last_dialled_(config.rank) {}
 
 void Connector::dial_control(Rank rank) {
   if (contacts_[rank].state == Contact::State::idle) enqueue(rank);
+}
+
+void Connector::redial_control(Rank rank) {
+  if (contacts_[rank].state == Contact::State::idle && handshakes_.may_add_load()) enqueue(rank);
+}
+
+void Connector::redial_bulk(Rank rank) {
+  if (handshakes_.may_add_load()) return bulk_queue_.push_front({rank, true});
+  handle_dial_failed({.target_rank = rank, .purpose = Purpose::bulk},
+                     {DialFailure::Kind::withdrawn, {}, {}});
 }
 
 void Connector::enqueue(Rank rank) {
@@ -61,15 +72,6 @@ void Connector::back_off(Rank rank, Duration longest) {
   contact.not_before = clock_.awake() + delay / 2 + delay * host_.random_nonce().front() / 512;
 }
 
-void Connector::set_suspected(Rank rank, bool is_suspected) {
-  contacts_[rank].is_suspected = is_suspected;
-  if (is_suspected || contacts_[rank].state != Contact::State::dialling) return;
-  // If it was cut off, it may have given up this call unheard.
-  handshakes_.abandon([&](const Attempt& attempt) {
-    return attempt.was_dialled && attempt.rank == rank && attempt.age > place_in_window;
-  });
-}
-
 void Connector::accept(Caller caller) {
   handshakes_.accept(std::move(caller.socket), caller.has_knocked, host_.random_nonce());
 }
@@ -79,7 +81,7 @@ void Connector::handle_listener() {
     SocketBudget::Ticket ticket = sockets_.take(config_.sockets.data_for_callers());
     Opened opened = ticket ? host_.accept() : Opened{};
     if (!ticket || opened.error != 0) host_.set_accepting(is_accepting_ = false);
-    if (opened.error != 0) note_shortage(DialFailure::of(opened.error, clock_.now()));
+    if (opened.error != 0) note_shortage(DialFailure::of(opened.error, {}));
     if (!opened.socket) return;
     opened.socket->ticket = std::move(ticket);
     std::optional<Caller> caller = Caller::from(std::move(opened.socket));
@@ -183,9 +185,9 @@ bool Connector::start_next() {
   if (!ticket) return false;
   bulk_goes_next_ = !bulk_goes_next_;
   if (control_queue_.empty() || (bulk_goes_next_ && !bulk_queue_.empty())) {
-    const Rank rank = bulk_queue_.front();
+    const auto [rank, is_retry] = bulk_queue_.front();
     bulk_queue_.pop_front();
-    start(rank, Purpose::bulk, std::move(ticket));
+    start(rank, Purpose::bulk, std::move(ticket), is_retry);
   } else {
     start(pop_control(), Purpose::control, std::move(ticket));
   }
@@ -202,19 +204,31 @@ Rank Connector::pop_control() {
   return last_dialled_;
 }
 
-void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket) {
+void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket, bool is_retry) {
   const Contact& contact = contacts_[rank];
   const bool gives_way = contact.is_suspected && handshakes_.count([this](const Attempt& attempt) {
     return is_to_suspect(attempt);
   }) >= std::max(config_.sockets.data / 4, 1U);
-  const std::optional<Call> call = gives_way ? std::nullopt : client_.prepare_dial(rank, purpose);
-  if (!call) {
+  std::optional<Call> prepared = gives_way ? std::nullopt : client_.prepare_dial(rank, purpose);
+  if (!prepared) {
     return handle_dial_failed({.target_rank = rank, .purpose = purpose},
-                              {DialFailure::Kind::withdrawn, {}, clock_.now()});
+                              {DialFailure::Kind::withdrawn, {}, Fault::at(clock_.awake())});
   }
-  Opened opened = host_.dial(call->endpoint);
+  if (is_retry) prepared->greeting.is_retry = 1;
+  call(*prepared, std::move(ticket), 0);
+}
+
+void Connector::dial_rival(const wire::Greeting& mine, Token first) {
+  const std::optional<Call> prepared = client_.prepare_dial(mine.target_rank, mine.purpose);
+  if (!prepared || contacts_[mine.target_rank].is_suspected) return;
+  if (SocketBudget::Ticket ticket = sockets_.take(config_.sockets.data_for_callers()))
+    call({prepared->endpoint, mine}, std::move(ticket), first);
+}
+
+void Connector::call(const Call& call, SocketBudget::Ticket ticket, Token first) {
+  Opened opened = host_.dial(call.endpoint);
   if (opened.socket) opened.socket->ticket = std::move(ticket);
-  handshakes_.dial(std::move(opened), call->greeting, host_.random_nonce());
+  handshakes_.dial(std::move(opened), call.greeting, host_.random_nonce(), first);
 }
 
 void Connector::handle_greeted(Greeted greeted) {

@@ -23,8 +23,13 @@ class Connector final : Handshakes::Owner {
     wire::Greeting greeting;
   };
 
-  class Client : public Handshakes::Owner {
+  class Client {
    public:
+    // As for Handshakes::Owner.
+    virtual wire::Letter answer(const wire::Greeting& greeting) = 0;
+    virtual void handle_greeted(Greeted greeted) = 0;
+    virtual void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) = 0;
+
     /// Empty if the reason for the dial has passed while it waited.
     virtual std::optional<Call> prepare_dial(Rank rank, wire::Purpose purpose) = 0;
     virtual void handle_shortage(const std::string& why) = 0;
@@ -33,12 +38,15 @@ class Connector final : Handshakes::Owner {
     ~Client() = default;
   };
 
-  Connector(const Config& config, const AwakeClock& clock, EngineHost& host, SocketBudget& sockets,
+  Connector(const Config& config, const AwakeClock& clock, EngineHost& host, SharedState& shared,
             Rank size, Client& client);
 
   /// Does nothing if one is under way.
   void dial_control(Rank rank);
-  void dial_bulk(Rank rank) { bulk_queue_.push_back(rank); }
+  void dial_bulk(Rank rank) { bulk_queue_.push_back({rank, false}); }
+  /// For a connection that has stalled. They may decline, if hosts are busy.
+  void redial_control(Rank rank);
+  void redial_bulk(Rank rank);
   void accept(Caller caller);
   /// Accepts while there are sockets to spare. Health sees to the rest.
   void handle_listener();
@@ -53,7 +61,7 @@ class Connector final : Handshakes::Owner {
   void back_off(Rank rank, Duration longest);
   void note_success(Rank rank) { contacts_[rank].backoff.reset(); }
   /// Suspects get only a few of the sockets, since a stopped process would keep them.
-  void set_suspected(Rank rank, bool is_suspected);
+  void set_suspected(Rank rank, bool is_suspected) { contacts_[rank].is_suspected = is_suspected; }
 
   void handle_socket(Token token, bool readable) { handshakes_.handle_socket(token, readable); }
   void handle_tick() { handshakes_.handle_tick(); }
@@ -81,6 +89,7 @@ class Connector final : Handshakes::Owner {
   wire::Letter answer(const wire::Greeting& greeting) override { return client_.answer(greeting); }
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
+  void dial_rival(const wire::Greeting& mine, Token first) override;
 
   [[nodiscard]] bool is_to_suspect(const Handshakes::Attempt& attempt) const;
   void note_shortage(const DialFailure& failure);
@@ -88,19 +97,20 @@ class Connector final : Handshakes::Owner {
   void withdraw(Rank rank);
   bool start_next();
   Rank pop_control();
-  void start(Rank rank, wire::Purpose purpose, SocketBudget::Ticket ticket);
+  void start(Rank rank, wire::Purpose purpose, SocketBudget::Ticket ticket, bool is_retry = false);
+  void call(const Call& call, SocketBudget::Ticket ticket, Token first);
 
   const Config& config_;
   const AwakeClock& clock_;
   EngineHost& host_;
   SocketBudget& sockets_;
   Client& client_;
-  Handshakes handshakes_{config_, clock_, control_loop, *this};
+  Handshakes handshakes_;
 
   std::vector<Contact> contacts_;
   std::set<std::pair<Time, Rank>> delayed_;
   std::set<Rank> control_queue_;
-  std::deque<Rank> bulk_queue_;
+  std::deque<std::pair<Rank, bool>> bulk_queue_;  ///< With whether it is a retry.
   Rank last_dialled_;
   Time short_until_{};  ///< The process has run out of something that closing a socket frees.
   bool is_accepting_ = true;

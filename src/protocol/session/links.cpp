@@ -207,6 +207,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   if (frame.size < stream.acknowledged || frame.size > stream.sent) return false;
   if (link.synced == (frame.type == FrameType::sync)) return false;
   link.awaits_pong = false;
+  if (std::exchange(link.partial_bytes, frame.id) < frame.id) link.has_advanced = true;
   peer.out.allowance.set_share(frame.channel);
   if (frame.size > stream.acknowledged) {
     stream.acknowledge(frame.size);
@@ -354,6 +355,7 @@ wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
   peer.stream.reported = peer.stream.received;
   return {.type = type,
           .channel = EagerAllowance::share_among(by_token_.size()),
+          .id = peer.link->partial_bytes_read(),
           .size = peer.stream.reported};
 }
 

@@ -48,7 +48,7 @@ class Links {
   /// Acknowledges, and replaces the connections that have stopped working.
   void handle_tick();
   /// A connection or a dial has failed. If that keeps happening, the peer is given up.
-  void note_fault(Peer& peer, Time happened_at, Time attempt_began, const std::string& why);
+  void note_fault(Peer& peer, const Fault& fault, std::string_view why);
   /// Gives back connections that are idle or, when sockets are short, least recently used.
   void retire_spare_links();
   void retire(Peer& peer);
@@ -60,7 +60,7 @@ class Links {
   /// Returns what is left: part of a frame, unless the link went away.
   std::span<const std::byte> take_frames(Peer& peer, std::span<const std::byte> bytes);
   bool take_link_frame(Peer& peer, const wire::Frame& frame);
-  void break_link(Peer& peer, const std::string& why, Duration unnoticed_for = {});
+  void break_link(Peer& peer, const std::string& why);
 
   void hang_up(Peer& peer);
   void mark_retiring(Link& link);
@@ -68,7 +68,6 @@ class Links {
   void acknowledge_in_time(Peer& peer);
   void report_signs_of_life(Peer& peer);
   void check_progress(Peer& peer);
-  static bool is_stuck(Peer& peer);
 
   void flush(Peer& peer);
   void write_stream(Peer& peer, wire::FrameWriter& writer);

@@ -68,6 +68,7 @@ class Sessions final : public Connector::Client {
   void take_control_answer(Peer& peer, wire::Verdict verdict);
   void hand_to_bulk(Greeted greeted);
   [[nodiscard]] bool is_awaited(const Peer& peer) const;
+  void review_supply(Peer& peer);
   void replace(Peer& peer, const wire::Member& member);
   void begin(Peer& peer);
   void end(Peer& peer, PeerState state, const CauseRef& cause, bool certain);

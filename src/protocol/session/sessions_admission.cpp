@@ -13,8 +13,10 @@ using wire::Verdict;
 
 std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose) {
   const Peer& peer = engine_.peer(rank);
-  const bool is_wanted =
-      purpose == Purpose::bulk ? peer.is_live() : !peer.link && engine_.links().is_wanted(peer);
+  const bool is_retry = purpose == Purpose::control && peer.link && peer.link->is_stalled;
+  const bool is_wanted = purpose == Purpose::bulk
+                             ? peer.is_live()
+                             : (!peer.link || is_retry) && engine_.links().is_wanted(peer);
   if (!is_wanted || closed_) return std::nullopt;
   return Connector::Call{peer.member.endpoint,
                          {.sender = engine_.self().member,
@@ -22,7 +24,8 @@ std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose
                           .session = peer.session,
                           .target_rank = rank,
                           .job_size = engine_.size(),
-                          .purpose = purpose}};
+                          .purpose = purpose,
+                          .is_retry = std::uint8_t{is_retry}}};
 }
 
 wire::Letter Sessions::answer(const wire::Greeting& greeting) {
@@ -92,9 +95,16 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
   }
   if (peer.state == PeerState::lost || theirs < peer.session) return Verdict::lost;
 
-  if (greeting.purpose == Purpose::bulk) return peer.is_live() ? Verdict::accepted : Verdict::busy;
+  if (greeting.purpose == Purpose::bulk) {
+    if (greeting.is_retry != 0) {
+      const Time now = engine_.now();
+      StallTimer& stall = peer.supply_stall;
+      stall.note_fault({now - engine_.config().retry_after(), stall.last_fault_at()}, now);
+    }
+    return peer.is_live() ? Verdict::accepted : Verdict::busy;
+  }
   // Of two crossing dials, the lower rank's is kept.
-  if (engine_.links().insist_on_own_link(peer) ||
+  if ((greeting.is_retry == 0 && engine_.links().insist_on_own_link(peer)) ||
       (engine_.self().rank() < peer.rank() &&
        engine_.connector().insist_on_own_dial(peer.rank()))) {
     return Verdict::crossed;
@@ -114,7 +124,8 @@ void Sessions::handle_greeted(Greeted greeted) {
   const auto refuse = [&](const std::string& why) {
     if (purpose == Purpose::control)
       engine_.connector().back_off(peer.rank(), engine_.config().pace());
-    handle_dial_failed(greeted.mine, {DialFailure::Kind::refused, why, greeted.began});
+    handle_dial_failed(greeted.mine,
+                       {DialFailure::Kind::refused, why, Fault::at(greeted.began.awake)});
   };
   if (greeted.theirs.sender.rank != peer.rank()) {
     return refuse(fmt::format("rank {} has its address", greeted.theirs.sender.rank));
@@ -131,9 +142,10 @@ void Sessions::handle_greeted(Greeted greeted) {
   if (purpose == Purpose::fence) return;
   if (purpose == Purpose::bulk) {
     if (is_usable) return hand_to_bulk(std::move(greeted));
-    return handle_dial_failed(greeted.mine, {DialFailure::Kind::busy, {}, greeted.began});
+    return handle_dial_failed(greeted.mine, {DialFailure::Kind::busy, {}, {}});
   }
   if (is_usable) {
+    peer.stall.note_new_connection(greeted.began.awake, engine_.now(), engine_.config());
     engine_.links().attach(peer, std::move(greeted.connection), greeted.was_dialled());
     engine_.connector().abandon(peer.rank(), Purpose::control);
     // The peer's `sync` came with its answer, so this node's own can take the first messages along.
@@ -160,18 +172,17 @@ void Sessions::handle_shortage(const std::string& why) {
 void Sessions::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
   Peer& peer = engine_.peer(mine.target_rank);
   if (mine.purpose == Purpose::bulk) {
-    return engine_.tell_bulk(
-        [rank = peer.rank(), failure, took = engine_.now() - failure.began.awake](Bulk& bulk) {
-          if (failure.is_fault()) return bulk.puller().handle_dial_fault(rank, took, failure.why);
-          bulk.puller().handle_dial_deferred(rank);
-        });
+    return engine_.tell_bulk([rank = peer.rank(), failure, now = engine_.now()](Bulk& bulk) {
+      if (failure.is_fault())
+        return bulk.puller().handle_dial_fault(rank, failure.fault, now, failure.why);
+      bulk.puller().handle_dial_deferred(rank);
+    });
   }
   engine_.links().mark_dirty(peer);
   if (failure.kind == DialFailure::Kind::refused && (peer.has_left || is_closing())) {
     lose(peer, "its process is gone (" + failure.why + ")");
   } else if (failure.is_fault()) {
-    engine_.links().note_fault(peer, failure.began.awake + failure.first_sign, failure.began.awake,
-                               failure.why);
+    engine_.links().note_fault(peer, failure.fault, failure.why);
   }
 }
 

@@ -57,6 +57,7 @@ bool Sessions::has_business_with(const Peer& peer) const {
 bool Sessions::review(Peer& peer) {
   const Config& config = engine_.config();
   const bool is_awaited = this->is_awaited(peer);
+  if (peer.supply_stall.is_running()) review_supply(peer);
   // Nearly all peers, at nearly all ticks.
   if (peer.stall.is_idle() && !is_closing() && engine_.self().member.generation == 0)
     return is_awaited;
@@ -72,10 +73,20 @@ bool Sessions::review(Peer& peer) {
     return is_awaited;
   }
   if (!peer.link) engine_.links().mark_dirty(peer);
-  if (peer.stall.review(engine_.now(), peer.is_suspected(), config)) {
+  if (peer.stall.review(engine_.now(), peer.suspected_since, config)) {
     give_up(peer, peer.stall.describe(engine_.now()));
   }
   return is_awaited;
+}
+
+/// The receiver of a tile judges it. The sender does too, in case the receiver is paused meanwhile.
+void Sessions::review_supply(Peer& peer) {
+  const Config& config = engine_.config();
+  if (!peer.is_live() || !engine_.messaging().has_transfers_with(peer)) {
+    peer.supply_stall.note_progress();
+  } else if (peer.supply_stall.review(engine_.now(), peer.suspected_since, config)) {
+    give_up(peer, fmt::format("a large message has made no progress ({})", overtaken));
+  }
 }
 
 void Sessions::give_up(Peer& peer, const std::string& why) {
@@ -145,6 +156,7 @@ void Sessions::disconnect(Peer& peer) {
   peer.revocations_told = 0;
   peer.unattended_since = never;
   peer.stall.clear();
+  peer.supply_stall.note_progress();
 }
 
 void Sessions::be_replaced(std::uint32_t generation) {

@@ -18,26 +18,27 @@ void StreamStall::note_progress(Time now) {
   progress_at_ = now;
 }
 
-bool StreamStall::note_fault(Time happened_at, Time attempt_began, const std::string& why,
+void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
                              const Config& config) {
-  last_fault_ = make_cause(ErrorCode::peer_lost, why);
+  // The resets that follow an overtaking would hide its cause.
+  if (!last_fault_ || last_fault_->text != overtaken)
+    last_fault_ = make_cause(ErrorCode::peer_lost, std::string(why));
   // A pause too short for suspicion may have hidden the start of this.
-  if (owed_since_ < happened_at - 20 * config.tick())
-    timer_.note_trouble(happened_at - 5 * config.tick());
-  const bool keeps_failing = timer_.note_fault(happened_at, attempt_began, config.longest_hiccup());
-  // Attempts that fail at once leave time to spare, in case a hiccup was followed by bad luck.
-  return keeps_failing && happened_at - std::min(owed_since_, started_at()) >= 66 * config.tick();
+  if (owed_since_ < fault.happened_at - 20 * config.tick())
+    timer_.note_trouble(fault.happened_at - 5 * config.tick());
+  timer_.note_fault(fault, now);
+  overdue_.reset();
 }
 
-bool StreamStall::review(Time now, bool is_peer_suspected, const Config& config) {
-  if (timer_.faults() == 0 && progress_at_ < now - 5 * config.tick()) clear();
+bool StreamStall::review(Time now, Time silent_since, const Config& config) {
+  if (timer_.faults() == 0 && progress_at_ < now - 5 * config.tick() && !overdue_) clear();
   note_owed(now);
-  if (is_peer_suspected) timer_.note_trouble(std::max(owed_since_, now - 10 * config.tick()));
-  return timer_.review(now, is_peer_suspected, config);
+  if (silent_since != never) timer_.note_trouble(std::max(owed_since_, now - 10 * config.tick()));
+  return timer_.review(now, silent_since, config, owed_since_);
 }
 
 std::string StreamStall::describe(Time now) const {
-  return fmt::format("no headway for {:.1f} s ({})",
+  return fmt::format("no progress for {:.1f} s ({})",
                      std::chrono::duration<double>(now - started_at()).count(), last_fault_->text);
 }
 

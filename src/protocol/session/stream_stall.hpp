@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "protocol/base/config.hpp"
@@ -18,12 +19,23 @@ class StreamStall {
   void clear() { *this = {}; }
   void note_owed(Time now) { owed_since_ = std::min(owed_since_, now); }
   void note_progress(Time now);
-  /// Both return whether the peer is to be given up.
-  bool note_fault(Time happened_at, Time attempt_began, const std::string& why,
-                  const Config& config);
-  /// For each tick with something owed.
-  bool review(Time now, bool is_peer_suspected, const Config& config);
+  void note_fault(const Fault& fault, std::string_view why, Time now, const Config& config);
+  /// The connection leaves bytes unanswered. That becomes a fault if another takes its place.
+  void set_overdue(std::optional<Fault> fault) {
+    overdue_ = fault;
+    if (fault) timer_.note_trouble(fault->happened_at);
+  }
+  /// Its last round trip began at `asked_at`. It has overtaken only what was waiting before its
+  /// first.
+  void note_new_connection(Time asked_at, Time now, const Config& config) {
+    if (overdue_ && overdue_->happened_at < asked_at - (now - asked_at))
+      note_fault(*overdue_, overtaken, now, config);
+    overdue_.reset();
+  }
+  /// For each tick with something owed. Returns whether the peer is to be given up.
+  bool review(Time now, Time silent_since, const Config& config);
 
+  [[nodiscard]] Duration patience(const Config& config) const { return timer_.patience(config); }
   [[nodiscard]] bool is_idle() const { return owed_since_ == never && !timer_.is_running(); }
   [[nodiscard]] Time started_at() const { return timer_.started_at(); }
   [[nodiscard]] std::string describe(Time now) const;
@@ -32,6 +44,7 @@ class StreamStall {
   StallTimer timer_;
   Time owed_since_ = never;
   Time progress_at_ = never;  ///< The one that has not yet stopped the timer.
+  std::optional<Fault> overdue_;
   CauseRef last_fault_;
 };
 

@@ -113,9 +113,10 @@ struct Life {
 struct Fault {
   enum class Kind {
     pause,  ///< Of `life`.
-    cut,    ///< From one rank to another, as are the next two.
+    cut,    ///< From one rank to another, as are the next three.
     bulk_cut,
     noise,
+    swallow,
     stalled_writer,  ///< A posting thread has lost its core while it writes to that peer.
     starved,         ///< `life` gets a core only after each `gap`. That excuses no loss.
   };

@@ -72,7 +72,8 @@ class Case {
     }
     const auto is_in_the_way = [&](const Fault* fault) {
       const bool parts_them = fault->kind == Fault::Kind::cut ||
-                              fault->kind == Fault::Kind::noise || fault->life == &life;
+                              fault->kind == Fault::Kind::noise ||
+                              fault->kind == Fault::Kind::swallow || fault->life == &life;
       return parts_them && fault->start < done_.time && fault->end > since;
     };
     return knew_by(life, since) &&

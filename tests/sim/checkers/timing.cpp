@@ -30,7 +30,7 @@ Time blocks_since(const FaultIndex::Faults& of_pair, const Fault& fault, const R
   if (fault.kind == Kind::pause) return fault.life == &peer ? fault.start : never;
   if (fault.kind == Kind::stalled_writer) return never;
   if (fault.kind == Kind::cut) return fault.start;
-  if (fault.kind == Kind::noise) {
+  if (fault.kind == Kind::noise || fault.kind == Kind::swallow) {
     const bool is_new_send = record.is_send() && posted >= fault.start && is_first_in_line(record);
     // Handshakes may get through, and one that says "not yet" is reason enough to wait.
     const View view = peer.view_of(record.life->rank, record.posted);

@@ -5,6 +5,7 @@ namespace {
 
 int& count_of(Fault::Kind kind, Path& path) {
   if (kind == Fault::Kind::cut) return path.cuts;
+  if (kind == Fault::Kind::swallow) return path.swallows;
   return kind == Fault::Kind::bulk_cut ? path.bulk_cuts : path.noises;
 }
 
@@ -103,13 +104,14 @@ void Cluster::resume(Application& application) {
 }
 
 void Cluster::spoil(Fault::Kind kind, Rank from, Rank to, Duration duration) {
-  constexpr std::array kinds{"", "is cut", "swallows bulk", "turns noisy"};
+  constexpr std::array kinds{"", "is cut", "swallows bulk", "turns noisy", "swallows"};
   world_.trace("the path from {} to {} {} for {:.6f} s", from, to,
                kinds[static_cast<std::size_t>(kind)], seconds(duration));
   stage_.history.faults.push_back({kind, world_.now(), world_.now() + duration, nullptr, from, to});
   Path& path = stage_.network.path(from, to);
   // Noise may spare the handshake, or that and the first frame, so that repair seems to work.
   if (kind == Fault::Kind::noise) path.clean_bytes = world_.random.pick({0, 160, 208});
+  if (kind == Fault::Kind::swallow) path.relayed_bytes = world_.random.pick({0, 40, 160, 208});
   ++count_of(kind, path);
   ++disturbances_;
   world_.after(duration, [this, kind, &path] {

@@ -33,6 +33,7 @@ Script::Script(Job job)
     : world_(job.seed, wants_trace() ? &trace_ : nullptr, job.physics),
       cluster_(world_, job.size, without_logging(std::move(job.config)),
                {.readmits_in_four = job.readmits_in_four}, std::move(job.peer_timeouts)) {
+  for (const Rank rank : job.proxied) network().machine(rank).is_proxied = true;
   run_for(job.warm_up);
 }
 
@@ -110,9 +111,14 @@ void Script::add_noise(Rank from, Rank to, Duration duration, std::size_t spared
   cluster_.stage().network.path(from, to).clean_bytes = spared_bytes;
 }
 
+void Script::swallow(Rank from, Rank to, Duration duration, std::size_t relayed_bytes) {
+  cluster_.spoil(Fault::Kind::swallow, from, to, duration);
+  network().path(from, to).relayed_bytes = relayed_bytes;
+}
+
 void Script::swallow_tiles(Rank one, Rank other, Duration duration) {
-  cluster_.spoil(Fault::Kind::bulk_cut, one, other, duration);
-  cluster_.spoil(Fault::Kind::bulk_cut, other, one, duration);
+  cut_tiles(one, other, duration);
+  cut_tiles(other, one, duration);
 }
 
 std::uint64_t Script::dials() {

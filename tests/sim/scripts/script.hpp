@@ -25,6 +25,7 @@ struct Job {
   protocol::Config config{};
   std::map<Rank, Duration> peer_timeouts{};  ///< Of the ranks that differ from `config`.
   Physics physics{};
+  std::vector<Rank> proxied{};  ///< The hosts that send all their calls through a local proxy.
   unsigned readmits_in_four = 0;
   Duration warm_up = 1s;   ///< How long it has run when the script begins.
   std::uint64_t seed = 1;  ///< Of small things, such as which thread wakes first.
@@ -75,9 +76,18 @@ class Script {
   void cut_off(const std::vector<Rank>& inside, Duration duration, Ways ways = Ways::both);
   /// Damages all that is written on each connection after its first `spared_bytes`.
   void add_noise(Rank from, Rank to, Duration duration, std::size_t spared_bytes = 0);
+  /// A relay acknowledges and drops all that follows each connection's first `relayed_bytes`.
+  void swallow(Rank from, Rank to, Duration duration, std::size_t relayed_bytes);
+  void cut_tiles(Rank from, Rank to, Duration duration) {
+    cluster_.spoil(Fault::Kind::bulk_cut, from, to, duration);
+  }
   void swallow_tiles(Rank one, Rank other, Duration duration);
   void flip_a_bit(Rank from, Rank to) { cluster_.flip_a_bit(from, to); }
   void reset_connections(Rank rank) { cluster_.reset_connections(rank); }
+  void use_up_descriptors(Rank rank) {
+    process(rank).process().station().socket_limit = station(rank).open_sockets;
+  }
+  Network& network() { return cluster_.stage().network; }
 
   // What can be seen.
   Application& process(Rank rank) { return cluster_.latest(rank); }

@@ -76,6 +76,23 @@ TEST(Sockets, ACrowdedRankThatIsDeafIsNotFloodedWithCalls) {
   EXPECT_LE(script.dials() - before, 20 * size * seconds(outage));
 }
 
+TEST(Sockets, ARankWithoutDescriptorsLosesTheQuietPeerThatIsCutOffAndNoOther) {
+  sweep(0s, 2s, 250ms, [](Duration offset) {
+    Script script({.size = 40});
+    std::vector<const Record*> receives;
+    for (const Rank peer : ranks(1, 40)) receives.push_back(&script.await(0, peer));
+    script.run_for(3s);
+    script.use_up_descriptors(0);
+    script.run_for(10s + offset);
+    for (const Rank peer : ranks(18, 23)) script.cut_both_ways(0, peer, outage);
+    script.run_for(error_deadline);
+    for (const Record* receive : receives) {
+      const bool is_cut_off = receive->peer() >= 18 && receive->peer() < 23;
+      EXPECT_EQ(receive->code() == ErrorCode::peer_lost, is_cut_off) << *receive;
+    }
+  });
+}
+
 TEST(Sockets, WaitingForEverybodyKeepsNoConnections) {
   Script script({.size = 40});
   for (const Rank rank : ranks(0, 40)) script.await(rank, Sources::any());

@@ -23,11 +23,11 @@ class HealthLoop final : public protocol::HealthHost {
   void submit(Function<void(protocol::Health&)> command, bool is_urgent);
 
   protocol::Opened dial(const wire::Endpoint& endpoint) override {
-    return network_.dial(station_, loops_, endpoint);
+    return network_.dial(station_, loops_, endpoint, reserve);
   }
-  protocol::Opened accept() override { return Network::accept(station_, loops_); }
+  protocol::Opened accept() override { return Network::accept(station_, loops_, reserve); }
   void set_accepting(bool accepting) override { accepting_ = accepting; }
-  bool is_out_of_descriptors() override { return false; }
+  bool is_out_of_descriptors() override { return station_.is_out_of_descriptors(1); }
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
   Time clock() override { return network_.world.now(); }
   wire::Nonce random_nonce() override { return nonce_from(network_.world.random); }
@@ -37,6 +37,8 @@ class HealthLoop final : public protocol::HealthHost {
   }
 
  private:
+  static constexpr std::uint32_t reserve = 2;
+
   [[nodiscard]] bool has_callers() const { return accepting_ && !station_.backlog.empty(); }
   void take_turn(const Loop::Events& events);
 

@@ -33,8 +33,7 @@ class Descriptor final : public protocol::Socket {
   }
   void abort() override { tcp_.reset_on_close(); }
   [[nodiscard]] bool is_connected() const override { return tcp_.is_connected(); }
-  [[nodiscard]] bool is_stuck() const override { return tcp_.is_stuck(); }
-  void keep_alive(bool wanted) override { tcp_.keep_alive(wanted); }
+  [[nodiscard]] protocol::Ports ports() const override { return tcp_.ports(); }
   [[nodiscard]] protocol::Duration round_trip() const override { return tcp_.round_trip(); }
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     return tcp_.acknowledged_bytes();
@@ -93,7 +92,8 @@ void Network::end(Station& station, Station::State state) {
 }
 
 protocol::Opened Network::dial(Station& from, std::span<Loop* const> loops,
-                               const wire::Endpoint& to) {
+                               const wire::Endpoint& to, std::uint32_t reserve) {
+  if (from.is_out_of_descriptors(reserve)) return {.error = EMFILE};
   if (from.state != Station::State::up) return {.error = ECONNREFUSED};
   ++from.dials;
   Tcp& socket = add_socket(from);
@@ -101,8 +101,10 @@ protocol::Opened Network::dial(Station& from, std::span<Loop* const> loops,
   return {.socket = std::make_unique<Descriptor>(socket, loops)};
 }
 
-protocol::Opened Network::accept(Station& station, std::span<Loop* const> loops) {
+protocol::Opened Network::accept(Station& station, std::span<Loop* const> loops,
+                                 std::uint32_t reserve) {
   if (station.backlog.empty()) return {};
+  if (station.is_out_of_descriptors(reserve)) return {.error = EMFILE};
   Tcp& socket = *station.backlog.front();
   station.backlog.pop_front();
   return {.socket = std::make_unique<Descriptor>(socket, loops)};
@@ -110,6 +112,23 @@ protocol::Opened Network::accept(Station& station, std::span<Loop* const> loops)
 
 void Network::note_healing() {
   for (Tcp& socket : sockets_) socket.report();
+}
+
+bool Network::admits_syn(Rank rank) {
+  constexpr int burst = 5;
+  Machine& target = machine(rank);
+  ++target.syns;
+  if (target.syns_per_second == 0) return true;
+  const Duration gap = Duration(1s) / target.syns_per_second;
+  if (target.syns_paid_at > world.now() + (burst - 1) * gap) return false;
+  target.syns_paid_at = std::max(target.syns_paid_at, world.now()) + gap;
+  return true;
+}
+
+void Network::swallow(Rank from, Rank to, absl::FunctionRef<bool(const Tcp&)> is_chosen) {
+  for (Tcp& socket : sockets_) {
+    if (socket.station().rank == from && socket.leads_to(to) && is_chosen(socket)) socket.swallow();
+  }
 }
 
 void Network::reset_some(Rank rank) {

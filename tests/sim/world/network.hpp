@@ -15,6 +15,19 @@ struct Path {
   int noises = 0;     ///< They damage every write past a connection's first `clean_bytes`.
   std::size_t clean_bytes = 0;
   int flips = 0;  ///< Writes that have yet to get one bit flipped.
+  /// A relay acknowledges all that follows a connection's first `relayed_bytes`, and drops it.
+  int swallows = 0;
+  std::size_t relayed_bytes = 0;
+};
+
+/// What stands between one rank's processes and the network.
+struct Machine {
+  /// A proxy accepts each of its calls at once, and connects afterwards from a port of its own.
+  bool is_proxied = false;
+  Duration delay{};              ///< Of all that it sends, as behind a full queue.
+  unsigned syns_per_second = 0;  ///< That its firewall admits, or 0 for all.
+  Time syns_paid_at{};
+  std::uint64_t syns = 0;  ///< That have reached its firewall.
 };
 
 /// One process's share of its kernel: a listener and some sockets.
@@ -33,6 +46,11 @@ struct Station {
   std::uint32_t open_sockets = 0;
   std::uint32_t peak_sockets = 0;
   std::uint64_t dials = 0;
+  std::uint32_t socket_limit = 1 << 30;  ///< What the application's own descriptors leave.
+
+  [[nodiscard]] bool is_out_of_descriptors(std::uint32_t reserve) const {
+    return open_sockets >= socket_limit + reserve;
+  }
 };
 
 /// Each rank has a machine of its own, 10.0.x.y, and each of its processes may have a port there.
@@ -42,7 +60,8 @@ Rank rank_at(const wire::Endpoint& endpoint);
 /// Every machine's kernel, and the wires between them.
 class Network {
  public:
-  Network(World& simulated, Rank size) : world(simulated), size_(size), paths_(size * size) {}
+  Network(World& simulated, Rank size)
+      : world(simulated), size_(size), paths_(size * size), machines_(size) {}
 
   Station& add_station(Rank rank, std::string name);
   void listen(Station& station, const wire::Endpoint& endpoint);
@@ -52,11 +71,17 @@ class Network {
   void stop_listening(Station& station);
 
   /// `loops` are those that the socket can be told to report to. The last is for health.
-  protocol::Opened dial(Station& from, std::span<Loop* const> loops, const wire::Endpoint& to);
-  static protocol::Opened accept(Station& station, std::span<Loop* const> loops);
+  protocol::Opened dial(Station& from, std::span<Loop* const> loops, const wire::Endpoint& to,
+                        std::uint32_t reserve = 0);
+  static protocol::Opened accept(Station& station, std::span<Loop* const> loops,
+                                 std::uint32_t reserve = 0);
   Tcp& add_socket(Station& station) { return sockets_.emplace_back(*this, station, ++made_); }
 
   Path& path(Rank from, Rank to) { return paths_[from * size_ + to]; }
+  Machine& machine(Rank rank) { return machines_[rank]; }
+  bool admits_syn(Rank rank);
+  /// A relay stops forwarding one direction of these connections, for good.
+  void swallow(Rank from, Rank to, absl::FunctionRef<bool(const Tcp&)> is_chosen);
   /// Has every socket look again at whether it can write.
   void note_healing();
   /// Resets some of the connections of that rank.
@@ -69,6 +94,7 @@ class Network {
  private:
   Rank size_;
   std::vector<Path> paths_;
+  std::vector<Machine> machines_;
   std::deque<Station> stations_;
   std::map<std::pair<Rank, std::uint16_t>, Station*> listeners_;  ///< By machine and port.
   std::deque<Tcp> sockets_;

@@ -27,7 +27,15 @@ Tcp::Tcp(Network& network, Station& station, unsigned number)
     : network_(network), world_(network.world), station_(station), number_(number) {}
 
 void Tcp::connect(const wire::Endpoint& endpoint) {
-  world_.after(2 * travel_time(), [this, endpoint] { try_to_connect(endpoint, first_redial); });
+  if (network_.machine(station_.rank).is_proxied) {
+    Station* const listener = network_.listener_at(endpoint);
+    // With no listener, it is reset when it has spoken.
+    return attach(
+        listener != nullptr ? *listener : network_.add_station(rank_at(endpoint), "nobody"),
+        endpoint);
+  }
+  world_.after(travel_time(station_.rank) + travel_time(rank_at(endpoint)),
+               [this, endpoint] { try_to_connect(endpoint, first_redial); });
 }
 
 void Tcp::try_to_connect(const wire::Endpoint& endpoint, Duration backoff) {
@@ -35,16 +43,29 @@ void Tcp::try_to_connect(const wire::Endpoint& endpoint, Duration backoff) {
   const Rank rank = rank_at(endpoint);
   Station* const listener = network_.listener_at(endpoint);
   if (network_.path(station_.rank, rank).cuts + network_.path(rank, station_.rank).cuts > 0 ||
-      (listener != nullptr && listener->state == Station::State::dark)) {
+      (listener != nullptr && listener->state == Station::State::dark) ||
+      !network_.admits_syn(rank)) {
     return world_.after(backoff, [=, this] { try_to_connect(endpoint, 2 * backoff); });
   }
   if (listener == nullptr) return fail(ECONNREFUSED);
-  far_ = &network_.add_socket(*listener);
+  attach(*listener, endpoint);
+}
+
+void Tcp::attach(Station& listener, const wire::Endpoint& endpoint) {
+  far_ = &network_.add_socket(listener);
   far_->far_ = this;
   far_->dialled_ = endpoint;
   far_->is_deferred_ = true;
   report();
 }
+
+protocol::Ports Tcp::ports() const {
+  const bool is_proxied = network_.machine(far_->station_.rank).is_proxied;
+  return {static_cast<std::uint16_t>(number_),
+          static_cast<std::uint16_t>(far_->number_ + (is_proxied ? 1 : 0))};
+}
+
+bool Tcp::leads_to(Rank rank) const { return is_connected() && far_->station_.rank == rank; }
 
 /// A listener hears of a caller only when it has spoken, as under TCP_DEFER_ACCEPT.
 void Tcp::enter_backlog() {
@@ -75,7 +96,6 @@ Moved Tcp::write(std::span<const iovec> from) {
   const std::size_t start = written_.size();
   const std::size_t end = start + shorten(std::min(total_bytes(from), room()));
   if (end == start) return {};
-  if (acknowledged_bytes() == start) awaits_acknowledgement_since_ = world_.now();
   for (const iovec& part : from) {
     const std::size_t length = std::min(part.iov_len, end - written_.size());
     if (length == 0) continue;
@@ -85,6 +105,7 @@ Moved Tcp::write(std::span<const iovec> from) {
   }
   if (world_.is_traced()) trace_write(start);
   damage(start);
+  if (path().swallows > 0 && end > path().relayed_bytes) swallow();
   // A slow link shows its progress, in packets of at most 50 ms.
   for (std::size_t left = end - start; left > 0;) {
     const std::size_t bytes = std::min(left, world_.physics.bytes_per_second / 20);
@@ -145,24 +166,14 @@ void Tcp::abort() {
   fail(ECONNRESET);
 }
 
-void Tcp::keep_alive(bool wanted) {
-  keeps_alive_ = wanted;
-  if (!wanted) return;
-  world_.after(2s, [this] {
-    if (!keeps_alive_ || !is_connected()) return;
-    const bool is_gone = far_->closed_ || far_->error_ != 0;
-    if (is_gone && gets_through() && far_->gets_through()) return fail(ECONNRESET);
-    keep_alive(true);
-  });
-}
-
 void Tcp::fail(int error) {
   if (std::exchange(error_, error) == 0 && world_.random.one_in(2)) arrived_bytes_ = read_bytes_;
   report();
 }
 
-Duration Tcp::travel_time() {
-  return world_.physics.latency + world_.random.between(0us, world_.physics.jitter);
+Duration Tcp::travel_time(Rank from) {
+  return world_.physics.latency + network_.machine(from).delay +
+         world_.random.between(0us, world_.physics.jitter);
 }
 
 protocol::Duration Tcp::round_trip() const { return 2 * world_.physics.latency; }
@@ -176,35 +187,22 @@ bool Tcp::gets_through(bool is_bulk) const {
 }
 
 std::uint64_t Tcp::acknowledged_bytes() {
-  if (far_ != nullptr && far_->gets_through()) acknowledge(far_->arrived_bytes_);
-  return acknowledged_bytes_;
-}
-
-void Tcp::acknowledge(std::size_t bytes) {
-  if (std::exchange(acknowledged_bytes_, bytes) < bytes) {
-    awaits_acknowledgement_since_ = world_.now();
-  }
-}
-
-/// A path that has healed looks stuck until the next retransmission finds out.
-bool Tcp::is_stuck() {
-  constexpr Duration two_timeouts = 3 * first_retransmission;
-  return is_connected() && (is_backing_off_ || !gets_through() || !far_->gets_through()) &&
-         acknowledged_bytes() < written_.size() &&
-         world_.now() - awaits_acknowledgement_since_ >= two_timeouts;
+  if (far_ != nullptr && far_->gets_through()) acknowledged_bytes_ = far_->arrived_bytes_;
+  return is_swallowed_ ? written_.size() : acknowledged_bytes_;
 }
 
 std::size_t Tcp::room() {
   if (far_ == nullptr) return 0;
+  if (is_swallowed_) return world_.physics.socket_bytes;
   if (far_->gets_through()) freed_bytes_ = far_->read_bytes_;
   return world_.physics.socket_bytes - (written_.size() - freed_bytes_);
 }
 
 void Tcp::send(Packet packet) {
-  if (station_.state == Station::State::dark) return;
+  if (station_.state == Station::State::dark || is_swallowed_) return;
   const Time free_at = packets_.empty() ? world_.now() : packets_.back().due;
   packet.is_bulk = is_bulk_;
-  packet.due = std::max(free_at, world_.now() + travel_time()) +
+  packet.due = std::max(free_at, world_.now() + travel_time(station_.rank)) +
                Duration(1s) * packet.bytes / world_.physics.bytes_per_second;
   if (packets_arrived_ == packets_.size()) {
     world_.at(packet.due, [this] { transmit(first_retransmission); });
@@ -213,8 +211,7 @@ void Tcp::send(Packet packet) {
 }
 
 void Tcp::transmit(Duration backoff) {
-  is_backing_off_ = !gets_through(packets_[packets_arrived_].is_bulk);
-  if (is_backing_off_) {
+  if (!gets_through(packets_[packets_arrived_].is_bulk)) {
     // Nothing sends a reset a second time.
     if (error_ == 0 && station_.state != Station::State::dark) {
       return world_.after(backoff, [this, backoff] { transmit(2 * backoff); });
@@ -237,7 +234,6 @@ void Tcp::receive(const Packet& packet) {
     abort();
   } else {
     arrived_bytes_ += packet.bytes;
-    if (gets_through()) far_->acknowledge(arrived_bytes_);
     enter_backlog();
   }
   report();

@@ -19,7 +19,7 @@ class Tcp {
   protocol::Moved write(std::span<const iovec> from);
   void close();
   void abort();
-  void keep_alive(bool wanted);
+  void swallow() { is_swallowed_ = true; }
   void reset_on_close() { resets_on_close_ = true; }
 
   void watch(Loop* loop, protocol::Token token, bool writable);
@@ -33,7 +33,9 @@ class Tcp {
   [[nodiscard]] bool is_connected() const { return far_ != nullptr && error_ == 0 && !closed_; }
   [[nodiscard]] protocol::Duration round_trip() const;
   std::uint64_t acknowledged_bytes();
-  bool is_stuck();
+  [[nodiscard]] protocol::Ports ports() const;
+  [[nodiscard]] bool leads_to(Rank rank) const;
+  [[nodiscard]] const Loop* loop() const { return loop_; }
 
  private:
   struct Packet {
@@ -47,11 +49,11 @@ class Tcp {
 
   void try_to_connect(const wire::Endpoint& endpoint, Duration backoff);
   void enter_backlog();
-  Duration travel_time();
+  Duration travel_time(Rank from);
   [[nodiscard]] Path& path() const;
   [[nodiscard]] bool gets_through() const { return gets_through(is_bulk_); }
   [[nodiscard]] bool gets_through(bool is_bulk) const;
-  void acknowledge(std::size_t bytes);
+  void attach(Station& listener, const wire::Endpoint& endpoint);
   std::size_t room();
   std::size_t shorten(std::size_t bytes);
   void damage(std::size_t first_new_byte);
@@ -72,16 +74,14 @@ class Tcp {
   std::vector<Packet> packets_;
   std::size_t packets_arrived_ = 0;
   std::size_t acknowledged_bytes_ = 0;
-  Time awaits_acknowledgement_since_{};
   std::size_t freed_bytes_ = 0;
   std::size_t arrived_bytes_ = 0;
   std::size_t read_bytes_ = 0;
-  bool keeps_alive_ = false;
+  bool is_swallowed_ = false;
   bool is_deferred_ = false;
   bool ended_ = false;
   bool closed_ = false;
   bool resets_on_close_ = false;
-  bool is_backing_off_ = false;
   bool is_bulk_ = false;
   int error_ = 0;
 

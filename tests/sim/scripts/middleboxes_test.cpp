@@ -1,0 +1,232 @@
+// Relays, proxies, firewalls and queues in the path, which answer in a peer's place or not at all.
+
+#include "tests/sim/scripts/script.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using testing::HasSubstr;
+
+/// Ranks 0 and 6 have no connection until they need one.
+const Job ring{.size = 12, .config = {.watched_each_way = 1}};
+
+TEST(Relays, ThatStopForwardingOneDirectionOfAnyConnectionCostOnlyTime) {
+  for (const Rank peer : {1, 6}) {
+    for (const std::uint64_t bytes : {std::uint64_t{900}, tile_bytes}) {
+      // The bits choose among the pair's connections, and the last says which direction.
+      for (unsigned chosen = 2; chosen < 16; ++chosen) {
+        SCOPED_TRACE(fmt::format("peer {}, {} B, choice {}", peer, bytes, chosen));
+        Script script(ring);
+        script.run_until_done(script.transfer(0, peer, bytes).send);
+        unsigned bit = 0;
+        const Rank from = chosen % 2 == 0 ? 0 : peer;
+        script.network().swallow(from, peer - from,
+                                 [&](const Tcp&) { return (chosen >> ++bit & 1) != 0; });
+        const Transfer transfer = script.transfer(0, peer, bytes);
+        const Record& receive = script.await(0, peer);
+        script.run_for(4s);
+        EXPECT_THAT(transfer, Arrived());
+        script.run_for(outage);
+        EXPECT_THAT(receive, IsPending());
+      }
+    }
+  }
+}
+
+TEST(Relays, ThatSwallowTheOnlyHeartbeatsLoseNobody) {
+  for (const Rank from : {0, 1}) {
+    Script script({});
+    const std::array receives{&script.await(0, 1), &script.await(1, 0)};
+    for (int times = 0; times < 5; ++times) {
+      script.network().swallow(from, 1 - from, [](const Tcp&) { return true; });
+      script.run_for(3s);
+    }
+    script.run_for(outage);
+    EXPECT_THAT(receives, Each(Pointee(IsPending())));
+  }
+}
+
+/// The knock, the challenge, the greeting, the answer, the first frame, and a large packet.
+constexpr std::array<std::size_t, 6> relayed_before_swallowing{0, 1, 40, 160, 208, 1500};
+
+void for_each_relay(
+    absl::FunctionRef<void(Script&, Rank peer, Rank from, std::size_t relayed, std::uint64_t bytes)>
+        scenario) {
+  for (const Rank peer : {1, 6}) {
+    for (const Rank from : {Rank{0}, peer}) {
+      for (const std::size_t relayed : relayed_before_swallowing) {
+        for (const std::uint64_t bytes : {std::uint64_t{4000}, tile_bytes}) {
+          SCOPED_TRACE(fmt::format("{} to {} relays {} B, of a message of {}", from, peer - from,
+                                   relayed, bytes));
+          Script script(ring);
+          scenario(script, peer, from, relayed, bytes);
+        }
+      }
+    }
+  }
+}
+
+TEST(Relays, ThatSwallowForAHiccupLoseNobody) {
+  for_each_relay(
+      [](Script& script, Rank peer, Rank from, std::size_t relayed, std::uint64_t bytes) {
+        script.swallow(from, peer - from, hiccup, relayed);
+        const Transfer transfer = script.transfer(0, peer, bytes);
+        script.run_for(outage);
+        EXPECT_THAT(transfer, Arrived());
+      });
+}
+
+TEST(Relays, ThatSwallowForGoodLeaveNeitherEndWaiting) {
+  for_each_relay(
+      [](Script& script, Rank peer, Rank from, std::size_t relayed, std::uint64_t bytes) {
+        script.swallow(from, peer - from, outage, relayed);
+        const Transfer transfer = script.transfer(0, peer, bytes);
+        script.run_for(error_deadline);
+        EXPECT_THAT(transfer.send, testing::Not(IsPending()));
+        EXPECT_THAT(transfer.receive, testing::Not(IsPending()));
+        if (relayed == 1500 && from == 0) {
+          EXPECT_THAT(transfer.send.result.error.message, HasSubstr("MTU"));
+          EXPECT_THAT(transfer.receive.result.error.message, HasSubstr("MTU"));
+        }
+      });
+}
+
+TEST(Relays, ThatSwallowTilesOrGrantsFailTheSenderAlthoughTheReceiverPauses) {
+  for (const Rank from : {0, 1}) {
+    sweep(2s, 7500ms, 250ms, [&](Duration delay) {
+      Script script({.size = 3});
+      script.cut_tiles(from, 1 - from, 20s);
+      const Transfer transfer = script.transfer(0, 1, tile_bytes);
+      script.run_for(delay);
+      script.pause(1, hiccup);
+      script.run_for(9300ms - delay);  // The sender has to notice the pause first.
+      EXPECT_THAT(transfer.send, LostItsPeer());
+    });
+  }
+}
+
+TEST(Proxies, HideNoCutLink) {
+  for (const Rank size : {3, 40, 140}) {
+    for (const bool only_one_host : {false, true}) {
+      sweep(0s, 4s, 800ms, [&](Duration quiet) {
+        SCOPED_TRACE(fmt::format("{} ranks, one proxy: {}", size, only_one_host));
+        const Rank peer = size / 2;
+        Script script({.size = size, .proxied = ranks(0, only_one_host ? 1 : size)});
+        const std::array across{&script.await(0, Sources::any()), &script.await(peer, 0)};
+        const Record& beside = script.await(size - 1, Sources::any());
+        script.run_for(quiet);
+        script.cut_both_ways(0, peer, outage);
+        const Record& send = script.send(0, peer);
+        script.run_for(error_deadline);
+        EXPECT_THAT(across, Each(Pointee(LostItsPeer())));
+        EXPECT_THAT(send, LostItsPeer());
+        EXPECT_THAT(beside, IsPending());
+      });
+    }
+  }
+}
+
+TEST(Proxies, DoNotMakeAHiccupFatal) {
+  sweep(0s, 2s, 250ms, [](Duration offset) {
+    Script script({.size = 20, .proxied = ranks(0, 20)});
+    for (const Rank rank : ranks(0, 20)) script.await(rank, Sources::any());
+    script.run_for(3s + offset);
+    script.cut_both_ways(0, 10, hiccup);
+    script.pause(5, hiccup);
+    const std::array transfers{script.transfer(0, 10), script.transfer(15, 5, tile_bytes)};
+    script.run_for(outage);
+    EXPECT_THAT(transfers, Each(Arrived()));
+    EXPECT_THAT(script.losses(), IsEmpty());
+  });
+}
+
+/// Each rank waits for all others, so each host is probed up to 31.5 times a second.
+class SynLimit : public testing::Test {
+ protected:
+  static constexpr Rank size = 64;
+
+  SynLimit() {
+    for (const Rank rank : ranks(0, size)) script.await(rank, Sources::any());
+    script.run_for(10s);
+  }
+
+  /// The most in any 2 s, which is the period of the probes.
+  double peak_rate_during(Duration duration) {
+    std::uint64_t most = 0;
+    for (const Time end = script.now() + duration; script.now() < end;) {
+      const std::uint64_t before = limited.syns;
+      script.run_for(2s);
+      most = std::max(most, limited.syns - before);
+    }
+    return static_cast<double>(most) / 2;
+  }
+
+  Script script{{.size = size}};
+  Machine& limited = script.network().machine(7);
+};
+
+TEST_F(SynLimit, OnOneHostLosesNobodyAndRaisesNoRate) {
+  for (const unsigned limit : {25, 10, 1}) {
+    limited.syns_per_second = limit;
+    EXPECT_LE(peak_rate_during(60s), 31.5) << "at a limit of " << limit;
+  }
+  EXPECT_THAT(script.losses(), IsEmpty());
+  limited.syns_per_second = 0;
+}
+
+TEST_F(SynLimit, OnEveryHostLosesNobody) {
+  for (const Rank rank : ranks(0, size)) script.network().machine(rank).syns_per_second = 25;
+  const std::uint64_t before = limited.syns;
+  script.run_for(60s);
+  EXPECT_LE(limited.syns - before, 31.5 * 60);
+  EXPECT_THAT(script.losses(), IsEmpty());
+  for (const Rank rank : ranks(0, size)) script.network().machine(rank).syns_per_second = 0;
+}
+
+TEST_F(SynLimit, IsNotTrippedForGoodByAShortCut) {
+  limited.syns_per_second = 40;
+  for (const Duration cut : {Duration(1s), Duration(3s), hiccup}) {
+    script.cut_off({7}, cut);
+    script.run_for(cut + 4s);
+    EXPECT_LE(peak_rate_during(20s), 31.5);
+  }
+  EXPECT_THAT(script.losses(), IsEmpty());
+}
+
+TEST(DeepQueues, OnlySlowFirstContactAndRepair) {
+  for (const Duration queue : {Duration(500ms), Duration(1s), Duration(1950ms)}) {
+    for (const std::uint64_t bytes : {std::uint64_t{900}, tile_bytes}) {
+      SCOPED_TRACE(fmt::format("a queue of {} s, {} B", seconds(queue), bytes));
+      Script script({.size = 30});
+      script.network().machine(0).delay = queue;
+      script.await(0, Sources::any());
+      script.run_for(3s);
+      for (const bool resets : {false, true}) {
+        std::vector<Transfer> transfers;
+        for (const Rank peer : ranks(9, 21)) {
+          transfers.push_back(script.transfer(peer, 0, bytes));
+          transfers.push_back(script.transfer(0, peer, bytes, 1));
+        }
+        script.run_for(1s);
+        if (resets) script.reset_connections(0);
+        script.run_for(60s);
+        EXPECT_THAT(transfers, Each(Arrived()));
+      }
+      EXPECT_THAT(script.losses(), IsEmpty());
+      script.network().machine(0).delay = {};
+    }
+  }
+}
+
+TEST(DeepQueues, LoseNoPathsWhenAllProbesAreSlow) {
+  Script script({.size = 200});
+  script.await(0, Sources::any());
+  script.run_for(3s);
+  script.network().machine(0).delay = 1s;
+  script.run_for(30s);
+  EXPECT_THAT(script.losses(), IsEmpty());
+  script.network().machine(0).delay = {};
+}
+
+}  // namespace
+}  // namespace landfall::sim
