@@ -1,5 +1,6 @@
 #include "net/copiers.hpp"
 
+#include "net/page_touch.hpp"
 #include "net/progress_thread.hpp"
 #include "protocol/messaging/copies.hpp"
 
@@ -57,7 +58,8 @@ void Copiers::run(Threads::iterator self) {
     Operation& operation = *waiting_.extract(waiting_.begin()).mapped();
     keep_a_spare();
     lock.unlock();
-    protocol::Copies::run(operation);
+    protocol::Copies::run(operation,
+                          [](auto memory) { return touch_pages(memory, protocol::Access::write); });
     release_(operation);
     lock.lock();
     ++spares_;

@@ -15,7 +15,8 @@ std::uint32_t checksum_of(const Frame& frame) {
 std::uint64_t payload_bytes_of(const Frame& frame) {
   using enum FrameType;
   const FrameType type = frame.type;
-  const bool has_payload = type == eager || type == revoke || (type >= heartbeat && type <= loss);
+  const bool has_payload =
+      type == eager || type == push || type == revoke || (type >= heartbeat && type <= loss);
   return has_payload ? frame.size : 0;
 }
 
@@ -47,10 +48,12 @@ void FrameWriter::add(Frame frame, std::span<const std::byte> payload) {
   finish(frame, payload.size());
 }
 
-void FrameWriter::add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces) {
+void FrameWriter::add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces,
+                               std::size_t offset) {
   assert(used_ + sizeof frame + frame.size <= space_.size());
   std::byte* end = space_.data() + used_ + sizeof frame;
-  for (const auto piece : pieces) end = std::copy(piece.begin(), piece.end(), end);
+  for_each_slice(pieces, offset, frame.size,
+                 [&](auto slice) { end = std::copy_n(slice.data(), slice.size(), end); });
   finish(frame, frame.size);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -24,6 +25,7 @@ enum class FrameType : std::uint8_t {
   // The session's stream. These are numbered by their position, and survive a reconnection.
   eager,
   announce,
+  push,
   confirm,
   cancel,
   refuse,
@@ -42,6 +44,7 @@ enum class FrameType : std::uint8_t {
 };
 
 inline constexpr std::size_t max_eager_bytes = 128 << 10;
+inline constexpr std::size_t max_head_bytes = 32 * max_eager_bytes;
 inline constexpr std::size_t max_chunk_bytes = 512 << 10;
 inline constexpr std::size_t max_reason_bytes = 256;
 
@@ -83,6 +86,22 @@ std::uint64_t frame_length(std::span<const std::byte> bytes);
 /// Reads and verifies the frame at the front of `bytes`. Chunks are read in place instead.
 Parsed parse(std::span<const std::byte> bytes);
 
+/// Calls `visit` with each stretch of memory that holds bytes [offset, offset + length).
+void for_each_slice(std::span<const std::span<std::byte>> pieces, std::uint64_t offset,
+                    std::uint64_t length, auto&& visit) {
+  for (const auto piece : pieces) {
+    if (length == 0) return;
+    if (offset >= piece.size()) {
+      offset -= piece.size();
+      continue;
+    }
+    const auto slice = piece.subspan(offset, std::min(length, piece.size() - offset));
+    visit(slice);
+    length -= slice.size();
+    offset = 0;
+  }
+}
+
 /// Lays frames out one after another in memory that the caller provides.
 class FrameWriter {
  public:
@@ -95,7 +114,9 @@ class FrameWriter {
   [[nodiscard]] std::span<const std::byte> bytes() const { return space_.first(used_); }
 
   void add(Frame frame, std::span<const std::byte> payload = {});
-  void add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces);
+  /// The payload is `frame.size` bytes of `pieces`, from `offset` on.
+  void add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces,
+                    std::size_t offset = 0);
 
  private:
   void finish(Frame frame, std::size_t payload_bytes);

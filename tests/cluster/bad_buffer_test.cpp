@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstring>
 #include <thread>
 
@@ -41,11 +42,12 @@ class Mapping {
   /// Not at the start or the end of any chunk.
   [[nodiscard]] std::byte* inner_page() const { return &bytes_[5 * mib + 3 * page_bytes]; }
 
-  [[nodiscard]] Transfer post(const Node& node) const {
+  [[nodiscard]] Transfer post(const Node& node, std::size_t size = tile_bytes) const {
+    const auto bytes = bytes_.first(size);
     return {{}, [&](Bytes&, Callback callback) {
               return node.rank() == sender
-                         ? node.send(receiver, special, bytes_, std::move(callback))
-                         : node.receive(sender, special, bytes_, std::move(callback));
+                         ? node.send(receiver, special, bytes, std::move(callback))
+                         : node.receive(sender, special, bytes, std::move(callback));
             }};
   }
 
@@ -156,6 +158,83 @@ TEST(SlowPage, InALargeChunkAtTheReceiver) { move_with_a_slow_page(receiver, 2, 
 TEST(SlowPage, AtASenderWithOneMover) { move_with_a_slow_page(sender, 2); }
 TEST(SlowPage, AtAReceiverWithThreeMovers) { move_with_a_slow_page(receiver, 4); }
 TEST(SlowPage, AtASenderWithThreeMovers) { move_with_a_slow_page(sender, 4); }
+
+/// Whose buffer has the fault in its head, the message's size, and whether the receive is late.
+class HeadBuffer : public testing::TestWithParam<std::tuple<Rank, std::size_t, bool>> {
+ protected:
+  /// Posts on a connection that is idle, so that the head is pushed.
+  [[nodiscard]] Transfer post(Scenario& job, const Node& node, const Mapping& mapping) const {
+    catch_up(node, 1 - node.rank());
+    std::this_thread::sleep_for(20ms);
+    if (node.rank() == (is_late_ ? receiver : sender)) {
+      job.await("posted");
+      std::this_thread::sleep_for(20ms);
+    }
+    Transfer transfer = mapping.post(node, size_);
+    job.mark("posted");
+    return transfer;
+  }
+
+  static std::byte* page_in_the_head(const Mapping& mapping) {
+    return &mapping.bytes()[2 * page_bytes];
+  }
+
+  const Rank culprit_ = std::get<0>(GetParam());
+  const std::size_t size_ = std::get<1>(GetParam());
+  const bool is_late_ = std::get<2>(GetParam());
+};
+
+TEST_P(HeadBuffer, ThatIsBadFailsOnlyItsOwnTransfer) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    const Mapping mapping;
+    if (node.rank() == culprit_) {
+      const int allowed = culprit_ == sender ? PROT_NONE : PROT_READ;
+      ASSERT_EQ(mprotect(page_in_the_head(mapping), page_bytes, allowed), 0);
+    }
+    EXPECT_THAT(post(job, node, mapping).wait(), FailedWith(ErrorCode::invalid_argument));
+    trade(node, 1 - node.rank(), records_and_tiles);
+    EXPECT_TRUE(has_lost_nobody(node));
+    EXPECT_EQ(inspect(node).early_bytes, 0U);
+  });
+}
+
+/// The test's own thread posts and then looks for the fault, so it must not be the one to take it.
+TEST_P(HeadBuffer, ThatIsSlowHoldsUpOnlyItsOwnTransfer) {
+  if (!open_userfaultfd()) GTEST_SKIP() << "userfaultfd is refused: " << std::strerror(errno);
+  std::atomic<unsigned> held_turns = 0;
+  Scenario job({.ranks = 2, .configure = [&](Options& options) {
+                  options.log_level = LogLevel::info;
+                  options.log_sink = [&](LogLevel, std::string_view text) {
+                    held_turns += text.find("waits for its buffer") != std::string_view::npos;
+                  };
+                }});
+  job.start([&](Node& node) {
+    const Mapping mapping;
+    if (node.rank() == receiver) std::memset(mapping.bytes().data(), 0, size_);
+    std::optional<SlowPage> page;
+    if (node.rank() == culprit_) page.emplace(page_in_the_head(mapping));
+    const Transfer slow = post(job, node, mapping);
+    if (page) {
+      page->await_touch();
+      job.mark("touched");
+    }
+    job.await("touched");
+    trade(node, 1 - node.rank(), records_and_tiles);
+    EXPECT_TRUE(slow.stays_pending());
+    job.meet("traded", 2);
+    if (page) page->page_in();
+
+    EXPECT_THAT(slow.wait(), Succeeded());
+    EXPECT_EQ(std::memcmp(mapping.bytes().data(), pattern(tile_bytes).data(), size_), 0);
+    EXPECT_EQ(inspect(node).early_bytes, 0U);
+    EXPECT_EQ(held_turns, 0U);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Pushed, HeadBuffer,
+                         testing::Combine(testing::Values(sender, receiver),
+                                          testing::Values(200 * kib, mib), testing::Bool()));
 
 }  // namespace
 }  // namespace landfall::test

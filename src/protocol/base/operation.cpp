@@ -23,6 +23,14 @@ CauseRef bad_buffer(const Operation& operation, BadBuffer whose) {
                                 name, is_senders ? "read" : "written"));
 }
 
+Slices slices_of(const Operation& operation, std::uint64_t offset, std::uint64_t length) {
+  Slices slices;
+  for_each_slice(operation, offset, length, [&](auto slice) {
+    slices.push_back({slice.data(), slice.size()});
+  });
+  return slices;
+}
+
 void Operation::run() noexcept {
   for (std::size_t offset = 0; next != nullptr && offset < sizeof(Operation); offset += 64) {
     __builtin_prefetch(reinterpret_cast<const std::byte*>(next) + offset, 1);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/inlined_vector.h>
+#include <sys/uio.h>
 
 #include <array>
 #include <memory>
@@ -10,7 +11,9 @@
 #include "landfall/completion.hpp"
 #include "landfall/ready_queue.hpp"
 #include "landfall/sources.hpp"
+#include "protocol/base/head.hpp"
 #include "protocol/base/list.hpp"
+#include "wire/frame.hpp"
 #include "wire/member.hpp"
 
 namespace landfall::protocol {
@@ -46,7 +49,7 @@ struct Operation final : Job {
     waiting,    ///< A send not yet written, or a receive not yet matched.
     written,    ///< A send that the receiver may have.
     offered,    ///< A message that waits for the application to accept or reject it.
-    pulling,    ///< A receive whose chunks are on their way.
+    pulling,    ///< A receive whose head or chunks are on their way.
     decided,    ///< The result is known. It waits for its turn, and for the movers to let go.
     completed,  ///< Bound for the ready queue.
   };
@@ -72,6 +75,7 @@ struct Operation final : Job {
   [[nodiscard]] std::string describe() const;
   [[nodiscard]] bool names_one_peer() const { return sources.is_single(); }
   [[nodiscard]] Rank peer() const { return sources.ranks().front(); }
+  [[nodiscard]] bool is_lent() const { return with_movers || in_copy; }
 
   // Set by whoever posts.
   std::uint64_t id = 0;
@@ -93,14 +97,15 @@ struct Operation final : Job {
 
   // The engine's own.
   bool patient = false;                    ///< Its confirmation may wait for a ride.
-  bool with_movers = false;                ///< Another thread may be touching the buffer.
-  bool in_copy = false;                    ///< That thread is copying a record, and is not Bulk's.
+  bool with_movers = false;                ///< Bulk may be touching the buffer.
+  bool in_copy = false;                    ///< A copier may be, or a displaced control thread.
   BadBuffer bad_buffer = BadBuffer::none;  ///< Bulk sets it just before it releases a receive.
   bool owes_confirm = false;
   bool cancel_won = false;   ///< This send is the next that a cancellation fails.
   bool eager = false;        ///< The message travels with its payload, and is not pulled.
   bool unannounced = false;  ///< Made for a standing receive, so the application did not post it.
-  std::uint64_t order = 0;   ///< Its place among all that were posted.
+  std::uint32_t head_bytes = 0;  ///< Of a send, that were promised with its announcement.
+  std::uint64_t order = 0;       ///< Its place among all that were posted.
   std::uint64_t sequence =
       0;  ///< A written send's place in its stream, or a receive's in its queue.
   std::uint64_t cancels_through = 0;  ///< The `order` of the last post before its cancellation.
@@ -109,6 +114,7 @@ struct Operation final : Job {
   SendQueue* queue = nullptr;
   ReceiveQueue* posted_in = nullptr;  ///< While a receive is unmatched.
   SourceBucket* bucket = nullptr;
+  std::unique_ptr<Head> head;
   ListHook by_age;
   ListHook by_channel;
   ListHook by_peer;
@@ -130,20 +136,12 @@ CauseRef bad_buffer(const Operation& operation, BadBuffer whose);
 using TagList = List<Operation, &Operation::by_tag>;
 using PeerList = List<Operation, &Operation::by_peer>;
 
-/// Calls `visit` with each stretch of memory that holds bytes [offset, offset + length).
 void for_each_slice(const Operation& operation, std::uint64_t offset, std::uint64_t length,
                     auto&& visit) {
-  for (const auto piece : operation.pieces) {
-    if (length == 0) return;
-    if (offset >= piece.size()) {
-      offset -= piece.size();
-      continue;
-    }
-    const auto slice = piece.subspan(offset, std::min(length, piece.size() - offset));
-    visit(slice);
-    length -= slice.size();
-    offset = 0;
-  }
+  wire::for_each_slice(operation.pieces, offset, length, visit);
 }
+
+using Slices = absl::InlinedVector<iovec, 4>;
+Slices slices_of(const Operation& operation, std::uint64_t offset, std::uint64_t length);
 
 }  // namespace landfall::protocol

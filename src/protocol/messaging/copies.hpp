@@ -37,14 +37,32 @@ class Copies {
     return !receive.in_copy;
   }
 
+  /// For copies that can be done without. Returns what `copy` does, or false if it was not tried.
+  bool try_in_place(Operation& operation, const auto& copy) {
+    if (operation.storage) return copy();
+    bool is_done = false;
+    if (watch_.is_calm()) watch_.copy(operation, [&] { is_done = copy(); });
+    return is_done;
+  }
+  /// Copies part of a head. False if the buffer is bad or would have to be paged in.
+  bool try_to_land(Operation& receive, std::uint64_t offset, std::span<const std::byte> bytes);
+  /// Has a copier land what the head holds.
+  void land_aside(Peer& peer, Operation& receive) {
+    begin(peer, receive);
+    host_.copy_aside(receive);
+  }
+
   /// Keeps the operation from completing, and a send's tag from being written, until `end`.
   static void begin(Peer& peer, Operation& operation);
   static void end(Peer& peer, Operation& operation);
   /// A copier's work. It touches nothing that the Engine does meanwhile.
-  static void run(const Operation& operation);
+  /// A head is left where it is unless `is_writable` accepts its part of the buffer.
+  static void run(const Operation& operation,
+                  absl::FunctionRef<bool(std::span<const iovec>)> is_writable);
 
  private:
-  static void copy_into(const Operation& receive, std::span<const std::byte> payload);
+  static void copy_into(const Operation& receive, std::span<const std::byte> payload,
+                        std::uint64_t offset = 0);
   void copy_aside(Peer& peer, Operation& operation, std::span<const std::byte> payload);
 
   EngineHost& host_;

@@ -2,7 +2,6 @@
 
 #include <cassert>
 
-#include "protocol/bulk/bulk.hpp"
 #include "protocol/engine.hpp"
 
 namespace landfall::protocol {
@@ -14,7 +13,7 @@ using Stage = Operation::Stage;
 Operation* finished_in(SourceBucket& bucket) {
   if (bucket.matched.empty()) return nullptr;
   Operation& first = bucket.matched.front();
-  return first.stage == Stage::decided && !first.with_movers ? &first : nullptr;
+  return first.stage == Stage::decided && !first.is_lent() ? &first : nullptr;
 }
 
 Operation* failed_in(SourceBucket& bucket) {
@@ -46,26 +45,19 @@ void Deliveries::match(Operation& receive, const Envelope& envelope) {
 void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_payload) {
   if (receive.size > receive.capacity) {
     engine_.messaging().set_failure(receive, too_large(receive.size, receive.capacity));
+    receive.head.reset();
   } else if (receive.eager) {
     Peer& peer = engine_.peer(receive.peer());
     if (!eager_payload.empty() && !engine_.copies().scatter(peer, receive, eager_payload)) return;
   } else {
-    receive.stage = Stage::pulling;
-    receive.with_movers = true;
-    Peer& peer = engine_.peer(receive.peer());
-    ++peer.transfers;
-    ++peer.in.pulls;
-    const Transfer transfer{.operation = &receive,
-                            .message_id = receive.message_id,
-                            .peer = receive.peer(),
-                            .priority = receive.priority};
-    return engine_.tell_bulk([transfer](Bulk& bulk) { bulk.puller().pull(transfer); });
+    return engine_.inbox().fetches().begin(receive);
   }
   decide(receive);
 }
 
 void Deliveries::fill_after_post(Operation& receive, std::unique_ptr<std::byte[]> eager_payload) {
-  if (!eager_payload || receive.size > receive.capacity) return fill(receive, {});
+  if ((!eager_payload && !receive.head) || receive.size > receive.capacity)
+    return fill(receive, {});
   assert(unfilled_ == nullptr);
   receive.storage = std::move(eager_payload);
   unfilled_ = &receive;
@@ -73,7 +65,8 @@ void Deliveries::fill_after_post(Operation& receive, std::unique_ptr<std::byte[]
 
 void Deliveries::finish_post() {
   Operation* const receive = std::exchange(unfilled_, nullptr);
-  if (receive != nullptr) fill(*receive, {receive->storage.get(), receive->size});
+  if (receive != nullptr)
+    fill(*receive, {receive->storage.get(), receive->eager ? receive->size : 0});
 }
 
 void Deliveries::replace(Operation& offer, Operation& receive) {
@@ -83,6 +76,7 @@ void Deliveries::replace(Operation& offer, Operation& receive) {
   receive.by_tag.unlink();
   bucket.matched.insert(bucket.matched.iterator_to(offer), receive);
   auto payload = std::move(offer.storage);
+  receive.head = std::move(offer.head);
   offer.owes_confirm = false;
   complete(offer);
   fill_after_post(receive, std::move(payload));
@@ -100,15 +94,11 @@ void Deliveries::fail(Operation& receive, const CauseRef& cause) {
   if (receive.bucket == nullptr) return engine_.ledger().complete(receive);
   if (stage == Stage::waiting) receive.bucket->matched.push_back(receive);
   if (receive.in_copy) engine_.host().withdraw_copy(receive);
-  if (stage == Stage::pulling) {
-    --engine_.peer(receive.peer()).in.pulls;
-    engine_.tell_bulk([&receive](Bulk& bulk) { bulk.puller().abort(receive); });
-  }
+  if (stage == Stage::pulling) engine_.inbox().fetches().abort(receive);
   advance(*receive.bucket);
 }
 
-void Deliveries::handle_released(Operation& receive) {
-  if (receive.stage == Stage::pulling) --engine_.peer(receive.peer()).in.pulls;
+void Deliveries::handle_filled(Operation& receive) {
   if (receive.bad_buffer != BadBuffer::none) {
     engine_.messaging().set_failure(receive, bad_buffer(receive, receive.bad_buffer));
   }
@@ -179,6 +169,7 @@ void Deliveries::complete(Operation& receive) {
   Peer& peer = engine_.peer(receive.peer());
   assert(peer.in.pending > 0);
   --peer.in.pending;
+  engine_.inbox().fetches().drop_head(receive);
   if (receive.owes_confirm && peer.is_live() && !peer.leave_sent) {
     engine_.links().send(peer, {.type = wire::FrameType::confirm,
                                 .code = receive.failure ? receive.failure->code : ErrorCode::ok,

@@ -25,7 +25,8 @@ class Deliveries {
   void reject(Operation& offer);
   /// For a receive that the Matcher no longer has.
   void fail(Operation& receive, const CauseRef& cause);
-  void handle_released(Operation& receive);
+  /// Its buffer holds all that it ever will.
+  void handle_filled(Operation& receive);
 
   /// The only place where a receive succeeds: it needs a lease on its sender's incarnation.
   void settle();

@@ -30,10 +30,17 @@ class EagerAllowance {
   /// How many messages and probes may be unacknowledged. The receiver keeps a reply for each.
   [[nodiscard]] std::uint32_t window_frames() const { return window_frames_; }
 
-  [[nodiscard]] bool allows(std::uint64_t size) const {
-    return size <= always_eager_bytes ||
-           (announced_ == 0 && size <= share_bytes_ / 2 && eager_bytes_ + size <= share_bytes_);
+  /// Whether a block may be pushed on top of what is unconfirmed.
+  [[nodiscard]] bool is_mostly_unused() const {
+    return announced_ == 0 && eager_bytes_ <= share_bytes_ / 2;
   }
+  /// The largest message that may go at once.
+  [[nodiscard]] std::uint32_t room_bytes() const {
+    if (announced_ > 0 || eager_bytes_ >= share_bytes_) return always_eager_bytes;
+    return std::clamp<std::uint64_t>(share_bytes_ - eager_bytes_, always_eager_bytes,
+                                     share_bytes_ / 2);
+  }
+  [[nodiscard]] bool allows(std::uint64_t size) const { return size <= room_bytes(); }
 
   /// Counts a message that was written (+1), or has been confirmed or taken back (-1).
   void count(std::uint64_t size, bool eager, int change) {

@@ -17,7 +17,7 @@ class EarlyBudget {
 
   /// The payload, and an upper bound for the structures that keep track of it.
   static std::uint64_t charge_for(const Envelope& envelope) {
-    return 640 + (envelope.eager ? envelope.size : 0);
+    return 640 + (envelope.eager ? envelope.size : envelope.head_bytes);
   }
 
   [[nodiscard]] bool admits(const Inflow& from, std::uint64_t bytes) const {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <limits>
 #include <memory>
 #include <vector>
 
+#include "protocol/base/host.hpp"
 #include "protocol/base/operation.hpp"
 #include "protocol/base/table.hpp"
 #include "protocol/messaging/eager_allowance.hpp"
@@ -61,12 +63,24 @@ class ReadyQueues {
   SortedSet<SendQueue, &SendQueue::by_priority> by_priority_;
 };
 
+/// The head that is on its way to a peer, if its `size` is not 0.
+struct Push {
+  Operation* send = nullptr;  ///< While some of it is unwritten.
+  std::uint32_t size = 0;
+  std::uint32_t written = 0;
+  std::uint64_t ends_at = 0;  ///< The stream's count after its latest frame.
+  Time began{};
+  bool is_invited = false;
+  std::atomic<std::uint32_t> limit_bytes{0};  ///< Posting threads read it.
+};
+
 struct Outflow {
   ReadyQueues ready;
   List<SendQueue, &SendQueue::in_line> parked;       ///< In the order of their probes.
   List<Operation, &Operation::in_flight> in_flight;  ///< In the order written.
   PeerList sends;                                    ///< Oldest first.
   EagerAllowance allowance;
+  Push push;
   FrameWindow window;              ///< Of messages and probes.
   std::uint64_t stale_before = 0;  ///< Probes with a lower sequence must be repeated.
   std::uint32_t pending = 0;
@@ -87,7 +101,12 @@ struct Outflow {
   [[nodiscard]] bool has_unsent() const {
     return (!ready.empty() || has_parked_output()) && !failing;
   }
-  [[nodiscard]] bool has_output() const { return has_unsent() && express_credit() > 0; }
+  [[nodiscard]] bool has_messages() const { return has_unsent() && express_credit() > 0; }
+  [[nodiscard]] bool is_pushing() const { return push.send != nullptr && !failing; }
+  [[nodiscard]] bool has_output() const { return has_messages() || is_pushing(); }
+  [[nodiscard]] bool may_push() const {
+    return push.is_invited && push.size == 0 && !pulls_large && allowance.is_mostly_unused();
+  }
   /// How many more messages may be written before the peer has acknowledged some.
   [[nodiscard]] std::uint32_t express_credit() const {
     return allowance.window_frames() - std::min(allowance.window_frames(), window.count());
@@ -109,6 +128,8 @@ struct Envelope {
   std::int32_t priority = 0;
   bool eager = false;  ///< The payload came with it.
   bool patient = false;
+  bool is_pushed = false;        ///< A head follows it.
+  std::uint32_t head_bytes = 0;  ///< Of that head, unless it is dropped.
 };
 
 struct TagBucket;
@@ -117,6 +138,7 @@ struct TagBucket;
 struct Arrival {
   Envelope envelope;
   std::unique_ptr<std::byte[]> payload{};
+  std::unique_ptr<Head> head{};
   std::uint64_t sequence = 0;     ///< Its place in its session's stream.
   std::uint64_t posts_ahead = 0;  ///< How many posts the application had made when it came.
   std::uint64_t order = 0;        ///< Its place among all arrivals.
@@ -180,11 +202,14 @@ struct Inflow {
   PeerList receives;                           ///< Those that name this peer alone.
   List<SourceBucket, &SourceBucket::due> due;  ///< Those whose first receive holds its message.
   List<Arrival, &Arrival::by_peer> arrivals;
+  List<Head, &Head::open> open_head;  ///< One at most.
   std::uint64_t held_bytes = 0;
   Rank rank = 0;
   std::uint32_t pending = 0;
   std::uint32_t pulls = 0;
+  std::uint32_t early_pushes = 0;  ///< Arrivals that came with a head.
   std::uint32_t sessions_ended = 0;
+  bool is_invited = false;  ///< To push, as it was last told.
   bool discarding = false;  ///< Between a refusal and the sender's word that it has rewound.
   ListHook awaits_settling;
 };

@@ -48,7 +48,9 @@ void Inbox::post(Operation& receive) {
   matcher_.erase_if_unused(queue);
   receive.bucket = found->bucket;
   deliveries_.match(receive, found->envelope);
-  deliveries_.fill_after_post(receive, std::move(take_out(*found)->payload));
+  const auto taken = take_out(*found);
+  receive.head = std::move(taken->head);
+  deliveries_.fill_after_post(receive, std::move(taken->payload));
 }
 
 void Inbox::add_posted(Operation& receive, ReceiveQueue& queue) {
@@ -93,8 +95,14 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
                     .patient = frame.patient != 0};
   switch (frame.type) {
     case FrameType::eager:
-    case FrameType::announce:
       return handle_message(peer, envelope, payload);
+    case FrameType::announce:
+      envelope.is_pushed = frame.extra != 0;
+      if (frame.extra <= std::min(frame.size, wire::max_head_bytes))
+        envelope.head_bytes = frame.extra;
+      return handle_message(peer, envelope, payload);
+    case FrameType::push:
+      return fetches_.handle_push(peer, frame, payload);
     case FrameType::cancel:
       return handle_cancel(peer, frame);
     case FrameType::probe:
@@ -110,34 +118,53 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
   }
 }
 
-void Inbox::handle_message(Peer& peer, const Envelope& envelope,
-                           std::span<const std::byte> payload) {
+void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload) {
   // The sender learns of a revocation or a close from a frame of its own.
   if (peer.in.discarding || engine_.messaging().obstacle_on(envelope.key.channel)) return;
 
-  const std::uint64_t charge = EarlyBudget::charge_for(envelope);
   if (ReceiveQueue* const queue = matcher_.receives_for(envelope.key)) {
     Operation& receive = queue->posted.front();
     matcher_.remove(receive);
     deliveries_.match(receive, envelope);
-    deliveries_.fill(receive, payload);
-  } else if (engine_.standing().room_for(envelope) > 0) {
-    engine_.standing().take(envelope, copy_of(payload));
+    receive.head = open_head(peer, envelope, false);
+    return deliveries_.fill(receive, payload);
+  }
+
+  // A head never costs a refusal: its bytes can be pulled.
+  if (!budget_.admits(peer.in, EarlyBudget::charge_for(envelope))) envelope.head_bytes = 0;
+  const std::uint64_t charge = EarlyBudget::charge_for(envelope);
+  if (engine_.standing().room_for(envelope) > 0) {
+    engine_.standing().take(envelope, copy_of(payload), open_head(peer, envelope, true));
   } else if (budget_.admits(peer.in, charge)) {
     budget_.charge(peer.in, charge);
     matcher_.add(
         std::make_unique<Arrival>(Arrival{.envelope = envelope,
                                           .payload = copy_of(payload),
+                                          .head = open_head(peer, envelope, true),
                                           .sequence = peer.stream.received - 1,
                                           .posts_ahead = engine_.messaging().posts_seen()}));
+    peer.in.early_pushes += envelope.is_pushed;
   } else {
     backpressure_.refuse(peer, charge);
   }
 }
 
+std::unique_ptr<Head> Inbox::open_head(Peer& peer, const Envelope& envelope, bool is_held) {
+  if (!envelope.is_pushed) return nullptr;
+  std::unique_ptr<Head> head;
+  if (envelope.head_bytes > 0) {
+    head = std::make_unique<Head>(Head{.message_id = envelope.id, .size = envelope.head_bytes});
+    if (is_held) head->held = std::make_unique_for_overwrite<std::byte[]>(head->size);
+  }
+  fetches_.open(peer, head.get());
+  return head;
+}
+
 std::unique_ptr<Arrival> Inbox::take_out(Arrival& arrival) {
   const Envelope& envelope = arrival.envelope;
-  budget_.refund(engine_.peer(envelope.key.peer).in, EarlyBudget::charge_for(envelope));
+  Inflow& from = engine_.peer(envelope.key.peer).in;
+  budget_.refund(from, EarlyBudget::charge_for(envelope));
+  from.early_pushes -= envelope.is_pushed;
   return matcher_.remove(arrival);
 }
 

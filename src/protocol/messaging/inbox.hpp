@@ -3,6 +3,7 @@
 #include "landfall/message.hpp"
 #include "protocol/messaging/backpressure.hpp"
 #include "protocol/messaging/deliveries.hpp"
+#include "protocol/messaging/fetches.hpp"
 
 namespace landfall::protocol {
 
@@ -32,10 +33,13 @@ class Inbox {
   [[nodiscard]] const Backpressure& backpressure() const { return backpressure_; }
   Deliveries& deliveries() { return deliveries_; }
   [[nodiscard]] const Deliveries& deliveries() const { return deliveries_; }
+  Fetches& fetches() { return fetches_; }
 
  private:
   void add_posted(Operation& receive, ReceiveQueue& queue);
-  void handle_message(Peer& peer, const Envelope& envelope, std::span<const std::byte> payload);
+  void handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload);
+  /// Null unless the envelope has a head. One that `is_held` gets memory of its own.
+  std::unique_ptr<Head> open_head(Peer& peer, const Envelope& envelope, bool is_held);
   void handle_cancel(Peer& peer, const wire::Frame& frame);
 
   Engine& engine_;
@@ -44,6 +48,7 @@ class Inbox {
   Matcher matcher_;
   Backpressure backpressure_;
   Deliveries deliveries_;
+  Fetches fetches_{engine_};
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
 };
 

@@ -127,6 +127,7 @@ void Messaging::handle_frame(Peer& peer, const wire::Frame& frame,
   switch (frame.type) {
     case FrameType::eager:
     case FrameType::announce:
+    case FrameType::push:
     case FrameType::cancel:
     case FrameType::rewound:
     case FrameType::probe:
@@ -145,16 +146,31 @@ void Messaging::handle_frame(Peer& peer, const wire::Frame& frame,
 
 void Messaging::handle_acknowledged(Peer& peer) {
   peer.out.window.acknowledge(peer.stream.acknowledged, peer.stream.sent);
+  outbox_.pusher().handle_acknowledged(peer);
   inbox_.backpressure().handle_acknowledged(peer);
+}
+
+void Messaging::handle_link_dropped(Peer& peer) {
+  peer.out.push.is_invited = peer.in.is_invited = false;
+  outbox_.pusher().end(peer);
+  inbox_.fetches().close_head(peer);
 }
 
 void Messaging::handle_released(Operation& operation) {
   operation.with_movers = false;
-  Peer& peer = engine_.peer(operation.peer());
-  --peer.transfers;
-  if (operation.in_copy) Copies::end(peer, operation);
+  --engine_.peer(operation.peer()).transfers;
+  take_back(operation);
+}
+
+void Messaging::handle_copied(Operation& operation) {
+  Copies::end(engine_.peer(operation.peer()), operation);
+  take_back(operation);
+}
+
+void Messaging::take_back(Operation& operation) {
   if (operation.kind == Kind::send) return outbox_.handle_released(operation);
-  inbox_.deliveries().handle_released(operation);
+  if (operation.stage == Stage::pulling) return inbox_.fetches().advance(operation);
+  inbox_.deliveries().handle_filled(operation);
 }
 
 void Messaging::handle_leases_renewed() { inbox_.deliveries().retry_leases(); }

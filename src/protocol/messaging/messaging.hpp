@@ -54,7 +54,9 @@ class Messaging {
   /// The peer has acknowledged more of its stream.
   void handle_acknowledged(Peer& peer);
   void handle_released(Operation& operation);
-  void handle_copied(Operation& operation) { handle_released(operation); }
+  void handle_copied(Operation& operation);
+  /// Heads do not outlive their connection.
+  void handle_link_dropped(Peer& peer);
   /// `Engine::holds_lease` may have become true for some peer.
   void handle_leases_renewed();
 
@@ -105,6 +107,7 @@ class Messaging {
   };
 
   [[nodiscard]] bool is_ending_sessions() const { return endings_ > 0 || is_reviewing_; }
+  void take_back(Operation& operation);
   bool fail_one_from(Peer& peer, const CauseRef& cause);
   void review_sets();
   void complete_readmits(Rank rank, const CauseRef& failure);

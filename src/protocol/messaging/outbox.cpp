@@ -12,6 +12,8 @@ using Stage = Operation::Stage;
 using wire::FrameType;
 
 constexpr std::uint64_t most_eager_bytes_on_a_slow_link = 512;
+/// Records pass a head, but no stream of them can hold it back for good.
+constexpr std::size_t most_bytes_ahead_of_a_head = 64 << 10;
 
 /// Sends that were refused at their post, as after a close, can only be last.
 Operation* successor(Operation& send) {
@@ -46,8 +48,10 @@ SendQueue& pick_queue(Outflow& out) {
 }
 
 bool can_complete(const TagList& sends) {
-  return !sends.empty() && sends.front().stage == Stage::decided && !sends.front().with_movers;
+  return !sends.empty() && sends.front().stage == Stage::decided && !sends.front().is_lent();
 }
+
+bool is_unscheduled(const Operation& send) { return send.eager || send.head_bytes > 0; }
 
 void count_success(PeerCounters& counters, const Operation& send, Time now) {
   ++counters.messages_sent;
@@ -59,21 +63,63 @@ void count_success(PeerCounters& counters, const Operation& send, Time now) {
   counters.send_latency.sum += latency;
 }
 
-}  // namespace
-
-wire::Frame Outbox::header_of(const Operation& send, FrameType type) {
+wire::Frame header_of(const Operation& send, FrameType type) {
   return {.type = type,
           .patient = send.patient && type == FrameType::eager,
           .channel = send.channel,
           .tag = send.tag,
           .id = send.id,
           .size = send.size,
-          .priority = send.priority};
+          .priority = send.priority,
+          .extra = type == FrameType::announce ? send.head_bytes : 0};
+}
+
+}  // namespace
+
+Outbox::Outbox(Engine& engine, Backlog& backlog)
+    : engine_(engine), backlog_(backlog), pusher_(engine, engine.config()) {}
+
+bool Outbox::lay_out_express(Operation& send, ExpressLane::Room room, wire::FrameWriter& writer) {
+  if (send.size <= std::min(room.eager_bytes, engine_.config().eager_bytes)) {
+    // Only beside a long copy is the check cheap.
+    if (send.size > ExpressLane::most_plain_bytes &&
+        !engine_.host().is_ready_to_read(slices_of(send, 0, send.size))) {
+      return false;
+    }
+    writer.add_gathered(header_of(send, FrameType::eager), send.pieces);
+    return true;
+  }
+  if (room.may_push != 0) send.head_bytes = pusher_.reserve(engine_.peer(send.peer()), send);
+  if (send.head_bytes == 0) return false;
+  writer.add(header_of(send, FrameType::announce));
+  try {
+    if (pusher_.lay_out(send, 0, pusher_.express_bytes(send.head_bytes), writer)) {
+      // A grant may come before the engine has heard of this send.
+      expose(send);
+      return true;
+    }
+  } catch (const std::bad_alloc&) {
+    // A post cannot fail at this point, and the engine's way needs no memory of this thread.
+  }
+  withdraw_express(send);
+  return false;
+}
+
+void Outbox::withdraw_express(Operation& send) {
+  if (std::exchange(send.head_bytes, 0) > 0) pusher_.unreserve();
+}
+
+void Outbox::expose(Operation& send) {
+  const Transfer transfer{.operation = &send, .message_id = send.id, .peer = send.peer()};
+  engine_.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
+  send.with_movers = true;
 }
 
 SendQueue& Outbox::enqueue(Operation& send) {
   SendQueue& queue = queues_.find_or_add({send.tag, send.channel, send.peer()});
-  Outflow& out = engine_.peer(send.peer()).out;
+  Peer& peer = engine_.peer(send.peer());
+  if (send.with_movers) ++peer.transfers;
+  Outflow& out = peer.out;
   if (queue.sends.empty() && !queue.completing) ++out.tags;
   queue.sends.push_back(send);
   send.queue = &queue;
@@ -94,8 +140,10 @@ void Outbox::post(Operation& send) {
 
 void Outbox::adopt(Operation& send) {
   SendQueue& queue = enqueue(send);
-  send.eager = true;
-  mark_written(engine_.peer(send.peer()), send);
+  Peer& peer = engine_.peer(send.peer());
+  send.eager = send.head_bytes == 0;
+  mark_written(peer, send);
+  if (!send.eager) pusher_.begin(peer, send, pusher_.express_bytes(send.head_bytes));
   // A revocation goes ahead of any record on the connection, so the receiver will drop this one.
   if (CauseRef obstacle = engine_.messaging().obstacle_to(send)) {
     decide(send, std::move(obstacle));
@@ -115,6 +163,11 @@ void Outbox::schedule(SendQueue& queue) {
 void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
   Outflow& out = peer.out;
   while (out.has_output() && writer.has_room()) {
+    if (out.is_pushing() &&
+        (!out.has_messages() || writer.bytes().size() > most_bytes_ahead_of_a_head)) {
+      pusher_.write(peer, writer);
+      break;
+    }
     SendQueue& queue = pick_queue(out);
     Operation& send = *queue.next;
     unschedule(queue);
@@ -149,14 +202,17 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
     if (!engine_.copies().gather(peer, send, header_of(send, FrameType::eager), writer))
       return false;
   } else {
-    if (!std::exchange(send.with_movers, true)) {
+    // Whatever made this a second attempt would meet a head again.
+    const bool may_push = !send.with_movers && peer.out.may_push();
+    send.head_bytes = may_push ? pusher_.reserve(peer, send) : 0;
+    if (!send.with_movers) {
       ++peer.transfers;
-      const Transfer transfer{.operation = &send, .message_id = send.id, .peer = peer.rank()};
-      engine_.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
+      expose(send);
     }
     writer.add(header_of(send, FrameType::announce));
   }
   mark_written(peer, send);
+  if (send.head_bytes > 0) pusher_.begin(peer, send, 0);
   return true;
 }
 
@@ -166,14 +222,16 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
   peer.out.window.add();
   peer.out.in_flight.push_back(send);
   if (send.size <= engine_.config().eager_bytes)
-    peer.out.allowance.count(send.size, send.eager, +1);
+    peer.out.allowance.count(send.size, is_unscheduled(send), +1);
 }
 
 void Outbox::end_flight(Operation& send) {
   if (!send.in_flight.is_linked()) return;
   send.in_flight.unlink();
-  if (send.size > engine_.config().eager_bytes) return;
-  engine_.peer(send.peer()).out.allowance.count(send.size, send.eager, -1);
+  Peer& peer = engine_.peer(send.peer());
+  if (peer.out.push.send == &send) pusher_.end(peer);
+  if (send.size <= engine_.config().eager_bytes)
+    peer.out.allowance.count(send.size, is_unscheduled(send), -1);
 }
 
 void Outbox::rewind(Peer& peer, std::uint64_t sequence) {
@@ -328,9 +386,8 @@ void Outbox::decide(Operation& send, CauseRef failure) {
     --send.queue->cancels;
     --engine_.peer(send.peer()).out.cancels;
   }
-  if (send.in_copy) {
-    engine_.host().withdraw_copy(send);
-  } else if (send.with_movers) {
+  if (send.in_copy) engine_.host().withdraw_copy(send);
+  if (send.with_movers) {
     engine_.tell_bulk([id = send.id](Bulk& bulk) { bulk.supplier().withdraw(id); });
   }
 }

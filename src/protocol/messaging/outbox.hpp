@@ -2,6 +2,7 @@
 
 #include "protocol/messaging/backlog.hpp"
 #include "protocol/messaging/patience.hpp"
+#include "protocol/messaging/pusher.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
@@ -14,7 +15,7 @@ namespace landfall::protocol {
 /// receive for it, and for everything with `resume` when it has room again.
 class Outbox {
  public:
-  Outbox(Engine& engine, Backlog& backlog) : engine_(engine), backlog_(backlog) {}
+  Outbox(Engine& engine, Backlog& backlog);
 
   void post(Operation& send);
   /// Takes over a send that its posting thread has written.
@@ -31,11 +32,16 @@ class Outbox {
   void rewind(Peer& peer, std::uint64_t sequence);
   void handle_frame(Peer& peer, const wire::Frame& frame);
 
-  /// Any thread may use this.
+  // Any thread may use these.
   Patience& patience() { return patience_; }
-  static wire::Frame header_of(const Operation& send, wire::FrameType type);
+  Pusher& pusher() { return pusher_; }
+  /// Lays out the frames that a posting thread would write. False if it must post the send instead.
+  /// Otherwise the lane must be claimed, or else `withdraw_express` called.
+  bool lay_out_express(Operation& send, ExpressLane::Room room, wire::FrameWriter& writer);
+  void withdraw_express(Operation& send);
 
  private:
+  void expose(Operation& send);
   SendQueue& enqueue(Operation& send);
   void schedule(SendQueue& queue);
   /// False if the send has gone to a copier first.
@@ -56,6 +62,7 @@ class Outbox {
   SendQueue cancelled_;  ///< Only its `sends` are used.
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
   Patience patience_;
+  Pusher pusher_;
 };
 
 }  // namespace landfall::protocol

@@ -152,7 +152,8 @@ std::uint64_t StandingReceives::room_for(const Envelope& envelope, bool is_probe
   return room;
 }
 
-void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[]> payload) {
+void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[]> payload,
+                            std::unique_ptr<Head> head) {
   Standing& standing = *find(envelope.key);
   if (standing.reservation.holder()) wake(standing);
   standing.reservation.note_taken();
@@ -162,6 +163,7 @@ void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[
   receive.tag = envelope.key.tag;
   receive.account = standing.operation->account;
   receive.storage = std::move(payload);
+  receive.head = std::move(head);
   engine_.ledger().open(receive);
   if (standing.on_message) {
     take_message(standing, receive, envelope);
@@ -197,6 +199,7 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
   if (budget.admits(from, charge)) {
     budget.charge(from, receive.early_charge = charge);
   } else {
+    receive.head.reset();
     ++standing.held_messages;
   }
   engine_.inbox().deliveries().match(receive, envelope);
@@ -348,7 +351,7 @@ bool StandingReceives::give(Standing& standing, Arrival& arrival) {
     return false;
   }
   const auto taken = inbox.take_out(arrival);
-  take(taken->envelope, std::move(taken->payload));
+  take(taken->envelope, std::move(taken->payload), std::move(taken->head));
   return true;
 }
 

@@ -54,7 +54,8 @@ class StandingReceives {
   /// receives that have been posted and not yet run.
   std::uint64_t room_for(const Envelope& envelope, bool is_probe = false);
   /// Only after `room_for` said yes.
-  void take(const Envelope& envelope, std::unique_ptr<std::byte[]> payload);
+  void take(const Envelope& envelope, std::unique_ptr<std::byte[]> payload,
+            std::unique_ptr<Head> head);
 
   void release(Operation& message);
   void accept(std::uint64_t offer_id, Operation& receive);

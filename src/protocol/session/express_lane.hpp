@@ -20,6 +20,15 @@ class ExpressLane {
   /// Room for the most that one posting thread writes at once, headers included.
   using Space = std::array<std::byte, 2 * wire::max_eager_bytes + 16 * sizeof(wire::Frame)>;
 
+  /// A message of up to this size needs no `Room`.
+  static constexpr std::uint32_t most_plain_bytes = 16 << 10;
+
+  /// What the receiver allows a larger one.
+  struct alignas(8) Room {
+    std::uint32_t eager_bytes = most_plain_bytes;
+    std::uint32_t may_push = 0;
+  };
+
   // For posting threads.
 
   /// A record on the heels of another is part of a burst, which the engine writes in one call.
@@ -28,12 +37,20 @@ class ExpressLane {
            now - written_at_.load(std::memory_order_relaxed) > 3us;
   }
 
-  /// On success the operation belongs to the engine, and the caller must call `write`.
-  bool claim(Operation& send) {
+  /// Only the first to ask gets it, until the lane is lent again.
+  Room take_room() { return room_.exchange({}); }
+
+  /// On success the operation belongs to the engine, and the caller must call `write`. If the
+  /// engine has to write more of it, the lane closes after that.
+  bool claim(Operation& send, bool is_whole) {
     std::uintptr_t state = state_.load();
     send.next = newest_in(state);
-    return (state & free) != 0 &&
-           state_.compare_exchange_strong(state, reinterpret_cast<std::uintptr_t>(&send) | writing);
+    if ((state & free) == 0 ||
+        !state_.compare_exchange_strong(state, reinterpret_cast<std::uintptr_t>(&send) | writing)) {
+      return false;
+    }
+    if (!is_whole) credit_ = 1;
+    return true;
   }
 
   /// Returns true if the engine must now be told to look at this peer.
@@ -54,7 +71,8 @@ class ExpressLane {
 
   /// The engine may not write to `connection`, or destroy it, until `is_closed`. The lane closes
   /// by itself after `credit` records.
-  void lend(Connection& connection, std::uint32_t credit) {
+  void lend(Connection& connection, std::uint32_t credit, Room room) {
+    room_.store(room, std::memory_order_relaxed);
     credit_ = credit;
     connection_ = &connection;
     state_.store(free);
@@ -84,6 +102,7 @@ class ExpressLane {
 
   std::atomic<std::uintptr_t> state_{0};
   std::atomic<Time> written_at_{};
+  std::atomic<Room> room_{Room{most_plain_bytes, 0}};
   Connection* connection_ = nullptr;
   std::uint32_t credit_ = 0;
 };

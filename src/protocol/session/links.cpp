@@ -91,6 +91,13 @@ void Links::drop(Peer& peer) {
     peer.abandoned_link = std::move(peer.link);
   }
   peer.link.reset();
+  engine_.messaging().handle_link_dropped(peer);
+}
+
+void Links::acknowledge(Peer& peer) {
+  if (!peer.link) return;
+  peer.link->ack_owed = true;
+  mark_dirty(peer);
 }
 
 void Links::send(Peer& peer, const wire::Frame& frame) {
@@ -124,14 +131,18 @@ void Links::recall(Peer& peer) {
 
 std::span<const std::byte> Links::claim_lane(Operation& send, ExpressLane::Space& space) {
   ExpressLane& lane = engine_.peer(send.peer()).lane;
-  if (!lane.is_open(send.posted_at) || send.size > engine_.config().eager_bytes ||
-      send.size > 16 << 10) {
-    return {};
-  }
+  if (!lane.is_open(send.posted_at)) return {};
+  const bool is_plain =
+      send.size <= std::min(ExpressLane::most_plain_bytes, engine_.config().eager_bytes);
   // The copy comes first, since the send may complete at any moment after the claim.
   wire::FrameWriter writer(space);
-  writer.add_gathered(Outbox::header_of(send, FrameType::eager), send.pieces);
-  if (!lane.claim(send)) return {};
+  Outbox& outbox = engine_.outbox();
+  if (!outbox.lay_out_express(send, is_plain ? ExpressLane::Room{} : lane.take_room(), writer))
+    return {};
+  if (!lane.claim(send, outbox.pusher().express_bytes(send.head_bytes) == send.head_bytes)) {
+    outbox.withdraw_express(send);
+    return {};
+  }
   if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
   return writer.bytes();
 }
@@ -209,6 +220,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   link.awaits_pong = false;
   if (std::exchange(link.partial_bytes, frame.id) < frame.id) link.has_advanced = true;
   peer.out.allowance.set_share(frame.channel);
+  peer.out.push.is_invited = frame.extra != 0;
   if (frame.size > stream.acknowledged) {
     stream.acknowledge(frame.size);
     engine_.messaging().handle_acknowledged(peer);
@@ -217,6 +229,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
 
   if (frame.type == FrameType::sync) {
     link.synced = true;
+    engine_.outbox().pusher().handle_new_link(peer);
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;
@@ -338,12 +351,16 @@ void Links::write_stream(Peer& peer, wire::FrameWriter& writer) {
 void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
   Link& link = *peer.link;
   const std::uint64_t unreported = peer.stream.received - peer.stream.reported;
+  const auto has_news = [&] {
+    return unreported > 0 || engine_.inbox().fetches().invites(peer) != peer.in.is_invited;
+  };
   FrameType type = FrameType::ack;
   if (link.retiring && link.synced && !link.bye_sent) {
     type = FrameType::bye;
   } else if (std::exchange(link.ping_owed, false)) {
     type = FrameType::ping;
-  } else if (!link.ack_owed && unreported < (writer.bytes().empty() ? max_unreported_frames : 1)) {
+  } else if (!link.ack_owed &&
+             (writer.bytes().empty() ? unreported < max_unreported_frames : !has_news())) {
     return;
   }
   writer.add(link_frame(peer, type));
@@ -353,10 +370,12 @@ void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
 
 wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
   peer.stream.reported = peer.stream.received;
+  peer.in.is_invited = engine_.inbox().fetches().invites(peer);
   return {.type = type,
           .channel = EagerAllowance::share_among(by_token_.size()),
           .id = peer.link->partial_bytes_read(),
-          .size = peer.stream.reported};
+          .size = peer.stream.reported,
+          .extra = peer.in.is_invited};
 }
 
 void Links::after_write(Peer& peer) {
@@ -378,7 +397,8 @@ void Links::after_write(Peer& peer) {
     mark_retiring(link);
     mark_dirty(peer);
   } else if (engine_.is_undisturbed(peer) && peer.out.allows_express() && peer.lane.is_closed()) {
-    peer.lane.lend(link, peer.out.express_credit());
+    peer.lane.lend(link, peer.out.express_credit(),
+                   {peer.out.allowance.room_bytes(), peer.out.may_push()});
   }
 }
 

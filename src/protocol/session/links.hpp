@@ -31,6 +31,8 @@ class Links {
 
   /// Queues a numbered frame.
   void send(Peer& peer, const wire::Frame& frame);
+  /// Has the next flush report what has been received.
+  void acknowledge(Peer& peer);
   void mark_dirty(Peer& peer);
   /// Takes the connection back from posting threads, along with any send that one of them wrote.
   void recall(Peer& peer);

@@ -11,8 +11,8 @@ namespace landfall::sim {
 /// Ranks from `first` up to, but not including, `end`.
 std::vector<Rank> ranks(Rank first, Rank end);
 
-/// A message of this size is pulled over a connection of its own, if `eager_bytes` is below it.
-inline constexpr std::uint64_t tile_bytes = 200'000;
+/// Whether or not its head is pushed, 200 KB of it must be pulled over a connection of its own.
+inline constexpr std::uint64_t tile_bytes = (256 << 10) + 200'000;
 /// The longest fault that the scripts expect to be harmless. The contract says "under 5 s".
 inline constexpr Duration hiccup = 4950ms;
 /// A fault that outlasts every deadline.

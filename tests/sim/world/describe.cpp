@@ -16,11 +16,11 @@ constexpr std::array purposes{"control", "bulk", "join", "fence", "health", "sta
 constexpr std::array verdicts{"accepted", "joining",    "running",   "busy",
                               "crossed",  "not_yet",    "lost",      "left",
                               "replaced", "wrong_peer", "unattended"};
-constexpr std::array frame_types{"",         "sync",        "ack",     "ping",    "bye",
-                                 "hang_up",  "heartbeat",   "members", "loss",    "eager",
-                                 "announce", "confirm",     "cancel",  "refuse",  "rewound",
-                                 "probe",    "probe_again", "want",    "resume",  "caught_up",
-                                 "revoke",   "leave",       "grant",   "receipt", "chunk"};
+constexpr std::array frame_types{
+    "",        "sync",    "ack",   "ping",        "bye",  "hang_up", "heartbeat",
+    "members", "loss",    "eager", "announce",    "push", "confirm", "cancel",
+    "refuse",  "rewound", "probe", "probe_again", "want", "resume",  "caught_up",
+    "revoke",  "leave",   "grant", "receipt",     "chunk"};
 static_assert(frame_types.size() == 1 + static_cast<std::size_t>(FrameType::chunk));
 
 const char* name_in(const auto& names, auto value) {

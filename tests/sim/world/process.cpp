@@ -96,8 +96,8 @@ bool Process::copy_if_ready(std::span<const iovec> memory, std::span<const std::
 }
 
 void Process::copy_aside(Operation& operation) {
-  post([&operation](Engine& engine) {
-    protocol::Copies::run(operation);
+  post([this, &operation](Engine& engine) {
+    protocol::Copies::run(operation, [this](auto memory) { return is_ready_to_read(memory); });
     engine.handle_copied(operation);
   });
 }

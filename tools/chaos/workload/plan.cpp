@@ -43,6 +43,7 @@ std::int64_t draw_size(Random& random) {
   if (roll < 1100) return (kib << random.between(0, 8)) + random.between(-1, 1);
   if (roll < 9000) return random.spread(16, 4 * kib);
   if (roll < 9850) return random.spread(4 * kib, 128 * kib);
+  if (roll < 9900) return random.between(128 * kib, 256 * kib);
   if (roll < 9995) return random.spread(128 * kib, 4 * mib);
   return random.spread(4 * mib, 256 * mib);
 }

@@ -1,0 +1,121 @@
+#include "protocol/messaging/fetches.hpp"
+
+#include "protocol/bulk/bulk.hpp"
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+
+/// A sender with a stream of blocks has no round trip to save, and neither has one whose heads wait
+/// for their receives.
+bool Fetches::invites(const Peer& peer) {
+  return peer.in.pulls == 0 && peer.in.early_pushes == 0 &&
+         invitations_.invites(peer.rank(), engine_.wall_time());
+}
+
+void Fetches::open(Peer& peer, Head* head) {
+  close_head(peer);
+  if (head != nullptr) peer.in.open_head.push_back(*head);
+}
+
+void Fetches::close_head(Peer& peer) {
+  if (peer.in.open_head.empty()) return;
+  Head& head = peer.in.open_head.front();
+  head.open.unlink();
+  if (head.receive != nullptr) advance(*head.receive);
+}
+
+void Fetches::handle_push(Peer& peer, const wire::Frame& frame,
+                          std::span<const std::byte> payload) {
+  // The sender waits to hear that the head is off the network.
+  if (frame.extra != 0) engine_.links().acknowledge(peer);
+  if (peer.in.open_head.empty()) return;
+  Head& head = peer.in.open_head.front();
+  if (frame.id != head.message_id) return;
+  if (payload.empty() || frame.tag != head.arrived || payload.size() > head.size - head.arrived)
+    return close_head(peer);
+
+  if (!head.held && !land_or_hold(*head.receive, payload)) return close_head(peer);
+  if (head.held) std::copy_n(payload.data(), payload.size(), &head.held[head.arrived]);
+  head.arrived += payload.size();
+  if (head.arrived == head.size) close_head(peer);
+}
+
+void Fetches::begin(Operation& receive) {
+  Peer& peer = engine_.peer(receive.peer());
+  receive.stage = Operation::Stage::pulling;
+  if (peer.in.pulls++ == 0 && !engine_.is_self(peer)) {
+    const auto evicted = invitations_.note_busy(peer.rank(), engine_.wall_time());
+    if (evicted && engine_.peer(*evicted).in.is_invited)
+      engine_.links().acknowledge(engine_.peer(*evicted));
+  }
+
+  Head* const head = receive.head.get();
+  if (head == nullptr) return pull(receive, 0, receive.size);
+  head->receive = &receive;
+  if (head->size < receive.size) pull(receive, head->size, receive.size);
+  if (head->arrived > 0 && !land_or_hold(receive, {head->held.get(), head->arrived}))
+    head->open.unlink();
+  if (head->charge == 0) head->held.reset();
+  advance(receive);
+}
+
+bool Fetches::land_or_hold(Operation& receive, std::span<const std::byte> bytes) {
+  Head& head = *receive.head;
+  if (engine_.copies().try_to_land(receive, head.landed, bytes)) {
+    head.landed += bytes.size();
+    return true;
+  }
+  Inflow& from = engine_.peer(receive.peer()).in;
+  EarlyBudget& budget = engine_.inbox().budget();
+  if (!budget.admits(from, head.size)) return false;
+  budget.charge(from, head.charge = head.size);
+  if (!head.held) head.held = std::make_unique_for_overwrite<std::byte[]>(head.size);
+  return true;
+}
+
+void Fetches::drop_head(Operation& receive) {
+  if (const auto head = std::move(receive.head))
+    engine_.inbox().budget().refund(engine_.peer(receive.peer()).in, head->charge);
+}
+
+void Fetches::pull(Operation& receive, std::uint64_t from, std::uint64_t to) {
+  receive.with_movers = true;
+  ++engine_.peer(receive.peer()).transfers;
+  const Transfer transfer{.operation = &receive,
+                          .message_id = receive.message_id,
+                          .peer = receive.peer(),
+                          .priority = receive.priority};
+  engine_.tell_bulk([transfer, from, to](Bulk& bulk) { bulk.puller().pull(transfer, from, to); });
+}
+
+void Fetches::advance(Operation& receive) {
+  if (receive.in_copy) return;
+  if (receive.head && receive.bad_buffer == BadBuffer::none) {
+    Head& head = *receive.head;
+    if (head.open.is_linked()) return;
+    if (head.held && !std::exchange(head.went_to_copier, true))
+      return engine_.copies().land_aside(engine_.peer(receive.peer()), receive);
+    if (head.landed < head.size) {
+      if (receive.with_movers) return;
+      pull(receive, head.landed, head.size);
+    }
+    drop_head(receive);
+  }
+  if (receive.with_movers) return;
+  end(receive);
+  engine_.inbox().deliveries().handle_filled(receive);
+}
+
+void Fetches::abort(Operation& receive) {
+  end(receive);
+  if (receive.with_movers)
+    engine_.tell_bulk([&receive](Bulk& bulk) { bulk.puller().abort(receive); });
+}
+
+void Fetches::end(Operation& receive) {
+  if (receive.head) receive.head->open.unlink();
+  if (--engine_.peer(receive.peer()).in.pulls == 0)
+    invitations_.note_idle(receive.peer(), engine_.wall_time());
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "protocol/messaging/invitations.hpp"
+#include "protocol/peer.hpp"
+
+namespace landfall::protocol {
+
+/// Gets each announced message's bytes into its receive: the head as its sender pushes it, and the
+/// rest through the movers.
+///
+/// A head lands in place only where that can neither wait nor crash. Otherwise it is held, and a
+/// copier takes the page faults. Whatever is still missing then is pulled last.
+class Fetches {
+ public:
+  explicit Fetches(Engine& engine) : engine_(engine) {}
+
+  /// Whether the peer may push its next block's head.
+  bool invites(const Peer& peer);
+
+  /// For each announcement, so that the frames which follow go to `head`, or nowhere.
+  void open(Peer& peer, Head* head);
+  void handle_push(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
+  /// No more will come of the peer's open head.
+  void close_head(Peer& peer);
+
+  /// It copies what has arrived already, so it may not be called from within a post.
+  void begin(Operation& receive);
+  /// Follows each release of the buffer. Decides the receive if nothing is left to fetch.
+  void advance(Operation& receive);
+  void abort(Operation& receive);
+  /// The buffer must not be `in_copy`.
+  void drop_head(Operation& receive);
+
+ private:
+  void pull(Operation& receive, std::uint64_t from, std::uint64_t to);
+  /// False if the bytes have neither landed, nor has the head room to hold them.
+  bool land_or_hold(Operation& receive, std::span<const std::byte> bytes);
+  void end(Operation& receive);
+
+  Engine& engine_;
+  Invitations invitations_;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,117 @@
+#include "protocol/messaging/pusher.hpp"
+
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+constexpr auto relaxed = std::memory_order_relaxed;
+
+/// A record of this node's can wait behind all of them.
+constexpr std::uint32_t most_on_their_way = 4;
+/// A message of more heads than this would gain too little.
+constexpr std::uint64_t most_heads_in_a_message = 16;
+/// A head may take this long to send. Its tail's first grant is back after one.
+constexpr double round_trips_in_a_head = 2.5;
+
+using Seconds = std::chrono::duration<double>;
+
+}  // namespace
+
+std::uint32_t Pusher::reserve(const Peer& peer, const Operation& send) {
+  const std::uint32_t limit = peer.out.push.limit_bytes.load(relaxed);
+  if (send.size == 0 || send.size > most_heads_in_a_message * limit) return 0;
+  // A head only fills an idle link. A whole block also saves the movers' work at both ends.
+  const bool is_whole = send.size <= limit;
+  if (on_their_way_++ < (is_whole ? most_on_their_way : 1)) return is_whole ? send.size : limit;
+  unreserve();
+  return 0;
+}
+
+bool Pusher::lay_out(const Operation& send, std::uint32_t offset, std::uint32_t end,
+                     wire::FrameWriter& writer) const {
+  const Slices memory = slices_of(send, offset, end - offset);
+  if (!send.storage && !engine_.host().is_ready_to_read(memory)) return false;
+  for (; offset < end; offset += frame_bytes()) {
+    const std::uint32_t size = std::min(frame_bytes(), end - offset);
+    writer.add_gathered({.type = wire::FrameType::push,
+                         .tag = offset,
+                         .id = send.id,
+                         .size = size,
+                         .extra = offset + size == send.head_bytes},
+                        send.pieces, offset);
+  }
+  return true;
+}
+
+void Pusher::begin(Peer& peer, Operation& send, std::uint32_t written) {
+  end(peer);  // A posting thread that was slow to claim its lane has missed one.
+  Push& push = peer.out.push;
+  push.send = &send;
+  push.size = send.head_bytes;
+  push.written = 0;
+  push.began = written > 0 ? send.posted_at : engine_.wall_time();
+  note_written(peer, written);
+}
+
+void Pusher::note_written(Peer& peer, std::uint32_t end) {
+  Push& push = peer.out.push;
+  peer.stream.sent += (end - push.written + frame_bytes() - 1) / frame_bytes();
+  push.written = end;
+  push.ends_at = peer.stream.sent;
+  if (end == push.size) push.send = nullptr;
+}
+
+void Pusher::write(Peer& peer, wire::FrameWriter& writer) {
+  Push& push = peer.out.push;
+  Operation& send = *push.send;
+  // No more at once, so that records can pass.
+  const std::uint32_t until = std::min(push.size, push.written + 2 * frame_bytes());
+  if (engine_.copies().try_in_place(send,
+                                    [&] { return lay_out(send, push.written, until, writer); }))
+    return note_written(peer, until);
+  writer.add({.type = wire::FrameType::push, .id = send.id});
+  ++peer.stream.sent;
+  end(peer);
+}
+
+void Pusher::handle_acknowledged(Peer& peer) {
+  const Push& push = peer.out.push;
+  if (push.size == 0 || push.send != nullptr || peer.stream.acknowledged < push.ends_at) return;
+  adapt_limit(peer);
+  end(peer);
+}
+
+void Pusher::handle_new_link(Peer& peer) {
+  constexpr double guessed_bytes_per_second = 1.25e9;
+  const Seconds round_trip = peer.link->socket().round_trip();
+  set_limit(peer.out.push, round_trips_in_a_head * round_trip.count() * guessed_bytes_per_second);
+}
+
+/// The time that the last head took includes any queue, so heads shrink when several senders meet.
+void Pusher::adapt_limit(Peer& peer) {
+  constexpr double most_growth = 4;
+  Push& push = peer.out.push;
+  const std::uint32_t limit = push.limit_bytes.load(relaxed);
+  if (push.size < least_head_bytes() || !peer.link) return;
+  const Seconds round_trip = peer.link->socket().round_trip();
+  const Seconds allowed = round_trips_in_a_head * round_trip;
+  const Seconds sending = engine_.wall_time() - push.began - round_trip;
+  const double growth = sending * most_growth <= allowed ? most_growth : allowed / sending;
+  // A short head that was quick says nothing against the limit.
+  if (growth < 1 || push.size * growth > limit) set_limit(push, push.size * growth);
+}
+
+void Pusher::set_limit(Push& push, double bytes) const {
+  constexpr double most_heads = double{wire::max_head_bytes} / (2 * wire::max_eager_bytes);
+  const double least = least_head_bytes();
+  push.limit_bytes.store(std::clamp(bytes, least, least * most_heads), relaxed);
+}
+
+void Pusher::end(Peer& peer) {
+  Push& push = peer.out.push;
+  push.send = nullptr;
+  if (std::exchange(push.size, 0) > 0) unreserve();
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,164 @@
+// Blocks whose first bytes are pushed behind their announcement.
+
+#include "tests/sim/scripts/script.hpp"
+
+namespace landfall::sim {
+namespace {
+
+constexpr std::uint64_t whole_bytes = 200'000;
+constexpr std::uint64_t head_bytes = 256 << 10;
+/// A head takes 2 ms to cross it, so a fault can come at any point of one.
+constexpr Physics gigabit{
+    .latency = 200us, .bytes_per_second = 125'000'000, .socket_bytes = 50'000};
+
+/// An invitation needs a connection.
+void connect(Script& script, Rank from, Rank to) {
+  script.run_until_done(script.transfer(from, to).send);
+  script.run_for(50ms);
+}
+
+std::uint64_t early_bytes(Script& script, Rank rank) {
+  return script.process(rank).process().engine().inbox().budget().used_bytes();
+}
+
+/// Only a block that is pushed whole can pass while bulk connections swallow everything.
+bool is_pushed_whole(Script& script, Rank from, Rank to, std::uint64_t bytes = whole_bytes) {
+  script.swallow_tiles(from, to, 100ms);
+  const Transfer transfer = script.transfer(from, to, bytes, 77);
+  script.run_for(90ms);
+  const bool has_passed = transfer.send.succeeded();
+  script.run_until_done(transfer.send);
+  EXPECT_THAT(transfer, Arrived());
+  return has_passed;
+}
+
+/// Plays `fault` at each stage of a block that fits in its head, and of one that does not.
+void at_each_stage(auto fault) {
+  for (const std::uint64_t bytes : {whole_bytes, tile_bytes}) {
+    sweep(0us, 3ms, 150us, [&](Duration delay) {
+      Script script({.physics = gigabit});
+      connect(script, 0, 1);
+      fault(script, bytes, delay);
+    });
+  }
+}
+
+TEST(Heads, NeedNoGrantUpToTheirSize) {
+  Script script({});
+  connect(script, 0, 1);
+  EXPECT_TRUE(is_pushed_whole(script, 0, 1, head_bytes));
+  EXPECT_FALSE(is_pushed_whole(script, 0, 1, head_bytes + 1));
+}
+
+TEST(Heads, ComeFromWhoeverSentABlockLatelyAmongManyConnections) {
+  constexpr Rank size = 66;
+  Script script({.size = size});
+  for (const Rank peer : ranks(1, size)) script.transfer(peer, 0);
+  script.run_for(200ms);
+  for (const Rank peer : {65, 40, 30}) {
+    script.run_until_done(script.transfer(peer, 0, whole_bytes).send);
+    EXPECT_TRUE(is_pushed_whole(script, peer, 0));
+    EXPECT_TRUE(is_pushed_whole(script, peer, 0, 100'000));
+  }
+}
+
+TEST(Heads, GrowToCoverALongPath) {
+  Script script({.physics = {.latency = 2ms, .socket_bytes = 8 << 20}});
+  connect(script, 0, 1);
+  for (int times = 0; times < 3; ++times)
+    script.run_until_done(script.transfer(0, 1, 2'000'000).send);
+  EXPECT_TRUE(is_pushed_whole(script, 0, 1, 2'000'000));
+}
+
+TEST(Heads, AreHeldOneAtATimeForAReceiverThatPostsLate) {
+  Script script({});
+  connect(script, 0, 1);
+  std::vector<const Record*> sends;
+  for (Tag tag = 0; tag < 8; ++tag) {
+    sends.push_back(&script.send(0, 1, whole_bytes, tag));
+    script.run_for(10ms);
+  }
+  EXPECT_EQ(early_bytes(script, 1) / whole_bytes, 1U);
+  for (Tag tag = 0; tag < 8; ++tag) script.receive(1, 0, whole_bytes, tag);
+  script.run_for(100ms);
+  EXPECT_THAT(sends, Each(Pointee(Succeeded())));
+  EXPECT_EQ(early_bytes(script, 1), 0U);
+  EXPECT_TRUE(is_pushed_whole(script, 0, 1));
+}
+
+TEST(Heads, ThatFindTheBudgetFullArePulledLater) {
+  for (const std::uint64_t budget_bytes : {0, 4000}) {
+    Script script({.config = {.early_budget_bytes = budget_bytes}});
+    connect(script, 0, 1);
+    const Record& send = script.send(0, 1, whole_bytes);
+    script.run_for(50ms);
+    EXPECT_LE(early_bytes(script, 1), budget_bytes);
+    const Transfer transfer{send, script.receive(1, 0, whole_bytes)};
+    script.run_for(50ms);
+    EXPECT_THAT(transfer, Arrived());
+  }
+}
+
+TEST(Heads, MeetAReceiveThatIsPostedWhileTheyArrive) {
+  at_each_stage([](Script& script, std::uint64_t bytes, Duration delay) {
+    const Record& send = script.send(0, 1, bytes);
+    script.run_for(delay);
+    const Transfer transfer{send, script.receive(1, 0, bytes)};
+    script.run_for(50ms);
+    EXPECT_THAT(transfer, Arrived());
+  });
+}
+
+TEST(Heads, AreDroppedByACancelThatWins) {
+  at_each_stage([](Script& script, std::uint64_t bytes, Duration delay) {
+    const Record& send = script.send(0, 1, bytes);
+    script.run_for(delay);
+    script.process(0).cancel_something();
+    script.run_for(50ms);
+    EXPECT_THAT(send, FailedWith(ErrorCode::cancelled));
+    EXPECT_EQ(early_bytes(script, 1), 0U);
+    EXPECT_TRUE(is_pushed_whole(script, 0, 1));
+  });
+}
+
+TEST(Heads, ThatAreCutShortAreCompletedByAPull) {
+  for (const bool is_reset : {true, false}) {
+    at_each_stage([&](Script& script, std::uint64_t bytes, Duration delay) {
+      const Transfer transfer = script.transfer(0, 1, bytes);
+      script.run_for(delay);
+      is_reset ? script.reset_connections(1) : script.flip_a_bit(0, 1);
+      script.run_for(2s);
+      EXPECT_THAT(transfer, Arrived());
+    });
+  }
+}
+
+TEST(Heads, OfAReplacedProcessReachNoReceive) {
+  at_each_stage([](Script& script, std::uint64_t bytes, Duration delay) {
+    script.send(0, 1, bytes);
+    script.run_for(delay);
+    script.kill(0);
+    script.replace(0);
+    const Record& receive = script.receive(1, 0, bytes);
+    script.run_for(50ms);
+    EXPECT_THAT(receive, LostItsPeer());
+    EXPECT_EQ(early_bytes(script, 1), 0U);
+  });
+}
+
+TEST(Heads, SurviveBuffersThatAreNotReady) {
+  for (const std::uint64_t budget_bytes : {0, 64 << 20}) {
+    Script script(
+        {.config = {.early_budget_bytes = budget_bytes}, .physics = {.mover_stall_odds = 4}});
+    connect(script, 0, 1);
+    for (int times = 0; times < 40; ++times) {
+      const Transfer transfer = script.transfer(0, 1, times % 2 == 0 ? whole_bytes : tile_bytes);
+      script.run_until_done(transfer.send);
+      EXPECT_THAT(transfer, Arrived());
+    }
+    EXPECT_EQ(early_bytes(script, 1), 0U);
+  }
+}
+
+}  // namespace
+}  // namespace landfall::sim
