@@ -125,6 +125,7 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
   if (ReceiveQueue* const queue = matcher_.receives_for(envelope.key)) {
     Operation& receive = queue->posted.front();
     matcher_.remove(receive);
+    engine_.outbox().patience().note_arrival(engine_.wall_time());
     deliveries_.match(receive, envelope);
     receive.head = open_head(peer, envelope, false);
     return deliveries_.fill(receive, payload);

@@ -221,6 +221,7 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
   send.sequence = peer.stream.sent++;
   peer.out.window.add();
   peer.out.in_flight.push_back(send);
+  ++in_flight_;
   if (send.size <= engine_.config().eager_bytes)
     peer.out.allowance.count(send.size, is_unscheduled(send), +1);
 }
@@ -228,6 +229,7 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
 void Outbox::end_flight(Operation& send) {
   if (!send.in_flight.is_linked()) return;
   send.in_flight.unlink();
+  --in_flight_;
   Peer& peer = engine_.peer(send.peer());
   if (peer.out.push.send == &send) pusher_.end(peer);
   if (send.size <= engine_.config().eager_bytes)
@@ -293,7 +295,8 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
   }
   SendQueue& queue = *send->queue;
   if (frame.code == ErrorCode::ok) {
-    if (frame.patient != 0) patience_.note_confirm(send->posted_at, engine_.wall_time());
+    if (frame.patient != 0) patience_.note_delayed_confirm(send->posted_at, engine_.wall_time());
+    patience_.note_confirm(in_flight_ == 1);
     count_success(peer.counters(), *send, engine_.wall_time());
     decide(*send, nullptr);
   } else if (frame.code == ErrorCode::too_large) {

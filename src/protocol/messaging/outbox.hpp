@@ -61,6 +61,7 @@ class Outbox {
   Table<SendQueue> queues_;
   SendQueue cancelled_;  ///< Only its `sends` are used.
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
+  std::uint64_t in_flight_ = 0;  ///< To all peers.
   Patience patience_;
   Pusher pusher_;
 };

@@ -11,9 +11,13 @@ namespace landfall::protocol {
 ///
 /// Sent alone, a confirmation costs as much as the record did. But an application that waits for it
 /// would stall, as with Nagle's algorithm and delayed ACKs. Only the sender can tell, so it is
-/// patient while its application keeps posting regardless. If posting stops and then resumes right
-/// after a late confirmation, the application was waiting, and must keep going for longer next
-/// time.
+/// patient while its application keeps posting regardless, or posts only in reaction to messages.
+/// Two things show that it is waiting after all:
+///
+/// - Posting stops, and resumes right after a confirmation that waited in vain for its ride. Then
+///   the application must keep going for longer next time.
+/// - Posts follow the last outstanding confirmation, rather than a message. One that gets a ride
+///   arrives with a message and hides this, so now and then a send is prompt as a test.
 ///
 /// Posting threads share it. A race between them can only misjudge one record.
 class Patience {
@@ -22,30 +26,68 @@ class Patience {
 
   /// Returns whether this send can be patient.
   bool note_post(Time now) {
+    const Event cause = latest_.load(relaxed);
+    if (cause != Event::none) weigh(cause);
+    return keeps_posting(now) && doubts_.load(relaxed) == 0;
+  }
+
+  /// `is_last` says that no other send is unconfirmed.
+  void note_confirm(bool is_last) {
+    if (is_last) latest_.store(Event::last_confirm, relaxed);
+  }
+  void note_delayed_confirm(Time sent_at, Time now) {
+    if (now - sent_at >= longest_wait) late_confirm_at_.store(now, relaxed);
+  }
+  /// A message has found its receive waiting.
+  void note_arrival(Time now) {
+    arrived_at_.store(now, relaxed);
+    latest_.store(Event::arrival, relaxed);
+  }
+
+ private:
+  enum class Event : std::uint8_t { none, arrival, last_confirm };
+
+  static constexpr auto relaxed = std::memory_order_relaxed;
+  static constexpr Duration longest_pause = 400us;
+  static constexpr Duration reaction_time = 200us;
+  static constexpr unsigned enough_reactions = 32;
+  static constexpr int most_doubts = 16;
+  static constexpr unsigned events_between_tests = 32;
+
+  /// Of two ranks in lockstep, the one that is ahead sees a message last. So that counts for less.
+  void weigh(Event cause) {
+    latest_.store(Event::none, relaxed);
+    const int doubts = doubts_.load(relaxed) + (cause == Event::last_confirm ? 2 : -1);
+    const bool is_test = events_.fetch_add(1, relaxed) % events_between_tests == 0;
+    doubts_.store(std::clamp(doubts, is_test ? 1 : 0, most_doubts), relaxed);
+  }
+
+  [[nodiscard]] bool only_reacts() const { return reactions_.load(relaxed) == enough_reactions; }
+
+  bool keeps_posting(Time now) {
     const Duration pause = now - posted_at_.load(relaxed);
     if (pause > longest_pause / 8) posted_at_.store(now, relaxed);
-    if (pause <= longest_pause) return now >= patient_from_.load(relaxed);
+    if (pause <= longest_pause) return only_reacts() || now >= patient_from_.load(relaxed);
 
+    const bool reacts = now - arrived_at_.load(relaxed) < reaction_time;
+    reactions_.store(reacts ? std::min(reactions_.load(relaxed) + 1, enough_reactions) : 0,
+                     relaxed);
     const bool was_waiting = now - late_confirm_at_.load(relaxed) < reaction_time;
     const Duration proof = proof_.load(relaxed);
     proof_.store(std::clamp<Duration>(was_waiting ? 2 * proof : proof / 2, 1ms, 128ms), relaxed);
     patient_from_.store(now + proof_.load(relaxed), relaxed);
-    return false;
+    return only_reacts();
   }
-
-  void note_confirm(Time sent_at, Time now) {
-    if (now - sent_at >= longest_wait) late_confirm_at_.store(now, relaxed);
-  }
-
- private:
-  static constexpr auto relaxed = std::memory_order_relaxed;
-  static constexpr Duration longest_pause = 400us;
-  static constexpr Duration reaction_time = 200us;
 
   alignas(64) std::atomic<Time> posted_at_{};
   std::atomic<Time> patient_from_{};
   std::atomic<Time> late_confirm_at_{};
+  std::atomic<Time> arrived_at_{};
   std::atomic<Duration> proof_{};
+  std::atomic<unsigned> reactions_{0};  ///< In a row.
+  std::atomic<int> doubts_{0};
+  std::atomic<unsigned> events_{0};
+  std::atomic<Event> latest_{Event::none};
 };
 
 }  // namespace landfall::protocol
