@@ -58,8 +58,8 @@ void Copiers::run(Threads::iterator self) {
     Operation& operation = *waiting_.extract(waiting_.begin()).mapped();
     keep_a_spare();
     lock.unlock();
-    protocol::Copies::run(operation,
-                          [](auto memory) { return touch_pages(memory, protocol::Access::write); });
+    protocol::Copies::run(
+        operation, [](auto memory) { return check_many_pages(memory, protocol::Access::write); });
     release_(operation);
     lock.lock();
     ++spares_;

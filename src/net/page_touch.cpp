@@ -8,6 +8,9 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <cinttypes>
+#include <cstdio>
+#include <memory>
 #include <utility>
 
 #include "protocol/base/connection.hpp"
@@ -32,7 +35,7 @@ long copy_in_kernel(std::span<const iovec> memory, const iovec& own, Access acce
 }
 
 bool is_resident(const iovec& part) {
-  std::array<unsigned char, pages_per_call> flags;
+  std::array<unsigned char, 4096> flags;
   const auto start = reinterpret_cast<std::uintptr_t>(part.iov_base);
   const std::uintptr_t end = start + part.iov_len;
   for (auto at = start & ~(page_bytes() - 1); at < end; at += flags.size() * page_bytes()) {
@@ -42,6 +45,24 @@ bool is_resident(const iovec& part) {
       return false;
   }
   return true;
+}
+
+/// Whether the first `most_lines` of the process's map show one private mapping that holds [start,
+/// end) and allows the access. A shared one can still fail, as on a full disk.
+bool is_in_one_mapping(std::uintptr_t start, std::uintptr_t end, Access access,
+                       std::size_t most_lines) {
+  const std::unique_ptr<FILE, int (*)(FILE*)> map(std::fopen("/proc/self/maps", "re"),
+                                                  &std::fclose);
+  std::uintptr_t first = 0;
+  std::uintptr_t last = 0;
+  std::array<char, 4> rights{};
+  for (; map && last <= start && most_lines > 0; --most_lines) {
+    if (std::fscanf(map.get(), "%" SCNxPTR "-%" SCNxPTR " %4c%*[^\n]", &first, &last,
+                    rights.data()) != 3)
+      return false;
+  }
+  return first <= start && end <= last && rights[3] == 'p' &&
+         (access == Access::read ? rights[0] == 'r' : rights[1] == 'w');
 }
 
 /// Calls `touch` with one address in each page, until it returns false.
@@ -76,6 +97,23 @@ bool touch_pages(std::span<const iovec> memory, Access access) {
     return count < bytes.size() || flush();
   };
   return for_each_page(memory, add) && (count == 0 || flush());
+}
+
+bool check_many_pages(std::span<const iovec> memory, Access access) {
+  constexpr std::size_t fewest_parts = 512;
+  constexpr std::size_t touches_for_a_line = 16;  // They take about as long.
+  constexpr std::size_t most_pages_for_a_part = 8;
+  if (memory.size() < fewest_parts) return touch_pages(memory, access);
+  std::uintptr_t start = UINTPTR_MAX;
+  std::uintptr_t end = 0;
+  for (const iovec& part : memory) {
+    start = std::min(start, reinterpret_cast<std::uintptr_t>(part.iov_base));
+    end = std::max(end, reinterpret_cast<std::uintptr_t>(part.iov_base) + part.iov_len);
+  }
+  const bool is_known = (end - start) / page_bytes() <= most_pages_for_a_part * memory.size() &&
+                        is_in_one_mapping(start, end, access, memory.size() / touches_for_a_line) &&
+                        is_resident({reinterpret_cast<void*>(start), end - start});
+  return is_known || touch_pages(memory, access);
 }
 
 /// Of these futex calls one reads the word, and the other adds 0 to it atomically.

@@ -9,6 +9,9 @@ namespace landfall::net {
 /// value in the bytes of `memory`.
 bool touch_pages(std::span<const iovec> memory, protocol::Access access);
 
+/// The same for thousands of pages. If one resident mapping has them all, none needs a touch.
+bool check_many_pages(std::span<const iovec> memory, protocol::Access access);
+
 /// The same at a system call a page, which is how it is done where a sandbox refuses the fast way.
 bool touch_pages_singly(std::span<const iovec> memory, protocol::Access access);
 

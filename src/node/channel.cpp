@@ -50,7 +50,7 @@ OperationId Channel::send_gather(Rank destination, Tag tag, std::span<const Cons
   detail::Draft send = core_->allocate(Kind::send, callback);
   if (send == nullptr) return OperationId::none;
   address(*send, id_, destination, tag, options);
-  detail::set_buffer(*send, pieces);
+  detail::set_buffer(*send, pieces, core_->eager_bytes);
   return core_->post(std::move(send));
 }
 
@@ -69,7 +69,7 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
     std::ranges::copy(bytes, send->storage.get());
   }
   const ConstBuffer copy(send->storage.get(), bytes.size());
-  detail::set_buffer(*send, std::span(&copy, 1));
+  detail::set_buffer(*send, std::span(&copy, 1), alive->eager_bytes);
   send->callback = std::move(callback);
   send->account = core_->copy_budget;
   send->on_completion = [](Operation& done) {

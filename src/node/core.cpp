@@ -74,10 +74,6 @@ std::string fault_in(const Operation& operation, Rank job_size) {
   if (!ranks.empty() && ranks.back() >= job_size) {
     return fmt::format("there is no rank {} in a job of {}", ranks.back(), job_size);
   }
-  if (operation.pieces.size() > max_pieces) {
-    return fmt::format("{} pieces are more than the limit of {}", operation.pieces.size(),
-                       max_pieces);
-  }
   if (operation.size > max_message_bytes) {
     return fmt::format("the message is larger than the limit of {} bytes", max_message_bytes);
   }
@@ -107,6 +103,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
     : rank(membership.rank),
       size(static_cast<Rank>(membership.roster.size())),
       generation(membership.roster[rank].generation),
+      eager_bytes(options.eager_bytes),
       users_queue(queue),
       queue(queue.shared_state()),
       copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, *this->queue)),

@@ -8,6 +8,7 @@
 #include "bootstrap/join.hpp"
 #include "landfall/ordered_queue.hpp"
 #include "net/control_loop.hpp"
+#include "node/buffers.hpp"
 #include "node/copy_budget.hpp"
 #include "node/deferred_posts.hpp"
 
@@ -44,6 +45,7 @@ class Core : public std::enable_shared_from_this<Core> {
   const Rank rank;
   const Rank size;
   const std::uint32_t generation;
+  const std::uint32_t eager_bytes;
   ReadyQueue& users_queue;
   const std::shared_ptr<ReadyQueue> queue;
   const std::shared_ptr<CopyBudget> copy_budget;
@@ -58,16 +60,5 @@ class Core : public std::enable_shared_from_this<Core> {
   std::atomic<bool> closing_ = false;
   protocol::Operation close_request_;
 };
-
-/// Makes `pieces` the operation's buffer.
-template <typename Byte>
-void set_buffer(protocol::Operation& operation, std::span<const BasicBuffer<Byte>> pieces) {
-  for (const auto& piece : pieces) {
-    const auto bytes = piece.bytes();
-    operation.pieces.emplace_back(const_cast<std::byte*>(bytes.data()), bytes.size());
-    operation.capacity += std::min<std::uint64_t>(bytes.size(), max_message_bytes + 1);
-  }
-  if (operation.kind == protocol::Operation::Kind::send) operation.size = operation.capacity;
-}
 
 }  // namespace landfall::detail

@@ -15,8 +15,10 @@ CauseRef bad_buffer(const Operation& operation, BadBuffer whose) {
   const bool is_own = is_senders == (operation.kind == Operation::Kind::send);
   std::string name = is_senders ? "the sender's buffer" : "the receiver's buffer";
   if (is_own && !operation.pieces.empty()) {
-    name = fmt::format("its buffer of {} bytes at {}", operation.capacity,
-                       fmt::ptr(operation.pieces.front().data()));
+    name = fmt::format(
+        "its buffer of {} bytes at {}", operation.capacity,
+        fmt::ptr(
+            (operation.runs ? operation.runs->first_piece() : operation.pieces.front()).data()));
   }
   return make_cause(ErrorCode::invalid_argument,
                     fmt::format("{} cannot be {} (it is unmapped, protected, or past a file's end)",

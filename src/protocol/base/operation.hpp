@@ -13,6 +13,7 @@
 #include "landfall/sources.hpp"
 #include "protocol/base/head.hpp"
 #include "protocol/base/list.hpp"
+#include "protocol/base/runs.hpp"
 #include "wire/frame.hpp"
 #include "wire/member.hpp"
 
@@ -90,6 +91,8 @@ struct Operation final : Job {
   std::uint64_t capacity = 0;  ///< Of `pieces`.
   std::uint64_t size = 0;      ///< Of the message.
   absl::InlinedVector<std::span<std::byte>, 1> pieces;
+  /// A receive's buffer, in place of `pieces`. A tile is fetched into `storage`, and then unpacked.
+  std::unique_ptr<Runs> runs;
   Action action = nullptr;
   Action on_completion = &call_back;
   Engine* engine = nullptr;

@@ -9,6 +9,7 @@ using Kind = Operation::Kind;
 
 void Copies::copy_into(const Operation& receive, std::span<const std::byte> payload,
                        std::uint64_t offset) {
+  if (receive.runs) return receive.runs->unpack(payload);
   for_each_slice(receive, offset, payload.size(), [&](std::span<std::byte> slice) {
     // GCC 12 compiles std::ranges::copy between spans to a loop over single bytes.
     std::copy_n(payload.data(), slice.size(), slice.data());
@@ -19,7 +20,7 @@ void Copies::copy_into(const Operation& receive, std::span<const std::byte> payl
 bool Copies::try_to_land(Operation& receive, std::uint64_t offset,
                          std::span<const std::byte> bytes) {
   if (receive.storage) {
-    copy_into(receive, bytes, offset);
+    std::copy_n(bytes.data(), bytes.size(), &receive.storage[offset]);
     return true;
   }
   const Slices memory = slices_of(receive, offset, bytes.size());
@@ -35,12 +36,17 @@ void Copies::copy_aside(Peer& peer, Operation& operation, std::span<const std::b
   host_.copy_aside(operation);
 }
 
-void Copies::run(const Operation& operation,
+void Copies::run(Operation& operation,
                  absl::FunctionRef<bool(std::span<const iovec>)> is_writable) {
   if (Head* const head = operation.head.get()) {
     const std::span bytes(head->held.get() + head->landed, head->arrived - head->landed);
     if (!is_writable(slices_of(operation, head->landed, bytes.size()))) return;
     return copy_into(operation, bytes, std::exchange(head->landed, head->arrived));
+  }
+  if (operation.runs && !operation.eager &&
+      !is_writable(operation.runs->sample_pages(operation.size))) {
+    operation.bad_buffer = BadBuffer::receivers;
+    return;
   }
   std::byte* next = operation.storage.get();
   if (operation.kind == Kind::receive) return copy_into(operation, {next, operation.size});

@@ -46,7 +46,7 @@ class Copies {
   }
   /// Copies part of a head. False if the buffer is bad or would have to be paged in.
   bool try_to_land(Operation& receive, std::uint64_t offset, std::span<const std::byte> bytes);
-  /// Has a copier land what the head holds.
+  /// Has a copier land what the head holds, or without one, unpack `storage`.
   void land_aside(Peer& peer, Operation& receive) {
     begin(peer, receive);
     host_.copy_aside(receive);
@@ -57,7 +57,7 @@ class Copies {
   static void end(Peer& peer, Operation& operation);
   /// A copier's work. It touches nothing that the Engine does meanwhile.
   /// A head is left where it is unless `is_writable` accepts its part of the buffer.
-  static void run(const Operation& operation,
+  static void run(Operation& operation,
                   absl::FunctionRef<bool(std::span<const iovec>)> is_writable);
 
  private:

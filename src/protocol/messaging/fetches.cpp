@@ -49,6 +49,11 @@ void Fetches::begin(Operation& receive) {
       engine_.links().acknowledge(engine_.peer(*evicted));
   }
 
+  if (receive.runs) {
+    receive.storage = std::make_unique_for_overwrite<std::byte[]>(receive.size);
+    receive.pieces.emplace_back(receive.storage.get(), receive.size);
+  }
+
   Head* const head = receive.head.get();
   if (head == nullptr) return pull(receive, 0, receive.size);
   head->receive = &receive;
@@ -103,6 +108,8 @@ void Fetches::advance(Operation& receive) {
   }
   if (receive.with_movers) return;
   end(receive);
+  if (receive.runs && receive.bad_buffer == BadBuffer::none)
+    return engine_.copies().land_aside(engine_.peer(receive.peer()), receive);
   engine_.inbox().deliveries().handle_filled(receive);
 }
 
