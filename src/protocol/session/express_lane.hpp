@@ -40,18 +40,15 @@ class ExpressLane {
   /// Only the first to ask gets it, until the lane is lent again.
   Room take_room() { return room_.exchange({}); }
 
-  /// On success the operation belongs to the engine, and the caller must call `write`. If the
-  /// engine has to write more of it, the lane closes after that.
-  bool claim(Operation& send, bool is_whole) {
+  /// On success the operation belongs to the engine, and the caller must call `write`.
+  bool claim(Operation& send) {
     std::uintptr_t state = state_.load();
     send.next = newest_in(state);
-    if ((state & free) == 0 ||
-        !state_.compare_exchange_strong(state, reinterpret_cast<std::uintptr_t>(&send) | writing)) {
-      return false;
-    }
-    if (!is_whole) credit_ = 1;
-    return true;
+    return (state & free) != 0 &&
+           state_.compare_exchange_strong(state, reinterpret_cast<std::uintptr_t>(&send) | writing);
   }
+  /// After a claim: makes `write` close the lane, and so wake the engine.
+  void close_after_write() { credit_ = 1; }
 
   /// Returns true if the engine must now be told to look at this peer.
   bool write(std::span<const std::byte> frame) {

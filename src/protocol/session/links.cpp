@@ -139,11 +139,13 @@ std::span<const std::byte> Links::claim_lane(Operation& send, ExpressLane::Space
   Outbox& outbox = engine_.outbox();
   if (!outbox.lay_out_express(send, is_plain ? ExpressLane::Room{} : lane.take_room(), writer))
     return {};
-  if (!lane.claim(send, outbox.pusher().express_bytes(send.head_bytes) == send.head_bytes)) {
+  const bool is_whole = outbox.pusher().express_bytes(send.head_bytes) == send.head_bytes;
+  if (!lane.claim(send)) {
     outbox.withdraw_express(send);
     return {};
   }
   if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
+  if (!is_whole || next_look_.load() == never) lane.close_after_write();
   return writer.bytes();
 }
 
@@ -246,8 +248,40 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   return true;
 }
 
+/// It looks only while messages are on their way, so an idle node has no timer for this.
+void Links::probe_tails() {
+  const Time now = engine_.wall_time();
+  // Either a posting thread sees this and wakes the engine, or its send is found here.
+  next_look_ = never;
+  bool must_look_again = a_lane_was_used_.load();
+  recall_used_lanes();
+  for (Peer& peer : active_) {
+    Sequencer& stream = peer.stream;
+    const std::uint64_t awaited =
+        peer.out.has_unconfirmed() ? peer.out.in_flight.back().sequence + 1 : 0;
+    const auto waited = stream.tail_probe.look(awaited, stream.acknowledged, now);
+    if (!waited) continue;
+    must_look_again = true;
+    const Socket& socket = peer.link->socket();
+    // A posting thread in the lane holds the socket's lock.
+    if (*waited < TailProbe::look_every || peer.lane.was_used() ||
+        *waited < 2 * socket.round_trip())
+      continue;
+    stream.tail_probe.finish();
+    peer.link->ping_owed = true;
+    mark_dirty(peer);
+  }
+  if (must_look_again) look_soon();
+}
+
+void Links::look_soon() {
+  if (next_look_.load(std::memory_order_relaxed) == never)
+    next_look_ = engine_.wall_time() + TailProbe::look_every;
+}
+
 void Links::flush() {
-  while (!holding_confirms_.empty() && deadline() <= engine_.wall_time()) {
+  if (next_look_.load(std::memory_order_relaxed) <= engine_.wall_time()) probe_tails();
+  while (confirms_held_until() <= engine_.wall_time()) {
     Peer& peer = holding_confirms_.front();
     recall(peer);
     peer.holding_confirms.unlink();
@@ -267,6 +301,10 @@ void Links::flush() {
 }
 
 Time Links::deadline() const {
+  return std::min(confirms_held_until(), next_look_.load(std::memory_order_relaxed));
+}
+
+Time Links::confirms_held_until() const {
   return holding_confirms_.empty() ? never : holding_confirms_.front().link->held_until;
 }
 
@@ -381,6 +419,7 @@ wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
 void Links::after_write(Peer& peer) {
   Link& link = *peer.link;
   if (link.last_used == engine_.now()) {
+    if (peer.out.has_unconfirmed()) look_soon();
     peer.linked.unlink();
     linked_.push_back(peer);
   }

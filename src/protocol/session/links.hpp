@@ -71,6 +71,10 @@ class Links {
   void report_signs_of_life(Peer& peer);
   void check_progress(Peer& peer);
 
+  void probe_tails();
+  void look_soon();
+
+  [[nodiscard]] Time confirms_held_until() const;
   void flush(Peer& peer);
   void write_stream(Peer& peer, wire::FrameWriter& writer);
   void write_link_frames(Peer& peer, wire::FrameWriter& writer);
@@ -91,6 +95,7 @@ class Links {
   std::uint32_t retiring_ = 0;
   std::size_t bytes_read_ = 0;  ///< In this turn.
   std::atomic<bool> a_lane_was_used_{false};
+  std::atomic<Time> next_look_{never};  ///< For tails to probe. Posting threads read it.
   bool more_to_read_ = false;
   std::unique_ptr<std::byte[]> read_buffer_;
   std::unique_ptr<std::byte[]> write_buffer_;
