@@ -1,6 +1,7 @@
 #include "chaos/workload/block.hpp"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <memory_resource>
 
@@ -36,6 +37,12 @@ std::pmr::polymorphic_allocator<std::byte> allocator() {
 #endif
 }
 
+std::span<std::byte> middle_page(std::span<std::byte> bytes) {
+  static const auto page_bytes = static_cast<std::size_t>(::sysconf(_SC_PAGESIZE));
+  std::byte* const middle = &bytes[bytes.size() / 2];
+  return {middle - reinterpret_cast<std::uintptr_t>(middle) % page_bytes, page_bytes};
+}
+
 }  // namespace
 
 Block::Block(std::size_t size_bytes)
@@ -45,6 +52,16 @@ Block::Block(std::size_t size_bytes)
 
 void Block::Release::operator()(std::byte* memory) const {
   allocator().deallocate(memory, size_bytes + margin_bytes);
+}
+
+void Block::allow_writing(std::size_t size_bytes, bool is_allowed) const {
+  const auto page = middle_page(bytes().first(size_bytes));
+  ::mprotect(page.data(), page.size(), is_allowed ? PROT_READ | PROT_WRITE : PROT_READ);
+}
+
+void Block::evict_a_page(std::size_t size_bytes) const {
+  const auto page = middle_page(bytes().first(size_bytes));
+  ::madvise(page.data(), page.size(), MADV_REMOVE);
 }
 
 void Quarantine::admit(Block block, Operation& operation) {

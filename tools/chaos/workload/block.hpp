@@ -21,6 +21,11 @@ class Block {
     return {memory_.get(), size_bytes() + margin_bytes};
   }
 
+  // Each affects the page in the middle of the first `size_bytes`, which must span several.
+  void allow_writing(std::size_t size_bytes, bool is_allowed) const;
+  /// The page loses its contents, and the next to touch it takes a fault.
+  void evict_a_page(std::size_t size_bytes) const;
+
  private:
   static constexpr std::size_t margin_bytes = 16;
 

@@ -80,6 +80,9 @@ Plan::Item draw_item(const Plan& plan, Tag lane, std::int64_t size, Random& rand
                   .capacity = static_cast<std::uint32_t>(too_small ? size - random.spread(1, size)
                                                                    : size + spare),
                   .expected = too_small ? ErrorCode::too_large : ErrorCode::ok};
+  // Only above any `eager_bytes` is a read-only buffer an error, and not a crash.
+  if (plan.kind <= Kind::fresh_tags && !too_small && size > 128 * kib && random.one_in(20))
+    item.expected = ErrorCode::invalid_argument;
   if (!plan.needs_notice()) fit_to_service(plan.kind, item, random);
   return item;
 }

@@ -11,6 +11,7 @@ namespace landfall::chaos {
 namespace {
 
 constexpr std::uint32_t largest_copy_bytes = 4 << 10;
+constexpr std::uint32_t largest_record_bytes = 128 << 10;
 
 Rank destination_of(const Operation& send) { return std::countr_zero(send.peers); }
 
@@ -68,7 +69,7 @@ template <typename Buffer>
 std::vector<Buffer> Transfers::pieces_of(const Block& block, std::uint8_t style) {
   std::vector<Buffer> pieces;
   std::span<std::byte> rest = block.bytes();
-  for (auto cuts = (style & in_pieces) != 0 ? random_.spread(1, 32) : 0; cuts > 0; --cuts) {
+  for (auto cuts = (style & in_pieces) != 0 ? random_.spread(1, 256) : 0; cuts > 0; --cuts) {
     const std::size_t size = random_.between(0, std::ssize(rest) / (random_.one_in(2) ? 1 : cuts));
     pieces.emplace_back(rest.first(size));
     rest = rest.subspan(size);
@@ -151,6 +152,12 @@ OperationId Transfers::receive(Operation intent, std::uint32_t capacity, Functio
   intent.style |= draw_style();
   Block block(capacity);
   poison(block.bytes());
+  if (intent.expected == ErrorCode::invalid_argument) {
+    block.allow_writing(intent.size, false);
+  } else if (intent.expected == ErrorCode::ok && intent.size > largest_record_bytes &&
+             random_.one_in(4)) {
+    block.evict_a_page(intent.size);
+  }
   auto pieces = pieces_of<MutableBuffer>(block, intent.style);
   Callback callback = receive_callback(recorder_.begin(intent), std::move(block), std::move(then));
   Sources sources = sources_of(intent.peers);
@@ -176,6 +183,8 @@ void Transfers::accept(Offer offer, Operation& operation, std::uint32_t capacity
 Callback Transfers::receive_callback(Operation& operation, Block block, Function<void()> then) {
   return [this, &operation, block = std::move(block),
           then = std::move(then)](const Completion& done) mutable {
+    if (operation.expected == ErrorCode::invalid_argument)
+      block.allow_writing(operation.size, true);
     inspect_buffer(operation, done, block);
     inspect_completion(operation, done);
     recorder_.finish(operation, done);
