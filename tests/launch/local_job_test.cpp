@@ -100,8 +100,10 @@ TEST(TimeSlice, RequestsCanBeMadeToDoNothing) {
   const auto empty_request = [] { return ::syscall(SYS_sched_setattr, 0, nullptr, 0); };
   std::jthread([&] {
     ignore_slice_requests();
-    std::jthread([&] { EXPECT_EQ(empty_request(), 0) << "the kernel should not have seen it"; });
-  });
+    std::jthread([&] {
+      EXPECT_EQ(empty_request(), 0) << "the kernel should not have seen it";
+    }).join();
+  }).join();
   EXPECT_EQ(empty_request(), -1);
 }
 

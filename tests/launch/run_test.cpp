@@ -61,6 +61,24 @@ TEST_F(RunCommand, PrintsAllThatALargePipeHoldsWhenTheJobEnds) {
   EXPECT_EQ(output().size(), 200'000);
 }
 
+TEST_F(RunCommand, HandlesAFailureWhileNobodyReadsItsOutput) {
+  const Command ranks = ranks_of(2, R"([ $LANDFALL_RANK = 0 ] && exec yes
+                                       [ -e "$WORK/failed" ] && exec touch "$WORK/replaced"
+                                       sleep 1; touch "$WORK/failed"; echo broken >&2; exit 3)",
+                                 {"--restart"});
+  for (const std::string errors_too : {"", "2>&1"}) {
+    std::filesystem::remove(file("failed"));
+    std::filesystem::remove(file("replaced"));
+    start(ranks, "\"$@\" " + errors_too + " | sleep 300; exit");
+    EXPECT_TRUE(eventually([&] { return exists(file("replaced")); })) << errors_too;
+    for (const char* words : {"[1] broken", "rank 1 exited with code 3"}) {
+      EXPECT_TRUE(!errors_too.empty() || eventually([&] {
+        return errors().find(words) != std::string::npos;
+      })) << words;
+    }
+  }
+}
+
 TEST_F(RunCommand, StartsAThousandRanksUnderALowDescriptorLimit) {
 #ifdef __SANITIZE_THREAD__
   GTEST_SKIP() << "ThreadSanitizer takes equal numbers in separate descriptor tables for one file";

@@ -8,6 +8,7 @@
 #include <nlohmann/json.hpp>
 
 #include "launch/local_job.hpp"
+#include "os/affinity.hpp"
 #include "tests/support/temporary_folder.hpp"
 
 namespace landfall::replay {
@@ -83,6 +84,14 @@ TEST_F(Commands, NumbersAreDecimalAndNeverWrap) {
 TEST_F(Commands, AnEmptyRankVariableCountsAsUnset) {
   const launch::Command command = launch::wrapped({"env", "LANDFALL_RANK="}, replay(small_graph()));
   EXPECT_EQ(json::parse(launch::run_command(command))["ranks"], 3);
+}
+
+TEST_F(Commands, LocalRanksDivideOnlyTheCoresThatTheLauncherHas) {
+  const std::vector<unsigned> cores = os::allowed_cores();
+  const std::string two = std::to_string(cores.front()) + "," + std::to_string(cores.back());
+  const launch::Command command = landfall({"replay", small_graph(), "--ranks=2", "--json"});
+  const std::string report = launch::run_command(launch::wrapped({"taskset", "-c", two}, command));
+  EXPECT_EQ(json::parse(report)["cores"], 1);
 }
 
 TEST_F(Commands, ReplayGivesOneDigestFromAFileAFolderOrAJob) {

@@ -17,6 +17,7 @@
 #include "replay/plan/part_file.hpp"
 #include "replay/plan/simulation.hpp"
 #include "replay/run/replay.hpp"
+#include "replay/run/usage.hpp"
 
 namespace landfall::cli {
 namespace {
@@ -25,7 +26,7 @@ constexpr unsigned max_workers = 1024;
 /// The simulation holds every part at once, and takes several times as long as the rest.
 constexpr std::uint64_t most_tasks_simulated_unasked = 2'000'000;
 
-unsigned usable_cores() { return os::allowed_cores().size(); }
+unsigned usable_cores() { return replay::usable_cores(os::allowed_cores().size()); }
 
 Rank ranks_for(const GraphArguments& arguments, const replay::Graph& graph) {
   if (arguments.ranks != 0) return arguments.ranks;
@@ -60,7 +61,8 @@ std::uint64_t GraphArguments::link_bits_per_second() const {
 unsigned GraphArguments::workers_among(Rank ranks_on_host) const {
   if (workers != 0) return workers;
   if (cores != 0) return cores;
-  return std::clamp(std::thread::hardware_concurrency() / ranks_on_host, 1U, usable_cores());
+  const unsigned shared = starts_ranks ? usable_cores() : std::thread::hardware_concurrency();
+  return std::clamp(shared / ranks_on_host, 1U, usable_cores());
 }
 
 unsigned GraphArguments::cores_among(Rank ranks_on_host) const {

@@ -22,6 +22,8 @@ struct GraphArguments {
   std::uint64_t memory_bytes = 0;
   std::optional<bool> simulate;
   bool json = false;
+  /// This process starts the ranks, so they have only its cores among them.
+  bool starts_ranks = false;
 
   void add_to(CLI::App& command);
 

@@ -239,6 +239,7 @@ void add_replay_command(CLI::App& app) {
     if (job.size > 1 || (rank != nullptr && *rank != '\0')) {
       run_as_rank(*arguments, job);
     } else {
+      arguments->starts_ranks = true;
       run_local_ranks(*arguments);
     }
   });

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <future>
+#include <map>
 #include <mutex>
 #include <span>
 
@@ -135,6 +136,13 @@ std::size_t pipes_per_table() {
   return std::clamp<std::size_t>(limit.rlim_cur / 2, 1, max_pipes_per_table);
 }
 
+bool same_file(int one, int other) {
+  struct stat first {};
+  struct stat second {};
+  return ::fstat(one, &first) == 0 && ::fstat(other, &second) == 0 &&
+         first.st_dev == second.st_dev && first.st_ino == second.st_ino;
+}
+
 }  // namespace
 
 OutputRelay::OutputRelay(const std::vector<LabelledPipe>& pipes, const fs::path& scratch) {
@@ -143,15 +151,20 @@ OutputRelay::OutputRelay(const std::vector<LabelledPipe>& pipes, const fs::path&
   stop_pipe_ = open_pipe(stop_path, O_RDWR);
   for (const LabelledPipe& pipe : pipes) make_pipe(pipe.path);
 
+  // Each destination has its own threads, so that errors appear while nobody reads the output.
+  std::map<std::FILE*, std::vector<LabelledPipe>> by_destination;
+  for (const LabelledPipe& pipe : pipes) by_destination[pipe.destination].push_back(pipe);
   const std::size_t share = pipes_per_table();
   try {
-    for (std::size_t first = 0; first < pipes.size(); first += share) {
-      std::promise<void> opened;
-      std::future<void> ready = opened.get_future();
-      threads_.emplace_back(relay,
-                            std::span(pipes).subspan(first, std::min(share, pipes.size() - first)),
-                            stop_path, pipes.size() > share, std::move(opened));
-      ready.get();
+    for (const auto& [destination, own] : by_destination) {
+      for (std::size_t first = 0; first < own.size(); first += share) {
+        std::promise<void> opened;
+        std::future<void> ready = opened.get_future();
+        threads_.emplace_back(relay,
+                              std::span(own).subspan(first, std::min(share, own.size() - first)),
+                              stop_path, pipes.size() > share, std::move(opened));
+        ready.get();
+      }
     }
   } catch (...) {
     stop();
@@ -167,8 +180,10 @@ void OutputRelay::stop() {
 }
 
 void print_whole(std::FILE* destination, std::string_view text) {
-  static std::mutex printing;
-  const std::scoped_lock lock(printing);
+  static const bool one_file = same_file(STDOUT_FILENO, STDERR_FILENO);
+  static std::mutex output;
+  static std::mutex errors;
+  const std::scoped_lock lock(destination == stdout || one_file ? output : errors);
   std::fwrite(text.data(), 1, text.size(), destination);
   std::fflush(destination);
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <future>
 #include <set>
 #include <utility>
 
@@ -18,8 +19,6 @@ constexpr auto time_to_report = 10s;
 constexpr auto time_to_terminate = 2s;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
-
-void say(const std::string& message) { print_whole(stderr, "landfall: " + message + '\n'); }
 
 class Supervisor {
  public:
@@ -43,6 +42,14 @@ class Supervisor {
 
  private:
   enum class Phase : std::uint8_t { running, reporting, terminating, killing };
+
+  /// On another thread, since the job must be handled even while nobody reads the errors.
+  void say(const std::string& message) {
+    said_ = std::async(std::launch::async, [message, earlier = std::move(said_)]() mutable {
+      if (earlier.valid()) earlier.get();
+      print_whole(stderr, "landfall: " + message + '\n');
+    });
+  }
 
   void collect_exits() {
     std::vector<std::pair<Rank, Exit>> ended;
@@ -115,6 +122,7 @@ class Supervisor {
     return std::ranges::all_of(live_, [&](Rank rank) { return ranks_.process(rank).stopped(); });
   }
 
+  std::future<void> said_;
   SignalQueue signals_{{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2}};
   RankSet& ranks_;
   unsigned restarts_;

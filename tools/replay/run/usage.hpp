@@ -25,5 +25,7 @@ std::optional<std::uint64_t> process_status_bytes(std::string_view field);
 
 /// The host's memory, or less if a batch system or a container has put a limit on this process.
 std::uint64_t usable_memory_bytes();
+/// The same for cores: `at_most`, or fewer under a CPU quota.
+unsigned usable_cores(unsigned at_most);
 
 }  // namespace landfall::replay
