@@ -52,7 +52,6 @@ class Scenario:
     alone: list[str] = field(default_factory=list)
     groups: dict[str, str] = field(default_factory=dict)
     fit: dict[str, list[str]] = field(default_factory=dict)
-    columns: dict[str, str] = field(default_factory=dict)
     peer_options: str = ""
     must_keep: str = ""
     options: str = ""  # For every system.

@@ -64,40 +64,7 @@ def summary(comparisons: list[Comparison]) -> str:
 
 def table(heads: list[str], rows: list[list[str]]) -> str:
     lines = [heads, ["---"] * len(heads), *rows]
-    return "\n".join(f"| {' | '.join(cells)} |" for cells in lines)
-
-
-def spread(runs: list[float], failures: int) -> str:
-    figures = f"{median(runs)} ({number(min(runs))} to {number(max(runs))})" if runs else "none"
-    return figures + (f", {failures} failed" if failures else "")
-
-
-def tables(scenario: Scenario, comparison: Comparison) -> str:
-    """Landfall against the best peers, then every system's figures."""
-    rivals = {"best peer": "*"} | {f"best {name}": p for name, p in scenario.groups.items()}
-    rivals["plain MPI"] = PLAIN_MPI
-    verdicts = [
-        [f"`{case}`", median(result.runs[LANDFALL])]
-        + [median(result.runs.get(comparison.best_peer(case, p) or "")) for p in rivals.values()]
-        + [number(comparison.advantage(case))]
-        for case, result in comparison.cases.items()
-    ]
-    details = [
-        [f"`{case}`", setup, spread(runs, len(result.errors.get(setup, [])))]
-        + [number(result.figures[setup].get(key)) for key in scenario.columns.values()]
-        for case, result in comparison.cases.items()
-        for setup, runs in result.runs.items()
-    ]
-    measured = "; ".join(dict.fromkeys(result.measured for result in comparison.cases.values()))
-    return "\n\n".join(
-        [
-            table([scenario.label, "Landfall", *rivals, "advantage"], verdicts),
-            "<details><summary>Every system's figures</summary>",
-            table(["Case", "Set-up", "Median (range)", *scenario.columns], details),
-            f"Measured at {measured}{noise(comparison)}.",
-            "</details>",
-        ]
-    )
+    return "\n".join(f"|{'|'.join(cells)}|" for cells in lines)
 
 
 def trial_table(scenario: Scenario, trials: dict[str, Trials]) -> str:

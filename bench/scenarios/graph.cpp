@@ -125,9 +125,9 @@ Scenario graph_scenario() {
         {std::string(graph.name),
          fmt::format("--graph {}{}", graph.name, machine(graph.recipe.ranks, graph.cores))});
   }
-  // The headline: long enough that even the bound is over 5 s.
-  cases.push_back({"seismic-8x4-long", "--graph seismic-8x4 --tasks 600000" + machine(8, 4)});
-  cases.push_back({"seismic-2x16-long", "--graph seismic-2x16 --tasks 800000" + machine(2, 16)});
+  // The headline: long enough to run for over 5 s.
+  cases.push_back({"seismic-8x4-long", "--graph seismic-8x4 --tasks 520000" + machine(8, 4)});
+  cases.push_back({"seismic-2x16-long", "--graph seismic-2x16 --tasks 720000" + machine(2, 16)});
   add_pattern_cases(cases);
   return {
       .name = "graph",

@@ -2,7 +2,7 @@
 
 import unittest
 
-from comparison import contest, runner
+from comparison import contest, figures, runner, targets
 from comparison.plan import Scenario
 from comparison.results import CaseResult, Comparison, Trials
 
@@ -49,17 +49,44 @@ class VerdictTest(unittest.TestCase):
         )
 
 
+class FiguresTest(unittest.TestCase):
+    SAVED = """
+        [graph incast-2]
+        landfall 9 9 9 ideal=1
+        [graph incast-7]
+        landfall 1 1.2 1.3 ideal=1
+        earlier-0.1.0 0.5
+        mpi-plain failed=2
+        ucx-sleep 1.1 1.4 1.5
+        [graph incast-2]
+        landfall 1 1.02 3 ideal=1
+    """
+
+    def test_only_a_peer_with_runs_can_be_the_best(self) -> None:
+        best = figures.parse(self.SAVED).cases["graph", "incast-7"].best_peer()
+        self.assertEqual(best and best.line(), "ucx-sleep 1.1 1.4 1.5")
+
+    def test_targets_are_judged_by_the_latest_medians(self) -> None:
+        outcomes = targets.outcomes(figures.parse(self.SAVED))
+        self.assertIn("|Incast at 95% of the link|**Missed** on `incast-7`|", outcomes)
+        self.assertIn("|Fan-out at 90% of the link|Not measured|", outcomes)
+
+    def test_a_faulty_line_is_named(self) -> None:
+        with self.assertRaisesRegex(ValueError, "line 2"):
+            figures.parse("[graph incast-2]\nlandfall 1,2")
+
+
 class RunnerTest(unittest.TestCase):
     def test_reads_nested_figures(self) -> None:
-        figures = runner.run(["echo", '{"cases": {"one": {"a": {"b": 2}}}}'], "one", 30)
-        self.assertEqual(figures["a.b"], 2)
+        result = runner.run(["echo", '{"cases": {"one": {"a": {"b": 2}}}}'], "one", 30)
+        self.assertEqual(result["a.b"], 2)
 
     def test_reports_a_hang(self) -> None:
         self.assertIn("time limit", runner.run(["sleep", "600"], "one", 0.1)["error"])
 
     def test_reports_a_crash(self) -> None:
-        figures = runner.run(["sh", "-c", "echo broken >&2; exit 3"], "one", 30)
-        self.assertEqual(figures, {"error": "broken exit code 3"})
+        result = runner.run(["sh", "-c", "echo broken >&2; exit 3"], "one", 30)
+        self.assertEqual(result, {"error": "broken exit code 3"})
 
 
 if __name__ == "__main__":
