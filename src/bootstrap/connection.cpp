@@ -14,6 +14,7 @@ Connection::Connection(os::Descriptor socket, const wire::Endpoint& remote, Hand
     : socket_(std::move(socket)), remote_(remote), handshake_(std::move(handshake)) {}
 
 void Connection::advance() {
+  advanced_at_ = Clock::now();
   while (state_ == State::open && transfer()) {
     if (handshake_.finished()) state_ = State::finished;
     if (stage() == Handshake::Stage::failed) state_ = State::garbled;

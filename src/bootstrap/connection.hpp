@@ -50,6 +50,7 @@ class Connection {
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Handshake::Stage stage() const { return handshake_.stage(); }
   [[nodiscard]] Clock::time_point opened_at() const { return opened_at_; }
+  [[nodiscard]] Clock::time_point advanced_at() const { return advanced_at_; }
 
   /// Call it last. A connection that is still open counts as timed out.
   Outcome conclude();
@@ -63,6 +64,7 @@ class Connection {
   State state_ = State::open;
   int error_ = 0;
   Clock::time_point opened_at_ = Clock::now();
+  Clock::time_point advanced_at_{};
 };
 
 }  // namespace landfall::bootstrap

@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <ctime>
+
 #include "net/progress_thread.hpp"
 
 namespace landfall::net {
@@ -83,6 +85,10 @@ void HealthLoop::refill_reserve() {
     reserve_.push_back(std::move(placeholder));
   }
   is_lending_ = false;
+}
+
+protocol::Duration HealthLoop::cpu_time() {
+  return std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>>(std::clock());
 }
 
 wire::Nonce HealthLoop::random_nonce() { return wire::random_nonce(); }

@@ -37,6 +37,7 @@ class HealthLoop final : public protocol::HealthHost {
   bool is_out_of_descriptors() override { return reserve_.size() < reserved_descriptors; }
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
   protocol::Time clock() override { return os::ElapsedClock::look_for_gaps(); }
+  protocol::Duration cpu_time() override;
   wire::Nonce random_nonce() override;
 
   /// For the control loop, which must not keep a descriptor that the reserve has lent.

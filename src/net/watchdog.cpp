@@ -11,6 +11,14 @@ constexpr unsigned wary_ticks = 30;
 
 }  // namespace
 
+Watchdog::Watchdog(const protocol::Config& config, protocol::SharedState& shared,
+                   std::span<const unsigned> cores, Function<void(protocol::Operation&)> stand_in)
+    : pace_(config.pace()),
+      shared_(shared),
+      cores_(cores.begin(), cores.end()),
+      stand_in_(std::move(stand_in)),
+      thread_(start_spare_thread([this] { serve(); })) {}
+
 void Watchdog::look() {
   protocol::CopyWatch& watch = shared_.copy_watch;
   const protocol::Time now = os::ElapsedClock::now();
@@ -22,30 +30,31 @@ void Watchdog::look() {
     watch.doubt();
     troubled_at_ = os::ElapsedClock::now();
   } else if (watch.is_copying()) {
-    if (now - troubled_at_ > pace_ * 3 / 2) start_stand_in();
+    if (now - troubled_at_ <= pace_ * 3 / 2) return;
+    has_stand_in_ = true;
+    has_stand_in_.notify_one();
   } else if (now - troubled_at_ > wary_ticks * pace_) {
     watch.calm_down();
   }
 }
 
-/// The thread exists before it takes over, so a system that has none to give does no harm.
-void Watchdog::start_stand_in() {
-  join();
-  has_stand_in_ = true;
-  try {
-    thread_ = start_progress_thread(protocol::control_loop, cores_, [this] {
-      if (protocol::Operation* const held = shared_.copy_watch.take_over()) {
-        stand_in_(*held);
-        shared_.copy_watch.hand_back();
-      }
-      has_stand_in_ = false;
-    });
-  } catch (const std::exception&) {
-    has_stand_in_ = false;  // The next look tries again.
+void Watchdog::serve() {
+  for (has_stand_in_.wait(false); !is_stopping_; has_stand_in_.wait(false)) {
+    take_role(protocol::control_loop, cores_);
+    if (protocol::Operation* const held = shared_.copy_watch.take_over()) {
+      stand_in_(*held);
+      shared_.copy_watch.hand_back();
+    }
+    leave_role();
+    has_stand_in_ = false;
+    if (is_stopping_) return;
   }
 }
 
 void Watchdog::join() {
+  is_stopping_ = true;
+  has_stand_in_ = true;
+  has_stand_in_.notify_one();
   if (thread_.joinable()) thread_.join();
 }
 

@@ -13,14 +13,10 @@ namespace landfall::net {
 /// for a while, and if the copy in progress does not end, a stand-in thread runs the Engine.
 class Watchdog {
  public:
-  /// `stand_in` runs on the new thread, and has the Engine until it returns. It gets the operation
-  /// whose copy holds the control thread.
+  /// `stand_in` runs on the stand-in's thread, and has the Engine until it returns. It gets the
+  /// operation whose copy holds the control thread.
   Watchdog(const protocol::Config& config, protocol::SharedState& shared,
-           std::span<const unsigned> cores, Function<void(protocol::Operation&)> stand_in)
-      : pace_(config.pace()),
-        shared_(shared),
-        cores_(cores.begin(), cores.end()),
-        stand_in_(std::move(stand_in)) {}
+           std::span<const unsigned> cores, Function<void(protocol::Operation&)> stand_in);
   ~Watchdog() { join(); }
 
   /// For the health loop, at least once a tick.
@@ -29,7 +25,7 @@ class Watchdog {
   void join();
 
  private:
-  void start_stand_in();
+  void serve();
 
   const protocol::Duration pace_;
   protocol::SharedState& shared_;
@@ -37,6 +33,8 @@ class Watchdog {
   Function<void(protocol::Operation&)> stand_in_;
   protocol::Time troubled_at_{};  ///< The doubt, or the last sight of a stand-in.
   std::atomic<bool> has_stand_in_{false};
+  std::atomic<bool> is_stopping_{false};
+  /// Started with the node, since starting one takes a lock that the page fault may be holding.
   std::thread thread_;
 };
 

@@ -56,6 +56,7 @@ void Engine::take_over(Operation& held) {
 
 void Engine::handle_tick() {
   next_tick_ = now() + config_.tick();
+  shared_.ticks.fetch_add(1, std::memory_order_relaxed);
   connector_.handle_tick();
   links_.handle_tick();
   watchlist_.begin_sweep(wall_time());

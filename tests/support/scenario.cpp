@@ -36,6 +36,7 @@ Scenario::Scenario(Cast cast)
                                .environment = {{marks_variable, marks_file_}},
                                .output = launch::Output::captured,
                                .link_bits_per_second = cast_.link_bits_per_second,
+                               .paths = cast_.paths,
                                .own_networks = cast_.own_networks});
 }
 

@@ -17,6 +17,7 @@ struct Cast {
   /// Needed for cuts, resets and per-rank network settings.
   bool own_networks = false;
   std::uint64_t link_bits_per_second = 0;
+  launch::Paths paths{};
   Configure configure{};
   unsigned workers = 1;
   /// For each wait of the scenario's own.

@@ -18,9 +18,14 @@ class AwakeClock {
   /// A longer gap between two readings is a pause, and counts for no more than `longest_gap`.
   AwakeClock(Time wall, Duration longest_gap) : now_{wall, wall}, longest_gap_(longest_gap) {}
 
-  void advance(Time wall) {
+  /// `cpu_used` is by the whole process. If its other threads have used up a CPU quota, this one
+  /// may wait for seconds, and that is no pause. A process that was stopped has used some too, so
+  /// a very long gap always is one.
+  void advance(Time wall, Duration cpu_used = {}) {
     const Duration gap = wall - now_.wall;
-    now_ = {wall, now_.awake + std::min(gap, longest_gap_)};
+    const bool was_running = gap <= 4 * longest_gap_ && cpu_used >= gap / 40;
+    const bool is_pause = gap > longest_gap_ && !was_running;
+    now_ = {wall, now_.awake + (is_pause ? longest_gap_ : gap)};
     if (gap > longest_gap_) woke_at_ = now_.awake;
   }
 

@@ -140,6 +140,8 @@ class HealthHost {
   virtual void tell_engine(Function<void(HealthClient&)> notice) = 0;
   /// It goes on while the process is stopped or the host is suspended.
   virtual Time clock() = 0;
+  /// That all threads of the process have used.
+  virtual Duration cpu_time() = 0;
   virtual wire::Nonce random_nonce() = 0;
 
  protected:

@@ -58,6 +58,8 @@ struct SharedState {
   /// When the Engine's turn began, or `never` between turns. A process counts as running only up to
   /// then, so one whose control thread is stuck for good is lost, and its peers do not hang.
   std::atomic<Time> turn_began{never};
+  /// The Engine's ticks. They stop too if its thread is stuck between two turns.
+  std::atomic<std::uint32_t> ticks{0};
 };
 
 }  // namespace landfall::protocol

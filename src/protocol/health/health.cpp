@@ -26,6 +26,12 @@ Health::Health(Config config, HealthHost& host, SharedState& shared,
 
 // The turn.
 
+void Health::begin_turn() {
+  const Time now = host_.clock();
+  const bool is_late = now - clock_.wall() > 10 * config_.pace();
+  clock_.advance(now, is_late ? host_.cpu_time() - cpu_time_ : Duration{});
+}
+
 void Health::end_turn() {
   if (is_finished()) return;
   if (clock_.awake() >= next_tick_) handle_tick();
@@ -38,7 +44,7 @@ void Health::end_turn() {
   }
   prober_.handle_turn();
   if (!is_engine_stuck()) dial();
-  gossip_.set_running_until(shared_.turn_began.load(std::memory_order_relaxed));
+  gossip_.set_running_until(engine_running_until());
   spread_news();
   overlay_.flush();
   const bool settles = leases_.advance(clock_.wall());
@@ -64,6 +70,13 @@ void Health::take_in_proofs(bool settles) {
 void Health::handle_tick() {
   // It keeps its phase, so that the period of the probes does not stretch.
   next_tick_ = std::max(next_tick_ + config_.pace(), clock_.awake() + config_.pace() / 2);
+  cpu_time_ = host_.cpu_time();
+  const std::uint32_t engine_ticks = shared_.ticks.load(std::memory_order_relaxed);
+  engine_silence_ += config_.pace();
+  if (std::exchange(engine_ticks_, engine_ticks) != engine_ticks) {
+    engine_ticked_at_ = clock_.wall();
+    engine_silence_ = {};
+  }
   handle_listener();
   if (is_replaced_) return;
   take_in_proofs(false);
@@ -108,9 +121,16 @@ Time Health::deadline() const {
   return std::min(clock_.to_wall(std::min(deadline, prober_.deadline())), leases_.deadline());
 }
 
+/// `never` while the Engine takes its turns.
+Time Health::engine_running_until() const {
+  const bool misses_ticks = stage_ < Stage::handing_over && engine_silence_ > config_.tick();
+  return std::min(shared_.turn_began.load(std::memory_order_relaxed),
+                  misses_ticks ? engine_ticked_at_ : never);
+}
+
 /// A handshake would pass for a proof that the whole process runs.
 bool Health::is_engine_stuck() const {
-  return shared_.turn_began.load(std::memory_order_relaxed) < clock_.wall() - 10 * config_.tick();
+  return engine_running_until() < clock_.wall() - 10 * config_.tick();
 }
 
 void Health::spread_news() {

@@ -41,7 +41,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   Health(Config config, HealthHost& host, SharedState& shared,
          std::span<const wire::Member> members, Time joined_since);
 
-  void begin_turn() { clock_.advance(host_.clock()); }
+  void begin_turn();
   void end_turn();
   /// When the next turn is due at the latest, on the host's clock.
   [[nodiscard]] Time deadline() const;
@@ -104,6 +104,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void note_refused(Rank rank, const std::string& why);
   void send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session);
   void be_replaced(std::uint32_t generation);
+  [[nodiscard]] Time engine_running_until() const;
   [[nodiscard]] bool is_engine_stuck() const;
   void spread_news();
   void continue_closing();
@@ -133,6 +134,10 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   std::uint64_t version_spread_ = 1;
   std::uint64_t version_owed_ = 0;  ///< The news that this closing node must hand over.
   std::uint64_t version_handed_over_ = 0;
+  Duration cpu_time_ = host_.cpu_time();  ///< At the last tick.
+  std::uint32_t engine_ticks_ = 0;
+  Time engine_ticked_at_ = clock_.wall();
+  Duration engine_silence_{};  ///< Counted in ticks, which a pause of the whole process stops too.
   Time next_tick_;
   Time next_news_{};
   Time next_notices_{};

@@ -163,6 +163,22 @@ TEST(Cuts, ALossIsMutualAlthoughTheCutHasHealed) {
   }
 }
 
+/// As when the control thread waits for a lock that a page fault holds.
+TEST(Cuts, ARankThatIsStuckBetweenTwoTurnsStopsVouchingForItself) {
+  for (const Rank waiter : {1, 6}) {
+    Script script(ring);
+    const Record& receive = script.await(waiter, 0);
+    script.pause(0, 4s);
+    script.process(0).process().resume_health();
+    script.run_for(10s);
+    EXPECT_THAT(receive, IsPending());
+    script.pause(0, outage);
+    script.process(0).process().resume_health();
+    script.run_for(error_deadline);
+    EXPECT_THAT(receive, LostItsPeer());
+  }
+}
+
 TEST(Cuts, AStarvedRankLosesOnlyTheDeadAndInTime) {
   Script script({.size = 3});
   const Record& from_healthy = script.await(0, 1);

@@ -104,6 +104,29 @@ TEST(Pace, AThrottledRankCompletesReceivesWhateverBecameOfAThirdRank) {
   }
 }
 
+/// Its workers use up its CPU quota, so the process runs while the library's threads wait.
+TEST(Pace, ARankUnderAQuotaLosesOnlyTheStoppedPeerAndInTime) {
+  for (const Duration gap : {Duration(1200ms), Duration(1600ms), Duration(2s)}) {
+    SCOPED_TRACE(fmt::format("its threads run every {} s", seconds(gap)));
+    Script script({.size = 20});
+    const Record& from_healthy = script.await(0, 10);
+    const Record& from_stopped = script.await(0, 11);
+    const auto run_under_quota = [&](Duration duration) {
+      for (const Time end = script.now() + duration - gap; script.now() <= end;) {
+        script.pause(0, gap - 1ms);
+        script.process(0).process().station().cpu_time += gap / 2;
+        script.run_for(gap);
+      }
+    };
+    run_under_quota(20s);
+    script.pause(11, outage);
+    run_under_quota(10s);
+    EXPECT_THAT(from_stopped, LostItsPeer());
+    run_under_quota(120s);
+    EXPECT_THAT(from_healthy, IsPending());
+  }
+}
+
 TEST(Pace, ARankWithAShorterTimeoutKeepsItsHealthyPeers) {
   for (const Duration timeout : {200ms, 500ms, 1000ms}) {
     SCOPED_TRACE(fmt::format("its timeout is {} s", seconds(timeout)));

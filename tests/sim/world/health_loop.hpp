@@ -30,6 +30,7 @@ class HealthLoop final : public protocol::HealthHost {
   bool is_out_of_descriptors() override { return station_.is_out_of_descriptors(1); }
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
   Time clock() override { return network_.world.now(); }
+  Duration cpu_time() override { return station_.cpu_time; }
   wire::Nonce random_nonce() override { return nonce_from(network_.world.random); }
 
   static wire::Nonce nonce_from(Random& random) {

@@ -46,6 +46,7 @@ struct Station {
   std::uint32_t open_sockets = 0;
   std::uint32_t peak_sockets = 0;
   std::uint64_t dials = 0;
+  Duration cpu_time{};
   std::uint32_t socket_limit = 1 << 30;  ///< What the application's own descriptors leave.
 
   [[nodiscard]] bool is_out_of_descriptors(std::uint32_t reserve) const {

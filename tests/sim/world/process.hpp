@@ -19,6 +19,8 @@ class Process final : public protocol::EngineHost {
   /// Runs `action` now, or when the process is no longer paused.
   void when_awake(Function<void()> action);
   void set_paused(bool paused);
+  /// Lets one thread of a paused process go on.
+  void resume_health() { health_.loop().set_paused(false); }
 
   /// Whether `close` has returned.
   [[nodiscard]] bool has_ended() const { return ended_; }
