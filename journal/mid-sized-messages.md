@@ -34,3 +34,5 @@ arrived. This replaces the rule that looked at the size of one write.
 
 A long frame used to be copied out of the read buffer and back for every packet of it, which is
 quadratic at an MTU of 1,500. Its pieces are now appended, and copied back once.
+
+Larger blocks, and these on a node with many connections, are now [pushed](pushing-heads.md).
