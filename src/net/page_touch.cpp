@@ -29,7 +29,7 @@ std::uintptr_t page_bytes() {
 
 /// Copies between `memory` and `own`, as if that were another process's. Returns the bytes copied.
 long copy_in_kernel(std::span<const iovec> memory, const iovec& own, Access access) {
-  thread_local const pid_t self = getpid();
+  const pid_t self = getpid();  // Not cached, since a forked child may join a node of its own.
   return syscall(access == Access::read ? SYS_process_vm_writev : SYS_process_vm_readv, self,
                  memory.data(), memory.size(), &own, 1UL, 0UL);
 }
