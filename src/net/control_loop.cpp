@@ -147,9 +147,10 @@ void ControlLoop::serve() {
       shared_turns_->await_events();
       if (!should_serve()) return;
     }
-    busy = take_turn(poller_.wait(is_idle && shared_turns_ == nullptr));
+    const auto events = poller_.wait(is_idle && shared_turns_ == nullptr);
+    busy = take_turn(events);
     placement_->update();
-    if (!busy) gather(engine_.wall_time() - idle_since);
+    if (!busy) gather(engine_.wall_time() - idle_since, events.size());
   }
 }
 
@@ -165,12 +166,23 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
     }
   }
   const bool busy = engine_.end_turn();
-  const protocol::Time next_look =
-      movers_.watch_closely(!shared_.copy_watch.is_calm(), engine_.wall_time());
+  next_look_ = movers_.watch_closely(!shared_.copy_watch.is_calm(), engine_.wall_time());
   movers_.dispatch();
   copiers_.take_turn();
-  poller_.wake_by(std::min(engine_.deadline(), next_look), engine_.wall_time());
   return busy;
+}
+
+bool ControlLoop::fall_asleep() {
+  if (!mailbox_.fall_asleep(!engine_.could_use_a_receive())) return false;
+  // Setting the timer takes microseconds, while a worker that was just woken may wait for this
+  // core. So it keeps running between held confirmations, and is set when nobody waits.
+  constexpr protocol::Duration hold = protocol::Patience::longest_wait;
+  const protocol::Time now = engine_.wall_time();
+  if (engine_.links().holds_confirms()) held_confirms_at_ = now;
+  const protocol::Time ahead =
+      now < held_confirms_at_ + hold * 3 / 2 ? now + hold : protocol::never;
+  poller_.wake_by(std::min({engine_.deadline(), next_look_, ahead}), now);
+  return true;
 }
 
 LeaderFollowers::Outcome ControlLoop::take_turn_on_worker() {
@@ -207,13 +219,13 @@ void ControlLoop::run_posted() {
 }
 
 /// A thread that had time to sleep would have nothing to group.
-void ControlLoop::gather(protocol::Duration last_sleep) {
-  if (last_sleep > 200us) return;
-  const protocol::Duration pause = moderator_.pause_for(queue_.backlog());
-  if (pause == protocol::Duration::zero()) return;
+void ControlLoop::gather(protocol::Duration last_sleep, std::size_t sockets) {
+  moderator_.note_backlog(queue_.backlog(), engine_.wall_time());
+  const protocol::Duration pause = moderator_.pause(sockets, queue_.worker_count());
+  if (last_sleep > 200us || pause == protocol::Duration::zero()) return;
   const auto sleep = [pause] { std::this_thread::sleep_for(pause); };
   shared_turns_ != nullptr ? shared_turns_->while_pausing(sleep) : sleep();
-  moderator_.note_backlog_after_pause(queue_.backlog());
+  moderator_.note_backlog_after_pause(queue_.backlog(), os::ElapsedClock::now());
 }
 
 /// The closed engine fails whatever it is given, so late posts need no path of their own.

@@ -84,7 +84,8 @@ class ControlLoop final : public protocol::EngineHost {
   /// Returns true if another turn is due now.
   bool take_turn(std::span<const epoll_event> events);
   LeaderFollowers::Outcome take_turn_on_worker();
-  bool fall_asleep() { return mailbox_.fall_asleep(!engine_.could_use_a_receive()); }
+  /// Sets the timer, unless posts have come in and the loop must not block.
+  bool fall_asleep();
   [[nodiscard]] bool should_serve() const { return !engine_.is_finished() && !is_relieved_; }
   void stand_in(protocol::Operation& held);
   void relieve_stand_in(protocol::Operation& held);
@@ -92,7 +93,7 @@ class ControlLoop final : public protocol::EngineHost {
   template <typename Command>
   void post_command(Command command);
   void post(Job* job, bool can_wait);
-  void gather(protocol::Duration last_sleep);
+  void gather(protocol::Duration last_sleep, std::size_t sockets);
   void run_after_end();
 
   static thread_local const ControlLoop* this_threads_loop_;
@@ -110,6 +111,8 @@ class ControlLoop final : public protocol::EngineHost {
   Watchdog watchdog_;
   HealthLoop health_;
   Moderator moderator_;
+  protocol::Time next_look_ = protocol::never;  ///< At the movers.
+  protocol::Time held_confirms_at_{};
   bool is_relieved_ = false;
 
   const int nice_;

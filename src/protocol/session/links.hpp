@@ -55,6 +55,7 @@ class Links {
   void retire_spare_links();
   void retire(Peer& peer);
   [[nodiscard]] Time deadline() const;
+  [[nodiscard]] bool holds_confirms() const { return !holding_confirms_.empty(); }
   [[nodiscard]] bool empty() const { return linked_.empty(); }
 
  private:
