@@ -23,11 +23,11 @@ constexpr Duration longest_rest = 2s;
 
 /// In cores. With less work than this, the threads need no free core.
 constexpr double least_running = 0.02;
-/// In cores. With less than this, they take no worker, however many there are.
-constexpr double least_load = 0.1;
+/// In cores. Records alone are no reason to take a worker.
+constexpr double least_moving = 0.1;
 /// How much of the rank's CPU time a borrowed core may spend idle. It is less while tasks wait.
 constexpr double most_waste = 0.22;
-constexpr double most_waste_under_backlog = 0.05;
+constexpr double most_waste_under_backlog = 0.02;
 
 double ratio(Duration part, Duration whole) { return std::chrono::duration<double>(part) / whole; }
 
@@ -54,14 +54,13 @@ void PlacementPolicy::review_home() {
   if (!home_.empty() && sampled_at_ - settled_at_ >= settling_time && intruders_ > 0.5) back_off();
 }
 
-/// With a backlog the other workers lose nothing but the lent core's idle time. Without one, the
-/// program may run one task on each worker in lockstep, and then it would take twice as long.
+/// Idle workers without a backlog may mean a program that runs one task on each worker in lockstep,
+/// which a loan would make twice as slow.
 bool PlacementPolicy::is_worth_a_worker(double leniency) const {
-  if (!workers_fill_cores_) return false;
-  const double waste = (1 - leniency * running_) / static_cast<double>(cores_);
-  if (has_backlog()) return waste <= most_waste_under_backlog && leniency * running_ >= least_load;
-  return waste <= most_waste && leniency * moving_ >= least_load &&
-         sampled_at_ - idle_workers_seen_at_ > recently;
+  if (!workers_fill_cores_ || leniency * moving_ < least_moving) return false;
+  const double waste = (1 - running_) / static_cast<double>(cores_);
+  if (has_backlog()) return waste <= leniency * most_waste_under_backlog;
+  return waste <= leniency * most_waste && sampled_at_ - idle_workers_seen_at_ > recently;
 }
 
 bool PlacementPolicy::has_backlog() const { return sampled_at_ - backlog_seen_at_ < recently; }

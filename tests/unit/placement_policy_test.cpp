@@ -87,11 +87,11 @@ TEST(PlacementPolicy, BorrowsOnlyWhenThatFreesACoreAndLeavesAWorker) {
 
 TEST(PlacementPolicy, WhileTasksWaitOnlyALargeRankLetsACoreIdle) {
   BusyRank small(4);
-  BusyRank large(32);
+  BusyRank large(64);
   small.backlog = large.backlog = 3;
   EXPECT_EQ(small.run(1s), 0s);
   EXPECT_GE(large.run(1s), 990ms);
-  small.moving = 0.9;
+  small.moving = 0.95;
   EXPECT_GE(small.run(1s), 950ms);
 }
 
@@ -123,12 +123,13 @@ TEST(PlacementPolicy, SeldomBorrowsFromAProgramInLockstep) {
   EXPECT_LE(rank.run(20s), 1s);
 }
 
-TEST(PlacementPolicy, BorrowsForRecordsAloneOnlyWhileTasksWait) {
+TEST(PlacementPolicy, RecordsAloneNeitherBeginALoanNorKeepOne) {
   BusyRank rank(16);
-  rank.records = std::exchange(rank.moving, 0);
-  EXPECT_EQ(rank.run(1s), 0s);
   rank.backlog = 1;
-  EXPECT_GE(rank.run(1s), 990ms);
+  rank.records = 0.6;
+  EXPECT_GT(rank.run(1s), 0s);
+  rank.moving = 0;
+  EXPECT_LE(rank.run(1s), 20ms);
 }
 
 TEST(PlacementPolicy, SeldomTriesAHomeThatOthersUseToo) {
