@@ -44,3 +44,65 @@ inserts and erases a key, and tombstones force rehashing. A chained, intrusive t
 Messages of 16 and 32 KiB ran at 2.2 and 2.1 GB/s sent at once, and at 2.9 and 3.9 pulled by the
 movers, while a lone pulled message takes some 300 us longer. So a run of them is pulled, and a lone one is not:
 see [mid-sized-messages.md](mid-sized-messages.md).
+
+## Beside workers of default priority
+
+The figures above were taken with workers in `SCHED_IDLE` whose tasks entered the kernel. Without
+either, `seismic-8x4` took about 2.5 s against 1.81 over ideal links, and `seismic-2x16` about 1.68.
+A profile and a scheduler trace of the hub's cores, on a quiet 32-core host, in % of those cores:
+
+| Hub of | Workers | Control thread | Movers | Idle | Idle while |
+|---|---|---|---|---|---|
+| `8x4` | 75 | 11 | 5 | 8.6 | A peer's control thread waits for a core: 5.0 |
+| `2x16` | 78 | 3 | 1.5 | 17.6 | Its own control thread is in a turn: 7.6. A worker waits on another core: 3.7 |
+
+The guess had been that the hub's own CPU was everything. It is the largest part on `8x4`, but the
+part that could be removed was the hub waiting for other ranks.
+
+**Waiting for a core.** A thread that wakes sooner after its turn than that turn lasted has used more
+than its share, so the kernel leaves the worker running, and looks again only at the 4 ms tick. It also
+looks whenever the running thread reads its CPU clock, which the old tasks did by accident. Posting
+threads now do it on purpose, at most every 120 us. Two runs each:
+
+| | `8x4`, s | Its record p99, ms | `2x16`, s | Its p99 |
+|---|---|---|---|---|
+| Before | 2.56, 2.57 | 3.5, 3.3 | 1.67, 1.60 | 2.9, 2.7 |
+| **Reading the CPU clock** | 2.45, 2.45 | 2.2, 2.1 | 1.65, 1.60 | 2.7, 2.4 |
+| `sched_yield` | 2.56, 2.44 | 2.1, 1.7 | 1.60, 1.56 | 2.3, 2.1 |
+
+Yielding is a little better here, but a poster beside any other busy thread would give its slice away
+each time. The clock costs half a percent of the hub.
+
+The rival was to [run turns as jobs](patches/turns-as-jobs.patch) that a posting thread pushes once
+the pause is over, so that nobody is pre-empted. Together with the patch's other changes it took `8x4`
+from 2.54 and 2.48 s to 2.49 and 2.38, with a p99 of 2.9 and 2.2 ms, and did nothing for `2x16`. That is
+the same gain, for lending the engine to the workers of a queue that never offered them.
+
+**The length of the pause.** On the hub of `8x4` a turn came every 730 us and took 300, nearly half of
+it fixed: the wake-up, and a packet and an acknowledgement for each of four sockets. On `2x16` there is
+one socket for 16 workers, and the pause only made a record's median wait 850 us, which starved the hub.
+One limit for both cannot be right. It is now 800 us for the wake-up and for each socket, divided by
+the workers, and at most 1 ms. On three ranks of two cores that took the seismic graph from 1.87 to 1.90 s
+down to 1.81, against 1.60 over ideal links, and its median record wait from 270 up to 440 us.
+
+Tried without gain:
+
+- **Writing before reading,** again. TCP's acknowledgement should then ride on our data, but the control
+  thread's CPU did not change.
+- **Ending the pause when a poster sees no backlog.** Level on `8x4`, and 4 to 6% slower on `2x16`, both
+  with a limit of 1 ms.
+- **A pause that follows the last turn's completions.** Groups never begin, since an ungrouped turn has
+  few. A five-point stencil ran 1% slower.
+- **Prefetching the receives of a whole read.** It saved 0.1 to 0.35 of the 1.5 us that taking in a
+  record costs, which is 1% of the loss.
+- **Fewer clock readings.** All of them are 0.6% of the control thread.
+
+**What is left** is mostly memory. Where the kernel zeroes new pages, as Debian's does, that is a quarter
+of the control thread under `rate`, all of it inside `sendmsg`. Copies and checksums are another
+quarter to a third. Landfall's own part of a post is under 1% of the hub.
+
+**A chain of records** through eight ranks lost to UCX because of its confirmations. The kernel often wakes
+the worker on the control thread's core when the rank is nearly idle, and the worker then waited the
+22 us that writing the confirmation takes. A rank that only reacts to messages is now patient. Holding a
+confirmation needs the timer, and setting that costs up to 8 us in a virtual machine, so it is kept
+running between holds.
