@@ -3,225 +3,201 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <deque>
-#include <random>
+#include <numeric>
 
-namespace landfall::protocol {
+#include "tests/unit/bulk_star.hpp"
+
+namespace landfall::protocol::test {
 namespace {
 
 constexpr std::uint64_t min_bytes = 128 << 10;
-constexpr std::uint64_t packet_bytes = 8 << 10;
+constexpr std::uint64_t mib = 1 << 20;
+constexpr std::uint64_t endless = 4096 * mib;
 
-struct Path {
-  double bits_per_second = 0;
-  Duration round_trip{};
-  Duration mean_stall{};  ///< Packets are held, and let go together, about this often.
-  std::uint64_t burst_bytes = 0;
-};
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
-struct Outcome {
-  double use = 0;  ///< Of the link's rate.
-  Duration mean_queue{};
-  double urgent_part = 0;  ///< Of all bytes, those from the first sender.
-};
+double seconds_on_link(const BulkStar& star, std::uint64_t bytes) {
+  return 8 * static_cast<double>(bytes) / star.physics.link_rate;
+}
 
-/// A receiver that pulls endless tiles over one link, and prefers the senders in their order.
-class Model {
+enum class Way : std::uint8_t { in, out };
+
+/// Endless tiles between rank 0 and each other rank. Rank 1's is the most urgent.
+class Hub : public BulkStar {
  public:
-  Model(Path path, std::size_t senders) : path_(path), senders_(senders) {
-    for (Sender& sender : senders_) window.note_round_trip(sender.share, path.round_trip);
-  }
-
-  Outcome run(Duration length) {
-    const Time end = now_ + length;
-    std::uint64_t bytes = 0;
-    std::uint64_t urgent_bytes = 0;
-    std::int64_t packets = 0;
-    Duration queued{};
-    while (now_ < end) {
-      grant();
-      for (Sender& sender : senders_) send(sender);
-      now_ = std::min({end, window.deadline(), wire_.empty() ? never : wire_.front().arrives_at});
-      if (wire_.empty() || wire_.front().arrives_at > now_) continue;
-      const Packet packet = wire_.front();
-      wire_.pop_front();
-      receive(packet);
-      bytes += packet.bytes;
-      if (packet.sender == &senders_.front()) urgent_bytes += packet.bytes;
-      queued += packet.queued;
-      ++packets;
+  Hub(Way way, Rank peers, StarPhysics physics, Duration settling = 300ms)
+      : BulkStar(peers + 1, physics) {
+    for (Rank peer = 1; peer <= peers; ++peer) {
+      const auto priority = -static_cast<std::int32_t>(peer);
+      way == Way::in ? start(peer, 0, endless, priority) : start(0, peer, endless, priority);
     }
-    return {.use = std::chrono::duration<double>(time_on_link(bytes)) / length,
-            .mean_queue = queued / std::max<std::int64_t>(packets, 1),
-            .urgent_part = static_cast<double>(urgent_bytes) / static_cast<double>(bytes)};
+    run_for(settling);
   }
 
-  void stop(std::size_t sender) { senders_[sender].stopped = true; }
-  void change(Path path) { path_ = path; }
-
-  Window window{min_bytes};
-
- private:
-  struct Sender {
-    Window::Share share;
-    std::deque<Window::Flight> flights;
-    std::uint64_t unsent_bytes = 0;
-    std::uint64_t wire_bytes = 0;
-    std::uint64_t received_bytes = 0;  ///< Of the first flight.
-    bool stopped = false;
-  };
-
-  struct Packet {
-    Sender* sender;
-    std::uint64_t bytes;
-    Duration queued;
-    Time arrives_at;
-  };
-
-  [[nodiscard]] Duration time_on_link(std::uint64_t bytes) const {
-    return std::chrono::duration_cast<Duration>(8s * static_cast<double>(bytes) /
-                                                path_.bits_per_second);
+  /// Returns the use of rank 0's link.
+  double measure(Duration length = 400ms) {
+    reset_figures();
+    run_for(length);
+    return use_by(0);
   }
 
-  void grant() {
-    window.expire(now_);
-    window.note_rivals(senders_.size());
-    for (Sender& sender : senders_) {
-      while (window.allows(sender.share, senders_.size() == 1)) {
-        if (!window.has_room_for(sender.share)) return;
-        const std::uint64_t bytes = window.chunk_bytes();
-        window.issue(sender.flights.emplace_back(), sender.share, bytes, now_);
-        sender.unsent_bytes += bytes;
-      }
-    }
+  /// Of what is left after the turns that keep the others from starving.
+  [[nodiscard]] double urgent_part() const {
+    return use_by(1) / use_by(0) * fairness_period / (fairness_period - 1);
   }
-
-  void send(Sender& sender) {
-    const auto rivals = std::ranges::count_if(
-        senders_, [](const Sender& other) { return other.share.counted_flights > 0; });
-    const std::uint64_t limit = std::max<std::uint64_t>(
-        window.wire_limit_bytes(sender.share) / std::max<std::ptrdiff_t>(rivals, 1), min_bytes / 2);
-    while (!sender.stopped && sender.unsent_bytes > 0 && sender.wire_bytes < limit) {
-      const std::uint64_t bytes = std::min(sender.unsent_bytes, packet_bytes);
-      sender.unsent_bytes -= bytes;
-      sender.wire_bytes += bytes;
-      while (released_at_ < now_) {
-        const Duration stall =
-            std::chrono::duration_cast<Duration>(path_.mean_stall * stalls_(random_));
-        released_at_ = now_ + stall;
-      }
-      const Time at_link = released_at_ + path_.round_trip;
-      const std::uint64_t in_burst = std::min(bytes, path_.burst_bytes);
-      path_.burst_bytes -= in_burst;
-      const Time served_from = std::max(link_free_at_, at_link);
-      link_free_at_ = served_from + time_on_link(bytes - in_burst);
-      wire_.push_back({&sender, bytes, served_from - at_link, link_free_at_});
-    }
-  }
-
-  void receive(const Packet& packet) {
-    Sender& sender = *packet.sender;
-    sender.wire_bytes -= packet.bytes;
-    sender.received_bytes += packet.bytes;
-    while (!sender.flights.empty() && sender.received_bytes >= sender.flights.front().bytes) {
-      sender.received_bytes -= sender.flights.front().bytes;
-      window.arrive(sender.flights.front(), now_);
-      sender.flights.pop_front();
-    }
-  }
-
-  Path path_;
-  std::vector<Sender> senders_;
-  std::deque<Packet> wire_;
-  Time now_ = Time{} + 1s;
-  Time released_at_{};
-  Time link_free_at_{};
-  std::mt19937 random_{1};
-  std::exponential_distribution<double> stalls_;
 };
 
-Outcome settled(Path path, std::size_t senders = 1) {
-  Model model(path, senders);
-  model.run(300ms);
-  return model.run(1s);
-}
+class EitherWay : public testing::TestWithParam<Way> {};
 
-TEST(Window, FillsAShortLinkWithAShortQueue) {
+TEST_P(EitherWay, FillsAShortLinkWithAShortQueueAndTheUrgentTile) {
   for (const double rate : {10e9, 25e9}) {
-    const Outcome outcome = settled({.bits_per_second = rate, .round_trip = 20us}, 8);
-    EXPECT_GT(outcome.use, 0.95);
-    EXPECT_LT(outcome.mean_queue, 120us);
+    Hub hub(GetParam(), 8, {.link_rate = rate}, 100ms);
+    EXPECT_GT(hub.measure(200ms), 0.95);
+    EXPECT_LT(hub.queue_delay(0.5), 120us);
+    EXPECT_LT(hub.queue_delay(0.99), 250us);
+    EXPECT_GT(hub.urgent_part(), 0.9);
   }
 }
+
+TEST_P(EitherWay, FillsALinkWhosePathsCarryAQuarterEach) {
+  Hub hub(GetParam(), 7, {.path_rate = 2.5e9});
+  EXPECT_GT(hub.measure(), 0.9);
+  EXPECT_LT(hub.queue_delay(0.5), 300us);
+}
+
+TEST_P(EitherWay, FillsALinkWhoseFlowsCarryATenthEach) {
+  for (const Rank peers : {1, 7}) {
+    Hub hub(GetParam(), peers, {.flow_rate = 1e9});
+    EXPECT_GT(hub.measure(), 0.9) << peers;
+    EXPECT_LT(hub.queue_delay(0.5), 500us) << peers;
+  }
+}
+
+TEST_P(EitherWay, UsesEveryLongSlowPathFromTheStart) {
+  Hub hub(GetParam(), 7, {.link_rate = 5e9, .path_rate = 0.5e9, .round_trip = 2ms}, 30ms);
+  EXPECT_GT(hub.measure(100ms), 0.9 * 0.7);
+}
+
+TEST_P(EitherWay, LearnsToServeTheUrgentPeerAloneOnALongLinkThatItFills) {
+  Hub hub(GetParam(), 8, {.round_trip = 2ms}, 1s);
+  EXPECT_GT(hub.measure(1s), 0.95);
+  EXPECT_GT(hub.urgent_part(), 0.85);
+}
+
+TEST_P(EitherWay, GivesTheLinkToOthersWhenTheUrgentPeerStops) {
+  Hub hub(GetParam(), 3, {}, 0ms);
+  hub.measure(100ms);
+  EXPECT_GT(hub.urgent_part(), 0.9);
+  hub.pause(1);
+  EXPECT_GT(hub.measure(100ms), 0.9);
+}
+
+INSTANTIATE_TEST_SUITE_P(Window, EitherWay, testing::Values(Way::in, Way::out),
+                         [](const auto& info) { return info.param == Way::in ? "In" : "Out"; });
 
 TEST(Window, FillsALongSteadyLinkWithAQueueShorterThanItsRoundTrip) {
-  const Outcome outcome = settled({.bits_per_second = 10e9, .round_trip = 2ms});
-  EXPECT_GT(outcome.use, 0.95);
-  EXPECT_LT(outcome.mean_queue, 2ms);
+  Hub hub(Way::in, 1, {.round_trip = 2ms});
+  EXPECT_GT(hub.measure(1s), 0.95);
+  EXPECT_LT(hub.queue_delay(0.5), 2ms);
 }
 
 TEST(Window, FillsALinkWhoseUsualRoundTripIsManyTimesItsLeast) {
-  const Outcome outcome =
-      settled({.bits_per_second = 3e9, .round_trip = 400us, .mean_stall = 1ms}, 3);
-  EXPECT_GT(outcome.use, 0.85);
-  EXPECT_LT(outcome.mean_queue, 8ms);
+  Hub hub(Way::in, 3, {.link_rate = 3e9, .round_trip = 400us, .mean_stall = 1ms});
+  EXPECT_GT(hub.measure(1s), 0.85);
+  EXPECT_LT(hub.queue_delay(0.99), 8ms);
+}
+
+/// One flow that halves its window at each loss would get about a third.
+TEST(Window, AddsFlowsOnALongPathThatLosesPackets) {
+  Hub hub(Way::in, 1, {.link_rate = 5e9, .round_trip = 2ms, .loss = 0.003}, 1s);
+  EXPECT_GT(hub.measure(2s), 0.5);
 }
 
 TEST(Window, FollowsALinkThatSlowsAndRecovers) {
-  const Path fast{.bits_per_second = 10e9, .round_trip = 20us};
-  Model model(fast, 1);
-  model.run(100ms);
-  model.change({.bits_per_second = 1e9, .round_trip = 20us});
-  model.run(1s);
-  EXPECT_NEAR(8 * model.window.bytes_per_second(), 1e9, 1e8);
-  model.change(fast);
-  model.run(50ms);
-  EXPECT_GT(model.run(50ms).use, 0.95);
+  Hub hub(Way::in, 1, {.link_rate = 40e9}, 50ms);
+  hub.physics.link_rate = 4e9;
+  hub.run_for(1s);
+  EXPECT_GT(hub.measure(100ms), 0.95);
+  EXPECT_LT(hub.queue_delay(0.5), 300us);
+  hub.physics.link_rate = 40e9;
+  hub.run_for(50ms);
+  EXPECT_GT(hub.measure(50ms), 0.95);
 }
 
 TEST(Window, KeepsPrioritiesOnASlowLinkThatStartsWithABurst) {
-  Model model({.bits_per_second = 16e6, .round_trip = 20us, .burst_bytes = 128 << 10}, 4);
-  const Outcome outcome = model.run(7s);
-  EXPECT_GT(outcome.use, 0.95);
-  EXPECT_GT(outcome.urgent_part, 0.85);
+  Hub hub(Way::in, 4, {.link_rate = 16e6}, 0ms);
+  EXPECT_GT(hub.measure(7s), 0.95);
+  EXPECT_GT(hub.urgent_part(), 0.85);
 }
 
-TEST(Window, LearnsToServeTheUrgentSenderAloneOnALongLinkThatItFills) {
-  Model model({.bits_per_second = 10e9, .round_trip = 2ms}, 8);
-  model.run(1s);
-  const Outcome outcome = model.run(1s);
-  EXPECT_GT(outcome.use, 0.95);
-  EXPECT_GT(outcome.urgent_part, 0.85);
+TEST(Window, FillsALinkWithSmallBlocksFromAnyNumberOfSenders) {
+  for (const Rank senders : {2, 7, 31}) {
+    BulkStar star(senders + 1, {});
+    std::mt19937 random(senders);
+    std::uint64_t bytes = 0;
+    for (int i = 0; i < 2000; ++i) {
+      const std::uint64_t size = std::uint64_t{8192} << random() % 6;
+      star.start(1 + random() % senders, 0, size, static_cast<std::int32_t>(random() % 100));
+      bytes += size;
+    }
+    EXPECT_GT(seconds_on_link(star, bytes) / seconds(star.finish()), 0.95) << senders;
+    EXPECT_LT(star.queue_delay(0.99), 500us) << senders;
+  }
 }
 
-TEST(Window, GivesTheLinkToOthersWhenTheUrgentSenderStops) {
-  Model model({.bits_per_second = 10e9, .round_trip = 20us}, 3);
-  EXPECT_GT(model.run(100ms).urgent_part, 0.9);
-  model.stop(0);
-  EXPECT_GT(model.run(100ms).use, 0.9);
+TEST(Window, FetchesABlockOverALongPathInOneRoundTripOnceAFewHavePassed) {
+  constexpr Duration round_trip = 2ms;
+  BulkStar star(2, {.round_trip = round_trip});
+  Duration took{};
+  for (int i = 0; i < 8; ++i) {
+    star.start(1, 0, 200'000);
+    took = star.finish();
+    star.run_for(10ms);
+  }
+  EXPECT_LT(took, 2 * round_trip);  // Half of one is for the announcement.
 }
 
-TEST(Window, StartsAgainFromTheLeastAfterACollapse) {
-  Model model({.bits_per_second = 10e9, .round_trip = 20us}, 1);
-  model.run(100ms);
-  EXPECT_GT(model.window.chunk_bytes(), min_bytes);
-  model.window.collapse();
-  EXPECT_LT(model.window.chunk_bytes(), min_bytes / 2);
+TEST(Window, KeepsEveryLinkBusyInAnAllToAllWhateverTheOrderOfPosting) {
+  constexpr Rank ranks = 16;
+  BulkStar star(ranks, {.link_rate = 2e9});
+  std::vector<Rank> pairs(std::size_t{ranks} * ranks);
+  std::iota(pairs.begin(), pairs.end(), 0);
+  for (const bool is_shuffled : {false, true}) {
+    if (is_shuffled) std::ranges::shuffle(pairs, std::mt19937(1));
+    for (const Rank pair : pairs) {
+      if (pair / ranks != pair % ranks) star.start(pair / ranks, pair % ranks, 2 * mib);
+    }
+    EXPECT_LT(seconds(star.finish()), 1.25 * seconds_on_link(star, 2 * mib * (ranks - 1)));
+    EXPECT_LT(star.queue_delay(0.99), 2ms);
+  }
 }
 
-TEST(Window, GrowsWhenItsChunksAlwaysArriveTogether) {
+TEST(Window, GivesEqualSendersEqualTurns) {
+  constexpr Rank senders = 5;
+  BulkStar star(senders + 1, {});
+  for (Rank sender = 1; sender <= senders; ++sender) {
+    for (int i = 0; i < 100; ++i) star.start(sender, 0, mib);
+  }
+  star.run_for(200ms);
+  for (Rank sender = 1; sender <= senders; ++sender) EXPECT_NEAR(star.use_by(sender), 0.2, 0.02);
+}
+
+TEST(Window, GrowsWhenItsChunksAlwaysArriveTogetherAndStartsAgainAfterACollapse) {
   Window window(min_bytes);
   Window::Share share;
   window.note_round_trip(share, 10us);
-  const std::uint64_t first_chunk_bytes = window.chunk_bytes();
+  const std::uint64_t first_chunk_bytes = window.chunk_bytes(share);
   Time now{1s};
   for (int round = 0; round < 100; ++round) {
-    Window::Flight flight;
-    window.issue(flight, share, min_bytes, now);
-    window.arrive(flight, now += 150us);
+    std::array<Window::Flight, 3> flights;
+    for (auto& flight : flights) window.issue(flight, share, window.chunk_bytes(share), now);
+    now += 150us;
+    for (auto& flight : flights) window.arrive(flight, now);
   }
-  EXPECT_GT(window.chunk_bytes(), 4 * first_chunk_bytes);
+  EXPECT_GT(window.chunk_bytes(share), 4 * first_chunk_bytes);
+  window.collapse();
+  EXPECT_EQ(window.chunk_bytes(share), first_chunk_bytes);
 }
 
 }  // namespace
-}  // namespace landfall::protocol
+}  // namespace landfall::protocol::test

@@ -65,17 +65,15 @@ void Puller::pull(const Transfer& transfer, std::uint64_t from, std::uint64_t to
   static_cast<Transfer&>(pull) = transfer;
   pull.source = &source;
   pull.missing_bytes = std::min(to, transfer.operation->size) - from;
+  pull.urgency = {.negated_priority = -std::int64_t{transfer.priority},
+                  .size_class = size_class_of(transfer.operation->size),
+                  .round = rounds_.enter(transfer.peer, transfer.operation->size),
+                  .distance = config_.rank - transfer.peer};
   ++source.pulls;
   source.missing_bytes += pull.missing_bytes;
-  if (pull.missing_bytes > 0) add_ungranted(pull, {from, pull.missing_bytes});
+  if (pull.missing_bytes > 0) pull.ungranted.push_back({from, pull.missing_bytes});
   settle(pull);
   open_streams(source);
-}
-
-void Puller::add_ungranted(Pull& pull, Range range) {
-  pull.by_urgency.unlink();
-  pull.ungranted.push_back(range);
-  pull.ungranted_bytes += range.size;
 }
 
 void Puller::abort(const Operation& operation) {
@@ -116,7 +114,6 @@ void Puller::settle(Pull& pull) {
     });
     pull.resting.unlink();
     pull.ungranted.clear();
-    pull.ungranted_bytes = 0;
     pull.is_postponed = false;
     pulls_.erase(pull);
   }
@@ -143,7 +140,7 @@ void Puller::reschedule(Source& source) {
     source.ready_by_turn.unlink();
     return;
   }
-  if (const Urgency urgency = source.by_urgency.begin()->urgency(); urgency != source.urgency) {
+  if (const Urgency urgency = source.by_urgency.begin()->urgency; urgency != source.urgency) {
     source.ready_by_urgency.unlink();
     source.urgency = urgency;
   }
@@ -209,10 +206,11 @@ void Puller::take_chunk(PullStream& stream, Time now) {
   auto& pull = static_cast<Pull&>(*chunk.transfer);
   Source& source = *stream.source;
   window_.arrive(chunk.flight, now);
-  striping_.note_arrival(chunk.size, now, window_.window_time());
   if (stream.peer != config_.rank) {
     window_.note_round_trip(source.share, std::chrono::microseconds(chunk.header.channel));
   }
+
+  source.share.rivals = chunk.header.extra;
 
   if (has_delivered(chunk)) {
     source.stall.note_progress();
@@ -220,7 +218,7 @@ void Puller::take_chunk(PullStream& stream, Time now) {
     source.missing_bytes -= chunk.size;
     pull.missing_bytes -= chunk.size;
   } else {
-    add_ungranted(pull, {chunk.offset, chunk.size});
+    pull.ungranted.push_back({chunk.offset, chunk.size});
     note_put_off(source);
   }
   if (chunk.header.code == ErrorCode::invalid_argument) pull.bad_buffer = BadBuffer::senders;

@@ -9,7 +9,6 @@
 #include "protocol/bulk/repair_limit.hpp"
 #include "protocol/bulk/stall_judge.hpp"
 #include "protocol/bulk/stream.hpp"
-#include "protocol/bulk/striping.hpp"
 
 namespace landfall::protocol {
 
@@ -23,8 +22,7 @@ class Puller {
         host_(host),
         judge_(judge),
         pages_(host, Access::write),
-        window_(config.min_window_bytes),
-        striping_(config.movers) {}
+        window_(config.min_window_bytes) {}
 
   /// Fetches bytes [from, to) of the message, or up to its end. No others are touched.
   void pull(const Transfer& transfer, std::uint64_t from = 0, std::uint64_t to = ~std::uint64_t{0});
@@ -55,7 +53,7 @@ class Puller {
   struct Pull : Transfer, TableEntry {
     Source* source = nullptr;
     absl::InlinedVector<Range, 1> ungranted{};
-    std::uint64_t ungranted_bytes = 0;
+    Urgency urgency{};
     std::uint64_t missing_bytes = 0;
     /// The sender's last answer was "not now". It is asked for one small chunk in each tick.
     bool is_postponed = false;
@@ -67,10 +65,7 @@ class Puller {
       return is_available() && !ungranted.empty() && !resting.is_linked() &&
              (!is_postponed || users == 0);
     }
-    [[nodiscard]] Urgency urgency() const {
-      return {-std::int64_t{priority}, ungranted_bytes, operation->size};
-    }
-    bool operator<(const Pull& other) const { return urgency() < other.urgency(); }
+    bool operator<(const Pull& other) const { return urgency < other.urgency; }
   };
 
   struct PullStream : Stream {
@@ -140,7 +135,6 @@ class Puller {
 
   // Messages and chunks.
   Source& source_of(Rank peer);
-  static void add_ungranted(Pull& pull, Range range);
   void settle(Pull& pull);
   void reschedule(Source& source);
   void read_chunks(PullStream& stream);
@@ -157,6 +151,7 @@ class Puller {
   [[nodiscard]] Time next_attempt_at(const Source& source) const;
   void hand_out_streams();
   void rotate_streams();
+  [[nodiscard]] std::uint64_t bytes_worth_waking_for(const PullStream& stream) const;
   void tune(PullStream& stream);
   void flush_later(PullStream& stream);
   void flush_streams();
@@ -170,11 +165,14 @@ class Puller {
   void examine(Source& source);
 
   // Grants.
-  Source* choose_source(bool longest_waiting);
+  [[nodiscard]] bool may_have_more(const Source& source) const;
+  Source* choose_source();
+  Source* choose_starved();
   void retry_at_once(Source& source);
   void probe_if_passed_over(Source& source);
   void grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, Time now);
   [[nodiscard]] bool outranks_all_in_flight(const Pull& pull) const;
+  [[nodiscard]] std::uint32_t rivals_of(const Source& source, Urgency urgency) const;
   PullStream& choose_stream(Source& source, Urgency urgency);
 
   const Config& config_;
@@ -183,6 +181,7 @@ class Puller {
   PageChecker pages_;
   bool trusts_pages_ = true;  ///< No read has met a bad or slow page yet.
   Window window_;
+  Rounds rounds_;
   std::map<Rank, Source> sources_;
   /// Sources with something to grant and a stream to grant it on.
   SortedSet<Source, &Source::ready_by_urgency> ready_by_urgency_;
@@ -197,8 +196,7 @@ class Puller {
   std::vector<Token> to_flush_;
   List<PullStream, &PullStream::active> active_;  ///< Streams with chunks granted.
   List<PullStream, &PullStream::spare> spare_;    ///< Those with none granted, and none to come.
-  Striping striping_;
-  std::size_t troubled_sources_ = 0;  ///< At the last tick.
+  std::size_t troubled_sources_ = 0;              ///< At the last tick.
   std::uint32_t dials_ = 0;
   std::uint64_t grants_ = 0;
 };

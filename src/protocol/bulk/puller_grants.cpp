@@ -11,9 +11,13 @@ Time Puller::grant() {
   const Time now = host_.clock();
   Time deadline = never;
   window_.expire(now);
-  while (Source* source = choose_source(grants_ % fairness_period == 0)) {
+  window_.note_waiting(wanting_sources_);
+  for (;;) {
     // Senders take fair turns, and so do the messages of one that is busy with urgent ones.
-    const bool is_fair_turn = grants_ % fairness_period == 0;
+    Source* const starved = grants_ % fairness_period == 0 ? choose_starved() : nullptr;
+    Source* const source = starved != nullptr ? starved : choose_source();
+    if (source == nullptr) break;
+    const bool is_fair_turn = starved != nullptr;
     const bool oldest = is_fair_turn || source->grants_by_urgency >= fairness_period;
     Pull& pull = oldest ? source->by_age.front() : *source->by_urgency.begin();
     if (!window_.has_room_for(source->share, oldest || outranks_all_in_flight(pull))) {
@@ -22,28 +26,36 @@ Time Puller::grant() {
         deadline = window_.deadline();
       break;
     }
+    if (!oldest) rounds_.note_served(pull.urgency.round);
+    const std::uint64_t flows = std::min(window_.flows(source->share), source->streams.size());
+    if (std::exchange(source->share.flows, flows) < flows) open_streams(*source);
     source->grants_by_urgency = oldest ? 0 : source->grants_by_urgency + 1;
-    grant_chunk(*source, pull, window_.chunk_bytes(), now);
+    grant_chunk(*source, pull, window_.chunk_bytes(source->share), now);
   }
-  if (wanting_sources_ == 0) window_.note_idle();
   flush_streams();
   hand_out_streams();
   return deadline;
 }
 
+bool Puller::may_have_more(const Source& source) const {
+  return source.repair.allows(source.share.outstanding_bytes) &&
+         (window_.allows(source.share) || outranks_all_in_flight(*source.by_urgency.begin()));
+}
+
 /// It passes over only sources that have chunks in flight, however many others wait.
-Puller::Source* Puller::choose_source(bool longest_waiting) {
-  window_.note_rivals(wanting_sources_);
-  const auto may_have_more = [this](const Source& source) {
-    return source.repair.allows(source.share.outstanding_bytes) &&
-           (window_.allows(source.share, wanting_sources_ == 1) ||
-            (source.share.lateness == 0 && outranks_all_in_flight(*source.by_urgency.begin())));
-  };
-  const auto first_in = [&](auto& sources) -> Source* {
-    const auto found = std::find_if(sources.begin(), sources.end(), may_have_more);
-    return found == sources.end() ? nullptr : &*found;
-  };
-  return longest_waiting ? first_in(ready_by_turn_) : first_in(ready_by_urgency_);
+Puller::Source* Puller::choose_source() {
+  const auto found = std::ranges::find_if(
+      ready_by_urgency_, [this](const Source& source) { return may_have_more(source); });
+  return found == ready_by_urgency_.end() ? nullptr : &*found;
+}
+
+/// Of the sources that no round will reach while the most urgent has work, the longest unserved.
+Puller::Source* Puller::choose_starved() {
+  const auto found = std::ranges::find_if(ready_by_turn_, [this](const Source& source) {
+    return !source.urgency.takes_turns_with(ready_by_urgency_.begin()->urgency) &&
+           may_have_more(source);
+  });
+  return found == ready_by_turn_.end() ? nullptr : &*found;
 }
 
 /// After a fault, only another attempt can clear the source or condemn it. So the attempt does not
@@ -51,7 +63,8 @@ Puller::Source* Puller::choose_source(bool longest_waiting) {
 void Puller::retry_at_once(Source& source) {
   if (source.stall.is_running() && source.share.outstanding_bytes == 0 &&
       source.ready_by_turn.is_linked()) {
-    grant_chunk(source, *source.by_urgency.begin(), window_.chunk_bytes(), host_.clock());
+    grant_chunk(source, *source.by_urgency.begin(), window_.chunk_bytes(source.share),
+                host_.clock());
   }
 }
 
@@ -74,8 +87,25 @@ void Puller::probe_if_passed_over(Source& source) {
 /// Such a message need not wait for the window.
 bool Puller::outranks_all_in_flight(const Pull& pull) const {
   return !active_.empty() && std::ranges::all_of(active_, [&](const PullStream& stream) {
-    return pull.urgency().outranks(stream.chunks.back().urgency);
+    return pull.urgency.outranks(stream.chunks.back().urgency);
   });
+}
+
+/// The senders that compete with a message of this one's. Each counts by its first stream.
+std::uint32_t Puller::rivals_of(const Source& source, Urgency urgency) const {
+  std::uint32_t rivals = 0;
+  for (const Source& other : ready_by_urgency_) {
+    if (rivals == Window::most_spread || urgency.outranks(other.urgency)) break;
+    if (&other != &source && other.share.outstanding_bytes == 0) ++rivals;
+  }
+  for (const PullStream& other : active_) {
+    if (rivals == Window::most_spread) break;
+    if (other.source != &source && &other == other.source->streams.front() &&
+        !urgency.outranks(other.chunks.back().urgency)) {
+      ++rivals;
+    }
+  }
+  return rivals;
 }
 
 /// A stream beyond those that the rate needs is used only to get past something less urgent.
@@ -87,7 +117,7 @@ Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency) {
     const auto lesser_chunks =
         std::count_if(stream.chunks.end() - latest, stream.chunks.end(),
                       [&](const Chunk& chunk) { return urgency.outranks(chunk.urgency); });
-    return std::tuple(!stream.takes_grants(), lesser_chunks, index >= striping_.streams(),
+    return std::tuple(!stream.takes_grants(), lesser_chunks, index >= source.share.flows,
                       stream.outstanding_bytes);
   };
   std::size_t best = 0;
@@ -105,8 +135,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   const bool last = range.size <= std::min(usual + usual / 2, wire::max_chunk_bytes);
   const std::uint64_t size = last ? range.size : usual;
 
-  PullStream& stream = choose_stream(source, pull.urgency());
-  if (active_.empty()) striping_.resume(now);
+  PullStream& stream = choose_stream(source, pull.urgency);
   if (stream.chunks.empty()) {
     stream.quiet_ticks = 0;
     stream.first_chunk_due_since = now;
@@ -116,7 +145,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   chunk.transfer = &pull;
   chunk.offset = range.offset;
   chunk.size = size;
-  chunk.urgency = pull.urgency();
+  chunk.urgency = pull.urgency;
   window_.issue(chunk.flight, source.share, size, now);
   stream.outstanding_bytes += size;
   ++pull.users;
@@ -125,6 +154,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   source.ticks_passed_over = 0;
 
   wire::Frame frame{.type = wire::FrameType::grant,
+                    .channel = rivals_of(source, chunk.urgency),
                     .tag = chunk.offset,
                     .id = pull.message_id,
                     .size = size,
@@ -137,8 +167,6 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
 
   range = {range.offset + size, range.size - size};
   if (last) pull.ungranted.pop_back();
-  pull.ungranted_bytes -= size;
-  pull.by_urgency.unlink();
   settle(pull);
 }
 

@@ -2,14 +2,15 @@
 
 #include <algorithm>
 #include <cassert>
+#include <ranges>
 
 #include "protocol/bulk/puller.hpp"
 
 namespace landfall::protocol {
 namespace {
 
-constexpr std::uint64_t backlog_bytes_per_stream = 1 << 20;
-/// With this many streams the movers all have work, and no peer needs a second one.
+constexpr std::uint64_t long_backlog_bytes = 2 << 20;
+/// With this many for each flow that a path needs, the movers all have work and no peer gets more.
 constexpr std::size_t plenty_of_streams = 24;
 /// While other sources wait for a stream, one is kept for this long.
 constexpr unsigned ticks_in_a_turn = 5;
@@ -45,11 +46,16 @@ void Puller::open_streams(Source& source) {
     if (!source.awaiting_stream.is_linked()) queue.push_back(source);
     return;
   }
-  const std::uint64_t useful = 1 + source.missing_bytes / backlog_bytes_per_stream;
-  if (!source.stall.is_running() &&
-      source.streams.size() < std::min<std::uint64_t>(useful, config_.movers) &&
+  // A spare stream lets an urgent message pass, and a long backlog may show that more flows pay.
+  const bool has_backlog = source.missing_bytes > long_backlog_bytes;
+  const bool wants_spare =
+      has_backlog || (source.pulls > 1 && source.missing_bytes > 2 * wire::max_chunk_bytes);
+  const std::size_t wanted = std::min<std::size_t>(
+      (wants_spare ? 2 : 1) * window_.flows(source.share), Window::most_spread);
+  if (!source.stall.is_running() && source.streams.size() < wanted &&
       streams_.size() + dials_ <
-          std::min<std::size_t>(plenty_of_streams, config_.sockets.data / 8)) {
+          std::min<std::size_t>(plenty_of_streams * window_.flows(source.share),
+                                config_.sockets.data / 8)) {
     dial(source);
   }
 }
@@ -184,19 +190,36 @@ void Puller::flush_later(PullStream& stream) {
   if (!std::exchange(stream.to_flush, true)) to_flush_.push_back(stream.connection->token());
 }
 
+/// A whole chunk. Under a backlog, several small ones, unless their sender may hold some back.
+std::uint64_t Puller::bytes_worth_waking_for(const PullStream& stream) const {
+  if (stream.trickles) return 1;
+  const Source& source = *stream.source;
+  std::uint64_t bytes = stream.chunks.front().bytes_to_move();
+  if (source.by_age.empty() || source.share.rivals > 0) return bytes;
+  const std::uint64_t most = window_.chunk_bytes(source.share);
+  for (const Chunk& chunk : stream.chunks | std::views::drop(1)) {
+    if (bytes + chunk.bytes_to_move() > most) break;
+    bytes += chunk.bytes_to_move();
+  }
+  return bytes;
+}
+
 /// Has the mover sleep until a whole chunk is in, and gives the stream its part of the wire limit.
 void Puller::tune(PullStream& stream) {
   if (stream.chunks.empty()) return;
   Socket& socket = stream.connection->socket();
-  const std::uint64_t bytes = stream.trickles ? 1 : stream.chunks.front().bytes_to_move();
+  const std::uint64_t bytes = bytes_worth_waking_for(stream);
   if (std::exchange(stream.wake_at_bytes, bytes) != bytes) socket.wake_at(bytes);
 
-  const auto rivals = std::ranges::count_if(
-      active_, [](const PullStream& other) { return other.source->share.counted_flights > 0; });
+  std::uint64_t all_bytes = stream.outstanding_bytes;
+  for (const PullStream& other : active_) {
+    if (&other != &stream && other.source->share.counted_flights > 0)
+      all_bytes += other.outstanding_bytes;
+  }
   const std::uint64_t part =
-      window_.wire_limit_bytes(stream.source->share) / std::max<std::ptrdiff_t>(rivals, 1);
+      window_.wire_limit_bytes(stream.source->share) * stream.outstanding_bytes / all_bytes;
   // Every time, since the kernel lifts the limit whenever it enlarges the buffer.
-  socket.limit_wire_bytes(std::max<std::uint64_t>(part, config_.min_window_bytes / 2));
+  socket.limit_wire_bytes(std::max<std::uint64_t>(part, config_.min_window_bytes / 4));
 }
 
 void Puller::flush_streams() {
@@ -264,7 +287,7 @@ void Puller::close(PullStream& stream) {
     const Chunk& chunk = stream.chunks.back();
     auto& pull = static_cast<Pull&>(*chunk.transfer);
     --pull.users;
-    add_ungranted(pull, {chunk.offset, chunk.size});
+    pull.ungranted.push_back({chunk.offset, chunk.size});
     settle(pull);
   }
   reschedule(source);

@@ -2,29 +2,16 @@
 
 #include <absl/container/inlined_vector.h>
 
-#include <compare>
 #include <deque>
 #include <memory>
 
 #include "protocol/base/connection.hpp"
 #include "protocol/base/operation.hpp"
 #include "protocol/bulk/bulk_host.hpp"
+#include "protocol/bulk/urgency.hpp"
 #include "protocol/bulk/window.hpp"
 
 namespace landfall::protocol {
-
-/// Less is served sooner: the higher priority, then the fewer bytes left.
-struct Urgency {
-  std::int64_t negated_priority = 0;
-  std::uint64_t bytes_left = 0;
-  std::uint64_t message_bytes = 0;
-
-  auto operator<=>(const Urgency&) const = default;
-  /// More urgent by enough to be worth interrupting `other` for.
-  [[nodiscard]] bool outranks(const Urgency& other) const {
-    return Urgency{negated_priority, 4 * message_bytes} < other;
-  }
-};
 
 /// One chunk in this many goes to whoever has waited longest, so that nothing starves.
 inline constexpr std::uint64_t fairness_period = 16;

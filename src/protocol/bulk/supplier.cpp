@@ -17,7 +17,7 @@ constexpr unsigned max_ticks_waited = 3;
 constexpr std::array<std::byte, filler_bytes> zeros{};
 
 /// Checksums each new chunk, which also brings it into cache for the kernel's copy.
-Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip) {
+Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip, std::uint32_t rivals) {
   for (Chunk* chunk : run.chunks()) {
     if (chunk->header.type == wire::FrameType::chunk) continue;
     chunk->add_to_checksum(0, chunk->size);
@@ -27,6 +27,7 @@ Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip) {
                      .tag = chunk->offset,
                      .id = chunk->header.id,
                      .size = chunk->size,
+                     .extra = rivals,
                      .payload_checksum = chunk->checksum};
     wire::seal(chunk->header);
   }
@@ -48,6 +49,12 @@ bool Supplier::SupplyStream::must_close() {
   };
   return doomed ||
          (std::exchange(lost_a_message, false) && std::ranges::any_of(chunks, is_withdrawn));
+}
+
+void Supplier::expose(const Transfer& transfer) {
+  Exposure& exposure = exposed_.find_or_add({transfer.message_id});
+  static_cast<Transfer&>(exposure) = transfer;
+  exposure.round = rounds_.enter(transfer.peer, transfer.operation->size);
 }
 
 void Supplier::withdraw(std::uint64_t message_id) {
@@ -166,24 +173,24 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
     return false;
   }
   // The receiver hears of a withdrawn message from the engine, and until then it gets filler.
-  Transfer* const found = exposed_.find({frame.id});
-  Transfer* const transfer = found == nullptr || found->ending ? nullptr : found;
+  Exposure* const found = exposed_.find({frame.id});
+  Exposure* const transfer = found == nullptr || found->ending ? nullptr : found;
   const std::uint64_t message_bytes = transfer != nullptr ? transfer->operation->size : 0;
   if (transfer != nullptr && (transfer->peer != stream.peer || frame.tag > message_bytes ||
                               frame.size > message_bytes - frame.tag)) {
     return false;
   }
+  stream.receiver->share.rivals = frame.channel;
   Chunk& chunk = stream.chunks.emplace_back();
   chunk.transfer = transfer;
   chunk.header.id = frame.id;
   chunk.offset = frame.tag;
   chunk.size = frame.size;
-  chunk.urgency = {-std::int64_t{frame.priority}, frame.size, frame.size};
-  if (transfer != nullptr) {
-    ++transfer->users;
-    chunk.urgency.bytes_left = message_bytes - chunk.offset;
-    chunk.urgency.message_bytes = message_bytes;
-  }
+  chunk.urgency = {.negated_priority = -std::int64_t{frame.priority},
+                   .size_class = size_class_of(std::max(message_bytes, frame.size)),
+                   .round = transfer != nullptr ? transfer->round : 0,
+                   .distance = stream.peer - config_.rank};
+  if (transfer != nullptr) ++transfer->users;
   auto& least = stream.least_urgencies;
   while (!least.empty() && chunk.urgency < least.back()) least.pop_back();
   least.push_back(chunk.urgency);
@@ -249,8 +256,9 @@ bool Supplier::write_some(LoopIndex loop) {
   Socket& socket = stream.connection->socket();
   tune(stream, now);
   const Duration round_trip = stream.round_trip;
+  const std::uint32_t rivals = rivals_of(stream);
   const Moved moved = move_unlocked(host_, stream, stream.written + run.chunks().size(),
-                                    [&] { return write_run(socket, run, round_trip); });
+                                    [&] { return write_run(socket, run, round_trip, rivals); });
   note_written(stream, moved.bytes, now);
 
   for (Chunk* chunk : run.chunks()) {

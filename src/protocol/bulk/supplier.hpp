@@ -19,9 +19,7 @@ class Supplier {
         pages_(host, Access::read),
         window_(config.min_window_bytes) {}
 
-  void expose(const Transfer& transfer) {
-    static_cast<Transfer&>(exposed_.find_or_add({transfer.message_id})) = transfer;
-  }
+  void expose(const Transfer& transfer);
   void withdraw(std::uint64_t message_id);
   void forget(Rank peer);
 
@@ -36,7 +34,9 @@ class Supplier {
   bool write_some(LoopIndex loop);
 
  private:
-  struct Exposure : Transfer, TableEntry {};
+  struct Exposure : Transfer, TableEntry {
+    std::uint64_t round = 0;
+  };
   struct Receiver;
 
   /// Its chunks are, in order: written and awaiting a receipt, admitted, and merely granted.
@@ -86,6 +86,8 @@ class Supplier {
   SupplyStream* choose_waiting(bool is_alone);
   Time admit_waiting(Time now, LoopIndex caller);
   [[nodiscard]] bool overtakes_all(const SupplyStream& stream) const;
+  [[nodiscard]] std::uint32_t rivals_of(const SupplyStream& stream) const;
+  [[nodiscard]] std::uint64_t busy_receivers() const;
   void admit_chunk(SupplyStream& stream, Time now, LoopIndex caller);
   [[nodiscard]] Time yields_until(const SupplyStream& stream) const;
   Time resume_yielders(Time now, LoopIndex caller);
@@ -98,6 +100,7 @@ class Supplier {
   BulkHost& host_;
   PageChecker pages_;
   Window window_;
+  Rounds rounds_;
   Table<Exposure> exposed_;  ///< By message id.
   std::map<Rank, Receiver> receivers_;
   std::map<Token, SupplyStream> streams_;

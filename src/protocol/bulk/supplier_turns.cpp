@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration round_trip_read_every = 4ms;
 /// The link counts as busy while it carries this part of the estimated rate, which errs high.
-constexpr double busy_part = 0.6;
+constexpr double busy_part = 0.7;
 /// How long a pause in the writes may be before the link counts as idle.
 constexpr Duration longest_pause = 300us;
 /// However busy the link, a stream yields for no longer than this many windows at a time.
@@ -18,30 +18,39 @@ constexpr int most_windows_yielded = 8;
 }  // namespace
 
 Time Supplier::admit(LoopIndex caller) {
-  if (waiting_.empty() && active_.empty()) {
-    window_.note_idle();
-    return never;
-  }
+  if (waiting_.empty() && active_.empty()) return never;
   const Time now = host_.clock();
   const Time deadline = admit_waiting(now, caller);
   return std::min(deadline, resume_yielders(now, caller));
 }
 
-/// It passes over only receivers that are late with what they have, however many others wait.
+/// It passes over only receivers that have chunks in flight, however many others wait.
 Supplier::SupplyStream* Supplier::choose_waiting(bool is_alone) {
   const auto may_have_more = [&](const SupplyStream& stream) {
-    const Window::Share& share = stream.receiver->share;
-    return is_alone || share.lateness == 0 || window_.allows(share, false);
+    return is_alone || window_.allows(stream.receiver->share);
   };
-  const auto first_in = [&](auto& streams) -> SupplyStream* {
-    const auto found = std::find_if(streams.begin(), streams.end(), may_have_more);
-    return found == streams.end() ? nullptr : &*found;
-  };
-  return admissions_ % fairness_period == 0 ? first_in(waiting_) : first_in(waiting_by_urgency_);
+  if (admissions_ % fairness_period == 0) {
+    const auto starved = std::ranges::find_if(waiting_, [&](const SupplyStream& stream) {
+      return !stream.urgency.takes_turns_with(waiting_by_urgency_.begin()->urgency) &&
+             may_have_more(stream);
+    });
+    if (starved != waiting_.end()) return &*starved;
+  }
+  const auto found = std::ranges::find_if(waiting_by_urgency_, may_have_more);
+  return found == waiting_by_urgency_.end() ? nullptr : &*found;
+}
+
+std::uint64_t Supplier::busy_receivers() const {
+  std::uint64_t count = 0;
+  for (const SupplyStream& stream : waiting_) {
+    if (&stream == stream.receiver->streams.front() && ++count == Window::most_spread) break;
+  }
+  return count;
 }
 
 Time Supplier::admit_waiting(Time now, LoopIndex caller) {
   window_.expire(now);
+  window_.note_waiting(busy_receivers());
   while (!waiting_.empty()) {
     SupplyStream& most_urgent = *waiting_by_urgency_.begin();
     if (overtakes_all(most_urgent)) {
@@ -51,12 +60,14 @@ Time Supplier::admit_waiting(Time now, LoopIndex caller) {
     const bool is_alone = std::ranges::all_of(waiting_, [this](const SupplyStream& stream) {
       return stream.peer == waiting_.front().peer;
     });
-    SupplyStream* const best = choose_waiting(is_alone);
-    if (best == nullptr) break;
     // A lone receiver's own window already bounds the queue.
-    const bool alone = is_alone && window_.is_used_only_by(best->receiver->share);
-    const bool is_short = best->urgency.bytes_left < window_.chunk_bytes();
+    const bool alone = is_alone && window_.is_used_only_by(most_urgent.receiver->share);
+    SupplyStream* const best = choose_waiting(alone);
+    if (best == nullptr) return window_.deadline();
+    const bool is_short =
+        best->urgency.size_class < size_class_of(window_.chunk_bytes(best->receiver->share));
     if (!alone && !window_.has_room_for(best->receiver->share, is_short)) return window_.deadline();
+    if (best == &most_urgent) rounds_.note_served(best->urgency.round);
     admit_chunk(*best, now, caller);
   }
   return never;
@@ -71,6 +82,23 @@ bool Supplier::overtakes_all(const SupplyStream& stream) const {
     any = true;
   }
   return any;
+}
+
+/// The receivers that compete with this stream's. Each counts by its first stream.
+std::uint32_t Supplier::rivals_of(const SupplyStream& stream) const {
+  std::uint32_t rivals = 0;
+  const auto count = [&](const SupplyStream& other) {
+    if (other.peer != stream.peer && &other == other.receiver->streams.front()) ++rivals;
+  };
+  for (const SupplyStream& other : waiting_by_urgency_) {
+    if (rivals == Window::most_spread || stream.urgency.outranks(other.urgency)) break;
+    if (!other.active.is_linked()) count(other);
+  }
+  for (const SupplyStream& other : active_) {
+    if (rivals == Window::most_spread) break;
+    if (!stream.urgency.outranks(other.urgency)) count(other);
+  }
+  return rivals;
 }
 
 void Supplier::admit_chunk(SupplyStream& stream, Time now, LoopIndex caller) {
@@ -94,10 +122,17 @@ void Supplier::requeue_and_wake(SupplyStream& stream, LoopIndex caller) {
 /// A short path's socket holds so little that an urgent message can have the link almost at once.
 /// It cannot keep the link idle, though, as when its receiver is slow.
 Time Supplier::yields_until(const SupplyStream& stream) const {
-  const auto outranks_it = [&](const SupplyStream& other) {
-    return other.urgency.outranks(stream.urgency);
-  };
-  if (!stream.is_on_short_path() || std::ranges::none_of(active_, outranks_it)) return {};
+  if (!stream.is_on_short_path()) return {};
+  double link_filled = 0;
+  for (const SupplyStream& other : active_) {
+    if (other.urgency.outranks(stream.urgency)) {
+      const auto flows =
+          std::ranges::count_if(other.receiver->streams,
+                                [](const SupplyStream* each) { return each->active.is_linked(); });
+      link_filled += 1 / static_cast<double>(flows * window_.spread(other.receiver->share));
+    }
+  }
+  if (link_filled < 0.99) return {};
   return std::min(link_busy_until_,
                   stream.served_at + most_windows_yielded * window_.window_time());
 }
@@ -108,7 +143,6 @@ Time Supplier::resume_yielders(Time now, LoopIndex caller) {
     if (!stream.yielding) continue;
     if (const Time until = yields_until(stream); until > now) {
       deadline = std::min(deadline, until);
-      window_.note_idle();  // Or holding back would lower the estimate that decides on it.
     } else {
       stream.yielding = false;
       requeue_and_wake(stream, caller);
@@ -143,7 +177,7 @@ void Supplier::tune(SupplyStream& stream, Time now) {
                          return other.peer != stream.peer && !other.yielding;
                        });
   const std::uint64_t part = std::max<std::uint64_t>(window_.wire_limit_bytes(share) / writers,
-                                                     config_.min_window_bytes / 2);
+                                                     config_.min_window_bytes / 4);
   if (std::exchange(stream.held_limit_bytes, part) != part) socket.limit_held_bytes(part);
 }
 

@@ -1,21 +1,38 @@
 #include "protocol/bulk/trials.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace landfall::protocol {
 namespace {
 
 /// More must be worth what they cost urgent messages, and fewer must cost almost nothing.
-constexpr double least_gain_to_widen = 1.1;
+constexpr double least_gain_to_widen = 1.15;
 constexpr double least_gain_to_narrow = 0.95;
 /// A rate that moves by more than this factor says that something has changed.
 constexpr double steady_factor = 1.4;
+constexpr unsigned windows_measured = 4;
 /// Measurements between two trials. They double with each trial that fails.
-constexpr unsigned fewest_rests = 3;
-constexpr unsigned most_rests = 48;
+constexpr unsigned fewest_rests = 6;
+constexpr unsigned most_rests = 96;
 
 }  // namespace
+
+void Trials::note_sample(const RateSample& sample, std::uint64_t window_bytes, std::uint64_t most) {
+  if (skipped_bytes_ < window_bytes) {
+    skipped_bytes_ += sample.chunk_bytes;
+    return;
+  }
+  meter_.add(sample);
+  // A failing trial costs rate or priority while it lasts, so it ends as soon as that is plain.
+  const double gain = meter_.bytes_per_second() / settled_bytes_per_second_;
+  const bool is_failing = trial_ && gain < (widening_ ? 1.05 : 1 / steady_factor);
+  const bool is_climbing = rests_ == 0 && widening_ && gain > steady_factor;
+  if (meter_.bytes() < (is_failing ? 1 : is_climbing ? 2 : windows_measured) * window_bytes) return;
+  skipped_bytes_ = 0;
+  note_rate(std::exchange(meter_, {}).bytes_per_second(), most);
+}
 
 void Trials::note_rate(double bytes_per_second, std::uint64_t most) {
   const double gain = bytes_per_second / settled_bytes_per_second_;
@@ -32,13 +49,14 @@ void Trials::note_rate(double bytes_per_second, std::uint64_t most) {
     rests_ = std::min(rests_, fewest_rests);
   }
   // One slow moment before a trial must not pass for its gain.
-  settled_bytes_per_second_ =
-      rests_ == 0 ? bytes_per_second : (settled_bytes_per_second_ + bytes_per_second) / 2;
+  settled_bytes_per_second_ = rests_ == 0 || gain > 1.1
+                                  ? bytes_per_second
+                                  : (settled_bytes_per_second_ + bytes_per_second) / 2;
   if (most == 1 || rested_++ < rests_) return;
 
   // Those beyond `most` take no part, so a trial starts from those that do.
-  const std::uint64_t now = std::min(settled_, most);
-  if (now == 1 || now == most) widening_ = now == 1;
+  const std::uint64_t now = std::min(settled_, std::bit_ceil(most));
+  if (now == 1 || now >= most) widening_ = now == 1;
   trial_ = widening_ ? 2 * now : (now + 1) / 2;
 }
 

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "protocol/bulk/rate_meter.hpp"
+
 namespace landfall::protocol {
 
 /// Finds by trial how many of something, such as senders or streams, it takes to fill a link.
@@ -15,16 +17,30 @@ class Trials {
   explicit Trials(std::uint64_t first_count) : settled_(first_count) {}
 
   [[nodiscard]] std::uint64_t count() const { return trial_.value_or(settled_); }
+  [[nodiscard]] bool is_trying() const { return trial_.has_value(); }
 
+  /// Measures the rate over a few windows, and then calls `note_rate`.
+  void note_sample(const RateSample& sample, std::uint64_t window_bytes, std::uint64_t most);
   /// Takes the rate achieved with `count()`, and picks the next number, from 1 to `most`.
   void note_rate(double bytes_per_second, std::uint64_t most);
+  void widen_soon() {
+    abandon_trial();
+    rests_ = 0;
+    widening_ = true;
+  }
   /// Demand has lapsed, so that the rates before and after cannot be compared.
-  void abandon_trial() { trial_.reset(); }
+  void abandon_trial() {
+    trial_.reset();
+    meter_ = {};
+    skipped_bytes_ = 0;
+  }
 
  private:
   std::uint64_t settled_;
   std::optional<std::uint64_t> trial_;
   double settled_bytes_per_second_ = 1;
+  std::uint64_t skipped_bytes_ = 0;  ///< While the last change took effect.
+  RateMeter meter_;
   unsigned rests_ = 0;
   unsigned rested_ = 0;
   bool widening_ = true;

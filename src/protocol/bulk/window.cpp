@@ -1,6 +1,7 @@
 #include "protocol/bulk/window.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "wire/frame.hpp"
 
@@ -14,22 +15,26 @@ constexpr Duration window_slack = 1000us;
 /// The most that is allowed for jitter, and so the most delay that it can add.
 constexpr Duration max_headroom = 4ms;
 /// Headroom shrinks while the rate keeps above this part of the estimate, and grows below it.
-constexpr double steady_part = 0.92;
+constexpr double steady_part = 0.95;
+constexpr Duration shortest_long_round_trip = 4 * wire_slack;
 constexpr std::uint64_t max_window_bytes = 64 << 20;
-constexpr unsigned max_lateness = 4;
 constexpr double first_guess_bytes_per_second = 1e7;
+
+/// A host whose threads wake late must have this long in the window, or it would dwindle.
+constexpr Duration least_window_time = 6ms;
 
 double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
 
-double Window::Meter::rate(Time now) const {
-  return static_cast<double>(bytes) / seconds(now - start);
+std::uint64_t Window::bytes_in(Duration duration) const {
+  const double bytes = bytes_per_second_ * seconds(duration);
+  return std::clamp(static_cast<std::uint64_t>(bytes), min_bytes_, max_window_bytes);
 }
 
-std::uint64_t Window::bytes_in(Duration duration) const {
-  const auto bytes = static_cast<std::uint64_t>(bytes_per_second_ * seconds(duration));
-  return std::clamp(bytes, min_bytes_, max_window_bytes);
+Duration Window::time_for(std::uint64_t bytes) const {
+  const double rate = bytes_per_second_ > 0 ? bytes_per_second_ : first_guess_bytes_per_second;
+  return std::chrono::duration_cast<Duration>(static_cast<double>(bytes) / rate * 1s);
 }
 
 /// A peer's round trip may have been measured through our own queue, so that much is discounted.
@@ -46,63 +51,101 @@ Duration Window::wire_time(const Share& share) const {
 
 Duration Window::window_time() const { return 3 * usual_wire_time_ / 2 + window_slack; }
 
-/// On a host whose threads wake late, a window that only followed the rate would dwindle with it.
-std::uint64_t Window::window_bytes() const {
-  const std::uint64_t wanted =
-      std::max(bytes_in(window_time()), std::min(bytes_in(20ms), 12 * min_bytes_));
-  // A shaper lets the first bytes through at any speed, so a rate is trusted only as it lasts.
-  return std::min(wanted, min_bytes_ + arrived_bytes_);
-}
-
-Duration Window::time_for(std::uint64_t bytes) const {
-  const double rate = bytes_per_second_ > 0 ? bytes_per_second_ : first_guess_bytes_per_second;
-  return std::chrono::duration_cast<Duration>(static_cast<double>(bytes) / rate * 1s);
-}
-
-/// A peer's part of the wire limit must stay large enough for TCP to keep to it.
-std::uint64_t Window::most_breadth() const {
-  return std::clamp<std::uint64_t>(rivals_, 1, bytes_in(usual_wire_time_) / min_bytes_);
-}
-
-std::uint64_t Window::breadth() const { return std::min(breadth_.count(), most_breadth()); }
-
-/// Each peer needs a second chunk on its way while its first arrives.
-std::uint64_t Window::chunk_bytes() const {
-  return std::min<std::uint64_t>(window_bytes() / (2 * breadth() + 1), wire::max_chunk_bytes);
-}
-
 std::uint64_t Window::wire_limit_bytes(const Share& share) const {
   return bytes_in(wire_time(share));
 }
 
+std::uint64_t Window::peers(const Share& share) const {
+  return std::max(waiting_peers_, counted_shares_ + (share.counted_flights == 0 ? 1 : 0));
+}
+
+/// Whether both ends have others to serve, as in an all-to-all.
+bool Window::is_contested(const Share& share) const { return share.rivals > 0 && peers(share) > 1; }
+
+/// Where both ends have others to serve, a further flow would only take from those.
+std::uint64_t Window::flows(const Share& share) const {
+  return is_contested(share) ? 1 : flows_.count();
+}
+
+/// A long path is only presumed to be slower than the link, and may be a slow link's own queue. So
+/// there each peer must have a part of the wire limit that TCP can keep to.
+std::uint64_t Window::most_paths(const Share& share) const {
+  const bool is_long = least_round_trip_ > shortest_long_round_trip;
+  return std::min({peers(share), std::uint64_t{most_spread},
+                   is_long ? bytes_in(usual_wire_time_) / min_bytes_ : most_spread});
+}
+
+std::uint64_t Window::spread(const Share& share) const {
+  // Each peer that is served has a few packets on the wire, so more of them would only queue.
+  const std::uint64_t most_for_rivals = 5 * bytes_in(usual_wire_time_) / min_bytes_;
+  const std::uint64_t for_rivals = std::min(std::uint64_t{1} + share.rivals, most_for_rivals);
+  return std::max(std::min(paths_.count(), most_paths(share)),
+                  std::min({for_rivals, peers(share), std::uint64_t{most_spread}}));
+}
+
+std::uint64_t Window::window_bytes(const Share& share) const {
+  const auto least =
+      static_cast<std::uint64_t>(12 * static_cast<double>(min_bytes_) * std::sqrt(share.flows));
+  const std::uint64_t wanted =
+      std::max(bytes_in(window_time()), std::min(bytes_in(least_window_time), least));
+  // A shaper lets the first bytes through at any speed, so a rate is trusted only as it lasts.
+  const std::uint64_t trusted =
+      std::min(wanted, min_bytes_ + arrived_bytes_ - arrived_at_collapse_);
+  // What a peer with rivals delivers says little of the link, and a window that followed it down
+  // would lose to theirs for good.
+  return std::max<std::uint64_t>(
+      trusted,
+      std::min(least, min_bytes_ * std::min<std::uint64_t>(share.rivals, peers(share) - 1)));
+}
+
+/// Spread over n peers, one window would make small chunks, and a window each a long queue. So each
+/// may have a window over the root of n, and its bytes are charged at as much less.
+std::uint64_t Window::scaled(std::uint64_t bytes, const Share& share) const {
+  return static_cast<std::uint64_t>(static_cast<double>(bytes) / std::sqrt(spread(share)));
+}
+
+/// Each flow needs a second chunk on its way while its first arrives.
+std::uint64_t Window::chunk_bytes(const Share& share) const {
+  return std::clamp<std::uint64_t>(
+      scaled(window_bytes(share), share) / (2 * share.flows + 1) / (is_contested(share) ? 2 : 1), 1,
+      wire::max_chunk_bytes);
+}
+
 void Window::note_round_trip(Share& share, Duration round_trip) {
   share.round_trip = round_trip;
-  least_round_trip_ = std::min(least_round_trip_, round_trip);
-  if (usual_wire_time_ == Duration::zero()) usual_wire_time_ = wire_time(share);
+  if (round_trip >= least_round_trip_) return;
+  const Duration before = std::exchange(least_round_trip_, round_trip);
+  if (before == Duration::max()) usual_wire_time_ = wire_time(share);
+  // On a long path trials are slow, and too few peers cost more than too many.
+  if (before > shortest_long_round_trip && round_trip <= shortest_long_round_trip) {
+    paths_ = Trials(1);
+  }
 }
 
 void Window::expire(Time now) {
-  while (deadline() <= now) {
-    Share& share = *counted_.front().share;
-    share.lateness = std::min(share.lateness + 1, max_lateness);
-    uncount(counted_.front());
-  }
+  while (deadline() <= now) uncount(counted_.front());
 }
 
 Time Window::deadline() const {
   return counted_.empty() ? never : counted_.front().overdue_at + excused_;
 }
 
-bool Window::allows(const Share& share, bool is_alone) const {
-  return share.outstanding_bytes < (window_bytes() / breadth()) >> (is_alone ? 0 : share.lateness);
+/// A sender does not choose the size of its chunks, and needs a second on its way however large.
+bool Window::allows(const Share& share) const {
+  return share.outstanding_bytes < scaled(window_bytes(share), share) || share.flights == 1;
 }
 
-/// A peer's first packets leave at once whatever the wire limit, so peers are limited in number.
+/// A peer that starts may send a whole wire limit at once, since a limit that it has been told
+/// cannot be taken back. After that, TCP still needs a few packets on the wire from each.
 bool Window::has_room_for(const Share& share, bool overdraw) const {
   const std::uint64_t factor = overdraw ? 2 : 1;
-  const std::uint64_t max_shares = 3 * bytes_in(usual_wire_time_) / min_bytes_;
-  return counted_bytes_ + chunk_bytes() / 2 <= factor * window_bytes() &&
-         (share.counted_flights > 0 || counted_shares_ < factor * max_shares);
+  const std::uint64_t wire_bytes = factor * bytes_in(usual_wire_time_);
+  const bool may_start = opening_bytes_ + min_bytes_ / 2 <= 2 * wire_bytes &&
+                         counted_shares_ < 12 * wire_bytes / min_bytes_;
+  // Each of the peers that it takes to fill the link is held only by its own limit.
+  if (counted_shares_ - (share.counted_flights > 0 ? 1 : 0) < spread(share)) return true;
+  return charged_bytes_ + scaled(chunk_bytes(share), share) / 2 <= factor * window_bytes(share) &&
+         (share.counted_flights > 0 || may_start);
 }
 
 bool Window::is_used_only_by(const Share& share) const {
@@ -110,91 +153,114 @@ bool Window::is_used_only_by(const Share& share) const {
 }
 
 void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) {
-  if (counted_.empty() && std::exchange(demand_lapsed_, false)) interval_ = {now};
+  // Two bursts may have different peers, so their rates cannot be compared.
+  if (counted_.empty() && waiting_peers_ <= 1) paths_.abandon_trial();
   usual_wire_time_ += (wire_time(share) - usual_wire_time_) / 8;
   flight.share = &share;
   flight.bytes = bytes;
-  // At its least, the window of a slow link is longer than `window_time`.
+  flight.arrived_before = arrived_bytes_;
+  flight.issued_at = now;
+  flight.charged_bytes = scaled(bytes, share);
+  charged_bytes_ += flight.charged_bytes;
+  const std::uint64_t wire_bytes = bytes_in(usual_wire_time_);
+  flight.opening_bytes =
+      std::min(bytes, wire_bytes - std::min(wire_bytes, share.outstanding_bytes));
+  opening_bytes_ += flight.opening_bytes;
+  const Duration due_in =
+      std::max(window_time(), time_for(std::max(window_bytes(share), charged_bytes_)));
   flight.overdue_at =
-      now - excused_ + 2 * std::max(window_time(), time_for(counted_bytes_ + bytes));
+      now - excused_ + std::chrono::duration_cast<Duration>(2 * due_in * std::sqrt(spread(share)));
   share.outstanding_bytes += bytes;
+  ++share.flights;
   if (share.counted_flights++ == 0) ++counted_shares_;
-  counted_bytes_ += bytes;
   counted_.push_back(flight);
 }
 
 void Window::arrive(Flight& flight, Time now) {
-  const std::uint64_t bytes = flight.bytes;
-  if (!flight.counted.is_linked()) {
-    excused_ += 2 * time_for(bytes);
-  } else if (flight.share->lateness > 0) {
-    --flight.share->lateness;
-  }
-  arrived_bytes_ += bytes;
+  if (flight.share == nullptr) return;
+  const Share& share = *flight.share;
+  const std::uint64_t window = window_bytes(share);
+  if (!flight.counted.is_linked()) excused_ += 2 * time_for(flight.bytes);
+  arrived_bytes_ += flight.bytes;
   abandon(flight);
-  sample_rate(bytes, now);
-  sample_breadth(bytes, now);
+
+  const RateSample sample{.chunk_bytes = flight.bytes,
+                          .arrived_bytes = arrived_bytes_ - flight.arrived_before,
+                          .elapsed = now - flight.issued_at};
+  // It says little if demand was the limit, or if a shaper's burst could have carried it.
+  const Duration stretched = std::max(sample.elapsed, least_window_time / 2);
+  const bool is_telling = 2 * sample.arrived_bytes >= window &&
+                          (sample.arrived_bytes > min_bytes_ || sample.elapsed == stretched);
+  if (is_growing_ || !is_telling) {
+    // However short a burst, the next of its size need not wait for the window.
+    bytes_per_second_ =
+        std::max(bytes_per_second_, static_cast<double>(sample.arrived_bytes) / seconds(stretched));
+  }
+  if (!is_telling) return;
+  estimate_rate(sample);
+  // A rate that is still growing would bear out any change.
+  if (!is_growing_ && !is_contested(share)) run_trials(share, sample);
+}
+
+/// One at a time, or each would take the credit for the other. While peers wait, serving those is
+/// as good as more flows, and needs no dial.
+void Window::run_trials(const Share& share, const RateSample& sample) {
+  const std::uint64_t in_flight = std::max(window_bytes(share), sample.arrived_bytes);
+  // Trials that failed while the peer served others say nothing of its path.
+  if (std::exchange(had_rivals_, share.rivals > 0) && share.rivals == 0) flows_.widen_soon();
+  const bool has_its_flows = share.flows == flows_.count();
+  if (flows_.is_trying() && has_its_flows) {
+    paths_.abandon_trial();
+  } else {
+    paths_.note_sample(sample, in_flight, most_paths(share));
+  }
+  if (paths_.is_trying()) {
+    flows_.abandon_trial();
+  } else if (has_its_flows && (flows_.count() > 1 || most_paths(share) <= paths_.count())) {
+    flows_.note_sample(sample, in_flight, most_spread);
+  }
+}
+
+/// The estimate rises quickly and falls slowly, since most shortfalls are not the link's.
+void Window::estimate_rate(const RateSample& sample) {
+  constexpr double least_growth = 1.25;
+  constexpr double windows_to_fall = 256;
+  meter_.add(sample);
+  const double rate = meter_.bytes_per_second();
+  const double windows = static_cast<double>(meter_.bytes()) / rate / seconds(window_time());
+  if (windows < (is_growing_ ? 0.5 : 3)) return;
+  meter_ = {};
+  const double part = rate / last_estimate_;
+  is_growing_ = part > least_growth;
+  const double weight = is_growing_                ? 1
+                        : rate > bytes_per_second_ ? 1.0 / 3
+                                                   : std::min(0.5, windows / windows_to_fall);
+  bytes_per_second_ += (rate - bytes_per_second_) * weight;
+  last_estimate_ = bytes_per_second_;
+  // So it stays near the best recent rate, and a shortfall from it means an idle link.
+  if (part > 2 - steady_part) return;
+  headroom_ = std::clamp(headroom_ + (part < steady_part ? 4 : 2) * (steady_part - part), 0.0, 1.0);
 }
 
 void Window::abandon(Flight& flight) {
   if (flight.share == nullptr) return;
   if (flight.counted.is_linked()) uncount(flight);
+  --flight.share->flights;
   std::exchange(flight.share, nullptr)->outstanding_bytes -= flight.bytes;
-}
-
-void Window::note_idle() {
-  demand_lapsed_ = true;
-  breadth_.abandon_trial();
-  breadth_interval_.reset();
 }
 
 void Window::collapse() {
   bytes_per_second_ = 0;
-  arrived_bytes_ = 0;
+  last_estimate_ = 1;
+  is_growing_ = true;
+  arrived_at_collapse_ = arrived_bytes_;
 }
 
 void Window::uncount(Flight& flight) {
-  counted_bytes_ -= flight.bytes;
+  charged_bytes_ -= flight.charged_bytes;
+  opening_bytes_ -= flight.opening_bytes;
   if (--flight.share->counted_flights == 0) --counted_shares_;
   flight.counted.unlink();
-}
-
-/// The estimate rises quickly and falls slowly, since most shortfalls are not the link's.
-void Window::sample_rate(std::uint64_t bytes, Time now) {
-  interval_.bytes += bytes;
-  // Chunks that shared a slow link end close together, which says nothing of its rate.
-  if (now - interval_.start < window_time() || interval_.bytes < min_bytes_) return;
-  const double rate = interval_.rate(now);
-  if (bytes_per_second_ > 0 && !demand_lapsed_) adjust_headroom(rate);
-  if (bytes_per_second_ == 0) {
-    bytes_per_second_ = rate;
-  } else if (rate > bytes_per_second_) {
-    bytes_per_second_ += (rate - bytes_per_second_) / 3;
-  } else if (!demand_lapsed_) {
-    bytes_per_second_ +=
-        (rate - bytes_per_second_) *
-        std::min(0.5, seconds(now - interval_.start) / seconds(64 * window_time()));
-  }
-  interval_ = {now};
-  demand_lapsed_ = false;
-}
-
-/// The estimate stays near the best recent rate, so a shortfall from it means an idle link.
-void Window::adjust_headroom(double rate) {
-  const double part = rate / bytes_per_second_;
-  const bool still_growing = part > 2 - steady_part;
-  if (!still_growing) headroom_ = std::clamp(headroom_ + (steady_part - part) / 2, 0.0, 1.0);
-}
-
-void Window::sample_breadth(std::uint64_t bytes, Time now) {
-  constexpr int windows = 3;
-  if (!breadth_interval_) breadth_interval_ = {now + window_time()};
-  Meter& meter = *breadth_interval_;
-  if (now <= meter.start) return;
-  meter.bytes += bytes;
-  if (now - meter.start < windows * window_time() || meter.bytes < windows * window_bytes()) return;
-  breadth_.note_rate(meter.rate(now), most_breadth());
-  breadth_interval_.reset();
 }
 
 }  // namespace landfall::protocol

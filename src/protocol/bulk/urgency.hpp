@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bit>
+#include <compare>
+#include <cstdint>
+#include <tuple>
+
+#include "protocol/base/host.hpp"
+
+namespace landfall::protocol {
+
+/// Less is served sooner: the higher priority, then the much smaller message, then the earlier
+/// turn.
+///
+/// A sender and its receiver rank a message alike, so each tends to be free when the other is.
+struct Urgency {
+  std::int64_t negated_priority = 0;
+  unsigned size_class = 0;  ///< Each spans a factor of four.
+  std::uint64_t round = 0;
+  /// From the sender's rank up to the receiver's. Messages at one distance share no sender and no
+  /// receiver, so an all-to-all that is served by distance keeps every link busy.
+  Rank distance = 0;
+
+  auto operator<=>(const Urgency&) const = default;
+  /// More urgent by enough to be worth interrupting `other` for.
+  [[nodiscard]] bool outranks(const Urgency& other) const {
+    return std::tuple(negated_priority, size_class + 1) <
+           std::tuple(other.negated_priority, other.size_class);
+  }
+  /// Whether the two differ only in their turns, so that neither can starve the other.
+  [[nodiscard]] bool takes_turns_with(const Urgency& other) const {
+    return negated_priority == other.negated_priority && size_class == other.size_class;
+  }
+};
+
+inline unsigned size_class_of(std::uint64_t bytes) { return (std::bit_width(bytes - 1) + 1) / 2; }
+
+/// Start-time fair queueing among peers. Each has about the same number of bytes in a round.
+class Rounds {
+ public:
+  /// The round of the peer's next message.
+  std::uint64_t enter(Rank peer, std::uint64_t bytes) {
+    constexpr std::uint64_t bytes_in_a_round = 2 << 20;
+    std::uint64_t& queued_until = queued_until_[peer];
+    const std::uint64_t start = std::max(queued_until, current_ * bytes_in_a_round);
+    queued_until = start + bytes;
+    return start / bytes_in_a_round;
+  }
+
+  void note_served(std::uint64_t round) { current_ = std::max(current_, round); }
+
+ private:
+  absl::flat_hash_map<Rank, std::uint64_t> queued_until_;
+  std::uint64_t current_ = 0;
+};
+
+}  // namespace landfall::protocol
