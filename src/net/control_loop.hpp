@@ -35,6 +35,7 @@ class ControlLoop final : public protocol::EngineHost {
   void run();
 
   // Any thread may call these.
+  void await_threads() { placement_->await_members(); }
   /// Whether the caller is the control thread, its stand-in, or a worker inside a turn.
   [[nodiscard]] bool is_own_thread() const { return this_threads_loop_ == this; }
   /// Allocates what this thread's next `post(operation)` may need, so that the post cannot throw.

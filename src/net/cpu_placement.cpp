@@ -44,6 +44,14 @@ void CpuPlacement::enrol(protocol::LoopIndex loop) {
   const std::lock_guard lock(mutex_);
   if (!home_.empty()) confine(member);
   members_[loop] = std::move(member);
+  changed_.notify_all();
+}
+
+void CpuPlacement::await_members() {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] {
+    return is_stopped_ || std::ranges::all_of(members_, &std::optional<Member>::has_value);
+  });
 }
 
 void CpuPlacement::withdraw() {
@@ -57,7 +65,7 @@ void CpuPlacement::stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
   for (std::optional<Member>& member : members_) member.reset();
-  loan_ended_.notify_all();
+  changed_.notify_all();
 }
 
 ProgressUsage CpuPlacement::usage() const {
@@ -131,7 +139,7 @@ void CpuPlacement::apply_policy() {
       if (member) confine(*member);
     }
   }
-  if (lender_ != 0 && !policy_.wants_worker()) loan_ended_.notify_all();
+  if (lender_ != 0 && !policy_.wants_worker()) changed_.notify_all();
 }
 
 void CpuPlacement::confine(const Member& member) const {
@@ -161,11 +169,11 @@ void CpuPlacement::lend_core(std::unique_lock<std::mutex>& lock) {
   lent_at_ = Clock::now();
   policy_.handle_loan(core);
   apply_policy();
-  loan_ended_.notify_all();
+  changed_.notify_all();
 
   const auto is_over = [&] { return lender_ != self || is_stopped_ || !policy_.wants_worker(); };
   // Threads that have nothing left to do make no review, so the lender does.
-  while (!loan_ended_.wait_for(lock, 3 * review_interval, is_over)) {
+  while (!changed_.wait_for(lock, 3 * review_interval, is_over)) {
     const Time now = Clock::now();
     if (now > lent_at_ + longest_loan) {
       policy_.handle_lapse();

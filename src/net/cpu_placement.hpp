@@ -27,6 +27,8 @@ class CpuPlacement final : public std::enable_shared_from_this<CpuPlacement>, pr
 
   /// From now on, the calling thread is the one that serves this loop.
   void enrol(protocol::LoopIndex loop);
+  /// Returns once each loop has its thread, and so once they have opened their descriptors.
+  void await_members();
   /// For a thread that ends before `stop`.
   void withdraw();
   /// Call it after each turn. It is cheap, and never waits.
@@ -65,7 +67,7 @@ class CpuPlacement final : public std::enable_shared_from_this<CpuPlacement>, pr
   std::atomic<protocol::Duration> borrowed_{};
 
   std::mutex mutex_;  ///< For all that follows.
-  std::condition_variable loan_ended_;
+  std::condition_variable changed_;
   std::vector<std::optional<Member>> members_;  ///< By loop.
   PlacementPolicy policy_;
   std::vector<unsigned> home_;

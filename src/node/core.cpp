@@ -87,11 +87,15 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   // Checked before joining too, so that the others do not start with a rank that will give up.
   bootstrap::check_options(options);
   config_for(options, std::vector<wire::Member>(options.size));
+  // Otherwise a dial would do it later, and hold up every record meanwhile.
+  constexpr std::size_t sockets_per_peer = 10;
+  os::grow_descriptor_table(sockets_per_peer * (options.size + 2));
   bootstrap::Membership membership = bootstrap::join(options);
   try {
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
     core->thread_ = net::start_progress_thread(protocol::control_loop, options.progress_cores,
                                                [core] { core->loop.run(); });
+    core->loop.await_threads();
     return core;
   } catch (const std::system_error& error) {
     throw Exception(ErrorCode::join_failed,

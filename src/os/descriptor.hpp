@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <cstddef>
 #include <utility>
 
 namespace landfall::os {
@@ -26,5 +27,9 @@ class Descriptor {
  private:
   int fd_ = -1;
 };
+
+/// Makes room for that many more descriptors. The kernel doubles the table on demand, and in a
+/// process with threads the call that does so sleeps for about 20 ms. The table never shrinks.
+void grow_descriptor_table(std::size_t more);
 
 }  // namespace landfall::os

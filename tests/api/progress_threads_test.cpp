@@ -1,9 +1,11 @@
 #include <sched.h>
+#include <sys/eventfd.h>
 
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
+#include "os/descriptor.hpp"
 #include "tests/api/routes.hpp"
 
 namespace landfall::test {
@@ -28,6 +30,20 @@ TEST(ProgressThreads, KeepThePolicyThatTheJobWasStartedWith) {
     EXPECT_EQ(sched_getscheduler(await_thread_named("lf-control")), SCHED_BATCH);
     EXPECT_EQ(sched_getscheduler(await_thread_named("lf-mover")), SCHED_BATCH);
   });
+}
+
+TEST(DescriptorTable, GrowsAheadOfTheDials) {
+  const auto table_size = [] {
+    std::ifstream status("/proc/self/status");
+    std::string word;
+    while (status >> word && word != "FDSize:") {
+    }
+    status >> word;
+    return std::stoul(word);
+  };
+  const os::Descriptor lowest(eventfd(0, 0));
+  os::grow_descriptor_table(300);
+  EXPECT_GT(table_size(), lowest.get() + 300);
 }
 
 }  // namespace
