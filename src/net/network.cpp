@@ -1,5 +1,6 @@
 #include "net/network.hpp"
 
+#include <linux/sock_diag.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -84,6 +85,8 @@ class Network::TcpSocket final : public protocol::Socket {
   void wake_at(std::size_t bytes) override { set(SOL_SOCKET, SO_RCVLOWAT, bytes); }
 
   void limit_wire_bytes(std::size_t bytes) override {
+    // Linux from 5.15 to 6.6 never reopens a window that was closed when the limit was set.
+    if (is_half_full()) return;
     set(IPPROTO_TCP, TCP_WINDOW_CLAMP, std::max(bytes, least_flowing_bytes()));
   }
 
@@ -93,12 +96,15 @@ class Network::TcpSocket final : public protocol::Socket {
   }
 
   void adapt_to_loss() override {
+    if (!network_.congestion_control_.empty()) return;
     constexpr std::uint64_t segments_per_loss = 1000;
     constexpr std::uint32_t fewest_losses = 3;
     const tcp_info info = statistics();
     if (info.tcpi_total_retrans >= fewest_losses &&
-        info.tcpi_total_retrans * segments_per_loss > info.tcpi_data_segs_out)
-      os::disregard_loss(descriptor_);
+        info.tcpi_total_retrans * segments_per_loss > info.tcpi_data_segs_out &&
+        os::congestion_control_of(descriptor_) == "reno") {
+      os::choose_congestion_control(descriptor_, "bbr");
+    }
   }
 
  private:
@@ -119,6 +125,13 @@ class Network::TcpSocket final : public protocol::Socket {
     socklen_t length = sizeof storage;
     auto& address = reinterpret_cast<sockaddr&>(storage);
     return ask(descriptor_.get(), &address, &length) == 0 ? os::endpoint_of(address).port : 0;
+  }
+
+  [[nodiscard]] bool is_half_full() const {
+    std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+    socklen_t length = sizeof memory;
+    getsockopt(descriptor_.get(), SOL_SOCKET, SO_MEMINFO, memory.data(), &length);
+    return memory[SK_MEMINFO_RMEM_ALLOC] > memory[SK_MEMINFO_RCVBUF] / 2;
   }
 
   [[nodiscard]] bool peer_has_closed() const {
@@ -157,8 +170,12 @@ class Network::TcpSocket final : public protocol::Socket {
   bool resets_ = false;
 };
 
-Network::Network(os::Descriptor listener, unsigned movers)
-    : pollers_(movers + 2), listener_(std::move(listener)) {
+Network::Network(os::Descriptor listener, unsigned movers, std::string congestion_control)
+    : pollers_(movers + 2),
+      listener_(std::move(listener)),
+      congestion_control_(std::move(congestion_control)) {
+  // Accepted connections inherit it.
+  if (!congestion_control_.empty()) os::choose_congestion_control(listener_, congestion_control_);
   poller(protocol::control_loop).watch(listener_.get(), listener_token, EPOLLIN, true);
   poller(protocol::health_loop).watch(listener_.get(), listener_token, 0, true);
 }
@@ -169,7 +186,7 @@ protocol::Opened Network::wrap(os::Descriptor descriptor) {
 }
 
 protocol::Opened Network::dial(const wire::Endpoint& endpoint, os::Packets packets) {
-  return wrap(os::start_connecting(endpoint, packets));
+  return wrap(os::start_connecting(endpoint, packets, congestion_control_));
 }
 
 protocol::Opened Network::accept() {

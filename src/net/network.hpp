@@ -14,7 +14,8 @@ class Network {
  public:
   static constexpr protocol::Token listener_token = std::numeric_limits<protocol::Token>::max();
 
-  Network(os::Descriptor listener, unsigned movers);
+  /// With no `congestion_control`, it is chosen as `os::turn_off_pacing` says.
+  Network(os::Descriptor listener, unsigned movers, std::string congestion_control = {});
 
   protocol::Opened dial(const wire::Endpoint& endpoint, os::Packets packets = os::Packets::usual);
   protocol::Opened accept();
@@ -36,6 +37,7 @@ class Network {
 
   std::vector<Poller> pollers_;
   os::Descriptor listener_;
+  const std::string congestion_control_;
   std::atomic<std::uint32_t> open_sockets_{1};
   std::atomic<std::uint32_t> peak_sockets_{1};
 };

@@ -3,20 +3,13 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <array>
 #include <cerrno>
 #include <cstring>
-#include <string_view>
 
 namespace landfall::os {
-namespace {
 
 using wire::ipv4_offset;
-
-void choose_congestion_control(const Descriptor& socket, std::string_view name) {
-  setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size());
-}
-
-}  // namespace
 
 SocketAddress::SocketAddress(const wire::Endpoint& endpoint) {
   if (endpoint.is_ipv4()) {
@@ -49,21 +42,38 @@ wire::Endpoint endpoint_of(const sockaddr& address) {
   return endpoint;
 }
 
-void turn_off_pacing(const Descriptor& socket) { choose_congestion_control(socket, "reno"); }
+bool choose_congestion_control(const Descriptor& socket, std::string_view name) {
+  return setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
+}
 
-void disregard_loss(const Descriptor& socket) { choose_congestion_control(socket, "bbr"); }
+std::string congestion_control_of(const Descriptor& socket) {
+  std::array<char, 32> name{};
+  socklen_t length = name.size() - 1;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &length);
+  return name.data();
+}
+
+void turn_off_pacing(const Descriptor& socket) {
+  const std::string name = congestion_control_of(socket);
+  if (name == "cubic" || name.starts_with("bbr")) choose_congestion_control(socket, "reno");
+}
 
 void reset_on_close(const Descriptor& socket) {
   const linger at_once{.l_onoff = 1, .l_linger = 0};
   setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
 }
 
-Descriptor start_connecting(const wire::Endpoint& endpoint, Packets packets) {
+Descriptor start_connecting(const wire::Endpoint& endpoint, Packets packets,
+                            std::string_view congestion_control) {
   const SocketAddress address(endpoint);
   Descriptor socket(
       ::socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return {};
-  turn_off_pacing(socket);
+  if (congestion_control.empty()) {
+    turn_off_pacing(socket);
+  } else {
+    choose_congestion_control(socket, congestion_control);
+  }
   if (packets == Packets::small) {
     constexpr int segment_bytes = 1200;  // The other end keeps to it too.
     setsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, sizeof segment_bytes);
