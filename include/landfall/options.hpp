@@ -63,6 +63,9 @@ struct LANDFALL_API Options {
 
   LogLevel log_level = LogLevel::warning;
   LogSink log_sink{};  ///< Empty: standard error.
+
+  /// TCP's, such as "dctcp". Empty: the host's own, but Reno in place of CUBIC or BBR.
+  std::string congestion_control{};
 };
 
 }  // namespace landfall

@@ -4,6 +4,7 @@
 
 #include "bootstrap/failure.hpp"
 #include "os/affinity.hpp"
+#include "os/socket.hpp"
 #include "wire/frame.hpp"
 
 namespace landfall::bootstrap {
@@ -51,6 +52,15 @@ void check_options(const Options& options) {
   }
   if (options.progress_threads != 0) {
     check_number("progress_threads (LANDFALL_PROGRESS_THREADS)", options.progress_threads, 2, 16);
+  }
+  if (!options.congestion_control.empty()) {
+    const os::Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    if (socket && !os::choose_congestion_control(socket, options.congestion_control)) {
+      refuse(
+          "congestion_control (LANDFALL_CONGESTION_CONTROL) is \"{}\", which is not in this host's "
+          "net.ipv4.tcp_allowed_congestion_control",
+          options.congestion_control);
+    }
   }
   for (const unsigned core : options.progress_cores) {
     if (os::can_pin_to(core)) continue;

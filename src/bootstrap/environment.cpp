@@ -208,6 +208,7 @@ Options Options::from_environment() {
   read_rank_and_size(options);
   read_job_id(options);
   read({"LANDFALL_INTERFACE"}, options.interface);
+  read({"LANDFALL_CONGESTION_CONTROL"}, options.congestion_control);
   read({"LANDFALL_JOIN_TIMEOUT"}, options.join_timeout);
   read({"LANDFALL_PEER_TIMEOUT"}, options.peer_timeout);
   read({"LANDFALL_WARN_AFTER"}, options.warn_after);

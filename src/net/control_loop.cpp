@@ -73,7 +73,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
     : queue_(queue),
       status_report_(std::move(setup.status_report)),
       shared_(setup.roster.size()),
-      network_(std::move(setup.listener), setup.config.movers),
+      network_(std::move(setup.listener), setup.config.movers, std::move(setup.congestion_control)),
       engine_(setup.config, *this, shared_, setup.roster),
       placement_(std::make_shared<CpuPlacement>(1 + setup.config.movers, setup.cores.empty(), queue,
                                                 [this](std::string text) {

@@ -27,6 +27,7 @@ class ControlLoop final : public protocol::EngineHost {
     protocol::Time joined_since;
     std::vector<unsigned> cores;
     std::function<std::string(const Snapshot&)> status_report;
+    std::string congestion_control{};
   };
 
   ControlLoop(Setup setup, ReadyQueue& queue);

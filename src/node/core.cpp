@@ -65,7 +65,8 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
           .roster = std::move(membership.roster),
           .joined_since = membership.joined_since,
           .cores = options.progress_cores,
-          .status_report = [](const Snapshot& snapshot) { return to_json(snapshot); }};
+          .status_report = [](const Snapshot& snapshot) { return to_json(snapshot); },
+          .congestion_control = options.congestion_control};
 }
 
 std::string fault_in(const Operation& operation, Rank job_size) {
