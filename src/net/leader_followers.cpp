@@ -3,6 +3,8 @@
 #include <sched.h>
 #include <sys/resource.h>
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "net/progress_thread.hpp"
@@ -84,11 +86,12 @@ void LeaderFollowers::end() {
 
 // Workers.
 
+// These take no lock, since the caller may be a thread that can be stopped or starved.
 LeaderFollowers::Sleeper::Sleeper(LeaderFollowers& group) : group_(group) {
-  const std::lock_guard lock(group_.mutex_);
-  if (group_.members_ == most_members) return;
+  absl::Cleanup withdraw = [this] { --group_.members_; };
+  if (++group_.members_ > most_members) return;
   poller_.watch(group_.events_.descriptor(), events_token, 0, true);
-  ++group_.members_;
+  std::move(withdraw).Cancel();
   may_lead_ = true;
 }
 

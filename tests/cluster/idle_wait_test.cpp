@@ -1,6 +1,6 @@
 // Idle workers may sleep on the sockets, and nothing depends on their doing so.
 
-#include <pthread.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <cstring>
@@ -206,6 +206,20 @@ TEST(IdleWait, KeepsAnEarlyWakeAndOutlivesItsNode) {
   EXPECT_TRUE(returned.stays_empty());
   EXPECT_TRUE(wait->wake());
   returned.next();
+}
+
+TEST(IdleWait, MoreThanTheKernelCanNestStillLeaveRoomForConnections) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  if (limit.rlim_cur < 2'000) GTEST_SKIP() << "too few descriptors";
+  setrlimit(RLIMIT_NOFILE, &limit);
+  Nodes nodes(2);
+  std::vector<std::unique_ptr<IdleWait>> waits(600);
+  for (auto& wait : waits) wait = nodes[0].make_idle_wait();
+  const Transfer received = receive(nodes[0], 1, tag, 100);
+  EXPECT_THAT(send(nodes[1], 0, tag, pattern(100)).wait(), Succeeded());
+  EXPECT_TRUE(received.holds(100));
 }
 
 /// A lost event would cost each round the 0.1 s until the control thread's check.
