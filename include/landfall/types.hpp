@@ -19,7 +19,7 @@ enum class OperationId : std::uint64_t { none = 0 };
 inline constexpr Rank max_ranks = 65'536;
 inline constexpr std::uint64_t max_message_bytes = std::uint64_t{1} << 40;
 /// In one gather or scatter list.
-/// A longer list of pieces is packed, however long the pieces are.
+/// No longer a limit: a list may have any number of pieces.
 inline constexpr std::uint32_t max_pieces = 16'384;
 /// Counted over the whole process, from each post until its callback starts.
 inline constexpr std::uint32_t max_pending_operations = 1U << 24;

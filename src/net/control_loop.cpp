@@ -167,6 +167,8 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   }
   const bool busy = engine_.end_turn();
   next_look_ = movers_.watch_closely(!shared_.copy_watch.is_calm(), engine_.wall_time());
+  if (const bool is_slow = next_look_ != protocol::never; is_slow != has_slow_fault_)
+    has_slow_fault_ = is_slow;
   movers_.dispatch();
   copiers_.take_turn();
   return busy;

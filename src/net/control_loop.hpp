@@ -71,7 +71,8 @@ class ControlLoop final : public protocol::EngineHost {
     health_.submit(std::move(command), is_urgent);
   }
   bool is_ready_to_read(std::span<const iovec> memory) override {
-    return net::is_ready_to_read(memory);
+    // A fault that lasts may hold the address space, which the check needs.
+    return !has_slow_fault_.load(std::memory_order_relaxed) && net::is_ready_to_read(memory);
   }
   bool copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) override {
     return net::copy_if_ready(memory, from);
@@ -116,6 +117,7 @@ class ControlLoop final : public protocol::EngineHost {
   protocol::Time next_look_ = protocol::never;  ///< At the movers.
   protocol::Time held_confirms_at_{};
   bool is_relieved_ = false;
+  alignas(64) std::atomic<bool> has_slow_fault_{false};
 
   const int nice_;
   std::once_flag group_made_;

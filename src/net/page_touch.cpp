@@ -47,6 +47,12 @@ bool is_resident(const iovec& part) {
   return true;
 }
 
+/// Each part costs a system call.
+bool are_few_and_resident(std::span<const iovec> memory) {
+  constexpr std::size_t most_parts = 128;
+  return memory.size() <= most_parts && std::ranges::all_of(memory, is_resident);
+}
+
 /// Whether the first `most_lines` of the process's map show one private mapping that holds [start,
 /// end) and allows the access. A shared one can still fail, as on a full disk.
 bool is_in_one_mapping(std::uintptr_t start, std::uintptr_t end, Access access,
@@ -130,11 +136,11 @@ bool touch_pages_singly(std::span<const iovec> memory, Access access) {
 }
 
 bool is_ready_to_read(std::span<const iovec> memory) {
-  return std::ranges::all_of(memory, is_resident) && touch_pages(memory, Access::read);
+  return are_few_and_resident(memory) && touch_pages(memory, Access::read);
 }
 
 bool copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) {
-  return std::ranges::all_of(memory, is_resident) &&
+  return are_few_and_resident(memory) &&
          copy_in_kernel(memory, protocol::iovec_of(from), Access::write) == std::ssize(from);
 }
 

@@ -15,6 +15,8 @@ bool check_many_pages(std::span<const iovec> memory, protocol::Access access);
 /// The same at a system call a page, which is how it is done where a sandbox refuses the fast way.
 bool touch_pages_singly(std::span<const iovec> memory, protocol::Access access);
 
+// These two also say no to a long list.
+
 /// Whether all of `memory` is resident and readable, so that a plain copy neither waits nor
 /// crashes.
 bool is_ready_to_read(std::span<const iovec> memory);

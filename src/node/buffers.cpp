@@ -8,7 +8,15 @@ namespace {
 using protocol::Operation;
 using protocol::Runs;
 
-void keep_pieces(Operation& operation, auto pieces) {
+/// A long list that is not valid is kept plain too, for the post to refuse.
+void keep(Operation& operation, auto pieces) {
+  if (pieces.size() >= Runs::fewest_pieces) {
+    if (auto runs = std::make_unique<Runs>(pieces); runs->is_valid()) {
+      operation.capacity = runs->bytes();
+      operation.runs = std::move(runs);
+      return;
+    }
+  }
   for (const auto& piece : pieces) {
     const auto bytes = piece.bytes();
     operation.pieces.emplace_back(const_cast<std::byte*>(bytes.data()), bytes.size());
@@ -16,37 +24,23 @@ void keep_pieces(Operation& operation, auto pieces) {
   }
 }
 
-/// False if the pieces must be sent as they are. A tile's bad page is left for the movers to
-/// report.
-bool pack(Operation& send, const Runs& runs, std::uint64_t eager_bytes) {
-  if (!runs.are_worth_packing()) return false;
-  if (runs.bytes() > eager_bytes &&
-      !net::check_many_pages(runs.sample_pages(runs.bytes()), protocol::Access::read))
-    return false;
-  send.capacity = runs.bytes();
-  send.storage = std::make_unique_for_overwrite<std::byte[]>(send.capacity);
-  send.pieces.emplace_back(send.storage.get(), send.capacity);
-  runs.pack(send.storage.get());
-  return true;
-}
-
 }  // namespace
 
 void set_buffer(Operation& send, std::span<const ConstBuffer> pieces, std::uint64_t eager_bytes) {
-  if (pieces.size() < Runs::fewest_pieces || !pack(send, Runs(pieces), eager_bytes))
-    keep_pieces(send, pieces);
+  keep(send, pieces);
   send.size = send.capacity;
+  if (!send.runs || !send.runs->reserve_packing(send.size)) return;
+  // A tile's bad page is left for the movers to report.
+  if (send.size > eager_bytes &&
+      !net::check_many_pages(send.runs->sample_pages(send.size), protocol::Access::read))
+    return;
+  send.storage = std::make_unique_for_overwrite<std::byte[]>(send.size);
+  send.runs->pack({send.storage.get(), send.size}, 0);
+  send.pieces.emplace_back(send.storage.get(), send.size);
 }
 
 void set_buffer(Operation& receive, std::span<const MutableBuffer> pieces) {
-  if (pieces.size() >= Runs::fewest_pieces) {
-    if (Runs runs(pieces); runs.are_worth_packing()) {
-      receive.capacity = runs.bytes();
-      receive.runs = std::make_unique<Runs>(std::move(runs));
-      return;
-    }
-  }
-  keep_pieces(receive, pieces);
+  keep(receive, pieces);
 }
 
 }  // namespace landfall::detail

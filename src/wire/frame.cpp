@@ -48,13 +48,11 @@ void FrameWriter::add(Frame frame, std::span<const std::byte> payload) {
   finish(frame, payload.size());
 }
 
-void FrameWriter::add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces,
-                               std::size_t offset) {
-  assert(used_ + sizeof frame + frame.size <= space_.size());
-  std::byte* end = space_.data() + used_ + sizeof frame;
-  for_each_slice(pieces, offset, frame.size,
-                 [&](auto slice) { end = std::copy_n(slice.data(), slice.size(), end); });
-  finish(frame, frame.size);
+void FrameWriter::add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces) {
+  add_filled(frame, [pieces](std::span<std::byte> payload) {
+    std::byte* end = payload.data();
+    for (const auto piece : pieces) end = std::copy_n(piece.data(), piece.size(), end);
+  });
 }
 
 void FrameWriter::finish(Frame frame, std::size_t payload_bytes) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <algorithm>
+#include <cassert>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -86,22 +86,6 @@ std::uint64_t frame_length(std::span<const std::byte> bytes);
 /// Reads and verifies the frame at the front of `bytes`. Chunks are read in place instead.
 Parsed parse(std::span<const std::byte> bytes);
 
-/// Calls `visit` with each stretch of memory that holds bytes [offset, offset + length).
-void for_each_slice(std::span<const std::span<std::byte>> pieces, std::uint64_t offset,
-                    std::uint64_t length, auto&& visit) {
-  for (const auto piece : pieces) {
-    if (length == 0) return;
-    if (offset >= piece.size()) {
-      offset -= piece.size();
-      continue;
-    }
-    const auto slice = piece.subspan(offset, std::min(length, piece.size() - offset));
-    visit(slice);
-    length -= slice.size();
-    offset = 0;
-  }
-}
-
 /// Lays frames out one after another in memory that the caller provides.
 class FrameWriter {
  public:
@@ -114,9 +98,13 @@ class FrameWriter {
   [[nodiscard]] std::span<const std::byte> bytes() const { return space_.first(used_); }
 
   void add(Frame frame, std::span<const std::byte> payload = {});
-  /// The payload is `frame.size` bytes of `pieces`, from `offset` on.
-  void add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces,
-                    std::size_t offset = 0);
+  void add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces);
+  /// `fill` is given the place for the payload, of `frame.size` bytes.
+  void add_filled(Frame frame, auto fill) {
+    assert(used_ + sizeof frame + frame.size <= space_.size());
+    fill(space_.subspan(used_ + sizeof frame, frame.size));
+    finish(frame, frame.size);
+  }
 
  private:
   void finish(Frame frame, std::size_t payload_bytes);

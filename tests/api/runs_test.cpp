@@ -70,9 +70,10 @@ class Faces : public testing::Test {
 };
 
 TEST_F(Faces, ArriveWhateverTheirLayout) {
-  for (const Layout& layout : {Layout{64, 4, 12}, Layout{2000, 16, 288}, Layout{16'385, 16, 40},
-                               Layout{140'000, 8, 64, true}, Layout{20'000, 32, 32},
-                               Layout{30'000, 21, 50, false, true}, Layout{16'400, 2100, 2104}}) {
+  for (const Layout& layout :
+       {Layout{64, 4, 12}, Layout{2000, 16, 288}, Layout{16'385, 16, 40},
+        Layout{140'000, 8, 64, true}, Layout{20'000, 32, 32}, Layout{30'000, 21, 50, false, true},
+        Layout{70, 2500, 2600}, Layout{16'400, 2100, 2104}, Layout{300'000, 15, 16}}) {
     SCOPED_TRACE(layout.count);
     Bytes from = pattern(layout.grid_bytes());
     Bytes to(layout.grid_bytes());
@@ -80,6 +81,20 @@ TEST_F(Faces, ArriveWhateverTheirLayout) {
     EXPECT_THAT(gather(layout, from).wait(), Succeeded());
     EXPECT_THAT(received.wait(), Succeeded());
     EXPECT_TRUE(to == grid_with(layout, packed(layout.pieces_in<ConstBuffer>(from))));
+  }
+}
+
+TEST_F(Faces, BeyondTheRoomForPackingMoveInPlace) {
+  const Layout layout{10'000, 300, 320, true};
+  Bytes from = pattern(layout.grid_bytes());
+  std::vector<Transfer> sent;
+  for (int n = 0; n < 16; ++n) sent.push_back(gather(layout, from));
+  const Bytes expected = grid_with(layout, packed(layout.pieces_in<ConstBuffer>(from)));
+  for (const Transfer& each : sent) {
+    Bytes to(layout.grid_bytes());
+    EXPECT_THAT(scatter(layout, to).wait(), Succeeded());
+    EXPECT_THAT(each.wait(), Succeeded());
+    EXPECT_TRUE(to == expected);
   }
 }
 

@@ -14,7 +14,7 @@ CauseRef bad_buffer(const Operation& operation, BadBuffer whose) {
   const bool is_senders = whose == BadBuffer::senders;
   const bool is_own = is_senders == (operation.kind == Operation::Kind::send);
   std::string name = is_senders ? "the sender's buffer" : "the receiver's buffer";
-  if (is_own && !operation.pieces.empty()) {
+  if (is_own && (operation.runs || !operation.pieces.empty())) {
     name = fmt::format(
         "its buffer of {} bytes at {}", operation.capacity,
         fmt::ptr(
@@ -23,6 +23,23 @@ CauseRef bad_buffer(const Operation& operation, BadBuffer whose) {
   return make_cause(ErrorCode::invalid_argument,
                     fmt::format("{} cannot be {} (it is unmapped, protected, or past a file's end)",
                                 name, is_senders ? "read" : "written"));
+}
+
+// GCC 12 compiles std::ranges::copy between spans to a loop over single bytes.
+
+void copy_from(const Operation& send, std::span<std::byte> to, std::uint64_t offset) {
+  if (send.is_in_runs()) return send.runs->pack(to, offset);
+  std::byte* next = to.data();
+  for_each_slice(send, offset, to.size(),
+                 [&](auto slice) { next = std::copy_n(slice.data(), slice.size(), next); });
+}
+
+void copy_into(const Operation& receive, std::span<const std::byte> from, std::uint64_t offset) {
+  if (receive.is_in_runs()) return receive.runs->unpack(from, offset);
+  for_each_slice(receive, offset, from.size(), [&](auto slice) {
+    std::copy_n(from.data(), slice.size(), slice.data());
+    from = from.subspan(slice.size());
+  });
 }
 
 Slices slices_of(const Operation& operation, std::uint64_t offset, std::uint64_t length) {

@@ -14,7 +14,6 @@
 #include "protocol/base/head.hpp"
 #include "protocol/base/list.hpp"
 #include "protocol/base/runs.hpp"
-#include "wire/frame.hpp"
 #include "wire/member.hpp"
 
 namespace landfall::protocol {
@@ -76,6 +75,7 @@ struct Operation final : Job {
   [[nodiscard]] std::string describe() const;
   [[nodiscard]] bool names_one_peer() const { return sources.is_single(); }
   [[nodiscard]] Rank peer() const { return sources.ranks().front(); }
+  [[nodiscard]] bool is_in_runs() const { return runs && pieces.empty(); }
   [[nodiscard]] bool is_lent() const { return with_movers || in_copy; }
 
   // Set by whoever posts.
@@ -91,7 +91,8 @@ struct Operation final : Job {
   std::uint64_t capacity = 0;  ///< Of `pieces`.
   std::uint64_t size = 0;      ///< Of the message.
   absl::InlinedVector<std::span<std::byte>, 1> pieces;
-  /// A receive's buffer, in place of `pieces`. A tile is fetched into `storage`, and then unpacked.
+  /// The application's buffer, if its list was long. Any `pieces` are then a packed copy in
+  /// `storage`.
   std::unique_ptr<Runs> runs;
   Action action = nullptr;
   Action on_completion = &call_back;
@@ -139,10 +140,26 @@ CauseRef bad_buffer(const Operation& operation, BadBuffer whose);
 using TagList = List<Operation, &Operation::by_tag>;
 using PeerList = List<Operation, &Operation::by_peer>;
 
+/// Calls `visit` with each stretch of memory that holds bytes [offset, offset + length).
 void for_each_slice(const Operation& operation, std::uint64_t offset, std::uint64_t length,
                     auto&& visit) {
-  wire::for_each_slice(operation.pieces, offset, length, visit);
+  if (operation.is_in_runs()) return operation.runs->for_each_slice(offset, length, visit);
+  for (const auto piece : operation.pieces) {
+    if (length == 0) return;
+    if (offset >= piece.size()) {
+      offset -= piece.size();
+      continue;
+    }
+    const auto slice = piece.subspan(offset, std::min(length, piece.size() - offset));
+    visit(slice);
+    length -= slice.size();
+    offset = 0;
+  }
 }
+
+/// Plain copies to and from the buffer's bytes from `offset` on.
+void copy_from(const Operation& send, std::span<std::byte> to, std::uint64_t offset = 0);
+void copy_into(const Operation& receive, std::span<const std::byte> from, std::uint64_t offset = 0);
 
 using Slices = absl::InlinedVector<iovec, 4>;
 Slices slices_of(const Operation& operation, std::uint64_t offset, std::uint64_t length);

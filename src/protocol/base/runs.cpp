@@ -1,6 +1,7 @@
 #include "protocol/base/runs.hpp"
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 #include <type_traits>
 
@@ -10,7 +11,12 @@ namespace landfall::protocol {
 namespace {
 
 constexpr std::uint64_t most_bytes_in_a_short_piece = 2048;
+/// Packing it takes a posting thread a millisecond or two.
+constexpr std::uint64_t most_bytes_in_a_packed_message = 4 << 20;
+constexpr std::uint64_t most_packed_bytes = 32 << 20;
 constexpr std::uintptr_t least_page_bytes = 4096;
+
+std::atomic<std::uint64_t> packed_bytes{0};
 
 /// Passes the usual lengths as constants, so that each copy is a few instructions and no call.
 void with_length(std::size_t length, auto work) {
@@ -30,41 +36,53 @@ void with_length(std::size_t length, auto work) {
 
 }  // namespace
 
-void Runs::add(const Run& run) {
+Runs::~Runs() { packed_bytes -= reserved_bytes_; }
+
+void Runs::add(Run run) {
   pieces_ += run.count;
   if (run.length == 0) return;
   const bool has_null = run.piece(0) == nullptr || run.piece(run.count - 1) == nullptr;
   is_valid_ = is_valid_ && !has_null && run.length <= (max_message_bytes - bytes_) / run.count;
   if (!is_valid_) return;
+  run.offset = bytes_;
   bytes_ += run.length * run.count;
   runs_.push_back(run);
 }
 
-bool Runs::are_worth_packing() const {
-  return is_valid_ && bytes_ > 0 &&
-         (bytes_ <= pieces_ * most_bytes_in_a_short_piece || pieces_ > max_pieces);
+bool Runs::reserve_packing(std::uint64_t bytes) {
+  if (bytes > most_bytes_in_a_packed_message || bytes_ > pieces_ * most_bytes_in_a_short_piece)
+    return false;
+  std::uint64_t used = packed_bytes.load();
+  do {
+    if (used + bytes > most_packed_bytes) return false;
+  } while (!packed_bytes.compare_exchange_weak(used, used + bytes));
+  reserved_bytes_ += bytes;
+  return true;
 }
 
 std::span<std::byte> Runs::first_piece() const {
   return {runs_.front().piece(0), runs_.front().length};
 }
 
-void Runs::for_each_run(std::uint64_t bytes, auto visit) const {
-  for (Run run : runs_) {
-    if (bytes < run.length * run.count) {
-      run.count = bytes / run.length;
-      if (run.count > 0) visit(run);
-      return visit(
-          Run{.address = run.address + run.count * run.stride, .length = bytes % run.length});
-    }
-    visit(run);
-    bytes -= run.length * run.count;
+void Runs::for_each_run(std::uint64_t offset, std::uint64_t length,
+                        absl::FunctionRef<void(const Run&)> visit) const {
+  auto run = std::ranges::upper_bound(runs_, offset, {}, &Run::offset) - 1;
+  for (const std::uint64_t end = offset + length; offset < end;) {
+    if (offset == run->offset + run->length * run->count) ++run;
+    const std::size_t index = (offset - run->offset) / run->length;
+    const std::size_t skipped = (offset - run->offset) % run->length;
+    Run part{run->address + index * run->stride + skipped,
+             std::min(run->length - skipped, end - offset), run->stride};
+    if (part.length == run->length)
+      part.count = std::min(run->count - index, (end - offset) / run->length);
+    visit(part);
+    offset += part.length * part.count;
   }
 }
 
 std::vector<iovec> Runs::sample_pages(std::uint64_t bytes) const {
   std::vector<iovec> samples;
-  for_each_run(bytes, [&](const Run& run) {
+  for_each_run(0, bytes, [&](const Run& run) {
     const std::uintptr_t distance = std::max<std::uintptr_t>(std::min(run.stride, -run.stride), 1);
     const std::size_t step = std::max<std::size_t>(least_page_bytes / distance, 1);
     for (std::size_t i = 0; i < run.count - 1; i += step)
@@ -74,19 +92,19 @@ std::vector<iovec> Runs::sample_pages(std::uint64_t bytes) const {
   return samples;
 }
 
-void Runs::pack(std::byte* to) const {
-  for_each_run(bytes_, [&](const Run run) {
-    with_length(run.length, [run, to](auto length) {
+void Runs::pack(std::span<std::byte> to, std::uint64_t offset) const {
+  for_each_run(offset, to.size(), [&](const Run run) {
+    with_length(run.length, [run, bytes = to.data()](auto length) {
       for (std::size_t i = 0; i < run.count; ++i) {
-        std::memcpy(to + i * length, run.piece(i), length);
+        std::memcpy(bytes + i * length, run.piece(i), length);
       }
     });
-    to += run.length * run.count;
+    to = to.subspan(run.length * run.count);
   });
 }
 
-void Runs::unpack(std::span<const std::byte> from) const {
-  for_each_run(from.size(), [&](const Run run) {
+void Runs::unpack(std::span<const std::byte> from, std::uint64_t offset) const {
+  for_each_run(offset, from.size(), [&](const Run run) {
     with_length(run.length, [run, bytes = from.data()](auto length) {
       for (std::size_t i = 0; i < run.count; ++i) {
         std::memcpy(run.piece(i), bytes + i * length, length);

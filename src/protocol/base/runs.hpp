@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <sys/uio.h>
 
 #include <cstddef>
@@ -11,11 +12,13 @@
 
 namespace landfall::protocol {
 
-/// A buffer of many short pieces, such as a grid's face. The kernel takes far longer over each than
-/// its bytes do, so the message is packed. Evenly spaced pieces are kept as one entry.
+/// A buffer of many pieces, such as a grid's face. Evenly spaced ones are kept as one entry.
+///
+/// The kernel takes far longer over a short piece than its bytes do, so the message is packed into
+/// one block. That is a second copy of it, so a process has only so much room for these.
 class Runs {
  public:
-  /// Fewer pieces than this are never packed.
+  /// Fewer pieces than this are kept as a plain list.
   static constexpr std::size_t fewest_pieces = 64;
 
   template <typename Byte>
@@ -34,16 +37,28 @@ class Runs {
     }
   }
 
-  /// False if the pieces are long enough to move as they are, or if one is not valid.
-  [[nodiscard]] bool are_worth_packing() const;
+  Runs(const Runs&) = delete;
+  Runs& operator=(const Runs&) = delete;
+  ~Runs();
+
+  /// False if it has no bytes or too many, or a null piece.
+  [[nodiscard]] bool is_valid() const { return is_valid_ && bytes_ > 0; }
+  /// Reserves room for a packed copy of the first `bytes`, for as long as this lasts. False if
+  /// there is none, or if the pieces are long enough to move as they are.
+  bool reserve_packing(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] std::span<std::byte> first_piece() const;
   /// Some of the first `bytes`, that between them lie in every page which those do.
   [[nodiscard]] std::vector<iovec> sample_pages(std::uint64_t bytes) const;
 
-  void pack(std::byte* to) const;
-  /// `from` may be shorter than the buffer.
-  void unpack(std::span<const std::byte> from) const;
+  /// Both copy to or from the buffer's bytes from `offset` on.
+  void pack(std::span<std::byte> to, std::uint64_t offset) const;
+  void unpack(std::span<const std::byte> from, std::uint64_t offset) const;
+  void for_each_slice(std::uint64_t offset, std::uint64_t length, auto&& visit) const {
+    for_each_run(offset, length, [&](const Run& run) {
+      for (std::size_t i = 0; i < run.count; ++i) visit(std::span(run.piece(i), run.length));
+    });
+  }
 
  private:
   /// A stride that goes down wraps around.
@@ -52,6 +67,7 @@ class Runs {
     std::size_t length = 0;
     std::uintptr_t stride = 0;
     std::size_t count = 1;
+    std::uint64_t offset = 0;  ///< In the buffer.
 
     [[nodiscard]] std::byte* piece(std::size_t index) const {
       return reinterpret_cast<std::byte*>(address + index * stride);
@@ -61,13 +77,15 @@ class Runs {
   static std::uintptr_t address_of(auto bytes) {
     return reinterpret_cast<std::uintptr_t>(bytes.data());
   }
-  void add(const Run& run);
-  /// Cuts the runs off after `bytes`, even within a piece.
-  void for_each_run(std::uint64_t bytes, auto visit) const;
+  void add(Run run);
+  /// Cuts the runs to bytes [offset, offset + length). Part of a piece comes as a run of its own.
+  void for_each_run(std::uint64_t offset, std::uint64_t length,
+                    absl::FunctionRef<void(const Run&)> visit) const;
 
   std::vector<Run> runs_;
   std::uint64_t bytes_ = 0;
   std::uint64_t pieces_ = 0;
+  std::uint64_t reserved_bytes_ = 0;
   bool is_valid_ = true;
 };
 

@@ -7,20 +7,10 @@ namespace landfall::protocol {
 
 using Kind = Operation::Kind;
 
-void Copies::copy_into(const Operation& receive, std::span<const std::byte> payload,
-                       std::uint64_t offset) {
-  if (receive.runs) return receive.runs->unpack(payload);
-  for_each_slice(receive, offset, payload.size(), [&](std::span<std::byte> slice) {
-    // GCC 12 compiles std::ranges::copy between spans to a loop over single bytes.
-    std::copy_n(payload.data(), slice.size(), slice.data());
-    payload = payload.subspan(slice.size());
-  });
-}
-
 bool Copies::try_to_land(Operation& receive, std::uint64_t offset,
                          std::span<const std::byte> bytes) {
   if (receive.storage) {
-    std::copy_n(bytes.data(), bytes.size(), &receive.storage[offset]);
+    copy_into(receive, bytes, offset);
     return true;
   }
   const Slices memory = slices_of(receive, offset, bytes.size());
@@ -43,14 +33,12 @@ void Copies::run(Operation& operation,
     if (!is_writable(slices_of(operation, head->landed, bytes.size()))) return;
     return copy_into(operation, bytes, std::exchange(head->landed, head->arrived));
   }
-  if (operation.runs && !operation.eager &&
-      !is_writable(operation.runs->sample_pages(operation.size))) {
-    operation.bad_buffer = BadBuffer::receivers;
-    return;
-  }
-  std::byte* next = operation.storage.get();
-  if (operation.kind == Kind::receive) return copy_into(operation, {next, operation.size});
-  for (const auto piece : operation.pieces) next = std::copy_n(piece.data(), piece.size(), next);
+  const std::span stored(operation.storage.get(), operation.size);
+  if (operation.kind == Kind::send) return copy_from(operation, stored);
+  if (operation.eager || !operation.runs) return copy_into(operation, stored);
+  if (is_writable(operation.runs->sample_pages(operation.size)))
+    return operation.runs->unpack(stored, 0);
+  operation.bad_buffer = BadBuffer::receivers;
 }
 
 void Copies::begin(Peer& peer, Operation& operation) {

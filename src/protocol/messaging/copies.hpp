@@ -16,10 +16,11 @@ class Copies {
   /// Adds the record to `writer`. False if a copier has it, and it must be written after its
   /// release.
   bool gather(Peer& peer, Operation& send, const wire::Frame& header, wire::FrameWriter& writer) {
+    const auto fill = [&send](auto payload) { copy_from(send, payload); };
     if (send.storage || send.size == 0) {
-      writer.add_gathered(header, send.pieces);
+      writer.add_filled(header, fill);
     } else if (watch_.is_calm()) {
-      watch_.copy(send, [&] { writer.add_gathered(header, send.pieces); });
+      watch_.copy(send, [&] { writer.add_filled(header, fill); });
     } else {
       copy_aside(peer, send, {});
     }
@@ -61,8 +62,6 @@ class Copies {
                   absl::FunctionRef<bool(std::span<const iovec>)> is_writable);
 
  private:
-  static void copy_into(const Operation& receive, std::span<const std::byte> payload,
-                        std::uint64_t offset = 0);
   void copy_aside(Peer& peer, Operation& operation, std::span<const std::byte> payload);
 
   EngineHost& host_;

@@ -49,7 +49,7 @@ void Fetches::begin(Operation& receive) {
       engine_.links().acknowledge(engine_.peer(*evicted));
   }
 
-  if (receive.runs) {
+  if (receive.runs && receive.runs->reserve_packing(receive.size)) {
     receive.storage = std::make_unique_for_overwrite<std::byte[]>(receive.size);
     receive.pieces.emplace_back(receive.storage.get(), receive.size);
   }
@@ -108,7 +108,7 @@ void Fetches::advance(Operation& receive) {
   }
   if (receive.with_movers) return;
   end(receive);
-  if (receive.runs && receive.bad_buffer == BadBuffer::none)
+  if (receive.runs && receive.storage && receive.bad_buffer == BadBuffer::none)
     return engine_.copies().land_aside(engine_.peer(receive.peer()), receive);
   engine_.inbox().deliveries().handle_filled(receive);
 }

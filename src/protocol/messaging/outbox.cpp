@@ -86,7 +86,8 @@ bool Outbox::lay_out_express(Operation& send, ExpressLane::Room room, wire::Fram
         !engine_.host().is_ready_to_read(slices_of(send, 0, send.size))) {
       return false;
     }
-    writer.add_gathered(header_of(send, FrameType::eager), send.pieces);
+    writer.add_filled(header_of(send, FrameType::eager),
+                      [&send](auto payload) { copy_from(send, payload); });
     return true;
   }
   if (room.may_push != 0) send.head_bytes = pusher_.reserve(engine_.peer(send.peer()), send);

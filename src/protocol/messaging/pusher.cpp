@@ -13,14 +13,16 @@ constexpr std::uint32_t most_on_their_way = 4;
 constexpr std::uint64_t most_heads_in_a_message = 16;
 /// A head may take this long to send. Its tail's first grant is back after one.
 constexpr double round_trips_in_a_head = 2.5;
+/// A round trip of more than a few milliseconds is more likely a slow link's queue than its length.
+constexpr Duration longest_head = 20ms;
 
 using Seconds = std::chrono::duration<double>;
 
 }  // namespace
 
 std::uint32_t Pusher::reserve(const Peer& peer, const Operation& send) {
-  const std::uint32_t limit = peer.out.push.limit_bytes.load(relaxed);
-  if (send.size == 0 || send.size > most_heads_in_a_message * limit) return 0;
+  const std::uint32_t limit = std::max(peer.out.push.limit_bytes.load(relaxed), least_head_bytes());
+  if (send.size == 0 || send.is_in_runs() || send.size > most_heads_in_a_message * limit) return 0;
   // A head only fills an idle link. A whole block also saves the movers' work at both ends.
   const bool is_whole = send.size <= limit;
   if (on_their_way_++ < (is_whole ? most_on_their_way : 1)) return is_whole ? send.size : limit;
@@ -34,12 +36,12 @@ bool Pusher::lay_out(const Operation& send, std::uint32_t offset, std::uint32_t 
   if (!send.storage && !engine_.host().is_ready_to_read(memory)) return false;
   for (; offset < end; offset += frame_bytes()) {
     const std::uint32_t size = std::min(frame_bytes(), end - offset);
-    writer.add_gathered({.type = wire::FrameType::push,
-                         .tag = offset,
-                         .id = send.id,
-                         .size = size,
-                         .extra = offset + size == send.head_bytes},
-                        send.pieces, offset);
+    writer.add_filled({.type = wire::FrameType::push,
+                       .tag = offset,
+                       .id = send.id,
+                       .size = size,
+                       .extra = offset + size == send.head_bytes},
+                      [&](auto payload) { copy_from(send, payload, offset); });
   }
   return true;
 }
@@ -82,30 +84,21 @@ void Pusher::handle_acknowledged(Peer& peer) {
   end(peer);
 }
 
-void Pusher::handle_new_link(Peer& peer) {
-  constexpr double guessed_bytes_per_second = 1.25e9;
-  const Seconds round_trip = peer.link->socket().round_trip();
-  set_limit(peer.out.push, round_trips_in_a_head * round_trip.count() * guessed_bytes_per_second);
-}
-
 /// The time that the last head took includes any queue, so heads shrink when several senders meet.
 void Pusher::adapt_limit(Peer& peer) {
   constexpr double most_growth = 4;
+  constexpr std::size_t most_heads = wire::max_head_bytes / (2 * wire::max_eager_bytes);
   Push& push = peer.out.push;
   const std::uint32_t limit = push.limit_bytes.load(relaxed);
   if (push.size < least_head_bytes() || !peer.link) return;
   const Seconds round_trip = peer.link->socket().round_trip();
-  const Seconds allowed = round_trips_in_a_head * round_trip;
+  const Seconds allowed = std::min<Seconds>(round_trips_in_a_head * round_trip, longest_head);
   const Seconds sending = engine_.wall_time() - push.began - round_trip;
   const double growth = sending * most_growth <= allowed ? most_growth : allowed / sending;
   // A short head that was quick says nothing against the limit.
-  if (growth < 1 || push.size * growth > limit) set_limit(push, push.size * growth);
-}
-
-void Pusher::set_limit(Push& push, double bytes) const {
-  constexpr double most_heads = double{wire::max_head_bytes} / (2 * wire::max_eager_bytes);
-  const double least = least_head_bytes();
-  push.limit_bytes.store(std::clamp(bytes, least, least * most_heads), relaxed);
+  if (growth >= 1 && push.size * growth <= limit) return;
+  push.limit_bytes.store(std::min<double>(push.size * growth, most_heads * least_head_bytes()),
+                         relaxed);
 }
 
 void Pusher::end(Peer& peer) {

@@ -36,7 +36,6 @@ class Pusher {
   void begin(Peer& peer, Operation& send, std::uint32_t written);
   /// Writes some more of the head. `writer` must have room.
   void write(Peer& peer, wire::FrameWriter& writer);
-  void handle_new_link(Peer& peer);
   void handle_acknowledged(Peer& peer);
   /// Forgets the head, written or not.
   void end(Peer& peer);
@@ -46,7 +45,6 @@ class Pusher {
  private:
   /// With its header, the largest fills one of the kernel's packets of 64 KiB.
   [[nodiscard]] std::uint32_t frame_bytes() const { return config_.eager_bytes * 15 / 32 + 1; }
-  void set_limit(Push& push, double bytes) const;
   void note_written(Peer& peer, std::uint32_t end);
   void adapt_limit(Peer& peer);
 

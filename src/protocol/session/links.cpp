@@ -231,7 +231,6 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
 
   if (frame.type == FrameType::sync) {
     link.synced = true;
-    engine_.outbox().pusher().handle_new_link(peer);
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;
