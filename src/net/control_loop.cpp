@@ -84,7 +84,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
                                                 })),
       movers_(setup.config, network_, setup.cores, *placement_,
               [this](Movers::EngineNotice notice) { post_command(std::move(notice)); }),
-      copiers_(setup.cores,
+      copiers_(movers_.threads(), setup.cores,
                [this](Operation& copied) {
                  post_command([&copied](Engine& engine) { engine.handle_copied(copied); });
                }),
@@ -170,7 +170,6 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   if (const bool is_slow = next_look_ != protocol::never; is_slow != has_slow_fault_)
     has_slow_fault_ = is_slow;
   movers_.dispatch();
-  copiers_.take_turn();
   return busy;
 }
 

@@ -31,6 +31,7 @@ class Movers final : public protocol::BulkHost {
   /// while a mover is held up, or if `is_wary`, the control loop calls this by the time it returns.
   protocol::Time watch_closely(bool is_wary, protocol::Time now);
   void stop();
+  ThreadReserve& threads() { return threads_; }
 
   void unlocked(absl::FunctionRef<void()> work) override;
   bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;

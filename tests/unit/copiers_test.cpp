@@ -5,6 +5,8 @@
 #include <latch>
 #include <semaphore>
 
+#include "net/progress_thread.hpp"
+
 namespace landfall::net {
 namespace {
 
@@ -17,6 +19,7 @@ TEST(Copiers, ReleaseAWithdrawnCopyWhileEveryThreadIsHeldUp) {
   std::byte payload{7};
   for (std::size_t i = 0; i < sends.size(); ++i) {
     sends[i].order = i;
+    sends[i].size = 1;
     sends[i].pieces = {{&payload, 1}};
     sends[i].storage = std::make_unique<std::byte[]>(1);
   }
@@ -28,7 +31,8 @@ TEST(Copiers, ReleaseAWithdrawnCopyWhileEveryThreadIsHeldUp) {
     held.release();
     let_go.wait();
   };
-  Copiers copiers({}, release, 2);
+  ThreadReserve threads(0, start_spare_thread);
+  Copiers copiers(threads, {}, release, 2);
   for (Operation& send : sends) copiers.submit(send);
   EXPECT_TRUE(held.try_acquire_for(60s) && held.try_acquire_for(60s));
 
