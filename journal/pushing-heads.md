@@ -1,0 +1,125 @@
+# Pushing a block's head
+
+## The problem
+
+A chain of 200 KB blocks took 370 us a hop on a 10 Gbit/s link, where a sleeping UCX loop took 260 to
+290. Each block was announced, matched, granted and only then sent: three crossings of the path, and
+wake-ups of both control threads and of a mover at each end. On a 2 ms path that is 3 ms for 1.
+
+Figures are from two ranks of two cores on a busy host, unless they say otherwise.
+
+## Who decides: the sender or the receiver
+
+Both designs were built, on the same frames and copies. In [the loser](patches/ready-notices.patch),
+posting a large receive sends a notice, and the sender pushes only against one. Three runs each:
+
+| 200 KB | Pushed unasked (**kept**) | On a notice |
+|---|---|---|
+| Chain of 2,000, s | 0.355 to 0.364 | 0.352 to 0.421 |
+| Chain of 400 on a 2 ms path, s | 0.515 to 0.521 | 0.510 to 0.526 |
+| Lockstep swap, us a step | 194 to 315 | 306 to 339 |
+| The same on a 2 ms path | 2,400 to 2,430 | 6,750 to 6,790 |
+
+They are level where receives are posted long before. Where a receive is posted just before the peer
+sends, as in every halo exchange, the notice crosses the announcement and is wasted. Notices also cost
+a wake-up and a packet for each receive, need a lock on the posting thread's path, and cannot serve a
+receive from any source. The first version of that patch seemed level on the long swap, because it
+spent each late notice on the next message, which is pushing unasked.
+
+## On which connection
+
+A head could travel on a bulk connection, where slow and bad buffers are already handled. That keeps
+five wake-ups of the six, and a first block would wait for a dial. On the control connection there are
+two: the receiver's control thread and its worker. That was not built both ways.
+
+The price is that records can wait behind a head. With one sender of 200 KB tiles, record p99 rose from
+125 to 292 us. With four and eight it stayed at 290 to 310 and 365 to 380 (340 to 365 before), since
+nobody is invited then.
+
+## Making it safe by making it optional
+
+Anything may go wrong with a head, and the answer is always the same: pull what is missing. So frames
+of a head are never replayed, a full budget drops one instead of refusing the message, and a bad buffer
+is still reported by the movers alone. Cancelling needed no change, since matching is still by the
+announcement.
+
+Two things had to be added for that:
+
+- The frames are numbered all the same. Unnumbered, a path that swallowed them after the announcement
+  had been acknowledged would have left a stream with nothing owed, and no timer running.
+- A posting thread exposes its send to the movers *before* it claims the lane. Otherwise a grant for a
+  gap could beat the sender's sleeping engine, get filler, and wait a tick of 100 ms.
+
+## Copies
+
+Microseconds for 64 KiB, the best of five passes:
+
+| | Warm | Cold |
+|---|---|---|
+| `memcpy` | 1.2 | 4.1 out, 6.3 in |
+| `process_vm_readv` as the copy | 5.0 | 10.5 |
+| One byte of each page through it | 1.4 | 4.6 |
+| `mincore` | 0.55 | 0.58 |
+| CRC32C | 1.2 | 3.8 |
+
+The plan was to write from and read into the user's buffer. Both were given up:
+
+- A posting thread that writes from the buffer holds it after its claim. A worker that loses its core
+  there would hold up that send's error for as long.
+- A page fault inside `recvmsg` holds the socket's lock, and with it every record from that peer. A
+  stand-in could not even close that socket.
+
+So the sender checks and copies, and the receiver has the kernel copy, which fails cleanly. `mincore`
+comes first on both, so that a slow page is left to a thread that may wait. Dropping such a head would
+have sent every freshly allocated buffer's bytes twice, so it is held and a copier lands it. Into pages
+that were never touched, 200 KB takes 290 to 307 us, against 400 to 449 before.
+
+Both calls need the lock on the address space. The control thread makes them under the `CopyWatch`.
+A posting thread makes none once a fault is known to last, but can be stopped on that lock before then.
+
+## Invitations
+
+The eager share is 4 MiB over all connections, so it vanishes at 64. Invitations go to the last 16
+peers that sent a block instead, which is the same 4 MiB.
+
+The first idea for an incast was to count heads that overlap. That sees nothing: eight senders that
+each wait for a confirmation queue in the switch and arrive strictly one after another. So a sender
+counts as active for eight times as long as its block took, which needs no rate.
+
+## Long paths
+
+256 KiB covers a tenth of a 2 ms round trip at 10 Gbit/s. So the limit follows the time that the last
+head took to be acknowledged. Microseconds a hop on that path:
+
+| Limit | 1 MB | 4 MB |
+|---|---|---|
+| 1.5 round trips, forgotten after 200 ms | 2,346 to 2,374 | 7,400 to 9,300 |
+| 2.5 round trips, starting from a guess of 10 Gbit/s | 2,340 to 2,420 | 6,370 to 6,860 |
+| UCX, everything eager | 2,030 to 2,330 | 5,760 to 6,500 |
+
+The guess was wrong in a way that no chain showed. On a full 16 Mbit/s link the handshake's round trip
+is the link's own queue, up to 160 ms, and routine tiles were pushed whole ahead of an urgent one. The
+limit now starts at 256 KiB and grows only by what was measured. That costs a pair its first three or
+four large blocks, which also wait for TCP's slow start.
+
+## What it uncovered
+
+`SlowLink.ThatWasFastAMomentAgoIsNotDead` failed: 256 KiB on a control connection whose link had just
+dropped to 250 kbit/s made TCP time out twice, which then counted as a dead connection. Two eager
+messages could have done the same. A longer patience did not help, since the redials join that queue.
+Judging a connection by the peer's word did.
+
+The simulator's scripts for paths that swallow bulk connections used a tile of 200 KB, which now
+simply arrives. Their tile grew by one head, so that the same 200 KB must be pulled.
+
+## Each size
+
+Half a round trip in microseconds, the medians of two runs:
+
+| KiB | 4 | 16 | 32 | 64 | 128 | 129 | 200 | 256 | 257 | 512 | 1,024 | 4,096 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Before | 50, 51 | 55, 58 | 87, 83 | 86, 90 | 105, 99 | 198, 181 | 278, 262 | 291, 288 | 293, 288 | 516, 497 | 1,077, 924 | 3,529, 3,540 |
+| C++ | 55, 48 | 56, 53 | 66, 78 | 77, 80 | 94, 104 | 93, 119 | 159, 170 | 197, 225 | 215, 232 | 418, 421 | 848, 862 | 3,428, 3,435 |
+| C | 42, 50 | 48, 65 | 69, 90 | 78, 80 | 91, 99 | 94, 117 | 164, 162 | 196, 199 | 229, 220 | 419, 429 | 859, 883 | 3,455, 3,423 |
+
+The link lets 128 KB through at once. From 512 KiB on, a hop is the link's own time within 5%.
