@@ -88,6 +88,7 @@ TEST_F(Faces, BeyondTheRoomForPackingMoveInPlace) {
   const Layout layout{10'000, 300, 320, true};
   Bytes from = pattern(layout.grid_bytes());
   std::vector<Transfer> sent;
+  sent.reserve(16);
   for (int n = 0; n < 16; ++n) sent.push_back(gather(layout, from));
   const Bytes expected = grid_with(layout, packed(layout.pieces_in<ConstBuffer>(from)));
   for (const Transfer& each : sent) {
