@@ -114,20 +114,22 @@ PlacementPolicy::Sample CpuPlacement::take_sample() {
     sample.longest_ready = std::max(sample.longest_ready, lap.running + lap.waiting);
     waiting_ = waiting_.load() + lap.waiting;
   }
+  const Duration before = std::exchange(process_time_, os::process_cpu_time());
+  sample.process = process_time_ - before;
   running_ = running_.load() + sample.running;
   return sample;
 }
 
 /// Tasks compute in user space, and progress threads mostly in the kernel.
-std::map<unsigned, double> CpuPlacement::survey(Time now) {
-  const std::chrono::duration<double> span = now - std::exchange(surveyed_at_, now);
+std::vector<unsigned> CpuPlacement::survey(Time now) {
+  const Duration span = now - std::exchange(surveyed_at_, now);
   const auto before = std::exchange(user_times_, os::user_time_by_core());
-  std::map<unsigned, double> shares;
-  for (const unsigned core : cores_) {
-    if (!before.contains(core) || !user_times_.contains(core)) continue;
-    shares[core] = (user_times_[core] - before.at(core)) / span;
-  }
-  return shares;
+  std::vector<unsigned> free_cores;
+  std::ranges::copy_if(cores_, std::back_inserter(free_cores), [&](unsigned core) {
+    return before.contains(core) && user_times_.contains(core) &&
+           user_times_[core] - before.at(core) < span / 3;
+  });
+  return free_cores;
 }
 
 void CpuPlacement::apply_policy() {

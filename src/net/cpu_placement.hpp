@@ -53,7 +53,7 @@ class CpuPlacement final : public std::enable_shared_from_this<CpuPlacement>, pr
 
   void review(protocol::Time now);
   PlacementPolicy::Sample take_sample();
-  std::map<unsigned, double> survey(protocol::Time now);
+  std::vector<unsigned> survey(protocol::Time now);
   void apply_policy();
   void confine(const Member& member) const;
   void warn_of_long_waits(protocol::Time now);
@@ -69,6 +69,7 @@ class CpuPlacement final : public std::enable_shared_from_this<CpuPlacement>, pr
   std::mutex mutex_;  ///< For all that follows.
   std::condition_variable changed_;
   std::vector<std::optional<Member>> members_;  ///< By loop.
+  protocol::Duration process_time_ = os::process_cpu_time();
   PlacementPolicy policy_;
   std::vector<unsigned> home_;
   std::map<unsigned, std::chrono::milliseconds> user_times_;

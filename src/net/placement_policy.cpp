@@ -16,7 +16,8 @@ constexpr Duration memory = 8ms;
 constexpr Duration stall = 1ms;
 /// The kernel counts a core's time in steps of 10 ms.
 constexpr Duration survey_interval = 40ms;
-constexpr Duration recently = 3 * survey_interval;
+/// Time that workers lose between two backlogs is missing during the second.
+constexpr Duration backlog_memory = 2s;
 /// The kernel needs a few ticks to move a worker away from a new home.
 constexpr Duration settling_time = 20ms;
 constexpr Duration longest_rest = 2s;
@@ -40,51 +41,52 @@ void PlacementPolicy::handle_sample(const Sample& sample, Time now) {
   running_ += weight * (ratio(sample.running, span) - running_);
   moving_ += weight * (ratio(sample.moving, span) - moving_);
   intruders_ += weight * (ratio(sample.longest_ready - sample.running, span) - intruders_);
+  // The kernel adds up other threads' time only at its ticks, so this needs a longer memory.
+  tasks_ += (1 - std::exp(-ratio(span, 2 * memory))) *
+            (ratio(sample.process - sample.running, span) - tasks_);
   workers_fill_cores_ = sample.workers > 1 && sample.workers == cores_;
   if (sample.longest_waiting >= stall) stalled_at_ = now;
   if (sample.backlog > 0) backlog_seen_at_ = now;
 
   if (wants_worker_ || !home_.empty()) return review_home();
-  wants_worker_ = now - stalled_at_ < memory && now >= rest_until_ && is_worth_a_worker(1);
+  wants_worker_ = now - stalled_at_ < memory && now >= rest_until_ && is_worth_a_worker(1) &&
+                  are_workers_busy(0.85);
 }
 
 /// A loan outlasts a dip in the load, since ending it and beginning another costs a stall.
 void PlacementPolicy::review_home() {
   if (wants_worker_ ? !is_worth_a_worker(2) : running_ < least_running) return give_up();
-  if (!home_.empty() && sampled_at_ - settled_at_ >= settling_time && intruders_ > 0.5) back_off();
+  if (home_.empty()) return;
+  // Idle workers leave cores to the movers. They may also be waiting for the lender's share of the
+  // tasks, as in a program that runs one on each worker in lockstep.
+  const bool is_needless = wants_worker_ && !are_workers_busy(0.7);
+  const bool is_shared = sampled_at_ - settled_at_ >= settling_time && intruders_ > 0.5;
+  if (is_needless || is_shared) back_off();
 }
 
-/// Idle workers without a backlog may mean a program that runs one task on each worker in lockstep,
-/// which a loan would make twice as slow.
 bool PlacementPolicy::is_worth_a_worker(double leniency) const {
-  if (!workers_fill_cores_ || leniency * moving_ < least_moving) return false;
+  const bool has_backlog = sampled_at_ - backlog_seen_at_ < backlog_memory;
   const double waste = (1 - running_) / static_cast<double>(cores_);
-  if (has_backlog()) return waste <= leniency * most_waste_under_backlog;
-  return waste <= leniency * most_waste && sampled_at_ - idle_workers_seen_at_ > recently;
+  return workers_fill_cores_ && leniency * moving_ >= least_moving &&
+         waste <= leniency * (has_backlog ? most_waste_under_backlog : most_waste);
 }
 
-bool PlacementPolicy::has_backlog() const { return sampled_at_ - backlog_seen_at_ < recently; }
+/// One core is left out: the lender's, or what the progress threads take from the workers.
+bool PlacementPolicy::are_workers_busy(double share) const {
+  return tasks_ >= share * static_cast<double>(cores_ - 1);
+}
 
+/// Where workers fill the cores, a free one is an idle worker's, which may soon want it back.
 bool PlacementPolicy::wants_survey() const {
-  if (sampled_at_ - surveyed_at_ < survey_interval || sampled_at_ < rest_until_) return false;
+  if (workers_fill_cores_ || sampled_at_ < std::max(surveyed_at_ + survey_interval, rest_until_)) {
+    return false;
+  }
   return !home_.empty() || (stalled_at_ > surveyed_at_ && running_ >= 2 * least_running);
 }
 
-void PlacementPolicy::handle_survey(const std::map<unsigned, double>& shares) {
-  const Duration span = sampled_at_ - std::exchange(surveyed_at_, sampled_at_);
-  if (shares.empty()) return;
-  Cores free_cores;
-  double busy_cores = 0;
-  for (const auto& [core, share] : shares) {
-    if (share < 1. / 3) free_cores.push_back(core);
-    busy_cores += share;
-  }
-  if (workers_fill_cores_) {
-    // A free core is then an idle worker's, which may want it back at any moment.
-    if (span > recently || busy_cores >= 0.75 * static_cast<double>(cores_ - 1)) return;
-    idle_workers_seen_at_ = sampled_at_;
-    if (!home_.empty() && !has_backlog()) back_off();
-  } else if (free_cores.size() == cores_) {
+void PlacementPolicy::handle_survey(Cores free_cores) {
+  surveyed_at_ = sampled_at_;
+  if (free_cores.size() == cores_) {
     give_up();
   } else if (!free_cores.empty()) {
     settle(std::move(free_cores));
@@ -108,7 +110,7 @@ void PlacementPolicy::settle(Cores home) {
 
 /// Where no home lasts, as when other processes share the cores, one is tried ever more rarely.
 void PlacementPolicy::back_off() {
-  const bool has_lasted = sampled_at_ - settled_at_ > 2 * recently;
+  const bool has_lasted = sampled_at_ - settled_at_ > 10 * settling_time;
   last_rest_ = has_lasted ? 0s : std::min(2 * last_rest_ + memory, longest_rest);
   rest_until_ = sampled_at_ + last_rest_;
   give_up();

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <map>
 #include <vector>
 
 #include "protocol/base/config.hpp"
@@ -23,6 +22,7 @@ class PlacementPolicy {
     protocol::Duration moving{};           ///< The movers' part of that.
     protocol::Duration longest_waiting{};  ///< The most that one thread waited for a core.
     protocol::Duration longest_ready{};    ///< The most that one thread ran or waited.
+    protocol::Duration process{};          ///< The CPU time of the whole process.
     unsigned workers = 0;
     std::size_t backlog = 0;
   };
@@ -32,8 +32,8 @@ class PlacementPolicy {
   void handle_sample(const Sample& sample, protocol::Time now);
   /// Whether `handle_survey` should follow the last sample.
   [[nodiscard]] bool wants_survey() const;
-  /// Takes the share of each core that tasks have had since the last survey.
-  void handle_survey(const std::map<unsigned, double>& shares);
+  /// Takes the cores that have had no worker since the last survey.
+  void handle_survey(Cores free_cores);
 
   /// Whether a worker should lend its core, or go on doing so.
   [[nodiscard]] bool wants_worker() const { return wants_worker_; }
@@ -49,14 +49,15 @@ class PlacementPolicy {
   void settle(Cores home);
   void give_up();
   void back_off();
-  [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] bool is_worth_a_worker(double leniency) const;
+  [[nodiscard]] bool are_workers_busy(double share) const;
 
   const std::size_t cores_;
   protocol::Time sampled_at_;
   // Recent averages, in cores.
   double running_ = 0;
   double moving_ = 0;
+  double tasks_ = 0;
   double intruders_ = 0;  ///< Other threads' use of the home while a progress thread was ready.
 
   Cores home_;
@@ -66,7 +67,6 @@ class PlacementPolicy {
   protocol::Time surveyed_at_{};
   protocol::Time settled_at_{};
   protocol::Time backlog_seen_at_{};
-  protocol::Time idle_workers_seen_at_{};
   protocol::Time rest_until_{};
   protocol::Duration last_rest_{};
 };

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <ctime>
 #include <fstream>
 #include <limits>
 
@@ -18,6 +19,12 @@ ThreadTimes ThreadTimer::lap() {
   const std::chrono::nanoseconds running(std::strtoll(text.data(), &rest, 10));
   const ThreadTimes now{running, std::chrono::nanoseconds(std::strtoll(rest, nullptr, 10))};
   return now - std::exchange(last_, now);
+}
+
+std::chrono::nanoseconds process_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 std::map<unsigned, std::chrono::milliseconds> user_time_by_core() {

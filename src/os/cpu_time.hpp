@@ -29,6 +29,8 @@ class ThreadTimer {
   ThreadTimes last_;
 };
 
+std::chrono::nanoseconds process_cpu_time();
+
 /// The time that each core has spent in any process's own code, in steps of 10 ms. Empty without
 /// /proc.
 std::map<unsigned, std::chrono::milliseconds> user_time_by_core();

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <set>
-
 namespace landfall::net {
 namespace {
 
@@ -14,13 +12,7 @@ using testing::IsEmpty;
 
 /// A rank under a steady load, whose ready queue lends core 0 as soon as it is asked.
 struct BusyRank {
-  explicit BusyRank(unsigned cores) : policy(cores, now), workers(cores) {
-    for (unsigned core = 0; core < cores; ++core) shares[core] = 1;
-  }
-
-  void leave_free(const std::set<unsigned>& cores) {
-    for (auto& [core, share] : shares) share = cores.contains(core) ? 0.1 : 1;
-  }
+  explicit BusyRank(unsigned cores) : policy(cores, now), workers(cores), tasks(cores - 1) {}
 
   /// Returns for how long the threads had a home.
   Duration run(Duration length) {
@@ -31,17 +23,16 @@ struct BusyRank {
       now += step;
       const bool has_home = !policy.home().empty();
       const Duration waiting = part(has_home ? waiting_at_home : waiting_elsewhere);
+      const double computing = has_home && idles_half_the_time_when_lending ? tasks / 2 : tasks;
       policy.handle_sample({.running = part(moving + records),
                             .moving = part(moving),
                             .longest_waiting = waiting,
                             .longest_ready = part(moving + records) + waiting,
+                            .process = part(moving + records + computing),
                             .workers = workers,
                             .backlog = backlog},
                            now);
-      if (idles_half_the_time_when_lending) {
-        for (auto& [core, share] : shares) share = has_home ? 0.5 : 1;
-      }
-      if (policy.wants_survey()) policy.handle_survey(shares);
+      if (policy.wants_survey()) policy.handle_survey(free_cores);
       if (policy.wants_worker()) policy.handle_loan(0);
       if (has_home) at_home += step;
     }
@@ -52,9 +43,10 @@ struct BusyRank {
   PlacementPolicy policy;
   unsigned workers;
   std::size_t backlog = 0;
-  std::map<unsigned, double> shares;
+  PlacementPolicy::Cores free_cores{};
   bool idles_half_the_time_when_lending = false;
   // In cores.
+  double tasks;
   double moving = 0.3;
   double records = 0;
   double waiting_elsewhere = 0.6;
@@ -63,7 +55,7 @@ struct BusyRank {
 
 TEST(PlacementPolicy, BorrowsAWorkerSoonAndOnlyWhileTheLoadLasts) {
   BusyRank rank(4);
-  EXPECT_GE(rank.run(1s), 990ms);
+  EXPECT_GE(rank.run(1s), 960ms);
   rank.moving = 0;
   EXPECT_LE(rank.run(1s), 20ms);
   EXPECT_FALSE(rank.policy.wants_worker());
@@ -72,7 +64,7 @@ TEST(PlacementPolicy, BorrowsAWorkerSoonAndOnlyWhileTheLoadLasts) {
 TEST(PlacementPolicy, LeavesThreadsThatDoNotWaitToTheKernel) {
   BusyRank rank(4);
   rank.waiting_elsewhere = 0.1;
-  rank.leave_free({3});
+  rank.free_cores = {3};
   EXPECT_EQ(rank.run(1s), 0s);
 }
 
@@ -90,7 +82,7 @@ TEST(PlacementPolicy, WhileTasksWaitOnlyALargeRankLetsACoreIdle) {
   BusyRank large(64);
   small.backlog = large.backlog = 3;
   EXPECT_EQ(small.run(1s), 0s);
-  EXPECT_GE(large.run(1s), 990ms);
+  EXPECT_GE(large.run(1s), 960ms);
   small.moving = 0.95;
   EXPECT_GE(small.run(1s), 950ms);
 }
@@ -98,14 +90,14 @@ TEST(PlacementPolicy, WhileTasksWaitOnlyALargeRankLetsACoreIdle) {
 TEST(PlacementPolicy, UsesTheFreeCoresAndFollowsThem) {
   BusyRank rank(4);
   rank.workers = 0;
-  rank.leave_free({2});
+  rank.free_cores = {2};
   rank.run(100ms);
   EXPECT_THAT(rank.policy.home(), ElementsAre(2));
   EXPECT_FALSE(rank.policy.wants_worker());
-  rank.leave_free({1, 3});
+  rank.free_cores = {1, 3};
   rank.run(100ms);
   EXPECT_THAT(rank.policy.home(), ElementsAre(1, 3));
-  rank.leave_free({0, 1, 2, 3});
+  rank.free_cores = {0, 1, 2, 3};
   rank.run(100ms);
   EXPECT_THAT(rank.policy.home(), IsEmpty());
 }
@@ -113,7 +105,7 @@ TEST(PlacementPolicy, UsesTheFreeCoresAndFollowsThem) {
 TEST(PlacementPolicy, ReturnsTheWorkerWhenOthersFallIdle) {
   BusyRank rank(4);
   rank.run(1s);
-  rank.leave_free({0, 1, 2});
+  rank.tasks = 1;
   EXPECT_LE(rank.run(1s), 50ms);
 }
 
