@@ -3,6 +3,7 @@ include(GoogleTest)
 
 # Builds the folder's *.cpp into one test program, whose tests get the folder's name as a label.
 # Suites named Heavy* need minutes or many cores. They get the label `heavy`, and run alone.
+# Suites named Serial* are short, but need the cores to themselves.
 function(landfall_test_suite)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
@@ -11,7 +12,9 @@ function(landfall_test_suite)
     ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/tools)
   target_link_libraries(${name}_tests PRIVATE landfall GTest::gmock_main fmt::fmt ${ARGN})
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
-                       TEST_FILTER -Heavy* PROPERTIES LABELS ${name} TIMEOUT 600)
+                       TEST_FILTER -Heavy*:Serial* PROPERTIES LABELS ${name} TIMEOUT 600)
+  gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+                       TEST_FILTER Serial* PROPERTIES LABELS ${name} RUN_SERIAL ON TIMEOUT 600)
   gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                        TEST_FILTER Heavy* PROPERTIES LABELS heavy RUN_SERIAL ON TIMEOUT 900)
 endfunction()

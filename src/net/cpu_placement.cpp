@@ -27,6 +27,12 @@ std::atomic<const CpuPlacement*> borrower{nullptr};
 /// A queue may run a job inside `push`, and a progress thread must not sleep there.
 thread_local bool is_asking = false;
 
+void sleep_on(sem_t& semaphore, Duration limit) {
+  const auto until = std::chrono::nanoseconds((Clock::now() + limit).time_since_epoch()).count();
+  const timespec deadline{.tv_sec = until / std::nano::den, .tv_nsec = until % std::nano::den};
+  sem_clockwait(&semaphore, CLOCK_MONOTONIC, &deadline);
+}
+
 }  // namespace
 
 CpuPlacement::CpuPlacement(unsigned loops, bool may_move, ReadyQueue& queue,
@@ -44,12 +50,12 @@ void CpuPlacement::enrol(protocol::LoopIndex loop) {
   const std::lock_guard lock(mutex_);
   if (!home_.empty()) confine(member);
   members_[loop] = std::move(member);
-  changed_.notify_all();
+  enrolled_.notify_all();
 }
 
 void CpuPlacement::await_members() {
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, [this] {
+  enrolled_.wait(lock, [this] {
     return is_stopped_ || std::ranges::all_of(members_, &std::optional<Member>::has_value);
   });
 }
@@ -65,7 +71,8 @@ void CpuPlacement::stop() {
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
   for (std::optional<Member>& member : members_) member.reset();
-  changed_.notify_all();
+  enrolled_.notify_all();
+  if (lender_ != nullptr) sem_post(lender_);
 }
 
 ProgressUsage CpuPlacement::usage() const {
@@ -83,7 +90,8 @@ void CpuPlacement::update() {
   const Time now = Clock::now();
   review(now);
   warn_of_long_waits(now);
-  if (!policy_.wants_worker() || queued_ || (lender_ != 0 && now < lent_at_ + loan_term)) return;
+  if (!policy_.wants_worker() || queued_ || (lender_ != nullptr && now < lent_at_ + loan_term))
+    return;
   if (const CpuPlacement* const present = borrower; present != nullptr && present != this) return;
   queued_ = shared_from_this();
   lock.unlock();
@@ -94,7 +102,7 @@ void CpuPlacement::update() {
 
 void CpuPlacement::review(Time now) {
   const Duration span = now - reviewed_at_.exchange(now);
-  if (lender_ != 0) borrowed_ = borrowed_.load() + span;
+  if (lender_ != nullptr) borrowed_ = borrowed_.load() + span;
   const PlacementPolicy::Sample sample = take_sample();
   stalled_for_ += std::max(sample.longest_ready - sample.running, Duration::zero());
   if (cores_.size() < 2) return;
@@ -141,7 +149,7 @@ void CpuPlacement::apply_policy() {
       if (member) confine(*member);
     }
   }
-  if (lender_ != 0 && !policy_.wants_worker()) changed_.notify_all();
+  if (lender_ != nullptr && !policy_.wants_worker()) sem_post(lender_);
 }
 
 void CpuPlacement::confine(const Member& member) const {
@@ -167,25 +175,28 @@ void CpuPlacement::lend_core(std::unique_lock<std::mutex>& lock) {
   const std::vector<unsigned> own_cores = os::allowed_cores();
   const auto core = static_cast<unsigned>(sched_getcpu());
   os::pin_this_thread(core);
-  const pid_t self = lender_ = gettid();
+  sem_t self;
+  sem_init(&self, 0, 0);
   lent_at_ = Clock::now();
   policy_.handle_loan(core);
   apply_policy();
-  changed_.notify_all();
+  if (sem_t* const earlier = std::exchange(lender_, &self)) sem_post(earlier);
 
-  const auto is_over = [&] { return lender_ != self || is_stopped_ || !policy_.wants_worker(); };
-  // Threads that have nothing left to do make no review, so the lender does.
-  while (!changed_.wait_for(lock, 3 * review_interval, is_over)) {
+  for (;;) {
+    lock.unlock();
+    sleep_on(self, 3 * review_interval);
+    lock.lock();
+    if (lender_ != &self || is_stopped_ || !policy_.wants_worker()) break;
     const Time now = Clock::now();
     if (now > lent_at_ + longest_loan) {
       policy_.handle_lapse();
       apply_policy();
     } else if (now - reviewed_at_.load() > 2 * review_interval) {
-      review(now);
+      review(now);  // Threads that have nothing left to do make none.
     }
   }
-  if (lender_ == self) {
-    lender_ = 0;
+  if (lender_ == &self) {
+    lender_ = nullptr;
     borrower = nullptr;
   }
   os::confine_this_thread(own_cores);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <semaphore.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -67,7 +69,7 @@ class CpuPlacement final : public std::enable_shared_from_this<CpuPlacement>, pr
   std::atomic<protocol::Duration> borrowed_{};
 
   std::mutex mutex_;  ///< For all that follows.
-  std::condition_variable changed_;
+  std::condition_variable enrolled_;
   std::vector<std::optional<Member>> members_;  ///< By loop.
   protocol::Duration process_time_ = os::process_cpu_time();
   PlacementPolicy policy_;
@@ -75,7 +77,8 @@ class CpuPlacement final : public std::enable_shared_from_this<CpuPlacement>, pr
   std::map<unsigned, std::chrono::milliseconds> user_times_;
   protocol::Time surveyed_at_{};
   std::shared_ptr<CpuPlacement> queued_;  ///< Itself, while it is on the ready queue.
-  pid_t lender_ = 0;
+  /// Where the lender sleeps, if there is one. Notifying a condition variable may wait for it.
+  sem_t* lender_ = nullptr;
   protocol::Time lent_at_{};
   bool is_stopped_ = false;
 

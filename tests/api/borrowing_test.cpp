@@ -1,11 +1,15 @@
 // A node borrows a worker's core while tiles flow and tasks fill the rank's cores.
 
+#include <poll.h>
+
+#include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <latch>
 #include <thread>
 
 #include "os/affinity.hpp"
+#include "os/cpu_time.hpp"
 #include "tests/api/routes.hpp"
 
 namespace landfall::test {
@@ -109,15 +113,24 @@ std::vector<std::vector<unsigned>> cores_of_threads_named(const std::string& wan
   return found;
 }
 
-class Borrowing : public testing::Test {
+/// A node borrows only from workers that have the cores to themselves, so these run alone.
+class SerialBorrowing : public testing::Test {
  protected:
   void SetUp() override {
     if (all_cores_.size() < 3) GTEST_SKIP() << "so small a rank seldom spares a worker";
     cores_.resize(std::min<std::size_t>(cores_.size(), 4));
     os::confine_this_thread(cores_);
     queue_.emplace(cores_.size());
+    if (!eventually([this] { return are_cores_ours(); }, 5s)) GTEST_SKIP() << "the host is busy";
   }
   void TearDown() override { os::confine_this_thread(all_cores_); }
+
+  bool are_cores_ours() {
+    const auto before = os::process_cpu_time();
+    const auto began = Clock::now();
+    std::this_thread::sleep_for(100ms);
+    return (os::process_cpu_time() - before) * 10 > (Clock::now() - began) * cores_.size() * 9;
+  }
 
   bool may_use_every_core(const std::string& name) {
     return std::ranges::all_of(cores_of_threads_named(name),
@@ -129,7 +142,7 @@ class Borrowing : public testing::Test {
   std::optional<BusyQueue> queue_;
 };
 
-TEST_F(Borrowing, GathersTheThreadsOnOneCoreAndGivesEverythingBackWhenTheTilesEnd) {
+TEST_F(SerialBorrowing, GathersTheThreadsOnOneCoreAndGivesEverythingBackWhenTheTilesEnd) {
   TileStream stream(*queue_);
   EXPECT_TRUE(stream.borrows());
   EXPECT_TRUE(eventually([] { return cores_of_threads_named("lf-control").at(0).size() == 1; }));
@@ -140,7 +153,7 @@ TEST_F(Borrowing, GathersTheThreadsOnOneCoreAndGivesEverythingBackWhenTheTilesEn
   EXPECT_TRUE(eventually([this] { return may_use_every_core("lf-mover"); }));
 }
 
-TEST_F(Borrowing, LetsTasksThatNeedEveryWorkerFinishWhileTilesFlow) {
+TEST_F(SerialBorrowing, LetsTasksThatNeedEveryWorkerFinishWhileTilesFlow) {
   TileStream stream(*queue_);
   for (int round = 0; round < 2; ++round) {
     ASSERT_TRUE(stream.borrows());
@@ -149,14 +162,39 @@ TEST_F(Borrowing, LetsTasksThatNeedEveryWorkerFinishWhileTilesFlow) {
   EXPECT_TRUE(stream.flows());
 }
 
-TEST_F(Borrowing, EndsWhenTheNodeCloses) {
+TEST_F(SerialBorrowing, ALenderThatIsStoppedHoldsUpNoTile) {
+  static std::atomic<bool> is_held;
+  is_held = true;
+  const auto earlier_handler = std::signal(SIGUSR1, [](int) {
+    while (is_held) poll(nullptr, 0, 1);
+  });
+  const Inbox<Job*> requests;
+  queue_->on_request = requests;
+  TileStream stream(*queue_);
+  std::atomic<bool> has_lent = false;
+  std::thread lender([&] {
+    while (!has_lent) requests.next()->run();
+  });
+  EXPECT_TRUE(stream.borrows());
+  has_lent = true;
+  pthread_kill(lender.native_handle(), SIGUSR1);
+  EXPECT_TRUE(stream.flows());
+  is_held = false;
+  requests(Job::from({}));
+  lender.join();
+  stream.node().close();
+  while (requests.size() > 0) requests.next()->run();
+  std::signal(SIGUSR1, earlier_handler);
+}
+
+TEST_F(SerialBorrowing, EndsWhenTheNodeCloses) {
   TileStream stream(*queue_);
   ASSERT_TRUE(stream.borrows());
   stream.node().close();
   queue_->run_on_all_workers([this] { EXPECT_EQ(os::allowed_cores(), cores_); });
 }
 
-TEST_F(Borrowing, NeedsNoAnswerAndTheRequestMayOutliveTheNode) {
+TEST_F(SerialBorrowing, NeedsNoAnswerAndTheRequestMayOutliveTheNode) {
   const Inbox<Job*> requests;
   queue_->on_request = requests;
   std::optional<TileStream> stream(*queue_);
@@ -167,14 +205,14 @@ TEST_F(Borrowing, NeedsNoAnswerAndTheRequestMayOutliveTheNode) {
   request->run();
 }
 
-TEST_F(Borrowing, NeverPutsAProgressThreadToSleep) {
+TEST_F(SerialBorrowing, NeverPutsAProgressThreadToSleep) {
   queue_->on_request = [](Job* request) { request->run(); };
   TileStream stream(*queue_);
   ASSERT_TRUE(eventually([this] { return queue_->requests > 3; }));
   EXPECT_EQ(stream.usage().borrowed, 0s);
 }
 
-TEST_F(Borrowing, TakesOneWorkerForAllTheNodesOfAProcess) {
+TEST_F(SerialBorrowing, TakesOneWorkerForAllTheNodesOfAProcess) {
   const auto began = Clock::now();
   TileStream first(*queue_);
   TileStream second(*queue_);
@@ -184,7 +222,7 @@ TEST_F(Borrowing, TakesOneWorkerForAllTheNodesOfAProcess) {
   EXPECT_LE(in_all, Clock::now() - began);
 }
 
-TEST_F(Borrowing, LeavesAloneAQueueThatReportsNoWorkerToSpare) {
+TEST_F(SerialBorrowing, LeavesAloneAQueueThatReportsNoWorkerToSpare) {
   for (const unsigned reported : {0U, 1U}) {
     queue_->reported_workers = reported;
     TileStream stream(*queue_);
@@ -194,7 +232,7 @@ TEST_F(Borrowing, LeavesAloneAQueueThatReportsNoWorkerToSpare) {
   }
 }
 
-TEST_F(Borrowing, LeavesPinnedThreadsWhereTheyAre) {
+TEST_F(SerialBorrowing, LeavesPinnedThreadsWhereTheyAre) {
   Options options;
   options.progress_cores = {cores_.back()};
   TileStream stream(*queue_, options);
@@ -203,7 +241,7 @@ TEST_F(Borrowing, LeavesPinnedThreadsWhereTheyAre) {
   EXPECT_THAT(cores_of_threads_named("lf-mover"), testing::Each(options.progress_cores));
 }
 
-TEST_F(Borrowing, ALastingWaitForACoreIsLoggedWithItsRemedy) {
+TEST_F(SerialBorrowing, ALastingWaitForACoreIsLoggedWithItsRemedy) {
   const Inbox<std::string> log;
   Options options;
   options.progress_cores = {cores_.back()};
