@@ -127,7 +127,7 @@ and collectives taken out of the load, an 8-minute soak grew by under 1 KiB a se
 then by one step of 0.5 MiB. So revocations probably explain much of the growth, and the rest is not
 explained.
 
-The hour's soak is on [the performance page](../docs/performance.md#soak). It grew by 2.7 MiB in its first 25
+The hour's soak is on [the performance page of 0.1.0](performance-of-0.1.0.md#soak). It grew by 2.7 MiB in its first 25
 minutes and by 0.15 MiB in its last 15, in steps. That looks like pools reaching their peaks, plus 16 bytes for each
 revoked channel, but no heap profile was taken. The checker then ran for over four minutes without a verdict: two
 checks went through every send once for each of 6,620 processes, or each loss. Gathering those once brought it to 76 s.

@@ -1,6 +1,6 @@
 # Scale: a busy rank is not a dead one
 
-The figures that stand are in [docs/performance.md](../docs/performance.md#scale). This is how they
+The figures that stand are in [the performance page of 0.1.0](performance-of-0.1.0.md#scale). This is how they
 were reached, and what they say about a job twenty times the size.
 
 ## The problem
