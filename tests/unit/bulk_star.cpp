@@ -256,6 +256,7 @@ const BulkStar::Message& BulkStar::start(Rank from, Rank to, std::uint64_t bytes
   for (Operation* operation : {&message.send, &message.receive}) {
     operation->id = messages_.size() - 1;
     operation->size = bytes;
+    operation->priority = priority;
     operation->pieces.assign(1 + bytes / payload.size(), payload);
   }
   message.receive.sources = from;
@@ -273,7 +274,8 @@ const BulkStar::Message& BulkStar::start(Rank from, Rank to, std::uint64_t bytes
 
 void BulkStar::pause(Rank rank) { hosts_[rank]->is_paused = true; }
 
-void BulkStar::carry(Rank from, Rank to, std::uint64_t bytes, std::function<void()> on_arrival) {
+void BulkStar::carry(Rank from, Rank to, std::uint64_t bytes,
+                     const std::function<void()>& on_arrival) {
   const Time left_at = hosts_[from]->out.pass(now_, bytes, physics.link_rate, link_burst_bytes);
   const Duration waited = left_at - now_;
   const auto enter_port = [=, this] {
@@ -299,8 +301,8 @@ void BulkStar::connect(Rank receiver, Rank sender, int packets_left) {
     return carry(from, to, bare_packet_bytes,
                  [=, this] { connect(receiver, sender, packets_left - 1); });
   }
-  Pipe& grants = *pipes_.emplace_back(std::make_unique<Pipe>(receiver, sender));
-  Pipe& chunks = *pipes_.emplace_back(std::make_unique<Pipe>(sender, receiver));
+  Pipe& grants = *pipes_.emplace_back(std::make_unique<Pipe>(Pipe{.from = receiver, .to = sender}));
+  Pipe& chunks = *pipes_.emplace_back(std::make_unique<Pipe>(Pipe{.from = sender, .to = receiver}));
   const auto end_at = [this](Rank rank, Pipe& in, Pipe& out) {
     hosts_[rank]->wake(control_loop);
     return std::make_unique<Connection>(std::make_unique<End>(*this, *hosts_[rank], in, out),

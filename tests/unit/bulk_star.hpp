@@ -73,7 +73,7 @@ class BulkStar {
 
   void at(Time time, std::function<void()> action);
   void step();
-  void carry(Rank from, Rank to, std::uint64_t bytes, std::function<void()> on_arrival);
+  void carry(Rank from, Rank to, std::uint64_t bytes, const std::function<void()>& on_arrival);
   void connect(Rank receiver, Rank sender, int packets_left);
   void transmit(Pipe& pipe);
 

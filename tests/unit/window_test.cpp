@@ -182,6 +182,19 @@ TEST(Window, GivesEqualSendersEqualTurns) {
   for (Rank sender = 1; sender <= senders; ++sender) EXPECT_NEAR(star.use_by(sender), 0.2, 0.02);
 }
 
+TEST(Window, GivesABlockItsTurnWhateverElseItsSenderHasQueued) {
+  BulkStar star(3, {.link_rate = 1e9});
+  star.start(1, 0, endless, -1);
+  for (int i = 0; i < 200; ++i) {
+    star.start(1, 0, mib, -1);
+    star.start(2, 0, mib);
+  }
+  star.run_for(100ms);
+  const auto& block = star.start(1, 0, mib);
+  star.run_for(100ms);
+  EXPECT_NE(block.arrived_at, never);
+}
+
 TEST(Window, GrowsWhenItsChunksAlwaysArriveTogetherAndStartsAgainAfterACollapse) {
   Window window(min_bytes);
   Window::Share share;

@@ -65,10 +65,11 @@ void Puller::pull(const Transfer& transfer, std::uint64_t from, std::uint64_t to
   static_cast<Transfer&>(pull) = transfer;
   pull.source = &source;
   pull.missing_bytes = std::min(to, transfer.operation->size) - from;
-  pull.urgency = {.negated_priority = -std::int64_t{transfer.priority},
-                  .size_class = size_class_of(transfer.operation->size),
-                  .round = rounds_.enter(transfer.peer, transfer.operation->size),
-                  .distance = config_.rank - transfer.peer};
+  pull.urgency = {
+      .negated_priority = -std::int64_t{transfer.priority},
+      .size_class = size_class_of(transfer.operation->size),
+      .round = rounds_.enter(transfer.peer, transfer.priority, transfer.operation->size),
+      .distance = config_.rank - transfer.peer};
   ++source.pulls;
   source.missing_bytes += pull.missing_bytes;
   if (pull.missing_bytes > 0) pull.ungranted.push_back({from, pull.missing_bytes});
@@ -210,7 +211,7 @@ void Puller::take_chunk(PullStream& stream, Time now) {
     window_.note_round_trip(source.share, std::chrono::microseconds(chunk.header.channel));
   }
 
-  source.share.rivals = chunk.header.extra;
+  window_.note_rivals(source.share, chunk.header.extra, chunk.header.patient);
 
   if (has_delivered(chunk)) {
     source.stall.note_progress();

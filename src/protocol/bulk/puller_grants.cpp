@@ -27,9 +27,10 @@ Time Puller::grant() {
       break;
     }
     if (!oldest) rounds_.note_served(pull.urgency.round);
-    const std::uint64_t flows = std::min(window_.flows(source->share), source->streams.size());
-    if (std::exchange(source->share.flows, flows) < flows) open_streams(*source);
+    source->share.flows = std::min(window_.flows(source->share), source->streams.size());
     source->grants_by_urgency = oldest ? 0 : source->grants_by_urgency + 1;
+    const std::uint64_t flows = window_.flows(source->share);
+    if (std::exchange(source->flows_wanted, flows) < flows) open_streams(*source);
     grant_chunk(*source, pull, window_.chunk_bytes(source->share), now);
   }
   flush_streams();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cassert>
-#include <ranges>
 
 #include "protocol/bulk/puller.hpp"
 
@@ -47,11 +46,13 @@ void Puller::open_streams(Source& source) {
     return;
   }
   // A spare stream lets an urgent message pass, and a long backlog may show that more flows pay.
+  // No flow is worth a dial for only a few round trips.
   const bool has_backlog = source.missing_bytes > long_backlog_bytes;
   const bool wants_spare =
       has_backlog || (source.pulls > 1 && source.missing_bytes > 2 * wire::max_chunk_bytes);
-  const std::size_t wanted = std::min<std::size_t>(
-      (wants_spare ? 2 : 1) * window_.flows(source.share), Window::most_spread);
+  const std::uint64_t wanted = std::min(
+      {(wants_spare ? 2 : 1) * window_.flows(source.share), std::uint64_t{Window::most_spread},
+       1 + source.missing_bytes / (5 * config_.min_window_bytes)});
   if (!source.stall.is_running() && source.streams.size() < wanted &&
       streams_.size() + dials_ <
           std::min<std::size_t>(plenty_of_streams * window_.flows(source.share),
@@ -195,11 +196,15 @@ std::uint64_t Puller::bytes_worth_waking_for(const PullStream& stream) const {
   if (stream.trickles) return 1;
   const Source& source = *stream.source;
   std::uint64_t bytes = stream.chunks.front().bytes_to_move();
+  // Most of a last chunk is copied while its end is still on the wire.
+  constexpr std::uint64_t end_bytes = 96 << 10;
+  if (source.by_age.empty() && stream.chunks.size() == 1 && bytes > 2 * end_bytes)
+    return bytes - end_bytes;
   if (source.by_age.empty() || source.share.rivals > 0) return bytes;
   const std::uint64_t most = window_.chunk_bytes(source.share);
-  for (const Chunk& chunk : stream.chunks | std::views::drop(1)) {
-    if (bytes + chunk.bytes_to_move() > most) break;
-    bytes += chunk.bytes_to_move();
+  for (auto next = std::next(stream.chunks.begin());
+       next != stream.chunks.end() && bytes + next->bytes_to_move() <= most; ++next) {
+    bytes += next->bytes_to_move();
   }
   return bytes;
 }

@@ -16,18 +16,26 @@ constexpr unsigned max_ticks_waited = 3;
 
 constexpr std::array<std::byte, filler_bytes> zeros{};
 
+/// What each chunk's header says for the receiver's window.
+struct Report {
+  Duration round_trip{};
+  std::uint32_t rivals = 0;
+  std::uint16_t flows = 0;
+};
+
 /// Checksums each new chunk, which also brings it into cache for the kernel's copy.
-Moved write_run(Socket& socket, const ChunkRun& run, Duration round_trip, std::uint32_t rivals) {
+Moved write_run(Socket& socket, const ChunkRun& run, const Report& report) {
   for (Chunk* chunk : run.chunks()) {
     if (chunk->header.type == wire::FrameType::chunk) continue;
     chunk->add_to_checksum(0, chunk->size);
     chunk->header = {.type = wire::FrameType::chunk,
                      .code = chunk->header.code,
-                     .channel = static_cast<std::uint32_t>(round_trip / 1us),
+                     .patient = report.flows,
+                     .channel = static_cast<std::uint32_t>(report.round_trip / 1us),
                      .tag = chunk->offset,
                      .id = chunk->header.id,
                      .size = chunk->size,
-                     .extra = rivals,
+                     .extra = report.rivals,
                      .payload_checksum = chunk->checksum};
     wire::seal(chunk->header);
   }
@@ -51,10 +59,16 @@ bool Supplier::SupplyStream::must_close() {
          (std::exchange(lost_a_message, false) && std::ranges::any_of(chunks, is_withdrawn));
 }
 
+std::size_t Supplier::Receiver::busy_streams() const {
+  return std::ranges::count_if(streams,
+                               [](const SupplyStream* each) { return !each->chunks.empty(); });
+}
+
 void Supplier::expose(const Transfer& transfer) {
   Exposure& exposure = exposed_.find_or_add({transfer.message_id});
   static_cast<Transfer&>(exposure) = transfer;
-  exposure.round = rounds_.enter(transfer.peer, transfer.operation->size);
+  exposure.round =
+      rounds_.enter(transfer.peer, transfer.operation->priority, transfer.operation->size);
 }
 
 void Supplier::withdraw(std::uint64_t message_id) {
@@ -255,10 +269,13 @@ bool Supplier::write_some(LoopIndex loop) {
   if (!check_pages(stream, run)) return true;
   Socket& socket = stream.connection->socket();
   tune(stream, now);
-  const Duration round_trip = stream.round_trip;
-  const std::uint32_t rivals = rivals_of(stream);
+  const auto flows = static_cast<std::uint16_t>(stream.receiver->busy_streams());
+  recent_flows_ = std::max(recent_flows_, flows);
+  most_flows_ = std::max(most_flows_, flows);
+  const Report report{
+      .round_trip = stream.round_trip, .rivals = rivals_of(stream), .flows = most_flows_};
   const Moved moved = move_unlocked(host_, stream, stream.written + run.chunks().size(),
-                                    [&] { return write_run(socket, run, round_trip, rivals); });
+                                    [&] { return write_run(socket, run, report); });
   note_written(stream, moved.bytes, now);
 
   for (Chunk* chunk : run.chunks()) {
@@ -305,6 +322,7 @@ void Supplier::detach_slow_checks() {
 void Supplier::handle_tick() {
   detach_slow_checks();
   shed_streams(0);
+  most_flows_ = std::exchange(recent_flows_, 0);
   for (auto next = streams_.begin(); next != streams_.end();) examine((next++)->second);
   for (auto next = receivers_.begin(); next != receivers_.end();) {
     Receiver& receiver = next->second;

@@ -73,6 +73,8 @@ class Supplier {
     absl::InlinedVector<SupplyStream*, 4> streams;
     Window::Share share;
     bool has_moved = false;  ///< Since the last tick.
+
+    [[nodiscard]] std::size_t busy_streams() const;
   };
 
   void shed_streams(std::size_t room);
@@ -108,6 +110,8 @@ class Supplier {
   SortedSet<SupplyStream, &SupplyStream::waiting_by_urgency> waiting_by_urgency_;
   List<SupplyStream, &SupplyStream::active> active_;    ///< With admitted chunks to write.
   List<SupplyStream, &SupplyStream::writing> writing_;  ///< Those of them that may do so now.
+  std::uint16_t recent_flows_ = 0;  ///< The most that one receiver has used since the last tick.
+  std::uint16_t most_flows_ = 0;    ///< Since the tick before that.
   Time link_busy_until_{};
   std::uint64_t admissions_ = 0;
 };

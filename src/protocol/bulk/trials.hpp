@@ -23,11 +23,6 @@ class Trials {
   void note_sample(const RateSample& sample, std::uint64_t window_bytes, std::uint64_t most);
   /// Takes the rate achieved with `count()`, and picks the next number, from 1 to `most`.
   void note_rate(double bytes_per_second, std::uint64_t most);
-  void widen_soon() {
-    abandon_trial();
-    rests_ = 0;
-    widening_ = true;
-  }
   /// Demand has lapsed, so that the rates before and after cannot be compared.
   void abandon_trial() {
     trial_.reset();

@@ -38,13 +38,17 @@ struct Urgency {
 
 inline unsigned size_class_of(std::uint64_t bytes) { return (std::bit_width(bytes - 1) + 1) / 2; }
 
-/// Start-time fair queueing among peers. Each has about the same number of bytes in a round.
+/// Start-time fair queueing among peers. Of messages that take turns with each other, every peer
+/// has about the same number of bytes in a round.
 class Rounds {
  public:
   /// The round of the peer's next message.
-  std::uint64_t enter(Rank peer, std::uint64_t bytes) {
+  std::uint64_t enter(Rank peer, std::int32_t priority, std::uint64_t bytes) {
     constexpr std::uint64_t bytes_in_a_round = 2 << 20;
-    std::uint64_t& queued_until = queued_until_[peer];
+    // Where priorities are so many, few messages share one, and forgetting costs only some order.
+    constexpr std::size_t most_queues = 8192;
+    if (queued_until_.size() == most_queues) queued_until_.clear();
+    std::uint64_t& queued_until = queued_until_[{peer, priority, size_class_of(bytes)}];
     const std::uint64_t start = std::max(queued_until, current_ * bytes_in_a_round);
     queued_until = start + bytes;
     return start / bytes_in_a_round;
@@ -53,7 +57,7 @@ class Rounds {
   void note_served(std::uint64_t round) { current_ = std::max(current_, round); }
 
  private:
-  absl::flat_hash_map<Rank, std::uint64_t> queued_until_;
+  absl::flat_hash_map<std::tuple<Rank, std::int32_t, unsigned>, std::uint64_t> queued_until_;
   std::uint64_t current_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "protocol/bulk/window.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "wire/frame.hpp"
@@ -116,10 +117,20 @@ void Window::note_round_trip(Share& share, Duration round_trip) {
   if (round_trip >= least_round_trip_) return;
   const Duration before = std::exchange(least_round_trip_, round_trip);
   if (before == Duration::max()) usual_wire_time_ = wire_time(share);
-  // On a long path trials are slow, and too few peers cost more than too many.
+  // Only on a long path are trials so slow that too few peers and flows cost more than too many.
   if (before > shortest_long_round_trip && round_trip <= shortest_long_round_trip) {
-    paths_ = Trials(1);
+    paths_ = flows_ = Trials(1);
   }
+}
+
+/// Trials that failed while the sender served others say nothing of its path, and the receiver
+/// before this one may have found out how many flows it takes.
+void Window::note_rivals(Share& share, std::uint32_t rivals, std::uint64_t flows_to_others) {
+  constexpr std::uint64_t fewest_telling_flows = 4;  // Two may be a trial, or a spare stream.
+  if (std::exchange(share.rivals, rivals) == 0 || rivals > 0 || peers(share) > 1) return;
+  const std::uint64_t hint = std::bit_floor(std::min<std::uint64_t>(flows_to_others, most_spread));
+  flows_.abandon_trial();
+  flows_ = Trials(std::max(flows_.count(), hint >= fewest_telling_flows ? hint : 1));
 }
 
 void Window::expire(Time now) {
@@ -206,8 +217,6 @@ void Window::arrive(Flight& flight, Time now) {
 /// as good as more flows, and needs no dial.
 void Window::run_trials(const Share& share, const RateSample& sample) {
   const std::uint64_t in_flight = std::max(window_bytes(share), sample.arrived_bytes);
-  // Trials that failed while the peer served others say nothing of its path.
-  if (std::exchange(had_rivals_, share.rivals > 0) && share.rivals == 0) flows_.widen_soon();
   const bool has_its_flows = share.flows == flows_.count();
   if (flows_.is_trying() && has_its_flows) {
     paths_.abandon_trial();
@@ -232,9 +241,11 @@ void Window::estimate_rate(const RateSample& sample) {
   meter_ = {};
   const double part = rate / last_estimate_;
   is_growing_ = part > least_growth;
-  const double weight = is_growing_                ? 1
-                        : rate > bytes_per_second_ ? 1.0 / 3
-                                                   : std::min(0.5, windows / windows_to_fall);
+  // The short samples of growth overshoot, so the first long one replaces them.
+  const bool replaces = is_growing_ || (!has_settled_ && windows >= 3);
+  has_settled_ = !is_growing_ && (has_settled_ || replaces);
+  double weight = rate > bytes_per_second_ ? 1.0 / 3 : std::min(0.5, windows / windows_to_fall);
+  if (replaces) weight = 1;
   bytes_per_second_ += (rate - bytes_per_second_) * weight;
   last_estimate_ = bytes_per_second_;
   // So it stays near the best recent rate, and a shortfall from it means an idle link.

@@ -69,6 +69,8 @@ class Window {
   [[nodiscard]] bool is_used_only_by(const Share& share) const;
 
   void note_round_trip(Share& share, Duration round_trip);
+  /// What a sender says of its other receivers.
+  void note_rivals(Share& share, std::uint32_t rivals, std::uint64_t flows_to_others);
   /// How many peers want more of the window now.
   void note_waiting(std::uint64_t peers) { waiting_peers_ = peers; }
   void issue(Flight& flight, Share& share, std::uint64_t bytes, Time now);
@@ -93,10 +95,10 @@ class Window {
   double bytes_per_second_ = 0;
   double last_estimate_ = 1;  ///< When the meter began.
   RateMeter meter_;
-  bool is_growing_ = true;         ///< The window has been the limit, and not the link.
+  bool is_growing_ = true;  ///< The window has been the limit, and not the link.
+  bool has_settled_ = false;
   Trials paths_{most_spread / 2};  ///< How many it takes to fill the link.
-  Trials flows_{1};
-  bool had_rivals_ = false;
+  Trials flows_{4};
   Duration least_round_trip_ = Duration::max();
   Duration usual_wire_time_{};
   double headroom_ = 1;  ///< The part in use of the most that a path may get for jitter.
