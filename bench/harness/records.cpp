@@ -102,7 +102,7 @@ void Records::send_on_time() {
 }
 
 void Records::after_task() {
-  const std::int64_t ended_ns = session_.now_ns();
+  const std::int64_t ended_ns = clock_.ns(Clock::now());
   for (std::size_t slot = next_slot_; slot < buffers_.size() && turn_ns(slot) <= ended_ns;) {
     if (next_slot_.compare_exchange_weak(slot, slot + 1)) send(slot++, ended_ns);
   }
@@ -110,6 +110,7 @@ void Records::after_task() {
 
 void Records::run(std::int64_t start_ns) {
   start_ns_ = start_ns;
+  clock_ = session_.clock();
   if (session_.rank() != 0 && session_.workers_are_occupied()) {
     session_.end_tasks_with(*this);
   } else if (session_.rank() != 0) {

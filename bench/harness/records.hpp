@@ -51,6 +51,7 @@ class Records final : private TaskEpilogue {
   std::vector<Arrival> arrivals_;
   Countdown pending_;
   std::int64_t start_ns_ = 0;
+  replay::JobClock clock_{};  ///< A copy, since tasks go on while the session renews its own.
   std::atomic<std::size_t> next_slot_{0};
 };
 

@@ -76,6 +76,7 @@ class Session {
     return *object;
   }
 
+  [[nodiscard]] const replay::JobClock& clock() const { return clock_; }
   [[nodiscard]] std::int64_t ns(Clock::time_point local) const { return clock_.ns(local); }
   [[nodiscard]] std::int64_t now_ns() const { return ns(Clock::now()); }
   void sleep_until(std::int64_t ns) const;
