@@ -69,11 +69,13 @@ std::uint64_t Window::flows(const Share& share) const {
 }
 
 /// A long path is only presumed to be slower than the link, and may be a slow link's own queue. So
-/// there each peer must have a part of the wire limit that TCP can keep to.
+/// there each peer must have a part that TCP can keep to, of a wire limit that leaves out such
+/// queues.
 std::uint64_t Window::most_paths(const Share& share) const {
-  const bool is_long = least_round_trip_ > shortest_long_round_trip;
-  return std::min({peers(share), std::uint64_t{most_spread},
-                   is_long ? bytes_in(usual_wire_time_) / min_bytes_ : most_spread});
+  const std::uint64_t most = std::min(peers(share), std::uint64_t{most_spread});
+  if (least_round_trip_ <= shortest_long_round_trip) return most;
+  const Share unqueued{.round_trip = std::min<Duration>(least_round_trip_, 20ms)};
+  return std::min(most, wire_limit_bytes(unqueued) / min_bytes_);
 }
 
 std::uint64_t Window::spread(const Share& share) const {
