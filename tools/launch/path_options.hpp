@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cmath>
+#include <cstdlib>
 #include <string>
 #include <vector>
 
@@ -24,7 +26,10 @@ inline std::vector<CLI::Option*> add_path_options(CLI::App& app, Paths& paths) {
       app.add_option("--delay-us", paths.delay_us, "Delay packets between ranks, each way")
           ->check(CLI::Range(0, 1'000'000)),
       app.add_option("--loss-percent", paths.loss_percent, "Drop packets at random, each way")
-          ->check(CLI::Range(0.0, 100.0)),
+          ->check(CLI::Range(0.0, 100.0))
+          ->check([](const std::string& text) {
+            return std::isnan(std::strtod(text.c_str(), nullptr)) ? text + " is not a number" : "";
+          }),
       app.add_option("--mtu", paths.mtu, "The largest packet on a rank's link (default: 9000)")
           ->check(CLI::Range(576U, Paths::jumbo_mtu)),
   };
