@@ -68,14 +68,9 @@ std::uint64_t Window::flows(const Share& share) const {
   return is_contested(share) ? 1 : flows_.count();
 }
 
-/// A long path is only presumed to be slower than the link, and may be a slow link's own queue. So
-/// there each peer must have a part that TCP can keep to, of a wire limit that leaves out such
-/// queues.
+/// On a very slow link a trial takes seconds, and so would undoing one that was misled.
 std::uint64_t Window::most_paths(const Share& share) const {
-  const std::uint64_t most = std::min(peers(share), std::uint64_t{most_spread});
-  if (least_round_trip_ <= shortest_long_round_trip) return most;
-  const Share unqueued{.round_trip = std::min<Duration>(least_round_trip_, 20ms)};
-  return std::min(most, wire_limit_bytes(unqueued) / min_bytes_);
+  return std::min({peers(share), std::uint64_t{most_spread}, bytes_in(50ms) / min_bytes_});
 }
 
 std::uint64_t Window::spread(const Share& share) const {
