@@ -20,7 +20,8 @@ constexpr unsigned most_rests = 96;
 }  // namespace
 
 void Trials::note_sample(const RateSample& sample, std::uint64_t window_bytes, std::uint64_t most) {
-  if (skipped_bytes_ < window_bytes) {
+  // The peers that remain in a narrower trial must first enlarge their own windows.
+  if (skipped_bytes_ < (trial_ && !widening_ ? 2 : 1) * window_bytes) {
     skipped_bytes_ += sample.chunk_bytes;
     return;
   }

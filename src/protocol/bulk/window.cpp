@@ -197,7 +197,7 @@ void Window::arrive(Flight& flight, Time now) {
                           .elapsed = now - flight.issued_at};
   // It says little if demand was the limit, or if a shaper's burst could have carried it.
   const Duration stretched = std::max(sample.elapsed, least_window_time / 2);
-  const bool is_telling = 2 * sample.arrived_bytes >= window &&
+  const bool is_telling = 3 * sample.arrived_bytes >= window &&
                           (sample.arrived_bytes > min_bytes_ || sample.elapsed == stretched);
   if (is_growing_ || !is_telling) {
     // However short a burst, the next of its size need not wait for the window.
