@@ -80,10 +80,31 @@ the same gain, for lending the engine to the workers of a queue that never offer
 
 **The length of the pause.** On the hub of `8x4` a turn came every 730 us and took 300, nearly half of
 it fixed: the wake-up, and a packet and an acknowledgement for each of four sockets. On `2x16` there is
-one socket for 16 workers, and the pause only made a record's median wait 850 us, which starved the hub.
-One limit for both cannot be right. It is now 800 us for the wake-up and for each socket, divided by
-the workers, and at most 1 ms. On three ranks of two cores that took the seismic graph from 1.87 to 1.90 s
-down to 1.81, against 1.60 over ideal links, and its median record wait from 270 up to 440 us.
+one socket for 16 workers, and a record's median wait was 850 us. So the limit is now 800 us for the
+wake-up and for each socket, divided by the workers, between 0.5 and 1 ms. The pause is also at most an
+eighth of the time that the backlog has lasted, so a rank that is busy only in bursts answers promptly.
+
+On three ranks of two cores that took the seismic graph from 1.87 to 1.90 s down to 1.81, against 1.60
+over ideal links, and its median record wait from 270 up to 440 us. The quiet host confirmed less. Seconds
+in three alternating runs, each row with one thing changed from the second:
+
+| | `8x4` (ideal 1.81) | `2x16` (1.31) | `record-chain` |
+|---|---|---|---|
+| `e55c0fa`, before all this (six runs of the graphs) | 2.41 to 2.50 | 1.63 to 1.70 | 1.24, 1.21, 1.21 |
+| `424a907`, whose limit had no floor of 0.5 ms | 2.35, 2.30, 2.27 | 1.63, 1.56, 1.53 | 0.96, 0.96, 0.90 |
+| Without reading the CPU clock (on `2x16`, nor CPU placement) | 2.41, 2.33, 2.43 | 1.65, 1.69, 1.65 | |
+| The old limit of 0.5 ms, however short the backlog (the same) | 2.31, 2.30, 2.30 | 1.62, 1.60, 1.58 | |
+| **A limit of 0.5 ms on `2x16`, and not 0.1** | | 1.56, 1.55, 1.54 | |
+| Reads and writes of 64 KiB (without CPU placement) | | 1.56, 1.56, 1.54 | |
+| The timer set for each hold | | | 1.02, 1.02, 0.97 |
+| A cooperating queue | 2.35, 2.27, 2.28 | 1.66, 1.64, 1.61 | 0.88, 0.91, 0.85 |
+
+The guess that `2x16` wanted a much shorter pause was wrong: it cost 6% more progress CPU and gained no
+time, hence the floor. On `8x4` the longer limit made no difference that these runs can show.
+
+The progress threads of `2x16` take a whole core of each rank, where the target is 0.4. The control
+thread is two thirds of that, and its cost is for each byte and record, which no grouping removes. Turns as
+jobs showed 0.8, but only by moving the work to the workers.
 
 Tried without gain:
 

@@ -44,4 +44,7 @@ the second round of `8x4` and `2x16`, and one round of `8x4-narrow` gave no figu
   do: without them, efficiency falls from 47 to 39% on `8x4-narrow` with tasks of 200 us.
 
 What remains is to let an idle worker wait on the sockets itself, which would save one wake-up of two.
-A worker that lost its core inside the engine would then hold up heartbeats, so it was not built.
+It was left out at first, for fear of a worker that loses its core inside the engine.
+
+Idle workers now can wait on the sockets: see [idle-workers.md](idle-workers.md), which also has what
+is left of a narrow step.

@@ -65,3 +65,8 @@ Single runs on six cores of a busy host:
 With one core a rank the second wake-up was on the same core already, so there is little to save. What
 is left of such a step is two `sendmsg` calls of 20 us each, half of that the interrupt to the
 receiver's core, and the 25 us that a halted core takes to wake. No design that sleeps avoids those.
+
+Where workers are busy it gains nothing, and on `seismic-2x16` it costs 5%
+([the figures](cost-of-a-record.md#beside-workers-of-default-priority)). The guess was that a worker
+which has pushed jobs to itself first writes a long queue of records. But leaving every turn with over 16
+posts to the control thread changed nothing, so the cause is open.

@@ -33,7 +33,8 @@ class Moderator {
   [[nodiscard]] protocol::Duration pause(std::size_t sockets, unsigned workers) const {
     if (lasted_ < shortest_backlog) return {};
     const auto tasks = std::min<std::size_t>(backlog_, longest_pause / least_per_task);
-    const auto enough = work_per_fixed_cost * (1 + sockets) / (workers > 0 ? workers : 4);
+    const auto enough = std::max<protocol::Duration>(
+        work_per_fixed_cost * (1 + sockets) / (workers > 0 ? workers : 4), longest_pause / 2);
     return std::min<protocol::Duration>({per_task_ * tasks, lasted_ / 8, enough, longest_pause});
   }
 

@@ -43,9 +43,9 @@ TEST(Moderator, PausesLessWithFewerSocketsOrMoreWorkers) {
   Moderator moderator;
   pause_for(moderator, 100, start);
   EXPECT_EQ(moderator.pause(4, 4), 1ms);
-  EXPECT_EQ(moderator.pause(1, 4), 400us);
-  EXPECT_EQ(moderator.pause(1, 16), 100us);
-  EXPECT_EQ(moderator.pause(1, 0), moderator.pause(1, 4));
+  EXPECT_EQ(moderator.pause(2, 4), 600us);
+  EXPECT_EQ(moderator.pause(1, 16), 500us);
+  EXPECT_EQ(moderator.pause(2, 0), moderator.pause(2, 4));
 }
 
 TEST(Moderator, HardlyPausesInAShortBurst) {
