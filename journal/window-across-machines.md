@@ -138,3 +138,5 @@ One sender, with 5 ms of delay and 0.5% loss added. Plain TCP with Reno got 1.0 
 BBR from the start is the fastest here, but leaves a fifth of a short link unused, and a socket must choose before its
 round trip is known. A stream that never loses a packet so stays as it was. Segments here are 60,000 bytes, and
 a network of 1,500 was not measured.
+
+[spreading-the-window.md](spreading-the-window.md) continues this entry.
