@@ -99,7 +99,7 @@ in three alternating runs, each row with one thing changed from the second:
 | The timer set for each hold | | | 1.02, 1.02, 0.97 |
 | A cooperating queue | 2.35, 2.27, 2.28 | 1.66, 1.64, 1.61 | 0.88, 0.91, 0.85 |
 
-The guess that `2x16` wanted a much shorter pause was wrong: it cost 6% more progress CPU and gained no
+The guess that `2x16` wanted a much shorter pause was wrong: it cost 8% more progress CPU and gained no
 time, hence the floor. On `8x4` the longer limit made no difference that these runs can show.
 
 The progress threads of `2x16` take a whole core of each rank, where the target is 0.4. The control
