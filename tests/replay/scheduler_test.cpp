@@ -4,6 +4,7 @@
 
 #include <latch>
 
+#include "landfall/node.hpp"
 #include "os/affinity.hpp"
 
 namespace landfall::replay {
@@ -26,6 +27,20 @@ TEST(Scheduler, LosesNoWakeUp) {
   }
   scheduler.wait_until_idle();
   EXPECT_EQ(done, 10'000);
+}
+
+TEST(Scheduler, LosesNoWakeUpWhenItsWorkersSleepOnTheSockets) {
+  Scheduler scheduler({.workers = 3, .worker_class = WorkerClass::normal});
+  const Node node = Node::join({}, scheduler);
+  scheduler.cooperate([&] { return node.make_idle_wait(); });
+  std::atomic<int> done = 0;
+  FunctionTasks tasks([&] { ++done; });
+  for (int round = 1; round <= 2'000; ++round) {
+    node.drain([&](const Completion&) { scheduler.add_tasks(tasks, 2); });
+    while (done < 2 * round) std::this_thread::yield();
+  }
+  scheduler.wait_until_idle();
+  EXPECT_EQ(done, 4'000);
 }
 
 TEST(Scheduler, TasksThatCallbacksMakeReadyReachEveryWorker) {
