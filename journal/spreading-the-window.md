@@ -65,7 +65,7 @@ links never wait for an acknowledgement. Records would wait in that queue too.
 
 - **That acknowledgements queued behind data cost the all-to-all its rate.** A ring, which has that and no
   collisions, takes 1.09 times the bound.
-- **That the page check was worth skipping** for chunks from 32 KiB. It is a quarter of a mover's profile, but the time
+- **That the page check was worth skipping** for chunks from 32 KiB. It costs half as much as the copy, but the time
   of `incast` did not change. Sleeping through several small chunks did help: 1.08 cores became 0.88.
 - **That bolder trials would speed up a fan-out under flow caps.** Each receiver in turn spent 110 ms finding the number
   of flows. Steps of four gained nothing, and neither did a wider window at the sender. Passing the number on took it from
