@@ -97,7 +97,7 @@ struct Greeting {
   Purpose purpose = Purpose::control;
   Verdict verdict = Verdict::accepted;  ///< In an answer.
   std::uint8_t is_answer = 0;           ///< Keeps a greeting from being played back as its answer.
-  std::uint8_t is_retry = 0;            ///< The dialler's connection of this kind has stalled.
+  std::uint8_t is_retry = 0;            ///< The dialler's last connection of this kind has failed.
   Nonce nonce{};
   std::array<std::uint8_t, 32> signature{};
 };

@@ -72,7 +72,9 @@ bool Handshakes::handle_socket(Token token, bool readable) {
 /// A dial has connected, or has its challenge.
 void Handshakes::note_step(Pending& pending) {
   drop_rival(pending);
-  if (Pending* const first = find(pending.first); first != nullptr && !first->is_connected) {
+  Pending* const first = find(pending.first);
+  if (first != nullptr &&
+      (!first->is_connected || first->handshake.stage() < pending.handshake.stage())) {
     first->rival = pending.first = 0;
     remove(*first);
   }
@@ -114,7 +116,9 @@ void Handshakes::advance(Pending& pending, bool readable) {
   if (handshake.stage() == Stage::failed) return fail(pending, Kind::broken, handshake.problem());
   if (pending.was_dialled && stage == Stage::challenge && handshake.stage() != stage)
     note_step(pending);
-  if (error == 0 && must_wait(pending)) return;
+  // The first dial's answer may be among this turn's events too.
+  if (error == 0 && (must_wait(pending) || (pending.is_waiting && pending.first != 0 && readable)))
+    return;
   if (Pending* const first = find(pending.first);
       std::exchange(pending.is_waiting, false) && first) {
     say_goodbye(*first);
@@ -183,26 +187,30 @@ void Handshakes::check(Pending& pending) {
     if (age >= patience_with_callers) remove(pending);
     return;
   }
-  // The newest socket decides. If the peer's own kernel has taken it, the peer is merely slow.
-  Pending* const rival = find(pending.rival);
+  const Pending* const rival = find(pending.rival);
   if (rival != nullptr && rival->is_waiting) return;
-  const Pending& judged = pending.is_connected && rival != nullptr ? *rival : pending;
-  const bool is_late = now - judged.began.awake >= config_.connect_timeout();
-  if (is_late && (!judged.is_connected || (&judged == rival && shared_.is_proxied))) {
-    // TCP has repeated the call meanwhile, so this counts as two attempts.
+  const Pending& newest = rival != nullptr ? *rival : pending;
+  const Pending& judged = pending.is_connected ? newest : pending;
+  if (!judged.is_connected && now - judged.began.awake >= config_.connect_timeout()) {
+    // TCP has repeated the call after a second, so this counts as two attempts.
     return fail(pending, {Kind::broken,
                           "the connection timed out",
-                          {pending.began.awake, now - config_.connect_timeout() * 6 / 11, 2}});
+                          {pending.began.awake, judged.began.awake + 10 * config_.tick(), 2}});
   }
   // A new call gets through a healed path sooner than TCP's own backed-off retries would.
-  const bool is_due =
-      !pending.is_connected
-          ? now - (rival != nullptr ? *rival : pending).began.awake >= 4 * config_.tick()
-      : rival != nullptr ? is_late
-                         : age >= config_.redial_after();
-  if (!is_due || (pending.is_connected && !may_add_load())) return;
+  const wire::Greeting mine = pending.handshake.sent().greeting;
+  const bool is_first_try = judged.is_connected && mine.is_retry == 0;
+  const Duration patience = is_first_try ? config_.redial_after() : 4 * config_.tick();
+  if (now - newest.began.awake < patience) return;
+  if (pending.is_connected && (!newest.is_connected || !may_add_load())) return;
+  // If the peer's own kernel has taken the calls, the peer is merely slow.
+  if (rival != nullptr && rival->is_connected && shared_.is_proxied) {
+    owner_.handle_dial_failed(mine, {Kind::overdue,
+                                     "a proxy takes the call, and the peer does not answer",
+                                     {pending.began.awake, rival->began.awake}});
+  }
   drop_rival(pending);
-  owner_.dial_rival(pending.handshake.sent().greeting, pending.connection.token());
+  owner_.dial_rival(mine, pending.connection.token(), pending.is_connected);
 }
 
 Handshakes::Attempt Handshakes::attempt_of(const Pending& pending) const {
@@ -227,6 +235,16 @@ bool Handshakes::evict(Choice choice) {
     if (!choice(attempt_of(pending))) continue;
     say_goodbye(pending);
     fail(pending, Kind::withdrawn, {});
+    return true;
+  }
+  return false;
+}
+
+bool Handshakes::time_out_early() {
+  for (auto& [token, pending] : pending_) {
+    if (!pending.was_dialled || pending.is_connected || pending.first != 0) continue;
+    if (clock_.awake() - pending.began.awake < 4 * config_.tick() + slowness_) return false;
+    fail(pending, {Kind::broken, "the connection timed out", Fault::at(pending.began.awake)});
     return true;
   }
   return false;

@@ -34,6 +34,7 @@ struct DialFailure {
             ///< them back.
     refused,
     broken,
+    overdue,  ///< A proxy has taken it, and nobody answers. The dial goes on.
   };
 
   Kind kind;
@@ -43,6 +44,7 @@ struct DialFailure {
   /// For an errno value.
   static DialFailure of(int error, Fault fault);
   [[nodiscard]] bool is_fault() const { return kind >= Kind::local; }
+  [[nodiscard]] bool has_ended() const { return kind != Kind::overdue; }
 };
 
 /// The connections of one loop that have yet to prove the job's secret. Until then each is a
@@ -63,7 +65,7 @@ class Handshakes {
     virtual void handle_greeted(Greeted greeted) = 0;
     virtual void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) = 0;
     /// A dial is slow. If it is worth a second socket, call `dial` again with `first`.
-    virtual void dial_rival(const wire::Greeting& mine, Token first) = 0;
+    virtual void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) = 0;
 
    protected:
     ~Owner() = default;
@@ -99,6 +101,8 @@ class Handshakes {
   /// Whether to try a second connection now. The slower hosts are, the rarer that gets.
   bool may_add_load();
 
+  /// Frees the socket of a dial that should have connected by now. False if there is none.
+  bool time_out_early();
   /// Gives up the oldest that is chosen, as withdrawn or busy. False if there is none.
   bool evict(Choice choice);
   /// Likewise all that are chosen.

@@ -33,7 +33,7 @@ class StallTimer {
   }
 
   void note_fault(const Fault& fault, Time now) {
-    note_trouble(fault.happened_at);
+    started_at_ = std::min(started_at_, fault.happened_at);
     last_attempt_ = fault.attempt_began;
     last_fault_at_ = now;
     faults_ += fault.attempts;
@@ -43,18 +43,24 @@ class StallTimer {
   /// been `owed_since` before the first fault. Returns whether the peer is to be given up.
   [[nodiscard]] bool review(Time now, Time silent_since, const Config& config,
                             Time owed_since = never) {
-    if (faults_ < fewest_faults) return false;
+    if (!is_running()) return false;
     const Duration age = now - started_at_;
+    const bool keeps_failing = faults_ >= fewest_faults;
     // Attempts that fail at once leave time to spare, in case a hiccup was followed by bad luck.
-    if (last_attempt_ - started_at_ >= config.longest_hiccup() &&
-        now - std::min(owed_since, started_at_) >= 66 * config.tick())
+    if (keeps_failing && last_attempt_ - started_at_ >= config.longest_hiccup() &&
+        now - std::min(owed_since, started_at_) >= 66 * config.tick()) {
       return true;
-    // The attempt that would decide may be waiting. It is then enough to have outlasted a hiccup.
-    // A silence that began well after the last fault is a hiccup of its own.
-    if (silent_since <= last_fault_at_ + 10 * config.tick() && age >= 66 * config.tick())
+    }
+    // The attempt that would decide may be waiting. It is then enough to have outlasted a hiccup,
+    // with a silence that began just after the last fault as part of it.
+    const bool fell_silent = keeps_failing && silent_since <= last_fault_at_ + 10 * config.tick();
+    const bool is_long_silent =
+        silent_since <= now - 66 * config.tick() && now >= telling_from(config);
+    if ((fell_silent && age >= 66 * config.tick()) || is_long_silent ||
+        (keeps_failing && last_attempt_ >= telling_from(config))) {
       is_lasting_ = true;
-    if (last_attempt_ >= telling_from(config)) is_lasting_ = true;
-    return is_lasting_ && age >= 75 * config.tick();
+    }
+    return is_lasting_ && faults_ > 0 && age >= 75 * config.tick();
   }
 
   /// While it runs. If an attempt begins from then on and fails, the trouble is no hiccup.

@@ -32,7 +32,8 @@ class Puller {
   void add_stream(Rank peer, std::unique_ptr<Connection> connection);
   /// A dial was refused, reset, garbled or timed out. `reported_at` is on the same clock as
   /// `fault`.
-  void handle_dial_fault(Rank peer, Fault fault, Time reported_at, const std::string& why);
+  void handle_dial_fault(Rank peer, Fault fault, Time reported_at, const std::string& why,
+                         bool has_ended = true);
   /// A dial ended through no fault of the path: the peer is busy, or this node lacks a socket.
   void handle_dial_deferred(Rank peer);
   /// False if the token is not one of its streams.

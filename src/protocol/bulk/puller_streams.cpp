@@ -133,10 +133,13 @@ Time Puller::next_attempt_at(const Source& source) const {
 }
 
 void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
-  // The sender has answered this call, and has still not answered grants that it had before.
+  // The sender has answered this call, and has left grants unanswered for several times as
+  // long. Once that has happened again and again, the sender is not merely slow.
   const auto is_overtaken = [&](const PullStream* stream) {
+    const Source& source = *stream->source;
+    const int times = source.stall.faults() < StallTimer::fewest_faults ? 3 : 0;
     return stream->is_stalled &&
-           stream->quiet_ticks * config_.tick() > (judge_.now() - stream->source->dialled_at) / 2;
+           stream->quiet_ticks * config_.tick() > times * (judge_.now() - source.dialled_at);
   };
   const auto& streams = source_of(peer).streams;
   const bool has_overtaken = std::ranges::any_of(streams, is_overtaken);
@@ -144,7 +147,7 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
        (old = std::ranges::find_if(streams, is_overtaken)) != streams.end();)
     fail(**old, overtaken);
   Source& source = end_dial(peer);
-  if (has_overtaken && are_streams_awaited()) return open_streams(source);
+  if (has_overtaken ? are_streams_awaited() : source.is_retrying) return open_streams(source);
   if (peer != config_.rank && source.streams.empty())
     window_.note_round_trip(source.share, connection->socket().round_trip());
   // Asking to be woken late is the one way to a large buffer that needs no privilege.
@@ -163,12 +166,13 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   open_streams(source);
 }
 
-void Puller::handle_dial_fault(Rank peer, Fault fault, Time reported_at, const std::string& why) {
+void Puller::handle_dial_fault(Rank peer, Fault fault, Time reported_at, const std::string& why,
+                               bool has_ended) {
   const Duration took = judge_.now() - source_of(peer).dialled_at;
   // The other clock may count more of a pause of this process.
   for (Time* time : {&fault.happened_at, &fault.attempt_began})
     *time = judge_.now() - std::min(reported_at - *time, took);
-  Source& source = end_dial(peer);
+  Source& source = has_ended ? end_dial(peer) : source_of(peer);
   // A source that has a working stream can do without a second.
   if (!std::ranges::all_of(source.streams, &PullStream::is_stalled) || !source.any_transfer())
     return;
@@ -177,7 +181,10 @@ void Puller::handle_dial_fault(Rank peer, Fault fault, Time reported_at, const s
   if (took > config_.tick()) open_streams(source);
 }
 
-void Puller::handle_dial_deferred(Rank peer) { note_put_off(end_dial(peer)); }
+void Puller::handle_dial_deferred(Rank peer) {
+  Source& source = end_dial(peer);
+  if (!source.is_retrying) note_put_off(source);
+}
 
 /// Faults on either side of a long wait are not one hiccup.
 void Puller::note_put_off(Source& source) {
@@ -359,9 +366,9 @@ void Puller::examine(PullStream& stream) {
   if (stream.quiet_ticks * config_.tick() >= config_.lose_after()) note_put_off(source);
   const Duration patience =
       are_streams_awaited() ? config_.retry_after() : source.stall.patience(config_);
-  stream.is_stalled = stream.quiet_ticks * config_.tick() >= patience && !stream.is_busy() &&
-                      !judge_.is_suspected(source.rank);
-  if (stream.is_stalled && !source.is_dialling()) dial(source, true);
+  stream.is_stalled = stream.quiet_ticks * config_.tick() >= patience && !stream.is_busy();
+  if (stream.is_stalled && !source.is_dialling() && !judge_.is_suspected(source.rank))
+    dial(source, true);
 }
 
 void Puller::examine(Source& source) {

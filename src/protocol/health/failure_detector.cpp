@@ -19,8 +19,9 @@ FailureDetector::FailureDetector(const Config& config, const AwakeClock& clock, 
 void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since) {
   peers_[rank].epoch = epoch;
   // A pause of this process since then would put it further back than it was.
-  peers_[rank].awaited_since =
-      std::max(clock_.to_awake(since), clock_.awake() - 3 * config_.tick());
+  peers_[rank].awaited_since = std::max(
+      clock_.to_awake(since), clock_.awake() - std::clamp(clock_.since_last_pause(),
+                                                          3 * config_.tick(), 20 * config_.tick()));
 }
 
 void FailureDetector::note_running(Rank rank, Time at) {
@@ -70,6 +71,8 @@ bool FailureDetector::note_refused(Rank rank) {
 void FailureDetector::note_replaced(Rank rank) { peers_[rank].broken_at = never; }
 
 FailureDetector::Findings FailureDetector::poll() {
+  // There is time to spare for less, and a busy peer adds that much too.
+  const Duration grace = round_trip_ > 10 * config_.tick() ? round_trip_ : Duration::zero();
   Findings findings;
   for (Rank rank = 0; rank < peers_.size(); ++rank) {
     if (rank == config_.rank) continue;
@@ -79,7 +82,7 @@ FailureDetector::Findings FailureDetector::poll() {
     }
     const Time oldest = std::max(std::min(peer.running_at, std::max(peer.path_at, peer.flowing_at)),
                                  peer.awaited_since);
-    if (is_awaited(rank) && clock_.awake() - round_trip_ - oldest >= config_.lose_after()) {
+    if (is_awaited(rank) && clock_.awake() - grace - oldest >= config_.lose_after()) {
       findings.losses.push_back({rank, std::exchange(peer.epoch, not_awaited), case_against(peer)});
     }
   }

@@ -221,10 +221,11 @@ void Health::dial() {
   }
 }
 
-void Health::dial_rival(const wire::Greeting& mine, Token first) {
+void Health::dial_rival(const wire::Greeting& mine, Token first, bool is_connected) {
   const Rank rank = mine.target_rank;
   // Everybody may be calling a suspect, so only its neighbours call it more often than TCP does.
-  if (!has_room() || !topology_.is_neighbour(rank) || detector_.is_long_gone(rank)) return;
+  const bool is_urgent = topology_.is_neighbour(rank) && !detector_.is_long_gone(rank);
+  if (!has_room() || !(is_connected || is_urgent)) return;
   handshakes_.dial(host_.dial(roster_[rank].endpoint), mine, host_.random_nonce(), first);
 }
 
@@ -275,7 +276,7 @@ void Health::handle_greeted(Greeted greeted) {
 
 void Health::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
   const Rank rank = mine.target_rank;
-  topology_.note_dial_ended(rank, false);
+  if (failure.has_ended()) topology_.note_dial_ended(rank, false);
   if (failure.kind == DialFailure::Kind::refused && roster_.is_current(rank, mine.target_life)) {
     note_refused(rank, failure.why);
   }

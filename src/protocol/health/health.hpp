@@ -78,7 +78,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   wire::Letter answer(const wire::Greeting& greeting) override;
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
-  void dial_rival(const wire::Greeting& mine, Token first) override;
+  void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) override;
 
   // Gossip::Listener.
   void handle_member(const wire::Member& member) override { learn(member, Acquaintance::heard_of); }

@@ -73,6 +73,8 @@ void PathProber::handle_tick(absl::FunctionRef<void(Rank)> ask_for_call) {
       note_proof(path, clock_.wall());
     } else if (path.is_covered) {
       note_proof(path, path.crossed_at);
+      // Only a probe shows whether there is a proxy.
+      if (has_its_turn && !path.is_direct && trusts_handshakes()) enqueue(address, path);
     } else if (path.unanswered_since == never ? has_its_turn : needs_last_probe(path)) {
       enqueue(address, path);
     } else if (may_ask && path.unanswered_since < now - ticks_between_requests * config_.pace() -
@@ -114,14 +116,16 @@ void PathProber::handle_turn() {
 /// There is no socket to wait for its answer on, so the handshake has to do.
 void PathProber::evict_oldest() {
   const Probe probe = std::move(probes_.extract(probes_.begin()).mapped());
-  if (probe.has_knocked && trusts_handshakes()) note_proof(paths_[probe.address], probe.began.wall);
+  if (probe.has_knocked && has_direct_path_ && trusts_handshakes())
+    note_proof(paths_[probe.address], probe.began.wall);
 }
 
 Time PathProber::deadline() const {
   if (queue_.empty()) return never;
   if (probes_.size() < most_probes_) return clock_.awake();
-  return probes_.begin()->second.began.awake + shortest_life +
-         detector_.round_trip() * (trusts_handshakes() ? 3 : 5) / 2;
+  // Behind a proxy only the far process can answer, and it may be waiting for a core.
+  const Duration life = trusts_handshakes() ? shortest_life : 18 * config_.pace();
+  return probes_.begin()->second.began.awake + life + detector_.round_trip() * 3 / 2;
 }
 
 /// A port that is closed, or whose process has stopped accepting, says nothing of its neighbours.
@@ -168,6 +172,7 @@ bool PathProber::handle_socket(Token token) {
     if (bytes > 0) note_proof(path, probe.began.wall);
     if (bytes < sizeof answer || answer.knock != wire::probe_knock) return true;
     path.is_direct = answer.port == probe.port;
+    has_direct_path_ = has_direct_path_ || path.is_direct;
     if (!path.is_direct) shared_.is_proxied = true;
   } else if (socket.is_connected() && path.is_direct && trusts_handshakes()) {
     note_proof(path, probe.began.wall);

@@ -103,6 +103,7 @@ class PathProber {
   std::uint64_t ticks_ = 0;
   Time ticked_at_ = never;
   std::size_t most_probes_ = 0;  ///< Fewer than its share, while descriptors are short.
+  bool has_direct_path_ = false;
   std::string shortage_;
 };
 

@@ -39,7 +39,7 @@ void Connector::redial_control(Rank rank) {
 }
 
 void Connector::redial_bulk(Rank rank) {
-  if (handshakes_.may_add_load()) return bulk_queue_.push_front({rank, true});
+  if (handshakes_.may_add_load()) return bulk_queue_.emplace_front(rank, true);
   handle_dial_failed({.target_rank = rank, .purpose = Purpose::bulk},
                      {DialFailure::Kind::withdrawn, {}, {}});
 }
@@ -166,7 +166,9 @@ void Connector::handle_turn() {
       return attempt.was_dialled && attempt.age < place_in_window &&
              !contacts_[*attempt.rank].is_suspected;
     });
-    while (are_waiting() && young < window && start_next()) ++young;
+    while (are_waiting() && young < window &&
+           (start_next() || (handshakes_.time_out_early() && start_next())))
+      ++young;
     // A full window opens when a dial ends, which starts a turn anyway.
     must_recheck =
         must_recheck || (are_waiting() && (young < window || handshakes_.dials() < window));
@@ -218,7 +220,7 @@ void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket, b
   call(*prepared, std::move(ticket), 0);
 }
 
-void Connector::dial_rival(const wire::Greeting& mine, Token first) {
+void Connector::dial_rival(const wire::Greeting& mine, Token first, bool /*is_connected*/) {
   const std::optional<Call> prepared = client_.prepare_dial(mine.target_rank, mine.purpose);
   if (!prepared || contacts_[mine.target_rank].is_suspected) return;
   if (SocketBudget::Ticket ticket = sockets_.take(config_.sockets.data_for_callers()))
@@ -242,7 +244,7 @@ void Connector::handle_dial_failed(const wire::Greeting& mine, const DialFailure
   const Rank rank = mine.target_rank;
   Contact& contact = contacts_[rank];
   if (failure.kind == DialFailure::Kind::local) note_shortage(failure);
-  if (mine.purpose == Purpose::control) {
+  if (mine.purpose == Purpose::control && failure.has_ended()) {
     contact.state = Contact::State::idle;
     back_off(rank, failure.kind == DialFailure::Kind::busy ? 500ms : config_.pace());
   }

@@ -43,7 +43,7 @@ class Connector final : Handshakes::Owner {
 
   /// Does nothing if one is under way.
   void dial_control(Rank rank);
-  void dial_bulk(Rank rank) { bulk_queue_.push_back({rank, false}); }
+  void dial_bulk(Rank rank) { bulk_queue_.emplace_back(rank, false); }
   /// For a connection that has stalled. They may decline, if hosts are busy.
   void redial_control(Rank rank);
   void redial_bulk(Rank rank);
@@ -89,7 +89,7 @@ class Connector final : Handshakes::Owner {
   wire::Letter answer(const wire::Greeting& greeting) override { return client_.answer(greeting); }
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
-  void dial_rival(const wire::Greeting& mine, Token first) override;
+  void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) override;
 
   [[nodiscard]] bool is_to_suspect(const Handshakes::Attempt& attempt) const;
   void note_shortage(const DialFailure& failure);

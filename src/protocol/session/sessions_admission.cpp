@@ -25,7 +25,8 @@ std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose
                           .target_rank = rank,
                           .job_size = engine_.size(),
                           .purpose = purpose,
-                          .is_retry = std::uint8_t{is_retry}}};
+                          .is_retry = std::uint8_t{is_retry || (purpose == Purpose::control &&
+                                                                peer.stall.has_faults())}}};
 }
 
 wire::Letter Sessions::answer(const wire::Greeting& greeting) {
@@ -174,7 +175,8 @@ void Sessions::handle_dial_failed(const wire::Greeting& mine, const DialFailure&
   if (mine.purpose == Purpose::bulk) {
     return engine_.tell_bulk([rank = peer.rank(), failure, now = engine_.now()](Bulk& bulk) {
       if (failure.is_fault())
-        return bulk.puller().handle_dial_fault(rank, failure.fault, now, failure.why);
+        return bulk.puller().handle_dial_fault(rank, failure.fault, now, failure.why,
+                                               failure.has_ended());
       bulk.puller().handle_dial_deferred(rank);
     });
   }

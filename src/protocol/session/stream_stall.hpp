@@ -36,6 +36,7 @@ class StreamStall {
   bool review(Time now, Time silent_since, const Config& config);
 
   [[nodiscard]] Duration patience(const Config& config) const { return timer_.patience(config); }
+  [[nodiscard]] bool has_faults() const { return timer_.faults() > 0; }
   [[nodiscard]] bool is_idle() const { return owed_since_ == never && !timer_.is_running(); }
   [[nodiscard]] Time started_at() const { return timer_.started_at(); }
   [[nodiscard]] std::string describe(Time now) const;

@@ -144,6 +144,23 @@ void Cluster::flip_a_bit(Rank from, Rank to) { ++stage_.network.path(from, to).f
 
 void Cluster::reset_connections(Rank rank) { stage_.network.reset_some(rank); }
 
+void Cluster::swallow_connections(Rank from, Rank to) {
+  world_.trace("a relay swallows some connections from {} to {}", from, to);
+  stage_.network.swallow(from, to, [this](const Tcp&) { return world_.random.one_in(2); });
+}
+
+void Cluster::limit_syns(Rank rank, unsigned per_second, Duration duration) {
+  world_.trace("the path to {} admits {} calls a second for {:.6f} s", rank, per_second,
+               seconds(duration));
+  Machine& machine = stage_.network.machine(rank);
+  machine.syns_per_second = per_second;
+  ++disturbances_;
+  world_.after(duration, [this, &machine] {
+    machine.syns_per_second = 0;
+    --disturbances_;
+  });
+}
+
 void Cluster::restart(Rank rank) {
   wire::Member& member = roster_[rank];
   const Life& old = latest(rank).life();

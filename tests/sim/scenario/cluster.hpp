@@ -33,6 +33,9 @@ class Cluster {
   void partition(const std::vector<Rank>& inside, Ways ways, Duration duration);
   void flip_a_bit(Rank from, Rank to);
   void reset_connections(Rank rank);
+  /// A relay stops forwarding that direction of some of their connections. New ones work.
+  void swallow_connections(Rank from, Rank to);
+  void limit_syns(Rank rank, unsigned per_second, Duration duration);
   /// Starts a replacement, whatever state the old process is in.
   void restart(Rank rank);
   /// Has a process without the job's secret try to fence off `claimed` at `target`.

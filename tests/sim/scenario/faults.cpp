@@ -8,11 +8,14 @@ enum class Trouble {
   reset,
   flip,
   stranger,
+  swallow_connections,
   pause,
   cut,
   partition,
   bulk_cut,
   noise,
+  swallow,
+  syn_limit,
   close,
   kill,
   power_loss,
@@ -29,8 +32,18 @@ class FaultPlanner {
     moments_.push_back(world_.now() + random_.spread(1us, 500ms));
     // By then idle connections have been given back.
     if (random_.one_in(8)) moments_.push_back(moments_.front() + random_.between(5s, 6s));
+    if (random_.one_in(8)) {
+      for (Rank rank = 0; rank < cluster_.size(); ++rank) {
+        if (!random_.one_in(3)) add_proxy(rank);
+      }
+    }
+    // A rank that is this slow has no time to spare for a hiccup, so the others only come and go.
+    has_short_turns_ = cluster_.size() < 100 && random_.one_in(16);
+    if (has_short_turns_) add_short_turns();
+    const int first_kind = has_short_turns_ ? static_cast<int>(Trouble::close) : 0;
     for (int kinds = random_.pick({0, 1, 1, 2, 2, 3}); kinds > 0; --kinds) {
-      const auto trouble = Trouble(random_.below(static_cast<int>(Trouble::count)));
+      const auto trouble =
+          Trouble(random_.between(first_kind, static_cast<int>(Trouble::count) - 1));
       for (auto times = random_.spread(1, trouble < Trouble::pause ? 12 : 3); times > 0; --times) {
         add(trouble, random_.pick_from(moments_) + random_.spread(1us, 1s));
       }
@@ -72,6 +85,17 @@ class FaultPlanner {
         return at(time, [=, &cluster] { cluster.flip_a_bit(rank, other); });
       case Trouble::stranger:
         return at(time, [=, &cluster] { cluster.intrude(rank, other); });
+      case Trouble::swallow_connections:
+        return at(time, [=, &cluster] { cluster.swallow_connections(rank, other); });
+      case Trouble::syn_limit:
+        return at(time, [=, &cluster, duration = choose_duration(time),
+                         limit = random_.between(20U, 50U)] {
+          cluster.limit_syns(rank, limit, duration);
+        });
+      case Trouble::swallow:
+        add_proxy(rank);
+        add_proxy(other);
+        return add_spoiling(Fault::Kind::swallow, rank, other, time);
       case Trouble::pause:
         return at(time, [=, &cluster, duration = choose_duration(time)] {
           cluster.pause(cluster.latest(rank), duration);
@@ -87,6 +111,22 @@ class FaultPlanner {
       default:
         return add_ending(trouble, rank, time);
     }
+  }
+
+  void add_proxy(Rank rank) {
+    world_.trace("the host of {} has a proxy", rank);
+    cluster_.stage().network.machine(rank).is_proxied = true;
+  }
+
+  void add_short_turns() {
+    const Duration duration = random_.spread(2s, 180s);
+    at(moments_.front(), [=, &cluster = cluster_, rank = random_.below(cluster_.size()),
+                          gap = random_.between(100ms, 800ms)] {
+      // The tiny turns that some processes are given would take a whole gap each.
+      cluster.latest(rank).process().engine().messaging().limit_steps_per_turn(1024);
+      cluster.starve(cluster.latest(rank), gap, duration);
+    });
+    moments_.push_back(moments_.front() + random_.between(0us, duration));
   }
 
   void add_spoiling(Fault::Kind kind, Rank from, Rank to, Time time) {
@@ -111,7 +151,7 @@ class FaultPlanner {
 
   void add_ending(Trouble trouble, Rank rank, Time time) {
     const Duration sleep = trouble == Trouble::replace ? choose_duration(time) : 0s;
-    at(time, [=, &cluster = cluster_, pauses = !random_.one_in(4)] {
+    at(time, [=, &cluster = cluster_, pauses = !random_.one_in(4) && !has_short_turns_] {
       Application& application = cluster.latest(rank);
       if (trouble == Trouble::close) {
         application.process().when_awake([&application] { application.close(); });
@@ -132,6 +172,7 @@ class FaultPlanner {
   World& world_;
   Random& random_;
   std::vector<Time> moments_;
+  bool has_short_turns_ = false;
 };
 
 }  // namespace

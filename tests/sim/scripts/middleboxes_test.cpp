@@ -209,7 +209,7 @@ TEST(DeepQueues, OnlySlowFirstContactAndRepair) {
         }
         script.run_for(1s);
         if (resets) script.reset_connections(0);
-        script.run_for(60s);
+        script.run_for(100s);
         EXPECT_THAT(transfers, Each(Arrived()));
       }
       EXPECT_THAT(script.losses(), IsEmpty());

@@ -8,7 +8,7 @@ void Loop::wake() {
   woken_ = true;
   if (paused_ || in_turn_ || std::exchange(scheduled_, true)) return;
   const bool leader_is_stopped =
-      check_period_ > 0us && world_.random.one_in(world_.physics.leader_stall_odds);
+      !has_more_ && check_period_ > 0us && world_.random.one_in(world_.physics.leader_stall_odds);
   const Duration longest = world_.physics.wake_up + (leader_is_stopped ? check_period_ : 0us);
   world_.after(world_.random.between(1us, longest), [this] { run(); });
 }
@@ -39,7 +39,9 @@ void Loop::run() {
   in_turn_ = true;
   turn_(events);
   in_turn_ = false;
+  has_more_ = woken_;
   if (woken_ || !poll().empty()) wake();
+  has_more_ = false;
 }
 
 Loop::Events Loop::poll() const {

@@ -42,6 +42,8 @@ class Loop {
   bool woken_ = false;
   bool scheduled_ = false;
   bool in_turn_ = false;
+  bool has_more_ =
+      false;  ///< A turn that leaves work is followed by the control thread, not a worker.
   bool paused_ = false;
 };
 
