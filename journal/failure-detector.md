@@ -1,5 +1,7 @@
 # The failure detector
 
+[end-to-end-evidence.md](end-to-end-evidence.md) has since changed what counts as a probe's answer, and as a fault.
+
 ## The problem
 
 0.1.0's detector asked more questions when answers were slow: a late dial raised a doubt, and a doubt

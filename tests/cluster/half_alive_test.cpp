@@ -89,6 +89,34 @@ TEST(HalfAlive, ASenderWithoutDescriptorsFailsBothEndsAndNamesTheLimit) {
 
 TEST(HalfAlive, AReceiverWithoutDescriptorsFailsBothEnds) { send_without_descriptors(1); }
 
+/// Rank 5 is no neighbour of rank 0, so only probes can show whether the path between them works.
+TEST(HalfAlive, ARankWithoutDescriptorsLosesTheQuietPeerThatIsCutOffAndNoOther) {
+  if (!may_run_out_of_descriptors) GTEST_SKIP() << "the sanitizer needs spare descriptors";
+  constexpr Rank ranks = 12;
+  Scenario job({.ranks = ranks, .own_networks = true, .configure = [](Options& options) {
+                  limit_descriptors(options, 256);
+                }});
+  job.start([&](Node& node) {
+    if (node.rank() == 0) {
+      const auto from_neighbour = receive(node, 1, never_sent, 0);
+      const auto from_stranger = receive(node, 5, never_sent, 0);
+      const auto from_healthy = receive(node, 6, never_sent, 0);
+      std::this_thread::sleep_for(2s);
+      std::vector<os::Descriptor> hoard;
+      while (hoard.emplace_back(open("/dev/null", O_RDONLY | O_CLOEXEC))) {
+      }
+      job.mark("exhausted");
+      EXPECT_TRUE(job.fails_in_time(from_neighbour));
+      EXPECT_TRUE(job.fails_in_time(from_stranger));
+      EXPECT_TRUE(from_healthy.stays_pending(8s)) << from_healthy.wait();
+    }
+    job.meet("checked", ranks);
+  });
+  job.await("exhausted");
+  std::this_thread::sleep_for(1s);
+  job.cut_both_ways({0}, {1, 5});
+}
+
 /// At this rate the stopped sender's kernel goes on sending for seconds.
 void stop_a_sender_on_a_very_slow_link(std::size_t bytes, std::size_t count) {
   Scenario job({.ranks = 2, .own_networks = true});

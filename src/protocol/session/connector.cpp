@@ -39,7 +39,10 @@ void Connector::redial_control(Rank rank) {
 }
 
 void Connector::redial_bulk(Rank rank) {
-  if (handshakes_.may_add_load()) return bulk_queue_.emplace_front(rank, true);
+  if (handshakes_.may_add_load()) {
+    bulk_queue_.emplace_front(rank, true);
+    return;
+  }
   handle_dial_failed({.target_rank = rank, .purpose = Purpose::bulk},
                      {DialFailure::Kind::withdrawn, {}, {}});
 }

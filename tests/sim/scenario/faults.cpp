@@ -120,6 +120,7 @@ class FaultPlanner {
 
   void add_short_turns() {
     const Duration duration = random_.spread(2s, 180s);
+    world_.physics.short_io_odds = 0;  // Each piece of a read would take a whole gap.
     at(moments_.front(), [=, &cluster = cluster_, rank = random_.below(cluster_.size()),
                           gap = random_.between(100ms, 800ms)] {
       // The tiny turns that some processes are given would take a whole gap each.

@@ -126,6 +126,30 @@ TEST(Proxies, HideNoCutLink) {
   }
 }
 
+TEST(Proxies, DoNotMakeBusyPeersLookCutOff) {
+  constexpr Rank size = 130;
+  Script script({.size = size, .config = {.max_sockets = 24}, .proxied = {0}});
+  script.await(0, Sources::any());
+  for (const Rank peer : ranks(size / 2, size)) script.starve(peer, 700ms, 20s);
+  script.run_for(25s);
+  EXPECT_THAT(script.losses(), IsEmpty());
+}
+
+TEST(Proxies, ThatConnectNobodyNewFailASendAlthoughHeartbeatsFlow) {
+  Script script({.proxied = {0, 1}});
+  script.await(0, 1);
+  script.await(1, 0);
+  script.run_for(3s);
+  script.network().path(0, 1).swallows_new = script.network().path(1, 0).swallows_new = true;
+  // It spares everything, and only tells the checkers that the path has a fault.
+  script.add_noise(1, 0, outage, std::numeric_limits<std::size_t>::max());
+  const Transfer transfer = script.transfer(0, 1);
+  script.run_for(error_deadline);
+  EXPECT_THAT(transfer.send, LostItsPeer());
+  EXPECT_THAT(transfer.receive, LostItsPeer());
+  script.network().path(0, 1).swallows_new = script.network().path(1, 0).swallows_new = false;
+}
+
 TEST(Proxies, DoNotMakeAHiccupFatal) {
   sweep(0s, 2s, 250ms, [](Duration offset) {
     Script script({.size = 20, .proxied = ranks(0, 20)});

@@ -104,6 +104,19 @@ TEST(Pace, AThrottledRankCompletesReceivesWhateverBecameOfAThirdRank) {
   }
 }
 
+/// It takes more turns to answer a grant than to answer a call.
+TEST(Pace, AStarvedSenderOfTilesIsNotOvertaken) {
+  sweep(300ms, 800ms, 50ms, [](Duration gap) {
+    Script script({.size = 4, .config = {.eager_bytes = 0, .min_window_bytes = 256}});
+    script.process(0).process().engine().messaging().limit_steps_per_turn(1024);
+    script.starve(0, gap, 60s);
+    std::vector<Transfer> transfers;
+    for (const Rank peer : ranks(1, 4)) transfers.push_back(script.transfer(0, peer, 3000));
+    script.run_for(70s);
+    EXPECT_THAT(transfers, Each(Arrived()));
+  });
+}
+
 /// Its workers use up its CPU quota, so the process runs while the library's threads wait.
 TEST(Pace, ARankUnderAQuotaLosesOnlyTheStoppedPeerAndInTime) {
   for (const Duration gap : {Duration(1200ms), Duration(1600ms), Duration(2s)}) {

@@ -18,6 +18,7 @@ struct Path {
   /// A relay acknowledges all that follows a connection's first `relayed_bytes`, and drops it.
   int swallows = 0;
   std::size_t relayed_bytes = 0;
+  bool swallows_new = false;  ///< Likewise, but only the connections that are made meanwhile.
 };
 
 /// What stands between one rank's processes and the network.

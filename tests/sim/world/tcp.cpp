@@ -56,6 +56,7 @@ void Tcp::attach(Station& listener, const wire::Endpoint& endpoint) {
   far_->far_ = this;
   far_->dialled_ = endpoint;
   far_->is_deferred_ = true;
+  if (path().swallows_new) swallow();
   report();
 }
 

@@ -1,0 +1,107 @@
+# Evidence is end to end
+
+## The problem
+
+An independent check found hangs and false losses with one root. The detector and the stall rules took the
+kernel's word, or a local shortage, as evidence about the peer.
+
+| Steps | Got | Cause |
+|---|---|---|
+| A relay stops forwarding one direction of one connection | Pending after 45 s | Only TCP's retransmissions were faults |
+| Each host has a proxy that accepts first. One link is cut | Pending after 60 s | Any TCP handshake was a proof |
+| The application holds every descriptor. A quiet link is cut | Pending after 30 s | A probe with no socket was a proof |
+| One of 64 hosts admits 25 SYNs a second | 9 to 14 ranks lost, 270 SYNs a second | Misses were retried every 0.2 s |
+| A queue of 1 s | Every new peer lost | Dials were given up after 0.4 s |
+| Large frames are dropped | Up to 17 s, or no hint | The verdict followed TCP's timer |
+
+## Stalls: overtaking
+
+A plain timeout on the peer's acknowledgement was not built. The first failure detector died of exactly that
+in a dense start. The rule is comparative instead: bytes are stalled when a *later* connection is answered and
+they still are not. Queues, slow links and paused peers delay both alike.
+
+That was my main wrong guess: that a host answers in order. It does not. The accept path and the event queue
+are separate, and a sender of tiles takes up to four turns for a grant but two for a handshake.
+
+| Version | 256 ranks on 2 cores | Simulator |
+|---|---|---|
+| Overtaken as soon as the second connection answers | 81 losses | A sender with a turn every 0.4 s never finished a 50-byte chunk: each stream was replaced just before it delivered |
+| Each rank measures how long turns take. Second connections are spaced by ten turns and wait four | Passes, 10.7 s | One such loss in 30,000 schedules |
+| A bulk stream also needs three times the dial's own time of silence | | None in 30,000 |
+
+The measure grows by at most a factor of two for each sample. Taken at face value, one paused peer put the
+next verdict off by seconds.
+
+The sender of a tile no longer asks TCP whether its chunks are stuck. The receiver's retry carries a flag, and
+the sender counts those. That also covers swallowed grants with a paused receiver, which the sender could not
+see before: its error now comes within 9.3 s at every offset of the pause.
+
+I removed `acknowledged_bytes` too, and had to put it back. Behind a queue of 10 s the receiver's receipts
+cannot arrive, because their own acknowledgements are in that queue. TCP's count stays as a hint of a steady
+flow, and can give no verdict.
+
+## Dials: a rival, not a longer timeout
+
+One socket with a timeout of 2.2 s is less code. But the gap between its SYNs is 1.2 s, and faults that are 1 s
+apart must count as two. So the first socket is kept and a second is renewed every 0.4 s.
+
+## Probes
+
+| Option | Why, or why not |
+|---|---|
+| Every probe is answered by the far process | Uniform, but it wakes each of 512 hosts 255 times a second, and a busy peer holds the prober's socket |
+| Keep connections to the awaited peers | A receive from any source names them all, and an idle rank must stay under 20 sockets |
+| **Knock until the answer shows the same port, then bare handshakes** | Chosen. A proxy cannot help using a port of its own |
+| Retry a miss at 1 a second, and keep the connection that gets through | Raises the rate just where it is limited. At the normal rate there are three chances, and by calculation 1% loss then costs a peer a second in a job of 512 |
+| **Ask the far rank, by relay, to call back** | Chosen. The chances are independent of its firewall. In the simulator a limit of 25, 10 or 1 a second loses nobody, and no 2 s has more than the usual 31.5 a second |
+
+With the limit on *every* host, call-backs are SYNs too. The peak was 51 a second, until the kept connections
+took over. The mean over a minute stays under the usual rate.
+
+Behind a proxy, a probe that gave up its socket after 25 ms lost healthy peers in 10 of 150 large schedules.
+It now keeps it for 1.8 s, and the rest wait. That trades a false loss for a late one when very many links are
+cut at once.
+
+The reserve of descriptors leaked: between closing a probe and refilling, the control thread could win the
+descriptor. A test had been loosened to allow that. The control thread now gives such a socket back, and the
+test is strict again.
+
+## Short turns
+
+With one rank dead, a proof renews a lease only after 1 s of running. A rank that ran a tenth of the time
+needed 10 s for that, and a lease lasts 4. Counting wall time mends that case, but not a stop of 4.5 s in every
+5.1. Leaving silent ranks out of the count is unsafe, since a cut may heal during the pause. So the wait is half
+of the process's usual burst, and falls by a quarter with each pause. One pause changes nothing.
+
+Under a CPU quota, 32 busy threads left the health thread gaps of 0.4 to 1.5 s at 9% of a core. A gap counted
+for 1 s at most, and at 6% an error took 30 s. Counting every gap would make an overloaded host lose its peers,
+so a gap of up to 4 s counts when the process used CPU in it. Three runs at 6 to 8% then gave two errors in
+under 10 s and one in 14.2 s; a fourth did not end within its 45 s. A thread cannot report before it runs.
+
+## Seeds that failed on the way
+
+The generator changed between these, so the numbers are only a record.
+
+| Seeds | What | Now |
+|---|---|---|
+| 805, 3116, 7869 | One late heartbeat after a cut passed for a slow link, and put a verdict off by 2 s | It takes a second of slow ones |
+| 18266 | So did the only neighbour, which was starved | Only round trips over 1 s count |
+| 2126, 5640, 6964, 8233 | Errors at 8.0 to 8.15 s: the simulator let a stopped worker delay turns that the control thread takes | The simulator is mended |
+| 17577 | Noise that spares handshakes, towards a rank that is still joining. Nothing can tell it from a hiccup that begins when the join ends | The checker treats "joining" as it did "not yet" |
+| 30, 3705 | A health dial that had connected and was swallowed never ended | It gets a rival |
+| 3488, 5996, 7120 | A probe that lost its socket counted, before any answer had shown the proxy | Not until some path is known to be direct |
+| 12750, 16441 | A dial behind a proxy was ended on a timeout, and dated wrongly | It goes on, and reports faults |
+| 23758, large 26 | The slow sender above | `Pace.AStarvedSenderOfTilesIsNotOvertaken` |
+| 21003 | A retry that was put off for load cleared the timer | It does not |
+| 24962 | `old_incarnation`, from the checker subtracting a pause and a starvation that overlapped. The old process had run | Short turns are not combined with pauses |
+
+## Not mended
+
+| Seed | What |
+|---|---|
+| 17678 | A relay swallows connections, and then a path swallows tiles: 8.3 to 9.1 s |
+| 28993 | A relay swallows the job's first connections, so no probe shows the proxy, and later passes only handshakes: 14.9 s |
+| Large 48 | A rank with 24 sockets, a turn every 0.2 s and 128 awaited paths gets round to the one cut link too late: 11.4 s |
+
+A rank with a turn every 0.8 s has no time to spare for a hiccup of 5 s, since a repair takes it three turns.
+Ordinary schedules therefore combine short turns only with ranks that die, leave or are replaced.
