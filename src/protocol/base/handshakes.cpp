@@ -273,7 +273,7 @@ void Handshakes::fail(Pending& pending, Kind kind, std::string why) {
 }
 
 /// What a rival hears, such as a refusal, holds for its first dial too.
-void Handshakes::fail(Pending& pending, DialFailure failure) {
+void Handshakes::fail(Pending& pending, const DialFailure& failure) {
   Pending* const first = failure.kind == Kind::withdrawn ? nullptr : find(pending.first);
   if (first != nullptr) say_goodbye(*first);
   const Pending failed = remove(first != nullptr ? *first : pending);

@@ -143,7 +143,7 @@ class Handshakes {
   void check(Pending& pending);
   static void say_goodbye(Pending& pending);
   void fail(Pending& pending, DialFailure::Kind kind, std::string why);
-  void fail(Pending& pending, DialFailure failure);
+  void fail(Pending& pending, const DialFailure& failure);
   Pending remove(Pending& pending);
 
   const Config& config_;
