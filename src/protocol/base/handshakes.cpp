@@ -76,7 +76,11 @@ void Handshakes::note_step(Pending& pending) {
   if (first != nullptr &&
       (!first->is_connected || first->handshake.stage() < pending.handshake.stage())) {
     first->rival = pending.first = 0;
-    remove(*first);
+    // It counts as no attempt. But if faults follow, the trouble began with it.
+    const Pending lost = remove(*first);
+    owner_.handle_dial_failed(
+        lost.handshake.sent().greeting,
+        {Kind::overdue, "a call was not answered", {lost.began.awake, lost.began.awake, 0}});
   }
   if (std::exchange(pending.is_connected, true)) {
     note_delay(clock_.awake() - pending.began.awake);

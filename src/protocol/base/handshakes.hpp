@@ -34,7 +34,7 @@ struct DialFailure {
             ///< them back.
     refused,
     broken,
-    overdue,  ///< A proxy has taken it, and nobody answers. The dial goes on.
+    overdue,  ///< One of its sockets has had no answer. The dial goes on.
   };
 
   Kind kind;
