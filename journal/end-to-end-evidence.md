@@ -78,6 +78,11 @@ for 1 s at most, and at 6% an error took 30 s. Counting every gap would make an 
 so a gap of up to 4 s counts when the process used CPU in it. Three runs at 6 to 8% then gave two errors in
 under 10 s and one in 14.2 s; a fourth did not end within its 45 s. A thread cannot report before it runs.
 
+## Cost
+
+`all-pairs` on 256 ranks and four cores took 7.2 and 8.9 s before, and 8.0 and 8.9 s after, with 74,000 to
+76,000 connections either way. The host was not quiet. The record path gained no work.
+
 ## Seeds that failed on the way
 
 The generator changed between these, so the numbers are only a record.
@@ -97,8 +102,13 @@ The generator changed between these, so the numbers are only a record.
 
 ## Not mended
 
+Of 100,000 schedules from seed 1,000,000, 11 break a rule. Ten are errors after 8.1 to 8.8 s, where the
+simulator allows 8, and all that I read have a swallowing relay together with another fault on the same path.
+One holds a socket too many when idle. Two faults in a row each take 1.2 s to notice, and the margin is 0.3 s.
+
 | Seed | What |
 |---|---|
+| 1018082, 1010405 | A swallowed greeting to a peer that is paused for seconds: 8.2 to 8.3 s |
 | 17678 | A relay swallows connections, and then a path swallows tiles: 8.3 to 9.1 s |
 | 28993 | A relay swallows the job's first connections, so no probe shows the proxy, and later passes only handshakes: 14.9 s |
 | Large 48 | A rank with 24 sockets, a turn every 0.2 s and 128 awaited paths gets round to the one cut link too late: 11.4 s |

@@ -4,6 +4,7 @@
  * relay passes on proofs and news whenever it likes, so it may be paused along with the reader.
  * A tick is 1 s. Between two ticks, any heartbeats may be sent and read in any order. The only
  * assumption: a reader that runs for a whole tick within reach of a rank that knows hears the news.
+ * In a process that only runs in short bursts, half of a burst stands in for that tick.
  *
  * What the old process does, of which exactly one must be defined:
  *   OLD_DEAD    It dies before the replacement starts.

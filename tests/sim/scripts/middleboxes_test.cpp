@@ -126,6 +126,44 @@ TEST(Proxies, HideNoCutLink) {
   }
 }
 
+/// It has fewer sockets for probes than paths, and no answer has shown it the proxy yet.
+TEST(Proxies, HideNoCutThatIsThereFromTheStart) {
+  Script script({.size = 8, .config = {.max_sockets = 24}, .proxied = {0}, .warm_up = 10ms});
+  script.cut_off({0}, outage, Ways::outward);
+  std::vector<const Record*> receives;
+  for (const Rank peer : ranks(1, 8)) receives.push_back(&script.await(0, peer));
+  script.run_for(error_deadline);
+  EXPECT_THAT(receives, Each(Pointee(LostItsPeer())));
+}
+
+TEST(Relays, ThatSwallowedEveryCallDoNotKeepTwoRanksApartAfterwards) {
+  Script script({.proxied = {0, 1}});
+  script.await(0, 1);
+  script.swallow(0, 1, outage, 0);
+  script.swallow(1, 0, outage, 0);
+  script.run_for(outage + 2s);
+  const std::array readmits{&script.readmit(0, 1), &script.readmit(1, 0)};
+  script.run_for(1s);
+  const Transfer transfer = script.transfer(0, 1);
+  const Record& receive = script.await(0, 1);
+  script.run_for(outage);
+  EXPECT_THAT(readmits, Each(Pointee(Succeeded())));
+  EXPECT_THAT(transfer, Arrived());
+  EXPECT_THAT(receive, IsPending());
+}
+
+TEST(DeepQueues, AreNotInferredFromHeartbeatsThatACutHeldUp) {
+  sweep(1s, hiccup, 250ms, [](Duration cut) {
+    Script script({});
+    const Record& receive = script.await(1, 0);
+    script.cut_both_ways(0, 1, cut);
+    script.run_for(450ms);
+    script.pause(0, outage);
+    script.run_for(error_deadline);
+    EXPECT_THAT(receive, LostItsPeer());
+  });
+}
+
 TEST(Proxies, DoNotMakeBusyPeersLookCutOff) {
   constexpr Rank size = 130;
   Script script({.size = size, .config = {.max_sockets = 24}, .proxied = {0}});
