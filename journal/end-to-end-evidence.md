@@ -92,11 +92,12 @@ The generator changed between these, so the numbers are only a record.
 | 805, 3116, 7869 | One late heartbeat after a cut passed for a slow link, and put a verdict off by 2 s | It takes a second of slow ones |
 | 18266 | So did the only neighbour, which was starved | Only round trips over 1 s count |
 | 2126, 5640, 6964, 8233 | Errors at 8.0 to 8.15 s: the simulator let a stopped worker delay turns that the control thread takes | The simulator is mended |
-| 17577 | Noise that spares handshakes, towards a rank that is still joining. Nothing can tell it from a hiccup that begins when the join ends | The checker treats "joining" as it did "not yet" |
 | 30, 3705 | A health dial that had connected and was swallowed never ended | It gets a rival |
 | 3488, 5996, 7120 | A probe that lost its socket counted, before any answer had shown the proxy | Not until some path is known to be direct |
 | 12750, 16441 | A dial behind a proxy was ended on a timeout, and dated wrongly | It goes on, and reports faults |
 | 23758, large 26 | The slow sender above | `Pace.AStarvedSenderOfTilesIsNotOvertaken` |
+| Large 1017 | A starved peer took 2.3 s to get to a knock, which had been given up | A knock waits for as long as its socket is free |
+| Large 1057 | A limit of 37 SYNs a second, in a dense start of 143 ranks with 24 sockets each | Not mended. The simulator now scales the limit with the job |
 | 21003 | A retry that was put off for load cleared the timer | It does not |
 | 24962 | `old_incarnation`, from the checker subtracting a pause and a starvation that overlapped. The old process had run | Short turns are not combined with pauses |
 
@@ -109,6 +110,7 @@ One holds a socket too many when idle. Two faults in a row each take 1.2 s to no
 | Seed | What |
 |---|---|
 | 1018082, 1010405 | A swallowed greeting to a peer that is paused for seconds: 8.2 to 8.3 s |
+| 17577 | Noise that spares handshakes, towards a rank that is still joining: 9.4 s. The noise shows only once the join ends, and 5.6 s must pass from then |
 | 17678 | A relay swallows connections, and then a path swallows tiles: 8.3 to 9.1 s |
 | 28993 | A relay swallows the job's first connections, so no probe shows the proxy, and later passes only handshakes: 14.9 s |
 | Large 48 | A rank with 24 sockets, a turn every 0.2 s and 128 awaited paths gets round to the one cut link too late: 11.4 s |

@@ -46,8 +46,10 @@ void PathProber::handle_tick(absl::FunctionRef<void(Rank)> ask_for_call) {
   const Time now = clock_.awake();
   if (grouped_at_change_ != roster_.changes()) regroup();
   std::erase_if(probes_, [&](const auto& entry) {
-    return now - entry.second.began.awake >= config_.connect_timeout() ||
-           paths_[entry.second.address].unanswered_since == never;
+    const Probe& probe = entry.second;
+    // A busy process may take seconds to get to a knock, and a late answer still counts.
+    const Duration life = probe.has_knocked ? config_.longest_hiccup() : config_.connect_timeout();
+    return now - probe.began.awake >= life || paths_[probe.address].unanswered_since == never;
   });
   most_probes_ = config_.sockets.probes;
 

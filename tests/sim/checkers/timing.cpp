@@ -32,11 +32,9 @@ Time blocks_since(const FaultIndex::Faults& of_pair, const Fault& fault, const R
   if (fault.kind == Kind::cut) return fault.start;
   if (fault.kind == Kind::noise || fault.kind == Kind::swallow) {
     const bool is_new_send = record.is_send() && posted >= fault.start && is_first_in_line(record);
-    // Handshakes may get through, and one that says "not yet" or "joining" is reason enough to
-    // wait.
+    // Handshakes may get through, and one that says "not yet" is reason enough to wait.
     const View view = peer.view_of(record.life->rank, record.posted);
-    const bool is_admitted =
-        peer.joined < record.posted && view.is_live() && view.generation == record.life->generation;
+    const bool is_admitted = view.is_live() && view.generation == record.life->generation;
     return is_new_send && is_admitted && fault.to == peer.rank ? fault.start : never;
   }
   const Record* const send = record.message;
