@@ -63,8 +63,11 @@ seconds and record p99, beside the same program with placement off:
 |---|---|---|---|---|
 | Movers use 0.1 of a core, and under a backlog the idle part is under 5% of the rank | 2.51 to 2.55, 3,500 | 2.40 to 2.52, 4,000 | 1.58 to 1.64, 2,800 | 1.61 to 1.72, 3,200 |
 | The same, but under a backlog records count too | 2.41 to 2.50, 1,760 | 2.31 to 2.36, 2,330 | 1.66 to 1.76, 1,930 | 1.55 to 1.64, 2,600 |
+| The first with 2%, and only while the other workers are busy | 2.25 to 2.38, 2,850 | 2.22 to 2.33, 2,280 | 1.51 to 1.64, 2,070 | 1.52 to 1.61, 2,470 |
 
-The shipped rule is the first with 2% in place of 5%, and only while the other workers are busy.
+Other changes landed between the rows. In the last, the medians of six runs favour borrowing by 2% on
+16 cores. On 4 it still cost 2%, and 4% on `busy-sink`, although the lent core was nearly full. I did not find
+out why. So under a backlog a rank of fewer than 12 cores now never borrows. Only 4 and 16 were measured.
 
 Counting records was my wrong guess, made on three runs that favoured it by 1%. They never pause in
 that graph, so a loan that a tile began lasted to the end. A second mistake was to begin a loan at
@@ -116,5 +119,10 @@ it had been 3,100 at 6.1. The hypervisor seems to be the limit. The tail follows
 | 16 | 593, 1,237, 1,670 | 80 to 600 |
 | 16, with workers in `SCHED_IDLE` | 1,053, 1,771, 2,086 | 190 to 510 |
 
+With the last rule, runs with 850, 140 and 30 ms of steal gave 2,763, 1,081 and 843 us, at 7.6, 8.5 and
+9.2 Gbit/s. With a free core and 810, 60 and 20 ms, they gave 2,021, 793 and 263 us, at 7.7, 9.0 and 9.3.
+Eight senders of 3 cores gave 537 to 1,024 us at 8.9 to 9.3, where it had been 1,300 to 2,640 at 6.5 to 6.8.
+Those senders take turns, so each begins many loans, and each loan begins with a stall.
+
 Pinned workers, one endless loan, never leaving a shared core, and a lender that spins to keep its
-virtual CPU awake all stayed within that spread. It needs measuring on machines that the ranks do not share.
+virtual CPU awake all left the tail on 16 cores at 440 us or more, and mostly over 1 ms. It needs measuring on machines that the ranks do not share.

@@ -29,6 +29,8 @@ constexpr double least_moving = 0.1;
 /// How much of the rank's CPU time a borrowed core may spend idle. It is less while tasks wait.
 constexpr double most_waste = 0.22;
 constexpr double most_waste_under_backlog = 0.02;
+/// While tasks wait, even a loan that wastes nothing makes a small rank slower.
+constexpr std::size_t fewest_cores_under_backlog = 12;
 
 double ratio(Duration part, Duration whole) { return std::chrono::duration<double>(part) / whole; }
 
@@ -66,6 +68,7 @@ void PlacementPolicy::review_home() {
 
 bool PlacementPolicy::is_worth_a_worker(double leniency) const {
   const bool has_backlog = sampled_at_ - backlog_seen_at_ < backlog_memory;
+  if (has_backlog && cores_ < fewest_cores_under_backlog) return false;
   const double waste = (1 - running_) / static_cast<double>(cores_);
   return workers_fill_cores_ && leniency * moving_ >= least_moving &&
          waste <= leniency * (has_backlog ? most_waste_under_backlog : most_waste);

@@ -77,14 +77,17 @@ TEST(PlacementPolicy, BorrowsOnlyWhenThatFreesACoreAndLeavesAWorker) {
   }
 }
 
-TEST(PlacementPolicy, WhileTasksWaitOnlyALargeRankLetsACoreIdle) {
-  BusyRank small(4);
-  BusyRank large(64);
-  small.backlog = large.backlog = 3;
-  EXPECT_EQ(small.run(1s), 0s);
-  EXPECT_GE(large.run(1s), 960ms);
-  small.moving = 0.95;
-  EXPECT_GE(small.run(1s), 950ms);
+TEST(PlacementPolicy, WhileTasksWaitOnlyALargeRankBorrowsAndOnlyWhatItCanUse) {
+  const auto borrows = [](unsigned cores, double moving) {
+    BusyRank rank(cores);
+    rank.backlog = 3;
+    rank.moving = moving;
+    return rank.run(1s) > 0s;
+  };
+  EXPECT_FALSE(borrows(4, 1));
+  EXPECT_FALSE(borrows(16, 0.3));
+  EXPECT_TRUE(borrows(16, 0.8));
+  EXPECT_TRUE(borrows(64, 0.3));
 }
 
 TEST(PlacementPolicy, UsesTheFreeCoresAndFollowsThem) {
