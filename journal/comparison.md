@@ -50,6 +50,22 @@ would do by sysctl. UCX finds devices in `/sys`, so a rank in a namespace mounts
   taken above two cores are taken again.
 - **The best of many noisy trials is too good.** The winners therefore run afresh against Landfall.
 
+## Tuning again for default-priority workers
+
+The trials of `graph`, `tiles` and `fine` were taken afresh, on a quiet 32-core host, when
+[the harness changed](measuring-as-the-user-runs.md). There was time for one trial of each set-up, on the cases
+of the performance page, and only of those that had been near the lead or suit the traffic (`fit` in
+`bench/setups.toml`). Between close set-ups the choice is therefore luck. The other scenarios keep their older trials.
+
+- **A core for the lane now pays.** Open MPI with a reserved core and hashed matching led on `seismic-8x4`,
+  and spinning UCX on the four solvers that wait for small messages.
+- **A sleeping peer no longer fills the link beside busy workers.** With 16 workers on 16 cores, those set-ups
+  carried at most 6.1 Gbit/s. Open MPI on a reserved core, with one 256 KB piece in flight, had a p99 of 0.26 ms at 9.5.
+- **The lowest p99 came from an idle link:** 59 us at 1.6 Gbit/s. So a set-up now counts only within a tenth
+  of the best goodput, and shows as "none" below otherwise.
+- **One trial is not enough for tails.** Spinning UCX on two reserved cores had a p99 of 85 us once, and 2.7 to
+  5.2 ms in four other runs of near-identical cases. The cause is unknown. The page runs the steady Open MPI set-up too.
+
 ## Not tried
 
 Open MPI with several threads inside the library or over its UCX layer, its fault-tolerance
@@ -60,183 +76,170 @@ endpoint by force. It is probably the tile that had begun to arrive. `failure` r
 ## Every set-up tried
 
 Each figure is the median of one or two trials, from `bench/results/trials`. "none" is a set-up that
-crashed, passed its time limit or gave no figure. `bench/redraw` rewrites these tables.
+crashed, passed its time limit, left the link idle or gave no figure. `bench/redraw` rewrites these tables.
 
 ### graph
 
 <!-- graph -->
-| Run time / lower bound | Options | seismic-8x4 | compute-8x4 | path-8x4 | link-out-8x4 | link-in-8x4 | depth-8x4 | seismic-2x16 | compute-2x16 | path-2x16 | link-out-2x16 | link-in-2x16 | depth-2x16 |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| mpi-plain | `--reserve 1 --worker-class normal` | 2.01 | 1.36 | 1.47 | 1.18 | 1.14 | 4.4 | 2.27 | 1.21 | 1.65 | 1.26 | 1.22 | 5.64 |
-| mpi-probe | `--probe --reserve 1` | 1.49 | 1.34 | 1.49 | 1.17 | 1.15 | 1.6 | 1.65 | 1.2 | 1.73 | 1.25 | 1.22 | 1.1 |
-| mpi-probe-chunks | `--probe --reserve 1 --receives early --chunk 1m --cap 4` | 1.4 | 1.34 | 1.2 | 1.18 | 1.11 | 1.36 | 1.41 | 1.09 | 1.27 | 1.2 | 1.17 | 1.1 |
-| mpi-probe-chunks-free | `--probe --reserve 1 --receives early --chunk 1m --cap 4 --pin no` | 1.43 | 1.34 | 1.2 | 1.18 | 1.11 | 1.36 | 1.42 | 1.09 | 1.27 | 1.2 | 1.16 | 1.1 |
-| mpi-probe-nap | `--probe --wait nap` | 1.44 | 1.13 | 1.65 | 1.37 | 1.31 | 1.31 | 1.68 | 1.17 | 1.73 | 1.51 | 1.42 | 1.1 |
-| mpi-probe-nap-chunks | `--probe --wait nap --receives early --chunk 1m --cap 4` | 1.32 | 1.13 | 1.32 | 1.37 | 1.25 | 1.36 | 1.5 | 1.07 | 1.32 | 1.43 | 1.34 | 1.09 |
-| mpi-probe-nap-chunks-free | `--probe --wait nap --receives early --chunk 1m --cap 4 --pin no` | 1.35 | 1.13 | 1.26 | 1.39 | 1.25 | 1.41 | 1.5 | 1.08 | 1.31 | 1.42 | 1.34 | 1.1 |
-| ucx-spin-split | `--reserve 1 --record-lane 64k` | 1.47 | 1.43 | 1.43 | 1.1 | 1.11 | 1.53 | 1.56 | 1.2 | 1.6 | 1.09 | 1.01 | 1.11 |
-| ucx-spin-split-free | `--reserve 1 --record-lane 64k --pin no` | 1.49 | 1.45 | 1.44 | 1.1 | 1.11 | 2 | 1.33 | 1.21 | 1.61 | 1.02 | 1.01 | 1.11 |
-| ucx-sleep-split | `--wait sleep --record-lane 64k` | 1.51 | 1.11 | 1.47 | 1.14 | 1.13 | 1.18 | 1.29 | 1.15 | 1.61 | 1.01 | 1.03 | 1.1 |
-| ucx-sleep-split-free | `--wait sleep --record-lane 64k --pin no` | 1.42 | 1.11 | 1.46 | 1.16 | 1.17 | 1.19 | 1.26 | 1.16 | 1.65 | 1.03 | 1.03 | 1.11 |
-| ucx-sleep-split-normal | `--wait sleep --record-lane 64k --worker-class normal` | 1.4 | 1.1 | 1.46 | 1.16 | 1.17 | 1.16 | 1.47 | 1.16 | 1.59 | 1.01 | 1.01 | 1.1 |
-| ucx-sleep-split-eager | `--wait sleep --record-lane 64k UCX_RNDV_THRESH=256k` | 1.41 | 1.12 | 1.52 | 1.15 | 1.25 | 1.19 | 1.45 | 1.16 | 1.62 | 1.01 | 1.01 | 1.11 |
-| ucx-sleep-split-cap | `--wait sleep --record-lane 64k --bulk-sends 2` | 1.68 | 1.14 | 1.41 | 1.12 | 1.14 |  | 1.28 | 1.16 | 1.49 | 1.04 | 1.07 |  |
-| ucx-sleep-split-cap-free | `--wait sleep --record-lane 64k --bulk-sends 2 --pin no` | 1.56 | 1.15 | 1.44 | 1.15 | 1.16 |  | 1.35 | 1.17 | 1.5 | 1.01 | 1.05 |  |
-| ucx-sleep-split-chunks | `--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4` | 1.41 | 1.11 | 1.21 | 1.12 | 1.15 | 1.19 | 1.33 | 1.04 | 1.23 | 1.04 | 1.01 | 1.11 |
-| ucx-sleep-split-chunks-free | `--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4 --pin no` | 1.43 | 1.11 | 1.17 | 1.1 | 1.16 | 1.19 | 1.25 | 1.05 | 1.28 | 1.01 | 1.01 | 1.1 |
-| zeromq-split-chunks | `--wait sleep --record-lane 64k --chunk 1m --cap 2` | 1.75 | 1.17 | 1.2 | 1.24 | 1.22 | 1.32 | 1.36 | 1.07 | 1.18 | 1.01 | 1.05 | 1.16 |
-| zeromq-split-chunks-free | `--wait sleep --record-lane 64k --chunk 1m --cap 2 --pin no` | 1.77 | 1.17 | 1.19 | 1.22 | 1.25 | 1.33 | 1.29 | 1.07 | 1.14 | 1.03 | 1.01 | 1.17 |
-| Cores used by others |  | 0 | 0 | 0 | 0 | 0 | 0.1 | 0 | 0 | 0 | 0 | 0 | 0 |
+|Run time / lower bound|Options|record-chain|block-chain-200k|open-chain|busy-sink|block-chain-16k|block-chain-1m|block-chain-4m|block-chain-16k-2ms|block-chain-200k-2ms|block-chain-1m-2ms|block-chain-4m-2ms|incast-2|incast-7|incast-31|ranked-fan-out|ranked-fan-out-paths|ranked-fan-out-flows|transpose-32|transpose-32-warm|seismic-8x4|seismic-2x16|compute-8x4|path-8x4|link-out-8x4|link-in-8x4|depth-8x4|path-2x16|link-out-2x16|halo-8x4|sweep-8x4|multigrid-8x4|cg-8x4|tiled-cholesky-8x4|multifrontal-8x4|
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+|mpi-plain|`--reserve 1`|3.68|1.36||2.72|3.07|1.23|1.20|37.6|20.6|5.86|3.30|2.44|1.61||1.16|1.35|1.73||||||||||||||||||
+|mpi-probe-chunks|`--probe --reserve 1 --receives early --chunk 1m --cap 4`||||||||||||||||||||1.48|1.95||1.38||||1.43||||||||
+|mpi-probe-nap|`--probe --wait nap`||||||||||||||1.62||||1.79|1.83|||||||1.98|||||||||
+|mpi-probe-nap-chunks|`--probe --wait nap --receives early --chunk 1m --cap 4`||||||||||||||||||||1.49|1.90|1.32|1.51||||1.49||||||||
+|ucx-spin-eager|`--reserve 1 UCX_RNDV_THRESH=8m`|3.36|1.39||1.34|2.72|1.21|1.19|37.3|8.14|3.26|2.82||||||||||||||||||1.45|1.54|1.70|2.26|1.42|1.58|
+|ucx-spin-split|`--reserve 1 --record-lane 64k`||||||||||||||||||||1.55|1.57|||1.10|1.16|1.46||1.03|||||||
+|ucx-sleep|`--wait sleep --direct`|3.86|1.28|1.38||2.99|1.19|1.17|36.6|8.77|3.59|2.90|||1.48||||2.26|1.80|||||||1.47|||||||||
+|ucx-sleep-eager|`--wait sleep --direct UCX_RNDV_THRESH=8m`|3.77|1.43|1.35|1.71|3.03|1.19|1.18|36.9|8.89|3.61|2.88|1.12|1.15|1.52||||1.94|1.40||||||||||1.50|1.64|1.94|2.72|1.13|1.29|
+|ucx-sleep-split|`--wait sleep --record-lane 64k`||||1.44||||||||1.14|1.28|1.51|1.27|1.51|1.74|2.03|1.38|1.54|1.77|1.17|1.64|1.09|1.17|1.39|1.86|1.02|1.47|1.68|2.06|2.72|1.12|1.25|
+|ucx-sleep-split-pin|`--wait sleep --direct --record-lane 64k --pin yes`||||||||||||||||||||1.72|2.25|1.18|1.58|||1.77|1.79||1.53|1.60|2.00|2.43|1.09|1.20|
+|ucx-sleep-split-chunks|`--wait sleep --record-lane 64k --receives early --chunk 1m --cap 4`|||||||||||||||1.08|3.86|9.56|||1.53|1.81|1.20|1.39|1.04|1.14||1.54|1.02|||||||
+|ucx-sleep-split-4|`--wait sleep --record-lane 64k --lanes 4`|||||||||||||||1.19|1.53|1.76||||||||||||||||||
+|zeromq-sleep|`--wait sleep --direct`|7.33|2.25|2.39|1.43|5.67|1.53|1.44|41.3|9.37|4.17|3.15|1.18|1.19|1.62||||1.44|1.31||||||||||1.61|1.97|2.22|3.62|1.14|1.32|
+|zeromq-sleep-split-chunks|`--wait sleep --record-lane 64k --chunk 1m --cap 2`||||||||||||||||||||1.67|1.63|1.26|1.34|1.11|1.31||1.37|1.13|||||||
+|Cores used by others||0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|
 <!-- /graph -->
 
 ### fine
 
 <!-- fine -->
-| Task length at 50% efficiency, us | Options | 8x4 | 8x4-narrow | 2x16 |
-| --- | --- | --- | --- | --- |
-| mpi-plain | `--reserve 1 --worker-class normal` | 92.7 | 143 | 131 |
-| mpi-probe | `--probe --reserve 1` | 37.6 | 64.7 | 70.9 |
-| mpi-probe-free | `--probe --reserve 1 --pin no` | 38.2 | 66.9 | 66 |
-| mpi-probe-nap | `--probe --wait nap` | 52.5 | 303 | 83.1 |
-| ucx-spin | `--reserve 1` | 29.5 | 58.9 | 56 |
-| ucx-spin-free | `--reserve 1 --pin no` | 33 | 58.4 | 65.2 |
-| ucx-spin-2 | `--lanes 2 --reserve 2` |  |  | 52.8 |
-| ucx-spin-2-free | `--lanes 2 --reserve 2 --pin no` |  |  | 55.9 |
-| ucx-sleep | `--wait sleep` | 54.6 | 229 | 82.5 |
-| ucx-sleep-direct | `--wait sleep --direct` | 50.9 | 197 | 85.3 |
-| ucx-sleep-4 | `--wait sleep --lanes 4` |  |  | 51 |
-| zeromq-sleep | `--wait sleep` | 86.3 | 303 | 79.1 |
-| zeromq-sleep-direct | `--wait sleep --direct` | 76.6 | 290 | 85 |
-| Cores used by others |  | 0 | 0 | 0 |
+|Task length at 50% efficiency, us|Options|8x4-narrow|
+|---|---|---|
+|mpi-plain|`--reserve 1`|284|
+|mpi-probe|`--probe --reserve 1`|157|
+|mpi-probe-nap|`--probe --wait nap`|874|
+|ucx-spin|`--reserve 1`|159|
+|ucx-spin-2|`--lanes 2 --reserve 2`||
+|ucx-sleep|`--wait sleep`|666|
+|ucx-sleep-direct|`--wait sleep --direct`|582|
+|ucx-sleep-4|`--wait sleep --lanes 4`||
+|zeromq-sleep-direct|`--wait sleep --direct`|933|
+|Cores used by others||0.00|
 <!-- /fine -->
 
 ### tiles
 
 <!-- tiles -->
-| Record p99, us | Options | 1x10g | 8x10g | 1x25g | 8x25g | 8x10g-busy | 8x10g-busy-normal |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| mpi-plain | `--reserve 1` | 499,000 | 1,770,000 | 238,000 | 1,670,000 | 1,810,000 | 2,140,000 |
-| mpi-probe-chunks | `--probe --reserve 1 --chunk 256k --cap 2` | 501 | 3,730 | 390 | 2,480 | 3,980 | 4,170 |
-| mpi-probe-one-chunk | `--probe --reserve 1 --chunk 256k --cap 1` | 250 | 1,930 | 224 | 1,540 | 1,920 | 1,940 |
-| ucx-spin-split | `--reserve 1 --record-lane 4k` | 126 | 620 | 71.5 | 282 | 3,380 | 756 |
-| ucx-spin-split-one-chunk | `--reserve 1 --record-lane 4k --chunk 128k --cap 1` | 157 | 3,040 | 91.6 | 332 | 1,000 | 661 |
-| ucx-spin-split-small-chunk | `--reserve 1 --record-lane 4k --chunk 64k --cap 1 UCX_RNDV_THRESH=32k` | 64 | 463 | 87.5 | 166 | 554 | 313 |
-| ucx-sleep-split | `--wait sleep --direct --record-lane 4k` | 186 | 478 | 154 | 376 | 3,120 | 1,910 |
-| ucx-sleep-split-one-chunk | `--wait sleep --direct --record-lane 4k --chunk 128k --cap 1` | 158 | 688 | 166 | 372 | 3,790 | 3,400 |
-| ucx-sleep-split-small-chunk | `--wait sleep --direct --record-lane 4k --chunk 64k --cap 1 UCX_RNDV_THRESH=32k` | 110 | 493 | 148 | 223 | 768 | 2,680 |
-| ucx-sleep-split-bbr | `--wait sleep --direct --record-lane 4k --congestion bbr` | 182 | 3,860 | 120 | 336 | 3,970 | 2,690 |
-| zeromq-sleep-split | `--wait sleep --direct --record-lane 4k --chunk 1m --cap 2` | 1,280 | 3,930 | 317 | 1,090 | 3,860 | 8,130 |
-| zeromq-sleep-split-bbr | `--wait sleep --direct --record-lane 4k --chunk 1m --cap 2 --congestion bbr` | 420 | 4,100 | 277 | 603 | 4,680 | 8,400 |
-| Cores used by others |  | 0 | 1.4 | 0 | 0 | 0 | 0 |
+|Record p99, us|Options|8x10g|8x10g-200k|1x10g-16-free-core|1x10g-16-free-core-long-slice|1x10g-16-busy|1x10g-16-busy-long-slice|
+|---|---|---|---|---|---|---|---|
+|mpi-plain|`--reserve 1`|||||||
+|mpi-probe-one-chunk|`--probe --reserve 1 --chunk 256k --cap 1`|none|1,840|none|274|256|239|
+|ucx-spin-split|`--reserve 1 --record-lane 4k`|3,540|none|none|none|none|none|
+|ucx-spin-2-split|`--reserve 2 --record-lane 4k --chunk 256k --cap 2`|3,100|none|2,680|84.6|4,140|5,220|
+|ucx-spin-split-small-chunk|`--reserve 1 --record-lane 4k --chunk 64k --cap 1 UCX_RNDV_THRESH=32k`|467|478|none|none|none|none|
+|ucx-sleep-split|`--wait sleep --direct --record-lane 4k`|3,140|3,760|1,240|1,690|none|none|
+|ucx-sleep-split-own-core|`--wait sleep --direct --record-lane 4k --reserve 1 --chunk 256k --cap 2`|2,870|none|none|none|none|none|
+|ucx-sleep-split-small-chunk|`--wait sleep --direct --record-lane 4k --chunk 64k --cap 1 UCX_RNDV_THRESH=32k`|476|575|none|none|none|none|
+|Cores used by others||0.00|0.00|0.00|0.00|0.00|0.00|
 <!-- /tiles -->
 
 ### notice
 
 <!-- notice -->
-| Record p99, us | Options | 50k | 0 | 500k |
-| --- | --- | --- | --- | --- |
-| mpi-plain | `--reserve 1` | 4,840 | 28.4 | 106,000 |
-| mpi-probe | `--probe --reserve 1` | 44.6 | 42.5 | 41.7 |
-| ucx-spin | `--reserve 1` | 74.1 | 74 | 61.8 |
-| ucx-sleep | `--wait sleep` | 226 | 217 | 228 |
-| ucx-sleep-direct | `--wait sleep --direct` | 150 | 137 | 190 |
-| zeromq-sleep | `--wait sleep` | 376 | 335 | 451 |
-| zeromq-sleep-direct | `--wait sleep --direct` | 272 | 271 | 326 |
-| Cores used by others |  | 0 | 0.2 | 0.1 |
+|Record p99, us|Options|50k|0|500k|
+|---|---|---|---|---|
+|mpi-plain|`--reserve 1`|4,840|28.4|106,000|
+|mpi-probe|`--probe --reserve 1`|44.6|42.5|41.7|
+|ucx-spin|`--reserve 1`|74.1|74.0|61.8|
+|ucx-sleep|`--wait sleep`|226|217|228|
+|ucx-sleep-direct|`--wait sleep --direct`|150|137|190|
+|zeromq-sleep|`--wait sleep`|376|335|451|
+|zeromq-sleep-direct|`--wait sleep --direct`|272|271|326|
+|Cores used by others||0.00|0.200|0.100|
 <!-- /notice -->
 
 ### rate
 
 <!-- rate -->
-| Messages a second | Options | 1k | 50k | 1k-8-threads | 50k-8-threads |
-| --- | --- | --- | --- | --- | --- |
-| mpi-plain | `--reserve 1` | 131,000 | 29,200 | 146,000 | 58,100 |
-| mpi-confirm | `--reserve 1 --confirm` | 111,000 | 56,100 | 78,200 | 133,000 |
-| mpi-probe | `--reserve 1 --probe` | 108,000 | 134,000 | 72,800 | 163,000 |
-| ucx-spin | `--reserve 1` | 131,000 | 118,000 | 143,000 | 172,000 |
-| ucx-spin-confirm | `--reserve 1 --confirm` | 144,000 | 120,000 | 87,900 | 156,000 |
-| ucx-sleep | `--wait sleep` | 149,000 | 126,000 | 140,000 | 176,000 |
-| ucx-sleep-4 | `--wait sleep --lanes 4` | 446,000 | 399,000 | 402,000 | 613,000 |
-| zeromq-sleep | `--wait sleep` | 200,000 | 152,000 | 139,000 | 339,000 |
-| zeromq-spin | `--reserve 1` | 91,700 | 120,000 | 131,000 | 222,000 |
-| zeromq-sleep-2 | `--wait sleep --lanes 2` | 342,000 | 303,000 | 303,000 | 579,000 |
-| zeromq-sleep-4 | `--wait sleep --lanes 4` | 752,000 | 617,000 | 602,000 | 977,000 |
-| Cores used by others |  | 0 | 0 | 0 | 0 |
+|Messages a second|Options|1k|50k|1k-8-threads|50k-8-threads|
+|---|---|---|---|---|---|
+|mpi-plain|`--reserve 1`|131,000|29,200|146,000|58,100|
+|mpi-confirm|`--reserve 1 --confirm`|111,000|56,100|78,200|133,000|
+|mpi-probe|`--reserve 1 --probe`|108,000|134,000|72,800|163,000|
+|ucx-spin|`--reserve 1`|131,000|118,000|143,000|172,000|
+|ucx-spin-confirm|`--reserve 1 --confirm`|144,000|120,000|87,900|156,000|
+|ucx-sleep|`--wait sleep`|149,000|126,000|140,000|176,000|
+|ucx-sleep-4|`--wait sleep --lanes 4`|446,000|399,000|402,000|613,000|
+|zeromq-sleep|`--wait sleep`|200,000|152,000|139,000|339,000|
+|zeromq-spin|`--reserve 1`|91,700|120,000|131,000|222,000|
+|zeromq-sleep-2|`--wait sleep --lanes 2`|342,000|303,000|303,000|579,000|
+|zeromq-sleep-4|`--wait sleep --lanes 4`|752,000|617,000|602,000|977,000|
+|Cores used by others||0.00|0.00|0.00|0.00|
 <!-- /rate -->
 
 ### bulk
 
 <!-- bulk -->
-| GB/s | Options | 4m | 64k | 1m | 256m |
-| --- | --- | --- | --- | --- | --- |
-| mpi-plain | `--reserve 1` | 3.13 | 1.26 | 2.49 | 2.72 |
-| mpi-four-links | `--reserve 1 OMPI_MCA_btl_tcp_links=4` | 2.46 | 1.28 | 2.43 | 3.18 |
-| mpi-large-eager | `--reserve 1 OMPI_MCA_btl_tcp_eager_limit=1048576 OMPI_MCA_btl_tcp_rndv_eager_limit=1048576 OMPI_MCA_btl_tcp_max_send_size=1048576` | 3.14 | 2.44 | 2.43 | 2.68 |
-| ucx-spin | `--reserve 1` | 2.35 | 2 | 2.28 | 2.44 |
-| ucx-spin-am | `--reserve 1 UCX_RNDV_SCHEME=am` | 2.35 | 2.01 | 2.24 | 3.13 |
-| ucx-spin-large | `--reserve 1 UCX_TCP_TX_SEG_SIZE=1m UCX_TCP_RX_SEG_SIZE=1m` | 2.42 | 2.02 | 3.14 | 3.27 |
-| ucx-sleep-4 | `--wait sleep --lanes 4` | 8.91 | 7.16 | 8.62 | 9.23 |
-| ucx-spin-4 | `--reserve 4 --lanes 4` | 9.86 | 7.77 | 9.43 | 8.82 |
-| zeromq-whole | `--wait sleep` | 2.42 | 1.63 | 2.84 | 0.936 |
-| zeromq-chunks | `--wait sleep --chunk 1m --cap 4` | 2.17 | 1.82 | 2.42 | 2.71 |
-| zeromq-chunks-2 | `--wait sleep --chunk 1m --cap 4 --lanes 2` | 6.18 | 3.52 | 5.19 | 4.77 |
-| zeromq-chunks-4 | `--wait sleep --chunk 1m --cap 4 --lanes 4` | 9.03 | 6.38 | 10.1 | 9.94 |
-| Cores used by others |  | 0 | 0 | 0 | 0 |
+|GB/s|Options|4m|64k|1m|256m|
+|---|---|---|---|---|---|
+|mpi-plain|`--reserve 1`|3.13|1.26|2.49|2.72|
+|mpi-four-links|`--reserve 1 OMPI_MCA_btl_tcp_links=4`|2.46|1.28|2.43|3.18|
+|mpi-large-eager|`--reserve 1 OMPI_MCA_btl_tcp_eager_limit=1048576 OMPI_MCA_btl_tcp_rndv_eager_limit=1048576 OMPI_MCA_btl_tcp_max_send_size=1048576`|3.14|2.44|2.43|2.68|
+|ucx-spin|`--reserve 1`|2.35|2.00|2.28|2.44|
+|ucx-spin-am|`--reserve 1 UCX_RNDV_SCHEME=am`|2.35|2.01|2.24|3.13|
+|ucx-spin-large|`--reserve 1 UCX_TCP_TX_SEG_SIZE=1m UCX_TCP_RX_SEG_SIZE=1m`|2.42|2.02|3.14|3.27|
+|ucx-sleep-4|`--wait sleep --lanes 4`|8.91|7.16|8.62|9.23|
+|ucx-spin-4|`--reserve 4 --lanes 4`|9.86|7.77|9.43|8.82|
+|zeromq-whole|`--wait sleep`|2.42|1.63|2.84|0.936|
+|zeromq-chunks|`--wait sleep --chunk 1m --cap 4`|2.17|1.82|2.42|2.71|
+|zeromq-chunks-2|`--wait sleep --chunk 1m --cap 4 --lanes 2`|6.18|3.52|5.19|4.77|
+|zeromq-chunks-4|`--wait sleep --chunk 1m --cap 4 --lanes 4`|9.03|6.38|10.1|9.94|
+|Cores used by others||0.00|0.00|0.00|0.00|
 <!-- /bulk -->
 
 ### early
 
 <!-- early -->
-| Receiver's growth, MiB | Options | 32k | tiny |
-| --- | --- | --- | --- |
-| mpi-plain | `--reserve 1` | 1,800 | 1,140 |
-| mpi-small-eager | `--reserve 1 OMPI_MCA_btl_tcp_eager_limit=1024 OMPI_MCA_btl_tcp_rndv_eager_limit=1024` | 44.6 | 1,710 |
-| ucx-sleep | `--wait sleep` | 1,760 | 2,200 |
-| ucx-sleep-rendezvous | `--wait sleep UCX_RNDV_THRESH=0` | 10.5 | 369 |
-| zeromq-sleep | `--wait sleep` | 1,570 | 633 |
-| Cores used by others |  | 0 | 0 |
+|Receiver's growth, MiB|Options|32k|tiny|
+|---|---|---|---|
+|mpi-plain|`--reserve 1`|1,800|1,140|
+|mpi-small-eager|`--reserve 1 OMPI_MCA_btl_tcp_eager_limit=1024 OMPI_MCA_btl_tcp_rndv_eager_limit=1024`|44.6|1,710|
+|ucx-sleep|`--wait sleep`|1,760|2,200|
+|ucx-sleep-rendezvous|`--wait sleep UCX_RNDV_THRESH=0`|10.5|369|
+|zeromq-sleep|`--wait sleep`|1,570|633|
+|Cores used by others||0.00|0.00|
 <!-- /early -->
 
 ### idle
 
 <!-- idle -->
-| Percent of a core | Options | 7-peers |
-| --- | --- | --- |
-| mpi-plain | `` | 100 |
-| mpi-probe-nap | `--probe --wait nap --nap-us 1000` | 4.54 |
-| ucx-sleep | `--wait sleep` | 0.00443 |
-| zeromq-sleep | `--wait sleep` | 0.005 |
-| Cores used by others |  | 0 |
+|Percent of a core|Options|7-peers|
+|---|---|---|
+|mpi-plain|``|100|
+|mpi-probe-nap|`--probe --wait nap --nap-us 1000`|4.54|
+|ucx-sleep|`--wait sleep`|0.00443|
+|zeromq-sleep|`--wait sleep`|0.00500|
+|Cores used by others||0.00|
 <!-- /idle -->
 
 ### start
 
 <!-- start -->
-| Seconds from launch to exit | Options | 1000 |
-| --- | --- | --- |
-| mpi-nap | `--wait nap --nap-us 2000` | 40.3 |
-| mpi-long-nap | `--wait nap --nap-us 10000` | 40.3 |
-| Cores used by others |  | 0 |
+|Seconds from launch to exit|Options|1000|
+|---|---|---|
+|mpi-nap|`--wait nap --nap-us 2000`|40.3|
+|mpi-long-nap|`--wait nap --nap-us 10000`|40.3|
+|Cores used by others||0.00|
 <!-- /start -->
 
 ### failure
 
 <!-- failure -->
-| Seconds to the last error | Options | cut | kill |
-| --- | --- | --- | --- |
-| ucx-sleep-keepalive | `--wait sleep --record-lane 4k --detect-failures UCX_KEEPALIVE_INTERVAL=1s UCX_TCP_KEEPIDLE=1s UCX_TCP_KEEPINTVL=1s UCX_TCP_KEEPCNT=5 UCX_TCP_USER_TIMEOUT=6s` | none | none |
-| Cores used by others |  | 0 | 0 |
+|Seconds to the last error|Options|cut|kill|
+|---|---|---|---|
+|ucx-sleep-keepalive|`--wait sleep --record-lane 4k --detect-failures UCX_KEEPALIVE_INTERVAL=1s UCX_TCP_KEEPIDLE=1s UCX_TCP_KEEPINTVL=1s UCX_TCP_KEEPCNT=5 UCX_TCP_USER_TIMEOUT=6s`|none|none|
+|Cores used by others||0.00|0.00|
 <!-- /failure -->
 
 ### pingpong
 
 <!-- pingpong -->
-| Half a round trip, us | Options | 4k | 4k-no-pool |
-| --- | --- | --- | --- |
-| mpi-plain | `--reserve 1` | 53.7 | 12 |
-| ucx-spin | `--reserve 1` | 47.7 | 10.6 |
-| ucx-sleep | `--wait sleep` | 145 | 62.9 |
-| ucx-sleep-direct | `--wait sleep --direct` | 124 | 52.1 |
-| zeromq-sleep-direct | `--wait sleep --direct` | 218 | 184 |
-| Cores used by others |  | 0 | 0.4 |
+|Half a round trip, us|Options|4k|4k-no-pool|
+|---|---|---|---|
+|mpi-plain|`--reserve 1`|53.7|12.0|
+|ucx-spin|`--reserve 1`|47.7|10.6|
+|ucx-sleep|`--wait sleep`|145|62.9|
+|ucx-sleep-direct|`--wait sleep --direct`|124|52.1|
+|zeromq-sleep-direct|`--wait sleep --direct`|218|184|
+|Cores used by others||0.00|0.400|
 <!-- /pingpong -->

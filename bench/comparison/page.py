@@ -1,5 +1,7 @@
 """The tables of the performance page and of the README."""
 
+import re
+
 from comparison.figures import Case, Entry, Figures, Group, Reading
 from comparison.plan import LANDFALL, PLAIN_MPI
 from comparison.text import number, table
@@ -19,7 +21,7 @@ def cell(entry: Entry | None, with_range: bool = False) -> str:
     if entry is None:
         return ""
     text = number(entry.median) if entry.runs else "failed"
-    if entry.runs and with_range:
+    if len(entry.runs) > 1 and with_range:
         text += f" ({number(min(entry.runs))}–{number(max(entry.runs))})"
     if "gbit" in entry.kept:
         text += f" at {entry.kept['gbit']:.1f}"
@@ -34,6 +36,12 @@ def peer_cell(case: Case) -> str:
     return ", ".join(f"{cell(entry)} {setup}" for setup, entry in peers.items())
 
 
+def natural_order(name: str) -> str:
+    """A key that puts 16k before 1m, and 7 before 31."""
+    name = re.sub(r"(\d+)m\b", r"\g<1>000k", name)
+    return re.sub(r"\d+", lambda digits: digits[0].zfill(6), name)
+
+
 def case_table(
     name: str, figures: Figures, readings: dict[str, Reading], groups: list[Group]
 ) -> str:
@@ -41,7 +49,7 @@ def case_table(
     keys = [(g.scenario, case) for g in groups if g.table == name for case in g.cases]
     cases = [figures.cases[key] for key in keys if key in figures.cases]
     if name == "patterns":
-        cases.sort(key=lambda case: case.name.partition("-")[0])
+        cases.sort(key=lambda case: natural_order(case.name))
     mixed = len({case.scenario for case in cases}) > 1
 
     def title(case: Case) -> str:

@@ -8,7 +8,7 @@ from matplotlib.figure import Figure
 from matplotlib.ticker import NullLocator
 
 from comparison.figures import Case, Entry, Figures
-from comparison.page import RELEASE
+from comparison.page import RELEASE, natural_order
 from comparison.plan import LANDFALL, PLAIN_MPI, fits
 
 # Legend, entry, colour and marker. The colours suit colour-blind readers.
@@ -30,6 +30,11 @@ def negated_reciprocal(value: float) -> float:
 def draw(figures: Figures, path: Path) -> None:
     graphs = [case for case in figures.cases.values() if case.scenario == "graph"]
     cases = [case for case in graphs if case.get(LANDFALL) and not fits(case.name, LEFT_OUT)]
+    cases.sort(
+        key=lambda case: (
+            (0, "") if fits(case.name, ["*-[0-9]x[0-9]*"]) else (1, natural_order(case.name))
+        )
+    )
     figure = Figure(figsize=(8, 1.2 + 0.26 * len(cases)), layout="constrained")
     axes = figure.subplots()
     for place, (legend, entry_of, colour, marker) in enumerate(SERIES):

@@ -14,7 +14,7 @@ def number(value: Any) -> str:
     """Three significant digits, without an exponent. A missing figure is a dash."""
     if value is None:
         return "-"
-    return f"{float(f'{value:.3g}'):,.0f}" if abs(value) >= 100 else f"{value:.3g}"
+    return f"{float(f'{value:.3g}'):,.0f}" if abs(value) >= 100 else f"{value:#.3g}".rstrip(".")
 
 
 def median(runs: list[float] | None) -> str:

@@ -87,7 +87,8 @@ void add_pattern_cases(std::vector<Case>& cases) {
     cases.push_back({graph + variant, "--graph " + graph + options});
   };
   const std::string eight = machine(8, 4);
-  for (const char* solver : {"halo", "sweep", "multigrid"}) {
+  for (const char* solver :
+       {"halo", "sweep", "multigrid", "cg", "tiled-cholesky", "multifrontal"}) {
     add(solver, "-8x4", eight);
     add(solver, "-2x16", machine(2, 16));
   }

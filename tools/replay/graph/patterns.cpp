@@ -112,6 +112,9 @@ constexpr std::array patterns{
     Pattern{"halo", draw_halo, 128 << 10, 400},
     Pattern{"sweep", draw_sweep, 32 << 10, 24},
     Pattern{"multigrid", draw_multigrid, 256 << 10, 100},
+    Pattern{"cg", draw_conjugate_gradients, 12 << 10, 500},
+    Pattern{"tiled-cholesky", draw_tiled_cholesky, 512 << 10, 40},
+    Pattern{"multifrontal", draw_multifrontal, 1 << 20, 6},
 };
 
 }  // namespace

@@ -1,19 +1,25 @@
 #include "replay/graph/solvers.hpp"
 
+#include <array>
 #include <cmath>
 
 namespace landfall::replay {
 namespace {
 
-/// Patches in rows and columns, as near to a square as their number allows. Each rank owns a run.
+/// The width of the rectangle of `area` that is nearest to a square.
+std::size_t widest_divisor(std::size_t area) {
+  auto width = static_cast<std::size_t>(std::sqrt(area));
+  while (area % width != 0) --width;
+  return width;
+}
+
+/// Patches in rows and columns. Each rank owns a run.
 class Grid {
  public:
   Grid(const Sketch& sketch, unsigned patches_per_core)
       : each_(std::size_t{sketch.cores} * patches_per_core),
         size_(each_ * sketch.ranks),
-        width_(static_cast<std::size_t>(std::sqrt(size_))) {
-    while (size_ % width_ != 0) --width_;
-  }
+        width_(widest_divisor(size_)) {}
 
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] std::size_t width() const { return width_; }
@@ -90,6 +96,85 @@ void draw_multigrid(Sketch& sketch) {
     for (unsigned level = 0; level < levels; ++level) smooth(level, Sketch::none);
     Row coarse = sketch.add(0, 200, 4096, patches);
     for (unsigned level = levels; level-- > 0;) smooth(level, std::exchange(coarse, Sketch::none));
+  }
+}
+
+void draw_conjugate_gradients(Sketch& sketch) {
+  const Grid grid(sketch, 1);
+  std::vector<std::array<std::size_t, 6>> neighbours(grid.size());
+  for (auto& some : neighbours) {
+    for (std::size_t& patch : some) patch = sketch.dice.below(grid.size());
+  }
+  Rows vectors(grid.size(), Sketch::none);
+  Rows parts(grid.size());
+  const auto sum_of_parts = [&] {
+    Rows by_rank;
+    for (auto first = parts.begin(); first != parts.end(); first += sketch.cores) {
+      by_rank.push_back(sketch.add(by_rank.size(), 2, 32, {first, first + sketch.cores}));
+    }
+    return sketch.add(0, 2, 32, by_rank);
+  };
+  const auto for_each_patch = [&](Rows& out, std::uint64_t us, std::uint64_t bytes, Row scalar) {
+    for (std::size_t patch = 0; patch < grid.size(); ++patch) {
+      out[patch] = sketch.add(grid.owner(patch), sketch.about(us), bytes, {parts[patch], scalar});
+    }
+  };
+  for (std::uint32_t iteration = 0; iteration < sketch.steps; ++iteration) {
+    for (std::size_t patch = 0; patch < grid.size(); ++patch) {
+      Rows inputs{vectors[patch]};
+      for (const std::size_t other : neighbours[patch]) inputs.push_back(vectors[other]);
+      parts[patch] = sketch.add(grid.owner(patch), sketch.about(1'200), 32, inputs);
+    }
+    for_each_patch(parts, 200, 32, sum_of_parts());
+    for_each_patch(vectors, 100, sketch.bytes, sum_of_parts());
+  }
+}
+
+void draw_tiled_cholesky(Sketch& sketch) {
+  constexpr std::uint64_t product_us = 3'000;
+  const std::size_t side = sketch.steps;
+  const std::size_t width = widest_divisor(sketch.ranks);
+  std::vector<Rows> tiles(side);
+  for (std::size_t row = 0; row < side; ++row) tiles[row].resize(row + 1, Sketch::none);
+  const auto update = [&](std::size_t row, std::size_t column, std::uint64_t us, Row a, Row b) {
+    Row& tile = tiles[row][column];
+    tile = sketch.add(row * width + column % width, sketch.about(us), sketch.bytes, {tile, a, b});
+  };
+  for (std::size_t panel = 0; panel < side; ++panel) {
+    update(panel, panel, product_us / 3, Sketch::none, Sketch::none);
+    for (std::size_t row = panel + 1; row < side; ++row) {
+      update(row, panel, product_us / 2, tiles[panel][panel], Sketch::none);
+      for (std::size_t column = panel + 1; column <= row; ++column) {
+        update(row, column, product_us, tiles[row][panel], tiles[column][panel]);
+      }
+    }
+  }
+}
+
+void draw_multifrontal(Sketch& sketch) {
+  constexpr unsigned levels = 10;
+  constexpr std::size_t leaves = 1 << (levels - 1);
+  Row root = Sketch::none;
+  for (std::uint32_t factorisation = 0; factorisation < sketch.steps; ++factorisation) {
+    std::vector<Rows> fronts(2 * leaves, {root});
+    for (unsigned level = 0; level < levels; ++level) {
+      const std::uint64_t bytes = sketch.bytes >> (levels - 1 - level);
+      for (std::size_t front = 0; front < leaves >> level; ++front) {
+        const auto rank_of_leaf = [&](std::size_t leaf) {
+          return ((front << level) + leaf) * sketch.ranks / leaves;
+        };
+        Rows children = fronts[2 * front];
+        children.insert(children.end(), fronts[2 * front + 1].begin(), fronts[2 * front + 1].end());
+        root = sketch.add(rank_of_leaf(0), 50 + bytes / 2'000, bytes, children);
+        fronts[front].clear();
+        for (std::size_t leaf = 0; leaf < std::size_t{1} << level; leaf += 8) {
+          const std::uint64_t work_us = sketch.about(std::uint64_t{800} << std::min(level, 3U));
+          fronts[front].push_back(
+              sketch.add(rank_of_leaf(leaf), work_us, std::min(bytes, sketch.bytes / 16), {root}));
+        }
+      }
+    }
+    root = sketch.add(0, 100, 4096, fronts[0]);
   }
 }
 

@@ -18,4 +18,15 @@ void draw_sweep(Sketch& sketch);
 /// on one rank that every patch waits for.
 void draw_multigrid(Sketch& sketch);
 
+/// Conjugate gradients on an unstructured mesh. Each iteration has a product with small halos from
+/// irregular neighbours, and two sums over all ranks.
+void draw_conjugate_gradients(Sketch& sketch);
+
+/// Right-looking Cholesky of a dense matrix, in equal tiles dealt out block-cyclically.
+void draw_tiled_cholesky(Sketch& sketch);
+
+/// Multifrontal factorisations. Fronts grow towards the root of the elimination tree, where each is
+/// shared out as panels among the ranks below it.
+void draw_multifrontal(Sketch& sketch);
+
 }  // namespace landfall::replay
