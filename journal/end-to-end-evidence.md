@@ -98,6 +98,8 @@ The generator changed between these, so the numbers are only a record.
 | 23758, large 26 | The slow sender above | `Pace.AStarvedSenderOfTilesIsNotOvertaken` |
 | Large 1017 | A starved peer took 2.3 s to get to a knock, which had been given up | A knock waits for as long as its socket is free |
 | Large 1057 | A limit of 37 SYNs a second, in a dense start of 143 ranks with 24 sockets each | Not mended. The simulator now scales the limit with the job |
+| 72026450 | A false loss of a starved peer. A retry sent its greeting in the very tick that withdrew it, and so ended a working link | Links are judged first |
+| 73042055 | A false loss. A swallowed health dial had no socket for a rival, and never ended | It is given up after 5 s |
 | 21003 | A retry that was put off for load cleared the timer | It does not |
 | 24962 | `old_incarnation`, from the checker subtracting a pause and a starvation that overlapped. The old process had run | Short turns are not combined with pauses |
 
@@ -114,6 +116,26 @@ One holds a socket too many when idle. Two faults in a row each take 1.2 s to no
 | 17678 | A relay swallows connections, and then a path swallows tiles: 8.3 to 9.1 s |
 | 28993 | A relay swallows the job's first connections, so no probe shows the proxy, and later passes only handshakes: 14.9 s |
 | Large 48 | A rank with 24 sockets, a turn every 0.2 s and 128 awaited paths gets round to the one cut link too late: 11.4 s |
+
+A later run of 240,000 found those two false losses and 17 late errors, and no wrong data.
+
+| Seeds | What |
+|---|---|
+| 71040492, 72001195, 3010265 | 10.7 to 12.4 s. In the first, a relay swallows from the job's first moment, so no probe has shown the proxy, and a silent handshake passes for a busy peer. I have not read the others |
+| 72035346, 72024875, 73017401, 73048484, 70040594, 70055185, 71021538, 71023671, 72006668, 73045326, 73052694 | 8.0 to 9.7 s, with a swallowing relay |
+| 73032927, 72015758, 73037061 | 8.0 to 8.6 s, with proxies |
+| 72058687 | 9.1 s, and the only one with none of the new kinds of fault: noise, and two pauses of the peer. The timer starts at most 1 s before suspicion, as it did before |
+
+About 4 large schedules in 100 fail.
+
+| Large seeds | What |
+|---|---|
+| 1039, 1075, 1078, 1082, 2016, 2030 | `settles`, by one to seven sockets. Those that I read hold substitutes for dead neighbours, or seem to be sampled just as their probes go out. The code before this change fails so too (its seed 2001) |
+| 1106, 2091 | A starved rank with few sockets fails its `readmit` of a replacement whose `join` is slow |
+| 2080 | A false loss: a proxied rank with 64 sockets gives up a knock that a starved peer has not got to |
+| 1063 | 8.5 s, with a swallowing relay |
+
+The next thing to try is the dialler's port in the greeting, so that `join` already shows a proxy.
 
 A rank with a turn every 0.8 s has no time to spare for a hiccup of 5 s, since a repair takes it three turns.
 Ordinary schedules therefore combine short turns only with ranks that die, leave or are replaced.

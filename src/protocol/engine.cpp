@@ -57,8 +57,9 @@ void Engine::take_over(Operation& held) {
 void Engine::handle_tick() {
   next_tick_ = now() + config_.tick();
   shared_.ticks.fetch_add(1, std::memory_order_relaxed);
-  connector_.handle_tick();
+  // A link that has been heard withdraws its retry, before that can take its place.
   links_.handle_tick();
+  connector_.handle_tick();
   watchlist_.begin_sweep(wall_time());
   warn_of_old_operations();
   tell_bulk([](Bulk& bulk) { bulk.handle_tick(); });

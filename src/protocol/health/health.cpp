@@ -94,6 +94,8 @@ void Health::handle_tick() {
   }
   overlay_.handle_tick();
   handshakes_.abandon([this](const Handshakes::Attempt& attempt) {
+    // With no socket for a rival, a dial that a relay has swallowed would wait for ever.
+    if (attempt.was_dialled && attempt.age > 50 * config_.pace() && !has_room()) return true;
     if (!attempt.was_dialled || attempt.stage > wire::Handshake::Stage::challenge) return false;
     // Dials to the dead would otherwise hold their sockets for most of the time.
     return topology_.has_working_link(*attempt.rank) ||
