@@ -13,7 +13,7 @@
 // Greeting signed over the challenge's nonce, and the acceptor one signed over the dialler's.
 namespace landfall::wire {
 
-inline constexpr std::uint32_t version = 3;
+inline constexpr std::uint32_t version = 4;
 
 /// How long a proof that a process runs lets its messages be delivered. A replacement waits this
 /// long for the ranks that it cannot reach, so it is the same on all, whatever their options.
