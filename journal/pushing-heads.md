@@ -102,6 +102,34 @@ is the link's own queue, up to 160 ms, and routine tiles were pushed whole ahead
 limit now starts at 256 KiB and grows only by what was measured. That costs a pair its first three or
 four large blocks, which also wait for TCP's slow start.
 
+## Eight ranks on a quiet host
+
+Two ranks on two cores each hid most of what is left. With eight ranks of four cores on a quiet 32-core
+host, every thread wakes on a halted core with a cold cache. Seconds, three runs, each with one change:
+
+| `block-chain` | No heads | 256 KiB heads | Poster writes one frame | Heads of 4 MiB | No page checks | UCX asleep, all eager |
+|---|---|---|---|---|---|---|
+| 16 KB | | 0.64 to 0.74 | | | | 0.51 to 0.60 |
+| 200 KB | 0.97 to 1.05 | 0.75 to 0.89 | **0.65 to 0.79** | | 0.64 to 0.65 | 0.45 to 0.54 |
+| 1 MB | 0.91 to 1.17 | 0.89 to 1.22 | | **0.68 to 0.84** | | 0.62 to 0.65 |
+| 4 MB | | 0.76 to 0.78 | | 0.70 to 0.74 | | 0.64 to 0.66 |
+| 200 KB, 2 ms path | 1.78 to 1.82 | 0.78 to 0.80 | | | | 0.65 to 0.67 |
+| 1 MB, 2 ms path | | 1.16 to 1.22 | | 1.01 to 1.07 | | 0.91 to 0.95 |
+| 4 MB, 2 ms path | | 1.12 to 1.22 | | 0.82 to 0.88 | | 0.76 to 0.77 |
+| 200 KB, 64 connections | 1.22 to 1.47 | 0.92 to 1.04 | | | | 0.42 to 0.60 |
+
+So the posting thread now writes only a long head's first frame, and a head may take 1.5 ms even on a
+short path. A 256 KiB head had gained nothing at 1 MB, since the pull still woke every thread.
+
+Long heads must come from one sender at a time. With three senders of 1 MB tiles, record p99 was 0.5 ms
+without heads, 1.0 with 256 KiB ones and 1.6 with grown ones. Now a sender with a rival pushes only
+whole blocks of up to 256 KiB, and that case is back at 0.5. Three senders of 200 KB tiles still raise it
+from 240 to 500 us, for 9.5 Gbit/s in place of 8.0 to 8.8.
+
+UCX stays ahead. It writes from the user's buffer, checks no page, has no checksum or confirmation, and
+connects before the clock starts. In a profile of the 200 KB chain, the two page checks and the
+kernel's copy are 8% of all samples, the sender's copy 3%, checksums 2% and confirmations 5%.
+
 ## What it uncovered
 
 `SlowLink.ThatWasFastAMomentAgoIsNotDead` failed: 256 KiB on a control connection whose link had just
@@ -114,7 +142,7 @@ simply arrives. Their tile grew by one head, so that the same 200 KB must be pul
 
 ## Each size
 
-Half a round trip in microseconds, the medians of two runs:
+Half a round trip in microseconds, the medians of two runs, with heads of 256 KiB:
 
 | KiB | 4 | 16 | 32 | 64 | 128 | 129 | 200 | 256 | 257 | 512 | 1,024 | 4,096 |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|

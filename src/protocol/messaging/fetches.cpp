@@ -7,9 +7,9 @@ namespace landfall::protocol {
 
 /// A sender with a stream of blocks has no round trip to save, and neither has one whose heads wait
 /// for their receives.
-bool Fetches::invites(const Peer& peer) {
-  return peer.in.pulls == 0 && peer.in.early_pushes == 0 &&
-         invitations_.invites(peer.rank(), engine_.wall_time());
+wire::Invitation Fetches::invitation_for(const Peer& peer) {
+  if (peer.in.pulls > 0 || peer.in.early_pushes > 0) return wire::Invitation::none;
+  return invitations_.invitation_for(peer.rank(), engine_.wall_time());
 }
 
 void Fetches::open(Peer& peer, Head* head) {
@@ -45,7 +45,7 @@ void Fetches::begin(Operation& receive) {
   receive.stage = Operation::Stage::pulling;
   if (peer.in.pulls++ == 0 && !engine_.is_self(peer)) {
     const auto evicted = invitations_.note_busy(peer.rank(), engine_.wall_time());
-    if (evicted && engine_.peer(*evicted).in.is_invited)
+    if (evicted && engine_.peer(*evicted).in.invitation != wire::Invitation::none)
       engine_.links().acknowledge(engine_.peer(*evicted));
   }
 

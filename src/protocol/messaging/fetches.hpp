@@ -14,8 +14,7 @@ class Fetches {
  public:
   explicit Fetches(Engine& engine) : engine_(engine) {}
 
-  /// Whether the peer may push its next block's head.
-  bool invites(const Peer& peer);
+  wire::Invitation invitation_for(const Peer& peer);
 
   /// For each announcement, so that the frames which follow go to `head`, or nowhere.
   void open(Peer& peer, Head* head);

@@ -70,8 +70,9 @@ struct Push {
   std::uint32_t written = 0;
   std::uint64_t ends_at = 0;  ///< The stream's count after its latest frame.
   Time began{};
-  bool is_invited = false;
-  std::atomic<std::uint32_t> limit_bytes{0};  ///< Posting threads read it.
+  // Posting threads read these.
+  std::atomic<wire::Invitation> invitation{};
+  std::atomic<std::uint32_t> limit_bytes{0};
 };
 
 struct Outflow {
@@ -105,7 +106,8 @@ struct Outflow {
   [[nodiscard]] bool is_pushing() const { return push.send != nullptr && !failing; }
   [[nodiscard]] bool has_output() const { return has_messages() || is_pushing(); }
   [[nodiscard]] bool may_push() const {
-    return push.is_invited && push.size == 0 && !pulls_large && allowance.is_mostly_unused();
+    return push.invitation != wire::Invitation::none && push.size == 0 && !pulls_large &&
+           allowance.is_mostly_unused();
   }
   /// How many more messages may be written before the peer has acknowledged some.
   [[nodiscard]] std::uint32_t express_credit() const {
@@ -209,8 +211,8 @@ struct Inflow {
   std::uint32_t pulls = 0;
   std::uint32_t early_pushes = 0;  ///< Arrivals that came with a head.
   std::uint32_t sessions_ended = 0;
-  bool is_invited = false;  ///< To push, as it was last told.
-  bool discarding = false;  ///< Between a refusal and the sender's word that it has rewound.
+  wire::Invitation invitation{};  ///< As it was last told.
+  bool discarding = false;        ///< Between a refusal and the sender's word that it has rewound.
   ListHook awaits_settling;
 };
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "protocol/base/config.hpp"
+#include "wire/frame.hpp"
 
 namespace landfall::protocol {
 
@@ -39,15 +40,18 @@ class Invitations {
     found->active_until = now + std::clamp<Duration>(8 * (now - found->busy_since), 1ms, 20ms);
   }
 
-  /// A sender is given a free place even before its first block.
-  bool invites(Rank rank, Time now) {
+  /// A sender is given a free place even before its first block. Beside a rival, long heads would
+  /// queue ahead of records.
+  wire::Invitation invitation_for(Rank rank, Time now) {
     if (find(rank) == senders_.end()) {
-      if (senders_.size() == most_senders) return false;
+      if (senders_.size() == most_senders) return wire::Invitation::none;
       senders_.push_back({.rank = rank});
     }
-    return std::ranges::count_if(senders_, [&](const Sender& other) {
-             return other.rank != rank && other.active_until > now;
-           }) <= most_rivals;
+    const auto rivals = std::ranges::count_if(senders_, [&](const Sender& other) {
+      return other.rank != rank && other.active_until > now;
+    });
+    if (rivals == 0) return wire::Invitation::any;
+    return rivals <= most_rivals ? wire::Invitation::short_blocks : wire::Invitation::none;
   }
 
  private:

@@ -151,7 +151,7 @@ void Messaging::handle_acknowledged(Peer& peer) {
 }
 
 void Messaging::handle_link_dropped(Peer& peer) {
-  peer.out.push.is_invited = peer.in.is_invited = false;
+  peer.out.push.invitation = peer.in.invitation = wire::Invitation::none;
   outbox_.pusher().end(peer);
   inbox_.fetches().close_head(peer);
 }

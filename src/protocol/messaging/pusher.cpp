@@ -9,10 +9,13 @@ constexpr auto relaxed = std::memory_order_relaxed;
 
 /// A record of this node's can wait behind all of them.
 constexpr std::uint32_t most_on_their_way = 4;
-/// A message of more heads than this would gain too little.
+/// A message may be this many times the least head, and twice the present one. A longer one would
+/// gain too little.
 constexpr std::uint64_t most_heads_in_a_message = 16;
 /// A head may take this long to send. Its tail's first grant is back after one.
 constexpr double round_trips_in_a_head = 2.5;
+/// However short the path, a pull wakes four more threads, and each may find its core asleep.
+constexpr Duration shortest_head = 1500us;
 /// A round trip of more than a few milliseconds is more likely a slow link's queue than its length.
 constexpr Duration longest_head = 20ms;
 
@@ -22,7 +25,11 @@ using Seconds = std::chrono::duration<double>;
 
 std::uint32_t Pusher::reserve(const Peer& peer, const Operation& send) {
   const std::uint32_t limit = std::max(peer.out.push.limit_bytes.load(relaxed), least_head_bytes());
-  if (send.size == 0 || send.is_in_runs() || send.size > most_heads_in_a_message * limit) return 0;
+  const bool is_alone = peer.out.push.invitation.load(relaxed) == wire::Invitation::any;
+  if (!is_alone && send.size > least_head_bytes()) return 0;
+  const auto longest =
+      std::max<std::uint64_t>(most_heads_in_a_message * least_head_bytes(), 2 * limit);
+  if (send.size == 0 || send.is_in_runs() || send.size > longest) return 0;
   // A head only fills an idle link. A whole block also saves the movers' work at both ends.
   const bool is_whole = send.size <= limit;
   if (on_their_way_++ < (is_whole ? most_on_their_way : 1)) return is_whole ? send.size : limit;
@@ -92,7 +99,8 @@ void Pusher::adapt_limit(Peer& peer) {
   const std::uint32_t limit = push.limit_bytes.load(relaxed);
   if (push.size < least_head_bytes() || !peer.link) return;
   const Seconds round_trip = peer.link->socket().round_trip();
-  const Seconds allowed = std::min<Seconds>(round_trips_in_a_head * round_trip, longest_head);
+  const Seconds allowed =
+      std::clamp<Seconds>(round_trips_in_a_head * round_trip, shortest_head, longest_head);
   const Seconds sending = engine_.wall_time() - push.began - round_trip;
   const double growth = sending * most_growth <= allowed ? most_growth : allowed / sending;
   // A short head that was quick says nothing against the limit.

@@ -21,9 +21,10 @@ class Pusher {
   /// given to `begin` and acknowledged, or until `unreserve`.
   std::uint32_t reserve(const Peer& peer, const Operation& send);
   void unreserve() { --on_their_way_; }
-  /// How much of a head its posting thread writes.
+  /// How much of a head its posting thread writes. It must copy that before the first byte can go,
+  /// so a long head's other frames are left to the engine, which wakes meanwhile.
   [[nodiscard]] std::uint32_t express_bytes(std::uint32_t head_bytes) const {
-    return std::min(head_bytes, least_head_bytes());
+    return head_bytes <= 2 * frame_bytes() ? head_bytes : frame_bytes();
   }
   /// Lays out the head's frames from `offset` up to `end`. False, with nothing added, if that part
   /// of the buffer is bad or would have to be paged in.

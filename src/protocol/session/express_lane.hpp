@@ -18,7 +18,7 @@ namespace landfall::protocol {
 class ExpressLane {
  public:
   /// Room for the most that one posting thread writes at once, headers included.
-  using Space = std::array<std::byte, 2 * wire::max_eager_bytes + 16 * sizeof(wire::Frame)>;
+  using Space = std::array<std::byte, wire::max_eager_bytes + 4 * sizeof(wire::Frame)>;
 
   /// A message of up to this size needs no `Room`.
   static constexpr std::uint32_t most_plain_bytes = 16 << 10;

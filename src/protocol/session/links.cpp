@@ -222,7 +222,8 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   link.awaits_pong = false;
   if (std::exchange(link.partial_bytes, frame.id) < frame.id) link.has_advanced = true;
   peer.out.allowance.set_share(frame.channel);
-  peer.out.push.is_invited = frame.extra != 0;
+  peer.out.push.invitation.store(static_cast<wire::Invitation>(frame.extra),
+                                 std::memory_order_relaxed);
   if (frame.size > stream.acknowledged) {
     stream.acknowledge(frame.size);
     engine_.messaging().handle_acknowledged(peer);
@@ -389,7 +390,7 @@ void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
   Link& link = *peer.link;
   const std::uint64_t unreported = peer.stream.received - peer.stream.reported;
   const auto has_news = [&] {
-    return unreported > 0 || engine_.inbox().fetches().invites(peer) != peer.in.is_invited;
+    return unreported > 0 || engine_.inbox().fetches().invitation_for(peer) != peer.in.invitation;
   };
   FrameType type = FrameType::ack;
   if (link.retiring && link.synced && !link.bye_sent) {
@@ -407,12 +408,12 @@ void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
 
 wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
   peer.stream.reported = peer.stream.received;
-  peer.in.is_invited = engine_.inbox().fetches().invites(peer);
+  peer.in.invitation = engine_.inbox().fetches().invitation_for(peer);
   return {.type = type,
           .channel = EagerAllowance::share_among(by_token_.size()),
           .id = peer.link->partial_bytes_read(),
           .size = peer.stream.reported,
-          .extra = peer.in.is_invited};
+          .extra = static_cast<std::uint32_t>(peer.in.invitation)};
 }
 
 void Links::after_write(Peer& peer) {

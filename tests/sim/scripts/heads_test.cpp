@@ -44,10 +44,11 @@ void at_each_stage(auto fault) {
 }
 
 TEST(Heads, NeedNoGrantUpToTheirSize) {
-  Script script({});
-  connect(script, 0, 1);
-  EXPECT_TRUE(is_pushed_whole(script, 0, 1, head_bytes));
-  EXPECT_FALSE(is_pushed_whole(script, 0, 1, head_bytes + 1));
+  for (const std::uint64_t bytes : {head_bytes, head_bytes + 1}) {
+    Script script({});
+    connect(script, 0, 1);
+    EXPECT_EQ(is_pushed_whole(script, 0, 1, bytes), bytes == head_bytes);
+  }
 }
 
 TEST(Heads, ComeFromWhoeverSentABlockLatelyAmongManyConnections) {
