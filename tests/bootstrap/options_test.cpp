@@ -34,7 +34,7 @@ TEST(Options, ReadsEveryVariable) {
                                         {"LANDFALL_HOST_LIST", "n[1-8]"},
                                         {"LANDFALL_SECRET_FILE", "secret"},
                                         {"LANDFALL_INTERFACE", "ib0"},
-                                        {"LANDFALL_CONGESTION_CONTROL", "dctcp"},
+                                        {"LANDFALL_CONGESTION_CONTROL", "reno"},
                                         {"LANDFALL_PORTS", "7000-7063"},
                                         {"LANDFALL_JOIN_TIMEOUT", "2min"},
                                         {"LANDFALL_PEER_TIMEOUT", "1.5"},
@@ -53,7 +53,7 @@ TEST(Options, ReadsEveryVariable) {
   EXPECT_EQ(options.host_list, "n[1-8]");
   EXPECT_EQ(options.secret_file, "secret");
   EXPECT_EQ(options.interface, "ib0");
-  EXPECT_EQ(options.congestion_control, "dctcp");
+  EXPECT_EQ(options.congestion_control, "reno");
   EXPECT_EQ(options.first_port, 7000);
   EXPECT_EQ(options.last_port, 7063);
   EXPECT_EQ(options.join_timeout, 120s);
