@@ -29,7 +29,8 @@ mistake. A trial compares two rates measured the same way, so it has no such bia
 - **Bytes, not peers.** With no limit on peers, the p99 under 200 KB tiles doubled (quiet: 366 to 715 us). An idle
   peer keeps the TCP window that it was last told, so each that starts sends a whole wire limit at once. Those opening
   bytes now have a budget. At 12, 3 and 2 wire limits the p99 was 786, 453 and 281 us, at 9.6, 9.2 and 9.1 Gbit/s.
-  Two is kept. Rounds of 2 MiB keep small blocks from few senders at a time, so `incast` does not pay for it.
+  In five later runs, three gave 477 to 782 us and two gave 263 to 278, with 3% less goodput. Two is kept, for the limit
+  of 500 us. Rounds of 2 MiB keep small blocks from few senders at a time, so `incast` does not pay for it.
 - **A sample for each chunk.** Over a fixed period, the chunks of 8 flows end together and a sample is off by half a
   window. Measured from a chunk's grant to its arrival, a flow of 1 Gbit/s reads 0.99, and eight read 7.7.
 - **Trials for paths and flows,** one at a time, since together each took credit for the other's gain. In an
@@ -60,6 +61,25 @@ The modelled switch gives 1.15 for the kept design, and the gap to the real one 
 the two socket limits and of weights for laggards all fell between 1.32 and 1.65. Real traces show most links at 90%
 while one or two stay near 50% for a round, and the round ends with them. UCX keeps up to 4 MB queued at every port, so its
 links never wait for an acknowledgement. Records would wait in that queue too.
+
+## Where it ended
+
+Quiet, before (96eb995) and after (93b18d6). The two were taken on different hosts of one kind, and other changes lie between them.
+
+| Seconds, unless stated | Before | After | Bound |
+|---|---|---|---|
+| `incast`, 7 senders | 1.96 to 2.06 | 1.37 to 1.40 | 1.22 |
+| `incast`, 31 senders | 2.38 to 2.98 | 1.54 to 1.70 | 1.22 |
+| `busy-sink` | 3.94 to 4.66 | 2.99 to 3.16 | 2.14 |
+| `ranked-fan-out`, paths capped | 2.08 to 2.18 | 0.76 to 0.83 | 0.64 measured without caps |
+| `ranked-fan-out`, flows capped | 2.04 to 2.40 | 0.72 to 0.77 | The same |
+| `transpose`, 32 ranks | 0.49 to 0.53 | 0.38 to 0.39 | 0.26 |
+| Five such rounds | 2.19 to 2.25 | 1.89 to 1.97 | 1.30 |
+| 200 KB tiles: record p99, us; Gbit/s | 302 to 400; 8.6 to 9.3 | 246 to 277; 7.9 to 8.4 | |
+| 256 MB tiles: record p99, us | 264 to 404 | 274 to 692 | |
+
+`incast` stays under 95% of the link. With 31 senders on shared cores it reaches 95% at 5 Gbit/s and 75% at 10, with the
+receiver's progress threads at 0.87 of a core, so CPU seems to be what limits it.
 
 ## Wrong guesses
 
