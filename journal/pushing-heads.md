@@ -126,6 +126,20 @@ without heads, 1.0 with 256 KiB ones and 1.6 with grown ones. Now a sender with 
 whole blocks of up to 256 KiB, and that case is back at 0.5. Three senders of 200 KB tiles still raise it
 from 240 to 500 us, for 9.5 Gbit/s in place of 8.0 to 8.8.
 
+With all three changes, on a host of the same kind:
+
+| `block-chain`, s | Short path | UCX | 2 ms path | UCX |
+|---|---|---|---|---|
+| 16 KB | 0.59 to 0.68 | 0.51 to 0.54 | 0.56 to 0.57 | 0.49 to 0.50 |
+| 200 KB | 0.64 to 0.67 | 0.49 to 0.52 | 0.72 to 0.75 | 0.63 to 0.65 |
+| 1 MB | 0.63 to 0.67 | 0.60 to 0.63 | 1.15 to 1.19 | 0.86 to 0.92 |
+| 4 MB | 0.70 to 0.72 | 0.63 to 0.64 | 1.11 to 1.17 | 0.72 to 0.76 |
+| 200 KB, 64 connections | 0.95 to 1.03 | 0.52 to 0.59 | | |
+
+Record p99 under eight senders of 200 KB tiles was 275 to 311 us. On the long path the largest blocks
+pay for the head's growth: fixed heads of 4 MiB took 0.82 to 0.88. Why 64 connections cost so much more
+here than on shared cores (0.51 to 0.58) was not found.
+
 UCX stays ahead. It writes from the user's buffer, checks no page, has no checksum or confirmation, and
 connects before the clock starts. In a profile of the 200 KB chain, the two page checks and the
 kernel's copy are 8% of all samples, the sender's copy 3%, checksums 2% and confirmations 5%.

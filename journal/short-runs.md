@@ -29,6 +29,14 @@ In the first row's profile the touches were about a fifth of all samples. What i
 lists that are as large as the data (4% of that profile), and the copier's wake-up. Only a call that
 takes a stride instead of a list could remove the first. Prefetching in the copy loops gained nothing.
 
+On a quiet 32-core host, where the copier wakes on a cold core, three runs gave:
+
+| Face | By hand | As runs |
+|---|---|---|
+| 36 KB | 265 to 307 | 275 to 307 |
+| 256 KB | 533 to 721 | 883 to 1,009 |
+| 2 MB | 4,220 to 5,760 | 5,230 to 6,120 |
+
 ## Memory
 
 The first version packed every such list. A hundred pending sends of one 16 MB face then held 1.5 GB.
