@@ -42,3 +42,8 @@ On a quiet 32-core host, where the copier wakes on a cold core, three runs gave:
 The first version packed every such list. A hundred pending sends of one 16 MB face then held 1.5 GB.
 Now a process packs 32 MiB at a time, in messages of up to 4 MiB, and the rest moves in place. Finding
 a chunk's pieces is a binary search, where it had been a walk from the first.
+
+`landfall chaos --seed 91005 --faults hiccups` then broke `memory_budget`: 710 gather sends of 110 KB
+waited for late receives, and their copies took a process from 8 to 26 MB for one sample. Nothing leaked,
+but the rule allows 16 MiB for all that has no budget. The bound is now 8 MiB. The price is that a rank
+with more than that in strided faces at once moves the rest in place, which is slower.

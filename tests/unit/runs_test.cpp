@@ -36,7 +36,7 @@ TEST(Runs, ShareOneBoundOnPackedBytes) {
   const auto reserve = [&] {
     return lists.emplace_back(std::span<const ConstBuffer>(pieces)).reserve_packing(4 << 20);
   };
-  for (int n = 0; n < 8; ++n) EXPECT_TRUE(reserve());
+  for (int n = 0; n < 2; ++n) EXPECT_TRUE(reserve());
   EXPECT_FALSE(reserve());
   lists.pop_front();
   EXPECT_TRUE(reserve());

@@ -13,7 +13,7 @@ namespace {
 constexpr std::uint64_t most_bytes_in_a_short_piece = 2048;
 /// Packing it takes a posting thread a millisecond or two.
 constexpr std::uint64_t most_bytes_in_a_packed_message = 4 << 20;
-constexpr std::uint64_t most_packed_bytes = 32 << 20;
+constexpr std::uint64_t most_packed_bytes = 8 << 20;
 constexpr std::uintptr_t least_page_bytes = 4096;
 
 std::atomic<std::uint64_t> packed_bytes{0};
