@@ -415,6 +415,22 @@ TEST_F(Checker, FreshSessionIsLostAgain) {
   breaks("healthy_pair");
 }
 
+TEST_F(Checker, StoppedRankLearnsOfASessionThatTheReplacementHasGivenUp) {
+  kill(1, 10);
+  const std::size_t replacement = start(1, 10.5);
+  apart(2, 1, 10.1, 11, 1);
+  apart(0, 1, 10.1, 22.1, 1);
+  fault(Kind::stop, 0, 11, 22);
+  note(0, Happening::lost, 1, 22.2, 1);
+  note(0, Happening::readmitted, 1, 23, 1);
+  breaks("healthy_pair");
+  apart(replacement, 0, 19, 23);
+  passes();
+  note(0, Happening::lost, 1, 24, 1);
+  note(0, Happening::readmitted, 1, 25, 1);
+  breaks("healthy_pair");
+}
+
 TEST_F(Checker, CleanCloseIsTakenForALoss) {
   close(1, 95);
   note(0, Happening::left, 1, 95.1);

@@ -16,6 +16,18 @@ bool follows_a_fault(const Inquiry& inquiry, const Life& life, const Note& loss)
   });
 }
 
+/// Two processes' first losses of each other are of one session, even if one of them only learns
+/// that it began after the other has given it up.
+bool ends_first_session_with(const Life& life, const Life& other, const Note& loss) {
+  const Note* joined = other.first(Happening::joined);
+  const auto first = std::ranges::find_if(life.notes, [&](const Note& note) {
+    return note.kind == Happening::lost && note.peer == loss.peer &&
+           note.generation == loss.generation;
+  });
+  return joined != nullptr && joined->generation == loss.generation && &*first == &loss &&
+         readmitted_us(other, life.rank, 0) >= loss.at_us;
+}
+
 /// A session that one end has given up is over at the other too. The first loss is judged alone.
 bool follows_the_peers_loss(const Inquiry& inquiry, const Life& life, const Note& loss) {
   const Note* joined = life.first(Happening::joined);
@@ -24,7 +36,8 @@ bool follows_the_peers_loss(const Inquiry& inquiry, const Life& life, const Note
     for (const Note& note : other.notes) {
       if (note.kind == Happening::lost && note.peer == life.rank &&
           note.generation == joined->generation && note.at_us < loss.at_us &&
-          readmitted_us(life, loss.peer, note.at_us + inquiry.clock_error_us) >= loss.at_us) {
+          (readmitted_us(life, loss.peer, note.at_us + inquiry.clock_error_us) >= loss.at_us ||
+           ends_first_session_with(life, other, loss))) {
         return true;
       }
     }
