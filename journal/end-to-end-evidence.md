@@ -139,3 +139,16 @@ The next thing to try is the dialler's port in the greeting, so that `join` alre
 
 A rank with a turn every 0.8 s has no time to spare for a hiccup of 5 s, since a repair takes it three turns.
 Ordinary schedules therefore combine short turns only with ranks that die, leave or are replaced.
+
+## A flow with gaps
+
+`SlowLink.ThatWasFastAMomentAgoIsNotDead` lost a healthy peer in 7 of 60 runs once heads were pushed. A
+link falls to 250 kbit/s, so heartbeats wait ten seconds in its queue, and only the flow of bytes vouches
+for the sender. Tracing showed the flow interrupted for 0.6 to 1.6 s, several times a run. The head and the
+tail now share that queue on two connections, so the likely cause is TCP retransmitting for the one that waits.
+Each gap restarted the 1.5 s that a flow must last, and so it seldom counted.
+
+| Option | Result |
+|---|---|
+| Allow gaps of 1.4 s | 120 of 120 runs passed, but single bursts a second apart would count as a flow |
+| Let a gap of up to 1.5 s neither count nor end the flow | Chosen. 160 of 160 passed |

@@ -87,6 +87,15 @@ TEST_F(FailureDetectorTest, KeepsAPeerWhoseSteadyBytesHoldUpAllElse) {
   EXPECT_EQ(losses.size(), 0U);
 }
 
+TEST_F(FailureDetectorTest, KeepsAPeerWhoseFlowIsInterruptedByRetransmissions) {
+  await();
+  int ticks = 0;
+  run_for(30s, [&] {
+    if (++ticks % 20 < 10) detector.note_progress(peer, now());
+  });
+  EXPECT_EQ(losses.size(), 0U);
+}
+
 TEST_F(FailureDetectorTest, TakesNoProofFromSingleBursts) {
   await();
   int ticks = 0;

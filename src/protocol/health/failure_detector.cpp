@@ -37,11 +37,17 @@ void FailureDetector::note_path(Rank rank, Time at) {
 void FailureDetector::note_progress(Rank rank, Time at) {
   // Only a steady flow needs acknowledgements, and so shows that the path works both ways.
   Peer& peer = peers_[rank];
-  if (at - std::exchange(peer.moved_at, at) > 6 * config_.tick()) peer.moving_since = at;
-  const Time worth = at - 15 * config_.tick();
+  const Duration steady = 15 * config_.tick();
+  const Duration gap = at - std::exchange(peer.moved_at, at);
+  // On a slow link, a few needless retransmissions make a gap. It is no part of the flow, but
+  // does not end it.
+  if (gap > steady) peer.flowed_for = {};
+  if (gap > 6 * config_.tick()) return;
+  peer.flowed_for += gap;
+  const Time worth = at - steady;
   // If probes are answered, heartbeats would get through too, and their absence means what it says.
   const bool is_all_held_up = clock_.to_awake(at) - peer.path_at > 25 * config_.tick();
-  if (peer.moving_since > worth || !is_all_held_up) return;
+  if (peer.flowed_for < steady || !is_all_held_up) return;
   note_running(rank, worth);
   peer.flowing_at = clock_.to_awake(worth);
 }

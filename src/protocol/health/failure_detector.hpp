@@ -76,7 +76,7 @@ class FailureDetector {
     Time awaited_since{};
 
     // On the host's clock.
-    Time moving_since{};
+    Duration flowed_for{};  ///< Not counting the gaps in the flow.
     Time moved_at{};
     Time broken_at = never;
     Epoch epoch = not_awaited;
