@@ -59,7 +59,8 @@ void Health::take_in_proofs(bool settles) {
     leases_.note_running(rank, gossip_.proof_of(rank));
   }
   // A replacement that every rank slept through is known only to itself, and its call is waiting.
-  if (clock_.since_last_pause() >= leases_.step() / 10)
+  // That handshake gets as long as a proof takes to settle.
+  if (clock_.since_last_pause() >= 2 * leases_.step())
     leases_.renew(gossip_.informed_at(clock_.wall()));
   if (settles) leases_.settle();
   if (!shared_.leases.was_missed()) return;

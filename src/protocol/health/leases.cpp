@@ -22,8 +22,9 @@ bool Leases::advance(Time now) {
   constexpr Duration longest_sleep = 100ms;
   const Duration gap = now - std::exchange(now_, now);
   if (gap > 2 * longest_sleep) {
+    // One short burst between two pauses is no habit, and shortens nothing.
     usual_burst_ =
-        std::min(std::max(std::exchange(burst_, {}), usual_burst_ / 4), 2 * settling_time);
+        std::min(std::max(std::exchange(burst_, {}), usual_burst_ / 4), 8 * settling_time);
   } else {
     burst_ += gap;
   }

@@ -51,9 +51,9 @@ class Leases {
   std::vector<Proofs> proofs_;
   Time now_;
   Time missed_at_{};
-  Duration ran_{};    ///< Since the last `settle`.
-  Duration burst_{};  ///< Since the last pause.
-  Duration usual_burst_ = 8 * settling_time;
+  Duration ran_{};                             ///< Since the last `settle`.
+  Duration burst_{};                           ///< Since the last pause.
+  Duration usual_burst_ = 32 * settling_time;  ///< The join counts as a first pause.
 };
 
 }  // namespace landfall::protocol

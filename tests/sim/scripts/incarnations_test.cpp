@@ -82,6 +82,25 @@ TEST(Incarnations, AnOldProcessThatWakesWithItsReaderConvincesItOfNothing) {
   }
 }
 
+/// The old process runs on and answers, and only the replacement's waiting call has the news.
+TEST(Incarnations, ARankThatWakesGivesTheReplacementsCallTimeToFinish) {
+  for (const bool wakes_briefly : {false, true}) {
+    for (std::uint64_t seed = 1; seed <= draws; ++seed) {
+      Script script({.size = 2, .physics = {.latency = 100ms}, .warm_up = 9s, .seed = seed});
+      const Record& receive = script.receive(1, 0);
+      if (wakes_briefly) {
+        script.pause(1, 1500ms);
+        script.run_for(1510ms);
+      }
+      script.pause(1, 4500ms);
+      script.send(0, 1);
+      script.replace(0);
+      script.run_for(error_deadline);
+      EXPECT_THAT(receive, LostItsPeer()) << "seed " << seed;
+    }
+  }
+}
+
 TEST(Incarnations, JoinWaitsOnlyForRanksThatDoNotAcknowledge) {
   Script script({.size = 3});
   const auto time_to_replace = [&](Rank rank) {
