@@ -344,3 +344,69 @@ Each lasted 50 to 120 s. Seeds 31501, 31503 and 32003 had 14 cuts of 3.6 to 4.8 
 | Any replacement counts as trouble in the simulator | Weaker: after one, any rank that closes may be reported lost |
 | The simulator's deadline for a quiet link, and `told_when_replaced` | Stricter: both exceptions are gone |
 | 34 tests with pinned seeds gave way to scripts | Not compared one by one |
+
+# The audit of pushed heads, the new window and borrowed cores
+
+This is a model-made review, by a model that wrote none of the library. It read most of what changed in
+`net`, `node`, `protocol/messaging` and `protocol/bulk` since b4cc6e4, and parts of `protocol/health` and the
+handshakes. Every run used real processes on 4 to 14 cores of one shared virtual machine.
+
+Chaos never borrows a core, blocks in a page fault or sends from a bad buffer. So a second harness, on the public
+interface and not kept here, did those. It mixed sizes up to 9 MB on one tag, with receives that were early, late,
+cancelled or too small, lists of up to 400,000 pieces, the C interface, full budgets and 52,000 pending operations.
+Busy workers ran tasks that need all of them at once. Ranks were killed, stopped, cut off and reset, and closed or
+exited from a task. It caught a planted gap in a head. It had no delay, packet loss or corruption.
+
+| Path, counted at a385d48 | 40 s of chaos | 35 s of the harness |
+|---|---|---|
+| Heads that met a receive | 388 | 3,274 |
+| Heads that were cut short and pulled | 11 | 1,550 |
+| Tiles received through a packed copy | 1,630 | 3,693 |
+| Turns on idle workers | 197,802 | 34,758 |
+| Rival dials, and bulk redials | 291 and 8 | 0 |
+| Stand-ins for a thread in a page fault | 0 | 9 |
+| Loans of a core | 0 | 52 |
+
+## Findings
+
+| Finding | At | Outcome |
+|---|---|---|
+| A forked child that joined a node of its own overwrote 124 bytes of its parent's stack, through a cached process id | 3eba23f | Fixed |
+| Packed lists had no bound: 100 pending sends of one 16 MB face took 1.5 GB | 3eba23f | Fixed |
+| Packed copies of 32 MiB were outside promise 5, and seed 91005 broke `memory_budget` by 0.8 MB | 93b18d6 | Fixed: the limit is 8 MiB, and the rule is unchanged |
+| A 1 MB block took 0.4 s, not 0.05 s, when its sender also had a large tile of low priority | 622dfdd | Fixed: 0.03 s |
+| Seed 92002 broke `healthy_pair`. A rank woke from an 11 s stop, finished an old readmission, and then heard that the peer had given that session up | a385d48 | The rule was wrong, and was mended. A second model reviewed that |
+| By reading: a post of over 16 KiB can wait for the address space's lock, behind another buffer's page fault | 3eba23f | Narrowed, and a [known gap](../docs/promises.md#known-gaps) |
+
+## The runs
+
+Each round had 12 runs of chaos, of 30 to 80 s: the default load, hiccups, restarts, 150,000 messages a second,
+64 ranks, and both sanitizers. It also had 10 or 11 of the harness, some under the sanitizers, with 1.6 million
+operations and no violation. Under the thread sanitizer, the policy was altered to borrow more readily.
+
+| Commit | Seeds | Operations | Faults | Slowest error | Violations |
+|---|---|---|---|---|---|
+| 93b18d6 | Between 91001 and 91014 | 25,321,084 | 388 | 7.77 s | 1, above |
+| a385d48 | 91005, and between 92001 and 92014 | 24,055,667 | 306 | 7.80 s | 1, above |
+| 911118b | Between 93001 and 93014 | 22,934,557 | 335 | 7.79 s | 0 |
+| a579f4a | Between 94001 and 94014 | 22,928,718 | 344 | 7.78 s | 0 |
+
+Three earlier runs of the harness failed through its own faults. Two freed its state at `exit`, and one timed a
+receive whose send was not yet posted. In a fourth, on an overloaded link of 100 Mbit/s, five sends took over its
+limit of 15 s and then succeeded. None of these runs found the false loss on a slowing link that a579f4a mends.
+
+At a385d48, the complete programs of b4cc6e4's README and C page built and ran unchanged, as did its examples
+that need no MPI. Graph files and parts that fabbdf8 wrote gave the same digests, in all seven shapes.
+
+## The tests that had been changed
+
+| Change | Judgement |
+|---|---|
+| Chaos keeps its blocks out of the memory that it charges | Sound. It caught a planted leak of 64 KiB a tile after 9 s |
+| The bulk tests expect the receiver's verdict, and one about a paused receiver is gone | As strict: the deadline is the same, and a script sweeps that case |
+| `StallTimer` excuses attempts up to 5 s, not 5.6 s | That is the contract's bound, and a new test covers the rest |
+| The scripts' tile is 256 KiB larger | As strict: 200 KB of it is still pulled |
+| The grouping pause may last 1 ms, and the placement tests are new | They follow documented changes of design |
+| The window's tests run the real puller and supplier | Wider, but weaker in two ways: the urgent share may be 6% lower, and two tests bound the median queue in place of the mean |
+| The tests of borrowing skip on a busy host | Such a host checks no loan |
+| The simulator scales its SYN limit with the job, and keeps short turns apart from hiccups | Loosened after seeds failed. Both are new kinds of fault, and the old ones are unchanged |
