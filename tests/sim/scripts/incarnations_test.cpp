@@ -85,8 +85,9 @@ TEST(Incarnations, AnOldProcessThatWakesWithItsReaderConvincesItOfNothing) {
 /// The old process runs on and answers, and only the replacement's waiting call has the news.
 TEST(Incarnations, ARankThatWakesGivesTheReplacementsCallTimeToFinish) {
   for (const bool wakes_briefly : {false, true}) {
-    for (std::uint64_t seed = 1; seed <= draws; ++seed) {
-      Script script({.size = 2, .physics = {.latency = 100ms}, .warm_up = 9s, .seed = seed});
+    for (std::uint64_t seed = 1; seed <= 10 * draws; ++seed) {
+      const Physics uneven{.latency = 1ms, .jitter = wakes_briefly ? 300ms : 60ms};
+      Script script({.size = 2, .physics = uneven, .warm_up = 9s, .seed = seed});
       const Record& receive = script.receive(1, 0);
       if (wakes_briefly) {
         script.pause(1, 1500ms);
