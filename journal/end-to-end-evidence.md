@@ -152,3 +152,26 @@ Each gap restarted the 1.5 s that a flow must last, and so it seldom counted.
 |---|---|
 | Allow gaps of 1.4 s | 120 of 120 runs passed, but single bursts a second apart would count as a flow |
 | Let a gap of up to 1.5 s neither count nor end the flow | Chosen. 160 of 160 passed |
+
+## A million schedules
+
+At `a579f4a`, 125,000 seeds from each of 80,000,000, 81,000,000 and so on to 87,000,000. 129 failed, and none
+damaged, lost or repeated a message.
+
+| Rule | Seeds | What |
+|---|---|---|
+| `old_incarnation` | 80118937, 85017209 | **Wrong, and as old as the leases.** A rank slept through a replacement's `join`, woke, and renewed the running old process's lease after 50 ms. The replacement's waiting handshake took 55 to 65 ms. The wait is now 1 s |
+| | 83018788 | **Wrong.** With that mended, the join and one pause still passed for a habit of short bursts, and cut the wait to 0.25 s. It now takes three pauses in a row |
+| | 80111991, 84097375, 87000367 | A relay swallowed connections, and the replacement's call did not reach the running reader in 4 s. That looks like the undecidable case, which the checker does not recognise under a relay. They still fail |
+| `healthy_pair` | 80070167, 85048193, 87086673, 86118729, 80060942 | A repaired link that delivers does not clear the stall timer soon enough: that takes two acknowledgements of its own frames, and arriving frames do not count. Not mended. The first three need no relay or proxy |
+| | 85119602 | Both ends redial, each hangs up its own call, and that reset is the deciding fault. Not mended |
+| | 85121175 | Swallowed connections run into 4.8 s of noise. Not mended |
+| `error_deadline` | 116, such as 80021115, 81000391, 82020543 and 83000016 | 8 to 11.95 s. Not read |
+
+`Incarnations.ARankThatWakesGivesTheReplacementsCallTimeToFinish` keeps the first two rows. Its first
+version had a long, even path, and passed on the old rule too: the heartbeat was as slow as the handshake. It
+takes jitter.
+
+Of 1,000 large schedules, four runs of 125 finished within their time limit, and 28 of those 500 failed: 16
+`settles`, 4 `error_deadline` (up to 12.1 s) and 8 `healthy_pair` (52000, 52022, 52076, 52088, 52122, 53098, 53103,
+57031). The unfinished runs added two false losses, 51009 and 54039.
