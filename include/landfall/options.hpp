@@ -39,7 +39,7 @@ struct LANDFALL_API Options {
   std::chrono::milliseconds join_timeout{120'000};
 
   /// A silent peer is lost after about 1.3 times this, and errors follow a failure by at most 5/3.
-  /// A pause or cut under 5/6 of it fails nothing. A path must connect within 1/15 of it.
+  /// A pause or cut under 5/6 of it fails nothing. A round trip must take under 1/3 of it.
   std::chrono::milliseconds peer_timeout{6'000};
   /// An operation left unmatched for this long is explained in the log.
   std::chrono::milliseconds warn_after{60'000};
