@@ -391,10 +391,15 @@ operations and no violation. Under the thread sanitizer, the policy was altered 
 | a385d48 | 91005, and between 92001 and 92014 | 24,055,667 | 306 | 7.80 s | 1, above |
 | 911118b | Between 93001 and 93014 | 22,934,557 | 335 | 7.79 s | 0 |
 | a579f4a | Between 94001 and 94014 | 22,928,718 | 344 | 7.78 s | 0 |
+| 14efbf8 | Between 95001 and 95011 | 16,175,597 | 318 | 7.79 s | 0 |
+
+The last round was shorter: 10 runs of chaos, without the heavy load or 64 ranks, and 3 of the harness.
 
 Three earlier runs of the harness failed through its own faults. Two freed its state at `exit`, and one timed a
 receive whose send was not yet posted. In a fourth, on an overloaded link of 100 Mbit/s, five sends took over its
-limit of 15 s and then succeeded. None of these runs found the false loss on a slowing link that a579f4a mends.
+limit of 15 s and then succeeded. None of these runs found the false loss on a slowing link that a579f4a mends,
+or the lease that a woken rank renewed too soon, which the simulator found and 14efbf8 mends. The harness never
+runs an old process beside its replacement, so only chaos checks that.
 
 At a385d48, the complete programs of b4cc6e4's README and C page built and ran unchanged, as did its examples
 that need no MPI. Graph files and parts that fabbdf8 wrote gave the same digests, in all seven shapes.
