@@ -175,3 +175,9 @@ takes jitter.
 Of 1,000 large schedules, four runs of 125 finished within their time limit, and 28 of those 500 failed: 16
 `settles`, 4 `error_deadline` (up to 12.1 s) and 8 `healthy_pair` (52000, 52022, 52076, 52088, 52122, 53098, 53103,
 57031). The unfinished runs added two false losses, 51009 and 54039.
+
+## The dense start afterwards
+
+`all-pairs` on 512 ranks that share 16 cores, with default settings, gave the right digest in 21 of 21 runs at
+`a385d48`. It took 6.8 to 9.1 s, with a median of 7.9. Three runs of `b4cc6e4` between them took 6.55, 6.60 and 8.15 s.
+So it may have become a fifth slower. That was not profiled.
