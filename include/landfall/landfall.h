@@ -200,7 +200,7 @@ typedef struct landfall_post_options {
   size_t struct_size;
   int32_t priority;
   const char* label;
-  landfall_operation* operation;  ///< Out: the operation's name, for `landfall_cancel`.
+  landfall_operation* operation;  ///< Out, before the callback: its name for `landfall_cancel`.
 } landfall_post_options;
 
 typedef struct landfall_const_piece {

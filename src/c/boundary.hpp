@@ -7,6 +7,7 @@
 #include <string>
 
 #include "landfall/c_handles.hpp"
+#include "node/inner_posts.hpp"
 
 /// What every function of the C interface needs: handles, exceptions and arguments translated.
 namespace landfall::c {
@@ -79,17 +80,20 @@ void override_if_set(Field& field, Given given) {
   if (given) field = Field(given);
 }
 
-inline void report_id(OperationId id, landfall_operation* place) {
-  if (place != nullptr) *place = static_cast<landfall_operation>(id);
+/// Has the post store its id at `place`, which stays zero if it gets none. A store after the post
+/// could come after the callback, which may have freed the place.
+inline detail::Extras id_into(landfall_operation* place) {
+  if (place != nullptr) *place = static_cast<landfall_operation>(OperationId::none);
+  return {.id = place};
 }
 
-/// Calls `post` with the C++ form of `options`, and reports the id that it returns.
+/// Calls `post` with the C++ form of `options`.
 template <typename Post>
 landfall_code posted(const landfall_post_options* options, Post post) noexcept {
   return guarded([&] {
     const landfall_post_options known = read_versioned(options);
     const PostOptions given{known.priority, known.label != nullptr ? known.label : ""};
-    report_id(post(given), known.operation);
+    post(given, id_into(known.operation));
   });
 }
 

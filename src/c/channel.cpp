@@ -42,9 +42,10 @@ landfall_code landfall_send(const landfall_channel* channel, landfall_rank desti
                             landfall_tag tag, const void* data, size_t size,
                             landfall_callback callback, void* context,
                             const landfall_post_options* options) {
-  return posted(options, [&](PostOptions post) {
-    return unwrap(channel).send(destination, tag, to_buffer(data, size),
-                                to_callback(callback, context), post);
+  return posted(options, [&](PostOptions post, detail::Extras extras) {
+    const ConstBuffer block = to_buffer(data, size);
+    detail::send(unwrap(channel), destination, tag, {&block, 1}, to_callback(callback, context),
+                 post, extras);
   });
 }
 
@@ -52,9 +53,9 @@ landfall_code landfall_send_gather(const landfall_channel* channel, landfall_ran
                                    landfall_tag tag, const landfall_const_piece* pieces,
                                    size_t count, landfall_callback callback, void* context,
                                    const landfall_post_options* options) {
-  return posted(options, [&](PostOptions post) {
-    return unwrap(channel).send_gather(destination, tag, to_buffers(pieces, count),
-                                       to_callback(callback, context), post);
+  return posted(options, [&](PostOptions post, detail::Extras extras) {
+    detail::send(unwrap(channel), destination, tag, to_buffers(pieces, count),
+                 to_callback(callback, context), post, extras);
   });
 }
 
@@ -63,10 +64,9 @@ landfall_code landfall_send_copy(const landfall_channel* channel, landfall_rank 
                                  landfall_callback callback, void* context,
                                  const landfall_post_options* options) {
   ErrorCode refusal = ErrorCode::ok;  // A full budget is routine, so it costs no exception.
-  const landfall_code code = posted(options, [&](PostOptions post) {
+  const landfall_code code = posted(options, [&](PostOptions post, detail::Extras) {
     refusal = unwrap(channel).send_copy(destination, tag, to_buffer(data, size),
                                         to_callback(callback, context), post);
-    return OperationId::none;
   });
   return refusal == ErrorCode::ok ? code : record(refusal, meaning_of(refusal));
 }
@@ -82,9 +82,10 @@ landfall_code landfall_receive(const landfall_channel* channel, landfall_ranks s
                                landfall_tag tag, void* data, size_t size,
                                landfall_callback callback, void* context,
                                const landfall_post_options* options) {
-  return posted(options, [&](PostOptions post) {
-    return unwrap(channel).receive(to_sources(sources), tag, to_buffer(data, size),
-                                   to_callback(callback, context), post);
+  return posted(options, [&](PostOptions post, detail::Extras extras) {
+    const MutableBuffer buffer = to_buffer(data, size);
+    detail::receive(unwrap(channel), to_sources(sources), tag, {&buffer, 1},
+                    to_callback(callback, context), post, extras);
   });
 }
 
@@ -92,9 +93,9 @@ landfall_code landfall_receive_scatter(const landfall_channel* channel, landfall
                                        landfall_tag tag, const landfall_piece* pieces, size_t count,
                                        landfall_callback callback, void* context,
                                        const landfall_post_options* options) {
-  return posted(options, [&](PostOptions post) {
-    return unwrap(channel).receive_scatter(to_sources(sources), tag, to_buffers(pieces, count),
-                                           to_callback(callback, context), post);
+  return posted(options, [&](PostOptions post, detail::Extras extras) {
+    detail::receive(unwrap(channel), to_sources(sources), tag, to_buffers(pieces, count),
+                    to_callback(callback, context), post, extras);
   });
 }
 

@@ -81,11 +81,10 @@ landfall_code landfall_multicast(landfall_collectives* collectives, landfall_ran
                                  landfall_tag tag, const void* data, size_t size,
                                  landfall_callback callback, void* context,
                                  const landfall_post_options* options) {
-  return posted(options, [&](PostOptions post) {
+  return posted(options, [&](PostOptions post, detail::Extras) {
     unwrap(collectives)
         .multicast(to_sources(receivers), tag, to_buffer(data, size),
                    to_callback(callback, context), post);
-    return OperationId::none;
   });
 }
 
@@ -93,10 +92,9 @@ landfall_code landfall_receive_multicast(landfall_collectives* collectives, land
                                          landfall_ranks receivers, landfall_tag tag, void* data,
                                          size_t size, landfall_callback callback, void* context,
                                          const landfall_post_options* options) {
-  return posted(options, [&](PostOptions post) {
+  return posted(options, [&](PostOptions post, detail::Extras) {
     unwrap(collectives)
         .receive_multicast(root, to_sources(receivers), tag, to_buffer(data, size),
                            to_callback(callback, context), post);
-    return OperationId::none;
   });
 }

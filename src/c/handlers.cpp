@@ -61,9 +61,8 @@ landfall_code landfall_subscribe(const landfall_channel* channel, landfall_tag t
   };
   return guarded([&] {
     required(handler, "the handler");
-    report_id(unwrap(channel).subscribe(tag, to_limits(read_versioned(limits)), hand_over,
-                                        to_callback(ended, context)),
-              operation);
+    detail::subscribe(unwrap(channel), tag, to_limits(read_versioned(limits)), hand_over,
+                      to_callback(ended, context), id_into(operation));
   });
 }
 
@@ -80,9 +79,8 @@ landfall_code landfall_on_offer(const landfall_channel* channel, landfall_tag fi
   };
   return guarded([&] {
     required(handler, "the handler");
-    report_id(
-        unwrap(channel).on_offer({first_tag, last_tag}, hand_over, to_callback(ended, context)),
-        operation);
+    detail::on_offer(unwrap(channel), {first_tag, last_tag}, hand_over, to_callback(ended, context),
+                     id_into(operation));
   });
 }
 

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "node/core.hpp"
+#include "node/inner_posts.hpp"
 
 namespace landfall {
 namespace {
@@ -20,8 +21,23 @@ void address(Operation& operation, ChannelId channel, Sources peers, Tag tag,
   operation.set_label(options.label);
 }
 
-OperationId post_standing(detail::Core& core, ChannelId channel, protocol::Standing standing,
-                          bool is_valid, Callback ended) {
+/// Reaches the protected member, which a public header should not offer.
+struct Inside : Channel {
+  static const std::shared_ptr<detail::Core>& core_of(const Channel& channel) {
+    return channel.*&Inside::core_;
+  }
+};
+
+OperationId post(detail::Core& core, detail::Draft operation, detail::Extras extras) {
+  if (extras.id != nullptr) *extras.id = operation->id;
+  operation->alarm = extras.alarm;
+  operation->is_guard = extras.is_guard;
+  return core.post(std::move(operation));
+}
+
+OperationId post_standing(const Channel& channel, protocol::Standing standing, bool is_valid,
+                          Callback ended, detail::Extras extras) {
+  detail::Core& core = *Inside::core_of(channel);
   if (!is_valid) {
     core.refuse(std::move(ended), {.tag = standing.tags.first}, ErrorCode::invalid_argument,
                 "a standing receive needs a handler, at least one tag, and room for one message");
@@ -29,12 +45,73 @@ OperationId post_standing(detail::Core& core, ChannelId channel, protocol::Stand
   }
   detail::Draft operation = core.allocate(Kind::standing, ended);
   if (operation == nullptr) return OperationId::none;
-  address(*operation, channel, Sources::any(), standing.tags.first, {});
+  address(*operation, channel.id(), Sources::any(), standing.tags.first, {});
   operation->account = std::make_shared<protocol::Standing>(std::move(standing));
-  return core.post(std::move(operation));
+  return post(core, std::move(operation), extras);
 }
 
 }  // namespace
+
+namespace detail {
+
+OperationId send(const Channel& channel, Rank destination, Tag tag,
+                 std::span<const ConstBuffer> pieces, Callback callback, PostOptions options,
+                 Extras extras) {
+  Core& core = *Inside::core_of(channel);
+  Draft send = core.allocate(Kind::send, callback);
+  if (send == nullptr) return OperationId::none;
+  address(*send, channel.id(), destination, tag, options);
+  set_buffer(*send, pieces, core.eager_bytes);
+  return post(core, std::move(send), extras);
+}
+
+OperationId receive(const Channel& channel, Sources sources, Tag tag,
+                    std::span<const MutableBuffer> pieces, Callback callback, PostOptions options,
+                    Extras extras) {
+  Core& core = *Inside::core_of(channel);
+  Draft receive = core.allocate(Kind::receive, callback);
+  if (receive == nullptr) return OperationId::none;
+  address(*receive, channel.id(), std::move(sources), tag, options);
+  set_buffer(*receive, pieces);
+  return post(core, std::move(receive), extras);
+}
+
+// The handlers hold the core, and the core holds them only until they end, at the latest on close.
+
+OperationId subscribe(const Channel& channel, Tag tag, SubscriptionLimits limits,
+                      MessageHandler handler, Callback ended, Extras extras) {
+  const bool is_valid = handler && limits.messages > 0;
+  auto on_message = [core = Inside::core_of(channel), handler = std::move(handler)](
+                        Operation& message) { handler(Message(core, message)); };
+  return post_standing(channel,
+                       {.tags = {tag, tag}, .limits = limits, .on_message = std::move(on_message)},
+                       is_valid, std::move(ended), extras);
+}
+
+OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler, Callback ended,
+                     Extras extras) {
+  const bool is_valid = handler && tags.first <= tags.last;
+  auto on_offer = [core = Inside::core_of(channel), handler = std::move(handler)](
+                      std::uint64_t id, const protocol::Envelope& envelope) {
+    const protocol::Key& key = envelope.key;
+    handler(Offer(core, OperationId{id}, key.channel, key.peer, key.tag, envelope.size));
+  };
+  return post_standing(channel, {.tags = tags, .on_offer = std::move(on_offer)}, is_valid,
+                       std::move(ended), extras);
+}
+
+void push(const Channel& channel, Job& job) {
+  const std::shared_ptr<ReadyQueue> queue = Inside::core_of(channel)->queue;
+  queue->push(Batch(&job));
+}
+
+std::uint32_t generation_of(const Channel& channel) { return Inside::core_of(channel)->generation; }
+
+std::shared_ptr<void>& collectives_state_of(const Channel& channel) {
+  return Inside::core_of(channel)->collectives_state;
+}
+
+}  // namespace detail
 
 Rank Channel::rank() const { return core_->rank; }
 Rank Channel::size() const { return core_->size; }
@@ -47,11 +124,7 @@ OperationId Channel::send(Rank destination, Tag tag, ConstBuffer block, Callback
 
 OperationId Channel::send_gather(Rank destination, Tag tag, std::span<const ConstBuffer> pieces,
                                  Callback callback, PostOptions options) const {
-  detail::Draft send = core_->allocate(Kind::send, callback);
-  if (send == nullptr) return OperationId::none;
-  address(*send, id_, destination, tag, options);
-  detail::set_buffer(*send, pieces, core_->eager_bytes);
-  return core_->post(std::move(send));
+  return detail::send(*this, destination, tag, pieces, std::move(callback), options, {});
 }
 
 ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Callback callback,
@@ -95,35 +168,16 @@ OperationId Channel::receive(Sources sources, Tag tag, MutableBuffer buffer, Cal
 OperationId Channel::receive_scatter(Sources sources, Tag tag,
                                      std::span<const MutableBuffer> pieces, Callback callback,
                                      PostOptions options) const {
-  detail::Draft receive = core_->allocate(Kind::receive, callback);
-  if (receive == nullptr) return OperationId::none;
-  address(*receive, id_, std::move(sources), tag, options);
-  detail::set_buffer(*receive, pieces);
-  return core_->post(std::move(receive));
+  return detail::receive(*this, std::move(sources), tag, pieces, std::move(callback), options, {});
 }
-
-// The handlers hold the core, and the core holds them only until they end, at the latest on close.
 
 OperationId Channel::subscribe(Tag tag, SubscriptionLimits limits, MessageHandler handler,
                                Callback ended) const {
-  const bool is_valid = handler && limits.messages > 0;
-  auto on_message = [core = core_, handler = std::move(handler)](Operation& message) {
-    handler(Message(core, message));
-  };
-  return post_standing(*core_, id_,
-                       {.tags = {tag, tag}, .limits = limits, .on_message = std::move(on_message)},
-                       is_valid, std::move(ended));
+  return detail::subscribe(*this, tag, limits, std::move(handler), std::move(ended), {});
 }
 
 OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ended) const {
-  const bool is_valid = handler && tags.first <= tags.last;
-  auto on_offer = [core = core_, handler = std::move(handler)](std::uint64_t id,
-                                                               const protocol::Envelope& envelope) {
-    const protocol::Key& key = envelope.key;
-    handler(Offer(core, OperationId{id}, key.channel, key.peer, key.tag, envelope.size));
-  };
-  return post_standing(*core_, id_, {.tags = tags, .on_offer = std::move(on_offer)}, is_valid,
-                       std::move(ended));
+  return detail::on_offer(*this, tags, std::move(handler), std::move(ended), {});
 }
 
 Callback Channel::defer_post(Callback callback) const {

@@ -52,6 +52,7 @@ class Core : public std::enable_shared_from_this<Core> {
   const std::shared_ptr<DeferredPosts> deferred_posts = std::make_shared<DeferredPosts>(queue);
   /// Callbacks of `inspect` pile up behind long tasks, and usually write to the same place.
   const std::shared_ptr<ReadyQueue> inspections = OrderedQueue(*queue).shared_state();
+  std::shared_ptr<void> collectives_state;
   net::ControlLoop loop;
 
  private:

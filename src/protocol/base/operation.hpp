@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <span>
 #include <string>
@@ -88,6 +89,7 @@ struct Operation final : Job {
   Tag tag = 0;
   Sources sources = Sources::any();  ///< The destination of a send. Narrowed to one by a match.
   std::int32_t priority = 0;
+  bool is_guard = false;       ///< It only watches the members of its collective.
   std::uint64_t capacity = 0;  ///< Of `pieces`.
   std::uint64_t size = 0;      ///< Of the message.
   absl::InlinedVector<std::span<std::byte>, 1> pieces;
@@ -97,6 +99,7 @@ struct Operation final : Job {
   Action action = nullptr;
   Action on_completion = &call_back;
   Engine* engine = nullptr;
+  std::atomic<bool>* alarm = nullptr;  ///< Of the collective that this is part of.
   Clock::time_point posted_at{};
 
   // The engine's own.

@@ -44,10 +44,17 @@ CauseRef Messaging::obstacle_to(const Operation& operation) const {
 void Messaging::set_failure(Operation& operation, CauseRef cause) {
   if (operation.failure) return;
   operation.failure = std::move(cause);
-  if (!operation.names_one_peer()) return;
-  Peer& peer = engine_.peer(operation.peer());
-  operation.address = peer.member.endpoint;
-  ++peer.counters().failures;
+  if (operation.names_one_peer()) {
+    Peer& peer = engine_.peer(operation.peer());
+    operation.address = peer.member.endpoint;
+    if (!operation.is_guard) ++peer.counters().failures;
+  }
+  if (operation.alarm != nullptr && revocations_.handle_failed_step(operation)) {
+    backlog_.defer([this] {
+      revocations_.revoke_for_failed_steps();
+      return false;
+    });
+  }
 }
 
 void Messaging::end_session(Peer& peer, const CauseRef& cause, bool certain) {

@@ -5,18 +5,46 @@
 #include "protocol/engine.hpp"
 
 namespace landfall::protocol {
+namespace {
+
+Revocation revocation_of(ChannelId channel, Rank origin, std::string_view reason) {
+  return {channel, {{origin, std::string(reason.substr(0, wire::max_reason_bytes))}}};
+}
+
+}  // namespace
 
 Revocations::Revocations(Engine& engine) : engine_(engine), log_(engine.config()) {}
 
 void Revocations::revoke(ChannelId channel, Rank origin, std::string_view reason) {
-  revoke({channel, {{origin, std::string(reason.substr(0, wire::max_reason_bytes))}}});
+  revoke(revocation_of(channel, origin, reason));
 }
 
 void Revocations::revoke(const Revocation& revocation) {
   if (!engine_.messaging().obstacle_on(revocation.channel)) add(revocation);
 }
 
+bool Revocations::handle_failed_step(const Operation& step) {
+  const ErrorCode code = step.failure->code;
+  if (code == ErrorCode::cancelled) return false;
+  *step.alarm = true;
+  // Members may leave once their part is done, and a guard cannot tell whether it is.
+  const bool is_peers_fault =
+      code == ErrorCode::peer_lost || (code == ErrorCode::peer_left && !step.is_guard);
+  if (!is_peers_fault || failed_steps_.contains(step.channel)) return false;
+  failed_steps_[step.channel] = fmt::format("{} failed: {}", step.describe(), step.failure->text);
+  return true;
+}
+
+void Revocations::revoke_for_failed_steps() {
+  for (const auto& [channel, reason] : std::exchange(failed_steps_, {})) {
+    revoke(channel, engine_.self().rank(), reason);
+  }
+}
+
 void Revocations::handle_closing() {
+  for (const auto& [channel, reason] : std::exchange(failed_steps_, {})) {
+    if (!cause_for(channel)) add(revocation_of(channel, engine_.self().rank(), reason));
+  }
   for (const ChannelId channel : engine_.ledger().channels_to_revoke_on_close()) {
     if (cause_for(channel)) continue;
     add({channel, {{engine_.self().rank(), "it closed its node before doing its part"}}});

@@ -20,6 +20,10 @@ class Revocations {
   bool handle_frame(const wire::Frame& frame, std::span<const std::byte> payload);
   void revoke_on_restart(ChannelId channel, const Sources& peers);
   void handle_restart(Rank rank);
+  /// Raises the alarm of the step's collective. True if its channel is now due to be revoked, which
+  /// `revoke_for_failed_steps` does: that fails other operations, so it cannot be done from here.
+  bool handle_failed_step(const Operation& step);
+  void revoke_for_failed_steps();
   void handle_closing();
   /// Null unless the channel is revoked.
   [[nodiscard]] CauseRef cause_for(ChannelId channel) const;
@@ -43,6 +47,7 @@ class Revocations {
       make_cause(ErrorCode::revoked, "the channel was revoked, too long ago to say why");
   CauseRef exhausted_;
   std::map<ChannelId, Sources> ended_by_restart_of_;
+  std::map<ChannelId, std::string> failed_steps_;  ///< With the reason to give.
 };
 
 }  // namespace landfall::protocol

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "landfall/channel.hpp"
+
+/// A channel's posts, with what the collectives and the C interface need beyond what programs get.
+namespace landfall::detail {
+
+struct Extras {
+  /// Gets the operation's id before the callback can run, and so before it can free this place.
+  std::uint64_t* id = nullptr;
+  /// Makes the post part of a collective. Its failure sets this at once, with no worker's help, and
+  /// revokes the channel if a peer is the cause. It must last until the callback has run.
+  std::atomic<bool>* alarm = nullptr;
+  /// A receive that only watches a collective's members. Nothing is sent to it.
+  bool is_guard = false;
+};
+
+OperationId send(const Channel& channel, Rank destination, Tag tag,
+                 std::span<const ConstBuffer> pieces, Callback callback, PostOptions options,
+                 Extras extras);
+OperationId receive(const Channel& channel, Sources sources, Tag tag,
+                    std::span<const MutableBuffer> pieces, Callback callback, PostOptions options,
+                    Extras extras);
+OperationId subscribe(const Channel& channel, Tag tag, SubscriptionLimits limits,
+                      MessageHandler handler, Callback ended, Extras extras);
+OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler, Callback ended,
+                     Extras extras);
+
+/// Hands a job to the node's workers, even if the program's queue object has been destroyed.
+void push(const Channel& channel, Job& job);
+std::uint32_t generation_of(const Channel& channel);
+/// What all the collectives of one node share. The first of them, made while joining, sets it.
+std::shared_ptr<void>& collectives_state_of(const Channel& channel);
+
+}  // namespace landfall::detail

@@ -1,0 +1,68 @@
+#include "landfall/c_handles.hpp"
+#include "tests/support/nodes.hpp"
+#include "tests/support/transfer.hpp"
+
+namespace landfall::test {
+namespace {
+
+landfall_node* join_alone(landfall_queue* queue) {
+  landfall_options alone{};
+  alone.struct_size = sizeof alone;
+  alone.ignore_environment = true;
+  landfall_node* node = nullptr;
+  EXPECT_EQ(landfall_join(&alone, queue, &node), landfall_ok);
+  return node;
+}
+
+/// A request that its callback gives up, and that is then used for something else.
+struct Request {
+  static constexpr landfall_operation reused = 0x5a5a'5a5a'5a5a'5a5a;
+
+  static void give_up(void* self, const landfall_completion*) {
+    auto& request = *static_cast<Request*>(self);
+    request.id_in_callback = std::exchange(request.id, reused);
+  }
+
+  landfall_operation id = 0;
+  landfall_operation id_in_callback = 0;
+};
+
+// A closed node completes a post before it returns, and this queue runs the callback at once.
+TEST(CLifetimes, AnOperationsIdIsStoredBeforeItsCallbackRuns) {
+  const auto run_at_once = [](void*, landfall_job* job, std::size_t) {
+    while (job != nullptr) landfall_job_run(std::exchange(job, landfall_job_next(job)));
+  };
+  landfall_queue* queue = nullptr;
+  ASSERT_EQ(landfall_queue_create(run_at_once, nullptr, &queue), landfall_ok);
+  landfall_node* const node = join_alone(queue);
+  ASSERT_EQ(landfall_close(node), landfall_ok);
+  const landfall_channel* const channel = landfall_node_channel(node);
+
+  std::array<Request, 6> requests;
+  std::array<landfall_post_options, 4> options{};
+  for (std::size_t i = 0; i < options.size(); ++i) {
+    options[i].struct_size = sizeof options[i];
+    options[i].operation = &requests[i].id;
+  }
+  auto& [sent, gathered, received, scattered, subscribed, offered] = requests;
+  const auto& [sending, gathering, receiving, scattering] = options;
+  landfall_send(channel, 0, 1, nullptr, 0, Request::give_up, &sent, &sending);
+  landfall_send_gather(channel, 0, 1, nullptr, 0, Request::give_up, &gathered, &gathering);
+  landfall_receive(channel, landfall_any(), 1, nullptr, 0, Request::give_up, &received, &receiving);
+  landfall_receive_scatter(channel, landfall_any(), 1, nullptr, 0, Request::give_up, &scattered,
+                           &scattering);
+  landfall_subscribe(
+      channel, 1, nullptr, [](void*, landfall_message) {}, Request::give_up, &subscribed,
+      &subscribed.id);
+  landfall_on_offer(
+      channel, 1, 1, [](void*, landfall_offer) {}, Request::give_up, &offered, &offered.id);
+  for (const Request& request : requests) {
+    EXPECT_NE(request.id_in_callback, 0);
+    EXPECT_EQ(request.id, Request::reused);
+  }
+  landfall_node_free(node);
+  landfall_queue_free(queue);
+}
+
+}  // namespace
+}  // namespace landfall::test
