@@ -8,8 +8,8 @@
 namespace landfall::wire {
 namespace {
 
-std::uint32_t checksum_of(const Frame& frame) {
-  return checksum(bytes_of(frame).first(offsetof(Frame, header_checksum)));
+std::uint32_t checksum_of(const Frame& frame, Position position) {
+  return checksum(bytes_of(frame).first(offsetof(Frame, header_checksum))) ^ position;
 }
 
 std::uint64_t payload_bytes_of(const Frame& frame) {
@@ -22,19 +22,31 @@ std::uint64_t payload_bytes_of(const Frame& frame) {
 
 }  // namespace
 
-void seal(Frame& frame) { frame.header_checksum = checksum_of(frame); }
+void seal(Frame& frame, Position position) { frame.header_checksum = checksum_of(frame, position); }
 
-bool is_intact(const Frame& frame) { return frame.header_checksum == checksum_of(frame); }
+Position seal_all(std::span<std::byte> frames, Position first) {
+  for (; !frames.empty(); frames = frames.subspan(frame_length(frames))) {
+    auto frame = load<Frame>(frames);
+    seal(frame, first++);
+    std::memcpy(frames.data(), &frame, sizeof frame);
+  }
+  return first;
+}
+
+bool is_intact(const Frame& frame, Position position) {
+  return frame.header_checksum == checksum_of(frame, position);
+}
 
 std::uint64_t frame_length(std::span<const std::byte> bytes) {
   return sizeof(Frame) + (bytes.size() < sizeof(Frame) ? 0 : payload_bytes_of(load<Frame>(bytes)));
 }
 
-Parsed parse(std::span<const std::byte> bytes) {
+Parsed parse(std::span<const std::byte> bytes, Position position) {
   if (bytes.size() < sizeof(Frame)) return {};
   const auto frame = load<Frame>(bytes);
   const std::uint64_t payload_bytes = payload_bytes_of(frame);
-  if (!is_intact(frame) || payload_bytes > max_eager_bytes) return {Parsed::Status::corrupt};
+  if (!is_intact(frame, position) || payload_bytes > max_eager_bytes)
+    return {Parsed::Status::corrupt};
   if (bytes.size() < sizeof frame + payload_bytes) return {};
 
   const auto payload = bytes.subspan(sizeof frame, payload_bytes);
@@ -57,7 +69,6 @@ void FrameWriter::add_gathered(Frame frame, std::span<const std::span<std::byte>
 
 void FrameWriter::finish(Frame frame, std::size_t payload_bytes) {
   frame.payload_checksum = checksum(space_.subspan(used_ + sizeof frame, payload_bytes));
-  seal(frame);
   std::memcpy(&space_[used_], &frame, sizeof frame);
   used_ += sizeof frame + payload_bytes;
 }

@@ -69,9 +69,15 @@ static_assert(Packed<Frame> && sizeof(Frame) == 48);
 
 constexpr bool is_numbered(FrameType type) { return type >= FrameType::eager; }
 
+/// Counts the frames in one direction of a connection, from a start of its own. It is not sent, but
+/// the header's checksum covers it, so a frame that is missing, repeated or astray shows as damage.
+using Position = std::uint32_t;
+
 /// Sets the header's checksum.
-void seal(Frame& frame);
-bool is_intact(const Frame& frame);
+void seal(Frame& frame, Position position);
+/// Likewise for each of the frames that a FrameWriter has laid out. Returns the next position.
+Position seal_all(std::span<std::byte> frames, Position first);
+bool is_intact(const Frame& frame, Position position);
 
 struct Parsed {
   enum class Status : std::uint8_t { whole, incomplete, corrupt };
@@ -87,9 +93,9 @@ struct Parsed {
 std::uint64_t frame_length(std::span<const std::byte> bytes);
 
 /// Reads and verifies the frame at the front of `bytes`. Chunks are read in place instead.
-Parsed parse(std::span<const std::byte> bytes);
+Parsed parse(std::span<const std::byte> bytes, Position position);
 
-/// Lays frames out one after another in memory that the caller provides.
+/// Lays frames out one after another in memory that the caller provides. They are not yet sealed.
 class FrameWriter {
  public:
   explicit FrameWriter(std::span<std::byte> space) : space_(space) {}
@@ -98,7 +104,7 @@ class FrameWriter {
   [[nodiscard]] bool has_room() const {
     return space_.size() - used_ >= 2 * sizeof(Frame) + max_eager_bytes;
   }
-  [[nodiscard]] std::span<const std::byte> bytes() const { return space_.first(used_); }
+  [[nodiscard]] std::span<std::byte> bytes() const { return space_.first(used_); }
 
   void add(Frame frame, std::span<const std::byte> payload = {});
   void add_gathered(Frame frame, std::span<const std::span<std::byte>> pieces);

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <string>
 
+#include "wire/frame.hpp"
 #include "wire/layout.hpp"
 #include "wire/member.hpp"
 
@@ -13,7 +14,7 @@
 // Greeting signed over the challenge's nonce, and the acceptor one signed over the dialler's.
 namespace landfall::wire {
 
-inline constexpr std::uint32_t version = 4;
+inline constexpr std::uint32_t version = 5;
 
 /// How long a proof that a process runs lets its messages be delivered. A replacement waits this
 /// long for the ranks that it cannot reach, so it is the same on all, whatever their options.
@@ -101,6 +102,9 @@ struct Greeting {
   Nonce nonce{};
   std::array<std::uint8_t, 32> signature{};
 };
+
+/// Of the first frame that follows a greeting with this nonce.
+inline Position first_position(const Nonce& nonce) { return load<Position>(bytes_of(nonce)); }
 
 void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce);
 bool is_signed(const Greeting& greeting, const Secret& secret, const Nonce& my_nonce);

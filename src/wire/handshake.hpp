@@ -53,6 +53,7 @@ class Handshake {
   [[nodiscard]] Stage stage() const { return stage_; }
   [[nodiscard]] bool finished() const { return stage_ == Stage::done && output().empty(); }
   [[nodiscard]] const std::string& problem() const { return problem_; }
+  [[nodiscard]] const Nonce& nonce() const { return nonce_; }
   [[nodiscard]] const Letter& sent() const { return mine_; }
   [[nodiscard]] Letter& received() { return received_; }
 

@@ -9,13 +9,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
   using namespace landfall;
   std::vector<std::byte> bytes(data, data + size);
   const auto parse_within_bounds = [&] {
-    const wire::Parsed parsed = wire::parse(bytes);
+    const wire::Parsed parsed = wire::parse(bytes, 0);
     if (parsed.status == wire::Parsed::Status::whole && parsed.length() > size) std::abort();
   };
   parse_within_bounds();
   if (size >= sizeof(wire::Frame)) {
     auto frame = wire::load<wire::Frame>(bytes);
-    wire::seal(frame);
+    wire::seal(frame, 0);
     std::memcpy(bytes.data(), &frame, sizeof frame);
     parse_within_bounds();
   }

@@ -129,7 +129,7 @@ class Duel {
     }
     std::vector<std::byte> space(sizeof frame + payload.size());
     wire::FrameWriter(space).add(frame, payload);
-    if (Caller* const line = lines_[static_cast<std::size_t>(purpose)]) line->send(space);
+    if (Caller* const line = lines_[static_cast<std::size_t>(purpose)]) line->send_frame(space);
   }
 
   std::vector<std::byte> health_payload(FrameType type) {

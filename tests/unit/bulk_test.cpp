@@ -231,12 +231,14 @@ TEST(BulkStreams, ThatASenderHangsUpOnForWantOfSocketsAreNoFault) {
 TEST(BulkStreams, AreClosedByASenderThatIsGrantedTooMuch) {
   BulkRig rig(2);
   const auto connection = rig.connect(receiver, sender);
-  wire::Frame grant{.type = wire::FrameType::grant, .id = 1, .size = 1};
-  wire::seal(grant);
-  for (std::size_t i = 0; i < max_chunks_per_stream; ++i) connection->write(wire::bytes_of(grant));
+  const auto grant = [&] {
+    connection->hold({.type = wire::FrameType::grant, .id = 1, .size = 1});
+    connection->write();
+  };
+  for (std::size_t i = 0; i < max_chunks_per_stream; ++i) grant();
   rig.run_for(1s);
   EXPECT_EQ(rig.host(sender).sockets.size(), 1U);
-  connection->write(wire::bytes_of(grant));
+  grant();
   rig.run_for(1s);
   EXPECT_EQ(rig.host(sender).sockets.size(), 0U);
 }

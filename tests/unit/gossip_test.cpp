@@ -33,14 +33,16 @@ class Talker final : public Gossip::Listener {
     conversation_with(to).owes_heartbeat = true;
     for (;;) {
       wire::FrameWriter writer(space);
-      if (!gossip.write(conversation_with(to), clock(at), writer)) return all;
+      if (!gossip.write(conversation_with(to), clock(at), writer)) break;
       std::ranges::copy(writer.bytes(), std::back_inserter(all));
     }
+    wire::seal_all(all, 0);
+    return all;
   }
 
   bool read(Rank from, std::span<const std::byte> bytes, Duration at) {
-    while (!bytes.empty()) {
-      const wire::Parsed parsed = wire::parse(bytes);
+    for (wire::Position position = 0; !bytes.empty(); ++position) {
+      const wire::Parsed parsed = wire::parse(bytes, position);
       if (parsed.status != wire::Parsed::Status::whole ||
           !gossip.read(conversation_with(from), parsed.frame, parsed.payload, clock(at))) {
         return false;

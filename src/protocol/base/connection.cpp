@@ -36,6 +36,11 @@ void Connection::hold(std::span<const std::byte> bytes) {
   unwritten_.insert(unwritten_.end(), bytes.begin(), bytes.end());
 }
 
+void Connection::hold(wire::Frame header) {
+  seal(header);
+  hold(wire::bytes_of(header));
+}
+
 int Connection::write(std::span<const std::byte> bytes) {
   if (unwritten_.empty() && bytes.empty()) return 0;
   const std::array parts{iovec_of(unwritten_), iovec_of(bytes)};
@@ -49,9 +54,14 @@ int Connection::write(std::span<const std::byte> bytes) {
 }
 
 void Connection::hang_up() {
-  wire::Frame frame{.type = wire::FrameType::hang_up};
-  wire::seal(frame);
-  write(wire::bytes_of(frame));
+  hold({.type = wire::FrameType::hang_up});
+  write();
+}
+
+wire::Parsed Connection::parse(std::span<const std::byte> bytes) {
+  const wire::Parsed parsed = wire::parse(bytes, next_read_);
+  if (parsed.status == wire::Parsed::Status::whole) ++next_read_;
+  return parsed;
 }
 
 Moved Connection::read(std::span<std::byte> scratch, std::span<const std::byte>& available,

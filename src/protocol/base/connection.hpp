@@ -27,8 +27,24 @@ class Connection {
   void move_to(LoopIndex loop);
   void await_writable(bool wanted);
 
+  /// The handshake says where the count of each direction's frames starts.
+  void write_from(wire::Position first) { next_written_ = first; }
+  void read_from(wire::Position first) { next_read_ = first; }
+  /// Gives frames their places. They must be the next that are held or written.
+  void seal(wire::Frame& header) { wire::seal(header, next_written_++); }
+  std::span<const std::byte> seal(std::span<std::byte> frames) {
+    next_written_ = wire::seal_all(frames, next_written_);
+    return frames;
+  }
+  /// Takes the next frame from the front of `bytes`, if it is whole.
+  wire::Parsed parse(std::span<const std::byte> bytes);
+  /// Takes the next header. False if it is damaged or out of place.
+  bool verify(const wire::Frame& header) { return wire::is_intact(header, next_read_++); }
+
   /// Keeps `bytes` to go ahead of the next write.
   void hold(std::span<const std::byte> bytes);
+  /// Seals it first.
+  void hold(wire::Frame header);
   /// Writes what is held and then `bytes`, and holds the rest. Returns an errno value, or 0.
   int write(std::span<const std::byte> bytes = {});
   /// Says, as far as the socket takes it, that the close which follows is no fault.
@@ -49,6 +65,8 @@ class Connection {
   Token token_;
   LoopIndex loop_;
   bool awaits_writable_ = false;
+  wire::Position next_written_ = 0;
+  wire::Position next_read_ = 0;
   std::vector<std::byte> unwritten_;
   std::vector<std::byte> partial_;
 };

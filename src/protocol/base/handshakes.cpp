@@ -55,6 +55,7 @@ void Handshakes::add(std::unique_ptr<Socket> socket, wire::Handshake handshake, 
   if (first != 0) find(first)->rival = token;
   Pending pending{Connection(std::move(socket), token, loop_), std::move(handshake), clock_.now(),
                   was_dialled, first};
+  pending.connection.write_from(wire::first_position(pending.handshake.nonce()));
   advance(pending_.emplace(token, std::move(pending)).first->second, false);
 }
 
@@ -166,6 +167,7 @@ void Handshakes::finish(Pending& pending) {
   Pending done = remove(pending);
   const wire::Greeting& mine = done.handshake.sent().greeting;
   if (!done.was_dialled && mine.verdict != wire::Verdict::accepted) return;
+  done.connection.read_from(wire::first_position(done.handshake.received().greeting.nonce));
   owner_.handle_greeted({std::move(done.connection), mine, done.handshake.received().greeting,
                          std::move(done.handshake.received().report), done.began});
 }

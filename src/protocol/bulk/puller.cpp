@@ -37,14 +37,14 @@ bool has_delivered(const Chunk& chunk) {
   return chunk.payload == Payload::buffer && chunk.header.code == ErrorCode::ok;
 }
 
-bool is_hang_up(const Chunk& chunk) {
-  return chunk.moved_bytes == sizeof chunk.header && wire::is_intact(chunk.header) &&
+bool is_hang_up(const Chunk& chunk, Connection& connection) {
+  return chunk.moved_bytes == sizeof chunk.header && connection.verify(chunk.header) &&
          chunk.header.type == wire::FrameType::hang_up;
 }
 
-bool is_as_granted(const Chunk& chunk) {
+bool is_as_granted(const Chunk& chunk, Connection& connection) {
   const wire::Frame& header = chunk.header;
-  return wire::is_intact(header) && header.type == wire::FrameType::chunk &&
+  return connection.verify(header) && header.type == wire::FrameType::chunk &&
          header.id == chunk.transfer->message_id && header.tag == chunk.offset &&
          header.size == chunk.size &&
          (!has_delivered(chunk) || header.payload_checksum == chunk.checksum);
@@ -182,7 +182,8 @@ void Puller::read_chunks(PullStream& stream) {
   if (stream.doomed || is_local_error(moved.error)) return close(stream);
   if (moved.error != 0) {
     // A sender that is short of sockets closes streams that it has served, and hangs up idle ones.
-    if (stream.chunks_done > 0 || is_hang_up(stream.chunks.front())) return discard(stream);
+    if (stream.chunks_done > 0 || is_hang_up(stream.chunks.front(), *stream.connection))
+      return discard(stream);
     return fail(stream, "a reset connection");
   }
   if (moved.bytes > 0) {
@@ -192,7 +193,7 @@ void Puller::read_chunks(PullStream& stream) {
 
   const Time now = host_.clock();
   while (!stream.chunks.empty() && stream.chunks.front().bytes_to_move() == 0) {
-    if (!is_as_granted(stream.chunks.front())) {
+    if (!is_as_granted(stream.chunks.front(), *stream.connection)) {
       host_.tell_engine([peer = stream.peer](BulkClient& engine) { engine.note_corruption(peer); });
       return fail(stream, "corrupt data");
     }

@@ -154,16 +154,14 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   source.last_grant = ++grants_;
   source.ticks_passed_over = 0;
 
-  wire::Frame frame{.type = wire::FrameType::grant,
-                    .channel = rivals_of(source, chunk.urgency),
-                    .tag = chunk.offset,
-                    .id = pull.message_id,
-                    .size = size,
-                    .priority = pull.priority,
-                    .extra = stream.chunks_done};
+  stream.connection->hold({.type = wire::FrameType::grant,
+                           .channel = rivals_of(source, chunk.urgency),
+                           .tag = chunk.offset,
+                           .id = pull.message_id,
+                           .size = size,
+                           .priority = pull.priority,
+                           .extra = stream.chunks_done});
   stream.owes_receipt = false;
-  wire::seal(frame);
-  stream.connection->hold(wire::bytes_of(frame));
   flush_later(stream);
 
   range = {range.offset + size, range.size - size};

@@ -242,9 +242,7 @@ void Puller::flush_streams() {
     stream.to_flush = false;
     if (stream.in_use) continue;  // Its mover asks again when the read returns.
     if (std::exchange(stream.owes_receipt, false)) {
-      wire::Frame receipt{.type = wire::FrameType::receipt, .extra = stream.chunks_done};
-      wire::seal(receipt);
-      stream.connection->hold(wire::bytes_of(receipt));
+      stream.connection->hold({.type = wire::FrameType::receipt, .extra = stream.chunks_done});
     }
     tune(stream);
     if (stream.connection->write() != 0) stream.write_failed = true;

@@ -24,7 +24,7 @@ struct Report {
 };
 
 /// Checksums each new chunk, which also brings it into cache for the kernel's copy.
-Moved write_run(Socket& socket, const ChunkRun& run, const Report& report) {
+Moved write_run(Connection& connection, const ChunkRun& run, const Report& report) {
   for (Chunk* chunk : run.chunks()) {
     if (chunk->header.type == wire::FrameType::chunk) continue;
     chunk->add_to_checksum(0, chunk->size);
@@ -37,9 +37,9 @@ Moved write_run(Socket& socket, const ChunkRun& run, const Report& report) {
                      .size = chunk->size,
                      .extra = report.rivals,
                      .payload_checksum = chunk->checksum};
-    wire::seal(chunk->header);
+    connection.seal(chunk->header);
   }
-  const Moved moved = socket.write(run.unmoved_memory(zeros));
+  const Moved moved = connection.socket().write(run.unmoved_memory(zeros));
   std::uint64_t left = moved.bytes;
   for (Chunk* chunk : run.chunks()) {
     const std::uint64_t taken = std::min(left, chunk->bytes_to_move());
@@ -171,7 +171,7 @@ void Supplier::read_grants(SupplyStream& stream) {
 
 bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
   const std::uint32_t arrived = frame.extra - stream.chunks_done;
-  if (!wire::is_intact(frame) || arrived > stream.written) return false;
+  if (!stream.connection->verify(frame) || arrived > stream.written) return false;
   for (std::uint32_t i = 0; i < arrived; ++i) {
     window_.arrive(stream.chunks.front().flight, now);
     stream.chunks.pop_front();
@@ -267,7 +267,6 @@ bool Supplier::write_some(LoopIndex loop) {
 
   const ChunkRun run(stream.chunks, stream.written, stream.admitted);
   if (!check_pages(stream, run)) return true;
-  Socket& socket = stream.connection->socket();
   tune(stream, now);
   const auto flows = static_cast<std::uint16_t>(stream.receiver->busy_streams());
   recent_flows_ = std::max(recent_flows_, flows);
@@ -275,7 +274,7 @@ bool Supplier::write_some(LoopIndex loop) {
   const Report report{
       .round_trip = stream.round_trip, .rivals = rivals_of(stream), .flows = most_flows_};
   const Moved moved = move_unlocked(host_, stream, stream.written + run.chunks().size(),
-                                    [&] { return write_run(socket, run, report); });
+                                    [&] { return write_run(*stream.connection, run, report); });
   note_written(stream, moved.bytes, now);
 
   for (Chunk* chunk : run.chunks()) {

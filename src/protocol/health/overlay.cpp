@@ -156,7 +156,7 @@ void Overlay::read(Link& link) {
   if (moved.bytes > 0) link.heard_at = clock_.awake();
 
   while (roster_.is_current(link.rank(), link.life)) {
-    const wire::Parsed parsed = wire::parse(bytes);
+    const wire::Parsed parsed = link.connection.parse(bytes);
     if (parsed.status == wire::Parsed::Status::incomplete) return link.connection.keep(bytes);
     if (parsed.frame.type == FrameType::hang_up) break;
     if (parsed.status == wire::Parsed::Status::corrupt || !take(link, parsed)) {
@@ -199,7 +199,7 @@ void Overlay::route(const wire::Notice& notice, std::string_view why) {
   payload += why;
   wire::FrameWriter frame = writer();
   frame.add({.type = FrameType::loss, .size = payload.size()}, std::as_bytes(std::span(payload)));
-  link->connection.hold(frame.bytes());
+  link->connection.hold(link->connection.seal(frame.bytes()));
 }
 
 Duration Overlay::period() const { return topology_.ticks_between_heartbeats() * config_.pace(); }
@@ -224,7 +224,7 @@ void Overlay::flush(Link& link) {
   while (has_more && connection.held_bytes() < most_bytes_at_once) {
     wire::FrameWriter frames = writer();
     has_more = gossip_.write(link.conversation, clock_.wall(), frames);
-    connection.hold(frames.bytes());
+    connection.hold(connection.seal(frames.bytes()));
   }
   // An error shows on the reading side too, after any last words that are still unread.
   const int error = connection.write();

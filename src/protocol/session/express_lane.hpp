@@ -47,6 +47,8 @@ class ExpressLane {
     return (state & free) != 0 &&
            state_.compare_exchange_strong(state, reinterpret_cast<std::uintptr_t>(&send) | writing);
   }
+  /// After a claim, since only that settles their places on the connection.
+  std::span<const std::byte> seal(std::span<std::byte> frames) { return connection_->seal(frames); }
   /// After a claim: makes `write` close the lane, and so wake the engine.
   void close_after_write() { credit_ = 1; }
 

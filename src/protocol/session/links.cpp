@@ -146,7 +146,7 @@ std::span<const std::byte> Links::claim_lane(Operation& send, ExpressLane::Space
   }
   if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
   if (!is_whole || next_look_.load() == never) lane.close_after_write();
-  return writer.bytes();
+  return lane.seal(writer.bytes());
 }
 
 void Links::recall_used_lanes() {
@@ -188,8 +188,8 @@ void Links::read(Peer& peer) {
 
 std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::byte> bytes) {
   const bool is_self = engine_.is_self(peer);
-  while (is_self || peer.link) {
-    const wire::Parsed parsed = wire::parse(bytes);
+  for (wire::Position own = 0; is_self || peer.link; ++own) {
+    const wire::Parsed parsed = is_self ? wire::parse(bytes, own) : peer.link->parse(bytes);
     if (parsed.status == wire::Parsed::Status::incomplete) break;
     bytes = bytes.subspan(parsed.length());
 
@@ -314,6 +314,7 @@ void Links::flush(Peer& peer) {
     if (!peer.is_live()) peer.stream = {};
     if (!peer.is_live()) return;
     write_stream(peer, writer);
+    wire::seal_all(writer.bytes(), 0);
     take_frames(peer, writer.bytes());
     peer.stream.acknowledge(peer.stream.sent);
     engine_.messaging().handle_acknowledged(peer);
@@ -340,11 +341,11 @@ void Links::flush(Peer& peer) {
     if (link.synced && !link.retiring) write_stream(peer, writer);
     write_link_frames(peer, writer);
     if (hold) {
-      link.hold(writer.bytes());
+      link.hold(link.seal(writer.bytes()));
     } else {
       link.held_until = never;
       peer.holding_confirms.unlink();
-      error = link.write(writer.bytes());
+      error = link.write(link.seal(writer.bytes()));
     }
   }
   // Reading finds the error too, after any last words that explain it.

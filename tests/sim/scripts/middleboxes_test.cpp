@@ -33,6 +33,29 @@ TEST(Relays, ThatStopForwardingOneDirectionOfAnyConnectionCostOnlyTime) {
   }
 }
 
+/// The write is one of heartbeats, records, confirmations, grants or chunks, each in its turn.
+TEST(Relays, ThatLoseOrRepeatOneWriteCostOnlyTime) {
+  for (const unsigned copies : {0, 2}) {
+    for (const Rank from : {0, 1}) {
+      for (int write = 1; write < 30 && !HasFailure(); ++write) {
+        SCOPED_TRACE(fmt::format("{} copies of write {} from {}", copies, write, from));
+        Script script({});
+        Path& path = script.network().path(from, 1 - from);
+        path.writes_to_mishap = write;
+        path.copies = copies;
+        std::vector<Transfer> transfers;
+        for (std::uint64_t number = 0; number < 12; ++number) {
+          transfers.push_back(script.transfer(0, 1, number % 6 == 5 ? tile_bytes : 100 + number));
+          script.run_for(50ms);
+        }
+        script.run_for(outage);
+        EXPECT_EQ(path.writes_to_mishap, 0);
+        EXPECT_THAT(transfers, Each(Arrived()));
+      }
+    }
+  }
+}
+
 TEST(Relays, ThatSwallowTheOnlyHeartbeatsLoseNobody) {
   for (const Rank from : {0, 1}) {
     Script script({});

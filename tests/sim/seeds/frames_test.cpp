@@ -9,6 +9,8 @@ namespace {
 
 using Status = wire::Parsed::Status;
 
+constexpr wire::Position position = 7;
+
 /// Any header at all, sealed, with a payload if its type has one.
 std::vector<std::byte> any_frame() {
   auto frame = std::bit_cast<wire::Frame>(*rc::gen::arbitrary<std::array<std::uint64_t, 6>>());
@@ -16,7 +18,7 @@ std::vector<std::byte> any_frame() {
   using enum wire::FrameType;
   frame.type = *rc::gen::element(eager, heartbeat, revoke, frame.type);
   if (frame.type == eager || (frame.type >= heartbeat && frame.type <= loss) ||
-      frame.type == revoke) {
+      frame.type == revoke || frame.type == push) {
     for (const auto byte : *rc::gen::arbitrary<std::vector<std::uint8_t>>()) {
       payload.push_back(std::byte{byte});
     }
@@ -24,6 +26,7 @@ std::vector<std::byte> any_frame() {
   }
   std::vector<std::byte> bytes(sizeof frame + payload.size());
   wire::FrameWriter(bytes).add(frame, payload);
+  wire::seal_all(bytes, position);
   return bytes;
 }
 
@@ -32,7 +35,7 @@ TEST(Frames, ParseAsWrittenWhateverFollows) {
     const std::vector<std::byte> written = any_frame();
     std::vector<std::byte> stream = written;
     stream.resize(written.size() + extra_bytes, std::byte{extra_bytes});
-    const wire::Parsed parsed = wire::parse(stream);
+    const wire::Parsed parsed = wire::parse(stream, position);
     RC_ASSERT(parsed.status == Status::whole);
     RC_ASSERT(parsed.length() == written.size());
     RC_ASSERT(std::ranges::equal(wire::bytes_of(parsed.frame),
@@ -45,7 +48,7 @@ TEST(Frames, CutShortAreIncomplete) {
   test::expect_property([] {
     const std::vector<std::byte> bytes = any_frame();
     for (std::size_t size = 0; size < bytes.size(); ++size) {
-      RC_ASSERT(wire::parse(std::span(bytes).first(size)).status == Status::incomplete);
+      RC_ASSERT(wire::parse(std::span(bytes).first(size), position).status == Status::incomplete);
     }
   });
 }
@@ -55,17 +58,24 @@ TEST(Frames, WithAnyBitFlippedAreCorrupt) {
     std::vector<std::byte> bytes = any_frame();
     for (std::size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
       bytes[bit / 8] ^= std::byte{1} << bit % 8;
-      RC_ASSERT(wire::parse(bytes).status == Status::corrupt);
+      RC_ASSERT(wire::parse(bytes, position).status == Status::corrupt);
       bytes[bit / 8] ^= std::byte{1} << bit % 8;
     }
+  });
+}
+
+TEST(Frames, InAnyOtherPositionAreCorrupt) {
+  test::expect_property([](wire::Position other) {
+    RC_PRE(other != position);
+    RC_ASSERT(wire::parse(any_frame(), other).status == Status::corrupt);
   });
 }
 
 TEST(Frames, ThatClaimTooLargeAPayloadAreCorruptAtOnce) {
   for (const std::uint64_t size : {wire::max_eager_bytes + 1, ~std::uint64_t{0}}) {
     wire::Frame frame{.type = wire::FrameType::eager, .size = size};
-    wire::seal(frame);
-    EXPECT_EQ(wire::parse(wire::bytes_of(frame)).status, Status::corrupt);
+    wire::seal(frame, position);
+    EXPECT_EQ(wire::parse(wire::bytes_of(frame), position).status, Status::corrupt);
   }
 }
 

@@ -15,6 +15,13 @@ Caller::Caller(Network& network, Station& from, const wire::Endpoint& to,
   send(std::array{wire::knock_for(greeting.purpose)});
 }
 
+void Caller::send_frame(std::span<const std::byte> frame) {
+  wire::Frame header = wire::load<wire::Frame>(frame);
+  wire::seal(header, position_++);
+  send(wire::bytes_of(header));
+  send(frame.subspan(sizeof header));
+}
+
 void Caller::send(std::span<const std::byte> bytes) {
   output_.insert(output_.end(), bytes.begin(), bytes.end());
   loop_.wake();

@@ -12,11 +12,12 @@ class Caller {
          const wire::Secret& secret, Function<void(const wire::Greeting&)> on_answer);
 
   [[nodiscard]] bool is_waiting() const { return socket_ && !answered_; }
-  /// Queues bytes to follow the greeting. Whatever comes back after the answer is ignored.
-  void send(std::span<const std::byte> bytes);
+  /// Seals it, and queues it to follow the greeting. What comes back after the answer is ignored.
+  void send_frame(std::span<const std::byte> frame);
   void hang_up() { socket_.reset(); }
 
  private:
+  void send(std::span<const std::byte> bytes);
   void take_turn();
   void take(std::span<const std::byte> bytes);
 
@@ -24,6 +25,7 @@ class Caller {
   const std::array<Loop*, 1> loops_{&loop_};
   std::unique_ptr<protocol::Socket> socket_;
   wire::Greeting greeting_;
+  wire::Position position_ = wire::first_position(greeting_.nonce);
   wire::Secret secret_;
   Function<void(const wire::Greeting&)> on_answer_;
   std::vector<std::byte> input_;

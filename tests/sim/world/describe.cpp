@@ -52,10 +52,11 @@ std::string describe_stream(std::span<const std::byte> stream, std::size_t first
         is_from_dialler ? name_in(purposes, greeting.purpose) : name_in(verdicts, greeting.verdict),
         greeting.session);
   }
-  while (stream.size() >= place + sizeof(wire::Frame)) {
+  for (wire::Position position = wire::first_position(greeting.nonce);
+       stream.size() >= place + sizeof(wire::Frame); ++position) {
     const auto frame = wire::load<wire::Frame>(stream.subspan(place));
-    const bool is_chunk = wire::is_intact(frame) && frame.type == FrameType::chunk;
-    const wire::Parsed parsed = wire::parse(stream.subspan(place));
+    const bool is_chunk = wire::is_intact(frame, position) && frame.type == FrameType::chunk;
+    const wire::Parsed parsed = wire::parse(stream.subspan(place), position);
     if (!is_chunk && parsed.status != wire::Parsed::Status::whole) break;
     place += is_chunk ? sizeof frame + frame.size : parsed.length();
     if (place > first_new_byte && place <= stream.size()) {

@@ -19,6 +19,9 @@ struct Path {
   int swallows = 0;
   std::size_t relayed_bytes = 0;
   bool swallows_new = false;  ///< Likewise, but only the connections that are made meanwhile.
+  /// A relay forwards the write that brings this to 0 `copies` times, and all others once.
+  int writes_to_mishap = 0;
+  unsigned copies = 1;
 };
 
 /// What stands between one rank's processes and the network.

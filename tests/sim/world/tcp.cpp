@@ -106,9 +106,10 @@ Moved Tcp::write(std::span<const iovec> from) {
   }
   if (world_.is_traced()) trace_write(start);
   damage(start);
+  if (path().writes_to_mishap > 0 && --path().writes_to_mishap == 0) mishandle(start);
   if (path().swallows > 0 && end > path().relayed_bytes) swallow();
   // A slow link shows its progress, in packets of at most 50 ms.
-  for (std::size_t left = end - start; left > 0;) {
+  for (std::size_t left = written_.size() - start; left > 0;) {
     const std::size_t bytes = std::min(left, world_.physics.bytes_per_second / 20);
     send({Packet::Kind::data, bytes});
     left -= bytes;
@@ -138,6 +139,14 @@ void Tcp::damage(std::size_t first_new_byte) {
   if (place >= written_.size()) return;
   written_[place] ^= std::byte{1} << world_.random.below(8);
   world_.trace("     a bit flips in byte {} of that", place - first_new_byte);
+}
+
+void Tcp::mishandle(std::size_t first_new_byte) {
+  world_.trace("     a relay forwards that {} times", path().copies);
+  const std::vector bytes(written_.begin() + std::ptrdiff_t(first_new_byte), written_.end());
+  written_.resize(first_new_byte);
+  for (unsigned copy = 0; copy < path().copies; ++copy)
+    written_.insert(written_.end(), bytes.begin(), bytes.end());
 }
 
 void Tcp::close() {
@@ -196,7 +205,8 @@ std::size_t Tcp::room() {
   if (far_ == nullptr) return 0;
   if (is_swallowed_) return world_.physics.socket_bytes;
   if (far_->gets_through()) freed_bytes_ = far_->read_bytes_;
-  return world_.physics.socket_bytes - (written_.size() - freed_bytes_);
+  const std::size_t limit = world_.physics.socket_bytes;
+  return limit - std::min(written_.size() - freed_bytes_, limit);
 }
 
 void Tcp::send(Packet packet) {

@@ -57,6 +57,7 @@ class Tcp {
   std::size_t room();
   std::size_t shorten(std::size_t bytes);
   void damage(std::size_t first_new_byte);
+  void mishandle(std::size_t first_new_byte);
   void send(Packet packet);
   void transmit(Duration backoff);
   void receive(const Packet& packet);
