@@ -19,21 +19,6 @@ thread_local const ControlLoop* ControlLoop::this_threads_loop_ = nullptr;
 
 namespace {
 
-/// Has the engine look at a peer whose express lane has closed.
-struct LaneRecall final : Job {
-  void run() noexcept override {
-    const std::unique_ptr<LaneRecall> self(this);
-    abort_on_exception([this] { engine->links().recall(*peer); });
-  }
-
-  Engine* engine = nullptr;
-  protocol::Peer* peer = nullptr;
-};
-
-// Made ahead, since after the claim the send is in flight, and an exception could not undo that.
-thread_local std::unique_ptr<LaneRecall> spare_recall;
-thread_local std::unique_ptr<protocol::ExpressLane::Space> express_space;
-
 /// A progress thread that wakes on a busy core soon after its last turn may have to wait, and the
 /// kernel looks again only at its next tick, milliseconds later. It also looks when the running
 /// thread reads its CPU clock. Unlike a yield, that costs the caller none of its share.
@@ -247,12 +232,6 @@ void ControlLoop::deliver(Batch batch) {
   queue_.push(std::move(batch));
 }
 
-void ControlLoop::prepare_to_post() {
-  if (!spare_recall) spare_recall = std::make_unique<LaneRecall>();
-  if (!express_space)
-    express_space = std::make_unique_for_overwrite<protocol::ExpressLane::Space>();
-}
-
 void ControlLoop::post(Operation& operation) {
   operation.posted_at = os::ElapsedClock::now();
   const absl::Cleanup prompt = [now = operation.posted_at] { prompt_rescheduling(now); };
@@ -275,19 +254,25 @@ void ControlLoop::post(Operation& operation, Operation::Action action) {
 
 void ControlLoop::post(Function<void(Engine&)> command) { post_command(std::move(command)); }
 
+void ControlLoop::post(Command& command) {
+  command.engine_ = &engine_;
+  post(&command, false);
+}
+
 void ControlLoop::post(Job* job, bool can_wait) {
   if (!mailbox_.post(job, can_wait)) run_after_end();
 }
 
 bool ControlLoop::send_express(Operation& send) {
   protocol::Peer& peer = engine_.peer(send.peer());
-  const auto frame = engine_.claim_express_lane(send, *express_space);
+  const ExpressSlots::Taken slot = express_slots_.take();
+  if (!slot) return false;
+  const auto frame = engine_.claim_express_lane(send, *slot->space);
   if (frame.empty()) return false;
   abort_on_exception([&] {
     if (!peer.lane.write(frame)) return;
-    spare_recall->engine = &engine_;
-    spare_recall->peer = &peer;
-    post(spare_recall.release(), false);
+    slot->recall->peer = &peer;
+    post(*slot->recall.release());
   });
   peer.lane.note_written(os::ElapsedClock::now());
   return true;

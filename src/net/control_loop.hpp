@@ -5,6 +5,7 @@
 
 #include "landfall/idle_wait.hpp"
 #include "net/copiers.hpp"
+#include "net/express_slots.hpp"
 #include "net/health_loop.hpp"
 #include "net/leader_followers.hpp"
 #include "net/mailbox.hpp"
@@ -39,11 +40,11 @@ class ControlLoop final : public protocol::EngineHost {
   void await_threads() { placement_->await_members(); }
   /// Whether the caller is the control thread, its stand-in, or a worker inside a turn.
   [[nodiscard]] bool is_own_thread() const { return this_threads_loop_ == this; }
-  /// Allocates what this thread's next `post(operation)` may need, so that the post cannot throw.
-  static void prepare_to_post();
+  /// If it throws, nothing was posted.
   void post(protocol::Operation& operation);
   void post(protocol::Operation& operation, protocol::Operation::Action action);
   void post(Function<void(protocol::Engine&)> command);
+  void post(Command& command);
   /// A place for one idle worker to sleep and take turns. It may outlive the loop.
   std::unique_ptr<IdleWait> make_idle_wait();
 
@@ -113,6 +114,7 @@ class ControlLoop final : public protocol::EngineHost {
   Copiers copiers_;
   Watchdog watchdog_;
   HealthLoop health_;
+  ExpressSlots express_slots_;
   Moderator moderator_;
   protocol::Time next_look_ = protocol::never;  ///< At the movers.
   protocol::Time held_confirms_at_{};

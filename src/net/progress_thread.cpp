@@ -21,8 +21,9 @@ namespace landfall::net {
 namespace {
 
 /// The rank's cores. A progress thread hands them to those that it starts, since it may be confined
-/// to fewer at the time.
-thread_local std::vector<unsigned> this_threads_allocation;
+/// to fewer at the time. It is a view, since a `thread_local` with a destructor takes the loader's
+/// lock, which a thread that joins from inside `dlopen` holds.
+thread_local std::span<const unsigned> this_threads_allocation;
 
 /// The kernel's sched_attr, which this glibc does not declare.
 struct SchedulingAttributes {
@@ -104,12 +105,15 @@ void leave_role() {
 
 std::thread start_spare_thread(Function<void()> body) {
   std::vector<unsigned> allocation =
-      this_threads_allocation.empty() ? os::rank_cores() : this_threads_allocation;
+      this_threads_allocation.empty()
+          ? os::rank_cores()
+          : std::vector(this_threads_allocation.begin(), this_threads_allocation.end());
   return std::thread([allocation = std::move(allocation), body = std::move(body)]() mutable {
     block_signals();
     abort_on_exception([&] {
       // A copy, since a thread's first allocation maps memory, and later that may have to wait.
-      this_threads_allocation = allocation;
+      const std::vector<unsigned> own = allocation;
+      this_threads_allocation = own;
       leave_role();
       body();
     });

@@ -175,8 +175,9 @@ void Core::command(Function<void(protocol::Engine&)> work) {
 OperationId Core::post(Draft operation) {
   const auto alive = shared_from_this();
   const OperationId id{operation->id};
-  net::ControlLoop::prepare_to_post();
-  if (validate(operation)) loop.post(*operation.release());
+  if (!validate(operation)) return id;
+  loop.post(*operation);
+  std::ignore = operation.release();
   return id;
 }
 

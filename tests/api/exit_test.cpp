@@ -108,5 +108,46 @@ TEST(PoolDestroyedByItsOwnJob, StillRunsWhatIsQueued) {
   }
 }
 
+/// Records to an idle peer, which the posting thread writes itself.
+void send_lone_records(Nodes& nodes) {
+  for (std::uint64_t seed = 0; seed < 5; ++seed) {
+    const Transfer received = receive(nodes[1], 0, tag, 4 * kib);
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    EXPECT_THAT(send(nodes[0], 1, tag, pattern(4 * kib, seed)).wait(), Succeeded());
+    EXPECT_TRUE(received.holds(4 * kib, seed));
+  }
+}
+
+/// The allocator hands out again what the ending thread has freed, so a stale pointer would show.
+void send_beside_fresh_memory(Nodes& nodes) {
+  const std::vector<Bytes> blocks(8, pattern(100'000));
+  send_lone_records(nodes);
+  for (const Bytes& block : blocks) EXPECT_TRUE(is_pattern(block, 0));
+}
+
+TEST(PostWhileEnding, FromTheDestructorOfAThreadLocal) {
+  Nodes nodes(2);
+  std::jthread([&nodes] {
+    thread_local const std::shared_ptr<Nodes> last_words(
+        &nodes, [](Nodes* ending) { send_beside_fresh_memory(*ending); });
+    send_lone_records(nodes);
+  }).join();
+}
+
+void exit_and_post_from_a_handler() {
+  static std::optional<Nodes> nodes(2);
+  std::atexit([] {
+    send_beside_fresh_memory(*nodes);
+    nodes.reset();
+    std::_Exit(testing::Test::HasFailure() ? 1 : status);
+  });
+  send_lone_records(*nodes);
+  call_exit({});
+}
+
+TEST_F(ExitDeathTest, WithAHandlerThatPosts) {
+  EXPECT_EXIT(exit_and_post_from_a_handler(), exited_, "");
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <memory>
+
+#include "net/command.hpp"
+#include "protocol/engine.hpp"
+
+namespace landfall::net {
+
+/// What posting threads need in order to write a send themselves. It belongs to the node, since a
+/// thread may post after its own `thread_local`s have been destroyed.
+class ExpressSlots {
+ public:
+  /// Has the engine look at a peer whose express lane has closed.
+  struct LaneRecall final : Command {
+    void apply(protocol::Engine& engine) override {
+      const std::unique_ptr<LaneRecall> self(this);
+      engine.links().recall(*peer);
+    }
+
+    protocol::Peer* peer = nullptr;
+  };
+
+  /// Both parts are made ahead: after the claim of a lane, an exception could not undo the send.
+  struct alignas(64) Slot {
+    std::atomic<bool> is_taken{false};
+    std::unique_ptr<protocol::ExpressLane::Space> space;
+    std::unique_ptr<LaneRecall> recall;
+  };
+
+  struct GiveBack {
+    void operator()(Slot* slot) const { slot->is_taken.store(false, std::memory_order_release); }
+  };
+  using Taken = std::unique_ptr<Slot, GiveBack>;
+
+  /// Null if all are in use. The send then goes by way of the engine.
+  Taken take() {
+    for (Slot& slot : slots_) {
+      if (slot.is_taken.exchange(true, std::memory_order_acquire)) continue;
+      Taken taken(&slot);
+      if (!slot.space) slot.space = std::make_unique_for_overwrite<protocol::ExpressLane::Space>();
+      if (!slot.recall) slot.recall = std::make_unique<LaneRecall>();
+      return taken;
+    }
+    return nullptr;
+  }
+
+ private:
+  std::array<Slot, 32> slots_;
+};
+
+}  // namespace landfall::net
