@@ -62,8 +62,8 @@ class LANDFALL_API Channel {
   /// Offers every message in `tags` that no receive or subscription is there for.
   OperationId on_offer(TagRange tags, OfferHandler handler, Callback ended = {}) const;
 
-  /// For a send or receive that a task runtime will post later, with the callback returned. Drains
-  /// wait for it as if it had been posted now. Destroying that callback withdraws it.
+  /// For a send or receive that a task runtime will post later, with the callback returned. To
+  /// drains and to sessions it counts as posted now. Destroying that callback withdraws it.
   [[nodiscard]] Callback defer_post(Callback callback) const;
 
   /// Ends an operation that has not matched yet, along with the later ones on its peer and tag.

@@ -40,8 +40,8 @@ class LANDFALL_API Node : public Channel {
   /// too, as a replacement does by joining. Fails if the peer stays unreachable.
   void readmit(Rank peer, Callback callback = {}) const;
 
-  /// Completes after every send and receive posted before it. It carries the first error, since
-  /// the last drain, of any that had no callback.
+  /// Completes after every send and receive posted before it. It carries the first error among
+  /// those that were posted since the last drain and had no callback.
   void drain(Callback callback) const;
 
   /// Takes a snapshot and hands it to `callback` through the ready queue. These callbacks run one

@@ -216,15 +216,12 @@ void ControlLoop::gather(protocol::Duration last_sleep, std::size_t sockets) {
 
 /// The closed engine fails whatever it is given, so late posts need no path of their own.
 void ControlLoop::run_after_end() {
-  Batch batch;
-  {
-    const std::lock_guard lock(after_end_);
-    mailbox_.run_all();
-    movers_.dispatch();  // A posting thread may have exposed its send before the lane closed.
-    engine_.messaging().finish_late_work();
-    batch.append(std::move(delivered_after_end_));
-  }
-  if (!batch.empty()) queue_.push(std::move(batch));
+  // The push is under the lock too, or a thread's later completion could overtake its earlier one.
+  const std::lock_guard lock(after_end_);
+  mailbox_.run_all();
+  movers_.dispatch();  // A posting thread may have exposed its send before the lane closed.
+  engine_.messaging().finish_late_work();
+  if (!delivered_after_end_.empty()) queue_.push(std::move(delivered_after_end_));
 }
 
 void ControlLoop::deliver(Batch batch) {

@@ -128,7 +128,8 @@ class ControlLoop final : public protocol::EngineHost {
   bool is_on_worker_ = false;
   std::atomic<bool> worker_has_returned_{false};  ///< From the copy that displaced it.
 
-  std::recursive_mutex after_end_;  ///< A handler's destructor may post.
+  std::recursive_mutex
+      after_end_;  ///< A queue may run a callback inside `push`, and that may post.
   bool ended_ = false;
   Batch delivered_after_end_;
 };

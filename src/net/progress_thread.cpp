@@ -112,7 +112,7 @@ std::thread start_spare_thread(Function<void()> body) {
     block_signals();
     abort_on_exception([&] {
       // A copy, since a thread's first allocation maps memory, and later that may have to wait.
-      const std::vector<unsigned> own = allocation;
+      const std::vector own(allocation.begin(), allocation.end());
       this_threads_allocation = own;
       leave_role();
       body();

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "node/core.hpp"
+#include "node/deferred_post.hpp"
 #include "node/inner_posts.hpp"
 
 namespace landfall {
@@ -181,7 +182,7 @@ OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ende
 }
 
 Callback Channel::defer_post(Callback callback) const {
-  return core_->deferred_posts->add(std::move(callback));
+  return detail::DeferredPost(core_, std::move(callback));
 }
 
 void Channel::cancel(OperationId operation) const {

@@ -6,7 +6,9 @@
 #include "bootstrap/check_options.hpp"
 #include "landfall/report.hpp"
 #include "net/progress_thread.hpp"
+#include "node/deferred_post.hpp"
 #include "os/affinity.hpp"
+#include "os/elapsed_clock.hpp"
 #include "protocol/health/socket_shares.hpp"
 
 namespace landfall::detail {
@@ -133,7 +135,10 @@ void Core::close() {
 }
 
 void Core::refuse(Callback callback, Completion result, ErrorCode code, std::string message) {
-  if (!callback) return;
+  if (!callback) {
+    return command([cause = protocol::make_cause(code, "a post was refused: " + message)](
+                       protocol::Engine& engine) { engine.ledger().note_refusal(cause); });
+  }
   const auto alive = shared_from_this();
   result.error = {code, std::move(message)};
   result.delivery = Delivery::not_delivered;
@@ -176,7 +181,12 @@ OperationId Core::post(Draft operation) {
   const auto alive = shared_from_this();
   const OperationId id{operation->id};
   if (!validate(operation)) return id;
-  loop.post(*operation);
+  if (DeferredPost::is_callback_of(*operation, *this)) {
+    operation->posted_at = os::ElapsedClock::now();
+    loop.post(*operation, &DeferredPost::post);
+  } else {
+    loop.post(*operation);
+  }
   std::ignore = operation.release();
   return id;
 }

@@ -10,7 +10,6 @@
 #include "net/control_loop.hpp"
 #include "node/buffers.hpp"
 #include "node/copy_budget.hpp"
-#include "node/deferred_posts.hpp"
 
 namespace landfall::detail {
 
@@ -31,7 +30,7 @@ class Core : public std::enable_shared_from_this<Core> {
   /// It allocates nothing, since a node may be destroyed by the unwinding from a std::bad_alloc.
   void close();
 
-  /// Completes a post that the engine never sees.
+  /// Completes a post that the engine never sees. Without a callback, the next drain is told.
   void refuse(Callback callback, Completion result, ErrorCode code, std::string message);
   /// Null if the process has too many pending, and then the post has been refused.
   Draft allocate(protocol::Operation::Kind kind, Callback& callback);
@@ -49,7 +48,6 @@ class Core : public std::enable_shared_from_this<Core> {
   ReadyQueue& users_queue;
   const std::shared_ptr<ReadyQueue> queue;
   const std::shared_ptr<CopyBudget> copy_budget;
-  const std::shared_ptr<DeferredPosts> deferred_posts = std::make_shared<DeferredPosts>(queue);
   /// Callbacks of `inspect` pile up behind long tasks, and usually write to the same place.
   const std::shared_ptr<ReadyQueue> inspections = OrderedQueue(*queue).shared_state();
   std::shared_ptr<void> collectives_state;

@@ -51,7 +51,7 @@ void Node::readmit(Rank peer, Callback callback) const {
 }
 
 void Node::drain(Callback callback) const {
-  callback = core_->deferred_posts->after_current(std::move(callback));
+  if (!callback) return;  // It would take an error that the next drain should have.
   if (detail::Draft operation = core_->allocate(Operation::Kind::drain, callback))
     core_->post(std::move(operation));
 }

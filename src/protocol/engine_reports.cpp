@@ -13,7 +13,6 @@ using Kind = Operation::Kind;
 using Stage = Operation::Stage;
 
 constexpr std::size_t max_listed_operations = 64;
-constexpr std::size_t max_skipped_drains = 4096;
 
 std::chrono::milliseconds in_ms(Duration duration) {
   return std::chrono::duration_cast<std::chrono::milliseconds>(duration);
@@ -54,13 +53,8 @@ Snapshot Engine::snapshot() {
                               .early_bytes = peer.in.held_bytes,
                               .counters = peer.counters()});
   }
-  std::size_t drains = 0;
   for (const Operation& operation : ledger_.pending()) {
-    if (snapshot.oldest.size() == max_listed_operations || drains == max_skipped_drains) break;
-    if (operation.kind == Kind::drain) {
-      ++drains;
-      continue;
-    }
+    if (snapshot.oldest.size() == max_listed_operations) break;
     const auto ranks = operation.sources.ranks();
     snapshot.oldest.push_back(
         {.is_send = operation.kind == Kind::send,
@@ -80,7 +74,6 @@ void Engine::warn_of_old_operations() {
   if (ledger_.pending().empty() || wall_time() < next_age_warning_) return;
   const Operation& oldest = ledger_.pending().front();
   const Duration age = wall_time() - oldest.posted_at;
-  if (oldest.kind == Kind::drain) return;
   if (age < config_.warn_after || oldest.id == warned_of_ || oldest.stage == Stage::pulling) return;
   warned_of_ = oldest.id;
   next_age_warning_ = wall_time() + config_.warn_after;

@@ -55,5 +55,28 @@ TEST_F(DeferredPost, ADrainStillWaitsForPlainPostsAndCarriesTheirError) {
   EXPECT_THAT(drained.next(), FailedWith(ErrorCode::cancelled));
 }
 
+TEST_F(DeferredPost, BelongsToTheSessionInWhichItWasAccepted) {
+  const Inbox<PeerEvent> events;
+  nodes_[0].on_peer_event(events);
+  const Completions stale;
+  Callback old_receive = nodes_[0].defer_post(stale);
+  Callback old_send = nodes_[0].defer_post(stale);
+  const auto replaced = nodes_.replace(1);
+  await_event(events, PeerEvent::Kind::ready, 1);
+  block_on_success([&](Callback done) { nodes_[0].readmit(1, std::move(done)); });
+
+  const Completions fresh;
+  const Transfer sent = send(nodes_[1], 0, tag, {});
+  nodes_[0].receive(Sources::any(), tag, {}, std::move(old_receive));
+  nodes_[0].send(1, tag, {}, std::move(old_send));
+  nodes_[0].receive(1, tag, {}, nodes_[0].defer_post(fresh));
+  for (int i = 0; i < 2; ++i) {
+    const Completion done = stale.next();
+    EXPECT_THAT(done, UndeliveredWith(ErrorCode::peer_lost));
+    EXPECT_EQ(done.peer, 1U);
+  }
+  EXPECT_THAT(fresh.next(), Succeeded());
+}
+
 }  // namespace
 }  // namespace landfall::test

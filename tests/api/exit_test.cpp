@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "landfall/ordered_queue.hpp"
+#include "tests/support/nodes.hpp"
 #include "tests/support/transfer.hpp"
 
 namespace landfall::test {

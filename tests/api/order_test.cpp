@@ -172,5 +172,28 @@ TEST(Threads, AnOrderedQueueKeepsOrderOnManyWorkers) {
   for (std::size_t i = 0; i < 5'000; ++i) ASSERT_EQ(receives.next(), i);
 }
 
+TEST(OrderOnAClosedNode, HoldsForEachOfSeveralPostingThreads) {
+  constexpr std::uint32_t posts = 20'000;
+  Nodes nodes(1);
+  nodes[0].close();
+  std::array<std::uint32_t, 4> completed{};
+  std::uint32_t overtakings = 0;
+  {
+    std::vector<std::jthread> threads;
+    for (Tag own = 0; own < completed.size(); ++own) {
+      threads.emplace_back([&, own] {
+        for (std::uint32_t n = 0; n < posts; ++n) {
+          nodes[0].send(0, own, {}, [&, own, n](const Completion&) {
+            if (completed[own]++ != n) ++overtakings;
+          });
+        }
+      });
+    }
+  }
+  drain(nodes[0]);
+  EXPECT_THAT(completed, testing::Each(posts));
+  EXPECT_EQ(overtakings, 0U);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -99,5 +99,28 @@ TEST_P(FromSeveral, LosingOneSourceFailsTheReceivesThatNameIt) {
   EXPECT_TRUE(from_others.holds(10));
 }
 
+/// Some of the receives are still on their way to the engine when the new session begins.
+TEST(SeveralSources, AReceivePostedDuringAReadmissionNamesTheRankThatWasLost) {
+  Nodes nodes(3);
+  const Inbox<PeerEvent> events;
+  nodes[0].on_peer_event(events);
+  const auto replaced = nodes.replace(2);
+  await_event(events, PeerEvent::Kind::ready, 2);
+
+  const Sources sources = Sources::of({1, 2});
+  std::size_t blamed_on_others = 0;
+  const Completions readmitted;
+  for (int n = 0; n < 100'000 && readmitted.size() == 0; ++n) {
+    if (n == 5'000) nodes[0].readmit(2, readmitted);
+    nodes[0].receive(sources, 1, {}, [&](const Completion& done) {
+      if (done.error.code == ErrorCode::peer_lost && done.peer != 2) ++blamed_on_others;
+    });
+  }
+  EXPECT_THAT(readmitted.next(), Succeeded());
+  nodes[0].close();
+  drain(nodes[0]);
+  EXPECT_EQ(blamed_on_others, 0U);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cassert>
 
 namespace landfall::protocol {
@@ -12,6 +13,10 @@ using Kind = Operation::Kind;
 
 constexpr int max_drains_at_once = 256;
 constexpr long max_log_jobs = 2048;
+
+bool has_any_before(const auto& oldest_first, const Operation& drain) {
+  return !oldest_first.empty() && oldest_first.front().order < drain.order;
+}
 
 }  // namespace
 
@@ -40,19 +45,41 @@ void Ledger::open(Operation& operation) {
       operation.kind == Kind::readmit) {
     return;
   }
-  pending_.push_back(operation);
-  if (&pending_.front() == &operation && has_due_drains()) complete_drains();
+  if (operation.kind != Kind::drain) return pending_.push_back(operation);
+  operation.failure = std::exchange(unreported_, nullptr);
+  drains_.push_back(&operation);
+  if (drains_.size() == 1) complete_drains();
 }
 
 void Ledger::complete(Operation& operation) {
-  if (operation.failure && !operation.callback && operation.by_age.is_linked() && !unreported_) {
-    unreported_ =
-        make_cause(operation.failure->code,
-                   fmt::format("{} failed: {}", operation.describe(), operation.failure->text));
+  if (operation.failure && !operation.callback && operation.by_age.is_linked()) {
+    if (CauseRef& error = error_of_drain_after(operation.order); !error) {
+      error = make_cause(operation.failure->code, fmt::format("{} failed: {}", operation.describe(),
+                                                              operation.failure->text));
+    }
   }
   const bool was_oldest = !pending_.empty() && &pending_.front() == &operation;
   queue(operation);
-  if (was_oldest && has_due_drains()) complete_drains();
+  if (was_oldest) complete_drains();
+}
+
+void Ledger::open(Deferral& deferral) {
+  deferral.order = ++opened_;
+  deferrals_.push_back(deferral);
+}
+
+void Ledger::complete(Deferral& deferral, const CauseRef& unheard) {
+  deferral.by_age.unlink();
+  if (CauseRef& error = error_of_drain_after(deferral.order); !error) error = unheard;
+}
+
+void Ledger::note_refusal(const CauseRef& cause) {
+  if (!unreported_) unreported_ = cause;
+}
+
+CauseRef& Ledger::error_of_drain_after(std::uint64_t order) {
+  const auto drain = std::ranges::upper_bound(drains_, order, {}, &Operation::order);
+  return drain == drains_.end() ? unreported_ : (*drain)->failure;
 }
 
 void Ledger::discard(Operation& operation) {
@@ -86,10 +113,18 @@ void Ledger::queue(Operation& operation) {
   unstamped_.push_back(&operation);
 }
 
+bool Ledger::has_due_drains() const {
+  if (drains_.empty() || has_any_before(pending_, *drains_.front())) return false;
+  // A deferred post that has been made since is pending too, and its callback must be queued first.
+  return !has_any_before(deferrals_, *drains_.front()) || (deferrals_end_ && pending_.empty());
+}
+
 void Ledger::complete_drains() {
   for (int n = 0; n < max_drains_at_once && has_due_drains(); ++n) {
-    pending_.front().failure = std::exchange(unreported_, nullptr);
-    queue(pending_.front());
+    Operation& drain = *drains_.front();
+    drains_.pop_front();
+    if (!drain.failure && has_any_before(deferrals_, drain)) drain.failure = deferrals_end_;
+    queue(drain);
   }
 }
 

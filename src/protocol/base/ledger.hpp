@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -9,7 +10,16 @@
 
 namespace landfall::protocol {
 
+/// A send or receive that was accepted now and will be posted later, or work that is made of many.
+struct Deferral {
+  std::uint64_t order = 0;        ///< As an operation's.
+  std::uint64_t post_number = 0;  ///< Its place in `Messaging::posts_run`.
+  ListHook by_age;
+};
+
 /// Every operation enters and leaves through here, which is why each completes exactly once.
+///
+/// A failure that no callback hears belongs to the first drain after the call that accepted it.
 class Ledger {
  public:
   using AgeList = List<Operation, &Operation::by_age>;
@@ -21,11 +31,17 @@ class Ledger {
   void complete(Operation& operation);
   /// Ends an operation that has no callback and that the application has never seen.
   void discard(Operation& operation);
+  /// Drains that come later wait for it.
+  void open(Deferral& deferral);
+  /// `unheard` is its failure, if it has one that no callback was told of.
+  void complete(Deferral& deferral, const CauseRef& unheard);
+  /// For a post that was refused before it became an operation, and had no callback.
+  void note_refusal(const CauseRef& cause);
+  /// No deferred post can succeed any more, so drains fail with `cause` rather than wait for one.
+  void give_up_deferrals(const CauseRef& cause) { deferrals_end_ = cause; }
   /// Completes some of the drains that have nothing left to wait for.
   void complete_drains();
-  [[nodiscard]] bool has_due_drains() const {
-    return !pending_.empty() && pending_.front().kind == Operation::Kind::drain;
-  }
+  [[nodiscard]] bool has_due_drains() const;
   /// Queues a callback that belongs to no operation, in order with those that do.
   void add_job(Function<void()> function) { ready_.push(Job::from(std::move(function))); }
   /// The same for a log line, which is dropped if the workers are too far behind. `write` is told
@@ -35,7 +51,7 @@ class Ledger {
   void stamp(Time now);
   void deliver(EngineHost& host);
 
-  /// The application's sends, receives and drains, oldest first.
+  /// The application's sends and receives, oldest first.
   [[nodiscard]] const AgeList& pending() const { return pending_; }
   /// The oldest send, receive or handler on the channel that this has not returned yet, or null.
   Operation* take_next_on(ChannelId channel);
@@ -56,15 +72,19 @@ class Ledger {
   void switch_to(ChannelId channel);
   void close(Operation& operation);
   void queue(Operation& operation);
+  CauseRef& error_of_drain_after(std::uint64_t order);
 
   const Engine& engine_;
   AgeList pending_;
+  List<Deferral, &Deferral::by_age> deferrals_;
+  std::deque<Operation*> drains_;  ///< Oldest first.
+  CauseRef deferrals_end_;
   Table<OnChannel> by_channel_;
   OnChannel* last_used_ = &by_channel_.find_or_add({});    ///< The only one that may be empty.
   std::map<ChannelId, std::uint32_t> to_revoke_on_close_;  ///< With a count of operations.
   std::uint64_t opened_ = 0;
   std::uint64_t open_count_ = 0;
-  CauseRef unreported_;  ///< The first failure that had no callback to tell.
+  CauseRef unreported_;                                        ///< For the next drain to be posted.
   std::shared_ptr<void> log_jobs_ = std::make_shared<char>();  ///< Each holds a reference.
   std::uint64_t dropped_log_jobs_ = 0;
   Batch ready_;

@@ -30,15 +30,23 @@ CauseRef Messaging::obstacle_on(ChannelId channel) const {
   return end_cause || revocations_.empty() ? end_cause : revocations_.cause_for(channel);
 }
 
-CauseRef Messaging::obstacle_to(const Operation& operation) const {
-  if (CauseRef cause = obstacle_on(operation.channel)) return cause;
-  for (const LateSession& session : late_sessions_) {
-    if (operation.kind != Kind::standing && operation.sources.contains(session.rank)) {
-      return make_cause(ErrorCode::peer_lost,
-                        fmt::format("rank {} had not been readmitted yet", session.rank));
-    }
+Obstacle Messaging::obstacle_to(const Operation& operation) const {
+  if (CauseRef cause = obstacle_on(operation.channel)) return {std::move(cause)};
+  if (Obstacle late = earlier_session_of(operation, posts_done_ + 1); late.cause) return late;
+  return {operation.names_one_peer() ? engine_.peer(operation.peer()).cause : nullptr};
+}
+
+Obstacle Messaging::earlier_session_of(const Operation& operation,
+                                       std::uint64_t post_number) const {
+  const bool is_transfer = operation.kind == Kind::send || operation.kind == Kind::receive;
+  if (post_number > posts_before_newest_session_ || !is_transfer) return {};
+  for (const auto& [rank, posts] : posts_before_session_) {
+    if (post_number > posts || !operation.sources.contains(rank)) continue;
+    return {
+        make_cause(ErrorCode::peer_lost, fmt::format("rank {} had not been readmitted yet", rank)),
+        rank};
   }
-  return operation.names_one_peer() ? engine_.peer(operation.peer()).cause : nullptr;
+  return {};
 }
 
 void Messaging::set_failure(Operation& operation, CauseRef cause) {

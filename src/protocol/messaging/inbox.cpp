@@ -27,7 +27,7 @@ Inbox::Inbox(Engine& engine, Backlog& backlog)
 
 void Inbox::post(Operation& receive) {
   ReceiveQueue& queue = matcher_.queue_for(receive);
-  Obstacle obstacle{engine_.messaging().obstacle_to(receive)};
+  Obstacle obstacle = engine_.messaging().obstacle_to(receive);
   if (SourceSet* const set = matcher_.set_of(queue); set != nullptr && !obstacle.cause) {
     obstacle = matcher_.sets().obstacle_to(*set);
   }

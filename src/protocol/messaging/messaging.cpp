@@ -31,9 +31,7 @@ void Messaging::run_posts(std::size_t waiting, absl::FunctionRef<void()> run_nex
     ++posts_run_;
     ++posts_this_turn_;
     run_next();
-    while (!late_sessions_.empty() && late_sessions_.front().posts_seen <= posts_run_) {
-      late_sessions_.pop_front();
-    }
+    posts_done_ = posts_run_;
     inbox_.deliveries().finish_post();
     if (n % posts_between_clock_readings != 0) continue;
     const Time now = engine_.host().clock();
@@ -99,6 +97,21 @@ void Messaging::post(Operation& operation) {
     case Kind::drain:
       return;
   }
+}
+
+void Messaging::defer(Deferral& deferral) {
+  deferral.post_number = posts_run_;
+  engine_.ledger().open(deferral);
+}
+
+void Messaging::post(Operation& operation, const Deferral& deferral) {
+  const Obstacle obstacle = earlier_session_of(operation, deferral.post_number);
+  if (!obstacle.cause) return post(operation);
+  // It stays out of its tag's queue, which belongs to the new session.
+  engine_.ledger().open(operation);
+  operation.sources = *obstacle.culprit;
+  set_failure(operation, obstacle.cause);
+  engine_.ledger().complete(operation);
 }
 
 void Messaging::cancel(std::uint64_t id) {
@@ -180,7 +193,7 @@ void Messaging::await_session(Operation& readmit) { readmits_[readmit.peer()].pu
 void Messaging::begin_session(Peer& peer) {
   assert(peer.in.arrivals.empty() && peer.out.in_flight.empty());
   inbox_.matcher().sets().note_change(peer.rank());
-  if (posts_run_ < posts_seen_) late_sessions_.push_back({peer.rank(), posts_seen_});
+  posts_before_newest_session_ = posts_before_session_[peer.rank()] = posts_seen_;
   complete_readmits(peer.rank(), nullptr);
 }
 

@@ -2,11 +2,11 @@
 
 #include <absl/functional/function_ref.h>
 
-#include <deque>
 #include <map>
 #include <span>
 #include <vector>
 
+#include "protocol/base/ledger.hpp"
 #include "protocol/messaging/inbox.hpp"
 #include "protocol/messaging/outbox.hpp"
 #include "protocol/messaging/revocations.hpp"
@@ -44,6 +44,9 @@ class Messaging {
 
   // Inputs from the application.
   void post(Operation& operation);
+  void defer(Deferral& deferral);
+  /// Posts what `deferral` stood for. It belongs to the sessions of that moment.
+  void post(Operation& operation, const Deferral& deferral);
   void cancel(std::uint64_t id);
   /// Takes over a send that its posting thread has written.
   void adopt(Operation& send);
@@ -90,7 +93,7 @@ class Messaging {
   /// Why nothing can be done on the channel, or null.
   [[nodiscard]] CauseRef obstacle_on(ChannelId channel) const;
   /// The same for the operation's channel, or for the one peer that it names.
-  [[nodiscard]] CauseRef obstacle_to(const Operation& operation) const;
+  [[nodiscard]] Obstacle obstacle_to(const Operation& operation) const;
   void set_failure(Operation& operation, CauseRef cause);
 
   Outbox& outbox() { return outbox_; }
@@ -100,12 +103,9 @@ class Messaging {
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
 
  private:
-  /// A session that began while posts were waiting. They were made while the peer was lost.
-  struct LateSession {
-    Rank rank = 0;
-    std::uint64_t posts_seen = 0;
-  };
-
+  /// Why a post with this number is too old for the present session with one of its peers.
+  [[nodiscard]] Obstacle earlier_session_of(const Operation& operation,
+                                            std::uint64_t post_number) const;
   [[nodiscard]] bool is_ending_sessions() const { return endings_ > 0 || is_reviewing_; }
   void take_back(Operation& operation);
   bool fail_one_from(Peer& peer, const CauseRef& cause);
@@ -117,12 +117,15 @@ class Messaging {
   Backlog backlog_;
   std::uint64_t posts_seen_ = 0;
   std::uint64_t posts_run_ = 0;
+  std::uint64_t posts_done_ = 0;  ///< Unlike `posts_run_`, without the one that is running.
   std::uint64_t posts_this_turn_ = 0;
   Rank endings_ = 0;  ///< Sessions that are over, and still have operations to fail.
   bool is_reviewing_ = false;
   PeerList held_readmits_;  ///< A new session must find nothing left of the last.
   std::map<Rank, std::vector<Operation*>> readmits_;
-  std::deque<LateSession> late_sessions_;
+  /// For each readmitted peer, how many posts had been made when its session began.
+  std::map<Rank, std::uint64_t> posts_before_session_;
+  std::uint64_t posts_before_newest_session_ = 0;
   CauseRef local_ending_;
   Outbox outbox_{engine_, backlog_};
   Inbox inbox_{engine_, backlog_};

@@ -131,7 +131,7 @@ SendQueue& Outbox::enqueue(Operation& send) {
 
 void Outbox::post(Operation& send) {
   SendQueue& queue = enqueue(send);
-  if (CauseRef obstacle = engine_.messaging().obstacle_to(send)) {
+  if (CauseRef obstacle = engine_.messaging().obstacle_to(send).cause) {
     decide(send, std::move(obstacle));
     return settle(queue);
   }
@@ -146,7 +146,7 @@ void Outbox::adopt(Operation& send) {
   mark_written(peer, send);
   if (!send.eager) pusher_.begin(peer, send, pusher_.express_bytes(send.head_bytes));
   // A revocation goes ahead of any record on the connection, so the receiver will drop this one.
-  if (CauseRef obstacle = engine_.messaging().obstacle_to(send)) {
+  if (CauseRef obstacle = engine_.messaging().obstacle_to(send).cause) {
     decide(send, std::move(obstacle));
     settle(queue);
   }

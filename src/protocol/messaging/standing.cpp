@@ -47,7 +47,7 @@ void StandingReceives::post(Operation& operation) {
   standing.operation = standing.ended = &operation;
   operation.on_completion = [](Operation& ended) { finish_job(standing_of(ended)); };
   all_.push_back(operation);
-  if (const CauseRef obstacle = engine_.messaging().obstacle_to(operation)) {
+  if (const CauseRef obstacle = engine_.messaging().obstacle_on(operation.channel)) {
     return end(operation, obstacle);
   }
   if (standing.on_message ? subscriptions_.find(key_of(standing)) != nullptr
@@ -294,7 +294,7 @@ void StandingReceives::retry(Standing& standing) {
 /// whether there is more to do now.
 bool StandingReceives::feed(Standing& standing) {
   // Then a task is on its way to end it.
-  if (engine_.messaging().obstacle_to(*standing.operation)) return false;
+  if (engine_.messaging().obstacle_on(standing.operation->channel)) return false;
   if (const std::optional<Key>& holder = standing.reservation.holder()) {
     if (!is_full(standing) && standing.reservation.begin_asking()) {
       engine_.inbox().backpressure().ask(standing.want, *holder, holder->peer, true);
@@ -373,7 +373,7 @@ void StandingReceives::ask_refused_senders(Standing& standing) {
 void StandingReceives::accept(std::uint64_t offer_id, Operation& receive) {
   engine_.ledger().open(receive);
   Operation* const offer = engine_.ledger().find(offer_id);
-  const CauseRef obstacle = engine_.messaging().obstacle_to(receive);
+  const CauseRef obstacle = engine_.messaging().obstacle_to(receive).cause;
   if (offer == nullptr || offer->stage != Stage::offered || obstacle) {
     engine_.messaging().set_failure(
         receive,

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+
+#include "landfall/completion.hpp"
+#include "protocol/base/operation.hpp"
+
+namespace landfall::detail {
+
+class Core;
+
+/// The callback that `defer_post` returns. It stands in the ledger until it is called or destroyed.
+class DeferredPost {
+ public:
+  DeferredPost(std::shared_ptr<Core> core, Callback callback);
+  DeferredPost(DeferredPost&& other) noexcept;
+  DeferredPost& operator=(DeferredPost&&) = delete;
+  ~DeferredPost();
+
+  void operator()(Completion done);
+
+  /// Whether the operation's callback is one of these, made by `core` and not yet called.
+  static bool is_callback_of(protocol::Operation& operation, const Core& core);
+  /// The action with which to post such an operation.
+  static void post(protocol::Operation& operation);
+
+ private:
+  struct Entry;
+
+  void end();
+
+  std::shared_ptr<Core> core_;
+  Entry* entry_ = nullptr;  ///< The engine frees it, after `end`.
+};
+
+}  // namespace landfall::detail
