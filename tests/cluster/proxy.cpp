@@ -1,5 +1,6 @@
 #include "tests/cluster/proxy.hpp"
 
+#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 #include <netinet/in.h>
@@ -9,6 +10,7 @@
 
 #include <array>
 #include <thread>
+#include <tuple>
 
 #include "launch/command.hpp"
 
@@ -53,10 +55,25 @@ Proxy::Proxy() : listener_(make_socket()) {
   }).detach();
 }
 
+void Proxy::keep_ports_on(const std::string& address) {
+  other_address_ = inet_addr(address.c_str());
+}
+
+void Proxy::bind_like_caller(const os::Descriptor& far, const os::Descriptor& near) const {
+  sockaddr_in caller{};
+  socklen_t length = sizeof caller;
+  auto* const address = reinterpret_cast<sockaddr*>(&caller);
+  if (getpeername(near.get(), address, &length) != 0) return;
+  caller.sin_addr.s_addr = other_address_;
+  // If the port is still taken, this one connection gets another.
+  std::ignore = bind(far.get(), address, length);
+}
+
 void Proxy::serve(const os::Descriptor& near, unsigned number) const {
   sockaddr address{};
   socklen_t length = sizeof address;
   const os::Descriptor far = make_socket();
+  if (other_address_ != 0) bind_like_caller(far, near);
   if (getsockopt(near.get(), IPPROTO_IP, original_destination, &address, &length) != 0 ||
       connect(far.get(), &address, length) != 0) {
     return;

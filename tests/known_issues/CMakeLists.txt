@@ -1,0 +1,11 @@
+# These tests show bugs that are still open. A sanitizer would only add time and other symptoms.
+if(LANDFALL_SANITIZE OR NOT LANDFALL_BUILD_TOOLS)
+  return()
+endif()
+
+landfall_test_suite(landfall_test_support landfall_sim)
+target_sources(known_issues_tests PRIVATE
+  ../allocation/failing_allocator.cpp
+  ../bootstrap/host.cpp ../bootstrap/joining.cpp
+  ../cluster/proxy.cpp ../cluster/resources.cpp ../cluster/traffic.cpp
+  ../sim/scripts/script.cpp)

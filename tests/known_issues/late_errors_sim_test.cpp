@@ -1,0 +1,56 @@
+// Faults that the simulator shows to be reported after the promised 10 s.
+
+#include "tests/known_issues/known_issue.hpp"
+#include "tests/sim/scripts/script.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using test::KnownIssue;
+
+/// The simulator's own rule, and these tests' words.
+constexpr const char* late = "error_deadline|pending after 10 s";
+
+TEST(LateError, NotWithMoreBadPathsThanSockets) {
+  const KnownIssue issue(late);
+  constexpr Rank size = 100;
+  Script script({.size = size, .config = {.max_sockets = 24}});
+  std::vector<const Record*> receives;
+  for (const Rank peer : ranks(1, size)) {
+    script.swallow_tiles(0, peer, 60s);
+    receives.push_back(&script.transfer(peer, 0, tile_bytes).receive);
+  }
+  script.run_for(10s);
+  EXPECT_EQ(std::ranges::count_if(receives, [](auto* each) { return !each->done; }), 0)
+      << "receives are pending after 10 s";
+}
+
+TEST(LateError, NotWithLastingNoiseOnASlowLink) {
+  sweep(1s, 5s, 1s, [](Duration delay) {
+    const KnownIssue issue(late);
+    Script script({.physics = slow_link});
+    const Transfer transfer = script.transfer(0, 1, 100'000);
+    script.run_for(delay);
+    script.add_noise(0, 1, 60s, spared_by_noise.back());
+    script.run_for(10s);
+    EXPECT_TRUE(transfer.send.done) << "it is pending after 10 s";
+  });
+}
+
+TEST(LateError, NotWhenAPeerOnANoisyPathPausesTwice) {
+  sweep(2ms, 16ms, 2ms, [](Duration between) {
+    const KnownIssue issue(late);
+    Script script({.config = {.eager_bytes = 0}, .physics = {.latency = 500us}, .warm_up = 0s});
+    script.pause(1, 4600ms);
+    script.add_noise(0, 1, outage, spared_by_noise.back());
+    script.add_noise(1, 0, outage, spared_by_noise.back());
+    const Record& send = script.send(0, 1, 300);
+    script.run_for(4600ms + between);
+    script.pause(1, outage);
+    script.run_for(10s - 4600ms - between);
+    EXPECT_TRUE(send.done) << "it is pending after 10 s";
+  });
+}
+
+}  // namespace
+}  // namespace landfall::sim

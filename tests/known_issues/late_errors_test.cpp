@@ -1,0 +1,127 @@
+// Faults that real processes report after the promised 10 s, or never.
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "tests/cluster/proxy.hpp"
+#include "tests/cluster/quota.hpp"
+#include "tests/cluster/resources.hpp"
+#include "tests/known_issues/steps.hpp"
+
+namespace landfall::test {
+namespace {
+
+TEST(LateError, NotBehindAProxyThatKeepsTheCallersPort) {
+  const auto proxy_address = [](Rank rank) { return fmt::format("198.18.1.{}", rank + 1); };
+  Scenario job({.ranks = 3, .own_networks = true});
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    launch::run_command({"/sbin/ip", "address", "add", proxy_address(options.rank), "dev", "lo"});
+    Proxy::start().keep_ports_on(proxy_address(options.rank));
+    const Node node = Node::join(options, queue);
+    if (node.rank() != 0) job.linger("ready");
+    const auto received = receive(node, 1, never_sent, 0);
+    job.mark("ready");
+    job.await("fault");
+    {
+      const KnownIssue issue("over 10 s");
+      EXPECT_TRUE(ends_in_time(job, received));
+    }
+    job.mark("checked");
+  });
+  job.await("ready", 3);
+  std::this_thread::sleep_for(5s);
+  job.inject([&] {
+    for (const Rank rank : {0, 1}) {
+      filter_input(job, rank,
+                   fmt::format("iif != lo ip saddr {{ {}, {} }} drop",
+                               job.processes().address(1 - rank), proxy_address(1 - rank)));
+    }
+  });
+  job.await("checked");
+  job.kill({1, 2});
+}
+
+/// Six ranks, with 32 busy threads each, share a tenth of a core.
+TEST(LateError, NotUnderASmallCpuQuota) {
+  constexpr Rank ranks = 7;
+  constexpr Rank victim = 0;
+  constexpr int one_core = 100'000;  // While the threads start and end.
+  std::optional<Quota> quota;
+  Scenario job({.ranks = ranks});
+  job.prepare([&] { quota.emplace(one_core); });
+  if (quota && !quota->is_set()) GTEST_SKIP() << "needs a control group of its own";
+  job.start([&](Node& node) {
+    if (node.rank() == victim) job.linger("ready");
+    const auto received = receive(node, victim, never_sent, 0);
+    job.mark("ready");
+    job.await("limited");
+    const auto busy = spin_threads(32);
+    job.mark("busy");
+    job.await("fault");
+    {
+      const KnownIssue issue("s after the fault");
+      EXPECT_TRUE(job.fails_in_time(received));
+    }
+    job.linger("checked");
+  });
+  job.await("ready", ranks);
+  for (const Rank rank : ranks_between(1, ranks))
+    EXPECT_TRUE(quota->add(job.processes().pid(rank)));
+  job.mark("limited");
+  job.await("busy", ranks - 1);
+  EXPECT_TRUE(quota->set(one_core / 10));
+  job.stop(victim);
+  std::this_thread::sleep_for(11s);
+  EXPECT_TRUE(quota->set(one_core));
+  job.await("checked", ranks - 1);
+  job.kill(ranks_between(1, ranks));
+}
+
+TEST(LateError, NotBehindAFloodOfInspectCalls) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    if (node.rank() == 1) job.linger("ready");
+    const auto received = receive(node, 1, never_sent, 0);
+    for (Tag each = 0; each < 100; ++each) node.receive(1, each, {}, {}, {.label = "a halo"});
+    job.mark("ready");
+    job.await("fault");
+    std::this_thread::sleep_for(7s);
+    for (int call = 0; call < 300'000; ++call) node.inspect([](Snapshot) {});
+    {
+      const KnownIssue issue("over 10 s");
+      EXPECT_TRUE(ends_in_time(job, received));
+    }
+    job.linger("checked");
+  });
+  job.await("ready", 2);
+  job.stop(1);
+  job.await("checked");
+  job.kill(0);
+}
+
+TEST(HeavyLateError, NotWithTenMillionPendingReceives) {
+  SKIP_UNLESS_MACHINE_HAS(2, 10);
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    if (node.rank() == 1) job.linger("ready");
+    constexpr Tag count = 10'000'000;
+    Tag failed = 0;
+    const Completions last;
+    for (Tag each = 0; each < count; ++each) {
+      node.receive(1, each, {}, [&](Completion done) {
+        if (++failed == count) last(std::move(done));
+      });
+    }
+    inspect(node);
+    job.mark("ready");
+    const Completion done = last.next();
+    const KnownIssue issue("s after the fault");
+    EXPECT_TRUE(job.fails_in_time(done));
+  });
+  job.await("ready", 2);
+  job.stop(1);
+}
+
+}  // namespace
+}  // namespace landfall::test

@@ -1,0 +1,31 @@
+#include "tests/known_issues/steps.hpp"
+
+#include <fmt/format.h>
+
+namespace landfall::test {
+
+std::optional<Node> try_join(const Options& options, ReadyQueue& queue) {
+  try {
+    return Node::join(options, queue);
+  } catch (const Exception& error) {
+    if (error.code() != ErrorCode::join_failed) throw;
+    return std::nullopt;
+  }
+}
+
+testing::AssertionResult ends_in_time(const Scenario& job, const Transfer& transfer) {
+  const auto rest = std::chrono::ceil<std::chrono::milliseconds>(11s - job.since_fault());
+  if (transfer.stays_pending(rest)) return testing::AssertionFailure() << "pending for over 10 s";
+  const auto delay = job.since_fault(transfer.wait().ready_at);
+  if (delay <= 10s) return testing::AssertionSuccess();
+  return testing::AssertionFailure() << delay.count() << " s is over 10 s: " << transfer.wait();
+}
+
+void filter_input(Scenario& job, Rank rank, const std::string& rules) {
+  job.run_on(rank, {"/usr/sbin/nft",
+                    fmt::format("table inet wall {{ chain in {{ type filter hook input priority 0; "
+                                "{}; }}; }}",
+                                rules)});
+}
+
+}  // namespace landfall::test

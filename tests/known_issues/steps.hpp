@@ -1,0 +1,19 @@
+// Steps that several of these tests share.
+#pragma once
+
+#include "tests/cluster/traffic.hpp"
+#include "tests/known_issues/known_issue.hpp"
+
+namespace landfall::test {
+
+/// Empty if `join` refuses, which is a right answer to several of these situations.
+std::optional<Node> try_join(const Options& options, ReadyQueue& queue);
+
+/// Whether the transfer ends within 10 s of the latest fault. It does not wait much longer, and
+/// says "over 10 s" if it was late.
+testing::AssertionResult ends_in_time(const Scenario& job, const Transfer& transfer);
+
+/// Adds rules to the firewall of the rank's own network, for the packets that come in.
+void filter_input(Scenario& job, Rank rank, const std::string& rules);
+
+}  // namespace landfall::test
