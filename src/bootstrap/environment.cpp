@@ -148,12 +148,26 @@ Options read_rendezvous() {
   return options;
 }
 
+/// Inside an allocation, another launcher's ranks inherit Slurm's variables from the batch script
+/// or from that launcher's daemons. They then say nothing about this process.
+bool is_under_another_launcher() {
+  if (find({"OMPI_COMM_WORLD_RANK"})) return true;
+  const auto rank = find({"PMI_RANK", "PMIX_RANK"});
+  if (!rank) return false;
+  // srun may set these variables too.
+  const auto task = find({"SLURM_PROCID"});
+  const auto job = find({"PMIX_NAMESPACE"});
+  return !find({"SLURM_STEP_ID"}) || !task || task->value != rank->value ||
+         (job && !job->value.starts_with("slurm."));
+}
+
 /// A launcher's id is the same on all ranks only if that launcher itself started them.
 void read_job_id(Options& options) {
   if (read({"LANDFALL_JOB_ID"}, options.job_id) || find({"LANDFALL_RANK"})) return;
   const auto job = find({"SLURM_JOB_ID"});
   const auto step = find({"SLURM_STEP_ID"});
-  if (find({"OMPI_COMM_WORLD_RANK"})) {
+  // MPICH has no id, but starts all of its daemons in one step.
+  if (is_under_another_launcher() && find({"OMPI_COMM_WORLD_RANK", "PMIX_RANK"})) {
     read({"PMIX_NAMESPACE"}, options.job_id);
   } else if (job && step) {
     options.job_id = fmt::format("{}.{}", job->value, step->value);
@@ -169,16 +183,14 @@ bool is_alone_in_batch_script(const Options& options) {
                 "PMI_RANK", "PMIX_RANK"});
 }
 
-/// Inside a Slurm allocation, mpirun's ranks inherit Slurm's variables from their daemons. So
-/// mpirun's come first.
 void read_rank_and_size(Options& options) {
   if (is_alone_in_batch_script(options)) return;
   const bool has_rank =
-      read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "SLURM_PROCID", "PMIX_RANK"},
+      read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "PMIX_RANK", "SLURM_PROCID"},
            options.rank);
-  const bool has_size = read(
-      {"LANDFALL_SIZE", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"},
-      options.size);
+  const bool has_size = read({"LANDFALL_SIZE", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE"}, options.size) ||
+                        (!is_under_another_launcher() &&
+                         read({"SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"}, options.size));
   if (has_size && !has_rank && options.size > 1) {
     if (find({"LANDFALL_SIZE"})) refuse("LANDFALL_SIZE is set, but LANDFALL_RANK is not");
     options.size = 1;  // An allocation's shell, which is not a rank.

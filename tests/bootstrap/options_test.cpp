@@ -91,6 +91,38 @@ TEST(Options, ARankWithoutASizeIsNeverAJobOfOne) {
   }
 }
 
+TEST(Options, NeverTakesThePlaceOfTheLaunchersDaemonForItsOwn) {
+  const Variables in_the_script{
+      {"SLURM_JOB_ID", "1"}, {"SLURM_PROCID", "0"}, {"SLURM_NTASKS", "1"}};
+  Variables under_a_daemon = in_the_script;
+  under_a_daemon.insert({{"SLURM_STEP_ID", "0"}, {"PMIX_NAMESPACE", "prterun-n1-77@1"}});
+  for (const Variables& inherited : {in_the_script, under_a_daemon}) {
+    for (const char* name : {"PMIX_RANK", "PMI_RANK"}) {
+      for (const Rank rank : {0, 2}) {
+        Variables variables = inherited;
+        variables[name] = std::to_string(rank);
+        EXPECT_THAT([&] { place_from(variables); }, FailsSaying(name, "LANDFALL_SIZE"));
+        variables["LANDFALL_SIZE"] = "4";
+        EXPECT_THAT(place_from(variables), testing::Pair(rank, 4));
+      }
+    }
+  }
+  under_a_daemon.insert({{"PMIX_RANK", "2"}, {"LANDFALL_SIZE", "4"}});
+  EXPECT_EQ(options_from(under_a_daemon).job_id, "prterun-n1-77@1");
+}
+
+TEST(Options, SrunMaySpeakPmixItself) {
+  const Options options = options_from({{"SLURM_JOB_ID", "12"},
+                                        {"SLURM_STEP_ID", "3"},
+                                        {"SLURM_PROCID", "2"},
+                                        {"SLURM_STEP_NUM_TASKS", "4"},
+                                        {"PMIX_RANK", "2"},
+                                        {"PMIX_NAMESPACE", "slurm.pmix.12.3"}});
+  EXPECT_EQ(options.rank, 2);
+  EXPECT_EQ(options.size, 4);
+  EXPECT_EQ(options.job_id, "12.3");
+}
+
 TEST(Options, ASlurmStepNeedsOnlyASecret) {
   const Options options = options_from({{"SLURM_PROCID", "4"},
                                         {"SLURM_STEP_NUM_TASKS", "5"},
