@@ -1,9 +1,12 @@
 #include "bootstrap/directory.hpp"
 
 #include "bootstrap/failure.hpp"
+#include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
 
 namespace landfall::bootstrap {
+
+wire::Secret Directory::secret() const { return with_job_id(key(), identity()); }
 
 std::unique_ptr<Directory> open_directory(const Options& options, Role role) {
   if (options.exchange && role == Role::member) return open_exchange(options);

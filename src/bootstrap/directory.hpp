@@ -35,12 +35,17 @@ class Directory {
   virtual Listing look_up(Rank rank) = 0;
 
   /// Call it after `publish`, unless the job has started.
-  [[nodiscard]] virtual wire::Secret secret() const = 0;
+  [[nodiscard]] wire::Secret secret() const;
   [[nodiscard]] virtual Rank size() const = 0;
 
   virtual void mark_started() {}
   /// Set if the job is known to have started: the error to give if none of its ranks answers.
   [[nodiscard]] virtual std::optional<std::string> error_if_started() const { return {}; }
+
+ private:
+  [[nodiscard]] virtual wire::Secret key() const = 0;
+  /// The same text in all ranks of this job, and another in each job that may share its key.
+  [[nodiscard]] virtual std::string identity() const = 0;
 };
 
 /// An observer creates nothing, and takes the job's size from the directory.

@@ -30,14 +30,16 @@ class ExchangeDirectory final : public Directory {
     return parse_endpoints(contribution.substr(contribution.find('\n') + 1));
   }
 
-  [[nodiscard]] wire::Secret secret() const override {
+  [[nodiscard]] Rank size() const override { return size_; }
+
+ private:
+  [[nodiscard]] wire::Secret key() const override {
     if (!secret_file_.empty()) return read_secret_file(secret_file_);
     return secret_from_text(contributions_.front());
   }
 
-  [[nodiscard]] Rank size() const override { return size_; }
+  [[nodiscard]] std::string identity() const override { return contributions_.front(); }
 
- private:
   Exchange exchange_;
   std::string secret_file_;
   Rank size_;

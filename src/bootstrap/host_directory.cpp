@@ -71,7 +71,7 @@ void assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
 
 class HostDirectory final : public Directory {
  public:
-  HostDirectory(const Options& options, Role role) {
+  HostDirectory(const Options& options, Role role) : job_id_(options.job_id) {
     const bool has_file = !options.hosts_file.empty();
     const std::string source = has_file ? options.hosts_file : "the host list";
     slots_ = has_file ? read_hosts_file(source) : parse_hosts(options.host_list, source);
@@ -87,7 +87,7 @@ class HostDirectory final : public Directory {
       refuse("{} needs LANDFALL_SECRET_FILE: a private file with the same text on every host",
              source);
     }
-    secret_ = with_job_id(read_secret_file(options.secret_file), options.job_id);
+    key_ = read_secret_file(options.secret_file);
   }
 
   [[nodiscard]] std::optional<Assignment> assignment(Rank rank) const override {
@@ -103,12 +103,15 @@ class HostDirectory final : public Directory {
     return listing;
   }
 
-  [[nodiscard]] wire::Secret secret() const override { return secret_; }
   [[nodiscard]] Rank size() const override { return static_cast<Rank>(slots_.size()); }
 
  private:
+  [[nodiscard]] wire::Secret key() const override { return key_; }
+  [[nodiscard]] std::string identity() const override { return job_id_; }
+
+  std::string job_id_;
   std::vector<HostSlot> slots_;
-  wire::Secret secret_{};
+  wire::Secret key_{};
   std::map<std::string, Listing> resolved_;
 };
 

@@ -19,6 +19,11 @@ std::string make_secret_text() {
   return fmt::format("{:02x}", fmt::join(random_value<wire::Secret>().key, ""));
 }
 
+bool is_secret_text(std::string_view text) {
+  return text.size() == 2 * sizeof(wire::Secret::key) &&
+         text.find_first_not_of("0123456789abcdef") == std::string_view::npos;
+}
+
 wire::Secret secret_from_text(std::string_view text) {
   wire::Secret secret;
   hash_into(secret.key, trim(text));
@@ -30,9 +35,9 @@ wire::Secret with_job_id(wire::Secret secret, std::string_view job_id) {
   return secret;
 }
 
-wire::Secret read_secret_file(const std::string& path) {
+std::string read_secret_text(const std::string& path) {
   constexpr std::size_t shortest_bytes = 16;
-  const std::string text = read_file(path, "secret file");
+  std::string text = read_file(path, "secret file");
   struct stat status {};
   if (::stat(path.c_str(), &status) == 0 && (status.st_mode & (S_IROTH | S_IWOTH)) != 0) {
     refuse("the secret file {0} is open to every user: run chmod 600 {0}", path);
@@ -43,7 +48,11 @@ wire::Secret read_secret_file(const std::string& path) {
         "head -c 32 /dev/urandom | base64 > {0}",
         path, shortest_bytes);
   }
-  return secret_from_text(text);
+  return text;
+}
+
+wire::Secret read_secret_file(const std::string& path) {
+  return secret_from_text(read_secret_text(path));
 }
 
 }  // namespace landfall::bootstrap

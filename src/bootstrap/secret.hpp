@@ -19,9 +19,11 @@ T random_value() {
 
 /// 256 random bits, in hexadecimal.
 std::string make_secret_text();
+bool is_secret_text(std::string_view text);
 /// Spaces and line ends around the text do not count.
 wire::Secret secret_from_text(std::string_view text);
 /// Refuses a file that is short, or open to every user.
+std::string read_secret_text(const std::string& path);
 wire::Secret read_secret_file(const std::string& path);
 /// Ranks with different ids refuse each other, as if their secrets differed.
 wire::Secret with_job_id(wire::Secret secret, std::string_view job_id);

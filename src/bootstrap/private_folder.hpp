@@ -1,0 +1,40 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <utility>
+
+namespace landfall::bootstrap {
+
+/// Small files that the ranks of a job share, perhaps over a network file system. No reader sees
+/// half a file, and only this user can read one.
+class PrivateFolder {
+ public:
+  explicit PrivateFolder(std::string path) : path_(std::move(path)) {}
+
+  /// Makes the folder if need be. From then on it refuses whatever another user may have put there.
+  void claim();
+
+  [[nodiscard]] const std::string& path() const { return path_; }
+  [[nodiscard]] bool has(const std::string& name) const;
+  /// Empty if the file is not there.
+  [[nodiscard]] std::optional<std::string> read(const std::string& name) const;
+
+  void write(const std::string& name, const std::string& contents) const;
+  /// Of many ranks that try at once, one wins.
+  void write_once(const std::string& name, const std::string& contents) const;
+
+ private:
+  [[nodiscard]] std::string path_of(const std::string& name) const { return path_ + '/' + name; }
+  [[nodiscard]] bool is_own(uid_t owner) const;
+  [[nodiscard]] std::string write_draft(const std::string& contents) const;
+  [[noreturn]] void give_up_on(const std::string& draft) const;
+  [[noreturn]] void fail_to_write() const;
+
+  std::string path_;
+  bool is_claimed_ = false;
+};
+
+}  // namespace landfall::bootstrap
