@@ -66,6 +66,11 @@ struct LANDFALL_API Options {
 
   /// TCP's, such as "dctcp". Empty: the host's own, but Reno in place of CUBIC or BBR.
   std::string congestion_control{};
+
+  /// Take the rank even from a process that still answers. Otherwise `join` refuses to.
+  bool evict = false;
+  /// An earlier process had this rank, so the ranks must not all start afresh as a new job.
+  bool restarted = false;
 };
 
 }  // namespace landfall

@@ -1,9 +1,11 @@
 #include "bootstrap/call.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "bootstrap/failure.hpp"
+#include "bootstrap/listener.hpp"
 #include "bootstrap/secret.hpp"
 #include "os/socket.hpp"
 
@@ -20,6 +22,15 @@ namespace {
 
 Outcome too_busy(wire::Endpoint remote) {
   return {Result::silent, to_string(remote) + ": it is too busy to answer", {}, {}, remote};
+}
+
+/// Any running rank can give the roster. A replacement's own hosts file may put them at each
+/// other's ports.
+bool is_from_right_rank(const wire::Greeting& question, const wire::Greeting& answer) {
+  const bool gives_roster =
+      question.purpose == wire::Purpose::join && answer.verdict == wire::Verdict::running;
+  return answer.job_size == question.job_size &&
+         (gives_roster || answer.sender.rank == question.target_rank);
 }
 
 }  // namespace
@@ -73,13 +84,12 @@ void Call::take(Connection& connection, Clock::time_point now) {
     untried_.push_back(outcome.remote);
     is_backing_off_ = true;
     next_dial_ = now + redial_pause;
-
-  } else if (outcome.result == Result::answered &&
-             (answer.sender.rank != question.target_rank || answer.job_size != question.job_size)) {
-    record(
-        {Result::foreign, fmt::format("{}: it is rank {} of {}, not rank {} of {}",
-                                      to_string(outcome.remote), answer.sender.rank,
-                                      answer.job_size, question.target_rank, question.job_size)});
+  } else if (outcome.result == Result::answered && !is_from_right_rank(question, answer)) {
+    record({Result::foreign,
+            fmt::format("{}: it is rank {} of {}, not rank {} of {}; give all ranks the same "
+                        "LANDFALL_HOSTS or LANDFALL_JOB_DIR, which a heterogeneous srun needs too",
+                        to_string(outcome.remote), answer.sender.rank, answer.job_size,
+                        question.target_rank, question.job_size)});
   } else {
     record(std::move(outcome));
   }
@@ -90,6 +100,7 @@ void Call::record(Outcome outcome) {
   if (outcome.result != Result::answered && !outcome_.problem.empty()) {
     outcome.problem = fmt::format("{}; {}", outcome_.problem, outcome.problem);
     outcome.result = std::max(outcome.result, outcome_.result);
+    std::ranges::copy(outcome_.refusals, std::back_inserter(outcome.refusals));
   }
   outcome_ = std::move(outcome);
 }
@@ -97,13 +108,15 @@ void Call::record(Outcome outcome) {
 void Call::dial(const wire::Secret& secret) {
   const wire::Endpoint endpoint = untried_.front();
   untried_.pop_front();
-  if (os::Descriptor socket = os::start_connecting(endpoint)) {
-    connections_.emplace_back(std::move(socket), endpoint,
-                              Handshake(secret, random_value<wire::Nonce>(), request_));
-  } else {
-    const std::string cause = errno_text();
-    record({Result::unreachable, fmt::format("{}: {}", to_string(endpoint), cause)});
+  os::Descriptor socket = os::start_connecting(endpoint);
+  if (!socket) return record(failed_dial(endpoint, errno));
+  // A dial to a local port that nobody listens on yet may be given that very port as its own.
+  if (local_endpoint(socket) == endpoint) {
+    os::reset_on_close(socket);
+    return record(failed_dial(endpoint, ECONNREFUSED));
   }
+  connections_.emplace_back(std::move(socket), endpoint,
+                            Handshake(secret, random_value<wire::Nonce>(), request_));
 }
 
 }  // namespace landfall::bootstrap

@@ -10,6 +10,12 @@
 
 namespace landfall::bootstrap {
 
+Outcome failed_dial(const wire::Endpoint& remote, int error) {
+  Outcome outcome{Result::unreachable, fmt::format("{}: {}", to_string(remote), errno_text(error))};
+  if (error == ECONNREFUSED) outcome.refusals.push_back(remote);
+  return outcome;
+}
+
 Connection::Connection(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake)
     : socket_(std::move(socket)), remote_(remote), handshake_(std::move(handshake)) {}
 
@@ -56,7 +62,7 @@ Outcome Connection::conclude() {
       return {
           Result::answered, {}, std::move(handshake_.received()), local_endpoint(socket_), remote_};
     case State::refused:
-      return failure(Result::unreachable, errno_text(error_));
+      return failed_dial(remote_, error_);
     case State::garbled:
       return failure(Result::foreign, handshake_.problem());
     case State::hung_up:

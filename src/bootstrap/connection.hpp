@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "landfall/types.hpp"
 #include "os/descriptor.hpp"
@@ -19,6 +20,7 @@ using wire::Letter;
 enum class Result : std::uint8_t {
   unlisted,     ///< There was no address to dial.
   unreachable,  ///< No connection could be made.
+  refused,      ///< Nothing listens there, or a firewall says so. See `Joiner::call`.
   foreign,      ///< Something else listens there: another job, version or program.
   silent,       ///< The kernel took the connection, but the process did not answer in time.
   answered,
@@ -30,11 +32,15 @@ struct Outcome {
   Letter message{};
   wire::Endpoint local{};
   wire::Endpoint remote{};
+  std::vector<wire::Endpoint> refusals{};  ///< Where the connection was refused.
 
   [[nodiscard]] bool is(wire::Verdict verdict) const {
     return result == Result::answered && message.greeting.verdict == verdict;
   }
 };
+
+/// Of a dial that ended with this errno value.
+Outcome failed_dial(const wire::Endpoint& remote, int error);
 
 /// A handshake on a non-blocking socket.
 class Connection {

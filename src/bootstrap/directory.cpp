@@ -1,5 +1,7 @@
 #include "bootstrap/directory.hpp"
 
+#include <thread>
+
 #include "bootstrap/failure.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
@@ -7,6 +9,13 @@
 namespace landfall::bootstrap {
 
 wire::Secret Directory::secret() const { return with_job_id(key(), identity()); }
+
+Listing Directory::await_listing(Rank rank, Clock::time_point deadline) {
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(2))) {
+    if (Listing listing = look_up(rank); !listing.is_pending || Clock::now() >= deadline)
+      return listing;
+  }
+}
 
 std::unique_ptr<Directory> open_directory(const Options& options, Role role) {
   if (options.exchange && role == Role::member) return open_exchange(options);

@@ -14,7 +14,10 @@ namespace landfall::bootstrap {
 /// Where a rank may be found.
 struct Listing {
   Endpoints endpoints{};
-  std::string problem{};  ///< Why there are none.
+  std::string problem{};    ///< Why there are none.
+  bool is_pending = false;  ///< Its host's name is still being looked up.
+  /// Where the rank is if this process has moved away from its host, which shifts the ports there.
+  Endpoints if_shifted{};
 };
 
 /// The endpoint that a hosts file assigns to a rank.
@@ -28,11 +31,13 @@ class Directory {
  public:
   virtual ~Directory() = default;
 
-  /// Empty if ranks pick their own endpoints and publish them. They listen before they publish, so
-  /// a listed rank that refuses a connection is not merely slow to start.
+  /// Empty if ranks pick their own endpoints and publish them.
   [[nodiscard]] virtual std::optional<Assignment> assignment(Rank /*rank*/) const { return {}; }
   virtual void publish(Rank /*rank*/, const Endpoints& /*endpoints*/) {}
+  /// Does not wait for a name server.
   virtual Listing look_up(Rank rank) = 0;
+  /// Does, until `deadline` at the latest.
+  Listing await_listing(Rank rank, Clock::time_point deadline = Clock::time_point::max());
 
   /// Call it after `publish`, unless the job has started.
   [[nodiscard]] wire::Secret secret() const;

@@ -53,6 +53,11 @@ std::optional<std::uint64_t> parse_quantity(std::string_view text, const Units& 
 
 void parse(const Variable& variable, std::string& text) { text = variable.value; }
 
+void parse(const Variable& variable, bool& is_on) {
+  if (variable.value != "0" && variable.value != "1") variable.expected("0 or 1");
+  is_on = variable.value == "1";
+}
+
 void parse(const Variable& variable, std::uint32_t& count) {
   const auto number = parse_number<std::uint32_t>(variable.value);
   if (!number) variable.expected("a whole number from 0 to 4294967295");
@@ -219,6 +224,8 @@ Options Options::from_environment() {
   Options options = read_rendezvous();
   read_rank_and_size(options);
   read_job_id(options);
+  read({"LANDFALL_EVICT"}, options.evict);
+  read({"LANDFALL_RESTARTED"}, options.restarted);
   read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_CONGESTION_CONTROL"}, options.congestion_control);
   read({"LANDFALL_JOIN_TIMEOUT"}, options.join_timeout);

@@ -1,11 +1,13 @@
 #include "bootstrap/gather.hpp"
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <utility>
 
-#include "bootstrap/failure.hpp"
+#include "bootstrap/attendance.hpp"
 #include "bootstrap/member_table.hpp"
-#include "bootstrap/text.hpp"
+#include "bootstrap/secret.hpp"
 #include "bootstrap/tree.hpp"
 
 namespace landfall::bootstrap {
@@ -16,6 +18,8 @@ using wire::Purpose;
 using wire::Verdict;
 
 constexpr std::size_t probes_each_round = 16;
+/// It outlasts a hiccup. A child that misses the roster can ask only while some rank still runs.
+constexpr auto roster_offer = 5500ms;
 
 /// Arrivals travel up the tree and the roster comes down, each in a short call. Every round
 /// repeats the report, so any rank may crash and come back, and no connection is held meanwhile.
@@ -28,9 +32,9 @@ class Gathering {
         subtree_(tree::subtree_of(rank_, size_)),
         round_(std::clamp<Clock::duration>(joiner.options.join_timeout / 8, 10ms, 1s)),
         members_(size_),
-        seen_by_ancestors_(size_) {
-    members_.add(
-        {joiner.self, joiner.interfaces.host_key(), static_cast<std::uint8_t>(joiner.is_verified)});
+        attendance_(joiner) {
+    members_.add({joiner.self, host_key_, static_cast<std::uint8_t>(joiner.is_verified)});
+    attendance_.note(rank_, Attendance::came);
     joiner.rpc.serve(
         joiner.listener, [this](const wire::Greeting& greeting) { return answer(greeting); },
         [this](Outcome& request) { handle_request(request); });
@@ -39,55 +43,104 @@ class Gathering {
   Roster run() {
     // A restarted root has no parent to tell it that the job is running, so it asks at once.
     Clock::time_point next_round = rank_ == 0 ? started_at_ : started_at_ + round_;
+    // Children that came first have backed off by now.
+    Clock::time_point wake_children_at = started_at_ + 20ms;
     while (!roster_) {
-      if (rank_ == 0 && members_.is_whole()) {
-        joiner_.directory.mark_started();
-        return members_.roster();
-      }
+      if (rank_ == 0 && members_.is_whole()) return members_.roster(random_run());
       const auto now = Clock::now();
-      if (now >= joiner_.deadline) time_out();
+      if (now >= joiner_.deadline()) attendance_.time_out();
       if (now >= next_report()) report_to_parent();
-      if (now >= next_round) {
-        probe_missing_ranks();
-        next_round = now + round_;
+      if (now >= wake_children_at) {
+        call_missing_children();
+        wake_children_at = Clock::time_point::max();
       }
-      joiner_.rpc.wait(std::min({joiner_.deadline, next_round, next_report()}));
+      if (now >= next_round) {
+        probe();
+        next_round = Clock::now() + round_;
+      }
+      joiner_.rpc.wait(std::min({joiner_.deadline(), next_round, wake_children_at, next_report()}));
     }
     return std::move(*roster_);
   }
 
  private:
-  /// What the calls to one rank have shown.
-  struct Contact {
-    bool is_being_called = false;
-    bool was_reached = false;
-    bool was_foreign = false;
-    std::string problem{};
-    Clock::time_point called_at{};
-    std::optional<Clock::time_point> failing_since{};
-  };
+  static wire::Run random_run() {
+    auto run = random_value<wire::Run>();
+    run.front() |= 1;
+    return run;
+  }
 
   Letter answer(const wire::Greeting& greeting) {
     Letter message = joiner_.answer_joining(greeting);
-    if (greeting.purpose == Purpose::join && greeting.report_bytes > 0 &&
-        greeting.job_size == size_ && greeting.target_rank == rank_) {
-      message.greeting.verdict = Verdict::accepted;
-      if (greeting.sender.rank > rank_) message.enclose(seen());
+    if (greeting.purpose != Purpose::join || greeting.job_size != size_ ||
+        greeting.target_rank != rank_ || greeting.sender.rank >= size_) {
+      return message;
     }
+    attendance_.note(greeting.sender.rank, Attendance::came);
+    if (is_parent(greeting.sender.rank) && !parent_listens_) report_due_ = {};
+    if (greeting.report_bytes > 0) message.greeting.verdict = Verdict::accepted;
+    message.enclose(attendance_.signs());
     return message;
   }
 
   void handle_request(const Outcome& request) {
-    const Rank sender = request.message.greeting.sender.rank;
-    if (request.message.report.empty()) return;
-    if (sender < rank_) return take_roster(request);
-    for (const Arrival& arrival : request.message.enclosed<Arrival>()) {
-      if (arrival.member.rank != rank_) has_news_ |= members_.add(arrival);
+    const Letter& message = request.message;
+    if (message.report.empty()) return;
+    if (message.greeting.sender.rank < rank_) return take_roster(request);
+    const std::vector<Arrival> arrivals = message.enclosed<Arrival>();
+    const auto sender =
+        std::ranges::find(arrivals, message.greeting.sender.rank,
+                          [](const Arrival& arrival) { return arrival.member.rank; });
+    if (sender == arrivals.end()) return;
+    for (const Arrival& arrival : arrivals) {
+      if (arrival.member.rank < size_) attendance_.note(arrival.member.rank, Attendance::came);
     }
-    if (!joiner_.interfaces.owns(request.remote.address)) {
-      members_.verify_address(sender, request.remote.address);
-      members_.verify_address(rank_, request.local.address);
+    const Address& from = request.remote.address;
+    if (from == request.local.address || joiner_.interfaces.owns(from)) {
+      // Its key differs from this process's if their host's addresses changed between their starts.
+      for (Arrival arrival : arrivals) {
+        if (arrival.host_key == sender->host_key) arrival.host_key = host_key_;
+        add(arrival);
+      }
+      return;
     }
+    members_.verify_address(rank_, own_address_in(request));
+    call_back(*sender, from, arrivals);
+  }
+
+  void add(const Arrival& arrival) {
+    if (arrival.member.rank != rank_) has_news_ |= members_.add(arrival);
+  }
+
+  /// Behind a published port, the address that was dialled is not the one at which the call came
+  /// in.
+  [[nodiscard]] Address own_address_in(const Outcome& request) const {
+    const auto assignment = joiner_.directory.assignment(rank_);
+    return assignment && assignment->address ? *assignment->address : request.local.address;
+  }
+
+  /// A rank on another host counts only once it has taken a call at the address that it will
+  /// advertise. Otherwise the job would start, and lose it at the first message that needs one.
+  void call_back(Arrival sender, const Address& from, std::vector<Arrival> arrivals) {
+    const Rank rank = sender.member.rank;
+    if (sender.is_verified == 0) sender.member.endpoint.address = from;
+    const auto admit = [=, this] {
+      for (const Arrival& arrival : held_reports_[rank]) add(arrival);
+      held_reports_.erase(rank);
+      members_.verify_address(rank, from);
+    };
+    const bool is_being_called = held_reports_.contains(rank);
+    held_reports_[rank] = std::move(arrivals);
+    if (is_being_called) return;
+    if (reached_lives_.contains(sender.member.life)) return admit();
+    joiner_.rpc.call({sender.member.endpoint}, joiner_.make_message(Purpose::join, rank),
+                     call_timeout, [=, this](const Outcome& outcome) {
+                       attendance_.note_call_back(rank, outcome);
+                       if (outcome.result != Result::answered)
+                         return void(held_reports_.erase(rank));
+                       reached_lives_.insert(outcome.message.greeting.sender.life);
+                       admit();
+                     });
   }
 
   void take_roster(const Outcome& outcome) {
@@ -96,8 +149,12 @@ class Gathering {
     if (roster_) joiner_.learn_own_address(outcome);
   }
 
-  [[nodiscard]] Clock::time_point next_report() {
-    if (rank_ == 0 || contacts_[tree::parent_of(rank_)].is_being_called) {
+  [[nodiscard]] bool is_parent(Rank rank) const {
+    return rank_ != 0 && rank == tree::parent_of(rank_);
+  }
+
+  [[nodiscard]] Clock::time_point next_report() const {
+    if (rank_ == 0 || being_called_.contains(tree::parent_of(rank_))) {
       return Clock::time_point::max();
     }
     const bool is_urgent = has_news_ && parent_listens_ &&
@@ -110,99 +167,62 @@ class Gathering {
     call(tree::parent_of(rank_), true);
   }
 
-  /// Detects a job that is running already, and ranks that have started but cannot reach this one.
-  void probe_missing_ranks() {
-    if (rank_ == 0 || !parent_listens_) {
-      // Reporting to the ancestors of a missing parent lets the error name exactly who is missing.
-      for (Rank rank = rank_ == 0 ? 0 : tree::parent_of(rank_); rank != 0;) {
-        rank = tree::parent_of(rank);
-        call(rank, true);
-      }
-      for (std::size_t probes = 0, looks = 0; probes < probes_each_round && looks < size_;
-           ++looks) {
-        next_probe_ = (next_probe_ + 1) % size_;
-        if (members_.has(next_probe_)) continue;
-        call(next_probe_, false);
-        ++probes;
-      }
-    }
+  void call_missing_children() {
     for (const Rank child : tree::children_of(rank_, size_)) {
       if (!members_.has(child)) call(child, false);
     }
   }
 
+  /// Detects a job that is running already, and ranks that have started but cannot reach this one.
+  void probe() {
+    ++rounds_;
+    if (rank_ != 0 && !parent_listens_) {
+      // Reporting to the ancestors of a missing parent lets the error name exactly who is missing.
+      for (Rank rank = tree::parent_of(rank_); rank != 0;) {
+        rank = tree::parent_of(rank);
+        call(rank, true);
+      }
+    }
+    call_missing_children();
+    for (const auto& [rank, endpoint] : std::exchange(joiner_.callers, {})) {
+      joiner_.rpc.call({endpoint}, joiner_.make_message(Purpose::join, rank), call_timeout,
+                       [this](const Outcome& outcome) {
+                         if (outcome.is(Verdict::running)) take_roster(outcome);
+                       });
+    }
+    // Those who have come share the work, so that a late host causes no storm.
+    const std::size_t share = parent_listens_ ? 0 : probes_each_round / attendance_.count();
+    std::size_t probes = rank_ == 0 ? probes_each_round : std::max<std::size_t>(share, 1);
+    for (Rank looks = 0; probes > 0 && looks < size_; ++looks) {
+      next_absent_ = (next_absent_ + 1) % size_;
+      if (attendance_.has_come(next_absent_)) continue;
+      call(next_absent_, false);
+      --probes;
+    }
+    // One that has come may have found the running job since.
+    if (rounds_ % 4 != 0) return;
+    next_any_ = (next_any_ + 1) % size_;
+    if (next_any_ != rank_) call(next_any_, false);
+  }
+
   void call(Rank rank, bool with_members) {
-    Contact& contact = contacts_[rank];
-    if (std::exchange(contact.is_being_called, true)) return;
-    contact.called_at = Clock::now();
+    if (!being_called_.insert(rank).second) return;
     Letter message = joiner_.make_message(Purpose::join, rank);
-    if (with_members) message.enclose(members_.arrivals());
+    if (with_members || is_parent(rank)) message.enclose(members_.arrivals());
     joiner_.call(std::move(message),
                  [this, rank](Outcome& outcome) { handle_outcome(rank, outcome); });
   }
 
   void handle_outcome(Rank rank, const Outcome& outcome) {
+    being_called_.erase(rank);
     if (outcome.is(Verdict::running)) take_roster(outcome);
-    if (outcome.is(Verdict::accepted) && outcome.message.report.size() == size_) {
-      seen_by_ancestors_ = outcome.message.enclosed<std::uint8_t>();
-    }
-    if (rank_ != 0 && rank == tree::parent_of(rank_)) {
+    if (is_parent(rank)) {
       const auto now = Clock::now();
-      const auto pause = std::clamp<Clock::duration>((now - started_at_) / 8, 2ms, 250ms);
+      const auto pause = std::clamp<Clock::duration>(now - started_at_, 2ms, round_);
       parent_listens_ = outcome.is(Verdict::accepted);
       report_due_ = now + (parent_listens_ ? round_ : pause);
     }
-    update_contact(rank, outcome);
-  }
-
-  /// Records the outcome, and fails the join early if more waiting cannot help.
-  void update_contact(Rank rank, const Outcome& outcome) {
-    Contact& contact = contacts_[rank];
-    contact.is_being_called = false;
-    // Keep a report of a mismatched job. Once that rank exits, later calls show only a refusal.
-    if (outcome.result == Result::answered || !contact.was_foreign) {
-      contact.problem = outcome.problem;
-      contact.was_foreign = outcome.result == Result::foreign;
-    }
-    contact.was_reached |= outcome.result >= Result::silent;
-    const bool should_be_listening = !joiner_.directory.assignment(rank) && !contact.was_reached;
-    const bool is_lasting_failure = outcome.result == Result::foreign ||
-                                    (outcome.result == Result::unreachable && should_be_listening);
-    if (!is_lasting_failure || roster_) return contact.failing_since.reset();
-    const auto since = contact.failing_since.value_or(contact.called_at);
-    contact.failing_since = since;
-    if (Clock::now() - since < joiner_.options.peer_timeout) return;
-    give_up("rank {} cannot reach rank {} ({}){}", rank_, rank, outcome.problem,
-            should_be_listening ? ". It has ended, or a firewall is in the way, or "
-                                  "LANDFALL_INTERFACE names a network that they do not share"
-                                : "");
-  }
-
-  /// For each rank, whether this one or an ancestor has heard from it.
-  [[nodiscard]] std::vector<std::uint8_t> seen() const {
-    std::vector<std::uint8_t> seen = seen_by_ancestors_;
-    for (const Arrival& arrival : members_.arrivals()) seen[arrival.member.rank] = 1;
-    return seen;
-  }
-
-  [[noreturn]] void time_out() {
-    const std::vector<std::uint8_t> is_seen = seen();
-    std::vector<Rank> missing;
-    for (Rank rank = 0; rank < size_; ++rank) {
-      const auto contact = contacts_.find(rank);
-      const bool has_answered = contact != contacts_.end() && contact->second.was_reached &&
-                                contact->second.problem.empty();
-      if (is_seen[rank] == 0 && !has_answered) missing.push_back(rank);
-    }
-    const std::string start =
-        fmt::format("rank {} of {} waited {:g} s to join", rank_, size_,
-                    std::chrono::duration<double>(joiner_.options.join_timeout).count());
-    if (missing.empty()) give_up("{}: every rank came, but one has stopped or ended since", start);
-    const auto explained = std::ranges::find_if(
-        missing, [this](Rank rank) { return !contacts_[rank].problem.empty(); });
-    if (explained == missing.end()) give_up("{}; missing: {}", start, name_ranks(missing));
-    give_up("{}; missing: {} (rank {}: {})", start, name_ranks(missing), *explained,
-            contacts_[*explained].problem);
+    if (!roster_) attendance_.note_outcome(rank, outcome);
   }
 
   Joiner& joiner_;
@@ -211,15 +231,20 @@ class Gathering {
   const std::vector<Rank> subtree_;
   const Clock::duration round_;
   const Clock::time_point started_at_ = Clock::now();
+  const std::uint64_t host_key_ = joiner_.interfaces.host_key();
 
   MemberTable members_;
-  std::vector<std::uint8_t> seen_by_ancestors_;
-  std::map<Rank, Contact> contacts_;
+  Attendance attendance_;
+  std::set<Rank> being_called_;
+  std::map<Rank, std::vector<Arrival>> held_reports_;  // Until their senders have been called back.
+  std::set<std::uint64_t> reached_lives_;
   std::optional<Roster> roster_;
   Clock::time_point report_due_{};
   bool has_news_ = false;
   bool parent_listens_ = false;
-  Rank next_probe_ = rank_;
+  unsigned rounds_ = 0;
+  Rank next_absent_ = rank_;
+  Rank next_any_ = rank_;
 };
 
 }  // namespace
@@ -232,12 +257,24 @@ Roster gather(Joiner& joiner) {
 }
 
 void send_roster_to_children(Joiner& joiner, const Roster& roster) {
-  for (const Rank child : tree::children_of(joiner.self.rank, joiner.options.size)) {
-    Letter message = joiner.make_message(Purpose::join, child);
-    message.enclose(roster);
-    joiner.rpc.call({roster[child].endpoint}, std::move(message), call_timeout, [](Outcome&) {});
+  const auto until = Clock::now() + roster_offer;
+  std::vector<Rank> children = tree::children_of(joiner.self.rank, joiner.options.size);
+  while (!children.empty() && Clock::now() < until) {
+    for (const Rank child : std::exchange(children, {})) {
+      Letter message = joiner.make_message(Purpose::join, child);
+      message.enclose(roster);
+      // A new call each second or so, since TCP's own retries grow too rare for a cut.
+      const auto timeout = std::min<Clock::duration>(until - Clock::now(), call_timeout / 2);
+      joiner.rpc.call({roster[child].endpoint}, std::move(message), timeout,
+                      [&children, child](const Outcome& outcome) {
+                        if (outcome.result == Result::silent ||
+                            (outcome.result == Result::unreachable && outcome.refusals.empty()))
+                          children.push_back(child);
+                      });
+    }
+    joiner.rpc.finish_calls();
+    if (!children.empty()) joiner.rpc.wait_for(20ms);
   }
-  joiner.rpc.finish_calls();
 }
 
 }  // namespace landfall::bootstrap

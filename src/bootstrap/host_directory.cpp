@@ -1,17 +1,12 @@
-#include <absl/strings/ascii.h>
-#include <netdb.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "bootstrap/directory.hpp"
 #include "bootstrap/failure.hpp"
+#include "bootstrap/resolver.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
 #include "landfall/hosts.hpp"
-#include "os/socket.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -19,46 +14,19 @@ namespace {
 // Below the kernel's ephemeral range, where an outgoing connection could take a rank's port.
 constexpr NumberRange default_ports{24'600, 32'767};
 
-std::optional<Address> literal_address(const std::string& host) {
-  return host == "localhost" ? loopback_address : parse_address(host);
-}
-
-bool is_own_name(std::string_view host) {
-  std::array<char, 256> buffer{};
-  gethostname(buffer.data(), buffer.size() - 1);
-  const std::string name = absl::AsciiStrToLower(buffer.data());
-  return host == name || host == split(name, '.').front();
-}
-
-Listing resolve(const std::string& host) {
-  if (const auto address = literal_address(host)) return {{{*address}}};
-  addrinfo hints{};
-  hints.ai_socktype = SOCK_STREAM;
-  addrinfo* list = nullptr;
-  const int error = getaddrinfo(host.c_str(), nullptr, &hints, &list);
-  Listing listing;
-  for (const addrinfo* item = list; item != nullptr; item = item->ai_next) {
-    const wire::Endpoint endpoint = os::endpoint_of(*item->ai_addr);
-    if (!is_link_local(endpoint.address)) listing.endpoints.push_back(endpoint);
-  }
-  if (list != nullptr) freeaddrinfo(list);
-  if (listing.endpoints.empty() && is_own_name(host)) return {{{loopback_address}}};
-  if (listing.endpoints.empty()) {
-    listing.problem =
-        fmt::format("cannot resolve {}: {}", host, gai_strerror(error != 0 ? error : EAI_NODATA));
-  }
-  return listing;
-}
-
-/// Ranks without a port of their own take their host's free ports in turn.
-void assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
+/// Ranks without a port of their own take their host's free ports in turn. Returns, for the last
+/// such rank of each host, the port that comes after its own.
+std::map<Rank, std::uint16_t> assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
+  std::map<std::string, Rank> last_rank;
   std::map<std::string, std::uint32_t> next_port;
   std::map<std::string, std::vector<std::uint16_t>> listed;
   for (const HostSlot& slot : slots) {
     if (slot.port != 0) listed[slot.host].push_back(slot.port);
   }
-  for (HostSlot& slot : slots) {
+  for (Rank rank = 0; rank < slots.size(); ++rank) {
+    HostSlot& slot = slots[rank];
     if (slot.port != 0) continue;
+    last_rank[slot.host] = rank;
     std::uint32_t& port = next_port.emplace(slot.host, ports.first).first->second;
     while (std::ranges::count(listed[slot.host], port) > 0) ++port;
     if (port > ports.last) {
@@ -67,6 +35,11 @@ void assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
     }
     slot.port = static_cast<std::uint16_t>(port++);
   }
+  std::map<Rank, std::uint16_t> ports_after;
+  for (const auto& [host, port] : next_port) {
+    if (port <= ports.last) ports_after[last_rank[host]] = static_cast<std::uint16_t>(port);
+  }
+  return ports_after;
 }
 
 class HostDirectory final : public Directory {
@@ -80,9 +53,11 @@ class HostDirectory final : public Directory {
              slots_.size(), options.size);
     }
     if (role == Role::member || options.size > 1) slots_.resize(options.size);
-    assign_ports(slots_, options.first_port == 0
-                             ? default_ports
-                             : NumberRange{options.first_port, options.last_port});
+    ports_after_ = assign_ports(slots_, options.first_port == 0
+                                            ? default_ports
+                                            : NumberRange{options.first_port, options.last_port});
+    // Moving this rank's line shifts only the ports of later ones.
+    ports_after_.erase(ports_after_.begin(), ports_after_.upper_bound(options.rank));
     if (options.secret_file.empty()) {
       refuse("{} needs LANDFALL_SECRET_FILE: a private file with the same text on every host",
              source);
@@ -96,10 +71,12 @@ class HostDirectory final : public Directory {
 
   Listing look_up(Rank rank) override {
     const HostSlot& slot = slots_[rank];
-    Listing& cached = resolved_[slot.host];
-    if (cached.endpoints.empty()) cached = resolve(slot.host);
-    Listing listing = cached;
+    Listing listing = resolver_.look_up(slot.host);
     for (wire::Endpoint& endpoint : listing.endpoints) endpoint.port = slot.port;
+    if (const auto after = ports_after_.find(rank); after != ports_after_.end()) {
+      listing.if_shifted = listing.endpoints;
+      for (wire::Endpoint& endpoint : listing.if_shifted) endpoint.port = after->second;
+    }
     return listing;
   }
 
@@ -112,7 +89,8 @@ class HostDirectory final : public Directory {
   std::string job_id_;
   std::vector<HostSlot> slots_;
   wire::Secret key_{};
-  std::map<std::string, Listing> resolved_;
+  std::map<Rank, std::uint16_t> ports_after_;
+  Resolver resolver_;
 };
 
 }  // namespace

@@ -40,6 +40,7 @@ Interfaces::Interfaces() {
     if (item->ifa_addr == nullptr || (item->ifa_flags & IFF_UP) == 0) continue;
     if (item->ifa_addr->sa_family != AF_INET && item->ifa_addr->sa_family != AF_INET6) continue;
     const Address address = os::endpoint_of(*item->ifa_addr).address;
+    has_link_local_ = has_link_local_ || is_link_local(address);
     if (is_link_local(address)) continue;
     entries_.push_back({item->ifa_name, address, (item->ifa_flags & IFF_RUNNING) != 0,
                         is_loopback(address) ? 0 : speed_mbit_s_of(item->ifa_name)});
@@ -62,6 +63,10 @@ std::vector<Address> Interfaces::candidates() const {
 Address Interfaces::choose(const std::string& wanted) const {
   if (const auto address = parse_address(wanted); address && owns(*address)) return *address;
   const auto subnet = Subnet::parse(wanted);
+  // The loopback interface may have routed addresses too, which other hosts can reach.
+  for (const Entry& entry : entries_) {
+    if (entry.name == wanted && is_loopback(entry.address)) return entry.address;
+  }
   std::vector<std::string> present;
   for (const Entry& entry : entries_) {
     if (subnet ? subnet->contains(entry.address) : entry.name == wanted) return entry.address;
@@ -80,6 +85,10 @@ Endpoints Interfaces::foreign_first(Endpoints endpoints) const {
 
 bool Interfaces::owns(const Address& address) const {
   return is_loopback(address) || std::ranges::count(entries_, address, &Entry::address) > 0;
+}
+
+bool Interfaces::has_only_link_local() const {
+  return has_link_local_ && is_loopback(entries_.front().address);
 }
 
 bool Interfaces::has_ipv6() const {

@@ -24,6 +24,8 @@ class Interfaces {
 
   [[nodiscard]] bool owns(const Address& address) const;
   [[nodiscard]] bool has_ipv6() const;
+  /// Apart from loopback.
+  [[nodiscard]] bool has_only_link_local() const;
   /// The same in all processes that have the same addresses.
   [[nodiscard]] std::uint64_t host_key() const;
 
@@ -36,6 +38,7 @@ class Interfaces {
   };
 
   std::vector<Entry> entries_;
+  bool has_link_local_ = false;
 };
 
 }  // namespace landfall::bootstrap

@@ -1,5 +1,6 @@
 #include "bootstrap/join.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "bootstrap/check_options.hpp"
@@ -7,7 +8,9 @@
 #include "bootstrap/gather.hpp"
 #include "bootstrap/listener.hpp"
 #include "bootstrap/rejoin.hpp"
+#include "bootstrap/search.hpp"
 #include "bootstrap/secret.hpp"
+#include "bootstrap/tree.hpp"
 #include "os/elapsed_clock.hpp"
 
 namespace landfall::bootstrap {
@@ -32,12 +35,17 @@ std::optional<Address> chosen_address(const Options& options, const Interfaces& 
   return std::nullopt;
 }
 
-Listener open_listener(const Options& options, const Directory& directory,
-                       const Interfaces& interfaces) {
+bool is_listed_at(const Address& address, const Options& options, Directory& directory) {
+  const Listing listing =
+      directory.await_listing(options.rank, Clock::now() + options.join_timeout / 2);
+  return std::ranges::count(listing.endpoints, address, &wire::Endpoint::address) > 0;
+}
+
+Listener open_listener(const Options& options, Directory& directory, const Interfaces& interfaces) {
   const auto assignment = directory.assignment(options.rank);
   const auto chosen = chosen_address(options, interfaces, assignment);
   // A hosts file may name one network while LANDFALL_INTERFACE picks another for the data.
-  const bool is_only_address = chosen && (!assignment || assignment->address == chosen);
+  const bool is_only_address = chosen && (!assignment || is_listed_at(*chosen, options, directory));
   const Address bound = is_only_address ? *chosen : wildcard_address(interfaces.has_ipv6());
 
   Listener listener;
@@ -59,28 +67,49 @@ Listener open_listener(const Options& options, const Directory& directory,
   return listener;
 }
 
-Roster rejoin(Joiner& joiner, const Listener& listener, std::string_view otherwise) {
-  Roster roster = find_running_job(joiner, otherwise);
-  joiner.directory.publish(joiner.self.rank, listener.endpoints);
-  if (!take_over(joiner, roster))
-    give_up("{}: the job's other ranks are closing or gone", otherwise);
-  return roster;
+/// Why this process must not start a new job, if it must not.
+std::optional<Search> search_for(const Options& options, const Directory& directory,
+                                 const Listener& listener) {
+  if (listener.port_conflict)
+    return Search{.otherwise = *listener.port_conflict, .may_gather = false};
+  if (auto error = directory.error_if_started()) return Search{.otherwise = std::move(*error)};
+  // A job folder knows better whether there has been a job.
+  if (!options.restarted || !directory.assignment(options.rank)) return std::nullopt;
+  return Search{
+      .otherwise = fmt::format("rank {} was restarted, but its job has ended", options.rank),
+      .others_may_be_late = true};
 }
 
 /// Joins a job that may or may not have started.
-Roster join_or_replace(Joiner& joiner) {
+Roster join_or_replace(Joiner& joiner, const Listener& listener,
+                       const std::optional<Search>& search) {
+  const Rank rank = joiner.self.rank;
   for (;;) {
-    Roster roster = gather(joiner);
-    if (roster[joiner.self.rank].life == joiner.self.life) {
-      joiner.self = roster[joiner.self.rank];
-      send_roster_to_children(joiner, roster);
-      return roster;
+    std::optional<Roster> roster = search ? find_running_job(joiner, *search) : std::nullopt;
+    if (!roster) {
+      if (search) joiner.directory.publish(rank, listener.endpoints);
+      roster = gather(joiner);
     }
-    if (take_over(joiner, roster)) return roster;
-    // The roster came from an earlier job with the same hosts and secret, which is ending. Retry.
+    if (joiner.is_founder_in(*roster)) {
+      joiner.self = (*roster)[rank];
+      send_roster_to_children(joiner, *roster);
+      // The root's children do it too, in case the root dies now.
+      if (rank <= tree::fan_out) joiner.directory.mark_started();
+      return std::move(*roster);
+    }
+    if (take_over(joiner, *roster)) {
+      // Not before, or a process that is refused would hide the one that keeps the rank.
+      if (!joiner.options.exchange) joiner.directory.publish(rank, listener.endpoints);
+      joiner.directory.mark_started();
+      return std::move(*roster);
+    }
+    if (Clock::now() >= joiner.deadline()) {
+      give_up("rank {} found its job, but the other ranks are closing, gone or cut off", rank);
+    }
+    // The job is out of reach for a moment, or it is an earlier one, which is ending.
     joiner.self.generation = 0;
+    joiner.self.run = {};
     joiner.rpc.wait_for(std::chrono::milliseconds(50));
-    joiner.replacements.clear();
   }
 }
 
@@ -92,28 +121,27 @@ Membership join(const Options& options) {
   const auto directory = open_directory(options, Role::member);
   const Interfaces interfaces;
   Listener listener = open_listener(options, *directory, interfaces);
-  const auto only_as_replacement =
-      listener.port_conflict ? listener.port_conflict : directory->error_if_started();
-  if (!only_as_replacement) directory->publish(options.rank, listener.endpoints);
+  const std::optional<Search> search = search_for(options, *directory, listener);
+  if (!search) directory->publish(options.rank, listener.endpoints);
 
-  const wire::Secret secret = directory->secret();
+  wire::Secret secret = directory->secret();
   RpcLoop rpc(secret);
   Joiner joiner{.options = options,
                 .directory = *directory,
                 .interfaces = interfaces,
                 .listener = listener.socket,
                 .rpc = rpc,
-                .deadline = Clock::now() + options.join_timeout,
+                .began_at = Clock::now(),
                 .self = {.life = random_value<std::uint64_t>() | 1,
                          .rank = options.rank,
                          .endpoint = listener.endpoints.front()},
                 .is_verified = listener.is_verified};
   joiner.serve_as_joining();
 
-  Roster roster = only_as_replacement ? rejoin(joiner, listener, *only_as_replacement)
-                                      : join_or_replace(joiner);
+  Roster roster = join_or_replace(joiner, listener, search);
   rpc.stop_serving();
   joiner.apply_replacements(roster);
+  secret.run = joiner.self.run;
   return {options.rank, secret, std::move(listener.socket), std::move(roster), began};
 }
 

@@ -1,8 +1,18 @@
 #include "bootstrap/joiner.hpp"
 
+#include <algorithm>
 #include <utility>
 
+#include "bootstrap/failure.hpp"
+
 namespace landfall::bootstrap {
+namespace {
+
+constexpr std::size_t most_callers = 16;
+/// Until then, a rank that refuses a call is most likely still starting.
+constexpr std::chrono::milliseconds look_aside_after{500};
+
+}  // namespace
 
 Letter Joiner::make_message(wire::Purpose purpose, Rank target) const {
   return {{.sender = self, .target_rank = target, .job_size = options.size, .purpose = purpose}};
@@ -11,6 +21,12 @@ Letter Joiner::make_message(wire::Purpose purpose, Rank target) const {
 Letter Joiner::answer_joining(const wire::Greeting& greeting) {
   if (greeting.purpose == wire::Purpose::fence && greeting.job_size == options.size) {
     note_replacement(greeting.sender);
+  }
+  const wire::Member& sender = greeting.sender;
+  if (sender.run != wire::Run{} && greeting.job_size == options.size &&
+      sender.rank < options.size && sender.rank != self.rank) {
+    if (callers.size() >= most_callers) callers.erase(callers.begin());
+    callers[sender.rank] = sender.endpoint;
   }
   Letter answer = make_message(greeting.purpose, greeting.sender.rank);
   answer.greeting.verdict = wire::Verdict::joining;
@@ -25,30 +41,62 @@ void Joiner::serve_as_joining() {
 
 void Joiner::note_replacement(const wire::Member& member) {
   if (member.generation == 0 || member.rank >= options.size || member.rank == self.rank) return;
-  wire::Member& known = replacements[member.rank];
+  wire::Member& known = replacements[{member.run, member.rank}];
   if (member.generation > known.generation) known = member;
 }
 
 void Joiner::apply_replacements(Roster& roster) const {
-  for (const auto& [rank, member] : replacements) {
-    if (member.generation > roster[rank].generation) roster[rank] = member;
+  for (const auto& [key, member] : replacements) {
+    wire::Member& listed = roster[member.rank];
+    if (member.run == listed.run && member.generation > listed.generation) listed = member;
   }
 }
 
 void Joiner::call(Letter message, const CallHandler& handler) {
-  Listing listing = directory.look_up(message.greeting.target_rank);
-  if (listing.endpoints.empty()) {
+  const Rank rank = message.greeting.target_rank;
+  Listing listing = directory.look_up(rank);
+  const auto is_here = [this](const wire::Endpoint& at) { return interfaces.owns(at.address); };
+  if (is_verified && is_loopback(self.endpoint.address) && !listing.endpoints.empty() &&
+      std::ranges::none_of(listing.endpoints, is_here)) {
+    refuse(
+        "rank {} has a loopback address, such as localhost, but rank {} is on another host ({}): "
+        "give it a name or an interface that the other hosts can reach",
+        self.rank, rank, to_string(listing.endpoints.front()));
+  }
+  Endpoints endpoints = interfaces.foreign_first(std::move(listing.endpoints));
+  if (const auto caller = callers.find(rank); caller != callers.end()) {
+    std::erase(endpoints, caller->second);
+    endpoints.insert(endpoints.begin(), caller->second);
+  }
+  if (endpoints.empty()) {
     Outcome unlisted{Result::unlisted, listing.problem};
     return handler(unlisted);
   }
-  rpc.call(interfaces.foreign_first(std::move(listing.endpoints)), std::move(message), call_timeout,
-           handler);
+  const auto take = [=, this, shifted = std::move(listing.if_shifted)](Outcome& outcome) {
+    // This host's refusal says nothing about another that has the same address, as on a bridge.
+    const bool is_refused = outcome.refusals.size() == endpoints.size() ||
+                            !std::ranges::all_of(outcome.refusals, is_here);
+    if (outcome.result == Result::unreachable && is_refused) outcome.result = Result::refused;
+    if (outcome.result == Result::refused && !shifted.empty() &&
+        Clock::now() > began_at + look_aside_after) {
+      rpc.call(shifted, make_message(wire::Purpose::join, rank), call_timeout,
+               [handler](Outcome& aside) {
+                 if (aside.is(wire::Verdict::running)) handler(aside);
+               });
+    }
+    handler(outcome);
+  };
+  rpc.call(endpoints, std::move(message), call_timeout, take);
 }
 
 std::optional<Roster> Joiner::roster_in(const Letter& message) const {
   Roster roster = message.enclosed<wire::Member>();
   if (roster.size() != options.size) return std::nullopt;
   return roster;
+}
+
+bool Joiner::is_founder_in(const Roster& roster) const {
+  return roster[self.rank].life == self.life && roster[self.rank].generation == 0;
 }
 
 void Joiner::learn_own_address(const Outcome& outcome) {

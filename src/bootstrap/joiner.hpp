@@ -3,6 +3,7 @@
 #include <chrono>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "bootstrap/directory.hpp"
@@ -23,13 +24,20 @@ struct Joiner {
   const Interfaces& interfaces;
   const os::Descriptor& listener;
   RpcLoop& rpc;
-  Clock::time_point deadline;
+  Clock::time_point began_at;
 
   wire::Member self;
   /// Whether the user chose the address in `self`, rather than this process guessing it.
   bool is_verified;
   /// Replacements of other ranks whose fence arrived during this join.
-  std::map<Rank, wire::Member> replacements{};
+  std::map<std::pair<wire::Run, Rank>, wire::Member> replacements{};
+  /// Ranks with a roster that have called. One that has moved is not where the directory lists it.
+  std::map<Rank, wire::Endpoint> callers{};
+
+  /// It moves by the time for which this process has been stopped.
+  [[nodiscard]] Clock::time_point deadline() const {
+    return began_at + options.join_timeout + rpc.time_paused();
+  }
 
   [[nodiscard]] Letter make_message(wire::Purpose purpose, Rank target) const;
   /// Answers `joining`. If the request is a fence, its sender goes into `replacements`.
@@ -40,10 +48,13 @@ struct Joiner {
   void note_replacement(const wire::Member& member);
   void apply_replacements(Roster& roster) const;
 
-  /// Calls a rank where the directory lists it. The handler may run at once.
+  /// Calls a rank where it last called from, and where the directory lists it. The handler may run
+  /// at once, and a second time if a running rank turns up at a shifted port.
   void call(Letter message, const CallHandler& handler);
   /// The roster that `message` carries, if it is whole.
   [[nodiscard]] std::optional<Roster> roster_in(const Letter& message) const;
+  /// Whether the run began with this very process.
+  [[nodiscard]] bool is_founder_in(const Roster& roster) const;
   /// Takes this process's address from a connection to a rank that has the roster.
   void learn_own_address(const Outcome& outcome);
 };

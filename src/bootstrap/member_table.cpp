@@ -25,7 +25,7 @@ std::vector<Arrival> MemberTable::arrivals() const {
   return all;
 }
 
-std::vector<wire::Member> MemberTable::roster() const {
+std::vector<wire::Member> MemberTable::roster(const wire::Run& run) const {
   std::map<std::uint64_t, Address> verified;
   for (const auto& [rank, arrival] : arrivals_) {
     const Address& address = arrival.member.endpoint.address;
@@ -36,6 +36,7 @@ std::vector<wire::Member> MemberTable::roster() const {
   members.reserve(arrivals_.size());
   for (const auto& [rank, arrival] : arrivals_) {
     wire::Member& member = members.emplace_back(arrival.member);
+    member.run = run;
     const auto host = verified.find(arrival.host_key);
     if (arrival.is_verified == 0 && host != verified.end()) member.endpoint.address = host->second;
   }

@@ -36,7 +36,7 @@ class MemberTable {
 
   /// A process that has only connected within its host takes the verified address of another
   /// process there. The tree is connected, so in a job of several hosts each has one.
-  [[nodiscard]] std::vector<wire::Member> roster() const;
+  [[nodiscard]] std::vector<wire::Member> roster(const wire::Run& run) const;
 
  private:
   Rank size_;

@@ -18,6 +18,7 @@ constexpr auto inbound_timeout = 10s;
 constexpr auto inbound_timeout_when_full = 250ms;
 constexpr auto pause_without_descriptors = 50ms;
 constexpr auto shutdown_grace = 20ms;
+constexpr auto longest_poll = 250ms;
 
 std::size_t half_of_descriptor_limit() {
   rlimit limit{};
@@ -25,10 +26,19 @@ std::size_t half_of_descriptor_limit() {
   return std::clamp<std::size_t>(limit.rlim_cur / 2, 2, 2048);
 }
 
-void poll_until(std::vector<pollfd>& interests, Clock::time_point deadline) {
-  const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
-  const auto timeout = std::clamp<std::chrono::milliseconds>(left, 0ms, inbound_timeout);
+/// Returns for how long the process was stopped meanwhile, if that was long.
+Clock::duration poll_until(std::vector<pollfd>& interests, Clock::time_point deadline) {
+  const auto began = Clock::now();
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
+      std::clamp(deadline, began, began + longest_poll) - began);
   ::poll(interests.data(), interests.size(), static_cast<int>(timeout.count()));
+  const auto took = Clock::now() - began;
+  return took > timeout + 4 * longest_poll ? took : Clock::duration{};
+}
+
+/// A member's first byte is there by the time that its call is accepted.
+bool has_not_knocked(const Connection& connection) {
+  return connection.stage() == Handshake::Stage::knock;
 }
 
 }  // namespace
@@ -70,13 +80,16 @@ void RpcLoop::wait(Clock::time_point deadline) {
   interests.reserve(connections.size() + 1);
   for (const Connection* connection : connections) interests.push_back(connection->interest());
   interests.push_back({may_accept ? listener_ : -1, POLLIN, 0});
-  poll_until(interests, deadline);
+  time_paused_ += poll_until(interests, deadline);
 
   for (std::size_t i = 0; i < connections.size(); ++i) {
     if (interests[i].revents != 0) connections[i]->advance();
   }
   update_inbound();
-  if (interests.back().revents != 0) accept_inbound();
+  if (interests.back().revents != 0) {
+    accept_inbound();
+    update_inbound();
+  }
   update_calls();
 }
 
@@ -130,10 +143,11 @@ void RpcLoop::update_inbound() {
   }
 }
 
-/// At the limit, the oldest inbound connection is dropped for a new one. So idle unauthenticated
-/// connections cannot lock the job's own ranks out.
+/// At the limit, a caller that has said nothing makes way for a new one at once, and any other
+/// after a while. So idle connections cannot lock the job's own ranks out.
 Clock::time_point RpcLoop::next_accept() const {
-  if (inbound_.size() < max_inbound_) return accept_paused_until_;
+  if (inbound_.size() < max_inbound_ || std::ranges::any_of(inbound_, has_not_knocked))
+    return accept_paused_until_;
   return std::max(accept_paused_until_, inbound_.front().opened_at() + inbound_timeout_when_full);
 }
 
@@ -150,10 +164,14 @@ void RpcLoop::accept_inbound() {
       }
       return;
     }
-    if (inbound_.size() >= max_inbound_) inbound_.pop_front();
+    if (inbound_.size() >= max_inbound_) {
+      const auto idle = std::ranges::find_if(inbound_, has_not_knocked);
+      inbound_.erase(idle != inbound_.end() ? idle : inbound_.begin());
+    }
     // By reference, since `serve` may change the answerer before the greeting comes.
     inbound_.emplace_back(std::move(socket), os::endpoint_of(address),
                           Handshake(secret_, random_value<wire::Nonce>(), std::cref(answerer_)));
+    inbound_.back().advance();
   }
 }
 

@@ -22,6 +22,7 @@ class RpcLoop {
   void call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
             CallHandler handler);
   [[nodiscard]] bool has_calls() const { return !calls_.empty() || !queued_.empty(); }
+  [[nodiscard]] bool has_queued_calls() const { return !queued_.empty(); }
   /// Drops every outgoing call, without running its handler.
   void abandon_calls();
 
@@ -32,6 +33,9 @@ class RpcLoop {
   void finish_calls();
   /// Takes no more connections, and gives those in mid-handshake a moment to get their answer.
   void stop_serving();
+
+  /// For how long this process has been stopped inside `wait`.
+  [[nodiscard]] Clock::duration time_paused() const { return time_paused_; }
 
  private:
   bool update_calls();
@@ -50,6 +54,7 @@ class RpcLoop {
   CallHandler on_request_;
   std::list<Connection> inbound_;  // Oldest first.
   Clock::time_point accept_paused_until_{};
+  Clock::duration time_paused_{};
 };
 
 }  // namespace landfall::bootstrap

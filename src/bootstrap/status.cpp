@@ -26,7 +26,7 @@ class StatusQuery {
   std::vector<RankStatus> run() {
     // Every look-up comes first, so that a slow one is not charged to a call's timeout.
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
-      Listing listing = directory_->look_up(rank);
+      Listing listing = directory_->await_listing(rank);
       ranks_[rank].problem = std::move(listing.problem);
       tried_[rank] = interfaces_.foreign_first(std::move(listing.endpoints));
       if (!tried_[rank].empty()) ask(rank, tried_[rank]);

@@ -27,6 +27,7 @@ Nonce random_nonce();
 struct Secret {
   std::array<std::uint8_t, 32> key{};
   std::array<std::uint8_t, 16> job{};  ///< Tells apart the jobs that share a key.
+  Run run{};                           ///< Once set, processes of another run are strangers.
 
   bool operator==(const Secret&) const = default;
 };

@@ -89,6 +89,9 @@ void Handshake::handle_greeting() {
   if (!is_signed(theirs, secret_, nonce_) || (theirs.is_answer != 0) != is_dialler) {
     return fail("it does not have this job's secret");
   }
+  if (secret_.run != Run{} && theirs.sender.run != Run{} && theirs.sender.run != secret_.run) {
+    return fail("it belongs to another run of this job");
+  }
   if (theirs.report_bytes > largest_report_bytes) return fail("its report is too long");
   if (!is_dialler) {
     mine_ = answerer_(theirs);

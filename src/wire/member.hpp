@@ -22,13 +22,16 @@ struct Endpoint {
 /// "192.0.2.1:7000" or "[2001:db8::1]:7000".
 std::string to_string(const Endpoint& endpoint);
 
+/// Drawn at random when a job's ranks gather. All zeros in a process that has no roster yet.
+using Run = std::array<std::uint8_t, 6>;
+
 /// One process that holds, or held, a rank.
 struct Member {
   std::uint64_t life = 0;        ///< Random: tells two processes of one generation apart.
   std::uint32_t generation = 0;  ///< Orders the processes of one rank.
   Rank rank = 0;
   Endpoint endpoint{};
-  std::array<std::uint8_t, 6> unused{};
+  Run run{};  ///< Tells apart the runs that share hosts, secret and id.
 };
 
 }  // namespace landfall::wire

@@ -1,8 +1,6 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <barrier>
 #include <fstream>
@@ -12,7 +10,6 @@
 #include "bootstrap/listener.hpp"
 #include "bootstrap/rpc_loop.hpp"
 #include "launch/command.hpp"
-#include "os/socket.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/joining.hpp"
 
@@ -33,27 +30,6 @@ std::vector<Joining> start_all(Rank size, MakeOptions make_options) {
 std::vector<Membership> join_by_folder(const JobFiles& files, Rank size) {
   auto joinings = start_all(size, [&](Rank rank) { return files.by_folder(rank, size); });
   return expect_one_job(joinings);
-}
-
-wire::Endpoint await_card(const Options& options) {
-  const auto directory = open_directory(options, Role::member);
-  while (directory->look_up(options.rank).endpoints.empty()) std::this_thread::sleep_for(1ms);
-  return directory->look_up(options.rank).endpoints.front();
-}
-
-os::Descriptor connect_to(const wire::Endpoint& endpoint) {
-  const os::SocketAddress address(endpoint);
-  os::Descriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  EXPECT_EQ(::connect(socket.get(), address.get(), address.length), 0);
-  return socket;
-}
-
-Outcome ask(const wire::Endpoint& endpoint, const wire::Secret& secret, wire::Greeting greeting) {
-  RpcLoop rpc(secret);
-  Outcome result;
-  rpc.call({endpoint}, {greeting}, 30s, [&](Outcome& outcome) { result = outcome; });
-  rpc.finish_calls();
-  return result;
 }
 
 TEST(Join, WithNoOptionsIsAJobOfOneOnLoopback) {
@@ -98,74 +74,6 @@ TEST(JobFolder, RefusesARankOfAnotherJob) {
   auto joinings = start_all(2, [&](Rank rank) { return of_job(rank, "12.0"); });
   const auto running = expect_one_job(joinings);
   EXPECT_THAT([&] { join(of_job(1, "13.0")); }, FailsSaying("belongs to job", "12.0", "13.0"));
-}
-
-/// How rank 0 of `first` takes a fence from a process that has the secret of `second`.
-Result fence_across(const Membership& first, const Membership& second) {
-  RpcLoop rpc(first.secret);
-  const wire::Greeting answer{.sender = first.roster[0], .job_size = 1};
-  rpc.serve(
-      first.listener, [&](const wire::Greeting&) { return Letter{answer}; }, [](Outcome&) {});
-  auto asked = std::async(std::launch::async, [&] {
-    return ask(first.roster[0].endpoint, second.secret,
-               {.job_size = 1, .purpose = wire::Purpose::fence});
-  });
-  while (asked.wait_for(0s) != std::future_status::ready) rpc.wait_for(1ms);
-  return asked.get().result;
-}
-
-TEST(Jobs, ThatShareASecretFileRefuseEachOtherHoweverTheyMeet) {
-  const JobFiles files;
-  const std::string secret = files.write("secret", "the secret of all my jobs");
-  const auto by_folder = [&](const char* folder, const char* id) {
-    return join({.job_dir = files.path(folder),
-                 .secret_file = secret,
-                 .job_id = id,
-                 .interface = "lo"});
-  };
-  const auto by_exchange = [&] {
-    return join({.exchange = [](const std::string& mine) { return std::vector{mine}; },
-                 .secret_file = secret});
-  };
-  const Membership first = by_folder("first", "A");
-  EXPECT_EQ(fence_across(first, first), Result::answered);
-  EXPECT_EQ(fence_across(first, by_folder("second", "B")), Result::foreign);
-  EXPECT_EQ(fence_across(by_folder("third", ""), by_folder("fourth", "")), Result::foreign);
-  EXPECT_EQ(fence_across(by_exchange(), by_exchange()), Result::foreign);
-}
-
-TEST(JobFolder, IsPrivateWhateverTheUmask) {
-  const JobFiles files;
-  const mode_t before = ::umask(0);
-  join({.job_dir = files.path("above/job/"), .interface = "lo"});
-  ::umask(before);
-  EXPECT_EQ(std::filesystem::status(files.path("above/job")).permissions(),
-            std::filesystem::perms::owner_all);
-}
-
-TEST(JobFolder, TakesNoSecretThatARankDidNotMake) {
-  const JobFiles files;
-  const auto joining = [&] { join(files.by_folder(0, 1)); };
-  std::filesystem::create_directory(files.path("job"));
-  files.write("job/secret", "127.0.0.1:7000\n[::1]:7000\n");
-  EXPECT_THAT(joining, FailsSaying("was not made by a rank"));
-  std::filesystem::remove(files.path("job/secret"));
-  std::filesystem::create_symlink(files.write("known", std::string(64, '0')),
-                                  files.path("job/secret"));
-  EXPECT_THAT(joining, FailsSaying("job/secret", "symbolic links"));
-}
-
-TEST(JobFolder, RefusesWhatAnotherUserHasMade) {
-  constexpr uid_t other = 61'002;
-  const JobFiles files;
-  const auto joining = [&] { join(files.by_folder(0, 1)); };
-  std::filesystem::create_directory(files.path("job"));
-  const std::string secret = files.write("job/secret", std::string(64, '0'));
-  if (::chown(secret.c_str(), other, other) != 0) GTEST_SKIP() << "needs root";
-  EXPECT_THAT(joining, FailsSaying("job/secret belongs to another user"));
-  std::filesystem::remove(secret);
-  ASSERT_EQ(::chown(files.path("job").c_str(), other, other), 0);
-  EXPECT_THAT(joining, FailsSaying("job belongs to another user"));
 }
 
 TEST(JobFolder, KeepsToTheRangeOfPortsAndSaysWhenItIsFull) {

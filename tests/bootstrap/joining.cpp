@@ -3,12 +3,17 @@
 #include <algorithm>
 #include <fstream>
 #include <span>
+#include <thread>
 
+#include "bootstrap/directory.hpp"
 #include "bootstrap/listener.hpp"
+#include "bootstrap/rpc_loop.hpp"
+#include "os/socket.hpp"
 
 namespace landfall::test {
 
 using namespace std::chrono_literals;
+using namespace bootstrap;
 
 std::string JobFiles::write(const std::string& name, const std::string& contents) const {
   std::ofstream(path(name), std::ios::binary) << contents;
@@ -63,6 +68,27 @@ std::vector<Membership> expect_one_job(std::vector<Joining>& joinings) {
     EXPECT_EQ(listed.endpoint.port, bootstrap::local_endpoint(member.listener).port);
   }
   return members;
+}
+
+wire::Endpoint await_card(const Options& options) {
+  const auto directory = open_directory(options, Role::member);
+  while (directory->look_up(options.rank).endpoints.empty()) std::this_thread::sleep_for(1ms);
+  return directory->look_up(options.rank).endpoints.front();
+}
+
+os::Descriptor connect_to(const wire::Endpoint& endpoint) {
+  const os::SocketAddress address(endpoint);
+  os::Descriptor socket(::socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  EXPECT_EQ(::connect(socket.get(), address.get(), address.length), 0);
+  return socket;
+}
+
+Outcome ask(const wire::Endpoint& endpoint, const wire::Secret& secret, wire::Greeting greeting) {
+  RpcLoop rpc(secret);
+  Outcome result;
+  rpc.call({endpoint}, {greeting}, 30s, [&](Outcome& outcome) { result = outcome; });
+  rpc.finish_calls();
+  return result;
 }
 
 std::vector<std::string> addresses_in(const Membership& membership) {

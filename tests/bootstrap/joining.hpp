@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/connection.hpp"
 #include "bootstrap/join.hpp"
 #include "landfall/error.hpp"
 #include "tests/support/temporary_folder.hpp"
@@ -50,6 +51,13 @@ std::string error_of(Joining& joining);
 
 /// Expects all ranks to have the same roster, with each rank's listener in its entry.
 std::vector<Membership> expect_one_job(std::vector<Joining>& joinings);
+
+/// Waits until the rank has published where it listens.
+wire::Endpoint await_card(const Options& options);
+os::Descriptor connect_to(const wire::Endpoint& endpoint);
+/// Makes one call, as a rank or an observer would.
+bootstrap::Outcome ask(const wire::Endpoint& endpoint, const wire::Secret& secret,
+                       wire::Greeting greeting);
 
 /// The addresses in a roster, without their ports.
 std::vector<std::string> addresses_in(const Membership& membership);

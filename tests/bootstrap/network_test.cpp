@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "tests/bootstrap/host.hpp"
-#include "tests/bootstrap/joining.hpp"
+#include "bootstrap/listener.hpp"
+#include "tests/bootstrap/two_hosts.hpp"
 #include "tests/support/scenario.hpp"
 
 namespace landfall::test {
@@ -9,54 +9,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using testing::ElementsAre;
-
-constexpr const char* dead_end_bridge = R"(link add docker0 type bridge
-link add inner type veth peer name outer
-link set outer master docker0 up
-link set inner up
-link set docker0 up
-addr add 172.17.0.1/16 dev docker0
-)";
-
-/// Two hosts with one working link. Each has interfaces that look just as good, and come first.
-struct TwoHosts {
-  TwoHosts() {
-    for (const Host* host : {&a, &b}) host->ip(dead_end_bridge);
-    a.ip("addr add 192.168.7.1/24 dev inner");
-    b.ip("addr add 192.168.7.2/24 dev inner");
-    a.connect(b, "cable");
-  }
-
-  void use_ipv4() const {
-    a.ip("addr add 10.9.0.1/24 dev cable");
-    b.ip("addr add 10.9.0.2/24 dev cable");
-  }
-
-  /// `layout` has the letter of each rank's host.
-  template <typename MakeOptions>
-  std::vector<Joining> start(std::string_view layout, MakeOptions make_options) const {
-    std::vector<Joining> joinings;
-    for (Rank rank = 0; rank < layout.size(); ++rank) {
-      const Options options = make_options(rank, static_cast<Rank>(layout.size()));
-      joinings.push_back(
-          (layout[rank] == 'a' ? a : b).start([options] { return bootstrap::join(options); }));
-    }
-    return joinings;
-  }
-
-  [[nodiscard]] std::vector<Joining> start_by_folder(std::string_view layout,
-                                                     const std::string& interface = "") const {
-    return start(layout, [&](Rank rank, Rank size) {
-      Options options = files.by_folder(rank, size);
-      options.interface = interface;
-      return options;
-    });
-  }
-
-  Host a;
-  Host b;
-  JobFiles files;
-};
 
 TEST(Interfaces, DeadEndsAreNeverAdvertised) {
   if (!isolate()) return;
@@ -153,6 +105,94 @@ TEST(Interfaces, ProcessesWithIdenticalBridgesExchangeTilesWithDefaults) {
     EXPECT_THAT(send(node, (node.rank() + 1) % 3, 1, pattern(1 << 20)).wait(), Succeeded());
     EXPECT_TRUE(received.holds(1 << 20));
   });
+}
+
+TEST(Interfaces, AHostThatGainsAnAddressWhileItsRanksStartStaysOneHost) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  const auto start_on = [&](const Host& host, Rank rank) {
+    Options options = hosts.files.by_folder(rank, 3);
+    options.interface.clear();
+    return host.start([options] { return bootstrap::join(options); });
+  };
+  std::vector<Joining> joinings;
+  joinings.push_back(start_on(hosts.a, 0));
+  await_card(hosts.files.by_folder(0, 3));
+  hosts.a.ip("addr add fd77::1/64 dev cable nodad");
+  joinings.push_back(start_on(hosts.a, 1));
+  joinings.push_back(start_on(hosts.b, 2));
+  EXPECT_THAT(addresses_in(expect_one_job(joinings).front()),
+              ElementsAre("10.9.0.1", "10.9.0.1", "10.9.0.2"));
+}
+
+TEST(Interfaces, LoMeansLoopbackEvenBesideARoutedAddress) {
+  if (!isolate()) return;
+  launch::run_command({"ip", "addr", "add", "10.9.0.1/32", "dev", "lo"});
+  EXPECT_THAT(addresses_in(bootstrap::join({.interface = "lo"})), ElementsAre("127.0.0.1"));
+}
+
+TEST(Interfaces, ANamedOneLimitsListeningWithHostNamesToo) {
+  if (!isolate()) return;
+  TwoHosts hosts;
+  hosts.use_ipv4();
+  hosts.a.set_names("anna", hosts.files.write("names", "10.9.0.1 anna\n"));
+  hosts.files.write_hosts("anna\n");
+  Options options = hosts.files.by_hosts(0, 1);
+  options.interface = "cable";
+  const Membership member = hosts.a.start([&] { return bootstrap::join(options); }).get();
+  EXPECT_EQ(to_string(bootstrap::local_endpoint(member.listener)), "10.9.0.1:24600");
+}
+
+TEST(Interfaces, HostsWithOnlyLinkLocalAddressesAreToldSo) {
+  if (!isolate()) return;
+  const std::array<Host, 2> hosts;
+  hosts[0].connect(hosts[1], "cable");
+  const JobFiles files;
+  std::vector<Joining> joinings;
+  for (const Rank rank : {0, 1}) {
+    hosts.at(rank).ip(fmt::format("addr add fe80::{}/64 dev cable nodad", rank + 1));
+    Options options = files.by_folder(rank, 2);
+    options.interface.clear();
+    options.join_timeout = 3s;
+    joinings.push_back(hosts.at(rank).start([options] { return bootstrap::join(options); }));
+  }
+  for (Joining& joining : joinings) EXPECT_THAT(error_of(joining), Says("link-local"));
+}
+
+void add_rules(const Host& host, const std::string& rules) {
+  host.start([&] { launch::run_command({"nft", "-f", "-"}, rules + '\n'); }).get();
+}
+
+TEST(Firewalls, AHostThatTakesNoCallsKeepsTheJobFromStarting) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  add_rules(hosts.b,
+            "table ip f { chain in { type filter hook input priority 0; "
+            "tcp flags syn / syn,ack reject with tcp reset; }; }");
+  hosts.files.write_hosts("10.9.0.1\n10.9.0.2\n");
+  auto joinings = hosts.start("ab", [&](Rank rank, Rank size) {
+    Options options = hosts.files.by_hosts(rank, size);
+    options.join_timeout = 4s;
+    return options;
+  });
+  for (Joining& joining : joinings)
+    EXPECT_THAT(error_of(joining), Says("rank 1 makes calls", "firewall"));
+}
+
+TEST(Firewalls, ARankBehindAPublishedPortAdvertisesTheAddressThatWasDialled) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  hosts.b.ip("route add 10.77.0.1/32 via 10.9.0.1");
+  add_rules(hosts.a,
+            "table ip n { chain pre { type nat hook prerouting priority -100; "
+            "ip daddr 10.77.0.1 dnat to 192.168.7.1; }; }");
+  hosts.files.write_hosts("10.77.0.1\n10.9.0.2\n");
+  auto joinings =
+      hosts.start("ab", [&](Rank rank, Rank size) { return hosts.files.by_hosts(rank, size); });
+  EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.77.0.1", "10.9.0.2"));
 }
 
 class OwnName : public testing::TestWithParam<std::string> {};

@@ -5,20 +5,13 @@
 
 #include "landfall/status.hpp"
 #include "tests/bootstrap/host.hpp"
-#include "tests/bootstrap/joining.hpp"
+#include "tests/bootstrap/hosts_job.hpp"
 #include "tests/support/scenario.hpp"
 
 namespace landfall::test {
 namespace {
 
 using namespace std::chrono_literals;
-
-/// Waits until `node` knows these generations of all ranks.
-bool learns(const Node& node, const std::vector<std::uint32_t>& generations) {
-  return eventually([&] {
-    return std::ranges::equal(inspect(node).peers, generations, {}, &PeerSnapshot::generation);
-  });
-}
 
 TEST(Rejoin, AnyRankComesBackAgainAndAgain) {
   Scenario job({.ranks = 3});
@@ -87,26 +80,6 @@ TEST(Rejoin, ARankThatDiesWhileJoiningMayStartAgain) {
   job.mark("restarted");
 }
 
-/// Nodes in this process that join by a hosts file, so that no job folder tells a replacement that
-/// the job has started.
-struct HostsJob {
-  explicit HostsJob(Rank size) : nodes(size) {
-    files.write_hosts(fmt::format("localhost slots={}\n", size));
-    std::vector<std::future<Node>> joinings;
-    for (Rank rank = 0; rank < size; ++rank) joinings.push_back(start(files.by_hosts(rank, size)));
-    for (Rank rank = 0; rank < size; ++rank) nodes[rank].emplace(joinings[rank].get());
-  }
-
-  std::future<Node> start(Options options, const char* job_id = "12.0") {
-    options.job_id = job_id;
-    return std::async(std::launch::async, [this, options] { return Node::join(options, pool); });
-  }
-
-  JobFiles files;
-  ThreadPool pool{1, WorkerClass::normal};
-  std::vector<std::optional<Node>> nodes;
-};
-
 TEST(Rejoin, ByHostsFileTheRootAndItsChildComeBackTogether) {
   if (!isolate()) return;
   HostsJob job(3);
@@ -135,7 +108,7 @@ TEST(Rejoin, ByHostsFileAtANewAddressThatStatusFollows) {
 TEST(Rejoin, ByHostsFileBesideTheOldProcessThatHoldsThePort) {
   if (!isolate()) return;
   HostsJob job(2);
-  const Node replacement = job.start(job.files.by_hosts(0, 2)).get();
+  const Node replacement = job.start(evicting(job.files.by_hosts(0, 2))).get();
   EXPECT_EQ(replacement.generation(), 1);
   EXPECT_TRUE(learns(*job.nodes[1], {1, 0}));
 }
@@ -152,7 +125,7 @@ TEST(Rejoin, RivalsForOneRankEndUpInOneOrderEverywhere) {
   if (!isolate()) return;
   HostsJob job(4);
   std::vector<std::future<Node>> rivals(3);
-  for (auto& rival : rivals) rival = job.start(job.files.by_hosts(3, 4));
+  for (auto& rival : rivals) rival = job.start(evicting(job.files.by_hosts(3, 4)));
   std::vector<Node> nodes;
   std::set<std::uint32_t> generations;
   for (auto& rival : rivals) generations.insert(nodes.emplace_back(rival.get()).generation());

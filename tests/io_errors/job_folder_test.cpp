@@ -1,5 +1,5 @@
-// This test program has its own `write` and `close`, which can fail as on a full network file
-// system.
+// This test program has its own `write`, `close` and `faccessat`, which can fail as on a network
+// file system.
 
 #include <dlfcn.h>
 #include <fmt/format.h>
@@ -15,7 +15,7 @@
 
 namespace {
 
-enum class Fault { none, close_fails, short_writes, short_write_then_full };
+enum class Fault { none, close_fails, short_writes, short_write_then_full, files_seem_absent };
 std::atomic<Fault> fault = Fault::none;
 
 bool is_draft(int descriptor) {
@@ -45,12 +45,18 @@ extern "C" int close(int descriptor) {
 }
 
 extern "C" ssize_t write(int descriptor, const void* data, size_t size) {
-  if (fault >= Fault::short_writes && is_draft(descriptor)) {
+  if ((fault == Fault::short_writes || fault == Fault::short_write_then_full) &&
+      is_draft(descriptor)) {
     const bool is_first = lseek(descriptor, 0, SEEK_CUR) == 0;
     if (fault == Fault::short_write_then_full && !is_first) return fail_with(ENOSPC);
     size = std::min<size_t>(size, 1);
   }
   return original<ssize_t(int, const void*, size_t)>("write")(descriptor, data, size);
+}
+
+extern "C" int faccessat(int folder, const char* name, int mode, int flags) noexcept {
+  if (fault == Fault::files_seem_absent) return fail_with(ENOENT);
+  return original<int(int, const char*, int, int)>("faccessat")(folder, name, mode, flags);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
@@ -91,6 +97,10 @@ TEST_F(JobFolderIo, AFailedCloseFailsTheJoinAndPublishesNothing) {
 TEST_F(JobFolderIo, AFullDiskIsNamedAndLeavesNoDraft) {
   EXPECT_THAT(join_with(Fault::short_write_then_full), HasSubstr("No space left"));
   EXPECT_TRUE(std::filesystem::is_empty(folder_.path()));
+}
+
+TEST_F(JobFolderIo, ACachedLookUpThatMissesAFileFailsNothing) {
+  EXPECT_EQ(join_with(Fault::files_seem_absent), "");
 }
 
 TEST_F(JobFolderIo, AShortWriteIsContinued) { EXPECT_EQ(join_with(Fault::short_writes), ""); }

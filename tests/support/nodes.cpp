@@ -30,6 +30,7 @@ void Nodes::join(Rank rank) {
   options.job_dir = folder_.path();
   options.interface = "lo";
   options.join_timeout = patience;
+  options.evict = true;
   if (configure_) configure_(options);
   nodes_[rank].emplace(Node::join(options, *pools_[rank]));
 }

@@ -45,7 +45,9 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
     const bool says_why = cause && cause->text.starts_with(lost_prefix);
     return {answer, says_why ? cause->text.substr(lost_prefix.size(), wire::max_reason_bytes) : ""};
   }
-  const bool is_fenced = answer.verdict == Verdict::accepted && greeting.purpose == Purpose::fence;
+  const bool is_fenced =
+      greeting.purpose == Purpose::fence &&
+      (answer.verdict == Verdict::accepted || answer.verdict == Verdict::replaced);
   return {answer, is_fenced ? members(true) : ""};
 }
 
@@ -60,9 +62,12 @@ std::string Sessions::members(bool only_restarted) {
 
 Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) {
   const wire::Member& self = engine_.self().member;
-  if (greeting.purpose == Purpose::join || greeting.purpose == Purpose::roster) {
-    return is_closing() ? Verdict::left : Verdict::running;
-  }
+  const bool wants_roster =
+      greeting.purpose == Purpose::join || greeting.purpose == Purpose::roster;
+  // Its roster is out of date, and its word would pass for that of the process that holds its rank.
+  if (is_replaced_ && (wants_roster || greeting.purpose == Purpose::fence))
+    return Verdict::wrong_peer;
+  if (wants_roster) return is_closing() ? Verdict::left : Verdict::running;
   if (greeting.job_size != engine_.size() || greeting.sender.rank >= engine_.size() ||
       greeting.target_rank != self.rank || greeting.purpose > Purpose::fence) {
     return Verdict::wrong_peer;
@@ -194,7 +199,11 @@ bool Sessions::take_answer(Peer& peer, const Greeted& greeted) {
   // A process that is still joining does not know its generation yet.
   if (answer.verdict != Verdict::joining) learn(answer.sender, Acquaintance::met);
   if (!is_as_dialled) {
-    if (answer.sender.life != peer.member.life) lose(peer, "another process has its address");
+    // A readmission waits for just such a process, which will announce itself.
+    const bool is_expected =
+        answer.verdict == Verdict::joining && peer.state == PeerState::readmitting;
+    if (answer.sender.life != peer.member.life && !is_expected)
+      lose(peer, "another process has its address");
     return false;
   }
   if (greeted.mine.session != peer.session) return false;

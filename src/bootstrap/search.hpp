@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "bootstrap/joiner.hpp"
+
+namespace landfall::bootstrap {
+
+/// What a process knows that must not start a new job.
+struct Search {
+  std::string otherwise;  ///< The error, if there is no job to join.
+  /// False if the others could not find this process where the directory lists it.
+  bool may_gather = true;
+  /// Whether a rank that refuses calls may not have started yet.
+  bool others_may_be_late = false;
+};
+
+/// Fetches the roster of a running job. Empty if its ranks turn out to be gathering still, as they
+/// are when the root died before it could tell them. Throws if the job has ended.
+std::optional<Roster> find_running_job(Joiner& joiner, const Search& search);
+
+}  // namespace landfall::bootstrap

@@ -1,0 +1,181 @@
+// A replacement finds its job, wherever the survivors are and whatever happens meanwhile.
+
+#include <fstream>
+#include <thread>
+
+#include "bootstrap/directory.hpp"
+#include "bootstrap/listener.hpp"
+#include "bootstrap/rpc_loop.hpp"
+#include "tests/bootstrap/host.hpp"
+#include "tests/bootstrap/hosts_job.hpp"
+#include "tests/support/scenario.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace bootstrap;
+
+/// For a scenario whose ranks have networks of their own.
+Options by_host_list(Options options, const std::string& hosts) {
+  options.secret_file = options.job_dir + "/key";
+  options.job_dir.clear();
+  options.host_list = hosts;
+  return options;
+}
+
+void write_key(Scenario& job) {
+  job.prepare([&] {
+    const auto key = job.processes().job_dir() / "key";
+    std::ofstream(key) << "the secret of a test job";
+    std::filesystem::permissions(key, std::filesystem::perms::owner_read);
+  });
+}
+
+constexpr const char* three_hosts = "198.18.0.1\n198.18.0.2\n198.18.0.3\n";
+
+TEST(Finding, RanksThatStillGatherAfterTheRootDiedWithTheRoster) {
+  const JobFiles files;
+  std::vector<Joining> joinings(2);
+  joinings[1] = start_joining(files.by_folder(1, 2));
+  await_card(files.by_folder(1, 2));
+  files.write("job/started", "");
+  joinings[0] = start_joining(files.by_folder(0, 2));
+  expect_one_job(joinings);
+}
+
+TEST(Finding, AJobAcrossACutThatOutlastsACall) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  job.start([&](Node& node) {
+    job.mark(fmt::format("generation {}", node.generation()));
+    job.await("generation 1");
+  });
+  job.await("generation 0", 2);
+  job.kill(1);
+  job.cut_both_ways({0}, {1});
+  job.restart(1);
+  std::this_thread::sleep_for(4500ms);
+  job.processes().heal();
+}
+
+TEST(Finding, ASurvivorThatHasMoved) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  write_key(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const bool moves = options.rank == 1 && job.count("fault") > 0;
+    const Node node = Node::join(
+        by_host_list(options, moves ? "198.18.0.1\n198.18.0.2:7000" : "198.18.0.1\n198.18.0.2"),
+        queue);
+    job.mark("joined");
+    job.await("joined", 4);
+    EXPECT_EQ(node.generation(), 1);
+  });
+  job.await("joined", 2);
+  job.kill(1);
+  job.restart(1);
+  job.await("joined", 3);
+  job.kill(0);
+  job.restart(0);
+}
+
+TEST(Finding, SurvivorsWhosePortsTheReplacementsOwnLineHasShifted) {
+  if (!isolate()) return;
+  for (const Rank size : {2, 4}) {
+    HostsJob job(size);
+    job.nodes[0].reset();
+    Options moved = job.files.by_hosts(0, size);
+    moved.hosts_file =
+        job.files.write("moved", fmt::format("127.0.0.9\nlocalhost slots={}\n", size - 1));
+    moved.join_timeout = 20s;
+    EXPECT_EQ(job.start(moved).get().generation(), 1);
+  }
+}
+
+TEST(Finding, AnyOneSurvivorOfALargeJob) {
+  if (!isolate()) return;
+  constexpr Rank size = 140;
+  constexpr Rank last = 13;
+  const JobFiles files;
+  std::vector<wire::Member> roster(size);
+  const auto directory = open_directory(files.by_folder(0, size), Role::member);
+  for (Rank rank = 0; rank < size; ++rank) {
+    roster[rank] = {.life = rank + 1, .rank = rank, .endpoint = {loopback_address, 7000}};
+    roster[rank].endpoint.port += rank;
+    directory->publish(rank, {roster[rank].endpoint});
+  }
+  directory->mark_started();
+  const auto listener = try_listen(roster[last].endpoint);
+  RpcLoop survivor(directory->secret());
+  const auto answer = [&](const wire::Greeting& greeting) {
+    Letter letter{{.sender = roster[last], .job_size = size}};
+    if (greeting.purpose != wire::Purpose::join) return letter;
+    letter.greeting.verdict = wire::Verdict::running;
+    letter.enclose(roster);
+    return letter;
+  };
+  survivor.serve(listener, answer, [](Outcome&) {});
+  Joining joining = start_joining(files.by_folder(0, size));
+  while (joining.wait_for(0s) != std::future_status::ready) survivor.wait_for(1ms);
+  EXPECT_EQ(joining.get().roster[0].generation, 1);
+}
+
+TEST(Finding, ASurvivorThatTheParentCannotReach) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  write_key(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const Node node = Node::join(by_host_list(options, three_hosts), queue);
+    job.meet("joined", 5);
+  });
+  job.await("joined", 3);
+  job.kill({0, 1});
+  job.cut_both_ways({0}, {2});
+  job.restart(0);
+  job.restart(1);
+}
+
+TEST(Rejoin, AReadmissionWaitsForAReplacementThatIsStillJoining) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  write_key(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    Node node = Node::join(by_host_list(options, three_hosts), queue);
+    if (node.generation() > 0) return job.await("readmitted");
+    job.meet("joined", 3);
+    if (node.rank() != 2) job.linger("ready");
+    const auto pending = receive(node, 1, 1, 8);
+    job.mark("ready");
+    EXPECT_THAT(pending.wait(), FailedWith(ErrorCode::peer_lost));
+    const Completions done;
+    node.readmit(1, done);
+    job.mark("readmitting");
+    const Completion readmitted = done.next();
+    EXPECT_TRUE(readmitted.ok()) << readmitted;
+    job.mark("readmitted");
+  });
+  job.await("ready", 3);
+  // With its parent gone too, the replacement listens for a second before it finds the job.
+  job.kill({0, 1});
+  job.await("readmitting");
+  job.restart(1);
+}
+
+TEST(Rejoin, IsNotHeldUpByAnotherRankThatKeepsRestarting) {
+  Scenario job({.ranks = 4});
+  job.start([&](Node& node) {
+    job.mark(fmt::format("rank {} generation {}", node.rank(), node.generation()));
+    job.meet("joined", 4);
+    job.await("over");
+  });
+  job.await("joined", 4);
+  job.kill({1, 2, 3});
+  job.restart(1);
+  for (int restarts = 0; restarts < 12 && job.count("rank 1 generation 1") == 0; ++restarts) {
+    job.restart(2);
+    std::this_thread::sleep_for(2s);
+    job.kill(2);
+  }
+  EXPECT_EQ(job.count("rank 1 generation 1"), 1);
+  job.mark("over");
+}
+
+}  // namespace
+}  // namespace landfall::test

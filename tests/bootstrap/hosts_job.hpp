@@ -1,0 +1,42 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include "tests/bootstrap/joining.hpp"
+#include "tests/support/transfer.hpp"
+
+namespace landfall::test {
+
+/// Waits until `node` knows these generations of all ranks.
+inline bool learns(const Node& node, const std::vector<std::uint32_t>& generations) {
+  return eventually([&] {
+    return std::ranges::equal(inspect(node).peers, generations, {}, &PeerSnapshot::generation);
+  });
+}
+
+inline Options evicting(Options options) {
+  options.evict = true;
+  return options;
+}
+
+/// Nodes in this process that join by a hosts file, so that no job folder tells a replacement that
+/// the job has started.
+struct HostsJob {
+  explicit HostsJob(Rank size) : nodes(size) {
+    files.write_hosts(fmt::format("localhost slots={}\n", size));
+    std::vector<std::future<Node>> joinings;
+    for (Rank rank = 0; rank < size; ++rank) joinings.push_back(start(files.by_hosts(rank, size)));
+    for (Rank rank = 0; rank < size; ++rank) nodes[rank].emplace(joinings[rank].get());
+  }
+
+  std::future<Node> start(Options options, const char* job_id = "12.0") {
+    options.job_id = job_id;
+    return std::async(std::launch::async, [this, options] { return Node::join(options, pool); });
+  }
+
+  JobFiles files;
+  ThreadPool pool{1, WorkerClass::normal};
+  std::vector<std::optional<Node>> nodes;
+};
+
+}  // namespace landfall::test

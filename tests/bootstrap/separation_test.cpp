@@ -1,0 +1,199 @@
+// Jobs, runs of one job, and users are kept apart.
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "bootstrap/directory.hpp"
+#include "bootstrap/rpc_loop.hpp"
+#include "tests/bootstrap/host.hpp"
+#include "tests/bootstrap/hosts_job.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using namespace bootstrap;
+using wire::Purpose;
+using wire::Verdict;
+
+wire::Secret secret_of(const Options& options) {
+  return open_directory(options, Role::member)->secret();
+}
+
+/// How rank 0 of `first` takes a fence from a process that has the secret of `second`.
+Result fence_across(const Membership& first, const Membership& second) {
+  RpcLoop rpc(first.secret);
+  const wire::Greeting answer{.sender = first.roster[0], .job_size = 1};
+  rpc.serve(
+      first.listener, [&](const wire::Greeting&) { return Letter{answer}; }, [](Outcome&) {});
+  auto asked = std::async(std::launch::async, [&] {
+    return ask(first.roster[0].endpoint, second.secret,
+               {.job_size = 1, .purpose = wire::Purpose::fence});
+  });
+  while (asked.wait_for(0s) != std::future_status::ready) rpc.wait_for(1ms);
+  return asked.get().result;
+}
+
+TEST(Jobs, ThatShareASecretFileRefuseEachOtherHoweverTheyMeet) {
+  const JobFiles files;
+  const std::string secret = files.write("secret", "the secret of all my jobs");
+  const auto by_folder = [&](const char* folder, const char* id) {
+    return join(
+        {.job_dir = files.path(folder), .secret_file = secret, .job_id = id, .interface = "lo"});
+  };
+  const auto by_exchange = [&] {
+    return join({.exchange = [](const std::string& mine) { return std::vector{mine}; },
+                 .secret_file = secret});
+  };
+  const Membership first = by_folder("first", "A");
+  EXPECT_EQ(fence_across(first, first), Result::answered);
+  EXPECT_EQ(fence_across(first, by_folder("second", "B")), Result::foreign);
+  EXPECT_EQ(fence_across(by_folder("third", ""), by_folder("fourth", "")), Result::foreign);
+  EXPECT_EQ(fence_across(by_exchange(), by_exchange()), Result::foreign);
+}
+
+TEST(JobFolder, IsPrivateWhateverTheUmask) {
+  const JobFiles files;
+  const mode_t before = ::umask(0);
+  join({.job_dir = files.path("above/job/"), .interface = "lo"});
+  ::umask(before);
+  EXPECT_EQ(std::filesystem::status(files.path("above/job")).permissions(),
+            std::filesystem::perms::owner_all);
+}
+
+TEST(JobFolder, TakesNoSecretThatARankDidNotMake) {
+  const JobFiles files;
+  const auto joining = [&] { join(files.by_folder(0, 1)); };
+  std::filesystem::create_directory(files.path("job"));
+  files.write("job/secret", "127.0.0.1:7000\n[::1]:7000\n");
+  EXPECT_THAT(joining, FailsSaying("was not made by a rank"));
+  std::filesystem::remove(files.path("job/secret"));
+  std::filesystem::create_symlink(files.write("known", std::string(64, '0')),
+                                  files.path("job/secret"));
+  EXPECT_THAT(joining, FailsSaying("job/secret", "symbolic links"));
+}
+
+TEST(JobFolder, RefusesWhatAnotherUserHasMade) {
+  constexpr uid_t other = 61'002;
+  const JobFiles files;
+  const auto joining = [&] { join(files.by_folder(0, 1)); };
+  std::filesystem::create_directory(files.path("job"));
+  const std::string secret = files.write("job/secret", std::string(64, '0'));
+  if (::chown(secret.c_str(), other, other) != 0) GTEST_SKIP() << "needs root";
+  EXPECT_THAT(joining, FailsSaying("job/secret belongs to another user"));
+  std::filesystem::remove(secret);
+  ASSERT_EQ(::chown(files.path("job").c_str(), other, other), 0);
+  EXPECT_THAT(joining, FailsSaying("job belongs to another user"));
+}
+
+TEST(Jobs, ASecondOneWithTheSameHostsAndIdEvictsNobody) {
+  if (!isolate()) return;
+  HostsJob job(3);
+  for (const Rank rank : {0, 1, 2}) {
+    EXPECT_THAT([&] { job.start(job.files.by_hosts(rank, 3)).get(); },
+                FailsSaying("is still running", "LANDFALL_JOB_ID", "LANDFALL_EVICT"));
+  }
+  for (const auto& node : job.nodes) {
+    EXPECT_THAT(inspect(*node).peers, testing::Each(testing::Field(&PeerSnapshot::generation, 0)));
+  }
+}
+
+TEST(Jobs, ASecondOneInTheSameFolderNeitherEvictsNorHidesARank) {
+  const JobFiles files;
+  ThreadPool pool(1, WorkerClass::normal);
+  auto other =
+      std::async(std::launch::async, [&] { return Node::join(files.by_folder(1, 2), pool); });
+  const Node node = Node::join(files.by_folder(0, 2), pool);
+  const Node peer = other.get();
+  const wire::Endpoint listed = await_card(files.by_folder(1, 2));
+  EXPECT_THAT([&] { join(files.by_folder(1, 2)); }, FailsSaying("rank 1 is still running"));
+  EXPECT_EQ(await_card(files.by_folder(1, 2)), listed);
+  EXPECT_EQ(inspect(node).peers[1].generation, 0);
+}
+
+TEST(Runs, ALeftoverOfAnEarlierOneIsAStranger) {
+  if (!isolate()) return;
+  const JobFiles files;
+  files.write_hosts("localhost:7000 slots=2\n");
+  std::vector<Joining> joinings;
+  for (const Rank rank : {0, 1}) {
+    Options options = files.by_hosts(rank, 2);
+    options.job_id = "12.0";
+    joinings.push_back(start_joining(options));
+  }
+  const Membership leftover = std::move(expect_one_job(joinings).back());
+
+  const HostsJob next(2);
+  wire::Member sender = leftover.roster[1];
+  sender.generation = 1;
+  for (const Purpose purpose : {Purpose::health, Purpose::control, Purpose::fence}) {
+    const wire::Greeting greeting{.sender = sender, .job_size = 2, .purpose = purpose};
+    EXPECT_EQ(ask({loopback_address, 24'600}, leftover.secret, greeting).result, Result::foreign);
+  }
+  EXPECT_EQ(inspect(*next.nodes[0]).peers[1].generation, 0);
+}
+
+TEST(Runs, AFenceThatWasMeantForAnEarlierOneChangesNothing) {
+  const JobFiles files;
+  std::vector<Joining> joinings;
+  joinings.push_back(start_joining(files.by_folder(0, 2)));
+  const wire::Greeting fence{
+      .sender = {.life = 7, .generation = 1, .rank = 1}, .job_size = 2, .purpose = Purpose::fence};
+  EXPECT_TRUE(ask(await_card(files.by_folder(0, 2)), secret_of(files.by_folder(0, 2)), fence)
+                  .is(Verdict::joining));
+  joinings.push_back(start_joining(files.by_folder(1, 2)));
+  EXPECT_EQ(expect_one_job(joinings).front().roster[1].generation, 0);
+}
+
+Options restarted(Options options) {
+  options.restarted = true;
+  options.peer_timeout = 500ms;
+  return options;
+}
+
+TEST(Runs, RanksThatHaveAllRestartedDoNotStartANewOne) {
+  if (!isolate()) return;
+  const JobFiles files;
+  files.write_hosts("localhost slots=2\n");
+  std::vector<Joining> joinings;
+  for (const Rank rank : {0, 1}) {
+    Options options = restarted(files.by_hosts(rank, 2));
+    options.join_timeout = 3s;
+    joinings.push_back(start_joining(options));
+  }
+  for (Joining& joining : joinings) EXPECT_THAT(error_of(joining), Says("its job has ended"));
+}
+
+TEST(Runs, ARankThatRestartedBeforeTheOthersCameWaitsForThem) {
+  if (!isolate()) return;
+  const JobFiles files;
+  files.write_hosts("localhost slots=2\n");
+  std::vector<Joining> joinings;
+  joinings.push_back(start_joining(restarted(files.by_hosts(0, 2))));
+  EXPECT_EQ(joinings.front().wait_for(2s), std::future_status::timeout);
+  joinings.push_back(start_joining(files.by_hosts(1, 2)));
+  expect_one_job(joinings);
+}
+
+TEST(Rejoin, AReplacedProcessGivesNoRosterAndAcknowledgesNoFence) {
+  if (!isolate()) return;
+  HostsJob job(2);
+  const Inbox<PeerEvent> events;
+  job.nodes[1]->on_peer_event(events);
+  const Node replacement = job.start(evicting(job.files.by_hosts(1, 2))).get();
+  await_event(events, PeerEvent::Kind::replaced, 1);
+
+  Options options = job.files.by_hosts(0, 2);
+  options.job_id = "12.0";
+  for (const Purpose purpose : {Purpose::join, Purpose::fence}) {
+    const wire::Greeting greeting{.sender = {.life = 7, .generation = 1},
+                                  .target_rank = 1,
+                                  .job_size = 2,
+                                  .purpose = purpose};
+    EXPECT_TRUE(
+        ask({loopback_address, 24'601}, secret_of(options), greeting).is(Verdict::wrong_peer));
+  }
+}
+
+}  // namespace
+}  // namespace landfall::test
