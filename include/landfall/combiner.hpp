@@ -5,8 +5,10 @@
 #include <cstddef>
 #include <cstdint>
 #include <type_traits>
+#include <typeinfo>
 #include <utility>
 
+#include "landfall/api.h"
 #include "landfall/function.hpp"
 
 namespace landfall {
@@ -15,16 +17,16 @@ namespace landfall {
 enum class Reduce : std::uint8_t { sum, min, max };
 
 /// How a reduction merges two arrays, with the element type erased.
-struct Combiner {
+struct LANDFALL_API Combiner {
   /// Sets `lower[i]` to the combination of `lower[i]` and `higher[i]`. It runs on a worker.
   Function<void(void* lower, const void* higher, std::size_t count)> combine;
   std::size_t element_bytes = 1;
-  /// Members compare this, to catch those that differ in type or operation. 0: a user's function.
+  /// Members compare this, to catch those that differ in type or operation. 0: a user's function
+  /// of unknown type.
   std::uint32_t identity = 0;
 
   template <typename T, std::invocable<const T&, const T&> F>
-  static Combiner of(F function, std::uint32_t identity = 0) {
-    static_assert(alignof(T) <= alignof(std::max_align_t));
+  static Combiner of(F function, std::uint32_t identity = identity_of<T>(users_function)) {
     if constexpr (detail::is_nullable<F>) {
       if (!function) return {};
     }
@@ -40,28 +42,52 @@ struct Combiner {
   template <typename T>
   requires std::is_arithmetic_v<T>
   static Combiner of(Reduce how) {
-    const std::uint32_t family = std::floating_point<T> ? 3 : 1 + std::is_signed_v<T>;
-    const std::uint32_t identity = family << 8U | static_cast<std::uint32_t>(how);
-    switch (how) {
-      case Reduce::sum:
-        return of<T>([](T a, T b) { return add(a, b); }, identity);
-      case Reduce::min:
-        return of<T>([](T a, T b) { return b < a || std::isnan(b) ? b : a; }, identity);
-      case Reduce::max:
-        return of<T>([](T a, T b) { return b > a || std::isnan(b) ? b : a; }, identity);
+    if constexpr (std::floating_point<T>) {
+      return of_floating_point<T>(how);
+    } else {
+      const std::uint32_t identity = identity_of<T>(static_cast<std::uint8_t>(how));
+      switch (how) {
+        case Reduce::sum:
+          return of<T>([](T a, T b) { return add(a, b); }, identity);
+        case Reduce::min:
+          return of<T>([](T a, T b) { return b < a ? b : a; }, identity);
+        case Reduce::max:
+          return of<T>([](T a, T b) { return b > a ? b : a; }, identity);
+      }
+      return {};
     }
-    return {};
+  }
+
+  static constexpr bool is_users_function(std::uint64_t identity) {
+    return static_cast<std::uint8_t>(identity) == users_function;
   }
 
  private:
+  static constexpr std::uint8_t users_function = 0xff;
+
+  /// It is compiled into the library, where a program's -ffast-math cannot assume NaNs away.
+  template <typename T>
+  static Combiner of_floating_point(Reduce how);
+  static std::uint32_t family_of(const std::type_info& type);
+
+  /// Numbers of one family and size are the same type here, as `long` and `long long` are.
+  template <typename T>
+  static std::uint32_t identity_of(std::uint8_t operation) {
+    if constexpr (std::is_arithmetic_v<T>) {
+      return (std::floating_point<T> ? 3U : 1U + std::is_signed_v<T>) << 8U | operation;
+    } else {
+#ifdef __cpp_rtti
+      return family_of(typeid(T)) << 8U | operation;
+#else
+      return 0;
+#endif
+    }
+  }
+
   template <typename T>
   static T add(T a, T b) {
-    if constexpr (std::integral<T>) {
-      using Unsigned = std::make_unsigned_t<T>;
-      return static_cast<T>(static_cast<Unsigned>(a) + static_cast<Unsigned>(b));
-    } else {
-      return a + b;
-    }
+    using Unsigned = std::make_unsigned_t<T>;
+    return static_cast<T>(static_cast<Unsigned>(a) + static_cast<Unsigned>(b));
   }
 };
 

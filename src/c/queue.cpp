@@ -17,6 +17,11 @@ class HostQueue final : public ReadyQueue {
     push_(context_, reinterpret_cast<landfall_job*>(batch.pop()), count);  // The rest hang on it.
   }
 
+  /// Jobs that the scheduler still holds may push others after the handle has been freed.
+  [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override {
+    return std::make_shared<HostQueue>(push_, context_);
+  }
+
  private:
   landfall_push push_;
   void* context_;

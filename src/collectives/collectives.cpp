@@ -10,6 +10,7 @@
 
 #include "collectives/multicast.hpp"
 #include "collectives/reduction.hpp"
+#include "wire/checksum.hpp"
 
 namespace landfall {
 namespace {
@@ -25,26 +26,49 @@ std::vector<Rank> listed(const Sources& ranks, const Channel& channel) {
   return all;
 }
 
-std::string tag_refusal() { return fmt::format("the largest tag is {}", max_multicast_tag); }
+/// Where a group starts to number its reductions, so that those of two groups that follow each
+/// other on a channel do not wait for each other's tags.
+std::uint64_t first_number_of(std::span<const Rank> members) {
+  return wire::checksum(std::as_bytes(members));
+}
+
+/// Empty if there is nothing wrong.
+std::string fault_in(std::span<const std::byte> buffer) {
+  if (buffer.data() == nullptr && !buffer.empty()) return "the buffer is a null pointer";
+  if (buffer.size() <= max_message_bytes) return {};
+  return fmt::format("the largest buffer has {} bytes", max_message_bytes);
+}
+
+std::string fault_in(Tag tag, std::span<const std::byte> buffer) {
+  if (tag <= max_multicast_tag) return fault_in(buffer);
+  return fmt::format("the largest tag is {}", max_multicast_tag);
+}
+
+Sources with(const Sources& ranks, Rank another) {
+  if (ranks.contains(another)) return ranks;
+  std::vector<Rank> all(ranks.ranks().begin(), ranks.ranks().end());
+  all.push_back(another);
+  return Sources::of(std::move(all));
+}
 
 }  // namespace
 
 struct Collectives::State {
   State(Channel own_channel, Sources group)
       : channel(std::move(own_channel)), members(std::move(group)) {
-    if (members.contains(channel.rank())) trees.emplace(listed(members, channel), channel.rank());
+    const std::vector<Rank> ranks = listed(members, channel);
+    if (members.contains(channel.rank())) trees.emplace(ranks, channel.rank());
+    first_number = first_number_of(ranks);
   }
 
   /// Pending operations notice a restart by themselves.
-  ~State() {
-    if (watches_restarts) channel.revoke_on_restart(Sources::of({}));
-  }
+  ~State() { registry->forget(channel, this); }
 
   void reduce(std::string_view kind, std::span<std::byte> values, Combiner combiner,
               Callback callback) {
     // A replacement would count from zero, and wait for an operation that the others are past.
     if (!watches_restarts) {
-      channel.revoke_on_restart(members);
+      registry->watch_restarts(channel, this, members);
       watches_restarts = true;
     }
     try {
@@ -58,8 +82,9 @@ struct Collectives::State {
   void reduce(std::uint64_t number, std::string_view kind, std::span<std::byte> values,
               Combiner combiner, Callback callback) {
     Setting setting{.channel = channel,
+                    .registry = registry,
                     .members = members,
-                    .tags = TagBlock::shared(number),
+                    .shared_tags = TagBlock::shared(first_number + number),
                     .name = fmt::format("{} {}", kind, number),
                     .callback = std::move(callback)};
     if (!trees) {
@@ -69,8 +94,8 @@ struct Collectives::State {
     } else if (combiner.element_bytes == 0 || values.size() % combiner.element_bytes != 0) {
       refuse(std::move(setting), fmt::format("{} bytes are not a whole number of {}-byte elements",
                                              values.size(), combiner.element_bytes));
-    } else if (values.size() > max_message_bytes) {
-      refuse(std::move(setting), fmt::format("the largest array has {} bytes", max_message_bytes));
+    } else if (std::string fault = fault_in(values); !fault.empty()) {
+      refuse(std::move(setting), std::move(fault));
     } else {
       start_reduction(std::move(setting), *trees, values, std::move(combiner));
     }
@@ -79,8 +104,8 @@ struct Collectives::State {
   Setting multicast_setting(const Sources& receivers, Tag tag, Callback callback,
                             PostOptions options) {
     return {.channel = channel,
+            .registry = registry,
             .members = receivers,
-            .tags = TagBlock::local(multicasts++),
             .name = options.label.empty() ? fmt::format("multicast {}", tag)
                                           : std::string(options.label),
             .priority = options.priority,
@@ -89,10 +114,11 @@ struct Collectives::State {
 
   Channel channel;
   Sources members;
+  std::shared_ptr<collectives::Registry> registry = collectives::Registry::of(channel);
+  std::uint64_t first_number = 0;
   std::optional<collectives::Trees> trees;
   std::atomic<bool> watches_restarts = false;
   std::atomic<std::uint64_t> reductions = 0;
-  std::atomic<std::uint64_t> multicasts = 0;
 };
 
 Collectives::Collectives(Channel channel, const Sources& members)
@@ -116,8 +142,8 @@ void Collectives::multicast(const Sources& receivers, Tag tag, ConstBuffer tile,
   std::erase(others, state_->channel.rank());
   const Sources guarded = others.empty() ? Sources(state_->channel.rank()) : receivers;
   Setting setting = state_->multicast_setting(guarded, tag, std::move(callback), options);
-  if (tag > max_multicast_tag) {
-    refuse(std::move(setting), tag_refusal());
+  if (std::string fault = fault_in(tag, tile.bytes()); !fault.empty()) {
+    refuse(std::move(setting), std::move(fault));
   } else {
     start_multicast_root(std::move(setting), others, tag, tile.bytes());
   }
@@ -126,9 +152,10 @@ void Collectives::multicast(const Sources& receivers, Tag tag, ConstBuffer tile,
 void Collectives::receive_multicast(Rank root, const Sources& receivers, Tag tag,
                                     MutableBuffer buffer, Callback callback, PostOptions options) {
   const Rank self = state_->channel.rank();
-  Setting setting = state_->multicast_setting(receivers, tag, std::move(callback), options);
-  if (tag > max_multicast_tag) {
-    refuse(std::move(setting), tag_refusal());
+  Setting setting =
+      state_->multicast_setting(with(receivers, root), tag, std::move(callback), options);
+  if (std::string fault = fault_in(tag, buffer.bytes()); !fault.empty()) {
+    refuse(std::move(setting), std::move(fault));
   } else if (self == root || !receivers.contains(self)) {
     refuse(std::move(setting), fmt::format("rank {} is the root, or not a receiver", self));
   } else {

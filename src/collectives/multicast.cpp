@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <map>
 
 #include "collectives/relay_plan.hpp"
@@ -12,8 +13,13 @@ namespace landfall::collectives {
 namespace {
 
 // Indices into the `TagBlock` of whoever receives.
-constexpr std::uint64_t control_index = 0;
-constexpr std::uint64_t first_stripe_index = 1;
+constexpr std::uint64_t control_index = guard_index + 1;
+
+/// Each chunk has a tag of its own, so none can take the place of another that failed.
+constexpr std::uint64_t index_of_chunk(std::size_t stripe, std::size_t index) {
+  return control_index + 1 + index * stripe_count + stripe;
+}
+static_assert(index_of_chunk(0, max_chunks_in_stripe) <= 1U << TagBlock::local_index_bits);
 
 struct Ready {
   TagBlock tags;
@@ -29,7 +35,7 @@ struct Start {
 constexpr Rank nobody = max_ranks;
 
 struct Feed {
-  Tag tag = 0;
+  TagBlock tags;
   Rank newcomer = nobody;
   std::uint32_t stripe = 0;
 };
@@ -47,26 +53,26 @@ class Relay : public Operation {
 
   void feed(const Feed& feed) {
     feeds_.push_back(feed);
-    for (std::size_t index = 0; index < chunks_held_[feed.stripe]; ++index) send_chunk(feed, index);
+    for (std::size_t index = 0; index < max_chunks_in_stripe; ++index) {
+      if (chunks_held_[feed.stripe][index]) send_chunk(feed, index);
+    }
   }
 
-  /// This rank now holds the first `chunks` of `stripe`.
-  void hold(std::size_t stripe, std::size_t chunks) {
-    for (std::size_t& held = chunks_held_[stripe]; held < chunks; ++held) {
-      for (const Feed& feed : feeds_) {
-        if (feed.stripe == stripe) send_chunk(feed, held);
-      }
+  void hold(std::size_t stripe, std::size_t index) {
+    chunks_held_[stripe].set(index);
+    for (const Feed& feed : feeds_) {
+      if (feed.stripe == stripe) send_chunk(feed, index);
     }
   }
 
  private:
   void send_chunk(const Feed& feed, std::size_t index) {
-    channel().send(feed.newcomer, feed.tag, chunking().chunk(tile_, feed.stripe, index), awaited(),
-                   options());
+    send(feed.newcomer, feed.tags[index_of_chunk(feed.stripe, index)],
+         chunking().chunk(tile_, feed.stripe, index));
   }
 
   std::span<const std::byte> tile_;
-  std::array<std::size_t, stripe_count> chunks_held_{};
+  std::array<std::bitset<max_chunks_in_stripe>, stripe_count> chunks_held_{};
   std::vector<Feed> feeds_;
 };
 
@@ -91,11 +97,11 @@ class Root final : public Relay {
 
   void begin() override {
     for (std::size_t stripe = 0; stripe < stripe_count; ++stripe) {
-      hold(stripe, chunking().chunks_in(stripe));
+      for (std::size_t index = 0; index < chunking().chunks_in(stripe); ++index)
+        hold(stripe, index);
     }
     for (auto& [rank, dialogue] : receivers_) {
-      channel().receive(rank, result_.tag, bytes_of(dialogue.ready),
-                        then([this, rank = rank] { admit(rank); }), options());
+      receive(rank, result_.tag, {bytes_of(dialogue.ready)}, [this, rank = rank] { admit(rank); });
     }
   }
 
@@ -111,15 +117,14 @@ class Root final : public Relay {
     tell(rank, bytes_of(start).bytes());
     for (std::uint32_t stripe = 0; stripe < stripe_count; ++stripe) {
       if (chunking().chunks_in(stripe) == 0) continue;
-      feeds[stripe] = {ready.tags[first_stripe_index + stripe], rank, stripe};
+      feeds[stripe] = {ready.tags, rank, stripe};
       if (start.feeders[stripe] == channel().rank()) {
         feed(feeds[stripe]);
       } else {
         tell(start.feeders[stripe], bytes_of(feeds[stripe]).bytes());
       }
     }
-    channel().receive(rank, tags()[control_index], {}, then([this, rank] { release(rank); }),
-                      options());
+    receive(rank, tags()[control_index], {}, [this, rank] { release(rank); });
   }
 
   void release(Rank rank) {
@@ -128,7 +133,7 @@ class Root final : public Relay {
   }
 
   void tell(Rank rank, ConstBuffer order) {
-    channel().send(rank, receivers_[rank].ready.tags[control_index], order, awaited(), options());
+    send(rank, receivers_[rank].ready.tags[control_index], order);
   }
 
   RelayPlan plan_;
@@ -148,9 +153,8 @@ class Receiver final : public Relay {
   [[nodiscard]] bool is_awaited_by_all() const override { return false; }
 
   void begin() override {
-    channel().send(root_, result_.tag, bytes_of(ready_).bytes(), awaited(), options());
-    channel().receive(root_, tags()[control_index], bytes_of(start_),
-                      then([this] { receive_tile(); }), options());
+    send(root_, result_.tag, bytes_of(ready_).bytes());
+    receive(root_, tags()[control_index], {bytes_of(start_)}, [this] { receive_tile(); });
   }
 
   void receive_tile() {
@@ -159,24 +163,23 @@ class Receiver final : public Relay {
     for (std::size_t stripe = 0; stripe < stripe_count; ++stripe) {
       for (std::size_t index = 0; index < chunking().chunks_in(stripe); ++index) {
         ++chunks_missing_;
-        channel().receive(start_.feeders[stripe], tags()[first_stripe_index + stripe],
-                          chunking().chunk(buffer_, stripe, index),
-                          then([this, stripe, index] { handle_chunk(stripe, index); }), options());
+        receive(start_.feeders[stripe], tags()[index_of_chunk(stripe, index)],
+                {chunking().chunk(buffer_, stripe, index)},
+                [this, stripe, index] { handle_chunk(stripe, index); });
       }
     }
     report_if_whole();
   }
 
   void handle_chunk(std::size_t stripe, std::size_t index) {
-    // A tag's messages complete in order, even if workers run their callbacks out of order.
-    hold(stripe, index + 1);
+    hold(stripe, index);
     --chunks_missing_;
     report_if_whole();
   }
 
   void report_if_whole() {
     if (chunks_missing_ > 0) return;
-    channel().send(root_, start_.root_tags[control_index], {}, awaited(), options());
+    send(root_, start_.root_tags[control_index], {});
   }
 
   void await_feed() {
@@ -185,7 +188,7 @@ class Receiver final : public Relay {
       feed(next_feed_);
       await_feed();
     };
-    channel().receive(root_, tags()[control_index], bytes_of(next_feed_), then(obey), options());
+    receive(root_, tags()[control_index], {bytes_of(next_feed_)}, obey);
   }
 
   Rank root_;

@@ -1,5 +1,6 @@
 #include "collectives/operation.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 namespace landfall::collectives {
@@ -22,30 +23,69 @@ void refuse(Setting setting, std::string cause) {
   std::make_shared<Refusal>(std::move(setting), std::move(cause))->start();
 }
 
+Operation::Operation(Setting setting)
+    : setting_(std::move(setting)), own_tags_(setting_.registry->next_local_tags()) {
+  if (setting_.shared_tags) turn_.emplace(channel().id(), *setting_.shared_tags);
+}
+
 void Operation::start() {
-  const std::scoped_lock lock(mutex_);
+  // The node sees only the posts, so a drain must be told of the whole.
+  setting_.callback = channel().defer_post(std::move(setting_.callback));
+  // A queue may run a callback before its post returns, so the guard is posted without the lock.
+  // The claim keeps the operation from ending meanwhile.
+  resumption_.claim.emplace(*this);
+  absl::Cleanup withdraw = [this] { resumption_.claim.reset(); };
   // A receive that nobody answers costs no socket, and fails when any member is lost: that covers
   // members that this rank never talks to, whether or not the ranks in between have entered.
   PostOptions guarding = options();
   guarding.revoke_on_close = is_awaited_by_all();
-  guard_ = channel().receive(
-      members(), tags().unused(), {},
-      [self = shared_from_this()](const Completion& done) { self->handle_guard(done); }, guarding);
-  attempt([this] { begin(); });
-  // If nothing was posted, the callback still belongs on a worker.
-  while (outstanding_ == 0) {
-    attempt([this] {
-      Job* const job = Job::from([finish = awaited()]() mutable { finish({}); });
-      channel().ready_queue().push(Batch(job));
-    });
-  }
+  guard_ = detail::receive(
+      channel(), setting_.members, own_tags_[guard_index], {},
+      [self = shared_from_this()](const Completion& done) { self->handle_guard(done); }, guarding,
+      {.alarm = &alarm_, .is_guard = true});
+  std::move(withdraw).Cancel();
+
+  std::unique_lock lock(mutex_);
+  // An earlier `Collectives` on this channel may have an operation of this number pending.
+  if (turn_ && !setting_.registry->enter(*turn_, resumption_)) return;
+  if (result_.ok()) attempt([this] { begin(); });
+  if (outstanding_ > 1) return resumption_.claim.reset();
+  // Nothing was posted, but the callback still belongs on a worker.
+  has_begun_ = true;
+  lock.unlock();
+  detail::push(channel(), resumption_);
+}
+
+void Operation::Resumption::run() noexcept {
+  const std::shared_ptr<Operation> self = claim->redeem();
+  self->take_step({.ready_at = Clock::now()}, [&] {
+    if (!std::exchange(self->has_begun_, true)) self->begin();
+    // With no post of its own, only the guard can tell whether the channel is still open.
+    self->awaits_guard_ = self->awaits_guard_ || self->outstanding_ == 1;
+  });
+}
+
+/// A post that is bound to fail would only send the error through the ready queue once more.
+bool Operation::may_post() {
+  awaits_guard_ = awaits_guard_ || alarm_;
+  return !awaits_guard_;
+}
+
+void Operation::call_program(Function<void()> code) {
+  mutex_.unlock();
+  const absl::Cleanup relock = [this] { mutex_.lock(); };
+  code();
 }
 
 void Operation::handle_guard(const Completion& done) {
+  std::unique_lock lock(mutex_);
+  if (has_finished_) return;
+  guards_end_ = done;
+  result_.ready_at = std::max(result_.ready_at, done.ready_at);
   // Members may leave once their part is done. One that leaves sooner fails a real send or receive.
-  if (done.error.code == ErrorCode::peer_left) return;
-  const std::scoped_lock lock(mutex_);
-  if (outstanding_ > 0) handle_failure(done);
+  const ErrorCode code = done.error.code;
+  if (code != ErrorCode::peer_left && code != ErrorCode::cancelled) handle_failure(done);
+  finish_if_due(std::move(lock));
 }
 
 void Operation::fail(ErrorCode code, Rank culprit, std::string_view cause) {
@@ -53,7 +93,9 @@ void Operation::fail(ErrorCode code, Rank culprit, std::string_view cause) {
 }
 
 void Operation::handle_failure(const Completion& done) {
-  if (!result_.ok()) return;
+  // A revocation is an effect, and its job may run ahead of that of its cause.
+  const bool is_revoked = result_.error.code == ErrorCode::revoked;
+  if (!result_.ok() && !(is_revoked && done.error.code == ErrorCode::peer_lost)) return;
   result_.error = done.error;  // It names this operation, by the label on the post.
   result_.peer = done.peer;
   result_.delivery = Delivery::unknown;
@@ -61,13 +103,23 @@ void Operation::handle_failure(const Completion& done) {
   channel().revoke(done.error.message);
 }
 
-void Operation::retire(std::unique_lock<std::mutex> lock) {
-  if (--outstanding_ > 0) return;
+void Operation::finish_if_due(std::unique_lock<std::mutex> lock) {
+  if (outstanding_ > 0) return;
+  const bool needs_verdict = awaits_guard_ && result_.ok();
+  if (needs_verdict && guards_end_ && guards_end_->error.code != ErrorCode::cancelled) {
+    handle_failure(*guards_end_);
+  }
+  const bool is_guarded = !guards_end_;
+  has_finished_ = !needs_verdict || !is_guarded;
+  const bool has_finished = has_finished_;
   lock.unlock();
-  channel().cancel(guard_);
-  result_.ready_at = Clock::now();
+  if (is_guarded) channel().cancel(guard_);
+  if (!has_finished) return;
+  if (Job* const next = turn_ ? setting_.registry->leave(*turn_) : nullptr) {
+    detail::push(channel(), *next);
+  }
   Callback callback = std::move(setting_.callback);
-  if (callback) callback(std::move(result_));
+  callback(std::move(result_));
 }
 
 }  // namespace landfall::collectives

@@ -1,33 +1,40 @@
 #pragma once
 
+#include <algorithm>
+#include <atomic>
 #include <cstddef>
+#include <initializer_list>
 #include <memory>
 #include <mutex>
 #include <new>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 
-#include "collectives/tags.hpp"
-#include "landfall/channel.hpp"
+#include "collectives/registry.hpp"
+#include "node/inner_posts.hpp"
 
 namespace landfall::collectives {
 
 /// What every collective operation is given.
 struct Setting {
   Channel channel;
+  std::shared_ptr<Registry> registry;
   Sources members;  ///< The loss of any of these fails the operation.
-  TagBlock tags;
+  /// Of an operation that all members number alike. Any other has only tags of its own.
+  std::optional<TagBlock> shared_tags{};
   std::string name;  ///< For errors and status reports.
   std::int32_t priority = 0;
   Callback callback;
 };
 
 /// One rank's part in a collective: a series of sends and receives whose continuations run one at a
-/// time. It completes when none is left, so by then nothing borrows the user's buffer.
+/// time, in any order. It completes when none is left, so by then nothing borrows the user's
+/// buffer.
 class Operation : public std::enable_shared_from_this<Operation> {
  public:
-  explicit Operation(Setting setting) : setting_(std::move(setting)) {}
+  explicit Operation(Setting setting);
   virtual ~Operation() = default;
 
   /// If it throws, nothing was posted. Running out of memory any later fails the operation.
@@ -41,28 +48,31 @@ class Operation : public std::enable_shared_from_this<Operation> {
   /// Whether no member can finish without this one, so that its closing midway must fail them all.
   [[nodiscard]] virtual bool is_awaited_by_all() const { return true; }
 
-  /// The callback for a post. `next` runs only if that post and all before it succeeded.
-  template <typename Next>
-  Callback then(Next next) {
-    return [claim = Claim(*this), next = std::move(next)](Completion done) mutable {
-      const std::shared_ptr<Operation> self = claim.redeem();
-      std::unique_lock lock(self->mutex_);
-      if (!done.ok()) self->handle_failure(done);
-      if (self->result_.ok()) self->attempt(next);
-      self->retire(std::move(lock));
-    };
+  // `next` runs only if its post succeeded, and no other is known to have failed.
+
+  void send(Rank rank, Tag tag, std::initializer_list<ConstBuffer> pieces, auto next) {
+    if (!may_post()) return;
+    detail::send(channel(), rank, tag, pieces, then(std::move(next)), options(),
+                 {.alarm = &alarm_});
   }
-  Callback awaited() {
-    return then([] {});
+  void send(Rank rank, Tag tag, ConstBuffer block) {
+    send(rank, tag, {block}, [] {});
   }
+  void receive(Rank rank, Tag tag, std::initializer_list<MutableBuffer> pieces, auto next) {
+    if (!may_post()) return;
+    detail::receive(channel(), rank, tag, pieces, then(std::move(next)), options(),
+                    {.alarm = &alarm_});
+  }
+
+  /// Runs the program's code from within a step. Other steps may run meanwhile, even on this
+  /// thread, since a scheduler may run jobs while that code waits.
+  void call_program(Function<void()> code);
 
   /// Fails as a post would, for a fault that the operation found itself.
   void fail(ErrorCode code, Rank culprit, std::string_view cause);
 
   [[nodiscard]] const Channel& channel() const { return setting_.channel; }
-  [[nodiscard]] const Sources& members() const { return setting_.members; }
-  [[nodiscard]] TagBlock tags() const { return setting_.tags; }
-  [[nodiscard]] PostOptions options() const { return {setting_.priority, setting_.name}; }
+  [[nodiscard]] TagBlock tags() const { return setting_.shared_tags.value_or(own_tags_); }
 
   Completion result_;
 
@@ -83,6 +93,27 @@ class Operation : public std::enable_shared_from_this<Operation> {
     std::shared_ptr<Operation> operation_;
   };
 
+  /// The first step, of an operation that had to wait for its tags or that has nothing to post.
+  struct Resumption final : Job {
+    void run() noexcept override;
+    std::optional<Claim> claim;
+  };
+
+  Callback then(auto next) {
+    return [claim = Claim(*this), next = std::move(next)](const Completion& done) mutable {
+      claim.redeem()->take_step(done, next);
+    };
+  }
+
+  void take_step(const Completion& done, auto&& next) {
+    std::unique_lock lock(mutex_);
+    result_.ready_at = std::max(result_.ready_at, done.ready_at);
+    if (!done.ok()) handle_failure(done);
+    if (result_.ok()) attempt(next);
+    --outstanding_;
+    finish_if_due(std::move(lock));
+  }
+
   /// Earlier posts may borrow the user's buffer, so a step cannot be left by an exception.
   void attempt(auto&& step) noexcept {
     try {
@@ -92,14 +123,28 @@ class Operation : public std::enable_shared_from_this<Operation> {
     }
   }
 
+  [[nodiscard]] PostOptions options() const { return {setting_.priority, setting_.name}; }
+  bool may_post();
   void handle_guard(const Completion& done);
-  void retire(std::unique_lock<std::mutex> lock);
+  void finish_if_due(std::unique_lock<std::mutex> lock);
 
   Setting setting_;
+  const TagBlock own_tags_;
+  std::optional<Registry::Turn> turn_;
+  Resumption resumption_;
   std::mutex mutex_;
   std::size_t outstanding_ = 0;
+  /// The node sets this as soon as it fails one of the posts, before that one's callback runs.
+  std::atomic<bool> alarm_ = false;
   OperationId guard_ = OperationId::none;
+  std::optional<Completion> guards_end_;
+  bool awaits_guard_ = false;  ///< Its posts do not tell how it ended, so the guard must.
+  bool has_begun_ = false;
+  bool has_finished_ = false;
 };
+
+/// The index in an operation's own tags on which its guard waits.
+inline constexpr std::uint64_t guard_index = 0;
 
 /// Fails an operation whose arguments are not valid, here and on the other members.
 void refuse(Setting setting, std::string cause);

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
+#include <bit>
+#include <list>
+#include <memory>
 #include <vector>
 
 namespace landfall::collectives {
@@ -24,12 +26,32 @@ struct Signature {
   std::uint64_t element_bytes = 0;
   std::uint64_t combiner = 0;
 
-  bool operator==(const Signature&) const = default;
+  /// A function of unknown type, as from C, goes with any other function of the same element size.
+  [[nodiscard]] bool agrees_with(const Signature& other) const {
+    const auto [least, most] = std::minmax(combiner, other.combiner);
+    return size_bytes == other.size_bytes && element_bytes == other.element_bytes &&
+           (least == most || (least == 0 && Combiner::is_users_function(most)));
+  }
 };
 
-struct Contribution {
+class Contribution {
+ public:
+  /// No type is aligned more strictly than the largest power of two that divides its size.
+  void make_room(std::size_t size_bytes, std::size_t element_bytes) {
+    const std::size_t alignment = std::size_t{1} << std::countr_zero(element_bytes);
+    storage_.resize(size_bytes == 0 ? 0 : size_bytes + alignment - 1);
+    void* start = storage_.data();
+    std::size_t space = storage_.size();
+    if (size_bytes > 0) std::align(alignment, size_bytes, start, space);
+    values_ = {static_cast<std::byte*>(start), size_bytes};
+  }
+  [[nodiscard]] std::span<std::byte> values() const { return values_; }
+
   Signature signature;
-  std::vector<std::byte> values;
+
+ private:
+  std::vector<std::byte> storage_;
+  std::span<std::byte> values_;
 };
 
 /// One segment's trip up a tree and down again.
@@ -86,27 +108,36 @@ class Reduction final : public Operation {
 
   void receive_contribution(Sweep& sweep, std::size_t child) {
     Contribution& contribution = sweep.from_children[child];
-    contribution.values.resize(sweep.values.size());
-    const std::array<MutableBuffer, 2> pieces{bytes_of(contribution.signature),
-                                              contribution.values};
-    channel().receive_scatter(sweep.place->children[child], sweep.tag, pieces,
-                              then([this, &sweep, child] { handle_contribution(sweep, child); }),
-                              options());
+    contribution.make_room(sweep.values.size(), combiner_.element_bytes);
+    receive(sweep.place->children[child], sweep.tag,
+            {bytes_of(contribution.signature), contribution.values()},
+            [this, &sweep, child] { handle_contribution(sweep, child); });
   }
 
   void handle_contribution(Sweep& sweep, std::size_t child) {
     const Signature& theirs = sweep.from_children[child].signature;
-    if (theirs != signature_) {
+    if (!theirs.agrees_with(signature_)) {
       report_mismatch(sweep.place->children[child], theirs);
       return;
     }
     if (--sweep.children_missing > 0) return;
-    // Combining in the order of arrival would round differently from run to run.
+    if (sweep.values.empty()) return ascend(sweep);
+    // The program's function may keep state, so the step that is in it takes the later sweeps too.
+    to_combine_.push_back(&sweep);
+    if (to_combine_.size() > 1) return;
+    for (; !to_combine_.empty() && result_.ok(); to_combine_.pop_front()) {
+      Sweep& whole = *to_combine_.front();
+      call_program([&] { combine(whole); });
+      if (result_.ok()) ascend(whole);
+    }
+  }
+
+  /// Combining in the order of arrival would round differently from run to run.
+  void combine(const Sweep& sweep) {
     const std::size_t count = sweep.values.size() / combiner_.element_bytes;
     for (const Contribution& contribution : sweep.from_children) {
-      if (count > 0) combiner_.combine(sweep.values.data(), contribution.values.data(), count);
+      combiner_.combine(sweep.values.data(), contribution.values().data(), count);
     }
-    ascend(sweep);
   }
 
   void report_mismatch(Rank child, const Signature& theirs) {
@@ -123,19 +154,14 @@ class Reduction final : public Operation {
       return;
     }
     const Rank parent = *sweep.place->parent;
-    auto await_result = [this, &sweep, parent] {
-      channel().receive(parent, sweep.tag, sweep.values, then([this, &sweep] { descend(sweep); }),
-                        options());
-    };
-    const std::array<ConstBuffer, 2> pieces{bytes_of(signature_).bytes(), sweep.values};
-    channel().send_gather(parent, sweep.tag, pieces, then(await_result), options());
+    send(parent, sweep.tag, {bytes_of(signature_).bytes(), sweep.values}, [this, &sweep, parent] {
+      receive(parent, sweep.tag, {sweep.values}, [this, &sweep] { descend(sweep); });
+    });
   }
 
   /// Awaiting the children's confirmations is what lets this rank close as soon as it completes.
   void descend(Sweep& sweep) {
-    for (const Rank child : sweep.place->children) {
-      channel().send(child, sweep.tag, sweep.values, awaited(), options());
-    }
+    for (const Rank child : sweep.place->children) send(child, sweep.tag, sweep.values);
     if (&sweep != &opening_) {
       sweep_next_segment(sweep);
     } else if (!unswept_.empty()) {
@@ -157,6 +183,7 @@ class Reduction final : public Operation {
   std::uint64_t sweeps_begun_ = 0;
   Sweep opening_;
   std::vector<Sweep> pipeline_;
+  std::list<Sweep*> to_combine_;  ///< The first is with the program's function.
 };
 
 }  // namespace

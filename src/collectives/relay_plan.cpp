@@ -7,27 +7,27 @@ namespace {
 
 constexpr std::size_t relay_fan_out = 3;
 
+constexpr std::size_t chunk_growth_bytes = 128;
 /// Above the largest eager size, so that chunks are pulled into the tile and use no early budget.
-constexpr std::size_t min_chunk_bytes = 128 << 10;
-/// Few enough to post all at once, and enough that filling the pipeline takes little of the time.
-constexpr std::size_t max_chunks = 256;
-constexpr std::size_t chunk_growth_bytes = 64;
+constexpr std::size_t min_chunk_bytes = (128 << 10) + chunk_growth_bytes;
 
 }  // namespace
 
 Chunking::Chunking(std::size_t tile_bytes)
     : tile_bytes_(tile_bytes),
-      first_chunk_bytes_(std::max(min_chunk_bytes, tile_bytes / max_chunks)) {
-  while (start_of(chunk_count_) < tile_bytes) ++chunk_count_;
+      first_chunk_bytes_(
+          std::max(min_chunk_bytes, tile_bytes / stripe_count / max_chunks_in_stripe)) {
+  // The last chunk takes the remainder too, so it is never the shortest.
+  while (length_of_first(chunks_in_stripe_ + 1) <= tile_bytes / stripe_count) ++chunks_in_stripe_;
 }
 
-std::size_t Chunking::start_of(std::size_t number) const {
-  const std::size_t growth = chunk_growth_bytes * number * (number - 1) / 2;
-  return std::min(tile_bytes_, number * first_chunk_bytes_ + growth);
+std::size_t Chunking::length_of_first(std::size_t chunks) const {
+  return chunks * first_chunk_bytes_ + chunk_growth_bytes * chunks * (chunks - 1) / 2;
 }
 
-std::size_t Chunking::chunks_in(std::size_t stripe) const {
-  return (chunk_count_ + stripe_count - 1 - stripe) / stripe_count;
+std::size_t Chunking::start_of(std::size_t stripe, std::size_t index) const {
+  if (index == chunks_in_stripe_) return tile_bytes_ * (stripe + 1) / stripe_count;
+  return tile_bytes_ * stripe / stripe_count + length_of_first(index);
 }
 
 Feeders RelayPlan::add(Rank receiver) {

@@ -10,8 +10,10 @@
 
 namespace landfall::collectives {
 
-/// A tile's chunks are dealt in turn to this many stripes, and each stripe has a tree of its own.
+/// A tile is cut into this many equal stripes, and each stripe has a tree of its own.
 inline constexpr std::size_t stripe_count = 2;
+/// Few enough to post all at once, and enough that filling the pipeline takes little of the time.
+inline constexpr std::size_t max_chunks_in_stripe = 128;
 
 /// For each stripe, the rank that a receiver gets it from.
 using Feeders = std::array<Rank, stripe_count>;
@@ -24,21 +26,24 @@ class Chunking {
  public:
   explicit Chunking(std::size_t tile_bytes);
 
-  [[nodiscard]] std::size_t chunks_in(std::size_t stripe) const;
+  [[nodiscard]] std::size_t chunks_in(std::size_t stripe) const {
+    return start_of(stripe, 0) < start_of(stripe, chunks_in_stripe_) ? chunks_in_stripe_ : 0;
+  }
 
   template <typename Byte>
   [[nodiscard]] std::span<Byte> chunk(std::span<Byte> tile, std::size_t stripe,
                                       std::size_t index) const {
-    const std::size_t number = index * stripe_count + stripe;
-    return tile.subspan(start_of(number), start_of(number + 1) - start_of(number));
+    const std::size_t start = start_of(stripe, index);
+    return tile.subspan(start, start_of(stripe, index + 1) - start);
   }
 
  private:
-  [[nodiscard]] std::size_t start_of(std::size_t number) const;
+  [[nodiscard]] std::size_t length_of_first(std::size_t chunks) const;
+  [[nodiscard]] std::size_t start_of(std::size_t stripe, std::size_t index) const;
 
   std::size_t tile_bytes_;
   std::size_t first_chunk_bytes_;
-  std::size_t chunk_count_ = 0;
+  std::size_t chunks_in_stripe_ = 1;
 };
 
 /// Grows the relay trees in the order in which receivers post, so a late one is in nobody's way.

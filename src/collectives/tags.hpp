@@ -9,21 +9,29 @@ namespace landfall::collectives {
 /// The tags that one operation receives on. They lie above the tags that users give to multicasts.
 class TagBlock {
  public:
+  static constexpr unsigned local_index_bits = 10;
+
   TagBlock() = default;
 
   /// The same on all members, since they number their barriers and reductions alike.
-  static TagBlock shared(std::uint64_t number) { return TagBlock(number << 1U); }
-  /// Known only to this rank and to those that it tells.
-  static TagBlock local(std::uint64_t number) { return TagBlock(number << 1U | 1U); }
+  static TagBlock shared(std::uint64_t number) {
+    constexpr unsigned index_bits = 24;
+    return TagBlock((number << index_bits) % local_bit);
+  }
+  /// Known only to this process and to those that it tells. An earlier process of the rank had
+  /// other tags, so nothing that was meant for it can match here.
+  static TagBlock local(std::uint32_t generation, std::uint64_t number) {
+    constexpr unsigned number_bits = 36;
+    const std::uint64_t block = (std::uint64_t{generation} << number_bits) + number;
+    return TagBlock(local_bit | block << local_index_bits);
+  }
 
-  /// Nothing is ever sent on this one.
-  [[nodiscard]] Tag unused() const { return first_; }
-  [[nodiscard]] Tag operator[](std::uint64_t index) const { return first_ + 1 + index; }
+  [[nodiscard]] Tag operator[](std::uint64_t index) const { return first_ + index; }
 
  private:
-  static constexpr unsigned index_bits = 24;
+  static constexpr Tag local_bit = Tag{1} << 62U;
 
-  explicit TagBlock(std::uint64_t block) : first_(~max_multicast_tag | block << index_bits) {}
+  explicit TagBlock(Tag first) : first_(~max_multicast_tag | first) {}
 
   Tag first_ = 0;
 };

@@ -64,5 +64,33 @@ TEST(CLifetimes, AnOperationsIdIsStoredBeforeItsCallbackRuns) {
   landfall_queue_free(queue);
 }
 
+TEST(CLifetimes, JobsThatOutliveTheirQueuesHandleCanStillPush) {
+  Inbox<landfall_job*> jobs;
+  const auto keep = [](void* inbox, landfall_job* job, std::size_t) {
+    while (job != nullptr) {
+      (*static_cast<Inbox<landfall_job*>*>(inbox))(std::exchange(job, landfall_job_next(job)));
+    }
+  };
+  landfall_queue* queue = nullptr;
+  ASSERT_EQ(landfall_queue_create(keep, &jobs, &queue), landfall_ok);
+  landfall_node* const node = join_alone(queue);
+  landfall_channel* channel = nullptr;
+  ASSERT_EQ(landfall_channel_create(landfall_node_channel(node), 1, &channel), landfall_ok);
+  const std::shared_ptr<ReadyQueue> held = reinterpret_cast<ReadyQueue*>(queue)->shared_state();
+  ASSERT_GT(held.use_count(), 0) << "a node would keep a pointer to the freed handle";
+  landfall_node_free(node);
+  landfall_queue_free(queue);
+
+  // This stands for a step that posts just as the handles are freed.
+  landfall_code code = landfall_ok;
+  const auto note = [](void* place, const landfall_completion* done) {
+    *static_cast<landfall_code*>(place) = done->code;
+  };
+  EXPECT_EQ(landfall_send(channel, 0, 1, nullptr, 0, note, &code, nullptr), landfall_ok);
+  while (jobs.size() > 0) landfall_job_run(jobs.next());
+  EXPECT_EQ(code, landfall_closed);
+  landfall_channel_free(channel);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -1,6 +1,5 @@
-#include "landfall/collectives.hpp"
+#include "tests/collectives/posts.hpp"
 #include "tests/support/nodes.hpp"
-#include "tests/support/transfer.hpp"
 
 namespace landfall::test {
 namespace {
@@ -20,6 +19,57 @@ void expect_refusal_of(auto how) {
 TEST(AnEmptyCombiner, IsRefused) {
   expect_refusal_of(std::function<int(int, int)>());
   expect_refusal_of(static_cast<int (*)(int, int)>(nullptr));
+}
+
+struct Count {
+  int value;
+};
+struct Mass {
+  float value;
+};
+
+TEST(AFunction, IsRefusedOnAnotherMembersTypeOfTheSameSize) {
+  Nodes nodes(2);
+  const auto first_of = [](auto lower, auto) { return lower; };
+  const auto reduce = [&](ChannelId channel, auto one, auto other) {
+    Collectives first(nodes[0].channel(channel));
+    Collectives second(nodes[1].channel(channel));
+    const Transfer child = allreduce(second, std::vector{other}, first_of);
+    return allreduce(first, std::vector{one}, first_of).wait();
+  };
+  EXPECT_THAT(reduce(1, 1.5F, 1), FailedWith(ErrorCode::invalid_argument));
+  EXPECT_THAT(reduce(2, Mass{}, Count{}), FailedWith(ErrorCode::invalid_argument));
+  EXPECT_THAT(reduce(3, 1L, 1LL), Succeeded());
+}
+
+TEST(AFunction, OfUnknownTypeGoesWithAnyOther) {
+  Nodes nodes(2);
+  Mass mass{};
+  const Completions untyped;
+  nodes[1].collectives().allreduce_bytes(
+      {&mass, sizeof mass}, {[](void*, const void*, std::size_t) {}, sizeof mass}, untyped);
+  const auto first_of = [](Mass lower, Mass) { return lower; };
+  EXPECT_THAT(allreduce(nodes[0].collectives(), std::vector{Mass{2}}, first_of).wait(),
+              Succeeded());
+  EXPECT_THAT(untyped.next(), Succeeded());
+  EXPECT_EQ(mass.value, 2);
+}
+
+TEST(AFunction, GetsElementsAlignedAsTheirSizeAllows) {
+  constexpr std::size_t element_bytes = 256;
+  constexpr Rank size = 6;
+  Nodes nodes(size);
+  std::atomic<std::uintptr_t> low_bits = 0;
+  const auto note = [&](void*, const void* higher, std::size_t) {
+    low_bits |= reinterpret_cast<std::uintptr_t>(higher) % element_bytes;
+  };
+  std::vector<Bytes> values(size, Bytes(3 * element_bytes));
+  const Completions completions;
+  for (Rank rank = 0; rank < size; ++rank) {
+    nodes[rank].collectives().allreduce_bytes(values[rank], {note, element_bytes}, completions);
+  }
+  for (Rank rank = 0; rank < size; ++rank) EXPECT_THAT(completions.next(), Succeeded());
+  EXPECT_EQ(low_bits, 0);
 }
 
 }  // namespace

@@ -1,3 +1,5 @@
+#include <sys/mman.h>
+
 #include "tests/collectives/posts.hpp"
 #include "tests/support/nodes.hpp"
 
@@ -111,6 +113,31 @@ TEST(Multicast, FailsWhenAReceiverLeavesWithoutPosting) {
   EXPECT_THAT(sent.wait(), FailedWith(ErrorCode::peer_left));
   EXPECT_THAT(receive_multicast(nodes[1].collectives(), 0, everyone, tag, mib).wait(),
               FailedWith(ErrorCode::revoked));
+}
+
+TEST(Multicast, ThatSucceedsCountsNoFailure) {
+  Nodes nodes(2);
+  const Transfer received = receive_multicast(nodes[1].collectives(), 0, 1, tag, 9);
+  EXPECT_THAT(multicast(nodes[0].collectives(), 1, tag, pattern(9)).wait(), Succeeded());
+  EXPECT_TRUE(received.holds(9));
+  for (const Rank rank : {0, 1}) {
+    for (const auto& peer : inspect(nodes[rank]).peers) EXPECT_EQ(peer.counters.failures, 0);
+  }
+}
+
+TEST(Multicast, IntoAReadOnlyBufferFails) {
+  Nodes nodes(2);
+  ChannelId channel = 0;
+  for (const std::size_t size : {mib, 8 * mib + 5}) {
+    void* const pages = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    Collectives root(nodes[0].channel(++channel));
+    const Completions received;
+    Collectives(nodes[1].channel(channel)).receive_multicast(0, 1, tag, {pages, size}, received);
+    EXPECT_THAT(multicast(root, 1, tag, pattern(size)).wait(),
+                FailedOrRevokedWith(ErrorCode::invalid_argument));
+    EXPECT_THAT(received.next().error.message, HasSubstr("cannot be written"));
+    munmap(pages, size);
+  }
 }
 
 TEST(Multicast, RefusesBadArguments) {

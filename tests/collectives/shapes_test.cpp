@@ -59,6 +59,20 @@ TEST(Chunking, CoversEachByteOnce) {
   }
 }
 
+TEST(Chunking, GivesNoStripeOverHalfOfTheTile) {
+  for (const std::size_t size : {2, 128 << 10, 384 << 10, 640 << 10, (33 << 20) + 7}) {
+    std::vector<std::uint8_t> tile(size);
+    const Chunking chunking(size);
+    for (std::size_t stripe = 0; stripe < stripe_count; ++stripe) {
+      std::size_t bytes = 0;
+      for (std::size_t index = 0; index < chunking.chunks_in(stripe); ++index) {
+        bytes += chunking.chunk(std::span(tile), stripe, index).size();
+      }
+      EXPECT_LE(bytes, (size + 1) / 2) << size;
+    }
+  }
+}
+
 TEST(RelayPlan, KeepsLinksLightAndTreesShallow) {
   RelayPlan plan(0);
   std::map<Rank, int> stripes_sent;

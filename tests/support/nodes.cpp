@@ -6,8 +6,8 @@
 
 namespace landfall::test {
 
-Nodes::Nodes(Rank size, Configure configure, unsigned workers)
-    : configure_(std::move(configure)), pools_(size), nodes_(size) {
+Nodes::Nodes(Rank size, Configure configure, unsigned workers, std::map<Rank, ReadyQueue*> queues)
+    : configure_(std::move(configure)), queues_(std::move(queues)), pools_(size), nodes_(size) {
   // Background workers would starve beside other tests on a busy machine.
   for (auto& pool : pools_) pool = std::make_unique<ThreadPool>(workers, WorkerClass::normal);
   std::vector<std::future<void>> joins;
@@ -32,7 +32,8 @@ void Nodes::join(Rank rank) {
   options.join_timeout = patience;
   options.evict = true;
   if (configure_) configure_(options);
-  nodes_[rank].emplace(Node::join(options, *pools_[rank]));
+  ReadyQueue& queue = queues_.contains(rank) ? *queues_.at(rank) : *pools_[rank];
+  nodes_[rank].emplace(Node::join(options, queue));
 }
 
 }  // namespace landfall::test

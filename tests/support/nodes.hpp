@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -20,8 +21,10 @@ using Configure = std::function<void(Options&)>;
 ///     EXPECT_TRUE(received.holds(100));
 class Nodes {
  public:
-  /// `configure` sees each rank's options, with `rank` set, before it joins.
-  explicit Nodes(Rank size, Configure configure = {}, unsigned workers = 1);
+  /// `configure` sees each rank's options, with `rank` set, before it joins. The ranks in `queues`
+  /// use those in place of their pools.
+  explicit Nodes(Rank size, Configure configure = {}, unsigned workers = 1,
+                 std::map<Rank, ReadyQueue*> queues = {});
 
   Node& operator[](Rank rank) { return nodes_.at(rank).value(); }
   ThreadPool& pool(Rank rank) { return *pools_.at(rank); }
@@ -36,6 +39,7 @@ class Nodes {
 
   TemporaryFolder folder_;
   Configure configure_;
+  std::map<Rank, ReadyQueue*> queues_;
   std::vector<std::unique_ptr<ThreadPool>> pools_;
   std::vector<std::optional<Node>> nodes_;
 };

@@ -1,0 +1,181 @@
+// A scheduler may run a collective's steps late, in any order, or one inside another.
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "tests/collectives/gate.hpp"
+#include "tests/collectives/posts.hpp"
+#include "tests/support/scenario.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+constexpr Tag tag = 5;
+const Sources everyone = Sources::any();
+
+/// The pause lets each job's messages travel before the next job runs.
+void run_newest_first(std::vector<Job*> jobs) {
+  std::ranges::reverse(jobs);
+  for (Job* const job : jobs) {
+    job->run();
+    std::this_thread::sleep_for(30ms);
+  }
+}
+
+TEST(StepsOutOfOrder, RelayNoChunkThatFailedToArrive) {
+  constexpr std::size_t size = 2 * mib;
+  Gate gate;
+  Nodes nodes(3, {}, 1, {{1, &gate}});
+  auto* const tile = static_cast<std::byte*>(
+      mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  const std::byte marker = pattern(size)[320 * kib] == std::byte{1} ? std::byte{2} : std::byte{1};
+  tile[320 * kib] = marker;
+  ASSERT_EQ(mprotect(tile + 320 * kib, 4 * kib, PROT_READ), 0);
+  gate.shut();
+  const Completions relay;
+  nodes[1].collectives().receive_multicast(0, everyone, tag, {tile, size}, relay);
+  const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, pattern(size));
+  ASSERT_TRUE(gate.comes_to_hold(2));
+  const Transfer fed = receive_multicast(nodes[2].collectives(), 0, everyone, tag, size);
+  ASSERT_TRUE(
+      eventually([&] { return inspect(nodes[2]).peers[0].counters.bytes_received > mib / 2; }));
+  // The root's own news of the bad page must not end the multicast first.
+  const Inbox<bool> resume;
+  nodes.pool(0).submit([resume] { resume.next(); });
+  Gate::run(gate.take());
+  ASSERT_TRUE(gate.comes_to_hold(3));
+  std::this_thread::sleep_for(a_while);
+
+  // The oldest is the order to feed rank 2, which was already waiting.
+  std::vector<Job*> jobs = gate.open();
+  std::rotate(jobs.begin(), jobs.begin() + 1, jobs.end());
+  run_newest_first(std::move(jobs));
+  resume(true);
+  EXPECT_FALSE(relay.next().ok());
+  EXPECT_FALSE(sent.wait().ok());
+  EXPECT_FALSE(fed.wait().ok());
+  EXPECT_NE(fed.buffer()[320 * kib], marker) << "the hole was relayed";
+  munmap(tile, size);
+}
+
+TEST(StepsOutOfOrder, GiveAReplacementNothingThatItsPredecessorAskedFor) {
+  Gate gate;
+  Nodes nodes(2, {}, 1, {{0, &gate}});
+  gate.shut();
+  const Transfer sent = multicast(nodes[0].collectives(), 1, 1, pattern(100));
+  receive_multicast(nodes[1].collectives(), 0, 1, 1, 100);
+  ASSERT_TRUE(gate.comes_to_hold(1));
+  nodes.destroy(1);
+  nodes.replace(1);
+  const std::vector<Job*> late = gate.open();
+  const Completions readmitted;
+  nodes[0].readmit(1, readmitted);
+  EXPECT_THAT(readmitted.next(), Succeeded());
+
+  const Transfer another = receive_multicast(nodes[1].collectives(), 0, 1, 2, 100);
+  Gate::run(late);
+  EXPECT_THAT(another.wait(), FailedWith(ErrorCode::revoked));
+  EXPECT_FALSE(sent.wait().ok());
+}
+
+TEST(StepsOutOfOrder, KeepApartTheReductionsOfCollectivesThatAreMadeAgain) {
+  Gate gate;
+  Nodes nodes(2, {}, 1, {{1, &gate}});
+  gate.shut();
+  std::vector<Transfer> sums;
+  for (const int value : {1, 10}) {
+    for (const Rank rank : {0, 1}) {
+      Collectives group(nodes[rank].channel(1));
+      sums.push_back(allreduce(group, std::vector{value}, Reduce::sum));
+    }
+  }
+  ASSERT_TRUE(gate.comes_to_hold(1));
+  std::this_thread::sleep_for(a_while);
+  run_newest_first(gate.open());
+  for (const std::size_t rank : {0, 1}) {
+    EXPECT_THAT(result_of<int>(sums[rank]), ElementsAre(2));
+    EXPECT_THAT(result_of<int>(sums[2 + rank]), ElementsAre(20));
+  }
+}
+
+TEST(AStepInsideAnother, RunsWhileTheCombiningFunctionWaits) {
+  Gate gate;
+  Nodes nodes(2, {}, 1, {{0, &gate}});
+  std::atomic<int> inside = 0;
+  bool is_first = true;
+  const auto add_and_help = [&](int lower, int higher) {
+    EXPECT_EQ(++inside, 1) << "the function was entered twice at once";
+    if (std::exchange(is_first, false)) {
+      EXPECT_TRUE(gate.comes_to_hold(1));
+      Gate::run(gate.open());
+    }
+    --inside;
+    return lower + higher;
+  };
+  const std::vector<int> ones(mib / 2, 1);
+  gate.shut();
+  const Transfer root = allreduce(nodes[0].collectives(), ones, add_and_help);
+  const Transfer child = allreduce(nodes[1].collectives(), ones, std::plus<int>());
+  while (is_first) {
+    ASSERT_TRUE(gate.comes_to_hold(1));
+    std::vector<Job*> jobs = gate.take();
+    Batch later;
+    for (Job* const job : std::span(jobs).subspan(1)) later.push(job);
+    gate.push(std::move(later));
+    jobs.front()->run();
+  }
+  EXPECT_THAT(result_of<int>(root), Each(2));
+  EXPECT_THAT(result_of<int>(child), Each(2));
+}
+
+TEST(BusyWorkers, DelayNeitherTheRevocationNorTheQueueingOfTheError) {
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    if (node.rank() == 2) job.linger("ready");
+    if (node.rank() == 1) {
+      const Transfer bystander = receive(node.channel(1), 1, tag, 0);
+      job.mark("ready");
+      EXPECT_TRUE(job.fails_in_time(bystander.wait(), ErrorCode::revoked));
+      EXPECT_THAT(bystander.wait().error.message, HasSubstr("rank 2"));
+      job.mark("revoked");
+      return;
+    }
+    const Inbox<Clock::time_point> freed;
+    node.ready_queue().push(Batch(Job::from([&] {
+      job.await("revoked");
+      freed(Clock::now());
+    })));
+    Collectives group(node.channel(1));
+    const Transfer entered = enter_barrier(group);
+    job.mark("ready");
+    EXPECT_THAT(entered.wait(), FailedWith(ErrorCode::peer_lost));
+    EXPECT_LT(entered.wait().ready_at, freed.next());
+  });
+  job.await("ready", 3);
+  job.kill(2);
+}
+
+TEST(BusyWorkers, FindAllThatACollectiveNeedsQueuedOnceCloseHasReturned) {
+  Gate gate;
+  Nodes nodes(2, {}, 1, {{1, &gate}});
+  gate.shut();
+  const Transfer root = enter_barrier(nodes[0].collectives());
+  const Completions child;
+  nodes[1].barrier(child);
+  ASSERT_TRUE(gate.comes_to_hold(1));
+  nodes[1].close();
+  Gate::run(gate.take());
+  ASSERT_EQ(child.size(), 1);
+  EXPECT_THAT(child.next(), FailedWith(ErrorCode::closed));
+  EXPECT_THAT(gate.take(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace landfall::test
