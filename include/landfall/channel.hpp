@@ -66,8 +66,8 @@ class LANDFALL_API Channel {
   /// drains and to sessions it counts as posted now. Destroying that callback withdraws it.
   [[nodiscard]] Callback defer_post(Callback callback) const;
 
-  /// Ends an operation that has not matched yet, along with the later ones on its peer and tag.
-  /// The operation's own completion tells whether cancelling won.
+  /// Ends an operation that has not matched yet, along with each later one on its tag that shares
+  /// a peer with one that is ended. The operation's own completion tells whether cancelling won.
   void cancel(OperationId operation) const;
 
   /// Fails this channel's operations, present and future, here and on every reachable rank.

@@ -17,14 +17,17 @@ namespace landfall {
 class [[nodiscard]] Pending {
  public:
   /// Calls `post` with the callback to post with: `Pending([&](Callback done) { ... })`.
+  /// If `post` returns an error, as `send_copy` may, that is the result. If the callback is
+  /// destroyed without running, the result is `cancelled`.
   template <std::invocable<Callback> Post>
   explicit Pending(Post post) {
-    Callback callback = [state = state_](Completion done) {
-      state->result = std::move(done);
-      if (state->other_side_came.exchange(true)) state->waiter.resume();
-    };
-    if constexpr (std::same_as<std::invoke_result_t<Post, Callback>, OperationId>) {
+    using Returned = std::invoke_result_t<Post, Callback>;
+    Callback callback = Resumer(state_);
+    if constexpr (std::same_as<Returned, OperationId>) {
       id_ = post(std::move(callback));
+    } else if constexpr (std::same_as<Returned, ErrorCode>) {
+      const ErrorCode code = post(std::move(callback));
+      if (code != ErrorCode::ok) state_ = refused_with(code);
     } else {
       post(std::move(callback));
     }
@@ -39,11 +42,40 @@ class [[nodiscard]] Pending {
 
  private:
   struct State {
-    Completion result;
+    void finish() {
+      if (other_side_came.exchange(true)) waiter.resume();
+    }
+
+    Completion result{.error = {ErrorCode::cancelled}, .delivery = Delivery::not_delivered};
     std::coroutine_handle<> waiter;
     /// Of the callback and the suspending coroutine, whichever comes second goes on.
     std::atomic<bool> other_side_came = false;
   };
+
+  /// The callback. It ends the wait even if it is never called.
+  class Resumer {
+   public:
+    explicit Resumer(std::shared_ptr<State> state) : state_(std::move(state)) {}
+    Resumer(Resumer&&) noexcept = default;
+    ~Resumer() {
+      if (state_) state_->finish();
+    }
+
+    void operator()(Completion done) {
+      state_->result = std::move(done);
+      std::exchange(state_, nullptr)->finish();
+    }
+
+   private:
+    std::shared_ptr<State> state_;
+  };
+
+  static std::shared_ptr<State> refused_with(ErrorCode code) {
+    auto state = std::make_shared<State>();
+    state->result.error = {code, std::string(meaning_of(code))};
+    state->finish();
+    return state;
+  }
 
   struct Awaiter {
     [[nodiscard]] bool await_ready() const { return state->other_side_came; }

@@ -14,7 +14,7 @@ namespace landfall {
 /// takes all that are longer.
 struct Histogram {
   std::array<std::uint64_t, 26> buckets{};
-  std::chrono::nanoseconds sum{};
+  std::chrono::microseconds sum{};  ///< Nanoseconds would overflow within a long job.
 };
 
 struct PeerCounters {

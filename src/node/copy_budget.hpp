@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <cstdint>
 
@@ -15,7 +16,7 @@ class CopyBudget {
 
   /// Half of the budget is what `on_room` promises, so nothing larger may be asked of it.
   [[nodiscard]] bool could_ever_hold(std::uint64_t size) const {
-    return charge_for(size) <= limit_bytes_ / 2;
+    return size <= limit_bytes_ / 2 && charge_for(size) > 0;
   }
 
   bool charge(std::uint64_t size) {
@@ -37,7 +38,10 @@ class CopyBudget {
   }
 
  private:
-  static std::uint64_t charge_for(std::uint64_t size) { return size + 512; }
+  /// With its operation, but never more than `on_room` promises.
+  [[nodiscard]] std::uint64_t charge_for(std::uint64_t size) const {
+    return std::min(size + 512, limit_bytes_ / 2);
+  }
 
   void notify() {
     if (waiting_.empty() || used_bytes_.load() > limit_bytes_ / 2) return;

@@ -31,6 +31,14 @@ std::uint32_t default_max_sockets(std::uint32_t fewest, unsigned progress_thread
   return std::max<rlim_t>((std::min<rlim_t>(limit.rlim_cur, 1 << 20) - others) * 3 / 4, fewest);
 }
 
+/// The engine copies the sink for each line, and must not run the program's copy constructors.
+LogSink shared_copy_of(const LogSink& sink) {
+  if (!sink) return {};
+  return [shared = std::make_shared<LogSink>(sink)](LogLevel level, std::string_view text) {
+    (*shared)(level, text);
+  };
+}
+
 /// Throws if there are too few sockets for a job of these members.
 protocol::Config config_for(const Options& options, std::span<const wire::Member> roster) {
   const unsigned threads = options.progress_threads != 0
@@ -38,7 +46,7 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
                                : std::clamp<unsigned>(os::rank_cores().size(), 2, 4);
   protocol::Config config{.rank = options.rank,
                           .log_level = options.log_level,
-                          .log_sink = options.log_sink,
+                          .log_sink = shared_copy_of(options.log_sink),
                           .early_budget_bytes = options.early_budget_bytes,
                           .eager_bytes = options.eager_bytes,
                           .movers = threads - 1,

@@ -129,6 +129,11 @@ class Engine final : public BulkClient, public HealthClient {
   void warn_rarely(std::string text);
 
  private:
+  struct AgeWarnings {
+    Time period_ends{};
+    std::uint64_t lines = 0;
+  };
+
   void handle_tick();
   void sweep_peers();
   void pass_on_signs();
@@ -143,8 +148,8 @@ class Engine final : public BulkClient, public HealthClient {
   AwakeClock clock_;
   Time next_tick_;
   Time next_warning_{};
-  Time next_age_warning_{};
-  std::uint64_t warned_of_ = 0;
+  AgeWarnings of_sends_;
+  AgeWarnings of_receives_;
   bool closed_ = false;
   bool health_finished_ = false;
 

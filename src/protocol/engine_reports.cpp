@@ -69,19 +69,27 @@ Snapshot Engine::snapshot() {
   return snapshot;
 }
 
-/// Explains the oldest operation once. Receives are often posted far ahead, so it stays terse.
+/// Looks at each operation once, when it comes of age. Receives are often posted far ahead, so only
+/// the first few in each period are explained, and they do not count against the sends.
 void Engine::warn_of_old_operations() {
-  if (ledger_.pending().empty() || wall_time() < next_age_warning_) return;
-  const Operation& oldest = ledger_.pending().front();
-  const Duration age = wall_time() - oldest.posted_at;
-  if (age < config_.warn_after || oldest.id == warned_of_ || oldest.stage == Stage::pulling) return;
-  warned_of_ = oldest.id;
-  next_age_warning_ = wall_time() + config_.warn_after;
-  log(LogLevel::warning,
-      fmt::format(
-          "{} is unmatched after {:.1f} s, {}. A send completes only when its receive has, "
-          "so a rank that waits for its sends before it posts its receives can wait for ever",
-          oldest.describe(), std::chrono::duration<double>(age).count(), stage_of(oldest)));
+  constexpr int most_in_a_tick = 8192;
+  constexpr unsigned most_lines_in_a_period = 2;
+  for (int n = 0; n < most_in_a_tick; ++n) {
+    const Operation* const old = ledger_.take_next_posted_by(wall_time() - config_.warn_after);
+    if (old == nullptr) return;
+    if (old->stage == Stage::pulling) continue;
+    AgeWarnings& warnings = old->kind == Kind::send ? of_sends_ : of_receives_;
+    if (wall_time() >= warnings.period_ends) warnings = {wall_time() + config_.warn_after};
+    if (++warnings.lines > most_lines_in_a_period) continue;
+    log(LogLevel::warning,
+        fmt::format(
+            "{} is unmatched after {:.1f} s, {}. A send completes only when its receive has, "
+            "so a rank that waits for its sends before it posts its receives can wait for ever{}",
+            old->describe(), std::chrono::duration<double>(wall_time() - old->posted_at).count(),
+            stage_of(*old),
+            warnings.lines == most_lines_in_a_period ? ". `landfall status` lists any others"
+                                                     : ""));
+  }
 }
 
 void Engine::note_corruption(Rank rank) {

@@ -125,5 +125,27 @@ TEST(CancelAmongPeers, SparesTheSameTagOnAnotherPeer) {
   EXPECT_THAT(send(nodes[2], 0, tag, {}).wait(), Succeeded());
 }
 
+TEST(CancelAmongPeers, TakesEachLaterReceiveThatCouldGetAnothersMessage) {
+  Nodes nodes(5);
+  const auto from = [&](const Sources& sources) { return receive(nodes[0], sources, tag, 8); };
+  const Transfer earlier = from(Sources::of({1, 2}));
+  const Transfer first = from(1);
+  const Transfer before_the_link = from(2);
+  const std::array taken{from(Sources::of({1, 2})), from(2), from(Sources::of({2, 3})), from(3)};
+  const Transfer unrelated = from(4);
+  const std::array after_any{from(Sources::any()), from(4)};
+  nodes[0].cancel(first.id());
+  EXPECT_THAT(first.wait(), UndeliveredWith(ErrorCode::cancelled));
+
+  for (std::uint64_t seed = 0; seed < 2; ++seed) send(nodes[2], 0, tag, pattern(8, seed)).wait();
+  send(nodes[4], 0, tag, pattern(8, 2)).wait();
+  EXPECT_TRUE(earlier.holds(8, 0));
+  EXPECT_TRUE(before_the_link.holds(8, 1));
+  EXPECT_TRUE(unrelated.holds(8, 2));
+  nodes[0].close();
+  for (const Transfer& each : taken) EXPECT_THAT(each.wait(), FailedWith(ErrorCode::cancelled));
+  for (const Transfer& each : after_any) EXPECT_THAT(each.wait(), FailedWith(ErrorCode::cancelled));
+}
+
 }  // namespace
 }  // namespace landfall::test

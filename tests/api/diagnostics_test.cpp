@@ -100,6 +100,15 @@ TEST_F(Log, ExplainsASendLeftUnmatchedWhichStillCompletes) {
   EXPECT_THAT(sent.wait(), Succeeded());
 }
 
+TEST_F(Log, ExplainsASendBehindReceivesThatAreMeantToStay) {
+  Nodes nodes(2, logging_at(LogLevel::warning));
+  for (int i = 0; i < 100; ++i) nodes[0].receive(1, tag, {}, {});
+  const auto sent = send(nodes[0], 1, tag, {}, {.label = "stuck"});
+  while (lines_.next().find("stuck") == std::string::npos) {
+  }
+  EXPECT_TRUE(receive(nodes[1], 0, tag, 0).holds(0));
+}
+
 TEST_F(Log, IsNotFloodedByManyUnmatchedReceives) {
   Nodes nodes(2, logging_at(LogLevel::warning));
   for (int i = 0; i < 10'000; ++i) nodes[0].receive(1, tag, {}, {});

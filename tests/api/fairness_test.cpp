@@ -100,5 +100,28 @@ TEST(Fairness, ARefusedSenderIsOfferedWhileAnotherKeepsTheHandlerFull) {
   nodes[0].close();
 }
 
+TEST(Fairness, ASenderThatWasRefusedBeforeTheSubscriptionBeganGetsItsTurn) {
+  std::atomic<bool> is_slow = true;
+  Nodes nodes(3, early_budget(256 * kib));
+  std::vector<Transfer> unmatched;
+  unmatched.reserve(400);
+  for (int i = 0; i < 400; ++i) unmatched.push_back(send(nodes[2], 0, tag + 1, pattern(kib)));
+  const auto sent = send(nodes[2], 0, tag, pattern(8 * kib));
+  // The probe of a later tag follows that of `sent`.
+  const auto follower = receive(nodes[0], 2, tag + 2, 0);
+  ASSERT_THAT(send(nodes[2], 0, tag + 2, {}).wait(), Succeeded());
+  ASSERT_GT(inspect(nodes[0]).peers.at(2).counters.refusals, 0U);
+  {
+    const Stream hog(nodes[1], tag, 1, 0, 48);
+    ASSERT_TRUE(eventually([&] { return inspect(nodes[0]).peers.at(1).early_bytes > 16 * kib; }));
+    nodes[0].subscribe(tag, {.messages = 1}, [&](const Message&) {
+      if (is_slow) std::this_thread::sleep_for(5ms);
+    });
+    EXPECT_FALSE(sent.stays_pending(20s));
+    is_slow = false;
+  }
+  nodes[0].close();
+}
+
 }  // namespace
 }  // namespace landfall::test

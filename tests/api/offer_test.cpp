@@ -184,5 +184,28 @@ TEST(OpenOffers, DecidingTwiceIsRefused) {
   EXPECT_THAT(sent.wait(), Succeeded());
 }
 
+TEST_P(Offers, ACancelThatLosesToOneHoldsUpNoLaterSend) {
+  listen();
+  const auto first = send_one(0);
+  Offer open = offers_.next();
+  sender_.cancel(first.id());
+  const auto second = send_one(1);
+  Offer later = offers_.next();
+  EXPECT_TRUE(accept(std::move(open), size_).holds(size_, 0));
+  EXPECT_TRUE(accept(std::move(later), size_).holds(size_, 1));
+  EXPECT_THAT(first.wait(), Succeeded());
+  EXPECT_THAT(second.wait(), Succeeded());
+}
+
+TEST_P(Offers, HoldUpNoCancelledReceive) {
+  listen();
+  const auto sent = send_one();
+  Offer open = offers_.next();
+  const auto withdrawn = receive_one();
+  receiver_.cancel(withdrawn.id());
+  EXPECT_THAT(withdrawn.wait(), UndeliveredWith(ErrorCode::cancelled));
+  EXPECT_TRUE(accept(std::move(open), size_).holds(size_));
+}
+
 }  // namespace
 }  // namespace landfall::test

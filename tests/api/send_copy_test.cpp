@@ -128,5 +128,13 @@ TEST_F(CopyBudget, AProducerThatWaitsForRoomStreamsWithoutLoss) {
   for (std::size_t i = 0; i < records; ++i) ASSERT_TRUE(intact.next()) << i;
 }
 
+TEST_F(CopyBudget, TakesExactlyHalfOfItselfAndNoMore) {
+  const Bytes record = pattern(budget_bytes / 2 + 1);
+  EXPECT_EQ(nodes_[0].send_copy(1, tag, record), ErrorCode::too_large);
+  EXPECT_EQ(nodes_[0].send_copy(1, tag, {record.data(), SIZE_MAX}), ErrorCode::too_large);
+  EXPECT_EQ(nodes_[0].send_copy(1, tag, {record.data(), budget_bytes / 2}), ErrorCode::ok);
+  EXPECT_THAT(receive(nodes_[1], 0, tag, budget_bytes).wait(), Succeeded());
+}
+
 }  // namespace
 }  // namespace landfall::test

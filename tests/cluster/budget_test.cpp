@@ -185,5 +185,39 @@ TEST(HeavyLimit, OnPendingOperationsIsRefusedByName) {
   });
 }
 
+TEST(Flood, OfOffersBehindABusyWorker) {
+  constexpr std::uint64_t budget_bytes = 32 * mib;
+  Scenario job({.ranks = 2,
+                .configure = [](Options& options) { options.early_budget_bytes = budget_bytes; }});
+  job.start([&](Node& node) {
+    catch_up(node, 1 - node.rank());
+    if (node.rank() == 1) {
+      job.await("measured");
+      for (Tag each = 0; each < 60'000; ++each) node.send(0, each, {}, {});
+      // It is asked for only after all the others have been offered or refused.
+      EXPECT_THAT(send(node.channel(1), 0, tag, {}).wait(), Succeeded());
+      job.mark("full");
+      return job.await("judged");
+    }
+    const Transfer last = receive(node.channel(1), 1, tag, 0);
+    const std::size_t before = heap_bytes();
+    std::size_t grown = 0;
+    node.on_offer({}, [&](const Offer&) {
+      if (job.count("judged") > 0) return;
+      job.await("full");
+      grown = heap_bytes() - before;
+      job.mark("judged");
+    });
+    job.mark("measured");
+    EXPECT_TRUE(last.holds(0));
+    const Snapshot snapshot = inspect(node);
+    EXPECT_GT(snapshot.early_bytes_peak, budget_bytes / 2);
+    EXPECT_TRUE(sanitized || grown <= snapshot.early_bytes_peak)
+        << grown << " " << snapshot.early_bytes_peak;
+    node.close();
+    drain(node);
+  });
+}
+
 }  // namespace
 }  // namespace landfall::test

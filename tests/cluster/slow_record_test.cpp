@@ -272,5 +272,19 @@ INSTANTIATE_TEST_SUITE_P(At, SlowRecords, testing::Values(Side::sender, Side::re
                            return info.param == Side::sender ? "Sender" : "Receiver";
                          });
 
+TEST(SlowSend, ThatIsCancelledHoldsUpNoOtherCancel) {
+  if (!open_userfaultfd()) GTEST_SKIP() << "userfaultfd is refused: " << std::strerror(errno);
+  Nodes nodes(2);
+  const SlowRecord slow(nodes[culprit], Side::sender, partner, special);
+  slow.page().await_touch();
+  nodes[culprit].cancel(slow.transfer().id());
+  const Transfer other = post(nodes[culprit], Side::sender, partner, special + 1, 0);
+  nodes[culprit].cancel(other.id());
+  EXPECT_FALSE(other.stays_pending(20s));
+  slow.page().page_in();
+  EXPECT_THAT(other.wait(), UndeliveredWith(ErrorCode::cancelled));
+  EXPECT_THAT(slow.transfer().wait(), UndeliveredWith(ErrorCode::cancelled));
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -87,5 +87,23 @@ TEST(Coroutine, AwaitsAnyCallThatTakesACallback) {
   EXPECT_THAT(resumed.next().done, FailedWith(ErrorCode::closed));
 }
 
+TEST(Coroutine, GetsTheRefusalOfASendCopy) {
+  Nodes nodes(1, [](Options& options) { options.copy_budget_bytes = kib; });
+  const Bytes record(kib);
+  const Inbox<Resumed> resumed;
+  await(Pending([&](Callback done) { return nodes[0].send_copy(0, tag, record, std::move(done)); }),
+        resumed);
+  EXPECT_THAT(resumed.next().done, UndeliveredWith(ErrorCode::too_large));
+}
+
+TEST(Coroutine, ResumesIfItsCallbackIsDestroyedWithoutRunning) {
+  Callback kept;
+  const Inbox<Resumed> resumed;
+  await(Pending([&](Callback done) { kept = std::move(done); }), resumed);
+  EXPECT_EQ(resumed.size(), 0U);
+  kept = {};
+  EXPECT_THAT(resumed.next().done, UndeliveredWith(ErrorCode::cancelled));
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -65,5 +65,10 @@ TEST(Prometheus, EverySeriesStandsOnceUnderItsFamily) {
   EXPECT_TRUE(seen.contains(R"(landfall_peer_state{rank="2",peer="3",state="lost"})"));
 }
 
+TEST(LatencySum, HoldsAYearOfFiftyThousandSendsInFlight) {
+  using Seconds = std::chrono::duration<double>;
+  EXPECT_GT(Seconds(decltype(Histogram::sum)::max()), 50'000 * Seconds(std::chrono::years(1)));
+}
+
 }  // namespace
 }  // namespace landfall

@@ -33,6 +33,10 @@ Operation* Ledger::take_next_on(ChannelId channel) {
   return &oldest;
 }
 
+const Operation* Ledger::take_next_posted_by(Time time) {
+  return not_taken_ == pending_.end() || not_taken_->posted_at > time ? nullptr : &*not_taken_++;
+}
+
 void Ledger::open(Operation& operation) {
   operation.set_claimant(&engine_);
   operation.order = ++opened_;
@@ -45,7 +49,11 @@ void Ledger::open(Operation& operation) {
       operation.kind == Kind::readmit) {
     return;
   }
-  if (operation.kind != Kind::drain) return pending_.push_back(operation);
+  if (operation.kind != Kind::drain) {
+    pending_.push_back(operation);
+    if (not_taken_ == pending_.end()) --not_taken_;
+    return;
+  }
   operation.failure = std::exchange(unreported_, nullptr);
   drains_.push_back(&operation);
   if (drains_.size() == 1) complete_drains();
@@ -93,6 +101,7 @@ void Ledger::close(Operation& operation) {
   operation.stage = Operation::Stage::completed;
   operation.set_claimant(nullptr);
   --open_count_;
+  if (not_taken_ != pending_.end() && &*not_taken_ == &operation) ++not_taken_;
   operation.by_age.unlink();
   use_channel(operation.channel);
   operation.by_channel.unlink();

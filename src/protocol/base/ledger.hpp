@@ -53,6 +53,9 @@ class Ledger {
 
   /// The application's sends and receives, oldest first.
   [[nodiscard]] const AgeList& pending() const { return pending_; }
+  /// The oldest of those that this has not returned yet, if it was posted by `time`. Otherwise
+  /// null.
+  const Operation* take_next_posted_by(Time time);
   /// The oldest send, receive or handler on the channel that this has not returned yet, or null.
   Operation* take_next_on(ChannelId channel);
   /// The `order` of the newest operation.
@@ -76,6 +79,7 @@ class Ledger {
 
   const Engine& engine_;
   AgeList pending_;
+  AgeList::iterator not_taken_ = pending_.end();  ///< For `take_next_posted_by`.
   List<Deferral, &Deferral::by_age> deferrals_;
   std::deque<Operation*> drains_;  ///< Oldest first.
   CauseRef deferrals_end_;

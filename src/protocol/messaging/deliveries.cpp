@@ -98,6 +98,12 @@ void Deliveries::fail(Operation& receive, const CauseRef& cause) {
   advance(*receive.bucket);
 }
 
+void Deliveries::fail_out_of_turn(Operation& receive, const CauseRef& cause) {
+  engine_.messaging().set_failure(receive, cause);
+  if (receive.bucket == nullptr) return engine_.ledger().complete(receive);
+  complete(receive);
+}
+
 void Deliveries::handle_filled(Operation& receive) {
   if (receive.bad_buffer != BadBuffer::none) {
     engine_.messaging().set_failure(receive, bad_buffer(receive, receive.bad_buffer));

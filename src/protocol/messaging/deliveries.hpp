@@ -25,6 +25,8 @@ class Deliveries {
   void reject(Operation& offer);
   /// For a receive that the Matcher no longer has.
   void fail(Operation& receive, const CauseRef& cause);
+  /// The same for a cancelled one. It never had a message, so it waits for no earlier receive.
+  void fail_out_of_turn(Operation& receive, const CauseRef& cause);
   /// Its buffer holds all that it ever will.
   void handle_filled(Operation& receive);
 

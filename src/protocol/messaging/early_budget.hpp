@@ -20,6 +20,11 @@ class EarlyBudget {
     return 640 + (envelope.eager ? envelope.size : envelope.head_bytes);
   }
 
+  /// An offer also has an operation, and a job that waits for a worker.
+  static std::uint64_t charge_for_offer(const Envelope& envelope) {
+    return charge_for(envelope) + 512;
+  }
+
   [[nodiscard]] bool admits(const Inflow& from, std::uint64_t bytes) const {
     return bytes <= free_bytes() &&
            (from.held_bytes + bytes) / share_factor <= free_bytes() - bytes;

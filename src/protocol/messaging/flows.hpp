@@ -14,6 +14,9 @@
 // The messaging state that belongs to one peer.
 namespace landfall::protocol {
 
+/// The `extra` of a confirmation with the code `cancelled` that says the message had matched.
+inline constexpr std::uint32_t cancel_has_lost = 1;
+
 /// The pending sends on one tag to one peer. It is `ready` to write, `parked` until the receiver
 /// asks for it, or neither, when it has nothing unwritten or a cancellation or a copy is
 /// unfinished.

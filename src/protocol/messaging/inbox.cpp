@@ -60,6 +60,10 @@ void Inbox::add_posted(Operation& receive, ReceiveQueue& queue) {
 
 void Inbox::cancel(Operation& receive) {
   if (receive.stage != Stage::waiting || Matcher::is_cancelled(receive)) return;
+  for (Operation* const first : matcher_.first_to_cancel_with(receive)) cancel_from(*first);
+}
+
+void Inbox::cancel_from(Operation& receive) {
   ReceiveQueue& queue = *receive.posted_in;
   const bool has_task = queue.cancelled != nullptr;
   matcher_.cancel_from(receive, engine_.ledger().last_order());
@@ -77,7 +81,7 @@ void Inbox::cancel(Operation& receive) {
 void Inbox::fail(Operation& receive, const Obstacle& obstacle) {
   if (Matcher::is_cancelled(receive)) {
     matcher_.remove(receive);
-    return deliveries_.fail(receive, cancellation_);
+    return deliveries_.fail_out_of_turn(receive, cancellation_);
   }
   if (receive.stage == Stage::waiting) {
     matcher_.remove(receive);
@@ -175,7 +179,19 @@ void Inbox::handle_cancel(Peer& peer, const wire::Frame& frame) {
   const Key key{frame.tag, frame.channel, peer.rank()};
   const std::uint64_t sequence = frame.size;
   SourceBucket* const bucket = matcher_.find(key);
-  if (bucket == nullptr || bucket->early.empty() || sequence < bucket->early.front().sequence ||
+  if (bucket == nullptr) return;
+  const auto has_taken_it = [&](const Operation& receive) {
+    return receive.message_id == frame.id;
+  };
+  if (!peer.leave_sent &&
+      std::any_of(bucket->matched.rbegin(), bucket->matched.rend(), has_taken_it)) {
+    // Its confirmation may be far off, as behind an open offer.
+    return engine_.links().send(peer, {.type = FrameType::confirm,
+                                       .code = ErrorCode::cancelled,
+                                       .id = frame.id,
+                                       .extra = cancel_has_lost});
+  }
+  if (bucket->early.empty() || sequence < bucket->early.front().sequence ||
       sequence > bucket->early.back().sequence || sequence >= bucket->withdrawn_from) {
     return;
   }

@@ -37,6 +37,8 @@ class Inbox {
 
  private:
   void add_posted(Operation& receive, ReceiveQueue& queue);
+  /// Cancels it and the rest of its queue.
+  void cancel_from(Operation& receive);
   void handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload);
   /// Null unless the envelope has a head. One that `is_held` gets memory of its own.
   std::unique_ptr<Head> open_head(Peer& peer, const Envelope& envelope, bool is_held);

@@ -1,6 +1,9 @@
 #include "protocol/messaging/matcher.hpp"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cassert>
+#include <map>
 
 namespace landfall::protocol {
 namespace {
@@ -14,6 +17,13 @@ Key tag_of(const Key& key) { return {key.tag, key.channel}; }
 ReceiveQueue* older_of(ReceiveQueue* one, ReceiveQueue* other) {
   if (one == nullptr || other == nullptr) return one == nullptr ? other : one;
   return one->posted.front().order < other->posted.front().order ? one : other;
+}
+
+Operation* first_after(TagList& receives, std::uint64_t order) {
+  if (receives.empty() || receives.back().order <= order) return nullptr;
+  if (receives.front().order > order) return &receives.front();
+  const auto is_earlier = [order](const Operation& receive) { return receive.order <= order; };
+  return &*std::find_if(receives.rbegin(), receives.rend(), is_earlier).base();
 }
 
 }  // namespace
@@ -108,6 +118,47 @@ SetBucket* Matcher::first_set_with(Rank rank, TagBucket& tag) {
     if (tag.searched) tag.searched[rank] = next->first_order + 1;
   }
   return nullptr;
+}
+
+std::vector<ReceiveQueue*> Matcher::queues_for(const Key& tag, std::span<const Rank> ranks) {
+  std::vector<ReceiveQueue*> queues;
+  for (const Rank rank : ranks) {
+    if (SourceBucket* const own = find({tag.tag, tag.channel, rank})) queues.push_back(own);
+  }
+  TagBucket* const wildcards = ranks.empty() ? nullptr : by_tag_.find(tag);
+  if (wildcards == nullptr) return queues;
+  queues.push_back(wildcards);
+  const auto is_asked = [ranks](Rank rank) { return std::ranges::binary_search(ranks, rank); };
+  for (SetBucket& bucket : wildcards->sets) {
+    if (std::ranges::any_of(bucket.set->sources.ranks(), is_asked)) queues.push_back(&bucket);
+  }
+  return queues;
+}
+
+/// Each receive that goes leaves its own sources' messages to later ones, so the cancel spreads. It
+/// reaches a rank once, by the oldest receive that names it.
+std::vector<Operation*> Matcher::first_to_cancel_with(Operation& receive) {
+  if (wildcards_ == 0) return {&receive};
+  std::vector<Operation*> firsts;
+  std::map<std::uint64_t, Operation*> waiting{{receive.order, &receive}};
+  absl::flat_hash_set<const ReceiveQueue*> reached_queues{receive.posted_in};
+  std::vector<bool> reached_ranks(peers_.size());
+  while (!waiting.empty()) {
+    Operation& first = *firsts.emplace_back(waiting.extract(waiting.begin()).mapped());
+    std::vector<Rank> ranks;
+    const std::size_t count = first.sources.is_any() ? peers_.size() : first.sources.ranks().size();
+    for (Rank i = 0; i < count; ++i) {
+      const Rank rank = first.sources.is_any() ? i : first.sources.ranks()[i];
+      if (!reached_ranks[rank]) ranks.push_back(rank);
+      reached_ranks[rank] = true;
+    }
+    for (ReceiveQueue* const queue : queues_for({receive.tag, receive.channel}, ranks)) {
+      if (!reached_queues.insert(queue).second) continue;
+      if (Operation* const later = first_after(queue->posted, first.order))
+        waiting.emplace(later->order, later);
+    }
+  }
+  return firsts;
 }
 
 void Matcher::cancel_from(Operation& first, std::uint64_t last_order) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <span>
 #include <tuple>
+#include <vector>
 
 #include "protocol/messaging/source_sets.hpp"
 
@@ -36,7 +37,8 @@ struct TagBucket : TableEntry, ReceiveQueue {
 
 /// Holds the unmatched receives and the early arrivals, and finds the oldest of one kind that fits
 /// one of the other. No call takes longer for there being more of either, but for
-/// one case: a sender passes each distinct set of sources on its tag that leaves it out, once.
+/// two cases: a sender passes each distinct set of sources on its tag that leaves it out, once, and
+/// a cancel looks at the other queues on its tag.
 ///
 /// It never offers what is about to fail: a cancelled receive, one from a set that has an obstacle,
 /// or an arrival that its sender has withdrawn or whose session is over.
@@ -60,6 +62,9 @@ class Matcher {
   void remove(Operation& receive);
   /// The queue whose first receive is the oldest that takes from `key.peer`, or null.
   ReceiveQueue* receives_for(const Key& key);
+  /// For cancelling `receive`: it, and in each other queue on its tag the first later receive that
+  /// could take a message which was meant for one of these. Oldest first.
+  std::vector<Operation*> first_to_cancel_with(Operation& receive);
   /// Moves `first` and all behind it to their queue's `cancelled`. `last_order` is the newest post.
   void cancel_from(Operation& first, std::uint64_t last_order);
   [[nodiscard]] static bool is_cancelled(const Operation& receive);
@@ -77,6 +82,8 @@ class Matcher {
   Arrival* first_arrival_from(const Key& tag);
 
  private:
+  /// The queues on the tag that take from any of `ranks`, which are sorted. Some may be empty.
+  std::vector<ReceiveQueue*> queues_for(const Key& tag, std::span<const Rank> ranks);
   SetBucket* first_set_with(Rank rank, TagBucket& tag);
   Arrival* first_arrival_in(SourceBucket* bucket) const;
   void note_new_front(ReceiveQueue& queue);

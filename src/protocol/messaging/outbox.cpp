@@ -60,7 +60,7 @@ void count_success(PeerCounters& counters, const Operation& send, Time now) {
   auto& buckets = counters.send_latency.buckets;
   const std::size_t bucket = std::bit_width(static_cast<std::uint64_t>(latency / 1us));
   ++buckets[std::min(bucket, buckets.size() - 1)];
-  counters.send_latency.sum += latency;
+  counters.send_latency.sum += std::chrono::round<std::chrono::microseconds>(latency);
 }
 
 wire::Frame header_of(const Operation& send, FrameType type) {
@@ -291,8 +291,10 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
       return fail(*send, cause, false);
   }
   if (frame.code == ErrorCode::cancelled) {
-    if (send->cancels_through != 0) cancel_from(*send);
-    return;
+    if (send->cancels_through == 0 || send->cancel_won) return;
+    if (frame.extra != cancel_has_lost) return cancel_from(*send);
+    end_cancel(*send);
+    return schedule(*send->queue);
   }
   SendQueue& queue = *send->queue;
   if (frame.code == ErrorCode::ok) {
@@ -327,7 +329,7 @@ void Outbox::cancel(Operation& send) {
   ++queue.cancels;
   ++peer.out.cancels;
   if (send.stage == Stage::waiting) return cancel_from(send);
-  // Only the receiver can tell. It answers if cancelling wins; otherwise the confirmation comes.
+  // Only the receiver can tell. It answers, unless the confirmation is on its way.
   schedule(queue);
   wire::Frame frame = header_of(send, FrameType::cancel);
   frame.size = send.sequence;
@@ -367,10 +369,15 @@ Operation* Outbox::cancel_next(Operation& send) {
   // It was never a message, so it need not wait for the ones before it.
   send.by_tag.unlink();
   send.queue = nullptr;
-  cancelled_.sends.push_back(send);
-  complete_in_order(cancelled_);
+  if (!send.is_lent()) complete(send);
   settle(queue);
   return later;
+}
+
+void Outbox::end_cancel(Operation& send) {
+  if (std::exchange(send.cancels_through, 0) == 0) return;
+  --send.queue->cancels;
+  --engine_.peer(send.peer()).out.cancels;
 }
 
 void Outbox::fail(Operation& send, const CauseRef& cause, bool certain) {
@@ -386,10 +393,7 @@ void Outbox::decide(Operation& send, CauseRef failure) {
   send.stage = Stage::decided;
   end_flight(send);
   if (failure) engine_.messaging().set_failure(send, std::move(failure));
-  if (std::exchange(send.cancels_through, 0) != 0) {
-    --send.queue->cancels;
-    --engine_.peer(send.peer()).out.cancels;
-  }
+  end_cancel(send);
   if (send.in_copy) engine_.host().withdraw_copy(send);
   if (send.with_movers) {
     engine_.tell_bulk([id = send.id](Bulk& bulk) { bulk.supplier().withdraw(id); });
@@ -397,8 +401,13 @@ void Outbox::decide(Operation& send, CauseRef failure) {
 }
 
 void Outbox::handle_released(Operation& send) {
-  if (send.queue == nullptr) return complete_in_order(cancelled_);
-  settle(*send.queue);
+  if (send.queue != nullptr) return settle(*send.queue);
+  if (!send.is_lent()) complete(send);
+}
+
+void Outbox::complete(Operation& send) {
+  --engine_.peer(send.peer()).out.pending;
+  engine_.ledger().complete(send);
 }
 
 void Outbox::settle(SendQueue& queue) {
@@ -411,13 +420,11 @@ void Outbox::complete_in_order(SendQueue& queue) {
   if (std::exchange(queue.completing, true)) return;
   backlog_.run([this, &queue] {
     if (can_complete(queue.sends)) {
-      Operation& send = queue.sends.front();
-      --engine_.peer(send.peer()).out.pending;
-      engine_.ledger().complete(send);
+      complete(queue.sends.front());
       if (can_complete(queue.sends)) return true;
     }
     queue.completing = false;
-    if (queue.sends.empty() && &queue != &cancelled_) {
+    if (queue.sends.empty()) {
       --engine_.peer(queue.key.peer).out.tags;
       queues_.erase(queue);
     }

@@ -52,14 +52,15 @@ class Outbox {
   void handle_want(Peer& peer, const wire::Frame& frame);
   void cancel_from(Operation& first);
   Operation* cancel_next(Operation& send);
+  void end_cancel(Operation& send);
   void decide(Operation& send, CauseRef failure);
   void settle(SendQueue& queue);
+  void complete(Operation& send);
   void complete_in_order(SendQueue& queue);
 
   Engine& engine_;
   Backlog& backlog_;
   Table<SendQueue> queues_;
-  SendQueue cancelled_;  ///< Only its `sends` are used.
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
   std::uint64_t in_flight_ = 0;  ///< To all peers.
   Patience patience_;

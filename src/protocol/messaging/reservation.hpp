@@ -23,6 +23,8 @@ class Reservation {
     if (holder_ == key) is_asked_ = false;
     if (!candidate_ || place_of(key.peer) < place_of(candidate_->peer)) candidate_ = key;
   }
+  /// A refused sender probes a tag once, and may have done so when this had no say in it.
+  void note_unseen_probes() { senders_wait_ = true; }
   /// If the message is refused, another probe follows.
   void note_message(const Key& key) {
     if (candidate_ == key) candidate_.reset();

@@ -22,14 +22,18 @@ Key key_of(const Standing& standing) { return {standing.tags.first, standing.ope
 
 bool is_full(const Standing& standing) {
   return standing.held_messages >=
-         (standing.on_offer ? offers_outside_budget : standing.limits.messages);
+         (standing.takes_offers ? offers_outside_budget : standing.limits.messages);
 }
 
 void begin_job(Standing& standing) { ++std::atomic_ref(standing.unfinished_jobs); }
 
 /// The callback may free what the handler uses, so it waits for calls that other workers are in.
 void finish_job(Standing& standing) {
-  if (--std::atomic_ref(standing.unfinished_jobs) == 0) Operation::call_back(*standing.ended);
+  if (--std::atomic_ref(standing.unfinished_jobs) > 0) return;
+  // The engine may be the last to hold `standing`, and must not run the program's destructors.
+  standing.on_message = nullptr;
+  standing.on_offer = nullptr;
+  Operation::call_back(*standing.ended);
 }
 
 /// The handler may release the message at once, but `ended` keeps the account until this job is
@@ -45,23 +49,25 @@ void hand_over(Operation& message) {
 void StandingReceives::post(Operation& operation) {
   Standing& standing = standing_of(operation);
   standing.operation = standing.ended = &operation;
+  standing.takes_offers = standing.on_offer != nullptr;
   operation.on_completion = [](Operation& ended) { finish_job(standing_of(ended)); };
   all_.push_back(operation);
   if (const CauseRef obstacle = engine_.messaging().obstacle_on(operation.channel)) {
     return end(operation, obstacle);
   }
-  if (standing.on_message ? subscriptions_.find(key_of(standing)) != nullptr
-                          : offer_handler_in(operation.channel, standing.tags) != nullptr) {
+  if (!standing.takes_offers ? subscriptions_.find(key_of(standing)) != nullptr
+                             : offer_handler_in(operation.channel, standing.tags) != nullptr) {
     return end(operation, make_cause(ErrorCode::invalid_argument, "the tag already has a handler"));
   }
 
-  if (standing.on_message) {
+  if (!standing.takes_offers) {
     subscriptions_.find_or_add(key_of(standing)).standing = &standing;
   } else {
     offer_handlers_[{operation.channel, standing.tags.last}] = &standing;
   }
   standing.next_tag = standing.tags.first;
   standing.found_nothing = true;
+  standing.reservation.note_unseen_probes();
   wake(standing);
 }
 
@@ -81,6 +87,7 @@ void StandingReceives::end(Operation& operation, const CauseRef& cause) {
     subscriptions_.erase(*subscription);
     // An offer handler may cover the tag that is now free.
     if (handler != nullptr) {
+      handler->reservation.note_unseen_probes();
       turn_away(*handler);
       wake(*handler);
     }
@@ -113,9 +120,10 @@ Standing* StandingReceives::find(const Key& key) {
 }
 
 std::uint64_t StandingReceives::room_in(const Standing& standing, const Envelope& envelope) {
-  if (standing.on_offer) {
+  if (standing.takes_offers) {
     const Inflow& from = engine_.peer(envelope.key.peer).in;
-    const bool in_budget = engine_.inbox().budget().admits(from, EarlyBudget::charge_for(envelope));
+    const bool in_budget =
+        engine_.inbox().budget().admits(from, EarlyBudget::charge_for_offer(envelope));
     return offers_outside_budget - (in_budget ? 0 : standing.held_messages);
   }
   // It is taken in order to fail it.
@@ -130,6 +138,7 @@ std::uint64_t StandingReceives::room_for(const Envelope& envelope, bool is_probe
   if (standing == nullptr) return 0;
   const Messaging& messaging = engine_.messaging();
   if (messaging.posts_run() < messaging.posts_seen()) {
+    if (is_probe) standing->reservation.note_probe_turned_away(envelope.key);
     await_posts(*standing);
     return 0;
   }
@@ -165,7 +174,7 @@ void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[
   receive.storage = std::move(payload);
   receive.head = std::move(head);
   engine_.ledger().open(receive);
-  if (standing.on_message) {
+  if (!standing.takes_offers) {
     take_message(standing, receive, envelope);
   } else {
     take_offer(standing, receive, envelope);
@@ -195,7 +204,7 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
                                   const Envelope& envelope) {
   Inflow& from = engine_.peer(envelope.key.peer).in;
   EarlyBudget& budget = engine_.inbox().budget();
-  const std::uint64_t charge = EarlyBudget::charge_for(envelope);
+  const std::uint64_t charge = EarlyBudget::charge_for_offer(envelope);
   if (budget.admits(from, charge)) {
     budget.charge(from, receive.early_charge = charge);
   } else {
@@ -213,13 +222,11 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
 
 void StandingReceives::complete(Operation& receive) {
   Standing& standing = standing_of(receive);
-  if (standing.on_offer) {
+  if (standing.takes_offers) {
     engine_.inbox().budget().refund(engine_.peer(receive.peer()).in, receive.early_charge);
     if (receive.early_charge == 0) --standing.held_messages;
     if (standing.turned_away.is_linked() && standing.held_messages == 0) wake(standing);
-    // It may be the last to hold the handler, whose destructor belongs on a worker.
-    receive.storage.reset();
-    return engine_.ledger().complete(receive);
+    return engine_.ledger().discard(receive);
   }
   if (receive.failure) {
     if (receive.pieces.empty()) {
@@ -301,7 +308,7 @@ bool StandingReceives::feed(Standing& standing) {
     }
     return false;
   }
-  if (standing.on_offer) return feed_offer_handler(standing);
+  if (standing.takes_offers) return feed_offer_handler(standing);
   Arrival* const arrival = engine_.inbox().matcher().first_arrival_on(key_of(standing));
   if (arrival != nullptr) return give(standing, *arrival);
   finish_feeding(standing);
@@ -366,7 +373,7 @@ void StandingReceives::finish_feeding(Standing& standing) {
 void StandingReceives::ask_refused_senders(Standing& standing) {
   standing.reservation.note_all_asked();
   Backpressure& backpressure = engine_.inbox().backpressure();
-  if (standing.on_offer) return backpressure.ask_for_probes();
+  if (standing.takes_offers) return backpressure.ask_for_probes();
   backpressure.ask(standing.want, key_of(standing), Sources::any(), true);
 }
 

@@ -27,6 +27,7 @@ struct Standing {
 
   // The engine's own.
   Operation* operation = nullptr;  ///< Null once it has completed.
+  bool takes_offers = false;
   std::uint64_t held_bytes = 0;
   std::uint32_t held_messages = 0;  ///< Unreleased messages, or offers outside the early budget.
   std::uint32_t arriving = 0;       ///< Messages that the handler has yet to be given.

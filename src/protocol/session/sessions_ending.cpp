@@ -17,10 +17,11 @@ void Sessions::set_state(Peer& peer, PeerState state) {
 
 /// The first handler hears of the peers that have gone already, so that it can miss none.
 void Sessions::set_handler(PeerEventHandler handler) {
+  auto other = handler ? std::make_shared<const PeerEventHandler>(std::move(handler)) : nullptr;
+  if (!is_closing()) handler_.swap(other);
+  // A handler's destructor belongs on a worker.
+  if (other) return engine_.ledger().add_job([other = std::move(other)] {});
   if (is_closing()) return;
-  const bool is_first = !handler_;
-  handler_ = handler ? std::make_shared<const PeerEventHandler>(std::move(handler)) : nullptr;
-  if (!is_first) return;
   if (end_cause_) return announce(PeerEvent::Kind::replaced, engine_.self(), end_cause_->text);
   for (const Peer& peer : engine_.peers()) {
     if (peer.is_live()) continue;

@@ -42,12 +42,33 @@ bool was_too_large(const History& history, const Record& failed) {
   });
 }
 
+bool share_a_peer(const Record& one, const Record& other) {
+  return one.peers.is_any() || std::ranges::any_of(one.peers.ranks(), [&](Rank rank) {
+           return other.peers.contains(rank);
+         });
+}
+
+/// A cancel spreads from `first` to each later operation on its tag that shares a peer with one
+/// that it has taken.
+bool is_taken_with(const Record& first, const Record& failed) {
+  std::vector<const Record*> taken;
+  for (const Record* later : failed.life->records) {
+    if (later->kind != first.kind || later->channel != first.channel || later->tag() != first.tag())
+      continue;
+    const bool is_reached = later == &first || std::ranges::any_of(taken, [&](const Record* each) {
+                              return share_a_peer(*each, *later);
+                            });
+    if (later == &failed) return is_reached;
+    if (later == &first || (is_reached && (!later->done || later->code() == ErrorCode::cancelled)))
+      taken.push_back(later);
+  }
+  return false;
+}
+
 bool was_cancelled(const Record& failed) {
   return std::ranges::any_of(failed.life->records, [&](const Record* first) {
     return first->cancelled < failed.done && failed.posted < first->cancelled &&
-           !(failed.posted < first->posted) && first->kind == failed.kind &&
-           first->channel == failed.channel && first->tag() == failed.tag() &&
-           std::ranges::equal(first->peers.ranks(), failed.peers.ranks());
+           is_taken_with(*first, failed);
   });
 }
 

@@ -75,7 +75,9 @@ void check_sends(const Record& first, const Record& later, const Line& matches, 
 }
 
 void check_receives(const Record& first, const Record& later, Verdict& verdict) {
-  if (std::ranges::equal(first.peers.ranks(), later.peers.ranks()) && later.is_posted_receive()) {
+  const bool could_take_its_place = std::ranges::equal(first.peers.ranks(), later.peers.ranks()) ||
+                                    (later.message != nullptr && first.covers(*later.message));
+  if (could_take_its_place && later.is_posted_receive()) {
     check_cancel(first, later, verdict);
   }
   if (!later.succeeded() || later.message == nullptr || !first.covers(*later.message)) return;
