@@ -1,14 +1,13 @@
 #include "landfall/hosts.hpp"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
-#include <array>
 #include <map>
 
 #include "bootstrap/address.hpp"
 #include "bootstrap/failure.hpp"
+#include "bootstrap/host_rows.hpp"
 #include "bootstrap/node_list.hpp"
 #include "bootstrap/text.hpp"
 
@@ -16,157 +15,22 @@ namespace landfall {
 namespace bootstrap {
 namespace {
 
-enum class Column : std::uint8_t { host, port, slots, rank, max_slots, ssh_port, other };
-using Cells = std::vector<std::string_view>;
-using Row = std::array<std::string_view, static_cast<std::size_t>(Column::other) + 1>;
-
-std::string_view& cell_of(Row& row, Column column) { return row[static_cast<std::size_t>(column)]; }
-
-std::string lower(std::string_view text) { return absl::AsciiStrToLower(std::string(text)); }
-
-Column column_named(std::string_view name) {
-  static const std::map<std::string_view, Column> columns{
-      {"host", Column::host},      {"hosts", Column::host},     {"hostname", Column::host},
-      {"host name", Column::host}, {"host_name", Column::host}, {"address", Column::host},
-      {"port", Column::port},      {"slots", Column::slots},    {"rank", Column::rank}};
-  const auto found = columns.find(lower(name));
-  return found == columns.end() ? Column::other : found->second;
-}
-
-/// The NAME of a NAME=VALUE, as Open MPI reads it.
-Column setting_named(std::string_view name) {
-  const std::string key = lower(name);
-  if (key == "max_slots" || key == "max-slots") return Column::max_slots;
-  return key == "port" ? Column::ssh_port : column_named(key);
-}
-
-/// With \n for line ends. Host names are ASCII, so UTF-16 only adds zero bytes.
-std::string plain_text(std::string_view bytes) {
-  std::string text(bytes);
-  std::erase(text, '\0');
-  absl::StrReplaceAll({{"\xef\xbb\xbf", ""},
-                       {"\xff\xfe", ""},
-                       {"\xfe\xff", ""},
-                       {"\xc2\xa0", " "},
-                       {"\r\n", "\n"},
-                       {"\r", "\n"}},
-                      &text);
-  while (absl::StrReplaceAll({{" =", "="}, {"= ", "="}}, &text) > 0) {
+/// In UTF-8, with \n for line ends.
+std::string plain_text(std::string_view bytes, std::string_view source) {
+  std::optional<std::string> text = to_utf8(std::string(bytes));
+  if (!text) refuse("{} starts as UTF-16 but is not valid UTF-16", source);
+  // Files that were joined have a byte-order mark inside.
+  absl::StrReplaceAll({{"\xef\xbb\xbf", ""}, {"\xc2\xa0", " "}, {"\r\n", "\n"}, {"\r", "\n"}},
+                      &*text);
+  while (absl::StrReplaceAll({{" =", "="}, {"= ", "="}}, &*text) > 0) {
   }
-  return text;
-}
-
-/// A spreadsheet's #N/A or #REF! is a value that has gone wrong, and must not pass for a comment.
-bool starts_comment(std::string_view text) {
-  const std::string start = lower(text.substr(0, 7));
-  constexpr std::array errors{"#n/a", "#ref!", "#value!", "#div/0!", "#name?", "#num!"};
-  return text.starts_with('#') &&
-         std::ranges::none_of(errors, [&](const char* error) { return start.starts_with(error); });
-}
-
-/// Splits outside brackets and double quotes, and drops the comment.
-Cells split_cells(std::string_view line, std::string_view separators) {
-  Cells cells;
-  char closer = 0;
-  std::size_t start = 0;
-  for (std::size_t i = 0; i <= line.size(); ++i) {
-    const bool is_end = i == line.size() || (closer == 0 && starts_comment(line.substr(i)));
-    if (is_end || (closer == 0 && separators.find(line[i]) != std::string_view::npos)) {
-      cells.push_back(trim(line.substr(start, i - start), " \t\"'"));
-      start = i + 1;
-      if (is_end) break;
-    } else if (closer != 0) {
-      if (line[i] == closer) closer = 0;
-    } else if (line[i] == '[' || line[i] == '"') {
-      closer = line[i] == '[' ? ']' : '"';
-    }
-  }
-  return cells;
-}
-
-Cells split_words(std::string_view line) {
-  Cells words = split_cells(line, ",;|\t ");
-  std::erase(words, "");
-  return words;
-}
-
-/// A row that names the columns, as in a spreadsheet.
-struct Header {
-  static std::optional<Header> parse(std::string_view line) {
-    const std::size_t separator = line.find_first_of(",;|\t");
-    Header header{separator == std::string_view::npos ? "" : line.substr(separator, 1), {}};
-    for (const auto name : header.split(line)) header.columns.push_back(column_named(name));
-    const auto count = [&](Column column) { return std::ranges::count(header.columns, column); };
-    // A sentence that happens to contain "hosts" is a title.
-    if (header.separator.empty() && count(Column::other) > 0) return std::nullopt;
-    if (count(Column::host) == 0) return std::nullopt;
-    return header;
-  }
-
-  [[nodiscard]] Cells split(std::string_view line) const {
-    return separator.empty() ? split_words(line) : split_cells(line, separator);
-  }
-
-  std::string_view separator;
-  std::vector<Column> columns;
-};
-
-Row read_table_row(const Header& header, std::string_view line) {
-  const Cells cells = header.split(line);
-  Row row;
-  for (std::size_t i = 0; i < cells.size(); ++i) {
-    if (cells[i].empty()) continue;
-    if (i >= header.columns.size()) refuse("{} is in no column", quote(cells[i]));
-    std::string_view& cell = cell_of(row, header.columns[i]);
-    if (cell.empty()) cell = cells[i];
-  }
-  const std::string_view host = cell_of(row, Column::host);
-  if (lower(host) == "total" || lower(host) == "sum")
-    refuse("{} is not a host: remove the row", quote(host));
-  return row;
-}
-
-bool is_number(std::string_view word) { return trim(word, "0123456789.").empty(); }
-
-/// Joins the names of a Slurm node list, which its commas have split. In a file of several lines,
-/// "n1,rack1" may as well be two columns, so there it takes a range to make a list.
-Cells join_node_list(Cells words, bool is_only_line) {
-  std::string_view list = words.front();
-  auto next = words.begin() + 1;
-  for (; next != words.end() && next->begin() == list.end() + 1 && *list.end() == ','; ++next) {
-    if (next->find('=') != std::string_view::npos) break;
-    if (is_number(*next) && !parse_address(*next)) break;
-    list = {list.begin(), next->end()};
-  }
-  if (!is_only_line && list.find('[', 1) == std::string_view::npos) return words;
-  words.erase(words.begin() + 1, next);
-  words.front() = list;
-  return words;
-}
-
-Row read_plain_row(const Cells& words) {
-  Row row;
-  cell_of(row, Column::host) = words.front();
-  // Grid Engine writes HOST SLOTS QUEUE@HOST PROCESSORS.
-  if (words.size() == 4 && words[2].find('@') != std::string_view::npos) {
-    cell_of(row, Column::slots) = words[1];
-    return row;
-  }
-  for (const std::string_view word : std::span(words).subspan(1)) {
-    const auto parts = split(word, '=');
-    const Column column = parts.size() == 2 ? setting_named(parts.front())
-                          : is_number(word) ? Column::port
-                                            : Column::other;
-    if (column == Column::other || !cell_of(row, column).empty()) {
-      refuse("{} is unexpected: write HOST[:PORT] [slots=N], and start a comment with #",
-             quote(word));
-    }
-    if (parts.back().empty()) refuse("{} lacks its value", quote(word));
-    cell_of(row, column) = parts.back();
-  }
-  if (cell_of(row, Column::slots).empty())
-    cell_of(row, Column::slots) = cell_of(row, Column::max_slots);
-  return row;
+  // Either could change a column's name, and the column would then be ignored.
+  const std::size_t odd = text->find_first_of(std::string_view("\0\x1b", 2));
+  if (odd == std::string::npos) return *text;
+  refuse("{}, line {}: {}", source, std::ranges::count(text->substr(0, odd), '\n') + 1,
+         (*text)[odd] == 0
+             ? "there is a zero byte: save the file as UTF-8, or as UTF-16 with a byte-order mark"
+             : "there is a terminal's colour code: write the file without colours");
 }
 
 std::uint32_t read_number(std::string_view text, std::string_view what, NumberRange allowed) {
@@ -278,17 +142,79 @@ class SlotTable {
   Rank next_rank_ = 0;
 };
 
-/// Whether a line above the header might be meant as a host, which must not be dropped as a title.
-bool might_be_a_host(std::string_view line, const Header& header) {
-  const Cells words = split_words(line);
-  const bool has_digit = line.find_first_of("0123456789") != std::string_view::npos;
-  if (words.empty() || (!has_digit && header.columns.size() > 1)) return false;
+/// Whether what `read` returns is a valid row.
+bool gives_a_host(auto read) {
   try {
-    SlotTable().add(read_plain_row(words));
-    return true;
+    const std::optional<Row> row = read();
+    if (row) SlotTable().add(*row);
+    return row.has_value();
   } catch (const Exception&) {
     return false;
   }
+}
+
+void at_line(std::string_view source, std::uint64_t line, auto read) {
+  try {
+    read();
+  } catch (const Exception& error) {
+    refuse("{}, line {}: {}", source, line, error.what());
+  }
+}
+
+/// Whether a row above the header might be meant as a host, which must not be dropped as a title.
+/// A word without a digit is taken for a title, unless it follows what may be another header.
+bool might_be_a_host(const CsvReader& csv, const Header& header, bool follows_a_header) {
+  const Cells words = split_words(csv.row());
+  if (words.empty()) return false;
+  if (follows_a_header && gives_a_host([&] { return Row{csv.field(0)}; })) return true;
+  const bool has_digit = csv.row().find_first_of("0123456789") != std::string_view::npos;
+  if (!has_digit && header.width() > 1) return false;
+  return gives_a_host([&] { return read_plain_row(words); }) ||
+         gives_a_host([&] { return header.read_row(csv); });
+}
+
+void add_table_row(const CsvReader& csv, const Header& header, SlotTable& table) {
+  const auto has_host = [&](const CsvReader& line) {
+    return gives_a_host([&] { return header.read_row(line); });
+  };
+  if (find_comment(csv.field(0)) == 0) {
+    if (csv.fields().size() == 1 || (csv.starts_with_hash() && !has_host(csv))) return;
+    if (csv.starts_with_hash()) {
+      refuse("{} may be a cell or start a comment: put a cell in double quotes, or remove the row",
+             quote(csv.field(0)));
+    }
+  }
+  if (const auto problem = csv.quote_problem(has_host)) refuse("{}", *problem);
+  if (const std::optional<Row> row = header.read_row(csv)) table.add(*row);
+}
+
+SlotTable read_table(std::string_view text, const Header& header, std::string_view source) {
+  SlotTable table;
+  bool follows_a_header = false;
+  for (CsvReader csv(text, header.separator()); csv.next();) {
+    at_line(source, csv.line(), [&] {
+      if (csv.line() > header.line()) return add_table_row(csv, header, table);
+      if (csv.line() < header.line() && might_be_a_host(csv, header, follows_a_header)) {
+        refuse("a host stands above the header on line {}: move it, or start a title with #",
+               header.line());
+      }
+      follows_a_header = follows_a_header || Header::could_be(csv);
+    });
+  }
+  return table;
+}
+
+SlotTable read_lines(std::string_view text, std::string_view source) {
+  const Cells lines = split(text, '\n');
+  const bool is_one_line =
+      std::ranges::count(lines, false, [](auto line) { return split_words(line).empty(); }) == 1;
+  SlotTable table;
+  for (std::size_t i = 0; i < lines.size(); ++i) {
+    const Cells words = split_words(lines[i]);
+    if (words.empty() || lower(words.front()) == "sep=") continue;
+    at_line(source, i + 1, [&] { table.add(read_plain_row(join_node_list(words, is_one_line))); });
+  }
+  return table;
 }
 
 }  // namespace
@@ -296,32 +222,10 @@ bool might_be_a_host(std::string_view line, const Header& header) {
 
 std::vector<HostSlot> parse_hosts(std::string_view text, std::string_view source) {
   using namespace bootstrap;
-  const std::string plain = plain_text(text);
-  const Cells lines = split(plain, '\n');
-  const auto header_line = std::ranges::find_if(
-      lines, [](std::string_view line) { return Header::parse(line).has_value(); });
-  const auto header = header_line == lines.end() ? std::nullopt : Header::parse(*header_line);
-  const bool is_one_line =
-      std::ranges::count(lines, false, [](auto line) { return split_words(line).empty(); }) == 1;
-  SlotTable table;
-  for (auto line = lines.begin(); line != lines.end(); ++line) {
-    const Cells words = split_words(*line);
-    if (words.empty() || lower(words.front()) == "sep=" || line == header_line) continue;
-    try {
-      if (!header) {
-        table.add(read_plain_row(join_node_list(words, is_one_line)));
-      } else if (line > header_line) {
-        if (Header::parse(*line)) refuse("this is a second header");
-        table.add(read_table_row(*header, *line));
-      } else if (might_be_a_host(*line, *header)) {
-        refuse("a host stands above the header on line {}: move it, or start a title with #",
-               header_line - lines.begin() + 1);
-      }
-    } catch (const Exception& error) {
-      refuse("{}, line {}: {}", source, line - lines.begin() + 1, error.what());
-    }
-  }
-  return table.in_rank_order(source);
+  const std::string plain = plain_text(text, source);
+  const std::optional<Header> header = Header::find(plain);
+  return (header ? read_table(plain, *header, source) : read_lines(plain, source))
+      .in_rank_order(source);
 }
 
 std::vector<HostSlot> read_hosts_file(const std::string& path) {

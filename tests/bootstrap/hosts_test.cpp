@@ -42,14 +42,60 @@ TEST(ParseHosts, ReadsTheSameHoweverTheFileWasSaved) {
   }
 }
 
+TEST(ParseHosts, ANoteAddsAndHidesNothing) {
+  const std::u16string cyrillic =
+      u"\uFEFFHost\tNote\tSlots\r\nn1\t\u0423\u010D\t2\r\nn2\t\u2022\t1";
+  for (const std::string& text : std::vector<std::string>{
+           "host,slots,note\nn1,2,\"rack one\nspare\"\nn2,1,\n",
+           "host,slots,note\nn1,2,\"rack one\nspare, old, slow\"\nn2,1,\n",
+           "host;note;slots\r\nn1;\"a \"\"b\"\";\r\n\r\nhost\r\n# c\";2\r\nn2;;1",
+           "\"Our\nhosts\"\nhost,\"long\nnote\",slots\nn1,,2\nn2,,1",
+           "host,note,slots\nn1,19\" rack,2\nn2,23\" rack,1",
+           "host,note,slots\nn1,[old,2\nn2,new],1",
+           "host,note,slots\nn1,Rack #3,2\n#n9,gone,4\nn2,#4,1",
+           "host,Rack #,slots\nn1,3,2\nn2,host,1",
+           "note,host,slots\n\"#1\",n1,2\n# Spares, slow ones\n,n2,1",
+           "#,Host,Slots\n1,n1,2\n2,n2,1",
+           "# racks,\"old\nhost,slots\nn1,2 # a, b\n# a,\"b\nn2,1 # c\"",
+           "host slots # a, b\nn1 2 # c, d\nn2",
+           {reinterpret_cast<const char*>(cyrillic.data()), 2 * cyrillic.size()}}) {
+    EXPECT_EQ(parse_hosts(text, "hosts"), (Slots{{"n1"}, {"n1"}, {"n2"}})) << text;
+  }
+}
+
+TEST(ParseHosts, RefusesANoteThatMayHideCellsOrRows) {
+  const std::vector<std::pair<std::string, std::string>> mistakes{
+      {"\"old,n2,2\n,n3,2", "is not closed"},
+      {"\"old,n2,2\n\"new\",n3,2", "is not closed"},
+      {"\"old,n2,2\n19\",n3,2", "line 5, which looks like a row"},
+      {"#2,n2,2", "may be a cell or start a comment"},
+      {",n2 # was,2", "more cells follow"},
+      {"\x1b[31mold,n2,2", "colour code"},
+      {std::string("\0,n2,2", 6), "zero byte"}};
+  for (const auto& mistake : mistakes) {
+    EXPECT_THAT([&] { parse_hosts("note,host,slots\n\"a\nb\",n1,2\n" + mistake.first, "hosts"); },
+                FailsSaying("hosts, line 4: ", mistake.second));
+  }
+}
+
+TEST(ParseHosts, ATitleMayBeAColumnsName) {
+  for (const char* text : {"Hosts,\r\nHost,Slots\r\nn1,2", "Hosts\n\nhost;slots\nn1;2",
+                           "Hosts, May 2026\nhost,slots\nn1,2", "Hosts\nHost\nn1\nn1"}) {
+    EXPECT_EQ(parse_hosts(text, "hosts"), (Slots{{"n1"}, {"n1"}})) << text;
+  }
+  EXPECT_THAT([] { parse_hosts("host\nalpha\nhost,slots\nn1,2", "hosts"); }, FailsSaying("line 2"));
+  EXPECT_THAT([] { parse_hosts("alpha,4\nhost,slots\nn1,2", "hosts"); }, FailsSaying("line 1"));
+}
+
 TEST(ParseHosts, ExpandsNodeLists) {
   EXPECT_EQ(parse_hosts("n[1,3] slots=2\ngpu[08-09]:7000", "hosts"),
             (Slots{{"n1"}, {"n1"}, {"n3"}, {"n3"}, {"gpu08", 7000}, {"gpu09", 7000}}));
+  EXPECT_EQ(parse_hosts("host,port\nn[1,3],7000", "hosts"), (Slots{{"n1", 7000}, {"n3", 7000}}));
 }
 
 TEST(ParseHosts, ReadsWhatOtherLaunchersRead) {
   for (const char* two_slots : {"a max_slots=2", "a slots = 2", "a  slots  =  2 max-slots = 8",
-                                "a\na\n", "a,a", "a 2 all.q@a UNDEFINED"}) {
+                                "a\na\n", "a,a", "a 2 all.q@a UNDEFINED", "a 2 all.q@a 0,0:0,1"}) {
     EXPECT_EQ(parse_hosts(two_slots, "hosts"), (Slots{{"a"}, {"a"}})) << two_slots;
   }
   EXPECT_EQ(parse_hosts("login\ngpu-[01,07],cpu[1-2]x[5]", "hosts"),

@@ -75,6 +75,7 @@ TEST(GraphFile, BadRowsAreRefusedWithTheirLine) {
       {"1,0,1", "bytes \"\" is empty"},
       {"#REF!,0,1,1,", "task \"#REF!\" is not a whole number"},
       {"1,0,1,2.68E+08,", "bytes \"2.68E+08\" may have been rounded"},
+      {"1,0,1,2.7E+08,", "bytes \"2.7E+08\" may have been rounded"},
       {"1,0,90.000,1,", "work_us \"90.000\" could be thousands or a fraction"},
       {"1,0,1,1,0,0", "6 fields under a header of 5"},
       {"1,0,1,1,\"0,0\"", "inputs \"0,0\": separate them with spaces"},
@@ -84,6 +85,23 @@ TEST(GraphFile, BadRowsAreRefusedWithTheirLine) {
       {"\x1B[2J,0,1,1,", R"(task "\x1b[2J" is not)"}};
   for (const auto& test : cases) {
     EXPECT_THAT([&] { graph_of("0,0,1,1,\r\n\r\n" + test.first); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("line 4: " + test.second)));
+  }
+}
+
+TEST(GraphFile, ALabelDropsAndAddsNoTask) {
+  const std::string start = "label,task,rank,work_us,bytes,inputs\nload,0,0,5e2,4096,\n";
+  EXPECT_EQ(parse_graph(start + "# images, two\n\"#1 image\",1,1,9.0e4,268435456,\n"
+                                "sum,2,0,50000,0,0 1"),
+            clean());
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {"#2 image,2,0,1,1,", "\"#2 image\" may be a label"},
+      {"Total,3,1,501,4097,", "this is the total of the rows above"},
+      {"\"rack,2,0,1,1,\nx,3,0,1,1,", "a double quote is not closed"},
+      {"\"rack,2,0,1,1,\nx,3,0,1,1,\n19\",4,0,1,1,",
+       "a double quote is not closed until after the start of line 5"}};
+  for (const auto& test : cases) {
+    EXPECT_THAT([&] { parse_graph(start + "x,1,1,1,1,\n" + test.first); },
                 ThrowsMessage<std::invalid_argument>(HasSubstr("line 4: " + test.second)));
   }
 }

@@ -15,11 +15,13 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
-#include "replay/graph/csv.hpp"
+#include "bootstrap/csv.hpp"
 #include "replay/graph/number.hpp"
 
 namespace landfall::replay {
 namespace {
+
+using bootstrap::CsvReader;
 
 enum Column : std::uint8_t { task_id, rank, work_us, bytes, inputs };
 constexpr std::array<std::string_view, 5> column_names{"task", "rank", "work_us", "bytes",
@@ -69,6 +71,23 @@ std::optional<Layout> read_header(const CsvReader& csv) {
   return layout;
 }
 
+bool is_number(std::string_view text, char separator) {
+  try {
+    read_whole_number(text, separator);
+    return true;
+  } catch (const std::invalid_argument&) {
+    return false;
+  }
+}
+
+/// A row that starts with a spreadsheet's #REF! or #### is damaged data, and must not be skipped.
+bool looks_like_a_comment(const CsvReader& csv) {
+  const std::string_view first = csv.field(0);
+  if (!first.starts_with('#')) return first.starts_with("```");
+  return csv.fields().size() == 1 ||
+         (first.size() > 1 && (first[1] == ' ' || absl::ascii_isdigit(first[1])));
+}
+
 class Parser {
  public:
   Parser(CsvReader at_header, const Layout& layout)
@@ -76,14 +95,47 @@ class Parser {
 
   Graph parse() && {
     while (csv_.next()) {
-      if (csv_.fields() != header_) add_row();
+      if (csv_.fields() != header_ && !is_comment()) add_row();
     }
     if (graph_.size() == 0) throw std::invalid_argument("there is a header but no task");
     return std::move(graph_);
   }
 
  private:
+  [[nodiscard]] bool is_ours(std::size_t index) const {
+    return std::ranges::find(layout_, index) != layout_.end();
+  }
+
+  [[nodiscard]] bool has_a_task(const CsvReader& csv) const {
+    return is_number(csv.field(layout_[task_id]), csv.separator()) ||
+           is_number(csv.field(layout_[rank]), csv.separator());
+  }
+
+  /// In an extra first column, a # may as well start a label.
+  [[nodiscard]] bool is_comment() const {
+    if (!csv_.field(0).starts_with('#') || is_ours(0)) return looks_like_a_comment(csv_);
+    if (!has_a_task(csv_)) return looks_like_a_comment(csv_);
+    if (!csv_.starts_with_hash() || !looks_like_a_comment(csv_)) return false;
+    refuse(csv_, fmt::format("{} may be a label or start a comment: put a label in double quotes, "
+                             "or remove the row",
+                             shown(csv_.field(0))));
+  }
+
+  /// A task may well be called "sum", so the numbers have to agree too.
+  [[nodiscard]] bool is_a_total(const Task& task) const {
+    if (graph_.size() < 2 || task.work_us != total_work_us_ || task.bytes != total_bytes_)
+      return false;
+    if (field(inputs).find(' ') != std::string_view::npos) return false;
+    return std::ranges::any_of(csv_.fields(), [](std::string_view field) {
+      const std::string label = absl::AsciiStrToLower(std::string(field));
+      return label.find("total") != std::string::npos || label.starts_with("sum");
+    });
+  }
+
   void add_row() {
+    if (const auto problem = csv_.quote_problem([this](auto& line) { return has_a_task(line); })) {
+      refuse(csv_, *problem);
+    }
     if (csv_.fields().size() > width_) {
       refuse(csv_, fmt::format("{} fields under a header of {}: separate inputs with spaces",
                                csv_.fields().size(), width_));
@@ -93,6 +145,10 @@ class Parser {
                     .rank = static_cast<std::uint32_t>(number(rank, UINT32_MAX)),
                     .work_us = number(work_us, max_work_us),
                     .bytes = number(bytes, max_block_bytes)};
+    if (is_a_total(task))
+      refuse(csv_, "this is the total of the rows above, not a task: remove it");
+    total_work_us_ += task.work_us;
+    total_bytes_ += task.bytes;
     if (row_of(task.id)) refuse(csv_, fmt::format("task {} is on an earlier row too", task.id));
     read_inputs(task.id);
     if (task.id != graph_.size()) rows_by_id_.emplace(task.id, graph_.size());
@@ -129,9 +185,7 @@ class Parser {
     return found->second;
   }
 
-  [[nodiscard]] std::string_view field(Column column) const {
-    return layout_[column] < csv_.fields().size() ? csv_.fields()[layout_[column]] : "";
-  }
+  [[nodiscard]] std::string_view field(Column column) const { return csv_.field(layout_[column]); }
 
   [[nodiscard]] std::uint64_t number(Column column, std::uint64_t most) const {
     const std::uint64_t value = number(column_names[column], field(column));
@@ -154,6 +208,8 @@ class Parser {
   Graph graph_;
   absl::flat_hash_map<std::uint64_t, Row> rows_by_id_;
   std::vector<Row> inputs_;
+  std::uint64_t total_work_us_ = 0;
+  std::uint64_t total_bytes_ = 0;
 };
 
 /// A row above the header is a title, unless it is all numbers: then a task would be lost.
@@ -166,12 +222,15 @@ bool looks_like_a_task(const CsvReader& csv) {
 }  // namespace
 
 Graph parse_graph(std::string bytes) {
-  const std::string text = to_utf8(std::move(bytes));
-  if (text.empty()) throw std::invalid_argument("the file is empty");
+  const std::optional<std::string> text = bootstrap::to_utf8(std::move(bytes));
+  if (!text) throw std::invalid_argument("the file starts as UTF-16 but is not valid UTF-16");
+  if (text->empty()) throw std::invalid_argument("the file is empty");
   const std::string expected = fmt::format("the header \"{}\"", fmt::join(column_names, ","));
-  for (const char separator : {',', ';', '\t', '|'}) {
-    CsvReader csv(text, separator);
-    for (int row = 0; row <= most_title_rows && csv.next(); ++row) {
+  for (const char separator : bootstrap::csv_separators) {
+    CsvReader csv(*text, separator);
+    for (int row = 0; row <= most_title_rows && csv.next();) {
+      if (looks_like_a_comment(csv)) continue;
+      ++row;
       if (const auto layout = read_header(csv)) return Parser(csv, *layout).parse();
       if (looks_like_a_task(csv)) refuse(csv, "a task comes before " + expected);
     }

@@ -16,8 +16,6 @@
 namespace landfall::replay {
 namespace {
 
-/// A spreadsheet rounds what it shows as 2.68E+08 to this many digits or more, and "1e6" is typed.
-constexpr std::size_t digits_of_a_rounded_number = 3;
 constexpr int most_digits = 20;
 
 bool is_digits(const std::string& text) {
@@ -43,9 +41,12 @@ std::optional<std::string> ungrouped(const std::string& text, char mark) {
   return absl::StrJoin(groups, "");
 }
 
-/// A mantissa, with its decimal mark one of `marks`, times a power of ten.
-std::uint64_t read_scientific(const std::string& mantissa, const std::string& exponent_text,
-                              const char* marks) {
+/// A mantissa, with its decimal mark one of `marks`, times the power of ten after `text[e]`.
+std::uint64_t read_scientific(const std::string& text, std::size_t e, const char* marks) {
+  const std::string mantissa = text.substr(0, e);
+  const std::string exponent_text = text.substr(e + 1);
+  // A spreadsheet rounds what it shows as 2.7E+08 or 2.68E+08, but 2.5e6 is typed.
+  const std::size_t digits_of_a_rounded_number = text.compare(e, 2, "E+") == 0 ? 2 : 3;
   const std::size_t mark = std::min(mantissa.find_first_of(marks), mantissa.size());
   const std::string fraction = mantissa.substr(std::min(mark + 1, mantissa.size()));
   std::string digits = mantissa.substr(0, mark) + fraction;
@@ -74,7 +75,7 @@ std::uint64_t read_formatted(std::string text, char separator) {
   const char* const decimal_marks = separator == ',' ? "." : ".,";
 
   if (const std::size_t e = text.find_first_of("eE"); e != std::string::npos) {
-    return read_scientific(text.substr(0, e), text.substr(e + 1), decimal_marks);
+    return read_scientific(text, e, decimal_marks);
   }
   const std::size_t mark = text.find_last_of(decimal_marks);
   if (mark != std::string::npos && ungrouped(text, text[mark])) {

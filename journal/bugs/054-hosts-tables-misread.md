@@ -1,0 +1,23 @@
+# Hosts tables were misread in silence
+
+**Found.** By a model-made test of the operator's tools. A note of two lines added a host. A `#`, a
+`[` or an inch mark in a note cut off the slots. So did some letters in UTF-16, and colour codes. A
+title "Hosts" and a Grid Engine line with a core binding were refused.
+
+**Cause.** Tables were read with the grammar of plain lines: cut into lines before quotes were
+looked at, with comments and ranges in every cell. UTF-16 was decoded by dropping zero bytes.
+
+**Fix.** Tables go through the CSV reader that graphs use, and `iconv` decodes both. Comments and
+ranges count only in the columns that are read. Of the rows that could be the header, the one that
+names most columns is. What can be read in two ways is refused with its line: a quote that is not
+closed or that swallows what looks like a row, a `#` that starts an ignored first column, and colour
+codes.
+
+**Test.** `ParseHosts.ANoteAddsAndHidesNothing`, `RefusesANoteThatMayHideCellsOrRows` and
+`ATitleMayBeAColumnsName` failed on the released reader.
+
+**Wrong guesses.** Refusing every `#` in a note is safe, but "Rack #3" is ordinary, and spreadsheets
+do not quote it.
+
+**Cost.** UTF-16 without a byte-order mark is now refused, with that cause. It was read only by
+accident.

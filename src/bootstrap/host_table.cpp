@@ -1,0 +1,116 @@
+// Hosts files with a header, as spreadsheets save them.
+
+#include <algorithm>
+
+#include "bootstrap/failure.hpp"
+#include "bootstrap/host_rows.hpp"
+#include "bootstrap/text.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+std::string_view value_of(std::string_view cell) {
+  return trim(cell.substr(0, find_comment(cell)), " \t\"'");
+}
+
+bool is_inside_range(std::string_view hosts) {
+  return std::ranges::count(hosts, '[') > std::ranges::count(hosts, ']');
+}
+
+}  // namespace
+
+std::optional<Header> Header::parse(const CsvReader& csv) {
+  // A spreadsheet's first column may be called "#".
+  const bool is_numbered = csv.field(0) == "#" && csv.separator() != '\t';
+  if (csv.field(0).starts_with('#') && !is_numbered) return std::nullopt;
+  if (csv.field(0).find_first_of(",;|") == 0) return std::nullopt;  // It has another separator.
+  Header header;
+  header.separator_ = csv.separator();
+  header.line_ = csv.line();
+  // The separators of "host slots # a, b" are in its comment.
+  const std::string_view before_comment = csv.row().substr(0, find_comment(csv.row()));
+  header.has_words_ =
+      !is_numbered && before_comment.find_first_of(",;|\t") == std::string_view::npos;
+  Cells names = header.has_words_ ? split_words(csv.row()) : csv.fields();
+  if (!header.has_words_) names.resize(csv.width());
+  for (const std::string_view name : names) {
+    header.columns_.push_back(column_named(value_of(name)));
+    header.names_.push_back(lower(name));
+  }
+  if (std::ranges::count(header.columns_, Column::host) == 0) return std::nullopt;
+  // A sentence that happens to contain "hosts" is a title.
+  if (header.has_words_ && header.known_columns() < header.width()) return std::nullopt;
+  return header;
+}
+
+std::optional<Header> Header::find(std::string_view text) {
+  // A title such as "Hosts" looks like a header too, but it names fewer columns, or as many and
+  // stands right above the header.
+  std::optional<Header> best;
+  for (const char separator : csv_separators) {
+    bool follows_best = false;
+    for (CsvReader csv(text, separator); csv.next();) {
+      const std::optional<Header> header = parse(csv);
+      const auto rank = [](const Header& one) {
+        return std::pair(one.known_columns(), !one.has_words_);
+      };
+      follows_best = header && (!best || rank(*header) > rank(*best) ||
+                                (follows_best && rank(*header) == rank(*best)));
+      if (follows_best) best = header;
+    }
+  }
+  return best;
+}
+
+std::size_t Header::known_columns() const {
+  return columns_.size() - std::ranges::count(columns_, Column::other);
+}
+
+Cells Header::cells_of(const CsvReader& csv) const {
+  if (has_words_) return split_words(csv.row());
+  Cells cells;
+  for (const std::string_view field : csv.fields()) {
+    // The commas of n[1,3] part no cells.
+    const bool continues = !cells.empty() && cells.size() <= width() && !field.empty() &&
+                           columns_[cells.size() - 1] == Column::host &&
+                           is_inside_range(cells.back());
+    if (continues) {
+      cells.back() = {cells.back().begin(), field.end()};
+    } else {
+      cells.push_back(field);
+    }
+  }
+  return cells;
+}
+
+std::optional<Row> Header::read_row(const CsvReader& csv) const {
+  const Cells cells = cells_of(csv);
+  if (cells.empty()) return std::nullopt;
+  if (find_comment(cells.front()) == 0 && columns_.front() != Column::other) return std::nullopt;
+  if (std::ranges::all_of(cells,
+                          [&](auto cell) { return std::ranges::count(names_, lower(cell)); })) {
+    refuse("this is a second header");
+  }
+  Row row;
+  std::string_view comment;
+  bool follows_hash = false;
+  for (std::size_t i = 0; i < cells.size(); ++i) {
+    const std::size_t hash = find_comment(cells[i]);
+    const std::string_view value = value_of(cells[i]);
+    if (i >= width() && !value.empty() && !follows_hash) refuse("{} is in no column", quote(value));
+    follows_hash = follows_hash || hash != std::string_view::npos;
+    // In a column that is ignored, a # is text, as in "Rack #3".
+    if (i >= width() || columns_[i] == Column::other) continue;
+    if (!value.empty() && !comment.empty()) {
+      refuse("{} may start a comment, but more cells follow: remove it", quote(comment));
+    }
+    if (hash != std::string_view::npos) comment = cells[i].substr(hash);
+    if (std::string_view& cell = cell_of(row, columns_[i]); cell.empty()) cell = value;
+  }
+  const std::string_view host = cell_of(row, Column::host);
+  if (lower(host) == "total" || lower(host) == "sum")
+    refuse("{} is not a host: remove the row", quote(host));
+  return row;
+}
+
+}  // namespace landfall::bootstrap
