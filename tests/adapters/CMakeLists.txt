@@ -32,7 +32,26 @@ if(TARGET landfall::onetbb)
   set_tests_properties(adapter.onetbb.exit PROPERTIES LABELS adapters TIMEOUT 120)
 endif()
 
+if(TARGET landfall::starpu)
+  add_executable(starpu_restart starpu_restart.cpp)
+  target_link_libraries(starpu_restart PRIVATE landfall::starpu GTest::gtest_main)
+  add_test(NAME adapter.starpu.restart
+           COMMAND landfall_cli run -n 2 --restart --max-restarts 1 -- $<TARGET_FILE:starpu_restart>)
+  set_tests_properties(adapter.starpu.restart PROPERTIES LABELS adapters TIMEOUT 120
+    ENVIRONMENT "${environment};${starpu_environment};STARPU_HOSTNAME=restart;STARPU_NCPU=1")
+endif()
+
+function(landfall_cancellation_test name source)
+  add_executable(${name}_cancellation ${source})
+  target_link_libraries(${name}_cancellation PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
+  set_target_properties(${name}_cancellation PROPERTIES LINKER_LANGUAGE CXX)
+  add_test(NAME adapter.${name}.cancellation COMMAND ${name}_cancellation)
+  set_tests_properties(adapter.${name}.cancellation PROPERTIES LABELS adapters TIMEOUT 120
+    ENVIRONMENT OMP_CANCELLATION=true)
+endfunction()
+
 if(TARGET landfall::openmp)
+  landfall_cancellation_test(openmp openmp_cancellation.cpp landfall::openmp)
   add_executable(openmp_binding openmp_binding.cpp)
   target_link_libraries(openmp_binding PRIVATE landfall::openmp GTest::gtest_main)
   add_test(NAME adapter.openmp.binding COMMAND openmp_binding)
@@ -48,16 +67,21 @@ if(LANDFALL_CLANG)
   find_library(LANDFALL_LIBOMP omp HINTS ${clang_resources}/../..)
 endif()
 if(LANDFALL_LIBOMP)
-  set(source ${CMAKE_CURRENT_SOURCE_DIR}/openmp_test.cpp)
-  set(object ${CMAKE_CURRENT_BINARY_DIR}/libomp_test.o)
-  add_custom_command(OUTPUT ${object}
-    COMMAND ${LANDFALL_CLANG} -std=c++20 -O1 -fPIE -fopenmp=libomp -Wall -Wextra -MD -MF ${object}.d
-            -I${PROJECT_SOURCE_DIR}/include -I${PROJECT_SOURCE_DIR}/adapters/include
-            -c ${source} -o ${object}
-    DEPENDS ${source}
-    DEPFILE ${object}.d
-    VERBATIM)
-  landfall_adapter_test(libomp ${object} landfall ${LANDFALL_LIBOMP})
+  foreach(name test cancellation)
+    set(source ${CMAKE_CURRENT_SOURCE_DIR}/openmp_${name}.cpp)
+    set(object ${CMAKE_CURRENT_BINARY_DIR}/libomp_${name}.o)
+    add_custom_command(OUTPUT ${object}
+      COMMAND ${LANDFALL_CLANG} -std=c++20 -O1 -fPIE -fopenmp=libomp -Wall -Wextra -MD
+              -MF ${object}.d -I${PROJECT_SOURCE_DIR}/include
+              -I${PROJECT_SOURCE_DIR}/adapters/include -c ${source} -o ${object}
+      DEPENDS ${source}
+      DEPFILE ${object}.d
+      VERBATIM)
+  endforeach()
+  landfall_cancellation_test(libomp ${CMAKE_CURRENT_BINARY_DIR}/libomp_cancellation.o
+                             landfall ${LANDFALL_LIBOMP})
+  landfall_adapter_test(libomp ${CMAKE_CURRENT_BINARY_DIR}/libomp_test.o
+                        landfall ${LANDFALL_LIBOMP})
   set_target_properties(libomp_tests PROPERTIES LINKER_LANGUAGE CXX)
   # libomp polls with sched_yield while tasks are pending, so any busy neighbour starves it.
   set_tests_properties(adapter.libomp PROPERTIES RUN_SERIAL ON)

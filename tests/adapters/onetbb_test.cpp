@@ -1,6 +1,7 @@
 #include "landfall/adapters/onetbb.hpp"
 
 #include <oneapi/tbb/global_control.h>
+#include <oneapi/tbb/parallel_for.h>
 
 #include <future>
 #include <latch>
@@ -114,6 +115,56 @@ TEST_F(OneTbb, FlowGraphPassesOnFailures) {
   channel.revoke("no block will come");
   graph.wait_for_all();
   EXPECT_EQ(seen, ErrorCode::revoked);
+}
+
+TEST_F(OneTbb, FlowGraphDoesNotWaitForACallbackThatWasRefused) {
+  using Sender = tbb::flow::async_node<int, Completion>;
+  const std::vector<std::byte> record(Options().copy_budget_bytes + 1);
+  ErrorCode refusal = ErrorCode::ok;
+  tbb::flow::graph graph;
+  Sender send(graph, tbb::flow::serial, [&](int, Sender::gateway_type& gateway) {
+    refusal = channel.send_copy(peer, 0, record, onetbb::put_into(gateway));
+  });
+  send.try_put(0);
+  graph.wait_for_all();
+  EXPECT_EQ(refusal, ErrorCode::too_large);
+}
+
+TEST_F(OneTbb, CallbacksRunWhileEveryThreadWaitsInsideATask) {
+  std::latch all_inside(threads);
+  const auto wait_for_own_block = [&](Tag tag) {
+    all_inside.arrive_and_wait();
+    tbb::task_group group;
+    tbb::task_handle use = group.defer([&] { intact += inbox[tag] == block_for(tag) ? 1 : 0; });
+    channel.receive(peer, tag, inbox[tag], [&](const Completion&) { group.run(std::move(use)); });
+    EXPECT_EQ(channel.send_copy(peer, tag, outbox[tag] = block_for(tag)), ErrorCode::ok);
+    group.wait();
+  };
+  arena->execute([&] {
+    tbb::parallel_for(Tag{0}, Tag{threads}, wait_for_own_block, tbb::simple_partitioner());
+  });
+  EXPECT_EQ(intact, threads);
+}
+
+// oneTBB lends an arena without workers a thread only for as long as it has enqueued tasks.
+TEST_F(OneTbb, ACallbackRunsAfterTheOnlyThreadHasLeftTheArena) {
+  const tbb::global_control no_workers(tbb::global_control::max_allowed_parallelism, 1);
+  tbb::task_arena alone(1);
+  for (int round = 0; round < 5; ++round) {
+    std::promise<void> second_ran;
+    onetbb::ArenaQueue queue(alone, onetbb::Waker::network_thread);
+    alone.execute([&] {
+      tbb::task_group group;
+      tbb::task_handle held = group.defer([] {});
+      Batch batch(Job::from([&] { held = {}; }));
+      // While this thread collects so many, the one that was lent comes, finds nothing and goes.
+      for (int job = 0; job < 200'000; ++job) batch.push(Job::from({}));
+      batch.push(Job::from([&] { second_ran.set_value(); }));
+      queue.push(std::move(batch));
+      group.wait();
+    });
+    ASSERT_EQ(second_ran.get_future().wait_for(std::chrono::minutes(1)), std::future_status::ready);
+  }
 }
 
 TEST_F(OneTbb, ABlockedCallbackHoldsUpNoOtherOfItsBatch) {

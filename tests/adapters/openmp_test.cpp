@@ -1,5 +1,7 @@
 #include "landfall/adapters/openmp.hpp"
 
+#include <functional>
+#include <latch>
 #include <thread>
 
 #include "two_ranks.hpp"
@@ -15,12 +17,12 @@ static_assert(!std::is_default_constructible_v<openmp::Admission>, "only a throt
 class OpenMp : public TwoRanks {
  protected:
   /// Creates a detached task for the receive, and one that depends on it.
-  void check_when_received(Tag tag, openmp::Admission admitted) {
+  void check_when_received(Tag tag, openmp::Admission admitted, bool deferred = true) {
     Transfer* const transfer = &receives[tag];
     omp_event_handle_t event{};
 #pragma omp task detach(event) depend(out : *transfer)
     transfer->fulfil_when_done(event, admitted);
-#pragma omp task depend(in : *transfer)
+#pragma omp task depend(in : *transfer) if (deferred)
     if (transfer->completion().ok() && inbox[tag] == block_for(tag)) ++intact;
   }
 
@@ -63,7 +65,26 @@ class OpenMp : public TwoRanks {
   std::vector<Transfer> sends{many};
 };
 
-class OpenMpTeam : public OpenMp, public testing::WithParamInterface<int> {};
+class OpenMpTeam : public OpenMp, public testing::WithParamInterface<int> {
+ protected:
+  /// Runs `create` on one thread of the team. In libomp 14 a thread that ends what an undeferred
+  /// task waits for can write to a stack frame that is gone, with or without Landfall. So there
+  /// the other threads take no tasks meanwhile.
+  static void run_with_undeferred_tasks(const std::function<void()>& create) {
+    std::latch created(1);
+#pragma omp parallel num_threads(GetParam())
+    {
+#pragma omp single nowait
+      {
+        create();
+        created.count_down();
+      }
+#ifdef KMP_VERSION_MAJOR
+      created.wait();
+#endif
+    }
+  }
+};
 
 TEST_P(OpenMpTeam, ManyPendingReceivesReleaseTheirTasks) {
   post_receives(many);
@@ -226,19 +247,67 @@ TEST_P(OpenMpTeam, AnUndeferredConsumerWaitsForItsBlock) {
   constexpr Tag count = 50;
   post_receives(count);
   const std::jthread sender = send_slowly(count);
+  run_with_undeferred_tasks([&] {
+    for (Tag tag = 0; tag < count; ++tag) {
+      Throttle throttle;
+      check_when_received(tag, throttle.admit(2), false);
+    }
+  });
+  EXPECT_EQ(intact, count);
+}
+
+TEST_P(OpenMpTeam, AnUndeferredConsumerThatATaskCreatesWaitsForItsBlock) {
+  constexpr Tag count = 50;
+  post_receives(count);
+  const std::jthread sender = send_slowly(count);
+  run_with_undeferred_tasks([&] {
+    Throttle throttle;
+    for (Tag tag = 0; tag < count; ++tag) {
+      const auto admitted = throttle.admit(3);
+#pragma omp task
+      check_when_received(tag, admitted, false);
+    }
+  });
+  EXPECT_EQ(intact, count);
+}
+
+// The tasks that tasks create pile up beyond libgomp's limit.
+TEST_P(OpenMpTeam, NoConsumerThatATaskCreatesRunsBeforeItsLateBlock) {
+  constexpr Tag count = 1000;
+  post_receives(count);
+  const std::jthread sender = send_slowly(count);
 #pragma omp parallel num_threads(GetParam())
 #pragma omp single
-  for (Tag tag = 0; tag < count; ++tag) {
+  {
     Throttle throttle;
-    const auto admitted = throttle.admit(2);
-    Transfer* const transfer = &receives[tag];
-    omp_event_handle_t event{};
-#pragma omp task detach(event) depend(out : *transfer)
-    transfer->fulfil_when_done(event, admitted);
-#pragma omp task depend(in : *transfer) if (false)
-    if (transfer->completion().ok() && inbox[tag] == block_for(tag)) ++intact;
+    for (Tag tag = 0; tag < count; ++tag) {
+      const auto admitted = throttle.admit(3);
+#pragma omp task
+      check_when_received(tag, admitted);
+    }
   }
   EXPECT_EQ(intact, count);
+}
+
+TEST_P(OpenMpTeam, RegionEndsWhenAnOperationOfATasksTaskFailsLate) {
+  post_receives(1);
+  const std::jthread revoker([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+    channel.revoke("no block will come");
+  });
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit(2);
+#pragma omp task
+    {
+      omp_event_handle_t event{};
+#pragma omp task detach(event)
+      receives[0].fulfil_when_done(event, admitted);
+    }
+  }
+  EXPECT_EQ(receives[0].completion().error.code, ErrorCode::revoked);
 }
 
 INSTANTIATE_TEST_SUITE_P(Threads, OpenMpTeam, testing::Values(1, 2, 4));
@@ -288,6 +357,33 @@ TEST_F(OpenMp, ATeamOfOneRunsEveryTaskOnItsOwnThread) {
   }
   EXPECT_EQ(intact, count);
 }
+
+// Not for libgomp, whose taskwait runs no task's task.
+#ifdef KMP_VERSION_MAJOR
+TEST_F(OpenMp, ATeamOfOneFinishesSubtasksThatWereQueuedWhenABlockCame) {
+  Transfer& transfer = receives[0];
+  std::atomic<int> subtasks_run = 0;
+#pragma omp parallel num_threads(1)
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit(3);
+    omp_event_handle_t event{};
+#pragma omp task detach(event) shared(transfer, subtasks_run)
+    {
+      transfer.fulfil_when_done(event, admitted);
+#pragma omp task shared(transfer, subtasks_run)
+      {
+#pragma omp task shared(subtasks_run)
+        ++subtasks_run;
+        std::jthread(transfer.callback(), Completion{}).join();
+#pragma omp taskwait
+      }
+    }
+  }
+  EXPECT_EQ(subtasks_run, 1);
+}
+#endif
 
 TEST_F(OpenMp, ATeamOfOneWorksInsideALargerTeam) {
   constexpr Tag count = 100;

@@ -1,9 +1,21 @@
+extern "C" {  // StarPU 1.3 leaves this out of one header.
+#include <starpu_disk.h>
+}
+
 #include "landfall/adapters/starpu.hpp"
+
+#include <filesystem>
+#include <fstream>
+#include <future>
 
 #include "two_ranks.hpp"
 
 namespace landfall::test {
 namespace {
+
+std::string disk_folder() {
+  return testing::TempDir() + "landfall-starpu-" + std::to_string(getpid());
+}
 
 class StarPu : public TwoRanks {
  protected:
@@ -17,6 +29,31 @@ class StarPu : public TwoRanks {
     starpu_matrix_data_register(&handles_.emplace_back(), STARPU_MAIN_RAM, address_of(block),
                                 stride, width, height, sizeof(block[0]));
     return handles_.back();
+  }
+
+  /// A vector whose home is a file.
+  starpu_data_handle_t on_disk(const char* name, const Block& contents) {
+    static const int disk =
+        starpu_disk_register(&starpu_disk_unistd_ops, disk_folder().data(), STARPU_DISK_SIZE_MIN);
+    std::ofstream(disk_folder() + "/" + name, std::ios::binary)
+        .write(reinterpret_cast<const char*>(contents.data()), sizeof(contents));
+    void* const file = starpu_disk_open(disk, std::string(name).data(), sizeof(contents));
+    starpu_vector_data_register(&handles_.emplace_back(), disk,
+                                reinterpret_cast<std::uintptr_t>(file), contents.size(),
+                                sizeof(contents[0]));
+    return handles_.back();
+  }
+
+  /// Only inside a task that uses the handle.
+  static Block& contents_of(starpu_data_handle_t handle) {
+    return *static_cast<Block*>(starpu_data_handle_to_pointer(handle, STARPU_MAIN_RAM));
+  }
+
+  /// A task uses the handle until the promise is kept.
+  static std::promise<void> occupy(starpu_data_handle_t handle) {
+    std::promise<void> release;
+    submit(handle, STARPU_RW, [released = release.get_future()] { released.wait(); });
+    return release;
   }
 
   /// Waits for every task and transfer.
@@ -95,6 +132,60 @@ TEST_F(StarPu, HandlesThatShareATagTravelInTheOrderOfSubmission) {
   }
   unregister_all();
   for (Tag number = 0; number < count; ++number) EXPECT_EQ(inbox[number], block_for(number));
+}
+
+TEST_F(StarPu, ReceivesWithASourceInCommonKeepTheirOrder) {
+  const std::array<Sources, 3> kinds{peer, Sources::any(), Sources::of({0, 1})};
+  Tag tag = 0;
+  for (const Sources& first : kinds) {
+    for (const Sources& second : kinds) {
+      SCOPED_TRACE(++tag);
+      inbox[0] = inbox[1] = {};
+      starpu_data_handle_t busy = vector_of(inbox[0]);
+      std::promise<void> release = occupy(busy);
+      starpu::receive(channel, first, tag, busy);
+      starpu::receive(channel, second, tag, vector_of(inbox[1]));
+      starpu::send(channel, peer, tag, vector_of(outbox[0] = block_for(0)));
+      starpu::send(channel, peer, tag, vector_of(outbox[1] = block_for(1)));
+      barrier();
+      release.set_value();
+      unregister_all();
+      EXPECT_EQ(inbox[0], block_for(0));
+      EXPECT_EQ(inbox[1], block_for(1));
+    }
+  }
+}
+
+TEST_F(StarPu, ABusyHandleHoldsUpNoReceiveFromAnotherSource) {
+  const Rank self = node->rank();
+  starpu_data_handle_t busy = vector_of(inbox[0]);
+  std::promise<void> release = occupy(busy);
+  starpu::receive(channel, peer, 0, busy);
+  starpu::receive(channel, self, 0, vector_of(inbox[1]), [&](const Completion& done) {
+    EXPECT_TRUE(done.ok());
+    release.set_value();
+  });
+  starpu::send(channel, peer, 0, vector_of(outbox[0] = block_for(0)));
+  starpu::send(channel, self, 0, vector_of(outbox[1] = block_for(1)));
+  unregister_all();
+  EXPECT_EQ(inbox[0], block_for(0));
+  EXPECT_EQ(inbox[1], block_for(1));
+}
+
+TEST_F(StarPu, DataWhoseHomeIsADiskTravels) {
+  std::filesystem::create_directory(disk_folder());
+  starpu_data_handle_t used = on_disk("used", block_for(1));
+  starpu_data_handle_t untouched = on_disk("untouched", block_for(1));
+  starpu_data_handle_t out = on_disk("out", block_for(2));
+  submit(used, STARPU_R, [&] { EXPECT_EQ(contents_of(used), block_for(1)); });
+  for (starpu_data_handle_t in : {used, untouched}) {
+    const auto expect_ok = [](const Completion& done) { EXPECT_EQ(done.error.message, ""); };
+    starpu::send(channel, peer, 0, out, expect_ok);
+    starpu::receive(channel, peer, 0, in, expect_ok);
+    submit(in, STARPU_R, [&, in] { intact += contents_of(in) == block_for(2) ? 1 : 0; });
+  }
+  unregister_all();
+  EXPECT_EQ(intact, 2);
 }
 
 TEST_F(StarPu, MatricesTravelWithoutTheirPadding) {
@@ -182,5 +273,6 @@ int main(int argc, char** argv) {
     return landfall::test::TwoRanks::run_all(argc, argv, pool);
   }();
   starpu_shutdown();
+  std::filesystem::remove_all(landfall::test::disk_folder());
   return result;
 }

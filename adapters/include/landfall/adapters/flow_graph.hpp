@@ -2,6 +2,7 @@
 
 #include <oneapi/tbb/flow_graph.h>
 
+#include <memory>
 #include <utility>
 
 #include "landfall/channel.hpp"
@@ -9,13 +10,16 @@
 namespace landfall::onetbb {
 
 /// A callback that puts its completion out of an `async_node`. From this call until then, the
-/// graph's `wait_for_all` waits for it. Give it to exactly one operation.
+/// graph's `wait_for_all` waits for it. Give it to at most one operation. If it is destroyed unrun,
+/// as when `send_copy` refuses, it puts out nothing and the graph no longer waits.
 template <typename Gateway>
 Callback put_into(Gateway& gateway) {
+  const auto release = [](Gateway* reserved) { reserved->release_wait(); };
   gateway.reserve_wait();
-  return [&gateway](const Completion& done) {
-    gateway.try_put(done);
-    gateway.release_wait();
+  std::unique_ptr<Gateway, decltype(release)> reserved(&gateway, release);
+  return [reserved = std::move(reserved)](const Completion& done) mutable {
+    reserved->try_put(done);
+    reserved.reset();
   };
 }
 

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <cstdint>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <thread>
 #include <utility>
@@ -27,6 +28,13 @@ enum class Waker : std::uint8_t {
 namespace detail {
 
 /// The state of an `ArenaQueue`, which its nodes share.
+///
+/// Jobs wait here, and each task of the arena runs whichever is next. No one kind of oneTBB task is
+/// sure to run, so while a job waits, two kinds are on their way:
+/// - An enqueued one. Only that gets an arena without workers a thread, but a thread that waits
+///   inside a task never takes it.
+/// - One that was spawned, which such a thread does take. From outside the arena, it takes a
+///   critical task to spawn it.
 class ArenaTasks final : public ReadyQueue, private Job {
  public:
   ArenaTasks(tbb::task_arena& arena, Waker waker)
@@ -45,7 +53,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   void push(Batch batch) noexcept override {
     incoming_.push(std::move(batch));
-    if (collector_due_.exchange(true)) return;
+    if ((enqueued_ && signalled_) || wake_due_.exchange(true)) return;
     if (!relaying_) return run();
     relay_->push(Batch(this));
   }
@@ -78,7 +86,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     relaying_ = false;
     relay_thread_.reset();
     stop_waking();
-    enqueue_collector();
+    wake_arena();
     static std::atomic<ArenaTasks*> abandoned = nullptr;  // Keeps leak checkers quiet.
     self_ = std::move(self);
     abandoned_before_ = abandoned.exchange(this);
@@ -90,18 +98,43 @@ class ArenaTasks final : public ReadyQueue, private Job {
     const Running* outer;
   };
 
+  /// oneTBB's public interface makes critical tasks only in flow graphs, with these same calls.
+  struct Signal final : tbb::detail::d1::task {
+    explicit Signal(ArenaTasks& tasks) : tasks(tasks) {}
+
+    // It runs no job itself, since a thread takes no critical task while it is inside one.
+    task* execute(tbb::detail::d1::execution_data& /*data*/) override {
+      tbb::task_handle next = std::move(runner);
+      tasks.signalled_ = false;
+      tasks.tasks_.run(std::move(next));
+      return nullptr;
+    }
+    task* cancel(tbb::detail::d1::execution_data& data) override { return execute(data); }
+
+    ArenaTasks& tasks;
+    tbb::task_handle runner;  ///< Made beforehand, so that `finish` waits for the signal.
+  };
+
   void run() noexcept override {
     ++wakers_;
-    if (!stopped_) enqueue_collector();
+    wake_due_ = false;
+    if (!stopped_) wake_arena();
     --wakers_;
   }
 
-  /// One task collects all that is pushed until it starts, so a busy arena is seldom woken.
-  void enqueue_collector() {
-    arena_.enqueue(tasks_.defer([this] {
-      collector_due_ = false;
-      run_chain(incoming_.take().pop());
-    }));
+  void wake_arena() {
+    if (!signalled_.exchange(true)) {
+      signal_.runner = tasks_.defer([this] { run_next(); });
+      submit(signal_, arena_, context_, true);
+    }
+    if (!enqueued_.exchange(true)) arena_.enqueue(enqueued_runner());
+  }
+
+  tbb::task_handle enqueued_runner() {
+    return tasks_.defer([this] {
+      enqueued_ = false;
+      run_next();
+    });
   }
 
   /// exit() may destroy a static arena next, under a node that still pushes.
@@ -110,18 +143,27 @@ class ArenaTasks final : public ReadyQueue, private Job {
     while (wakers_ > 0) std::this_thread::yield();
   }
 
-  /// Leaves the rest for other workers to steal, so that a slow callback holds up no other.
-  void run_chain(Job* first) {
-    if (first == nullptr) return;
-    if (Job* const rest = first->next) tasks_.run([this, rest] { run_chain(rest); });
+  /// Leaves the rest to other tasks, so that a slow callback holds up no other.
+  void run_next() {
+    std::unique_lock lock(waiting_mutex_);
+    waiting_.append(incoming_.take());
+    Job* const job = waiting_.pop();
+    const bool has_more = !waiting_.empty();
+    lock.unlock();
+    if (job == nullptr) return;
+    if (has_more) {
+      tasks_.run([this] { run_next(); });
+      if (!enqueued_.exchange(true)) tbb::this_task_arena::enqueue(enqueued_runner());
+    }
     const Running running{this, innermost_};
     innermost_ = &running;
-    first->run();
+    job->run();
     innermost_ = running.outer;
   }
 
   static inline thread_local const Running* innermost_ = nullptr;
 
+  Signal signal_{*this};
   tbb::task_arena& arena_;
   // Isolated, because cancelling the user's tasks must not drop a completion.
   tbb::task_group_context context_{
@@ -129,7 +171,11 @@ class ArenaTasks final : public ReadyQueue, private Job {
       tbb::task_group_context::default_traits | tbb::task_group_context::concurrent_wait};
   tbb::task_group tasks_{context_};
   JobStack incoming_;
-  std::atomic<bool> collector_due_{false};
+  std::mutex waiting_mutex_;  // Only the arena's threads take it.
+  Batch waiting_;
+  std::atomic<bool> wake_due_{false};
+  std::atomic<bool> enqueued_{false};
+  std::atomic<bool> signalled_{false};
   std::atomic<bool> relaying_;
   std::atomic<bool> stopped_{false};
   std::atomic<unsigned> worker_count_{0};  // 0 once it ends, so that no worker is borrowed.

@@ -3,9 +3,9 @@
 #include <omp.h>
 
 #include <atomic>
-#include <thread>
 #include <utility>
 
+#include "landfall/adapters/detail/task_group.hpp"
 #include "landfall/completion.hpp"
 #include "landfall/thread_pool.hpp"
 
@@ -22,18 +22,9 @@ namespace landfall::openmp {
 class Admission {
   friend class Throttle;
   friend class Transfer;
-  explicit Admission() = default;
+  explicit Admission(detail::Fulfiller fulfil) : fulfil_(fulfil) {}
 
-  /// For the task's body. Asking the runtime takes microseconds, so two common cases come first:
-  /// another thread has taken the task, or its throttle is running it.
-  [[nodiscard]] bool event_would_be_ignored() const {
-    return std::this_thread::get_id() == creator_ && throttles_waiting_ == waiting_at_creation_ &&
-           detail::event_would_be_ignored();
-  }
-
-  static inline thread_local int throttles_waiting_ = 0;
-  std::thread::id creator_ = std::this_thread::get_id();
-  int waiting_at_creation_ = throttles_waiting_;
+  detail::Fulfiller fulfil_;
 };
 
 /// Ties one operation to one detached task. Either may come first, so receives can be posted long
@@ -55,7 +46,8 @@ class Transfer {
   /// For the body of the detached task, which then completes when the operation has.
   void fulfil_when_done(omp_event_handle_t event, Admission admitted) {
     event_ = event;
-    if (first_ == Party::nobody && admitted.event_would_be_ignored()) first_.wait(Party::nobody);
+    fulfil_ = admitted.fulfil_;
+    if (first_ == Party::nobody && detail::event_would_be_ignored()) first_.wait(Party::nobody);
     meet(Party::task);
   }
 
@@ -72,11 +64,12 @@ class Transfer {
   void meet(Party arriving) {
     if (first_.exchange(arriving) == Party::nobody) return first_.notify_one();
     first_ = Party::nobody;
-    omp_fulfill_event(event_);
+    fulfil_(event_);
   }
 
   Completion completion_;
   omp_event_handle_t event_{};
+  detail::Fulfiller fulfil_;
   std::atomic<Party> first_{Party::nobody};
 };
 
@@ -84,7 +77,8 @@ class Transfer {
 /// a thread, GCC's libgomp stops queueing tasks, and its barrier can miss an event that is
 /// fulfilled from outside the team. LLVM's libomp aborts after a detached task in a team of one.
 ///
-/// Use one for a team, as a local variable inside its `single` construct.
+/// Use one for a team, as a local variable inside its `single` construct. On libomp it throws
+/// `Exception` if cancellation is on.
 class Throttle {
  public:
   /// The default leaves half of libgomp's limit to tasks that are created elsewhere.
@@ -101,20 +95,21 @@ class Throttle {
       team_.try_reserve(tasks);  // With no earlier task left, either outcome is safe.
     }
     admitted_ += tasks;
-    return Admission();
+    return Admission(team_.fulfiller());
   }
 
  private:
   void wait() {
-    ++Admission::throttles_waiting_;
 #pragma omp taskwait
-    --Admission::throttles_waiting_;
     admitted_ = 0;
   }
 
   int limit_;
   int admitted_ = 0;
   detail::Team team_;  // After `limit_`, since it may add a thread that runs no task.
+  // No task is left to the barrier. libgomp's can sleep through an event, and libomp's does not
+  // wait for the event of a task that a task created.
+  detail::TaskGroup all_tasks_;
 };
 
 /// Moves the team's threads to `WorkerClass::background`, for good. Call it outside any parallel

@@ -4,13 +4,11 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <list>
-#include <map>
-#include <mutex>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "landfall/adapters/detail/starpu_turns.hpp"
 #include "landfall/channel.hpp"
 #include "landfall/thread_pool.hpp"
 
@@ -41,71 +39,20 @@ std::vector<Buffer> pieces_of(starpu_data_handle_t handle) {
   return {Buffer(first, starpu_data_get_size(handle))};
 }
 
-/// Transfers that match in the order in which they are posted.
-struct Lane {
-  starpu_data_access_mode mode;
-  Rank self;
-  ChannelId channel;
-  Rank peer;  ///< `max_ranks` for several.
-  Tag tag;
-
-  auto operator<=>(const Lane&) const = default;
-};
-
-/// A transfer that waits for its handle. Handles become ready in any order, and two on one lane
-/// would swap their blocks. So it is posted only after the earlier ones of its lane.
-class Turn {
- public:
-  Turn(const Lane& lane, Function<void()> post) : lane_(lane), post_(std::move(post)) {}
-
-  /// Puts a turn at the end of its lane. If it throws, the lane is as it was.
-  static Turn& take(const Lane& lane, Function<void()> post) {
-    std::list<Turn> turn;
-    turn.emplace_back(lane, std::move(post));
-    const std::lock_guard lock(lanes().mutex);
-    std::list<Turn>& turns = lanes().turns[lane];
-    turns.splice(turns.end(), turn);
-    return turns.back();
-  }
-
-  /// The turn may be gone when this returns.
-  void note_handle_ready() noexcept {
-    const std::lock_guard lock(lanes().mutex);
-    is_ready_ = true;
-    const auto lane = lanes().turns.find(lane_);
-    std::list<Turn>& turns = lane->second;
-    for (; !turns.empty() && turns.front().is_ready_; turns.pop_front()) turns.front().post_();
-    if (turns.empty()) lanes().turns.erase(lane);
-  }
-
- private:
-  struct Lanes {
-    std::mutex mutex;
-    std::map<Lane, std::list<Turn>> turns;
-  };
-
-  /// Never destroyed, since StarPU's workers still run while exit() destroys statics.
-  static Lanes& lanes() {
-    static auto* const lanes = new Lanes;
-    return *lanes;
-  }
-
-  Lane lane_;
-  Function<void()> post_;
-  bool is_ready_ = false;
-};
-
-/// Runs `post` once the tasks submitted so far allow the lane's mode of access.
-inline void acquire(starpu_data_handle_t handle, const Lane& lane, Function<void()> post) {
+/// Runs `post` once the tasks submitted so far allow the lane's mode of access. It names main
+/// memory, since a plain acquire brings the data to its home, which may be a disk or a GPU.
+inline void acquire(starpu_data_handle_t handle, const Lane& lane, const Sources& peers,
+                    Function<void()> post) {
   const auto layout = starpu_data_get_interface_id(handle);
   if (layout != STARPU_VARIABLE_INTERFACE_ID && layout != STARPU_VECTOR_INTERFACE_ID &&
       layout != STARPU_MATRIX_INTERFACE_ID) {
     throw Exception(ErrorCode::invalid_argument,
                     "only StarPU variables, vectors and matrices can be transferred");
   }
-  starpu_data_acquire_cb(
-      handle, lane.mode, [](void* turn) { static_cast<Turn*>(turn)->note_handle_ready(); },
-      &Turn::take(lane, std::move(post)));
+  starpu_data_acquire_on_node_cb(
+      handle, STARPU_MAIN_RAM, lane.mode,
+      [](void* turn) { static_cast<Turn*>(turn)->note_handle_ready(); },
+      &Turn::take(lane, peers, std::move(post)));
 }
 
 inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
@@ -122,7 +69,7 @@ inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
     } else if (!done.ok()) {
       throw Exception(done.error.code, done.error.message);
     }
-    starpu_data_release(handle);
+    starpu_data_release_on_node(handle, STARPU_MAIN_RAM);
   };
 }
 
@@ -135,9 +82,8 @@ inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
 inline void receive(const Channel& channel, const Sources& sources, Tag tag,
                     starpu_data_handle_t handle, Callback callback = {},
                     std::int32_t priority = 0) {
-  const Rank peer = sources.is_single() ? sources.ranks().front() : max_ranks;
   Callback release = channel.defer_post(detail::then_release(handle, std::move(callback)));
-  detail::acquire(handle, {STARPU_W, channel.rank(), channel.id(), peer, tag},
+  detail::acquire(handle, {STARPU_W, channel.rank(), channel.id(), tag}, sources,
                   [=, release = std::move(release)]() mutable {
                     channel.receive_scatter(sources, tag, detail::pieces_of<MutableBuffer>(handle),
                                             std::move(release), {.priority = priority});
@@ -148,7 +94,7 @@ inline void receive(const Channel& channel, const Sources& sources, Tag tag,
 inline void send(const Channel& channel, Rank destination, Tag tag, starpu_data_handle_t handle,
                  Callback callback = {}, std::int32_t priority = 0) {
   Callback release = channel.defer_post(detail::then_release(handle, std::move(callback)));
-  detail::acquire(handle, {STARPU_R, channel.rank(), channel.id(), destination, tag},
+  detail::acquire(handle, {STARPU_R, channel.rank(), channel.id(), tag}, destination,
                   [=, release = std::move(release)]() mutable {
                     channel.send_gather(destination, tag, detail::pieces_of<ConstBuffer>(handle),
                                         std::move(release), {.priority = priority});

@@ -12,34 +12,56 @@
 
 namespace landfall::openmp::detail {
 
-/// The function that has the dependence wait. It has no symbol, so a task asks who called it.
-inline std::uintptr_t dependence_wait_function() {
-  static const std::uintptr_t function = [] {
-    void* caller = nullptr;
-#pragma omp parallel num_threads(1) shared(caller)
-    {
-#pragma omp task depend(out : caller) shared(caller)
-      caller = __builtin_return_address(0);
-#pragma omp taskwait depend(in : caller)
-    }
-    return reinterpret_cast<std::uintptr_t>(_Unwind_FindEnclosingFunction(caller));
-  }();
-  return function;
+/// The functions in which libgomp runs queued tasks while it waits.
+struct Waits {
+  std::uintptr_t for_dependences;
+  std::uintptr_t for_children;
+  std::uintptr_t for_group;
+};
+
+/// The dependence wait has no symbol, so a task in each kind of wait asks who called it.
+inline Waits find_waits() {
+  void* dependences = nullptr;
+  void* children = nullptr;
+  void* group = nullptr;
+#pragma omp parallel num_threads(1) shared(dependences, children, group)
+  {
+#pragma omp task depend(out : dependences) shared(dependences)
+    dependences = __builtin_return_address(0);
+#pragma omp taskwait depend(in : dependences)
+#pragma omp task shared(children)
+    children = __builtin_return_address(0);
+#pragma omp taskwait
+#pragma omp taskgroup
+#pragma omp task shared(group)
+    group = __builtin_return_address(0);
+  }
+  const auto function_of = [](void* address) {
+    return reinterpret_cast<std::uintptr_t>(_Unwind_FindEnclosingFunction(address));
+  };
+  return {function_of(dependences), function_of(children), function_of(group)};
 }
 
 /// Whether the runtime will ignore the event of the task that calls this. Only the call stack tells
-/// a dependence wait from a plain `taskwait`. A libgomp without unwind tables gets the safe answer.
+/// which wait runs it: the innermost. A libgomp without unwind tables gets the safe answer.
 inline bool event_would_be_ignored() {
-  std::uintptr_t sought = dependence_wait_function();
-  const auto look = [](_Unwind_Context* frame, void* argument) {
-    auto& function = *static_cast<std::uintptr_t*>(argument);
-    if (_Unwind_GetRegionStart(frame) != function) return _URC_NO_REASON;
-    function = 0;
+  static const Waits waits = find_waits();
+  const auto look = [](_Unwind_Context* frame, void* ignored) {
+    const std::uintptr_t function = _Unwind_GetRegionStart(frame);
+    if (function == waits.for_children || function == waits.for_group) return _URC_END_OF_STACK;
+    if (function != waits.for_dependences) return _URC_NO_REASON;
+    *static_cast<bool*>(ignored) = true;
     return _URC_END_OF_STACK;
   };
-  if (sought != 0) _Unwind_Backtrace(look, &sought);
-  return sought == 0;
+  bool ignored = waits.for_dependences == 0;
+  if (!ignored) _Unwind_Backtrace(look, &ignored);
+  return ignored;
 }
+
+/// How a task's event is fulfilled, from any thread.
+struct Fulfiller {
+  void operator()(omp_event_handle_t event) const { omp_fulfill_event(event); }
+};
 
 /// Keeps a team of one from deadlock. A detached task that is run at once holds the only thread
 /// until its operation ends, so no earlier task, which a peer may be waiting for, may still be
@@ -64,6 +86,8 @@ class Team {
 #pragma omp taskwait depend(out : probes)
     return true;
   }
+
+  Fulfiller fulfiller() { return {}; }
 
  private:
   bool is_alone_ = omp_get_num_threads() == 1;
