@@ -52,9 +52,11 @@ void write_results(const Settings& settings, const State& state) {
   save_checkpoint(settings.checkpoint(), state);
 }
 
+/// If the results were lost, a job starts from the converged checkpoint and writes them again.
 bool finished(const Settings& settings) {
   const std::optional state = load_checkpoint(settings.checkpoint());
-  return state && converged(*state);
+  return state && converged(*state) && exists(settings.folder / "velocity.csv") &&
+         exists(settings.folder / "models.svg");
 }
 
 /// Only rank 0 reads the checkpoint, since it may write a newer one while others are looking.

@@ -5,9 +5,11 @@
 #include <fstream>
 
 #include "chaos/record/fault.hpp"
+#include "chaos/record/history.hpp"
 #include "chaos/record/log.hpp"
 #include "chaos/workload/block.hpp"
 #include "chaos/workload/payload.hpp"
+#include "tests/support/temporary_folder.hpp"
 
 namespace landfall::chaos {
 namespace {
@@ -41,6 +43,30 @@ TEST_F(Record, SurvivesTheDeathOfItsWriter) {
   ASSERT_EQ(operations.size(), 5000);
   EXPECT_EQ(operations.back().tag, 4999);
   EXPECT_TRUE(operations.back().done());
+}
+
+TEST_F(Record, AFolderThatLacksAFileOrAnyOperationIsRefused) {
+  const test::TemporaryFolder temporary;
+  const std::filesystem::path& folder = temporary.path();
+  const auto expect_refusal = [&](const std::string& words) {
+    EXPECT_THAT([&] { History::read(folder); },
+                testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr(words)));
+  };
+  write_faults(faults_file(folder), {});
+  for (const Rank rank : {0, 1}) {
+    const IncarnationFiles files(folder, rank, 0);
+    Log<Note>(files.notes).append({.kind = Happening::started});
+    const Log<Sample> samples(files.samples);
+    Log<Operation> operations(files.operations);
+    if (rank == 0) expect_refusal("no operation");
+    operations.append({.kind = Call::send});
+  }
+  EXPECT_EQ(History::read(folder).lives.size(), 2);
+  for (const std::string name : {"1.0.operations", "1.0.notes", "1.0.samples"}) {
+    rename(folder / name, folder / "aside");
+    expect_refusal(name);
+    rename(folder / "aside", folder / name);
+  }
 }
 
 TEST_F(Record, FaultsAreReadAsWritten) {

@@ -43,7 +43,7 @@ class Commands : public testing::Test {
   }
 
   /// Rank 2 gets `signal` while every worker of the job is inside a task of an hour.
-  void expect_all_to_name_the_victim(int signal) const {
+  void expect_all_to_name_the_victim(int signal, bool stop_another = false) const {
     const std::string graph = write(
         "task,rank,work_us,bytes,inputs\n0,0,0,0,\n1,2,0,0,\n2,1,0,0,0\n3,0,3600000000,8,0\n"
         "4,1,3600000000,8,2 3\n5,3,3600000000,8,\n");
@@ -57,7 +57,13 @@ class Commands : public testing::Test {
 
     job.signal(2, signal);
     const Clock::time_point deadline = Clock::now() + 10s;
-    for (const Rank rank : {0, 1, 3}) {
+    std::vector<Rank> survivors{0, 1, 3};
+    if (stop_another) {
+      std::this_thread::sleep_for(5500ms);  // Too late for it to be lost before the others close.
+      job.signal(3, SIGSTOP);
+      survivors.pop_back();
+    }
+    for (const Rank rank : survivors) {
       const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
       const std::optional<launch::Exit> exit = job.wait(rank, std::max(left, 0ms));
       ASSERT_TRUE(exit) << "rank " << rank << " is still running";
@@ -119,6 +125,15 @@ TEST_F(Commands, ReplayGivesOneDigestFromAFileAFolderOrAJob) {
   EXPECT_EQ(json::parse(job.output(0))["digest"], alone["digest"]);
 }
 
+// Landfall 0.1.0 wrote these files, and gave this digest for them.
+TEST_F(Commands, TheFirstReleasesFilesGiveItsDigest) {
+  for (const std::string name : {"graph.csv", "parts"}) {
+    const json report = json::parse(launch::run_command(replay(RELEASED_FILES "/" + name)));
+    EXPECT_EQ(report["digest"], "d934284daab82d13") << name;
+    EXPECT_EQ(report["transfers"], 115) << name;
+  }
+}
+
 TEST_F(Commands, WaitsAreMeasuredAcrossClocksThatDisagree) {
   launch::Command shifted{"unshare", "--map-root-user", "--fork", "--time", "--monotonic=3600"};
   try {
@@ -151,6 +166,49 @@ TEST_F(Commands, TraceHoldsEveryTaskAndTransfer) {
   EXPECT_EQ(events["e"], report["transfers"]);
 }
 
+// One trace is too short to leave the stream's buffer before the end.
+TEST_F(Commands, ATraceThatCannotBeWrittenFailsAndLeavesTheReport) {
+  std::filesystem::create_symlink("/dev/full", path("trace.0.json"));
+  for (const bool is_short : {true, false}) {
+    const std::string graph =
+        is_short ? write("task,rank,work_us,bytes,inputs\n0,0,1,1,") : small_graph();
+    const auto expect_failure = [](const launch::Command& command) {
+      launch::LocalJob job({.ranks = 1, .command = command, .output = launch::Output::captured});
+      EXPECT_EQ(job.supervise(), 1);
+      EXPECT_THAT(job.errors(0), HasSubstr("No space left"));
+      EXPECT_THAT(job.output(0), HasSubstr("digest"));
+    };
+    expect_failure(launch::wrapped(replay(graph), {"--trace", path("trace.json")}));
+    expect_failure(
+        launch::wrapped({"env", "-i"}, launch::wrapped(replay(graph), {"--trace=/dev/full"})));
+  }
+}
+
+TEST_F(Commands, PartsForDifferentLinksAreRefused) {
+  const std::string graph = small_graph();
+  for (const auto& [only, link] :
+       {std::pair("--only=0", "--link=25gbit"), {"--only=1", "--link=1gbit"}}) {
+    launch::run_command(landfall({"prepare", graph, path("parts"), "--ranks=2", only, link}));
+  }
+  launch::LocalJob job(
+      {.ranks = 2, .command = replay(path("parts")), .output = launch::Output::captured});
+  EXPECT_EQ(job.supervise(), 1);
+  EXPECT_THAT(job.errors(1), HasSubstr("different links"));
+}
+
+TEST_F(Commands, ReplayIsTheOneRankOfALaunchersJobOfOne) {
+  const std::string graph = small_graph();
+  for (const launch::Command& launcher :
+       {launch::Command{"env", "-i", "OMPI_COMM_WORLD_RANK=0", "OMPI_COMM_WORLD_SIZE=1"},
+        {"env", "-i", "SLURM_JOB_ID=7", "SLURM_STEP_ID=0", "SLURM_PROCID=0",
+         "SLURM_STEP_NUM_TASKS=1"}}) {
+    const launch::Command command = launch::wrapped(launcher, replay(graph));
+    EXPECT_EQ(json::parse(launch::run_command(command))["ranks"], 1);
+    EXPECT_EQ(json::parse(launch::run_command(launch::wrapped(command, {"--ranks=2"})))["ranks"],
+              2);
+  }
+}
+
 TEST_F(Commands, ABadRowStopsReplayBeforeAnythingRuns) {
   const std::string graph = write("task,rank,work_us,bytes,inputs\n0,0,3600000000,1,\n1,1,1,1,5\n");
   EXPECT_THAT([&] { launch::run_command(replay(graph)); },
@@ -160,6 +218,8 @@ TEST_F(Commands, ABadRowStopsReplayBeforeAnythingRuns) {
 TEST_F(Commands, EveryRankNamesOneThatIsKilled) { expect_all_to_name_the_victim(SIGKILL); }
 
 TEST_F(Commands, EveryRankNamesOneThatIsStopped) { expect_all_to_name_the_victim(SIGSTOP); }
+
+TEST_F(Commands, ASecondStoppedRankDelaysNoExit) { expect_all_to_name_the_victim(SIGSTOP, true); }
 
 }  // namespace
 }  // namespace landfall::replay

@@ -1,9 +1,14 @@
 #include "replay/run/replay.hpp"
 
+#include <algorithm>
+#include <array>
+#include <condition_variable>
 #include <cstdlib>
 #include <fstream>
 #include <iostream>
 #include <memory>
+#include <mutex>
+#include <thread>
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
@@ -28,6 +33,8 @@ namespace fs = std::filesystem;
 constexpr Rank most_local_ranks_unasked = 2048;
 /// Pre-emption above this share of task time points to other programs, not to messaging.
 constexpr double preemption_worth_a_note = 0.3;
+/// A loss takes up to 8 s to notice, and a failed rank must be gone within 10.
+constexpr std::chrono::seconds longest_close{1};
 
 struct ReplayArguments : GraphArguments {
   fs::path trace;
@@ -89,8 +96,45 @@ Rank ranks_on_this_host(const Options& job) {
   return 1;
 }
 
-replay::Report run_part(const ReplayArguments& arguments, const Options& job) {
+std::string note(const ReplayArguments& arguments, const replay::Report& report) {
+  const replay::WorkerTime& time = report.worker_time;
+  if (time.preempted <= preemption_worth_a_note * (time.work + time.overrun + time.preempted))
+    return {};
+  return fmt::format("note      workers shared their cores, which the bound does not allow for{}\n",
+                     arguments.worker_class == "normal" ? "" : "; try --worker-class normal");
+}
+
+void print_report(const ReplayArguments& arguments, const replay::Report& report) {
+  const std::string text =
+      arguments.json ? to_json(report).dump() + '\n' : summary(report) + note(arguments, report);
+  if (arguments.outbox.empty()) {
+    std::cout << text << std::flush;
+  } else {
+    std::ofstream file(arguments.outbox / "report");
+    file << text;
+    file.close();
+    if (!file) throw std::runtime_error("cannot write the report in " + arguments.outbox.string());
+  }
+}
+
+/// Ends the process with `cause`, unless the thread is stopped first. Closing waits for every peer,
+/// and one that has stopped answering would hold it for a second `peer_timeout`.
+std::jthread exit_soon(const std::string& cause) {
+  return std::jthread([cause](const std::stop_token& closed) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any().wait_for(lock, closed, longest_close, [] { return false; });
+    if (closed.stop_requested()) return;
+    std::cerr << "landfall: " + cause + '\n';
+    std::_Exit(EXIT_FAILURE);
+  });
+}
+
+void run_part(const ReplayArguments& arguments, const Options& job) {
+  std::jthread deadline;
   replay::ReplayOptions options;
+  options.on_failure = [&](const std::string& cause) { deadline = exit_soon(cause); };
+  options.on_report = [&](const replay::Report& report) { print_report(arguments, report); };
   const Rank ranks_on_host = ranks_on_this_host(job);
   options.window = arguments.window_among(ranks_on_host);
   if (!arguments.trace.empty()) {
@@ -114,15 +158,7 @@ replay::Report run_part(const ReplayArguments& arguments, const Options& job) {
   if (arguments.queue == "cooperating") {
     scheduler.cooperate([&] { return messenger.make_idle_wait(); });
   }
-  return run_part(part, messenger, scheduler, options);
-}
-
-std::string note(const ReplayArguments& arguments, const replay::Report& report) {
-  const replay::WorkerTime& time = report.worker_time;
-  if (time.preempted <= preemption_worth_a_note * (time.work + time.overrun + time.preempted))
-    return {};
-  return fmt::format("note      workers shared their cores, which the bound does not allow for{}\n",
-                     arguments.worker_class == "normal" ? "" : "; try --worker-class normal");
+  run_part(part, messenger, scheduler, options);
 }
 
 void run_as_rank(ReplayArguments arguments, const Options& job) {
@@ -135,18 +171,7 @@ void run_as_rank(ReplayArguments arguments, const Options& job) {
   }
   if (!arguments.short_slice) launch::ignore_slice_requests();
   arguments.ranks = job.size;
-  const replay::Report report = run_part(arguments, job);
-  if (job.rank != 0) return;
-  const std::string text =
-      arguments.json ? to_json(report).dump() + '\n' : summary(report) + note(arguments, report);
-  if (arguments.outbox.empty()) {
-    std::cout << text;
-  } else {
-    std::ofstream file(arguments.outbox / "report");
-    file << text;
-    file.close();
-    if (!file) throw std::runtime_error("cannot write the report in " + arguments.outbox.string());
-  }
+  run_part(arguments, job);
 }
 
 launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, const fs::path& outbox) {
@@ -191,12 +216,19 @@ void run_local_ranks(const ReplayArguments& arguments) {
   fs::create_directory(outbox);
   if (preparation) preparation->write(outbox);
   preparation.reset();
+  int exit_code = 0;
   {
     const ProgressReader progress(outbox / "progress", totals.tasks);
     const launch::Command command = rank_command(arguments, ranks, outbox);
     for (Rank rank = 0; rank < ranks; ++rank) job.start(rank, command);
-    exit_with(job.supervise());
+    exit_code = job.supervise();
   }
+  // A rank that fails after the report is out has only failed to write its trace.
+  if (std::ifstream report(outbox / "report"); report || exit_code == 0) {
+    if (!(std::cout << report.rdbuf() << std::flush))
+      throw std::runtime_error("cannot print the report");
+  }
+  exit_with(exit_code);
 
   if (!arguments.trace.empty()) {
     std::vector<fs::path> traces;
@@ -204,9 +236,19 @@ void run_local_ranks(const ReplayArguments& arguments) {
       traces.push_back(trace_of_rank(outbox / "trace", rank));
     replay::merge_traces(traces, arguments.trace);
   }
-  if (!(std::cout << std::ifstream(outbox / "report").rdbuf() << std::flush)) {
-    throw std::runtime_error("cannot print the report");
-  }
+}
+
+bool is_set(const char* variable) {
+  const char* const value = std::getenv(variable);
+  return value != nullptr && *value != '\0';
+}
+
+/// A shell from `srun --pty` is a job of one too, so there `--ranks` still starts local ranks.
+bool is_a_rank(const ReplayArguments& arguments, const Options& job) {
+  if (job.size > 1 || is_set("LANDFALL_RANK")) return true;
+  constexpr std::array launched{"SLURM_STEP_NUM_TASKS", "OMPI_COMM_WORLD_RANK", "PMI_RANK",
+                                "PMIX_RANK"};
+  return arguments.ranks == 0 && std::ranges::any_of(launched, is_set);
 }
 
 }  // namespace
@@ -235,8 +277,7 @@ void add_replay_command(CLI::App& app) {
 
   command.callback([arguments] {
     const Options job = Options::from_environment();
-    const char* const rank = std::getenv("LANDFALL_RANK");
-    if (job.size > 1 || (rank != nullptr && *rank != '\0')) {
+    if (is_a_rank(*arguments, job)) {
       run_as_rank(*arguments, job);
     } else {
       arguments->starts_ranks = true;

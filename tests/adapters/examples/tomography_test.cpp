@@ -112,6 +112,14 @@ TEST_F(Tomography, SurvivesKillsFromOutside) {
   EXPECT_EQ(velocities("killed"), velocities("undisturbed"));
 }
 
+TEST_F(Tomography, WritesLostResultsAgainFromTheLastCheckpoint) {
+  invert("first", 2);
+  std::filesystem::create_directory(folder / "restored");
+  std::filesystem::copy(folder / "first/checkpoint", folder / "restored");
+  invert("restored", 2);
+  EXPECT_EQ(velocities("restored"), velocities("first"));
+}
+
 TEST_F(Tomography, ResumesInANewJobAndRefusesADamagedCheckpoint) {
   launch::Command dying = command("result");
   dying.insert(dying.end(), {"--kill", "0:30"});

@@ -8,6 +8,15 @@
 #include "chaos/record/log.hpp"
 
 namespace landfall::chaos {
+namespace {
+
+void require(const std::filesystem::path& path) {
+  if (std::ifstream(path)) return;
+  throw std::runtime_error("cannot read " + path.string() +
+                           ", and part of the records proves nothing");
+}
+
+}  // namespace
 
 IncarnationFiles::IncarnationFiles(const std::filesystem::path& folder, Rank rank,
                                    unsigned number) {
@@ -39,13 +48,24 @@ Micros Life::time_of(Happening kind) const {
 History History::read(const std::filesystem::path& folder) {
   History history;
   for (Rank rank = 0; rank < most_ranks; ++rank) {
-    for (unsigned number = 0, count = count_incarnations(folder, rank); number < count; ++number) {
+    const unsigned count = count_incarnations(folder, rank);
+    for (unsigned number = 0; number < count; ++number) {
       const IncarnationFiles files(folder, rank, number);
       history.lives.push_back({rank, number, read_log<Operation>(files.operations),
                                read_log<Note>(files.notes), read_log<Sample>(files.samples)});
+      // A process makes all of its files before its first note.
+      if (history.lives.back().notes.empty()) continue;
+      require(files.operations);
+      require(files.samples);
     }
+    if (const IncarnationFiles next(folder, rank, count); exists(next.operations))
+      require(next.notes);
   }
   if (history.lives.empty()) throw std::runtime_error("no records in " + folder.string());
+  if (std::ranges::all_of(history.lives,
+                          [](const Life& life) { return life.operations.empty(); })) {
+    throw std::runtime_error("the records in " + folder.string() + " hold no operation to judge");
+  }
   history.faults = read_faults(faults_file(folder));
   return history;
 }

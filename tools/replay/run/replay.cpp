@@ -89,6 +89,7 @@ class Replay {
     team_.barrier();
 
     const Figures all = team_.reduce(measure(), std::mem_fn(&Figures::merge));
+    if (part_.rank == 0 && options_.on_report) options_.on_report(all.finish());
     const Report report = team_.broadcast(all.finish());
     scheduler_.wait_until_idle();
     if (!options_.trace_path.empty()) {
@@ -101,6 +102,7 @@ class Replay {
   Exception give_up(const Error& error) {
     failure_->raise(error);
     Exception first = failure_->exception();
+    if (options_.on_failure) options_.on_failure(first.what());
     messenger_.abort(first.what());
     scheduler_.wait_until_idle();
     return first;
@@ -116,6 +118,13 @@ class Replay {
     }
     if (team_.broadcast(mine.fingerprint) != mine.fingerprint) {
       throw std::invalid_argument(fmt::format("ranks 0 and {} have different graphs", part_.rank));
+    }
+    const double link = mine.machine.link_bits_per_second;
+    if (const double first = team_.broadcast(link); first != link) {
+      throw std::invalid_argument(
+          fmt::format("ranks 0 and {} have parts for different links, of {:.0f} and {:.0f} bit/s: "
+                      "give all the same --link",
+                      part_.rank, first, link));
     }
   }
 

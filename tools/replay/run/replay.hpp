@@ -20,6 +20,10 @@ struct ReplayOptions {
   std::string trace_path{};
   /// Called ten times a second with the number of this rank's tasks that are done.
   std::function<void(std::uint64_t)> on_progress{};
+  /// Called on rank 0 before any trace is written, so that a full disk does not cost the report.
+  std::function<void(const Report&)> on_report{};
+  /// Called with the cause of a failure, before the wait for the tasks and the peers to stop.
+  std::function<void(const std::string&)> on_failure{};
 };
 
 /// The default window for a rank with `workers` workers, one of `ranks_on_host` on this host.

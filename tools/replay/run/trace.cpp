@@ -2,10 +2,41 @@
 
 #include <fstream>
 #include <string>
+#include <system_error>
 
-#include <fmt/os.h>
+#include <fmt/core.h>
 
 namespace landfall::replay {
+namespace {
+
+/// Throws if any byte cannot be written. `fmt::ostream` overlooks a short write, and throws from
+/// its destructor.
+class TraceFile {
+ public:
+  explicit TraceFile(const std::filesystem::path& path) : path_(path), file_(path) { check(); }
+
+  template <typename... Args>
+  void print(fmt::format_string<Args...> format, Args&&... args) {
+    file_ << fmt::format(format, std::forward<Args>(args)...);
+    check();
+  }
+
+  void close() {
+    file_.close();
+    check();
+  }
+
+ private:
+  void check() const {
+    if (file_) return;
+    throw std::system_error(errno, std::generic_category(), "cannot write the trace " + path_);
+  }
+
+  std::string path_;
+  std::ofstream file_;
+};
+
+}  // namespace
 
 // A trace has one event a line, and each but the first starts with its comma, so that merging
 // needs no parser.
@@ -13,7 +44,7 @@ namespace landfall::replay {
 void write_trace(const std::filesystem::path& path, const Part& part,
                  const std::vector<Span>& spans, std::int64_t start_ns) {
   const auto us = [](std::int64_t ns) { return static_cast<double>(ns) / 1e3; };
-  fmt::ostream file = fmt::output_file(path.string());
+  TraceFile file(path);
   file.print("[\n");
   file.print(R"({{"ph":"M","name":"process_name","pid":{},"args":{{"name":"rank {}"}}}})"
              "\n",
@@ -45,13 +76,15 @@ void write_trace(const std::filesystem::path& path, const Part& part,
 
 void merge_traces(const std::vector<std::filesystem::path>& traces,
                   const std::filesystem::path& path) {
-  fmt::ostream file = fmt::output_file(path.string());
+  TraceFile file(path);
   for (const std::filesystem::path& trace : traces) {
     file.print("{}", &trace == traces.data() ? "[\n" : ",");
     std::ifstream events(trace);
     for (std::string line; std::getline(events, line);) {
       if (line != "[" && line != "]") file.print("{}\n", line);
     }
+    if (!events.eof())
+      throw std::system_error(errno, std::generic_category(), "cannot read " + trace.string());
   }
   file.print("]\n");
   file.close();
