@@ -79,7 +79,7 @@ class Network::TcpSocket final : public protocol::Socket {
   }
 
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
-    return statistics().tcpi_bytes_acked;
+    return std::max<std::uint64_t>(statistics().tcpi_bytes_acked, 1) - 1;  // A SYN counts as one.
   }
 
   void wake_at(std::size_t bytes) override { set(SOL_SOCKET, SO_RCVLOWAT, bytes); }

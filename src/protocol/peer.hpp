@@ -11,13 +11,18 @@
 #include "protocol/session/express_lane.hpp"
 #include "protocol/session/sequencer.hpp"
 #include "protocol/session/stream_stall.hpp"
+#include "protocol/session/tail_probe.hpp"
 
 namespace landfall::protocol {
 
+struct Peer;
+
 /// A session's current control connection.
 struct Link : Connection {
-  explicit Link(Connection&& connection) : Connection(std::move(connection)) {}
+  Link(Peer& its_peer, Connection&& connection)
+      : Connection(std::move(connection)), peer(its_peer) {}
 
+  Peer& peer;
   bool was_dialled = false;
   bool sync_sent = false;
   bool synced = false;  ///< The peer has said where its stream stands.
@@ -45,6 +50,11 @@ struct Link : Connection {
 
   std::size_t held_confirms = 0;
   Time held_until = never;  ///< While confirmations wait for a ride.
+  TailProbe tail_probe;
+
+  ListHook linked;
+  ListHook active;
+  ListHook holding_confirms;
 };
 
 /// All that a node keeps about one rank, itself included. Each part of the engine has its share.
@@ -74,9 +84,6 @@ struct Peer : Flows {
   std::unique_ptr<PeerCounters> counted;  ///< Made on first use, since most peers stay idle.
 
   ListHook dirty;
-  ListHook linked;
-  ListHook active;
-  ListHook holding_confirms;
 
   [[nodiscard]] Rank rank() const { return member.rank; }
   [[nodiscard]] bool is_live() const { return state == PeerState::live; }
@@ -94,6 +101,6 @@ struct Peer : Flows {
   }
 };
 
-static_assert(sizeof(Peer) < 1024, "an idle peer must stay cheap");
+static_assert(sizeof(Peer) <= 704, "an idle peer must stay cheap: see `IdleMemory`");
 
 }  // namespace landfall::protocol

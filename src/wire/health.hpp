@@ -35,7 +35,9 @@ struct Notice {
 
   std::uint64_t from_life = 0;
   std::uint64_t to_life = 0;
-  std::uint64_t session = 0;  ///< 0 if a replacement's first session has yet to begin.
+  /// 0 if a replacement's first session has yet to begin. In a `call_back` it is the milliseconds
+  /// for which probes have gone unanswered.
+  std::uint64_t session = 0;
   Rank from = 0;
   Rank to = 0;
   Kind kind = Kind::loss;

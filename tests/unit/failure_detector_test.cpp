@@ -121,6 +121,16 @@ TEST_F(FailureDetectorTest, ReportsEachChangeOfSuspicionOnce) {
   EXPECT_FALSE(detector.is_suspected(peer));
 }
 
+TEST_F(FailureDetectorTest, BeginsASuspicionAnewWithEachProofThatComesLate) {
+  run_for(5s);
+  detector.note_running(peer, now() - 3s);
+  EXPECT_THAT(detector.poll().suspicion_changed, ElementsAre(peer, peer));
+  EXPECT_TRUE(detector.is_suspected(peer));
+  EXPECT_FALSE(detector.is_unheard(peer));
+  run_for(2s);
+  EXPECT_TRUE(detector.is_unheard(peer));
+}
+
 TEST_F(FailureDetectorTest, TakesFourRefusalsAfterABrokenConnectionForACrash) {
   for (int i = 0; i < 10; ++i) EXPECT_FALSE(detector.note_refused(peer));
   detector.note_broken_connection(peer);

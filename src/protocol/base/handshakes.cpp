@@ -56,7 +56,18 @@ void Handshakes::add(std::unique_ptr<Socket> socket, wire::Handshake handshake, 
   Pending pending{Connection(std::move(socket), token, loop_), std::move(handshake), clock_.now(),
                   was_dialled, first};
   pending.connection.write_from(wire::first_position(pending.handshake.nonce()));
-  advance(pending_.emplace(token, std::move(pending)).first->second, false);
+  // A loop serves its sockets in the order in which they became ready, but the listener's turn is
+  // that of its oldest caller. So a challenge goes to the back, or it could overtake an answer.
+  const bool queues = !was_dialled && has_slow_caller();
+  Pending& added = pending_.emplace(token, std::move(pending)).first->second;
+  queues ? added.connection.await_writable(true) : advance(added, false);
+}
+
+/// Whether a caller has had its challenge for so long that it may have dialled a rival.
+bool Handshakes::has_slow_caller() const {
+  return std::ranges::any_of(pending_, [this](const auto& entry) {
+    return !entry.second.was_dialled && clock_.awake() - entry.second.began.awake > config_.pace();
+  });
 }
 
 Handshakes::Pending* Handshakes::find(Token token) {
@@ -210,9 +221,10 @@ void Handshakes::check(Pending& pending) {
   if (now - newest.began.awake < patience) return;
   if (pending.is_connected && (!newest.is_connected || !may_add_load())) return;
   // If the peer's own kernel has taken the calls, the peer is merely slow.
-  if (rival != nullptr && rival->is_connected && shared_.is_proxied) {
+  if (rival != nullptr && rival->is_connected &&
+      (shared_.is_proxied || rival->connection.socket().acknowledged_bytes() == 0)) {
     owner_.handle_dial_failed(mine, {Kind::overdue,
-                                     "a proxy takes the call, and the peer does not answer",
+                                     "the call connects, but the peer does not answer",
                                      {pending.began.awake, rival->began.awake}});
   }
   drop_rival(pending);

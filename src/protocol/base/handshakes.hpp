@@ -132,6 +132,7 @@ class Handshakes {
   [[nodiscard]] Attempt attempt_of(const Pending& pending) const;
   void add(std::unique_ptr<Socket> socket, wire::Handshake handshake, bool was_dialled,
            Token first);
+  [[nodiscard]] bool has_slow_caller() const;
   Pending* find(Token token);
   void note_step(Pending& pending);
   void note_delay(Duration delay);

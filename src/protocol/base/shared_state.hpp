@@ -58,6 +58,9 @@ struct SharedState {
   /// When the Engine's turn began, or `never` between turns. A process counts as running only up to
   /// then, so one whose control thread is stuck for good is lost, and its peers do not hang.
   std::atomic<Time> turn_began{never};
+  /// When the Engine last dialled or served a handshake. On a crowded core a turn of those can take
+  /// seconds, and a thread that gets on with them is not stuck.
+  std::atomic<Time> stepped_at{};
   /// The Engine's ticks. They stop too if its thread is stuck between two turns.
   std::atomic<std::uint32_t> ticks{0};
 };

@@ -173,11 +173,20 @@ void Puller::handle_dial_fault(Rank peer, Fault fault, Time reported_at, const s
   for (Time* time : {&fault.happened_at, &fault.attempt_began})
     *time = judge_.now() - std::min(reported_at - *time, took);
   Source& source = has_ended ? end_dial(peer) : source_of(peer);
-  // A source that has a working stream can do without a second.
-  if (!std::ranges::all_of(source.streams, &PullStream::is_stalled) || !source.any_transfer())
-    return;
-  for (const PullStream* stream : source.streams) source.stall.note_trouble(failed_at(*stream));
+  // Only a dial that something waits for is evidence. An idle stream proves nothing either way.
+  const auto streams = source.streams;
+  const bool is_awaited = streams.empty() || std::ranges::any_of(streams, &PullStream::is_stalled);
+  if (!is_awaited || !source.any_transfer()) return;
+  // Progress on another stream would put the verdict off for ever, so that one gets the chunks.
+  const bool another_works = std::ranges::any_of(streams, [](const PullStream* stream) {
+    return !stream->chunks.empty() && stream->quiet_ticks < ticks_of_silence;
+  });
   note_fault(source, fault, "a failed dial: " + why);
+  for (PullStream* stream : streams) {
+    if (!stream->is_stalled) continue;
+    source.stall.note_trouble(failed_at(*stream));
+    if (another_works) close(*stream);
+  }
   if (took > config_.tick()) open_streams(source);
 }
 
@@ -360,8 +369,13 @@ void Puller::examine(PullStream& stream) {
     if (window_.is_used_only_by(source.share)) window_.collapse();
     flush_later(stream);
   }
-  // Silence proves nothing, unless the sender answers a fresh connection meanwhile.
-  if (stream.quiet_ticks * config_.tick() >= config_.lose_after()) note_put_off(source);
+  // A bad path gives a fault with each dial. So a silence that outlasts every deadline without
+  // one was a wait for the sender itself, and earlier faults are no part of any later trouble.
+  if (stream.quiet_ticks * config_.tick() >= config_.lose_after() &&
+      judge_.now() - source.stall.last_fault_at() >= config_.lose_after()) {
+    source.stall = {};
+  }
+  // Silence proves nothing, unless a fresh connection is answered or fails meanwhile.
   const Duration patience =
       are_streams_awaited() ? config_.retry_after() : source.stall.patience(config_);
   stream.is_stalled = stream.quiet_ticks * config_.tick() >= patience && !stream.is_busy();

@@ -26,7 +26,11 @@ void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since) {
 
 void FailureDetector::note_running(Rank rank, Time at) {
   Peer& peer = peers_[rank];
-  peer.running_at = std::max(peer.running_at, clock_.to_awake(at));
+  if (clock_.to_awake(at) > peer.running_at) {
+    peer.running_at = clock_.to_awake(at);
+    peer.heard_at = clock_.awake();
+    peer.was_heard = true;
+  }
   if (at >= peer.broken_at) peer.broken_at = never;
 }
 
@@ -83,9 +87,10 @@ FailureDetector::Findings FailureDetector::poll() {
   for (Rank rank = 0; rank < peers_.size(); ++rank) {
     if (rank == config_.rank) continue;
     Peer& peer = peers_[rank];
-    if (std::exchange(peer.was_suspected, is_suspected(rank)) != is_suspected(rank)) {
+    if (std::exchange(peer.was_heard, false) && std::exchange(peer.was_suspected, false))
       findings.suspicion_changed.push_back(rank);
-    }
+    if (is_suspected(rank) && !std::exchange(peer.was_suspected, true))
+      findings.suspicion_changed.push_back(rank);
     const Time oldest = std::max(std::min(peer.running_at, std::max(peer.path_at, peer.flowing_at)),
                                  peer.awaited_since);
     if (is_awaited(rank) && clock_.awake() - grace - oldest >= config_.lose_after()) {

@@ -27,6 +27,8 @@ class FailureDetector {
 
   struct Findings {
     std::vector<Loss> losses;
+    /// Any newer proof ends a suspicion. If that proof is old too, as among busy hosts, another
+    /// begins and the rank is listed twice. So a long suspicion is a long silence.
     std::vector<Rank> suspicion_changed;
   };
 
@@ -61,6 +63,10 @@ class FailureDetector {
   [[nodiscard]] bool is_suspected(Rank rank) const {
     return silence_of(rank) >= config_.suspect_after();
   }
+  /// A suspect whose proofs are not merely late, as they are among busy hosts, but have stopped.
+  [[nodiscard]] bool is_unheard(Rank rank) const {
+    return is_suspected(rank) && clock_.awake() - peers_[rank].heard_at >= 15 * config_.pace();
+  }
   [[nodiscard]] bool is_long_gone(Rank rank) const {
     return silence_of(rank) >= config_.lose_after();
   }
@@ -71,6 +77,7 @@ class FailureDetector {
   struct Peer {
     // On the awake clock.
     Time running_at;
+    Time heard_at{};  ///< When that proof came.
     Time path_at{};
     Time flowing_at{};  ///< What moving bytes were last worth as a proof of the path.
     Time awaited_since{};
@@ -82,6 +89,7 @@ class FailureDetector {
     Epoch epoch = not_awaited;
     std::uint8_t refusals = 0;
     bool was_suspected = false;
+    bool was_heard = false;  ///< Since the last `poll`.
   };
 
   [[nodiscard]] std::string case_against(const Peer& peer) const;

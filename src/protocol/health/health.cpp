@@ -81,7 +81,9 @@ void Health::handle_tick() {
   handle_listener();
   if (is_replaced_) return;
   take_in_proofs(false);
-  prober_.handle_tick([this](Rank rank) { send_notice(rank, wire::Notice::Kind::call_back, 0); });
+  prober_.handle_tick([this](Rank rank, Duration unanswered_for) {
+    send_notice(rank, wire::Notice::Kind::call_back, unanswered_for / 1ms);
+  });
   if (auto findings = detector_.poll();
       findings.losses.size() + findings.suspicion_changed.size() > 0) {
     for (FailureDetector::Loss& loss : findings.losses) loss.why += prober_.shortage();
@@ -127,8 +129,9 @@ Time Health::deadline() const {
 /// `never` while the Engine takes its turns.
 Time Health::engine_running_until() const {
   const bool misses_ticks = stage_ < Stage::handing_over && engine_silence_ > config_.tick();
-  return std::min(shared_.turn_began.load(std::memory_order_relaxed),
-                  misses_ticks ? engine_ticked_at_ : never);
+  return std::max(shared_.stepped_at.load(std::memory_order_relaxed),
+                  std::min(shared_.turn_began.load(std::memory_order_relaxed),
+                           misses_ticks ? engine_ticked_at_ : never));
 }
 
 /// A handshake would pass for a proof that the whole process runs.
@@ -408,7 +411,10 @@ void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
   if (notice.to_life != roster_.self().life || !roster_.is_current(notice.from, notice.from_life))
     return;
   using Kind = wire::Notice::Kind;
-  if (notice.kind == Kind::call_back) return topology_.note_call_wanted(notice.from);
+  if (notice.kind == Kind::call_back) {
+    const std::uint64_t most_ms = config_.lose_after() / 1ms;
+    return topology_.note_call_wanted(notice.from, 1ms * std::min(notice.session, most_ms));
+  }
   if (notice.kind != Kind::loss) return notices_.handle_acknowledgement(notice);
   send_notice(notice.from, Kind::acknowledgement, notice.session);
   host_.tell_engine([member = roster_[notice.from], session = notice.session,

@@ -37,12 +37,20 @@ bool PathProber::needs_last_probe(const Path& path) const {
   return path.probed_at < due && due <= clock_.awake();
 }
 
+/// Between its last probe and the earliest verdict, there is no time to wait for a turn to ask.
+bool PathProber::is_nearly_lost(const Path& path) const {
+  if (path.unanswered_since == never) return false;
+  const Duration unanswered = clock_.awake() - path.unanswered_since;
+  return unanswered >= ticks_to_last_probe * config_.tick() &&
+         unanswered < config_.lose_after() - ticks_in_a_period * config_.tick();
+}
+
 void PathProber::note_round_trip(Rank rank, Time asked_at) {
   Time& crossed_at = paths_[roster_[rank].endpoint.address].crossed_at;
   crossed_at = std::max(crossed_at, asked_at);
 }
 
-void PathProber::handle_tick(absl::FunctionRef<void(Rank)> ask_for_call) {
+void PathProber::handle_tick(absl::FunctionRef<void(Rank, Duration)> ask_for_call) {
   const Time now = clock_.awake();
   if (grouped_at_change_ != roster_.changes()) regroup();
   std::erase_if(probes_, [&](const auto& entry) {
@@ -68,7 +76,8 @@ void PathProber::handle_tick(absl::FunctionRef<void(Rank)> ask_for_call) {
         path.is_covered, since_crossed < ticks_of_cover * config_.pace() + detector_.round_trip());
     if (was_covered && !path.is_covered) path.phase = period - ticks_ % period;
     const bool has_its_turn = (ticks_ + path.phase) % period < elapsed;
-    const bool may_ask = (ticks_ + path.phase) % ticks_between_requests < elapsed;
+    const bool may_ask =
+        (ticks_ + path.phase) % ticks_between_requests < elapsed || is_nearly_lost(path);
     if (!is_awaited(path)) {
       path.unanswered_since = never;
     } else if (address == roster_.self().endpoint.address) {
@@ -81,7 +90,7 @@ void PathProber::handle_tick(absl::FunctionRef<void(Rank)> ask_for_call) {
       enqueue(address, path);
     } else if (may_ask && path.unanswered_since < now - ticks_between_requests * config_.pace() -
                                                       detector_.round_trip()) {
-      ask_for_call(choose_target(path));
+      ask_for_call(choose_target(path), now - path.unanswered_since);
       // With a longer timeout at this end, or a wait that goes on after the verdict.
       if (now - path.probed_at > ticks_to_last_probe * config_.tick()) enqueue(address, path);
     }

@@ -36,7 +36,7 @@ class PathProber {
   }
 
   /// Queues the probes that are due.
-  void handle_tick(absl::FunctionRef<void(Rank)> ask_for_call);
+  void handle_tick(absl::FunctionRef<void(Rank, Duration unanswered_for)> ask_for_call);
   /// Starts those that there are sockets for.
   void handle_turn();
   /// False if the token is not one of its own.
@@ -80,6 +80,7 @@ class PathProber {
   void regroup();
   [[nodiscard]] bool is_awaited(const Path& path) const;
   [[nodiscard]] bool needs_last_probe(const Path& path) const;
+  [[nodiscard]] bool is_nearly_lost(const Path& path) const;
   [[nodiscard]] bool trusts_handshakes() const { return !shared_.is_proxied; }
   void evict_oldest();
   void excuse_delay(const Path& path);

@@ -11,6 +11,7 @@ namespace landfall::protocol {
 class Roster {
  public:
   Roster(Rank self, std::span<const wire::Member> members) : self_(self), marks_(members.size()) {
+    entries_.reserve(members.size());
     for (const wire::Member& member : members) {
       // A rank that missed a fence may have no other way to hear of that replacement.
       entries_.push_back({.member = member, .change = member.generation > 0 ? ++changes_ : 0});

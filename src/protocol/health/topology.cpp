@@ -7,6 +7,8 @@ namespace landfall::protocol {
 namespace {
 
 constexpr std::size_t searched_in_a_tick = 20;
+/// A rank that still wants a call has asked again by then.
+constexpr int ticks_of_asking = 6;
 /// A rank that runs has answered by then, unless its host is starved.
 constexpr Duration head_start = 30ms;
 
@@ -65,7 +67,7 @@ void Topology::handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint6
   for (Rank distance = 1; distance < roster_.size(); ++distance) {
     const Rank rank = ahead(distance);
     if (detector_.is_awaited(rank) && detector_.is_suspected(rank)) awaited.push_back(rank);
-    if (wants_call(rank, 6)) asking.push_back(rank);
+    if (wants_call(rank, ticks_of_asking)) asking.push_back(rank);
   }
   plan_longest_undialled(std::move(asking), 1 + roster_.size() / 20);
   plan_longest_undialled(std::move(awaited), 1);
@@ -87,7 +89,7 @@ void Topology::plan_search() {
   for (Rank distance = 1; distance < roster_.size(); ++distance) {
     const Rank rank = ahead(distance);
     if (roster_.has_left(rank)) continue;
-    if (!detector_.is_suspected(rank)) break;
+    if (!detector_.is_unheard(rank)) break;
     (detector_.is_long_gone(rank) ? long_gone : recent).push_back(rank);
   }
   plan_longest_undialled(std::move(long_gone), 1);
@@ -185,6 +187,13 @@ void Topology::note_unlinked(Rank rank) {
   contact.is_linked = false;
   if (clock_.awake() - contact.changed_at >= config_.pace()) contact.backoff.reset();
   contact.changed_at = clock_.awake();
+}
+
+/// Those that ask together, as after a cut, are called in the order of their deadlines.
+void Topology::note_call_wanted(Rank rank, Duration unanswered_for) {
+  Contact& contact = contacts_[rank];
+  if (!wants_call(rank, ticks_of_asking)) contact.dialled_at = clock_.awake() - unanswered_for;
+  contact.asked_at = clock_.awake();
 }
 
 void Topology::note_replaced(Rank rank) {

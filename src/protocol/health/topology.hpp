@@ -63,7 +63,7 @@ class Topology {
   void note_unlinked(Rank rank);
   /// Its connection gets no answers, so it may be dialled as if there were none.
   void set_stalled(Rank rank, bool is_stalled) { contacts_[rank].is_stalled = is_stalled; }
-  void note_call_wanted(Rank rank) { contacts_[rank].asked_at = clock_.awake(); }
+  void note_call_wanted(Rank rank, Duration unanswered_for);
   /// Whether it has asked for a call within so many ticks.
   [[nodiscard]] bool wants_call(Rank rank, int ticks) const {
     return clock_.awake() - ticks * config_.pace() < contacts_[rank].asked_at;
@@ -72,7 +72,7 @@ class Topology {
 
  private:
   struct Contact {
-    Time dialled_at{};
+    Time dialled_at{};  ///< Or when it began to need a call. The earliest goes first.
     Time changed_at{};  ///< When its connection began or ended.
     Time next_dial{};
     Time asked_at{};  ///< For a call.

@@ -12,6 +12,8 @@ using Attempt = Handshakes::Attempt;
 
 /// Enough to fill a round trip of milliseconds.
 constexpr std::size_t window = 128;
+/// Calls are answered in between. Otherwise, on crowded cores, every pair would dial both ways.
+constexpr std::size_t dials_in_a_turn = 8;
 /// A dial that is older may be waiting for a stopped peer, and leaves its place in the window.
 constexpr Duration place_in_window = 2s;
 /// How often to look again while dials wait. Movers free sockets too, and do not say so.
@@ -25,6 +27,7 @@ Connector::Connector(const Config& config, const AwakeClock& clock, EngineHost& 
       clock_(clock),
       host_(host),
       sockets_(shared.data_sockets),
+      stepped_at_(shared.stepped_at),
       client_(client),
       handshakes_(config, clock, shared, control_loop, *this),
       contacts_(size),
@@ -75,7 +78,12 @@ void Connector::back_off(Rank rank, Duration longest) {
   contact.not_before = clock_.awake() + delay / 2 + delay * host_.random_nonce().front() / 512;
 }
 
+void Connector::handle_socket(Token token, bool readable) {
+  if (handshakes_.handle_socket(token, readable)) note_step();
+}
+
 void Connector::accept(Caller caller) {
+  note_step();
   handshakes_.accept(std::move(caller.socket), caller.has_knocked, host_.random_nonce());
 }
 
@@ -164,20 +172,24 @@ void Connector::handle_turn() {
   }
 
   bool must_recheck = is_exhausted();
+  bool has_more = false;
   if (are_waiting()) {
     std::size_t young = handshakes_.count([this](const Attempt& attempt) {
       return attempt.was_dialled && attempt.age < place_in_window &&
              !contacts_[*attempt.rank].is_suspected;
     });
-    while (are_waiting() && young < window &&
+    const std::size_t most = std::min(young + dials_in_a_turn, window);
+    while (are_waiting() && young < most &&
            (start_next() || (handshakes_.time_out_early() && start_next())))
       ++young;
+    has_more = are_waiting() && young == most && most < window;
     // A full window opens when a dial ends, which starts a turn anyway.
     must_recheck =
         must_recheck || (are_waiting() && (young < window || handshakes_.dials() < window));
   }
   deadline_ = delayed_.empty() ? never : delayed_.begin()->first;
   if (must_recheck) deadline_ = std::min(deadline_, clock_.awake() + recheck_period);
+  if (has_more) deadline_ = clock_.awake();
 }
 
 bool Connector::start_next() {
@@ -231,6 +243,7 @@ void Connector::dial_rival(const wire::Greeting& mine, Token first, bool /*is_co
 }
 
 void Connector::call(const Call& call, SocketBudget::Ticket ticket, Token first) {
+  note_step();
   Opened opened = host_.dial(call.endpoint);
   if (opened.socket) opened.socket->ticket = std::move(ticket);
   handshakes_.dial(std::move(opened), call.greeting, host_.random_nonce(), first);

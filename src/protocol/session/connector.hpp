@@ -63,7 +63,7 @@ class Connector final : Handshakes::Owner {
   /// Suspects get only a few of the sockets, since a stopped process would keep them.
   void set_suspected(Rank rank, bool is_suspected) { contacts_[rank].is_suspected = is_suspected; }
 
-  void handle_socket(Token token, bool readable) { handshakes_.handle_socket(token, readable); }
+  void handle_socket(Token token, bool readable);
   void handle_tick() { handshakes_.handle_tick(); }
   /// Starts the dials that are due.
   void handle_turn();
@@ -92,6 +92,7 @@ class Connector final : Handshakes::Owner {
   void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) override;
 
   [[nodiscard]] bool is_to_suspect(const Handshakes::Attempt& attempt) const;
+  void note_step() { stepped_at_.store(host_.clock(), std::memory_order_relaxed); }
   void note_shortage(const DialFailure& failure);
   void enqueue(Rank rank);
   void withdraw(Rank rank);
@@ -104,6 +105,7 @@ class Connector final : Handshakes::Owner {
   const AwakeClock& clock_;
   EngineHost& host_;
   SocketBudget& sockets_;
+  std::atomic<Time>& stepped_at_;
   Client& client_;
   Handshakes handshakes_;
 

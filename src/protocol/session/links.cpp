@@ -1,5 +1,6 @@
 #include "protocol/session/links.hpp"
 
+#include <cerrno>
 #include <system_error>
 
 #include "protocol/engine.hpp"
@@ -55,11 +56,11 @@ void Links::abandon_turn() {
 
 void Links::attach(Peer& peer, Connection connection, bool was_dialled) {
   hang_up(peer);
-  peer.link = std::make_unique<Link>(std::move(connection));
+  peer.link = std::make_unique<Link>(peer, std::move(connection));
   peer.link->last_used = peer.link->attached_at = engine_.now();
   peer.link->was_dialled = was_dialled;
   by_token_[peer.link->token()] = &peer;
-  linked_.push_back(peer);
+  linked_.push_back(*peer.link);
   ++peer.counters().connections;
 }
 
@@ -74,6 +75,7 @@ bool Links::insist_on_own_link(Peer& peer) {
 void Links::hang_up(Peer& peer) {
   recall(peer);
   if (peer.link && peer.lane.is_closed()) peer.link->hang_up();
+  peer.stall.set_overdue(std::nullopt);  // Nothing can overtake what was given up on purpose.
   drop(peer);
 }
 
@@ -82,9 +84,9 @@ void Links::drop(Peer& peer) {
   if (!peer.link) return;
   recall(peer);
   by_token_.erase(peer.link->token());
-  peer.linked.unlink();
-  peer.active.unlink();
-  peer.holding_confirms.unlink();
+  peer.link->linked.unlink();
+  peer.link->active.unlink();
+  peer.link->holding_confirms.unlink();
   if (peer.link->retiring) --retiring_;
   if (!peer.lane.is_closed() && !peer.abandoned_link) {
     peer.link->socket().shut_down();
@@ -110,9 +112,9 @@ void Links::mark_dirty(Peer& peer) {
 }
 
 void Links::mark_all_dirty() {
-  for (Peer& peer : linked_) {
-    recall(peer);
-    mark_dirty(peer);
+  for (const Link& link : linked_) {
+    recall(link.peer);
+    mark_dirty(link.peer);
   }
 }
 
@@ -124,7 +126,7 @@ void Links::recall(Peer& peer) {
     engine_.messaging().adopt(*send);
     peer.link->last_used = engine_.now();
     peer.link->held_until = never;
-    peer.holding_confirms.unlink();
+    peer.link->holding_confirms.unlink();
   }
   if (peer.lane.is_closed()) peer.abandoned_link.reset();
 }
@@ -151,8 +153,8 @@ std::span<const std::byte> Links::claim_lane(Operation& send, ExpressLane::Space
 
 void Links::recall_used_lanes() {
   if (!a_lane_was_used_.exchange(false)) return;
-  for (Peer& peer : linked_) {
-    if (peer.lane.was_used()) recall(peer);
+  for (const Link& link : linked_) {
+    if (link.peer.lane.was_used()) recall(link.peer);
   }
 }
 
@@ -213,6 +215,8 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   Link& link = *peer.link;
   Sequencer& stream = peer.stream;
   if (frame.type == FrameType::hang_up) {
+    // Unless it makes way for this node's retry, the peer only wanted its socket back.
+    if (!link.is_stalled) peer.stall.set_overdue(std::nullopt);
     drop(peer);
     return true;
   }
@@ -255,11 +259,12 @@ void Links::probe_tails() {
   next_look_ = never;
   bool must_look_again = a_lane_was_used_.load();
   recall_used_lanes();
-  for (Peer& peer : active_) {
-    Sequencer& stream = peer.stream;
+  for (Link& link : active_) {
+    Peer& peer = link.peer;
+    const Sequencer& stream = peer.stream;
     const std::uint64_t awaited =
         peer.out.has_unconfirmed() ? peer.out.in_flight.back().sequence + 1 : 0;
-    const auto waited = stream.tail_probe.look(awaited, stream.acknowledged, now);
+    const auto waited = link.tail_probe.look(awaited, stream.acknowledged, now);
     if (!waited) continue;
     must_look_again = true;
     const Socket& socket = peer.link->socket();
@@ -267,7 +272,7 @@ void Links::probe_tails() {
     if (*waited < TailProbe::look_every || peer.lane.was_used() ||
         *waited < 2 * socket.round_trip())
       continue;
-    stream.tail_probe.finish();
+    link.tail_probe.finish();
     peer.link->ping_owed = true;
     mark_dirty(peer);
   }
@@ -282,9 +287,9 @@ void Links::look_soon() {
 void Links::flush() {
   if (next_look_.load(std::memory_order_relaxed) <= engine_.wall_time()) probe_tails();
   while (confirms_held_until() <= engine_.wall_time()) {
-    Peer& peer = holding_confirms_.front();
+    Peer& peer = holding_confirms_.front().peer;
     recall(peer);
-    peer.holding_confirms.unlink();
+    peer.link->holding_confirms.unlink();
     peer.link->held_until = never;
     mark_dirty(peer);
   }
@@ -305,7 +310,7 @@ Time Links::deadline() const {
 }
 
 Time Links::confirms_held_until() const {
-  return holding_confirms_.empty() ? never : holding_confirms_.front().link->held_until;
+  return holding_confirms_.empty() ? never : holding_confirms_.front().held_until;
 }
 
 void Links::flush(Peer& peer) {
@@ -326,7 +331,7 @@ void Links::flush(Peer& peer) {
     peer.stall.note_owed(engine_.now());
     return engine_.connector().dial_control(peer.rank());
   }
-  if (!peer.active.is_linked()) active_.push_back(peer);
+  if (!peer.link->active.is_linked()) active_.push_back(*peer.link);
   if (peer.has_undelivered()) peer.stall.note_owed(engine_.now());
 
   Link& link = *peer.link;
@@ -344,13 +349,13 @@ void Links::flush(Peer& peer) {
       link.hold(link.seal(writer.bytes()));
     } else {
       link.held_until = never;
-      peer.holding_confirms.unlink();
+      peer.link->holding_confirms.unlink();
       error = link.write(link.seal(writer.bytes()));
     }
   }
-  // Reading finds the error too, after any last words that explain it.
-  link.write_failed = error != 0;
-  if (link.write_failed) return link.await_writable(false);
+  // Reading finds a close, after any `hang_up` that excuses it, however many turns that takes.
+  link.write_failed = error != 0 && error != EPIPE && error != ECONNRESET;
+  if (error != 0) return link.await_writable(false);
   after_write(peer);
 }
 
@@ -366,7 +371,7 @@ bool Links::may_hold_confirms(Peer& peer) {
       std::ranges::all_of(frames, [](const wire::Frame& frame) { return frame.patient != 0; });
   if (may_hold && !is_holding) {
     link.held_until = engine_.wall_time() + Patience::longest_wait;
-    holding_confirms_.push_back(peer);
+    holding_confirms_.push_back(*peer.link);
   }
   return may_hold;
 }
@@ -421,8 +426,8 @@ void Links::after_write(Peer& peer) {
   Link& link = *peer.link;
   if (link.last_used == engine_.now()) {
     if (peer.out.has_unconfirmed()) look_soon();
-    peer.linked.unlink();
-    linked_.push_back(peer);
+    peer.link->linked.unlink();
+    linked_.push_back(*peer.link);
   }
   const bool blocked = link.holds_output() && link.held_until == never;
   link.await_writable(blocked);
@@ -455,14 +460,14 @@ void Links::retire_spare_links() {
   const Time idle_since = engine_.now() - engine_.config().retire_after();
   const Time had_its_turn = engine_.now() - engine_.config().pace();
   for (auto next = linked_.begin(); next != linked_.end();) {
-    Peer& peer = *next++;
+    Peer& peer = (next++)->peer;
     Link& link = *peer.link;
     const bool is_short = connector.excess_sockets() > retiring_;
     if (!is_short && link.last_used > idle_since) return;
     // These few stay for good, so that a small job never has to dial again.
     if (!is_short && std::ranges::binary_search(neighbours_, peer.rank())) continue;
     if (peer.is_suspected()) {
-      hang_up(peer);
+      if (is_short || !is_wanted(peer)) hang_up(peer);
     } else if (!link.retiring && link.synced &&
                (!has_output(peer) ||
                 (connector.is_exhausted() && link.attached_at < had_its_turn))) {

@@ -87,12 +87,12 @@ class Links {
   Engine& engine_;
   const std::vector<Rank> neighbours_;
   absl::flat_hash_map<Token, Peer*> by_token_;
-  List<Peer, &Peer::linked> linked_;  ///< Least recently used first.
-  List<Peer, &Peer::active> active_;  ///< Those that the next tick must look at.
+  List<Link, &Link::linked> linked_;  ///< Least recently used first.
+  List<Link, &Link::active> active_;  ///< Those that the next tick must look at.
   List<Peer, &Peer::dirty> dirty_;
   List<Peer, &Peer::dirty> flushing_;
   Peer* in_service_ = nullptr;  ///< Frames to or from it may be in the buffers.
-  List<Peer, &Peer::holding_confirms> holding_confirms_;
+  List<Link, &Link::holding_confirms> holding_confirms_;
   std::uint32_t retiring_ = 0;
   std::size_t bytes_read_ = 0;  ///< In this turn.
   std::atomic<bool> a_lane_was_used_{false};

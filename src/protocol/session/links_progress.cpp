@@ -42,14 +42,14 @@ void Links::handle_tick() {
   recall_used_lanes();
   // Giving up one peer closes only its own connection.
   for (auto next = active_.begin(); next != active_.end();) {
-    Peer& peer = *next++;
+    Peer& peer = (next++)->peer;
     acknowledge_in_time(peer);
     report_signs_of_life(peer);
     check_progress(peer);
     const Link* const link = peer.link.get();
     if (link != nullptr &&
         std::min({link->waiting_since, link->unreported_since, link->lane_held_since}) == never) {
-      peer.active.unlink();
+      peer.link->active.unlink();
     }
   }
 }

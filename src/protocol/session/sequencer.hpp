@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <vector>
 
-#include "protocol/session/tail_probe.hpp"
 #include "wire/frame.hpp"
 
 namespace landfall::protocol {
@@ -25,7 +24,6 @@ struct Sequencer {
   std::uint64_t reported = 0;  ///< The last value of `received` that the peer was told.
   std::vector<wire::Frame> unsent;
   std::vector<Numbered> unacknowledged;
-  TailProbe tail_probe;
 
   /// Whether the peer may still lack something.
   [[nodiscard]] bool unsettled() const { return acknowledged < sent || !unsent.empty(); }

@@ -1,10 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "protocol/base/config.hpp"
-#include "protocol/base/operation.hpp"
 #include "protocol/base/stall_timer.hpp"
 
 namespace landfall::protocol {
@@ -16,37 +16,40 @@ namespace landfall::protocol {
 class StreamStall {
  public:
   /// Nothing is owed, or the wait is for the other application.
-  void clear() { *this = {}; }
+  void clear() {
+    owed_since_ = never;
+    trouble_.reset();
+  }
   void note_owed(Time now) { owed_since_ = std::min(owed_since_, now); }
   void note_progress(Time now);
   void note_fault(const Fault& fault, std::string_view why, Time now, const Config& config);
   /// The connection leaves bytes unanswered. That becomes a fault if another takes its place.
-  void set_overdue(std::optional<Fault> fault) {
-    overdue_ = fault;
-    if (fault) timer_.note_trouble(fault->happened_at);
-  }
+  void set_overdue(std::optional<Fault> fault);
   /// Its last round trip began at `asked_at`. It has overtaken only what was waiting before its
   /// first.
-  void note_new_connection(Time asked_at, Time now, const Config& config) {
-    if (overdue_ && overdue_->happened_at < asked_at - (now - asked_at))
-      note_fault(*overdue_, overtaken, now, config);
-    overdue_.reset();
-  }
+  void note_new_connection(Time asked_at, Time now, const Config& config);
   /// For each tick with something owed. Returns whether the peer is to be given up.
   bool review(Time now, Time silent_since, const Config& config);
 
-  [[nodiscard]] Duration patience(const Config& config) const { return timer_.patience(config); }
-  [[nodiscard]] bool has_faults() const { return timer_.faults() > 0; }
-  [[nodiscard]] bool is_idle() const { return owed_since_ == never && !timer_.is_running(); }
-  [[nodiscard]] Time started_at() const { return timer_.started_at(); }
+  [[nodiscard]] Duration patience(const Config& config) const { return timer().patience(config); }
+  [[nodiscard]] bool has_faults() const { return timer().faults() > 0; }
+  [[nodiscard]] bool is_idle() const { return owed_since_ == never && !trouble_; }
+  [[nodiscard]] Time started_at() const { return timer().started_at(); }
   [[nodiscard]] std::string describe(Time now) const;
 
  private:
-  StallTimer timer_;
+  struct Trouble {
+    StallTimer timer;
+    Time progress_at = never;  ///< The one that has not yet stopped the timer.
+    std::optional<Fault> overdue;
+    std::string last_fault;
+  };
+
+  Trouble& trouble() { return *(trouble_ ? trouble_ : trouble_ = std::make_unique<Trouble>()); }
+  [[nodiscard]] StallTimer timer() const { return trouble_ ? trouble_->timer : StallTimer(); }
+
   Time owed_since_ = never;
-  Time progress_at_ = never;  ///< The one that has not yet stopped the timer.
-  std::optional<Fault> overdue_;
-  CauseRef last_fault_;
+  std::unique_ptr<Trouble> trouble_;  ///< Only while the timer runs, so most peers have none.
 };
 
 }  // namespace landfall::protocol

@@ -1,0 +1,26 @@
+# Slowness was taken for a fault
+
+**Found by** `DenseStart.OnTwoCoresLosesNobody`, which failed in half of its runs on some hosts.
+
+**How it showed.** Healthy ranks lost each other with "the handshake was not answered, although a later call was", "the
+connection could not be written to" or "handshakes get through, but data does not". The host of this work passed on two
+cores, so the same 256 ranks were run on one, with a log of every dial, fault and loss. The old code failed all 9 such runs.
+
+**Causes and fixes.** My first guess was that three false faults had added up. Nearly all losses had only one.
+
+| Cause | Fix |
+|---|---|
+| One fault and a long silence lose a peer. But "silence" was how long it had been *suspected*, and among busy hosts every proof is over 2.5 s old when it comes | Any newer proof ends the suspicion, and a new one begins |
+| A rank hung up on a suspect's connection as idle, although it had frames for it | Only if it is not wanted, or sockets are short |
+| The other end's write then failed, and a tick called that a fault before the `hang_up` had been read | A close is left for reading to find |
+| The next connection counted as having overtaken the one that was closed on purpose | It does not |
+| A turn serves 24 ready sockets in order, but the listener takes 32 callers in one. So a rival's challenge passed the answer to its first dial by up to 9 s | With slow callers about, a challenge joins the back of the ready sockets |
+| A turn made 128 dials, which took seconds, and the process did not vouch for itself meanwhile. Every pair dialled both ways | 8 dials in a turn, and each step of a handshake vouches |
+| Every rank searched for survivors among suspects whose proofs were only late, which made them later | It searches only among those whose proofs have stopped |
+
+Sending the busy signal to a caller that has been silent for 15 s was tried too, and taken out: it told strangers more
+than a challenge, and was not the cause of any loss.
+
+**Tests.** `DenseStart` itself, and `FailureDetectorTest.BeginsASuspicionAnewWithEachProofThatComesLate`.
+
+**Cost.** A rank that dials 128 peers at once takes 16 turns over it. On two cores the test took 20 to 24 s, against 22 to 24 s before.
