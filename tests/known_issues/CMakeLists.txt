@@ -9,3 +9,10 @@ target_sources(known_issues_tests PRIVATE
   ../bootstrap/host.cpp ../bootstrap/joining.cpp
   ../cluster/proxy.cpp ../cluster/resources.cpp ../cluster/traffic.cpp
   ../sim/scripts/script.cpp)
+
+# Whole programs that the tests start. They are no part of the test program.
+file(GLOB programs CONFIGURE_DEPENDS programs/*.cpp)
+set_source_files_properties(${programs} PROPERTIES HEADER_FILE_ONLY ON)
+add_subdirectory(programs)
+target_compile_definitions(known_issues_tests PRIVATE
+  PROGRAMS_FOLDER="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")

@@ -1,0 +1,181 @@
+// Correct uses of the OpenMP adapter on two ranks. The argument names one.
+
+#include "landfall/adapters/openmp.hpp"
+
+#include <cstdlib>
+#include <map>
+#include <string_view>
+#include <vector>
+
+#include "landfall/landfall.hpp"
+
+namespace {
+
+using landfall::Node;
+using landfall::Tag;
+using landfall::openmp::Admission;
+using landfall::openmp::Throttle;
+using landfall::openmp::Transfer;
+
+struct Block {
+  std::vector<long> values = std::vector<long>(512);
+  Transfer transfer;
+
+  [[nodiscard]] long last() const { return transfer.completion().ok() ? values.back() : 0; }
+};
+
+const std::vector<long> ones(512, 1);
+
+void post_receives(const Node& node, std::vector<Block>& blocks) {
+  for (Tag tag = 0; tag < blocks.size(); ++tag) {
+    node.receive(1 - node.rank(), tag, blocks[tag].values, blocks[tag].transfer.callback());
+  }
+}
+
+void post_sends(const Node& node, Tag count) {
+  for (Tag tag = 0; tag < count; ++tag) node.send(1 - node.rank(), tag, ones, {});
+}
+
+void make_receive_task(Block* block, Admission admitted) {
+  omp_event_handle_t event{};
+#pragma omp task detach(event) depend(out : *block)
+  block->transfer.fulfil_when_done(event, admitted);
+}
+
+void make_send_task(const Node* node, Tag tag, Transfer* sending, Admission admitted) {
+  omp_event_handle_t event{};
+#pragma omp task detach(event)
+  {
+    node->send(1 - node->rank(), tag, ones, sending->callback());
+    sending->fulfil_when_done(event, admitted);
+  }
+}
+
+/// A halo exchange whose consumer is not deferred.
+bool wait_on_a_dependence(const Node& node, Tag steps) {
+  std::vector<Block> halos(steps);
+  std::vector<Transfer> sends(steps);
+  post_receives(node, halos);
+  long sum = 0;
+#pragma omp parallel
+#pragma omp single
+  {
+    Throttle throttle;
+    for (Tag step = 0; step < steps; ++step) {
+      Block* const halo = &halos[step];
+      const auto admitted = throttle.admit(3);
+      make_send_task(&node, step, &sends[step], admitted);
+      make_receive_task(halo, admitted);
+#pragma omp task depend(in : *halo) shared(sum) if (false)
+      sum += halo->last();
+    }
+  }
+  return sum == static_cast<long>(steps);
+}
+
+bool make_more_tasks_than_admitted(const Node& node) {
+  std::vector<Block> halo(1);
+  post_receives(node, halo);
+  Transfer sending;
+  std::atomic<int> others = 0;
+#pragma omp parallel
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit(2);
+    make_send_task(&node, 0, &sending, admitted);
+    for (int i = 0; i < 100; ++i) {
+#pragma omp task shared(others)
+      ++others;
+    }
+    make_receive_task(halo.data(), admitted);
+  }
+  return halo.front().last() == 1 && others == 100;
+}
+
+/// Blocks arrive while an earlier one's consumer waits for its own subtasks.
+bool use_a_taskloop(const Node& node) {
+  std::vector<Block> blocks(200);
+  std::vector<Transfer> sends(blocks.size());
+  post_receives(node, blocks);
+  std::atomic<long> sum = 0;
+#pragma omp parallel
+#pragma omp single
+  {
+    Throttle throttle;
+    for (Tag tag = 0; tag < blocks.size(); ++tag) {
+      Block* const block = &blocks[tag];
+      const auto admitted = throttle.admit(3);
+      make_send_task(&node, tag, &sends[tag], admitted);
+      make_receive_task(block, admitted);
+#pragma omp task depend(in : *block) shared(sum)
+#pragma omp taskloop grainsize(1) shared(sum)
+      for (int part = 0; part < 16; ++part) {
+        std::this_thread::sleep_for(std::chrono::microseconds(20));
+        sum += block->last();
+      }
+    }
+  }
+  return sum == 16 * std::ssize(blocks);
+}
+
+bool throttle_inside_a_reduction(const Node& node) {
+  std::vector<Block> blocks(20);
+  post_receives(node, blocks);
+  post_sends(node, blocks.size());
+  long sum = 0;
+#pragma omp parallel
+#pragma omp single
+#pragma omp taskgroup task_reduction(+ : sum)
+  {
+    Throttle throttle;
+    for (std::size_t i = 0; i < blocks.size(); ++i) {
+      Block* const block = &blocks[i];
+      make_receive_task(block, throttle.admit(2));
+#pragma omp task depend(in : *block) in_reduction(+ : sum)
+      sum += block->last();
+    }
+  }
+  return sum == std::ssize(blocks);
+}
+
+/// Rank 1 ends without closing its node, and rank 0 gives up its remaining tasks.
+bool cancel_after_a_death(const Node& node) {
+  std::vector<Block> blocks(200);
+  if (node.rank() == 0) post_receives(node, blocks);
+  landfall::block_on([&](auto then) { node.barrier(std::move(then)); });
+  if (node.rank() == 1) std::_Exit(0);
+#pragma omp parallel
+#pragma omp single
+  {
+    Throttle throttle;
+#pragma omp taskgroup
+    for (std::size_t i = 0; i < blocks.size(); ++i) {
+      Block* const block = &blocks[i];
+      make_receive_task(block, throttle.admit(2));
+#pragma omp task depend(in : *block)
+      if (!block->transfer.completion().ok()) {
+#pragma omp cancel taskgroup
+      }
+    }
+  }
+  landfall::block_on([&](auto then) { node.drain(std::move(then)); });
+  return true;
+}
+
+}  // namespace
+
+int main(int /*argc*/, char** argv) {
+  const std::map<std::string_view, bool (*)(const Node&)> uses{
+      {"dependence", [](const Node& node) { return wait_on_a_dependence(node, 20); }},
+      {"many-dependences", [](const Node& node) { return wait_on_a_dependence(node, 20'000); }},
+      {"unadmitted", make_more_tasks_than_admitted},
+      {"taskloop", use_a_taskloop},
+      {"reduction", throttle_inside_a_reduction},
+      {"cancel", cancel_after_a_death}};
+  landfall::ThreadPool pool(1, landfall::WorkerClass::normal);
+  const Node node = Node::join(landfall::Options::from_environment(), pool);
+  const bool is_right = uses.at(argv[1])(node);
+  landfall::block_on([&](auto then) { node.drain(std::move(then)); });
+  return is_right ? 0 : 1;
+}

@@ -1,0 +1,86 @@
+// Correct programs that hang, abort or get reports under a task runtime or a sanitizer.
+
+#include <fmt/format.h>
+
+#include "tests/known_issues/steps.hpp"
+
+namespace landfall::test {
+namespace {
+
+constexpr const char* crash = "ended by SIG(SEGV|ABRT)";
+
+/// Empty if all ranks exit with 0. It does not wait for the others once one has failed.
+std::string await_end(launch::LocalJob& job, std::chrono::seconds limit) {
+  const auto ranks = ranks_between(0, job.size());
+  const auto has_ended = [&](Rank rank) { return job.wait(rank).has_value(); };
+  const auto has_failed = [&](Rank rank) { return has_ended(rank) && !job.wait(rank)->ok(); };
+  const auto is_over = [&] {
+    return std::ranges::all_of(ranks, has_ended) || std::ranges::any_of(ranks, has_failed);
+  };
+  if (!eventually(is_over, limit)) return "the job hangs";
+  std::string trouble;
+  for (const Rank rank : ranks) {
+    if (!has_failed(rank)) continue;
+    trouble +=
+        fmt::format("rank {} {}: {:.600}\n", rank, job.wait(rank)->describe(), job.errors(rank));
+  }
+  return trouble;
+}
+
+/// Runs one of `programs/` as each rank, and expects all to exit with 0 within `limit`.
+void expect_clean_run(const std::string& symptom, launch::JobSpec spec,
+                      std::chrono::seconds limit = 5s) {
+  std::string& program = spec.command.front();
+  program = PROGRAMS_FOLDER "/known_" + program;
+  if (!std::filesystem::exists(program)) GTEST_SKIP() << "needs the runtime of " << program;
+  spec.output = launch::Output::captured;
+  spec.environment.emplace("OMP_WAIT_POLICY", "passive");
+  spec.environment.emplace("TSAN_OPTIONS", "halt_on_error=1");
+  launch::LocalJob job(std::move(spec));
+  const std::string trouble = await_end(job, limit);
+  const KnownIssue issue(symptom);
+  EXPECT_TRUE(trouble.empty()) << trouble;
+}
+
+launch::JobSpec openmp(const char* runtime, const char* use, unsigned threads) {
+  return {
+      .ranks = 2,
+      .command = {runtime, use},
+      .environment = {{"OMP_NUM_THREADS", std::to_string(threads)}, {"OMP_CANCELLATION", "true"}}};
+}
+
+TEST(LibgompTeamOfOne, WaitsOnAReceivesDependenceAfterASend) {
+  expect_clean_run("hangs", openmp("libgomp", "dependence", 1));
+}
+
+TEST(LibgompTeamOfOne, CopesWithMoreTasksThanWereAdmitted) {
+  expect_clean_run("hangs", openmp("libgomp", "unadmitted", 1));
+}
+
+TEST(LibompTeamOfOne, RunsATaskloopWhileBlocksArrive) {
+  expect_clean_run("hangs", openmp("libomp", "taskloop", 1));
+}
+
+TEST(LibompTeamOfOne, AllowsAThrottleInsideATaskReduction) {
+  expect_clean_run(crash, openmp("libomp", "reduction", 1), patience);
+}
+
+TEST(Libomp, LeavesATaskgroupThatIsCancelledAfterAPeersDeath) {
+  expect_clean_run("hangs", openmp("libomp", "cancel", 2), 12s);
+}
+
+/// The runtime damages its own memory, so it crashes in many ways.
+TEST(Libomp, RunsUndeferredTasksThatWaitForTransfers) {
+  expect_clean_run("ended by SIG|hangs", openmp("libomp", "many-dependences", 4), 20s);
+}
+
+TEST(OneTbb, AllowsExitFromACallback) {
+  expect_clean_run(crash, {.command = {"onetbb"}}, patience);
+}
+
+TEST(ThreadSanitizer, ReportsNothingInACorrectProgram) {
+  expect_clean_run("WARNING: ThreadSanitizer", {.ranks = 2, .command = {"sanitized"}}, patience);
+}
+
+}  // namespace
+}  // namespace landfall::test
