@@ -15,4 +15,5 @@ file(GLOB programs CONFIGURE_DEPENDS programs/*.cpp)
 set_source_files_properties(${programs} PROPERTIES HEADER_FILE_ONLY ON)
 add_subdirectory(programs)
 target_compile_definitions(known_issues_tests PRIVATE
-  PROGRAMS_FOLDER="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+  LANDFALL_COMMAND="$<TARGET_FILE:landfall_cli>" PROGRAMS_FOLDER="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+add_dependencies(known_issues_tests landfall_cli)

@@ -71,7 +71,7 @@ TEST(Libomp, LeavesATaskgroupThatIsCancelledAfterAPeersDeath) {
 
 /// The runtime damages its own memory, so it crashes in many ways.
 TEST(Libomp, RunsUndeferredTasksThatWaitForTransfers) {
-  expect_clean_run("ended by SIG|hangs", openmp("libomp", "many-dependences", 4), 20s);
+  expect_clean_run("ended by SIG|hangs", openmp("libomp", "many-dependences", 4), 5s);
 }
 
 TEST(OneTbb, AllowsExitFromACallback) {

@@ -129,8 +129,8 @@ bool throttle_inside_a_reduction(const Node& node) {
 #pragma omp taskgroup task_reduction(+ : sum)
   {
     Throttle throttle;
-    for (std::size_t i = 0; i < blocks.size(); ++i) {
-      Block* const block = &blocks[i];
+    for (Block& each : blocks) {
+      Block* const block = &each;
       make_receive_task(block, throttle.admit(2));
 #pragma omp task depend(in : *block) in_reduction(+ : sum)
       sum += block->last();
@@ -150,8 +150,8 @@ bool cancel_after_a_death(const Node& node) {
   {
     Throttle throttle;
 #pragma omp taskgroup
-    for (std::size_t i = 0; i < blocks.size(); ++i) {
-      Block* const block = &blocks[i];
+    for (Block& each : blocks) {
+      Block* const block = &each;
       make_receive_task(block, throttle.admit(2));
 #pragma omp task depend(in : *block)
       if (!block->transfer.completion().ok()) {

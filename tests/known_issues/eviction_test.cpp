@@ -1,0 +1,149 @@
+// Of the processes that claim one rank, the newest live one keeps it, and the others are told.
+
+#include <csignal>
+#include <thread>
+
+#include "tests/known_issues/steps.hpp"
+
+namespace landfall::test {
+namespace {
+
+/// Marks `name` when the node is told that it has been replaced.
+void mark_when_replaced(Scenario& job, const Node& node, const std::string& name) {
+  node.on_peer_event([&job, name](const PeerEvent& event) {
+    if (event.kind == PeerEvent::Kind::replaced) job.mark(name);
+  });
+}
+
+/// Rank 1 has two hosts: its own, which is on rank 0's side, and a spare one on rank 2's.
+class TwoSides : public testing::Test {
+ protected:
+  static constexpr Rank spare = 3;
+
+  /// Returns, in the director, once rank 1 has crashed and the sides are cut apart.
+  void start() {
+    job_.start_unjoined([&](Options options, ReadyQueue& queue) {
+      const bool is_spare = options.rank == spare;
+      if (is_spare) job_.await("vacant");
+      const bool is_replacement = job_.count("fault") > 0;
+      options.size = spare;
+      if (is_spare) options.rank = 1;
+      if (is_replacement) options.join_timeout = 10s;
+      const auto node = try_join(options, queue);
+      if (node && is_replacement) mark_when_replaced(job_, *node, "evicted");
+      if (node && options.rank == 0) {
+        node->on_peer_event([&](const PeerEvent& event) {
+          if (event.kind == PeerEvent::Kind::ready) job_.mark("met");
+        });
+      }
+      if (node) job_.mark("joined");
+      job_.linger("join ended");
+    });
+    job_.await("joined", 3);
+    job_.kill(1);
+    job_.cut_both_ways({0, 1}, {2, spare});
+  }
+
+  void heal_and_settle() {
+    job_.processes().heal();
+    std::this_thread::sleep_for(8s);
+  }
+
+  void TearDown() override { job_.kill({0, 2, spare}); }
+
+  Scenario job_{{.ranks = 4, .own_networks = true}};
+};
+
+TEST_F(TwoSides, LeaveTheRankToOneOfTwoReplacements) {
+  start();
+  job_.restart(1);
+  job_.mark("vacant");
+  job_.await("join ended", 5);
+  heal_and_settle();
+  job_.kill(1);
+  const KnownIssue issue("both replacements");
+  EXPECT_LT(job_.count("evicted"), 2U) << "both replacements were told that they are replaced";
+}
+
+TEST_F(TwoSides, LeaveTheRankToALiveReplacementRatherThanToDeadOnes) {
+  start();
+  for (const std::uint32_t died : {1, 2}) {
+    job_.restart(1);
+    eventually([&] { return job_.count("met") >= died; }, 5s);
+    job_.kill(1);
+  }
+  job_.mark("vacant");
+  job_.await("join ended", 4);
+  heal_and_settle();
+  const KnownIssue issue("only live process");
+  EXPECT_EQ(job_.count("evicted"), 0U)
+      << "the rank's only live process was told that it is replaced";
+}
+
+/// The processes of `rank` mark "old told" or "new told", by whether the mark "fault" came first.
+void start_and_listen(Scenario& job, Rank rank, bool last_rank_waits = false) {
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const bool is_old = job.count("fault") == 0;
+    if (last_rank_waits && options.rank == 2) job.await("fault");
+    const auto node = try_join(options, queue);
+    if (options.rank == rank && !node && is_old) job.mark("old told");
+    if (options.rank == rank && node)
+      mark_when_replaced(job, *node, is_old ? "old told" : "new told");
+    job.linger("joined");
+  });
+}
+
+TEST(Sleeper, FromTheFirstJoinDoesNotEvictItsReplacement) {
+  Scenario job({.ranks = 3, .configure = [](Options& options) { options.join_timeout = 30s; }});
+  start_and_listen(job, 1, true);
+  std::this_thread::sleep_for(2s);
+  job.stop(1);
+  job.await("joined", 2);
+  const launch::Process& old = job.processes().set_aside(1);
+  job.restart(1);
+  job.await("joined", 3);
+  old.signal(SIGCONT);
+  eventually([&] { return job.count("old told") + job.count("new told") > 0; }, 10s);
+  job.kill({0, 1, 2});
+  const KnownIssue issue("working replacement");
+  EXPECT_EQ(job.count("new told"), 0U) << "the working replacement was evicted";
+}
+
+TEST(Sleeper, IsToldOfItsReplacementAlthoughAllThatItKnewHaveRestarted) {
+  Scenario job({.ranks = 2});
+  start_and_listen(job, 1);
+  job.await("joined", 2);
+  job.stop(1);
+  const launch::Process& old = job.processes().set_aside(1);
+  job.restart(1);
+  job.await("joined", 3);
+  job.kill(0);
+  job.restart(0);
+  job.await("joined", 4);
+  old.signal(SIGCONT);
+  eventually([&] { return job.count("old told") > 0; }, 11s);
+  job.kill({0, 1});
+  const KnownIssue issue("never told");
+  EXPECT_EQ(job.count("old told"), 1U) << "the old process was never told";
+}
+
+TEST(Launcher, RestartsARankThatHasStopped) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    if (node.rank() == 1) {
+      if (node.generation() > 0) return job.mark("replaced");
+      job.mark("stopped process", getpid());
+      std::raise(SIGSTOP);
+      return;
+    }
+    EXPECT_THAT(receive(node, 1, never_sent, 0).wait(), FailedWith(ErrorCode::peer_lost));
+    if (eventually([&] { return job.count("replaced") > 0; }, 10s)) return;
+    const KnownIssue issue("not replaced");
+    ADD_FAILURE() << "the stopped rank was not replaced within 10 s of its loss";
+    ::kill(static_cast<pid_t>(job.count("stopped process")), SIGCONT);
+  });
+  EXPECT_EQ(job.processes().supervise(1), 0);
+}
+
+}  // namespace
+}  // namespace landfall::test
