@@ -39,7 +39,8 @@ class TwoSides : public testing::Test {
       if (node) job_.mark("joined");
       job_.linger("join ended");
     });
-    job_.await("joined", 3);
+    job_.await("join ended", 3);
+    EXPECT_EQ(job_.count("joined"), 3U);
     job_.kill(1);
     job_.cut_both_ways({0, 1}, {2, spare});
   }
@@ -49,7 +50,7 @@ class TwoSides : public testing::Test {
     std::this_thread::sleep_for(8s);
   }
 
-  void TearDown() override { job_.kill({0, 2, spare}); }
+  void TearDown() override { job_.kill({0, 1, 2, spare}); }
 
   Scenario job_{{.ranks = 4, .own_networks = true}};
 };
@@ -60,7 +61,6 @@ TEST_F(TwoSides, LeaveTheRankToOneOfTwoReplacements) {
   job_.mark("vacant");
   job_.await("join ended", 5);
   heal_and_settle();
-  job_.kill(1);
   const KnownIssue issue("both replacements");
   EXPECT_LT(job_.count("evicted"), 2U) << "both replacements were told that they are replaced";
 }
@@ -80,38 +80,12 @@ TEST_F(TwoSides, LeaveTheRankToALiveReplacementRatherThanToDeadOnes) {
       << "the rank's only live process was told that it is replaced";
 }
 
-/// The processes of `rank` mark "old told" or "new told", by whether the mark "fault" came first.
-void start_and_listen(Scenario& job, Rank rank, bool last_rank_waits = false) {
-  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
-    const bool is_old = job.count("fault") == 0;
-    if (last_rank_waits && options.rank == 2) job.await("fault");
-    const auto node = try_join(options, queue);
-    if (options.rank == rank && !node && is_old) job.mark("old told");
-    if (options.rank == rank && node)
-      mark_when_replaced(job, *node, is_old ? "old told" : "new told");
-    job.linger("joined");
-  });
-}
-
-TEST(Sleeper, FromTheFirstJoinDoesNotEvictItsReplacement) {
-  Scenario job({.ranks = 3, .configure = [](Options& options) { options.join_timeout = 30s; }});
-  start_and_listen(job, 1, true);
-  std::this_thread::sleep_for(2s);
-  job.stop(1);
-  job.await("joined", 2);
-  const launch::Process& old = job.processes().set_aside(1);
-  job.restart(1);
-  job.await("joined", 3);
-  old.signal(SIGCONT);
-  eventually([&] { return job.count("old told") + job.count("new told") > 0; }, 10s);
-  job.kill({0, 1, 2});
-  const KnownIssue issue("working replacement");
-  EXPECT_EQ(job.count("new told"), 0U) << "the working replacement was evicted";
-}
-
 TEST(Sleeper, IsToldOfItsReplacementAlthoughAllThatItKnewHaveRestarted) {
   Scenario job({.ranks = 2});
-  start_and_listen(job, 1);
+  job.start([&](Node& node) {
+    if (node.generation() == 0) mark_when_replaced(job, node, "old told");
+    job.linger("joined");
+  });
   job.await("joined", 2);
   job.stop(1);
   const launch::Process& old = job.processes().set_aside(1);

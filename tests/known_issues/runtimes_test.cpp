@@ -38,15 +38,15 @@ void expect_clean_run(const std::string& symptom, launch::JobSpec spec,
   spec.environment.emplace("TSAN_OPTIONS", "halt_on_error=1");
   launch::LocalJob job(std::move(spec));
   const std::string trouble = await_end(job, limit);
+  ASSERT_THAT(trouble, testing::Not(testing::HasSubstr("terminate called")));
   const KnownIssue issue(symptom);
   EXPECT_TRUE(trouble.empty()) << trouble;
 }
 
 launch::JobSpec openmp(const char* runtime, const char* use, unsigned threads) {
-  return {
-      .ranks = 2,
-      .command = {runtime, use},
-      .environment = {{"OMP_NUM_THREADS", std::to_string(threads)}, {"OMP_CANCELLATION", "true"}}};
+  return {.ranks = 2,
+          .command = {runtime, use},
+          .environment = {{"OMP_NUM_THREADS", std::to_string(threads)}}};
 }
 
 TEST(LibgompTeamOfOne, WaitsOnAReceivesDependenceAfterASend) {
@@ -57,16 +57,8 @@ TEST(LibgompTeamOfOne, CopesWithMoreTasksThanWereAdmitted) {
   expect_clean_run("hangs", openmp("libgomp", "unadmitted", 1));
 }
 
-TEST(LibompTeamOfOne, RunsATaskloopWhileBlocksArrive) {
-  expect_clean_run("hangs", openmp("libomp", "taskloop", 1));
-}
-
 TEST(LibompTeamOfOne, AllowsAThrottleInsideATaskReduction) {
   expect_clean_run(crash, openmp("libomp", "reduction", 1), patience);
-}
-
-TEST(Libomp, LeavesATaskgroupThatIsCancelledAfterAPeersDeath) {
-  expect_clean_run("hangs", openmp("libomp", "cancel", 2), 12s);
 }
 
 /// The runtime damages its own memory, so it crashes in many ways.

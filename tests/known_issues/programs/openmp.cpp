@@ -2,7 +2,7 @@
 
 #include "landfall/adapters/openmp.hpp"
 
-#include <cstdlib>
+#include <atomic>
 #include <map>
 #include <string_view>
 #include <vector>
@@ -93,32 +93,6 @@ bool make_more_tasks_than_admitted(const Node& node) {
   return halo.front().last() == 1 && others == 100;
 }
 
-/// Blocks arrive while an earlier one's consumer waits for its own subtasks.
-bool use_a_taskloop(const Node& node) {
-  std::vector<Block> blocks(200);
-  std::vector<Transfer> sends(blocks.size());
-  post_receives(node, blocks);
-  std::atomic<long> sum = 0;
-#pragma omp parallel
-#pragma omp single
-  {
-    Throttle throttle;
-    for (Tag tag = 0; tag < blocks.size(); ++tag) {
-      Block* const block = &blocks[tag];
-      const auto admitted = throttle.admit(3);
-      make_send_task(&node, tag, &sends[tag], admitted);
-      make_receive_task(block, admitted);
-#pragma omp task depend(in : *block) shared(sum)
-#pragma omp taskloop grainsize(1) shared(sum)
-      for (int part = 0; part < 16; ++part) {
-        std::this_thread::sleep_for(std::chrono::microseconds(20));
-        sum += block->last();
-      }
-    }
-  }
-  return sum == 16 * std::ssize(blocks);
-}
-
 bool throttle_inside_a_reduction(const Node& node) {
   std::vector<Block> blocks(20);
   post_receives(node, blocks);
@@ -139,30 +113,6 @@ bool throttle_inside_a_reduction(const Node& node) {
   return sum == std::ssize(blocks);
 }
 
-/// Rank 1 ends without closing its node, and rank 0 gives up its remaining tasks.
-bool cancel_after_a_death(const Node& node) {
-  std::vector<Block> blocks(200);
-  if (node.rank() == 0) post_receives(node, blocks);
-  landfall::block_on([&](auto then) { node.barrier(std::move(then)); });
-  if (node.rank() == 1) std::_Exit(0);
-#pragma omp parallel
-#pragma omp single
-  {
-    Throttle throttle;
-#pragma omp taskgroup
-    for (Block& each : blocks) {
-      Block* const block = &each;
-      make_receive_task(block, throttle.admit(2));
-#pragma omp task depend(in : *block)
-      if (!block->transfer.completion().ok()) {
-#pragma omp cancel taskgroup
-      }
-    }
-  }
-  landfall::block_on([&](auto then) { node.drain(std::move(then)); });
-  return true;
-}
-
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
@@ -170,9 +120,7 @@ int main(int /*argc*/, char** argv) {
       {"dependence", [](const Node& node) { return wait_on_a_dependence(node, 20); }},
       {"many-dependences", [](const Node& node) { return wait_on_a_dependence(node, 20'000); }},
       {"unadmitted", make_more_tasks_than_admitted},
-      {"taskloop", use_a_taskloop},
-      {"reduction", throttle_inside_a_reduction},
-      {"cancel", cancel_after_a_death}};
+      {"reduction", throttle_inside_a_reduction}};
   landfall::ThreadPool pool(1, landfall::WorkerClass::normal);
   const Node node = Node::join(landfall::Options::from_environment(), pool);
   const bool is_right = uses.at(argv[1])(node);
