@@ -21,7 +21,8 @@ class LANDFALL_API Node : public Channel {
 
   Node(Node&& other) noexcept;
   Node& operator=(Node&&) = delete;
-  /// Closes the node.
+  /// Closes the node. It waits for a peer-event handler that is running on another thread, and
+  /// none starts afterwards, so the handler may use the node.
   ~Node();
 
   /// 0 in the rank's first process, and higher in each replacement.

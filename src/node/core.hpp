@@ -10,6 +10,7 @@
 #include "net/control_loop.hpp"
 #include "node/buffers.hpp"
 #include "node/copy_budget.hpp"
+#include "node/handler_gate.hpp"
 
 namespace landfall::detail {
 
@@ -51,6 +52,7 @@ class Core : public std::enable_shared_from_this<Core> {
   /// Callbacks of `inspect` pile up behind long tasks, and usually write to the same place.
   const std::shared_ptr<ReadyQueue> inspections = OrderedQueue(*queue).shared_state();
   std::shared_ptr<void> collectives_state;
+  const std::shared_ptr<HandlerGate> handler_gate = std::make_shared<HandlerGate>();
   net::ControlLoop loop;
 
  private:

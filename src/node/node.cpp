@@ -24,7 +24,9 @@ Node::Node(std::shared_ptr<detail::Core> core) : Channel(std::move(core), 0) {}
 Node::Node(Node&& other) noexcept = default;
 
 Node::~Node() {
-  if (core_) close();
+  if (!core_) return;
+  close();
+  core_->handler_gate->shut();
 }
 
 std::uint32_t Node::generation() const { return core_->generation; }
@@ -34,6 +36,11 @@ void Node::barrier(Callback callback) const { collectives_->barrier(std::move(ca
 Collectives& Node::collectives() const { return *collectives_; }
 
 void Node::on_peer_event(PeerEventHandler handler) const {
+  if (handler) {
+    handler = [gate = core_->handler_gate, inner = std::move(handler)](const PeerEvent& event) {
+      gate->pass([&] { inner(event); });
+    };
+  }
   core_->command([handler = std::move(handler)](Engine& engine) mutable {
     engine.sessions().set_handler(std::move(handler));
   });

@@ -1,0 +1,61 @@
+// The manual's peer-event handler captures its node, and the queue outlives the node.
+
+#include <future>
+#include <latch>
+
+#include "tests/api/routes.hpp"
+
+namespace landfall::test {
+namespace {
+
+TEST(PeerEventHandler, OfTheManualIsNotCalledAfterItsNodeHasGone) {
+  std::latch last_task_ends(1);
+  std::atomic<int> calls = 0;
+  {
+    Nodes nodes(2);
+    nodes.pool(0).submit([&] { last_task_ends.wait(); });
+    const Node& node = nodes[0];
+    node.on_peer_event([&](const landfall::PeerEvent& event) {
+      ++calls;
+      if (event.kind == landfall::PeerEvent::Kind::ready) node.readmit(event.peer);
+    });
+    nodes.replace(1);
+    nodes.destroy(0);
+    last_task_ends.count_down();
+  }
+  EXPECT_EQ(calls, 0);
+}
+
+TEST(PeerEventHandler, ThatIsRunningHoldsUpTheEndOfItsNode) {
+  std::latch entered(1);
+  std::promise<void> destroyed;
+  std::future_status seen = std::future_status::ready;
+  {
+    Nodes nodes(2);
+    nodes[0].watch(1);
+    nodes[0].on_peer_event([&](const PeerEvent&) {
+      entered.count_down();
+      seen = destroyed.get_future().wait_for(std::chrono::milliseconds(500));
+    });
+    nodes.destroy(1);
+    entered.wait();
+    nodes.destroy(0);
+    destroyed.set_value();
+  }
+  EXPECT_EQ(seen, std::future_status::timeout);
+}
+
+TEST(PeerEventHandler, MayDestroyItsNode) {
+  Nodes nodes(2);
+  const Inbox<PeerEvent> events;
+  nodes[0].watch(1);
+  nodes[0].on_peer_event([&nodes, events](const PeerEvent& event) {
+    nodes.destroy(0);
+    events(event);
+  });
+  nodes.destroy(1);
+  EXPECT_EQ(events.next().kind, PeerEvent::Kind::left);
+}
+
+}  // namespace
+}  // namespace landfall::test
