@@ -106,6 +106,13 @@ TEST(GraphFile, ALabelDropsAndAddsNoTask) {
   }
 }
 
+TEST(GraphFile, InputsThatMayBeGroupedLikeTheTasksAreRefused) {
+  const std::string rows = "1,0,1,4 096,\n498,0,1,1,\n499,0,1,1,1 498\n1 498,0,1,1,1\n";
+  EXPECT_THAT(graph_of(rows).inputs(2), ElementsAre(0, 1));
+  EXPECT_THAT([&] { graph_of(rows + "7,0,1,1,1 498"); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("line 6: inputs \"1 498\" may hold")));
+}
+
 TEST(GraphFile, BadHeadersAreRefused) {
   const std::vector<std::pair<std::string, std::string>> cases{
       {"", "the file is empty"},

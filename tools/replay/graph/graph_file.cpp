@@ -13,6 +13,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "bootstrap/csv.hpp"
@@ -78,6 +79,14 @@ bool is_number(std::string_view text, char separator) {
   } catch (const std::invalid_argument&) {
     return false;
   }
+}
+
+/// Whether two of its words could be one number, as "1 498" could.
+bool has_group_of_three(std::string_view words) {
+  const std::vector<std::string> parts = absl::StrSplit(std::string(words), ' ');
+  return std::ranges::adjacent_find(parts, [](const std::string& first, const std::string& next) {
+           return first.size() <= 3 && next.size() == 3;
+         }) != parts.end();
 }
 
 /// A row that starts with a spreadsheet's #REF! or #### is damaged data, and must not be skipped.
@@ -150,6 +159,7 @@ class Parser {
     total_work_us_ += task.work_us;
     total_bytes_ += task.bytes;
     if (row_of(task.id)) refuse(csv_, fmt::format("task {} is on an earlier row too", task.id));
+    groups_with_spaces_ = groups_with_spaces_ || field(task_id).find(' ') != std::string_view::npos;
     read_inputs(task.id);
     if (task.id != graph_.size()) rows_by_id_.emplace(task.id, graph_.size());
     graph_.add(task, inputs_);
@@ -157,6 +167,11 @@ class Parser {
 
   void read_inputs(std::uint64_t consumer) {
     inputs_.clear();
+    if (groups_with_spaces_ && has_group_of_three(field(inputs))) {
+      refuse(csv_, fmt::format("inputs {} may hold thousands, since task numbers here are grouped "
+                               "with spaces: write all numbers in plain digits",
+                               shown(field(inputs))));
+    }
     for (std::string_view rest = field(inputs); !rest.empty();) {
       const std::string_view word(rest.begin(), std::ranges::find_if(rest, absl::ascii_isspace));
       rest.remove_prefix(std::min(word.size() + 1, rest.size()));
@@ -208,6 +223,7 @@ class Parser {
   Graph graph_;
   absl::flat_hash_map<std::uint64_t, Row> rows_by_id_;
   std::vector<Row> inputs_;
+  bool groups_with_spaces_ = false;
   std::uint64_t total_work_us_ = 0;
   std::uint64_t total_bytes_ = 0;
 };
