@@ -33,6 +33,14 @@ if(TARGET landfall::onetbb)
 endif()
 
 if(TARGET landfall::starpu)
+  # It finds Landfall itself in the test program.
+  add_library(starpu_library SHARED starpu_library.cpp)
+  target_include_directories(starpu_library PRIVATE
+    $<TARGET_PROPERTY:landfall::starpu,INTERFACE_INCLUDE_DIRECTORIES>)
+  set_target_properties(starpu_library PROPERTIES
+    CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
+  target_link_libraries(starpu_tests PRIVATE starpu_library)
+
   add_executable(starpu_restart starpu_restart.cpp)
   target_link_libraries(starpu_restart PRIVATE landfall::starpu GTest::gtest_main)
   add_test(NAME adapter.starpu.restart

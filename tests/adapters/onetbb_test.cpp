@@ -2,6 +2,7 @@
 
 #include <oneapi/tbb/global_control.h>
 #include <oneapi/tbb/parallel_for.h>
+#include <oneapi/tbb/task.h>
 
 #include <future>
 #include <latch>
@@ -205,6 +206,61 @@ TEST_F(OneTbb, CancellingTheUsersTasksDropsNoCallback) {
       onetbb::ArenaQueue queue(*arena);
       submit(queue, [&] { ran = true; });
     });
+  });
+  EXPECT_TRUE(ran);
+}
+
+TEST_F(OneTbb, ACallbackThatCancelsItsContextAffectsNoOther) {
+  std::atomic<int> iterations = 0;
+  {
+    onetbb::ArenaQueue queue(*arena);
+    for (int round = 0; round < 20; ++round) {
+      submit(queue, [] { tbb::task::current_context()->cancel_group_execution(); });
+      submit(queue, [&] { tbb::parallel_for(0, 100, [&](int) { ++iterations; }); });
+    }
+  }
+  EXPECT_EQ(iterations, 20 * 100);
+}
+
+TEST_F(OneTbb, DestructorRunsWhatIsQueuedAfterCallbacksWereSuspended) {
+  constexpr int suspended = 2000;
+  std::atomic<int> late = 0;
+  {
+    onetbb::ArenaQueue queue(*arena);
+    arena->execute([&] {
+      tbb::flow::graph graph;
+      for (int job = 0; job < suspended; ++job) {
+        graph.reserve_wait();
+        submit(queue, [&] {
+          tbb::task::suspend([&](tbb::task::suspend_point point) {
+            submit(queue, [point] { tbb::task::resume(point); });
+          });
+          graph.release_wait();
+        });
+      }
+      graph.wait_for_all();
+    });
+    for (int job = 0; job < 8; ++job) {
+      submit(queue, [&] {
+        std::this_thread::sleep_for(std::chrono::milliseconds(20));
+        ++late;
+      });
+    }
+  }
+  EXPECT_EQ(late, 8);
+}
+
+TEST_F(OneTbb, ACallbackRunsWhileEveryThreadHasTasksOfItsOwn) {
+  std::atomic<bool> ran = false;
+  std::atomic<int> steps = 0;
+  tbb::task_group chains;
+  const std::function<void()> step = [&] {
+    if (++steps == 10'000) submit(node->ready_queue(), [&] { ran = true; });
+    if (!ran) chains.run(step);
+  };
+  arena->execute([&] {
+    for (int chain = 0; chain < 16; ++chain) chains.run(step);
+    chains.wait();
   });
   EXPECT_TRUE(ran);
 }

@@ -422,6 +422,17 @@ TEST_F(OpenMp, AnUnfinishedTransferDoesNotReportSuccess) {
   EXPECT_TRUE(receives[0].completion().ok());
 }
 
+// As when its task is cancelled.
+TEST_F(OpenMp, ATransferWhoseOperationHasNotEndedShowsNoEarlierSuccess) {
+  Transfer transfer;
+  EXPECT_FALSE(transfer.completion().ok());
+  EXPECT_NE(transfer.completion().delivery, Delivery::delivered);
+  transfer.callback()({});
+  EXPECT_TRUE(transfer.completion().ok());
+  const Callback next = transfer.callback();
+  EXPECT_FALSE(transfer.completion().ok());
+}
+
 TEST_F(OpenMp, WorkersAreLoweredOnlyWhenAsked) {
   const auto lowered_threads = [] {
     int count = 0;

@@ -10,6 +10,9 @@ extern "C" {  // StarPU 1.3 leaves this out of one header.
 
 #include "two_ranks.hpp"
 
+void send_from_library(const landfall::Channel& channel, landfall::Rank destination,
+                       starpu_data_handle_t handle);
+
 namespace landfall::test {
 namespace {
 
@@ -170,6 +173,54 @@ TEST_F(StarPu, ABusyHandleHoldsUpNoReceiveFromAnotherSource) {
   unregister_all();
   EXPECT_EQ(inbox[0], block_for(0));
   EXPECT_EQ(inbox[1], block_for(1));
+}
+
+TEST_F(StarPu, ASendFromASharedLibraryKeepsItsPlace) {
+  starpu_data_handle_t busy = vector_of(outbox[0] = block_for(0));
+  std::promise<void> release = occupy(busy);
+  starpu::send(channel, peer, 0, busy);
+  send_from_library(channel, peer, vector_of(outbox[1] = block_for(1)));
+  for (const Tag number : {0, 1}) starpu::receive(channel, peer, 0, vector_of(inbox[number]));
+  barrier();
+  release.set_value();
+  unregister_all();
+  EXPECT_EQ(inbox[0], block_for(0));
+  EXPECT_EQ(inbox[1], block_for(1));
+}
+
+TEST_F(StarPu, ABusyHandleHoldsUpNoSendOfAnotherNode) {
+  ThreadPool pool(1, WorkerClass::normal);
+  const Node first = Node::join({}, pool);
+  const Node second = Node::join({}, pool);
+  starpu_data_handle_t busy = vector_of(outbox[0] = block_for(0));
+  std::promise<void> release = occupy(busy);
+  starpu::send(first, 0, 0, busy);
+  starpu::send(second, 0, 0, vector_of(outbox[1] = block_for(1)));
+  block_on_success([&](Callback done) { second.receive(0, 0, inbox[1], std::move(done)); });
+  release.set_value();
+  block_on_success([&](Callback done) { first.receive(0, 0, inbox[0], std::move(done)); });
+  unregister_all();
+  EXPECT_EQ(inbox[0], block_for(0));
+  EXPECT_EQ(inbox[1], block_for(1));
+}
+
+TEST_F(StarPu, TwoThreadsMaySendOneHandleOnOneTag) {
+  constexpr Tag count = 4000;
+  starpu_data_handle_t counter = vector_of(outbox[0]);
+  for (Tag number = 0; number < count; ++number) channel.receive(peer, 0, inbox[number], {});
+  const auto count_and_send = [&] {
+    for (Tag step = 0; step < count / 2; ++step) {
+      submit(counter, STARPU_RW, [&] { ++outbox[0][0]; });
+      starpu::send(channel, peer, 0, counter);
+    }
+  };
+  std::jthread other(count_and_send);
+  count_and_send();
+  other.join();
+  block_on_success([](Callback done) { node->drain(std::move(done)); });
+  unregister_all();
+  EXPECT_TRUE(std::is_sorted(inbox.begin(), inbox.begin() + count));
+  EXPECT_EQ(inbox[count - 1][0], count);
 }
 
 TEST_F(StarPu, DataWhoseHomeIsADiskTravels) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <oneapi/tbb/global_control.h>
+#include <oneapi/tbb/task.h>
 #include <oneapi/tbb/task_arena.h>
 #include <oneapi/tbb/task_group.h>
 #include <oneapi/tbb/task_scheduler_observer.h>
@@ -8,6 +9,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -61,11 +63,14 @@ class ArenaTasks final : public ReadyQueue, private Job {
   [[nodiscard]] unsigned worker_count() const noexcept override { return worker_count_; }
 
   /// Whether the calling thread is inside one of these tasks.
-  [[nodiscard]] bool is_running_here() const {
-    for (const Running* task = innermost_; task != nullptr; task = task->outer) {
-      if (task->tasks == this) return true;
-    }
-    return false;
+  [[nodiscard]] bool is_running_here() {
+    const std::lock_guard lock(mutex_);
+    if (busy_seats_.empty()) return false;
+    // A job that was suspended may have gone on elsewhere, and its first thread may have left.
+    const tbb::task_group_context* const current = tbb::task::current_context();
+    return current != nullptr && std::ranges::any_of(busy_seats_, [&](const Seat& seat) {
+             return &seat.context == current || seat.thread == std::this_thread::get_id();
+           });
   }
 
   /// Runs what is queued, and then stops using the arena.
@@ -93,9 +98,12 @@ class ArenaTasks final : public ReadyQueue, private Job {
   }
 
  private:
-  struct Running {
-    const ArenaTasks* tasks;
-    const Running* outer;
+  /// Where one job runs. A job may cancel its current context, which must reach no other job. Seats
+  /// are kept, since a task group that a job starts refers to that context for as long as it lives.
+  struct Seat {
+    tbb::task_group_context context{tbb::task_group_context::isolated};
+    tbb::task_group group{context};
+    std::thread::id thread;
   };
 
   /// oneTBB's public interface makes critical tasks only in flow graphs, with these same calls.
@@ -145,23 +153,25 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   /// Leaves the rest to other tasks, so that a slow callback holds up no other.
   void run_next() {
-    std::unique_lock lock(waiting_mutex_);
+    std::unique_lock lock(mutex_);
     waiting_.append(incoming_.take());
     Job* const job = waiting_.pop();
-    const bool has_more = !waiting_.empty();
-    lock.unlock();
     if (job == nullptr) return;
+    const bool has_more = !waiting_.empty();
+    if (free_seats_.empty()) free_seats_.emplace_back();
+    const auto seat = free_seats_.begin();
+    busy_seats_.splice(busy_seats_.end(), free_seats_, seat);
+    seat->thread = std::this_thread::get_id();
+    lock.unlock();
+
     if (has_more) {
       tasks_.run([this] { run_next(); });
       if (!enqueued_.exchange(true)) tbb::this_task_arena::enqueue(enqueued_runner());
     }
-    const Running running{this, innermost_};
-    innermost_ = &running;
-    job->run();
-    innermost_ = running.outer;
+    seat->group.run_and_wait([job] { job->run(); });  // It resets the context afterwards.
+    lock.lock();
+    free_seats_.splice(free_seats_.begin(), busy_seats_, seat);
   }
-
-  static inline thread_local const Running* innermost_ = nullptr;
 
   Signal signal_{*this};
   tbb::task_arena& arena_;
@@ -171,8 +181,10 @@ class ArenaTasks final : public ReadyQueue, private Job {
       tbb::task_group_context::default_traits | tbb::task_group_context::concurrent_wait};
   tbb::task_group tasks_{context_};
   JobStack incoming_;
-  std::mutex waiting_mutex_;  // Only the arena's threads take it.
+  std::mutex mutex_;  // For the next three. No pusher takes it.
   Batch waiting_;
+  std::list<Seat> free_seats_;
+  std::list<Seat> busy_seats_;
   std::atomic<bool> wake_due_{false};
   std::atomic<bool> enqueued_{false};
   std::atomic<bool> signalled_{false};

@@ -37,8 +37,13 @@ class Transfer {
  public:
   /// For the operation. The transfer must stay where it is until its task has completed.
   [[nodiscard]] Callback callback() {
+    has_result_ = false;
+    // If the last operation's task was cancelled, that one must not release this one's task.
+    Party stale = Party::operation;
+    first_.compare_exchange_strong(stale, Party::nobody);
     return [this](Completion done) {
       completion_ = std::move(done);
+      has_result_ = true;
       meet(Party::operation);
     };
   }
@@ -51,11 +56,13 @@ class Transfer {
     meet(Party::task);
   }
 
-  /// For the dependent tasks. They run after a failure too, so they have to look.
+  /// For the dependent tasks. They run after a failure too, so they have to look. It is an error
+  /// until the operation that was last given `callback()` has ended, and if there was none.
   [[nodiscard]] const Completion& completion() const {
     static const Completion too_soon{
-        {ErrorCode::invalid_argument, "a task ran before the transfer that it needs had ended"}};
-    return first_ == Party::task ? too_soon : completion_;
+        .error = {ErrorCode::invalid_argument, "the transfer has not ended, or was never started"},
+        .delivery = Delivery::unknown};
+    return has_result_ && first_ != Party::task ? completion_ : too_soon;
   }
 
  private:
@@ -70,6 +77,7 @@ class Transfer {
   Completion completion_;
   omp_event_handle_t event_{};
   detail::Fulfiller fulfil_;
+  std::atomic<bool> has_result_{false};
   std::atomic<Party> first_{Party::nobody};
 };
 

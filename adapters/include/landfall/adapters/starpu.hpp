@@ -39,8 +39,6 @@ std::vector<Buffer> pieces_of(starpu_data_handle_t handle) {
   return {Buffer(first, starpu_data_get_size(handle))};
 }
 
-/// Runs `post` once the tasks submitted so far allow the lane's mode of access. It names main
-/// memory, since a plain acquire brings the data to its home, which may be a disk or a GPU.
 inline void acquire(starpu_data_handle_t handle, const Lane& lane, const Sources& peers,
                     Function<void()> post) {
   const auto layout = starpu_data_get_interface_id(handle);
@@ -49,10 +47,7 @@ inline void acquire(starpu_data_handle_t handle, const Lane& lane, const Sources
     throw Exception(ErrorCode::invalid_argument,
                     "only StarPU variables, vectors and matrices can be transferred");
   }
-  starpu_data_acquire_on_node_cb(
-      handle, STARPU_MAIN_RAM, lane.mode,
-      [](void* turn) { static_cast<Turn*>(turn)->note_handle_ready(); },
-      &Turn::take(lane, peers, std::move(post)));
+  Turn::await(handle, lane, peers, std::move(post));
 }
 
 inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
@@ -83,7 +78,7 @@ inline void receive(const Channel& channel, const Sources& sources, Tag tag,
                     starpu_data_handle_t handle, Callback callback = {},
                     std::int32_t priority = 0) {
   Callback release = channel.defer_post(detail::then_release(handle, std::move(callback)));
-  detail::acquire(handle, {STARPU_W, channel.rank(), channel.id(), tag}, sources,
+  detail::acquire(handle, {STARPU_W, detail::node_of(channel), channel.id(), tag}, sources,
                   [=, release = std::move(release)]() mutable {
                     channel.receive_scatter(sources, tag, detail::pieces_of<MutableBuffer>(handle),
                                             std::move(release), {.priority = priority});
@@ -94,7 +89,7 @@ inline void receive(const Channel& channel, const Sources& sources, Tag tag,
 inline void send(const Channel& channel, Rank destination, Tag tag, starpu_data_handle_t handle,
                  Callback callback = {}, std::int32_t priority = 0) {
   Callback release = channel.defer_post(detail::then_release(handle, std::move(callback)));
-  detail::acquire(handle, {STARPU_R, channel.rank(), channel.id(), tag}, destination,
+  detail::acquire(handle, {STARPU_R, detail::node_of(channel), channel.id(), tag}, destination,
                   [=, release = std::move(release)]() mutable {
                     channel.send_gather(destination, tag, detail::pieces_of<ConstBuffer>(handle),
                                         std::move(release), {.priority = priority});

@@ -12,20 +12,27 @@
 #include <utility>
 #include <vector>
 
-#include "landfall/function.hpp"
-#include "landfall/sources.hpp"
+#include "landfall/channel.hpp"
 
 namespace landfall::starpu::detail {
 
 /// The sends, or the receives, of one tag.
 struct Lane {
   starpu_data_access_mode mode;
-  Rank self;
+  const void* node;
   ChannelId channel;
   Tag tag;
 
   auto operator<=>(const Lane&) const = default;
 };
+
+/// The same for all channels of one node. A process may be a rank of several jobs.
+inline const void* node_of(const Channel& channel) {
+  struct Inside : Channel {
+    static const void* core_of(const Channel& other) { return (other.*&Inside::core_).get(); }
+  };
+  return Inside::core_of(channel);
+}
 
 /// A transfer that waits for its handle. Two on one lane that have a peer in common could swap
 /// their blocks, so it is posted only after every earlier one of that kind.
@@ -33,6 +40,19 @@ class Turn {
  public:
   Turn(const Lane& lane, Function<void()> post) : lane_(lane), post_(std::move(post)) {}
 
+  /// Runs `post` once the tasks submitted so far allow the lane's mode of access. It names main
+  /// memory, since a plain acquire brings the data to its home, which may be a disk or a GPU.
+  static void await(starpu_data_handle_t handle, const Lane& lane, const Sources& peers,
+                    Function<void()> post) {
+    // Turns and acquires must have one order, or two threads' transfers could wait for each other.
+    const std::lock_guard lock(lanes().submitting);
+    starpu_data_acquire_on_node_cb(
+        handle, STARPU_MAIN_RAM, lane.mode,
+        [](void* turn) { static_cast<Turn*>(turn)->note_handle_ready(); },
+        &take(lane, peers, std::move(post)));
+  }
+
+ private:
   /// Puts a turn at the end of its lane. If it throws, no turn waits for it.
   static Turn& take(const Lane& lane, const Sources& peers, Function<void()> post) {
     const auto turn = std::make_shared<Turn>(lane, std::move(post));
@@ -63,7 +83,6 @@ class Turn {
     if (lane->second.unposted == 0) lanes().latest.erase(lane);
   }
 
- private:
   /// For each peer, the last turn of a lane that named it. Waiting for that one is enough, since
   /// it waits for those before it.
   struct Latest {
@@ -94,12 +113,14 @@ class Turn {
   };
 
   struct Lanes {
+    std::recursive_mutex submitting;  ///< An acquire may run callbacks of the program.
     std::mutex mutex;
     std::map<Lane, Latest> latest;
   };
 
-  /// Never destroyed, since StarPU's workers still run while exit() destroys statics.
-  static Lanes& lanes() {
+  /// Never destroyed, since StarPU's workers still run while exit() destroys statics. Visible,
+  /// so that libraries which hide their symbols share it.
+  [[gnu::visibility("default")]] static Lanes& lanes() {
     static auto* const lanes = new Lanes;
     return *lanes;
   }

@@ -1,0 +1,31 @@
+# OpenMP teams of one hung or aborted, and so did a cancelled task group on libomp
+
+**Found.** By a model-made test of the adapters. There were five cases, and a later test found the
+first of them in larger teams too.
+
+**Cause.** (1) libomp: an event that is fulfilled from outside the team puts a task on top of a
+thread's queue. A thread that waits for its own subtasks may not take it, and cannot reach them
+below it. (2) libomp discards a cancelled detached task's body, and still waits for its event. (3)
+libomp: the nested team that stands in for a team of one has no enclosing task reduction. (4)
+libgomp: a dependence wait runs a receive's task first, which must then hold the only thread while
+the send's task is queued. (5) libgomp: the same with more tasks than `admit` was told of.
+
+**Fix.** (1) In a team of one, the nested team's second thread turns each event into an untied task
+in its own queue. The first thread takes that only when it has nothing else to run. (2) The event
+can be had only from the body, so the throttle refuses to start while cancellation is on. With it
+off, `cancel` does nothing and the program stays right.
+
+**Test.** `OpenMp.ATeamOfOneFinishesSubtasksThatWereQueuedWhenABlockCame` and
+`adapter.libomp.cancellation` hung on the released adapter.
+
+**Wrong guesses.** These were thought through and not built. Letting the second thread fulfil events
+itself would expose a team of one to [the race in libomp 14](098-libomp-dependence-race.md). An
+untied detached task would not help larger teams, since its successors bury the subtasks in the same
+way. Switching off libomp's scheduling constraint would let a task run on top of one that holds a
+lock. For (4), running every task at once in a team of one deadlocks programs that post a receive
+inside its task.
+
+**Cost.** In a team of one on libomp, each event passes through one more thread.
+
+**Left.** (1) in teams of two or more, (3), (4) and (5). Cancellation on libomp is refused, and not
+made to work.

@@ -1,0 +1,18 @@
+# libomp 14 can abort when an undeferred task waits for a dependence
+
+**Found.** `adapter.libomp` once aborted under load at `kmp_taskdeps.h`, in
+`AnUndeferredConsumerWaitsForItsBlock`.
+
+**Cause.** It is LLVM's issue 85963. The waiting thread keeps its dependence node on its stack.
+Another thread that ends the predecessor lets it go, and then touches the node again.
+
+**Fix.** None is possible in the adapter, which decides neither which thread ends a task nor when
+the waiter returns. The test can no longer meet the race: on libomp the team's other threads take no
+tasks while it runs. It asserts what it did, and is unchanged on libgomp.
+
+**Test.** None shows it reliably.
+
+**Cost.** None.
+
+**Left.** The race itself, and the crash of oneTBB 2021.8 when a task on one of its workers calls
+`exit`.
