@@ -8,13 +8,13 @@
 namespace landfall {
 
 /// Contiguous plain data that outlives the call: an lvalue or a view, never a temporary container.
+/// A matrix's row has `data()` and `size()` too, so only contiguous iterators count as proof.
 template <typename R>
-concept LastingRange = requires(R& range) {
+concept LastingRange = std::ranges::contiguous_range<R> && requires(R& range) {
   std::data(range);
   std::size(range);
   requires std::is_trivially_copyable_v<std::remove_pointer_t<decltype(std::data(range))>>;
-}
-&&(std::is_lvalue_reference_v<R> || std::ranges::enable_borrowed_range<std::remove_cv_t<R>>);
+} &&(std::is_lvalue_reference_v<R> || std::ranges::enable_borrowed_range<std::remove_cv_t<R>>);
 
 /// Memory that an operation borrows until its completion enters the ready queue.
 template <typename Byte>

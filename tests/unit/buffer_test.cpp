@@ -45,6 +45,22 @@ TEST(Buffer, OnlyContiguousPlainDataCompiles) {
   EXPECT_FALSE(can_send<std::vector<bool>&>);
 }
 
+/// Like a row of a column-major matrix, or a grid whose size is that of its first dimension.
+struct Strided {
+  [[nodiscard]] double* data() const { return first; }
+  [[nodiscard]] std::size_t size() const { return count; }
+
+  double* first;
+  std::size_t count;
+  std::size_t stride;
+};
+
+TEST(Buffer, DataAndSizeAloneDoNotProveThatItIsContiguous) {
+  EXPECT_FALSE(can_send<Strided&>);
+  EXPECT_FALSE(can_receive<Strided&>);
+  EXPECT_FALSE(LastingRange<Strided&>);
+}
+
 TEST(Buffer, CountsBytesRatherThanElements) {
   std::vector<double> values(5);
   const MutableBuffer buffer = values;
