@@ -54,12 +54,11 @@ class Function<void(Args...)> {
     }
   }
 
-  Function(Function&& other) noexcept { *this = std::move(other); }
+  Function(Function&& other) noexcept { take(other); }
   Function& operator=(Function&& other) noexcept {
-    if (this == &other) return *this;
+    Function taken(std::move(other));  // This one's captures may own it.
     reset();
-    methods_ = std::exchange(other.methods_, nullptr);
-    if (methods_ != nullptr) methods_->relocate(other.storage_.data(), storage_.data());
+    take(taken);
     return *this;
   }
   ~Function() { reset(); }
@@ -97,6 +96,11 @@ class Function<void(Args...)> {
         if (target != nullptr) ::new (target) F(std::move(*static_cast<F*>(self)));
         static_cast<F*>(self)->~F();
       }};
+
+  void take(Function& other) {
+    methods_ = std::exchange(other.methods_, nullptr);
+    if (methods_ != nullptr) methods_->relocate(other.storage_.data(), storage_.data());
+  }
 
   void reset() {
     if (methods_ != nullptr) std::exchange(methods_, nullptr)->relocate(storage_.data(), nullptr);

@@ -61,6 +61,20 @@ TEST(Function, TakesMoveOnlyCapturesAndArguments) {
   EXPECT_FALSE(std::is_copy_constructible_v<Function<void()>>);
 }
 
+TEST(Function, CanBeAssignedOneThatItsOwnCapturesHold) {
+  struct Link {
+    Function<void()> next;
+  };
+  const auto calls = std::make_shared<int>(0);
+  auto link = std::make_unique<Link>(Link{[calls] { ++*calls; }});
+  Function<void()>& next = link->next;
+  Function<void()> current = [link = std::move(link)] {};
+  current = std::move(next);
+  ASSERT_TRUE(current);
+  current();
+  EXPECT_EQ(*calls, 1);
+}
+
 TEST(Function, IsEmptyIfMadeFromAnEmptyCallable) {
   using Target = Function<void(int)>;
   EXPECT_FALSE(Target(std::function<void(int)>()));
