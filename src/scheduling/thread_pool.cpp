@@ -45,12 +45,15 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
   void finish() {
-    stopping_ = true;
-    for (scheduling::WorkerSlot& slot : slots_) {
-      idle_.signal();
-      wake(slot);
+    const bool is_worker =
+        std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) > 0;
+    {
+      const std::lock_guard lock(mutex_);
+      stopping_ = true;
+      running_at_end_ = is_worker ? 1 : 0;
     }
-    if (std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) == 0) {
+    wake_all();
+    if (!is_worker) {
       std::ranges::for_each(threads_, &std::thread::join);
     } else {
       wait_for_other_workers();
@@ -94,33 +97,47 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   void work(WorkerClass worker_class, scheduling::WorkerSlot& slot) {
     scheduling::become_worker(worker_class);
-    for (;;) {
-      const bool stopping = stopping_;
-      if (Job* const job = take()) {
+    for (bool has_run = false;;) {
+      Job* const job = take(has_run);
+      has_run = job != nullptr;
+      if (has_run) {
         // Each worker wakes the next, so a progress thread pays for one wake-up per batch.
         if (more_.load(std::memory_order_relaxed) || !incoming_.empty()) wake_one();
         job->run();
-      } else if (stopping) {
-        return;
+      } else if (is_over_) {
+        return wake_all();
       } else if (cooperates_) {
-        slot.sleep_unless([this] { return has_jobs() || stopping_; });
+        slot.sleep_unless([this] { return must_wake(); });
       } else {
-        idle_.sleep_unless([this] { return has_jobs() || cooperates_; });
+        idle_.sleep_unless([this] { return must_wake() || cooperates_; });
       }
     }
   }
 
-  bool has_jobs() {
+  /// A job that still runs may push another and wait for it, so idle workers stay until then.
+  [[nodiscard]] bool may_end() const { return stopping_ && running_ <= running_at_end_; }
+
+  bool must_wake() {
     const std::lock_guard lock(mutex_);
-    return !taken_.empty() || !incoming_.empty();
+    return !taken_.empty() || !incoming_.empty() || may_end();
   }
 
-  Job* take() {
+  Job* take(bool has_run_one) {
     const std::lock_guard lock(mutex_);
+    if (has_run_one) --running_;
     if (taken_.empty()) taken_.append(incoming_.take());
     Job* const job = taken_.pop();
     more_.store(!taken_.empty(), std::memory_order_relaxed);
+    if (job != nullptr) ++running_;
+    if (job == nullptr && may_end()) is_over_ = true;
     return job;
+  }
+
+  void wake_all() {
+    for (scheduling::WorkerSlot& slot : slots_) {
+      idle_.signal();
+      wake(slot);
+    }
   }
 
   void wake_one() {
@@ -146,6 +163,9 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   alignas(64) std::mutex mutex_;
   Batch taken_;
   std::atomic<bool> more_{false};
+  std::atomic<bool> is_over_{false};
+  std::size_t running_ = 0;
+  std::size_t running_at_end_ = 0;  ///< 1 if one of its own jobs destroys the pool.
   std::size_t ended_workers_ = 0;
   std::condition_variable worker_ended_;
   std::vector<std::thread> threads_;

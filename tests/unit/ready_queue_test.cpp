@@ -97,6 +97,20 @@ TEST(ThreadPool, RunsJobsThatJobsSubmitWhileItIsDestroyed) {
   EXPECT_EQ(remaining, 0);
 }
 
+TEST(ThreadPool, KeepsItsIdleWorkersForAJobThatWaitsWhileItIsDestroyed) {
+  const Inbox<bool> answers;
+  bool was_answered = false;
+  {
+    ThreadPool pool(2, WorkerClass::normal);
+    pool.submit([&, queue = pool.shared_state()] {
+      std::this_thread::sleep_for(test::a_while);
+      queue->push(Batch(Job::from([answers] { answers(true); })));
+      was_answered = !answers.stays_empty(test::patience);
+    });
+  }
+  EXPECT_TRUE(was_answered);
+}
+
 TEST(ThreadPool, OneBatchWakesEveryWorker) {
   constexpr int workers = 4;
   ThreadPool pool(workers, WorkerClass::normal);
