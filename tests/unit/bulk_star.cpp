@@ -249,10 +249,9 @@ Duration BulkStar::finish() {
   return now_ - start;
 }
 
-const BulkStar::Message& BulkStar::start(Rank from, Rank to, std::uint64_t bytes,
-                                         std::int32_t priority) {
+BulkStar::Message& BulkStar::announce(Rank from, Rank to, std::uint64_t bytes,
+                                      std::int32_t priority) {
   Message& message = messages_.emplace_back();
-  ++unfinished_;
   for (Operation* operation : {&message.send, &message.receive}) {
     operation->id = messages_.size() - 1;
     operation->size = bytes;
@@ -262,6 +261,13 @@ const BulkStar::Message& BulkStar::start(Rank from, Rank to, std::uint64_t bytes
   message.receive.sources = from;
   hosts_[from]->bulk.supplier().expose(
       {.operation = &message.send, .message_id = message.send.id, .peer = to});
+  return message;
+}
+
+const BulkStar::Message& BulkStar::start(Rank from, Rank to, std::uint64_t bytes,
+                                         std::int32_t priority) {
+  Message& message = announce(from, to, bytes, priority);
+  ++unfinished_;
   carry(from, to, bare_packet_bytes, [=, this, &message] {
     hosts_[to]->bulk.puller().pull({.operation = &message.receive,
                                     .message_id = message.send.id,
@@ -270,6 +276,11 @@ const BulkStar::Message& BulkStar::start(Rank from, Rank to, std::uint64_t bytes
     hosts_[to]->wake(control_loop);
   });
   return message;
+}
+
+void BulkStar::abort(const Message& message, Rank receiver) {
+  hosts_[receiver]->bulk.puller().abort(message.receive);
+  hosts_[receiver]->wake(control_loop);
 }
 
 void BulkStar::pause(Rank rank) { hosts_[rank]->is_paused = true; }

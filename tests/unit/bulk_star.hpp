@@ -34,6 +34,9 @@ class BulkStar {
   ~BulkStar();
 
   const Message& start(Rank from, Rank to, std::uint64_t bytes, std::int32_t priority = 0);
+  /// A send that has no receive.
+  Message& announce(Rank from, Rank to, std::uint64_t bytes, std::int32_t priority = 0);
+  void abort(const Message& message, Rank receiver);
   void pause(Rank rank);
   void run_for(Duration length);
   /// Returns how long the messages that have been started took to arrive.

@@ -67,8 +67,7 @@ std::size_t Supplier::Receiver::busy_streams() const {
 void Supplier::expose(const Transfer& transfer) {
   Exposure& exposure = exposed_.find_or_add({transfer.message_id});
   static_cast<Transfer&>(exposure) = transfer;
-  exposure.round =
-      rounds_.enter(transfer.peer, transfer.operation->priority, transfer.operation->size);
+  exposure.round.reset();
 }
 
 void Supplier::withdraw(std::uint64_t message_id) {
@@ -194,6 +193,10 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
                               frame.size > message_bytes - frame.tag)) {
     return false;
   }
+  // Until a message is asked for, it may have no receive, and must not use up its peer's turns.
+  if (transfer != nullptr && !transfer->round) {
+    transfer->round = rounds_.enter(transfer->peer, transfer->operation->priority, message_bytes);
+  }
   stream.receiver->share.rivals = frame.channel;
   Chunk& chunk = stream.chunks.emplace_back();
   chunk.transfer = transfer;
@@ -202,7 +205,7 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
   chunk.size = frame.size;
   chunk.urgency = {.negated_priority = -std::int64_t{frame.priority},
                    .size_class = size_class_of(std::max(message_bytes, frame.size)),
-                   .round = transfer != nullptr ? transfer->round : 0,
+                   .round = transfer != nullptr ? *transfer->round : 0,
                    .distance = stream.peer - config_.rank};
   if (transfer != nullptr) ++transfer->users;
   auto& least = stream.least_urgencies;

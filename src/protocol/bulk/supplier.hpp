@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "protocol/base/table.hpp"
@@ -35,7 +36,7 @@ class Supplier {
 
  private:
   struct Exposure : Transfer, TableEntry {
-    std::uint64_t round = 0;
+    std::optional<std::uint64_t> round;  ///< From its first grant on.
   };
   struct Receiver;
 

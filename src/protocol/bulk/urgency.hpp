@@ -12,6 +12,8 @@
 
 namespace landfall::protocol {
 
+inline constexpr std::uint64_t bytes_in_a_round = 2 << 20;
+
 /// Less is served sooner: the higher priority, then the much smaller message, then the earlier
 /// turn.
 ///
@@ -30,9 +32,12 @@ struct Urgency {
     return std::tuple(negated_priority, size_class + 1) <
            std::tuple(other.negated_priority, other.size_class);
   }
-  /// Whether the two differ only in their turns, so that neither can starve the other.
+  /// Whether the two differ only in their turns, so that neither can starve the other. A turn that
+  /// is more than one message away was queued behind messages that have since failed.
   [[nodiscard]] bool takes_turns_with(const Urgency& other) const {
-    return negated_priority == other.negated_priority && size_class == other.size_class;
+    const std::uint64_t largest_in_class = std::uint64_t{1} << (2 * size_class);
+    return negated_priority == other.negated_priority && size_class == other.size_class &&
+           round <= other.round + 1 + largest_in_class / bytes_in_a_round;
   }
 };
 
@@ -44,7 +49,6 @@ class Rounds {
  public:
   /// The round of the peer's next message.
   std::uint64_t enter(Rank peer, std::int32_t priority, std::uint64_t bytes) {
-    constexpr std::uint64_t bytes_in_a_round = 2 << 20;
     // Where priorities are so many, few messages share one, and forgetting costs only some order.
     constexpr std::size_t most_queues = 8192;
     if (queued_until_.size() == most_queues) queued_until_.clear();
@@ -52,6 +56,12 @@ class Rounds {
     const std::uint64_t start = std::max(queued_until, current_ * bytes_in_a_round);
     queued_until = start + bytes;
     return start / bytes_in_a_round;
+  }
+
+  /// Takes back the charge for the part of a message that will never move.
+  void refund(Rank peer, std::int32_t priority, std::uint64_t bytes, std::uint64_t unmoved_bytes) {
+    const auto queue = queued_until_.find({peer, priority, size_class_of(bytes)});
+    if (queue != queued_until_.end()) queue->second -= std::min(queue->second, unmoved_bytes);
   }
 
   void note_served(std::uint64_t round) { current_ = std::max(current_, round); }
