@@ -113,7 +113,7 @@ void Engine::handle_stall(Rank rank, const std::string& why) {
   Peer& peer = peers_[rank];
   if (!peer.is_live() || !messaging_.has_transfers_with(peer)) return;
   if (!is_self(peer)) return sessions_.give_up(peer, why);
-  messaging_.fail_operations_of(peer, make_cause(ErrorCode::peer_lost, why), false);
+  messaging_.fail_tiles_to_self(make_cause(ErrorCode::peer_lost, why));
 }
 
 void Engine::pass_on_signs() {

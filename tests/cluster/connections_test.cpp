@@ -238,5 +238,27 @@ TEST(Exhaustion, ByTheApplicationNeitherSpinsNorHarmsOpenConnections) {
   });
 }
 
+TEST(Exhaustion, ByTheApplicationFailsATileToSelfAndNothingElse) {
+  if (!may_run_out_of_descriptors) GTEST_SKIP() << "the sanitizer needs spare descriptors";
+  Scenario job(
+      {.ranks = 1, .configure = [](Options& options) { limit_descriptors(options, 128); }});
+  job.start([&](Node& node) {
+    std::vector<os::Descriptor> hoard;
+    while (hoard.emplace_back(open("/dev/null", O_RDONLY | O_CLOEXEC))) {
+    }
+    const auto record = send(node, 0, tag, pattern(9, 1));
+    const auto tile = send(node, 0, tag + 1, pattern(mib, 1));
+    const auto unmatched_tile = send(node, 0, tag + 1, pattern(mib, 2));
+    EXPECT_FALSE(receive(node, 0, tag + 1, mib).wait().ok());
+    EXPECT_THAT(tile.wait().error.message, ContainsRegex("descriptor|open files"));
+    hoard.clear();
+    send(node, 0, tag, pattern(9, 2));
+    EXPECT_TRUE(receive(node, 0, tag, 9).holds(9, 1));
+    EXPECT_THAT(record.wait(), Succeeded());
+    ASSERT_TRUE(unmatched_tile.stays_pending());
+    EXPECT_TRUE(receive(node, 0, tag + 1, mib).holds(mib, 2));
+  });
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -104,6 +104,12 @@ void Deliveries::fail_out_of_turn(Operation& receive, const CauseRef& cause) {
   complete(receive);
 }
 
+void Deliveries::give_up_pulling(Operation& receive, const CauseRef& cause) {
+  receive.stage = Stage::decided;
+  engine_.messaging().set_failure(receive, cause);
+  engine_.inbox().fetches().abort(receive);
+}
+
 void Deliveries::handle_filled(Operation& receive) {
   if (receive.bad_buffer != BadBuffer::none) {
     engine_.messaging().set_failure(receive, bad_buffer(receive, receive.bad_buffer));

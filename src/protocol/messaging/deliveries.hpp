@@ -27,6 +27,8 @@ class Deliveries {
   void fail(Operation& receive, const CauseRef& cause);
   /// The same for a cancelled one. It never had a message, so it waits for no earlier receive.
   void fail_out_of_turn(Operation& receive, const CauseRef& cause);
+  /// Fails a receive that is with the movers, and tells its sender once they have let go.
+  void give_up_pulling(Operation& receive, const CauseRef& cause);
   /// Its buffer holds all that it ever will.
   void handle_filled(Operation& receive);
 

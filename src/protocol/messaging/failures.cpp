@@ -80,13 +80,7 @@ void Messaging::fail_operations_of(Peer& peer, const CauseRef& cause, bool certa
     if (send != nullptr) outbox_.fail(*send, cause, certain);
     return send != nullptr;
   };
-  // A session that goes on has nothing to tell its old operations from its new ones.
-  if (peer.is_live()) {
-    while (step()) {
-    }
-    return;
-  }
-
+  assert(!peer.is_live());
   ++peer.in.sessions_ended;
   inbox_.matcher().sets().note_change(peer.rank());
   // If an earlier ending is still at work, its cause is the right one.
@@ -101,6 +95,16 @@ void Messaging::fail_operations_of(Peer& peer, const CauseRef& cause, bool certa
   }
   review_sets();
   complete_readmits(peer.rank(), cause);
+}
+
+void Messaging::fail_tiles_to_self(const CauseRef& cause) {
+  for (Operation& receive : engine_.peer(engine_.self().rank()).in.receives) {
+    if (receive.stage != Operation::Stage::pulling || !receive.with_movers) continue;
+    // The confirmation that ends the send has room only for the code.
+    if (Operation* const send = engine_.ledger().find(receive.message_id))
+      set_failure(*send, cause);
+    inbox_.deliveries().give_up_pulling(receive, cause);
+  }
 }
 
 /// Drops an arrival or fails a receive. False if there is neither.

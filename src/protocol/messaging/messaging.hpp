@@ -70,8 +70,11 @@ class Messaging {
   void begin_session(Peer& peer);
   /// `certain` says that the peer is known to have completed none of the pending sends.
   void end_session(Peer& peer, const CauseRef& cause, bool certain);
-  /// Like `end_session`, where the stream goes on or has ended already.
+  /// Like `end_session`, where the stream has ended already.
   void fail_operations_of(Peer& peer, const CauseRef& cause, bool certain);
+  /// The session with itself never ends, so only matched pairs may fail: both halves, in their
+  /// turn.
+  void fail_tiles_to_self(const CauseRef& cause);
   /// Fails all receives and handlers, and drops all early arrivals.
   void fail_local_operations(const CauseRef& cause);
   void fail_operations_on(ChannelId channel, const CauseRef& cause);
