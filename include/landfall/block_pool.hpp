@@ -24,6 +24,8 @@ class LANDFALL_API Block {
 
   [[nodiscard]] std::byte* data() const { return data_; }
   [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::byte* begin() const { return data(); }
+  [[nodiscard]] std::byte* end() const { return data() + size(); }
 
  private:
   friend class BlockPool;
