@@ -154,6 +154,8 @@ typedef struct landfall_options {
   landfall_log_sink log_sink;
   void* log_context;
   const char* job_id;
+  bool evict;
+  bool restarted;
 } landfall_options;
 
 LANDFALL_API landfall_code landfall_join(const landfall_options* options, landfall_queue* queue,

@@ -7,6 +7,13 @@
 
 namespace landfall::bootstrap {
 
+void Attendance::note_caller(Rank rank) {
+  note(rank, came);
+  const auto contact = contacts_.find(rank);
+  if (contact != contacts_.end() && contact->second.unanswered_since)
+    contact->second.has_called_since_failure = true;
+}
+
 void Attendance::note_outcome(Rank rank, const Outcome& outcome) {
   if (outcome.is(wire::Verdict::accepted) || outcome.is(wire::Verdict::joining)) {
     note(rank, came);
@@ -21,8 +28,15 @@ void Attendance::note_outcome(Rank rank, const Outcome& outcome) {
     contact.problem = outcome.problem;
   }
   contact.was_reached |= outcome.result >= Result::silent;
-  if (!cannot_come(contact, rank, outcome)) return contact.failing_since.reset();
   const auto now = Clock::now();
+  if (outcome.result == Result::answered) {
+    note(rank, took_a_call);
+    contact.unanswered_since.reset();
+  } else if (outcome.result != Result::unlisted) {
+    if (contact.has_called_since_failure && !contact.was_reached) note(rank, missed_a_call);
+    contact.unanswered_since = contact.unanswered_since.value_or(now);
+  }
+  if (!cannot_come(contact, rank, outcome)) return contact.failing_since.reset();
   const auto since = contact.failing_since.value_or(now);
   contact.failing_since = since;
   if (now - since >= joiner_.options.peer_timeout) give_up("{}", explain(rank, contact));
@@ -61,10 +75,24 @@ std::string Attendance::explain(Rank rank, const Contact& contact) const {
          "they do not share";
 }
 
+/// It may well be why others are missing.
+std::string Attendance::name_one_that_went() const {
+  const auto long_ago =
+      Clock::now() - std::min(joiner_.options.peer_timeout, joiner_.options.join_timeout / 2);
+  for (const auto& [rank, contact] : contacts_) {
+    if (contact.was_reached && has_come(rank) &&
+        contact.unanswered_since.value_or(long_ago) < long_ago)
+      return fmt::format("; rank {} came, but has stopped or ended since ({})", rank,
+                         contact.problem);
+  }
+  return {};
+}
+
 void Attendance::time_out() const {
+  const std::string went = name_one_that_went();
   const std::string start =
-      fmt::format("rank {} of {} waited {:g} s to join", joiner_.self.rank, signs_.size(),
-                  std::chrono::duration<double>(joiner_.options.join_timeout).count());
+      fmt::format("rank {} of {} waited {:g} s to join{}", joiner_.self.rank, signs_.size(),
+                  std::chrono::duration<double>(joiner_.options.join_timeout).count(), went);
   std::vector<Rank> missing;
   for (Rank rank = 0; rank < signs_.size(); ++rank) {
     if (!has_come(rank)) missing.push_back(rank);
@@ -89,6 +117,7 @@ void Attendance::time_out() const {
         "translation is in the way, or LANDFALL_INTERFACE names a network that they do not share",
         start, rank, known != failed_call_backs_.end() ? " (" + known->second + ")" : "");
   }
+  if (!went.empty()) give_up("{}", start);
   for (const auto& [rank, contact] : contacts_) {
     if (!contact.was_reached && contact.result != Result::unlisted)
       give_up("{}: every rank came, but {}", start, explain(rank, contact));

@@ -19,6 +19,7 @@ class Attendance {
   explicit Attendance(const Joiner& joiner) : joiner_(joiner), signs_(joiner.options.size) {}
 
   void note(Rank rank, Sign sign) { signs_[rank] |= sign; }
+  void note_caller(Rank rank);
   /// Takes in how a call ended. Throws if more waiting cannot help.
   void note_outcome(Rank rank, const Outcome& outcome);
   /// Of a rank that has called this one, and was called back at the address that it will advertise.
@@ -36,11 +37,15 @@ class Attendance {
     Result result = Result::unlisted;
     std::string problem{};
     bool was_reached = false;
-    std::optional<Clock::time_point> failing_since{};
+    bool has_called_since_failure = false;
+    std::optional<Clock::time_point> unanswered_since{};
+    std::optional<Clock::time_point> failing_since{};  ///< In a way that waiting cannot mend.
   };
 
   [[nodiscard]] bool cannot_come(const Contact& contact, Rank rank, const Outcome& outcome) const;
   [[nodiscard]] std::string explain(Rank rank, const Contact& contact) const;
+
+  [[nodiscard]] std::string name_one_that_went() const;
 
   const Joiner& joiner_;
   std::vector<std::uint8_t> signs_;

@@ -72,7 +72,7 @@ Outcome Connection::conclude() {
     default:
       if (!os::is_connected(socket_))
         return failure(Result::unreachable, "the connection timed out");
-      return failure(Result::silent, "the host is up, but the process does not answer");
+      return failure(Result::silent, process_is_silent);
   }
 }
 

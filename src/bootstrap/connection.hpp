@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "landfall/types.hpp"
@@ -25,6 +26,10 @@ enum class Result : std::uint8_t {
   silent,       ///< The kernel took the connection, but the process did not answer in time.
   answered,
 };
+
+/// The problem of a call that the kernel took, as it does for a process that is stopped.
+inline constexpr std::string_view process_is_silent =
+    "the host is up, but the process does not answer";
 
 struct Outcome {
   Result result = Result::unreachable;

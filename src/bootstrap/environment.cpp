@@ -1,3 +1,5 @@
+#include "bootstrap/environment.hpp"
+
 #include <absl/strings/ascii.h>
 #include <sched.h>
 
@@ -142,15 +144,16 @@ void read_slurm_hosts(Options& options) {
   }
 }
 
-Options read_rendezvous() {
-  Options options;
-  read({"LANDFALL_JOB_DIR"}, options.job_dir);
-  read({"LANDFALL_HOSTS"}, options.hosts_file);
-  read({"LANDFALL_HOST_LIST"}, options.host_list);
-  read({"LANDFALL_SECRET_FILE"}, options.secret_file);
+void read_rendezvous(Options& options) {
+  const auto fill = [](const char* name, std::string& field) {
+    if (field.empty()) read({name}, field);
+  };
+  fill("LANDFALL_JOB_DIR", options.job_dir);
+  fill("LANDFALL_HOSTS", options.hosts_file);
+  fill("LANDFALL_HOST_LIST", options.host_list);
+  fill("LANDFALL_SECRET_FILE", options.secret_file);
   read_ports(options);
   read_slurm_hosts(options);
-  return options;
 }
 
 /// Inside an allocation, another launcher's ranks inherit Slurm's variables from the batch script
@@ -200,7 +203,7 @@ void read_rank_and_size(Options& options) {
     if (find({"LANDFALL_SIZE"})) refuse("LANDFALL_SIZE is set, but LANDFALL_RANK is not");
     options.size = 1;  // An allocation's shell, which is not a rank.
   }
-  if (has_size || !has_rank) return;
+  if (has_size) return;
   if (!options.hosts_file.empty()) {
     options.size = static_cast<Rank>(read_hosts_file(options.hosts_file).size());
   } else if (!options.host_list.empty()) {
@@ -211,25 +214,23 @@ void read_rank_and_size(Options& options) {
 }
 
 }  // namespace
-}  // namespace bootstrap
 
-Options job_from_environment() {
-  Options options = bootstrap::read_rendezvous();
-  bootstrap::read({"LANDFALL_SIZE"}, options.size);
-  return options;
+std::chrono::milliseconds peer_timeout_from_environment() {
+  std::chrono::milliseconds timeout = Options{}.peer_timeout;
+  read({"LANDFALL_PEER_TIMEOUT"}, timeout);
+  return timeout;
 }
 
-Options Options::from_environment() {
-  using namespace bootstrap;
-  Options options = read_rendezvous();
-  read_rank_and_size(options);
+Options read_environment(Options options, bool has_place) {
+  read_rendezvous(options);
+  if (!has_place) read_rank_and_size(options);
   read_job_id(options);
   read({"LANDFALL_EVICT"}, options.evict);
   read({"LANDFALL_RESTARTED"}, options.restarted);
   read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_CONGESTION_CONTROL"}, options.congestion_control);
   read({"LANDFALL_JOIN_TIMEOUT"}, options.join_timeout);
-  read({"LANDFALL_PEER_TIMEOUT"}, options.peer_timeout);
+  options.peer_timeout = peer_timeout_from_environment();
   read({"LANDFALL_WARN_AFTER"}, options.warn_after);
   read_bytes("LANDFALL_EARLY_BUDGET", options.early_budget_bytes);
   read_bytes("LANDFALL_COPY_BUDGET", options.copy_budget_bytes);
@@ -238,7 +239,21 @@ Options Options::from_environment() {
   read({"LANDFALL_PROGRESS_THREADS"}, options.progress_threads);
   read({"LANDFALL_PROGRESS_CORES"}, options.progress_cores);
   read({"LANDFALL_LOG_LEVEL"}, options.log_level);
-  check_options(options);
+  return options;
+}
+
+}  // namespace bootstrap
+
+Options job_from_environment() {
+  Options options;
+  bootstrap::read_rendezvous(options);
+  bootstrap::read({"LANDFALL_SIZE"}, options.size);
+  return options;
+}
+
+Options Options::from_environment() {
+  Options options = bootstrap::read_environment({}, /*has_place=*/false);
+  bootstrap::check_options(options);
   return options;
 }
 

@@ -76,7 +76,7 @@ class Gathering {
         greeting.target_rank != rank_ || greeting.sender.rank >= size_) {
       return message;
     }
-    attendance_.note(greeting.sender.rank, Attendance::came);
+    attendance_.note_caller(greeting.sender.rank);
     if (is_parent(greeting.sender.rank) && !parent_listens_) report_due_ = {};
     if (greeting.report_bytes > 0) message.greeting.verdict = Verdict::accepted;
     message.enclose(attendance_.signs());

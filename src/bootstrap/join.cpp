@@ -41,6 +41,17 @@ bool is_listed_at(const Address& address, const Options& options, Directory& dir
   return std::ranges::count(listing.endpoints, address, &wire::Endpoint::address) > 0;
 }
 
+std::string explain_conflict(Rank rank, std::uint16_t port, Directory& directory,
+                             const Interfaces& interfaces) {
+  std::string text = fmt::format("port {} of rank {} is in use by another process", port, rank);
+  const Endpoints listed = interfaces.foreign_first(directory.look_up(rank).endpoints);
+  if (listed.empty() || interfaces.owns(listed.back().address)) return text;
+  return text + fmt::format(
+                    ", and the rank is listed on another host, at {} (a heterogeneous srun needs "
+                    "LANDFALL_HOSTS or LANDFALL_JOB_DIR)",
+                    to_string(listed.front()));
+}
+
 Listener open_listener(const Options& options, Directory& directory, const Interfaces& interfaces) {
   const auto assignment = directory.assignment(options.rank);
   const auto chosen = chosen_address(options, interfaces, assignment);
@@ -53,8 +64,8 @@ Listener open_listener(const Options& options, Directory& directory, const Inter
   if (assignment) {
     listener.socket = try_listen({bound, assignment->port});
     if (!listener.socket) {
-      listener.port_conflict = fmt::format("port {} of rank {} is in use by another process",
-                                           assignment->port, options.rank);
+      listener.port_conflict =
+          explain_conflict(options.rank, assignment->port, directory, interfaces);
     }
   }
   if (!listener.socket) {

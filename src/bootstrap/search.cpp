@@ -24,18 +24,17 @@ class Searching {
 
   std::optional<Roster> run() {
     ask_every(stride_for(ranks_asked_first), 0, Clock::now() + shortest_pause);
-    std::optional<Clock::time_point> gone_since;
+    auto gone_since = Clock::time_point::max();
     for (Clock::duration pause = shortest_pause; !roster_; pause *= 2) {
       const auto began_at = Clock::now();
       sweep();
       if (roster_) break;
       if (sweep_.has_gatherer && search_.may_gather) return std::nullopt;
       doubt_ = sweep_.doubt;
-      if (!doubt_.empty()) gone_since.reset();
+      gone_since = doubt_.empty() ? std::min(gone_since, Clock::now()) : Clock::time_point::max();
       const Clock::duration patience =
           sweep_.is_local ? shortest_pause : joiner_.options.peer_timeout;
-      if (gone_since && began_at - *gone_since >= patience) report_end();
-      if (doubt_.empty() && !gone_since) gone_since = Clock::now();
+      if (gone_since <= began_at - patience) report_end();
       // All ranks of a job may be searching at once, so a larger one is asked less often.
       pause = std::min<Clock::duration>(pause, std::max<Clock::duration>(500ms, size_ * 4ms));
       joiner_.rpc.wait_for(std::min(pause, joiner_.deadline() - Clock::now()));

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/environment.hpp"
 #include "c/boundary.hpp"
 
 using namespace landfall;
@@ -45,7 +46,7 @@ LogSink to_log_sink(landfall_log_sink sink, void* context) {
 }
 
 Options to_options(const landfall_options& given) {
-  Options options = given.ignore_environment ? Options{} : Options::from_environment();
+  Options options;
   if (given.size != 0) {
     options.rank = given.rank;
     options.size = given.size;
@@ -54,7 +55,10 @@ Options to_options(const landfall_options& given) {
   override_if_set(options.hosts_file, given.hosts_file);
   override_if_set(options.host_list, given.host_list);
   override_if_set(options.secret_file, given.secret_file);
+  if (!given.ignore_environment) options = bootstrap::read_environment(options, given.size != 0);
   override_if_set(options.job_id, given.job_id);
+  override_if_set(options.evict, given.evict);
+  override_if_set(options.restarted, given.restarted);
   override_if_set(options.interface, given.interface_name);
   override_if_set(options.first_port, given.first_port);
   override_if_set(options.last_port, given.last_port);

@@ -166,19 +166,21 @@ void add_rules(const Host& host, const std::string& rules) {
 
 TEST(Firewalls, AHostThatTakesNoCallsKeepsTheJobFromStarting) {
   if (!isolate()) return;
-  const TwoHosts hosts;
-  hosts.use_ipv4();
-  add_rules(hosts.b,
-            "table ip f { chain in { type filter hook input priority 0; "
-            "tcp flags syn / syn,ack reject with tcp reset; }; }");
-  hosts.files.write_hosts("10.9.0.1\n10.9.0.2\n");
-  auto joinings = hosts.start("ab", [&](Rank rank, Rank size) {
-    Options options = hosts.files.by_hosts(rank, size);
-    options.join_timeout = 4s;
-    return options;
-  });
-  for (Joining& joining : joinings)
-    EXPECT_THAT(error_of(joining), Says("rank 1 makes calls", "firewall"));
+  for (const Rank deaf : {0, 1}) {
+    const TwoHosts hosts;
+    hosts.use_ipv4();
+    add_rules(deaf == 0 ? hosts.a : hosts.b,
+              "table ip f { chain in { type filter hook input priority 0; "
+              "tcp flags syn / syn,ack reject with tcp reset; }; }");
+    hosts.files.write_hosts("10.9.0.1\n10.9.0.2\n");
+    auto joinings = hosts.start("ab", [&](Rank rank, Rank size) {
+      Options options = hosts.files.by_hosts(rank, size);
+      options.join_timeout = 5s;
+      return options;
+    });
+    for (Joining& joining : joinings)
+      EXPECT_THAT(error_of(joining), Says(fmt::format("rank {} makes calls", deaf), "firewall"));
+  }
 }
 
 TEST(Firewalls, ARankBehindAPublishedPortAdvertisesTheAddressThatWasDialled) {

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "landfall/c_handles.hpp"
+#include "landfall/landfall.hpp"
 #include "tests/bootstrap/joining.hpp"
 
 namespace landfall::test {
@@ -10,15 +12,20 @@ namespace {
 using namespace std::chrono_literals;
 using Variables = std::map<std::string, std::string>;
 
-/// Reads the options with `variables` as the whole environment.
-Options options_from(const Variables& variables) {
+/// Calls `function` with `variables` as the whole environment.
+template <typename Function>
+auto with_environment(const Variables& variables, Function function) {
   std::vector<std::string> entries;
   for (const auto& [name, value] : variables) entries.emplace_back(name).append("=").append(value);
   std::vector<char*> pointers(entries.size() + 1);
   for (std::size_t i = 0; i < entries.size(); ++i) pointers[i] = entries[i].data();
   const std::shared_ptr<char*> restore(std::exchange(environ, pointers.data()),
                                        [](char** saved) { environ = saved; });
-  return Options::from_environment();
+  return function();
+}
+
+Options options_from(const Variables& variables) {
+  return with_environment(variables, Options::from_environment);
 }
 
 std::pair<Rank, Rank> place_from(const Variables& variables) {
@@ -109,6 +116,25 @@ TEST(Options, NeverTakesThePlaceOfTheLaunchersDaemonForItsOwn) {
   }
   under_a_daemon.insert({{"PMIX_RANK", "2"}, {"LANDFALL_SIZE", "4"}});
   EXPECT_EQ(options_from(under_a_daemon).job_id, "prterun-n1-77@1");
+}
+
+TEST(Options, HostsWithoutARankAreNotAJobOfOne) {
+  EXPECT_THAT(place_from({{"LANDFALL_HOST_LIST", "n[1-3]"}}), testing::Pair(0, 3));
+}
+
+TEST(Options, TheFieldsOfCOverrideAnIncompleteEnvironment) {
+  landfall_options options{};
+  options.struct_size = sizeof options;
+  options.size = 1;
+  ThreadPool pool(1, WorkerClass::normal);
+  for (const Variables& variables :
+       {Variables{{"PMIX_RANK", "2"}}, Variables{{"LANDFALL_SIZE", "4"}}}) {
+    landfall_node* node = nullptr;
+    EXPECT_EQ(
+        with_environment(variables, [&] { return landfall_join(&options, c_queue(pool), &node); }),
+        landfall_ok);
+    landfall_node_free(node);
+  }
 }
 
 TEST(Options, SrunMaySpeakPmixItself) {

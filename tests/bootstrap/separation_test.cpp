@@ -5,6 +5,7 @@
 
 #include "bootstrap/directory.hpp"
 #include "bootstrap/rpc_loop.hpp"
+#include "landfall/status.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/hosts_job.hpp"
 
@@ -50,6 +51,14 @@ TEST(Jobs, ThatShareASecretFileRefuseEachOtherHoweverTheyMeet) {
   EXPECT_EQ(fence_across(first, by_folder("second", "B")), Result::foreign);
   EXPECT_EQ(fence_across(by_folder("third", ""), by_folder("fourth", "")), Result::foreign);
   EXPECT_EQ(fence_across(by_exchange(), by_exchange()), Result::foreign);
+}
+
+TEST(JobFolder, ShowsItsOwnSecretToAnObserverWhoHasAnother) {
+  const JobFiles files;
+  const Membership member = join(files.by_folder(0, 1));
+  Options observer = files.by_folder(0, 1);
+  observer.secret_file = files.write("other", "the secret of my other jobs");
+  EXPECT_EQ(open_directory(observer, Role::observer)->secret().key, member.secret.key);
 }
 
 TEST(JobFolder, IsPrivateWhateverTheUmask) {
@@ -193,6 +202,8 @@ TEST(Rejoin, AReplacedProcessGivesNoRosterAndAcknowledgesNoFence) {
     EXPECT_TRUE(
         ask({loopback_address, 24'601}, secret_of(options), greeting).is(Verdict::wrong_peer));
   }
+  const RankStatus status = ask_status(options, patience).at(1);
+  EXPECT_EQ(status.address, inspect(*job.nodes[0]).peers[1].address);
 }
 
 }  // namespace

@@ -8,7 +8,7 @@
 #include <sstream>
 #include <thread>
 
-#include "bootstrap/address.hpp"
+#include "bootstrap/listener.hpp"
 #include "landfall/status.hpp"
 #include "os/socket.hpp"
 #include "tests/bootstrap/two_hosts.hpp"
@@ -108,6 +108,27 @@ TEST(Startup, EveryRankNamesAMissingRootAlone) {
   for (Joining& joining : joinings) {
     EXPECT_THAT(error_of(joining), testing::ContainsRegex("missing: rank 0($| \\()"));
   }
+}
+
+TEST(Startup, ARootThatCameAndWentIsNamed) {
+  if (!isolate()) return;
+  const JobFiles files;
+  Joining root = start_joining(within(1500ms, files.by_folder(0, 3)));
+  Joining child = start_joining(within(8s, files.by_folder(1, 3)));
+  EXPECT_THAT(error_of(child), Says("rank 0 came, but has stopped or ended", "missing: rank 2"));
+}
+
+TEST(Startup, ARankOnAnotherHostThanItsLineSaysIsToldSo) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  hosts.files.write_hosts("10.9.0.1\n10.9.0.2\n");
+  const auto holder = hosts.a.start([] {
+                               return try_listen({wildcard_address(false), 24'600});
+                             })
+                          .get();
+  Joining misplaced = hosts.a.start([&] { return join(within(1s, hosts.files.by_hosts(1, 2))); });
+  EXPECT_THAT(error_of(misplaced), Says("is listed on another host", "heterogeneous"));
 }
 
 long dials_so_far() {

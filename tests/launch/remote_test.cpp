@@ -61,10 +61,60 @@ TEST_F(RunOnHosts, RanksShareASecretThatNoCommandLineShows) {
 
 TEST_F(RunOnHosts, UsesTheCallersSecretFile) {
   std::ofstream(file("mine")) << "a secret of my own choosing\n";
+  std::filesystem::permissions(file("mine"), std::filesystem::perms::owner_read);
   EXPECT_EQ(run(on_hosts({"-n", "1", "--", "sh", "-c", R"(cat "$LANDFALL_SECRET_FILE")"}),
                 R"(export LANDFALL_SECRET_FILE="$WORK/mine")"),
             0);
   EXPECT_THAT(output(), ElementsAre("[0] a secret of my own choosing"));
+}
+
+TEST_F(RunOnHosts, RefusesASecretFileThatAllCanRead) {
+  std::ofstream(file("mine")) << "a secret of my own choosing\n";
+  std::filesystem::permissions(file("mine"), std::filesystem::perms::all);
+  EXPECT_EQ(run(on_hosts({"--", "true"}), R"(export LANDFALL_SECRET_FILE="$WORK/mine")"), 1);
+  EXPECT_THAT(errors(), HasSubstr("chmod 600"));
+}
+
+TEST_F(RunOnHosts, TakesTheHostsFromAPipe) {
+  EXPECT_EQ(run({"--hosts", "/dev/stdin", "--remote-start", "sh " + file("remote").string(), "--",
+                 "sh", "-c", R"(cat "$LANDFALL_HOSTS")"},
+                R"(echo 127.0.0.2 | "$@"; exit)"),
+            0);
+  EXPECT_THAT(output(), ElementsAre("[0] 127.0.0.2"));
+}
+
+TEST_F(RunOnHosts, TellsSshToNoticeAHostThatHasDied) {
+  std::ofstream(file("ssh")) << "#!/bin/sh\necho $1 $2 $3 $4 $5 $6 $7\n";
+  std::filesystem::permissions(file("ssh"), std::filesystem::perms::owner_all);
+  EXPECT_EQ(run({"--hosts", file("hosts"), "-n", "1", "--", "true"},
+                R"(export PATH="$WORK:$PATH" LANDFALL_PEER_TIMEOUT=1min)"),
+            0);
+  EXPECT_THAT(output(), ElementsAre("[0] -o BatchMode=yes -o ServerAliveInterval=60 -o "
+                                    "ServerAliveCountMax=4 127.0.0.2"));
+}
+
+TEST_F(RunOnHosts, ASignalThatComesWhileConnectingEndsTheRanks) {
+  std::ofstream(file("hosts")) << "127.0.0.2 slots=16\n";
+  const std::string connect = contents_of(file("remote"));
+  std::ofstream(file("remote"))
+      << R"(echo connecting; until [ -e "$WORK/connected" ]; do sleep 0.05; done;)" << connect;
+  start(on_hosts({"--", "sleep", "300"}));
+  ASSERT_TRUE(await_lines(16));
+  launcher->signal(SIGINT);
+  std::this_thread::sleep_for(300ms);  // The test passes either way, but shows more if it waits.
+  std::ofstream(file("connected")) << "";
+  EXPECT_EQ(finish(), 128 + SIGINT);
+  EXPECT_THAT(errors(), Not(HasSubstr("ending")));
+  expect_nothing_left();
+}
+
+TEST_F(RunOnHosts, ARestartIsToldSoAndEvictsOnlyUnderTheLaunchersOwnId) {
+  const Command twice = on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c",
+                                  R"(echo "<$LANDFALL_RESTARTED,$LANDFALL_EVICT>"; exit 3)"});
+  EXPECT_EQ(run(twice), 3);
+  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <1,1>"));
+  EXPECT_EQ(run(twice, "export LANDFALL_JOB_ID=mine"), 3);
+  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <1,>"));
 }
 
 TEST_F(RunOnHosts, RanksShareAJobIdThatTheNextJobLacks) {
@@ -115,6 +165,12 @@ TEST_F(RunOnHosts, RanksJoinAndRunAGraph) {
 TEST_F(RunOnHosts, RefusesMoreRanksThanSlots) {
   EXPECT_EQ(run(on_hosts({"-n", "4", "--", "true"})), 1);
   EXPECT_THAT(errors(), HasSubstr("has room for 3 ranks, not 4"));
+}
+
+TEST_F(RunOnHosts, RefusesLocalhostBesideAnotherHost) {
+  std::ofstream(file("hosts")) << "localhost\n192.0.2.77\n";
+  EXPECT_EQ(run(on_hosts({"--", "true"})), 1);
+  EXPECT_THAT(errors(), HasSubstr("lists localhost beside 192.0.2.77"));
 }
 
 TEST_F(RunOnHosts, ShowsWhyAHostCannotBeReached) {

@@ -1,3 +1,5 @@
+#include <sys/stat.h>
+
 #include <csignal>
 #include <set>
 
@@ -59,6 +61,14 @@ TEST_F(RunCommand, PrintsAllThatALargePipeHoldsWhenTheJobEnds) {
   const std::string slow_reader = R"("$@" | { sleep 2; cat; }; exit)";
   EXPECT_EQ(run(rank, slow_reader), 0) << errors();
   EXPECT_EQ(output().size(), 200'000);
+}
+
+TEST_F(RunCommand, WaitsForTheReaderOfANonBlockingPipe) {
+  const std::string slow_reader = R"(
+      python3 -c 'import os, sys; os.set_blocking(1, False); os.execvp(sys.argv[1], sys.argv[1:])' \
+          "$@" 2>&1 | { sleep 1; cat; }; exit)";
+  EXPECT_EQ(run(ranks_of(1, "seq 50000; seq 50000 >&2"), slow_reader), 0);
+  EXPECT_EQ(output().size(), 100'000);
 }
 
 TEST_F(RunCommand, HandlesAFailureWhileNobodyReadsItsOutput) {
@@ -158,11 +168,57 @@ TEST_F(RunCommand, LeavesNothingBehindWhenKilledWhileStartingRanks) {
   expect_nothing_left();
 }
 
+TEST_F(RunCommand, PassesOnASignalThatComesWhileRanksAreStarting) {
+#ifdef __SANITIZE_THREAD__
+  constexpr int ranks = 100;
+#else
+  constexpr int ranks = 600;  // So that some of the launcher's threads have their own descriptors.
+#endif
+  EXPECT_EQ(run(ranks_of(ranks, R"([ $LANDFALL_RANK = 0 ] || exec sleep 300
+                                 trap 'echo warned; exit 0' TERM
+                                 kill -s TERM $PPID; while :; do sleep 0.05; done)")),
+            128 + SIGTERM);
+  EXPECT_THAT(output(), ElementsAre("[0] warned"));
+  expect_nothing_left();
+}
+
+TEST_F(RunCommand, AProcessDoesNotWaitForAPipeWhoseReaderHasDied) {
+  ASSERT_EQ(::mkfifo(file("pipe").c_str(), S_IRWXU), 0);
+  EXPECT_THROW(Process({.command = {"true"}, .output = file("pipe")}), std::system_error);
+}
+
+TEST_F(RunCommand, ARestartThatCannotStartLetsTheOthersReport) {
+  std::ofstream(file("program")) << R"(#!/bin/sh
+      if [ $LANDFALL_RANK = 1 ]; then
+        until [ -e "$WORK/up" ]; do sleep 0.05; done
+        rm "$0"; exit 7
+      fi
+      touch "$WORK/up"
+      until grep -q 'cannot start' "$WORK/err"; do sleep 0.05; done; echo noticed)";
+  std::filesystem::permissions(file("program"), std::filesystem::perms::owner_all);
+  EXPECT_EQ(run({"-n", "2", "--restart", "--", file("program")}), 7);
+  EXPECT_THAT(output(), ElementsAre("[0] noticed"));
+}
+
 TEST_F(RunCommand, RestartsAFailedRankOnly) {
   EXPECT_EQ(run(ranks_of(2, R"(echo life; [ $LANDFALL_RANK = 0 ] || ! mkdir "$WORK/died")",
                          {"--restart"})),
             0);
   EXPECT_THAT(output(), UnorderedElementsAre("[0] life", "[1] life", "[1] life"));
+}
+
+TEST_F(RunCommand, ARestartBeginsANewLineEvenWhileTheReaderIsBehind) {
+  // The first process fills the launcher's own output, and leaves the rest in its pipe.
+  const Command rank =
+      ranks_of(1, R"(mkdir "$WORK/died" || { echo second; exec touch "$WORK/done"; }
+                                      yes 1234567 | head -n 7000; printf cut; exit 3)",
+               {"--restart"});
+  const std::string slow_reader =
+      R"("$@" | { until [ -e "$WORK/done" ]; do sleep 0.05; done; cat; }; exit)";
+  EXPECT_EQ(run(rank, slow_reader), 0);
+  const auto lines = output();
+  ASSERT_THAT(lines, SizeIs(7002));
+  EXPECT_THAT(std::vector(lines.end() - 2, lines.end()), ElementsAre("[0] cut", "[0] second"));
 }
 
 TEST_F(RunCommand, RestartsAreBounded) {
@@ -194,6 +250,30 @@ TEST_F(RunCommand, NeverRemovesAJobFolderThatItDidNotMake) {
   expect_nothing_left();
 }
 
+TEST_F(RunCommand, RefusesTheStillEmptyFolderOfAnotherJob) {
+  start(ranks_of(1, lingering_rank, {"--job-dir", file("job")}));
+  ASSERT_TRUE(await_lines(1));
+  const Command second{LANDFALL_COMMAND, "run", "-n", "1", "--job-dir", file("job"), "--", "true"};
+  EXPECT_THAT([&] { run_command(second); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("in use by another job")));
+  EXPECT_TRUE(exists(file("job")));
+}
+
+TEST_F(RunCommand, GivesEachJobItsOwnIdUnlessTheUserHas) {
+  const auto id_of_a_job = [this](const std::string& prelude) {
+    EXPECT_EQ(run(ranks_of(2, R"(echo $LANDFALL_JOB_ID >"$WORK/id$LANDFALL_RANK")"), prelude), 0);
+    EXPECT_EQ(contents_of(file("id0")), contents_of(file("id1")));
+    return contents_of(file("id0"));
+  };
+  EXPECT_NE(id_of_a_job(""), id_of_a_job(""));
+  EXPECT_EQ(id_of_a_job("export LANDFALL_JOB_ID=mine"), "mine\n");
+}
+
+TEST_F(RunCommand, NamesTheJobFolderAsItsRanksWillReadIt) {
+  EXPECT_EQ(run(ranks_of(1, R"(echo "<$LANDFALL_JOB_DIR>")", {"--job-dir", file("job \r")})), 0);
+  EXPECT_THAT(output(), ElementsAre("[0] <" + file("job").string() + ">"));
+}
+
 TEST_F(RunCommand, StatusReachesRanksOnTheirOwnLinks) {
   std::ofstream(file("graph.csv"))
       << "task,rank,work_us,bytes,inputs\n0,0,60000000,8,\n1,1,0,0,0\n";
@@ -206,6 +286,11 @@ TEST_F(RunCommand, StatusReachesRanksOnTheirOwnLinks) {
   EXPECT_TRUE(eventually([&] {
     return Process(status).wait().ok() && none_silent(contents_of(file("status")));
   })) << errors();
+}
+
+TEST_F(RunCommand, GivesLinksTheSmallestMtu) {
+  EXPECT_EQ(run(ranks_of(1, "/sbin/ip link show star0", {"--mtu", "576"})), 0) << errors();
+  EXPECT_THAT(contents_of(file("out")), HasSubstr("mtu 576"));
 }
 
 TEST_F(RunCommand, ExplainsAHostThatForbidsNamespaces) {

@@ -24,14 +24,16 @@ struct RunArguments {
   bool restart = false;
   unsigned max_restarts = 10;
   std::optional<std::string> hosts_file;
-  std::string remote_start = "ssh -o BatchMode=yes";
+  std::optional<std::string> remote_start;
 };
 
 int run(const RunArguments& arguments) {
   const unsigned restarts = arguments.restart ? arguments.max_restarts : 0;
   if (arguments.hosts_file) {
     const launch::Command remote_start =
-        absl::StrSplit(arguments.remote_start, ' ', absl::SkipEmpty());
+        arguments.remote_start
+            ? launch::Command(absl::StrSplit(*arguments.remote_start, ' ', absl::SkipEmpty()))
+            : launch::default_remote_start();
     if (remote_start.empty()) throw CLI::ValidationError("--remote-start", "names no command");
     return launch::run_remote_job({.hosts_file = *arguments.hosts_file,
                                    .ranks = arguments.ranks,
@@ -48,8 +50,7 @@ int run(const RunArguments& arguments) {
       .job_dir = arguments.job_dir,
   });
   if (!arguments.short_slice) launch::ignore_slice_requests();
-  for (Rank rank = 0; rank < job.size(); ++rank) job.start(rank, arguments.program);
-  return job.supervise(restarts);
+  return job.run(arguments.program, restarts);
 }
 
 void add_options(CLI::App& command, RunArguments& arguments) {
@@ -64,7 +65,8 @@ void add_options(CLI::App& command, RunArguments& arguments) {
   auto* job_dir =
       command.add_option("--job-dir", arguments.job_dir, "The job folder, for `landfall status`")
           ->type_name("DIR");
-  auto* restart = command.add_flag("--restart", arguments.restart, "Replace a rank that fails");
+  auto* restart =
+      command.add_flag("--restart", arguments.restart, "Replace a rank that fails or hangs");
   command.add_option("--max-restarts", arguments.max_restarts, "How often, over the whole job")
       ->capture_default_str()
       ->needs(restart);
@@ -77,7 +79,7 @@ void add_options(CLI::App& command, RunArguments& arguments) {
   }
   hosts->excludes(launch::add_short_slice_option(command, arguments.short_slice));
   command.add_option("--remote-start", arguments.remote_start, "A command that works as ssh does")
-      ->capture_default_str()
+      ->type_name("CMD")
       ->needs(hosts);
 }
 

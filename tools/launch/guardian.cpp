@@ -1,6 +1,8 @@
 #include "launch/guardian.hpp"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <cstdlib>
@@ -22,14 +24,24 @@ rm -rf -- "$@" || { sleep 1; rm -rf -- "$@"; }
 
 /// Returns false if the folder was there already.
 bool make_job_dir(const fs::path& folder) {
-  if (fs::is_directory(folder)) {
-    if (fs::is_empty(folder)) return false;
-    throw std::invalid_argument(
-        fmt::format("the job folder {} is not empty: name a new one", folder.string()));
-  }
+  if (fs::is_directory(folder)) return false;
   const std::string action = "make the job folder " + folder.string();
   checked(::mkdir(folder.c_str(), S_IRWXU), action.c_str());
   return true;
+}
+
+/// The folder stays empty until a rank joins, which may be long after another launcher has looked.
+/// Where the file system has no such locks, the jobs' ids keep them apart.
+os::Descriptor claim_job_dir(const fs::path& folder) {
+  os::Descriptor claim(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const auto refuse = [&](const char* why) {
+    throw std::invalid_argument(
+        fmt::format("the job folder {} {}: name a new one", folder.string(), why));
+  };
+  if (!fs::is_empty(folder)) refuse("is not empty");
+  if (::flock(claim.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
+    refuse("is in use by another job");
+  return claim;
 }
 
 fs::path make_scratch() {
@@ -51,6 +63,7 @@ Guardian::Guardian(const fs::path& job_dir)
   try {
     Command command{"/bin/sh", "-c", clean_up, "landfall-guardian", scratch_};
     if (make_job_dir(job_dir_)) command.push_back(job_dir_);
+    claim_ = claim_job_dir(job_dir_);
     process_.emplace(ProcessSpec{.command = command,
                                  .environment = {{"PATH", "/usr/bin:/bin"}},
                                  .input = socket_.childs.get(),

@@ -12,7 +12,7 @@ namespace landfall::launch {
 /// it kills the process groups still registered with it, then removes the folders.
 class Guardian {
  public:
-  /// A `job_dir` that exists already must be empty, and is left in place afterwards.
+  /// A `job_dir` that exists already must be empty and unused, and is left in place afterwards.
   explicit Guardian(const std::filesystem::path& job_dir);
   ~Guardian();
 
@@ -25,6 +25,7 @@ class Guardian {
   InputSocket socket_ = InputSocket::open();
   std::filesystem::path scratch_;
   std::filesystem::path job_dir_;
+  os::Descriptor claim_;
   std::optional<Process> process_;
 };
 

@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "launch/cores.hpp"
+#include "launch/job_id.hpp"
 #include "launch/rank_set.hpp"
 #include "launch/star.hpp"
 #include "launch/supervisor.hpp"
@@ -35,7 +36,9 @@ struct LocalJob::State {
 
   JobSpec spec;
   std::vector<Cores> cores = cores_for(spec);
-  Guardian guardian{spec.job_dir};
+  std::string id = choose_job_id();
+  // Ranks drop the blanks around a variable, such as a script's carriage return.
+  Guardian guardian{bootstrap::trim(spec.job_dir.native())};
   std::unique_ptr<Star> star = star_for(spec, guardian);
   RankSet ranks{spec.ranks, spec.output, guardian};
 };
@@ -57,6 +60,7 @@ void LocalJob::start(Rank rank, const Command& command, const Environment& envir
   variables.insert({{"LANDFALL_RANK", std::to_string(rank)},
                     {"LANDFALL_SIZE", std::to_string(size())},
                     {"LANDFALL_JOB_DIR", job_dir()},
+                    {"LANDFALL_JOB_ID", state_->id},
                     {"LANDFALL_HOSTS", ""},  // An inherited one would lead into another job.
                     {"LANDFALL_INTERFACE", interface()}});
   state_->ranks.start(rank, {.command = on_rank(rank, command), .environment = variables});
@@ -76,7 +80,16 @@ std::optional<Exit> LocalJob::wait(Rank rank, std::chrono::milliseconds timeout)
   return state_->ranks.process(rank).wait_for(timeout);
 }
 
-int LocalJob::supervise(unsigned restarts) { return launch::supervise(state_->ranks, restarts); }
+int LocalJob::supervise() {
+  return launch::supervise(state_->ranks, {.start = [](Rank) {}});
+}
+
+int LocalJob::run(const Command& command, unsigned restarts) {
+  return launch::supervise(state_->ranks,
+                           {.start = [&](Rank rank) { start(rank, command); },
+                            .restarts = restarts,
+                            .location = {{"LANDFALL_JOB_DIR", job_dir()}, {"LANDFALL_HOSTS", ""}}});
+}
 
 std::string LocalJob::output(Rank rank) const {
   return state_->spec.output == Output::captured ? contents_of(state_->ranks.output_file(rank))

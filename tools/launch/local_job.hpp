@@ -61,10 +61,13 @@ class LocalJob {
 
   /// Empty if the rank is still there, running or stopped, after `timeout`.
   std::optional<Exit> wait(Rank rank, std::chrono::milliseconds timeout = {});
-  /// Waits for every rank as `landfall run` does, and returns its exit code. Signals to this
-  /// process are passed on. Ranks that fail are replaced, `restarts` times in all. After a failure
-  /// beyond that, the others get 10 s to report it and are then ended.
-  int supervise(unsigned restarts = 0);
+  /// Starts `command` as every rank and waits for them as `landfall run` does, and returns its exit
+  /// code. Signals to this process are passed on. Ranks that fail or hang are replaced, `restarts`
+  /// times in all, which only the `landfall` command may ask for. After a failure beyond that, the
+  /// others get 10 s to report it and are then ended.
+  int run(const Command& command, unsigned restarts = 0);
+  /// The same, for ranks that have all been started.
+  int supervise();
 
   /// What all of the rank's processes have written so far, under `Output::captured`.
   [[nodiscard]] std::string output(Rank rank) const;

@@ -1,13 +1,16 @@
 #include "launch/output_relay.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 #include <future>
 #include <map>
 #include <mutex>
@@ -45,7 +48,12 @@ class LineReader {
   /// Returns false if there was nothing.
   bool copy_some() {
     std::array<char, bytes_a_read> bytes;
-    const ssize_t count = ::read(fd(), bytes.data(), bytes.size());
+    ssize_t count = pipe_.seams->read(fd(), bytes);
+    if (count == 0) {
+      finish_line();
+      count = pipe_.seams->read(fd(), bytes);
+    }
+    if (count > 0) copied_bytes_ += count;
     if (count > 0) print_lines({bytes.data(), static_cast<std::size_t>(count)});
     if (count == 0 || unfinished_.size() >= longest_line_bytes) finish_line();
     return count > 0;
@@ -53,7 +61,8 @@ class LineReader {
 
   /// No more than the pipe holds, since a process that outlived the job may go on writing.
   void copy_the_rest() {
-    for (int left = ::fcntl(fd(), F_GETPIPE_SZ); left > 0 && copy_some();) left -= bytes_a_read;
+    const std::size_t most_bytes = copied_bytes_ + std::max(::fcntl(fd(), F_GETPIPE_SZ), 0);
+    while (copied_bytes_ < most_bytes && copy_some()) continue;
     finish_line();
   }
 
@@ -76,6 +85,7 @@ class LineReader {
   LabelledPipe pipe_;
   os::Descriptor fd_;
   std::string unfinished_;
+  std::size_t copied_bytes_ = 0;
 };
 
 /// One thread's share of the pipes.
@@ -119,6 +129,11 @@ void relay(std::span<const LabelledPipe> pipes, const fs::path& stop_path, bool 
            std::promise<void> opened) {
   try {
     if (own_table) {
+      // A handler that ran on this thread would not find its descriptors.
+      sigset_t handled;
+      ::sigfillset(&handled);
+      for (const int own : {SIGPIPE, SIGTTOU, SIGSEGV, SIGBUS}) ::sigdelset(&handled, own);
+      ::pthread_sigmask(SIG_BLOCK, &handled, nullptr);
       checked(::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE),
               "relay the output of so many ranks (see ulimit -n)");
     }
@@ -144,6 +159,27 @@ bool same_file(int one, int other) {
 }
 
 }  // namespace
+
+void Seams::add(const fs::path& pipe) {
+  const os::Descriptor file = open_pipe(pipe, O_RDONLY);
+  const std::scoped_lock lock(mutex_);
+  int unread_bytes = 0;
+  ::ioctl(file.get(), FIONREAD, &unread_bytes);
+  const std::uint64_t offset = read_bytes_ + unread_bytes;
+  if (offsets_.empty() || offsets_.back() != offset) offsets_.push_back(offset);
+}
+
+ssize_t Seams::read(int pipe, std::span<char> bytes) {
+  const std::scoped_lock lock(mutex_);
+  if (!offsets_.empty() && offsets_.front() == read_bytes_) {
+    offsets_.pop_front();
+    return 0;
+  }
+  const std::uint64_t room = offsets_.empty() ? bytes.size() : offsets_.front() - read_bytes_;
+  const ssize_t count = ::read(pipe, bytes.data(), std::min<std::uint64_t>(room, bytes.size()));
+  if (count > 0) read_bytes_ += count;
+  return count;
+}
 
 OutputRelay::OutputRelay(const std::vector<LabelledPipe>& pipes, const fs::path& scratch) {
   const fs::path stop_path = scratch / "stop";
@@ -184,6 +220,18 @@ void print_whole(std::FILE* destination, std::string_view text) {
   static std::mutex output;
   static std::mutex errors;
   const std::scoped_lock lock(destination == stdout || one_file ? output : errors);
+  std::fflush(destination);
+  // The stream may be a non-blocking pipe, on which stdio would drop what does not fit.
+  const int fd = ::fileno(destination);
+  while (!text.empty()) {
+    const ssize_t written = TEMP_FAILURE_RETRY(::write(fd, text.data(), text.size()));
+    if (written < 0 && errno != EAGAIN) break;
+    pollfd room{.fd = fd, .events = POLLOUT, .revents = 0};
+    if (written < 0) ::poll(&room, 1, -1);
+    if (written > 0) text.remove_prefix(written);
+  }
+  if (text.empty()) return;
+  // This fails too, and so marks the stream for whoever checks it at the end.
   std::fwrite(text.data(), 1, text.size(), destination);
   std::fflush(destination);
 }

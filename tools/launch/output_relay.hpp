@@ -1,7 +1,12 @@
 #pragma once
 
+#include <cstdint>
 #include <cstdio>
+#include <deque>
 #include <filesystem>
+#include <memory>
+#include <mutex>
+#include <span>
 #include <string>
 #include <string_view>
 #include <thread>
@@ -11,11 +16,27 @@
 
 namespace landfall::launch {
 
+/// Where each process's output ends in a pipe. The reader may be behind, and then never sees the
+/// pipe hang up between one process and the next.
+class Seams {
+ public:
+  /// Call it when no process writes to the pipe.
+  void add(const std::filesystem::path& pipe);
+  /// Reads no further than the next seam. At one, returns 0 as at the end of a file.
+  ssize_t read(int pipe, std::span<char> bytes);
+
+ private:
+  std::mutex mutex_;
+  std::uint64_t read_bytes_ = 0;
+  std::deque<std::uint64_t> offsets_;
+};
+
 /// A named pipe whose lines are to appear on `destination`, each after `label`.
 struct LabelledPipe {
   std::filesystem::path path;
   std::string label;
   std::FILE* destination = nullptr;
+  std::shared_ptr<Seams> seams = std::make_shared<Seams>();
 };
 
 /// Makes named pipes and copies whole lines out of them, for any number of writers in turn.

@@ -51,8 +51,9 @@ void report(int registry, char change, pid_t group) {
 
 bool redirect(int stream, const std::filesystem::path& file) {
   if (file.empty()) return true;
-  const int fd = ::open(file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
-  return fd >= 0 && ::dup2(fd, stream) >= 0;
+  // Opening a pipe would otherwise wait for ever if the launcher, which reads it, has just died.
+  const int fd = ::open(file.c_str(), O_WRONLY | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0600);
+  return fd >= 0 && ::fcntl(fd, F_SETFL, O_APPEND) == 0 && ::dup2(fd, stream) >= 0;
 }
 
 /// Runs in the child, which shares the parent's memory until exec: system calls only.

@@ -26,8 +26,9 @@ RankSet::RankSet(Rank size, Output output, const Guardian& guardian)
   std::vector<LabelledPipe> pipes;
   for (Rank rank = 0; rank < size; ++rank) {
     const std::string label = fmt::format("[{}] ", rank);
-    pipes.push_back({output_file(rank), label, output == Output::labelled ? stdout : stderr});
-    pipes.push_back({errors_file(rank), label, stderr});
+    slots_[rank].pipes = {{output_file(rank), label, output == Output::labelled ? stdout : stderr},
+                          {errors_file(rank), label, stderr}};
+    pipes.insert(pipes.end(), slots_[rank].pipes.begin(), slots_[rank].pipes.end());
   }
   relay_.emplace(pipes, guardian.scratch());
 }
@@ -37,14 +38,22 @@ RankSet::~RankSet() { signal_all(SIGKILL); }
 
 void RankSet::start(Rank rank, RankSpec spec) {
   slots_.at(rank).spec = std::move(spec);
-  restart(rank);
+  launch(rank, slots_[rank].spec.command);
 }
 
 void RankSet::restart(Rank rank) {
+  const RankSpec& spec = slots_.at(rank).spec;
+  launch(rank, spec.restart_command.empty() ? spec.command : spec.restart_command);
+}
+
+void RankSet::launch(Rank rank, const Command& command) {
   Slot& slot = slots_.at(rank);
-  slot.process.reset();
+  if (slot.process) {
+    slot.process.reset();
+    for (const LabelledPipe& pipe : slot.pipes) pipe.seams->add(pipe.path);
+  }
   InputSocket input = slot.spec.remote_input ? InputSocket::open() : InputSocket{};
-  slot.process = std::make_unique<Process>(ProcessSpec{.command = slot.spec.command,
+  slot.process = std::make_unique<Process>(ProcessSpec{.command = command,
                                                        .environment = slot.spec.environment,
                                                        .input = input.childs.get(),
                                                        .output = output_file(rank),

@@ -20,6 +20,8 @@ struct RankSpec {
   /// For a proxy, such as ssh, of a rank on another host. It reads this text on its standard input,
   /// followed by a line with the name of each signal that it is to pass on.
   std::optional<std::string> remote_input{};
+  /// Takes the place of `command` in a restart. Empty: the same again.
+  Command restart_command{};
 };
 
 /// The present process of each rank, and where its output goes.
@@ -30,6 +32,8 @@ class RankSet {
   ~RankSet();
 
   [[nodiscard]] Rank size() const { return static_cast<Rank>(slots_.size()); }
+
+  [[nodiscard]] const Guardian& guardian() const { return guardian_; }
 
   void start(Rank rank, RankSpec spec);
   void restart(Rank rank);
@@ -50,10 +54,12 @@ class RankSet {
  private:
   struct Slot {
     RankSpec spec;
+    std::vector<LabelledPipe> pipes;
     os::Descriptor remote_input;
     std::unique_ptr<Process> process;
   };
 
+  void launch(Rank rank, const Command& command);
   [[nodiscard]] std::filesystem::path file(Rank rank, const char* stream) const;
 
   Output output_;

@@ -3,10 +3,16 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/core.h>
-#include <sys/random.h>
 #include <sys/resource.h>
 
+#include <algorithm>
+#include <fstream>
+
+#include "bootstrap/environment.hpp"
+#include "bootstrap/interfaces.hpp"
+#include "bootstrap/resolver.hpp"
 #include "landfall/hosts.hpp"
+#include "launch/job_id.hpp"
 #include "launch/rank_set.hpp"
 #include "launch/supervisor.hpp"
 
@@ -16,17 +22,18 @@ namespace {
 // Runs on the rank's host, in a session of its own, with the working folder and the command as its
 // arguments. The secret and the hosts file come on standard input, so no command line shows them.
 // A background loop then passes on the signals named there, and ends the rank when the input ends,
-// which it does however the launcher goes. One line, for the sake of login shells such as csh.
+// which it does however the launcher goes. The rank's own process starts that loop, so that it is
+// there to get a signal which has been waiting. One line, for the sake of login shells such as csh.
 constexpr const char* keeper =
     R"(cd "$1" && folder=$(mktemp -d) || exit; shift; )"
     R"(export LANDFALL_SECRET_FILE="$folder/secret" LANDFALL_HOSTS="$folder/hosts"; )"
     R"(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )"
     R"(read -r text && (umask 077; echo "$text" | base64 -d >"$file") || )"
     R"({ rm -r "$folder"; exit 1; }; done; )"
-    R"(caught="HUP INT QUIT TERM USR1 USR2"; trap "" $caught; exec 3<&0 </dev/null; )"
+    R"(caught="HUP INT QUIT TERM USR1 USR2"; trap : $caught; exec 3<&0 </dev/null; )"
+    R"(( (trap "" $caught; )"
     R"({ while read -r signal; do kill -s "$signal" 0; done; rm -r "$folder"; kill -s KILL 0; } )"
-    R"(<&3 >/dev/null 2>&1 & )"
-    R"(trap : $caught; (exec "$@" 3<&-); code=$?; )"
+    R"(<&3 >/dev/null 2>&1 &); exec "$@" 3<&-); code=$?; )"
     R"(rm -r "$folder"; trap "" TERM; kill -s TERM 0; exit $code)";
 
 std::string shell_line(const Command& words) {
@@ -37,29 +44,45 @@ std::string shell_line(const Command& words) {
   return line;
 }
 
-std::string random_hex(std::size_t size_bytes) {
-  std::string bytes(size_bytes, '\0');
-  checked(::getrandom(bytes.data(), bytes.size(), 0), "draw random bytes");
-  return absl::BytesToHexString(bytes);
+/// The ranks see only a copy, so the user's file is checked here.
+std::string secret_text() {
+  const std::string file = variable("LANDFALL_SECRET_FILE");
+  return file.empty() ? bootstrap::make_secret_text() : bootstrap::read_secret_text(file);
 }
 
-std::string secret_text(const Environment& environment) {
-  const auto named = environment.find("LANDFALL_SECRET_FILE");
-  if (named == environment.end() || named->second.empty()) return random_hex(32);
-  std::string text = contents_of(named->second);
-  if (text.empty()) {
-    throw std::invalid_argument(
-        fmt::format("the secret file {} is missing, empty or not readable", named->second));
+/// The rank would refuse this too, but the others would then have to be ended.
+void check_loopback(std::span<const HostSlot> slots, const std::string& source) {
+  const auto local = std::ranges::find_if(slots, [](const HostSlot& slot) {
+    const auto address = bootstrap::literal_address(slot.host);
+    return address && bootstrap::is_loopback(*address);
+  });
+  if (local == slots.end()) return;
+  const bootstrap::Interfaces interfaces;
+  bootstrap::Resolver resolver;
+  for (const HostSlot& slot : slots) {
+    const bootstrap::Endpoints found = resolver.look_up(slot.host).endpoints;
+    const auto is_here = [&](const wire::Endpoint& at) { return interfaces.owns(at.address); };
+    if (found.empty() || std::ranges::any_of(found, is_here)) continue;
+    throw std::invalid_argument(fmt::format(
+        "{} lists {} beside {}, which cannot reach it by that name: give this host's own", source,
+        local->host, slot.host));
   }
-  return text;
 }
 
-/// NAME=value for each option that the user has set, and for an id that no earlier job had.
+/// A file that goes when the job does. The folder is private from the start.
+std::string private_copy(const Guardian& guardian, const char* name, const std::string& text) {
+  const std::filesystem::path path = guardian.scratch() / name;
+  std::ofstream(path) << text;
+  std::filesystem::permissions(path, std::filesystem::perms::owner_read);
+  return path;
+}
+
+/// NAME=value for each option that the user has set, and for the job's id.
 Command option_assignments(Environment environment) {
   for (const char* ours : {"RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
     environment.erase(std::string("LANDFALL_") + ours);
   }
-  if (std::string& id = environment["LANDFALL_JOB_ID"]; id.empty()) id = random_hex(8);
+  environment["LANDFALL_JOB_ID"] = choose_job_id();
   Command assignments;
   for (const auto& [name, value] : environment) {
     if (name.starts_with("LANDFALL_")) assignments.push_back(fmt::format("{}={}", name, value));
@@ -77,17 +100,37 @@ void raise_descriptor_limit() {
 
 }  // namespace
 
+Command default_remote_start() {
+  // A host that has died never closes its connection. This gives up after five peer timeouts.
+  const auto seconds = std::clamp<std::int64_t>(
+      std::chrono::ceil<std::chrono::seconds>(bootstrap::peer_timeout_from_environment()).count(),
+      6, 86'400);
+  return {"ssh",
+          "-o",
+          "BatchMode=yes",
+          "-o",
+          fmt::format("ServerAliveInterval={}", seconds),
+          "-o",
+          "ServerAliveCountMax=4"};
+}
+
 int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
-  const std::vector<HostSlot> slots = read_hosts_file(spec.hosts_file);
+  // Only once, since it may be a pipe.
+  const std::string hosts = bootstrap::read_file(spec.hosts_file, "hosts file");
+  const std::vector<HostSlot> slots = parse_hosts(hosts, spec.hosts_file);
   const Rank size = spec.ranks != 0 ? spec.ranks : static_cast<Rank>(slots.size());
   if (size > slots.size()) {
     throw std::invalid_argument(fmt::format("{} has room for {} ranks, not {}: add hosts or slots",
                                             spec.hosts_file, slots.size(), size));
   }
-  const Environment environment = current_environment();
-  const std::string input = fmt::format("{}\n{}\n", absl::Base64Escape(secret_text(environment)),
-                                        absl::Base64Escape(contents_of(spec.hosts_file)));
-  const Command with_options = wrapped({"env"}, option_assignments(environment));
+  check_loopback(std::span(slots).first(size), spec.hosts_file);
+  const std::string secret = secret_text();
+  const std::string input =
+      fmt::format("{}\n{}\n", absl::Base64Escape(secret), absl::Base64Escape(hosts));
+  const Command with_options = wrapped({"env"}, option_assignments(current_environment()));
+  Command as_restart = wrapped(with_options, {"LANDFALL_RESTARTED=1"});
+  // The old process may have outlived its connection. With the user's id, it may be another job's.
+  if (variable("LANDFALL_JOB_ID").empty()) as_restart.emplace_back("LANDFALL_EVICT=1");
   const Command kept = wrapped(
       {"setsid", "--wait", "/bin/sh", "-c", keeper, "landfall", std::filesystem::current_path()},
       spec.command);
@@ -95,16 +138,25 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   raise_descriptor_limit();
   const Guardian guardian({});
   RankSet ranks(size, Output::labelled, guardian);
-  for (Rank rank = 0; rank < size; ++rank) {
+  const auto on_host = [&](Rank rank, const Command& variables) {
     const Command place{fmt::format("LANDFALL_RANK={}", rank),
                         fmt::format("LANDFALL_SIZE={}", size)};
-    const std::string line = shell_line(wrapped(wrapped(with_options, place), kept));
+    const std::string line = shell_line(wrapped(wrapped(variables, place), kept));
     const HostSlot& slot = slots[rank];
-    ranks.start(rank, {.command = wrapped(spec.remote_start,
-                                          {slot.login.empty() ? slot.host : slot.login, line}),
-                       .remote_input = input});
+    return wrapped(spec.remote_start, {slot.login.empty() ? slot.host : slot.login, line});
+  };
+  const auto start = [&](Rank rank) {
+    ranks.start(rank, {.command = on_host(rank, with_options),
+                       .remote_input = input,
+                       .restart_command = on_host(rank, as_restart)});
+  };
+  Environment location;
+  if (restarts > 0) {
+    location = {{"LANDFALL_HOSTS", private_copy(guardian, "hosts", hosts)},
+                {"LANDFALL_SECRET_FILE", private_copy(guardian, "secret", secret)},
+                {"LANDFALL_SIZE", std::to_string(size)}};
   }
-  return supervise(ranks, restarts);
+  return supervise(ranks, {.start = start, .restarts = restarts, .location = location});
 }
 
 }  // namespace landfall::launch

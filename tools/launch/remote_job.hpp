@@ -15,8 +15,11 @@ struct RemoteJobSpec {
   Command remote_start;
 };
 
+/// ssh, told to ask for no password and to notice a host that has died.
+Command default_remote_start();
+
 /// Starts the ranks on their hosts, which need only a POSIX shell, coreutils and setsid, and
-/// supervises them as `LocalJob::supervise` does. They get this process's working folder and
+/// supervises them as `LocalJob::run` does. They get this process's working folder and
 /// LANDFALL_* variables. The secret is that of LANDFALL_SECRET_FILE, or else a new one.
 int run_remote_job(const RemoteJobSpec& spec, unsigned restarts);
 

@@ -35,6 +35,9 @@ int open_pipe() {
 SignalQueue::SignalQueue(const std::vector<int>& signal_numbers) {
   static const int read_end = open_pipe();
   read_end_ = read_end;
+  // ThreadSanitizer sets up its record of a thread's signals during the thread's first wait, and
+  // loses one that arrives meanwhile.
+  ::poll(nullptr, 0, 0);
 
   struct sigaction action {};
   action.sa_handler = enqueue;

@@ -159,11 +159,13 @@ void Star::build_switch(std::uint64_t bits_per_second) const {
 }
 
 void Star::build_rank(Rank rank, std::uint64_t bits_per_second) const {
-  std::string link = fmt::format("link set {} mtu {}\n", interface, paths_.mtu);
+  // Under 1280 bytes the device has no IPv6 left to configure, so this comes after that.
+  std::string link =
+      configure_host(rank) + fmt::format("link set {} mtu {}\n", interface, paths_.mtu);
   // Otherwise up to 64 KiB would cross as one packet, and be lost as one.
   if (paths_.loss_percent > 0) link += fmt::format("link set {} gso_max_segs 1\n", interface);
-  run_command(on_rank(rank, ip_batch), link + configure_host(rank) + all_neighbours(ranks_) +
-                                           neighbour(switch_host, switch_host));
+  run_command(on_rank(rank, ip_batch),
+              link + all_neighbours(ranks_) + neighbour(switch_host, switch_host));
 
   std::string queues = bits_per_second == 0 ? "" : shape(interface, bits_per_second);
   if (paths_.capped()) {

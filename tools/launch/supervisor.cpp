@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "launch/signal_queue.hpp"
+#include "launch/surveyor.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -22,22 +23,24 @@ constexpr unsigned failures_named = 8;
 
 class Supervisor {
  public:
-  Supervisor(RankSet& ranks, unsigned restarts) : ranks_(ranks), restarts_(restarts) {
-    for (Rank rank = 0; rank < ranks.size(); ++rank) {
-      if (ranks.started(rank)) live_.insert(rank);
-    }
+  Supervisor(RankSet& ranks, const Supervision& supervision)
+      : ranks_(ranks), start_(supervision.start), restarts_(supervision.restarts) {
+    if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location);
   }
 
   int run() {
+    const bool has_started_all = start_ranks();
     for (collect_exits(); !live_.empty(); collect_exits()) {
       if (phase_ == Phase::reporting && only_stopped_ranks_remain()) escalate();
-      for (const int number : signals_.take(deadline_)) handle_signal(number);
+      if (surveyor_) end_hung_ranks();
+      for (const int number : signals_.take(surveyor_ ? surveyor_->next_due() : deadline_))
+        handle_signal(number);
       if (deadline_ && Clock::now() >= *deadline_) escalate();
     }
     if (failures_ > failures_named) {
       say(fmt::format("{} more ranks failed", failures_ - failures_named));
     }
-    return exit_code_;
+    return exit_code_ == 0 && !has_started_all ? 128 + interrupted_by_ : exit_code_;
   }
 
  private:
@@ -51,6 +54,25 @@ class Supervisor {
     });
   }
 
+  /// False if a signal has ended the job first.
+  bool start_ranks() {
+    for (Rank rank = 0; rank < ranks_.size(); ++rank) {
+      for (const int number : signals_.take(Clock::now())) handle_signal(number);
+      if (interrupted_by_ != 0) return false;
+      start_(rank);
+      live_.insert(rank);
+    }
+    return true;
+  }
+
+  void end_hung_ranks() {
+    for (const Rank rank : surveyor_->find_hung_ranks()) {
+      if (!live_.contains(rank)) continue;
+      say(fmt::format("rank {} does not answer, and the job has lost it; ending it", rank));
+      ranks_.process(rank).signal(SIGKILL);
+    }
+  }
+
   void collect_exits() {
     std::vector<std::pair<Rank, Exit>> ended;
     for (const Rank rank : live_) {
@@ -62,17 +84,28 @@ class Supervisor {
     for (const auto& [rank, exit] : ended) handle_exit(rank, exit);
   }
 
-  void handle_exit(Rank rank, const Exit& exit) {
-    if (!exit.ok() && phase_ == Phase::running && restarts_ > 0) {
-      say(fmt::format("rank {} {}; restarting it ({} restarts left)", rank, exit.describe(),
-                      --restarts_));
+  /// False if the new process cannot start.
+  bool restart(Rank rank, const Exit& exit) {
+    say(fmt::format("rank {} {}; restarting it ({} restarts left)", rank, exit.describe(),
+                    --restarts_));
+    surveyor_->note_restart(rank);
+    // With no restart left, ending a rank would only end the job.
+    if (restarts_ == 0) surveyor_.reset();
+    try {
       ranks_.restart(rank);
-      return;
+      return true;
+    } catch (const std::system_error& error) {
+      say(error.what());
+      return false;
     }
+  }
+
+  void handle_exit(Rank rank, const Exit& exit) {
+    if (!exit.ok() && phase_ == Phase::running && restarts_ > 0 && restart(rank, exit)) return;
     live_.erase(rank);
     if (exit.ok()) return;
     if (exit_code_ == 0) exit_code_ = exit.code;
-    const bool our_doing = interrupted_ || phase_ > Phase::reporting;
+    const bool our_doing = interrupted_by_ != 0 || phase_ > Phase::reporting;
     if (!our_doing && ++failures_ <= failures_named) {
       say(fmt::format("rank {} {}", rank, exit.describe()));
     }
@@ -95,7 +128,7 @@ class Supervisor {
       default:
         ranks_.pass_on(number);
         ranks_.signal_all(SIGCONT);
-        if (std::exchange(interrupted_, true) || phase_ == Phase::running) escalate();
+        if (std::exchange(interrupted_by_, number) != 0 || phase_ == Phase::running) escalate();
     }
   }
 
@@ -103,6 +136,7 @@ class Supervisor {
   void escalate() {
     if (phase_ == Phase::running) {
       phase_ = Phase::reporting;
+      surveyor_.reset();
       deadline_ = Clock::now() + time_to_report;
     } else if (phase_ == Phase::reporting) {
       phase_ = Phase::terminating;
@@ -125,17 +159,21 @@ class Supervisor {
   std::future<void> said_;
   SignalQueue signals_{{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2}};
   RankSet& ranks_;
+  std::function<void(Rank)> start_;
   unsigned restarts_;
+  std::optional<Surveyor> surveyor_;  // Only while a rank can be replaced.
   std::set<Rank> live_;
   Phase phase_ = Phase::running;
   std::optional<Clock::time_point> deadline_;
-  bool interrupted_ = false;
+  int interrupted_by_ = 0;
   unsigned failures_ = 0;
   int exit_code_ = 0;
 };
 
 }  // namespace
 
-int supervise(RankSet& ranks, unsigned restarts) { return Supervisor(ranks, restarts).run(); }
+int supervise(RankSet& ranks, const Supervision& supervision) {
+  return Supervisor(ranks, supervision).run();
+}
 
 }  // namespace landfall::launch

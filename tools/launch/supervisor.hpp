@@ -1,10 +1,21 @@
 #pragma once
 
+#include <functional>
+
 #include "launch/rank_set.hpp"
 
 namespace landfall::launch {
 
-/// Waits for the ranks, and restarts or ends them: see `LocalJob::supervise`.
-int supervise(RankSet& ranks, unsigned restarts);
+struct Supervision {
+  /// Starts a rank. Signals are passed on from before the first.
+  std::function<void(Rank)> start;
+  /// How many ranks are replaced, over the whole job.
+  unsigned restarts = 0;
+  /// With these variables, this program's `status` command finds the job. Needed for restarts.
+  Environment location{};
+};
+
+/// Starts the ranks, waits for them, and restarts or ends them: see `LocalJob::run`.
+int supervise(RankSet& ranks, const Supervision& supervision);
 
 }  // namespace landfall::launch

@@ -34,7 +34,7 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
                         .target_rank = greeting.sender.rank,
                         .job_size = engine_.size(),
                         .purpose = greeting.purpose};
-  if (greeting.purpose == Purpose::status) {
+  if (greeting.purpose == Purpose::status && !is_replaced_) {
     return {answer, engine_.host().status_report(engine_.snapshot())};
   }
   answer.verdict = judge(greeting, answer);

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <chrono>
+
+#include "landfall/options.hpp"
+
+namespace landfall::bootstrap {
+
+/// Fills in `options` from the variables, unchecked. It keeps the ways of meeting that are set and,
+/// with `has_place`, the rank and size, since what the variables must say depends on those.
+Options read_environment(Options options, bool has_place);
+
+/// For a launcher, whose other variables may be valid only on the ranks' hosts.
+std::chrono::milliseconds peer_timeout_from_environment();
+
+}  // namespace landfall::bootstrap

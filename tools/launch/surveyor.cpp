@@ -1,0 +1,96 @@
+#include "launch/surveyor.hpp"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <system_error>
+
+#include "bootstrap/connection.hpp"
+#include "launch/system.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using namespace std::chrono_literals;
+using Json = nlohmann::json;
+
+/// However large the job, the launcher asks 100 ranks a second on average.
+constexpr auto period_per_rank = 10ms;
+constexpr auto shortest_period = 1s;
+/// These outlast a hiccup. They are counted, not timed, so that a pause of the launcher condemns
+/// nobody.
+constexpr unsigned silences_for_proof = 3;
+
+/// For each rank, whether some running rank has no session with it.
+std::vector<bool> lost_in(const Json& reports, Rank size) {
+  std::vector<bool> is_lost(size);
+  const auto note = [&](Rank first, Rank last) {
+    for (Rank rank = first; rank <= last && rank < size; ++rank) is_lost[rank] = true;
+  };
+  for (const Json& report : reports) {
+    for (const Json& range : report.value("lost", Json::array())) note(range.at(0), range.at(1));
+    for (const Json& peer : report.value("troubled_peers", Json::array())) {
+      if (peer.at("state") == "readmitting") note(peer.at("rank"), peer.at("rank"));
+    }
+  }
+  return is_lost;
+}
+
+}  // namespace
+
+Surveyor::Surveyor(const RankSet& ranks, Environment location)
+    : ranks_(ranks),
+      // This path stays good if the command is upgraded during the job.
+      status_{.command = {"/proc/self/exe", "status", "--json"},
+              .environment = std::move(location),
+              .output = ranks.guardian().scratch() / "status.json",
+              .errors = "/dev/null",
+              .registry = ranks.guardian().registry()},
+      period_(std::max<Clock::duration>(shortest_period, ranks.size() * period_per_rank)),
+      due_(Clock::now() + period_),
+      silences_(ranks.size()) {}
+
+std::optional<Clock::time_point> Surveyor::next_due() const {
+  return process_ ? std::nullopt : std::optional(due_);
+}
+
+std::vector<Rank> Surveyor::find_hung_ranks() {
+  if (!process_ && Clock::now() >= due_) begin();
+  if (!process_ || !process_->wait_for(0ms)) return {};
+  process_.reset();
+  due_ = Clock::now() + period_;
+  std::vector<Rank> hung = judge(contents_of(status_.output));
+  if (std::ranges::any_of(silences_,
+                          [](unsigned count) { return count > 0 && count < silences_for_proof; }))
+    due_ = Clock::now() + shortest_period;
+  return hung;
+}
+
+void Surveyor::begin() {
+  due_ = Clock::now() + period_;
+  try {
+    std::filesystem::remove(status_.output);
+    process_.emplace(status_);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    // A host that is short of processes for a moment must not end the job. The next one may start.
+  }
+}
+
+std::vector<Rank> Surveyor::judge(const std::string& report) {
+  const Json status = Json::parse(report, nullptr, /*allow_exceptions=*/false);
+  // There is none before the first rank has called `join`.
+  if (!status.is_object() || status.at("ranks") != ranks_.size()) return {};
+  const Json& reports = status.at("reports");
+  const std::vector<bool> is_lost = lost_in(reports, ranks_.size());
+  std::vector<Rank> hung;
+  for (Rank rank = 0; rank < ranks_.size(); ++rank) {
+    const std::string problem = reports.at(rank).value("problem", "");
+    // So many may have called a stopped process that its kernel takes no more.
+    const bool is_silent = problem.find(bootstrap::process_is_silent) != std::string::npos ||
+                           (!problem.empty() && ranks_.process(rank).stopped());
+    silences_[rank] = is_silent ? silences_[rank] + 1 : 0;
+    if (is_lost[rank] && silences_[rank] >= silences_for_proof) hung.push_back(rank);
+  }
+  return hung;
+}
+
+}  // namespace landfall::launch
