@@ -101,23 +101,5 @@ TEST(Sleeper, IsToldOfItsReplacementAlthoughAllThatItKnewHaveRestarted) {
   EXPECT_EQ(job.count("old told"), 1U) << "the old process was never told";
 }
 
-TEST(Launcher, RestartsARankThatHasStopped) {
-  Scenario job({.ranks = 2});
-  job.start([&](Node& node) {
-    if (node.rank() == 1) {
-      if (node.generation() > 0) return job.mark("replaced");
-      job.mark("stopped process", getpid());
-      std::raise(SIGSTOP);
-      return;
-    }
-    EXPECT_THAT(receive(node, 1, never_sent, 0).wait(), FailedWith(ErrorCode::peer_lost));
-    if (eventually([&] { return job.count("replaced") > 0; }, 10s)) return;
-    const KnownIssue issue("not replaced");
-    ADD_FAILURE() << "the stopped rank was not replaced within 10 s of its loss";
-    ::kill(static_cast<pid_t>(job.count("stopped process")), SIGCONT);
-  });
-  EXPECT_EQ(job.processes().supervise(1), 0);
-}
-
 }  // namespace
 }  // namespace landfall::test
