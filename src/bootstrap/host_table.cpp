@@ -20,17 +20,14 @@ bool is_inside_range(std::string_view hosts) {
 }  // namespace
 
 std::optional<Header> Header::parse(const CsvReader& csv) {
-  // A spreadsheet's first column may be called "#".
-  const bool is_numbered = csv.field(0) == "#" && csv.separator() != '\t';
-  if (csv.field(0).starts_with('#') && !is_numbered) return std::nullopt;
+  if (csv.field(0).starts_with('#')) return std::nullopt;
   if (csv.field(0).find_first_of(",;|") == 0) return std::nullopt;  // It has another separator.
   Header header;
   header.separator_ = csv.separator();
   header.line_ = csv.line();
   // The separators of "host slots # a, b" are in its comment.
   const std::string_view before_comment = csv.row().substr(0, find_comment(csv.row()));
-  header.has_words_ =
-      !is_numbered && before_comment.find_first_of(",;|\t") == std::string_view::npos;
+  header.has_words_ = before_comment.find_first_of(",;|\t") == std::string_view::npos;
   Cells names = header.has_words_ ? split_words(csv.row()) : csv.fields();
   if (!header.has_words_) names.resize(csv.width());
   for (const std::string_view name : names) {

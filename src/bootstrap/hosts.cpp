@@ -169,8 +169,12 @@ bool might_be_a_host(const CsvReader& csv, const Header& header, bool follows_a_
   if (follows_a_header && gives_a_host([&] { return Row{csv.field(0)}; })) return true;
   const bool has_digit = csv.row().find_first_of("0123456789") != std::string_view::npos;
   if (!has_digit && header.width() > 1) return false;
-  return gives_a_host([&] { return read_plain_row(words); }) ||
-         gives_a_host([&] { return header.read_row(csv); });
+  // "Exported, 2026" reads as a host and a note, so as a row of the table it needs its slots.
+  const auto row_with_slots = [&] {
+    std::optional<Row> row = header.read_row(csv);
+    return row && !cell_of(*row, Column::slots).empty() ? row : std::nullopt;
+  };
+  return gives_a_host([&] { return read_plain_row(words); }) || gives_a_host(row_with_slots);
 }
 
 void add_table_row(const CsvReader& csv, const Header& header, SlotTable& table) {

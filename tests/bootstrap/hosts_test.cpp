@@ -55,7 +55,7 @@ TEST(ParseHosts, ANoteAddsAndHidesNothing) {
            "host,note,slots\nn1,Rack #3,2\n#n9,gone,4\nn2,#4,1",
            "host,Rack #,slots\nn1,3,2\nn2,host,1",
            "note,host,slots\n\"#1\",n1,2\n# Spares, slow ones\n,n2,1",
-           "#,Host,Slots\n1,n1,2\n2,n2,1",
+           "#,host\nn1 slots=2\nn2 # a, host",
            "# racks,\"old\nhost,slots\nn1,2 # a, b\n# a,\"b\nn2,1 # c\"",
            "host slots # a, b\nn1 2 # c, d\nn2",
            {reinterpret_cast<const char*>(cyrillic.data()), 2 * cyrillic.size()}}) {
@@ -80,7 +80,8 @@ TEST(ParseHosts, RefusesANoteThatMayHideCellsOrRows) {
 
 TEST(ParseHosts, ATitleMayBeAColumnsName) {
   for (const char* text : {"Hosts,\r\nHost,Slots\r\nn1,2", "Hosts\n\nhost;slots\nn1;2",
-                           "Hosts, May 2026\nhost,slots\nn1,2", "Hosts\nHost\nn1\nn1"}) {
+                           "Hosts, May 2026\nhost,slots\nn1,2", "Hosts\nHost\nn1\nn1",
+                           "Exported, 2026-05-01\nhost,note\nn1,a\nn1,b"}) {
     EXPECT_EQ(parse_hosts(text, "hosts"), (Slots{{"n1"}, {"n1"}})) << text;
   }
   EXPECT_THAT([] { parse_hosts("host\nalpha\nhost,slots\nn1,2", "hosts"); }, FailsSaying("line 2"));
