@@ -147,6 +147,14 @@ TEST_F(RunCommand, PassesOnSignals) {
                                              "[1] int"));
 }
 
+TEST_F(RunCommand, TellsStarPuToKeepToARanksCores) {
+  const Command show = ranks_of(1, "echo $STARPU_WORKERS_GETBIND", {"--cores", "1"});
+  EXPECT_EQ(run(show), 0);
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] 1"));
+  EXPECT_EQ(run(show, "export STARPU_WORKERS_GETBIND=0"), 0);
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] 0"));
+}
+
 TEST_F(RunCommand, EndsWhatARankLeavesRunning) {
   EXPECT_EQ(run(ranks_of(2, R"(sleep 300 & echo $! >>"$WORK/pids")")), 0);
   expect_nothing_left();

@@ -63,6 +63,11 @@ void LocalJob::start(Rank rank, const Command& command, const Environment& envir
                     {"LANDFALL_JOB_ID", state_->id},
                     {"LANDFALL_HOSTS", ""},  // An inherited one would lead into another job.
                     {"LANDFALL_INTERFACE", interface()}});
+  // StarPU 1.3 binds its workers from core 0 up, whatever the mask, unless it is told to read it.
+  constexpr const char* starpu_reads_mask = "STARPU_WORKERS_GETBIND";
+  if (!state_->cores.empty() && !current_environment().contains(starpu_reads_mask)) {
+    variables.emplace(starpu_reads_mask, "1");
+  }
   state_->ranks.start(rank, {.command = on_rank(rank, command), .environment = variables});
 }
 
