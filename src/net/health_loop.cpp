@@ -1,10 +1,12 @@
 #include "net/health_loop.hpp"
 
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 
 #include <ctime>
 
 #include "net/progress_thread.hpp"
+#include "os/socket.hpp"
 
 namespace landfall::net {
 
@@ -85,6 +87,15 @@ void HealthLoop::refill_reserve() {
     reserve_.push_back(std::move(placeholder));
   }
   is_lending_ = false;
+}
+
+/// With SO_REUSEADDR only a listener is in the way, and this is not in a replacement's.
+bool HealthLoop::is_vacant(const wire::Endpoint& endpoint) {
+  constexpr int on = 1;
+  const os::SocketAddress address(endpoint);
+  const os::Descriptor trial(socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return trial && setsockopt(trial.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
+         bind(trial.get(), address.get(), address.length) == 0;
 }
 
 protocol::Duration HealthLoop::cpu_time() {

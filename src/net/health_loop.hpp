@@ -35,6 +35,7 @@ class HealthLoop final : public protocol::HealthHost {
     network_.set_accepting(protocol::health_loop, accepting);
   }
   bool is_out_of_descriptors() override { return reserve_.size() < reserved_descriptors; }
+  bool is_vacant(const wire::Endpoint& endpoint) override;
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
   protocol::Time clock() override { return os::ElapsedClock::look_for_gaps(); }
   protocol::Duration cpu_time() override;

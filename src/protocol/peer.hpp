@@ -66,6 +66,7 @@ struct Peer : Flows {
   bool unadmitted = false;  ///< Its application has yet to readmit this node.
   bool has_left = false;    ///< It is known to have begun closing.
   bool is_watched = false;
+  bool has_synced = false;  ///< On some connection. An answer that it never got is no admission.
   bool awaits_farewell = false;  ///< From this closing node, even with nothing else to say.
   Acquaintance acquaintance = Acquaintance::heard_of;
   std::uint32_t revocations_told = 0;

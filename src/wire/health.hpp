@@ -31,6 +31,7 @@ struct Notice {
     loss,             ///< Its peer has ended their session. The reason follows as text.
     acknowledgement,  ///< Of a loss.
     call_back,        ///< Its peer's probes go unanswered, so it is to try the path from its end.
+    stall,            ///< Its peer's frames do not get through. That is a loss if it waits for any.
   };
 
   std::uint64_t from_life = 0;

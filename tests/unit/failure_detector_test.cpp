@@ -131,12 +131,21 @@ TEST_F(FailureDetectorTest, BeginsASuspicionAnewWithEachProofThatComesLate) {
   EXPECT_TRUE(detector.is_unheard(peer));
 }
 
-TEST_F(FailureDetectorTest, TakesFourRefusalsAfterABrokenConnectionForACrash) {
-  for (int i = 0; i < 10; ++i) EXPECT_FALSE(detector.note_refused(peer));
+TEST_F(FailureDetectorTest, TakesFourCertainRefusalsAfterABrokenConnectionForACrash) {
+  for (int i = 0; i < 10; ++i) EXPECT_FALSE(detector.note_refused(peer, true));
   detector.note_broken_connection(peer);
-  for (int i = 0; i < 3; ++i) EXPECT_FALSE(detector.note_refused(peer));
-  EXPECT_TRUE(detector.note_refused(peer));
-  EXPECT_FALSE(detector.note_refused(peer));
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(detector.note_refused(peer, true));
+  EXPECT_TRUE(detector.note_refused(peer, true));
+  EXPECT_FALSE(detector.note_refused(peer, true));
+}
+
+TEST_F(FailureDetectorTest, TakesOtherRefusalsForACrashOnceTheyHaveOutlastedAHiccup) {
+  run_for(2s);
+  detector.note_broken_connection(peer);
+  run_for(config.longest_hiccup() - config.tick(),
+          [this] { EXPECT_FALSE(detector.note_refused(peer, false)); });
+  run_for(config.tick());
+  EXPECT_TRUE(detector.note_refused(peer, false));
 }
 
 TEST_F(FailureDetectorTest, ForgetsABrokenConnectionOnlyForALaterProofOrAReplacement) {

@@ -135,6 +135,8 @@ class HealthHost {
   virtual void set_accepting(bool accepting) = 0;
   /// Whether the process has no descriptors left but those that are reserved for health.
   virtual bool is_out_of_descriptors() = 0;
+  /// For an address of this host: whether it is certain that nothing listens there.
+  virtual bool is_vacant(const wire::Endpoint& endpoint) = 0;
 
   /// Runs `notice` on the control loop, later, in the order of these calls.
   virtual void tell_engine(Function<void(HealthClient&)> notice) = 0;

@@ -15,16 +15,23 @@ class LeaseTable {
 
   [[nodiscard]] bool holds(const wire::Member& member, Time now) {
     // The time comes first, so that one incarnation can never use its successor's.
-    const Lease& lease = leases_[member.rank];
+    Lease& lease = leases_[member.rank];
     if (now < lease.until.load() && lease.life.load() == member.life) return true;
-    was_missed_ = true;
+    was_missed_ = lease.is_wanted = true;
     return false;
+  }
+  /// Whether `holds` has said no for this rank, and its lease has not been renewed since.
+  [[nodiscard]] bool holds_back(Rank rank, Time now) {
+    Lease& lease = leases_[rank];
+    if (lease.is_wanted && now < lease.until.load()) lease.is_wanted = false;
+    return lease.is_wanted;
   }
 
   /// Ends the lease of the rank's last incarnation.
   void transfer(const wire::Member& member) {
     leases_[member.rank].until = Time{};
     leases_[member.rank].life = member.life;
+    leases_[member.rank].is_wanted = false;
   }
   void extend(Rank rank, Time until) {
     std::atomic<Time>& current = leases_[rank].until;
@@ -39,6 +46,7 @@ class LeaseTable {
   struct Lease {
     std::atomic<Time> until{};
     std::atomic<std::uint64_t> life{0};
+    std::atomic<bool> is_wanted{false};
   };
 
   std::vector<Lease> leases_;

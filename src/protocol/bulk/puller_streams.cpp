@@ -181,12 +181,12 @@ void Puller::handle_dial_fault(Rank peer, Fault fault, Time reported_at, const s
   const bool another_works = std::ranges::any_of(streams, [](const PullStream* stream) {
     return !stream->chunks.empty() && stream->quiet_ticks < ticks_of_silence;
   });
-  note_fault(source, fault, "a failed dial: " + why);
   for (PullStream* stream : streams) {
     if (!stream->is_stalled) continue;
     source.stall.note_trouble(failed_at(*stream));
     if (another_works) close(*stream);
   }
+  note_fault(source, fault, "a failed dial: " + why);
   if (took > config_.tick()) open_streams(source);
 }
 

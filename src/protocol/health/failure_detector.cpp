@@ -8,8 +8,10 @@
 namespace landfall::protocol {
 namespace {
 
-/// A member listens for as long as it lives. The repeats allow for a firewall's brief reset.
+/// A member listens for as long as it lives. The repeats give news of a close time to come.
 constexpr std::uint8_t refusals_that_prove_a_crash = 4;
+/// Outlasts a hiccup, and the renewal of a lease after it.
+constexpr Duration longest_lapse = 7700ms;
 
 }  // namespace
 
@@ -71,14 +73,30 @@ void FailureDetector::note_broken_connection(Rank rank) {
   peers_[rank].refusals = 0;
 }
 
-bool FailureDetector::note_refused(Rank rank) {
+bool FailureDetector::note_refused(Rank rank, bool is_certain) {
   Peer& peer = peers_[rank];
-  if (!may_have_crashed(rank) || ++peer.refusals < refusals_that_prove_a_crash) return false;
+  if (!may_have_crashed(rank)) return false;
+  if (peer.refusals < refusals_that_prove_a_crash) ++peer.refusals;
+  const bool outlasts_a_hiccup =
+      std::min(clock_.wall() - peer.broken_at, silence_of(rank)) >= config_.longest_hiccup();
+  if (peer.refusals < refusals_that_prove_a_crash || !(is_certain || outlasts_a_hiccup))
+    return false;
   peer.broken_at = never;
   return true;
 }
 
 void FailureDetector::note_replaced(Rank rank) { peers_[rank].broken_at = never; }
+
+void FailureDetector::set_held_back(Rank rank, bool is_held_back) {
+  Time& since = peers_[rank].held_back_since;
+  since = is_held_back ? std::min(since, clock_.awake()) : never;
+}
+
+/// A lease is as long whatever the timeout, so a shorter one does not shorten this.
+bool FailureDetector::gets_no_lease(const Peer& peer) const {
+  return std::max(peer.held_back_since, peer.awaited_since) <=
+         clock_.awake() - std::max(config_.lose_after(), longest_lapse);
+}
 
 FailureDetector::Findings FailureDetector::poll() {
   // There is time to spare for less, and a busy peer adds that much too.
@@ -95,6 +113,12 @@ FailureDetector::Findings FailureDetector::poll() {
                                  peer.awaited_since);
     if (is_awaited(rank) && clock_.awake() - grace - oldest >= config_.lose_after()) {
       findings.losses.push_back({rank, std::exchange(peer.epoch, not_awaited), case_against(peer)});
+    } else if (is_awaited(rank) && gets_no_lease(peer)) {
+      findings.losses.push_back(
+          {rank, std::exchange(peer.epoch, not_awaited),
+           fmt::format("its answers are too slow to show that it has not been replaced; a round "
+                       "trip must stay well under {} s, whatever the timeout",
+                       wire::lease.count())});
     }
   }
   return findings;

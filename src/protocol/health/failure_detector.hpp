@@ -44,8 +44,11 @@ class FailureDetector {
   /// To any peer.
   void note_round_trip(Duration took);
   void note_broken_connection(Rank rank);
-  /// Returns true if that proves a crash.
-  bool note_refused(Rank rank);
+  /// Returns true if that proves a crash. A firewall refuses too, so that takes longer than a
+  /// hiccup, unless it `is_certain` that the process no longer listens.
+  bool note_refused(Rank rank, bool is_certain);
+  /// Whether a receive from it waits for a lease. That must not go on for ever.
+  void set_held_back(Rank rank, bool is_held_back);
   void note_replaced(Rank rank);
 
   /// What has changed since the last call. Each wait gets one verdict at most.
@@ -55,6 +58,9 @@ class FailureDetector {
   /// that old when it arrives, so verdicts wait that much longer.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] bool is_awaited(Rank rank) const { return peers_[rank].epoch != not_awaited; }
+  [[nodiscard]] Duration awaited_for(Rank rank) const {
+    return is_awaited(rank) ? clock_.awake() - peers_[rank].awaited_since : Duration::zero();
+  }
   /// How long this process has run since the peer was last known to.
   [[nodiscard]] Duration silence_of(Rank rank) const {
     return clock_.awake() - peers_[rank].running_at;
@@ -81,6 +87,7 @@ class FailureDetector {
     Time path_at{};
     Time flowing_at{};  ///< What moving bytes were last worth as a proof of the path.
     Time awaited_since{};
+    Time held_back_since = never;
 
     // On the host's clock.
     Duration flowed_for{};  ///< Not counting the gaps in the flow.
@@ -92,6 +99,7 @@ class FailureDetector {
     bool was_heard = false;  ///< Since the last `poll`.
   };
 
+  [[nodiscard]] bool gets_no_lease(const Peer& peer) const;
   [[nodiscard]] std::string case_against(const Peer& peer) const;
 
   const Config& config_;

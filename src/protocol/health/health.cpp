@@ -69,6 +69,7 @@ void Health::take_in_proofs(bool settles) {
 }
 
 void Health::handle_tick() {
+  const bool is_starved = clock_.awake() - next_tick_ > 500ms;
   // It keeps its phase, so that the period of the probes does not stretch.
   next_tick_ = std::max(next_tick_ + config_.pace(), clock_.awake() + config_.pace() / 2);
   cpu_time_ = host_.cpu_time();
@@ -81,6 +82,9 @@ void Health::handle_tick() {
   handle_listener();
   if (is_replaced_) return;
   take_in_proofs(false);
+  // Proofs that are late for want of a core say nothing about the path.
+  for (Rank rank = 0; rank < roster_.size(); ++rank)
+    detector_.set_held_back(rank, shared_.leases.holds_back(rank, clock_.wall()) && !is_starved);
   prober_.handle_tick([this](Rank rank, Duration unanswered_for) {
     send_notice(rank, wire::Notice::Kind::call_back, unanswered_for / 1ms);
   });
@@ -267,7 +271,7 @@ void Health::handle_greeted(Greeted greeted) {
       if (!roster_.is_current(rank, greeted.mine.target_life)) return;
       detector_.note_broken_connection(rank);
       topology_.check_for_crash(rank);
-      return note_refused(rank, "another process has its address");
+      return note_refused(rank, "another process has its address", true);
     }
   }
   note_sign({Sign::Kind::round_trip, rank, theirs.sender.life, greeted.began.wall});
@@ -284,15 +288,18 @@ void Health::handle_dial_failed(const wire::Greeting& mine, const DialFailure& f
   const Rank rank = mine.target_rank;
   if (failure.has_ended()) topology_.note_dial_ended(rank, false);
   if (failure.kind == DialFailure::Kind::refused && roster_.is_current(rank, mine.target_life)) {
-    note_refused(rank, failure.why);
+    // On this host, the kernel can say whether it was a firewall that refused.
+    const wire::Endpoint& endpoint = roster_[rank].endpoint;
+    note_refused(rank, failure.why,
+                 endpoint.address == roster_.self().endpoint.address && host_.is_vacant(endpoint));
   }
 }
 
 // Evidence.
 
-void Health::note_refused(Rank rank, const std::string& why) {
+void Health::note_refused(Rank rank, const std::string& why, bool is_certain) {
   topology_.note_dial_ended(rank, true);
-  if (!detector_.note_refused(rank)) return;
+  if (!detector_.note_refused(rank, is_certain)) return;
   host_.tell_engine([member = roster_[rank], why](HealthClient& engine) {
     engine.handle_crash(member, "its process is gone (" + why + ")");
   });
@@ -402,9 +409,17 @@ void Health::end_session(const wire::Member& member, std::uint64_t session, std:
   });
 }
 
-void Health::send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session) {
+void Health::report_stall(const wire::Member& member, std::uint64_t session, std::string_view why) {
+  if (roster_.is_current(member.rank, member.life))
+    send_notice(member.rank, wire::Notice::Kind::stall, session,
+                why.substr(0, wire::max_reason_bytes));
+}
+
+void Health::send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session,
+                         std::string_view why) {
   overlay_.route(
-      {roster_.self().life, roster_[to].life, session, config_.rank, to, kind, roster_.size()}, {});
+      {roster_.self().life, roster_[to].life, session, config_.rank, to, kind, roster_.size()},
+      why);
 }
 
 void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
@@ -415,8 +430,13 @@ void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
     const std::uint64_t most_ms = config_.lose_after() / 1ms;
     return topology_.note_call_wanted(notice.from, 1ms * std::min(notice.session, most_ms));
   }
-  if (notice.kind != Kind::loss) return notices_.handle_acknowledgement(notice);
-  send_notice(notice.from, Kind::acknowledgement, notice.session);
+  if (notice.kind == Kind::stall) {
+    if (detector_.awaited_for(notice.from) < config_.longest_hiccup()) return;
+  } else if (notice.kind == Kind::loss) {
+    send_notice(notice.from, Kind::acknowledgement, notice.session);
+  } else {
+    return notices_.handle_acknowledgement(notice);
+  }
   host_.tell_engine([member = roster_[notice.from], session = notice.session,
                      why = std::string(why)](HealthClient& engine) {
     engine.handle_loss_notice(member, session, why);
@@ -457,15 +477,18 @@ bool Health::has_handed_over() {
     const bool is_heir = !roster_.has_left(conversation.peer) || conversation.peer < config_.rank;
     if (is_heir) version_handed_over_ = std::max(version_handed_over_, conversation.version_echoed);
     has_heir = has_heir || (is_heir && !is_quiet);
-    // Any other would take the end of its connection for a crash.
-    all_know = all_know && (is_quiet || conversation.echoed >= conversation.departure_told_at);
+    // Any other would take the end of its connection for a crash. One that is in a hiccup may have
+    // nobody else to hear it from.
+    const bool is_worth_a_wait = topology_.is_neighbour(conversation.peer) &&
+                                 !roster_.has_left(conversation.peer) &&
+                                 silence < config_.longest_hiccup();
+    all_know = all_know && ((is_quiet && !is_worth_a_wait) ||
+                            conversation.echoed >= conversation.departure_told_at);
   });
   const bool is_done = version_handed_over_ >= version_owed_ || !topology_.could_find_heir();
   topology_.set_seeking_heir(!is_done && !has_heir);
   // A rank whose connection has just broken would take the refusals that follow for a crash too.
-  const bool is_reconnecting =
-      topology_.is_checking_for_crashes() && clock_.awake() - closing_since_ < 10 * config_.pace();
-  return is_done && all_know && !is_reconnecting;
+  return is_done && all_know && !topology_.is_checking_for_crashes();
 }
 
 }  // namespace landfall::protocol

@@ -65,6 +65,8 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void send_loss_notice(const wire::Member& member, std::uint64_t session, std::string why);
   /// Tells the peer first and the Engine next, since a program may exit at its first error.
   void end_session(const wire::Member& member, std::uint64_t session, std::string why);
+  /// Tells the peer once, since the Engine repeats it.
+  void report_stall(const wire::Member& member, std::uint64_t session, std::string_view why);
   /// A replaced process has nothing more to say to anybody.
   void fall_silent() { is_replaced_ = true; }
   void begin_closing();
@@ -101,8 +103,9 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   [[nodiscard]] bool has_room() const;
   bool make_room(bool is_pressing);
   void dial();
-  void note_refused(Rank rank, const std::string& why);
-  void send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session);
+  void note_refused(Rank rank, const std::string& why, bool is_certain);
+  void send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session,
+                   std::string_view why = {});
   void be_replaced(std::uint32_t generation);
   [[nodiscard]] Time engine_running_until() const;
   [[nodiscard]] bool is_engine_stuck() const;

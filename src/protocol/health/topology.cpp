@@ -135,7 +135,8 @@ std::optional<Rank> Topology::next_dial() {
     if (is_due(rank) && !roster_.has_left(rank)) return rank;
   }
   std::erase_if(crash_checks_, [this](Rank rank) {
-    return !detector_.may_have_crashed(rank) || detector_.is_long_gone(rank);
+    return !detector_.may_have_crashed(rank) || detector_.is_long_gone(rank) ||
+           roster_.has_left(rank);
   });
   for (const Rank rank : crash_checks_) {
     if (is_due(rank)) return rank;

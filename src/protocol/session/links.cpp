@@ -235,7 +235,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   }
 
   if (frame.type == FrameType::sync) {
-    link.synced = true;
+    link.synced = peer.has_synced = true;
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;

@@ -69,6 +69,7 @@ class Sessions final : public Connector::Client {
   void hand_to_bulk(Greeted greeted);
   [[nodiscard]] bool is_awaited(const Peer& peer) const;
   void review_supply(Peer& peer);
+  void tolerate_stall(Peer& peer);
   void replace(Peer& peer, const wire::Member& member);
   void begin(Peer& peer);
   void end(Peer& peer, PeerState state, const CauseRef& cause, bool certain);

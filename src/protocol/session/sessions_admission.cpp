@@ -190,6 +190,8 @@ void Sessions::handle_dial_failed(const wire::Greeting& mine, const DialFailure&
     lose(peer, "its process is gone (" + failure.why + ")");
   } else if (failure.is_fault()) {
     engine_.links().note_fault(peer, failure.fault, failure.why);
+    if (peer.stall.was_tolerated())
+      engine_.connector().back_off(peer.rank(), 8 * engine_.config().pace());
   }
 }
 

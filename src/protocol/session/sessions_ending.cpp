@@ -51,7 +51,7 @@ bool Sessions::has_business_with(const Peer& peer) const {
   if (peer.has_left) return true;
   // A replacement must ask whether it has been readmitted, or its receives could wait for ever.
   const bool may_be_unadmitted =
-      peer.unadmitted || (engine_.self().member.generation > 0 && peer.counters().connections == 0);
+      peer.unadmitted || (engine_.self().member.generation > 0 && !peer.has_synced);
   return may_be_unadmitted && is_awaited(peer);
 }
 
@@ -74,10 +74,25 @@ bool Sessions::review(Peer& peer) {
     return is_awaited;
   }
   if (!peer.link) engine_.links().mark_dirty(peer);
-  if (peer.stall.review(engine_.now(), peer.suspected_since, config)) {
+  // A new operation gets the whole of its time.
+  if (is_awaited && peer.stall.was_tolerated()) peer.stall.clear();
+  if (!peer.stall.review(engine_.now(), peer.suspected_since, config)) return is_awaited;
+  if (is_awaited || peer.has_left) {
     give_up(peer, peer.stall.describe(engine_.now()));
+  } else {
+    tolerate_stall(peer);
   }
   return is_awaited;
+}
+
+/// No operation here involves the peer. One there may wait for these frames, so the peer decides.
+void Sessions::tolerate_stall(Peer& peer) {
+  peer.stall.tolerate();
+  if (peer.is_suspected()) return;
+  engine_.tell_health([member = peer.member, session = peer.session,
+                       why = peer.stall.describe(engine_.now())](Health& health) {
+    health.report_stall(member, session, why);
+  });
 }
 
 /// The receiver of a tile judges it. The sender does too, in case the receiver is paused meanwhile.

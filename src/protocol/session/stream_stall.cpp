@@ -18,14 +18,14 @@ void StreamStall::note_progress(Time now) {
 
 void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
                              const Config& config) {
-  auto& [timer, progress_at, overdue, last_fault] = trouble();
+  StallTimer& timer = trouble().timer;
   // The resets that follow an overtaking would hide its cause.
-  if (last_fault != overtaken) last_fault = why;
+  if (trouble_->last_fault != overtaken) trouble_->last_fault = why;
   // A pause too short for suspicion may have hidden the start of this.
   if (owed_since_ < fault.happened_at - 20 * config.tick())
     timer.note_trouble(fault.happened_at - 5 * config.tick());
   timer.note_fault(fault, now);
-  overdue.reset();
+  trouble_->overdue.reset();
 }
 
 void StreamStall::set_overdue(std::optional<Fault> fault) {

@@ -30,6 +30,9 @@ class StreamStall {
   void note_new_connection(Time asked_at, Time now, const Config& config);
   /// For each tick with something owed. Returns whether the peer is to be given up.
   bool review(Time now, Time silent_since, const Config& config);
+  /// `review` said so, but the peer is kept.
+  void tolerate() { trouble().was_tolerated = true; }
+  [[nodiscard]] bool was_tolerated() const { return trouble_ && trouble_->was_tolerated; }
 
   [[nodiscard]] Duration patience(const Config& config) const { return timer().patience(config); }
   [[nodiscard]] bool has_faults() const { return timer().faults() > 0; }
@@ -43,6 +46,7 @@ class StreamStall {
     Time progress_at = never;  ///< The one that has not yet stopped the timer.
     std::optional<Fault> overdue;
     std::string last_fault;
+    bool was_tolerated = false;
   };
 
   Trouble& trouble() { return *(trouble_ ? trouble_ : trouble_ = std::make_unique<Trouble>()); }

@@ -121,6 +121,14 @@ void Cluster::spoil(Fault::Kind kind, Rank from, Rank to, Duration duration) {
   });
 }
 
+void Cluster::reject(Rank from, Rank to, Duration duration) {
+  spoil(Fault::Kind::cut, from, to, duration);
+  world_.trace("     and answers with resets");
+  Path& path = stage_.network.path(from, to);
+  ++path.rejecting_cuts;
+  world_.after(duration, [&path] { --path.rejecting_cuts; });
+}
+
 /// Once for all the paths that heal together, since it visits every socket.
 void Cluster::note_healing() {
   if (std::exchange(is_healing_, true)) return;

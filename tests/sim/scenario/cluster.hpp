@@ -31,6 +31,8 @@ class Cluster {
   /// `kind` is one of the faults of a path.
   void spoil(Fault::Kind kind, Rank from, Rank to, Duration duration);
   void partition(const std::vector<Rank>& inside, Ways ways, Duration duration);
+  /// A cut that answers with resets.
+  void reject(Rank from, Rank to, Duration duration);
   void flip_a_bit(Rank from, Rank to);
   void reset_connections(Rank rank);
   /// A relay stops forwarding that direction of some of their connections. New ones work.

@@ -52,6 +52,23 @@ TEST(Closing, AsAConnectionBreaksIsStillLeaving) {
   });
 }
 
+TEST(Closing, DuringAHiccupIsStillLeavingThoughNobodyElseCanSaySo) {
+  for (const bool rejects : {false, true}) {
+    sweep(1500ms, hiccup, 575ms, [&](Duration duration) {
+      Script script({.size = 3});
+      const Record& receive = script.await(2, 0);
+      for (const Rank rank : {0, 1})
+        rejects ? script.reject(2, rank, duration) : script.cut_both_ways(2, rank, duration);
+      script.run_for(1s);
+      script.close(0);
+      script.run_for(200ms);
+      script.kill(1);
+      script.run_for(error_deadline);
+      EXPECT_THAT(receive, FailedWith(ErrorCode::peer_left));
+    });
+  }
+}
+
 TEST(Closing, BehindALongBacklogIsStillLeaving) {
   for (const std::uint64_t bytes : {4000, 20'000, 60'000}) {
     Script script({.physics = slow_link});

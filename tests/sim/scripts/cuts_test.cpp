@@ -193,5 +193,22 @@ TEST(Cuts, AStarvedRankLosesOnlyTheDeadAndInTime) {
   EXPECT_THAT(from_healthy, IsPending());
 }
 
+/// At first the receiver's confirmation is still unacknowledged.
+TEST(Cuts, JustAfterTheLastMessageLoseNobody) {
+  for (const Rank size : {2, 3}) {
+    sweep(0ms, 400ms, 100ms, [&](Duration delay) {
+      Script script({.size = size});
+      script.run_until_done(script.transfer(0, 1).send);
+      script.run_for(delay);
+      script.cut_both_ways(0, 1, outage);
+      script.run_for(outage - 1s);
+      const Transfer transfer = script.transfer(1, 0);
+      script.run_for(outage);
+      EXPECT_THAT(transfer, Arrived());
+      EXPECT_THAT(script.losses(), IsEmpty());
+    });
+  }
+}
+
 }  // namespace
 }  // namespace landfall::sim

@@ -117,7 +117,7 @@ TEST(Incarnations, JoinWaitsOnlyForRanksThatDoNotAcknowledge) {
 }
 
 /// A dial to the stopped process is never answered, and must not stand in for one to the next.
-TEST(Incarnations, ACrashIsNoticedAtOnceWhileAnOlderProcessIsStillStopped) {
+TEST(Incarnations, ACrashIsToldFromSilenceWhileAnOlderProcessIsStillStopped) {
   Script script({.size = 20, .readmits_in_four = 4});
   script.await(3, 13);
   script.pause(13, 30s);
@@ -130,8 +130,9 @@ TEST(Incarnations, ACrashIsNoticedAtOnceWhileAnOlderProcessIsStillStopped) {
   EXPECT_THAT(transfer, Arrived());
   EXPECT_THAT(pending, IsPending());
   script.kill(13);
-  script.run_for(1s);
+  script.run_for(protocol::Config().longest_hiccup() + 500ms);
   EXPECT_THAT(pending, LostItsPeer());
+  EXPECT_THAT(pending.result.error.message, testing::HasSubstr("its process is gone"));
 }
 
 }  // namespace

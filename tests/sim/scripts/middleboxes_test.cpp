@@ -128,6 +128,32 @@ TEST(Relays, ThatSwallowTilesOrGrantsFailTheSenderAlthoughTheReceiverPauses) {
   }
 }
 
+TEST(Firewalls, ThatAnswerWithResetsForAHiccupLoseNobody) {
+  for (const Rank size : {2, 3}) {
+    sweep(450ms, hiccup, 500ms, [&](Duration duration) {
+      Script script({.size = size});
+      const Record& receive = script.await(0, 1);
+      for (const Rank other : ranks(1, size)) script.reject(0, other, duration);
+      const Transfer transfer = script.transfer(0, 1, tile_bytes);
+      script.run_for(outage);
+      EXPECT_THAT(transfer, Arrived());
+      EXPECT_THAT(receive, IsPending());
+      EXPECT_THAT(script.losses(), IsEmpty());
+    });
+  }
+}
+
+/// The receiver owes a confirmation and has nothing pending, so it is the sender that must decide.
+TEST(Relays, ThatSwallowOnlyAConfirmationFailItsSend) {
+  Script script({.size = 3});
+  const Record& send = script.send(0, 1);
+  script.run_for(1s);
+  script.swallow(1, 0, outage, 160);
+  script.receive(1, 0);
+  script.run_for(error_deadline);
+  EXPECT_THAT(send, LostItsPeer());
+}
+
 TEST(Proxies, HideNoCutLink) {
   for (const Rank size : {3, 40, 140}) {
     for (const bool only_one_host : {false, true}) {
@@ -301,6 +327,20 @@ TEST(DeepQueues, OnlySlowFirstContactAndRepair) {
       script.network().machine(0).delay = {};
     }
   }
+}
+
+TEST(DeepQueues, ThatOutlastEveryLeaseFailATransferInTime) {
+  Script script({.config = {.peer_timeout = 30s}});
+  script.run_until_done(script.transfer(0, 1).send);
+  script.network().machine(0).delay = 4400ms;
+  script.run_for(10s);
+  // It spares everything, and only tells the checkers that the path has a fault.
+  script.add_noise(1, 0, 50s, std::numeric_limits<std::size_t>::max());
+  const Transfer transfer = script.transfer(0, 1);
+  script.run_for(50s);
+  EXPECT_THAT(transfer.send, LostItsPeer());
+  EXPECT_THAT(transfer.receive.result.error.message, HasSubstr("round trip"));
+  script.network().machine(0).delay = {};
 }
 
 TEST(DeepQueues, LoseNoPathsWhenAllProbesAreSlow) {

@@ -36,6 +36,25 @@ TEST(Readmission, AReplacementOutlastsAFailedFirstOne) {
   EXPECT_THAT(script.events(1, 0), IsEmpty());
 }
 
+/// At some of these moments the replacement has accepted the call, and its answer is lost.
+TEST(Readmission, OneThatIsCutOffMidwayIsNotTakenForDone) {
+  sweep(0ms, 700ms, 50ms, [](Duration delay) {
+    Script script({.physics = {.latency = 100ms}});
+    script.kill(1);
+    script.replace(1);
+    script.process(0).drop_handler();
+    script.run_for(1s);
+    const Record& readmit = script.readmit(0, 1);
+    script.run_for(delay);
+    script.cut(1, 0, 12s);
+    script.run_for(outage + 2s);
+    if (readmit.succeeded()) return;
+    const Record& receive = script.receive(1, 0);
+    script.run_for(error_deadline);
+    EXPECT_THAT(receive, LostItsPeer());
+  });
+}
+
 TEST(Readmission, AnOldPeerDoesNotWaitOutAFailedOne) {
   Script script({.size = 3});
   const Record& waiting = script.await(1, 0);

@@ -73,6 +73,11 @@ class Script {
   void replace(Rank rank);
   void cut(Rank from, Rank to, Duration duration);
   void cut_both_ways(Rank one, Rank other, Duration duration);
+  /// A cut of both ways that answers with resets.
+  void reject(Rank one, Rank other, Duration duration) {
+    cluster_.reject(one, other, duration);
+    cluster_.reject(other, one, duration);
+  }
   void cut_off(const std::vector<Rank>& inside, Duration duration, Ways ways = Ways::both);
   /// Damages all that is written on each connection after its first `spared_bytes`.
   void add_noise(Rank from, Rank to, Duration duration, std::size_t spared_bytes = 0);

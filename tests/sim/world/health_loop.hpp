@@ -28,6 +28,9 @@ class HealthLoop final : public protocol::HealthHost {
   protocol::Opened accept() override { return Network::accept(station_, loops_, reserve); }
   void set_accepting(bool accepting) override { accepting_ = accepting; }
   bool is_out_of_descriptors() override { return station_.is_out_of_descriptors(1); }
+  bool is_vacant(const wire::Endpoint& endpoint) override {
+    return network_.listener_at(endpoint) == nullptr;
+  }
   void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
   Time clock() override { return network_.world.now(); }
   Duration cpu_time() override { return station_.cpu_time; }

@@ -11,8 +11,9 @@ namespace landfall::sim {
 /// What is wrong with one direction between two ranks' machines. Faults overlap, hence the counts.
 struct Path {
   int cuts = 0;
-  int bulk_cuts = 0;  ///< They swallow the movers' connections and let the rest pass.
-  int noises = 0;     ///< They damage every write past a connection's first `clean_bytes`.
+  int rejecting_cuts = 0;  ///< Those of the cuts that answer with resets, as a firewall may.
+  int bulk_cuts = 0;       ///< They swallow the movers' connections and let the rest pass.
+  int noises = 0;          ///< They damage every write past a connection's first `clean_bytes`.
   std::size_t clean_bytes = 0;
   int flips = 0;  ///< Writes that have yet to get one bit flipped.
   /// A relay acknowledges all that follows a connection's first `relayed_bytes`, and drops it.

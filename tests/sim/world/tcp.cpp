@@ -42,6 +42,7 @@ void Tcp::try_to_connect(const wire::Endpoint& endpoint, Duration backoff) {
   if (closed_) return;
   const Rank rank = rank_at(endpoint);
   Station* const listener = network_.listener_at(endpoint);
+  if (network_.path(station_.rank, rank).rejecting_cuts > 0) return fail(ECONNREFUSED);
   if (network_.path(station_.rank, rank).cuts + network_.path(rank, station_.rank).cuts > 0 ||
       (listener != nullptr && listener->state == Station::State::dark) ||
       !network_.admits_syn(rank)) {
@@ -223,6 +224,7 @@ void Tcp::send(Packet packet) {
 
 void Tcp::transmit(Duration backoff) {
   if (!gets_through(packets_[packets_arrived_].is_bulk)) {
+    if (path().rejecting_cuts > 0 && error_ == 0) fail(ECONNRESET);
     // Nothing sends a reset a second time.
     if (error_ == 0 && station_.state != Station::State::dark) {
       return world_.after(backoff, [this, backoff] { transmit(2 * backoff); });

@@ -1,0 +1,15 @@
+# Faults of single connections gave errors after 10 s
+
+**Found by** a model-made test that gives each of 24 pairs its own fault of old connections and of new dials.
+
+**How it showed.** With [the blocked port](056-blocked-port.md) and [the dead dial](057-dial-that-only-connects.md) mended,
+nothing hung. But with all old connections silent and calls to the sender dropped, a tile failed after 10.0 s.
+
+**Cause.** The records' connection is repaired first, which takes 1.3 s. The tile's timer then began with its first failed
+dial, and not 1.2 s earlier, when its stream fell silent.
+
+**Fix.** It begins with the silence.
+
+**Test.** `FlowFault.SilentConnectionsToASenderThatTakesNoCallsEndInTime`, on real processes.
+
+**Cost.** None.

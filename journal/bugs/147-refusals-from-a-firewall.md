@@ -1,0 +1,17 @@
+# Half a second of resets passed for a crash
+
+**Found by** a model-made test with a firewall that rejects with TCP resets.
+
+**How it showed.** Within 0.1 s, idle and healthy ranks lost each other: "its process is gone".
+
+**Cause.** A broken connection and four refused dials proved a crash, and the four fitted into 22 ms.
+
+**Fix.** Refusals must outlast a hiccup, with no newer proof from any rank. Two signs are certain and still count at once:
+another process that answers at the address, and, on the same host, a port that can be bound. A neighbour on the crashed
+rank's host could pass that on, but others may only vouch for a peer, so it does not.
+
+**Tests.** `Firewalls.ThatAnswerWithResetsForAHiccupLoseNobody` fails when every refusal counts as certain. The unit
+test of four refusals now covers both kinds. `Incarnations.ACrashIsNoticedAtOnce...` became `...ACrashIsToldFromSilence...`,
+which allows 6.1 s and requires the cause.
+
+**Cost.** A crash on another host is reported after 5.6 to 5.9 s, and no longer in milliseconds.

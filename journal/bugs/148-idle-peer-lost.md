@@ -1,0 +1,18 @@
+# A cut just after a message lost an idle peer
+
+**Found by** model-made tests of incarnations, and by a checker of recorded histories.
+
+**How it showed.** Both operations had completed, and a long cut began within 0.2 s. The receiver lost the sender, although
+nothing involved it, and the next send failed.
+
+**Cause.** The confirmation was still unacknowledged, and a stalled stream lost the peer whether or not it was awaited.
+
+**Fix.** Asking whether it is awaited is not enough: if only the confirmation is stuck, the sender has nothing to time, and
+would wait for ever. So the idle end reports the stall by relay, and the other ends the session if it has waited for
+longer than a hiccup. A new operation starts the timer afresh. A first version went on dialling a dead peer 13 times a
+second, which the simulator's rule `settles` caught.
+
+**Tests.** `Cuts.JustAfterTheLastMessageLoseNobody` fails on the old rule. `Relays.ThatSwallowOnlyAConfirmationFailItsSend`
+guards the other side.
+
+**Cost.** A new kind of notice, and a dial about every 0.6 s for as long as the stall lasts.
