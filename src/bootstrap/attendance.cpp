@@ -104,7 +104,11 @@ void Attendance::time_out() const {
     // A rank listens before it publishes its address, so that one has started.
     if (contact.result != Result::unlisted && !joiner_.directory.assignment(rank))
       give_up("{}; missing: {} ({})", start, name_ranks(missing), explain(rank, contact));
-    give_up("{}; missing: {} (rank {}: {})", start, name_ranks(missing), rank, contact.problem);
+    const auto listed = joiner_.directory.assignment(rank);
+    const bool is_misplaced = listed && listed->address && is_loopback(*listed->address) &&
+                              !is_loopback(joiner_.self.endpoint.address);
+    give_up("{}; missing: {} (rank {}: {}){}", start, name_ranks(missing), rank, contact.problem,
+            is_misplaced ? ". It is listed at localhost, which here means this host" : "");
   }
   if (!missing.empty()) give_up("{}; missing: {}", start, name_ranks(missing));
 

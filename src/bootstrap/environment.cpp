@@ -145,15 +145,14 @@ void read_slurm_hosts(Options& options) {
 }
 
 void read_rendezvous(Options& options) {
-  const auto fill = [](const char* name, std::string& field) {
-    if (field.empty()) read({name}, field);
-  };
-  fill("LANDFALL_JOB_DIR", options.job_dir);
-  fill("LANDFALL_HOSTS", options.hosts_file);
-  fill("LANDFALL_HOST_LIST", options.host_list);
-  fill("LANDFALL_SECRET_FILE", options.secret_file);
+  // A way that is given must not lose to one that ranks higher in the environment.
+  if (options.job_dir.empty() && options.hosts_file.empty() && options.host_list.empty()) {
+    read({"LANDFALL_JOB_DIR"}, options.job_dir);
+    read({"LANDFALL_HOSTS"}, options.hosts_file);
+    read({"LANDFALL_HOST_LIST"}, options.host_list);
+  }
+  if (options.secret_file.empty()) read({"LANDFALL_SECRET_FILE"}, options.secret_file);
   read_ports(options);
-  read_slurm_hosts(options);
 }
 
 /// Inside an allocation, another launcher's ranks inherit Slurm's variables from the batch script
@@ -223,6 +222,8 @@ std::chrono::milliseconds peer_timeout_from_environment() {
 
 Options read_environment(Options options, bool has_place) {
   read_rendezvous(options);
+  // A lone program needs none of the ports that the node list would give it.
+  if (has_place ? options.size > 1 : !is_alone_in_batch_script(options)) read_slurm_hosts(options);
   if (!has_place) read_rank_and_size(options);
   read_job_id(options);
   read({"LANDFALL_EVICT"}, options.evict);
@@ -247,6 +248,7 @@ Options read_environment(Options options, bool has_place) {
 Options job_from_environment() {
   Options options;
   bootstrap::read_rendezvous(options);
+  bootstrap::read_slurm_hosts(options);
   bootstrap::read({"LANDFALL_SIZE"}, options.size);
   return options;
 }

@@ -122,6 +122,29 @@ TEST(Options, HostsWithoutARankAreNotAJobOfOne) {
   EXPECT_THAT(place_from({{"LANDFALL_HOST_LIST", "n[1-3]"}}), testing::Pair(0, 3));
 }
 
+TEST(Options, ALoneProgramInABatchScriptTakesNoFixedPort) {
+  const Options options = options_from({{"SLURM_JOB_ID", "7"},
+                                        {"ENVIRONMENT", "BATCH"},
+                                        {"SLURM_JOB_NODELIST", "n1"},
+                                        {"SLURM_TASKS_PER_NODE", "1"},
+                                        {"LANDFALL_SECRET_FILE", "secret"}});
+  EXPECT_EQ(options.host_list, "");
+}
+
+TEST(Options, TheJobFolderOfCOverridesHostsInTheEnvironment) {
+  const JobFiles files;
+  const std::string folder = files.path("job");
+  landfall_options options{};
+  options.struct_size = sizeof options;
+  options.job_dir = folder.c_str();
+  options.interface_name = "lo";
+  ThreadPool pool(1, WorkerClass::normal);
+  landfall_node* node = nullptr;
+  const auto joining = [&] { return landfall_join(&options, c_queue(pool), &node); };
+  EXPECT_EQ(with_environment({{"LANDFALL_HOSTS", files.path("absent")}}, joining), landfall_ok);
+  landfall_node_free(node);
+}
+
 TEST(Options, TheFieldsOfCOverrideAnIncompleteEnvironment) {
   landfall_options options{};
   options.struct_size = sizeof options;

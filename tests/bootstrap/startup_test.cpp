@@ -228,9 +228,10 @@ TEST(Names, LocalhostAmongOtherHostsIsRefusedAtOnce) {
   const TwoHosts hosts;
   hosts.use_ipv4();
   hosts.files.write_hosts("localhost\n10.9.0.2\n");
-  auto joinings =
-      hosts.start("a", [&](Rank rank, Rank) { return within(10s, hosts.files.by_hosts(rank, 2)); });
-  EXPECT_THAT(error_of(joinings.front()), Says("localhost", "rank 1 is on another host"));
+  auto joinings = hosts.start(
+      "ab", [&](Rank rank, Rank size) { return within(3s, hosts.files.by_hosts(rank, size)); });
+  EXPECT_THAT(error_of(joinings[0]), Says("localhost", "rank 1 is on another host"));
+  EXPECT_THAT(error_of(joinings[1]), Says("missing: rank 0", "localhost"));
 }
 
 TEST(Ports, InTheEphemeralRangeAreNotTakenByTheJobsOwnDials) {

@@ -1,0 +1,20 @@
+# `--restart` never replaced a stopped rank
+
+**Found by.** A model-made test written from public reports about other libraries.
+
+**How it showed.** The healthy ranks gave up, and used all the restarts.
+
+**Cause.** Only an exit led to a restart.
+
+**Fix.** While restarts are left, the launcher runs `landfall status` on the job. It kills a rank that some
+other has lost, if the rank's host takes the call and its process has not answered three surveys in a row. A
+rank that answers, or that the launcher cannot reach, is spared, so a bad link restarts nobody.
+
+**Test.** `RunCommand.ReplacesAStoppedRankThatTheJobHasLost`. It was seen to fail on the released code. On
+real processes the replacement came 12.2 s after the stop, in one run.
+
+**Wrong guesses.** Looking at whether the child is stopped misses a program under a wrapper or on another
+host, and would kill a rank in a debugger.
+
+**Cost.** A status query for each rank every second, or 100 a second in a larger job. The survivors must wait
+a few seconds beyond the loss.
