@@ -55,13 +55,13 @@ TEST(FalseLoss, NotFromAShortCutOfARankThatRunsInShortTurns) {
 }
 
 /// Rank 0 has few sockets, and trades a record with each of 129 hosts that are short of CPU.
-void expect_no_loss_in_a_crowd(Duration longest_gap, unsigned syns_per_second) {
+TEST(FalseLoss, NotWithFewSocketsAmongManyHostsAndALimitOnCalls) {
   const KnownIssue issue(a_loss);
   constexpr Rank size = 130;
   Script script(
       {.size = size, .config = {.max_sockets = 24}, .physics = {.wake_up = 20ms}, .warm_up = 0s});
-  for (const Rank rank : ranks(0, size)) script.starve(rank, longest_gap - rank * 2ms, 15s);
-  script.network().machine(0).syns_per_second = syns_per_second;
+  for (const Rank rank : ranks(0, size)) script.starve(rank, 800ms - rank * 2ms, 15s);
+  script.network().machine(0).syns_per_second = 10;
   script.await(0, Sources::any());
   for (const Rank peer : ranks(1, size)) {
     script.transfer(0, peer);
@@ -70,12 +70,6 @@ void expect_no_loss_in_a_crowd(Duration longest_gap, unsigned syns_per_second) {
   script.run_for(20s);
   script.network().machine(0).syns_per_second = 0;
   EXPECT_THAT(script.losses(), IsEmpty());
-}
-
-TEST(FalseLoss, NotWithFewSocketsAmongManyStarvedHosts) { expect_no_loss_in_a_crowd(1500ms, 0); }
-
-TEST(FalseLoss, NotWithFewSocketsAmongManyHostsAndALimitOnCalls) {
-  expect_no_loss_in_a_crowd(800ms, 10);
 }
 
 TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {

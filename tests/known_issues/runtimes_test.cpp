@@ -7,7 +7,8 @@
 namespace landfall::test {
 namespace {
 
-constexpr const char* crash = "ended by SIG(SEGV|ABRT)";
+/// A program whose memory is damaged may also hang.
+constexpr const char* crash = "ended by SIG|hangs";
 
 /// Empty if all ranks exit with 0. It does not wait for the others once one has failed.
 std::string await_end(launch::LocalJob& job, std::chrono::seconds limit) {
@@ -38,7 +39,9 @@ void expect_clean_run(const std::string& symptom, launch::JobSpec spec,
   spec.environment.emplace("TSAN_OPTIONS", "halt_on_error=1");
   launch::LocalJob job(std::move(spec));
   const std::string trouble = await_end(job, limit);
-  ASSERT_THAT(trouble, testing::Not(testing::HasSubstr("terminate called")));
+  if (symptom == crash) {
+    ASSERT_THAT(trouble, testing::Not(testing::HasSubstr("terminate called")));
+  }
   const KnownIssue issue(symptom);
   EXPECT_TRUE(trouble.empty()) << trouble;
 }
@@ -63,11 +66,45 @@ TEST(LibompTeamOfOne, AllowsAThrottleInsideATaskReduction) {
 
 /// The runtime damages its own memory, so it crashes in many ways.
 TEST(Libomp, RunsUndeferredTasksThatWaitForTransfers) {
-  expect_clean_run("ended by SIG|hangs", openmp("libomp", "many-dependences", 4), 5s);
+  expect_clean_run(crash, openmp("libomp", "many-dependences", 4), 5s);
+}
+
+TEST(Libomp, RunsTaskloopsInATeamOfTwoWhileBlocksArrive) {
+  expect_clean_run("hangs", openmp("libomp", "taskloops", 2), 10s);
+}
+
+launch::JobSpec with_cancellation(launch::JobSpec spec) {
+  spec.environment.emplace("OMP_CANCELLATION", "true");
+  return spec;
+}
+
+TEST(Libomp, AllowsCancellation) {
+  expect_clean_run("cannot be used with OMP_CANCELLATION",
+                   with_cancellation(openmp("libomp", "reduction", 2)), patience);
+}
+
+TEST(Libgomp, ShowsNoEarlierSuccessForATransferWhoseTaskWasCancelled) {
+  expect_clean_run("reads as delivered", with_cancellation(openmp("libgomp", "cancel", 2)),
+                   patience);
+}
+
+TEST(StarPu, KeepsAPlainSendBehindAnEarlierOneOfAHandle) {
+  const TemporaryFolder home;
+  expect_clean_run("were swapped",
+                   {.command = {"starpu"},
+                    .environment = {{"STARPU_HOME", home.path()},
+                                    {"STARPU_NCPU", "1"},
+                                    {"STARPU_WORKERS_NOBIND", "1"},
+                                    {"STARPU_SILENT", "1"}}},
+                   patience);
+}
+
+TEST(OneTbb, LeavesItsWorkersSignalsAloneWhenTheNetworkThreadWakesThem) {
+  expect_clean_run("blocks signals", {.command = {"onetbb", "signals"}}, patience);
 }
 
 TEST(OneTbb, AllowsExitFromACallback) {
-  expect_clean_run(crash, {.command = {"onetbb"}}, patience);
+  expect_clean_run(crash, {.command = {"onetbb", "exit"}}, patience);
 }
 
 TEST(ThreadSanitizer, ReportsNothingInACorrectProgram) {

@@ -3,6 +3,7 @@
 #include "landfall/adapters/openmp.hpp"
 
 #include <atomic>
+#include <cstdio>
 #include <map>
 #include <string_view>
 #include <vector>
@@ -113,6 +114,69 @@ bool throttle_inside_a_reduction(const Node& node) {
   return sum == std::ssize(blocks);
 }
 
+/// A halo exchange whose updates split their rows.
+bool use_taskloops(const Node& node) {
+  constexpr long steps = 300;
+  std::vector<Block> mine(16);
+  std::vector<Block> theirs(mine.size());
+  const Node* const self = &node;
+#pragma omp parallel
+#pragma omp single
+  {
+    Throttle throttle;
+    for (Tag count = 0; count < steps * mine.size(); ++count) {
+      const Tag tag = count % mine.size();
+      Block* const out = &mine[tag];
+      Block* const in = &theirs[tag];
+      omp_event_handle_t sent{};
+      omp_event_handle_t received{};
+      const auto admitted = throttle.admit(3);
+#pragma omp task detach(sent) depend(in : *out)
+      {
+        self->send(1 - self->rank(), tag, out->values, out->transfer.callback());
+        out->transfer.fulfil_when_done(sent, admitted);
+      }
+#pragma omp task detach(received) depend(out : *in)
+      {
+        self->receive(1 - self->rank(), tag, in->values, in->transfer.callback());
+        in->transfer.fulfil_when_done(received, admitted);
+      }
+#pragma omp task depend(in : *in) depend(inout : *out)
+#pragma omp taskloop grainsize(1)
+      for (int row = 0; row < 64; ++row) out->values[row] = in->values[row] + 1;
+    }
+  }
+  return mine.back().values.front() == steps;
+}
+
+/// A transfer is used once, and then for a send whose task is cancelled before it starts.
+bool cancel_a_send(const Node& node) {
+  std::vector<Block> blocks(1);
+  post_receives(node, blocks);
+  Transfer sending;
+#pragma omp parallel
+#pragma omp single
+  {
+    {
+      Throttle throttle;
+      make_send_task(&node, 0, &sending, throttle.admit());
+      make_receive_task(blocks.data(), throttle.admit());
+    }
+    Throttle throttle;
+#pragma omp taskgroup
+    {
+#pragma omp task
+      {
+#pragma omp cancel taskgroup
+      }
+#pragma omp taskwait
+      make_send_task(&node, 1, &sending, throttle.admit());
+    }
+  }
+  if (sending.completion().ok()) std::fputs("the cancelled send reads as delivered\n", stderr);
+  return !sending.completion().ok();
+}
+
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
@@ -120,6 +184,8 @@ int main(int /*argc*/, char** argv) {
       {"dependence", [](const Node& node) { return wait_on_a_dependence(node, 20); }},
       {"many-dependences", [](const Node& node) { return wait_on_a_dependence(node, 20'000); }},
       {"unadmitted", make_more_tasks_than_admitted},
+      {"taskloops", use_taskloops},
+      {"cancel", cancel_a_send},
       {"reduction", throttle_inside_a_reduction}};
   landfall::ThreadPool pool(1, landfall::WorkerClass::normal);
   const Node node = Node::join(landfall::Options::from_environment(), pool);
