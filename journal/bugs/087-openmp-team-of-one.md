@@ -25,7 +25,8 @@ way. Switching off libomp's scheduling constraint would let a task run on top of
 lock. For (4), running every task at once in a team of one deadlocks programs that post a receive
 inside its task.
 
-**Cost.** In a team of one on libomp, each event passes through one more thread.
+**Cost.** In a team of one on libomp, each event passes through one more thread. On a loaded machine,
+50,000 exchanges took 5.0 to 7.8 s, against 2.4 to 3.7 s before (three runs each).
 
 **Left.** (1) in teams of two or more, (3), (4) and (5). Cancellation on libomp is refused, and not
 made to work.
