@@ -21,7 +21,7 @@ class LANDFALL_API Node : public Channel {
 
   Node(Node&& other) noexcept;
   Node& operator=(Node&&) = delete;
-  /// Closes the node. It waits for a peer-event handler that is running on another thread, and
+  /// Closes the node. It waits up to 5 s for a peer-event handler that runs on another thread, and
   /// none starts afterwards, so the handler may use the node.
   ~Node();
 

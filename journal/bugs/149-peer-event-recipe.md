@@ -15,5 +15,9 @@ library, and `ThatIsRunningHoldsUpTheEndOfItsNode` failed.
 **Wrong guesses.** A handle that is safe to capture would mend the recipe, but not the programs that
 have copied it. Dropping the queued events alone leaves a handler that is running.
 
+The first fix waited without a limit. A model-made test of it showed a process that never ended,
+when a callback and the handler both gave up through one `call_once` around `exit`. The wait now ends
+after 5 s. `ThatWaitsForTheEndOfItsNodeDoesNotPreventIt` failed before that.
+
 **Cost.** Events that are still queued when the node is destroyed are not delivered. `close` drops
-none, and still waits for no callback.
+none, and still waits for no callback. A handler that runs for over 5 s must not use its node then.

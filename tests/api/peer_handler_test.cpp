@@ -45,6 +45,25 @@ TEST(PeerEventHandler, ThatIsRunningHoldsUpTheEndOfItsNode) {
   EXPECT_EQ(seen, std::future_status::timeout);
 }
 
+TEST(PeerEventHandler, ThatWaitsForTheEndOfItsNodeDoesNotPreventIt) {
+  std::latch entered(1);
+  std::promise<void> destroyed;
+  std::future_status seen = std::future_status::timeout;
+  {
+    Nodes nodes(2);
+    nodes[0].watch(1);
+    nodes[0].on_peer_event([&](const PeerEvent&) {
+      entered.count_down();
+      seen = destroyed.get_future().wait_for(std::chrono::seconds(30));
+    });
+    nodes.destroy(1);
+    entered.wait();
+    nodes.destroy(0);
+    destroyed.set_value();
+  }
+  EXPECT_EQ(seen, std::future_status::ready);
+}
+
 TEST(PeerEventHandler, MayDestroyItsNode) {
   Nodes nodes(2);
   const Inbox<PeerEvent> events;
