@@ -42,9 +42,12 @@ TEST(SendWindow, LimitsWhatIsWrittenAheadOfTheReceiver) {
   job.start([&](Node& node) {
     // The window is rank 0's to give. It is smaller for each of 32 connections than for one.
     for (Rank rank = 1; rank < node.size() && node.rank() == 0; ++rank) catch_up(node, rank);
+    if (node.rank() == 0) job.mark("all have called");
     if (node.rank() == 0) catch_up(node, 1);
     if (node.rank() == 0) job.linger("connected");
     catch_up(node, 0);
+    // It comes with an acknowledgement, so rank 1 must send something once the others are there.
+    if (node.rank() == 1) job.await("all have called");
     if (node.rank() == 1) catch_up(node, 0);
     job.mark("connected");
     job.await("fault");
