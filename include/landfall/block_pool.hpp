@@ -45,7 +45,8 @@ class LANDFALL_API Block {
 
 /// Keeps page faults out of a transfer. malloc hands a large block back to the kernel when it is
 /// freed, so each new tile faults on every 4 KiB as it arrives, which costs more than receiving it.
-/// A pool asks for huge pages and keeps them until it is destroyed.
+/// A pool asks for huge pages and keeps them: as many as it has warmed or ever had in use at once,
+/// and an eighth more (at least 8 MiB). Only free pages beyond that go back to the kernel.
 ///
 /// Any thread may use it. It must outlive its blocks.
 class LANDFALL_API BlockPool {

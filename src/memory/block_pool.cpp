@@ -13,14 +13,18 @@
 #include <span>
 #include <vector>
 
+#include "memory/resident_pages.hpp"
+
 namespace landfall {
 namespace {
 
+using memory::huge_page_bytes;
+
 constexpr std::size_t alignment = 64;
 constexpr std::size_t page_bytes = 4 << 10;
-constexpr std::size_t huge_page_bytes = 2 << 20;
 constexpr std::size_t max_small_bytes = 8 << 10;
 constexpr std::size_t slab_bytes = 256 << 10;
+constexpr std::size_t least_merged_bytes = 1 << 20;
 constexpr std::size_t least_growth_bytes = 64 << 20;
 
 constexpr std::size_t round_up(std::size_t value, std::size_t unit) {
@@ -31,12 +35,15 @@ constexpr std::size_t round_up(std::size_t value, std::size_t unit) {
 
 /// Small blocks come from a stack for each size, so the next one is likely still in cache. Large
 /// ones take the best fit and merge when freed, so that one size's memory can serve another.
+/// Spare small blocks are merged too, before the pool takes more memory.
 class BlockPool::Heap {
  public:
   explicit Heap(std::size_t warm_bytes) {
     if (warm_bytes == 0) return;
-    const std::span<std::byte> region = grow(warm_bytes);
-    for (std::size_t at = 0; at < warm_bytes; at += page_bytes) region[at] = std::byte{};
+    const std::span<std::byte> warm = grow(warm_bytes).first(warm_bytes);
+    resident_.use(warm);
+    for (std::size_t at = 0; at < warm_bytes; at += page_bytes) warm[at] = std::byte{};
+    resident_.stop_using(warm);
   }
 
   ~Heap() {
@@ -45,20 +52,27 @@ class BlockPool::Heap {
 
   std::byte* take(std::size_t bytes) {
     const std::lock_guard lock(mutex_);
-    if (bytes > max_small_bytes) return take_large(round_up(bytes, page_bytes));
-    bytes = round_up(bytes, alignment);
-    if (Spare*& spare = spares_[bytes / alignment]; spare != nullptr) {
-      return reinterpret_cast<std::byte*>(std::exchange(spare, spare->next));
+    if (bytes > max_small_bytes) {
+      bytes = round_up(bytes, page_bytes);
+      std::byte* const data = take_range(bytes, bytes).data();
+      ++large_blocks_;
+      return data;
     }
-    if (slab_.size() < bytes) slab_ = {take_large(slab_bytes), slab_bytes};
+    bytes = round_up(bytes, alignment);
+    if (spares_[bytes / alignment] != nullptr) return take_spare(bytes);
+    if (slab_.size() < bytes) {
+      if (!slab_.empty()) add_spare(slab_.data(), slab_.size());
+      slab_ = {};  // In case the next line throws.
+      slab_ = take_range(bytes, slab_bytes);
+    }
     return std::exchange(slab_, slab_.subspan(bytes)).data();
   }
 
   void give(std::byte* data, std::size_t bytes) {
     const std::lock_guard lock(mutex_);
-    if (bytes > max_small_bytes) return give_large(data, round_up(bytes, page_bytes));
-    Spare*& spare = spares_[round_up(bytes, alignment) / alignment];
-    spare = ::new (data) Spare{spare};
+    if (bytes <= max_small_bytes) return add_spare(data, round_up(bytes, alignment));
+    --large_blocks_;
+    give_range(data, round_up(bytes, page_bytes));
   }
 
  private:
@@ -73,29 +87,64 @@ class BlockPool::Heap {
     HolesBySize::node_type by_size;
   };
 
-  /// There are never more holes than mappings and large blocks together. With nodes made beforehand
-  /// for each, freeing cannot fail, and a failure while taking changes nothing.
+  /// Freeing a large block makes at most one hole. With nodes made beforehand for each, freeing
+  /// cannot fail, and a failure while taking loses nothing.
   void make_nodes_for_one_more() {
-    const std::size_t needed = mappings_.size() + large_blocks_ + 1;
-    if (unused_nodes_.capacity() < needed) unused_nodes_.reserve(2 * needed);
-    while (holes_.size() + unused_nodes_.size() < needed) {
+    const std::size_t needed = large_blocks_ + 1;
+    const std::size_t all = holes_.size() + std::max(needed, unused_nodes_.size());
+    if (unused_nodes_.capacity() < all) unused_nodes_.reserve(2 * all);
+    while (unused_nodes_.size() < needed) {
       unused_nodes_.push_back(
           {Holes{{nullptr, 0}}.extract(nullptr), HolesBySize{{0, nullptr}}.extract({0, nullptr})});
     }
   }
 
-  std::byte* take_large(std::size_t bytes) {
-    if (by_size_.empty() || by_size_.rbegin()->first < bytes) grow(bytes);
-    make_nodes_for_one_more();
-    ++large_blocks_;
-    const auto [size, data] = *by_size_.lower_bound({bytes, nullptr});
-    remove_hole(holes_.find(data));
-    if (size > bytes) add_hole(data + bytes, size - bytes);
-    return data;
+  void add_spare(std::byte* data, std::size_t bytes) {
+    Spare*& spare = spares_[bytes / alignment];
+    spare = ::new (data) Spare{spare};
+    spare_bytes_ += bytes;
   }
 
-  void give_large(std::byte* data, std::size_t bytes) {
-    --large_blocks_;
+  std::byte* take_spare(std::size_t bytes) {
+    Spare*& spare = spares_[bytes / alignment];
+    spare_bytes_ -= bytes;
+    return reinterpret_cast<std::byte*>(std::exchange(spare, spare->next));
+  }
+
+  void merge_spares() {
+    for (std::size_t bytes = alignment; bytes <= max_small_bytes; bytes += alignment) {
+      while (spares_[bytes / alignment] != nullptr) {
+        make_nodes_for_one_more();
+        give_range(take_spare(bytes), bytes);
+      }
+    }
+  }
+
+  /// Up to `most` bytes of the smallest hole that has `least`. Empty if there is none.
+  [[nodiscard]] std::span<std::byte> best_fit(std::size_t least, std::size_t most) const {
+    const auto hole = by_size_.lower_bound({least, nullptr});
+    if (hole == by_size_.end()) return {};
+    return {hole->second, std::min(hole->first, most)};
+  }
+
+  std::span<std::byte> take_range(std::size_t least, std::size_t most) {
+    std::span<std::byte> range = best_fit(least, most);
+    if (spare_bytes_ >= least_merged_bytes && (range.empty() || !resident_.cover(range))) {
+      merge_spares();
+      range = best_fit(least, most);
+    }
+    if (range.empty()) range = grow(least).first(most);
+    make_nodes_for_one_more();
+    const auto hole = holes_.find(range.data());
+    const std::size_t rest = hole->second - range.size();
+    remove_hole(hole);
+    if (rest > 0) add_hole(range.data() + range.size(), rest);
+    resident_.use(range);
+    return range;
+  }
+
+  void give_range(std::byte* data, std::size_t bytes) {
+    resident_.stop_using({data, bytes});
     if (const auto after = holes_.find(data + bytes); after != holes_.end()) {
       bytes += after->second;
       remove_hole(after);
@@ -140,12 +189,14 @@ class BlockPool::Heap {
 
     auto* const data = static_cast<std::byte*>(std::align(huge_page_bytes, bytes, start, space));
     madvise(data, bytes, MADV_HUGEPAGE);
+    resident_.add_region({data, bytes});
     add_hole(data, bytes);
     return {data, bytes};
   }
 
   std::mutex mutex_;
   std::array<Spare*, max_small_bytes / alignment + 1> spares_{};
+  std::size_t spare_bytes_ = 0;
   std::span<std::byte> slab_;
   Holes holes_;
   HolesBySize by_size_;
@@ -153,6 +204,7 @@ class BlockPool::Heap {
   std::size_t large_blocks_ = 0;
   std::vector<std::span<std::byte>> mappings_;
   std::size_t mapped_bytes_ = 0;
+  memory::ResidentPages resident_;
 };
 
 BlockPool::BlockPool(std::size_t warm_bytes) : heap_(std::make_unique<Heap>(warm_bytes)) {}

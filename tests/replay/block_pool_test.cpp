@@ -1,8 +1,11 @@
 #include "landfall/block_pool.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
+#include <cstring>
 #include <random>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -13,6 +16,58 @@ namespace landfall {
 namespace {
 
 constexpr std::size_t mib = 1 << 20;
+
+/// Fills blocks, and tells how much of all the memory that they ever had is still resident.
+class Footprint {
+ public:
+  Block filled(Block block) {
+    std::memset(block.data(), 1, block.size());
+    for (std::size_t at = 0; at < block.size(); at += page_bytes) {
+      std::byte* const byte = block.data() + at;
+      pages_.insert(byte - reinterpret_cast<std::uintptr_t>(byte) % page_bytes);
+    }
+    return block;
+  }
+
+  [[nodiscard]] std::size_t resident_bytes() const {
+    std::size_t bytes = 0;
+    for (std::byte* const page : pages_) {
+      unsigned char state = 0;
+      if (mincore(page, page_bytes, &state) == 0 && (state & 1) != 0) bytes += page_bytes;
+    }
+    return bytes;
+  }
+
+ private:
+  const std::size_t page_bytes = getpagesize();
+  std::set<std::byte*> pages_;
+};
+
+TEST(BlockPool, TilesThatGrowLeaveNoResidentHolesBehind) {
+  BlockPool pool;
+  Footprint footprint;
+  Block tile;
+  for (std::size_t size = 20 * mib; size <= 40 * mib; size += mib) {
+    Block next = footprint.filled(pool.allocate(size));
+    if (tile.size() > 0) {
+      EXPECT_EQ(tile.data()[0] & tile.data()[tile.size() - 1], std::byte{1});
+    }
+    tile = std::move(next);
+    EXPECT_LE(footprint.resident_bytes(), 100 * mib) << "two tiles take at most 79 MiB";
+  }
+}
+
+TEST(BlockPool, SmallBlocksOfOneSizeMakeRoomForThoseOfAnother) {
+  BlockPool pool;
+  Footprint footprint;
+  std::vector<Block> survivors;
+  for (std::size_t size = 1024; size <= 8192; size += 512) {
+    std::vector<Block> blocks(8 * mib / size);
+    for (Block& block : blocks) block = footprint.filled(pool.allocate(size));
+    for (std::size_t i = 0; i < blocks.size(); i += 100) survivors.push_back(std::move(blocks[i]));
+  }
+  EXPECT_LE(footprint.resident_bytes(), 16 * mib) << "under 10 MiB were ever in use";
+}
 
 TEST(BlockPool, FreedNeighboursMergeToServeALargerBlock) {
   BlockPool pool(3 * mib);
@@ -56,6 +111,22 @@ TEST(BlockPool, BlocksOfManyThreadsNeverOverlap) {
         common::fill_pattern({block.data(), block.size()}, seed << 8 | slot);
       }
     });
+  }
+}
+
+// Sizes that keep changing make the pool merge spare blocks and give pages back all the time.
+TEST(BlockPool, GivingMemoryBackHarmsNoLiveBlock) {
+  BlockPool pool(4 * mib);
+  std::mt19937_64 random(1);
+  std::vector<Block> blocks(3'000);
+  for (std::size_t phase = 0; phase < 12; ++phase) {
+    for (std::size_t slot = 0; slot < blocks.size(); ++slot) {
+      Block& block = blocks[slot];
+      ASSERT_TRUE(common::is_pattern({block.data(), block.size()}, slot));
+      if (random() % 8 == 0) continue;
+      block = pool.allocate(slot % 1'000 == 0 ? random() % (20 * mib) : 700 * phase + slot % 64);
+      common::fill_pattern({block.data(), block.size()}, slot);
+    }
   }
 }
 
