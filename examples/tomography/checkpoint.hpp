@@ -4,9 +4,9 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
-#include <string_view>
 
 #include "survey.hpp"
+#include "writer.hpp"
 
 namespace tomography {
 
@@ -18,10 +18,9 @@ struct State {
   std::array<double, cells> direction{};
 };
 
-/// After a crash or a power cut at any moment, `path` has either its old contents or the new.
-void write_safely(const std::filesystem::path& path, std::string_view contents);
+inline constexpr const char* checkpoint_name = "checkpoint";
 
-void save_checkpoint(const std::filesystem::path& path, const State& state);
+void save_checkpoint(const Writer& writer, const State& state);
 /// Empty if there is no such file. Throws if it is damaged.
 std::optional<State> load_checkpoint(const std::filesystem::path& path);
 

@@ -26,7 +26,7 @@ struct Settings {
   int threads = std::min(4, tbb::info::default_concurrency());
   std::vector<std::uint64_t> kills;  // A rank, an iteration, a rank, and so on.
 
-  [[nodiscard]] std::filesystem::path checkpoint() const { return folder / "checkpoint"; }
+  [[nodiscard]] std::filesystem::path checkpoint() const { return folder / checkpoint_name; }
 };
 
 void say(const std::string& line) { std::cout << line + '\n' << std::flush; }
@@ -38,18 +38,18 @@ double rms_difference(const Field& left, const Field& right) {
 }
 
 /// The converged checkpoint is written last, so it vouches for the other files.
-void write_results(const Settings& settings, const State& state) {
+void write_results(const Writer& writer, const State& state) {
   const Field velocity = velocity_of(state);
   std::string table;
   for (std::size_t cell = 0; cell < cells; ++cell) {
     table += fmt::format("{}{}", velocity[cell], (cell + 1) % columns == 0 ? '\n' : ',');
   }
-  write_safely(settings.folder / "velocity.csv", table);
-  write_safely(settings.folder / "models.svg", draw(true_velocity(), velocity));
+  writer.write("velocity.csv", table);
+  writer.write("models.svg", draw(true_velocity(), velocity));
   say(fmt::format("converged in {} iterations; rms error {:.1f} m/s, from {:.1f} at the start",
                   state.iteration, 1000 * rms_difference(velocity, true_velocity()),
                   1000 * rms_difference(starting_velocity(), true_velocity())));
-  save_checkpoint(settings.checkpoint(), state);
+  save_checkpoint(writer, state);
 }
 
 /// If the results were lost, a job starts from the converged checkpoint and writes them again.
@@ -86,19 +86,28 @@ void die_if_asked(const Settings& settings, const landfall::Node& node, const St
 void attempt(const Settings& settings, const landfall::Node& node, const Solver& solver,
              const landfall::Channel& channel) {
   landfall::Collectives ranks(channel);
+  const auto meet = [&] {
+    landfall::block_on_success(
+        [&](landfall::Callback callback) { ranks.barrier(std::move(callback)); });
+  };
+  std::optional<Writer> writer;
+  if (node.rank() == 0) {
+    writer.emplace(settings.folder).take_over(meet);  // No rank meets a replaced process.
+  } else {
+    meet();
+  }
+
   State state = roll_back(settings, node, solver, ranks);
   for (die_if_asked(settings, node, state); !converged(state);) {
     solver.iterate(ranks, state);
     die_if_asked(settings, node, state);
-    if (node.rank() == 0 && state.iteration % checkpoint_every == 0 && !converged(state)) {
-      save_checkpoint(settings.checkpoint(), state);
+    if (writer && state.iteration % checkpoint_every == 0 && !converged(state)) {
+      save_checkpoint(*writer, state);
       say(fmt::format("saved iteration {}", state.iteration));
     }
   }
-  if (node.rank() == 0) write_results(settings, state);
-  // Nobody leaves until the results are safe: rank 0's replacement would need them all.
-  landfall::block_on_success(
-      [&](landfall::Callback callback) { ranks.barrier(std::move(callback)); });
+  if (writer) write_results(*writer, state);
+  meet();  // Nobody leaves until the results are safe: rank 0's replacement would need them all.
 }
 
 void invert(const Settings& settings) {

@@ -2,6 +2,7 @@
 #include <thread>
 #include <vector>
 
+#include "examples/tomography/writer.hpp"
 #include "launch/local_job.hpp"
 #include "programs.hpp"
 
@@ -110,6 +111,26 @@ TEST_F(Tomography, SurvivesKillsFromOutside) {
     ASSERT_TRUE(exit && exit->ok()) << job.output(rank) << job.errors(rank);
   }
   EXPECT_EQ(velocities("killed"), velocities("undisturbed"));
+}
+
+TEST_F(Tomography, AnEarlierRankZeroCanWriteNothingOnceAnotherHasStarted) {
+  std::filesystem::create_directory(folder / "result");
+  const tomography::Writer stopped(folder / "result");
+  stopped.write("velocity.csv", "stale");
+  invert("result", 2);
+  EXPECT_THAT([&] { stopped.write("velocity.csv", "stale"); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("has taken over")));
+  EXPECT_EQ(velocities("result").size(), 72 * 48);
+  const std::filesystem::directory_iterator files(folder / "result");
+  EXPECT_EQ(std::distance(begin(files), end(files)), 3) << "no drafts are left";
+}
+
+TEST_F(Tomography, ARankZeroThatWakesLateDoesNotShutOutItsReplacement) {
+  const tomography::Writer stopped(folder);
+  std::optional<tomography::Writer> replacement;
+  stopped.take_over([&] { replacement.emplace(folder); });  // It stops just after its proof.
+  EXPECT_ANY_THROW(stopped.take_over([] { throw std::runtime_error("replaced"); }));
+  EXPECT_NO_THROW(replacement->write("checkpoint", "new"));
 }
 
 TEST_F(Tomography, WritesLostResultsAgainFromTheLastCheckpoint) {
