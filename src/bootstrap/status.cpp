@@ -14,14 +14,19 @@ namespace {
 using wire::Purpose;
 using wire::Verdict;
 
+/// The roster of one rank may be that of a replaced process which has yet to learn of it.
+constexpr unsigned rosters_wanted = 3;
+
 class StatusQuery {
  public:
   StatusQuery(const Options& job, std::chrono::milliseconds timeout)
       : directory_(open_directory(job, Role::observer)),
         rpc_(directory_->secret()),
         timeout_(timeout),
+        may_be_job_of_one_(job.size == 1),
         ranks_(directory_->size()),
-        tried_(directory_->size()) {}
+        tried_(directory_->size()),
+        generations_(directory_->size()) {}
 
   std::vector<RankStatus> run() {
     // Every look-up comes first, so that a slow one is not charged to a call's timeout.
@@ -32,12 +37,22 @@ class StatusQuery {
       if (!tried_[rank].empty()) ask(rank, tried_[rank]);
     }
     rpc_.finish_calls();
+    if (may_be_job_of_one_ && is_rank_0_foreign_) ask_as_job_of_one();
     return std::move(ranks_);
   }
 
  private:
+  /// A size of 1 is also the default, which stands for all of a hosts file's slots.
+  void ask_as_job_of_one() {
+    std::vector<RankStatus> all = std::exchange(ranks_, std::vector<RankStatus>(1));
+    ask(0, tried_[0]);
+    rpc_.finish_calls();
+    if (ranks_[0].state == RankStatus::State::silent) ranks_ = std::move(all);
+  }
+
   [[nodiscard]] Letter make_message(Purpose purpose, Rank target) const {
-    return {{.target_rank = target, .job_size = directory_->size(), .purpose = purpose}};
+    return {
+        {.target_rank = target, .job_size = static_cast<Rank>(ranks_.size()), .purpose = purpose}};
   }
 
   void ask(Rank rank, const Endpoints& endpoints) {
@@ -48,12 +63,17 @@ class StatusQuery {
   void take(Rank rank, Outcome& outcome) {
     using State = RankStatus::State;
     RankStatus& status = ranks_[rank];
+    const std::uint32_t generation = outcome.message.greeting.sender.generation;
+    if (outcome.is(Verdict::accepted)) note_generation(rank, generation);
     if (status.state != State::silent) return;
     if (outcome.result != Result::answered) {
       status.problem = std::move(outcome.problem);
+      is_rank_0_foreign_ |= rank == 0 && outcome.result == Result::foreign;
+    } else if (outcome.is(Verdict::accepted) && generation < generations_[rank]) {
+      if (status.problem.empty()) status.problem = was_replaced(to_string(outcome.remote));
     } else if (outcome.is(Verdict::accepted)) {
       status = {State::running, to_string(outcome.remote), std::move(outcome.message.report)};
-      if (!std::exchange(has_asked_for_roster_, true)) follow_roster(rank, outcome.remote);
+      if (rosters_asked_++ < rosters_wanted) follow_roster(rank, outcome.remote);
     } else if (outcome.is(Verdict::joining) || outcome.is(Verdict::left)) {
       status = {outcome.is(Verdict::left) ? State::closing : State::joining,
                 to_string(outcome.remote)};
@@ -62,13 +82,30 @@ class StatusQuery {
     }
   }
 
+  static std::string was_replaced(const std::string& address) {
+    return address + ": the process there has been replaced";
+  }
+
+  /// Drops the report of an older process, which may linger at the rank's listed address.
+  void note_generation(Rank rank, std::uint32_t generation) {
+    if (generation <= generations_[rank]) return;
+    generations_[rank] = generation;
+    RankStatus& status = ranks_[rank];
+    if (status.state == RankStatus::State::running) {
+      status = {.problem = was_replaced(status.address)};
+    }
+  }
+
   /// A replacement may not be at the hosts file's address. A running rank's roster has the new one.
   void follow_roster(Rank rank, const wire::Endpoint& endpoint) {
     rpc_.call({endpoint}, make_message(Purpose::roster, rank), timeout_, [this](Outcome& outcome) {
       for (const wire::Member& member : outcome.message.enclosed<wire::Member>()) {
         if (member.rank >= ranks_.size()) continue;
+        if (member.generation < generations_[member.rank]) continue;
+        note_generation(member.rank, member.generation);
         if (ranks_[member.rank].state == RankStatus::State::silent &&
             std::ranges::count(tried_[member.rank], member.endpoint) == 0) {
+          tried_[member.rank].push_back(member.endpoint);
           ask(member.rank, {member.endpoint});
         }
       }
@@ -79,9 +116,12 @@ class StatusQuery {
   Interfaces interfaces_;
   RpcLoop rpc_;
   std::chrono::milliseconds timeout_;
+  bool may_be_job_of_one_;
+  bool is_rank_0_foreign_ = false;
   std::vector<RankStatus> ranks_;
   std::vector<Endpoints> tried_;
-  bool has_asked_for_roster_ = false;
+  std::vector<std::uint32_t> generations_;  ///< The newest that is known of each rank.
+  unsigned rosters_asked_ = 0;
 };
 
 }  // namespace

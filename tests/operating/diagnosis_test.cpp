@@ -30,7 +30,18 @@ struct Scene {
   void receive(Rank rank, const std::vector<Rank>& sources, const std::string& label = "") {
     for (const Rank source : sources) ++peer(rank, source).pending_receives;
     ++snapshots[rank].pending_operations;
-    snapshots[rank].oldest.push_back({.peers = sources, .tag = 7, .label = label, .age = 5s});
+    snapshots[rank].oldest.push_back({.peers = sources,
+                                      .tag = 7,
+                                      .label = label,
+                                      .stage = "waiting for the peer to send",
+                                      .age = 5s});
+  }
+
+  void send(Rank rank, Rank destination, const std::string& stage) {
+    ++peer(rank, destination).pending_sends;
+    ++snapshots[rank].pending_operations;
+    snapshots[rank].oldest.push_back(
+        {.is_send = true, .peers = {destination}, .tag = 8, .stage = stage, .age = 2s});
   }
 
   [[nodiscard]] WaitGraph graph() const {
@@ -118,6 +129,38 @@ TEST(Diagnosis, ACircleStartsAtItsMostAwaitedRank) {
   for (const Rank rank : {0, 1, 3}) scene.receive(rank, {2});
   scene.receive(2, {0});
   EXPECT_THAT(scene.findings(), ElementsAre(blames(Kind::circle, {2, 0}, {1, 3})));
+}
+
+TEST(Diagnosis, ACircleThatWaitsForAnotherIsNotTheCause) {
+  Scene scene(4);
+  for (const Rank rank : {0, 1, 2, 3}) scene.receive(rank, {rank ^ 1});
+  scene.receive(0, {3});
+  EXPECT_THAT(scene.findings(), ElementsAre(blames(Kind::circle, {3, 2}, {0, 1})));
+}
+
+TEST(Diagnosis, FindsTagsThatDoNotMatchBehindReceivesPostedEarly) {
+  Scene scene(6);
+  for (Rank rank = 0; rank < 6; ++rank) scene.receive(rank, {(rank + 1) % 6});
+  scene.send(0, 5, "moving its bytes");
+  scene.send(2, 4, "waiting for the peer to receive it");
+  scene.receive(4, {2}, "tile");
+  EXPECT_THAT(scene.findings(), ElementsAre(blames(Kind::circle, {2, 4}, {0, 1, 3, 5})));
+  EXPECT_THAT(scene.text(), HasSubstr("send to 4, tag 8"));
+  EXPECT_THAT(scene.text(), HasSubstr("receive from 2, tag 7 \"tile\""));
+}
+
+TEST(Diagnosis, ReceivesAloneAreNotCalledADeadlock) {
+  Scene scene(2);
+  scene.receive(0, {1});
+  scene.receive(1, {0});
+  EXPECT_THAT(scene.text(), testing::Not(HasSubstr("deadlock")));
+  EXPECT_THAT(scene.text(), HasSubstr("post their receives early"));
+}
+
+TEST(Diagnosis, SendsThatNobodyReceivesAreCalledOne) {
+  Scene scene(2);
+  for (const Rank rank : {0, 1}) scene.send(rank, 1 - rank, "waiting for the peer to receive it");
+  EXPECT_THAT(scene.text(), HasSubstr("deadlock"));
 }
 
 TEST(Diagnosis, NamesThoseMissingFromTheStartUp) {

@@ -72,6 +72,25 @@ TEST(Status, NamesTheRankThatAStartUpWaitsFor) {
   job.mark("seen");
 }
 
+TEST(Status, ShowsBothTagsOfAPairThatDisagrees) {
+  Scenario job({.ranks = 4});
+  job.start([&](Node& node) {
+    const Transfer early = receive(node, node.rank() ^ 1, 900, 100);
+    const Transfer tile = node.rank() == 2 ? send(node, 3, 7, pattern(100))
+                                           : receive(node, node.rank() == 3 ? 2 : 3, 8, 100);
+    EXPECT_TRUE(eventually([&] { return node.rank() != 3 || inspect(node).early_bytes > 0; }));
+    inspect(node);
+    job.mark("posted");
+    job.await("seen");
+  });
+  job.await("posted", 4);
+  EXPECT_EQ(json::parse(status(job, {"--json", "--timeout", "30"}))["holding_up"],
+            json::array({3, 2}));
+  EXPECT_THAT(status(job, {"--timeout", "30"}),
+              AllOf(HasSubstr("send to 3, tag 7"), HasSubstr("receive from 2, tag 8")));
+  job.mark("seen");
+}
+
 TEST(Status, FailsWhenThereIsNoJob) {
   const auto fails_saying = [](const char* text) {
     return testing::ThrowsMessage<std::exception>(HasSubstr(text));

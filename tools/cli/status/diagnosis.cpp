@@ -50,6 +50,46 @@ Finding find_circle(const WaitGraph& graph, Rank start) {
   return {Kind::circle, std::move(path), all_waiting_for(graph, visited)};
 }
 
+/// Of each sender among `ranks`, the first that goes to another of them. The oldest come first.
+std::vector<StraySend> find_stray_sends(const WaitGraph& graph, const RankSet& ranks) {
+  std::vector<StraySend> strays;
+  for (const Rank sender : members_of(ranks)) {
+    for (const Json* send : graph.unreceived_sends(sender)) {
+      const Rank receiver = send->at("peers").at(0).at(0);
+      if (!ranks.test(receiver) || graph.unmet_receives(receiver, sender).empty()) continue;
+      strays.push_back({sender, receiver, *send});
+      break;
+    }
+  }
+  std::ranges::stable_sort(strays, std::greater{}, [](const StraySend& stray) {
+    return stray.operation.at("age_ms").get<long>();
+  });
+  return strays;
+}
+
+/// Receives that are posted early make circles too. So those with a stray send come first, and a
+/// circle that itself waits for another is left out.
+std::vector<Finding> find_circles(const WaitGraph& graph, RankSet unexplained) {
+  std::vector<Finding> circles;
+  const auto add = [&](Finding circle) {
+    unexplained -= circle.held_up;
+    for (const Rank rank : circle.ranks) unexplained.reset(rank);
+    std::erase_if(circles, [&](const Finding& earlier) {
+      return !earlier.stray && circle.held_up.test(earlier.ranks.front());
+    });
+    circles.push_back(std::move(circle));
+  };
+  for (const StraySend& stray : find_stray_sends(graph, unexplained)) {
+    if (!unexplained.test(stray.sender)) continue;
+    Finding circle =
+        blame(graph, Kind::circle, RankSet(graph.size()).set(stray.sender).set(stray.receiver));
+    circle.stray = stray;
+    add(std::move(circle));
+  }
+  while (unexplained.any()) add(find_circle(graph, static_cast<Rank>(unexplained.find_first())));
+  return circles;
+}
+
 }  // namespace
 
 std::vector<Finding> diagnose(const WaitGraph& graph) {
@@ -82,12 +122,7 @@ std::vector<Finding> diagnose(const WaitGraph& graph) {
   if (const RankSet suspects = named & graph.wildcard_waiters(); suspects.any()) {
     unexplained -= suspects | findings.emplace_back(blame(graph, Kind::idle, suspects)).held_up;
   }
-  while (unexplained.any()) {
-    const Finding& circle =
-        findings.emplace_back(find_circle(graph, static_cast<Rank>(unexplained.find_first())));
-    unexplained -= circle.held_up;
-    for (const Rank rank : circle.ranks) unexplained.reset(rank);
-  }
+  std::ranges::move(find_circles(graph, std::move(unexplained)), std::back_inserter(findings));
   return findings;
 }
 

@@ -1,11 +1,19 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "cli/status/wait_graph.hpp"
 
 namespace landfall::cli::status {
+
+/// A send that its receiver leaves, while it waits for other messages from the same sender.
+struct StraySend {
+  Rank sender;
+  Rank receiver;
+  Json operation;
+};
 
 /// Ranks at which chains of waiting end.
 struct Finding {
@@ -20,6 +28,7 @@ struct Finding {
   Kind kind;
   std::vector<Rank> ranks;  ///< The most awaited first. The rest of a circle is in its order.
   RankSet held_up;          ///< The other ranks that wait for them, directly or not.
+  std::optional<StraySend> stray{};  ///< If that is what makes the circle.
 };
 
 /// The likeliest cause first.

@@ -66,17 +66,44 @@ std::string describe_operation(const WaitGraph& graph, const Json& operation) {
                      operation.at("stage").get<std::string>());
 }
 
+std::string explain_stray(const WaitGraph& graph, const StraySend& stray) {
+  constexpr std::size_t most_receives = 2;
+  std::string text = fmt::format(
+      "  Unless rank {} has yet to post its receive, their tags do not match:\n    Rank {}: {}\n",
+      stray.receiver, stray.sender, describe_operation(graph, stray.operation));
+  // Those that were posted nearest in time to the send.
+  std::vector<const Json*> receives = graph.unmet_receives(stray.receiver, stray.sender);
+  std::ranges::stable_sort(receives, {}, [&](const Json* receive) {
+    return std::abs(receive->at("age_ms").get<long>() - stray.operation.at("age_ms").get<long>());
+  });
+  for (const Json* receive : std::span(receives).first(std::min(receives.size(), most_receives))) {
+    text += fmt::format("    Rank {}: {}\n", stray.receiver, describe_operation(graph, *receive));
+  }
+  return text;
+}
+
+/// From outside, a rank that sleeps on a receive looks like one that posted it early and works on.
+std::string interpret_circle(const WaitGraph& graph, const Finding& finding) {
+  if (finding.stray) return explain_stray(graph, *finding.stray);
+  const auto has_unreceived_send = [&](Rank rank) { return !graph.unreceived_sends(rank).empty(); };
+  if (std::ranges::any_of(finding.ranks, has_unreceived_send)) {
+    return "  That is a deadlock, unless one of them is still computing or data is still moving.\n";
+  }
+  return "  No message waits for a receive. That is normal if they post their receives early.\n"
+         "  If the ages keep growing, each may be waiting for its receive before it sends.\n";
+}
+
 std::string explain_circle(const WaitGraph& graph, const Finding& finding) {
   constexpr std::size_t most_shown = 12;
   const std::span shown(finding.ranks.data(), std::min(finding.ranks.size(), most_shown));
   const auto wait = [&](Rank rank) { return graph.longest_wait(rank); };
   return fmt::format(
       "Ranks wait for each other in a circle ({} -> {}{}), each for {} or more.\n"
-      "  That is a deadlock, unless one of them is still computing or data is still moving.\n"
-      "  Rank {} is the most awaited of them, by {}.\n",
+      "{}  Rank {} is the most awaited of them, by {}.\n",
       fmt::join(shown, " -> "), shown.size() < finding.ranks.size() ? "... -> " : "", shown.front(),
       age_text(static_cast<double>(wait(std::ranges::min(finding.ranks, {}, wait)).count())),
-      shown.front(), name_ranks(graph.waiters_for(shown.front())));
+      interpret_circle(graph, finding), shown.front(),
+      name_ranks(graph.waiters_for(shown.front())));
 }
 
 std::string explain(const WaitGraph& graph, const Finding& finding) {

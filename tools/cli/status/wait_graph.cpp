@@ -4,6 +4,14 @@
 #include <utility>
 
 namespace landfall::cli::status {
+namespace {
+
+// Stages, in the words of `PendingOperation::stage`.
+constexpr const char* awaiting_send = "waiting for the peer to send";
+constexpr const char* awaiting_receive = "waiting for the peer to receive it";
+constexpr const char* refused = "refused until the peer posts its receive or has room";
+
+}  // namespace
 
 WaitGraph::WaitGraph(std::vector<RankStatus> answers)
     : answers_(std::move(answers)),
@@ -58,6 +66,25 @@ const Json* WaitGraph::blocking_operation(Rank rank) const {
 std::chrono::milliseconds WaitGraph::longest_wait(Rank rank) const {
   const Json* operation = blocking_operation(rank);
   return std::chrono::milliseconds(operation != nullptr ? operation->at("age_ms").get<long>() : 0);
+}
+
+std::vector<const Json*> WaitGraph::unreceived_sends(Rank rank) const {
+  std::vector<const Json*> sends;
+  for (const Json& operation : reports_[rank].at("oldest")) {
+    const std::string stage = operation.at("stage");
+    if (stage == awaiting_receive || stage == refused) sends.push_back(&operation);
+  }
+  return sends;
+}
+
+std::vector<const Json*> WaitGraph::unmet_receives(Rank rank, Rank source) const {
+  std::vector<const Json*> receives;
+  for (const Json& operation : reports_[rank].at("oldest")) {
+    if (operation.at("stage") == awaiting_send && ranks_in(operation.at("peers")).test(source)) {
+      receives.push_back(&operation);
+    }
+  }
+  return receives;
 }
 
 RankSet WaitGraph::ranks_in(const Json& ranges) const {

@@ -36,6 +36,11 @@ class WaitGraph {
   /// The age of that operation, or zero.
   [[nodiscard]] std::chrono::milliseconds longest_wait(Rank rank) const;
 
+  /// The rank's sends that wait for nothing but their receives, oldest first.
+  [[nodiscard]] std::vector<const Json*> unreceived_sends(Rank rank) const;
+  /// Its receives that name `source` and wait for a message, oldest first.
+  [[nodiscard]] std::vector<const Json*> unmet_receives(Rank rank, Rank source) const;
+
   /// Reads a report's list of ranges.
   [[nodiscard]] RankSet ranks_in(const Json& ranges) const;
 
