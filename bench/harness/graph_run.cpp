@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "launch/star.hpp"
 #include "replay/plan/simulation.hpp"
 #include "replay/run/replay.hpp"
 #include "replay/run/workers.hpp"
@@ -38,6 +39,7 @@ std::optional<replay::Report> run_graph(const System& system, const Parameters& 
   replay::Report report = replay::run_part(plan.part(messenger->rank()), *messenger, scheduler,
                                            {.window = window_of(p)});
   if (messenger->rank() != 0) return std::nullopt;
+  if (p.one_host) report.totals = plan.totals_with_burst(launch::Star::burst_bytes);
   if (simulate) report.totals.ideal_seconds = replay::simulate_ideal_links(plan, window_of(p));
   return report;
 }

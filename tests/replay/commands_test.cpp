@@ -100,6 +100,40 @@ TEST_F(Commands, LocalRanksDivideOnlyTheCoresThatTheLauncherHas) {
   EXPECT_EQ(json::parse(report)["cores"], 1);
 }
 
+TEST_F(Commands, RanksOfAHostsFileShareTheirHost) {
+  // With as many ranks as there are cores, each gets one worker however many its mask allows.
+  const Rank ranks = std::max(std::thread::hardware_concurrency(), 2U);
+  const Rank started = std::min(ranks, Rank{64});
+  std::ofstream(path("hosts")) << "198.18.255.254 slots=" << started << '\n';
+  std::ofstream(path("secret")) << "a secret for one test of replay\n";
+  permissions(std::filesystem::path(path("secret")), std::filesystem::perms::owner_read);
+  const launch::LocalJob network({.ranks = 1, .own_networks = true});
+  const launch::Command command = launch::wrapped(
+      {"env", "LANDFALL_JOB_DIR=", "LANDFALL_INTERFACE=", "LANDFALL_HOSTS=" + path("hosts"),
+       "LANDFALL_SECRET_FILE=" + path("secret")},
+      landfall({"replay", write("task,rank,work_us,bytes,inputs\n0,0,1,1,"), "--json"}));
+  launch::LocalJob job({.ranks = started,
+                        .command = network.on_switch(command),
+                        .output = launch::Output::captured});
+  ASSERT_EQ(job.supervise(), 0) << job.errors(0);
+  EXPECT_LE(json::parse(job.output(0))["cores"], ranks / started);
+}
+
+// A shaped link that has rested lets these blocks through at once.
+TEST_F(Commands, NoRunOnShapedLinksBeatsItsBound) {
+  const std::string graph = write("task,rank,work_us,bytes,inputs\n0,0,0,100000,\n1,1,0,8,0\n");
+  launch::run_command(landfall({"prepare", graph, path("parts"), "--link=100kbit"}));
+  for (const std::string& source : {graph, path("parts")}) {
+    const launch::Command command = launch::wrapped(replay(source), {"--link=100kbit"});
+    for (const launch::Command& launcher :
+         {launch::Command{"env"}, landfall({"run", "-n", "2", "--link=100kbit", "--"})}) {
+      const std::string output = launch::run_command(launch::wrapped(launcher, command));
+      const json report = json::parse(output.substr(output.find('{')));
+      EXPECT_LE(report["lower_bound_seconds"], report["seconds"]) << source;
+    }
+  }
+}
+
 TEST_F(Commands, ReplayGivesOneDigestFromAFileAFolderOrAJob) {
   const std::string graph = small_graph();
   const json alone = run_for_json({"replay", graph, "--ranks=1", "--normal-priority"});

@@ -37,6 +37,14 @@ TEST(Plan, BoundTakesEachTermFromItsBusiestRank) {
   EXPECT_DOUBLE_EQ(unshaped.lower_bound_seconds(), (100 + 10 + 200 + 10 + 400) / 1e6);
 }
 
+TEST(Plan, ABurstIsFreeOnEachHopAndOnceOnEachLink) {
+  const Graph graph = graph_of("0,0,100,1000,\n1,1,200,50,0\n2,2,400,0,0 1\n");
+  const Totals totals = Plan(graph, {3, 1, byte_a_microsecond}).totals_with_burst(300);
+  EXPECT_DOUBLE_EQ(totals.critical_path_seconds, (100 + 710 + 200 + 10 + 400) / 1e6);
+  EXPECT_DOUBLE_EQ(totals.link_out_seconds, 1700 / 1e6);
+  EXPECT_DOUBLE_EQ(totals.link_in_seconds, 750 / 1e6);
+}
+
 TEST(Plan, BothEndsOfATransferCarryItsMostUrgentConsumersPriority) {
   const Graph graph = graph_of("0,0,1,8,\n1,1,20,0,0\n2,1,300,0,0\n3,2,4000,0,0\n");
   const Plan plan(graph, {.ranks = 3});

@@ -74,10 +74,10 @@ TEST(Replay, TasksTakeTheirWorkAndOnlyRecordsAreTimed) {
   EXPECT_EQ(report.clock_error_us, 0);
 }
 
-/// Flips the last bit of each large block after the wire's checksum has passed it.
+/// Flips a bit in one byte of each large block after the wire's checksum has passed it.
 class FaultyMemory final : public Messenger {
  public:
-  explicit FaultyMemory(Messenger& inner) : inner_(inner) {}
+  FaultyMemory(Messenger& inner, std::size_t byte) : inner_(inner), byte_(byte) {}
 
   [[nodiscard]] Rank rank() const override { return inner_.rank(); }
   [[nodiscard]] Rank size() const override { return inner_.size(); }
@@ -89,26 +89,31 @@ class FaultyMemory final : public Messenger {
   void receive(Rank source, Tag tag, MutableBuffer buffer, std::int32_t priority,
                Callback callback) override {
     inner_.receive(source, tag, buffer, priority,
-                   [buffer, callback = std::move(callback)](Completion done) mutable {
-                     if (done.size == 1'000'001) buffer.bytes().back() ^= std::byte{0x80};
+                   [buffer, byte = byte_, callback = std::move(callback)](Completion done) mutable {
+                     if (done.size == 1'000'001) buffer.bytes()[byte] ^= std::byte{0x80};
                      callback(std::move(done));
                    });
   }
 
  private:
   Messenger& inner_;
+  std::size_t byte_;
 };
 
 TEST(Replay, AWrongByteFailsEveryRank) {
   const Graph graph = graph_of("40,0,0,1000001,\n41,1,0,8,40\n42,2,0,8,41\n");
   const Plan plan(graph, {.ranks = 3});
-  for (auto& rank : on_ranks(3, 1, [&](Messenger&messenger, Scheduler&scheduler) {
-         FaultyMemory faulty(messenger);
-         run_part(plan.part(faulty.rank()), faulty, scheduler, {});
-       })) {
-    EXPECT_THAT(
-        [&] { rank.get(); },
-        ThrowsMessage<Exception>(HasSubstr("task 40, from rank 0, has the wrong contents")));
+  for (const std::size_t byte : {0, 7, 8, 15, 16, 23, 24, 1'000'000}) {
+    const auto run_faulty = [&](Messenger& messenger, Scheduler& scheduler) {
+      FaultyMemory faulty(messenger, byte);
+      run_part(plan.part(faulty.rank()), faulty, scheduler, {});
+    };
+    for (auto& rank : on_ranks(3, 1, run_faulty)) {
+      EXPECT_THAT(
+          [&] { rank.get(); },
+          ThrowsMessage<Exception>(HasSubstr("task 40, from rank 0, has the wrong contents")))
+          << "byte " << byte;
+    }
   }
 }
 

@@ -12,6 +12,7 @@
 #include "cli/commands.hpp"
 #include "launch/cores.hpp"
 #include "launch/link_rate.hpp"
+#include "launch/star.hpp"
 #include "os/affinity.hpp"
 #include "replay/graph/graph_file.hpp"
 #include "replay/plan/part_file.hpp"
@@ -82,7 +83,8 @@ Preparation::Preparation(const GraphArguments& arguments, std::optional<Rank> ra
             {.ranks = ranks_for(arguments, graph_),
              .cores = arguments.cores_among(ranks_on_host_),
              .link_bits_per_second = static_cast<double>(arguments.link_bits_per_second())}),
-      totals_(plan_.totals()) {}
+      totals_(arguments.on_star ? plan_.totals_with_burst(launch::Star::burst_bytes)
+                                : plan_.totals()) {}
 
 void Preparation::simulate() {
   if (!arguments_.simulate.value_or(totals_.tasks <= most_tasks_simulated_unasked)) return;

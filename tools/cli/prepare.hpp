@@ -24,6 +24,8 @@ struct GraphArguments {
   bool json = false;
   /// This process starts the ranks, so they have only its cores among them.
   bool starts_ranks = false;
+  /// The links are those of a `launch::Star`, whose bursts the bound must allow for.
+  bool on_star = false;
 
   void add_to(CLI::App& command);
 

@@ -16,8 +16,10 @@
 #include "cli/commands.hpp"
 #include "cli/prepare.hpp"
 #include "cli/replay_progress.hpp"
+#include "landfall/hosts.hpp"
 #include "launch/local_job.hpp"
 #include "launch/path_options.hpp"
+#include "launch/star.hpp"
 #include "launch/time_slice.hpp"
 #include "replay/messaging/landfall_messenger.hpp"
 #include "replay/plan/part_file.hpp"
@@ -78,6 +80,10 @@ replay::Part read_prepared(const ReplayArguments& arguments, Rank rank) {
 replay::Part load_part(const ReplayArguments& arguments, Rank rank, Rank ranks_on_host) {
   if (arguments.is_prepared()) {
     replay::Part part = read_prepared(arguments, rank);
+    // The parts in the outbox were made for the star already.
+    if (arguments.on_star && arguments.path != arguments.outbox) {
+      part.totals.allow_for_burst(launch::Star::burst_bytes);
+    }
     part.totals.set_cores(arguments.cores_among(ranks_on_host));
     return part;
   }
@@ -88,8 +94,16 @@ replay::Part load_part(const ReplayArguments& arguments, Rank rank, Rank ranks_o
 
 /// How many ranks share this host's cores and memory, as far as the launcher tells.
 Rank ranks_on_this_host(const Options& job) {
-  if (job.interface == "lo" || job.interface == "star0") return job.size;
-  for (const char* name : {"OMPI_COMM_WORLD_LOCAL_SIZE", "SLURM_STEP_TASKS_PER_NODE"}) {
+  if (job.interface == "lo" || job.interface == launch::Star::interface) return job.size;
+  if (!job.hosts_file.empty() || !job.host_list.empty()) {
+    std::vector<HostSlot> slots = job.hosts_file.empty()
+                                      ? parse_hosts(job.host_list, "the host list")
+                                      : read_hosts_file(job.hosts_file);
+    slots.resize(job.size);  // `join` refuses a list that is too short.
+    return std::ranges::count(slots, slots.at(job.rank).host, &HostSlot::host);
+  }
+  for (const char* name :
+       {"OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS", "SLURM_STEP_TASKS_PER_NODE"}) {
     if (const char* value = std::getenv(name))
       return std::max(std::strtoul(value, nullptr, 10), 1UL);
   }
@@ -171,6 +185,7 @@ void run_as_rank(ReplayArguments arguments, const Options& job) {
   }
   if (!arguments.short_slice) launch::ignore_slice_requests();
   arguments.ranks = job.size;
+  arguments.on_star = job.interface == launch::Star::interface;
   run_part(arguments, job);
 }
 
@@ -281,6 +296,7 @@ void add_replay_command(CLI::App& app) {
       run_as_rank(*arguments, job);
     } else {
       arguments->starts_ranks = true;
+      arguments->on_star = !arguments->link.empty();
       run_local_ranks(*arguments);
     }
   });

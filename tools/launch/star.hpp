@@ -20,6 +20,8 @@ namespace landfall::launch {
 class Star {
  public:
   static constexpr const char* interface = "star0";
+  /// What a shaped link that has rested passes at once.
+  static constexpr std::uint64_t burst_bytes = 128 << 10;
 
   /// A rate of 0 leaves the links unshaped.
   Star(Rank ranks, std::uint64_t bits_per_second, const Paths& paths, const Guardian& guardian);

@@ -42,6 +42,16 @@ struct Totals {
   [[nodiscard]] double lower_bound_seconds() const {
     return std::max({critical_path_seconds, compute_seconds, link_out_seconds, link_in_seconds});
   }
+  /// Lowers the bound for links that pass `burst_bytes` at once after a rest. Without the graph,
+  /// any transfer may lie on the critical path: `Plan::totals_with_burst` knows better.
+  void allow_for_burst(std::uint64_t burst_bytes) {
+    const auto lower = [&](double& seconds, std::uint64_t free_bytes) {
+      seconds = std::max(0.0, seconds - machine.link_us(free_bytes) / 1e6);
+    };
+    lower(critical_path_seconds, std::min(bytes, transfers * burst_bytes));
+    lower(link_out_seconds, burst_bytes);
+    lower(link_in_seconds, burst_bytes);
+  }
   /// The bound carries over to another number of cores. The simulated time does not.
   void set_cores(std::uint32_t cores) {
     if (cores == machine.cores) return;

@@ -17,6 +17,10 @@ constexpr double us_per_second = 1e6;
 constexpr Position unplaced = std::numeric_limits<Position>::max();
 constexpr double top_priority = 2e9;
 
+double longest(const std::vector<double>& paths) {
+  return paths.empty() ? 0 : std::ranges::max(paths);
+}
+
 }  // namespace
 
 Plan::Plan(const Graph& graph, const Machine& machine)
@@ -56,22 +60,33 @@ void Plan::order_tasks() {
   }
 }
 
-void Plan::measure_paths() {
-  tail_us_.resize(graph_.size());
-  double longest_us = 0;
+std::vector<double> Plan::tails_us(std::uint64_t burst_bytes) const {
+  std::vector<double> tails(graph_.size());
   for (Row row = graph_.size(); row-- > 0;) {
-    const double travel_us = hop_us + totals_.machine.link_us(graph_.task(row).bytes);
+    const std::uint64_t bytes = graph_.task(row).bytes;
+    const double travel_us = hop_us + totals_.machine.link_us(bytes - std::min(bytes, burst_bytes));
     double after_us = 0;
     for (const Row consumer : consumers_.of(row)) {
       const bool crosses = rank_[consumer] != rank_[row];
-      totals_.crossing_edges += crosses ? 1 : 0;
-      after_us = std::max(after_us, tail_us_[consumer] + (crosses ? travel_us : 0));
+      after_us = std::max(after_us, tails[consumer] + (crosses ? travel_us : 0));
     }
-    tail_us_[row] = static_cast<double>(graph_.task(row).work_us) + after_us;
-    longest_us = std::max(longest_us, tail_us_[row]);
+    tails[row] = static_cast<double>(graph_.task(row).work_us) + after_us;
   }
+  return tails;
+}
+
+void Plan::measure_paths() {
+  tail_us_ = tails_us(0);
+  const double longest_us = longest(tail_us_);
   totals_.critical_path_seconds = longest_us / us_per_second;
   priority_per_us_ = top_priority / std::max(longest_us, top_priority);
+}
+
+Totals Plan::totals_with_burst(std::uint64_t burst_bytes) const {
+  Totals totals = totals_;
+  totals.allow_for_burst(burst_bytes);
+  totals.critical_path_seconds = longest(tails_us(burst_bytes)) / us_per_second;
+  return totals;
 }
 
 void Plan::measure_loads() {
@@ -88,7 +103,9 @@ void Plan::measure_loads() {
     source.work_us += static_cast<double>(task.work_us);
     for (const Row consumer : consumers_.of(row)) {
       Load& destination = loads[rank_[consumer]];
-      if (&destination == &source || destination.last_received == row) continue;
+      if (&destination == &source) continue;
+      ++totals_.crossing_edges;
+      if (destination.last_received == row) continue;
       destination.last_received = row;
       source.out_us += totals_.machine.link_us(task.bytes);
       destination.in_us += totals_.machine.link_us(task.bytes);

@@ -16,11 +16,15 @@ class Plan {
   Plan(const Graph& graph, const Machine& machine);
 
   [[nodiscard]] const Totals& totals() const { return totals_; }
+  /// With the bound for links that pass `burst_bytes` at once after a rest, as shaped ones do.
+  [[nodiscard]] Totals totals_with_burst(std::uint64_t burst_bytes) const;
   /// Takes time in proportion to the part. Any number of threads may call it at once.
   [[nodiscard]] Part part(Rank rank) const;
 
  private:
   [[nodiscard]] std::int32_t priority(Row row) const;
+  /// For each task, the longest path from its start to the graph's end.
+  [[nodiscard]] std::vector<double> tails_us(std::uint64_t burst_bytes) const;
   void append_sends(Row row, std::vector<Part::Send>& sends) const;
 
   void order_tasks();
@@ -33,7 +37,7 @@ class Plan {
   Consumers consumers_;
   std::vector<Position> position_;
   std::vector<std::vector<Row>> rows_of_rank_;  ///< By position.
-  std::vector<double> tail_us_;  ///< The longest path from a task's start to the graph's end.
+  std::vector<double> tail_us_;
   double priority_per_us_ = 1;
 };
 

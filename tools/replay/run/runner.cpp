@@ -14,8 +14,9 @@ using std::chrono::nanoseconds;
 
 /// The start of every block. The rest is the pattern for its value and its task's id.
 struct Stamp {
-  std::uint64_t value;  ///< A hash of the task and of its inputs' values.
-  std::int64_t due_ns;  ///< When the task ended, on the job's clock.
+  std::uint64_t value;     ///< A hash of the task and of its inputs' values.
+  std::int64_t due_ns;     ///< When the task ended, on the job's clock.
+  std::uint64_t due_hash;  ///< The pattern is written before the time is known.
 };
 
 /// Smaller blocks are padded to this, to hold a stamp and enough pattern to verify it.
@@ -132,7 +133,8 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
   const nanoseconds cpu = task_clock.used();
   if (failure_.raised()) return;
 
-  const Stamp stamp{value, clock_.ns(Clock::now())};
+  const std::int64_t due_ns = clock_.ns(Clock::now());
+  const Stamp stamp{value, due_ns, common::mix(due_ns)};
   std::memcpy(memory_[task].data(), &stamp, sizeof(stamp));
   scheduler_.note_task(worker, nanoseconds(stamp.due_ns - begin_ns), cpu);
   if (!spans_.empty()) spans_[task] = {begin_ns, stamp.due_ns, worker};
@@ -151,10 +153,10 @@ std::uint64_t Runner::read_inputs(BlockIndex task, TaskClock& task_clock) {
   std::uint64_t sum = 0;
   for (const BlockIndex input : part_.inputs_of(task)) {
     const Part::Block& block = part_.blocks[input];
-    const std::uint64_t value = stamp_of(memory_[input]).value;
+    const auto [value, due_ns, due_hash] = stamp_of(memory_[input]);
     sum += common::mix(value);
     if (checked_[input].exchange(true, std::memory_order_relaxed)) continue;
-    bool intact = true;
+    bool intact = due_hash == common::mix(due_ns);
     for_each_piece(
         memory_[input], value + common::mix(block.task_id), task_clock,
         [&](auto piece, std::uint64_t key) { intact &= common::is_pattern(piece, key); });
