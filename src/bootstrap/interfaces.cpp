@@ -1,5 +1,7 @@
 #include "bootstrap/interfaces.hpp"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <ifaddrs.h>
 #include <linux/ethtool.h>
 #include <linux/sockios.h>

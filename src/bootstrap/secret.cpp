@@ -1,5 +1,7 @@
 #include "bootstrap/secret.hpp"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 
 #include "bootstrap/failure.hpp"

@@ -8,6 +8,8 @@
 #include "bootstrap/failure.hpp"
 #include "os/descriptor.hpp"
 
+#include "bootstrap/escaped.hpp"
+
 namespace landfall::bootstrap {
 
 std::optional<NumberRange> parse_range(std::string_view text) {
@@ -35,7 +37,7 @@ std::string_view trim(std::string_view text, std::string_view unwanted) {
 
 std::string quote(std::string_view text) {
   constexpr std::size_t longest = 80;
-  return fmt::format("{:?}{}", text.substr(0, longest), text.size() > longest ? "..." : "");
+  return fmt::format("{}{}", escaped(text.substr(0, longest)), text.size() > longest ? "..." : "");
 }
 
 std::string name_ranks(std::span<const Rank> ranks) {

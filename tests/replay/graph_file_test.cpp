@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "replay/graph/number.hpp"
 #include "replay/graph/shapes.hpp"

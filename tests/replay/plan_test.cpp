@@ -4,7 +4,7 @@
 
 #include <fstream>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "replay/plan/part_file.hpp"
 #include "replay/plan/simulation.hpp"

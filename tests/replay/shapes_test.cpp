@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "replay/graph/benchmarks.hpp"
 #include "replay/plan/plan.hpp"

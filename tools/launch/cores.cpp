@@ -1,6 +1,6 @@
 #include "launch/cores.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <stdexcept>
 

@@ -1,6 +1,6 @@
 #include "launch/rank_set.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <csignal>
 #include <cstring>

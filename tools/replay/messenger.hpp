@@ -7,7 +7,7 @@
 #include <string>
 #include <string_view>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "landfall/buffer.hpp"
 #include "landfall/completion.hpp"

@@ -1,5 +1,7 @@
 #include "tests/sim/checkers/history.hpp"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <algorithm>
 
 namespace landfall::sim {

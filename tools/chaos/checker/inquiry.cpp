@@ -1,6 +1,7 @@
 #include "chaos/checker/inquiry.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 

@@ -1,6 +1,7 @@
 #include "chaos/injector/process_group.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <csignal>

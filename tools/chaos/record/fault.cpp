@@ -1,6 +1,7 @@
 #include "chaos/record/fault.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <cmath>

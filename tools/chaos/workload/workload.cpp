@@ -1,6 +1,7 @@
 #include "chaos/workload/workload.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <csignal>
 #include <future>

@@ -1,6 +1,7 @@
 #include "cli/status/render.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <array>
@@ -8,6 +9,8 @@
 #include <numeric>
 #include <span>
 #include <tuple>
+
+#include "bootstrap/escaped.hpp"
 
 namespace landfall::cli::status {
 namespace {
@@ -61,7 +64,7 @@ std::string describe_operation(const WaitGraph& graph, const Json& operation) {
     if (channel != 0) text += fmt::format("channel {}, ", channel);
     text += "tag " + operation.at("tag").dump();
   }
-  if (!label.empty()) text += fmt::format(" {:?}", label);  // Escaped: it may hold anything.
+  if (!label.empty()) text += ' ' + bootstrap::escaped(label);  // It may hold anything.
   return fmt::format("{}, {}: {}", text, size_text(operation.at("bytes")),
                      operation.at("stage").get<std::string>());
 }

@@ -15,6 +15,7 @@
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "bootstrap/csv.hpp"
 #include "replay/graph/number.hpp"

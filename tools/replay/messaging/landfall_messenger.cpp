@@ -3,7 +3,7 @@
 #include <limits>
 #include <thread>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "landfall/block_on.hpp"
 

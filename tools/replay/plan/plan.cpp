@@ -6,7 +6,7 @@
 #include <tuple>
 
 #include <absl/container/flat_hash_map.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "common/random.hpp"
 

@@ -4,7 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "replay/messaging/team.hpp"
 #include "replay/run/runner.hpp"

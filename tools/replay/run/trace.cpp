@@ -4,7 +4,7 @@
 #include <string>
 #include <system_error>
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace landfall::replay {
 namespace {
