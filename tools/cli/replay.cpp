@@ -234,9 +234,7 @@ void run_local_ranks(const ReplayArguments& arguments) {
   int exit_code = 0;
   {
     const ProgressReader progress(outbox / "progress", totals.tasks);
-    const launch::Command command = rank_command(arguments, ranks, outbox);
-    for (Rank rank = 0; rank < ranks; ++rank) job.start(rank, command);
-    exit_code = job.supervise();
+    exit_code = job.run(rank_command(arguments, ranks, outbox));
   }
   // A rank that fails after the report is out has only failed to write its trace.
   if (std::ifstream report(outbox / "report"); report || exit_code == 0) {
