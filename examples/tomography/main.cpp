@@ -110,7 +110,7 @@ void attempt(const Settings& settings, const landfall::Node& node, const Solver&
   meet();  // Nobody leaves until the results are safe: rank 0's replacement would need them all.
 }
 
-void invert(const Settings& settings) {
+void invert(const Settings& settings) try {
   std::filesystem::create_directories(settings.folder);
   if (finished(settings)) return say(settings.folder.string() + " already holds the result");
 
@@ -136,6 +136,9 @@ void invert(const Settings& settings) {
       waited_s = 0;
     }
   }
+} catch (const landfall::Exception& failure) {
+  // The others may have finished and left while this replacement was joining.
+  if (failure.code() != landfall::ErrorCode::join_failed || !finished(settings)) throw;
 }
 
 }  // namespace

@@ -133,6 +133,16 @@ TEST_F(Tomography, ARankZeroThatWakesLateDoesNotShutOutItsReplacement) {
   EXPECT_NO_THROW(replacement->write("checkpoint", "new"));
 }
 
+TEST_F(Tomography, ARankThatJoinsWhileTheOthersFinishSucceeds) {
+  invert("first", 1);
+  launch::LocalJob job({.ranks = 2, .output = launch::Output::captured});
+  job.start(1, command("late"), {{"LANDFALL_JOIN_TIMEOUT", "5"}});
+  while (!exists(job.job_dir() / "rank-1")) ASSERT_FALSE(job.wait(1, 1ms)) << job.errors(1);
+  std::filesystem::copy(folder / "first", folder / "late");
+  const std::optional exit = job.wait(1, 120s);
+  EXPECT_TRUE(exit && exit->ok()) << job.errors(1);
+}
+
 TEST_F(Tomography, WritesLostResultsAgainFromTheLastCheckpoint) {
   invert("first", 2);
   std::filesystem::create_directory(folder / "restored");
