@@ -40,7 +40,7 @@ void check_options(const Options& options) {
            options.first_port, options.last_port);
   }
   check_duration("join_timeout (LANDFALL_JOIN_TIMEOUT)", options.join_timeout, 1ms);
-  check_duration("peer_timeout (LANDFALL_PEER_TIMEOUT)", options.peer_timeout, 10ms);
+  check_duration("peer_timeout (LANDFALL_PEER_TIMEOUT)", options.peer_timeout, 100ms);
   check_duration("warn_after (LANDFALL_WARN_AFTER)", options.warn_after, 1ms);
   check_number("early_budget_bytes (LANDFALL_EARLY_BUDGET)", options.early_budget_bytes, 0,
                largest_budget_bytes);

@@ -73,6 +73,10 @@ class Network::TcpSocket final : public protocol::Socket {
     return {port_by(getsockname), port_by(getpeername)};
   }
 
+  [[nodiscard]] bool has_large_packets() const override {
+    return !os::has_small_packets(descriptor_);
+  }
+
   [[nodiscard]] protocol::Duration round_trip() const override {
     const tcp_info info = statistics();
     return std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt));

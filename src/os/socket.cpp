@@ -11,6 +11,8 @@ namespace landfall::os {
 
 using wire::ipv4_offset;
 
+constexpr int small_segment_bytes = 1200;  // The other end keeps to it too.
+
 SocketAddress::SocketAddress(const wire::Endpoint& endpoint) {
   if (endpoint.is_ipv4()) {
     auto& address = reinterpret_cast<sockaddr_in&>(storage);
@@ -75,13 +77,20 @@ Descriptor start_connecting(const wire::Endpoint& endpoint, Packets packets,
     choose_congestion_control(socket, congestion_control);
   }
   if (packets == Packets::small) {
-    constexpr int segment_bytes = 1200;  // The other end keeps to it too.
-    setsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &segment_bytes, sizeof segment_bytes);
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &small_segment_bytes,
+               sizeof small_segment_bytes);
   }
   if (::connect(socket.get(), address.get(), address.length) != 0 && errno != EINPROGRESS) {
     return {};
   }
   return socket;
+}
+
+bool has_small_packets(const Descriptor& socket) {
+  int bytes = 0;
+  socklen_t length = sizeof bytes;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &bytes, &length);
+  return bytes <= small_segment_bytes;
 }
 
 bool is_connected(const Descriptor& socket) {

@@ -40,5 +40,7 @@ enum class Packets : std::uint8_t { usual, small };
 Descriptor start_connecting(const wire::Endpoint& endpoint, Packets packets = Packets::usual,
                             std::string_view congestion_control = {});
 bool is_connected(const Descriptor& socket);
+/// Also true of the end that accepted a connection which was started so.
+bool has_small_packets(const Descriptor& socket);
 
 }  // namespace landfall::os

@@ -45,6 +45,7 @@ struct Link : Connection {
   Time heard_at{};
   std::uint64_t partial_bytes = 0;  ///< What the peer last had of a frame that is under way.
   unsigned ticks_trickling = 0;     ///< In which that has grown, since the last whole frame.
+  unsigned ticks_receiving = 0;     ///< In a row, in which more of a frame came but not its end.
   std::uint64_t marked_frame = 0;   ///< It was not yet written at `marked_at`, on the host's clock.
   Time marked_at = never;
 

@@ -69,8 +69,9 @@ constexpr bool is_knock(std::byte byte) {
 inline constexpr std::byte probe_knock{0xA5};
 struct ProbeAnswer {
   std::byte knock = probe_knock;
-  std::uint8_t unused = 0;
-  std::uint16_t port = 0;  ///< That the probe came from. A proxy changes it.
+  /// A probe asks for small ones. A proxy's own connection does not, even if it keeps the port.
+  std::uint8_t has_large_packets = 0;
+  std::uint16_t port = 0;  ///< That the probe came from. Most proxies change it.
 };
 
 enum class Verdict : std::uint8_t {

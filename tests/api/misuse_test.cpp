@@ -203,6 +203,7 @@ TEST(BadOptions, AreRefusedByName) {
       {"cpuset", {.progress_cores = {1U << 30}}},
       {"port", {.first_port = 9'000, .last_port = 8'000}},
       {"timeout", {.peer_timeout = {}}},
+      {"timeout", {.peer_timeout = std::chrono::milliseconds(99)}},
   };
   ThreadPool pool;
   for (const auto& [word, options] : cases) {

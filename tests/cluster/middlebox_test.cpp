@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "launch/command.hpp"
 #include "tests/cluster/proxy.hpp"
 #include "tests/cluster/resources.hpp"
 #include "tests/cluster/traffic.hpp"
@@ -71,6 +72,33 @@ TEST_P(ProxiedLink, ThatIsCutFailsBothEndsInTimeAndNobodyElse) {
   job.await("posted", ranks);
   std::this_thread::sleep_for(3s);
   job.cut_both_ways({0}, {far_end});
+}
+
+TEST(ProxyThatKeepsTheCallersPort, HidesNoCutBetweenQuietRanks) {
+  const auto proxy_address = [](Rank rank) { return fmt::format("198.18.1.{}", rank + 1); };
+  Scenario job({.ranks = 3, .own_networks = true});
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    launch::run_command({"/sbin/ip", "address", "add", proxy_address(options.rank), "dev", "lo"});
+    Proxy::start().keep_ports_on(proxy_address(options.rank));
+    const Node node = Node::join(options, queue);
+    if (node.rank() != 0) job.linger("ready");
+    const auto received = receive(node, 1, never_sent, 0);
+    job.mark("ready");
+    job.await("fault");
+    EXPECT_TRUE(job.fails_in_time(received));
+    job.mark("checked");
+  });
+  job.await("ready", 3);
+  std::this_thread::sleep_for(5s);
+  job.inject([&] {
+    for (const Rank rank : {0, 1}) {
+      filter_input(job, rank,
+                   fmt::format("iif != lo ip saddr {{ {}, {} }} drop",
+                               job.processes().address(1 - rank), proxy_address(1 - rank)));
+    }
+  });
+  job.await("checked");
+  job.kill({1, 2});
 }
 
 /// Each of the other 63 hosts may probe it once in 2 s.

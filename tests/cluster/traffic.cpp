@@ -108,4 +108,11 @@ testing::AssertionResult Tally::all_succeed() const {
   return done.ok() ? testing::AssertionSuccess() : testing::AssertionFailure() << done;
 }
 
+void filter_input(Scenario& job, Rank rank, const std::string& rules) {
+  job.run_on(rank, {"/usr/sbin/nft",
+                    fmt::format("table inet wall {{ chain in {{ type filter hook input priority 0; "
+                                "{}; }}; }}",
+                                rules)});
+}
+
 }  // namespace landfall::test

@@ -55,4 +55,7 @@ class Tally {
   std::shared_ptr<State> state_;
 };
 
+/// Adds rules to the firewall of the rank's own network, for the packets that come in.
+void filter_input(Scenario& job, Rank rank, const std::string& rules);
+
 }  // namespace landfall::test

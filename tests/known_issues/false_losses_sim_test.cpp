@@ -25,22 +25,6 @@ TEST(FalseLoss, NotFromTwoShortCutsCloseTogether) {
   });
 }
 
-TEST(FalseLoss, NotFromAShortCutOnAVerySlowLink) {
-  sweep(4500ms, hiccup, 50ms, [](Duration cut) {
-    const KnownIssue issue(a_loss);
-    Script script({.physics = slow_link, .warm_up = 55ms});
-    script.cut_both_ways(0, 1, cut);
-    script.transfer(1, 0, 300, 1);
-    script.transfer(0, 1, 4500, 1);
-    script.run_for(cut + 200ms);
-    script.transfer(1, 0, 18'000, 2);
-    script.run_for(300ms);
-    script.flip_a_bit(1, 0);
-    script.run_for(30s);
-    EXPECT_THAT(script.losses(), IsEmpty());
-  });
-}
-
 TEST(FalseLoss, NotFromAShortCutOfARankThatRunsInShortTurns) {
   sweep(0ms, 700ms, 100ms, [](Duration offset) {
     const KnownIssue issue(a_loss);

@@ -1,7 +1,5 @@
 #include "tests/known_issues/steps.hpp"
 
-#include <fmt/format.h>
-
 namespace landfall::test {
 
 std::optional<Node> try_join(const Options& options, ReadyQueue& queue) {
@@ -19,13 +17,6 @@ testing::AssertionResult ends_in_time(const Scenario& job, const Transfer& trans
   const auto delay = job.since_fault(transfer.wait().ready_at);
   if (delay <= 10s) return testing::AssertionSuccess();
   return testing::AssertionFailure() << delay.count() << " s is over 10 s: " << transfer.wait();
-}
-
-void filter_input(Scenario& job, Rank rank, const std::string& rules) {
-  job.run_on(rank, {"/usr/sbin/nft",
-                    fmt::format("table inet wall {{ chain in {{ type filter hook input priority 0; "
-                                "{}; }}; }}",
-                                rules)});
 }
 
 }  // namespace landfall::test

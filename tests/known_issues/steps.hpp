@@ -13,7 +13,4 @@ std::optional<Node> try_join(const Options& options, ReadyQueue& queue);
 /// says "over 10 s" if it was late.
 testing::AssertionResult ends_in_time(const Scenario& job, const Transfer& transfer);
 
-/// Adds rules to the firewall of the rank's own network, for the packets that come in.
-void filter_input(Scenario& job, Rank rank, const std::string& rules);
-
 }  // namespace landfall::test

@@ -22,7 +22,8 @@ struct Caller {
     const iovec into{&knock, 1};
     const Moved moved = socket->read({&into, 1});
     if (knock == wire::probe_knock) {
-      const wire::ProbeAnswer answer{.port = socket->ports().remote};
+      const wire::ProbeAnswer answer{.has_large_packets = socket->has_large_packets(),
+                                     .port = socket->ports().remote};
       const iovec from = iovec_of(wire::bytes_of(answer));
       socket->write({&from, 1});
     }

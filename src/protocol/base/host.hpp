@@ -65,6 +65,8 @@ class Socket {
   virtual void abort() = 0;
   [[nodiscard]] virtual bool is_connected() const = 0;
   [[nodiscard]] virtual Ports ports() const = 0;
+  /// Whether they are known to be larger than any `HealthHost::dial` asks for.
+  [[nodiscard]] virtual bool has_large_packets() const { return false; }
 
   /// The least that the transport has measured.
   [[nodiscard]] virtual Duration round_trip() const = 0;

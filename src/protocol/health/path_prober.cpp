@@ -182,7 +182,7 @@ bool PathProber::handle_socket(Token token) {
     const std::size_t bytes = socket.read({&into, 1}).bytes;
     if (bytes > 0) note_proof(path, probe.began.wall);
     if (bytes < sizeof answer || answer.knock != wire::probe_knock) return true;
-    path.is_direct = answer.port == probe.port;
+    path.is_direct = answer.port == probe.port && answer.has_large_packets == 0;
     has_direct_path_ = has_direct_path_ || path.is_direct;
     if (!path.is_direct) shared_.is_proxied = true;
   } else if (socket.is_connected() && path.is_direct && trusts_handshakes()) {

@@ -17,8 +17,8 @@ namespace landfall::protocol {
 /// fixed place in a period of 20 ticks, which it skips while heartbeats cross it. One that does not
 /// answer gets no more probes than that: its far end is asked, by relay, to call back.
 ///
-/// A probe knocks, and the far end answers with the port that it saw. Once that has shown that
-/// nothing accepts in its place, a bare TCP handshake will do, which wakes nobody.
+/// A probe knocks, and the far end answers with the port and packets that it saw. Once that has
+/// shown that nothing accepts in its place, a bare TCP handshake will do, which wakes nobody.
 class PathProber {
  public:
   PathProber(const Config& config, const AwakeClock& clock, HealthHost& host, SharedState& shared,

@@ -58,6 +58,7 @@ void Links::handle_tick() {
 void Links::acknowledge_in_time(Peer& peer) {
   // A frame may take seconds to cross, and only this end can say that it is moving.
   const bool is_under_way = peer.link->got_bytes && peer.link->partial_bytes_read() > 0;
+  peer.link->ticks_receiving = is_under_way ? peer.link->ticks_receiving + 1 : 0;
   const bool is_owed = peer.stream.reported < peer.stream.received;
   if (time_held(peer.link->unreported_since, is_owed, engine_.now()) <
           2 * engine_.config().tick() &&
@@ -102,6 +103,10 @@ void Links::check_progress(Peer& peer) {
     if (++link.ticks_trickling >= ticks_that_show_a_slow_link && !peer.out.pulls_large)
       peer.stall.clear();
   }
+  // Acknowledgements wait behind a long frame. The peer would have replaced the connection by now
+  // if it heard nothing on it, so it works both ways.
+  if (link.ticks_receiving * config.tick() > config.redial_after() + 2 * config.tick())
+    peer.stall.clear();
   const bool is_waiting =
       !link.synced || link.awaits_pong || link.retiring || peer.stream.unsettled();
   const Duration waited = time_held(link.waiting_since, is_waiting, now);

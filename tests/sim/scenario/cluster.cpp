@@ -150,6 +150,12 @@ void Cluster::partition(const std::vector<Rank>& inside, Ways ways, Duration dur
 
 void Cluster::flip_a_bit(Rank from, Rank to) { ++stage_.network.path(from, to).flips; }
 
+void Cluster::mishandle_a_write(Rank from, Rank to) {
+  Path& path = stage_.network.path(from, to);
+  path.writes_to_mishap = world_.random.between(1, 5);
+  path.copies = world_.random.pick({0U, 2U});
+}
+
 void Cluster::reset_connections(Rank rank) { stage_.network.reset_some(rank); }
 
 void Cluster::swallow_connections(Rank from, Rank to) {

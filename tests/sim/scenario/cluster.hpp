@@ -33,6 +33,8 @@ class Cluster {
   void partition(const std::vector<Rank>& inside, Ways ways, Duration duration);
   /// A cut that answers with resets.
   void reject(Rank from, Rank to, Duration duration);
+  /// A relay loses or repeats one of the next writes.
+  void mishandle_a_write(Rank from, Rank to);
   void flip_a_bit(Rank from, Rank to);
   void reset_connections(Rank rank);
   /// A relay stops forwarding that direction of some of their connections. New ones work.

@@ -23,6 +23,10 @@ enum class Trouble {
   count
 };
 
+/// Chooses a fault's variant by its moment, which is random already, so that seeds keep their
+/// draws.
+bool is_every_third(Time time) { return time.time_since_epoch().count() % 3 == 0; }
+
 class FaultPlanner {
  public:
   explicit FaultPlanner(Cluster& cluster)
@@ -82,6 +86,8 @@ class FaultPlanner {
       case Trouble::reset:
         return at(time, [=, &cluster] { cluster.reset_connections(rank); });
       case Trouble::flip:
+        if (is_every_third(time))
+          return at(time, [=, &cluster] { cluster.mishandle_a_write(rank, other); });
         return at(time, [=, &cluster] { cluster.flip_a_bit(rank, other); });
       case Trouble::stranger:
         return at(time, [=, &cluster] { cluster.intrude(rank, other); });
@@ -132,9 +138,13 @@ class FaultPlanner {
 
   void add_spoiling(Fault::Kind kind, Rank from, Rank to, Time time) {
     const Duration duration = choose_duration(time);
+    const bool rejects = kind == Fault::Kind::cut && is_every_third(time);
     at(time, [=, &cluster = cluster_, both_ways = random_.one_in(2)] {
-      cluster.spoil(kind, from, to, duration);
-      if (both_ways) cluster.spoil(kind, to, from, duration);
+      const auto spoil = [&](Rank one, Rank other) {
+        rejects ? cluster.reject(one, other, duration) : cluster.spoil(kind, one, other, duration);
+      };
+      spoil(from, to);
+      if (both_ways) spoil(to, from);
     });
   }
 

@@ -107,5 +107,21 @@ TEST(Hiccups, SuspendingTheWholeJobIsHarmless) {
   }
 }
 
+/// After the cut, the acknowledgements wait behind a record that takes 7 s to cross.
+TEST(Hiccups, OnAVerySlowLinkLoseNobody) {
+  sweep(4500ms, hiccup, 50ms, [](Duration cut) {
+    Script script({.physics = slow_link, .warm_up = 55ms});
+    script.cut_both_ways(0, 1, cut);
+    script.transfer(1, 0, 300, 1);
+    script.transfer(0, 1, 4500, 1);
+    script.run_for(cut + 200ms);
+    script.transfer(1, 0, 18'000, 2);
+    script.run_for(300ms);
+    script.flip_a_bit(1, 0);
+    script.run_for(30s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+  });
+}
+
 }  // namespace
 }  // namespace landfall::sim

@@ -4,7 +4,7 @@
 
 #include <sstream>
 
-#include "tests/known_issues/steps.hpp"
+#include "tests/cluster/traffic.hpp"
 
 namespace landfall::test {
 namespace {
@@ -35,10 +35,7 @@ TEST(FlowFault, SilentConnectionsToASenderThatTakesNoCallsEndInTime) {
     job.mark("warm");
     job.await("fault");
     job.inject([] {});  // The clock starts at the post.
-    {
-      const KnownIssue issue("over 10 s");
-      EXPECT_TRUE(ends_in_time(job, post(node)));
-    }
+    EXPECT_TRUE(job.fails_in_time(post(node)));
     job.linger("checked");
   });
   job.await("warm", 2);
