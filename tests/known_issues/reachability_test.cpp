@@ -1,7 +1,6 @@
 // On a network where some rank cannot be called, either `join` refuses or the job works.
 
-#include "tests/bootstrap/host.hpp"
-#include "tests/bootstrap/joining.hpp"
+#include "tests/bootstrap/two_hosts.hpp"
 #include "tests/known_issues/steps.hpp"
 
 namespace landfall::test {
@@ -17,6 +16,12 @@ void expect_refusal_or_tiles(std::vector<std::future<std::optional<Node>>> joins
   if (!std::ranges::all_of(nodes, [](const auto& node) { return node.has_value(); })) return;
   const Node& one = *nodes.at(nodes.size() - 2);
   const Node& other = *nodes.back();
+  if (other.generation() > 0) {
+    const Completions readmitted;
+    one.readmit(other.rank(), readmitted);
+    const KnownIssue issue("peer_lost");
+    ASSERT_THAT(readmitted.next(), Succeeded());
+  }
   const std::array transfers{receive(one, other.rank(), tag, tile_bytes),
                              receive(other, one.rank(), tag, tile_bytes),
                              send(one, other.rank(), tag, pattern(tile_bytes)),
@@ -25,13 +30,8 @@ void expect_refusal_or_tiles(std::vector<std::future<std::optional<Node>>> joins
   for (const Transfer& transfer : transfers) EXPECT_THAT(transfer.wait(), Succeeded());
 }
 
-/// Hosts `a` and `b`, which are 10.9.0.1 and 10.9.0.2 on a cable between them.
-struct TwoHosts {
-  void connect() const {
-    a.connect(b, "cable");
-    a.ip("addr add 10.9.0.1/24 dev cable");
-    b.ip("addr add 10.9.0.2/24 dev cable");
-  }
+struct Network : TwoHosts {
+  Network() { use_ipv4(); }
 
   std::future<std::optional<Node>> join(const Host& host, Options options) {
     options.interface.clear();
@@ -39,17 +39,47 @@ struct TwoHosts {
     return host.start([this, options] { return try_join(options, pool); });
   }
 
-  Host a;
-  Host b;
-  JobFiles files;
   ThreadPool pool{1, WorkerClass::normal};
 };
+
+void add_rules(const Host& host, const char* rules) {
+  host.start([&] { launch::run_command({"/usr/sbin/nft", rules}); }).get();
+}
+
+TEST(Unreachable, AReplacementOnAHostThatRefusesInboundCallsIsRefusedOrWorks) {
+  if (!isolate()) return;
+  Network hosts;
+  std::vector<std::future<std::optional<Node>>> joins;
+  joins.push_back(hosts.join(hosts.a, hosts.files.by_folder(0, 2)));
+  ASSERT_TRUE(hosts.join(hosts.b, hosts.files.by_folder(1, 2)).get());
+  add_rules(hosts.b,
+            "table ip wall { chain in { type filter hook input priority 0; "
+            "iif cable tcp flags syn / syn,ack drop; }; }");
+  joins.push_back(hosts.join(hosts.b, hosts.files.by_folder(1, 2)));
+  expect_refusal_or_tiles(std::move(joins));
+}
+
+TEST(Unreachable, RankZeroBehindATranslatedNameIsRefusedOrWorks) {
+  if (!isolate()) return;
+  Network hosts;
+  hosts.b.ip("route add 10.77.0.1/32 via 10.9.0.1");
+  add_rules(hosts.a,
+            "table ip nat { chain in { type nat hook prerouting priority -100; "
+            "ip daddr 10.77.0.1 dnat to 172.17.0.1; }; }");
+  const std::string names = hosts.files.write("names", "10.77.0.1 anna\n10.9.0.2 boris\n");
+  hosts.a.set_names("anna", names);
+  hosts.b.set_names("boris", names);
+  hosts.files.write_hosts("anna\nboris\n");
+  std::vector<std::future<std::optional<Node>>> joins;
+  joins.push_back(hosts.join(hosts.a, hosts.files.by_hosts(0, 2)));
+  joins.push_back(hosts.join(hosts.b, hosts.files.by_hosts(1, 2)));
+  expect_refusal_or_tiles(std::move(joins));
+}
 
 /// Three hosts, with a network of its own for each pair.
 TEST(Unreachable, AnAddressThatOnlySomeRanksReachIsRefusedOrWorks) {
   if (!isolate()) return;
-  TwoHosts hosts;
-  hosts.connect();
+  Network hosts;
   const Host c;
   hosts.a.connect(c, "second");
   hosts.a.ip("addr add 10.9.1.1/24 dev second");
