@@ -66,6 +66,18 @@ TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
   script.network().machine(0).delay = {};
 }
 
+/// That timeout allows a round trip of 10 s.
+TEST(FalseLoss, NotOnARoundTripOfOverFourSecondsWithALongTimeout) {
+  const KnownIssue issue(a_loss);
+  Script script({.config = {.peer_timeout = 30s}});
+  script.network().machine(0).delay = 4400ms;
+  script.run_for(20s);
+  script.transfer(0, 1);
+  script.run_for(100s);
+  EXPECT_THAT(script.losses(), IsEmpty());
+  script.network().machine(0).delay = {};
+}
+
 TEST(FalseLoss, NotBehindAQueueOfASecondWhileDialsWaitForSockets) {
   const KnownIssue issue(a_loss);
   constexpr Rank size = 100;

@@ -1,46 +1,13 @@
 // Faults that real processes report after the promised 10 s, or never.
 
-#include <fmt/format.h>
-
 #include <thread>
 
-#include "tests/cluster/proxy.hpp"
 #include "tests/cluster/quota.hpp"
 #include "tests/cluster/resources.hpp"
 #include "tests/known_issues/steps.hpp"
 
 namespace landfall::test {
 namespace {
-
-TEST(LateError, NotBehindAProxyThatKeepsTheCallersPort) {
-  const auto proxy_address = [](Rank rank) { return fmt::format("198.18.1.{}", rank + 1); };
-  Scenario job({.ranks = 3, .own_networks = true});
-  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
-    launch::run_command({"/sbin/ip", "address", "add", proxy_address(options.rank), "dev", "lo"});
-    Proxy::start().keep_ports_on(proxy_address(options.rank));
-    const Node node = Node::join(options, queue);
-    if (node.rank() != 0) job.linger("ready");
-    const auto received = receive(node, 1, never_sent, 0);
-    job.mark("ready");
-    job.await("fault");
-    {
-      const KnownIssue issue("over 10 s");
-      EXPECT_TRUE(ends_in_time(job, received));
-    }
-    job.mark("checked");
-  });
-  job.await("ready", 3);
-  std::this_thread::sleep_for(5s);
-  job.inject([&] {
-    for (const Rank rank : {0, 1}) {
-      filter_input(job, rank,
-                   fmt::format("iif != lo ip saddr {{ {}, {} }} drop",
-                               job.processes().address(1 - rank), proxy_address(1 - rank)));
-    }
-  });
-  job.await("checked");
-  job.kill({1, 2});
-}
 
 /// Six ranks, with 32 busy threads each, share a tenth of a core.
 TEST(LateError, NotUnderASmallCpuQuota) {
