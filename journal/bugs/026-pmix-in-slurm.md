@@ -14,3 +14,7 @@ rank with no size is refused.
 `SrunMaySpeakPmixItself` guards `srun --mpi=pmix`.
 
 **Cost.** Such a job now needs `LANDFALL_SIZE` or a hosts file.
+
+**What the first fix broke.** A model-made review found that `srun`'s tasks were refused if they inherited
+`PMIX_RANK` from an outer step. It is now ignored where its namespace is Slurm's
+(`Options.SrunsTasksIgnoreThePmixRankOfAnOuterStep`).

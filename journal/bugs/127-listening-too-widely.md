@@ -16,3 +16,7 @@ it has one listener, and must be found at both.
 They were seen to fail on the released code.
 
 **Cost.** A site that routes to an address on `lo` must name that address or its subnet.
+
+**What the first fix broke.** A model-made review found that no job started where a host's own name gave both
+networks there, and only the other one elsewhere. The name must now give the chosen address alone
+(`Interfaces.ANamedOneLeavesARankListeningWhereOthersKnowItsName`).

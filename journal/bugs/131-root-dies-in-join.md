@@ -14,3 +14,7 @@ gathers with them. That is safe at any time, since a gathering ends only when ev
 code.
 
 **Cost.** None.
+
+**What the first fix broke.** A model-made review found that writing `started` so late failed a `join` if rank
+0 had removed the folder after its own. That failure is now ignored
+(`JobFolder.MayBeRemovedOnceTheRosterIsOut`).

@@ -8,7 +8,7 @@ implied, or was outside a fixed sample of 128, or could not be reached by the re
 **Cause.** A joiner looked only at listed addresses, took a roster only from the rank that it meant, and left
 the search to its parent.
 
-**Fix.** It calls back the ranks that call it, takes a roster from any running rank, tries the port after a
+**Fix.** As a last resort it calls back the replacements that call it, takes a roster from any running rank, tries the port after a
 host's last, and asks every rank in turn. What is left: a survivor that has moved does not call a rank that
 closed cleanly, so that rank cannot come back through it alone.
 
@@ -17,3 +17,9 @@ closed cleanly, so that rank cannot come back through it alone.
 code.
 
 **Cost.** A waiting rank makes about one more call a second.
+
+**What the first fix broke.** A model-made review on real processes found that calling back at once let a
+leftover of an earlier run capture the next run, whose ranks then took its messages. The two cannot be told
+apart while a listed rank may still come. So only a replacement is called back, and only just before `join`
+would fail: through a survivor that has moved, a join takes nearly all of `join_timeout`.
+`Runs.ALeftoverThatCallsDoesNotCaptureTheNextOne` shows it.

@@ -11,3 +11,6 @@
 **Test.** `JobFolder.ShowsItsOwnSecretToAnObserverWhoHasAnother`. It was seen to fail on the released code.
 
 **Cost.** None.
+
+**What the first fix broke.** A model-made review found that an observer then refused a secret file of the
+user's own that was kept in the folder as `secret` (`JobFolder.ShowsAnObserverTheUsersOwnSecretInIt`).

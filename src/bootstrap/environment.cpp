@@ -155,11 +155,17 @@ void read_rendezvous(Options& options) {
   read_ports(options);
 }
 
+/// `PMIX_RANK` then says no more than Slurm's own variables, and may be left from an outer step.
+bool is_pmix_slurms() {
+  const auto job = find({"PMIX_NAMESPACE"});
+  return job && job->value.starts_with("slurm.") && find({"SLURM_PROCID"});
+}
+
 /// Inside an allocation, another launcher's ranks inherit Slurm's variables from the batch script
 /// or from that launcher's daemons. They then say nothing about this process.
 bool is_under_another_launcher() {
   if (find({"OMPI_COMM_WORLD_RANK"})) return true;
-  const auto rank = find({"PMI_RANK", "PMIX_RANK"});
+  const auto rank = is_pmix_slurms() ? find({"PMI_RANK"}) : find({"PMI_RANK", "PMIX_RANK"});
   if (!rank) return false;
   // srun may set these variables too.
   const auto task = find({"SLURM_PROCID"});
@@ -192,9 +198,9 @@ bool is_alone_in_batch_script(const Options& options) {
 
 void read_rank_and_size(Options& options) {
   if (is_alone_in_batch_script(options)) return;
-  const bool has_rank =
-      read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK", "PMIX_RANK", "SLURM_PROCID"},
-           options.rank);
+  const bool has_rank = read({"LANDFALL_RANK", "OMPI_COMM_WORLD_RANK", "PMI_RANK"}, options.rank) ||
+                        (!is_pmix_slurms() && read({"PMIX_RANK"}, options.rank)) ||
+                        read({"SLURM_PROCID"}, options.rank);
   const bool has_size = read({"LANDFALL_SIZE", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE"}, options.size) ||
                         (!is_under_another_launcher() &&
                          read({"SLURM_STEP_NUM_TASKS", "SLURM_NTASKS"}, options.size));

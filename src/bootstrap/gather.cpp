@@ -184,12 +184,8 @@ class Gathering {
       }
     }
     call_missing_children();
-    for (const auto& [rank, endpoint] : std::exchange(joiner_.callers, {})) {
-      joiner_.rpc.call({endpoint}, joiner_.make_message(Purpose::join, rank), call_timeout,
-                       [this](const Outcome& outcome) {
-                         if (outcome.is(Verdict::running)) take_roster(outcome);
-                       });
-    }
+    if (joiner_.is_nearly_out_of_time())
+      joiner_.call_callers([this](const Outcome& outcome) { take_roster(outcome); });
     // Those who have come share the work, so that a late host causes no storm.
     const std::size_t share = parent_listens_ ? 0 : probes_each_round / attendance_.count();
     std::size_t probes = rank_ == 0 ? probes_each_round : std::max<std::size_t>(share, 1);

@@ -17,7 +17,7 @@ class JobFolder final : public Directory {
     if (role == Role::observer && !folder_.has("size")) {
       refuse("no job has used the folder {}", folder_.path());
     }
-    if (role == Role::observer && folder_.has("secret")) secret_file_.clear();
+    if (role == Role::observer && folder_.has("secret")) secret_file_ = folder_.path() + "/secret";
     size_ = parse_number<Rank>(trim(read("size"))).value_or(0);
     if (size_ == 0 || size_ > max_ranks) refuse("{}/size holds no job size", folder_.path());
     if (role == Role::member && size_ != options.size) {
@@ -43,7 +43,13 @@ class JobFolder final : public Directory {
 
   [[nodiscard]] Rank size() const override { return size_; }
 
-  void mark_started() override { folder_.write_once("started", ""); }
+  void mark_started() override {
+    try {
+      folder_.write_once("started", "");
+    } catch (const Exception&) {  // NOLINT(bugprone-empty-catch)
+      // The job runs by now, and a rank that has joined may already have removed the folder.
+    }
+  }
 
   [[nodiscard]] std::optional<std::string> error_if_started() const override {
     if (!folder_.has("started")) return std::nullopt;

@@ -35,10 +35,13 @@ std::optional<Address> chosen_address(const Options& options, const Interfaces& 
   return std::nullopt;
 }
 
-bool is_listed_at(const Address& address, const Options& options, Directory& directory) {
+bool is_listed_only_at(const Address& address, const Options& options, Directory& directory) {
   const Listing listing =
       directory.await_listing(options.rank, Clock::now() + options.join_timeout / 2);
-  return std::ranges::count(listing.endpoints, address, &wire::Endpoint::address) > 0;
+  // Of several addresses that its name gives here, the other hosts may know any.
+  return !listing.endpoints.empty() &&
+         std::ranges::all_of(listing.endpoints,
+                             [&](const wire::Endpoint& at) { return at.address == address; });
 }
 
 std::string explain_conflict(Rank rank, std::uint16_t port, Directory& directory,
@@ -56,7 +59,8 @@ Listener open_listener(const Options& options, Directory& directory, const Inter
   const auto assignment = directory.assignment(options.rank);
   const auto chosen = chosen_address(options, interfaces, assignment);
   // A hosts file may name one network while LANDFALL_INTERFACE picks another for the data.
-  const bool is_only_address = chosen && (!assignment || is_listed_at(*chosen, options, directory));
+  const bool is_only_address =
+      chosen && (!assignment || is_listed_only_at(*chosen, options, directory));
   const Address bound = is_only_address ? *chosen : wildcard_address(interfaces.has_ipv6());
 
   Listener listener;
@@ -108,9 +112,12 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener,
       if (rank <= tree::fan_out) joiner.directory.mark_started();
       return std::move(*roster);
     }
-    if (take_over(joiner, *roster)) {
-      // Not before, or a process that is refused would hide the one that keeps the rank.
+    // Any sooner, a process that is refused would hide the one that keeps the rank. Any later, the
+    // next replacement could not find this one, or this one could hide its own successor.
+    const auto publish = [&] {
       if (!joiner.options.exchange) joiner.directory.publish(rank, listener.endpoints);
+    };
+    if (take_over(joiner, *roster, publish)) {
       joiner.directory.mark_started();
       return std::move(*roster);
     }

@@ -9,6 +9,7 @@ namespace landfall::bootstrap {
 namespace {
 
 constexpr std::size_t most_callers = 16;
+constexpr std::chrono::seconds last_stretch{10};
 /// Until then, a rank that refuses a call is most likely still starting.
 constexpr std::chrono::milliseconds look_aside_after{500};
 
@@ -23,7 +24,7 @@ Letter Joiner::answer_joining(const wire::Greeting& greeting) {
     note_replacement(greeting.sender);
   }
   const wire::Member& sender = greeting.sender;
-  if (sender.run != wire::Run{} && greeting.job_size == options.size &&
+  if (sender.run != wire::Run{} && sender.generation > 0 && greeting.job_size == options.size &&
       sender.rank < options.size && sender.rank != self.rank) {
     if (callers.size() >= most_callers) callers.erase(callers.begin());
     callers[sender.rank] = sender.endpoint;
@@ -63,11 +64,7 @@ void Joiner::call(Letter message, const CallHandler& handler) {
         "give it a name or an interface that the other hosts can reach",
         self.rank, rank, to_string(listing.endpoints.front()));
   }
-  Endpoints endpoints = interfaces.foreign_first(std::move(listing.endpoints));
-  if (const auto caller = callers.find(rank); caller != callers.end()) {
-    std::erase(endpoints, caller->second);
-    endpoints.insert(endpoints.begin(), caller->second);
-  }
+  const Endpoints endpoints = interfaces.foreign_first(std::move(listing.endpoints));
   if (endpoints.empty()) {
     Outcome unlisted{Result::unlisted, listing.problem};
     return handler(unlisted);
@@ -87,6 +84,20 @@ void Joiner::call(Letter message, const CallHandler& handler) {
     handler(outcome);
   };
   rpc.call(endpoints, std::move(message), call_timeout, take);
+}
+
+bool Joiner::is_nearly_out_of_time() const {
+  return Clock::now() >=
+         deadline() - std::min<Clock::duration>(options.join_timeout / 4, last_stretch);
+}
+
+void Joiner::call_callers(const CallHandler& on_running) {
+  for (const auto& [rank, endpoint] : std::exchange(callers, {})) {
+    rpc.call({endpoint}, make_message(wire::Purpose::join, rank), call_timeout,
+             [on_running](Outcome& outcome) {
+               if (outcome.is(wire::Verdict::running)) on_running(outcome);
+             });
+  }
 }
 
 std::optional<Roster> Joiner::roster_in(const Letter& message) const {

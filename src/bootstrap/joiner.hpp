@@ -31,7 +31,7 @@ struct Joiner {
   bool is_verified;
   /// Replacements of other ranks whose fence arrived during this join.
   std::map<std::pair<wire::Run, Rank>, wire::Member> replacements{};
-  /// Ranks with a roster that have called. One that has moved is not where the directory lists it.
+  /// Replacements that have called. One that has moved is not where the directory lists it.
   std::map<Rank, wire::Endpoint> callers{};
 
   /// It moves by the time for which this process has been stopped.
@@ -48,9 +48,13 @@ struct Joiner {
   void note_replacement(const wire::Member& member);
   void apply_replacements(Roster& roster) const;
 
-  /// Calls a rank where it last called from, and where the directory lists it. The handler may run
-  /// at once, and a second time if a running rank turns up at a shifted port.
+  /// Calls a rank where the directory lists it. The handler may run at once, and a second time if a
+  /// running rank turns up at a shifted port.
   void call(Letter message, const CallHandler& handler);
+  /// Asks `callers` for the roster. It is only a last resort: a survivor that has moved looks just
+  /// like a leftover of an earlier run, until it is clear that the listed ranks will not come.
+  void call_callers(const CallHandler& on_running);
+  [[nodiscard]] bool is_nearly_out_of_time() const;
   /// The roster that `message` carries, if it is whole.
   [[nodiscard]] std::optional<Roster> roster_in(const Letter& message) const;
   /// Whether the run began with this very process.

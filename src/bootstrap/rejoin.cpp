@@ -28,8 +28,11 @@ constexpr auto redial_after_silence = 1s;
 class Fencing {
  public:
   /// Ends with no call under way.
-  Fencing(Joiner& joiner, Roster& roster)
-      : joiner_(joiner), roster_(roster), fenced_generation_(roster.size()) {
+  Fencing(Joiner& joiner, Roster& roster, std::function<void()> on_accepted)
+      : joiner_(joiner),
+        roster_(roster),
+        on_accepted_(std::move(on_accepted)),
+        fenced_generation_(roster.size()) {
     while (!rival_) {
       call_new_processes();
       const auto now = Clock::now();
@@ -78,6 +81,7 @@ class Fencing {
       waiting->second = std::min(waiting->second, Clock::now() + redial_after_failure);
     job_may_be_running_ |= outcome.result == Result::silent || outcome.is(Verdict::accepted);
     if (outcome.result != Result::answered || outcome.is(Verdict::wrong_peer)) return;
+    if (outcome.is(Verdict::accepted) && on_accepted_) std::exchange(on_accepted_, {})();
     if (unacknowledged_.erase(rank) > 0) {
       // A process that is still joining has vouched for nobody. Its rank's earlier ones may have.
       const bool is_first = has_acknowledged_.insert(rank).second;
@@ -108,6 +112,7 @@ class Fencing {
 
   Joiner& joiner_;
   Roster& roster_;
+  std::function<void()> on_accepted_;
   std::vector<std::optional<std::uint32_t>> fenced_generation_;
   std::map<Rank, Clock::time_point> unacknowledged_;  // With when to call it again.
   std::set<Rank> unheard_;                            // No call to its present process has ended.
@@ -138,12 +143,12 @@ void refuse_to_evict(Joiner& joiner, const wire::Member& holder) {
 
 }  // namespace
 
-bool take_over(Joiner& joiner, Roster& roster) {
+bool take_over(Joiner& joiner, Roster& roster, const std::function<void()>& on_accepted) {
   for (wire::Member holder = roster[joiner.self.rank];;) {
     refuse_to_evict(joiner, holder);
     joiner.self.run = holder.run;
     joiner.self.generation = holder.generation + 1;
-    const Fencing fencing(joiner, roster);
+    const Fencing fencing(joiner, roster, on_accepted);
     const std::optional<wire::Member>& rival = fencing.rival();
     if (!rival) {
       roster[joiner.self.rank] = joiner.self;

@@ -34,7 +34,10 @@ class Searching {
       gone_since = doubt_.empty() ? std::min(gone_since, Clock::now()) : Clock::time_point::max();
       const Clock::duration patience =
           sweep_.is_local ? shortest_pause : joiner_.options.peer_timeout;
-      if (gone_since <= began_at - patience) report_end();
+      const bool is_gone = gone_since <= began_at - patience;
+      if (is_gone || joiner_.is_nearly_out_of_time()) ask_callers();
+      if (roster_) break;
+      if (is_gone) report_end();
       // All ranks of a job may be searching at once, so a larger one is asked less often.
       pause = std::min<Clock::duration>(pause, std::max<Clock::duration>(500ms, size_ * 4ms));
       joiner_.rpc.wait_for(std::min(pause, joiner_.deadline() - Clock::now()));
@@ -72,6 +75,11 @@ class Searching {
       joiner_.rpc.wait(std::min(until, joiner_.deadline()));
     }
     joiner_.rpc.abandon_calls();
+  }
+
+  void ask_callers() {
+    joiner_.call_callers([this](const Outcome& outcome) { take(joiner_.self.rank, outcome); });
+    joiner_.rpc.finish_calls();
   }
 
   void take(Rank rank, const Outcome& outcome) {

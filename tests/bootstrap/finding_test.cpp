@@ -1,11 +1,13 @@
 // A replacement finds its job, wherever the survivors are and whatever happens meanwhile.
 
+#include <csignal>
 #include <fstream>
 #include <thread>
 
 #include "bootstrap/directory.hpp"
 #include "bootstrap/listener.hpp"
 #include "bootstrap/rpc_loop.hpp"
+#include "launch/system.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/hosts_job.hpp"
 #include "tests/support/scenario.hpp"
@@ -61,7 +63,8 @@ TEST(Finding, AJobAcrossACutThatOutlastsACall) {
 TEST(Finding, ASurvivorThatHasMoved) {
   Scenario job({.ranks = 2, .own_networks = true});
   write_key(job);
-  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+  job.start_unjoined([&](Options options, ReadyQueue& queue) {
+    if (job.count("joined") == 3) options.join_timeout = 16s;
     const bool moves = options.rank == 1 && job.count("fault") > 0;
     const Node node = Node::join(
         by_host_list(options, moves ? "198.18.0.1\n198.18.0.2:7000" : "198.18.0.1\n198.18.0.2"),
@@ -76,6 +79,56 @@ TEST(Finding, ASurvivorThatHasMoved) {
   job.await("joined", 3);
   job.kill(0);
   job.restart(0);
+}
+
+/// Rank 2 is dead, so that a replacement waits out the leases after it has been accepted.
+class WaitingReplacement : public testing::Test {
+ protected:
+  void replace_rank_1() {
+    job_.start_unjoined([&](Options options, ReadyQueue& queue) {
+      options.evict = true;
+      const Node node = Node::join(options, queue);
+      node.on_peer_event([&](const PeerEvent& event) {
+        if (event.kind == PeerEvent::Kind::ready) job_.mark("accepted");
+      });
+      job_.mark(fmt::format("rank {} generation {}", node.rank(), node.generation()));
+      job_.mark("joined");
+      job_.await("over");
+    });
+    job_.await("joined", 3);
+    job_.kill({1, 2});
+    const std::string before = card();
+    job_.restart(1);
+    job_.await("accepted");
+    eventually([&] { return card() != before; }, 2s);
+  }
+
+  std::string card() { return launch::contents_of(job_.processes().job_dir() / "rank-1"); }
+
+  Scenario job_{{.ranks = 3}};
+};
+
+TEST_F(WaitingReplacement, IsFoundByTheNextOneWhenNoOtherRankIsLeft) {
+  replace_rank_1();
+  job_.kill(0);
+  job_.restart(0);
+  job_.await("rank 0 generation 1");
+  job_.mark("over");
+}
+
+TEST_F(WaitingReplacement, DoesNotHideItsSuccessorAfterAPause) {
+  replace_rank_1();
+  job_.stop(1);
+  const launch::Process& sleeper = job_.processes().set_aside(1);
+  job_.restart(1);
+  job_.await("rank 1 generation 2");
+  const std::string successors = card();
+  sleeper.signal(SIGCONT);
+  // It may also be told in time, and then give up or claim the rank again.
+  if (eventually([&] { return job_.count("rank 1 generation 1") > 0; }, 5s)) {
+    EXPECT_EQ(card(), successors);
+  }
+  job_.mark("over");
 }
 
 TEST(Finding, SurvivorsWhosePortsTheReplacementsOwnLineHasShifted) {

@@ -144,6 +144,26 @@ TEST(Interfaces, ANamedOneLimitsListeningWithHostNamesToo) {
   EXPECT_EQ(to_string(bootstrap::local_endpoint(member.listener)), "10.9.0.1:24600");
 }
 
+TEST(Interfaces, ANamedOneLeavesARankListeningWhereOthersKnowItsName) {
+  if (!isolate()) return;
+  TwoHosts hosts;
+  hosts.use_ipv4();
+  hosts.a.ip("addr add 10.64.0.1/24 dev cable");
+  hosts.b.ip("addr add 10.64.0.2/24 dev cable");
+  const std::string common = "10.9.0.1 anna\n10.9.0.2 boris\n";
+  hosts.a.set_names("anna", hosts.files.write("a", common + "10.64.0.1 anna\n"));
+  hosts.b.set_names("boris", hosts.files.write("b", common + "10.64.0.2 boris\n"));
+  hosts.files.write_hosts("anna\nboris\n");
+  auto joinings = hosts.start("ab", [&](Rank rank, Rank size) {
+    Options options = hosts.files.by_hosts(rank, size);
+    options.interface = "10.64.0.0/24";
+    options.join_timeout = 20s;
+    return options;
+  });
+  EXPECT_THAT(addresses_in(expect_one_job(joinings).front()),
+              ElementsAre("10.64.0.1", "10.64.0.2"));
+}
+
 TEST(Interfaces, HostsWithOnlyLinkLocalAddressesAreToldSo) {
   if (!isolate()) return;
   const std::array<Host, 2> hosts;

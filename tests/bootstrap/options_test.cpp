@@ -160,6 +160,16 @@ TEST(Options, TheFieldsOfCOverrideAnIncompleteEnvironment) {
   }
 }
 
+TEST(Options, SrunsTasksIgnoreThePmixRankOfAnOuterStep) {
+  EXPECT_THAT(place_from({{"SLURM_JOB_ID", "12"},
+                          {"SLURM_STEP_ID", "3"},
+                          {"SLURM_PROCID", "2"},
+                          {"SLURM_STEP_NUM_TASKS", "4"},
+                          {"PMIX_RANK", "0"},
+                          {"PMIX_NAMESPACE", "slurm.pmix.12.0"}}),
+              testing::Pair(2, 4));
+}
+
 TEST(Options, SrunMaySpeakPmixItself) {
   const Options options = options_from({{"SLURM_JOB_ID", "12"},
                                         {"SLURM_STEP_ID", "3"},

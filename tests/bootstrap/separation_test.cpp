@@ -61,6 +61,22 @@ TEST(JobFolder, ShowsItsOwnSecretToAnObserverWhoHasAnother) {
   EXPECT_EQ(open_directory(observer, Role::observer)->secret().key, member.secret.key);
 }
 
+TEST(JobFolder, ShowsAnObserverTheUsersOwnSecretInIt) {
+  const JobFiles files;
+  std::filesystem::create_directory(files.path("job"));
+  Options options = files.by_folder(0, 1);
+  options.secret_file = files.write("job/secret", "a secret of my own choosing");
+  const Membership member = join(options);
+  EXPECT_EQ(open_directory(options, Role::observer)->secret().key, member.secret.key);
+}
+
+TEST(JobFolder, MayBeRemovedOnceTheRosterIsOut) {
+  const JobFiles files;
+  const auto directory = open_directory(files.by_folder(1, 2), Role::member);
+  std::filesystem::remove_all(files.path("job"));
+  EXPECT_NO_THROW(directory->mark_started());
+}
+
 TEST(JobFolder, IsPrivateWhateverTheUmask) {
   const JobFiles files;
   const mode_t before = ::umask(0);
@@ -140,6 +156,34 @@ TEST(Runs, ALeftoverOfAnEarlierOneIsAStranger) {
     EXPECT_EQ(ask({loopback_address, 24'600}, leftover.secret, greeting).result, Result::foreign);
   }
   EXPECT_EQ(inspect(*next.nodes[0]).peers[1].generation, 0);
+}
+
+TEST(Runs, ALeftoverThatCallsDoesNotCaptureTheNextOne) {
+  if (!isolate()) return;
+  HostsJob old(2);
+  old.nodes[1].reset();
+  Options moved = old.files.by_hosts(1, 2);
+  moved.hosts_file = old.files.write("moved", "localhost\n127.0.0.9:7000\n");
+  const Node leftover = old.start(moved).get();
+  Options options = old.files.by_hosts(0, 2);
+  options.job_id = "12.0";
+  const wire::Greeting question{.target_rank = 1, .job_size = 2, .purpose = Purpose::roster};
+  const wire::Member sender =
+      ask(*parse_endpoint("127.0.0.9:7000"), secret_of(options), question).message.greeting.sender;
+  ASSERT_EQ(sender.generation, 1);
+  old.nodes[0].reset();
+
+  std::vector<Joining> joinings;
+  joinings.push_back(start_joining(options));
+  // As the leftover does by itself if rank 0 has crashed.
+  ASSERT_TRUE(eventually([&] {
+    const wire::Greeting call{.sender = sender, .job_size = 2, .purpose = Purpose::health};
+    return ask({loopback_address, 24'600}, secret_of(options), call).is(Verdict::joining);
+  }));
+  ASSERT_EQ(joinings.front().wait_for(2500ms), std::future_status::timeout);
+  options.rank = 1;
+  joinings.push_back(start_joining(options));
+  EXPECT_EQ(expect_one_job(joinings).front().roster[0].generation, 0);
 }
 
 TEST(Runs, AFenceThatWasMeantForAnEarlierOneChangesNothing) {
