@@ -24,6 +24,10 @@ install(TARGETS landfall_shared EXPORT landfall-targets FILE_SET HEADERS)
 install(DIRECTORY adapters/include/ TYPE INCLUDE)
 install(FILES LICENSE TYPE DOC)
 install(DIRECTORY docs/ TYPE DOC)
+install(CODE "
+  set(docs \"${PROJECT_SOURCE_DIR}/docs\")
+  cmake_path(APPEND CMAKE_INSTALL_PREFIX \"${CMAKE_INSTALL_DOCDIR}\" OUTPUT_VARIABLE destination)
+  include(\"${CMAKE_CURRENT_LIST_DIR}/InstallDocs.cmake\")")
 if(LANDFALL_BUILD_TOOLS)
   install(TARGETS landfall_cli)
 endif()
@@ -32,7 +36,11 @@ set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/landfall)
 # A project that asks for an earlier version still compiles.
 write_basic_package_version_file(landfall-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(EXPORT landfall-targets NAMESPACE landfall:: DESTINATION ${package_dir})
-install(FILES cmake/landfall-config.cmake ${PROJECT_BINARY_DIR}/landfall-config-version.cmake
+file(RELATIVE_PATH package_to_headers
+     ${CMAKE_INSTALL_FULL_LIBDIR}/cmake/landfall ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(cmake/landfall-config.cmake.in package/landfall-config.cmake @ONLY)
+install(FILES ${PROJECT_BINARY_DIR}/package/landfall-config.cmake
+              ${PROJECT_BINARY_DIR}/landfall-config-version.cmake
         DESTINATION ${package_dir})
 
 # Relative paths, so that `cmake --install --prefix` and moving the tree both work.
@@ -44,6 +52,7 @@ install(FILES ${PROJECT_BINARY_DIR}/landfall.pc DESTINATION ${CMAKE_INSTALL_LIBD
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Landfall project")
 set(CPACK_PACKAGE_DESCRIPTION "The library, its C++ and C headers, and the landfall command.")
+set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_LIST_DIR}/OpenPackage.cmake)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION libdevel)

@@ -8,7 +8,11 @@ pkg_check_modules(sodium REQUIRED IMPORTED_TARGET GLOBAL libsodium)
 add_library(landfall STATIC)
 add_library(landfall::landfall ALIAS landfall)
 target_include_directories(landfall PUBLIC ${PROJECT_SOURCE_DIR}/include)
-target_compile_features(landfall PUBLIC cxx_std_20)
+# A project in C alone knows no C++ features, and its linker does not add the C++ runtime.
+target_compile_features(landfall PUBLIC $<$<BOOL:$<CXX_COMPILER_ID>>:cxx_std_20>)
+set(cxx_runtime ${CMAKE_CXX_IMPLICIT_LINK_LIBRARIES})
+list(REMOVE_ITEM cxx_runtime ${CMAKE_C_IMPLICIT_LINK_LIBRARIES})
+target_link_libraries(landfall INTERFACE "$<$<LINK_LANGUAGE:C>:${cxx_runtime}>")
 
 include(${PROJECT_SOURCE_DIR}/cmake/Layers.cmake)
 landfall_layer(wire fmt::fmt PkgConfig::isal PkgConfig::sodium)
