@@ -16,8 +16,10 @@ library, and `ThatIsRunningHoldsUpTheEndOfItsNode` failed.
 have copied it. Dropping the queued events alone leaves a handler that is running.
 
 The first fix waited without a limit. A model-made test of it showed a process that never ended,
-when a callback and the handler both gave up through one `call_once` around `exit`. The wait now ends
-after 5 s. `ThatWaitsForTheEndOfItsNodeDoesNotPreventIt` failed before that.
+when a callback and the handler both gave up through one `call_once` around `exit`. The wait now
+ends after 5 s. `ThatWaitsForTheEndOfItsNodeDoesNotPreventIt` failed before that. The same test
+showed that a handler which destroyed the node waited for no other. It now waits for those on other
+threads (`ThatDestroysItsNodeWaitsForTheOthers`).
 
 **Cost.** Events that are still queued when the node is destroyed are not delivered. `close` drops
 none, and still waits for no callback. A handler that runs for over 5 s must not use its node then.

@@ -25,15 +25,17 @@ class HandlerGate {
     left_.notify_all();
   }
 
-  /// Waits for the handlers that are running, unless one of them is the caller. The wait is
-  /// bounded, since a handler may be waiting for the caller, as when both call exit().
+  /// Waits for the handlers that run on other threads. The wait is bounded, since one of them may
+  /// be waiting for the caller, as when both call exit().
   void shut() {
     std::unique_lock lock(mutex_);
     is_shut_ = true;
-    if (std::ranges::count(inside_, std::this_thread::get_id()) > 0) return;
+    const auto is_alone = [this] {
+      return std::ranges::count(inside_, std::this_thread::get_id()) == std::ssize(inside_);
+    };
     // Second by second, so that a pause of the whole process uses up only one.
-    for (int waited_s = 0; waited_s < longest_wait_s && !inside_.empty(); ++waited_s) {
-      left_.wait_for(lock, std::chrono::seconds(1), [this] { return inside_.empty(); });
+    for (int waited_s = 0; waited_s < longest_wait_s && !is_alone(); ++waited_s) {
+      left_.wait_for(lock, std::chrono::seconds(1), is_alone);
     }
   }
 

@@ -2,6 +2,7 @@
 
 #include <future>
 #include <latch>
+#include <thread>
 
 #include "tests/api/routes.hpp"
 
@@ -62,6 +63,29 @@ TEST(PeerEventHandler, ThatWaitsForTheEndOfItsNodeDoesNotPreventIt) {
     destroyed.set_value();
   }
   EXPECT_EQ(seen, std::future_status::ready);
+}
+
+TEST(PeerEventHandler, ThatDestroysItsNodeWaitsForTheOthers) {
+  std::latch entered(2);
+  std::promise<void> destroyed;
+  std::future_status seen = std::future_status::ready;
+  std::latch over(2);
+  Nodes nodes(3, {}, 2);
+  nodes[0].watch(Sources::any());
+  nodes[0].on_peer_event([&](const PeerEvent& event) {
+    entered.arrive_and_wait();
+    if (event.peer == 1) {
+      nodes.destroy(0);
+      destroyed.set_value();
+    } else {
+      seen = destroyed.get_future().wait_for(std::chrono::seconds(1));
+    }
+    over.count_down();
+  });
+  std::jthread other([&] { nodes.destroy(1); });
+  nodes.destroy(2);
+  over.wait();
+  EXPECT_EQ(seen, std::future_status::timeout);
 }
 
 TEST(PeerEventHandler, MayDestroyItsNode) {
