@@ -17,7 +17,9 @@ codes.
 `ATitleMayBeAColumnsName` failed on the released reader.
 
 **Wrong guesses.** Refusing every `#` in a note is safe, but "Rack #3" is ordinary, and spreadsheets
-do not quote it.
+do not quote it. A model-made test of the first fix found that it took a row such as `n1,host`, or
+the words of a comment, for the header, and refused comments and titles that the release had read.
+So a bare `# ` always starts a comment.
 
 **Cost.** UTF-16 without a byte-order mark is now refused, with that cause. It was read only by
 accident.

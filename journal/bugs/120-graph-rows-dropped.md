@@ -16,6 +16,9 @@ rounded, while a typed `2.5e6` is read as before.
 released reader. `Commands.TheFirstReleasesFilesGiveItsDigest` opens a graph and parts that 0.1.0
 wrote.
 
-**Wrong guesses.** The label alone does not mark a total: a task may be called "sum".
+**Wrong guesses.** The label alone does not mark a total: a task may be called "sum". A model-made
+test of the first fix found real tasks and comments that it refused. So a total must also be the
+last row and have exactly such a label, and a bare `# ` always starts a comment.
 
-**Cost.** None to the format.
+**Cost.** An exact `1.5E+06` cannot be told from a rounded one, and is now refused too. So is a
+quoted first cell that starts with `# `, if a task follows it.

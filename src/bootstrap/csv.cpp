@@ -91,7 +91,7 @@ void CsvReader::read_row() {
   has_unclosed_quote_ = false;
   separators_in_long_fields_ = 0;
   const std::size_t begin = at_;
-  const std::size_t first = text_.find_first_not_of(' ', begin);
+  const std::size_t first = text_.find_first_not_of(separator_ == '\t' ? " " : " \t", begin);
   starts_with_hash_ = first != std::string_view::npos && text_[first] == '#';
   char end = separator_;
   while (end == separator_) {

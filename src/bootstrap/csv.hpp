@@ -37,6 +37,10 @@ class CsvReader {
   [[nodiscard]] std::string_view row() const { return row_; }
   /// Whether it starts with a # outside quotes. Such a row ends with its line, whatever it holds.
   [[nodiscard]] bool starts_with_hash() const { return starts_with_hash_; }
+  /// Whether it starts with "# " outside quotes, which is a comment whatever the columns are.
+  [[nodiscard]] bool is_plain_comment() const {
+    return starts_with_hash_ && field(0).starts_with("# ");
+  }
   /// Where the row starts, from 1.
   [[nodiscard]] std::uint64_t line() const { return line_; }
   [[nodiscard]] char separator() const { return separator_; }

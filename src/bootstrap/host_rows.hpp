@@ -23,6 +23,9 @@ inline std::string_view& cell_of(Row& row, Column column) {
 std::string lower(std::string_view text);
 /// Whether it has only digits and points.
 bool is_number(std::string_view word);
+inline bool has_digit(std::string_view text) {
+  return text.find_first_of("0123456789") != std::string_view::npos;
+}
 Column column_named(std::string_view name);
 /// Where a comment starts, or `npos`.
 std::size_t find_comment(std::string_view text);
@@ -54,6 +57,7 @@ class Header {
  private:
   static std::optional<Header> parse(const CsvReader& csv);
 
+  [[nodiscard]] bool is_title_of(const Header& other) const;
   [[nodiscard]] Cells cells_of(const CsvReader& csv) const;
   [[nodiscard]] std::size_t known_columns() const;
 

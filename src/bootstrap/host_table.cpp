@@ -34,29 +34,37 @@ std::optional<Header> Header::parse(const CsvReader& csv) {
     header.columns_.push_back(column_named(value_of(name)));
     header.names_.push_back(lower(name));
   }
-  if (std::ranges::count(header.columns_, Column::host) == 0) return std::nullopt;
+  const auto host = std::ranges::find(header.columns_, Column::host);
+  if (host == header.columns_.end()) return std::nullopt;
+  // "Rack #" may be a column's name, but in "n1,7000 # gpu, host" the last word is none.
+  const auto has_comment = [](std::string_view name) {
+    return find_comment(name) < name.size() - 1;
+  };
+  if (std::any_of(names.begin(), names.begin() + (host - header.columns_.begin()), has_comment)) {
+    return std::nullopt;
+  }
   // A sentence that happens to contain "hosts" is a title.
   if (header.has_words_ && header.known_columns() < header.width()) return std::nullopt;
   return header;
 }
 
 std::optional<Header> Header::find(std::string_view text) {
-  // A title such as "Hosts" looks like a header too, but it names fewer columns, or as many and
-  // stands right above the header.
   std::optional<Header> best;
   for (const char separator : csv_separators) {
-    bool follows_best = false;
     for (CsvReader csv(text, separator); csv.next();) {
       const std::optional<Header> header = parse(csv);
-      const auto rank = [](const Header& one) {
-        return std::pair(one.known_columns(), !one.has_words_);
-      };
-      follows_best = header && (!best || rank(*header) > rank(*best) ||
-                                (follows_best && rank(*header) == rank(*best)));
-      if (follows_best) best = header;
+      if (header && (!best || best->is_title_of(*header))) best = header;
     }
   }
   return best;
+}
+
+/// A title such as "Hosts" looks like a header too, and so does a row such as "n1,host".
+bool Header::is_title_of(const Header& other) const {
+  if (other.line_ > line_ && has_digit(other.names_.front())) return false;
+  if (other.known_columns() != known_columns()) return other.known_columns() > known_columns();
+  const bool is_one_word = std::ranges::count(names_, "") + 1 == std::ssize(names_);
+  return is_one_word && other.line_ > line_ && other.names_ != names_;
 }
 
 std::size_t Header::known_columns() const {
@@ -98,7 +106,8 @@ std::optional<Row> Header::read_row(const CsvReader& csv) const {
     follows_hash = follows_hash || hash != std::string_view::npos;
     // In a column that is ignored, a # is text, as in "Rack #3".
     if (i >= width() || columns_[i] == Column::other) continue;
-    if (!value.empty() && !comment.empty()) {
+    if (!comment.empty()) {
+      if (value.empty() || (columns_[i] != Column::host && !is_number(value))) continue;
       refuse("{} may start a comment, but more cells follow: remove it", quote(comment));
     }
     if (hash != std::string_view::npos) comment = cells[i].substr(hash);

@@ -167,28 +167,36 @@ bool might_be_a_host(const CsvReader& csv, const Header& header, bool follows_a_
   const Cells words = split_words(csv.row());
   if (words.empty()) return false;
   if (follows_a_header && gives_a_host([&] { return Row{csv.field(0)}; })) return true;
-  const bool has_digit = csv.row().find_first_of("0123456789") != std::string_view::npos;
-  if (!has_digit && header.width() > 1) return false;
-  // "Exported, 2026" reads as a host and a note, so as a row of the table it needs its slots.
-  const auto row_with_slots = [&] {
+  if (!has_digit(csv.row()) && header.width() > 1) return false;
+  // "Exported,2026" and "Nodes,2" read as rows of the table, so there the host needs the digit.
+  const auto row_of_numbered_host = [&] {
     std::optional<Row> row = header.read_row(csv);
-    return row && !cell_of(*row, Column::slots).empty() ? row : std::nullopt;
+    return row && has_digit(cell_of(*row, Column::host)) ? row : std::nullopt;
   };
-  return gives_a_host([&] { return read_plain_row(words); }) || gives_a_host(row_with_slots);
+  return gives_a_host([&] { return read_plain_row(words); }) || gives_a_host(row_of_numbered_host);
 }
 
 void add_table_row(const CsvReader& csv, const Header& header, SlotTable& table) {
   const auto has_host = [&](const CsvReader& line) {
     return gives_a_host([&] { return header.read_row(line); });
   };
-  if (find_comment(csv.field(0)) == 0) {
-    if (csv.fields().size() == 1 || (csv.starts_with_hash() && !has_host(csv))) return;
+  const std::string_view first = *std::ranges::find_if_not(csv.fields(), &std::string_view::empty);
+  if (find_comment(first) == 0) {
+    const bool is_quoted = !csv.starts_with_hash() && !csv.field(0).empty();
+    if (csv.is_plain_comment() || csv.fields().size() == 1 || (!is_quoted && !has_host(csv)))
+      return;
     if (csv.starts_with_hash()) {
-      refuse("{} may be a cell or start a comment: put a cell in double quotes, or remove the row",
-             quote(csv.field(0)));
+      refuse(
+          "{} may be a cell or start a comment: put a cell in double quotes, and a space after a "
+          "comment's #",
+          quote(first));
     }
   }
-  if (const auto problem = csv.quote_problem(has_host)) refuse("{}", *problem);
+  const bool has_quotes_only_in_comment =
+      csv.row().find(" # ") < csv.row().find('"') && csv.row().find('\n') == std::string_view::npos;
+  if (const auto problem = csv.quote_problem(has_host); problem && !has_quotes_only_in_comment) {
+    refuse("{}", *problem);
+  }
   if (const std::optional<Row> row = header.read_row(csv)) table.add(*row);
 }
 

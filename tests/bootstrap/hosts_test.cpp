@@ -55,6 +55,11 @@ TEST(ParseHosts, ANoteAddsAndHidesNothing) {
            "host,note,slots\nn1,Rack #3,2\n#n9,gone,4\nn2,#4,1",
            "host,Rack #,slots\nn1,3,2\nn2,host,1",
            "note,host,slots\n\"#1\",n1,2\n# Spares, slow ones\n,n2,1",
+           "hostname,type\nn1,host\nn1,vm\nn2,vm",
+           "n1\tslots=2\t# gpu, host\nn2\tslots=1\t# gpu, spare",
+           "name,host\na,n1\n\t# box 2,n9\n# second rack, upstairs\n,# rack B\nb,n1\nc,n2",
+           "host\tslots\nn1\t2\n\t# spares\nn2\t1",
+           "host,slots\nn1,2\nn2 # was n7, \"big",
            "#,host\nn1 slots=2\nn2 # a, host",
            "# racks,\"old\nhost,slots\nn1,2 # a, b\n# a,\"b\nn2,1 # c\"",
            "host slots # a, b\nn1 2 # c, d\nn2",
@@ -80,12 +85,12 @@ TEST(ParseHosts, RefusesANoteThatMayHideCellsOrRows) {
 
 TEST(ParseHosts, ATitleMayBeAColumnsName) {
   for (const char* text : {"Hosts,\r\nHost,Slots\r\nn1,2", "Hosts\n\nhost;slots\nn1;2",
-                           "Hosts, May 2026\nhost,slots\nn1,2", "Hosts\nHost\nn1\nn1",
-                           "Exported, 2026-05-01\nhost,note\nn1,a\nn1,b"}) {
+                           "Hosts, May 2026\nhost,slots\nn1,2", "Nodes,2\nhost,slots\nn1,2",
+                           "Hosts\nHost\nn1\nn1", "Exported, 2026-05-01\nhost,note\nn1,a\nn1,b"}) {
     EXPECT_EQ(parse_hosts(text, "hosts"), (Slots{{"n1"}, {"n1"}})) << text;
   }
   EXPECT_THAT([] { parse_hosts("host\nalpha\nhost,slots\nn1,2", "hosts"); }, FailsSaying("line 2"));
-  EXPECT_THAT([] { parse_hosts("alpha,4\nhost,slots\nn1,2", "hosts"); }, FailsSaying("line 1"));
+  EXPECT_THAT([] { parse_hosts("n0,4\nhost,slots\nn1,2", "hosts"); }, FailsSaying("line 1"));
 }
 
 TEST(ParseHosts, ExpandsNodeLists) {

@@ -93,10 +93,11 @@ TEST(GraphFile, BadRowsAreRefusedWithTheirLine) {
 TEST(GraphFile, ALabelDropsAndAddsNoTask) {
   const std::string start = "label,task,rank,work_us,bytes,inputs\nload,0,0,5e2,4096,\n";
   EXPECT_EQ(parse_graph(start + "# images, two\n\"#1 image\",1,1,9.0e4,268435456,\n"
-                                "sum,2,0,50000,0,0 1"),
+                                "# stage 2, 2027\n\t# old,9,0,1,1,\nsum,2,0,50000,0,0 1"),
             clean());
   const std::vector<std::pair<std::string, std::string>> cases{
       {"#2 image,2,0,1,1,", "\"#2 image\" may be a label"},
+      {"\"# of shots\",2,0,1,1,", "\"# of shots\" may be a label"},
       {"Total,3,1,501,4097,", "this is the total of the rows above"},
       {"\"rack,2,0,1,1,\nx,3,0,1,1,", "a double quote is not closed"},
       {"\"rack,2,0,1,1,\nx,3,0,1,1,\n19\",4,0,1,1,",
@@ -105,6 +106,12 @@ TEST(GraphFile, ALabelDropsAndAddsNoTask) {
     EXPECT_THAT([&] { parse_graph(start + "x,1,1,1,1,\n" + test.first); },
                 ThrowsMessage<std::invalid_argument>(HasSubstr("line 4: " + test.second)));
   }
+}
+
+TEST(GraphFile, ATaskThatOnlyResemblesATotalIsRead) {
+  const std::string start = "task,rank,work_us,bytes,inputs,name\n0,0,1,8,,a\n1,0,1,8,0,b\n";
+  EXPECT_EQ(parse_graph(start + "2,0,2,16,1,sum_traces").size(), 3);
+  EXPECT_EQ(parse_graph(start + "2,0,2,16,1,sum\n3,0,1,1,2,end").size(), 4);
 }
 
 TEST(GraphFile, InputsThatMayBeGroupedLikeTheTasksAreRefused) {

@@ -124,22 +124,27 @@ class Parser {
   /// In an extra first column, a # may as well start a label.
   [[nodiscard]] bool is_comment() const {
     if (!csv_.field(0).starts_with('#') || is_ours(0)) return looks_like_a_comment(csv_);
-    if (!has_a_task(csv_)) return looks_like_a_comment(csv_);
-    if (!csv_.starts_with_hash() || !looks_like_a_comment(csv_)) return false;
-    refuse(csv_, fmt::format("{} may be a label or start a comment: put a label in double quotes, "
-                             "or remove the row",
+    if (csv_.is_plain_comment()) return true;
+    if (!looks_like_a_comment(csv_)) return false;
+    if (!has_a_task(csv_)) return true;
+    // In quotes, "#2 image" is a label. But a spreadsheet also quotes a row that is commented out.
+    if (!csv_.starts_with_hash() && !csv_.field(0).starts_with("# ")) return false;
+    refuse(csv_, fmt::format("{} may be a label or start a comment: start a comment with a bare "
+                             "\"# \", and a label without #",
                              shown(csv_.field(0))));
   }
 
-  /// A task may well be called "sum", so the numbers have to agree too.
+  /// A task may well be called "sum", so the numbers have to agree too, and no row may follow.
   [[nodiscard]] bool is_a_total(const Task& task) const {
-    if (graph_.size() < 2 || task.work_us != total_work_us_ || task.bytes != total_bytes_)
+    if (graph_.size() < 2 || task.work_us != total_work_us_ || task.bytes != total_bytes_ ||
+        task.work_us + task.bytes == 0 || field(inputs).find(' ') != std::string_view::npos) {
       return false;
-    if (field(inputs).find(' ') != std::string_view::npos) return false;
-    return std::ranges::any_of(csv_.fields(), [](std::string_view field) {
-      const std::string label = absl::AsciiStrToLower(std::string(field));
-      return label.find("total") != std::string::npos || label.starts_with("sum");
-    });
+    }
+    const auto says_total = [](std::string_view field) {
+      constexpr std::array words{"total", "total:", "totals", "grandtotal", "sum", "summe"};
+      return std::ranges::any_of(words, [&](const char* word) { return names(field, word); });
+    };
+    return std::ranges::any_of(csv_.fields(), says_total) && !CsvReader(csv_).next();
   }
 
   void add_row() {
