@@ -12,8 +12,9 @@ the send's task is queued. (5) libgomp: the same with more tasks than `admit` wa
 
 **Fix.** (1) In a team of one, the nested team's second thread turns each event into an untied task
 in its own queue. The first thread takes that only when it has nothing else to run. (2) The event
-can be had only from the body, so the throttle refuses to start while cancellation is on. With it
-off, `cancel` does nothing and the program stays right.
+can be had only from the body, so the process ends with the cause when a cancelled task's admission
+is destroyed unused. The first version refused to start while cancellation was on, which broke
+programs that cancel nothing.
 
 **Test.** `OpenMp.ATeamOfOneFinishesSubtasksThatWereQueuedWhenABlockCame` and
 `adapter.libomp.cancellation` hung on the released adapter.

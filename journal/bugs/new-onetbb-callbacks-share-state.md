@@ -16,4 +16,6 @@ destructor whether a callback is calling it.
 another callback. A context on the stack would be freed under any task group that the callback
 starts.
 
-**Cost.** One nested wait for each callback.
+**Cost.** One nested wait for each callback. A task group that a callback uses first stays bound to
+that context, so a later callback's cancel can still reach it. Never reusing a context would take
+memory without bound.

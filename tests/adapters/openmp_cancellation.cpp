@@ -7,34 +7,37 @@
 namespace landfall::openmp {
 namespace {
 
-TEST(OpenMpCancellation, EndsTheRegionOrIsRefused) {
+void run_a_transfer(bool cancels) {
   ASSERT_TRUE(omp_get_cancellation());
   Transfer transfer;
   transfer.callback()({});
-  std::string refusal;
 #pragma omp parallel num_threads(2)
 #pragma omp single
-  try {
+  {
     Throttle throttle;
     const auto admitted = throttle.admit(2);
 #pragma omp taskgroup
     {
 #pragma omp task depend(out : transfer)
-      {
+      if (cancels) {
 #pragma omp cancel taskgroup
-      } omp_event_handle_t event{};
+      }
+      omp_event_handle_t event{};
 #pragma omp task detach(event) depend(out : transfer) shared(transfer)
       transfer.fulfil_when_done(event, admitted);
     }
-  } catch (const Exception& error) {
-    refusal = error.what();
   }
+}
+
+TEST(OpenMpCancellationDeathTest, EndsTheRegionOrNamesTheCause) {
 #ifdef KMP_VERSION_MAJOR
-  EXPECT_THAT(refusal, testing::HasSubstr("OMP_CANCELLATION"));
+  EXPECT_DEATH(run_a_transfer(true), "a transfer's task was cancelled");
 #else
-  EXPECT_EQ(refusal, "");
+  run_a_transfer(true);
 #endif
 }
+
+TEST(OpenMpCancellation, DoesNoHarmUnlessItIsUsed) { run_a_transfer(false); }
 
 }  // namespace
 }  // namespace landfall::openmp

@@ -25,6 +25,7 @@ class Admission {
   explicit Admission(detail::Fulfiller fulfil) : fulfil_(fulfil) {}
 
   detail::Fulfiller fulfil_;
+  detail::Witness witness_;
 };
 
 /// Ties one operation to one detached task. Either may come first, so receives can be posted long
@@ -49,7 +50,8 @@ class Transfer {
   }
 
   /// For the body of the detached task, which then completes when the operation has.
-  void fulfil_when_done(omp_event_handle_t event, Admission admitted) {
+  void fulfil_when_done(omp_event_handle_t event, const Admission& admitted) {
+    admitted.witness_.note_use();
     event_ = event;
     fulfil_ = admitted.fulfil_;
     if (first_ == Party::nobody && detail::event_would_be_ignored()) first_.wait(Party::nobody);
@@ -85,8 +87,7 @@ class Transfer {
 /// a thread, GCC's libgomp stops queueing tasks, and its barrier can miss an event that is
 /// fulfilled from outside the team. LLVM's libomp aborts after a detached task in a team of one.
 ///
-/// Use one for a team, as a local variable inside its `single` construct. On libomp it throws
-/// `Exception` if cancellation is on.
+/// Use one for a team, as a local variable inside its `single` construct.
 class Throttle {
  public:
   /// The default leaves half of libgomp's limit to tasks that are created elsewhere.

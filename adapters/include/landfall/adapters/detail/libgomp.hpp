@@ -58,6 +58,11 @@ inline bool event_would_be_ignored() {
   return ignored;
 }
 
+/// libgomp completes a detached task that is cancelled, so there is nothing to watch for.
+struct Witness {
+  void note_use() const {}
+};
+
 /// How a task's event is fulfilled, from any thread.
 struct Fulfiller {
   void operator()(omp_event_handle_t event) const { omp_fulfill_event(event); }

@@ -5,25 +5,69 @@
 #pragma once
 
 #include <omp.h>
+#include <pthread.h>
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
 #include <deque>
 #include <mutex>
 #include <optional>
-
-#include "landfall/error.hpp"
 
 // libomp exports these for programs built by GCC. Unlike a `parallel` construct, they let the
 // caller go on as the new team's first thread, so a region can last as long as an object does.
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" void GOMP_parallel_start(void (*body)(void*), void* argument, unsigned threads);
 extern "C" void GOMP_parallel_end();
+extern "C" bool GOMP_cancellation_point(int construct);
 // NOLINTEND(readability-identifier-naming)
 
 namespace landfall::openmp::detail {
 
 inline bool event_would_be_ignored() { return false; }
+
+/// Travels in a task's copy of its admission. libomp discards the body of a cancelled detached task
+/// and still waits for its event, which only that body could have passed on. It does destroy the
+/// task's variables, so this ends the process with the cause where it would hang.
+class Witness {
+ public:
+  Witness() = default;
+  Witness(const Witness& other) { other.note_use(); }
+  Witness& operator=(const Witness& other) {  // NOLINT(cert-oop54-cpp): it copies no state
+    other.note_use();
+    return *this;
+  }
+
+  ~Witness() {
+    constexpr int task_group = 8;
+    if (is_used_ || omp_get_cancellation() == 0) return;
+    if (!GOMP_cancellation_point(task_group) || is_on_stack()) return;
+    std::fputs(
+        "landfall: a transfer's task was cancelled, and LLVM's libomp would wait for it for ever. "
+        "Revoke the channel to give up early, or unset OMP_CANCELLATION\n",
+        stderr);
+    std::abort();
+  }
+
+  void note_use() const { is_used_ = true; }
+
+ private:
+  /// A task's variables never are.
+  [[nodiscard]] bool is_on_stack() const {
+    pthread_attr_t attributes;
+    if (pthread_getattr_np(pthread_self(), &attributes) != 0) return true;
+    void* start = nullptr;
+    std::size_t bytes = 0;
+    pthread_attr_getstack(&attributes, &start, &bytes);
+    pthread_attr_destroy(&attributes);
+    return reinterpret_cast<std::uintptr_t>(this) - reinterpret_cast<std::uintptr_t>(start) < bytes;
+  }
+
+  mutable std::atomic<bool> is_used_ = false;
+};
 
 /// While it lives, the caller leads a nested team of two. The second thread runs none of the
 /// program's tasks, so those still run one at a time, on the caller's thread.
@@ -112,12 +156,6 @@ struct Fulfiller {
 class Team {
  public:
   Team() {
-    if (omp_get_cancellation() != 0) {
-      throw Exception(ErrorCode::invalid_argument,
-                      "LLVM's libomp waits for ever for a detached task that is cancelled, so "
-                      "transfers cannot be used with OMP_CANCELLATION=true: unset it, and revoke "
-                      "the channel to give up early");
-    }
     if (omp_get_num_threads() == 1) nested_.emplace();
   }
 
