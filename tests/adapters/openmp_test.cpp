@@ -17,6 +17,7 @@ static_assert(!std::is_default_constructible_v<openmp::Admission>, "only a throt
 class OpenMp : public TwoRanks {
  protected:
   /// Creates a detached task for the receive, and one that depends on it.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
   void check_when_received(Tag tag, openmp::Admission admitted, bool deferred = true) {
     Transfer* const transfer = &receives[tag];
     omp_event_handle_t event{};
@@ -27,6 +28,7 @@ class OpenMp : public TwoRanks {
   }
 
   /// Creates a detached task that posts the send.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
   void send_in_a_task(Tag tag, openmp::Admission admitted) {
     omp_event_handle_t event{};
 #pragma omp task detach(event)

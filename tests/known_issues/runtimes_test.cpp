@@ -79,8 +79,8 @@ launch::JobSpec with_cancellation(launch::JobSpec spec) {
 }
 
 TEST(Libomp, AllowsCancellation) {
-  expect_clean_run("cannot be used with OMP_CANCELLATION",
-                   with_cancellation(openmp("libomp", "reduction", 2)), patience);
+  expect_clean_run("task was cancelled", with_cancellation(openmp("libomp", "cancel", 2)),
+                   patience);
 }
 
 TEST(Libgomp, ShowsNoEarlierSuccessForATransferWhoseTaskWasCancelled) {

@@ -37,12 +37,14 @@ void post_sends(const Node& node, Tag count) {
   for (Tag tag = 0; tag < count; ++tag) node.send(1 - node.rank(), tag, ones, {});
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
 void make_receive_task(Block* block, Admission admitted) {
   omp_event_handle_t event{};
 #pragma omp task detach(event) depend(out : *block)
   block->transfer.fulfil_when_done(event, admitted);
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
 void make_send_task(const Node* node, Tag tag, Transfer* sending, Admission admitted) {
   omp_event_handle_t event{};
 #pragma omp task detach(event)
