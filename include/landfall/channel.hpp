@@ -48,7 +48,8 @@ class LANDFALL_API Channel {
   /// Runs `callback` once, as soon as half of the copy budget is free or the node is closed.
   void on_room(Function<void()> callback) const;
 
-  /// Fails when any of the sources is lost, or when all of them but this rank have left.
+  /// Until it has matched a message, it fails when any of the sources is lost, or when all of them
+  /// but this rank have left. After that only the sender counts.
   OperationId receive(Sources sources, Tag tag, MutableBuffer buffer, Callback callback,
                       PostOptions options = {}) const;
   OperationId receive_scatter(Sources sources, Tag tag, std::span<const MutableBuffer> pieces,
