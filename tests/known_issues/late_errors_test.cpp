@@ -67,6 +67,35 @@ TEST(LateError, NotBehindAFloodOfInspectCalls) {
   job.kill(0);
 }
 
+/// The sender can still make calls, so it is heard, but it cannot be called for the tile.
+TEST(LateError, NotForATileFromAHostWhoseAddressHasChanged) {
+  constexpr std::size_t size = 4 * mib;
+  Scenario job({.ranks = 3, .own_networks = true});
+  job.start([&](Node& node) {
+    if (node.rank() == 2) job.linger("ready");
+    trade(node, 1 - node.rank(), {size});
+    job.mark("ready");
+    job.await("fault");
+    if (node.rank() == 1) {
+      std::this_thread::sleep_for(3s);
+      const auto sent = send(node, 0, tag, pattern(size));
+      job.linger("sent");
+    }
+    {
+      const KnownIssue issue("over 10 s");
+      EXPECT_TRUE(ends_in_time(job, receive(node, 1, tag, size)));
+    }
+    job.linger("checked");
+  });
+  job.await("ready", 3);
+  job.inject([&] {
+    launch::run_command(job.processes().on_rank(1, {"/sbin/ip", "-batch", "-"}),
+                        "address flush dev star0\naddress add 198.18.1.1/16 dev star0\n");
+  });
+  job.await("checked");
+  job.kill({0, 1, 2});
+}
+
 TEST(HeavyLateError, NotWithTenMillionPendingReceives) {
   SKIP_UNLESS_MACHINE_HAS(2, 10);
   Scenario job({.ranks = 2});
