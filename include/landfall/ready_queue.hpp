@@ -19,7 +19,7 @@ class LANDFALL_API Job {
   /// process through std::terminate, as it would on a std::thread.
   virtual void run() noexcept = 0;
 
-  /// True of the job with which a node borrows a worker's core. No job should wait behind it.
+  /// False of every job that Landfall makes.
   [[nodiscard]] virtual bool sleeps() const noexcept { return false; }
 
   /// Belongs to whichever queue holds the job.
@@ -74,11 +74,8 @@ class Batch {
     return std::exchange(first_, first_->next);
   }
 
-  /// Runs the jobs in order, except that one which sleeps comes last.
   void run_all() {
-    Batch sleepers;
-    while (Job* job = pop()) job->sleeps() ? sleepers.push(job) : job->run();
-    while (Job* job = sleepers.pop()) job->run();
+    while (Job* job = pop()) job->run();
   }
 
  private:
@@ -101,8 +98,8 @@ class LANDFALL_API ReadyQueue {
   /// asked often, on any thread.
   [[nodiscard]] virtual std::size_t backlog() const noexcept { return 0; }
 
-  /// How many workers run this queue's jobs, or 0 if it does not say. A queue that reports several
-  /// lets a node borrow one's core while large messages need it, with a job that sleeps.
+  /// How many workers run this queue's jobs, or 0 if it does not say. Under a backlog, more workers
+  /// make the groups shorter.
   [[nodiscard]] virtual unsigned worker_count() const noexcept { return 0; }
 
   /// What a node holds and pushes to. By default that is this queue, not owned. A queue that may be

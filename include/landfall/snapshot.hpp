@@ -60,7 +60,7 @@ struct PendingOperation {
 struct ProgressUsage {
   std::chrono::nanoseconds running{};
   std::chrono::nanoseconds waiting{};   ///< Ready to run, but without a core.
-  std::chrono::nanoseconds borrowed{};  ///< A worker slept to leave them its core.
+  std::chrono::nanoseconds borrowed{};  ///< Always zero: they take no worker's core.
 };
 
 /// A node's state at one moment.

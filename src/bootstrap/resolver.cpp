@@ -7,11 +7,11 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
-#include <thread>
 
 #include "bootstrap/failure.hpp"
 #include "bootstrap/text.hpp"
 #include "os/socket.hpp"
+#include "os/thread.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -58,7 +58,7 @@ std::future<Listing> start_resolving(const std::string& host) {
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, &before);
   try {
-    std::thread(std::move(task)).detach();
+    os::Thread(std::move(task)).detach();
   } catch (const std::system_error& error) {
     pthread_sigmask(SIG_SETMASK, &before, nullptr);
     give_up("cannot start a thread to look up {}: {}", host, error.what());

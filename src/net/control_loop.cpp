@@ -5,7 +5,9 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <cfenv>
 #include <ctime>
+#include <thread>
 
 #include "net/progress_thread.hpp"
 
@@ -18,6 +20,8 @@ using namespace std::chrono_literals;
 thread_local const ControlLoop* ControlLoop::this_threads_loop_ = nullptr;
 
 namespace {
+
+constexpr std::size_t most_notices_in_a_turn = 1024;
 
 /// A progress thread that wakes on a busy core soon after its last turn may have to wait, and the
 /// kernel looks again only at its next tick, milliseconds later. It also looks when the running
@@ -46,12 +50,15 @@ class WorkerWait final : public IdleWait {
 
 }  // namespace
 
-template <typename Command>
-void ControlLoop::post_command(Command command) {
-  post(Job::from([this, command = std::move(command)]() mutable {
-         abort_on_exception([&] { command(engine_); });
-       }),
-       false);
+template <typename Work>
+Job* ControlLoop::job_for(Work work) {
+  return Job::from(
+      [this, work = std::move(work)]() mutable { abort_on_exception([&] { work(engine_); }); });
+}
+
+template <typename Work>
+void ControlLoop::post_notice(Work work) {
+  if (!mailbox_.post_notice(job_for(std::move(work)))) run_after_end();
 }
 
 ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
@@ -60,28 +67,27 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       shared_(setup.roster.size()),
       network_(std::move(setup.listener), setup.config.movers, std::move(setup.congestion_control)),
       engine_(setup.config, *this, shared_, setup.roster),
-      placement_(std::make_shared<CpuPlacement>(1 + setup.config.movers, setup.cores.empty(), queue,
-                                                [this](std::string text) {
-                                                  post_command(
-                                                      [text = std::move(text)](Engine& engine) {
-                                                        engine.log(LogLevel::warning, text);
-                                                      });
-                                                })),
-      movers_(setup.config, network_, setup.cores, *placement_,
-              [this](Movers::EngineNotice notice) { post_command(std::move(notice)); }),
+      usage_(1 + setup.config.movers,
+             [this](std::string text) {
+               post_notice([text = std::move(text)](Engine& engine) {
+                 engine.log(LogLevel::warning, text);
+               });
+             }),
+      movers_(setup.config, network_, setup.cores, usage_,
+              [this](Movers::EngineNotice notice) { post_notice(std::move(notice)); }),
       copiers_(movers_.threads(), setup.cores,
                [this](Operation& copied) {
-                 post_command([&copied](Engine& engine) { engine.handle_copied(copied); });
+                 post_notice([&copied](Engine& engine) { engine.handle_copied(copied); });
                }),
       watchdog_(setup.config, shared_, setup.cores, [this](Operation& held) { stand_in(held); }),
       health_(setup.config, network_, shared_, setup.roster, setup.joined_since, watchdog_,
-              [this](HealthLoop::EngineNotice notice) { post_command(std::move(notice)); }),
+              [this](HealthLoop::EngineNotice notice) { post_notice(std::move(notice)); }),
       nice_(getpriority(PRIO_PROCESS, 0)) {
   health_.start(setup.cores);
 }
 
 void ControlLoop::run() {
-  placement_->enrol(protocol::control_loop);
+  usage_.enrol(protocol::control_loop);
   while (!engine_.is_finished()) {
     try {
       serve();
@@ -114,7 +120,7 @@ void ControlLoop::stand_in(Operation& held) {
 
 /// The engine cannot finish before this, since `held` is still open.
 void ControlLoop::relieve_stand_in(Operation& held) {
-  post_command([this, &held](Engine& engine) {
+  post_notice([this, &held](Engine& engine) {
     engine.handle_copied(held);
     is_relieved_ = true;
   });
@@ -134,7 +140,6 @@ void ControlLoop::serve() {
     }
     const auto events = poller_.wait(is_idle && shared_turns_ == nullptr);
     busy = take_turn(events);
-    placement_->update();
     if (!busy) gather(engine_.wall_time() - idle_since, events.size());
   }
 }
@@ -143,6 +148,7 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   mailbox_.wake_up();
   engine_.begin_turn();
   run_posted();
+  mailbox_.run_notices(most_notices_in_a_turn);
   for (const epoll_event& event : events) {
     if (event.data.u64 == Network::listener_token) {
       engine_.handle_listener();
@@ -150,12 +156,21 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
       engine_.handle_socket(event.data.u64, is_readable(event));
     }
   }
+  cover_for_late_workers();
   const bool busy = engine_.end_turn();
   next_look_ = movers_.watch_closely(!shared_.copy_watch.is_calm(), engine_.wall_time());
   if (const bool is_slow = next_look_ != protocol::never; is_slow != has_slow_fault_)
     has_slow_fault_ = is_slow;
   movers_.dispatch();
+  usage_.update();
   return busy;
+}
+
+/// A queue counts on the worker that it has woken. An empty job has it wake another.
+void ControlLoop::cover_for_late_workers() {
+  if (shared_turns_ == nullptr || engine_.wall_time() < next_cover_) return;
+  next_cover_ = engine_.wall_time() + engine_.config().pace() / 2;
+  if (shared_turns_->has_late_worker()) engine_.ledger().add_job([] {});
 }
 
 bool ControlLoop::fall_asleep() {
@@ -174,8 +189,12 @@ bool ControlLoop::fall_asleep() {
 LeaderFollowers::Outcome ControlLoop::take_turn_on_worker() {
   // Only one thread at a time can be stood in for.
   if (!should_serve() || !shared_.copy_watch.is_calm()) return {.needs_control_thread = true};
-  const absl::Cleanup restore = [outer = std::exchange(this_threads_loop_, this)] {
+  // The program may trap on its own arithmetic, or read the flags that it raises.
+  std::fenv_t workers_arithmetic;
+  std::feholdexcept(&workers_arithmetic);
+  const absl::Cleanup restore = [&, outer = std::exchange(this_threads_loop_, this)] {
     this_threads_loop_ = outer;
+    std::fesetenv(&workers_arithmetic);
   };
   is_on_worker_ = true;
   try {
@@ -184,7 +203,7 @@ LeaderFollowers::Outcome ControlLoop::take_turn_on_worker() {
     if (has_more) poller_.wake();
     return {.needs_control_thread = has_more};
   } catch (const protocol::CopyWatch::Displaced& displaced) {
-    post_command([&held = *displaced.operation](Engine& engine) { engine.handle_copied(held); });
+    post_notice([&held = *displaced.operation](Engine& engine) { engine.handle_copied(held); });
     worker_has_returned_ = true;
     worker_has_returned_.notify_one();
     return {.needs_control_thread = true, .was_displaced = true};
@@ -195,7 +214,7 @@ std::unique_ptr<IdleWait> ControlLoop::make_idle_wait() {
   std::call_once(group_made_, [this] {
     group_ = std::make_shared<LeaderFollowers>(poller_, engine_.config().pace(), nice_,
                                                [this] { return take_turn_on_worker(); });
-    post_command([this](Engine&) { shared_turns_ = group_.get(); });
+    post_notice([this](Engine&) { shared_turns_ = group_.get(); });
   });
   return std::make_unique<WorkerWait>(group_);
 }
@@ -234,7 +253,9 @@ void ControlLoop::post(Operation& operation) {
   const absl::Cleanup prompt = [now = operation.posted_at] { prompt_rescheduling(now); };
   if (operation.kind == Operation::Kind::send) {
     operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
-    if (mailbox_.is_asleep() && send_express(operation)) return;
+    // A fault that lasts may hold the address space, which the copy needs.
+    const bool may_copy = !has_slow_fault_.load(std::memory_order_relaxed);
+    if (may_copy && mailbox_.is_asleep() && send_express(operation)) return;
   }
   operation.engine = &engine_;
   operation.action = [](Operation& posted) {
@@ -249,7 +270,9 @@ void ControlLoop::post(Operation& operation, Operation::Action action) {
   post(&operation, false);
 }
 
-void ControlLoop::post(Function<void(Engine&)> command) { post_command(std::move(command)); }
+void ControlLoop::post(Function<void(Engine&)> command) {
+  post(job_for(std::move(command)), false);
+}
 
 void ControlLoop::post(Command& command) {
   command.engine_ = &engine_;

@@ -37,7 +37,7 @@ class ControlLoop final : public protocol::EngineHost {
   void run();
 
   // Any thread may call these.
-  void await_threads() { placement_->await_members(); }
+  void await_threads() { usage_.await_members(); }
   /// Whether the caller is the control thread, its stand-in, or a worker inside a turn.
   [[nodiscard]] bool is_own_thread() const { return this_threads_loop_ == this; }
   /// If it throws, nothing was posted.
@@ -58,7 +58,7 @@ class ControlLoop final : public protocol::EngineHost {
   }
   [[nodiscard]] std::uint32_t open_sockets() const override { return network_.open_sockets(); }
   [[nodiscard]] std::uint32_t peak_sockets() const override { return network_.peak_sockets(); }
-  [[nodiscard]] ProgressUsage progress_usage() const override { return placement_->usage(); }
+  [[nodiscard]] ProgressUsage progress_usage() const override { return usage_.totals(); }
   void run_posted() override;
   void deliver(Batch batch) override;
   protocol::Time clock() override { return os::ElapsedClock::look_for_gaps(); }
@@ -73,7 +73,7 @@ class ControlLoop final : public protocol::EngineHost {
   }
   bool is_ready_to_read(std::span<const iovec> memory) override {
     // A fault that lasts may hold the address space, which the check needs.
-    return !has_slow_fault_.load(std::memory_order_relaxed) && net::is_ready_to_read(memory);
+    return !has_slow_fault_.load(std::memory_order_relaxed) && is_resident(memory);
   }
   bool copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) override {
     return net::copy_if_ready(memory, from);
@@ -88,14 +88,17 @@ class ControlLoop final : public protocol::EngineHost {
   /// Returns true if another turn is due now.
   bool take_turn(std::span<const epoll_event> events);
   LeaderFollowers::Outcome take_turn_on_worker();
+  void cover_for_late_workers();
   /// Sets the timer, unless posts have come in and the loop must not block.
   bool fall_asleep();
   [[nodiscard]] bool should_serve() const { return !engine_.is_finished() && !is_relieved_; }
   void stand_in(protocol::Operation& held);
   void relieve_stand_in(protocol::Operation& held);
   bool send_express(protocol::Operation& send);
-  template <typename Command>
-  void post_command(Command command);
+  template <typename Work>
+  Job* job_for(Work work);
+  template <typename Work>
+  void post_notice(Work work);
   void post(Job* job, bool can_wait);
   void gather(protocol::Duration last_sleep, std::size_t sockets);
   void run_after_end();
@@ -109,7 +112,7 @@ class ControlLoop final : public protocol::EngineHost {
   Poller& poller_ = network_.poller(protocol::control_loop);
   Mailbox mailbox_{poller_};
   protocol::Engine engine_;
-  std::shared_ptr<CpuPlacement> placement_;
+  ThreadUsage usage_;
   Movers movers_;
   Copiers copiers_;
   Watchdog watchdog_;
@@ -125,6 +128,7 @@ class ControlLoop final : public protocol::EngineHost {
   std::once_flag group_made_;
   std::shared_ptr<LeaderFollowers> group_;   ///< Made for the first idle wait.
   LeaderFollowers* shared_turns_ = nullptr;  ///< The same, once a turn has heard of it.
+  protocol::Time next_cover_{};
   bool is_on_worker_ = false;
   std::atomic<bool> worker_has_returned_{false};  ///< From the copy that displaced it.
 

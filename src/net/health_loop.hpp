@@ -2,13 +2,13 @@
 
 #include <atomic>
 #include <cerrno>
-#include <thread>
 #include <vector>
 
 #include "landfall/job_stack.hpp"
 #include "net/network.hpp"
 #include "net/watchdog.hpp"
 #include "os/elapsed_clock.hpp"
+#include "os/thread.hpp"
 #include "protocol/health/health.hpp"
 
 namespace landfall::net {
@@ -63,7 +63,7 @@ class HealthLoop final : public protocol::HealthHost {
   std::atomic<bool> is_lending_{false};
   JobStack commands_;
   std::atomic<bool> stopping_{false};
-  std::thread thread_;
+  os::Thread thread_;
 };
 
 }  // namespace landfall::net

@@ -101,7 +101,10 @@ LeaderFollowers::Sleeper::~Sleeper() {
 
 bool LeaderFollowers::Sleeper::wake() {
   is_woken_ = true;
-  if (is_asleep_.exchange(false)) poller_.wake();
+  if (is_asleep_.exchange(false)) {
+    ++group_.unanswered_wakes_;
+    poller_.wake();
+  }
   return !is_in_turn_ || this_threads_sleeper == this;
 }
 
@@ -116,7 +119,7 @@ void LeaderFollowers::Sleeper::sleep() {
     if (has_work) group_.lead(*this);
     is_asleep_ = true;
     has_work = !is_woken_ && !poller_.wait_for(Poller::for_ever, &signals).empty() && follows;
-    is_asleep_ = false;
+    if (!is_asleep_.exchange(false)) --group_.unanswered_wakes_;
   }
   is_woken_.exchange(false);  // It reads the flag, to see what the last waker did before.
   this_threads_sleeper = nullptr;

@@ -65,6 +65,9 @@ class LeaderFollowers {
   /// Runs `pause`, during which a worker that goes idle takes a turn at once.
   void while_pausing(absl::FunctionRef<void()> pause);
 
+  /// Whether a worker has been woken and has yet to run, as when a signal handler holds it.
+  [[nodiscard]] bool has_late_worker() const { return unanswered_wakes_ > 0; }
+
   /// The control thread keeps the lock for good, and `events` and `take_turn` are not used again.
   void end();
   /// Also for the stand-in that has taken over a worker's turn.
@@ -101,6 +104,7 @@ class LeaderFollowers {
   Poller* leader_ = &control_poller_;
   bool is_armed_ = false;  ///< False once the leader's entry is known to have fired.
   std::atomic<unsigned> members_{0};
+  std::atomic<int> unanswered_wakes_{0};
 };
 
 }  // namespace landfall::net

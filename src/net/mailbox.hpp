@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <cstdint>
 
 #include "landfall/job_stack.hpp"
 #include "net/poller.hpp"
@@ -18,15 +19,14 @@ class Mailbox {
   /// Returns false if the loop has ended, and the caller must run the mailbox itself.
   bool post(Job* job, bool can_wait = false) {
     jobs_.push(Batch(job));
-    State state = state_.load();
-    if (can_wait && state == State::sound_asleep && ++left_waiting_ < max_left_waiting) return true;
-    while (state != State::awake && state != State::ended) {
-      if (state_.compare_exchange_weak(state, State::awake)) {
-        poller_.wake();
-        break;
-      }
-    }
-    return state != State::ended;
+    if (can_wait && state_.load() == State::sound_asleep && ++left_waiting_ < max_left_waiting)
+      return true;
+    return wake();
+  }
+  /// The same for news from the node's own threads, which waits behind none of the program's posts.
+  bool post_notice(Job* notice) {
+    notices_.push(Batch(notice));
+    return wake();
   }
 
   /// Whether every job that could not wait has been run.
@@ -39,7 +39,7 @@ class Mailbox {
     left_waiting_.store(0, std::memory_order_relaxed);
     State state = State::dozing;
     state_.store(state);
-    return collected_.empty() && jobs_.empty() &&
+    return collected_.empty() && jobs_.empty() && collected_notices_.empty() && notices_.empty() &&
            state_.compare_exchange_strong(state,
                                           jobs_may_wait ? State::sound_asleep : State::asleep);
   }
@@ -51,8 +51,14 @@ class Mailbox {
     return collected_.size();
   }
   void run_next() { collected_.pop()->run(); }
+  /// Runs the oldest notices, up to `most`.
+  void run_notices(std::size_t most) {
+    collected_notices_.append(notices_.take());
+    for (; most > 0 && !collected_notices_.empty(); --most) collected_notices_.pop()->run();
+  }
   /// A job may post another, and run it from inside this call.
   void run_all() {
+    run_notices(SIZE_MAX);
     collect();
     Batch(std::move(collected_)).run_all();
   }
@@ -63,8 +69,21 @@ class Mailbox {
   /// Or the next record would wait behind all of them.
   static constexpr unsigned max_left_waiting = 32;
 
+  bool wake() {
+    State state = state_.load();
+    while (state != State::awake && state != State::ended) {
+      if (state_.compare_exchange_weak(state, State::awake)) {
+        poller_.wake();
+        break;
+      }
+    }
+    return state != State::ended;
+  }
+
   Poller& poller_;
   Batch collected_;
+  Batch collected_notices_;
+  JobStack notices_;
   alignas(64) JobStack jobs_;
   std::atomic<State> state_{State::awake};
   std::atomic<unsigned> left_waiting_{0};

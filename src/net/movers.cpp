@@ -10,12 +10,12 @@ using protocol::LoopIndex;
 thread_local Movers::Mover* Movers::this_mover_ = nullptr;
 
 Movers::Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
-               CpuPlacement& placement, Function<void(EngineNotice)> tell_engine)
+               ThreadUsage& usage, Function<void(EngineNotice)> tell_engine)
     : network_(network),
       cores_(cores.begin(), cores.end()),
       loops_(config.movers),
       tell_engine_(std::move(tell_engine)),
-      placement_(placement),
+      usage_(usage),
       bulk_(config, *this),
       serving_(1 + loops_),
       threads_(loops_, start_spare_thread) {
@@ -48,7 +48,7 @@ bool Movers::replace_mover(LoopIndex loop) {
 }
 
 void Movers::stop() {
-  placement_.stop();
+  usage_.stop();
   stopping_ = true;
   for (LoopIndex loop = 1; loop <= loops_; ++loop) wake(loop);
   threads_.join();
@@ -58,12 +58,12 @@ void Movers::stop() {
 void Movers::run(LoopIndex loop, Mover& mover) {
   this_mover_ = &mover;
   take_role(loop, cores_);
-  placement_.enrol(loop);
+  usage_.enrol(loop);
   bool is_replaced = false;
   while (!stopping_ && !is_replaced) {
     const auto events = network_.poller(loop).wait(true);
     lock();
-    // The events are the poller's, and a replacement's own overwrite them.
+    // The events are the poller's, and a reusage's own overwrite them.
     for (auto next = events.begin(); next != events.end() && !mover.is_replaced; ++next) {
       const epoll_event event = *next;
       bulk_.handle_socket(event.data.u64, is_readable(event), is_writable(event));
@@ -72,7 +72,7 @@ void Movers::run(LoopIndex loop, Mover& mover) {
     is_replaced = mover.is_replaced;
     unlock();
   }
-  placement_.withdraw();
+  usage_.withdraw();
   if (is_replaced) --held_up_;
   leave_role();
 }
@@ -126,8 +126,6 @@ void Movers::unlocked(absl::FunctionRef<void()> work) {
   this_mover_->is_unlocked = true;
   unlock();
   work();
-  placement_.update();
-  placement_.give_way();
   lock();
   this_mover_->is_unlocked = false;
 }

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "landfall/job_stack.hpp"
-#include "net/cpu_placement.hpp"
 #include "net/network.hpp"
 #include "net/thread_reserve.hpp"
+#include "net/thread_usage.hpp"
 #include "os/elapsed_clock.hpp"
 #include "protocol/bulk/bulk.hpp"
 
@@ -20,7 +20,7 @@ class Movers final : public protocol::BulkHost {
   using EngineNotice = Function<void(protocol::BulkClient&)>;
 
   Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
-         CpuPlacement& placement, Function<void(EngineNotice)> tell_engine);
+         ThreadUsage& usage, Function<void(EngineNotice)> tell_engine);
   ~Movers() { stop(); }
 
   /// For the control loop, which must never wait for a mover that has lost its core. `dispatch`
@@ -58,7 +58,7 @@ class Movers final : public protocol::BulkHost {
   const std::vector<unsigned> cores_;
   const unsigned loops_;
   Function<void(EngineNotice)> tell_engine_;
-  CpuPlacement& placement_;
+  ThreadUsage& usage_;
   JobStack commands_;
   std::mutex mutex_;
   protocol::Bulk bulk_;

@@ -9,17 +9,26 @@ namespace landfall::net {
 /// value in the bytes of `memory`.
 bool touch_pages(std::span<const iovec> memory, protocol::Access access);
 
-/// The same for thousands of pages. If one resident mapping has them all, none needs a touch.
-bool check_many_pages(std::span<const iovec> memory, protocol::Access access);
-
 /// The same at a system call a page, which is how it is done where a sandbox refuses the fast way.
 bool touch_pages_singly(std::span<const iovec> memory, protocol::Access access);
 
-// These two also say no to a long list.
+/// A `GuardedCopy` that only the kernel makes, so a page may go bad at any moment. It takes the
+/// lock on the address space for reading. Where a sandbox refuses that, it is `touch_and_copy`.
+bool copy_in_kernel(std::span<const iovec> memory, std::span<std::byte> own,
+                    protocol::Access access);
 
-/// Whether all of `memory` is resident and readable, so that a plain copy neither waits nor
-/// crashes.
-bool is_ready_to_read(std::span<const iovec> memory);
+/// One that needs no such lock, but raises a signal if a page goes bad right after its check.
+bool touch_and_copy(std::span<const iovec> memory, std::span<std::byte> own,
+                    protocol::Access access);
+
+/// Whether the first `most_lines` of the process's map show `memory` inside one private mapping of
+/// no file, which allows the access. Only the program itself can spoil such memory.
+bool is_ordinary(const iovec& memory, protocol::Access access, std::size_t most_lines);
+
+// These two also say no to a long list. They trust `mincore`, which calls every page of another
+// user's file resident, so they may wait for a page fault after all.
+
+bool is_resident(std::span<const iovec> memory);
 
 /// Has the kernel copy into `memory`, if all of it is resident. False if it is not, if a page may
 /// not be written, or if a sandbox refuses the call.

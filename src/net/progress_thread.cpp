@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cfenv>
 #include <csignal>
 #include <cstdint>
 #include <cstdio>
@@ -20,10 +21,10 @@
 namespace landfall::net {
 namespace {
 
-/// The rank's cores. A progress thread hands them to those that it starts, since it may be confined
-/// to fewer at the time. It is a view, since a `thread_local` with a destructor takes the loader's
-/// lock, which a thread that joins from inside `dlopen` holds.
-thread_local std::span<const unsigned> this_threads_allocation;
+/// The cores that a progress thread began with. It is a view, since a `thread_local` with a
+/// destructor takes the loader's lock, which a thread that joins from inside `dlopen` holds.
+thread_local std::span<const unsigned> this_threads_first_cores;
+thread_local bool is_pinned = false;
 
 /// The kernel's sched_attr, which this glibc does not declare.
 struct SchedulingAttributes {
@@ -90,38 +91,38 @@ void take_role(protocol::LoopIndex loop, std::span<const unsigned> cores) {
   const bool is_mover = !is_health && loop != protocol::control_loop;
   // Records come before tiles, and tiles before tasks.
   ask_for_slice(is_mover ? 300'000 : 100'000);
-  // `join` has checked that it can be pinned.
-  os::confine_this_thread(cores.empty() ? this_threads_allocation
-                                        : cores.subspan(is_health ? 0 : loop % cores.size(), 1));
+  // `join` has checked that it can be pinned. Otherwise its cores are left to whoever changes them.
+  is_pinned = !cores.empty() && os::pin_this_thread(cores[is_health ? 0 : loop % cores.size()]);
   pthread_setname_np(pthread_self(), is_mover    ? "lf-mover"
                                      : is_health ? "lf-health"
                                                  : "lf-control");
 }
 
 void leave_role() {
-  os::confine_this_thread(this_threads_allocation);
+  if (std::exchange(is_pinned, false)) os::confine_this_thread(this_threads_first_cores);
   pthread_setname_np(pthread_self(), "lf-spare");
 }
 
-std::thread start_spare_thread(Function<void()> body) {
-  std::vector<unsigned> allocation =
-      this_threads_allocation.empty()
-          ? os::rank_cores()
-          : std::vector(this_threads_allocation.begin(), this_threads_allocation.end());
-  return std::thread([allocation = std::move(allocation), body = std::move(body)]() mutable {
+os::Thread start_spare_thread(Function<void()> body) {
+  // Only the program's own threads may be bound by OpenMP, and a spare one is never pinned.
+  std::vector<unsigned> cores =
+      this_threads_first_cores.empty() ? os::rank_cores() : std::vector<unsigned>();
+  return os::Thread([cores = std::move(cores), body = std::move(body)]() mutable {
     block_signals();
+    std::fesetenv(FE_DFL_ENV);  // The program may trap on its own arithmetic.
     abort_on_exception([&] {
-      // A copy, since a thread's first allocation maps memory, and later that may have to wait.
-      const std::vector own(allocation.begin(), allocation.end());
-      this_threads_allocation = own;
+      if (!cores.empty()) os::confine_this_thread(cores);
+      // A thread's first allocation maps memory, and later that may have to wait.
+      const std::vector<unsigned> first_cores = os::allowed_cores();
+      this_threads_first_cores = first_cores;
       leave_role();
       body();
     });
   });
 }
 
-std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
-                                  Function<void()> body) {
+os::Thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
+                                 Function<void()> body) {
   return start_spare_thread(
       [loop, cores = std::vector(cores.begin(), cores.end()), body = std::move(body)]() mutable {
         take_role(loop, cores);

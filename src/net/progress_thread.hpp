@@ -2,9 +2,9 @@
 
 #include <csignal>
 #include <span>
-#include <thread>
 
 #include "landfall/function.hpp"
+#include "os/thread.hpp"
 #include "protocol/base/host.hpp"
 
 namespace landfall::net {
@@ -27,16 +27,16 @@ void abort_on_exception(const auto& work) noexcept {
 /// Makes the calling thread as deaf to signals as a progress thread. Returns its earlier mask.
 sigset_t block_signals();
 
-/// Starts a thread that is deaf to signals and may use all of the rank's cores. An exception from
-/// `body` aborts the process.
-std::thread start_spare_thread(Function<void()> body);
+/// Starts a thread that is deaf to signals, traps on no arithmetic, and may use all of the rank's
+/// cores. An exception from `body` aborts the process.
+os::Thread start_spare_thread(Function<void()> body);
 /// Makes a spare thread the one for this loop: named, pinned if there are `cores`, and quick to win
 /// a busy core.
 void take_role(protocol::LoopIndex loop, std::span<const unsigned> cores);
 void leave_role();
 
 /// Starts a spare thread that takes its role at once.
-std::thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
-                                  Function<void()> body);
+os::Thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
+                                 Function<void()> body);
 
 }  // namespace landfall::net

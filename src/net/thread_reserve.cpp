@@ -43,7 +43,7 @@ void ThreadReserve::add_thread(std::unique_lock<std::mutex>& lock) {
   Threads added(1);
   lock.unlock();
   absl::Cleanup relock = [&lock] { lock.lock(); };
-  std::thread thread = start_([this, self = added.begin()] { serve(self); });
+  os::Thread thread = start_([this, self = added.begin()] { serve(self); });
   std::move(relock).Invoke();
   added.front() = std::move(thread);
   threads_.splice(threads_.end(), added);
@@ -74,7 +74,7 @@ void ThreadReserve::serve(Threads::iterator self) {
     if (idle_ >= spares) break;
     ++idle_;
   }
-  std::thread earlier = std::exchange(last_ended_, std::move(*self));
+  os::Thread earlier = std::exchange(last_ended_, std::move(*self));
   threads_.erase(self);
   changed_.notify_all();
   lock.unlock();

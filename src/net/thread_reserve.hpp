@@ -5,9 +5,9 @@
 #include <functional>
 #include <list>
 #include <mutex>
-#include <thread>
 
 #include "landfall/function.hpp"
+#include "os/thread.hpp"
 
 namespace landfall::net {
 
@@ -18,7 +18,7 @@ namespace landfall::net {
 /// first replacement is ready, and later ones are started by a thread that nobody waits for.
 class ThreadReserve {
  public:
-  using Start = std::function<std::thread(Function<void()> body)>;
+  using Start = std::function<os::Thread(Function<void()> body)>;
 
   /// Has threads for `lasting` works, and the spares. Throws what `start` throws.
   ThreadReserve(std::size_t lasting, Start start);
@@ -30,7 +30,7 @@ class ThreadReserve {
   void join();
 
  private:
-  using Threads = std::list<std::thread>;
+  using Threads = std::list<os::Thread>;
 
   void add_thread(std::unique_lock<std::mutex>& lock);
   void serve(Threads::iterator self);
@@ -40,7 +40,7 @@ class ThreadReserve {
   std::condition_variable changed_;
   std::deque<Function<void()>> waiting_;
   Threads threads_;
-  std::thread last_ended_;  ///< Joined by the next to end.
+  os::Thread last_ended_;  ///< Joined by the next to end.
   std::size_t idle_ = 0;
   bool is_stopping_ = false;
 };

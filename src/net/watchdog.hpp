@@ -1,9 +1,9 @@
 #pragma once
 
 #include <atomic>
-#include <thread>
 #include <vector>
 
+#include "os/thread.hpp"
 #include "protocol/base/config.hpp"
 #include "protocol/base/shared_state.hpp"
 
@@ -35,7 +35,7 @@ class Watchdog {
   std::atomic<bool> has_stand_in_{false};
   std::atomic<bool> is_stopping_{false};
   /// Started with the node, since starting one takes a lock that the page fault may be holding.
-  std::thread thread_;
+  os::Thread thread_;
 };
 
 }  // namespace landfall::net

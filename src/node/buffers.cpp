@@ -5,13 +5,24 @@
 namespace landfall::detail {
 namespace {
 
+using protocol::Access;
 using protocol::Operation;
 using protocol::Runs;
 
+/// The kernel is slow over short pieces, so for many of them it pays to look up what they lie in.
+bool needs_no_guard(const Runs& runs, std::size_t pieces, Access access) {
+  constexpr std::size_t fewest_pieces = 2048;
+  constexpr std::size_t pieces_for_a_line = 32;  // They take about as long.
+  return pieces >= fewest_pieces &&
+         net::is_ordinary(runs.extent(), access, pieces / pieces_for_a_line);
+}
+
 /// A long list that is not valid is kept plain too, for the post to refuse.
-void keep(Operation& operation, auto pieces) {
+void keep(Operation& operation, auto pieces, Access access) {
+  operation.guarded_copy = &net::copy_in_kernel;
   if (pieces.size() >= Runs::fewest_pieces) {
     if (auto runs = std::make_unique<Runs>(pieces); runs->is_valid()) {
+      if (needs_no_guard(*runs, pieces.size(), access)) operation.guarded_copy = nullptr;
       operation.capacity = runs->bytes();
       operation.runs = std::move(runs);
       return;
@@ -24,23 +35,33 @@ void keep(Operation& operation, auto pieces) {
   }
 }
 
+/// False if the buffer is bad.
+bool move_to_storage(Operation& send) {
+  auto storage = std::make_unique_for_overwrite<std::byte[]>(send.size);
+  if (!protocol::copy_from(send, {storage.get(), send.size})) return false;
+  send.storage = std::move(storage);
+  send.pieces = {{send.storage.get(), send.size}};
+  send.guarded_copy = nullptr;
+  return true;
+}
+
 }  // namespace
 
-void set_buffer(Operation& send, std::span<const ConstBuffer> pieces, std::uint64_t eager_bytes) {
-  keep(send, pieces);
+void set_buffer(Operation& send, std::span<const ConstBuffer> pieces) {
+  keep(send, pieces, Access::read);
   send.size = send.capacity;
-  if (!send.runs || !send.runs->reserve_packing(send.size)) return;
-  // A tile's bad page is left for the movers to report.
-  if (send.size > eager_bytes &&
-      !net::check_many_pages(send.runs->sample_pages(send.size), protocol::Access::read))
-    return;
-  send.storage = std::make_unique_for_overwrite<std::byte[]>(send.size);
-  send.runs->pack({send.storage.get(), send.size}, 0);
-  send.pieces.emplace_back(send.storage.get(), send.size);
+  // A bad page is left for the movers to report.
+  if (send.runs && send.runs->reserve_packing(send.size)) move_to_storage(send);
 }
 
 void set_buffer(Operation& receive, std::span<const MutableBuffer> pieces) {
-  keep(receive, pieces);
+  keep(receive, pieces, Access::write);
+}
+
+void set_copy(Operation& send, ConstBuffer record) {
+  set_buffer(send, std::span<const ConstBuffer>(&record, 1));
+  if (record.bytes().data() != nullptr && !move_to_storage(send))
+    send.failure = protocol::bad_buffer(send, protocol::BadBuffer::senders);
 }
 
 }  // namespace landfall::detail

@@ -7,10 +7,10 @@
 
 namespace landfall::detail {
 
-/// Makes `pieces` the buffer. Many short ones are packed at once, and checked first if they come to
-/// more than `eager_bytes`.
-void set_buffer(protocol::Operation& send, std::span<const ConstBuffer> pieces,
-                std::uint64_t eager_bytes);
+/// Makes `pieces` the buffer. Many short ones are packed at once.
+void set_buffer(protocol::Operation& send, std::span<const ConstBuffer> pieces);
 void set_buffer(protocol::Operation& receive, std::span<const MutableBuffer> pieces);
+/// Makes a copy of `record` the buffer. If it cannot be read, the send gets its `failure`.
+void set_copy(protocol::Operation& send, ConstBuffer record);
 
 }  // namespace landfall::detail

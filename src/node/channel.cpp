@@ -62,7 +62,7 @@ OperationId send(const Channel& channel, Rank destination, Tag tag,
   Draft send = core.allocate(Kind::send, callback);
   if (send == nullptr) return OperationId::none;
   address(*send, channel.id(), destination, tag, options);
-  set_buffer(*send, pieces, core.eager_bytes);
+  set_buffer(*send, pieces);
   return post(core, std::move(send), extras);
 }
 
@@ -138,12 +138,7 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
   detail::Draft send(Operation::allocate(Kind::send));
   if (send == nullptr) return ErrorCode::no_room;
   address(*send, id_, destination, tag, options);
-  if (bytes.data() != nullptr) {
-    send->storage = std::make_unique_for_overwrite<std::byte[]>(bytes.size());
-    std::ranges::copy(bytes, send->storage.get());
-  }
-  const ConstBuffer copy(send->storage.get(), bytes.size());
-  detail::set_buffer(*send, std::span(&copy, 1), alive->eager_bytes);
+  detail::set_copy(*send, record);
   send->callback = std::move(callback);
   send->account = core_->copy_budget;
   send->on_completion = [](Operation& done) {

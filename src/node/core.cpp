@@ -20,7 +20,7 @@ using protocol::Operation;
 std::uint32_t default_max_sockets(std::uint32_t fewest, unsigned progress_threads) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  // Each loop's poller has three, and CpuPlacement one for each thread and one for the cores.
+  // Each loop's poller has three, and ThreadUsage one for each thread. One more is for /proc.
   const rlim_t others = 3 + 4 * (progress_threads + 1) + net::HealthLoop::reserved_descriptors;
   if (limit.rlim_cur < others + fewest) {
     throw Exception(ErrorCode::join_failed,
@@ -118,7 +118,6 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
     : rank(membership.rank),
       size(static_cast<Rank>(membership.roster.size())),
       generation(membership.roster[rank].generation),
-      eager_bytes(options.eager_bytes),
       users_queue(queue),
       queue(queue.shared_state()),
       copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, *this->queue)),
@@ -170,9 +169,9 @@ Draft Core::allocate(Operation::Kind kind, Callback& callback) {
 }
 
 bool Core::validate(Draft& operation) {
-  std::string fault = fault_in(*operation, size);
-  if (fault.empty()) return true;
-  operation->failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
+  if (std::string fault = fault_in(*operation, size); !fault.empty())
+    operation->failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
+  if (!operation->failure) return true;
   loop.post(*operation.release(), [](Operation& refused) {
     refused.engine->ledger().open(refused);
     refused.engine->ledger().complete(refused);

@@ -3,7 +3,6 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
-#include <thread>
 
 #include "bootstrap/join.hpp"
 #include "landfall/ordered_queue.hpp"
@@ -11,6 +10,7 @@
 #include "node/buffers.hpp"
 #include "node/copy_budget.hpp"
 #include "node/handler_gate.hpp"
+#include "os/thread.hpp"
 
 namespace landfall::detail {
 
@@ -45,7 +45,6 @@ class Core : public std::enable_shared_from_this<Core> {
   const Rank rank;
   const Rank size;
   const std::uint32_t generation;
-  const std::uint32_t eager_bytes;
   ReadyQueue& users_queue;
   const std::shared_ptr<ReadyQueue> queue;
   const std::shared_ptr<CopyBudget> copy_budget;
@@ -56,7 +55,7 @@ class Core : public std::enable_shared_from_this<Core> {
   net::ControlLoop loop;
 
  private:
-  std::thread thread_;
+  os::Thread thread_;
   std::once_flag joined_;
   std::atomic<bool> closing_ = false;
   protocol::Operation close_request_;

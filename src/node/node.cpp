@@ -68,9 +68,8 @@ void Node::inspect(Function<void(Snapshot)> callback) const {
   core_->command(
       [callback = std::move(callback), in_turn = core_->inspections](Engine& engine) mutable {
         Job* const job =
-            Job::from([callback = std::move(callback), snapshot = engine.snapshot()]() mutable {
-              callback(std::move(snapshot));
-            });
+            Job::from([callback = std::move(callback),
+                       snapshot = engine.snapshot_for_post()]() mutable { callback(*snapshot); });
         engine.ledger().add_job([in_turn, job] { in_turn->push(Batch(job)); });
       });
 }

@@ -2,9 +2,11 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <array>
-#include <future>
 #include <set>
+
+#include "os/thread.hpp"
 
 // Null in a program without OpenMP.
 extern "C" {
@@ -46,13 +48,17 @@ std::vector<unsigned> rank_cores() {
 }
 
 bool confine_thread(pid_t thread, std::span<const unsigned> cores) {
+  // A mask that has been set stays a limit when the process's cpuset grows.
+  if (std::ranges::equal(cores, allowed_cores(thread))) return true;
   Mask mask{};
   for (const unsigned core : cores) CPU_SET_S(core, sizeof mask, mask.data());
   return sched_setaffinity(thread, sizeof mask, mask.data()) == 0;
 }
 
 bool can_pin_to(unsigned core) {
-  return std::async(std::launch::async, pin_this_thread, core).get();
+  bool is_pinned = false;
+  Thread([&] { is_pinned = pin_this_thread(core); }).join();
+  return is_pinned;
 }
 
 }  // namespace landfall::os

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <map>
 
 #include "os/descriptor.hpp"
 
@@ -28,11 +27,5 @@ class ThreadTimer {
   Descriptor file_;
   ThreadTimes last_;
 };
-
-std::chrono::nanoseconds process_cpu_time();
-
-/// The time that each core has spent in any process's own code, in steps of 10 ms. Empty without
-/// /proc.
-std::map<unsigned, std::chrono::milliseconds> user_time_by_core();
 
 }  // namespace landfall::os

@@ -76,9 +76,7 @@ Json totals(const Snapshot& snapshot) {
 
 Json describe(const ProgressUsage& usage) {
   constexpr std::chrono::milliseconds unit(1);
-  return {{"cpu_ms", usage.running / unit},
-          {"wait_ms", usage.waiting / unit},
-          {"borrowed_ms", usage.borrowed / unit}};
+  return {{"cpu_ms", usage.running / unit}, {"wait_ms", usage.waiting / unit}};
 }
 
 }  // namespace

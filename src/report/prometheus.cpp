@@ -131,8 +131,6 @@ std::string to_prometheus(const Snapshot& snapshot) {
                     "CPU time of the control thread and the movers.");
   page.node_seconds("progress_wait_seconds_total", snapshot.progress.waiting,
                     "Time that they waited for a core.");
-  page.node_seconds("borrowed_core_seconds_total", snapshot.progress.borrowed,
-                    "Time that a worker slept to leave them its core.");
   page.states();
   page.for_peers(
       "peer_connected", "gauge", [](Peer peer) { return peer.connected ? 1 : 0; },

@@ -8,11 +8,11 @@
 #include <chrono>
 #include <condition_variable>
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "landfall/job_stack.hpp"
 #include "os/affinity.hpp"
+#include "os/thread.hpp"
 #include "scheduling/idle_slot.hpp"
 #include "scheduling/worker_slot.hpp"
 #include "scheduling/worker_thread.hpp"
@@ -45,8 +45,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
   void finish() {
-    const bool is_worker =
-        std::ranges::count(threads_, std::this_thread::get_id(), &std::thread::get_id) > 0;
+    const bool is_worker = std::ranges::any_of(threads_, &os::Thread::is_this_thread);
     {
       const std::lock_guard lock(mutex_);
       stopping_ = true;
@@ -54,10 +53,10 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     }
     wake_all();
     if (!is_worker) {
-      std::ranges::for_each(threads_, &std::thread::join);
+      std::ranges::for_each(threads_, &os::Thread::join);
     } else {
       wait_for_other_workers();
-      std::ranges::for_each(threads_, &std::thread::detach);
+      std::ranges::for_each(threads_, &os::Thread::detach);
     }
   }
 
@@ -66,9 +65,8 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     wake_one();
   }
 
-  /// A pool that is ending has no worker to spare.
   [[nodiscard]] unsigned worker_count() const noexcept override {
-    return stopping_ ? 0 : static_cast<unsigned>(threads_.size());
+    return static_cast<unsigned>(slots_.size());
   }
 
   void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait) {
@@ -168,7 +166,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   std::size_t running_at_end_ = 0;  ///< 1 if one of its own jobs destroys the pool.
   std::size_t ended_workers_ = 0;
   std::condition_variable worker_ended_;
-  std::vector<std::thread> threads_;
+  std::vector<os::Thread> threads_;
 };
 
 ThreadPool::ThreadPool(unsigned workers, WorkerClass worker_class)

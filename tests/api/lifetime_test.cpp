@@ -1,6 +1,9 @@
 // A callback may destroy the last handle to its node while the call that caused it is still
 // running.
 
+#include <latch>
+
+#include "tests/support/nodes.hpp"
 #include "tests/support/transfer.hpp"
 
 namespace landfall::test {
@@ -73,6 +76,28 @@ TEST_F(LastHandle, DiesInsideAnAcceptWithABadBuffer) {
 TEST_F(LastHandle, DiesInsideASecondAccept) {
   offer_->reject();
   offer_->accept({}, destroy_handles());
+}
+
+TEST(EventHandler, ThatDestroysTheNodeWaitsForTheOthers) {
+  Nodes nodes(3, {}, 3);
+  std::latch both_inside(2);
+  const Inbox<Rank> returned;
+  const Inbox<bool> destroying;
+  nodes[0].on_peer_event([&, returned, destroying](const PeerEvent& event) {
+    both_inside.arrive_and_wait();
+    if (event.peer == 1) {
+      destroying(true);
+      nodes.destroy(0);
+    } else {
+      destroying.next();
+      std::ignore = returned.stays_empty(std::chrono::seconds(1));
+    }
+    returned(event.peer);
+  });
+  nodes[1].close();
+  nodes[2].close();
+  EXPECT_EQ(returned.next(), 2U);
+  EXPECT_EQ(returned.next(), 1U);
 }
 
 }  // namespace

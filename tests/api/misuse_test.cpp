@@ -152,17 +152,18 @@ TEST(CallbackDeathTest, OneThatThrowsEndsTheProcess) {
   EXPECT_DEATH(throw_from_a_callback(), "from a callback");
 }
 
-void receive_into_constant_memory() {
+void fault_on_the_control_thread() {
   std::signal(SIGSEGV, [](int) { std::_Exit(42); });
-  ThreadPool pool(1, WorkerClass::normal);
-  const Node node = Node::join({}, pool);
-  node.receive(0, tag, {const_cast<char*>("constant"), 8}, {});
-  send(node, 0, tag, pattern(8)).wait();
+  struct : ReadyQueue {
+    void push(Batch /*batch*/) noexcept override { *const_cast<volatile char*>("constant") = 0; }
+  } faulty;
+  const Node node = Node::join({}, faulty);
+  drain(node);
 }
 
-TEST(BufferDeathTest, AFaultOnAProgressThreadReachesTheProgramsHandler) {
+TEST(FaultDeathTest, AFaultOnAProgressThreadReachesTheProgramsHandler) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
-  EXPECT_EXIT(receive_into_constant_memory(), testing::ExitedWithCode(42), "");
+  EXPECT_EXIT(fault_on_the_control_thread(), testing::ExitedWithCode(42), "");
 }
 
 /// Gives threads such large stacks that the address space has room for just two.

@@ -207,5 +207,30 @@ TEST_P(Offers, HoldUpNoCancelledReceive) {
   EXPECT_TRUE(accept(std::move(open), size_).holds(size_));
 }
 
+/// A search of the matched receives for each cancel would stop the receiver until it was lost.
+TEST(OpenOffer, WithADeepQueueOfLostCancelsBehindItLosesNobody) {
+  constexpr std::size_t depth = 150'000;
+  Nodes nodes(2);
+  const Inbox<Offer> offers;
+  nodes[0].on_offer({}, offers);
+  nodes[1].send(0, tag, {}, {});
+  Offer open = offers.next();
+  for (std::size_t i = 0; i < depth; ++i) nodes[0].receive(1, tag, {}, {});
+  inspect(nodes[0]);
+  std::vector<OperationId> ids(depth);
+  for (OperationId& id : ids) id = nodes[1].send(0, tag, {}, {});
+  const Transfer last = send(nodes[1], 0, tag, {});
+  Offer last_offer = offers.next();
+  const std::chrono::nanoseconds before = inspect(nodes[0]).progress.running;
+  for (const OperationId id : ids) nodes[1].cancel(id);
+  const Transfer after = send(nodes[1], 0, tag, {});
+  offers.next().accept({}, {});
+  EXPECT_LT(inspect(nodes[0]).progress.running - before, 10 * before) << "as against matching them";
+  open.accept({}, {});
+  last_offer.accept({}, {});
+  EXPECT_THAT(drain(nodes[1]), Succeeded());
+  EXPECT_THAT(after.wait(), Succeeded());
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -247,5 +247,30 @@ TEST(Suspension, OfAWholeJobFailsNothingAndKeepsItsEarlyArrivals) {
   }
 }
 
+TEST(Deadline, HoldsBehindAFloodOfInspectCalls) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    if (node.rank() == 1) job.linger("ready");
+    const auto received = receive(node, 1, never_sent, 0);
+    for (Tag each = 0; each < 100; ++each) node.receive(1, each, {}, {}, {.label = "a halo"});
+    job.mark("ready");
+    job.await("fault");
+    std::this_thread::sleep_for(7s);
+    std::array<std::jthread, 4> callers;
+    for (std::jthread& caller : callers) {
+      caller = std::jthread([&node] {
+        for (int call = 0; call < 250'000; ++call) node.inspect([](Snapshot) {});
+      });
+    }
+    if (job.fails_in_time(received)) job.mark("in time");
+    job.linger("checked");  // Closing would wait for the flood.
+  });
+  job.await("ready", 2);
+  job.stop(1);
+  job.await("checked");
+  EXPECT_EQ(job.count("in time"), 1U);
+  job.kill(0);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <fstream>
 #include <latch>
 #include <thread>
 
@@ -238,6 +239,36 @@ TEST(IdleWait, PoolsLoseNoWakeUpAsTheLeadPasses) {
     const std::jthread other(play, 1);
     play(0);
     EXPECT_LT(Clock::now() - start, 30s);
+  }
+}
+
+TEST(IdleWait, AWorkerThatIsStoppedInItsSleepHoldsUpNoCallback) {
+  Nodes nodes(1, {}, 2);
+  nodes.pool(0).cooperate([&] { return nodes[0].make_idle_wait(); });
+  const Inbox<std::pair<pthread_t, pid_t>> workers;
+  std::latch both_here(2);
+  for (int i = 0; i < 2; ++i) {
+    nodes.pool(0).submit([&] {
+      both_here.arrive_and_wait();
+      workers({pthread_self(), gettid()});
+    });
+  }
+  std::signal(SIGUSR1, stay_stopped);
+  const auto is_asleep = [](const auto& worker) {
+    long call = -1;
+    std::ifstream("/proc/self/task/" + std::to_string(worker.second) + "/syscall") >> call;
+    return call == SYS_epoll_pwait;
+  };
+  const std::array both{workers.next(), workers.next()};
+  for (const auto& worker : both) {
+    // Were it stopped on its way there, it might hold the pool's lock.
+    ASSERT_TRUE(eventually([&] { return std::ranges::all_of(both, is_asleep); }));
+    pthread_kill(worker.first, SIGUSR1);
+    ASSERT_TRUE(eventually([] { return is_stopped.load(); }));
+    const Inbox<bool> ran;
+    nodes.pool(0).submit([ran] { ran(true); });
+    EXPECT_FALSE(ran.stays_empty(20s));
+    is_stopped = false;
   }
 }
 

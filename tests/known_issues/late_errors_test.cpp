@@ -45,28 +45,6 @@ TEST(LateError, NotUnderASmallCpuQuota) {
   job.kill(ranks_between(1, ranks));
 }
 
-TEST(LateError, NotBehindAFloodOfInspectCalls) {
-  Scenario job({.ranks = 2});
-  job.start([&](Node& node) {
-    if (node.rank() == 1) job.linger("ready");
-    const auto received = receive(node, 1, never_sent, 0);
-    for (Tag each = 0; each < 100; ++each) node.receive(1, each, {}, {}, {.label = "a halo"});
-    job.mark("ready");
-    job.await("fault");
-    std::this_thread::sleep_for(7s);
-    for (int call = 0; call < 300'000; ++call) node.inspect([](Snapshot) {});
-    {
-      const KnownIssue issue("over 10 s");
-      EXPECT_TRUE(ends_in_time(job, received));
-    }
-    job.linger("checked");
-  });
-  job.await("ready", 2);
-  job.stop(1);
-  job.await("checked");
-  job.kill(0);
-}
-
 /// The sender can still make calls, so it is heard, but it cannot be called for the tile.
 TEST(LateError, NotForATileFromAHostWhoseAddressHasChanged) {
   constexpr std::size_t size = 4 * mib;

@@ -32,7 +32,7 @@ Duration time_for(std::uint64_t bytes, double bits_per_second) {
 struct BulkStar::Pipe {
   Rank from = 0;
   Rank to = 0;
-  std::deque<std::byte> headers{};
+  std::deque<std::pair<std::uint64_t, std::byte>> headers{};  ///< Each byte, after its place.
   std::uint64_t written = 0;
   std::uint64_t sent = 0;
   std::uint64_t arrived = 0;
@@ -133,11 +133,13 @@ class BulkStar::End final : public Socket {
   Moved read(std::span<const iovec> into) override {
     const std::uint64_t start = in_.read;
     for (const iovec& part : into) {
-      const auto bytes = std::min<std::ptrdiff_t>(part.iov_len, in_.arrived - in_.read);
+      const auto bytes = std::min<std::uint64_t>(part.iov_len, in_.arrived - in_.read);
+      auto* const first = static_cast<std::byte*>(part.iov_base);
+      std::fill_n(first, bytes, std::byte{});
+      for (; !in_.headers.empty() && in_.headers.front().first < in_.read + bytes;
+           in_.headers.pop_front())
+        first[in_.headers.front().first - in_.read] = in_.headers.front().second;
       in_.read += bytes;
-      if (is_payload(part)) continue;
-      std::copy_n(in_.headers.begin(), bytes, static_cast<std::byte*>(part.iov_base));
-      in_.headers.erase(in_.headers.begin(), in_.headers.begin() + bytes);
     }
     return {.bytes = in_.read - start,
             .error = in_.read == start && in_.is_closed ? ECONNRESET : 0};
@@ -147,9 +149,10 @@ class BulkStar::End final : public Socket {
     const std::uint64_t start = out_.written;
     for (const iovec& part : from) {
       const std::uint64_t bytes = std::min<std::uint64_t>(part.iov_len, room());
-      out_.written += bytes;
       const auto* const first = static_cast<const std::byte*>(part.iov_base);
-      if (!is_payload(part)) out_.headers.insert(out_.headers.end(), first, first + bytes);
+      for (std::uint64_t i = 0; i < bytes && !is_payload(part); ++i)
+        out_.headers.emplace_back(out_.written + i, first[i]);
+      out_.written += bytes;
     }
     star_.transmit(out_);
     return {.bytes = out_.written - start};

@@ -104,7 +104,7 @@ TEST(Withdrawn, ArrivalsMatchNothingWhileTheyWaitToBeDropped) {
   Matcher matcher(peers, 0);
   const Key key{.peer = 1};
   for (std::uint64_t sequence = 0; sequence < 2; ++sequence) {
-    matcher.add(std::make_unique<Arrival>(Arrival{.envelope = {key}, .sequence = sequence}));
+    matcher.add(std::make_unique<Arrival>(Arrival{.envelope = {.key = key, .sequence = sequence}}));
   }
   SourceBucket& bucket = *matcher.find(key);
   bucket.withdrawn_from = 1;

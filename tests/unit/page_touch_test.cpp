@@ -54,5 +54,22 @@ TEST_P(PageTouch, ChangesNothingOutsideWhatItMayWrite) {
 
 INSTANTIATE_TEST_SUITE_P(, PageTouch, testing::Values(&touch_pages, &touch_pages_singly));
 
+TEST(GuardedCopy, MovesEveryPieceOrSaysThatOneIsBad) {
+  for (const protocol::GuardedCopy copy : {&copy_in_kernel, &touch_and_copy}) {
+    std::array theirs{std::byte{1}, std::byte{2}, std::byte{3}};
+    std::array<std::byte, 2> own{};
+    const std::array<iovec, 2> ends{{{&theirs[2], 1}, {theirs.data(), 1}}};
+    EXPECT_TRUE(copy(ends, own, Access::read));
+    EXPECT_EQ(own, (std::array{std::byte{3}, std::byte{1}}));
+    own = {std::byte{7}, std::byte{8}};
+    EXPECT_TRUE(copy(ends, own, Access::write));
+    EXPECT_EQ(theirs, (std::array{std::byte{8}, std::byte{2}, std::byte{7}}));
+
+    const std::array<iovec, 2> half_constant{{ends[0], {const_cast<char*>("constant"), 1}}};
+    EXPECT_TRUE(copy(half_constant, own, Access::read));
+    EXPECT_FALSE(copy(half_constant, own, Access::write));
+  }
+}
+
 }  // namespace
 }  // namespace landfall::net

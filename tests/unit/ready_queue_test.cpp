@@ -184,22 +184,6 @@ TEST(ThreadPoolDeathTest, ThrowsIfOnlySomeWorkersCanStart) {
   EXPECT_EXIT(start_too_many(), testing::ExitedWithCode(0), "");
 }
 
-TEST(Batch, RunsAJobThatSleepsAfterTheOthers) {
-  struct Sleeper final : Job {
-    void run() noexcept override { *order += 's'; }
-    [[nodiscard]] bool sleeps() const noexcept override { return true; }
-    std::string* order = nullptr;
-  };
-  std::string order;
-  Sleeper sleeper;
-  sleeper.order = &order;
-  Batch batch(Job::from([&] { order += 'a'; }));
-  batch.push(&sleeper);
-  batch.push(Job::from([&] { order += 'b'; }));
-  batch.run_all();
-  EXPECT_EQ(order, "abs");
-}
-
 TEST(ThreadPool, SaysHowManyWorkersItHasUnlessTheyAreTakenInTurn) {
   ThreadPool pool(3);
   EXPECT_EQ(pool.worker_count(), 3);

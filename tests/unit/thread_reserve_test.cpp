@@ -28,7 +28,7 @@ class ThreadReserveTest : public testing::Test {
   std::latch address_space_{1};
   ThreadReserve reserve_{1, [this](Function<void()> body) {
                            before_start_();
-                           return std::thread(std::move(body));
+                           return os::Thread(std::move(body));
                          }};
 };
 
@@ -65,7 +65,7 @@ TEST(ThreadReserve, EndsTheThreadsThatItHasIfItCannotGetAll) {
   std::atomic<int> ended = 0;
   const auto start = [&](Function<void()> body) {
     if (++started == 3) throw std::runtime_error("no thread");
-    return std::thread([&ended, body = std::move(body)]() mutable {
+    return os::Thread([&ended, body = std::move(body)]() mutable {
       body();
       ++ended;
     });

@@ -113,7 +113,7 @@ class EngineHost {
   virtual void tell_bulk(Function<void(Bulk&)> command) = 0;
   /// Likewise on the health loop. Unless it `is_urgent`, it may wait for that loop's next tick.
   virtual void tell_health(Function<void(Health&)> command, bool is_urgent) = 0;
-  /// Whether all of `memory` is resident and may be read. Any thread may ask.
+  /// Whether all of `memory` seems resident. Any thread may ask.
   virtual bool is_ready_to_read(std::span<const iovec> memory) = 0;
   /// False if any of `memory` is not resident, or may not be written. Some may have been, even so.
   virtual bool copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) = 0;

@@ -3,6 +3,34 @@
 #include <fmt/format.h>
 
 namespace landfall::protocol {
+namespace {
+
+/// A packed copy of a long list is Landfall's own.
+bool needs_guard(const Operation& operation) {
+  return operation.guarded_copy != nullptr && (!operation.runs || operation.is_in_runs());
+}
+
+bool copy_guarded(const Operation& operation, std::span<std::byte> own, std::uint64_t offset,
+                  Access access) {
+  std::array<iovec, 256> slices;
+  std::size_t count = 0;
+  std::size_t bytes = 0;
+  bool is_good = true;
+  const auto flush = [&] {
+    is_good = is_good && operation.guarded_copy({slices.data(), count}, own.first(bytes), access);
+    own = own.subspan(bytes);
+    count = bytes = 0;
+  };
+  for_each_slice(operation, offset, own.size(), [&](auto slice) {
+    slices[count++] = {slice.data(), slice.size()};
+    bytes += slice.size();
+    if (count == slices.size()) flush();
+  });
+  if (bytes > 0) flush();
+  return is_good;
+}
+
+}  // namespace
 
 CauseRef too_large(std::uint64_t message_bytes, std::uint64_t buffer_bytes) {
   return make_cause(
@@ -27,19 +55,31 @@ CauseRef bad_buffer(const Operation& operation, BadBuffer whose) {
 
 // GCC 12 compiles std::ranges::copy between spans to a loop over single bytes.
 
-void copy_from(const Operation& send, std::span<std::byte> to, std::uint64_t offset) {
-  if (send.is_in_runs()) return send.runs->pack(to, offset);
+bool copy_from(const Operation& send, std::span<std::byte> to, std::uint64_t offset) {
+  if (needs_guard(send)) return copy_guarded(send, to, offset, Access::read);
+  if (send.is_in_runs()) {
+    send.runs->pack(to, offset);
+    return true;
+  }
   std::byte* next = to.data();
   for_each_slice(send, offset, to.size(),
                  [&](auto slice) { next = std::copy_n(slice.data(), slice.size(), next); });
+  return true;
 }
 
-void copy_into(const Operation& receive, std::span<const std::byte> from, std::uint64_t offset) {
-  if (receive.is_in_runs()) return receive.runs->unpack(from, offset);
+bool copy_into(const Operation& receive, std::span<const std::byte> from, std::uint64_t offset) {
+  if (needs_guard(receive))
+    return copy_guarded(receive, {const_cast<std::byte*>(from.data()), from.size()}, offset,
+                        Access::write);
+  if (receive.is_in_runs()) {
+    receive.runs->unpack(from, offset);
+    return true;
+  }
   for_each_slice(receive, offset, from.size(), [&](auto slice) {
     std::copy_n(from.data(), slice.size(), slice.data());
     from = from.subspan(slice.size());
   });
+  return true;
 }
 
 Slices slices_of(const Operation& operation, std::uint64_t offset, std::uint64_t length) {

@@ -41,6 +41,13 @@ CauseRef too_large(std::uint64_t message_bytes, std::uint64_t buffer_bytes);
 /// Whose buffer a transfer found to be unusable memory.
 enum class BadBuffer : std::uint8_t { none, senders, receivers };
 
+enum class Access : std::uint8_t { read, write };
+
+/// Copies between an application's `memory` and Landfall's `own`, which are of one size. False if
+/// `memory` does not allow that access, where a plain copy would raise a signal.
+using GuardedCopy = bool (*)(std::span<const iovec> memory, std::span<std::byte> own,
+                             Access access);
+
 /// One posted operation, from the post to its callback. The same object rides the queue to the
 /// control loop, sits in the protocol's lists, and rides the ready queue back.
 struct Operation final : Job {
@@ -96,6 +103,7 @@ struct Operation final : Job {
   /// The application's buffer, if its list was long. Any `pieces` are then a packed copy in
   /// `storage`.
   std::unique_ptr<Runs> runs;
+  GuardedCopy guarded_copy = nullptr;  ///< Null if the buffer cannot go bad.
   Action action = nullptr;
   Action on_completion = &call_back;
   Engine* engine = nullptr;
@@ -106,15 +114,16 @@ struct Operation final : Job {
   bool patient = false;                    ///< Its confirmation may wait for a ride.
   bool with_movers = false;                ///< Bulk may be touching the buffer.
   bool in_copy = false;                    ///< A copier may be, or a displaced control thread.
-  BadBuffer bad_buffer = BadBuffer::none;  ///< Bulk sets it just before it releases a receive.
+  BadBuffer bad_buffer = BadBuffer::none;  ///< Set by whoever has the buffer.
   bool owes_confirm = false;
   bool cancel_won = false;   ///< This send is the next that a cancellation fails.
   bool eager = false;        ///< The message travels with its payload, and is not pulled.
   bool unannounced = false;  ///< Made for a standing receive, so the application did not post it.
   std::uint32_t head_bytes = 0;  ///< Of a send, that were promised with its announcement.
   std::uint64_t order = 0;       ///< Its place among all that were posted.
-  std::uint64_t sequence =
-      0;  ///< A written send's place in its stream, or a receive's in its queue.
+  /// Its message's place in the stream, once that is written or matched. Before that, a receive's
+  /// in its queue.
+  std::uint64_t sequence = 0;
   std::uint64_t cancels_through = 0;  ///< The `order` of the last post before its cancellation.
   std::uint64_t message_id = 0;       ///< The sender's id for the message that this receive took.
   std::uint64_t early_charge = 0;
@@ -160,9 +169,11 @@ void for_each_slice(const Operation& operation, std::uint64_t offset, std::uint6
   }
 }
 
-/// Plain copies to and from the buffer's bytes from `offset` on.
-void copy_from(const Operation& send, std::span<std::byte> to, std::uint64_t offset = 0);
-void copy_into(const Operation& receive, std::span<const std::byte> from, std::uint64_t offset = 0);
+/// Copies from or to the buffer's bytes from `offset` on. False if it is bad.
+[[nodiscard]] bool copy_from(const Operation& send, std::span<std::byte> to,
+                             std::uint64_t offset = 0);
+[[nodiscard]] bool copy_into(const Operation& receive, std::span<const std::byte> from,
+                             std::uint64_t offset = 0);
 
 using Slices = absl::InlinedVector<iovec, 4>;
 Slices slices_of(const Operation& operation, std::uint64_t offset, std::uint64_t length);

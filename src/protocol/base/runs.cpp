@@ -14,7 +14,6 @@ constexpr std::uint64_t most_bytes_in_a_short_piece = 2048;
 /// Packing it takes a posting thread a millisecond or two.
 constexpr std::uint64_t most_bytes_in_a_packed_message = 4 << 20;
 constexpr std::uint64_t most_packed_bytes = 8 << 20;
-constexpr std::uintptr_t least_page_bytes = 4096;
 
 std::atomic<std::uint64_t> packed_bytes{0};
 
@@ -80,16 +79,15 @@ void Runs::for_each_run(std::uint64_t offset, std::uint64_t length,
   }
 }
 
-std::vector<iovec> Runs::sample_pages(std::uint64_t bytes) const {
-  std::vector<iovec> samples;
-  for_each_run(0, bytes, [&](const Run& run) {
-    const std::uintptr_t distance = std::max<std::uintptr_t>(std::min(run.stride, -run.stride), 1);
-    const std::size_t step = std::max<std::size_t>(least_page_bytes / distance, 1);
-    for (std::size_t i = 0; i < run.count - 1; i += step)
-      samples.push_back({run.piece(i), run.length});
-    samples.push_back({run.piece(run.count - 1), run.length});
-  });
-  return samples;
+iovec Runs::extent() const {
+  std::byte* start = runs_.front().piece(0);
+  std::byte* end = start;
+  for (const Run& run : runs_) {
+    start = std::min({start, run.piece(0), run.piece(run.count - 1)}, std::less());
+    end = std::max({end, run.piece(0) + run.length, run.piece(run.count - 1) + run.length},
+                   std::less());
+  }
+  return {start, static_cast<std::size_t>(end - start)};
 }
 
 void Runs::pack(std::span<std::byte> to, std::uint64_t offset) const {

@@ -48,8 +48,8 @@ class Runs {
   bool reserve_packing(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] std::span<std::byte> first_piece() const;
-  /// Some of the first `bytes`, that between them lie in every page which those do.
-  [[nodiscard]] std::vector<iovec> sample_pages(std::uint64_t bytes) const;
+  /// From the lowest address of any piece to the highest.
+  [[nodiscard]] iovec extent() const;
 
   /// Both copy to or from the buffer's bytes from `offset` on.
   void pack(std::span<std::byte> to, std::uint64_t offset) const;

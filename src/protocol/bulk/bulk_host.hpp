@@ -3,10 +3,9 @@
 #include <absl/functional/function_ref.h>
 
 #include "protocol/base/host.hpp"
+#include "protocol/base/operation.hpp"
 
 namespace landfall::protocol {
-
-enum class Access : std::uint8_t { read, write };
 
 /// What Bulk needs from the threads that run it.
 class BulkHost {

@@ -3,7 +3,6 @@
 #include "protocol/bulk/puller.hpp"
 
 #include <algorithm>
-#include <array>
 #include <cassert>
 #include <cerrno>
 
@@ -13,24 +12,6 @@ namespace {
 using Payload = Chunk::Payload;
 
 Key key_of(const Operation& receive) { return {reinterpret_cast<std::uintptr_t>(&receive)}; }
-
-/// Reads what has come, and checksums it while it is in cache.
-Moved read_run(Socket& socket, const ChunkRun& run) {
-  std::array<std::byte, filler_bytes> discarded;
-  const Moved moved = socket.read(run.unmoved_memory(std::span(discarded)));
-  std::uint64_t left = moved.bytes;
-  for (Chunk* chunk : run.chunks()) {
-    const auto payload_moved = [chunk] {
-      return std::max<std::uint64_t>(chunk->moved_bytes, sizeof(wire::Frame)) - sizeof(wire::Frame);
-    };
-    const std::uint64_t before = payload_moved();
-    const std::uint64_t taken = std::min(left, chunk->bytes_to_move());
-    chunk->moved_bytes += taken;
-    left -= taken;
-    chunk->add_to_checksum(before, payload_moved() - before);
-  }
-  return moved;
-}
 
 /// Whether the sender sent the message's bytes, and this end kept them.
 bool has_delivered(const Chunk& chunk) {
@@ -178,7 +159,7 @@ void Puller::read_chunks(PullStream& stream) {
   if (!pages_.check(stream, run, [this](Transfer& pull) { settle(static_cast<Pull&>(pull)); }))
     return;
   const Moved moved = move_unlocked(host_, stream, run.chunks().size(),
-                                    [&] { return read_run(stream.connection->socket(), run); });
+                                    [&] { return run.read(stream.connection->socket()); });
   if (moved.error == EFAULT) trusts_pages_ = false;
   if (stream.doomed || is_local_error(moved.error)) return close(stream);
   if (moved.error != 0) {

@@ -1,6 +1,7 @@
 #include "protocol/bulk/stream.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cassert>
 #include <cerrno>
 
@@ -8,10 +9,15 @@
 
 namespace landfall::protocol {
 
-void Chunk::add_to_checksum(std::uint64_t from, std::uint64_t length) {
-  if (payload != Payload::buffer) return;
-  for_each_slice(*transfer->operation, offset + from, length,
-                 [this](auto slice) { checksum = wire::checksum(slice, checksum); });
+bool Chunk::take_checksum() {
+  if (payload != Payload::buffer) return true;
+  std::array<std::byte, 128 << 10> space;
+  for (std::uint64_t done = 0; done < size; done += space.size()) {
+    const auto part = std::span(space).first(std::min<std::uint64_t>(size - done, space.size()));
+    if (!copy_from(*transfer->operation, part, offset + done)) return false;
+    checksum = wire::checksum(part, checksum);
+  }
+  return true;
 }
 
 bool Stream::carries(const Transfer& transfer) const {
@@ -48,6 +54,35 @@ ChunkRun::ChunkRun(std::deque<Chunk>& chunks, std::size_t first, std::size_t las
     if (bytes > wire::max_chunk_bytes && !chunks_.empty()) break;
     chunks_.push_back(&chunks[i]);
   }
+}
+
+Moved ChunkRun::read(Socket& socket) const {
+  std::array<std::byte, sizeof(wire::Frame) + wire::max_chunk_bytes> space;
+  std::uint64_t wanted = 0;
+  for (const Chunk* chunk : chunks_) wanted += chunk->bytes_to_move();
+  const iovec into{space.data(), std::min<std::uint64_t>(wanted, space.size())};
+  const Moved moved = socket.read({&into, 1});
+
+  auto left = std::span(space).first(moved.bytes);
+  for (Chunk* chunk : chunks_) {
+    const auto take = [&](std::uint64_t most) {
+      const auto taken = left.first(std::min<std::uint64_t>(left.size(), most));
+      left = left.subspan(taken.size());
+      chunk->moved_bytes += taken.size();
+      return taken;
+    };
+    if (chunk->moved_bytes < sizeof(wire::Frame)) {
+      const auto missing = wire::writable_bytes_of(chunk->header).subspan(chunk->moved_bytes);
+      std::ranges::copy(take(missing.size()), missing.begin());
+    }
+    if (left.empty()) break;
+    const std::uint64_t offset = chunk->offset + chunk->moved_bytes - sizeof(wire::Frame);
+    const auto payload = take(chunk->bytes_to_move());
+    if (chunk->payload != Chunk::Payload::buffer) continue;
+    chunk->checksum = wire::checksum(payload, chunk->checksum);
+    if (!copy_into(*chunk->transfer->operation, payload, offset)) return {.error = EFAULT};
+  }
+  return moved;
 }
 
 absl::InlinedVector<iovec, 64> ChunkRun::unmoved_memory(std::span<const std::byte> filler) const {

@@ -57,8 +57,8 @@ struct Chunk {
   std::uint32_t checksum = 0;
 
   [[nodiscard]] std::uint64_t bytes_to_move() const { return sizeof header + size - moved_bytes; }
-  /// Continues `checksum` over these bytes of the payload.
-  void add_to_checksum(std::uint64_t from, std::uint64_t length);
+  /// Sets `checksum` from the send's buffer. False if that has gone bad.
+  [[nodiscard]] bool take_checksum();
 };
 
 struct PageCheck;
@@ -97,6 +97,9 @@ class ChunkRun {
   /// `filler` is repeated as often as needed.
   [[nodiscard]] absl::InlinedVector<iovec, 64> unmoved_memory(
       std::span<const std::byte> filler) const;
+  /// Reads what has come, checksums it, and only then copies it to the receives' buffers. So the
+  /// checksum does not depend on those, which may overlap or go bad. The latter gives EFAULT.
+  [[nodiscard]] Moved read(Socket& socket) const;
 
  private:
   absl::InlinedVector<Chunk*, 16> chunks_;

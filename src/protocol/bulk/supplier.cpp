@@ -27,7 +27,7 @@ struct Report {
 Moved write_run(Connection& connection, const ChunkRun& run, const Report& report) {
   for (Chunk* chunk : run.chunks()) {
     if (chunk->header.type == wire::FrameType::chunk) continue;
-    chunk->add_to_checksum(0, chunk->size);
+    if (!chunk->take_checksum()) return {.error = EFAULT};
     chunk->header = {.type = wire::FrameType::chunk,
                      .code = chunk->header.code,
                      .patient = report.flows,

@@ -7,12 +7,18 @@ namespace landfall::protocol {
 
 using Kind = Operation::Kind;
 
+bool Copies::add_copy(const Operation& send, const wire::Frame& header, std::uint64_t offset,
+                      wire::FrameWriter& writer) {
+  wire::FrameWriter extended = writer;
+  bool is_good = false;
+  extended.add_filled(header, [&](auto payload) { is_good = copy_from(send, payload, offset); });
+  if (is_good) writer = extended;
+  return is_good;
+}
+
 bool Copies::try_to_land(Operation& receive, std::uint64_t offset,
                          std::span<const std::byte> bytes) {
-  if (receive.storage) {
-    copy_into(receive, bytes, offset);
-    return true;
-  }
+  if (receive.storage) return copy_into(receive, bytes, offset);
   const Slices memory = slices_of(receive, offset, bytes.size());
   return try_in_place(receive, [&] { return host_.copy_if_ready(memory, bytes); });
 }
@@ -30,15 +36,19 @@ void Copies::run(Operation& operation,
                  absl::FunctionRef<bool(std::span<const iovec>)> is_writable) {
   if (Head* const head = operation.head.get()) {
     const std::span bytes(head->held.get() + head->landed, head->arrived - head->landed);
-    if (!is_writable(slices_of(operation, head->landed, bytes.size()))) return;
-    return copy_into(operation, bytes, std::exchange(head->landed, head->arrived));
+    if (is_writable(slices_of(operation, head->landed, bytes.size())) &&
+        copy_into(operation, bytes, head->landed))
+      head->landed = head->arrived;
+    return;
   }
   const std::span stored(operation.storage.get(), operation.size);
-  if (operation.kind == Kind::send) return copy_from(operation, stored);
-  if (operation.eager || !operation.runs) return copy_into(operation, stored);
-  if (is_writable(operation.runs->sample_pages(operation.size)))
-    return operation.runs->unpack(stored, 0);
-  operation.bad_buffer = BadBuffer::receivers;
+  if (operation.kind == Kind::send) {
+    if (!copy_from(operation, stored)) operation.bad_buffer = BadBuffer::senders;
+    return;
+  }
+  // From here on, a packed receive's buffer is the application's list again.
+  if (operation.runs) operation.pieces.clear();
+  fill(operation, stored);
 }
 
 void Copies::begin(Peer& peer, Operation& operation) {
@@ -57,7 +67,10 @@ void Copies::end(Peer& peer, Operation& operation) {
   --peer.transfers;
   if (operation.kind == Kind::receive) return operation.storage.reset();
   --peer.out.copying;
-  if (operation.storage) operation.pieces = {{operation.storage.get(), operation.size}};
+  if (operation.bad_buffer != BadBuffer::none) operation.storage.reset();
+  if (!operation.storage) return;
+  operation.pieces = {{operation.storage.get(), operation.size}};
+  operation.guarded_copy = nullptr;
 }
 
 }  // namespace landfall::protocol

@@ -13,24 +13,31 @@ class Copies {
  public:
   Copies(EngineHost& host, CopyWatch& watch) : host_(host), watch_(watch) {}
 
-  /// Adds the record to `writer`. False if a copier has it, and it must be written after its
-  /// release.
+  /// Adds the record to `writer`. False if its buffer is bad, or if a copier has it and it must be
+  /// written after its release.
   bool gather(Peer& peer, Operation& send, const wire::Frame& header, wire::FrameWriter& writer) {
-    const auto fill = [&send](auto payload) { copy_from(send, payload); };
+    const auto add = [&] {
+      if (!add_copy(send, header, 0, writer)) send.bad_buffer = BadBuffer::senders;
+    };
     if (send.storage || send.size == 0) {
-      writer.add_filled(header, fill);
+      add();
     } else if (watch_.is_calm()) {
-      watch_.copy(send, [&] { writer.add_filled(header, fill); });
+      watch_.copy(send, add);
     } else {
       copy_aside(peer, send, {});
     }
-    return !send.in_copy;
+    return !send.in_copy && send.bad_buffer == BadBuffer::none;
   }
+
+  /// Adds a frame whose payload is the send's bytes from `offset` on. False, with nothing added, if
+  /// they are bad. Any thread may call it.
+  static bool add_copy(const Operation& send, const wire::Frame& header, std::uint64_t offset,
+                       wire::FrameWriter& writer);
 
   /// `payload` may be the receive's own `storage`. False if a copier has it.
   bool scatter(Peer& peer, Operation& receive, std::span<const std::byte> payload) {
     if (watch_.is_calm()) {
-      watch_.copy(receive, [&] { copy_into(receive, payload); });
+      watch_.copy(receive, [&] { fill(receive, payload); });
       receive.storage.reset();
     } else {
       copy_aside(peer, receive, payload);
@@ -62,6 +69,9 @@ class Copies {
                   absl::FunctionRef<bool(std::span<const iovec>)> is_writable);
 
  private:
+  static void fill(Operation& receive, std::span<const std::byte> payload) {
+    if (!copy_into(receive, payload)) receive.bad_buffer = BadBuffer::receivers;
+  }
   void copy_aside(Peer& peer, Operation& operation, std::span<const std::byte> payload);
 
   EngineHost& host_;

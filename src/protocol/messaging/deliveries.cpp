@@ -33,6 +33,7 @@ void Deliveries::match(Operation& receive, const Envelope& envelope) {
   receive.sources = envelope.key.peer;
   receive.size = envelope.size;
   receive.message_id = envelope.id;
+  receive.sequence = envelope.sequence;
   receive.eager = envelope.eager;
   receive.patient = envelope.patient;
   receive.owes_confirm = true;
@@ -52,7 +53,7 @@ void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_paylo
   } else {
     return engine_.inbox().fetches().begin(receive);
   }
-  decide(receive);
+  handle_filled(receive);
 }
 
 void Deliveries::fill_after_post(Operation& receive, std::unique_ptr<std::byte[]> eager_payload) {
@@ -73,6 +74,7 @@ void Deliveries::replace(Operation& offer, Operation& receive) {
   SourceBucket& bucket = *offer.bucket;
   receive.bucket = &bucket;
   match(receive, {bucket.key, offer.message_id, offer.size, offer.priority, offer.eager});
+  receive.sequence = offer.sequence;
   receive.by_tag.unlink();
   bucket.matched.insert(bucket.matched.iterator_to(offer), receive);
   auto payload = std::move(offer.storage);

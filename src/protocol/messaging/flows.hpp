@@ -135,6 +135,7 @@ struct Envelope {
   bool patient = false;
   bool is_pushed = false;        ///< A head follows it.
   std::uint32_t head_bytes = 0;  ///< Of that head, unless it is dropped.
+  std::uint64_t sequence = 0;    ///< Its place in its session's stream.
 };
 
 struct TagBucket;
@@ -144,7 +145,6 @@ struct Arrival {
   Envelope envelope;
   std::unique_ptr<std::byte[]> payload{};
   std::unique_ptr<Head> head{};
-  std::uint64_t sequence = 0;     ///< Its place in its session's stream.
   std::uint64_t posts_ahead = 0;  ///< How many posts the application had made when it came.
   std::uint64_t order = 0;        ///< Its place among all arrivals.
   SourceBucket* bucket = nullptr;

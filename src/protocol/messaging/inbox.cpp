@@ -96,7 +96,8 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
                     .size = frame.size,
                     .priority = frame.priority,
                     .eager = frame.type == FrameType::eager,
-                    .patient = frame.patient != 0};
+                    .patient = frame.patient != 0,
+                    .sequence = peer.stream.received - 1};
   switch (frame.type) {
     case FrameType::eager:
       return handle_message(peer, envelope, payload);
@@ -146,7 +147,6 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
         std::make_unique<Arrival>(Arrival{.envelope = envelope,
                                           .payload = copy_of(payload),
                                           .head = open_head(peer, envelope, true),
-                                          .sequence = peer.stream.received - 1,
                                           .posts_ahead = engine_.messaging().posts_seen()}));
     peer.in.early_pushes += envelope.is_pushed;
   } else {
@@ -180,19 +180,16 @@ void Inbox::handle_cancel(Peer& peer, const wire::Frame& frame) {
   const std::uint64_t sequence = frame.size;
   SourceBucket* const bucket = matcher_.find(key);
   if (bucket == nullptr) return;
-  const auto has_taken_it = [&](const Operation& receive) {
-    return receive.message_id == frame.id;
-  };
-  if (!peer.leave_sent &&
-      std::any_of(bucket->matched.rbegin(), bucket->matched.rend(), has_taken_it)) {
+  // A tag's messages match in order.
+  if (!peer.leave_sent && !bucket->matched.empty() && sequence <= bucket->matched.back().sequence) {
     // Its confirmation may be far off, as behind an open offer.
     return engine_.links().send(peer, {.type = FrameType::confirm,
                                        .code = ErrorCode::cancelled,
                                        .id = frame.id,
                                        .extra = cancel_has_lost});
   }
-  if (bucket->early.empty() || sequence < bucket->early.front().sequence ||
-      sequence > bucket->early.back().sequence || sequence >= bucket->withdrawn_from) {
+  if (bucket->early.empty() || sequence < bucket->early.front().envelope.sequence ||
+      sequence > bucket->early.back().envelope.sequence || sequence >= bucket->withdrawn_from) {
     return;
   }
   bucket->withdrawn_from = sequence;

@@ -198,7 +198,7 @@ std::unique_ptr<Arrival> Matcher::remove(Arrival& arrival) {
   arrival.by_tag.unlink();
   arrival.by_peer.unlink();
   SourceBucket& bucket = *arrival.bucket;
-  if (bucket.early.empty() || bucket.early.back().sequence < bucket.withdrawn_from) {
+  if (bucket.early.empty() || bucket.early.back().envelope.sequence < bucket.withdrawn_from) {
     bucket.withdrawn_from = SourceBucket::none;
   }
   if (arrival.tag->early.empty()) arrival.tag->by_key.unlink();
@@ -208,7 +208,7 @@ std::unique_ptr<Arrival> Matcher::remove(Arrival& arrival) {
 }
 
 bool Matcher::is_void(const Arrival& arrival) const {
-  return arrival.sequence >= arrival.bucket->withdrawn_from ||
+  return arrival.envelope.sequence >= arrival.bucket->withdrawn_from ||
          !peers_[arrival.envelope.key.peer].is_live();
 }
 

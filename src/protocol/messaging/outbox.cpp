@@ -86,9 +86,7 @@ bool Outbox::lay_out_express(Operation& send, ExpressLane::Room room, wire::Fram
         !engine_.host().is_ready_to_read(slices_of(send, 0, send.size))) {
       return false;
     }
-    writer.add_filled(header_of(send, FrameType::eager),
-                      [&send](auto payload) { copy_from(send, payload); });
-    return true;
+    return Copies::add_copy(send, header_of(send, FrameType::eager), 0, writer);
   }
   if (room.may_push != 0) send.head_bytes = pusher_.reserve(engine_.peer(send.peer()), send);
   if (send.head_bytes == 0) return false;
@@ -196,13 +194,14 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
 }
 
 bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& writer) {
-  send.eager = !send.with_movers && send.size <= engine_.config().eager_bytes &&
-               peer.out.allowance.allows(send.size) &&
+  // A record whose buffer is bad is announced, and then fails at both ends as a tile does.
+  send.eager = !send.with_movers && send.bad_buffer == BadBuffer::none &&
+               send.size <= engine_.config().eager_bytes && peer.out.allowance.allows(send.size) &&
                (!peer.out.pulls_large || send.size <= most_eager_bytes_on_a_slow_link);
-  if (send.eager) {
-    if (!engine_.copies().gather(peer, send, header_of(send, FrameType::eager), writer))
-      return false;
-  } else {
+  if (send.eager)
+    send.eager = engine_.copies().gather(peer, send, header_of(send, FrameType::eager), writer);
+  if (send.in_copy) return false;
+  if (!send.eager) {
     // Whatever made this a second attempt would meet a head again.
     const bool may_push = !send.with_movers && peer.out.may_push();
     send.head_bytes = may_push ? pusher_.reserve(peer, send) : 0;

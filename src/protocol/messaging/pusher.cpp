@@ -41,15 +41,17 @@ bool Pusher::lay_out(const Operation& send, std::uint32_t offset, std::uint32_t 
                      wire::FrameWriter& writer) const {
   const Slices memory = slices_of(send, offset, end - offset);
   if (!send.storage && !engine_.host().is_ready_to_read(memory)) return false;
+  wire::FrameWriter extended = writer;
   for (; offset < end; offset += frame_bytes()) {
     const std::uint32_t size = std::min(frame_bytes(), end - offset);
-    writer.add_filled({.type = wire::FrameType::push,
-                       .tag = offset,
-                       .id = send.id,
-                       .size = size,
-                       .extra = offset + size == send.head_bytes},
-                      [&](auto payload) { copy_from(send, payload, offset); });
+    const wire::Frame header{.type = wire::FrameType::push,
+                             .tag = offset,
+                             .id = send.id,
+                             .size = size,
+                             .extra = offset + size == send.head_bytes};
+    if (!Copies::add_copy(send, header, offset, extended)) return false;
   }
+  writer = extended;
   return true;
 }
 

@@ -1,0 +1,18 @@
+# Borrowing a core kept schedulers from ending, and slowed lockstep programs
+
+**Found.** By model-made stress tests with a scheduler that waits for an empty queue, and with
+OpenMP and oneTBB in lockstep.
+
+**Cause.** While tiles flowed, a job that slept was always queued or running. A scheduler cannot
+tell it from work, and the node cannot tell whether the program needs that worker.
+
+**Fix.** The mechanism is removed. `Job::sleeps` and `ProgressUsage::borrowed` remain, always false
+and zero, so that programs which the manual told to use them still compile. The tests of the loan
+and of its policy went with it.
+
+**Test.** `SerialBusyWorkers.GetNoJobThatSleepsAndNoPushFromAConfinedThread` failed on the released
+library.
+
+**Cost.** With a busy worker on every core, records under tiles wait for the kernel's tick again.
+[The design's own entry](../borrowing-a-core.md) measured 2.5 to 2.8 ms at p99 without a loan,
+against 0.15 to 0.19 with one.

@@ -1,0 +1,84 @@
+#include "net/thread_usage.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace landfall::net {
+
+using namespace std::chrono_literals;
+using protocol::Duration;
+using protocol::Time;
+
+void ThreadUsage::enrol(protocol::LoopIndex loop) {
+  Member member{gettid()};
+  member.timer.lap();  // A thread of the reserve may have served before.
+  const std::lock_guard lock(mutex_);
+  members_[loop] = std::move(member);
+  enrolled_.notify_all();
+}
+
+void ThreadUsage::await_members() {
+  std::unique_lock lock(mutex_);
+  enrolled_.wait(lock, [this] {
+    return is_stopped_ || std::ranges::all_of(members_, &std::optional<Member>::has_value);
+  });
+}
+
+void ThreadUsage::withdraw() {
+  const std::lock_guard lock(mutex_);
+  for (std::optional<Member>& member : members_) {
+    if (member && member->id == gettid()) member.reset();
+  }
+}
+
+void ThreadUsage::stop() {
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+  for (std::optional<Member>& member : members_) member.reset();
+  enrolled_.notify_all();
+}
+
+void ThreadUsage::update() {
+  constexpr Duration interval = 2ms;
+  const Time now = Clock::now();
+  if (now - sampled_at_ < interval) return;
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return;
+  sampled_at_ = now;
+  take_sample();
+  warn_of_long_waits(now);
+}
+
+void ThreadUsage::take_sample() {
+  Duration running{};
+  Duration longest_ready{};
+  for (std::optional<Member>& member : members_) {
+    if (!member) continue;
+    const os::ThreadTimes lap = member->timer.lap();
+    running += lap.running;
+    waiting_ += lap.waiting;
+    longest_ready = std::max(longest_ready, lap.running + lap.waiting);
+  }
+  running_ += running;
+  // Waiting for each other does not count.
+  stalled_for_ += std::max(longest_ready - running, Duration::zero());
+}
+
+void ThreadUsage::warn_of_long_waits(Time now) {
+  constexpr Duration period = 10s;
+  constexpr Duration between_warnings = 10min;
+  if (now < watched_since_) stalled_for_ = {};
+  if (now - watched_since_ < period) return;
+  const Duration span = now - std::exchange(watched_since_, now);
+  const auto percent = 100 * std::exchange(stalled_for_, {}) / span;
+  if (percent < 25) return;
+  watched_since_ += between_warnings;
+  warn_(fmt::format(
+      "the progress threads waited for a core during {}% of the last {} s, which delays messages. "
+      "Start one worker fewer than the rank has cores, and name the free core in "
+      "LANDFALL_PROGRESS_CORES",
+      percent, span / 1s));
+}
+
+}  // namespace landfall::net

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "landfall/snapshot.hpp"
+#include "os/cpu_time.hpp"
+#include "protocol/base/host.hpp"
+
+namespace landfall::net {
+
+/// Measures how long the control thread and the movers run, and how long they wait for a core.
+class ThreadUsage {
+ public:
+  /// `warn` is called when the threads lack a core for long.
+  ThreadUsage(unsigned loops, Function<void(std::string)> warn)
+      : members_(loops), warn_(std::move(warn)) {}
+
+  /// From now on, the calling thread is the one that serves this loop.
+  void enrol(protocol::LoopIndex loop);
+  /// Returns once each loop has its thread, and so once they have opened their descriptors.
+  void await_members();
+  /// For a thread that ends before `stop`.
+  void withdraw();
+  /// Call it after each of the engine's turns. It is cheap, and never waits.
+  void update();
+  void stop();
+
+  [[nodiscard]] ProgressUsage totals() const { return {.running = running_, .waiting = waiting_}; }
+
+ private:
+  struct Member {
+    pid_t id;
+    os::ThreadTimer timer{};
+  };
+
+  void take_sample();
+  void warn_of_long_waits(protocol::Time now);
+
+  std::mutex mutex_;
+  std::condition_variable enrolled_;
+  std::vector<std::optional<Member>> members_;  ///< By loop.
+  bool is_stopped_ = false;
+
+  // The engine's own.
+  protocol::Time sampled_at_{};
+  protocol::Duration running_{};
+  protocol::Duration waiting_{};
+  Function<void(std::string)> warn_;
+  protocol::Time watched_since_ = Clock::now();
+  protocol::Duration stalled_for_{};  ///< Since then.
+};
+
+}  // namespace landfall::net

@@ -1,0 +1,144 @@
+// Memory that cannot be used fails its own transfer at both ends, at any size and at any moment.
+
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <thread>
+
+#include "os/descriptor.hpp"
+#include "tests/api/routes.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::AnyOf;
+
+/// A mapping of a file that can be truncated.
+class MappedFile {
+ public:
+  explicit MappedFile(std::size_t size, int sharing = MAP_SHARED) {
+    resize(size);
+    bytes = {static_cast<std::byte*>(
+                 mmap(nullptr, size, PROT_READ | PROT_WRITE, sharing, file.get(), 0)),
+             size};
+  }
+  MappedFile(const MappedFile&) = delete;
+  MappedFile& operator=(const MappedFile&) = delete;
+  ~MappedFile() { munmap(bytes.data(), bytes.size()); }
+
+  void resize(std::size_t size) const { EXPECT_EQ(ftruncate(file.get(), size), 0); }
+
+  os::Descriptor file{memfd_create("block", MFD_CLOEXEC)};
+  std::span<std::byte> bytes;
+};
+
+template <typename Buffer>
+std::vector<Buffer> cut_up(std::span<std::byte> bytes, std::size_t piece_bytes) {
+  std::vector<Buffer> pieces;
+  for (; !bytes.empty(); bytes = bytes.subspan(std::min(piece_bytes, bytes.size())))
+    pieces.emplace_back(bytes.first(std::min(piece_bytes, bytes.size())));
+  return pieces;
+}
+
+/// The parameter says whether the memory is the sender's.
+class BadMemory : public testing::TestWithParam<bool> {
+ protected:
+  /// Moves one message between `bytes` and ordinary memory, and returns how both ends fared.
+  ErrorCode move(std::span<std::byte> bytes, std::size_t piece_bytes = SIZE_MAX) {
+    const Completions done;
+    GetParam() ? nodes_[0].send_gather(1, tag, cut_up<ConstBuffer>(bytes, piece_bytes), done)
+               : nodes_[0].receive_scatter(1, tag, cut_up<MutableBuffer>(bytes, piece_bytes), done);
+    const Transfer other = GetParam() ? receive(nodes_[1], 0, tag, bytes.size())
+                                      : send(nodes_[1], 0, tag, Bytes(bytes.size()));
+    EXPECT_EQ(done.next().error.code, other.wait().error.code);
+    return other.wait().error.code;
+  }
+
+  void truncate_in_flight(std::size_t size) {
+    const MappedFile mapped(size);
+    std::atomic<int> truncations = 0;
+    const std::jthread truncating([&] {
+      for (; truncations < 300; ++truncations) {
+        std::this_thread::sleep_for(5ms);
+        mapped.resize(0);
+        std::this_thread::sleep_for(1ms);
+        mapped.resize(size);
+      }
+    });
+    while (truncations < 300)
+      ASSERT_THAT(move(mapped.bytes), AnyOf(ErrorCode::ok, ErrorCode::invalid_argument));
+    EXPECT_EQ(move(mapped.bytes), ErrorCode::ok);
+  }
+
+  Nodes nodes_{2};
+};
+
+INSTANTIATE_TEST_SUITE_P(, BadMemory, testing::Bool(),
+                         [](const auto& info) { return info.param ? "sent" : "received"; });
+
+TEST_P(BadMemory, PastTheEndOfItsFileFailsARecord) {
+  for (const std::size_t size : {std::size_t{1}, 4 * kib, 64 * kib}) {
+    const MappedFile mapped(size);
+    mapped.resize(0);
+    EXPECT_EQ(move(mapped.bytes), ErrorCode::invalid_argument);
+    mapped.resize(size);
+    EXPECT_EQ(move(mapped.bytes), ErrorCode::ok);
+  }
+}
+
+TEST_P(BadMemory, ThatIsProtectedFailsARecord) {
+  const MappedFile mapped(4 * kib);
+  ASSERT_EQ(mprotect(mapped.bytes.data(), 4 * kib, GetParam() ? PROT_NONE : PROT_READ), 0);
+  EXPECT_EQ(move(mapped.bytes), ErrorCode::invalid_argument);
+}
+
+/// `mincore` calls every page of a file resident if the caller may not write to that file.
+TEST_P(BadMemory, InAnotherUsersFileFailsAListOfShortPieces) {
+  for (const std::size_t size : {32 * kib, 4 * mib}) {
+    const MappedFile mapped(size, MAP_PRIVATE);
+    mapped.resize(size / 2);
+    const bool is_root =
+        geteuid() == 0 && fchmod(mapped.file.get(), 0644) == 0 && seteuid(65'534) == 0;
+    prctl(PR_SET_DUMPABLE, 1);
+    EXPECT_EQ(move(mapped.bytes, 16), ErrorCode::invalid_argument);
+    ASSERT_TRUE(!is_root || seteuid(0) == 0);
+  }
+}
+
+TEST_P(BadMemory, ThatIsTruncatedInFlightFailsAtMostThatRecord) { truncate_in_flight(64 * kib); }
+TEST_P(BadMemory, ThatIsTruncatedInFlightFailsAtMostThatTile) { truncate_in_flight(16 * mib); }
+
+TEST(BadRecord, OfASendCopyFailsThroughItsCallback) {
+  Nodes nodes(1);
+  const MappedFile mapped(4 * kib);
+  mapped.resize(0);
+  const Completions done;
+  EXPECT_EQ(nodes[0].send_copy(0, tag, mapped.bytes, done), ErrorCode::ok);
+  EXPECT_THAT(done.next(), UndeliveredWith(ErrorCode::invalid_argument));
+}
+
+TEST(ScatterList, MayNameOnePieceManyTimes) {
+  constexpr std::size_t rows = 2048;
+  constexpr std::size_t padding_bytes = 64;
+  constexpr std::size_t stride = 4 * kib + padding_bytes;
+  Nodes nodes(2);
+  Bytes tile(rows * 4 * kib);
+  Bytes padding(padding_bytes);
+  std::vector<MutableBuffer> pieces;
+  for (const MutableBuffer row : cut_up<MutableBuffer>(tile, 4 * kib))
+    pieces.insert(pieces.end(), {row, padding});
+  const Completions done;
+  nodes[0].receive_scatter(1, tag, pieces, done);
+  const Transfer sent = send(nodes[1], 0, tag, pattern(rows * stride));
+  ASSERT_THAT(done.next(), Succeeded());
+  for (std::size_t row = 0; row < rows; ++row)
+    ASSERT_EQ(std::memcmp(&tile[row * 4 * kib], &sent.buffer()[row * stride], 4 * kib), 0);
+  EXPECT_EQ(inspect(nodes[0]).peers.at(1).counters.corrupt_frames, 0U);
+}
+
+}  // namespace
+}  // namespace landfall::test

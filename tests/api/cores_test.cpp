@@ -1,0 +1,172 @@
+// Beside busy workers, a node takes none of them and leaves every thread's cores as they are set.
+
+#include <cstdio>
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+#include "os/affinity.hpp"
+#include "tests/api/routes.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// Its workers compute without end. Callbacks have a thread of their own.
+class BusyQueue final : public ReadyQueue {
+ public:
+  explicit BusyQueue(unsigned workers) : workers_(workers) {
+    for (unsigned worker = 0; worker < workers; ++worker) compute();
+  }
+  ~BusyQueue() override { is_ending_ = true; }
+
+  void push(Batch batch) noexcept override {
+    if (os::allowed_cores() != os::allowed_cores(getpid())) ++confined_pushes;
+    while (Job* const job = batch.pop()) {
+      if (job->sleeps()) ++sleeping_jobs;
+      callbacks_.push(Batch(job));
+    }
+  }
+  [[nodiscard]] unsigned worker_count() const noexcept override { return workers_.worker_count(); }
+
+  std::atomic<unsigned> sleeping_jobs{0};
+  /// A thread that the queue started in one of these would inherit too few cores.
+  std::atomic<unsigned> confined_pushes{0};
+
+ private:
+  void compute() {
+    workers_.submit([this] {
+      for (const auto end = Clock::now() + 500us; Clock::now() < end;) {
+      }
+      if (!is_ending_) compute();
+    });
+  }
+
+  std::atomic<bool> is_ending_{false};
+  ThreadPool callbacks_;
+  ThreadPool workers_;
+};
+
+/// A job of one rank, which sends itself tiles.
+class TileStream {
+ public:
+  explicit TileStream(ReadyQueue& queue, const Options& options = {})
+      : node_(Node::join(options, queue)), sender_([this](const std::stop_token& stop) {
+          const Bytes tile = pattern(16 * mib);
+          Bytes buffer(tile.size());
+          for (const Completions done; !stop.stop_requested(); ++tiles_) {
+            node_.receive(0, tag, buffer, done);
+            node_.send(0, tag, tile, done);
+            const std::array ends{done.next(), done.next()};
+            if (ends[0].error.code == ErrorCode::closed) return;
+            if (ends[1].error.code == ErrorCode::closed) return;
+            EXPECT_THAT(ends, testing::Each(Succeeded()));
+          }
+        }) {}
+
+  ProgressUsage usage() { return inspect(node_).progress; }
+  bool flows() {
+    return eventually([this, before = tiles_.load()] { return tiles_ > before + 1; });
+  }
+
+ private:
+  Node node_;
+  std::atomic<unsigned> tiles_{0};
+  std::jthread sender_;
+};
+
+std::vector<std::vector<unsigned>> cores_of_threads_named(const std::string& wanted) {
+  std::vector<std::vector<unsigned>> found;
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(task.path() / "comm") >> name;
+    if (name == wanted) found.push_back(os::allowed_cores(std::stoi(task.path().filename())));
+  }
+  return found;
+}
+
+void set_cores_of_every_thread(std::span<const unsigned> cores) {
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task"))
+    os::confine_thread(std::stoi(task.path().filename()), cores);
+}
+
+/// These fill their cores, so they run alone.
+class SerialBusyWorkers : public testing::Test {
+ protected:
+  void SetUp() override {
+    if (all_cores_.size() < 2) GTEST_SKIP() << "there is only one core";
+    cores_.resize(std::min<std::size_t>(cores_.size(), 4));
+    os::confine_this_thread(cores_);
+  }
+  void TearDown() override { os::confine_this_thread(all_cores_); }
+
+  const std::vector<unsigned> all_cores_ = os::allowed_cores();
+  std::vector<unsigned> cores_ = all_cores_;
+};
+
+TEST_F(SerialBusyWorkers, GetNoJobThatSleepsAndNoPushFromAConfinedThread) {
+  for (const std::size_t workers : {cores_.size(), cores_.size() - 1}) {
+    BusyQueue queue(workers);
+    TileStream stream(queue);
+    EXPECT_TRUE(eventually([&] { return stream.usage().running > 1s; }));
+    EXPECT_EQ(queue.sleeping_jobs, 0U);
+    EXPECT_EQ(queue.confined_pushes, 0U);
+  }
+}
+
+TEST_F(SerialBusyWorkers, KeepTheProgressThreadsOnTheCoresThatTheProcessIsGiven) {
+  BusyQueue queue(cores_.size() - 1);
+  TileStream stream(queue);
+  ASSERT_TRUE(stream.flows());
+  cores_.pop_back();
+  set_cores_of_every_thread(cores_);
+  for (const auto end = Clock::now() + 1s; Clock::now() < end; std::this_thread::sleep_for(10ms)) {
+    for (const char* const name : {"lf-control", "lf-mover", "lf-health", "lf-spare"})
+      ASSERT_THAT(cores_of_threads_named(name), testing::Each(cores_)) << name;
+  }
+}
+
+TEST_F(SerialBusyWorkers, LeavePinnedThreadsWhereTheyAre) {
+  Options options;
+  options.progress_cores = {cores_.back()};
+  BusyQueue queue(cores_.size());
+  TileStream stream(queue, options);
+  EXPECT_TRUE(eventually([&] { return stream.usage().waiting > 200ms; }));
+  EXPECT_THAT(cores_of_threads_named("lf-mover"), testing::Each(options.progress_cores));
+}
+
+/// The flush holds the C library's list of files until the pipe is read.
+TEST_F(SerialBusyWorkers, AndAFlushThatWaitsHoldUpNoTile) {
+  BusyQueue queue(cores_.size() - 1);
+  TileStream stream(queue);
+  std::array<int, 2> ends{};
+  ASSERT_EQ(pipe(ends.data()), 0);
+  FILE* const log = fdopen(ends[1], "w");
+  std::vector<char> space(4 * mib);
+  std::vector<char> text(mib);
+  setvbuf(log, space.data(), _IOFBF, space.size());
+  std::fputc('x', log);
+  std::fwrite(text.data(), 1, text.size() - 1, log);
+  std::jthread flusher([] { std::fflush(nullptr); });
+  std::size_t taken = read(ends[0], text.data(), 1);
+  for (const auto end = Clock::now() + 1s; Clock::now() < end;) EXPECT_TRUE(stream.flows());
+  while (taken < text.size()) taken += read(ends[0], text.data(), text.size());
+  flusher.join();
+  std::fclose(log);
+  close(ends[0]);
+}
+
+TEST_F(SerialBusyWorkers, ALastingWaitForACoreIsLoggedWithItsRemedy) {
+  const Inbox<std::string> log;
+  Options options;
+  options.progress_cores = {cores_.back()};
+  options.log_sink = [log](LogLevel, std::string_view line) { log(std::string(line)); };
+  os::pin_this_thread(cores_.back());
+  BusyQueue crowd(3);
+  const TileStream stream(crowd, options);
+  EXPECT_THAT(log.next(), testing::HasSubstr("Start one worker fewer"));
+}
+
+}  // namespace
+}  // namespace landfall::test
