@@ -117,6 +117,16 @@ TEST_F(RunOnHosts, ARestartIsToldSoAndEvictsOnlyUnderTheLaunchersOwnId) {
   EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <1,>"));
 }
 
+TEST_F(RunOnHosts, ARestartDoesNotWaitForRanksThatHaveFinished) {
+  // Rank 1 fails until it is told, which it cannot be before rank 0 has ended.
+  const std::string script = R"([ $LANDFALL_RANK = 0 ] && exit 0
+                                [ "$LANDFALL_JOIN_TIMEOUT" = 1s ] || { sleep 0.5; exit 3; })";
+  EXPECT_EQ(
+      run(on_hosts({"-n", "2", "--restart", "--max-restarts", "60", "--", "sh", "-c", script}),
+          "export LANDFALL_JOIN_TIMEOUT=1h"),
+      0);
+}
+
 TEST_F(RunOnHosts, RanksShareAJobIdThatTheNextJobLacks) {
   const auto id_of_a_job = [this] {
     const std::string script = R"(echo $LANDFALL_JOB_ID >"$WORK/id$LANDFALL_RANK")";

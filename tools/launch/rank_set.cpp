@@ -43,7 +43,7 @@ void RankSet::start(Rank rank, RankSpec spec) {
 
 void RankSet::restart(Rank rank) {
   const RankSpec& spec = slots_.at(rank).spec;
-  launch(rank, spec.restart_command.empty() ? spec.command : spec.restart_command);
+  launch(rank, spec.restart_command ? spec.restart_command() : spec.command);
 }
 
 void RankSet::launch(Rank rank, const Command& command) {
@@ -73,6 +73,15 @@ Process& RankSet::set_aside(Rank rank) {
 Process& RankSet::process(Rank rank) const {
   if (!started(rank)) throw std::logic_error(fmt::format("rank {} has not been started", rank));
   return *slots_[rank].process;
+}
+
+bool RankSet::have_others_finished(Rank rank) const {
+  for (Rank other = 0; other < size(); ++other) {
+    if (other == rank) continue;
+    const auto exit = started(other) ? process(other).wait_for({}) : std::nullopt;
+    if (!exit || !exit->ok()) return false;
+  }
+  return size() > 1;
 }
 
 void RankSet::pass_on(int signal_number) const {

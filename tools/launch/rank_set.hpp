@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -20,8 +21,8 @@ struct RankSpec {
   /// For a proxy, such as ssh, of a rank on another host. It reads this text on its standard input,
   /// followed by a line with the name of each signal that it is to pass on.
   std::optional<std::string> remote_input{};
-  /// Takes the place of `command` in a restart. Empty: the same again.
-  Command restart_command{};
+  /// Gives the `command` of a restart. Empty: the same again.
+  std::function<Command()> restart_command{};
 };
 
 /// The present process of each rank, and where its output goes.
@@ -41,6 +42,9 @@ class RankSet {
   [[nodiscard]] bool started(Rank rank) const { return slots_.at(rank).process != nullptr; }
   /// Throws for a rank that was never started.
   [[nodiscard]] Process& process(Rank rank) const;
+
+  /// Whether there are other ranks, and each has exited with 0.
+  [[nodiscard]] bool have_others_finished(Rank rank) const;
 
   /// Sends a signal that programs can catch to every rank, wherever it runs.
   void pass_on(int signal_number) const;

@@ -145,10 +145,15 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
     const HostSlot& slot = slots[rank];
     return wrapped(spec.remote_start, {slot.login.empty() ? slot.host : slot.login, line});
   };
+  const auto again_on_host = [&](Rank rank) {
+    // A hosts file cannot tell `join` whether the others are late or have finished.
+    if (!ranks.have_others_finished(rank)) return on_host(rank, as_restart);
+    return on_host(rank, wrapped(as_restart, {"LANDFALL_JOIN_TIMEOUT=1s"}));
+  };
   const auto start = [&](Rank rank) {
     ranks.start(rank, {.command = on_host(rank, with_options),
                        .remote_input = input,
-                       .restart_command = on_host(rank, as_restart)});
+                       .restart_command = [&, rank] { return again_on_host(rank); }});
   };
   Environment location;
   if (restarts > 0) {
