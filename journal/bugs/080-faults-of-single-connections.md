@@ -12,4 +12,8 @@ dial, and not 1.2 s earlier, when its stream fell silent.
 
 **Test.** `FlowFault.SilentConnectionsToASenderThatTakesNoCallsEndInTime`, on real processes.
 
+**One hang was left,** which a simulated script showed. If a path between two ranks passes only handshakes, one end gives up,
+but its notice cannot cross, and each handshake proves to the other end that all is well. Handshakes for heartbeats now
+carry the notice. `Relays.ThatPassOnlyHandshakesBetweenTwoRanksLeaveNeitherWaiting` failed before that.
+
 **Cost.** None.

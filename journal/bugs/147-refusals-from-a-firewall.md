@@ -10,6 +10,12 @@
 another process that answers at the address, and, on the same host, a port that can be bound. A neighbour on the crashed
 rank's host could pass that on, but others may only vouch for a peer, so it does not.
 
+The wait first grew with `peer_timeout`. A model-made test with a debugger's hour then never heard that its rank had been
+killed, so the wait is 5.6 s at most. With a longer timeout, resets that last longer than that still pass for a crash.
+
+A closing rank made the same mistake: one refusal ended its attempts to deliver a confirmation, and one ended the sender's
+wait for it. Both now keep trying (`Firewalls.ThatAnswerWithResetsAsAReceiverClosesLoseNoConfirmation`, which failed before).
+
 **Tests.** `Firewalls.ThatAnswerWithResetsForAHiccupLoseNobody` fails when every refusal counts as certain. The unit
 test of four refusals now covers both kinds. `Incarnations.ACrashIsNoticedAtOnce...` became `...ACrashIsToldFromSilence...`,
 which allows 6.1 s and requires the cause.

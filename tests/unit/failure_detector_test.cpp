@@ -148,6 +148,14 @@ TEST_F(FailureDetectorTest, TakesOtherRefusalsForACrashOnceTheyHaveOutlastedAHic
   EXPECT_TRUE(detector.note_refused(peer, false));
 }
 
+TEST_F(FailureDetectorTest, WaitsNoLongerForThatWithADebuggersTimeout) {
+  detector.note_broken_connection(peer);
+  run_for(config.longest_hiccup());
+  config.peer_timeout = 1h;
+  for (int i = 0; i < 3; ++i) EXPECT_FALSE(detector.note_refused(peer, false));
+  EXPECT_TRUE(detector.note_refused(peer, false));
+}
+
 TEST_F(FailureDetectorTest, ForgetsABrokenConnectionOnlyForALaterProofOrAReplacement) {
   detector.note_broken_connection(peer);
   detector.note_running(peer, now() - 1ms);

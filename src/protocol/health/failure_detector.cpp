@@ -10,6 +10,8 @@ namespace {
 
 /// A member listens for as long as it lives. The repeats give news of a close time to come.
 constexpr std::uint8_t refusals_that_prove_a_crash = 4;
+/// A long timeout is for a process that is stopped, and must not hide one that has been killed.
+constexpr Duration longest_refusal = 5600ms;
 /// Outlasts a hiccup, and the renewal of a lease after it.
 constexpr Duration longest_lapse = 7700ms;
 
@@ -77,8 +79,8 @@ bool FailureDetector::note_refused(Rank rank, bool is_certain) {
   Peer& peer = peers_[rank];
   if (!may_have_crashed(rank)) return false;
   if (peer.refusals < refusals_that_prove_a_crash) ++peer.refusals;
-  const bool outlasts_a_hiccup =
-      std::min(clock_.wall() - peer.broken_at, silence_of(rank)) >= config_.longest_hiccup();
+  const bool outlasts_a_hiccup = std::min(clock_.wall() - peer.broken_at, silence_of(rank)) >=
+                                 std::min(config_.longest_hiccup(), longest_refusal);
   if (peer.refusals < refusals_that_prove_a_crash || !(is_certain || outlasts_a_hiccup))
     return false;
   peer.broken_at = never;

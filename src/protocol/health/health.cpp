@@ -99,6 +99,10 @@ void Health::handle_tick() {
     next_notices_ = clock_.awake() + 7 * config_.pace() / 2;
     notices_.repeat([this](auto& notice, auto why) { overlay_.route(notice, why); });
   }
+  for (; !enclosed_notices_.empty() && enclosed_notices_.front().first <= clock_.awake();
+       enclosed_notices_.pop_front()) {
+    handle_notice(enclosed_notices_.front().second, "only handshakes get through from there");
+  }
   overlay_.handle_tick();
   handshakes_.abandon([this](const Handshakes::Attempt& attempt) {
     // With no socket for a rival, a dial that a relay has swallowed would wait for ever.
@@ -222,11 +226,12 @@ void Health::dial() {
     if (!make_room(topology_.lacks_link(*rank) && !detector_.is_suspected(*rank))) return;
     topology_.note_dial(*rank);
     handshakes_.dial(host_.dial(roster_[*rank].endpoint),
-                     {.sender = roster_.self(),
-                      .target_life = roster_[*rank].life,
-                      .target_rank = *rank,
-                      .job_size = roster_.size(),
-                      .purpose = Purpose::health},
+                     notices_.enclose({.sender = roster_.self(),
+                                       .target_life = roster_[*rank].life,
+                                       .target_rank = *rank,
+                                       .job_size = roster_.size(),
+                                       .purpose = Purpose::health},
+                                      clock_.awake()),
                      host_.random_nonce());
   }
 }
@@ -254,6 +259,7 @@ wire::Letter Health::answer(const wire::Greeting& greeting) {
     answer.known_generation = roster_[greeting.sender.rank].generation;
   } else if (greeting.target_life == roster_.self().life) {
     answer.verdict = Verdict::accepted;
+    answer = notices_.enclose(answer, clock_.awake());
   }
   return {answer};
 }
@@ -281,6 +287,12 @@ void Health::handle_greeted(Greeted greeted) {
     const bool is_slow = clock_.wall() - greeted.began.wall > config_.pace();
     overlay_.add(rank, std::move(greeted.connection), greeted.was_dialled(),
                  is_slow ? greeted.began.wall : Time{});
+    if (theirs.session == 0) return;
+    using Kind = wire::Notice::Kind;
+    // The notice itself has the reason, and gets a moment to cross the new connection.
+    enclosed_notices_.push_back({clock_.awake() + 5 * config_.pace(),
+                                 {theirs.sender.life, roster_.self().life, theirs.session, rank,
+                                  config_.rank, theirs.is_retry != 0 ? Kind::stall : Kind::loss}});
   }
 }
 
@@ -410,9 +422,10 @@ void Health::end_session(const wire::Member& member, std::uint64_t session, std:
 }
 
 void Health::report_stall(const wire::Member& member, std::uint64_t session, std::string_view why) {
-  if (roster_.is_current(member.rank, member.life))
-    send_notice(member.rank, wire::Notice::Kind::stall, session,
-                why.substr(0, wire::max_reason_bytes));
+  if (!roster_.is_current(member.rank, member.life)) return;
+  notices_.add_stall(member, session, clock_.awake() + 3 * config_.tick());
+  send_notice(member.rank, wire::Notice::Kind::stall, session,
+              why.substr(0, wire::max_reason_bytes));
 }
 
 void Health::send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session,

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <span>
 
 #include "protocol/base/handshakes.hpp"
@@ -128,6 +129,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   Handshakes handshakes_{config_, clock_, shared_, health_loop, *this};
   Overlay overlay_{config_, clock_, host_, roster_, topology_, gossip_, *this};
 
+  std::deque<std::pair<Time, wire::Notice>> enclosed_notices_;  ///< With when each is due.
   Stage stage_ = Stage::running;
   bool is_replaced_ = false;
   bool is_accepting_ = false;

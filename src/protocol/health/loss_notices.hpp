@@ -32,6 +32,27 @@ class LossNotices {
     if (can_reach(owed)) send(owed.notice, owed.why);
   }
 
+  /// A stall needs no acknowledgement, since it is reported for as long as it lasts.
+  void add_stall(const wire::Member& peer, std::uint64_t session, Time until) {
+    stalls_[peer.rank] = {peer.life, session, until};
+  }
+
+  /// A path may pass handshakes, which prove that this rank runs, and nothing else. So they carry
+  /// the notices too, without their reasons.
+  [[nodiscard]] wire::Greeting enclose(wire::Greeting greeting, Time now) const {
+    const Rank rank = greeting.target_rank;
+    const auto stall = stalls_.find(rank);
+    const auto owed = owed_.find(rank);
+    if (stall != stalls_.end() && now < stall->second.until &&
+        roster_.is_current(rank, stall->second.life)) {
+      greeting.session = stall->second.session;
+      greeting.is_retry = 1;
+    } else if (owed != owed_.end() && roster_.is_current(rank, owed->second.notice.to_life)) {
+      greeting.session = owed->second.notice.session;
+    }
+    return greeting;
+  }
+
   void handle_acknowledgement(const wire::Notice& acknowledgement) {
     const auto found = owed_.find(acknowledgement.from);
     if (found != owed_.end() && found->second.notice.session == acknowledgement.session &&
@@ -69,6 +90,12 @@ class LossNotices {
     std::string why;
   };
 
+  struct Stall {
+    std::uint64_t life;
+    std::uint64_t session;
+    Time until;
+  };
+
   [[nodiscard]] bool can_reach(const Owed& owed) const {
     return !detector_.is_long_gone(owed.notice.to);
   }
@@ -76,6 +103,7 @@ class LossNotices {
   const Roster& roster_;
   const FailureDetector& detector_;
   std::map<Rank, Owed> owed_;
+  std::map<Rank, Stall> stalls_;
   Rank last_sent_ = 0;
 };
 

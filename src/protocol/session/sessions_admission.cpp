@@ -186,7 +186,10 @@ void Sessions::handle_dial_failed(const wire::Greeting& mine, const DialFailure&
     });
   }
   engine_.links().mark_dirty(peer);
-  if (failure.kind == DialFailure::Kind::refused && (peer.has_left || is_closing())) {
+  // A firewall refuses too. That is worth waiting out only for a confirmation.
+  const bool is_ending = is_closing() ? peer.has_left || !peer.stream.unsettled()
+                                      : peer.has_left && !peer.out.has_unconfirmed();
+  if (failure.kind == DialFailure::Kind::refused && is_ending) {
     lose(peer, "its process is gone (" + failure.why + ")");
   } else if (failure.is_fault()) {
     engine_.links().note_fault(peer, failure.fault, failure.why);

@@ -154,6 +154,35 @@ TEST(Relays, ThatSwallowOnlyAConfirmationFailItsSend) {
   EXPECT_THAT(send, LostItsPeer());
 }
 
+/// There is no third rank to relay a notice, and each handshake proves that the peer runs.
+TEST(Relays, ThatPassOnlyHandshakesBetweenTwoRanksLeaveNeitherWaiting) {
+  for (const Rank from : {0, 1}) {
+    Script script({});
+    const Record& send = script.send(0, 1);
+    const Record& unsent = script.await(0, 1);
+    script.run_for(1s);
+    script.swallow(from, 1 - from, outage, 160);
+    const Record& doomed = from == 0 ? script.transfer(0, 1, 8, 1).receive : send;
+    if (from == 1) script.receive(1, 0);
+    script.run_for(10s);
+    EXPECT_THAT(doomed, LostItsPeer()) << "from " << from;
+    EXPECT_THAT(unsent, LostItsPeer()) << "from " << from;
+  }
+}
+
+TEST(Firewalls, ThatAnswerWithResetsAsAReceiverClosesLoseNoConfirmation) {
+  for (const Rank size : {2, 3}) {
+    Script script({.size = size});
+    const Record& send = script.send(0, 1);
+    script.run_for(1s);
+    script.reject(0, 1, 2s);
+    script.run_until_done(script.receive(1, 0));
+    script.close(1);
+    script.run_for(error_deadline);
+    EXPECT_THAT(send, Succeeded()) << size << " ranks";
+  }
+}
+
 TEST(Proxies, HideNoCutLink) {
   for (const Rank size : {3, 40, 140}) {
     for (const bool only_one_host : {false, true}) {
