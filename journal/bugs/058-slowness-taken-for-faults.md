@@ -21,6 +21,12 @@ cores, so the same 256 ranks were run on one, with a log of every dial, fault an
 Sending the busy signal to a caller that has been silent for 15 s was tried too, and taken out: it told strangers more
 than a challenge, and was not the cause of any loss.
 
+My first version excused every `hang_up`. Fresh schedules then showed a peer that gave up each handshake just after this end
+had accepted it, so that no fault was ever counted. Only a connection that the peer has synced on is excused.
+
+The test passed 20 runs of 20 on two cores. On one core it passed 2 of 4: no connection is blamed any more, but there the
+heartbeats alone take half of the core, and a proof can be over 7.7 s old when it comes.
+
 **Tests.** `DenseStart` itself, and `FailureDetectorTest.BeginsASuspicionAnewWithEachProofThatComesLate`.
 
 **Cost.** A rank that dials 128 peers at once takes 16 turns over it. On two cores the test took 20 to 24 s, against 22 to 24 s before.

@@ -215,8 +215,8 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   Link& link = *peer.link;
   Sequencer& stream = peer.stream;
   if (frame.type == FrameType::hang_up) {
-    // Unless it makes way for this node's retry, the peer only wanted its socket back.
-    if (!link.is_stalled) peer.stall.set_overdue(std::nullopt);
+    // Unless it makes way for a retry from either end, the peer only wanted its socket back.
+    if (link.synced && !link.is_stalled) peer.stall.set_overdue(std::nullopt);
     drop(peer);
     return true;
   }
