@@ -18,6 +18,8 @@ struct PostOptions {
   std::string_view label{};   ///< Its first 23 bytes are copied, for errors and status reports.
   /// Closing the node while this is pending revokes the channel, for ranks that wait on a third.
   bool revoke_on_close = false;
+  /// For a receive: a message that is smaller than the buffer fails both ends too.
+  bool exact_size = false;
 };
 
 /// A tag space to send and receive in. Copies are cheap and name the same channel.

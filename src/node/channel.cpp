@@ -19,6 +19,7 @@ void address(Operation& operation, ChannelId channel, Sources peers, Tag tag,
   operation.tag = tag;
   operation.priority = options.priority;
   operation.revoke_on_close = options.revoke_on_close;
+  operation.exact_size = options.exact_size;
   operation.set_label(options.label);
 }
 

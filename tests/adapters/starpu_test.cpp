@@ -251,12 +251,18 @@ TEST_F(StarPu, AShortMessageFailsBeforeTheWaitingTaskRuns) {
   Error error;
   Error seen_by_task;
   starpu_data_handle_t in = vector_of(inbox[0]);
-  starpu::send(channel, peer, 0, vector_of(std::span(outbox[0]).first(2)));
+  Error senders;
+  starpu::send(channel, peer, 0, vector_of(std::span(outbox[0] = block_for(1)).first(2)),
+               [&](const Completion& done) { senders = done.error; });
   starpu::receive(channel, peer, 0, in, [&](const Completion& done) { error = done.error; });
   submit(in, STARPU_R, [&] { seen_by_task = error; });
   unregister_all();
-  EXPECT_EQ(seen_by_task.code, ErrorCode::invalid_argument);
-  EXPECT_THAT(seen_by_task.message, testing::HasSubstr("16 bytes on tag 0 for a handle of 256"));
+  for (const Error& seen : {seen_by_task, senders}) {
+    EXPECT_EQ(seen.code, ErrorCode::invalid_argument);
+    EXPECT_THAT(seen.message, testing::HasSubstr("tag 0"));
+    EXPECT_THAT(seen.message, testing::HasSubstr("16 bytes, and its receive needs exactly 256"));
+  }
+  EXPECT_EQ(inbox[0], Block{});
 }
 
 TEST_F(StarPu, DrainWaitsForTransfersWhoseHandlesAreNotReadyYet) {

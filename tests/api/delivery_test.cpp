@@ -76,6 +76,25 @@ TEST_P(Sending, AMessageTooLargeFailsBothEndsAndWritesNothing) {
   }
 }
 
+TEST_P(Sending, AMessageTooSmallForAnExactReceiveFailsBothEndsAndWritesNothing) {
+  for (const bool early : {false, true}) {
+    std::optional<Transfer> sent;
+    if (early) sent = send_one();
+    let_it_arrive();
+    const auto received = receive(receiver_, from_, tag, size_ + 1, {.exact_size = true});
+    if (!early) sent = send_one();
+    for (const Completion& done : {sent->wait(), received.wait()}) {
+      EXPECT_THAT(done, UndeliveredWith(ErrorCode::invalid_argument));
+      EXPECT_THAT(done.error.message,
+                  AllOf(HasSubstr(std::to_string(size_)), HasSubstr(std::to_string(size_ + 1))));
+    }
+    EXPECT_EQ(received.buffer(), Bytes(size_ + 1));
+  }
+  const auto sent = send_one();
+  EXPECT_TRUE(receive(receiver_, from_, tag, size_, {.exact_size = true}).holds(size_));
+  EXPECT_THAT(sent.wait(), Succeeded());
+}
+
 TEST_P(Sending, AMessageTooLargeUsesUpOnlyItsOwnReceive) {
   const std::array sends{send_one(1), send_one(2), send_one(3)};
   const std::array receives{receive_one(), receive(receiver_, from_, tag, 1), receive_one()};

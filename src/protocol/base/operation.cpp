@@ -32,7 +32,12 @@ bool copy_guarded(const Operation& operation, std::span<std::byte> own, std::uin
 
 }  // namespace
 
-CauseRef too_large(std::uint64_t message_bytes, std::uint64_t buffer_bytes) {
+CauseRef wrong_size(std::uint64_t message_bytes, std::uint64_t buffer_bytes) {
+  if (message_bytes < buffer_bytes) {
+    return make_cause(ErrorCode::invalid_argument,
+                      fmt::format("the message has {} bytes, and its receive needs exactly {}",
+                                  message_bytes, buffer_bytes));
+  }
   return make_cause(
       ErrorCode::too_large,
       fmt::format("the message has {} bytes, and its buffer only {}", message_bytes, buffer_bytes));

@@ -36,7 +36,8 @@ inline CauseRef make_cause(ErrorCode code, std::string text = {}) {
   return std::make_shared<const Cause>(Cause{code, std::move(text)});
 }
 
-CauseRef too_large(std::uint64_t message_bytes, std::uint64_t buffer_bytes);
+/// For a message that is larger than its buffer, or smaller than one that it must fill.
+CauseRef wrong_size(std::uint64_t message_bytes, std::uint64_t buffer_bytes);
 
 /// Whose buffer a transfer found to be unusable memory.
 enum class BadBuffer : std::uint8_t { none, senders, receivers };
@@ -84,6 +85,8 @@ struct Operation final : Job {
   [[nodiscard]] bool names_one_peer() const { return sources.is_single(); }
   [[nodiscard]] Rank peer() const { return sources.ranks().front(); }
   [[nodiscard]] bool is_in_runs() const { return runs && pieces.empty(); }
+  /// Whether a receive can take the message that it has matched.
+  [[nodiscard]] bool fits() const { return exact_size ? size == capacity : size <= capacity; }
   [[nodiscard]] bool is_lent() const { return with_movers || in_copy; }
 
   // Set by whoever posts.
@@ -96,6 +99,7 @@ struct Operation final : Job {
   Tag tag = 0;
   Sources sources = Sources::any();  ///< The destination of a send. Narrowed to one by a match.
   std::int32_t priority = 0;
+  bool exact_size = false;
   bool is_guard = false;       ///< It only watches the members of its collective.
   std::uint64_t capacity = 0;  ///< Of `pieces`.
   std::uint64_t size = 0;      ///< Of the message.

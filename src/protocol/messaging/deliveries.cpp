@@ -44,8 +44,8 @@ void Deliveries::match(Operation& receive, const Envelope& envelope) {
 }
 
 void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_payload) {
-  if (receive.size > receive.capacity) {
-    engine_.messaging().set_failure(receive, too_large(receive.size, receive.capacity));
+  if (!receive.fits()) {
+    engine_.messaging().set_failure(receive, wrong_size(receive.size, receive.capacity));
     receive.head.reset();
   } else if (receive.eager) {
     Peer& peer = engine_.peer(receive.peer());
@@ -57,8 +57,7 @@ void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_paylo
 }
 
 void Deliveries::fill_after_post(Operation& receive, std::unique_ptr<std::byte[]> eager_payload) {
-  if ((!eager_payload && !receive.head) || receive.size > receive.capacity)
-    return fill(receive, {});
+  if ((!eager_payload && !receive.head) || !receive.fits()) return fill(receive, {});
   assert(unfilled_ == nullptr);
   receive.storage = std::move(eager_payload);
   unfilled_ = &receive;

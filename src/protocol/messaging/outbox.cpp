@@ -301,8 +301,10 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
     patience_.note_confirm(in_flight_ == 1);
     count_success(peer.counters(), *send, engine_.wall_time());
     decide(*send, nullptr);
-  } else if (frame.code == ErrorCode::too_large) {
-    decide(*send, too_large(send->size, frame.size));
+  } else if (frame.code == ErrorCode::too_large ||
+             (frame.code == ErrorCode::invalid_argument &&
+              static_cast<BadBuffer>(frame.extra) == BadBuffer::none)) {
+    decide(*send, wrong_size(send->size, frame.size));
   } else if (frame.code == ErrorCode::invalid_argument) {
     decide(*send, bad_buffer(*send, static_cast<BadBuffer>(frame.extra)));
   } else {

@@ -190,7 +190,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::atomic<bool> signalled_{false};
   std::atomic<bool> relaying_;
   std::atomic<bool> stopped_{false};
-  std::atomic<unsigned> worker_count_{0};  // 0 once it ends, so that no worker is borrowed.
+  std::atomic<unsigned> worker_count_{0};
   std::atomic<unsigned> wakers_{0};
   std::optional<ThreadPool> relay_thread_;
   std::shared_ptr<ReadyQueue> relay_;

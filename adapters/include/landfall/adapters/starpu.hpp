@@ -4,7 +4,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <string>
 #include <utility>
 #include <vector>
 
@@ -52,13 +51,6 @@ inline void acquire(starpu_data_handle_t handle, const Lane& lane, const Sources
 
 inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
   return [handle, callback = std::move(callback)](Completion done) mutable {
-    const std::uint64_t handle_bytes = starpu_data_get_size(handle);
-    if (done.ok() && done.size != handle_bytes) {
-      done.error = {ErrorCode::invalid_argument,
-                    "rank " + std::to_string(done.peer) + " sent " + std::to_string(done.size) +
-                        " bytes on tag " + std::to_string(done.tag) + " for a handle of " +
-                        std::to_string(handle_bytes)};
-    }
     if (callback) {
       callback(std::move(done));
     } else if (!done.ok()) {
@@ -81,7 +73,8 @@ inline void receive(const Channel& channel, const Sources& sources, Tag tag,
   detail::acquire(handle, {STARPU_W, detail::node_of(channel), channel.id(), tag}, sources,
                   [=, release = std::move(release)]() mutable {
                     channel.receive_scatter(sources, tag, detail::pieces_of<MutableBuffer>(handle),
-                                            std::move(release), {.priority = priority});
+                                            std::move(release),
+                                            {.priority = priority, .exact_size = true});
                   });
 }
 
