@@ -10,7 +10,7 @@ Another thread that ends the predecessor lets it go, and then touches the node a
 the waiter returns. The test can no longer meet the race: on libomp the team's other threads take no
 tasks while it runs. It asserts what it did, and is unchanged on libgomp.
 
-**Test.** None shows it reliably.
+**Test.** `Libomp.RunsUndeferredTasksThatWaitForTransfers` is expected to fail.
 
 **Cost.** None.
 
