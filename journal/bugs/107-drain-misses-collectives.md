@@ -11,7 +11,11 @@ accident, for the receive that guards the members, and that one ends early when 
 **Fix.** A collective registers itself with `defer_post`, so it is one entry from its call to its callback.
 I first asked for a new kind of ledger entry, and then saw that a deferred post already is one.
 
-**Tests.** `ADrain.ReportsACollectiveThatFailedWithNoCallback` and
-`ADrain.WaitsForTheWholeOfALateReceiversTile`. Both fail without the fix.
+A model-made attempt to break this found a hole. Closing gives up deferred posts, so a drain then completed while
+the combining function still wrote the buffer. A collective is now marked as begun, and is waited for even so. Such a
+drain is queued after `close` has returned, by the collective's last step.
+
+**Tests.** `ADrain.WaitsEvenOnAClosedNodeForAFunctionThatIsCombining`, `ADrain.ReportsACollectiveThatFailedWithNoCallback` and
+`ADrain.WaitsForTheWholeOfALateReceiversTile`. All fail without the fix.
 
 **Cost.** One allocation and a lock for each collective.

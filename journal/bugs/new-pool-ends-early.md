@@ -9,6 +9,9 @@ queued and never run, and the process never ended.
 
 **Fix.** Workers end only when no job runs either, apart from one that is itself destroying the pool.
 
-**Test.** `ThreadPool.KeepsItsIdleWorkersForAJobThatWaitsWhileItIsDestroyed` fails without the fix.
+My first version went on excusing one job after the destroying one had returned. A model-made attempt to break the
+fix found that.
+
+**Tests.** The two `ThreadPool.KeepsItsIdleWorkers` tests fail without the fix.
 
 **Cost.** A counter under a lock that was already taken.

@@ -30,7 +30,7 @@ Operation::Operation(Setting setting)
 
 void Operation::start() {
   // The node sees only the posts, so a drain must be told of the whole.
-  setting_.callback = channel().defer_post(std::move(setting_.callback));
+  setting_.callback = detail::begin_work(channel(), std::move(setting_.callback));
   // A queue may run a callback before its post returns, so the guard is posted without the lock.
   // The claim keeps the operation from ending meanwhile.
   resumption_.claim.emplace(*this);

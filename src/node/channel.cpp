@@ -102,6 +102,10 @@ OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler
                        std::move(ended), extras);
 }
 
+Callback begin_work(const Channel& channel, Callback callback) {
+  return DeferredPost(Inside::core_of(channel), std::move(callback), /*has_begun=*/true);
+}
+
 void push(const Channel& channel, Job& job) {
   const std::shared_ptr<ReadyQueue> queue = Inside::core_of(channel)->queue;
   queue->push(Batch(&job));

@@ -27,9 +27,10 @@ struct DeferredPost::Entry final : net::Command {
   Error unheard;
 };
 
-DeferredPost::DeferredPost(std::shared_ptr<Core> core, Callback callback)
+DeferredPost::DeferredPost(std::shared_ptr<Core> core, Callback callback, bool has_begun)
     : core_(std::move(core)), entry_(new Entry) {
   entry_->callback = std::move(callback);
+  entry_->beginning.deferral.has_begun = has_begun;
   core_->loop.post(entry_->beginning);
 }
 

@@ -12,7 +12,7 @@ class Core;
 /// The callback that `defer_post` returns. It stands in the ledger until it is called or destroyed.
 class DeferredPost {
  public:
-  DeferredPost(std::shared_ptr<Core> core, Callback callback);
+  DeferredPost(std::shared_ptr<Core> core, Callback callback, bool has_begun = false);
   DeferredPost(DeferredPost&& other) noexcept;
   DeferredPost& operator=(DeferredPost&&) = delete;
   ~DeferredPost();

@@ -31,6 +31,8 @@ OperationId subscribe(const Channel& channel, Tag tag, SubscriptionLimits limits
 OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler, Callback ended,
                      Extras extras);
 
+/// As `Channel::defer_post`, for work that borrows a buffer from now on.
+Callback begin_work(const Channel& channel, Callback callback);
 /// Hands a job to the node's workers, even if the program's queue object has been destroyed.
 void push(const Channel& channel, Job& job);
 std::uint32_t generation_of(const Channel& channel);

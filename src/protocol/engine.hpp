@@ -34,7 +34,7 @@ class Engine final : public BulkClient, public HealthClient {
   [[nodiscard]] bool could_use_a_receive() const { return messaging_.could_use_a_receive(); }
   /// After `sessions().begin_closing()`: whether every operation has completed.
   [[nodiscard]] bool is_finished() const {
-    return closed_ && health_finished_ && ledger_.open_count() == 0 &&
+    return closed_ && health_finished_ && ledger_.has_only_drains() &&
            !messaging_.has_deferred_work();
   }
 

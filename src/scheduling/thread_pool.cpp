@@ -8,6 +8,8 @@
 #include <chrono>
 #include <condition_variable>
 #include <mutex>
+#include <optional>
+#include <thread>
 #include <vector>
 
 #include "landfall/job_stack.hpp"
@@ -49,7 +51,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     {
       const std::lock_guard lock(mutex_);
       stopping_ = true;
-      running_at_end_ = is_worker ? 1 : 0;
+      if (is_worker) destroyer_ = std::this_thread::get_id();
     }
     wake_all();
     if (!is_worker) {
@@ -113,7 +115,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
   /// A job that still runs may push another and wait for it, so idle workers stay until then.
-  [[nodiscard]] bool may_end() const { return stopping_ && running_ <= running_at_end_; }
+  [[nodiscard]] bool may_end() const { return stopping_ && running_ <= (destroyer_ ? 1 : 0); }
 
   bool must_wake() {
     const std::lock_guard lock(mutex_);
@@ -123,6 +125,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   Job* take(bool has_run_one) {
     const std::lock_guard lock(mutex_);
     if (has_run_one) --running_;
+    if (destroyer_ && destroyer_ == std::this_thread::get_id()) destroyer_.reset();
     if (taken_.empty()) taken_.append(incoming_.take());
     Job* const job = taken_.pop();
     more_.store(!taken_.empty(), std::memory_order_relaxed);
@@ -163,7 +166,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   std::atomic<bool> more_{false};
   std::atomic<bool> is_over_{false};
   std::size_t running_ = 0;
-  std::size_t running_at_end_ = 0;  ///< 1 if one of its own jobs destroys the pool.
+  std::optional<std::thread::id> destroyer_;  ///< The worker whose present job destroys the pool.
   std::size_t ended_workers_ = 0;
   std::condition_variable worker_ended_;
   std::vector<os::Thread> threads_;

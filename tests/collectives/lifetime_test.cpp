@@ -103,6 +103,27 @@ TEST(ADrain, ReportsACollectiveThatFailedWithNoCallback) {
   EXPECT_THAT(drained.next(), FailedWith(ErrorCode::peer_left));
 }
 
+TEST(ADrain, WaitsEvenOnAClosedNodeForAFunctionThatIsCombining) {
+  Nodes nodes(2, {}, 2);
+  const Inbox<bool> entered;
+  const Inbox<bool> resume;
+  const auto add = [=](int lower, int higher) {
+    entered(true);
+    resume.next();
+    return lower + higher;
+  };
+  std::vector values{1};
+  nodes[0].collectives().allreduce(values, add, {});
+  const Completions drained;
+  nodes[0].drain(drained);
+  allreduce(nodes[1].collectives(), std::vector{1}, std::plus<>());
+  entered.next();
+  nodes[0].close();
+  EXPECT_TRUE(drained.stays_empty());
+  resume(true);
+  EXPECT_THAT(drained.next(), FailedWith(ErrorCode::closed));
+}
+
 TEST(ADrain, WaitsForTheWholeOfALateReceiversTile) {
   constexpr std::size_t size = 16 * mib;
   const Sources receivers = Sources::of({1, 2});

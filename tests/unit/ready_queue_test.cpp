@@ -111,6 +111,26 @@ TEST(ThreadPool, KeepsItsIdleWorkersForAJobThatWaitsWhileItIsDestroyed) {
   EXPECT_TRUE(was_answered);
 }
 
+TEST(ThreadPool, KeepsItsIdleWorkersForAJobThatOutlastsTheOneThatDestroysIt) {
+  auto pool = std::make_unique<ThreadPool>(3, WorkerClass::normal);
+  const Inbox<bool> steps;
+  const Inbox<bool> destroyed;
+  pool->submit([steps, destroyed, queue = pool->shared_state()] {
+    steps(true);
+    destroyed.next();
+    std::this_thread::sleep_for(test::a_while);
+    const Inbox<bool> answers;
+    queue->push(Batch(Job::from([answers] { answers(true); })));
+    steps(!answers.stays_empty(test::patience / 2));
+  });
+  steps.next();
+  pool->submit([&pool, destroyed] {
+    pool.reset();
+    destroyed(true);
+  });
+  EXPECT_TRUE(steps.next());
+}
+
 TEST(ThreadPool, OneBatchWakesEveryWorker) {
   constexpr int workers = 4;
   ThreadPool pool(workers, WorkerClass::normal);

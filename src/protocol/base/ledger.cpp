@@ -73,7 +73,7 @@ void Ledger::complete(Operation& operation) {
 
 void Ledger::open(Deferral& deferral) {
   deferral.order = ++opened_;
-  deferrals_.push_back(deferral);
+  (deferral.has_begun ? begun_deferrals_ : deferrals_).push_back(deferral);
 }
 
 void Ledger::complete(Deferral& deferral, const CauseRef& unheard) {
@@ -124,6 +124,7 @@ void Ledger::queue(Operation& operation) {
 
 bool Ledger::has_due_drains() const {
   if (drains_.empty() || has_any_before(pending_, *drains_.front())) return false;
+  if (has_any_before(begun_deferrals_, *drains_.front())) return false;
   // A deferred post that has been made since is pending too, and its callback must be queued first.
   return !has_any_before(deferrals_, *drains_.front()) || (deferrals_end_ && pending_.empty());
 }

@@ -14,6 +14,7 @@ namespace landfall::protocol {
 struct Deferral {
   std::uint64_t order = 0;        ///< As an operation's.
   std::uint64_t post_number = 0;  ///< Its place in `Messaging::posts_run`.
+  bool has_begun = false;         ///< It may be using a buffer, so not even closing gives it up.
   ListHook by_age;
 };
 
@@ -42,6 +43,8 @@ class Ledger {
   /// Completes some of the drains that have nothing left to wait for.
   void complete_drains();
   [[nodiscard]] bool has_due_drains() const;
+  /// A drain may be waiting for a step that runs on a worker, which closing must not wait for.
+  [[nodiscard]] bool has_only_drains() const { return open_count_ == drains_.size(); }
   /// Queues a callback that belongs to no operation, in order with those that do.
   void add_job(Function<void()> function) { ready_.push(Job::from(std::move(function))); }
   /// The same for a log line, which is dropped if the workers are too far behind. `write` is told
@@ -81,6 +84,7 @@ class Ledger {
   AgeList pending_;
   AgeList::iterator not_taken_ = pending_.end();  ///< For `take_next_posted_by`.
   List<Deferral, &Deferral::by_age> deferrals_;
+  List<Deferral, &Deferral::by_age> begun_deferrals_;
   std::deque<Operation*> drains_;  ///< Oldest first.
   CauseRef deferrals_end_;
   Table<OnChannel> by_channel_;
