@@ -11,28 +11,45 @@
 namespace landfall::test {
 namespace {
 
-/// Names the file in which all of a test's processes note the symptoms that they saw.
-constexpr const char* symptoms_variable = "TEST_KNOWN_SYMPTOMS";
+/// Names the folder in which all of a test's processes note what they saw.
+constexpr const char* folder_variable = "TEST_KNOWN_ISSUE_NOTES";
+
+std::filesystem::path notes(const char* kind) {
+  return std::filesystem::path(secure_getenv(folder_variable)) / kind;
+}
+
+std::string take_notes(const char* kind) {
+  std::string text = launch::contents_of(notes(kind));
+  std::filesystem::remove(notes(kind));
+  return text;
+}
+
+/// Many ranks here are killed in the end, and so cannot report a failure by their exit code.
+class FailureRelay : public testing::EmptyTestEventListener {
+  void OnTestPartResult(const testing::TestPartResult& result) override {
+    if (result.failed()) std::ofstream(notes("failures"), std::ios::app) << result;
+  }
+};
 
 /// Only the process that CTest started has one.
 class Reporter : public testing::EmptyTestEventListener {
  public:
   Reporter() {
     // NOLINTBEGIN(concurrency-mt-unsafe): one thread
-    setenv(symptoms_variable, file_.c_str(), 1);
+    setenv(folder_variable, folder_.path().c_str(), 1);
     setenv("TMPDIR", folder_.path().c_str(), 1);  // Processes that crash leave their folders.
     // NOLINTEND(concurrency-mt-unsafe)
   }
 
   void OnTestEnd(const testing::TestInfo& test) override {
-    const std::string symptoms = launch::contents_of(file_);
-    std::filesystem::remove(file_);
+    const std::string failures = take_notes("failures");
+    if (!failures.empty() && !test.result()->Failed()) ADD_FAILURE() << failures;
+    const std::string symptoms = take_notes("symptoms");
     if (!symptoms.empty() && !test.result()->Failed()) GTEST_SKIP() << symptoms;
   }
 
  private:
   TemporaryFolder folder_;
-  std::filesystem::path file_ = folder_.path() / "symptoms";
 };
 
 }  // namespace
@@ -46,7 +63,7 @@ KnownIssue::~KnownIssue() {
   for (int i = 0; i < failures_.size(); ++i) {
     const testing::TestPartResult& failure = failures_.GetTestPartResult(i);
     if (testing::Value(failure.message(), testing::ContainsRegex(symptom_))) {
-      std::ofstream(secure_getenv(symptoms_variable), std::ios::app)
+      std::ofstream(notes("symptoms"), std::ios::app)
           << "known issue: " << failure.message() << '\n';
     } else {
       ADD_FAILURE_AT(failure.file_name(), failure.line_number())
@@ -59,8 +76,11 @@ KnownIssue::~KnownIssue() {
 
 int main(int argc, char** argv) {
   testing::InitGoogleMock(&argc, argv);
-  if (secure_getenv(landfall::test::symptoms_variable) == nullptr) {
-    testing::UnitTest::GetInstance()->listeners().Append(new landfall::test::Reporter);
+  testing::TestEventListeners& listeners = testing::UnitTest::GetInstance()->listeners();
+  if (secure_getenv(landfall::test::folder_variable) == nullptr) {
+    listeners.Append(new landfall::test::Reporter);
+  } else {
+    listeners.Append(new landfall::test::FailureRelay);
   }
   return RUN_ALL_TESTS();
 }

@@ -88,6 +88,21 @@ TEST(Libgomp, ShowsNoEarlierSuccessForATransferWhoseTaskWasCancelled) {
                    patience);
 }
 
+launch::JobSpec with_places(const char* places, launch::JobSpec spec) {
+  spec.environment.emplace("OMP_PLACES", places);
+  return spec;
+}
+
+TEST(OpenMpPlaces, HideNoCoreFromLandfallsThreads) {
+  expect_clean_run("lacks some", with_places("threads(1)", openmp("libgomp", "worker-cores", 1)),
+                   patience);
+}
+
+TEST(OpenMpPlaces, DoNotBindTheCallerOfJoin) {
+  expect_clean_run("lacks some", with_places("threads", openmp("libomp", "caller-cores", 1)),
+                   patience);
+}
+
 TEST(StarPu, KeepsAPlainSendBehindAnEarlierOneOfAHandle) {
   const TemporaryFolder home;
   expect_clean_run("were swapped",
@@ -97,6 +112,10 @@ TEST(StarPu, KeepsAPlainSendBehindAnEarlierOneOfAHandle) {
                                     {"STARPU_WORKERS_NOBIND", "1"},
                                     {"STARPU_SILENT", "1"}}},
                    patience);
+}
+
+TEST(OneTbb, KeepsACallbacksCancelFromAGroupThatAnEarlierOneUsed) {
+  expect_clean_run("was dropped", {.command = {"onetbb", "cancel"}}, patience);
 }
 
 TEST(OneTbb, LeavesItsWorkersSignalsAloneWhenTheNetworkThreadWakesThem) {

@@ -2,6 +2,9 @@
 
 #include "landfall/adapters/openmp.hpp"
 
+#include <sched.h>
+#include <unistd.h>
+
 #include <atomic>
 #include <cstdio>
 #include <map>
@@ -179,6 +182,30 @@ bool cancel_a_send(const Node& node) {
   return !sending.completion().ok();
 }
 
+int count_cores_of(pid_t thread) {
+  cpu_set_t cores;
+  sched_getaffinity(thread, sizeof cores, &cores);
+  return CPU_COUNT(&cores);
+}
+
+/// OMP_PLACES is for the team, so the launcher's cores are those of the rank.
+bool has_all_cores(const char* who) {
+  if (count_cores_of(0) == count_cores_of(getppid())) return true;
+  std::fprintf(stderr, "%s lacks some of the rank's cores\n", who);
+  return false;
+}
+
+bool leave_a_worker_unbound(const Node& node) {
+  bool is_unbound = false;
+  landfall::block_on([&](landfall::Callback then) {
+    node.drain([&, then = std::move(then)](landfall::Completion done) mutable {
+      is_unbound = has_all_cores("the pool's worker");
+      then(std::move(done));
+    });
+  });
+  return is_unbound;
+}
+
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
@@ -187,6 +214,8 @@ int main(int /*argc*/, char** argv) {
       {"many-dependences", [](const Node& node) { return wait_on_a_dependence(node, 20'000); }},
       {"unadmitted", make_more_tasks_than_admitted},
       {"taskloops", use_taskloops},
+      {"worker-cores", leave_a_worker_unbound},
+      {"caller-cores", [](const Node&) { return has_all_cores("the caller of join"); }},
       {"cancel", cancel_a_send},
       {"reduction", throttle_inside_a_reduction}};
   landfall::ThreadPool pool(1, landfall::WorkerClass::normal);

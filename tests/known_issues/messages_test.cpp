@@ -1,0 +1,34 @@
+// Errors that do not name their cause.
+
+#include <fcntl.h>
+
+#include "os/descriptor.hpp"
+#include "tests/cluster/resources.hpp"
+#include "tests/known_issues/steps.hpp"
+
+namespace landfall::test {
+namespace {
+
+TEST(NoDescriptorLeft, AtAReceiverIsNamedInItsError) {
+  Scenario job(
+      {.ranks = 2, .configure = [](Options& options) { limit_descriptors(options, 128); }});
+  job.start([&](Node& node) {
+    std::vector<os::Descriptor> all;
+    if (node.rank() == 1) {
+      do {
+        all.emplace_back(open("/dev/null", O_RDONLY | O_CLOEXEC));
+      } while (all.back());
+    }
+    job.meet("ready", 2);
+    const Transfer transfer =
+        node.rank() == 0 ? send(node, 1, tag, pattern(8 * mib)) : receive(node, 0, tag, 8 * mib);
+    const Completion& done = transfer.wait();
+    all.clear();
+    if (node.rank() == 0 || done.ok()) return;
+    const KnownIssue issue("the peer is lost");
+    EXPECT_THAT(done.error.message, testing::ContainsRegex("descriptor|ulimit|open files"));
+  });
+}
+
+}  // namespace
+}  // namespace landfall::test
