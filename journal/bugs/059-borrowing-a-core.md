@@ -15,4 +15,6 @@ library.
 
 **Cost.** With a busy worker on every core, records under tiles wait for the kernel's tick again.
 [The design's own entry](../borrowing-a-core.md) measured 2.5 to 2.8 ms at p99 without a loan,
-against 0.15 to 0.19 with one.
+against 0.15 to 0.19 with one. Three alternating runs of the commits before and after, on a 32-core
+virtual machine that ran nothing else: a record's p99 in `landfall bench tiles --case 1x10g` was 1.6
+to 2.8 ms before, and 2.2 to 2.6 after.

@@ -23,4 +23,7 @@ may hold the address space. Its check for writing was a futex call, which refuse
 write of one byte.
 
 **Cost.** A system call at each end of each record, which takes the address space's lock for
-reading.
+reading. Three alternating runs of the commits before and after, on a 32-core virtual machine that
+ran nothing else: `landfall bench rate --case 1k` gave 221,000 to 280,000 records a second before,
+and 103,000 to 147,000 after. The median half trip of `pingpong --case 4k` was 93 to 124 us before,
+and 96 to 140 after.

@@ -11,3 +11,10 @@ one turn share a snapshot.
 **Test.** `Deadline.HoldsBehindAFloodOfInspectCalls` failed on the released library.
 
 **Cost.** None.
+
+**A burst of revocations** delayed verdicts too, and passed the bound on memory: the health thread
+queued a notice for each, with its reason. At most 4,096 are now on their way to the engine, and the
+rest wait in the log. `Flood.OfRevocationsBehindABusyControlThread` failed on the released library.
+In such a burst, a rank may learn of a revocation after its reason is forgotten.
+
+**Still open.** Ten million pending receives take over 10 s to fail, one by one.

@@ -160,7 +160,8 @@ Membership join(const Options& options) {
   rpc.stop_serving();
   joiner.apply_replacements(roster);
   secret.run = joiner.self.run;
-  return {options.rank, secret, std::move(listener.socket), std::move(roster), began};
+  return {options.rank,      secret, std::move(listener.socket),
+          std::move(roster), began,  joiner.revoked_channels};
 }
 
 }  // namespace landfall::bootstrap

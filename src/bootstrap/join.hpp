@@ -12,9 +12,10 @@ namespace landfall::bootstrap {
 struct Membership {
   Rank rank = 0;
   wire::Secret secret{};
-  os::Descriptor listener;           ///< Listening and non-blocking.
-  std::vector<wire::Member> roster;  ///< Indexed by rank.
-  Clock::time_point joined_since;    ///< The roster is no older, by `os::ElapsedClock`.
+  os::Descriptor listener;             ///< Listening and non-blocking.
+  std::vector<wire::Member> roster;    ///< Indexed by rank.
+  Clock::time_point joined_since;      ///< The roster is no older, by `os::ElapsedClock`.
+  std::uint64_t revoked_channels = 0;  ///< How many a replacement has yet to hear of.
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.

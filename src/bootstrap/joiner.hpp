@@ -33,6 +33,8 @@ struct Joiner {
   std::map<std::pair<wire::Run, Rank>, wire::Member> replacements{};
   /// Replacements that have called. One that has moved is not where the directory lists it.
   std::map<Rank, wire::Endpoint> callers{};
+  /// The most revoked channels that any rank knew of when it accepted the fence.
+  std::uint64_t revoked_channels = 0;
 
   /// It moves by the time for which this process has been stopped.
   [[nodiscard]] Clock::time_point deadline() const {

@@ -88,6 +88,8 @@ class Fencing {
       if (is_first || !outcome.is(Verdict::joining)) leases_end_ = Clock::now() + wire::lease;
     }
     const wire::Greeting& answer = outcome.message.greeting;
+    if (outcome.is(Verdict::accepted))
+      joiner_.revoked_channels = std::max(joiner_.revoked_channels, answer.session);
     const Roster restarted = outcome.message.enclosed<wire::Member>();
     joiner_.note_replacement(answer.sender);
     for (const wire::Member& member : restarted) joiner_.note_replacement(member);

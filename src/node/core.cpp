@@ -70,6 +70,7 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
 net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership membership) {
   protocol::Config config = config_for(options, membership.roster);
   config.secret = membership.secret;
+  config.revoked_before_joining = membership.revoked_channels;
   return {.config = std::move(config),
           .listener = std::move(membership.listener),
           .roster = std::move(membership.roster),

@@ -195,5 +195,20 @@ TEST_P(Peers, AnOfferFromAnOldLifeCannotBeAcceptedInTheNew) {
   EXPECT_TRUE(accept(std::move(fresh_offer), 10).holds(10, 2));
 }
 
+TEST(Replacement, DeliversNothingOnAChannelThatWasRevokedBeforeItJoined) {
+  constexpr ChannelId last = 1'000;  // The earlier ones take a while to tell.
+  Nodes nodes(2);
+  for (ChannelId id = 1; id <= last; ++id) nodes[0].channel(id).revoke("long ago");
+  inspect(nodes[0]);
+  const auto replaced = nodes.replace(1);
+  const Transfer received = receive(nodes[1].channel(last), 1, tag, 0);
+  const Transfer sent = send(nodes[1].channel(last), 1, tag, {});
+  const Transfer spared = receive(nodes[1], 1, tag, 0);
+  EXPECT_THAT(send(nodes[1], 1, tag, {}).wait(), Succeeded());
+  EXPECT_THAT(received.wait(), FailedWith(ErrorCode::revoked));
+  EXPECT_THAT(sent.wait(), FailedWith(ErrorCode::revoked));
+  EXPECT_THAT(received.wait().error.message, testing::HasSubstr("long ago"));
+}
+
 }  // namespace
 }  // namespace landfall::test

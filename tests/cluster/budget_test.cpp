@@ -219,5 +219,33 @@ TEST(Flood, OfOffersBehindABusyWorker) {
   });
 }
 
+TEST(Flood, OfRevocationsBehindABusyControlThread) {
+  if (sanitized) GTEST_SKIP() << "it measures memory";
+  constexpr ChannelId last = 100'000;
+  Scenario job({.ranks = 2});
+  job.start_unjoined([&](const Options& options, ReadyQueue& workers) {
+    struct AtOnce final : ReadyQueue {
+      void push(Batch batch) noexcept override { batch.run_all(); }
+    } at_once;
+    const Node node = Node::join(options, options.rank == 0 ? at_once : workers);
+    if (node.rank() == 1) {
+      job.await("held");
+      const std::string reason(200, 'x');
+      for (ChannelId id = 1; id <= last; ++id) node.channel(id).revoke(reason);
+      node.close();  // It waits until its neighbours have the news.
+      return job.mark("told");
+    }
+    const Inbox<std::size_t> grown;
+    node.inspect([&, grown](const Snapshot&) {
+      const std::size_t before = heap_bytes();
+      job.mark("held");
+      job.await("told");
+      grown(std::max(heap_bytes(), before) - before);
+    });
+    EXPECT_LT(grown.next(), 32 * last + 16 * mib);
+    EXPECT_THAT(receive(node.channel(last), 0, tag, 0).wait(), FailedWith(ErrorCode::revoked));
+  });
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -37,6 +37,8 @@ struct Config {
   /// Each rank exchanges heartbeats with this many others on either side of it.
   unsigned watched_each_way = 4;
   std::uint32_t max_revoked_channels = 1 << 22;
+  /// In a replacement: how many channels the job had revoked when it joined.
+  std::uint64_t revoked_before_joining = 0;
   /// Only so many of the latest revocations keep their reasons.
   std::uint32_t kept_reasons = 1024;
 

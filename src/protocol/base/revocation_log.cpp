@@ -22,6 +22,11 @@ std::size_t RevocationLog::count_without_reasons() const {
   return size() - std::min<std::size_t>(size(), config_.kept_reasons);
 }
 
+Revocation RevocationLog::at(std::size_t index) const {
+  const Revocation::Reason* const reason = reason_for(order_[index]);
+  return {order_[index], reason != nullptr ? std::optional(*reason) : std::nullopt};
+}
+
 const Revocation::Reason* RevocationLog::reason_for(ChannelId channel) const {
   const auto found = reasons_.find(channel);
   return found == reasons_.end() ? nullptr : &found->second;

@@ -36,6 +36,8 @@ class RevocationLog {
   [[nodiscard]] std::size_t size() const { return order_.size(); }
   [[nodiscard]] bool is_full() const { return size() >= config_.max_revoked_channels; }
   [[nodiscard]] bool contains(ChannelId channel) const { return revoked_.contains(channel); }
+  /// The one that became known `index`th, with what is still known of it.
+  [[nodiscard]] Revocation at(std::size_t index) const;
   /// Null unless it is among the latest.
   [[nodiscard]] const Revocation::Reason* reason_for(ChannelId channel) const;
 

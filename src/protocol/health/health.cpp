@@ -42,6 +42,7 @@ void Health::end_turn() {
     handshakes_.clear();
     return overlay_.drop_all();
   }
+  pass_on_revocations();
   prober_.handle_turn();
   if (!is_engine_stuck()) dial();
   gossip_.set_running_until(engine_running_until());
@@ -398,13 +399,26 @@ void Health::handle_departure(Rank rank) {
 }
 
 void Health::revoke(const Revocation& revocation) {
-  if (revocations_.add(revocation)) gossip_.note_news();
+  if (!revocations_.add(revocation)) return;
+  gossip_.note_news();
+  if (revocations_passed_on_ + 1 == revocations_.size()) ++revocations_passed_on_;
 }
 
 void Health::handle_revocation(const Revocation& revocation) {
   if (!revocations_.add(revocation)) return;
   gossip_.note_news();
-  host_.tell_engine([revocation](HealthClient& engine) { engine.handle_revocation(revocation); });
+  pass_on_revocations();
+}
+
+/// A burst waits in the log, where it takes little room and holds up no verdict.
+void Health::pass_on_revocations() {
+  constexpr long most_on_their_way = 4096;
+  while (revocations_passed_on_ < revocations_.size() &&
+         revocation_notices_.use_count() <= most_on_their_way) {
+    host_.tell_engine(
+        [counted = revocation_notices_, revocation = revocations_.at(revocations_passed_on_++)](
+            HealthClient& engine) { engine.handle_revocation(revocation); });
+  }
 }
 
 void Health::send_loss_notice(const wire::Member& member, std::uint64_t session, std::string why) {

@@ -99,6 +99,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void handle_corruption(Rank rank) override;
 
   void handle_tick();
+  void pass_on_revocations();
   void take_in_proofs(bool settles);
   void watch_listener();
   [[nodiscard]] bool has_room() const;
@@ -120,6 +121,9 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   AwakeClock clock_;
   Roster roster_;
   RevocationLog revocations_{config_};
+  std::size_t revocations_passed_on_ = 0;  ///< To the engine, or from it.
+  std::shared_ptr<void> revocation_notices_ =
+      std::make_shared<char>();  ///< Each holds a reference.
   FailureDetector detector_{config_, clock_, roster_.size()};
   Leases leases_;
   PathProber prober_{config_, clock_, host_, shared_, roster_, detector_};

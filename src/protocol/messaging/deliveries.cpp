@@ -152,8 +152,8 @@ void Deliveries::settle() {
     while (!to_settle_.empty() && settles_left_ > 0) {
       Inflow& from = to_settle_.front();
       const Peer& peer = engine_.peer(from.rank);
-      const bool may_succeed =
-          from.due.empty() || engine_.is_self(peer) || engine_.holds_lease(peer, now);
+      const bool may_succeed = from.due.empty() || (engine_.revocations().are_caught_up() &&
+                                                    engine_.holds_lease(peer, now));
       const std::uint64_t stop_at =
           settles_left_ - std::min<std::uint64_t>(settles_left_, Backlog::steps_in_a_row);
       while (may_succeed && !from.due.empty() && settles_left_ > stop_at) settle(from.due.front());

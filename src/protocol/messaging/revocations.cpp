@@ -13,7 +13,18 @@ Revocation revocation_of(ChannelId channel, Rank origin, std::string_view reason
 
 }  // namespace
 
-Revocations::Revocations(Engine& engine) : engine_(engine), log_(engine.config()) {}
+Revocations::Revocations(Engine& engine)
+    : engine_(engine),
+      log_(engine.config()),
+      catch_up_by_(engine.now() + engine.config().lose_after()) {}
+
+std::uint64_t Revocations::count() const {
+  return are_caught_up() ? log_.size() : engine_.config().revoked_before_joining;
+}
+
+bool Revocations::are_caught_up() const {
+  return log_.size() >= engine_.config().revoked_before_joining || engine_.now() >= catch_up_by_;
+}
 
 void Revocations::revoke(ChannelId channel, Rank origin, std::string_view reason) {
   revoke(revocation_of(channel, origin, reason));
@@ -63,6 +74,8 @@ void Revocations::add(const Revocation& revocation) {
   log_.add(revocation);
   engine_.tell_health([revocation](Health& health) { health.revoke(revocation); });
   messaging.fail_operations_on(revocation.channel, messaging.obstacle_on(revocation.channel));
+  if (log_.size() == engine_.config().revoked_before_joining)
+    messaging.inbox().deliveries().retry_leases();
   if (!log_.is_full()) return;
 
   exhausted_ = make_cause(

@@ -28,6 +28,11 @@ class Revocations {
   /// Null unless the channel is revoked.
   [[nodiscard]] CauseRef cause_for(ChannelId channel) const;
   [[nodiscard]] bool empty() const { return log_.size() == 0; }
+  /// How many channels this node knows to be revoked, whether or not it has heard which.
+  [[nodiscard]] std::uint64_t count() const;
+  /// False while a replacement has yet to hear of revocations that came before it. Any channel may
+  /// be among those, so no receive succeeds meanwhile.
+  [[nodiscard]] bool are_caught_up() const;
 
   [[nodiscard]] bool are_known_to(const Peer& peer) const {
     return peer.revocations_told == log_.size();
@@ -41,6 +46,8 @@ class Revocations {
 
   Engine& engine_;
   RevocationLog log_;
+  /// By then, the ranks that knew of the missing ones are out of reach.
+  const Time catch_up_by_;
   /// Operations fail in runs on one channel, and share its cause.
   mutable std::pair<ChannelId, CauseRef> last_cause_;
   CauseRef forgotten_ =

@@ -48,6 +48,7 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
   const bool is_fenced =
       greeting.purpose == Purpose::fence &&
       (answer.verdict == Verdict::accepted || answer.verdict == Verdict::replaced);
+  if (is_fenced) answer.session = engine_.revocations().count();
   return {answer, is_fenced ? members(true) : ""};
 }
 

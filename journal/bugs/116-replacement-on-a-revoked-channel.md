@@ -1,0 +1,20 @@
+# A fresh replacement's messages succeeded on a revoked channel
+
+**Found.** By a model-made test of incarnations: in 53 of 160 restarts, a send to self succeeded on
+a channel that had been revoked long before.
+
+**Cause.** Revocations reach a replacement over its first connections, and `join` does not wait for
+those.
+
+**Fix.** A rank that accepts a fence says how many channels it knows to be revoked. Until the
+replacement has heard of that many, none of its receives succeeds. It stops waiting after the time
+in which a silent peer is lost, since the ranks that knew are then out of reach.
+
+**Test.** `Replacement.DeliversNothingOnAChannelThatWasRevokedBeforeItJoined` failed without the
+fix.
+
+**Wrong guesses.** The answer could list the channels, but there may be four million, and their
+reasons would be missing.
+
+**Cost.** In a job that has revoked channels, a replacement's first receives wait for its first
+heartbeats. The `session` of a fence's answer has a new meaning.
