@@ -7,9 +7,13 @@ all the same, at 7.5 s or at the next flipped bit.
 
 **Cause.** Only acknowledgements end a stall, and they waited behind the peer's own record, which took 7 s to cross.
 
-**Fix.** A frame that has been coming in steadily for 1.5 s ends the trouble. The peer replaces a connection on which it
-has heard nothing for 1.2 s, so this one works both ways. My first version only put the verdict off until the frame's
-end, where the flipped bit then counted as the third fault.
+**Fix.** One frame that has been coming in for 1.5 s starts the timer afresh, once between two acknowledgements.
+
+My first version only put the verdict off until the frame's end, where the flipped bit then counted as the third fault. The
+second let any steady flow end the trouble, every time, since the peer replaces a connection on which it hears nothing. A
+model-made test of the fix showed that a peer with a longer timeout does so too late, and its records then hid a path that
+dropped large packets for ever. That case now fails after 9.6 s on real processes, as it did before the fix. In the
+simulator it takes 10.4 s, so its guard is among the known issues: `LateError.NotWhenRecordsComeInWhileLargePacketsAreSwallowed`.
 
 Two cuts close together, and a hiccup of a rank that runs in short turns, still lose the peer. Both need more than the
 7.7 s in which the simulator demands a verdict.

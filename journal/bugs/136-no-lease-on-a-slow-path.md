@@ -8,7 +8,8 @@
 grows with the timeout, so it was content, and nothing bounded the wait for a lease.
 
 **Fix.** That wait has the detector's deadline, and the error names the round trip. A tick that is late for want of a core
-starts the count again, since on crowded cores leases lapse for long among healthy ranks.
+starts the count again, since on crowded cores leases lapse for long among healthy ranks. So does a steady flow of bytes: a
+model-made test of the first version lost a peer whose own records had filled a queue of 8 s, which used to cost only time.
 
 The transfers fail rather than complete. For them to complete, the lease would have to grow with the timeout. A replacement's
 `join` waits out the lease of every rank that it cannot reach, so a debugger's timeout of ten minutes would hold it for

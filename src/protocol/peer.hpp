@@ -67,6 +67,7 @@ struct Peer : Flows {
   bool unadmitted = false;  ///< Its application has yet to readmit this node.
   bool has_left = false;    ///< It is known to have begun closing.
   bool is_watched = false;
+  bool had_fresh_start = false;  ///< Its stall has been excused, with no acknowledgement since.
   bool has_synced = false;  ///< On some connection. An answer that it never got is no admission.
   bool awaits_farewell = false;  ///< From this closing node, even with nothing else to say.
   Acquaintance acquaintance = Acquaintance::heard_of;

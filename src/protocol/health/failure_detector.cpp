@@ -52,6 +52,8 @@ void FailureDetector::note_progress(Rank rank, Time at) {
   if (gap > steady) peer.flowed_for = {};
   if (gap > 6 * config_.tick()) return;
   peer.flowed_for += gap;
+  // The flow may be what fills the queue, and then leases come back when it ends.
+  if (peer.flowed_for >= steady) peer.held_back_since = never;
   const Time worth = at - steady;
   // If probes are answered, heartbeats would get through too, and their absence means what it says.
   const bool is_all_held_up = clock_.to_awake(at) - peer.path_at > 25 * config_.tick();

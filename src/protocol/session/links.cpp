@@ -198,7 +198,10 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
     bool sound = parsed.status == wire::Parsed::Status::whole;
     if (sound && wire::is_numbered(parsed.frame.type)) {
       ++peer.stream.received;
-      if (!is_self) peer.link->last_used = engine_.now();
+      if (!is_self) {
+        peer.link->last_used = engine_.now();
+        peer.link->ticks_receiving = 0;
+      }
       sound = engine_.handle_frame(peer, parsed.frame, parsed.payload);
     } else if (sound) {
       sound = take_link_frame(peer, parsed.frame);

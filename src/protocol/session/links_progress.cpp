@@ -103,10 +103,12 @@ void Links::check_progress(Peer& peer) {
     if (++link.ticks_trickling >= ticks_that_show_a_slow_link && !peer.out.pulls_large)
       peer.stall.clear();
   }
-  // Acknowledgements wait behind a long frame. The peer would have replaced the connection by now
-  // if it heard nothing on it, so it works both ways.
-  if (link.ticks_receiving * config.tick() > config.redial_after() + 2 * config.tick())
+  // Acknowledgements wait behind a frame that takes seconds to cross. It shows nothing of the
+  // other direction, so it earns only one fresh start.
+  if (link.ticks_receiving >= 3 * ticks_that_show_a_slow_link && peer.stall.has_faults() &&
+      !std::exchange(peer.had_fresh_start, true)) {
     peer.stall.clear();
+  }
   const bool is_waiting =
       !link.synced || link.awaits_pong || link.retiring || peer.stream.unsettled();
   const Duration waited = time_held(link.waiting_since, is_waiting, now);
@@ -127,7 +129,7 @@ void Links::note_progress(Peer& peer) {
   peer.link->waiting_since = never;
   peer.link->ticks_trickling = 0;
   peer.stall.set_overdue(std::nullopt);
-  peer.out.pulls_large = false;
+  peer.out.pulls_large = peer.had_fresh_start = false;
   peer.stall.note_progress(engine_.now());
   engine_.connector().note_success(peer.rank());
 }
