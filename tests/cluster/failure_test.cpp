@@ -235,6 +235,20 @@ TEST(Failure, OfAPeerDoesNotMakeCloseHang) {
   job.stop(1);
 }
 
+TEST(Failure, OfAProcessOnTheSameHostIsNoticedAtOnce) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    catch_up(node, 1 - node.rank());
+    if (node.rank() == 1) job.linger("ready");
+    const auto received = receive(node, 1, never_sent, 0);
+    job.mark("ready");
+    EXPECT_THAT(received.wait().error.message, HasSubstr("its process is gone"));
+    EXPECT_LT(job.since_fault(received.wait().ready_at).count(), 1);
+  });
+  job.await("ready", 2);
+  job.kill(1);
+}
+
 TEST(Failure, OfOneLinkEvictsNeitherEndElsewhere) {
   constexpr Rank ranks = 14;
   Scenario job({.ranks = ranks, .own_networks = true});

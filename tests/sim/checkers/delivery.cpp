@@ -59,8 +59,9 @@ bool is_taken_with(const Record& first, const Record& failed) {
                               return share_a_peer(*each, *later);
                             });
     if (later == &failed) return is_reached;
-    if (later == &first || (is_reached && (!later->done || later->code() == ErrorCode::cancelled)))
-      taken.push_back(later);
+    const bool went_with_it =
+        !later->done || (later->code() == ErrorCode::cancelled && first.cancelled < later->done);
+    if (later == &first || (is_reached && went_with_it)) taken.push_back(later);
   }
   return false;
 }
