@@ -5,25 +5,28 @@ chunks met it too.
 
 **Cause.** Records were copied with `memcpy`.
 
-**Fix.** Each operation names the function that copies its buffer, and for a program's memory that
-is `process_vm_readv` or `process_vm_writev`. A record that cannot be read is announced, and then
-fails at both ends as a tile does. One that cannot be written fails in its confirmation. `send_copy`
-uses the same copy.
+**Fix.** Before each copy, one system call for each page reads a word of it or writes a byte. A
+record that cannot be read is announced, and then fails at both ends as a tile does. One that cannot
+be written fails in its confirmation. `send_copy` checks in the same way. A page that an
+unprivileged `userfaultfd` supplies refuses the kernel and serves the program, so after a failed
+check the process's map is asked whether that is the reason. A file that is truncated between the
+check and the copy still raises SIGBUS: that stays a known issue, with
+`Record.SurvivesItsFileBeingTruncatedInFlight`.
 
-**Test.** `BadMemory.PastTheEndOfItsFileFailsARecord`, `ThatIsProtectedFailsARecord`,
-`ThatIsTruncatedInFlightFailsAtMostThatRecord` and `BadRecord.OfASendCopyFailsThroughItsCallback`
-each died of a signal on the released library. `BufferDeathTest` asserted that crash.
-`FaultDeathTest` replaces it, and still requires that a fault on a progress thread reaches the
-program's handler.
+**Test.** `BadMemory.PastTheEndOfItsFileFailsARecord`, `ThatIsProtectedFailsARecord` and
+`BadRecord.OfASendCopyFailsThroughItsCallback` each died of a signal on the released library.
+`BufferDeathTest` asserted that crash. `FaultDeathTest` replaces it, and still requires that a fault
+on a progress thread reaches the program's handler.
 
-**Wrong guesses.** A check of each page followed by a plain copy is cheaper and takes no lock, but a
-truncation can fall between the two. It remains for sandboxes, and for records while a slow fault
-may hold the address space. Its check for writing was a futex call, which refuses a page of
-`userfaultfd` where a plain write would wait. The slow-record tests showed that, and it is now a
-write of one byte.
+**Wrong guesses.** The first fix had the kernel make the copy, with `process_vm_readv` and
+`process_vm_writev`. That closed the race, and a model-made test then showed that it harmed valid
+programs. Each post waited for the lock on the address space, 1 s beside a large `mmap`. Memory of
+an unprivileged `userfaultfd` was refused, and a seccomp filter killed the process. It also cut the
+rate of 4 KB records from between 221,000 and 280,000 a second to between 103,000 and 147,000. It is
+undone, and `RecordDeathTest.NeedsNoCallThatLocksTheAddressSpace` and
+`BadMemory.IsNotMemoryThatAnUnprivilegedHandlerSuppliesOnDemand` failed with it. A pipe or a memory
+file would copy without that lock, but needs a descriptor for each thread, and was not tried. A
+futex call is no check for writing: it refuses a page of any `userfaultfd` where a plain write would
+wait.
 
-**Cost.** A system call at each end of each record, which takes the address space's lock for
-reading. Three alternating runs of the commits before and after, on a 32-core virtual machine that
-ran nothing else: `landfall bench rate --case 1k` gave 221,000 to 280,000 records a second before,
-and 103,000 to 147,000 after. The median half trip of `pingpong --case 4k` was 93 to 124 us before,
-and 96 to 140 after.
+**Cost.** A system call for each page of a record, at each end.

@@ -253,9 +253,7 @@ void ControlLoop::post(Operation& operation) {
   const absl::Cleanup prompt = [now = operation.posted_at] { prompt_rescheduling(now); };
   if (operation.kind == Operation::Kind::send) {
     operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
-    // A fault that lasts may hold the address space, which the copy needs.
-    const bool may_copy = !has_slow_fault_.load(std::memory_order_relaxed);
-    if (may_copy && mailbox_.is_asleep() && send_express(operation)) return;
+    if (mailbox_.is_asleep() && send_express(operation)) return;
   }
   operation.engine = &engine_;
   operation.action = [](Operation& posted) {

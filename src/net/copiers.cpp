@@ -12,16 +12,6 @@ using protocol::Operation;
 /// They move an application's bytes, so they get the first mover's name and core.
 constexpr protocol::LoopIndex like_a_mover = 1;
 
-void copy(Operation& operation) {
-  // Records come here only while page faults are slow, and one of those may hold the address space.
-  const protocol::GuardedCopy usual = operation.guarded_copy;
-  if (usual != nullptr && (operation.kind == Operation::Kind::send || operation.eager))
-    operation.guarded_copy = &touch_and_copy;
-  protocol::Copies::run(operation,
-                        [](auto memory) { return touch_pages(memory, protocol::Access::write); });
-  operation.guarded_copy = usual;
-}
-
 }  // namespace
 
 void Copiers::submit(Operation& operation) {
@@ -52,7 +42,8 @@ void Copiers::run() {
     Operation& operation = *waiting_.extract(waiting_.begin()).mapped();
     ask_for_a_thread();
     lock.unlock();
-    copy(operation);
+    protocol::Copies::run(operation,
+                          [](auto memory) { return touch_pages(memory, protocol::Access::write); });
     release_(operation);
     lock.lock();
   }

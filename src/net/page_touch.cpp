@@ -11,6 +11,8 @@
 #include <cerrno>
 #include <cinttypes>
 #include <cstdio>
+#include <cstring>
+#include <string_view>
 #include <utility>
 
 #include "os/proc_file.hpp"
@@ -67,6 +69,53 @@ bool touch_bytes(std::span<const iovec> bytes, Access access) {
   return copied == std::ssize(bytes) || touch_pages_singly(bytes, access);
 }
 
+/// These calls do nothing but read one word and write one byte.
+bool touch_page(std::uintptr_t address, Access access) {
+  const std::uintptr_t word = address & ~std::uintptr_t{3};
+  std::uint32_t own = 0;
+  const long result = access == Access::read
+                          ? syscall(SYS_futex, word, FUTEX_CMP_REQUEUE_PRIVATE, 0, 0UL, &own, 0)
+                          : syscall(SYS_getrandom, address, 1UL, GRND_NONBLOCK);
+  return result >= 0 || errno != EFAULT;
+}
+
+/// One entry of the process's map.
+struct Mapping {
+  /// False, with nothing changed, if the line does not begin an entry.
+  bool parse(const char* line) {
+    Mapping next;
+    const bool is_entry = std::sscanf(line, "%" SCNxPTR "-%" SCNxPTR " %4c %*s %*s %" SCNu64,
+                                      &next.start, &next.end, next.rights.data(), &next.inode) == 4;
+    if (is_entry) *this = next;
+    return is_entry;
+  }
+  [[nodiscard]] bool allows(std::uintptr_t from, std::size_t bytes, Access access) const {
+    return start <= from && from + bytes <= end &&
+           (access == Access::read ? rights[0] == 'r' : rights[1] == 'w');
+  }
+
+  std::uintptr_t start = 0;
+  std::uintptr_t end = 0;
+  std::array<char, 4> rights{};
+  std::uint64_t inode = 0;
+};
+
+/// Whether a `userfaultfd` supplies the page. An unprivileged one serves the program's own accesses
+/// and refuses the kernel's, so a failed touch says nothing of it.
+bool is_supplied_on_demand(std::uintptr_t address, Access access) {
+  Mapping mapping;
+  bool is_supplied = false;
+  os::for_each_line("/proc/self/smaps", [&](const char* line) {
+    if (mapping.parse(line)) return mapping.start <= address;
+    const std::string_view text = line;
+    if (!mapping.allows(address, 1, access) || !text.starts_with("VmFlags:")) return true;
+    is_supplied = text.find(" um") != text.npos || text.find(" ui") != text.npos ||
+                  text.find(" uw") != text.npos;
+    return false;
+  });
+  return is_supplied;
+}
+
 }  // namespace
 
 bool touch_pages(std::span<const iovec> memory, Access access) {
@@ -82,33 +131,26 @@ bool touch_pages(std::span<const iovec> memory, Access access) {
   return for_each_page(memory, add) && (count == 0 || flush());
 }
 
-/// These calls do nothing but read one word and write one byte.
 bool touch_pages_singly(std::span<const iovec> memory, Access access) {
-  return for_each_page(memory, [access](std::uintptr_t address) {
-    const std::uintptr_t word = address & ~std::uintptr_t{3};
-    std::uint32_t own = 0;
-    const long result = access == Access::read
-                            ? syscall(SYS_futex, word, FUTEX_CMP_REQUEUE_PRIVATE, 0, 0UL, &own, 0)
-                            : syscall(SYS_getrandom, address, 1UL, GRND_NONBLOCK);
-    return result >= 0 || errno != EFAULT;
-  });
+  return for_each_page(memory, [access](std::uintptr_t at) { return touch_page(at, access); });
 }
 
 bool copy_in_kernel(std::span<const iovec> memory, std::span<std::byte> own, Access access) {
-  constexpr std::size_t most_bytes = 1 << 30;  // One call stops short of 2 GiB.
-  if (memory.size() == 1 && own.size() > most_bytes) {
-    const iovec first{memory[0].iov_base, most_bytes};
-    const iovec rest{static_cast<std::byte*>(first.iov_base) + most_bytes, own.size() - most_bytes};
-    return copy_in_kernel({&first, 1}, own.first(most_bytes), access) &&
-           copy_in_kernel({&rest, 1}, own.subspan(most_bytes), access);
-  }
+  // Valgrind does not see that the call fills `own`, and would report a correct program.
+  if (access == Access::read) std::memset(own.data(), 0, own.size());
   const long copied = ask_kernel_to_copy(memory, protocol::iovec_of(own), access);
   if (copied >= 0 || errno == EFAULT) return copied == std::ssize(own);
   return touch_and_copy(memory, own, access);
 }
 
 bool touch_and_copy(std::span<const iovec> memory, std::span<std::byte> own, Access access) {
-  if (!touch_pages_singly(memory, access)) return false;
+  std::uintptr_t last_page = UINTPTR_MAX;
+  const auto is_usable = [&](std::uintptr_t address) {
+    const std::uintptr_t page = address & ~(page_bytes() - 1);
+    return std::exchange(last_page, page) == page || touch_page(address, access) ||
+           is_supplied_on_demand(address, access);
+  };
+  if (!for_each_page(memory, is_usable)) return false;
   std::byte* next = own.data();
   for (const iovec& part : memory) {
     auto* const theirs = static_cast<std::byte*>(part.iov_base);
@@ -121,18 +163,12 @@ bool touch_and_copy(std::span<const iovec> memory, std::span<std::byte> own, Acc
 
 bool is_ordinary(const iovec& memory, Access access, std::size_t most_lines) {
   const auto start = reinterpret_cast<std::uintptr_t>(memory.iov_base);
-  std::uintptr_t first = 0;
-  std::uintptr_t last = 0;
-  std::array<char, 4> rights{};
-  std::uint64_t inode = 1;
+  Mapping mapping;
   os::for_each_line("/proc/self/maps", [&](const char* line) {
-    inode = 1;
-    return std::sscanf(line, "%" SCNxPTR "-%" SCNxPTR " %4c %*s %*s %" SCNu64, &first, &last,
-                       rights.data(), &inode) == 4 &&
-           last <= start && --most_lines > 0;
+    return mapping.parse(line) && mapping.end <= start && --most_lines > 0;
   });
-  return first <= start && start + memory.iov_len <= last && inode == 0 && rights[3] == 'p' &&
-         (access == Access::read ? rights[0] == 'r' : rights[1] == 'w');
+  return mapping.allows(start, memory.iov_len, access) && mapping.inode == 0 &&
+         mapping.rights[3] == 'p';
 }
 
 /// Each part costs a system call.

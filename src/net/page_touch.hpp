@@ -17,7 +17,8 @@ bool touch_pages_singly(std::span<const iovec> memory, protocol::Access access);
 bool copy_in_kernel(std::span<const iovec> memory, std::span<std::byte> own,
                     protocol::Access access);
 
-/// One that needs no such lock, but raises a signal if a page goes bad right after its check.
+/// One that needs no such lock for a usable page, but raises a signal if a page goes bad right
+/// after its check.
 bool touch_and_copy(std::span<const iovec> memory, std::span<std::byte> own,
                     protocol::Access access);
 

@@ -1,6 +1,7 @@
 #include "node/buffers.hpp"
 
 #include "net/page_touch.hpp"
+#include "wire/frame.hpp"
 
 namespace landfall::detail {
 namespace {
@@ -9,20 +10,24 @@ using protocol::Access;
 using protocol::Operation;
 using protocol::Runs;
 
+/// The kernel's copy takes the lock on the address space, which no record may wait for.
+constexpr protocol::Guard usual_guard{&net::touch_and_copy, &net::copy_in_kernel};
+constexpr protocol::Guard lock_free_guard{&net::touch_and_copy, &net::touch_and_copy};
+
 /// The kernel is slow over short pieces, so for many of them it pays to look up what they lie in.
-bool needs_no_guard(const Runs& runs, std::size_t pieces, Access access) {
+bool is_long_and_ordinary(const Runs& runs, std::size_t pieces, Access access) {
   constexpr std::size_t fewest_pieces = 2048;
   constexpr std::size_t pieces_for_a_line = 32;  // They take about as long.
-  return pieces >= fewest_pieces &&
+  return pieces >= fewest_pieces && runs.bytes() > wire::max_eager_bytes &&
          net::is_ordinary(runs.extent(), access, pieces / pieces_for_a_line);
 }
 
 /// A long list that is not valid is kept plain too, for the post to refuse.
 void keep(Operation& operation, auto pieces, Access access) {
-  operation.guarded_copy = &net::copy_in_kernel;
+  operation.guard = &usual_guard;
   if (pieces.size() >= Runs::fewest_pieces) {
     if (auto runs = std::make_unique<Runs>(pieces); runs->is_valid()) {
-      if (needs_no_guard(*runs, pieces.size(), access)) operation.guarded_copy = nullptr;
+      if (is_long_and_ordinary(*runs, pieces.size(), access)) operation.guard = &lock_free_guard;
       operation.capacity = runs->bytes();
       operation.runs = std::move(runs);
       return;
@@ -41,7 +46,7 @@ bool move_to_storage(Operation& send) {
   if (!protocol::copy_from(send, {storage.get(), send.size})) return false;
   send.storage = std::move(storage);
   send.pieces = {{send.storage.get(), send.size}};
-  send.guarded_copy = nullptr;
+  send.guard = nullptr;
   return true;
 }
 
@@ -60,6 +65,7 @@ void set_buffer(Operation& receive, std::span<const MutableBuffer> pieces) {
 
 void set_copy(Operation& send, ConstBuffer record) {
   set_buffer(send, std::span<const ConstBuffer>(&record, 1));
+  send.guard = &lock_free_guard;
   if (record.bytes().data() != nullptr && !move_to_storage(send))
     send.failure = protocol::bad_buffer(send, protocol::BadBuffer::senders);
 }

@@ -1,8 +1,15 @@
-// Memory that cannot be used fails its own transfer at both ends, at any size and at any moment.
+// Memory that cannot be used fails its own transfer at both ends.
 
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <linux/userfaultfd.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -109,8 +116,70 @@ TEST_P(BadMemory, InAnotherUsersFileFailsAListOfShortPieces) {
   }
 }
 
-TEST_P(BadMemory, ThatIsTruncatedInFlightFailsAtMostThatRecord) { truncate_in_flight(64 * kib); }
 TEST_P(BadMemory, ThatIsTruncatedInFlightFailsAtMostThatTile) { truncate_in_flight(16 * mib); }
+
+/// No `process_vm_*` call is allowed, so no record can wait for the lock that those take.
+void move_records_under_a_filter() {
+  std::array<sock_filter, 5> rules{
+      {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 2, 0),
+       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_writev, 1, 0),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS)}};
+  const sock_fprog filter{rules.size(), rules.data()};
+  if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
+      prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) != 0)
+    std::_Exit(2);
+  bool is_intact = false;
+  {
+    Nodes nodes(2);
+    const Bytes record = pattern(4 * kib);
+    nodes[0].send(1, tag, record, {});
+    is_intact = nodes[0].send_copy(1, tag, record) == ErrorCode::ok &&
+                receive(nodes[1], 0, tag, 4 * kib).holds(4 * kib) &&
+                receive(nodes[1], 0, tag, 4 * kib).holds(4 * kib);
+  }
+  std::_Exit(is_intact ? 0 : 1);
+}
+
+TEST(RecordDeathTest, NeedsNoCallThatLocksTheAddressSpace) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(move_records_under_a_filter(), testing::ExitedWithCode(0), "");
+}
+
+TEST_P(BadMemory, IsNotMemoryThatAnUnprivilegedHandlerSuppliesOnDemand) {
+  const os::Descriptor faults(
+      static_cast<int>(syscall(SYS_userfaultfd, O_CLOEXEC | O_NONBLOCK | UFFD_USER_MODE_ONLY)));
+  if (!faults) GTEST_SKIP() << "userfaultfd is refused";
+  const MappedFile mapped(64 * kib);
+  uffdio_api api{.api = UFFD_API, .features = 0, .ioctls = 0};
+  const uffdio_range range{reinterpret_cast<std::uintptr_t>(mapped.bytes.data()), 64 * kib};
+  uffdio_register watch{.range = range, .mode = UFFDIO_REGISTER_MODE_MISSING, .ioctls = 0};
+  ASSERT_EQ(ioctl(faults.get(), UFFDIO_API, &api), 0);
+  ASSERT_EQ(ioctl(faults.get(), UFFDIO_REGISTER, &watch), 0);
+  const std::jthread supplier([&] {
+    pollfd watched{.fd = faults.get(), .events = POLLIN, .revents = 0};
+    poll(&watched, 1, 20'000);
+    uffdio_zeropage zeros{.range = range, .mode = 0, .zeropage = 0};
+    ioctl(faults.get(), UFFDIO_ZEROPAGE, &zeros);
+  });
+  EXPECT_EQ(move(mapped.bytes.first(4 * kib)), ErrorCode::ok);
+}
+
+TEST(LongList, WithAPageThatIsProtectedAfterItsPostFailsBothEnds) {
+  constexpr std::size_t size = 320 * kib;
+  Nodes nodes(2);
+  const std::span bytes(static_cast<std::byte*>(mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                                                     MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)),
+                        size);
+  const Completions done;
+  nodes[0].receive_scatter(1, tag, cut_up<MutableBuffer>(bytes, 8), done);
+  ASSERT_EQ(mprotect(&bytes[128 * kib], 64 * kib, PROT_READ), 0);
+  EXPECT_THAT(send(nodes[1], 0, tag, pattern(size)).wait(),
+              FailedWith(ErrorCode::invalid_argument));
+  EXPECT_THAT(done.next(), FailedWith(ErrorCode::invalid_argument));
+  munmap(bytes.data(), size);
+}
 
 TEST(BadRecord, OfASendCopyFailsThroughItsCallback) {
   Nodes nodes(1);

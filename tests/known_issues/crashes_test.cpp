@@ -50,26 +50,34 @@ void refuse_process_vm_calls() {
   launch::checked(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter), "filter system calls");
 }
 
+void send_while_truncating(std::size_t size) {
+  Nodes nodes(2);
+  const os::Descriptor file(memfd_create("tile", MFD_CLOEXEC));
+  const ConstBuffer tile(mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0), size);
+  const std::jthread truncating([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(5ms)) {
+      for (const std::size_t length : {std::size_t{0}, size}) {
+        launch::checked(ftruncate(file.get(), length), "resize a file");
+      }
+    }
+  });
+  for (const auto end = Clock::now() + 5s; Clock::now() < end;) {
+    nodes[0].send(1, tag, tile, {});
+    receive(nodes[1], 0, tag, size).wait();
+  }
+}
+
 TEST(Sandbox, SurvivesATilesFileBeingTruncatedInFlight) {
   const KnownIssue issue("Terminated by signal 7");
   expect_survival([] {
-    constexpr std::size_t size = 16 * mib;
     refuse_process_vm_calls();
-    Nodes nodes(2);
-    const os::Descriptor file(memfd_create("tile", MFD_CLOEXEC));
-    const ConstBuffer tile(mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0), size);
-    const std::jthread truncating([&](const std::stop_token& stop) {
-      for (; !stop.stop_requested(); std::this_thread::sleep_for(5ms)) {
-        for (const std::size_t length : {std::size_t{0}, size}) {
-          launch::checked(ftruncate(file.get(), length), "resize a file");
-        }
-      }
-    });
-    for (const auto end = Clock::now() + 5s; Clock::now() < end;) {
-      nodes[0].send(1, tag, tile, {});
-      receive(nodes[1], 0, tag, size).wait();
-    }
+    send_while_truncating(16 * mib);
   });
+}
+
+TEST(Record, SurvivesItsFileBeingTruncatedInFlight) {
+  const KnownIssue issue("Terminated by signal 7");
+  expect_survival([] { send_while_truncating(128 * kib); });
 }
 
 }  // namespace

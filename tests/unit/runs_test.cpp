@@ -22,8 +22,10 @@ TEST(Runs, GiveEveryRangeOfAnUnevenList) {
   ASSERT_EQ(runs.bytes(), whole.size());
   for (std::size_t offset = 0; offset <= whole.size(); ++offset) {
     for (std::size_t length = 0; offset + length <= whole.size(); ++length) {
-      std::vector<std::byte> packed(length);
-      runs.pack(packed, offset);
+      std::vector<std::byte> packed;
+      runs.for_each_slice(offset, length, [&](auto slice) {
+        packed.insert(packed.end(), slice.begin(), slice.end());
+      });
       EXPECT_TRUE(std::ranges::equal(packed, std::span(whole).subspan(offset, length)));
     }
   }

@@ -2,22 +2,26 @@
 
 #include <fmt/format.h>
 
+#include "wire/frame.hpp"
+
 namespace landfall::protocol {
 namespace {
 
 /// A packed copy of a long list is Landfall's own.
 bool needs_guard(const Operation& operation) {
-  return operation.guarded_copy != nullptr && (!operation.runs || operation.is_in_runs());
+  return operation.guard != nullptr && (!operation.runs || operation.is_in_runs());
 }
 
 bool copy_guarded(const Operation& operation, std::span<std::byte> own, std::uint64_t offset,
                   Access access) {
+  const GuardedCopy copy = operation.size <= wire::max_eager_bytes ? operation.guard->for_a_record
+                                                                   : operation.guard->for_a_tile;
   std::array<iovec, 256> slices;
   std::size_t count = 0;
   std::size_t bytes = 0;
   bool is_good = true;
   const auto flush = [&] {
-    is_good = is_good && operation.guarded_copy({slices.data(), count}, own.first(bytes), access);
+    is_good = is_good && copy({slices.data(), count}, own.first(bytes), access);
     own = own.subspan(bytes);
     count = bytes = 0;
   };
@@ -62,10 +66,6 @@ CauseRef bad_buffer(const Operation& operation, BadBuffer whose) {
 
 bool copy_from(const Operation& send, std::span<std::byte> to, std::uint64_t offset) {
   if (needs_guard(send)) return copy_guarded(send, to, offset, Access::read);
-  if (send.is_in_runs()) {
-    send.runs->pack(to, offset);
-    return true;
-  }
   std::byte* next = to.data();
   for_each_slice(send, offset, to.size(),
                  [&](auto slice) { next = std::copy_n(slice.data(), slice.size(), next); });
@@ -76,10 +76,6 @@ bool copy_into(const Operation& receive, std::span<const std::byte> from, std::u
   if (needs_guard(receive))
     return copy_guarded(receive, {const_cast<std::byte*>(from.data()), from.size()}, offset,
                         Access::write);
-  if (receive.is_in_runs()) {
-    receive.runs->unpack(from, offset);
-    return true;
-  }
   for_each_slice(receive, offset, from.size(), [&](auto slice) {
     std::copy_n(from.data(), slice.size(), slice.data());
     from = from.subspan(slice.size());

@@ -49,6 +49,12 @@ enum class Access : std::uint8_t { read, write };
 using GuardedCopy = bool (*)(std::span<const iovec> memory, std::span<std::byte> own,
                              Access access);
 
+/// How a buffer that may be bad is copied, by the size of its message.
+struct Guard {
+  GuardedCopy for_a_record;
+  GuardedCopy for_a_tile;
+};
+
 /// One posted operation, from the post to its callback. The same object rides the queue to the
 /// control loop, sits in the protocol's lists, and rides the ready queue back.
 struct Operation final : Job {
@@ -107,7 +113,7 @@ struct Operation final : Job {
   /// The application's buffer, if its list was long. Any `pieces` are then a packed copy in
   /// `storage`.
   std::unique_ptr<Runs> runs;
-  GuardedCopy guarded_copy = nullptr;  ///< Null if the buffer cannot go bad.
+  const Guard* guard = nullptr;  ///< Null if the buffer cannot go bad.
   Action action = nullptr;
   Action on_completion = &call_back;
   Engine* engine = nullptr;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <cstring>
-#include <type_traits>
 
 #include "landfall/types.hpp"
 
@@ -16,22 +14,6 @@ constexpr std::uint64_t most_bytes_in_a_packed_message = 4 << 20;
 constexpr std::uint64_t most_packed_bytes = 8 << 20;
 
 std::atomic<std::uint64_t> packed_bytes{0};
-
-/// Passes the usual lengths as constants, so that each copy is a few instructions and no call.
-void with_length(std::size_t length, auto work) {
-  switch (length) {
-    case 4:
-      return work(std::integral_constant<std::size_t, 4>());
-    case 8:
-      return work(std::integral_constant<std::size_t, 8>());
-    case 16:
-      return work(std::integral_constant<std::size_t, 16>());
-    case 32:
-      return work(std::integral_constant<std::size_t, 32>());
-    default:
-      return work(length);
-  }
-}
 
 }  // namespace
 
@@ -88,28 +70,6 @@ iovec Runs::extent() const {
                    std::less());
   }
   return {start, static_cast<std::size_t>(end - start)};
-}
-
-void Runs::pack(std::span<std::byte> to, std::uint64_t offset) const {
-  for_each_run(offset, to.size(), [&](const Run run) {
-    with_length(run.length, [run, bytes = to.data()](auto length) {
-      for (std::size_t i = 0; i < run.count; ++i) {
-        std::memcpy(bytes + i * length, run.piece(i), length);
-      }
-    });
-    to = to.subspan(run.length * run.count);
-  });
-}
-
-void Runs::unpack(std::span<const std::byte> from, std::uint64_t offset) const {
-  for_each_run(offset, from.size(), [&](const Run run) {
-    with_length(run.length, [run, bytes = from.data()](auto length) {
-      for (std::size_t i = 0; i < run.count; ++i) {
-        std::memcpy(run.piece(i), bytes + i * length, length);
-      }
-    });
-    from = from.subspan(run.length * run.count);
-  });
 }
 
 }  // namespace landfall::protocol

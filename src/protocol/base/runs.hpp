@@ -51,9 +51,6 @@ class Runs {
   /// From the lowest address of any piece to the highest.
   [[nodiscard]] iovec extent() const;
 
-  /// Both copy to or from the buffer's bytes from `offset` on.
-  void pack(std::span<std::byte> to, std::uint64_t offset) const;
-  void unpack(std::span<const std::byte> from, std::uint64_t offset) const;
   void for_each_slice(std::uint64_t offset, std::uint64_t length, auto&& visit) const {
     for_each_run(offset, length, [&](const Run& run) {
       for (std::size_t i = 0; i < run.count; ++i) visit(std::span(run.piece(i), run.length));

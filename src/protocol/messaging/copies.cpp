@@ -70,7 +70,7 @@ void Copies::end(Peer& peer, Operation& operation) {
   if (operation.bad_buffer != BadBuffer::none) operation.storage.reset();
   if (!operation.storage) return;
   operation.pieces = {{operation.storage.get(), operation.size}};
-  operation.guarded_copy = nullptr;
+  operation.guard = nullptr;
 }
 
 }  // namespace landfall::protocol
