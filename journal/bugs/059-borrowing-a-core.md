@@ -15,6 +15,7 @@ library.
 
 **Cost.** With a busy worker on every core, records under tiles wait for the kernel's tick again.
 [The design's own entry](../borrowing-a-core.md) measured 2.5 to 2.8 ms at p99 without a loan,
-against 0.15 to 0.19 with one. Three alternating runs of the commits before and after, on a 32-core
-virtual machine that ran nothing else: a record's p99 in `landfall bench tiles --case 1x10g` was 1.6
-to 2.8 ms before, and 2.2 to 2.6 after.
+against 0.15 to 0.19 with one. Three alternating runs before and after these fixes, on a 32-core
+virtual machine that ran nothing else: a record's p99 in `landfall bench tiles --case 1x10g` was
+0.72 to 0.85 ms before, and 0.51 to 0.69 after. On a busier host, with an earlier form of the fixes,
+it was 1.6 to 2.8 ms before and 2.2 to 2.6 after.

@@ -29,4 +29,7 @@ file would copy without that lock, but needs a descriptor for each thread, and w
 futex call is no check for writing: it refuses a page of any `userfaultfd` where a plain write would
 wait.
 
-**Cost.** A system call for each page of a record, at each end.
+**Cost.** A system call for each page of a record, at each end. Three alternating runs before and
+after these fixes, on a 32-core virtual machine that ran nothing else: `landfall bench rate --case
+1k` gave 368,000 to 453,000 records a second before, and 336,000 to 397,000 after. The median half
+trip of `pingpong --case 4k` was 70 to 74 us before, and 69 to 84 after.

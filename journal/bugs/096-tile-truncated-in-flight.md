@@ -16,6 +16,6 @@ window's tests relied on reads in place, and now delivers a plain stream.
 **Wrong guesses.** Sparing ordinary memory the extra copy would have kept the fault with overlapping
 pieces.
 
-**Cost.** One more copy of each tile at each end, within the cache. Three alternating runs of the
-commits before and after, on a 32-core virtual machine that ran nothing else: `landfall bench tiles
---case 1x10g` gave 7.4 to 8.0 Gbit/s before, and 7.6 to 7.9 after. No faster link was timed.
+**Cost.** One more copy of each tile at each end, within the cache. Three alternating runs before
+and after these fixes, on a 32-core virtual machine that ran nothing else: `landfall bench tiles
+--case 1x10g` gave 9.3 to 9.4 Gbit/s before, and 9.5 to 9.6 after. No faster link was timed.

@@ -17,4 +17,7 @@ queued a notice for each, with its reason. At most 4,096 are now on their way to
 rest wait in the log. `Flood.OfRevocationsBehindABusyControlThread` failed on the released library.
 In such a burst, a rank may learn of a revocation after its reason is forgotten.
 
-**Still open.** Ten million pending receives take over 10 s to fail, one by one.
+**Still open.** Ten million pending receives take over 10 s to fail, one by one. A post waits behind
+the program's earlier ones, so a send behind a million `inspect` calls that alternate with other
+posts failed after 22 s. And two million revocations still made a rank grow by 80 MiB, where 78 are
+promised, and held a record for 3.3 s on a loaded host.
