@@ -16,4 +16,10 @@ dial, and not 1.2 s earlier, when its stream fell silent.
 but its notice cannot cross, and each handshake proves to the other end that all is well. Handshakes for heartbeats now
 carry the notice. `Relays.ThatPassOnlyHandshakesBetweenTwoRanksLeaveNeitherWaiting` failed before that.
 
-**Cost.** None.
+A model-made test of the fixes found another. A rank that gets no data takes its peer for long gone, and so never sent the
+notice, although its own direction worked. It now tries four times regardless (`Relays.ThatSwallowAllThatOneRankIsSent...`).
+
+**Still open.** If a firewall passes a new connection's knock and TCP's acknowledgement, and drops the callee's data, both ends
+wait for ever. To the caller that looks like a peer on a crowded core, which took up to 9 s to answer in the dense start.
+
+**Cost.** Four notices for each peer that is lost by silence.

@@ -29,7 +29,7 @@ class LossNotices {
                               .to = peer.rank,
                               .hops_left = roster_.size()};
     const Owed& owed = owed_[peer.rank] = {notice, std::move(why)};
-    if (can_reach(owed)) send(owed.notice, owed.why);
+    send(owed.notice, owed.why);
   }
 
   /// A stall needs no acknowledgement, since it is reported for as long as it lasts.
@@ -61,8 +61,8 @@ class LossNotices {
     }
   }
 
-  /// Sends some again, each in turn. One to a rank that is long gone waits until it is known to
-  /// run.
+  /// Sends some again, each in turn. After a few tries, one to a rank that is long gone waits
+  /// until it is known to run.
   void repeat(Send send) {
     constexpr std::size_t most = 256;
     std::erase_if(owed_, [this](const auto& entry) {
@@ -72,7 +72,10 @@ class LossNotices {
     auto next = owed_.upper_bound(last_sent_);
     for (std::size_t seen = 0, sent = 0; seen < owed_.size() && sent < most; ++seen, ++next) {
       if (next == owed_.end()) next = owed_.begin();
-      if (!can_reach(next->second)) continue;
+      if (!can_reach(next->second)) {
+        if (next->second.blind_tries == 0) continue;
+        --next->second.blind_tries;
+      }
       send(next->second.notice, next->second.why);
       last_sent_ = next->first;
       ++sent;
@@ -88,6 +91,8 @@ class LossNotices {
   struct Owed {
     wire::Notice notice;
     std::string why;
+    /// Its addressee may be silent only because this rank hears nothing, and still hear this rank.
+    unsigned blind_tries = 3;
   };
 
   struct Stall {

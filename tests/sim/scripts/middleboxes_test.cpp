@@ -183,6 +183,17 @@ TEST(Firewalls, ThatAnswerWithResetsAsAReceiverClosesLoseNoConfirmation) {
   }
 }
 
+/// Rank 0's heartbeats and TCP's own packets still pass, so its peer has every proof.
+TEST(Relays, ThatSwallowAllThatOneRankIsSentLeaveItsPeerNotWaiting) {
+  constexpr Rank size = 12;
+  Script script({.size = size});
+  const std::array receives{&script.await(0, 6), &script.await(6, 0)};
+  script.run_for(3s);
+  for (const Rank rank : ranks(1, size)) script.swallow(rank, 0, outage, 0);
+  script.run_for(10s);
+  EXPECT_THAT(receives, Each(Pointee(LostItsPeer())));
+}
+
 TEST(Proxies, HideNoCutLink) {
   for (const Rank size : {3, 40, 140}) {
     for (const bool only_one_host : {false, true}) {
