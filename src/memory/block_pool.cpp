@@ -24,7 +24,9 @@ constexpr std::size_t alignment = 64;
 constexpr std::size_t page_bytes = 4 << 10;
 constexpr std::size_t max_small_bytes = 8 << 10;
 constexpr std::size_t slab_bytes = 256 << 10;
-constexpr std::size_t least_merged_bytes = 1 << 20;
+/// These two bound the work of one call, however many blocks are free.
+constexpr std::size_t max_spares = 1024;
+constexpr std::size_t max_holes_tried = 16;
 constexpr std::size_t least_growth_bytes = 64 << 20;
 
 constexpr std::size_t round_up(std::size_t value, std::size_t unit) {
@@ -35,7 +37,7 @@ constexpr std::size_t round_up(std::size_t value, std::size_t unit) {
 
 /// Small blocks come from a stack for each size, so the next one is likely still in cache. Large
 /// ones take the best fit and merge when freed, so that one size's memory can serve another.
-/// Spare small blocks are merged too, before the pool takes more memory.
+/// Spare small blocks are merged too, when they are many and before the pool takes more memory.
 class BlockPool::Heap {
  public:
   explicit Heap(std::size_t warm_bytes) {
@@ -100,21 +102,27 @@ class BlockPool::Heap {
   }
 
   void add_spare(std::byte* data, std::size_t bytes) {
+    if (spare_count_ >= max_spares) merge_spares();
     Spare*& spare = spares_[bytes / alignment];
     spare = ::new (data) Spare{spare};
-    spare_bytes_ += bytes;
+    ++spare_count_;
   }
 
   std::byte* take_spare(std::size_t bytes) {
     Spare*& spare = spares_[bytes / alignment];
-    spare_bytes_ -= bytes;
+    --spare_count_;
     return reinterpret_cast<std::byte*>(std::exchange(spare, spare->next));
   }
 
-  void merge_spares() {
+  /// Freeing calls this and cannot fail, so those that there is no memory to list stay spares.
+  void merge_spares() noexcept {
     for (std::size_t bytes = alignment; bytes <= max_small_bytes; bytes += alignment) {
       while (spares_[bytes / alignment] != nullptr) {
-        make_nodes_for_one_more();
+        try {
+          make_nodes_for_one_more();
+        } catch (const std::bad_alloc&) {
+          return;
+        }
         give_range(take_spare(bytes), bytes);
       }
     }
@@ -127,12 +135,24 @@ class BlockPool::Heap {
     return {hole->second, std::min(hole->first, most)};
   }
 
-  std::span<std::byte> take_range(std::size_t least, std::size_t most) {
-    std::span<std::byte> range = best_fit(least, most);
-    if (spare_bytes_ >= least_merged_bytes && (range.empty() || !resident_.cover(range))) {
-      merge_spares();
-      range = best_fit(least, most);
+  /// The same, among the few best fits, for a range that takes no page fault.
+  [[nodiscard]] std::span<std::byte> resident_fit(std::size_t least, std::size_t most) {
+    auto hole = by_size_.lower_bound({least, nullptr});
+    for (std::size_t tried = 0; tried < max_holes_tried && hole != by_size_.end(); ++tried) {
+      const std::span range(hole->second, std::min(hole->first, most));
+      if (resident_.cover(range)) return range;
+      ++hole;
     }
+    return {};
+  }
+
+  std::span<std::byte> take_range(std::size_t least, std::size_t most) {
+    std::span<std::byte> range = resident_fit(least, most);
+    if (range.empty() && spare_count_ > 0) {
+      merge_spares();
+      range = resident_fit(least, most);
+    }
+    if (range.empty()) range = best_fit(least, most);
     if (range.empty()) range = grow(least).first(most);
     make_nodes_for_one_more();
     const auto hole = holes_.find(range.data());
@@ -196,7 +216,7 @@ class BlockPool::Heap {
 
   std::mutex mutex_;
   std::array<Spare*, max_small_bytes / alignment + 1> spares_{};
-  std::size_t spare_bytes_ = 0;
+  std::size_t spare_count_ = 0;
   std::span<std::byte> slab_;
   Holes holes_;
   HolesBySize by_size_;

@@ -34,5 +34,17 @@ TEST(BlockPoolOutOfMemory, FreeingAllocatesNothing) {
   }));
 }
 
+TEST(BlockPoolOutOfMemory, SmallBlocksFreedWithoutMemoryToListThemAreNotLost) {
+  BlockPool pool;
+  std::vector<Block> blocks(16 * large_bytes / 4096);
+  for (Block& block : blocks) block = pool.allocate(4096);
+  const std::byte* const first = blocks[0].data();
+  EXPECT_TRUE(fail_allocation(0, [&] {
+    for (std::size_t i = 0; i < blocks.size(); i += 2) blocks[i] = {};
+    blocks.clear();
+  }));
+  EXPECT_EQ(pool.allocate(64 * large_bytes).data(), first);
+}
+
 }  // namespace
 }  // namespace landfall::test

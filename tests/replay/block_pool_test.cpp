@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include <cstdlib>
 #include <cstring>
 #include <random>
 #include <set>
@@ -67,6 +68,33 @@ TEST(BlockPool, SmallBlocksOfOneSizeMakeRoomForThoseOfAnother) {
     for (std::size_t i = 0; i < blocks.size(); i += 100) survivors.push_back(std::move(blocks[i]));
   }
   EXPECT_LE(footprint.resident_bytes(), 16 * mib) << "under 10 MiB were ever in use";
+}
+
+// To visit a spare block is to read it, so a pool that visits them all dies here.
+TEST(BlockPool, AnAllocationDoesNotVisitEveryFreeBlock) {
+  BlockPool pool;
+  std::vector<Block> blocks(64 * mib / 4096);
+  for (Block& block : blocks) block = pool.allocate(4096);
+  std::byte* const first = blocks[0].data();
+  ASSERT_EQ(blocks[blocks.size() / 2].data(), first + 32 * mib);
+  for (std::size_t i = 0; i < blocks.size(); i += 2) blocks[i] = {};
+
+  const auto allocate_with_the_first_half_unreadable = [&] {
+    if (mprotect(first, 32 * mib, PROT_NONE) != 0) std::_Exit(1);
+    const Block tile = pool.allocate(4 * mib);
+    std::_Exit(0);
+  };
+  EXPECT_EXIT(allocate_with_the_first_half_unreadable(), testing::ExitedWithCode(0), "");
+}
+
+TEST(BlockPool, ResidentMemoryIsReusedBeforeABetterFitThatWasGivenBack) {
+  BlockPool pool;
+  (void)pool.allocate(64 * mib);
+  (void)pool.allocate(128 * mib);
+  const std::byte* const resident = pool.allocate(256 * mib).data();
+  for (const std::size_t size : {64 * mib, 128 * mib, 256 * mib}) {
+    EXPECT_EQ(pool.allocate(size).data(), resident) << size;
+  }
 }
 
 TEST(BlockPool, FreedNeighboursMergeToServeALargerBlock) {
