@@ -64,8 +64,7 @@ TEST(Firewall, ThatDropsAllDataToASenderHangsNeitherEnd) {
 /// The parameter is the length of the cut, in ms.
 using IdleCut = testing::TestWithParam<int>;
 
-INSTANTIATE_TEST_SUITE_P(, IdleCut, testing::Values(7100, 7300),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(, IdleCut, testing::Values(7100, 7300), testing::PrintToStringParamName());
 
 TEST_P(IdleCut, FailsNothingThatIsPostedAfterItHasHealed) {
   Scenario job({.ranks = 3, .own_networks = true});
