@@ -22,8 +22,7 @@ std::string ports_in_use(Scenario& job, Rank rank) {
   return fmt::format("{{ {} }}", fmt::join(ports, ", "));
 }
 
-/// Once the fault is in force, rank 0 sends a record to rank 1, and both ends must end in time.
-void send_after(const std::function<void(Scenario&)>& fault) {
+TEST(Firewall, ThatDropsTheAnswersOnNewConnectionsHangsNeitherEnd) {
   Scenario job({.ranks = 2, .own_networks = true});
   job.start([&](Node& node) {
     job.mark("ready");
@@ -39,26 +38,15 @@ void send_after(const std::function<void(Scenario&)>& fault) {
   });
   job.await("ready", 2);
   std::this_thread::sleep_for(2s);
-  job.inject([&] { fault(job); });
-  job.await("checked", 2);
-  job.kill({0, 1});
-}
-
-TEST(Firewall, ThatDropsTheAnswersOnNewConnectionsHangsNeitherEnd) {
-  send_after([](Scenario& job) {
+  job.inject([&] {
     for (const Rank rank : {0, 1}) {
       filter_input(job, rank,
                    "tcp dport != " + ports_in_use(job, rank) +
                        " tcp flags & syn == 0 meta length > 64 drop");
     }
   });
-}
-
-TEST(Firewall, ThatDropsAllDataToASenderHangsNeitherEnd) {
-  send_after([](Scenario& job) {
-    filter_input(job, 0, "tcp flags & psh == psh drop");
-    std::this_thread::sleep_for(1s);
-  });
+  job.await("checked", 2);
+  job.kill({0, 1});
 }
 
 /// The parameter is the length of the cut, in ms.

@@ -22,7 +22,7 @@ TEST(HeavyMemoryBound, HoldsUnderABurstOfRevocations) {
     if (node.rank() == 1) return;
     const KnownIssue issue("MiB more");
     const std::size_t about = 17 + std::size_t{32} * count / mib;
-    EXPECT_LE((peak_resident_bytes() - before) / mib, about * 3 / 2) << "MiB more are resident";
+    EXPECT_LE((peak_resident_bytes() - before) / mib, about) << "MiB more are resident";
   });
 }
 

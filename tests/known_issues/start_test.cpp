@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
+#include <thread>
+
 #include "bootstrap/listener.hpp"
 #include "tests/bootstrap/hosts_job.hpp"
 #include "tests/bootstrap/two_hosts.hpp"
