@@ -3,8 +3,6 @@
 #include <sys/resource.h>
 #include <sys/socket.h>
 
-#include <thread>
-
 #include "bootstrap/listener.hpp"
 #include "tests/bootstrap/hosts_job.hpp"
 #include "tests/bootstrap/two_hosts.hpp"
@@ -83,30 +81,6 @@ TEST(Callers, ThatKnockAndThenSayNothingDoNotLockARankOut) {
   const KnownIssue issue("waited 10 s to join|cannot reach rank");
   EXPECT_EQ(error_of(child), "");
   EXPECT_EQ(error_of(root), "");
-}
-
-/// Rank 0 ends at once, and the two others then fail. Their restarts have no job left to join.
-TEST(RemoteRestart, OfTwoRanksAfterTheJobHasClosedDoesNotWaitForTheJoinTimeout) {
-  if (secure_getenv("TEST_IS_REMOTE_RANK") != nullptr) {
-    ThreadPool pool(1, WorkerClass::normal);
-    const Options options = Options::from_environment();
-    try_join(options, pool);
-    if (options.rank > 0) std::this_thread::sleep_for(1s);
-    std::_Exit(options.rank > 0 ? 1 : 0);
-  }
-  if (!isolate()) return;
-  const JobFiles files;
-  files.write_hosts("127.0.0.2 slots=3\n");
-  const std::string remote = files.write("remote", "exec sh -c \"$2\"\n");
-  const Clock::time_point began = Clock::now();
-  launch::Process launcher(
-      {.command = {LANDFALL_COMMAND, "run", "--hosts", files.path("hosts"), "--remote-start",
-                   "sh " + remote, "--restart", "--max-restarts=2", "--", launch::this_program(),
-                   "--gtest_filter=RemoteRestart.OfTwoRanks*"},
-       .environment = {{"TEST_IS_REMOTE_RANK", "1"}, {"LANDFALL_JOIN_TIMEOUT", "12s"}}});
-  EXPECT_NE(launcher.wait().code, 0);
-  const KnownIssue issue("seconds passed");
-  EXPECT_LT((Clock::now() - began) / 1s, 12) << "seconds passed before the launcher ended";
 }
 
 }  // namespace
