@@ -18,3 +18,5 @@ host, and would kill a rank in a debugger.
 
 **Cost.** A status query for each rank every second, or 100 a second in a larger job. The survivors must wait
 a few seconds beyond the loss.
+
+**What stays.** Under `--hosts` the check killed healthy ranks, and was taken out: see new-healthy-ranks-killed-as-hung.md.

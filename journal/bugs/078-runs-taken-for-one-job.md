@@ -23,8 +23,8 @@ They were seen to fail on the released code.
 the ranks that have the roster, so the run travels in the clear.
 
 **Cost.** Replacing a process that still answers needs `LANDFALL_EVICT=1`. Without it, replacing a stopped or
-unreachable one takes 3 s longer. Under `--hosts --restart`, a job whose ranks all fail before they have
-joined is not started again. The run takes the six spare bytes of a Member.
+unreachable one takes 3 s longer. For ranks that all fail before they have joined, see
+new-restarts-could-not-start-the-job.md. The run takes the six spare bytes of a Member.
 
 **What the first fix broke.** A model-made review on real processes found that a replacement published its
 address only at the end of its `join`. Meanwhile the next one found a stale folder, and after a pause it hid

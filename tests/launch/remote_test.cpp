@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "landfall/landfall.hpp"
 #include "tests/launch/fixture.hpp"
 
 namespace landfall::launch {
@@ -8,6 +9,10 @@ namespace {
 using testing::ElementsAre;
 using testing::Not;
 using testing::UnorderedElementsAre;
+
+/// A hosts file means fixed ports, so a job that joins gets a loopback of its own.
+constexpr const char* isolate = R"(set -- unshare --map-root-user --net \
+    sh -c '/sbin/ip link set lo up && exec "$@"' sh "$@")";
 
 /// Starts ranks through a stand-in for ssh, which like ssh passes on neither the environment nor
 /// the working folder. It logs its arguments.
@@ -108,13 +113,56 @@ TEST_F(RunOnHosts, ASignalThatComesWhileConnectingEndsTheRanks) {
   expect_nothing_left();
 }
 
-TEST_F(RunOnHosts, ARestartIsToldSoAndEvictsOnlyUnderTheLaunchersOwnId) {
+TEST_F(RunOnHosts, ARestartIsToldSoAndEvictsUnderTheLaunchersOwnId) {
   const Command twice = on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c",
-                                  R"(echo "<$LANDFALL_RESTARTED,$LANDFALL_EVICT>"; exit 3)"});
-  EXPECT_EQ(run(twice), 3);
+                                  R"(echo "<$LANDFALL_RESTARTED,$LANDFALL_EVICT>"; kill -9 $$)"});
+  EXPECT_EQ(run(twice), 128 + SIGKILL);
   EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <1,1>"));
-  EXPECT_EQ(run(twice, "export LANDFALL_JOB_ID=mine"), 3);
+  EXPECT_EQ(run(twice, "export LANDFALL_JOB_ID=mine"), 128 + SIGKILL);
   EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <1,>"));
+}
+
+TEST_F(RunOnHosts, ARestartEvictsUnderTheUsersIdOnceItsConnectionHasFailed) {
+  const std::string connect = contents_of(file("remote"));
+  for (const char* failure : {"exit 255", "kill -9 $$"}) {
+    std::filesystem::remove(file("tried"));
+    std::ofstream(file("remote")) << R"(mkdir "$WORK/tried" 2>/dev/null && )" << failure << '\n'
+                                  << connect;
+    EXPECT_EQ(run(on_hosts({"-n", "1", "--restart", "--max-restarts", "2", "--", "sh", "-c",
+                            R"(echo "<$LANDFALL_EVICT>"; exit 3)"}),
+                  "export LANDFALL_JOB_ID=mine"),
+              3);
+    EXPECT_THAT(output(), ElementsAre("[0] <1>", "[0] <1>")) << failure;
+  }
+}
+
+TEST_F(RunOnHosts, RanksThatAllFailBeforeJoiningStillStartTheJob) {
+  std::ofstream(file("graph.csv")) << "task,rank,work_us,bytes,inputs\n0,0,0,4096,\n1,1,0,0,0\n";
+  // Rank 0 fails as ssh does, and rank 1 as a program does.
+  const std::string script = R"(mkdir "$WORK/tried$LANDFALL_RANK" 2>/dev/null || exec "$@"
+                                exit $((LANDFALL_RANK == 0 ? 255 : 1)))";
+  EXPECT_EQ(run(on_hosts({"-n", "2", "--restart", "--max-restarts", "2", "--", "sh", "-c", script,
+                          "sh", LANDFALL_COMMAND, "replay", file("graph.csv")}),
+                isolate),
+            0)
+      << errors();
+}
+
+TEST_F(RunOnHosts, ARestartIsToldSoOnceTheJobHasBeenSeenToRun) {
+  const Environment environment = current_environment();
+  if (environment.contains("LANDFALL_RESTARTED")) return;
+  if (environment.contains("LANDFALL_RANK")) {
+    // The rank runs and fails until it is told, which it cannot be before a survey has met it.
+    ThreadPool pool(1, WorkerClass::normal);
+    const Node node = Node::join(Options::from_environment(), pool);
+    std::this_thread::sleep_for(2s);
+    FAIL() << "not told yet";
+  }
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--restart", "--max-restarts", "25", "--", this_program(),
+                          "--gtest_filter=RunOnHosts.ARestartIsToldSoOnceTheJobHasBeenSeenToRun"}),
+                isolate),
+            0)
+      << errors();
 }
 
 TEST_F(RunOnHosts, ARestartDoesNotWaitForRanksThatHaveFinished) {
@@ -163,9 +211,6 @@ TEST_F(RunOnHosts, RestartsARankOnItsHost) {
 TEST_F(RunOnHosts, RanksJoinAndRunAGraph) {
   std::ofstream(file("graph.csv"))
       << "task,rank,work_us,bytes,inputs\n0,0,0,4096,\n1,1,0,1000000,\n2,2,0,0,0 1\n";
-  // A hosts file means fixed ports, so the job gets a loopback of its own.
-  const std::string isolate = R"(set -- unshare --map-root-user --net \
-      sh -c '/sbin/ip link set lo up && exec "$@"' sh "$@")";
   EXPECT_EQ(run(on_hosts({"--", LANDFALL_COMMAND, "replay", file("graph.csv"), "--json"}), isolate),
             0)
       << errors();

@@ -40,6 +40,9 @@ class RankSet {
   void restart(Rank rank);
   Process& set_aside(Rank rank);
   [[nodiscard]] bool started(Rank rank) const { return slots_.at(rank).process != nullptr; }
+  [[nodiscard]] bool is_remote(Rank rank) const {
+    return slots_.at(rank).spec.remote_input.has_value();
+  }
   /// Throws for a rank that was never started.
   [[nodiscard]] Process& process(Rank rank) const;
 

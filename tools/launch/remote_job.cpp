@@ -90,6 +90,15 @@ Command option_assignments(Environment environment) {
   return assignments;
 }
 
+constexpr int ssh_failed = 255;
+
+/// The keeper's shell reports a signal as 128 plus its number.
+bool tells_of_a_signal(const Exit& exit) { return exit.code > 128 && exit.code < ssh_failed; }
+
+bool tells_of_a_lost_connection(const Exit& exit) {
+  return exit.signal != 0 || exit.code == ssh_failed;
+}
+
 /// The launcher holds a socket for each remote rank.
 void raise_descriptor_limit() {
   rlimit limit{};
@@ -128,9 +137,6 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   const std::string input =
       fmt::format("{}\n{}\n", absl::Base64Escape(secret), absl::Base64Escape(hosts));
   const Command with_options = wrapped({"env"}, option_assignments(current_environment()));
-  Command as_restart = wrapped(with_options, {"LANDFALL_RESTARTED=1"});
-  // The old process may have outlived its connection. With the user's id, it may be another job's.
-  if (variable("LANDFALL_JOB_ID").empty()) as_restart.emplace_back("LANDFALL_EVICT=1");
   const Command kept = wrapped(
       {"setsid", "--wait", "/bin/sh", "-c", keeper, "landfall", std::filesystem::current_path()},
       spec.command);
@@ -145,10 +151,21 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
     const HostSlot& slot = slots[rank];
     return wrapped(spec.remote_start, {slot.login.empty() ? slot.host : slot.login, line});
   };
+  // Until the job has run, restarts must be free to start it. A crash can come before any survey.
+  bool may_have_run = false;
+  // The old process may have outlived its connection. With the user's id, what holds the rank may
+  // be another job's, so a connection must have failed first.
+  std::vector<bool> may_evict(size, variable("LANDFALL_JOB_ID").empty());
   const auto again_on_host = [&](Rank rank) {
+    const auto exit = ranks.process(rank).wait_for({});
+    if (exit && tells_of_a_signal(*exit)) may_have_run = true;
+    if (exit && tells_of_a_lost_connection(*exit)) may_evict[rank] = true;
+    Command variables = with_options;
+    if (may_evict[rank]) variables.emplace_back("LANDFALL_EVICT=1");
+    if (may_have_run) variables.emplace_back("LANDFALL_RESTARTED=1");
     // A hosts file cannot tell `join` whether the others are late or have finished.
-    if (!ranks.have_others_finished(rank)) return on_host(rank, as_restart);
-    return on_host(rank, wrapped(as_restart, {"LANDFALL_JOIN_TIMEOUT=1s"}));
+    if (ranks.have_others_finished(rank)) variables.emplace_back("LANDFALL_JOIN_TIMEOUT=1s");
+    return on_host(rank, variables);
   };
   const auto start = [&](Rank rank) {
     ranks.start(rank, {.command = on_host(rank, with_options),
@@ -161,7 +178,10 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
                 {"LANDFALL_SECRET_FILE", private_copy(guardian, "secret", secret)},
                 {"LANDFALL_SIZE", std::to_string(size)}};
   }
-  return supervise(ranks, {.start = start, .restarts = restarts, .location = location});
+  return supervise(ranks,
+                   {.start = start, .restarts = restarts, .location = location, .on_running = [&] {
+                      may_have_run = true;
+                    }});
 }
 
 }  // namespace landfall::launch

@@ -25,7 +25,7 @@ class Supervisor {
  public:
   Supervisor(RankSet& ranks, const Supervision& supervision)
       : ranks_(ranks), start_(supervision.start), restarts_(supervision.restarts) {
-    if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location);
+    if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location, supervision.on_running);
   }
 
   int run() {

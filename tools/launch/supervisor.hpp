@@ -13,6 +13,8 @@ struct Supervision {
   unsigned restarts = 0;
   /// With these variables, this program's `status` command finds the job. Needed for restarts.
   Environment location{};
+  /// Called whenever `status` finds a rank that is through `join`.
+  std::function<void()> on_running{};
 };
 
 /// Starts the ranks, waits for them, and restarts or ends them: see `LocalJob::run`.

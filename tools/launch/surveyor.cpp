@@ -37,8 +37,9 @@ std::vector<bool> lost_in(const Json& reports, Rank size) {
 
 }  // namespace
 
-Surveyor::Surveyor(const RankSet& ranks, Environment location)
+Surveyor::Surveyor(const RankSet& ranks, Environment location, std::function<void()> on_running)
     : ranks_(ranks),
+      on_running_(std::move(on_running)),
       // This path stays good if the command is upgraded during the job.
       status_{.command = {"/proc/self/exe", "status", "--json"},
               .environment = std::move(location),
@@ -84,6 +85,8 @@ std::vector<Rank> Surveyor::judge(const std::string& report) {
   std::vector<Rank> hung;
   for (Rank rank = 0; rank < ranks_.size(); ++rank) {
     const std::string problem = reports.at(rank).value("problem", "");
+    if (on_running_ && reports.at(rank).value("state", "") == "running") on_running_();
+    if (ranks_.is_remote(rank)) continue;
     // So many may have called a stopped process that its kernel takes no more.
     const bool is_silent = problem.find(bootstrap::process_is_silent) != std::string::npos ||
                            (!problem.empty() && ranks_.process(rank).stopped());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -12,23 +13,27 @@ namespace landfall::launch {
 /// process of its own since it may have to enter the ranks' network, and waits for silent ranks.
 ///
 /// A rank hangs when the job has lost it, and its host takes the launcher's calls but its process
-/// does not answer them. So a rank behind a bad link, where a new process would be too, is spared.
+/// does not answer them. Only local ranks are judged: on another host, a bad link or a leftover at
+/// the rank's port looks the same.
 class Surveyor {
  public:
-  /// `location` has the variables with which `status` finds the job.
-  Surveyor(const RankSet& ranks, Environment location);
+  /// `location` has the variables with which `status` finds the job. `on_running`, if given, is
+  /// called for each rank that a survey finds running.
+  Surveyor(const RankSet& ranks, Environment location, std::function<void()> on_running);
 
   /// Empty while a survey is under way. Its end raises SIGCHLD.
   [[nodiscard]] std::optional<Clock::time_point> next_due() const;
   /// Starts a survey if one is due, or judges one that has ended.
   std::vector<Rank> find_hung_ranks();
+  /// Takes what `status --json` has printed, and returns the ranks that hang.
+  std::vector<Rank> judge(const std::string& report);
   void note_restart(Rank rank) { silences_[rank] = 0; }
 
  private:
   void begin();
-  std::vector<Rank> judge(const std::string& report);
 
   const RankSet& ranks_;
+  std::function<void()> on_running_;
   ProcessSpec status_;
   Clock::duration period_;
   Clock::time_point due_;
