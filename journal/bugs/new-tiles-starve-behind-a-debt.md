@@ -13,6 +13,8 @@ that was already queued behind the failed ones keeps its far round, so the guard
 more than one message ahead. I first meant to forget a peer's debt whenever it had nothing queued, but then a
 peer that sends one tile at a time would always be in the current round, and could starve the rest.
 
+The first version shifted by 64 bits for a senseless size in a grant, which the sanitized test of such frames caught.
+
 **Tests.** The three `Rounds` tests, on the modelled switch. All fail without the fix.
 
 **Cost.** None that I measured.

@@ -35,7 +35,7 @@ struct Urgency {
   /// Whether the two differ only in their turns, so that neither can starve the other. A turn that
   /// is more than one message away was queued behind messages that have since failed.
   [[nodiscard]] bool takes_turns_with(const Urgency& other) const {
-    const std::uint64_t largest_in_class = std::uint64_t{1} << (2 * size_class);
+    const std::uint64_t largest_in_class = std::uint64_t{1} << std::min(2 * size_class, 63U);
     return negated_priority == other.negated_priority && size_class == other.size_class &&
            round <= other.round + 1 + largest_in_class / bytes_in_a_round;
   }
