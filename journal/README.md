@@ -132,6 +132,7 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [A StarPU receive submitted before a crash took the next life's block](bugs/114-starpu-receive-outlives-peer.md)
 - [A cancelled receive's message slipped into a later receive](bugs/115-cancel-across-sources.md)
 - [A collective of one member succeeded on a revoked channel and on a closed node](bugs/116-collective-of-one.md)
+- [A fresh replacement's messages succeeded on a revoked channel](bugs/116-replacement-on-a-revoked-channel.md)
 - [An allreduce succeeded on differing types, and lost a NaN under `-Ofast`](bugs/117-allreduce-types.md)
 - [On a closed node, completions overtook each other](bugs/118-order-on-a-closed-node.md)
 - [`Completion::peer` blamed rank 0 for another rank's loss](bugs/119-wrong-culprit.md)
@@ -187,8 +188,10 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [C: an operation's id was written after its callback had run](bugs/164-c-id-written-late.md)
 - [Two lone programs in batch scripts collided on a port](bugs/new-batch-alone-takes-port.md)
 - [After a cut, the most urgent call-backs came last](bugs/new-call-backs-out-of-order.md)
+- [With the user's own `LANDFALL_JOB_ID`, one dropped ssh connection ended the job](bugs/new-dropped-connection-under-the-users-id.md)
 - [Assigning a `Function` one that its own captures hold used freed memory](bugs/new-function-assigned-from-its-capture.md)
 - [A graph whose numbers are grouped with spaces got other edges](bugs/new-graph-grouped-inputs.md)
+- [Under `--hosts --restart`, the launcher killed healthy ranks as hung](bugs/new-healthy-ranks-killed-as-hung.md)
 - [With a hosts file and no rank, a process ran alone](bugs/new-hosts-without-rank.md)
 - [An idle peer cost over a kilobyte](bugs/new-idle-memory.md)
 - [Many cancels that lost stalled their receiver](bugs/new-lost-cancels-stall.md)
@@ -202,6 +205,7 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [`replay` did not compare bytes 8 to 15 of a block](bugs/new-replay-unchecked-bytes.md)
 - [A remote restart waited for ranks that had finished](bugs/new-restart-after-the-others-finished.md)
 - [A restart joined two processes' output into one line](bugs/new-restart-joins-two-lines.md)
+- [Under `run --hosts --restart`, ranks that all failed before `join` could never start the job](bugs/new-restarts-could-not-start-the-job.md)
 - [The test of the send window raced with its own set-up](bugs/new-send-window-test-raced.md)
 - [`--mtu` under 1280 never started](bugs/new-small-mtu.md)
 - [StarPU transfers swapped or hung across libraries, nodes and threads](bugs/new-starpu-lanes.md)
