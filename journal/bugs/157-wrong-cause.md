@@ -17,3 +17,6 @@ and waits for one that refuses.
 `Interfaces.HostsWithOnlyLinkLocalAddressesAreToldSo`. They were seen to fail on the released code.
 
 **Cost.** Each answer between gathering ranks carries a byte for each rank.
+
+**Later.** The test of link-local hosts failed once in 20 runs, when both hosts drew the same port and each rank
+reached itself. The hint about link-local addresses now comes in that case too, and the test forces both cases.

@@ -66,10 +66,10 @@ std::size_t Attendance::count() const {
 std::string Attendance::explain(Rank rank, const Contact& contact) const {
   std::string text =
       fmt::format("rank {} cannot reach rank {} ({})", joiner_.self.rank, rank, contact.problem);
-  if (contact.result == Result::foreign) return text;
   if (joiner_.interfaces.has_only_link_local()) {
     return text + ". This host has only link-local addresses, which are not supported";
   }
+  if (contact.result == Result::foreign) return text;
   return text +
          ". It has ended, or a firewall is in the way, or LANDFALL_INTERFACE names a network that "
          "they do not share";

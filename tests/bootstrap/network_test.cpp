@@ -168,16 +168,22 @@ TEST(Interfaces, HostsWithOnlyLinkLocalAddressesAreToldSo) {
   if (!isolate()) return;
   const std::array<Host, 2> hosts;
   hosts[0].connect(hosts[1], "cable");
-  const JobFiles files;
-  std::vector<Joining> joinings;
   for (const Rank rank : {0, 1}) {
     hosts.at(rank).ip(fmt::format("addr add fe80::{}/64 dev cable nodad", rank + 1));
-    Options options = files.by_folder(rank, 2);
-    options.interface.clear();
-    options.join_timeout = 3s;
-    joinings.push_back(hosts.at(rank).start([options] { return bootstrap::join(options); }));
   }
-  for (Joining& joining : joinings) EXPECT_THAT(error_of(joining), Says("link-local"));
+  // With the same port on both, each rank reaches itself at the other's loopback address.
+  for (const Rank step : {1, 0}) {
+    const JobFiles files;
+    std::vector<Joining> joinings;
+    for (const Rank rank : {0, 1}) {
+      Options options = files.by_folder(rank, 2);
+      options.interface.clear();
+      options.first_port = options.last_port = static_cast<std::uint16_t>(7000 + step * rank);
+      options.join_timeout = 3s;
+      joinings.push_back(hosts.at(rank).start([options] { return bootstrap::join(options); }));
+    }
+    for (Joining& joining : joinings) EXPECT_THAT(error_of(joining), Says("link-local"));
+  }
 }
 
 void add_rules(const Host& host, const std::string& rules) {
