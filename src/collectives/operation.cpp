@@ -35,14 +35,7 @@ void Operation::start() {
   // The claim keeps the operation from ending meanwhile.
   resumption_.claim.emplace(*this);
   absl::Cleanup withdraw = [this] { resumption_.claim.reset(); };
-  // A receive that nobody answers costs no socket, and fails when any member is lost: that covers
-  // members that this rank never talks to, whether or not the ranks in between have entered.
-  PostOptions guarding = options();
-  guarding.revoke_on_close = is_awaited_by_all();
-  guard_ = detail::receive(
-      channel(), setting_.members, own_tags_[guard_index], {},
-      [self = shared_from_this()](const Completion& done) { self->handle_guard(done); }, guarding,
-      {.alarm = &alarm_, .is_guard = true});
+  post_guard(needs_every_member());
   std::move(withdraw).Cancel();
 
   std::unique_lock lock(mutex_);
@@ -54,6 +47,19 @@ void Operation::start() {
   has_begun_ = true;
   lock.unlock();
   detail::push(channel(), resumption_);
+}
+
+/// A receive that nobody answers costs no socket, and fails when any member is lost: that covers
+/// members that this rank never talks to, whether or not the ranks in between have entered.
+void Operation::post_guard(bool needs_all) {
+  PostOptions guarding = options();
+  guarding.revoke_on_close = is_awaited_by_all();
+  detail::receive(channel(), setting_.members, own_tags_[guard_index], {},
+                  [self = shared_from_this(), needs_all](const Completion& done) {
+                    self->handle_guard(done, needs_all);
+                  },
+                  guarding,
+                  {.id = &guard_, .alarm = &alarm_, .is_guard = true, .needs_all = needs_all});
 }
 
 void Operation::Resumption::run() noexcept {
@@ -71,19 +77,27 @@ bool Operation::may_post() {
   return !awaits_guard_;
 }
 
-void Operation::call_program(Function<void()> code) {
+void Operation::call_unlocked(Function<void()> code) {
   mutex_.unlock();
   const absl::Cleanup relock = [this] { mutex_.lock(); };
   code();
 }
 
-void Operation::handle_guard(const Completion& done) {
+void Operation::handle_guard(const Completion& done, bool needs_all) {
   std::unique_lock lock(mutex_);
   if (has_finished_) return;
+  const ErrorCode code = done.error.code;
+  if (needs_all && code == ErrorCode::peer_left) {
+    ++outstanding_;
+    lock.unlock();
+    return take_step({.ready_at = done.ready_at}, [&] {
+      handle_departure(done);
+      if (result_.ok()) call_unlocked([this] { post_guard(false); });  // The others still matter.
+    });
+  }
   guards_end_ = done;
   result_.ready_at = std::max(result_.ready_at, done.ready_at);
   // Members may leave once their part is done. One that leaves sooner fails a real send or receive.
-  const ErrorCode code = done.error.code;
   if (code != ErrorCode::peer_left && code != ErrorCode::cancelled) handle_failure(done);
   finish_if_due(std::move(lock));
 }
@@ -112,8 +126,9 @@ void Operation::finish_if_due(std::unique_lock<std::mutex> lock) {
   const bool is_guarded = !guards_end_;
   has_finished_ = !needs_verdict || !is_guarded;
   const bool has_finished = has_finished_;
+  const OperationId guard{guard_};
   lock.unlock();
-  if (is_guarded) channel().cancel(guard_);
+  if (is_guarded) channel().cancel(guard);
   if (!has_finished) return;
   if (Job* const next = turn_ ? setting_.registry->leave(*turn_) : nullptr) {
     detail::push(channel(), *next);

@@ -47,13 +47,17 @@ class Operation : public std::enable_shared_from_this<Operation> {
   virtual void handle_failure(const Completion& done);
   /// Whether no member can finish without this one, so that its closing midway must fail them all.
   [[nodiscard]] virtual bool is_awaited_by_all() const { return true; }
+  /// Whether `handle_departure` is wanted.
+  [[nodiscard]] virtual bool needs_every_member() const { return false; }
+  /// Runs as a step, once, when a member has left. That member may have done its part.
+  virtual void handle_departure(const Completion& /*left*/) {}
 
   // `next` runs only if its post succeeded, and no other is known to have failed.
 
-  void send(Rank rank, Tag tag, std::initializer_list<ConstBuffer> pieces, auto next) {
-    if (!may_post()) return;
-    detail::send(channel(), rank, tag, pieces, then(std::move(next)), options(),
-                 {.alarm = &alarm_});
+  OperationId send(Rank rank, Tag tag, std::initializer_list<ConstBuffer> pieces, auto next) {
+    if (!may_post()) return OperationId::none;
+    return detail::send(channel(), rank, tag, pieces, then(std::move(next)), options(),
+                        {.alarm = &alarm_});
   }
   void send(Rank rank, Tag tag, ConstBuffer block) {
     send(rank, tag, {block}, [] {});
@@ -64,9 +68,9 @@ class Operation : public std::enable_shared_from_this<Operation> {
                     {.alarm = &alarm_});
   }
 
-  /// Runs the program's code from within a step. Other steps may run meanwhile, even on this
-  /// thread, since a scheduler may run jobs while that code waits.
-  void call_program(Function<void()> code);
+  /// Runs code, such as the program's, from within a step. Other steps may run meanwhile, even on
+  /// this thread, since a scheduler may run jobs while that code waits.
+  void call_unlocked(Function<void()> code);
 
   /// Fails as a post would, for a fault that the operation found itself.
   void fail(ErrorCode code, Rank culprit, std::string_view cause);
@@ -125,7 +129,8 @@ class Operation : public std::enable_shared_from_this<Operation> {
 
   [[nodiscard]] PostOptions options() const { return {setting_.priority, setting_.name}; }
   bool may_post();
-  void handle_guard(const Completion& done);
+  void post_guard(bool needs_all);
+  void handle_guard(const Completion& done, bool needs_all);
   void finish_if_due(std::unique_lock<std::mutex> lock);
 
   Setting setting_;
@@ -136,7 +141,7 @@ class Operation : public std::enable_shared_from_this<Operation> {
   std::size_t outstanding_ = 0;
   /// The node sets this as soon as it fails one of the posts, before that one's callback runs.
   std::atomic<bool> alarm_ = false;
-  OperationId guard_ = OperationId::none;
+  std::uint64_t guard_ = 0;  ///< Its id, which the node writes as it is posted.
   std::optional<Completion> guards_end_;
   bool awaits_guard_ = false;  ///< Its posts do not tell how it ended, so the guard must.
   bool has_begun_ = false;

@@ -6,6 +6,7 @@
 #include <bit>
 #include <list>
 #include <memory>
+#include <optional>
 #include <vector>
 
 namespace landfall::collectives {
@@ -83,7 +84,21 @@ class Reduction final : public Operation {
     gather(opening_, trees_.shallow, unswept_.size() <= small_bytes ? unswept_.size() : 0);
   }
 
+  [[nodiscard]] bool needs_every_member() const override { return true; }
+
+  /// No member can finish before the root has heard from this rank, so until then one that leaves
+  /// has not done its part. Only the parent knows whether it has taken this rank's contribution,
+  /// and a cancel asks it. If it has, the parent has entered and reasons in the same way.
+  void handle_departure(const Completion& left) override {
+    if (!contribution_) return Operation::handle_failure(left);
+    departure_ = left;
+    channel().cancel(*contribution_);
+  }
+
   void handle_failure(const Completion& done) override {
+    if (done.error.code == ErrorCode::cancelled && departure_) {
+      return Operation::handle_failure(*departure_);
+    }
     if (done.error.code != ErrorCode::too_large) {
       Operation::handle_failure(done);
       return;
@@ -127,7 +142,7 @@ class Reduction final : public Operation {
     if (to_combine_.size() > 1) return;
     for (; !to_combine_.empty() && result_.ok(); to_combine_.pop_front()) {
       Sweep& whole = *to_combine_.front();
-      call_program([&] { combine(whole); });
+      call_unlocked([&] { combine(whole); });
       if (result_.ok()) ascend(whole);
     }
   }
@@ -149,14 +164,17 @@ class Reduction final : public Operation {
   }
 
   void ascend(Sweep& sweep) {
-    if (!sweep.place->parent) {
-      descend(sweep);
-      return;
-    }
+    const OperationId sent = sweep.place->parent ? send_up(sweep) : OperationId::none;
+    if (&sweep == &opening_) contribution_ = sent;
+    if (!sweep.place->parent) descend(sweep);
+  }
+
+  OperationId send_up(Sweep& sweep) {
     const Rank parent = *sweep.place->parent;
-    send(parent, sweep.tag, {bytes_of(signature_).bytes(), sweep.values}, [this, &sweep, parent] {
-      receive(parent, sweep.tag, {sweep.values}, [this, &sweep] { descend(sweep); });
-    });
+    return send(parent, sweep.tag, {bytes_of(signature_).bytes(), sweep.values},
+                [this, &sweep, parent] {
+                  receive(parent, sweep.tag, {sweep.values}, [this, &sweep] { descend(sweep); });
+                });
   }
 
   /// Awaiting the children's confirmations is what lets this rank close as soon as it completes.
@@ -182,6 +200,9 @@ class Reduction final : public Operation {
   std::span<std::byte> unswept_;
   std::uint64_t sweeps_begun_ = 0;
   Sweep opening_;
+  /// The opening sweep's send to the parent, once it has gone up. The root has none to cancel.
+  std::optional<OperationId> contribution_;
+  std::optional<Completion> departure_;
   std::vector<Sweep> pipeline_;
   std::list<Sweep*> to_combine_;  ///< The first is with the program's function.
 };

@@ -34,6 +34,7 @@ OperationId post(detail::Core& core, detail::Draft operation, detail::Extras ext
   if (extras.id != nullptr) *extras.id = operation->id;
   operation->alarm = extras.alarm;
   operation->is_guard = extras.is_guard;
+  operation->needs_all = extras.needs_all;
   return core.post(std::move(operation));
 }
 

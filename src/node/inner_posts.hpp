@@ -18,6 +18,8 @@ struct Extras {
   std::atomic<bool>* alarm = nullptr;
   /// A receive that only watches a collective's members. Nothing is sent to it.
   bool is_guard = false;
+  /// A guard that also fails when any one member leaves. That alone raises no alarm.
+  bool needs_all = false;
 };
 
 OperationId send(const Channel& channel, Rank destination, Tag tag,

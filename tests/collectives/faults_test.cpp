@@ -129,6 +129,54 @@ TEST(CollectiveFaults, AMemberThatLeavesEarlyFailsEveryone) {
   });
 }
 
+/// The root, a leaf below it, a rank that waits for its child, and that child. None is next to the
+/// victim in the tree.
+class MemberThatLeft : public testing::TestWithParam<Rank> {};
+INSTANTIATE_TEST_SUITE_P(, MemberThatLeft, testing::Values(0, 1, 8, 9));
+
+TEST_P(MemberThatLeft, FailsTheOnlyRankThatHasEnteredEarlier) {
+  Nodes nodes(crowd);
+  const Transfer entered = enter_barrier(nodes[GetParam()].collectives());
+  nodes[victim].close();
+  EXPECT_THAT(entered.wait(), FailedWith(ErrorCode::peer_left));
+  EXPECT_EQ(entered.wait().peer, victim);
+}
+
+TEST_P(MemberThatLeft, FailsTheOnlyRankThatEntersLater) {
+  Nodes nodes(crowd);
+  Node& node = nodes[GetParam()];
+  nodes[victim].close();
+  EXPECT_THAT(receive(node, victim, tag, 0).wait(), FailedWith(ErrorCode::peer_left));
+  const Transfer entered = enter_barrier(node.collectives());
+  EXPECT_THAT(entered.wait(), FailedWith(ErrorCode::peer_left));
+  EXPECT_THAT(entered.wait().error.message, testing::HasSubstr("rank 13"));
+}
+
+// Rank 1 cannot tell this from a recovery in which rank 0 is merely slower, so it must wait.
+TEST(CollectiveFaults, AFirstBarrierWaitsForALateMemberToReadmitAReplacement) {
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    if (node.rank() == 2 && node.generation() == 0) job.linger("ready");
+    node.on_peer_event([](const PeerEvent&) {});  // So a replacement waits to be readmitted.
+    job.mark(node.rank() == 2 ? "replaced" : "ready");
+    job.await(node.rank() == 0 ? "waited" : "replaced");
+    if (node.rank() != 2) {
+      const Completions readmitted;
+      node.readmit(2, readmitted);
+      EXPECT_THAT(readmitted.next(), Succeeded());
+    }
+    const Transfer sum = allreduce(node.collectives(), std::vector{1}, Reduce::sum);
+    if (node.rank() == 1) {
+      EXPECT_TRUE(sum.stays_pending(11s));
+      job.mark("waited");
+    }
+    EXPECT_THAT(result_of<int>(sum), ElementsAre(3));
+  });
+  job.await("ready", 3);
+  job.kill(2);
+  job.restart(2);
+}
+
 TEST(CollectiveFaults, AMemberThatClosesMidwayFailsTheOthersBeforeTheRootHasEntered) {
   Nodes nodes(3);
   const Transfer staying = enter_barrier(nodes[1].collectives());

@@ -107,6 +107,7 @@ struct Operation final : Job {
   std::int32_t priority = 0;
   bool exact_size = false;
   bool is_guard = false;       ///< It only watches the members of its collective.
+  bool needs_all = false;      ///< It fails when the first of its sources leaves, not the last.
   std::uint64_t capacity = 0;  ///< Of `pieces`.
   std::uint64_t size = 0;      ///< Of the message.
   absl::InlinedVector<std::span<std::byte>, 1> pieces;

@@ -45,8 +45,10 @@ void Matcher::erase_if_unused(ReceiveQueue& queue) {
 
 ReceiveQueue& Matcher::queue_for(const Operation& receive) {
   if (receive.names_one_peer()) return find_or_add({receive.tag, receive.channel, receive.peer()});
-  if (receive.sources.is_any()) return by_tag_.find_or_add({receive.tag, receive.channel});
-  SourceSet& set = sets_.acquire(receive.sources);
+  if (receive.sources.is_any() && !receive.needs_all) {
+    return by_tag_.find_or_add({receive.tag, receive.channel});
+  }
+  SourceSet& set = sets_.acquire(receive.sources, receive.needs_all);
   SetBucket& bucket = by_set_.find_or_add({receive.tag, receive.channel, set.id});
   if (std::exchange(bucket.set, &set) != nullptr) sets_.release(set);
   return bucket;

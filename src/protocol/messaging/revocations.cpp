@@ -37,6 +37,7 @@ void Revocations::revoke(const Revocation& revocation) {
 bool Revocations::handle_failed_step(const Operation& step) {
   const ErrorCode code = step.failure->code;
   if (code == ErrorCode::cancelled) return false;
+  if (code == ErrorCode::peer_left && step.needs_all) return false;
   *step.alarm = true;
   // Members may leave once their part is done, and a guard cannot tell whether it is.
   const bool is_peers_fault =

@@ -18,19 +18,24 @@ SourceSets::SourceSets(std::span<const Peer> peers, Rank self)
   reviewed_.push_back(any_);
 }
 
-SourceSet& SourceSets::acquire(const Sources& sources) {
+SourceSet& SourceSets::acquire(const Sources& sources, bool needs_all) {
   const std::uint64_t hash = hash_of(sources.ranks());
   std::list<SourceSet>& sets = by_hash_.find_or_add({.tag = hash}).sets;
   for (SourceSet& set : sets) {
+    if (set.needs_all != needs_all) continue;
     if (!std::ranges::equal(set.sources.ranks(), sources.ranks())) continue;
     ++set.users;
     return set;
   }
   if (free_ids_.empty()) free_ids_.push_back(ids_made_++);
-  SourceSet& set = sets.emplace_back(
-      SourceSet{.sources = sources, .hash = hash, .id = free_ids_.back(), .users = 1});
+  SourceSet& set = sets.emplace_back(SourceSet{.sources = sources,
+                                               .needs_all = needs_all,
+                                               .hash = hash,
+                                               .id = free_ids_.back(),
+                                               .users = 1});
   free_ids_.pop_back();
   reviewed_.push_back(set);
+  if (sources.is_any()) ++sets_with_all_;
   for (const Rank rank : sources.ranks()) ++sets_with_[rank];
   return set;
 }
@@ -38,6 +43,7 @@ SourceSet& SourceSets::acquire(const Sources& sources) {
 void SourceSets::release(SourceSet& set) {
   if (--set.users > 0) return;
   assert(set.receives.empty());
+  if (set.sources.is_any()) --sets_with_all_;
   for (const Rank rank : set.sources.ranks()) --sets_with_[rank];
   free_ids_.push_back(set.id);
   SameHash& entry = *by_hash_.find({.tag = set.hash});
@@ -51,7 +57,8 @@ void SourceSets::note_change(Rank rank) {
   if (!peers_[rank].is_live()) gone_.push_back(rank);
 }
 
-Obstacle SourceSets::judge(const Sources& sources) const {
+Obstacle SourceSets::judge(const SourceSet& set) const {
+  const Sources& sources = set.sources;
   const bool few_are_gone = sources.is_any() || gone_.size() < sources.ranks().size();
   std::size_t left = 0;
   Rank last = 0;
@@ -63,7 +70,8 @@ Obstacle SourceSets::judge(const Sources& sources) const {
     last = rank;
   }
   const std::size_t members = sources.is_any() ? peers_.size() : sources.ranks().size();
-  if (left == 0 || left + (sources.contains(self_) ? 1 : 0) < members) return {};
+  const bool some_stay = left + (sources.contains(self_) ? 1 : 0) < members;
+  if (left == 0 || (some_stay && !set.needs_all)) return {};
   if (gone_.back() != self_ && sources.contains(gone_.back())) last = gone_.back();
   return {peers_[last].cause, last};
 }

@@ -18,6 +18,7 @@ struct Obstacle {
 /// What all unmatched receives from the same several sources share.
 struct SourceSet {
   Sources sources = Sources::any();
+  bool needs_all = false;  ///< As in `Operation`.
   std::uint64_t hash = 0;
   std::uint32_t id = 0;
   std::uint32_t users = 0;
@@ -35,10 +36,10 @@ class SourceSets {
 
   SourceSet& any() { return any_; }
   /// The set lasts until each call has been matched by a `release`.
-  SourceSet& acquire(const Sources& sources);
+  SourceSet& acquire(const Sources& sources, bool needs_all);
   void release(SourceSet& set);
 
-  [[nodiscard]] bool is_in_a_set(Rank rank) const { return sets_with_[rank] > 0; }
+  [[nodiscard]] bool is_in_a_set(Rank rank) const { return sets_with_all_ + sets_with_[rank] > 0; }
   [[nodiscard]] bool involve(Rank rank) const {
     return !any_.receives.empty() || is_in_a_set(rank);
   }
@@ -47,7 +48,7 @@ class SourceSets {
   void note_change(Rank rank);
   /// A set fails when one of its members is lost, or when all but this rank have left.
   const Obstacle& obstacle_to(SourceSet& set) {
-    if (std::exchange(set.obstacle_as_of, changes_) != changes_) set.obstacle = judge(set.sources);
+    if (std::exchange(set.obstacle_as_of, changes_) != changes_) set.obstacle = judge(set);
     return set.obstacle;
   }
 
@@ -62,7 +63,7 @@ class SourceSets {
     std::list<SourceSet> sets;
   };
 
-  [[nodiscard]] Obstacle judge(const Sources& sources) const;
+  [[nodiscard]] Obstacle judge(const SourceSet& set) const;
 
   std::span<const Peer> peers_;
   Rank self_;
@@ -72,6 +73,7 @@ class SourceSets {
   Table<SameHash> by_hash_;
   std::vector<std::uint32_t> free_ids_;
   std::uint32_t ids_made_ = 0;
+  std::uint32_t sets_with_all_ = 0;
   std::vector<std::uint32_t> sets_with_;  ///< For each rank.
   std::vector<Rank> gone_;                ///< The peers with no session, latest last.
   std::uint64_t changes_ = 0;
