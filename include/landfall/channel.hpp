@@ -20,6 +20,8 @@ struct PostOptions {
   bool revoke_on_close = false;
   /// For a receive: a message that is smaller than the buffer fails both ends too.
   bool exact_size = false;
+  /// The post takes its place on its tag now, and gets its buffer from `supply_buffer`.
+  bool buffer_follows = false;
 };
 
 /// A tag space to send and receive in. Copies are cheap and name the same channel.
@@ -68,6 +70,11 @@ class LANDFALL_API Channel {
   /// For a send or receive that a task runtime will post later, with the callback returned. To
   /// drains and to sessions it counts as posted now. Destroying that callback withdraws it.
   [[nodiscard]] Callback defer_post(Callback callback) const;
+
+  /// For a send, and for a receive, that was posted with `buffer_follows`. It does nothing if the
+  /// operation has failed meanwhile. A buffer that is not valid cancels it, with that cause.
+  void supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const;
+  void supply_buffer(OperationId receive, std::span<const MutableBuffer> pieces) const;
 
   /// Ends an operation that has not matched yet, along with each later one on its tag that shares
   /// a peer with one that is ended. The operation's own completion tells whether cancelling won.

@@ -16,7 +16,5 @@ steps.
 
 **Cost.** Threads submit transfers one at a time.
 
-**Left.** A plain send or receive overtakes a StarPU transfer on its tag whose handle is not ready.
-To hold it back, the engine would have to keep it outside the matcher, and still cancel it and fail
-it in time. A plug-in that is loaded with `dlopen` shares the program's table only if the program
-exports its symbols.
+**Later.** The table is gone, and [the engine keeps the order](new-starpu-plain-post-overtakes.md). The
+lock stays.

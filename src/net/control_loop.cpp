@@ -253,7 +253,7 @@ void ControlLoop::post(Operation& operation) {
   const absl::Cleanup prompt = [now = operation.posted_at] { prompt_rescheduling(now); };
   if (operation.kind == Operation::Kind::send) {
     operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
-    if (mailbox_.is_asleep() && send_express(operation)) return;
+    if (!operation.awaits_buffer && mailbox_.is_asleep() && send_express(operation)) return;
   }
   operation.engine = &engine_;
   operation.action = [](Operation& posted) {

@@ -64,7 +64,8 @@ OperationId send(const Channel& channel, Rank destination, Tag tag,
   Draft send = core.allocate(Kind::send, callback);
   if (send == nullptr) return OperationId::none;
   address(*send, channel.id(), destination, tag, options);
-  set_buffer(*send, pieces);
+  send->awaits_buffer = options.buffer_follows;
+  if (!send->awaits_buffer) set_buffer(*send, pieces);
   return post(core, std::move(send), extras);
 }
 
@@ -75,7 +76,8 @@ OperationId receive(const Channel& channel, Sources sources, Tag tag,
   Draft receive = core.allocate(Kind::receive, callback);
   if (receive == nullptr) return OperationId::none;
   address(*receive, channel.id(), std::move(sources), tag, options);
-  set_buffer(*receive, pieces);
+  receive->awaits_buffer = options.buffer_follows;
+  if (!receive->awaits_buffer) set_buffer(*receive, pieces);
   return post(core, std::move(receive), extras);
 }
 
@@ -184,6 +186,18 @@ OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ende
 
 Callback Channel::defer_post(Callback callback) const {
   return detail::DeferredPost(core_, std::move(callback));
+}
+
+void Channel::supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const {
+  detail::Draft carrier(Operation::allocate_beyond_limit(Kind::send));
+  detail::set_buffer(*carrier, pieces);
+  core_->supply_buffer(send, std::move(carrier));
+}
+
+void Channel::supply_buffer(OperationId receive, std::span<const MutableBuffer> pieces) const {
+  detail::Draft carrier(Operation::allocate_beyond_limit(Kind::receive));
+  detail::set_buffer(*carrier, pieces);
+  core_->supply_buffer(receive, std::move(carrier));
 }
 
 void Channel::cancel(OperationId operation) const {

@@ -180,6 +180,14 @@ bool Core::validate(Draft& operation) {
   return false;
 }
 
+void Core::supply_buffer(OperationId id, Draft carrier) {
+  if (std::string fault = fault_in(*carrier, size); !fault.empty())
+    carrier->failure = protocol::make_cause(ErrorCode::invalid_argument, std::move(fault));
+  command([id, carrier = std::move(carrier)](protocol::Engine& engine) {
+    engine.messaging().supply_buffer(static_cast<std::uint64_t>(id), *carrier);
+  });
+}
+
 void Core::command(Function<void(protocol::Engine&)> work) {
   const auto alive = shared_from_this();
   loop.post(std::move(work));

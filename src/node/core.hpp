@@ -37,6 +37,8 @@ class Core : public std::enable_shared_from_this<Core> {
   Draft allocate(protocol::Operation::Kind kind, Callback& callback);
   /// Posts it, or refuses it if its ranks or its buffers are not valid.
   OperationId post(Draft operation);
+  /// Hands the buffer of `carrier`, which is never posted itself, to the operation with that id.
+  void supply_buffer(OperationId id, Draft carrier);
   /// Runs `work` on the control thread.
   void command(Function<void(protocol::Engine&)> work);
   /// False if it was not valid, and has been refused.

@@ -20,9 +20,12 @@ std::chrono::milliseconds in_ms(Duration duration) {
 
 std::string stage_of(const Operation& operation) {
   if (operation.stage == Stage::decided) return "waiting for an earlier message on its tag";
+  if (operation.awaits_buffer) return "waiting for its buffer";
   if (operation.stage == Stage::pulling) return "moving its bytes";
   if (operation.kind == Kind::receive) return "waiting for the peer to send";
   if (operation.stage == Stage::written) return "waiting for the peer to receive it";
+  if (operation.queue->next != nullptr && operation.queue->next->awaits_buffer)
+    return "waiting for the buffer of an earlier send on its tag";
   return operation.queue->is_parked ? "refused until the peer posts its receive or has room"
                                     : "waiting for the connection";
 }
@@ -84,7 +87,7 @@ void Engine::warn_of_old_operations() {
   for (int n = 0; n < most_in_a_tick; ++n) {
     const Operation* const old = ledger_.take_next_posted_by(wall_time() - config_.warn_after);
     if (old == nullptr) return;
-    if (old->stage == Stage::pulling) continue;
+    if (old->stage == Stage::pulling || old->awaits_buffer) continue;
     AgeWarnings& warnings = old->kind == Kind::send ? of_sends_ : of_receives_;
     if (wall_time() >= warnings.period_ends) warnings = {wall_time() + config_.warn_after};
     if (++warnings.lines > most_lines_in_a_period) continue;

@@ -137,6 +137,25 @@ TEST_F(StarPu, HandlesThatShareATagTravelInTheOrderOfSubmission) {
   for (Tag number = 0; number < count; ++number) EXPECT_EQ(inbox[number], block_for(number));
 }
 
+TEST_F(StarPu, PlainPostsStayBehindTransfersWhoseHandlesAreBusy) {
+  for (const bool is_send_busy : {true, false}) {
+    inbox[0] = inbox[1] = {};
+    starpu_data_handle_t out = vector_of(outbox[0] = block_for(0));
+    starpu_data_handle_t in = vector_of(inbox[0]);
+    std::promise<void> release = occupy(is_send_busy ? out : in);
+    starpu::send(channel, peer, 0, out);
+    channel.send(peer, 0, outbox[1] = block_for(1), {});
+    starpu::receive(channel, peer, 0, in);
+    channel.receive(peer, 0, inbox[1], {});
+    barrier();
+    release.set_value();
+    block_on_success([](Callback done) { node->drain(std::move(done)); });
+    unregister_all();
+    EXPECT_EQ(inbox[0], block_for(0));
+    EXPECT_EQ(inbox[1], block_for(1));
+  }
+}
+
 TEST_F(StarPu, ReceivesWithASourceInCommonKeepTheirOrder) {
   const std::array<Sources, 3> kinds{peer, Sources::any(), Sources::of({0, 1})};
   Tag tag = 0;

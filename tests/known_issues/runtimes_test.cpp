@@ -103,17 +103,6 @@ TEST(OpenMpPlaces, DoNotBindTheCallerOfJoin) {
                    patience);
 }
 
-TEST(StarPu, KeepsAPlainSendBehindAnEarlierOneOfAHandle) {
-  const TemporaryFolder home;
-  expect_clean_run("were swapped",
-                   {.command = {"starpu"},
-                    .environment = {{"STARPU_HOME", home.path()},
-                                    {"STARPU_NCPU", "1"},
-                                    {"STARPU_WORKERS_NOBIND", "1"},
-                                    {"STARPU_SILENT", "1"}}},
-                   patience);
-}
-
 TEST(OneTbb, KeepsACallbacksCancelFromAGroupThatAnEarlierOneUsed) {
   expect_clean_run("was dropped", {.command = {"onetbb", "cancel"}}, patience);
 }

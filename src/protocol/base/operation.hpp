@@ -63,7 +63,7 @@ struct Operation final : Job {
   enum class Stage : std::uint8_t {
     waiting,    ///< A send not yet written, or a receive not yet matched.
     written,    ///< A send that the receiver may have.
-    offered,    ///< A message that waits for the application to accept or reject it.
+    offered,    ///< A matched message that waits for the application to give it a buffer.
     pulling,    ///< A receive whose head or chunks are on their way.
     decided,    ///< The result is known. It waits for its turn, and for the movers to let go.
     completed,  ///< Bound for the ready queue.
@@ -106,6 +106,7 @@ struct Operation final : Job {
   Sources sources = Sources::any();  ///< The destination of a send. Narrowed to one by a match.
   std::int32_t priority = 0;
   bool exact_size = false;
+  bool awaits_buffer = false;  ///< It has its place on its tag, and no bytes can move yet.
   bool is_guard = false;       ///< It only watches the members of its collective.
   bool needs_all = false;      ///< It fails when the first of its sources leaves, not the last.
   std::uint64_t capacity = 0;  ///< Of `pieces`.

@@ -147,6 +147,8 @@ void Backpressure::tell(Sender& sender, const Want& want) {
 /// for too few, since the sender then probes for the next.
 bool Backpressure::send_want(Peer& peer, const Key& tag, std::uint64_t spare_room) {
   const ReceiveQueue* const queue = matcher_.receives_for({tag.tag, tag.channel, peer.rank()});
+  // Its message would only be refused again.
+  if (queue != nullptr && queue->posted.front().awaits_buffer) return false;
   const std::uint64_t count = spare_room + (queue == nullptr ? 0 : queue->count());
   if (count == 0) return false;
   links_.send(peer, {.type = FrameType::want,

@@ -183,6 +183,7 @@ void Deliveries::complete(Operation& receive) {
   assert(peer.in.pending > 0);
   --peer.in.pending;
   engine_.inbox().fetches().drop_head(receive);
+  if (receive.awaits_buffer) engine_.inbox().budget().refund(peer.in, receive.early_charge);
   if (receive.owes_confirm && peer.is_live() && !peer.leave_sent) {
     engine_.links().send(peer, {.type = wire::FrameType::confirm,
                                 .code = receive.failure ? receive.failure->code : ErrorCode::ok,

@@ -18,8 +18,8 @@ namespace landfall::protocol {
 inline constexpr std::uint32_t cancel_has_lost = 1;
 
 /// The pending sends on one tag to one peer. It is `ready` to write, `parked` until the receiver
-/// asks for it, or neither, when it has nothing unwritten or a cancellation or a copy is
-/// unfinished.
+/// asks for it, or neither, when it has nothing unwritten, a cancellation or a copy is unfinished,
+/// or a buffer has yet to come.
 struct SendQueue : TableEntry {
   TagList sends;
   Operation* next = nullptr;    ///< The first that is not written.
@@ -91,9 +91,10 @@ struct Outflow {
   std::uint32_t tags = 0;  ///< With pending sends.
   std::uint32_t cancels = 0;
   std::uint32_t copying = 0;  ///< Sends that are `in_copy`.
-  std::uint8_t picks = 0;     ///< Counts the choices of a queue, and wraps.
-  bool refused = false;       ///< Send only what the receiver asks for.
-  bool probed = false;        ///< The receiver reports its new receives to us.
+  std::uint32_t without_buffer = 0;
+  std::uint8_t picks = 0;  ///< Counts the choices of a queue, and wraps.
+  bool refused = false;    ///< Send only what the receiver asks for.
+  bool probed = false;     ///< The receiver reports its new receives to us.
   /// Links sets this on a connection so slow that whole records keep being broken off.
   bool pulls_large = false;
   bool failing = false;  ///< The session is over, and some of its operations have yet to fail.
@@ -119,7 +120,8 @@ struct Outflow {
   [[nodiscard]] bool is_clear() const { return ready.empty() && parked.empty() && cancels == 0; }
   /// Whether a record that its posting thread wrote now would overtake nothing.
   [[nodiscard]] bool allows_express() const {
-    return is_clear() && copying == 0 && !refused && !pulls_large && express_credit() > 0;
+    return is_clear() && copying == 0 && without_buffer == 0 && !refused && !pulls_large &&
+           express_credit() > 0;
   }
   /// Whether the peer may have a message that it has not confirmed.
   [[nodiscard]] bool has_unconfirmed() const { return !in_flight.empty(); }

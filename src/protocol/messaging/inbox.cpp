@@ -50,7 +50,32 @@ void Inbox::post(Operation& receive) {
   deliveries_.match(receive, found->envelope);
   const auto taken = take_out(*found);
   receive.head = std::move(taken->head);
+  if (receive.awaits_buffer) return hold(receive, taken->envelope, std::move(taken->payload));
   deliveries_.fill_after_post(receive, std::move(taken->payload));
+}
+
+void Inbox::hold(Operation& receive, const Envelope& envelope,
+                 std::unique_ptr<std::byte[]> payload) {
+  receive.stage = Stage::offered;
+  receive.storage = std::move(payload);
+  receive.early_charge = EarlyBudget::charge_for(envelope);
+  budget_.charge(engine_.peer(receive.peer()).in, receive.early_charge);
+}
+
+void Inbox::handle_buffer(Operation& receive) {
+  receive.awaits_buffer = false;
+  if (receive.stage == Stage::waiting) return ask_again_for(receive);
+  receive.stage = Stage::waiting;
+  budget_.refund(engine_.peer(receive.peer()).in, std::exchange(receive.early_charge, 0));
+  deliveries_.fill_after_post(receive, std::move(receive.storage));
+}
+
+void Inbox::ask_again_for(const Operation& receive) {
+  if (!backpressure_.has_probers()) return;
+  for (ReceiveQueue* const queue : matcher_.queues_beside(receive)) {
+    if (queue->posted.empty()) continue;
+    backpressure_.ask(queue->want, {receive.tag, receive.channel}, queue->posted.front().sources);
+  }
 }
 
 void Inbox::add_posted(Operation& receive, ReceiveQueue& queue) {
@@ -85,6 +110,7 @@ void Inbox::fail(Operation& receive, const Obstacle& obstacle) {
   }
   if (receive.stage == Stage::waiting) {
     matcher_.remove(receive);
+    if (receive.awaits_buffer && !receive.names_one_peer()) ask_again_for(receive);
     if (obstacle.culprit) receive.sources = *obstacle.culprit;
   }
   deliveries_.fail(receive, obstacle.cause);
@@ -127,7 +153,8 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
   // The sender learns of a revocation or a close from a frame of its own.
   if (peer.in.discarding || engine_.messaging().obstacle_on(envelope.key.channel)) return;
 
-  if (ReceiveQueue* const queue = matcher_.receives_for(envelope.key)) {
+  ReceiveQueue* const queue = matcher_.receives_for(envelope.key);
+  if (queue != nullptr && !queue->posted.front().awaits_buffer) {
     Operation& receive = queue->posted.front();
     matcher_.remove(receive);
     engine_.outbox().patience().note_arrival(engine_.wall_time());
@@ -139,7 +166,15 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
   // A head never costs a refusal: its bytes can be pulled.
   if (!budget_.admits(peer.in, EarlyBudget::charge_for(envelope))) envelope.head_bytes = 0;
   const std::uint64_t charge = EarlyBudget::charge_for(envelope);
-  if (engine_.standing().room_for(envelope) > 0) {
+  if (queue != nullptr) {
+    if (!budget_.admits(peer.in, charge)) return backpressure_.refuse(peer, charge);
+    Operation& receive = queue->posted.front();
+    matcher_.remove(receive);
+    if (!receive.names_one_peer()) ask_again_for(receive);
+    deliveries_.match(receive, envelope);
+    receive.head = open_head(peer, envelope, true);
+    hold(receive, envelope, copy_of(payload));
+  } else if (engine_.standing().room_for(envelope) > 0) {
     engine_.standing().take(envelope, copy_of(payload), open_head(peer, envelope, true));
   } else if (budget_.admits(peer.in, charge)) {
     budget_.charge(peer.in, charge);

@@ -14,6 +14,8 @@ class Inbox {
   Inbox(Engine& engine, Backlog& backlog);
 
   void post(Operation& receive);
+  /// The buffer that it awaited is there.
+  void handle_buffer(Operation& receive);
   void cancel(Operation& receive);
   /// The later receives on its tag must be failed too. Its sender hears nothing from this.
   void fail(Operation& receive, const Obstacle& obstacle);
@@ -37,6 +39,11 @@ class Inbox {
 
  private:
   void add_posted(Operation& receive, ReceiveQueue& queue);
+  /// Keeps a message, at the early budget's cost, for a receive that awaits its buffer.
+  void hold(Operation& receive, const Envelope& envelope, std::unique_ptr<std::byte[]> payload);
+  /// No refused sender is asked for a tag whose oldest receive awaits its buffer. This makes up for
+  /// that, when such a receive gets its buffer or leaves its queue.
+  void ask_again_for(const Operation& receive);
   /// Cancels it and the rest of its queue.
   void cancel_from(Operation& receive);
   void handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload);

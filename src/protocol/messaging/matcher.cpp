@@ -4,6 +4,7 @@
 
 #include <cassert>
 #include <map>
+#include <numeric>
 
 namespace landfall::protocol {
 namespace {
@@ -135,6 +136,14 @@ std::vector<ReceiveQueue*> Matcher::queues_for(const Key& tag, std::span<const R
     if (std::ranges::any_of(bucket.set->sources.ranks(), is_asked)) queues.push_back(&bucket);
   }
   return queues;
+}
+
+std::vector<ReceiveQueue*> Matcher::queues_beside(const Operation& receive) {
+  const Key tag{receive.tag, receive.channel};
+  if (!receive.sources.is_any()) return queues_for(tag, receive.sources.ranks());
+  std::vector<Rank> all(peers_.size());
+  std::iota(all.begin(), all.end(), 0);
+  return queues_for(tag, all);
 }
 
 /// Each receive that goes leaves its own sources' messages to later ones, so the cancel spreads. It

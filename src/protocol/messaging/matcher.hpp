@@ -62,6 +62,8 @@ class Matcher {
   void remove(Operation& receive);
   /// The queue whose first receive is the oldest that takes from `key.peer`, or null.
   ReceiveQueue* receives_for(const Key& key);
+  /// The queues on its tag that share a source with `receive`. Some may be empty.
+  std::vector<ReceiveQueue*> queues_beside(const Operation& receive);
   /// For cancelling `receive`: it, and in each other queue on its tag the first later receive that
   /// could take a message which was meant for one of these. Oldest first.
   std::vector<Operation*> first_to_cancel_with(Operation& receive);

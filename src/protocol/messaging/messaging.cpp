@@ -114,6 +114,34 @@ void Messaging::post(Operation& operation, const Deferral& deferral) {
   engine_.ledger().complete(operation);
 }
 
+void Messaging::supply_buffer(std::uint64_t id, Operation& carrier) {
+  Operation* const operation = engine_.ledger().find(id);
+  if (operation == nullptr || !operation->awaits_buffer) return;
+  const bool is_failing = operation->failure || obstacle_on(operation->channel) ||
+                          (operation->names_one_peer() && engine_.peer(operation->peer()).cause);
+  if (is_failing) return;
+  if (operation->kind != carrier.kind) {
+    carrier.failure = make_cause(ErrorCode::invalid_argument,
+                                 "a send is supplied with ConstBuffers, and a receive with "
+                                 "MutableBuffers");
+  }
+  if (carrier.failure) {
+    set_failure(*operation, carrier.failure);
+    if (operation->stage != Stage::offered) return cancel(id);
+    operation->bad_buffer = BadBuffer::receivers;
+    return inbox_.deliveries().handle_filled(*operation);
+  }
+  operation->pieces = std::move(carrier.pieces);
+  operation->runs = std::move(carrier.runs);
+  operation->guard = carrier.guard;
+  operation->capacity = carrier.capacity;
+  if (operation->kind == Kind::receive) return inbox_.handle_buffer(*operation);
+  operation->size = carrier.size;
+  operation->storage = std::move(carrier.storage);
+  operation->posted_at = engine_.wall_time();
+  outbox_.handle_buffer(*operation);
+}
+
 void Messaging::cancel(std::uint64_t id) {
   if (engine_.ledger().find(id) == nullptr) engine_.links().recall_used_lanes();
   Operation* const operation = engine_.ledger().find(id);

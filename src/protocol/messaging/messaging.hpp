@@ -47,6 +47,8 @@ class Messaging {
   void defer(Deferral& deferral);
   /// Posts what `deferral` stood for. It belongs to the sessions of that moment.
   void post(Operation& operation, const Deferral& deferral);
+  /// Moves the buffer of `carrier` to the operation, if that still awaits one.
+  void supply_buffer(std::uint64_t id, Operation& carrier);
   void cancel(std::uint64_t id);
   /// Takes over a send that its posting thread has written.
   void adopt(Operation& send);

@@ -124,6 +124,7 @@ SendQueue& Outbox::enqueue(Operation& send) {
   send.queue = &queue;
   out.sends.push_back(send);
   ++out.pending;
+  if (send.awaits_buffer) ++out.without_buffer;
   return queue;
 }
 
@@ -152,7 +153,9 @@ void Outbox::adopt(Operation& send) {
 
 void Outbox::schedule(SendQueue& queue) {
   if (queue.next == nullptr) queue.allowance = 0;
-  if (queue.next == nullptr || queue.cancels > 0 || queue.next->in_copy) return unschedule(queue);
+  if (queue.next == nullptr || queue.cancels > 0 || queue.next->in_copy ||
+      queue.next->awaits_buffer)
+    return unschedule(queue);
   if (queue.in_line.is_linked()) return;
   Peer& peer = engine_.peer(queue.key.peer);
   peer.out.ready.add(queue);
@@ -401,13 +404,21 @@ void Outbox::decide(Operation& send, CauseRef failure) {
   }
 }
 
+void Outbox::handle_buffer(Operation& send) {
+  send.awaits_buffer = false;
+  --engine_.peer(send.peer()).out.without_buffer;
+  schedule(*send.queue);
+}
+
 void Outbox::handle_released(Operation& send) {
   if (send.queue != nullptr) return settle(*send.queue);
   if (!send.is_lent()) complete(send);
 }
 
 void Outbox::complete(Operation& send) {
-  --engine_.peer(send.peer()).out.pending;
+  Outflow& out = engine_.peer(send.peer()).out;
+  --out.pending;
+  if (send.awaits_buffer) --out.without_buffer;
   engine_.ledger().complete(send);
 }
 

@@ -24,6 +24,8 @@ class Outbox {
   /// The later sends on its tag must be failed too. `certain` says that the receiver is known not
   /// to have completed it. A send whose result is known keeps it.
   void fail(Operation& send, const CauseRef& cause, bool certain);
+  /// The buffer that it awaited is there.
+  void handle_buffer(Operation& send);
   void handle_released(Operation& send);
 
   /// Writes messages and probes, mostly the most urgent first, while there is room.

@@ -13,10 +13,6 @@ if(TARGET landfall::onetbb)
   known_issue_program(onetbb onetbb.cpp landfall::onetbb)
 endif()
 
-if(TARGET landfall::starpu)
-  known_issue_program(starpu starpu.cpp landfall::starpu)
-endif()
-
 if(TARGET landfall::openmp)
   known_issue_program(libgomp openmp.cpp landfall::openmp)
 endif()

@@ -2,17 +2,21 @@
 
 #include <starpu.h>
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
+#include <mutex>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
-#include "landfall/adapters/detail/starpu_turns.hpp"
 #include "landfall/channel.hpp"
 #include "landfall/thread_pool.hpp"
 
 /// Transfers of StarPU data, ordered with the tasks around them as if they were tasks themselves.
-/// A drain waits for them from the call on, even while their handles are not ready.
+/// For drains, and for the order on their tags, they count as posted from the call on, even while
+/// their handles are not ready.
 ///
 /// Releasing a handle takes the scheduler's locks, so give the node a thread of its own to do it
 /// on: `ThreadPool pool(1, WorkerClass::normal)`.
@@ -38,27 +42,74 @@ std::vector<Buffer> pieces_of(starpu_data_handle_t handle) {
   return {Buffer(first, starpu_data_get_size(handle))};
 }
 
-inline void acquire(starpu_data_handle_t handle, const Lane& lane, const Sources& peers,
-                    Function<void()> post) {
-  const auto layout = starpu_data_get_interface_id(handle);
-  if (layout != STARPU_VARIABLE_INTERFACE_ID && layout != STARPU_VECTOR_INTERFACE_ID &&
-      layout != STARPU_MATRIX_INTERFACE_ID) {
-    throw Exception(ErrorCode::invalid_argument,
-                    "only StarPU variables, vectors and matrices can be transferred");
-  }
-  Turn::await(handle, lane, peers, std::move(post));
+/// Never destroyed, since StarPU's workers still run while exit() destroys statics. Visible, so
+/// that libraries which hide their symbols share it. An acquire may run callbacks of the program.
+[[gnu::visibility("default")]] inline std::recursive_mutex& submitting() {
+  static auto* const mutex = new std::recursive_mutex;
+  return *mutex;
 }
 
-inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
-  return [handle, callback = std::move(callback)](Completion done) mutable {
-    if (callback) {
-      callback(std::move(done));
-    } else if (!done.ok()) {
-      throw Exception(done.error.code, done.error.message);
-    }
-    starpu_data_release_on_node(handle, STARPU_MAIN_RAM);
+inline Callback or_throw(Callback callback) {
+  if (callback) return callback;
+  return [](const Completion& done) {
+    if (!done.ok()) throw Exception(done.error.code, done.error.message);
   };
 }
+
+/// An operation that is posted at once, and so keeps its place on its tag, and that gets its buffer
+/// when StarPU hands over the handle. It may fail before that, so it ends once both have happened.
+template <typename Buffer>
+class Transfer final : Job {
+ public:
+  /// `post` makes the operation, with `buffer_follows` and the callback that it is given.
+  static void submit(const Channel& channel, starpu_data_handle_t handle, Callback callback,
+                     auto post) {
+    const auto layout = starpu_data_get_interface_id(handle);
+    if (layout != STARPU_VARIABLE_INTERFACE_ID && layout != STARPU_VECTOR_INTERFACE_ID &&
+        layout != STARPU_MATRIX_INTERFACE_ID) {
+      throw Exception(ErrorCode::invalid_argument,
+                      "only StarPU variables, vectors and matrices can be transferred");
+    }
+    std::unique_ptr<Transfer> transfer(new Transfer(channel, handle, std::move(callback)));
+    // Posts and acquires must have one order, or two threads' transfers could wait for each other.
+    const std::lock_guard lock(submitting());
+    transfer->operation_ = post([self = transfer.get()](Completion done) {
+      self->done_ = std::move(done);
+      if (--self->awaited_ == 0) self->run();
+    });
+    // It names main memory, since a plain acquire brings the data to its home, which may be a disk.
+    starpu_data_acquire_on_node_cb(
+        handle, STARPU_MAIN_RAM, std::is_same_v<Buffer, ConstBuffer> ? STARPU_R : STARPU_W,
+        [](void* self) { static_cast<Transfer*>(self)->supply_buffer(); }, transfer.release());
+  }
+
+ private:
+  Transfer(const Channel& channel, starpu_data_handle_t handle, Callback callback)
+      : channel_(channel),
+        handle_(handle),
+        end_(channel.defer_post(or_throw(std::move(callback)))) {}
+
+  void supply_buffer() noexcept {
+    channel_.supply_buffer(operation_, pieces_of<Buffer>(handle_));
+    if (--awaited_ > 0) return;
+    const std::shared_ptr<ReadyQueue> queue = queue_;
+    queue->push(Batch(this));
+  }
+
+  void run() noexcept override {
+    const std::unique_ptr<Transfer> self(this);
+    end_(std::move(done_));
+    starpu_data_release_on_node(handle_, STARPU_MAIN_RAM);
+  }
+
+  Channel channel_;
+  std::shared_ptr<ReadyQueue> queue_ = channel_.ready_queue().shared_state();
+  starpu_data_handle_t handle_;
+  Callback end_;  ///< A drain waits for it, even if the operation has failed.
+  OperationId operation_{};
+  Completion done_;
+  std::atomic<int> awaited_ = 2;
+};
 
 }  // namespace detail
 
@@ -69,24 +120,20 @@ inline Callback then_release(starpu_data_handle_t handle, Callback callback) {
 inline void receive(const Channel& channel, const Sources& sources, Tag tag,
                     starpu_data_handle_t handle, Callback callback = {},
                     std::int32_t priority = 0) {
-  Callback release = channel.defer_post(detail::then_release(handle, std::move(callback)));
-  detail::acquire(handle, {STARPU_W, detail::node_of(channel), channel.id(), tag}, sources,
-                  [=, release = std::move(release)]() mutable {
-                    channel.receive_scatter(sources, tag, detail::pieces_of<MutableBuffer>(handle),
-                                            std::move(release),
-                                            {.priority = priority, .exact_size = true});
-                  });
+  detail::Transfer<MutableBuffer>::submit(channel, handle, std::move(callback), [&](Callback done) {
+    return channel.receive_scatter(
+        sources, tag, {}, std::move(done),
+        {.priority = priority, .exact_size = true, .buffer_follows = true});
+  });
 }
 
 /// Sends what the tasks submitted so far leave in `handle`. Later writers wait for delivery.
 inline void send(const Channel& channel, Rank destination, Tag tag, starpu_data_handle_t handle,
                  Callback callback = {}, std::int32_t priority = 0) {
-  Callback release = channel.defer_post(detail::then_release(handle, std::move(callback)));
-  detail::acquire(handle, {STARPU_R, detail::node_of(channel), channel.id(), tag}, destination,
-                  [=, release = std::move(release)]() mutable {
-                    channel.send_gather(destination, tag, detail::pieces_of<ConstBuffer>(handle),
-                                        std::move(release), {.priority = priority});
-                  });
+  detail::Transfer<ConstBuffer>::submit(channel, handle, std::move(callback), [&](Callback done) {
+    return channel.send_gather(destination, tag, {}, std::move(done),
+                               {.priority = priority, .buffer_follows = true});
+  });
 }
 
 /// Moves StarPU's CPU workers to `WorkerClass::background`, for good. Call it after `starpu_init`.
