@@ -25,7 +25,9 @@ Engine::Engine(Config config, EngineHost& host, SharedState& shared,
       peers_(peers_of(roster)) {}
 
 void Engine::begin_turn() {
+  const Time last_turn = wall_time();
   clock_.advance(host_.clock());
+  if (wall_time() - last_turn >= config_.longest_hiccup()) revocations().relay().note_long_pause();
   links_.begin_turn();
   shared_.turn_began.store(wall_time(), std::memory_order_relaxed);
 }
@@ -140,6 +142,7 @@ void Engine::handle_caller(Caller caller) {
 }
 
 void Engine::handle_findings(const FailureDetector::Findings& findings) {
+  revocations().relay().review_isolation();
   for (const Rank rank : findings.suspicion_changed) {
     Peer& peer = peers_[rank];
     peer.suspected_since = peer.is_suspected() ? never : now() - config_.suspect_after();

@@ -82,7 +82,7 @@ class Engine final : public BulkClient, public HealthClient {
   void handle_replaced(std::uint32_t generation) override { sessions_.be_replaced(generation); }
   void handle_departure(const wire::Member& member) override;
   void handle_revocation(const Revocation& revocation) override {
-    revocations().revoke(revocation);
+    revocations().handle_flooded(revocation);
   }
   void handle_loss_notice(const wire::Member& member, std::uint64_t session,
                           const std::string& why) override;

@@ -34,6 +34,12 @@ void Revocations::revoke(const Revocation& revocation) {
   if (!engine_.messaging().obstacle_on(revocation.channel)) add(revocation);
 }
 
+void Revocations::handle_flooded(const Revocation& revocation) {
+  if (engine_.messaging().obstacle_on(revocation.channel)) return;
+  add(revocation);
+  relay_.note_flooded();
+}
+
 bool Revocations::handle_failed_step(const Operation& step) {
   const ErrorCode code = step.failure->code;
   if (code == ErrorCode::cancelled) return false;
@@ -61,6 +67,7 @@ void Revocations::handle_closing() {
     if (cause_for(channel)) continue;
     add({channel, {{engine_.self().rank(), "it closed its node before doing its part"}}});
   }
+  relay_.handle_closing();
 }
 
 bool Revocations::handle_frame(const wire::Frame& frame, std::span<const std::byte> payload) {
@@ -73,7 +80,6 @@ void Revocations::add(const Revocation& revocation) {
   messaging.settle_receives();
   engine_.links().mark_all_dirty();
   log_.add(revocation);
-  engine_.tell_health([revocation](Health& health) { health.revoke(revocation); });
   messaging.fail_operations_on(revocation.channel, messaging.obstacle_on(revocation.channel));
   if (log_.size() == engine_.config().revoked_before_joining)
     messaging.inbox().deliveries().retry_leases();

@@ -4,18 +4,20 @@
 #include <string_view>
 
 #include "protocol/base/revocation_log.hpp"
+#include "protocol/messaging/revocation_relay.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
 
-/// The revoked channels. Health floods them over the job. Each session also hears of all of them
-/// ahead of any later message, so a straggler can be dropped without a reply.
+/// The revoked channels. The relay spreads them over the job. Each session also hears of all of
+/// them ahead of any later message, so a straggler can be dropped without a reply.
 class Revocations {
  public:
   explicit Revocations(Engine& engine);
 
   void revoke(ChannelId channel, Rank origin, std::string_view reason);
-  void revoke(const Revocation& revocation);
+  /// For one that Health has heard of.
+  void handle_flooded(const Revocation& revocation);
   /// False if the frame makes no sense.
   bool handle_frame(const wire::Frame& frame, std::span<const std::byte> payload);
   void revoke_on_restart(ChannelId channel, const Sources& peers);
@@ -41,11 +43,15 @@ class Revocations {
   /// Adds any queued frame to `writer`, and to a `revoke` what is still known of it.
   void write(const wire::Frame& frame, wire::FrameWriter& writer) const;
 
+  RevocationRelay& relay() { return relay_; }
+
  private:
+  void revoke(const Revocation& revocation);
   void add(const Revocation& revocation);
 
   Engine& engine_;
   RevocationLog log_;
+  RevocationRelay relay_{engine_, log_};
   /// By then, the ranks that knew of the missing ones are out of reach.
   const Time catch_up_by_;
   /// Operations fail in runs on one channel, and share its cause.

@@ -51,6 +51,57 @@ TEST(Revocation, CrossesAHealedPartitionWhoseEdgesHaveLostEachOther) {
   });
 }
 
+/// Has each of `some` and each other rank of the job wait for one another.
+void await_across(Script& script, Rank size, const std::vector<Rank>& some) {
+  for (const Rank inside : some) {
+    for (const Rank outside : ranks(0, size)) {
+      if (std::ranges::count(some, outside) > 0) continue;
+      script.await(inside, outside);
+      script.await(outside, inside);
+    }
+  }
+}
+
+TEST(Revocation, OfRanksThatTheOthersHaveLostStaysAmongThemUntilOneIsReadmitted) {
+  for (const Rank size : {5, 80}) {
+    for (const bool is_paused : {true, false}) {
+      Script script({.size = size});
+      await_across(script, size, {0, 1});
+      const Record& inside = receive_on(script, 1, 1);
+      const Record& outside = receive_on(script, 1, size - 1);
+      script.run_for(1s);
+      for (const Rank rank : {0, 1}) is_paused ? script.pause(rank, outage) : void();
+      if (!is_paused) script.cut_off({0, 1}, outage);
+      script.run_for(outage - 1s);
+      revoke(script, 0, 1);
+      script.run_for(error_deadline);
+      EXPECT_THAT(inside, FailedWith(ErrorCode::revoked));
+      EXPECT_THAT(outside, IsPending());
+
+      script.readmit(1, 2);
+      script.readmit(2, 1);
+      script.run_for(2s);
+      EXPECT_THAT(outside, FailedWith(ErrorCode::revoked));
+    }
+  }
+}
+
+TEST(Revocation, OfARankThatPausedAndWasNotLostReachesEveryRank) {
+  for (const Rank size : {5, 80}) {
+    for (const bool closes : {true, false}) {
+      Script script({.size = size});
+      std::vector<const Record*> receives;
+      for (const Rank rank : ranks(1, size)) receives.push_back(&receive_on(script, 1, rank));
+      script.pause(0, outage);
+      script.run_for(outage);
+      script.process(0).revoke(1);
+      if (closes) script.close(0);
+      script.run_for(4s);
+      EXPECT_THAT(receives, Each(Pointee(FailedWith(ErrorCode::revoked))));
+    }
+  }
+}
+
 TEST(Revocation, AReplacementHearsOfOldOnesWithoutTheirReasons) {
   constexpr ChannelId count = 40'000;
   Script script({});

@@ -1,11 +1,14 @@
-// Collectives that fail late, or that fail for no fault of their members.
+// Survivors that go on without a lost member.
 
-#include "landfall/collectives.hpp"
-
-#include "tests/known_issues/steps.hpp"
+#include "tests/collectives/posts.hpp"
+#include "tests/support/scenario.hpp"
 
 namespace landfall::test {
 namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Tag never_sent = 5;
 
 Completion barrier_among(const Node& node, const std::vector<Rank>& members) {
   const Completions done;
@@ -29,10 +32,7 @@ TEST(LostRank, DoesNotRevokeTheFreshChannelOfTheSurvivors) {
     const auto pending = receive(node.channel(2), 1 - node.rank(), never_sent, 0);
     job.mark("recovered");
     job.await("failed");
-    {
-      const KnownIssue issue("rank 2 revoked the channel");
-      EXPECT_TRUE(pending.stays_pending(3s)) << pending.wait();
-    }
+    EXPECT_TRUE(pending.stays_pending(3s)) << pending.wait();
     job.meet("checked", 2);
   });
   job.await("ready", 3);

@@ -1,0 +1,30 @@
+# A rank that the others had lost revoked their fresh channels
+
+**Found.** As a lead of a model-made test of the collectives, and then shown on processes.
+
+**How it showed.** Two survivors moved to channel 2. The third rank woke from a long stop, followed the same
+recovery, failed its barrier on channel 2, and so revoked it for all.
+
+**Cause.** Revocations are flooded over the heartbeats' connections, which outlive sessions.
+
+**Fix.** The rank that revokes decides. While it is isolated, or may be without knowing yet, it starts no flood and
+tells its few live peers through their sessions. A peer that has lost it refuses the session, and one that has not
+passes the news on by the same rule. That also covers a stopped host whose ranks still have each other.
+
+| Option | Why not |
+|---|---|
+| Ignore a revocation whose origin is lost | A rank that had not lost the origin would take it, and its own peers would wait for it for ever |
+| Ignore what a lost neighbour relays | The edges of a healed partition have lost each other, and the ranks behind them have not |
+| Flood it as a proposal, which any rank in session with the origin seconds | Two stopped ranks second each other, and a later replacement seconds anything |
+| Forget a lost rank's revocations when it is readmitted | Its peer may then enter a barrier that it has abandoned |
+| Always use sessions | Each revocation would dial the whole job |
+
+**Test.** `LostRank.DoesNotRevokeTheFreshChannelOfTheSurvivors` and
+`Revocation.OfRanksThatTheOthersHaveLostStaysAmongThemUntilOneIsReadmitted` fail without the fix.
+`Revocation.OfARankThatPausedAndWasNotLostReachesEveryRank` guards what worked before.
+
+**Limits.** A mistake in the rule floods as before, and hangs nothing. That happens if over 64 ranks are cut off
+together, if a loss notice takes over 3 s, or after a pause that no clock shows.
+
+**Cost.** In a job of over 65 ranks, a revocation within 3 s of its rank's own long pause or cut waits for the rest
+of that time. In a smaller one, it dials each peer.

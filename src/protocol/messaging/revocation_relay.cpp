@@ -1,0 +1,84 @@
+#include "protocol/messaging/revocation_relay.hpp"
+
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+/// Dialling more peers than this at once would be a storm.
+constexpr Rank most_told_singly = 64;
+/// The rest of a burst waits in the log, where it takes little room.
+constexpr std::size_t most_for_health = 16384;
+
+}  // namespace
+
+void RevocationRelay::note_flooded() {
+  if (flooded_ + 1 == log_.size()) ++flooded_;
+}
+
+/// A run of pauses does not prolong the doubt, or a large job would never hear.
+void RevocationRelay::note_long_pause() {
+  if (engine_.now() >= in_doubt_until_) doubt();
+}
+
+/// That is time for a heartbeat to cross the job, and for the notices that it prompts to come back.
+void RevocationRelay::doubt() { in_doubt_until_ = engine_.now() + 30 * engine_.config().pace(); }
+
+bool RevocationRelay::is_silent(const Peer& peer) const {
+  return peer.suspected_since <= engine_.now() - engine_.config().longest_hiccup();
+}
+
+RevocationRelay::Census RevocationRelay::take_census() const {
+  Census census;
+  for (const Peer& peer : engine_.peers()) {
+    // A replacement that has had no session yet has lost nobody.
+    if (engine_.is_self(peer) || peer.has_left || peer.session == 0) continue;
+    ++(!peer.is_live() ? census.lost : is_silent(peer) ? census.silent : census.in_touch);
+  }
+  return census;
+}
+
+void RevocationRelay::review_isolation() { review_isolation(take_census()); }
+
+void RevocationRelay::review_isolation(const Census& census) {
+  if (census.in_touch <= most_told_singly && census.in_touch < census.silent + census.lost) doubt();
+}
+
+void RevocationRelay::take_turn(bool is_tick) {
+  if (flooded_ < log_.size() && (is_tick || considered_ < log_.size())) pass_on(most_for_health);
+}
+
+void RevocationRelay::handle_closing() {
+  if (flooded_ < log_.size()) pass_on(SIZE_MAX);
+}
+
+void RevocationRelay::pass_on(std::size_t most_on_their_way) {
+  considered_ = log_.size();
+  const Census census = take_census();
+  review_isolation(census);
+  // A closing rank cannot wait for a silence or its own doubt to end.
+  const bool is_closing = engine_.sessions().is_closing();
+  const bool are_few = census.in_touch + (is_closing ? census.silent : 0) <= most_told_singly;
+  if (engine_.now() >= in_doubt_until_ || (is_closing && !are_few)) return flood(most_on_their_way);
+  if (!are_few) return;
+  for (Peer& peer : engine_.peers()) {
+    if (engine_.is_self(peer) || peer.has_left || (is_silent(peer) && !is_closing)) continue;
+    engine_.revocations().tell(peer);
+  }
+}
+
+void RevocationRelay::flood(std::size_t most_on_their_way) {
+  const std::size_t room = most_on_their_way - std::min(most_on_their_way, on_their_way_->load());
+  const std::size_t count = std::min(log_.size() - flooded_, room);
+  if (count == 0) return;
+  std::vector<Revocation> batch;
+  batch.reserve(count);
+  while (batch.size() < count) batch.push_back(log_.at(flooded_++));
+  *on_their_way_ += count;
+  engine_.tell_health([batch = std::move(batch), on_their_way = on_their_way_](Health& health) {
+    for (const Revocation& revocation : batch) health.revoke(revocation);
+    *on_their_way -= batch.size();
+  });
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "protocol/base/revocation_log.hpp"
+#include "protocol/peer.hpp"
+
+namespace landfall::protocol {
+
+/// Passes on the revocations that did not come from Health.
+///
+/// Health's flood ignores sessions, and no rank may refuse it, or two ranks in a session could
+/// disagree about a channel. So a rank that most others have lost, and that no longer follows their
+/// work, must not start one. It tells the few peers that it still has through their sessions. So
+/// does a rank that has been away for long enough to be lost, until the loss notices have come.
+class RevocationRelay {
+ public:
+  RevocationRelay(Engine& engine, const RevocationLog& log) : engine_(engine), log_(log) {}
+
+  /// The log's newest entry is being flooded already.
+  void note_flooded();
+  /// This process has not run for longer than a hiccup.
+  void note_long_pause();
+  /// Call it before any suspicion ends, since a long silence is then forgotten.
+  void review_isolation();
+  void take_turn(bool is_tick);
+  /// Passes on all that is left, since Health is about to hand over its news.
+  void handle_closing();
+
+ private:
+  struct Census {
+    Rank in_touch = 0;
+    Rank silent = 0;  ///< Live, but unheard for so long that they may have lost this rank.
+    Rank lost = 0;
+  };
+
+  [[nodiscard]] bool is_silent(const Peer& peer) const;
+  [[nodiscard]] Census take_census() const;
+  void review_isolation(const Census& census);
+  void doubt();
+  void pass_on(std::size_t most_on_their_way);
+  void flood(std::size_t most_on_their_way);
+
+  Engine& engine_;
+  const RevocationLog& log_;
+  std::size_t flooded_ = 0;
+  std::size_t considered_ = 0;  ///< The log's size at the last `pass_on`.
+  Time in_doubt_until_{};
+  std::shared_ptr<std::atomic<std::size_t>> on_their_way_ =
+      std::make_shared<std::atomic<std::size_t>>(0);
+};
+
+}  // namespace landfall::protocol
