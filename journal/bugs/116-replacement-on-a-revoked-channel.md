@@ -16,5 +16,10 @@ fix.
 **Wrong guesses.** The answer could list the channels, but there may be four million, and their
 reasons would be missing.
 
+**It came back,** in a model-made test of histories: a replacement that revoked a channel as it started counted
+that one too. Its own revocations now take effect at once, but join its log only when it has caught up or closes, so
+that no other replacement counts them either. `Replacement.DoesNotTakeItsOwnRevocationsForThoseBeforeItJoined`
+failed without that.
+
 **Cost.** In a job that has revoked channels, a replacement's first receives wait for its first
 heartbeats. The `session` of a fence's answer has a new meaning.

@@ -210,5 +210,23 @@ TEST(Replacement, DeliversNothingOnAChannelThatWasRevokedBeforeItJoined) {
   EXPECT_THAT(received.wait().error.message, testing::HasSubstr("long ago"));
 }
 
+TEST(Replacement, DoesNotTakeItsOwnRevocationsForThoseBeforeItJoined) {
+  Nodes nodes(2);
+  nodes[0].channel(1).revoke("long ago");
+  inspect(nodes[0]);
+  for (ChannelId own = 2; own < 2'000; own += 100) {
+    const auto replaced = nodes.replace(1);
+    for (ChannelId id = own; id < own + 100; ++id) nodes[1].channel(id).revoke("just now");
+    const Transfer received = receive(nodes[1].channel(1), 1, tag, 0);
+    const Transfer sent = send(nodes[1].channel(1), 1, tag, {});
+    EXPECT_THAT(received.wait(), FailedWith(ErrorCode::revoked));
+    EXPECT_THAT(sent.wait(), FailedWith(ErrorCode::revoked));
+    for (const Rank rank : {1, 0}) {
+      EXPECT_THAT(receive(nodes[rank].channel(own + 99), rank, tag, 0).wait(),
+                  FailedWith(ErrorCode::revoked));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -45,7 +45,7 @@ bool Messaging::take_turn(bool is_tick) {
   if (is_tick) inbox_.deliveries().retry_leases();
   standing_.take_turn(is_tick);
   backlog_.take_turn();
-  revocations_.relay().take_turn(is_tick);
+  revocations_.take_turn(is_tick);
   for (std::uint32_t n = 0; n < backlog_.steps_per_turn(); ++n) {
     if (held_readmits_.empty() || is_ending_sessions()) break;
     Operation& readmit = held_readmits_.front();

@@ -27,17 +27,39 @@ bool Revocations::are_caught_up() const {
 }
 
 void Revocations::revoke(ChannelId channel, Rank origin, std::string_view reason) {
-  revoke(revocation_of(channel, origin, reason));
+  if (!engine_.messaging().obstacle_on(channel)) add_own(revocation_of(channel, origin, reason));
 }
 
-void Revocations::revoke(const Revocation& revocation) {
-  if (!engine_.messaging().obstacle_on(revocation.channel)) add(revocation);
+bool Revocations::hear(const Revocation& revocation) {
+  const bool is_news =
+      !engine_.sessions().end_cause() && !exhausted_ && !log_.contains(revocation.channel);
+  if (is_news) add(revocation);
+  return is_news;
 }
 
 void Revocations::handle_flooded(const Revocation& revocation) {
-  if (engine_.messaging().obstacle_on(revocation.channel)) return;
-  add(revocation);
-  relay_.note_flooded();
+  if (hear(revocation)) relay_.note_flooded();
+}
+
+void Revocations::add_own(const Revocation& revocation) {
+  if (are_caught_up()) return add(revocation);
+  if (!ahead_) ahead_ = std::make_unique<RevocationLog>(engine_.config());
+  engine_.messaging().settle_receives();
+  engine_.links().mark_all_dirty();
+  if (!ahead_->add(revocation)) return;
+  engine_.messaging().fail_operations_on(revocation.channel, cause_for(revocation.channel));
+}
+
+void Revocations::log_those_ahead() {
+  const std::unique_ptr<RevocationLog> ahead = std::move(ahead_);
+  for (std::size_t i = 0; ahead && i < ahead->size(); ++i) {
+    if (const Revocation revocation = ahead->at(i); !cause_for(revocation.channel)) add(revocation);
+  }
+}
+
+void Revocations::take_turn(bool is_tick) {
+  if (are_caught_up()) log_those_ahead();
+  relay_.take_turn(is_tick);
 }
 
 bool Revocations::handle_failed_step(const Operation& step) {
@@ -60,6 +82,7 @@ void Revocations::revoke_for_failed_steps() {
 }
 
 void Revocations::handle_closing() {
+  log_those_ahead();
   for (const auto& [channel, reason] : std::exchange(failed_steps_, {})) {
     if (!cause_for(channel)) add(revocation_of(channel, engine_.self().rank(), reason));
   }
@@ -72,7 +95,7 @@ void Revocations::handle_closing() {
 
 bool Revocations::handle_frame(const wire::Frame& frame, std::span<const std::byte> payload) {
   return RevocationLog::parse(frame, payload,
-                              [this](const Revocation& revocation) { revoke(revocation); });
+                              [this](const Revocation& revocation) { hear(revocation); });
 }
 
 void Revocations::add(const Revocation& revocation) {
@@ -107,8 +130,9 @@ void Revocations::handle_restart(Rank rank) {
 }
 
 CauseRef Revocations::cause_for(ChannelId channel) const {
-  if (!log_.contains(channel)) return exhausted_;
-  const Revocation::Reason* const reason = log_.reason_for(channel);
+  const RevocationLog& log = ahead_ && ahead_->contains(channel) ? *ahead_ : log_;
+  if (!log.contains(channel)) return exhausted_;
+  const Revocation::Reason* const reason = log.reason_for(channel);
   if (reason == nullptr) return forgotten_;
   if (!last_cause_.second || last_cause_.first != channel) {
     last_cause_ = {channel,
@@ -120,7 +144,8 @@ CauseRef Revocations::cause_for(ChannelId channel) const {
 
 void Revocations::tell(Peer& peer) {
   if (!peer.is_live() || peer.leave_sent) return;
-  while (!are_known_to(peer)) engine_.links().send(peer, log_.next_frame(peer.revocations_told));
+  while (peer.revocations_told < log_.size())
+    engine_.links().send(peer, log_.next_frame(peer.revocations_told));
 }
 
 void Revocations::write(const wire::Frame& frame, wire::FrameWriter& writer) const {

@@ -26,10 +26,11 @@ class Revocations {
   /// `revoke_for_failed_steps` does: that fails other operations, so it cannot be done from here.
   bool handle_failed_step(const Operation& step);
   void revoke_for_failed_steps();
+  void take_turn(bool is_tick);
   void handle_closing();
   /// Null unless the channel is revoked.
   [[nodiscard]] CauseRef cause_for(ChannelId channel) const;
-  [[nodiscard]] bool empty() const { return log_.size() == 0; }
+  [[nodiscard]] bool empty() const { return log_.size() == 0 && !ahead_; }
   /// How many channels this node knows to be revoked, whether or not it has heard which.
   [[nodiscard]] std::uint64_t count() const;
   /// False while a replacement has yet to hear of revocations that came before it. Any channel may
@@ -37,7 +38,7 @@ class Revocations {
   [[nodiscard]] bool are_caught_up() const;
 
   [[nodiscard]] bool are_known_to(const Peer& peer) const {
-    return peer.revocations_told == log_.size();
+    return peer.revocations_told == log_.size() && !ahead_;
   }
   void tell(Peer& peer);
   /// Adds any queued frame to `writer`, and to a `revoke` what is still known of it.
@@ -46,11 +47,17 @@ class Revocations {
   RevocationRelay& relay() { return relay_; }
 
  private:
-  void revoke(const Revocation& revocation);
+  /// False if it is nothing new.
+  bool hear(const Revocation& revocation);
+  void add_own(const Revocation& revocation);
+  void log_those_ahead();
   void add(const Revocation& revocation);
 
   Engine& engine_;
   RevocationLog log_;
+  /// A replacement's own, until it has caught up. Every log thus begins with the old revocations,
+  /// which is why counting tells when all of those have come.
+  std::unique_ptr<RevocationLog> ahead_;
   RevocationRelay relay_{engine_, log_};
   /// By then, the ranks that knew of the missing ones are out of reach.
   const Time catch_up_by_;
