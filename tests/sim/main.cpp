@@ -23,7 +23,7 @@ struct Request {
   unsigned jobs = 1;
   double list_over_s = 10;
   bool traced = false;
-  bool large = false;
+  Scale scale = Scale::ordinary;
 };
 
 /// Shared by the processes that run seeds. They are not threads, so that a crash ends only one.
@@ -63,10 +63,10 @@ void report_crash(int /*signal*/) {
 Outcome run_guarded(std::uint64_t seed, const Request& request) {
   last_words = fmt::format("seed {}: crash: the run crashed, or never ended\n", seed);
   const itimerval cpu_limit{.it_interval = {},
-                            .it_value = {.tv_sec = request.large ? 600 : 60, .tv_usec = 0}};
+                            .it_value = {.tv_sec = request.scale == Scale::large ? 600 : 60, .tv_usec = 0}};
   setitimer(ITIMER_VIRTUAL, &cpu_limit, nullptr);
   return run_schedule(seed, request.traced ? &trace : nullptr,
-                      request.large ? Scale::large : Scale::ordinary);
+                      request.scale);
 }
 
 void run_seeds(const Request& request, Totals& totals) {
@@ -125,7 +125,13 @@ int main(int argc, char** argv) {
   app.add_option("--max-failures", request.max_failures, "Stop after this many failing seeds");
   app.add_option("--list-over", request.list_over_s,
                  "List the seeds with an error slower than this, in s");
-  app.add_flag("--large", request.large, "Jobs of 128 ranks or more, in which all pairs talk");
+  auto* const large = app.add_flag_callback(
+      "--large", [&] { request.scale = Scale::large; },
+      "Jobs of 128 ranks or more, in which all pairs talk");
+  app.add_flag_callback(
+         "--flows", [&] { request.scale = Scale::flows; },
+         "With faults of single connections and of calls")
+      ->excludes(large);
   app.add_flag("--trace", request.traced, "Print all that happens")->excludes(count);
   CLI11_PARSE(app, argc, argv);
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE, SIGVTALRM}) std::signal(signal, report_crash);

@@ -9,7 +9,8 @@ Outcome run_schedule(std::uint64_t seed, std::string* trace, Scale scale) {
   World world(seed, trace);
   const Settings settings = is_large ? choose_large_settings(world) : choose_settings(world);
   Cluster cluster(world, settings.size, settings.config, settings.habits);
-  const std::vector<Time> moments = schedule_faults(cluster);
+  std::vector<Time> moments = schedule_faults(cluster);
+  if (scale == Scale::flows) schedule_flow_faults(cluster, moments);
   Time last_post = schedule_work(cluster, settings, moments);
   if (is_large) last_post = std::max(last_post, schedule_crowds(cluster, settings, moments));
   world.run_for(last_post - world.now() + 100ms);

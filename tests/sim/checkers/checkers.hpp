@@ -24,6 +24,10 @@ void check_incarnations(const History& history, Verdict& verdict);
 void check_members(const History& history, Verdict& verdict);
 /// Long faults are reported in time, and short ones not at all.
 void check_timing(const History& history, Verdict& verdict);
+/// Whether a rank that is in session with its process has revoked its channel.
+bool is_revoked(const History& history, const Record& record);
+/// Why a pending operation cannot be left waiting, or null.
+const char* reason_to_end(const History& history, const Record& record);
 /// The first thing that has yet to happen, and must if no fault is in force and applications hold
 /// nothing back.
 void check_nothing_is_owed(const History& history, Verdict& verdict);

@@ -19,6 +19,8 @@ bool keeps_waiting(const Life& peer, const Life& life) {
          last->event.generation == life.generation && !is_readmitting(peer, life.rank);
 }
 
+}  // namespace
+
 bool is_revoked(const History& history, const Record& record) {
   return std::ranges::any_of(history.revocations, [&](const Revocation& revocation) {
     return revocation.channel == record.channel &&
@@ -26,7 +28,6 @@ bool is_revoked(const History& history, const Record& record) {
   });
 }
 
-/// Why a pending operation cannot be left waiting, or null.
 const char* reason_to_end(const History& history, const Record& record) {
   const Life& life = *record.life;
   if (!life.is_active()) return "is pending in a process that has closed or been replaced";
@@ -65,8 +66,6 @@ const char* reason_to_end(const History& history, const Record& record) {
       [&](const Record* taker) { return !taker->done && taker->covers(record); });
   return has_taker ? "has a receive waiting for it" : nullptr;
 }
-
-}  // namespace
 
 void check_nothing_is_owed(const History& history, Verdict& verdict) {
   for (const Record& record : history.records) {

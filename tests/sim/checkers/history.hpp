@@ -113,10 +113,11 @@ struct Life {
 struct Fault {
   enum class Kind {
     pause,  ///< Of `life`.
-    cut,    ///< From one rank to another, as are the next three.
+    cut,    ///< From one rank to another, as are the next four.
     bulk_cut,
     noise,
     swallow,
+    calls,  ///< Of new connections only.
     stalled_writer,  ///< A posting thread has lost its core while it writes to that peer.
     starved,         ///< `life` gets a core only after each `gap`. That excuses no loss.
   };

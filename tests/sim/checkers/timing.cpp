@@ -28,7 +28,7 @@ Time blocks_since(const FaultIndex::Faults& of_pair, const Fault& fault, const R
                   const Life& peer) {
   const Time posted = record.posted.time;
   if (fault.kind == Kind::pause) return fault.life == &peer ? fault.start : never;
-  if (fault.kind == Kind::stalled_writer) return never;
+  if (fault.kind == Kind::stalled_writer || fault.kind == Kind::calls) return never;
   if (fault.kind == Kind::cut) return fault.start;
   if (fault.kind == Kind::noise || fault.kind == Kind::swallow) {
     const bool is_new_send = record.is_send() && posted >= fault.start && is_first_in_line(record);

@@ -201,7 +201,10 @@ void Application::handle_event(const PeerEvent& event) {
   if (event.kind == PeerEvent::Kind::replaced) life_.told_replaced = life_.notices.back().at;
   if (event.kind != PeerEvent::Kind::lost && event.kind != PeerEvent::Kind::ready) return;
   if (world_.random.below(4) >= habits_.readmits_in_four) return;
-  hold([this, peer = event.peer] { post({.kind = Record::Kind::readmit, .peers = peer}); });
+  hold([this, peer = event.peer] {
+    if (stage_.on_readmit) stage_.on_readmit(life_.rank, peer);
+    post({.kind = Record::Kind::readmit, .peers = peer});
+  });
 }
 
 void Application::cancel_something() {

@@ -163,6 +163,27 @@ void Cluster::swallow_connections(Rank from, Rank to) {
   stage_.network.swallow(from, to, [this](const Tcp&) { return world_.random.one_in(2); });
 }
 
+void Cluster::harm_connections(Rank from, Rank to, const Harm& harm, unsigned odds) {
+  world_.trace("one in {} connections from {} to {} is {}", odds, from, to, harm.describe());
+  stage_.network.harm(from, to, harm, [&](const Tcp&) { return world_.random.one_in(odds); });
+}
+
+void Cluster::harm_calls(Rank from, Rank to, const Harm& harm, Duration duration) {
+  Path& path = stage_.network.path(from, to);
+  if (path.calls.kind != Harm::Kind::none) return;
+  world_.trace("calls from {} to {} are {} at the {} for {:.6f} s", from, to, harm.describe(),
+               harm.is_of_callee ? "callee" : "caller", seconds(duration));
+  stage_.history.faults.push_back(
+      {Fault::Kind::calls, world_.now(), world_.now() + duration, nullptr, from, to});
+  path.calls = harm;
+  ++disturbances_;
+  world_.after(duration, [this, &path] {
+    path.calls = {};
+    --disturbances_;
+    note_healing();
+  });
+}
+
 void Cluster::limit_syns(Rank rank, unsigned per_second, Duration duration) {
   world_.trace("the path to {} admits {} calls a second for {:.6f} s", rank, per_second,
                seconds(duration));

@@ -39,6 +39,10 @@ class Cluster {
   void reset_connections(Rank rank);
   /// A relay stops forwarding that direction of some of their connections. New ones work.
   void swallow_connections(Rank from, Rank to);
+  /// To that direction of one in `odds` of their present connections.
+  void harm_connections(Rank from, Rank to, const Harm& harm, unsigned odds);
+  /// To each call that `from` makes to `to` meanwhile. Their other connections pass.
+  void harm_calls(Rank from, Rank to, const Harm& harm, Duration duration);
   void limit_syns(Rank rank, unsigned per_second, Duration duration);
   /// Starts a replacement, whatever state the old process is in.
   void restart(Rank rank);

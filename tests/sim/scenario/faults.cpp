@@ -43,6 +43,7 @@ class FaultPlanner {
     }
     // A rank that is this slow has no time to spare for a hiccup, so the others only come and go.
     has_short_turns_ = cluster_.size() < 100 && random_.one_in(16);
+    cluster_.stage().has_short_turns = has_short_turns_;
     if (has_short_turns_) add_short_turns();
     const int first_kind = has_short_turns_ ? static_cast<int>(Trouble::close) : 0;
     for (int kinds = random_.pick({0, 1, 1, 2, 2, 3}); kinds > 0; --kinds) {

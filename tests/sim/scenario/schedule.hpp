@@ -19,6 +19,8 @@ Settings choose_large_settings(World& world);
 
 /// Schedules faults. Returns the moments at which something begins or ends, in any order.
 std::vector<Time> schedule_faults(Cluster& cluster);
+/// Adds faults of single connections, of calls and of readmissions, and watches for stalls.
+void schedule_flow_faults(Cluster& cluster, std::vector<Time>& moments);
 /// Schedules the applications' posts, in bursts around `moments`. Returns when the last is due.
 Time schedule_work(Cluster& cluster, const Settings& settings, const std::vector<Time>& moments);
 /// Adds what only a large schedule has. Returns when the last of it has begun.

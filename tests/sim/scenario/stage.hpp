@@ -21,6 +21,9 @@ struct Stage {
   History history;
   Verdict verdict;
   Buffers buffers{verdict};
+  bool has_short_turns = false;
+  /// Hears of each `readmit` that a peer event leads to.
+  Function<void(Rank rank, Rank peer)> on_readmit;
   /// Short messages cannot name themselves, so a receive is traced to its send by the id on the
   /// wire. Its bytes are then checked against that send's.
   absl::flat_hash_map<std::uint64_t, Record*> sends_by_id;

@@ -267,14 +267,11 @@ TEST(Proxies, ThatConnectNobodyNewFailASendAlthoughHeartbeatsFlow) {
   script.await(0, 1);
   script.await(1, 0);
   script.run_for(3s);
-  script.network().path(0, 1).swallows_new = script.network().path(1, 0).swallows_new = true;
-  // It spares everything, and only tells the checkers that the path has a fault.
-  script.add_noise(1, 0, outage, std::numeric_limits<std::size_t>::max());
+  for (const Rank from : {0, 1}) script.harm_calls(from, 1 - from, {Harm::Kind::swallow}, outage);
   const Transfer transfer = script.transfer(0, 1);
   script.run_for(error_deadline);
   EXPECT_THAT(transfer.send, LostItsPeer());
   EXPECT_THAT(transfer.receive, LostItsPeer());
-  script.network().path(0, 1).swallows_new = script.network().path(1, 0).swallows_new = false;
 }
 
 TEST(Proxies, DoNotMakeAHiccupFatal) {

@@ -87,6 +87,9 @@ class Script {
     cluster_.spoil(Fault::Kind::bulk_cut, from, to, duration);
   }
   void swallow_tiles(Rank one, Rank other, Duration duration);
+  void harm_calls(Rank from, Rank to, const Harm& harm, Duration duration) {
+    cluster_.harm_calls(from, to, harm, duration);
+  }
   void flip_a_bit(Rank from, Rank to) { cluster_.flip_a_bit(from, to); }
   void reset_connections(Rank rank) { cluster_.reset_connections(rank); }
   void use_up_descriptors(Rank rank) {

@@ -19,7 +19,7 @@ struct Path {
   /// A relay acknowledges all that follows a connection's first `relayed_bytes`, and drops it.
   int swallows = 0;
   std::size_t relayed_bytes = 0;
-  bool swallows_new = false;  ///< Likewise, but only the connections that are made meanwhile.
+  Harm calls;  ///< What is done to each connection that is dialled this way.
   /// A relay forwards the write that brings this to 0 `copies` times, and all others once.
   int writes_to_mishap = 0;
   unsigned copies = 1;
@@ -86,8 +86,12 @@ class Network {
   Path& path(Rank from, Rank to) { return paths_[from * size_ + to]; }
   Machine& machine(Rank rank) { return machines_[rank]; }
   bool admits_syn(Rank rank);
+  /// To the ends of these connections that are at `from`.
+  void harm(Rank from, Rank to, const Harm& harm, absl::FunctionRef<bool(const Tcp&)> is_chosen);
   /// A relay stops forwarding one direction of these connections, for good.
-  void swallow(Rank from, Rank to, absl::FunctionRef<bool(const Tcp&)> is_chosen);
+  void swallow(Rank from, Rank to, absl::FunctionRef<bool(const Tcp&)> is_chosen) {
+    harm(from, to, {.kind = Harm::Kind::swallow}, is_chosen);
+  }
   /// Has every socket look again at whether it can write.
   void note_healing();
   /// Resets some of the connections of that rank.

@@ -42,8 +42,10 @@ void Tcp::try_to_connect(const wire::Endpoint& endpoint, Duration backoff) {
   if (closed_) return;
   const Rank rank = rank_at(endpoint);
   Station* const listener = network_.listener_at(endpoint);
-  if (network_.path(station_.rank, rank).rejecting_cuts > 0) return fail(ECONNREFUSED);
-  if (network_.path(station_.rank, rank).cuts + network_.path(rank, station_.rank).cuts > 0 ||
+  const Path& out = network_.path(station_.rank, rank);
+  if (out.rejecting_cuts > 0 || out.calls.kind == Harm::Kind::refuse) return fail(ECONNREFUSED);
+  if (out.cuts + network_.path(rank, station_.rank).cuts > 0 ||
+      out.calls.kind == Harm::Kind::drop_syn ||
       (listener != nullptr && listener->state == Station::State::dark) ||
       !network_.admits_syn(rank)) {
     return world_.after(backoff, [=, this] { try_to_connect(endpoint, 2 * backoff); });
@@ -57,8 +59,28 @@ void Tcp::attach(Station& listener, const wire::Endpoint& endpoint) {
   far_->far_ = this;
   far_->dialled_ = endpoint;
   far_->is_deferred_ = true;
-  if (path().swallows_new) swallow();
+  (path().calls.is_of_callee ? far_ : this)->suffer(path().calls);
   report();
+}
+
+void Tcp::suffer(const Harm& harm) {
+  if (harm.kind == Harm::Kind::none || is_harmed_) return;
+  harm_ = harm;
+  // A proxy has taken the call, and passes on what becomes of its own.
+  if (harm.kind == Harm::Kind::drop_syn) harm_ = {.kind = Harm::Kind::drop, .until = harm.until};
+  if (harm.kind == Harm::Kind::refuse) harm_ = {.kind = Harm::Kind::reset};
+  if (harm_.spared_bytes == 0) begin_harm();
+}
+
+void Tcp::begin_harm() {
+  is_harmed_ = true;
+  if (harm_.kind == Harm::Kind::swallow) swallow();
+  if (harm_.kind == Harm::Kind::reset) abort();
+  if (harm_.kind == Harm::Kind::forget) fail(ECONNRESET);
+}
+
+bool Tcp::suffers(Harm::Kind kind) const {
+  return is_harmed_ && harm_.kind == kind && world_.now() < harm_.until;
 }
 
 protocol::Ports Tcp::ports() const {
@@ -109,6 +131,8 @@ Moved Tcp::write(std::span<const iovec> from) {
   damage(start);
   if (path().writes_to_mishap > 0 && --path().writes_to_mishap == 0) mishandle(start);
   if (path().swallows > 0 && end > path().relayed_bytes) swallow();
+  if (harm_.kind != Harm::Kind::none && !is_harmed_ && end > harm_.spared_bytes) begin_harm();
+  if (error_ != 0) return {.bytes = end - start};
   // A slow link shows its progress, in packets of at most 50 ms.
   for (std::size_t left = written_.size() - start; left > 0;) {
     const std::size_t bytes = std::min(left, world_.physics.bytes_per_second / 20);
@@ -197,6 +221,11 @@ bool Tcp::gets_through(bool is_bulk) const {
          station_.state != Station::State::dark && far_->station_.state != Station::State::dark;
 }
 
+bool Tcp::gets_through(const Packet& packet) const {
+  const bool is_dropped = suffers(Harm::Kind::drop) || suffers(Harm::Kind::drop_data);
+  return gets_through(packet.is_bulk) && !(packet.is_harmed && is_dropped);
+}
+
 std::uint64_t Tcp::acknowledged_bytes() {
   if (far_ != nullptr && far_->gets_through()) acknowledged_bytes_ = far_->arrived_bytes_;
   return is_swallowed_ ? written_.size() : acknowledged_bytes_;
@@ -214,7 +243,9 @@ void Tcp::send(Packet packet) {
   if (station_.state == Station::State::dark || is_swallowed_) return;
   const Time free_at = packets_.empty() ? world_.now() : packets_.back().due;
   packet.is_bulk = is_bulk_;
-  packet.due = std::max(free_at, world_.now() + travel_time(station_.rank)) +
+  packet.is_harmed = is_harmed_;
+  const Duration delay = suffers(Harm::Kind::delay) ? harm_.delay : Duration{};
+  packet.due = std::max(free_at, world_.now() + delay + travel_time(station_.rank)) +
                Duration(1s) * packet.bytes / world_.physics.bytes_per_second;
   if (packets_arrived_ == packets_.size()) {
     world_.at(packet.due, [this] { transmit(first_retransmission); });
@@ -223,7 +254,7 @@ void Tcp::send(Packet packet) {
 }
 
 void Tcp::transmit(Duration backoff) {
-  if (!gets_through(packets_[packets_arrived_].is_bulk)) {
+  if (!gets_through(packets_[packets_arrived_])) {
     if (path().rejecting_cuts > 0 && error_ == 0) fail(ECONNRESET);
     // Nothing sends a reset a second time.
     if (error_ == 0 && station_.state != Station::State::dark) {

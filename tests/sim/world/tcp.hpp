@@ -1,5 +1,6 @@
 #pragma once
 
+#include "tests/sim/world/harm.hpp"
 #include "tests/sim/world/loop.hpp"
 
 namespace landfall::sim {
@@ -19,7 +20,7 @@ class Tcp {
   protocol::Moved write(std::span<const iovec> from);
   void close();
   void abort();
-  void swallow() { is_swallowed_ = true; }
+  void suffer(const Harm& harm);
   void reset_on_close() { resets_on_close_ = true; }
 
   void watch(Loop* loop, protocol::Token token, bool writable);
@@ -45,14 +46,22 @@ class Tcp {
     std::size_t bytes = 0;
     Time due{};
     bool is_bulk = false;  ///< Sent by a mover, and so not part of the handshake.
+    bool is_harmed = false;
   };
 
   void try_to_connect(const wire::Endpoint& endpoint, Duration backoff);
   void enter_backlog();
   Duration travel_time(Rank from);
   [[nodiscard]] Path& path() const;
-  [[nodiscard]] bool gets_through() const { return gets_through(is_bulk_); }
+  [[nodiscard]] bool suffers(Harm::Kind kind) const;
+  void begin_harm();
+  void swallow() { is_swallowed_ = true; }
+  /// Whether TCP's acknowledgements do.
+  [[nodiscard]] bool gets_through() const {
+    return gets_through(is_bulk_) && !suffers(Harm::Kind::drop);
+  }
   [[nodiscard]] bool gets_through(bool is_bulk) const;
+  [[nodiscard]] bool gets_through(const Packet& packet) const;
   void attach(Station& listener, const wire::Endpoint& endpoint);
   std::size_t room();
   std::size_t shorten(std::size_t bytes);
@@ -78,6 +87,8 @@ class Tcp {
   std::size_t freed_bytes_ = 0;
   std::size_t arrived_bytes_ = 0;
   std::size_t read_bytes_ = 0;
+  Harm harm_;
+  bool is_harmed_ = false;
   bool is_swallowed_ = false;
   bool is_deferred_ = false;
   bool ended_ = false;

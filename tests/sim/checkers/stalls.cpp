@@ -1,0 +1,50 @@
+#include "tests/sim/checkers/stalls.hpp"
+
+#include <algorithm>
+
+#include "tests/sim/checkers/checkers.hpp"
+#include "tests/sim/checkers/faults.hpp"
+
+namespace landfall::sim {
+namespace {
+
+constexpr Duration promise = 10s;
+
+/// When a message last went the same way between the two.
+Time last_progress(const Record& record) {
+  Time last{};
+  for (const Record* other : record.life->records) {
+    if (other->kind == record.kind && other->succeeded() && other->result.peer == record.peer())
+      last = std::max(last, other->done.time);
+  }
+  return last;
+}
+
+}  // namespace
+
+void StallWatch::look(const History& history, Time now, Verdict& verdict) {
+  for (const Record& record : history.records) {
+    const bool is_pending = !record.done && !record.life->crashed && record.peers.is_single() &&
+                            !is_revoked(history, record);
+    const char* const reason = is_pending ? reason_to_end(history, record) : nullptr;
+    if (reason == nullptr) {
+      owed_since_.erase(&record);
+      continue;
+    }
+    const Time owed_since = owed_since_.emplace(&record, now).first->second;
+    if (now - owed_since <= promise) continue;
+    const FaultIndex faults(history);
+    const Life& life = *record.life;
+    for (const Fault* fault : faults.between(life, history.peer_of(life, record.peer()))) {
+      const Time since = std::max({owed_since, last_progress(record), fault->start});
+      if (fault->end < now || fault->kind == Fault::Kind::stalled_writer ||
+          faults.time_awake(life, since, now) <= promise) {
+        continue;
+      }
+      return verdict.add("no_stall", "{} {} from {:.6f}, and is pending at {:.6f}",
+                         record.describe(), reason, seconds(since), seconds(now));
+    }
+  }
+}
+
+}  // namespace landfall::sim
