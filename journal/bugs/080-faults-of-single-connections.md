@@ -19,7 +19,4 @@ carry the notice. `Relays.ThatPassOnlyHandshakesBetweenTwoRanksLeaveNeitherWaiti
 A model-made test of the fixes found another. A rank that gets no data takes its peer for long gone, and so never sent the
 notice, although its own direction worked. It now tries four times regardless (`Relays.ThatSwallowAllThatOneRankIsSent...`).
 
-**Still open.** If a firewall passes a new connection's knock and TCP's acknowledgement, and drops the callee's data, both ends
-wait for ever. To the caller that looks like a peer on a crowded core, which took up to 9 s to answer in the dense start.
-
 **Cost.** Four notices for each peer that is lost by silence.

@@ -141,6 +141,11 @@ void Engine::handle_caller(Caller caller) {
   if (!closed_) connector_.accept(std::move(caller));
 }
 
+void Engine::handle_question_about_call(Rank asker, Token call) {
+  if (connector_.has_challenged_all())
+    tell_health([=](Health& health) { health.deny_call(asker, call); });
+}
+
 void Engine::handle_findings(const FailureDetector::Findings& findings) {
   revocations().relay().review_isolation();
   for (const Rank rank : findings.suspicion_changed) {

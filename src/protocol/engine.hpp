@@ -74,6 +74,10 @@ class Engine final : public BulkClient, public HealthClient {
 
   // Inputs from Health.
   void handle_caller(Caller caller) override;
+  void handle_question_about_call(Rank asker, Token call) override;
+  void handle_challenge_lost(Rank rank, Token call) override {
+    connector_.handle_challenge_lost(rank, call);
+  }
   void handle_findings(const FailureDetector::Findings& findings) override;
   void handle_crash(const wire::Member& member, const std::string& why) override;
   void handle_session_ended(const wire::Member& member, std::uint64_t session,

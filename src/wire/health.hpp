@@ -32,12 +32,14 @@ struct Notice {
     acknowledgement,  ///< Of a loss.
     call_back,        ///< Its peer's probes go unanswered, so it is to try the path from its end.
     stall,            ///< Its peer's frames do not get through. That is a loss if it waits for any.
+    any_caller,  ///< Its peer's call has had no challenge. Is any caller still waiting for one?
+    no_caller,   ///< The answer, which is sent only if none is.
   };
 
   std::uint64_t from_life = 0;
   std::uint64_t to_life = 0;
   /// 0 if a replacement's first session has yet to begin. In a `call_back` it is the milliseconds
-  /// for which probes have gone unanswered.
+  /// for which probes have gone unanswered. In the last two kinds it names the call.
   std::uint64_t session = 0;
   Rank from = 0;
   Rank to = 0;

@@ -1,6 +1,10 @@
 // A firewall may stop new connections at any point of their handshake, while the old ones and the
 // heartbeats on them go on.
 
+#include <fmt/ranges.h>
+
+#include <set>
+#include <sstream>
 #include <thread>
 
 #include "tests/cluster/traffic.hpp"
@@ -37,6 +41,39 @@ TEST_P(StalledDial, ThatPassesOnlyTheSynFailsBothEndsInTime) {
                          "chain out { type filter hook output priority 0; "
                          "tcp flags syn / syn,ack add @dials { tcp sport } accept; "
                          "tcp sport @dials drop; }; }"});
+  });
+}
+
+/// The rank's own ports, of its listener and its present connections, as a set for nft.
+std::string ports_in_use(Scenario& job, Rank rank) {
+  std::istringstream lines(job.run_on(rank, {"ss", "-Htna"}));
+  std::set<std::string> ports;
+  for (std::string state, unread, unsent, own, other;
+       lines >> state >> unread >> unsent >> own >> other;) {
+    ports.insert(own.substr(own.rfind(':') + 1));
+  }
+  return fmt::format("{{ {} }}", fmt::join(ports, ", "));
+}
+
+/// TCP's own packets pass, so to the caller this looks just like a peer that waits for a core.
+TEST(DroppedAnswers, OnNewConnectionsFailBothEndsInTime) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  job.start([&](Node& node) {
+    job.mark("ready");
+    job.await("fault");
+    job.inject([] {});  // The clock starts at the post.
+    EXPECT_TRUE(job.fails_in_time(node.rank() == 0 ? send(node, 1, tag, pattern(4 * kib))
+                                                   : receive(node, 0, tag, 4 * kib)));
+    job.meet("failed", 2);
+  });
+  job.await("ready", 2);
+  std::this_thread::sleep_for(2s);
+  job.inject([&] {
+    for (const Rank rank : {0, 1}) {
+      filter_input(job, rank,
+                   "tcp dport != " + ports_in_use(job, rank) +
+                       " tcp flags & syn == 0 meta length > 64 drop");
+    }
   });
 }
 

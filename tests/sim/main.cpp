@@ -62,11 +62,11 @@ void report_crash(int /*signal*/) {
 
 Outcome run_guarded(std::uint64_t seed, const Request& request) {
   last_words = fmt::format("seed {}: crash: the run crashed, or never ended\n", seed);
-  const itimerval cpu_limit{.it_interval = {},
-                            .it_value = {.tv_sec = request.scale == Scale::large ? 600 : 60, .tv_usec = 0}};
+  const itimerval cpu_limit{
+      .it_interval = {},
+      .it_value = {.tv_sec = request.scale == Scale::large ? 600 : 60, .tv_usec = 0}};
   setitimer(ITIMER_VIRTUAL, &cpu_limit, nullptr);
-  return run_schedule(seed, request.traced ? &trace : nullptr,
-                      request.scale);
+  return run_schedule(seed, request.traced ? &trace : nullptr, request.scale);
 }
 
 void run_seeds(const Request& request, Totals& totals) {

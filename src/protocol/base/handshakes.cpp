@@ -204,7 +204,7 @@ void Handshakes::check(Pending& pending) {
     if (age >= patience_with_callers) remove(pending);
     return;
   }
-  const Pending* const rival = find(pending.rival);
+  Pending* const rival = find(pending.rival);
   if (rival != nullptr && rival->is_waiting) return;
   const Pending& newest = rival != nullptr ? *rival : pending;
   const Pending& judged = pending.is_connected ? newest : pending;
@@ -215,20 +215,52 @@ void Handshakes::check(Pending& pending) {
                           {pending.began.awake, judged.began.awake + 10 * config_.tick(), 2}});
   }
   // A new call gets through a healed path sooner than TCP's own backed-off retries would.
-  const wire::Greeting mine = pending.handshake.sent().greeting;
+  const wire::Greeting& mine = pending.handshake.sent().greeting;
   const bool is_first_try = judged.is_connected && mine.is_retry == 0;
   const Duration patience = is_first_try ? config_.redial_after() : 4 * config_.tick();
-  if (now - newest.began.awake < patience) return;
+  if (now - newest.began.awake < patience || now - newest.asked_at < 4 * config_.tick()) return;
   if (pending.is_connected && (!newest.is_connected || !may_add_load())) return;
-  // If the peer's own kernel has taken the calls, the peer is merely slow.
-  if (rival != nullptr && rival->is_connected &&
-      (shared_.is_proxied || rival->connection.socket().acknowledged_bytes() == 0)) {
-    owner_.handle_dial_failed(mine, {Kind::overdue,
-                                     "the call connects, but the peer does not answer",
-                                     {pending.began.awake, rival->began.awake}});
-  }
+  // Nothing is judged by a call for heartbeats.
+  if (rival == nullptr || !rival->is_connected || mine.purpose == wire::Purpose::health)
+    return replace_rival(pending);
+  if (shared_.is_proxied || rival->connection.socket().acknowledged_bytes() == 0)
+    return fail_rival(pending, *rival);
+  // The peer's own kernel has taken the call, so the peer may be merely slow.
+  rival->asked_at = now;
+  owner_.ask_about_call(wire::Greeting(mine), rival->connection.token());
+}
+
+void Handshakes::replace_rival(Pending& pending) {
   drop_rival(pending);
-  owner_.dial_rival(mine, pending.connection.token(), pending.is_connected);
+  owner_.dial_rival(wire::Greeting(pending.handshake.sent().greeting), pending.connection.token(),
+                    pending.is_connected);
+}
+
+void Handshakes::fail_rival(Pending& pending, const Pending& rival) {
+  owner_.handle_dial_failed(pending.handshake.sent().greeting,
+                            {Kind::overdue,
+                             "the call connects, but no answer gets through",
+                             {pending.began.awake, rival.began.awake}});
+  replace_rival(pending);
+}
+
+bool Handshakes::has_challenged_all() const {
+  return std::ranges::all_of(pending_, [](const auto& entry) {
+    return entry.second.was_dialled || entry.second.handshake.output().empty();
+  });
+}
+
+void Handshakes::handle_challenge_lost(Rank rank, Token rival) {
+  // The challenge may be among this turn's events.
+  if (const Pending* const asked = find(rival); asked != nullptr && asked->first != 0) {
+    handle_socket(asked->first, true);
+    handle_socket(rival, true);
+  }
+  const Pending* const asked = find(rival);
+  if (asked != nullptr && asked->first != 0 && asked->handshake.stage() == Stage::challenge &&
+      asked->handshake.sent().greeting.target_rank == rank) {
+    fail_rival(*find(asked->first), *asked);
+  }
 }
 
 Handshakes::Attempt Handshakes::attempt_of(const Pending& pending) const {

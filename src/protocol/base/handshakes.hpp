@@ -53,6 +53,9 @@ struct DialFailure {
 /// A dial that is slow is not given up, since its answer may only be late. It gets a *rival*: a
 /// second socket, which is dropped as soon as the first gets any further.
 ///
+/// A rival that connects and gets no challenge may be waiting for a busy peer. So the peer is
+/// asked, by relay, and the rival has failed once the peer says that no caller is waiting.
+///
 /// A busy host answers out of order. So a second connection of any kind waits, once it has its
 /// challenge, for a few times as long as turns have been taking. Only then has it overtaken.
 class Handshakes {
@@ -66,6 +69,8 @@ class Handshakes {
     virtual void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) = 0;
     /// A dial is slow. If it is worth a second socket, call `dial` again with `first`.
     virtual void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) = 0;
+    /// A rival has had no challenge. If the peer has sent all, call `handle_challenge_lost`.
+    virtual void ask_about_call(const wire::Greeting& /*mine*/, Token /*rival*/) {}
 
    protected:
     ~Owner() = default;
@@ -98,6 +103,11 @@ class Handshakes {
   /// Gives slow dials rivals, and ends those that cannot connect or belong to strangers.
   void handle_tick();
 
+  /// Whether every caller that has been accepted has been sent its challenge.
+  [[nodiscard]] bool has_challenged_all() const;
+  /// The same held at `rank`, after that rival had knocked.
+  void handle_challenge_lost(Rank rank, Token rival);
+
   /// Whether to try a second connection now. The slower hosts are, the rarer that gets.
   bool may_add_load();
 
@@ -125,6 +135,7 @@ class Handshakes {
     bool was_dialled;
     Token first = 0;  ///< Of a rival.
     Token rival = 0;
+    Time asked_at{};  ///< When its peer was last asked about it.
     bool is_connected = false;
     bool is_waiting = false;  ///< With its challenge, to see whether it has overtaken.
   };
@@ -142,6 +153,8 @@ class Handshakes {
   static int read(Pending& pending);
   void finish(Pending& pending);
   void check(Pending& pending);
+  void replace_rival(Pending& pending);
+  void fail_rival(Pending& pending, const Pending& rival);
   static void say_goodbye(Pending& pending);
   void fail(Pending& pending, DialFailure::Kind kind, std::string why);
   void fail(Pending& pending, const DialFailure& failure);

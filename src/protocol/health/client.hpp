@@ -14,6 +14,9 @@ class HealthClient {
  public:
   /// A connection from the listener that is not for health.
   virtual void handle_caller(Caller caller) = 0;
+  /// It follows every caller that had knocked before `asker` asked. See `Health::ask_about_call`.
+  virtual void handle_question_about_call(Rank asker, Token call) = 0;
+  virtual void handle_challenge_lost(Rank rank, Token call) = 0;
 
   // This node's own evidence.
   virtual void handle_findings(const FailureDetector::Findings& findings) = 0;

@@ -442,6 +442,15 @@ void Health::report_stall(const wire::Member& member, std::uint64_t session, std
               why.substr(0, wire::max_reason_bytes));
 }
 
+void Health::ask_about_call(Rank rank, Token call) {
+  send_notice(rank, wire::Notice::Kind::any_caller, call);
+  // No question would reach a peer that only the data path shows to be running.
+  if (gossip_.proof_of(rank) < clock_.wall() - 40 * config_.tick() &&
+      clock_.since_last_pause() > 10 * config_.tick() && !detector_.is_suspected(rank)) {
+    host_.tell_engine([=](HealthClient& engine) { engine.handle_challenge_lost(rank, call); });
+  }
+}
+
 void Health::send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session,
                          std::string_view why) {
   overlay_.route(
@@ -456,6 +465,18 @@ void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
   if (notice.kind == Kind::call_back) {
     const std::uint64_t most_ms = config_.lose_after() / 1ms;
     return topology_.note_call_wanted(notice.from, 1ms * std::min(notice.session, most_ms));
+  }
+  if (notice.kind == Kind::any_caller) {
+    handle_listener();
+    if (has_backlog_) return;
+    return host_.tell_engine([notice](HealthClient& engine) {
+      engine.handle_question_about_call(notice.from, notice.session);
+    });
+  }
+  if (notice.kind == Kind::no_caller) {
+    return host_.tell_engine([notice](HealthClient& engine) {
+      engine.handle_challenge_lost(notice.from, notice.session);
+    });
   }
   if (notice.kind == Kind::stall) {
     if (detector_.awaited_for(notice.from) < config_.longest_hiccup()) return;

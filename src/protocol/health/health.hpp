@@ -68,6 +68,12 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void end_session(const wire::Member& member, std::uint64_t session, std::string why);
   /// Tells the peer once, since the Engine repeats it.
   void report_stall(const wire::Member& member, std::uint64_t session, std::string_view why);
+  /// Asks the peer, by relay, whether a call that has had no challenge may still be waiting there.
+  void ask_about_call(Rank rank, Token call);
+  /// Answers that it is not.
+  void deny_call(Rank asker, Token call) {
+    send_notice(asker, wire::Notice::Kind::no_caller, call);
+  }
   /// A replaced process has nothing more to say to anybody.
   void fall_silent() { is_replaced_ = true; }
   void begin_closing();

@@ -242,6 +242,13 @@ void Connector::dial_rival(const wire::Greeting& mine, Token first, bool /*is_co
     call({prepared->endpoint, mine}, std::move(ticket), first);
 }
 
+void Connector::ask_about_call(const wire::Greeting& mine, Token rival) {
+  if (contacts_[mine.target_rank].is_suspected) return;
+  host_.tell_health(
+      [rank = mine.target_rank, rival](Health& health) { health.ask_about_call(rank, rival); },
+      true);
+}
+
 void Connector::call(const Call& call, SocketBudget::Ticket ticket, Token first) {
   note_step();
   Opened opened = host_.dial(call.endpoint);

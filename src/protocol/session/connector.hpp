@@ -65,6 +65,10 @@ class Connector final : Handshakes::Owner {
 
   void handle_socket(Token token, bool readable);
   void handle_tick() { handshakes_.handle_tick(); }
+  [[nodiscard]] bool has_challenged_all() const { return handshakes_.has_challenged_all(); }
+  void handle_challenge_lost(Rank rank, Token rival) {
+    handshakes_.handle_challenge_lost(rank, rival);
+  }
   /// Starts the dials that are due.
   void handle_turn();
   /// On the awake clock.
@@ -90,6 +94,7 @@ class Connector final : Handshakes::Owner {
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
   void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) override;
+  void ask_about_call(const wire::Greeting& mine, Token rival) override;
 
   [[nodiscard]] bool is_to_suspect(const Handshakes::Attempt& attempt) const;
   void note_step() { stepped_at_.store(host_.clock(), std::memory_order_relaxed); }

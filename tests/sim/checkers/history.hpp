@@ -117,7 +117,7 @@ struct Fault {
     bulk_cut,
     noise,
     swallow,
-    calls,  ///< Of new connections only.
+    calls,           ///< Of new connections only.
     stalled_writer,  ///< A posting thread has lost its core while it writes to that peer.
     starved,         ///< `life` gets a core only after each `gap`. That excuses no loss.
   };
@@ -144,6 +144,13 @@ struct Fence {
   Moment at;
 };
 
+/// An operation that could have completed, and neither moved nor failed for over 10 s.
+struct Stall {
+  const Record* record;
+  const char* reason;
+  Time since;
+};
+
 struct Violation {
   std::string rule;
   std::string text;
@@ -163,6 +170,7 @@ struct History {
   std::deque<Fault> faults;
   std::vector<Revocation> revocations;
   std::vector<Fence> fences;
+  std::optional<Stall> first_stall;
   std::uint64_t steps = 0;
 
   Moment moment(const World& world) { return {world.now(), ++steps}; }

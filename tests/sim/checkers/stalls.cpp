@@ -22,7 +22,7 @@ Time last_progress(const Record& record) {
 
 }  // namespace
 
-void StallWatch::look(const History& history, Time now, Verdict& verdict) {
+void StallWatch::look(History& history, Time now) {
   for (const Record& record : history.records) {
     const bool is_pending = !record.done && !record.life->crashed && record.peers.is_single() &&
                             !is_revoked(history, record);
@@ -41,8 +41,8 @@ void StallWatch::look(const History& history, Time now, Verdict& verdict) {
           faults.time_awake(life, since, now) <= promise) {
         continue;
       }
-      return verdict.add("no_stall", "{} {} from {:.6f}, and is pending at {:.6f}",
-                         record.describe(), reason, seconds(since), seconds(now));
+      history.first_stall = Stall{&record, reason, since};
+      return;
     }
   }
 }

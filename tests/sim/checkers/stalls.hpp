@@ -13,7 +13,7 @@ namespace landfall::sim {
 class StallWatch {
  public:
   /// Call it several times a second.
-  void look(const History& history, Time now, Verdict& verdict);
+  void look(History& history, Time now);
 
  private:
   std::map<const Record*, Time> owed_since_;

@@ -179,6 +179,11 @@ void check_readmission(const History& history, const FaultIndex& faults, const R
 }  // namespace
 
 void check_timing(const History& history, Verdict& verdict) {
+  if (const auto& stall = history.first_stall) {
+    verdict.add("no_stall", "{} {} from {:.6f}, and ended {:.1f} s later",
+                stall->record->describe(), stall->reason, seconds(stall->since),
+                seconds(stall->record->done.time - stall->since));
+  }
   const FaultIndex faults(history);
   for (const Record& record : history.records) {
     check_readmission(history, faults, record, verdict);

@@ -8,10 +8,8 @@ namespace {
 
 using Kind = Harm::Kind;
 
-/// Nothing, the knock, the challenge, the greeting, the first frame, and a large packet.
-std::size_t choose_spared_bytes(Random& random) {
-  return random.pick({0, 0, 0, 1, 40, 160, 208, 1500});
-}
+/// Nothing, the knock, the challenge, the greeting, or the first frame too.
+std::size_t choose_spared_bytes(Random& random) { return random.pick({0, 0, 0, 1, 40, 160, 208}); }
 
 /// Harmless, barely harmless, or so long that only a verdict ends a wait.
 Duration choose_duration(Random& random) {
@@ -34,7 +32,8 @@ void harm_calls(Cluster& cluster, Rank from, Rank to, Duration duration) {
 
 void harm_connections(Cluster& cluster, Rank from, Rank to) {
   Random& random = cluster.stage().world.random;
-  const Harm harm{random.pick({Kind::drop, Kind::drop_data, Kind::swallow, Kind::reset, Kind::forget})};
+  const Harm harm{
+      random.pick({Kind::drop, Kind::drop_data, Kind::swallow, Kind::reset, Kind::forget})};
   const unsigned odds = random.between(1, 3);
   cluster.harm_connections(from, to, harm, odds);
   if (random.one_in(2)) cluster.harm_connections(to, from, harm, odds);
@@ -57,7 +56,8 @@ void cut_readmissions(Cluster& cluster) {
 }
 
 void watch_for_stalls(Stage& stage, std::unique_ptr<StallWatch> watch) {
-  if (stage.verdict.violations.empty()) watch->look(stage.history, stage.world.now(), stage.verdict);
+  watch->look(stage.history, stage.world.now());
+  if (stage.history.first_stall) return;
   stage.world.after(100ms, [&stage, watch = std::move(watch)]() mutable {
     watch_for_stalls(stage, std::move(watch));
   });

@@ -15,7 +15,7 @@ struct Harm {
     swallow,    ///< A relay acknowledges it and drops it.
     reset,
     forget,  ///< It breaks, and the far end is not told until it next sends something.
-    delay,
+    delay,   ///< Its first two packets.
     // These keep a call from connecting.
     drop_syn,
     refuse,

@@ -125,9 +125,11 @@ bool Network::admits_syn(Rank rank) {
   return true;
 }
 
-void Network::harm(Rank from, Rank to, const Harm& harm, absl::FunctionRef<bool(const Tcp&)> is_chosen) {
+void Network::harm(Rank from, Rank to, const Harm& harm,
+                   absl::FunctionRef<bool(const Tcp&)> is_chosen) {
   for (Tcp& socket : sockets_) {
-    if (socket.station().rank == from && socket.leads_to(to) && is_chosen(socket)) socket.suffer(harm);
+    if (socket.station().rank == from && socket.leads_to(to) && is_chosen(socket))
+      socket.suffer(harm);
   }
 }
 

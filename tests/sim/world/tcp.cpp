@@ -244,7 +244,8 @@ void Tcp::send(Packet packet) {
   const Time free_at = packets_.empty() ? world_.now() : packets_.back().due;
   packet.is_bulk = is_bulk_;
   packet.is_harmed = is_harmed_;
-  const Duration delay = suffers(Harm::Kind::delay) ? harm_.delay : Duration{};
+  const bool is_late = suffers(Harm::Kind::delay) && packets_.size() < 2;
+  const Duration delay = is_late ? harm_.delay : Duration{};
   packet.due = std::max(free_at, world_.now() + delay + travel_time(station_.rank)) +
                Duration(1s) * packet.bytes / world_.physics.bytes_per_second;
   if (packets_arrived_ == packets_.size()) {
