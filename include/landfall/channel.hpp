@@ -68,7 +68,8 @@ class LANDFALL_API Channel {
   OperationId on_offer(TagRange tags, OfferHandler handler, Callback ended = {}) const;
 
   /// For a send or receive that a task runtime will post later, with the callback returned. To
-  /// drains and to sessions it counts as posted now. Destroying that callback withdraws it.
+  /// drains it counts as posted now. So it does to sessions and cancels, unless the post's callback
+  /// is another one that calls it. Destroying that callback withdraws it.
   [[nodiscard]] Callback defer_post(Callback callback) const;
 
   /// For a send, and for a receive, that was posted with `buffer_follows`. It does nothing if the

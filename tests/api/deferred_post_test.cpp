@@ -78,5 +78,35 @@ TEST_F(DeferredPost, BelongsToTheSessionInWhichItWasAccepted) {
   EXPECT_THAT(fresh.next(), Succeeded());
 }
 
+TEST_F(DeferredPost, IsTakenAlongByACancelOnItsTag) {
+  for (const bool is_send : {false, true}) {
+    const auto post = [&](Tag on, Callback callback) {
+      return is_send ? nodes_[0].send(1, on, {}, std::move(callback))
+                     : nodes_[0].receive(1, on, {}, std::move(callback));
+    };
+    const Completions taken;
+    const Completions spared;
+    const OperationId first = post(tag, taken);
+    EXPECT_TRUE(taken.stays_empty());  // A send is written, and its receiver decides the cancel.
+    Callback posted_at_once = nodes_[0].defer_post(taken);
+    Callback posted_later = nodes_[0].defer_post(taken);
+    Callback on_another_tag = nodes_[0].defer_post(spared);
+    nodes_[0].cancel(first);
+    Callback accepted_afterwards = nodes_[0].defer_post(spared);
+    post(tag, std::move(posted_at_once));
+    for (int i = 0; i < 2; ++i) EXPECT_THAT(taken.next(), UndeliveredWith(ErrorCode::cancelled));
+    post(tag, std::move(posted_later));
+    EXPECT_THAT(taken.next(), UndeliveredWith(ErrorCode::cancelled));
+
+    post(tag, std::move(accepted_afterwards));
+    post(tag + 1, std::move(on_another_tag));
+    for (const Tag on : {tag, tag + 1}) {
+      const Transfer other = is_send ? receive(nodes_[1], 0, on, 0) : send(nodes_[1], 0, on, {});
+      EXPECT_THAT(other.wait(), Succeeded());
+      EXPECT_THAT(spared.next(), Succeeded());
+    }
+  }
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -63,6 +63,10 @@ class Ledger {
   Operation* take_next_on(ChannelId channel);
   /// The `order` of the newest operation.
   [[nodiscard]] std::uint64_t last_order() const { return opened_; }
+  /// Of those that have not begun. Beyond every order if there is none.
+  [[nodiscard]] std::uint64_t order_of_oldest_deferral() const {
+    return deferrals_.empty() ? UINT64_MAX : deferrals_.front().order;
+  }
   [[nodiscard]] std::uint64_t open_count() const { return open_count_; }
   [[nodiscard]] std::vector<ChannelId> channels_to_revoke_on_close() const;
 

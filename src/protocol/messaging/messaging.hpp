@@ -9,6 +9,7 @@
 #include "protocol/base/ledger.hpp"
 #include "protocol/messaging/inbox.hpp"
 #include "protocol/messaging/outbox.hpp"
+#include "protocol/messaging/past_cancels.hpp"
 #include "protocol/messaging/revocations.hpp"
 #include "protocol/messaging/standing.hpp"
 
@@ -45,7 +46,8 @@ class Messaging {
   // Inputs from the application.
   void post(Operation& operation);
   void defer(Deferral& deferral);
-  /// Posts what `deferral` stood for. It belongs to the sessions of that moment.
+  /// Posts what `deferral` stood for. It belongs to the sessions of that moment, and a cancel since
+  /// then takes it along.
   void post(Operation& operation, const Deferral& deferral);
   /// Moves the buffer of `carrier` to the operation, if that still awaits one.
   void supply_buffer(std::uint64_t id, Operation& carrier);
@@ -104,6 +106,7 @@ class Messaging {
   Outbox& outbox() { return outbox_; }
   Inbox& inbox() { return inbox_; }
   StandingReceives& standing() { return standing_; }
+  PastCancels& past_cancels() { return past_cancels_; }
   Revocations& revocations() { return revocations_; }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
 
@@ -120,6 +123,7 @@ class Messaging {
 
   Engine& engine_;
   Backlog backlog_;
+  PastCancels past_cancels_;
   std::uint64_t posts_seen_ = 0;
   std::uint64_t posts_run_ = 0;
   std::uint64_t posts_done_ = 0;  ///< Unlike `posts_run_`, without the one that is running.
