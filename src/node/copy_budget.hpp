@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <memory>
 
 #include "landfall/job_stack.hpp"
 
@@ -11,8 +12,8 @@ namespace landfall::detail {
 /// What `send_copy` holds, from the post until just before the callback. Any thread may use it.
 class CopyBudget {
  public:
-  CopyBudget(std::uint64_t limit_bytes, ReadyQueue& queue)
-      : limit_bytes_(limit_bytes), queue_(queue) {}
+  CopyBudget(std::uint64_t limit_bytes, std::shared_ptr<ReadyQueue> queue)
+      : limit_bytes_(limit_bytes), queue_(std::move(queue)) {}
 
   /// Half of the budget is what `on_room` promises, so nothing larger may be asked of it.
   [[nodiscard]] bool could_ever_hold(std::uint64_t size) const {
@@ -45,11 +46,11 @@ class CopyBudget {
 
   void notify() {
     if (waiting_.empty() || used_bytes_.load() > limit_bytes_ / 2) return;
-    if (Batch batch = waiting_.take(); !batch.empty()) queue_.push(std::move(batch));
+    if (Batch batch = waiting_.take(); !batch.empty()) queue_->push(std::move(batch));
   }
 
   const std::uint64_t limit_bytes_;
-  ReadyQueue& queue_;
+  const std::shared_ptr<ReadyQueue> queue_;  ///< A refund can come after the node is gone.
   std::atomic<std::uint64_t> used_bytes_{0};
   JobStack waiting_;
 };

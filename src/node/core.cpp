@@ -121,7 +121,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
       generation(membership.roster[rank].generation),
       users_queue(queue),
       queue(queue.shared_state()),
-      copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, *this->queue)),
+      copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, this->queue)),
       loop(setup_for(options, std::move(membership)), *this->queue) {}
 
 Core::~Core() {

@@ -14,6 +14,13 @@ landfall_node* join_alone(landfall_queue* queue) {
   return node;
 }
 
+/// A scheduler that only collects its jobs, in an `Inbox`.
+void keep(void* inbox, landfall_job* job, std::size_t /*count*/) {
+  while (job != nullptr) {
+    (*static_cast<Inbox<landfall_job*>*>(inbox))(std::exchange(job, landfall_job_next(job)));
+  }
+}
+
 /// A request that its callback gives up, and that is then used for something else.
 struct Request {
   static constexpr landfall_operation reused = 0x5a5a'5a5a'5a5a'5a5a;
@@ -66,11 +73,6 @@ TEST(CLifetimes, AnOperationsIdIsStoredBeforeItsCallbackRuns) {
 
 TEST(CLifetimes, JobsThatOutliveTheirQueuesHandleCanStillPush) {
   Inbox<landfall_job*> jobs;
-  const auto keep = [](void* inbox, landfall_job* job, std::size_t) {
-    while (job != nullptr) {
-      (*static_cast<Inbox<landfall_job*>*>(inbox))(std::exchange(job, landfall_job_next(job)));
-    }
-  };
   landfall_queue* queue = nullptr;
   ASSERT_EQ(landfall_queue_create(keep, &jobs, &queue), landfall_ok);
   landfall_node* const node = join_alone(queue);
@@ -90,6 +92,27 @@ TEST(CLifetimes, JobsThatOutliveTheirQueuesHandleCanStillPush) {
   while (jobs.size() > 0) landfall_job_run(jobs.next());
   EXPECT_EQ(code, landfall_closed);
   landfall_channel_free(channel);
+}
+
+TEST(CLifetimes, ACopysJobStillReportsRoomAfterItsNodeIsFreed) {
+  Inbox<landfall_job*> jobs;
+  landfall_queue* queue = nullptr;
+  ASSERT_EQ(landfall_queue_create(keep, &jobs, &queue), landfall_ok);
+  landfall_node* const node = join_alone(queue);
+  const landfall_channel* const channel = landfall_node_channel(node);
+  const Bytes record(64 * kib);
+  const auto ignore = [](void*, const landfall_completion*) {};
+  while (landfall_send_copy(channel, 0, 1, record.data(), record.size(), ignore, nullptr,
+                            nullptr) == landfall_ok) {
+  }
+  int rooms = 0;
+  landfall_on_room(
+      channel, [](void* count) { ++*static_cast<int*>(count); }, &rooms);
+  landfall_node_free(node);
+  EXPECT_EQ(rooms, 0);
+  while (jobs.size() > 0) landfall_job_run(jobs.next());
+  EXPECT_EQ(rooms, 1);
+  landfall_queue_free(queue);
 }
 
 }  // namespace
