@@ -1,0 +1,21 @@
+# Margins of the tests that rest on a measured value
+
+Each test ran 8 times, six at once on eight cores, while builds kept the host's load between 50 and 100. A copy
+of the tests logged both sides of each comparison. All runs passed. The build was 8b64dae with the fix for
+[a member that closes early](bugs/082-member-closes-early.md).
+
+| Test | Limit | Worst | Remark |
+|---|---|---|---|
+| `Depth.*` | A turn of 20 ms | 16.0 ms | One of 472 measurements, in `LosingAPeer`. The next was 8.1 ms |
+| `ShortTurns.UnderACpuQuota...` | 10 s | 8.07 s | |
+| `LargePacketsDroppedAfterALateKnock` | 10 s | 9.16 s | The other seven took 8.5 to 8.6 s. Timers set it |
+| `Deadline.HoldsBehindAFloodOfInspectCalls` | 10 s | 7.80 s | |
+| `SlowLink.DoesNotHideAStoppedSender` | 10 s | 7.60 s | |
+| `SlowLink.IsNotDeadAndPassesRecords` | A record in 2 s | 0.27 s | |
+| `SlowLink.ThatWasFastAMomentAgoIsNotDead` | No loss | None | It has no figure to log |
+| `SlowRecords.HoldUpNoErrorAndNoOtherTag` | A record in 1.5 s | 0.40 s | |
+| `WakeUps...IdlingIsFree` | 2% of a core | 0.16% | |
+| `SynLimit` | 756 calls | 540 | |
+| `Flood.OfEagerMessagesInOrder`, `OfTinyMessagesInReverse` | The budget, in resident memory | 1.3 and 0.9 MB below it | Each varied by under 0.2 MB, since the budget is meant to fill |
+
+No limit was changed.
