@@ -69,7 +69,7 @@ struct LANDFALL_API Options {
 
   /// Take the rank even from a process that still answers. Otherwise `join` refuses to.
   bool evict = false;
-  /// An earlier process had this rank, so the ranks must not all start afresh as a new job.
+  /// This process replaces an earlier one, so the ranks must not all start afresh as a new job.
   bool restarted = false;
 };
 

@@ -19,4 +19,7 @@ host, and would kill a rank in a debugger.
 **Cost.** A status query for each rank every second, or 100 a second in a larger job. The survivors must wait
 a few seconds beyond the loss.
 
-**What stays.** Under `--hosts` the check killed healthy ranks, and was taken out: see new-healthy-ranks-killed-as-hung.md.
+**Under `--hosts`.** There this check killed healthy ranks (new-healthy-ranks-killed-as-hung.md). So the survey only
+raises a suspicion, and the rank's keeper kills it if `/proc` on its host shows a process of its session stopped.
+The shell that takes such orders has a session of its own, or stopping the rank's group would stop it too.
+`RemoteRank.ThatHasStoppedIsReplaced` failed before. A remote rank in a debugger or a frozen control group is spared.

@@ -11,9 +11,8 @@ evicted the new run. A fence that was meant for a job which had just ended made 
 **Fix.** Rank 0 draws a `run` when the ranks gather. It is in every Member, the handshake hangs up on another,
 and a joiner applies only the fences of the run that it ends up in. A newcomer first calls the rank's holder,
 and gives up if that answers as running, unless it has `LANDFALL_EVICT=1`. The launcher marks a remote restart
-with `LANDFALL_RESTARTED=1`, and ranks that all have it start no new run. What is left: a second program in
-one `srun` step takes the place of a rank that has closed while others still run. That is exactly how a rank
-that has left comes back, so only an id tells them apart.
+with `LANDFALL_RESTARTED=1`, and ranks that all have it start no new run. For programs that follow each other, see
+078-next-program-joined-the-last.md.
 
 **Test.** `Jobs.ASecondOne*`, `Runs.ALeftoverOfAnEarlierOneIsAStranger`,
 `Runs.AFenceThatWasMeantForAnEarlierOneChangesNothing` and `Runs.RanksThatHaveAllRestartedDoNotStartANewOne`.

@@ -7,10 +7,10 @@ killed after 9 s. A rank behind a link that dropped large packets was killed too
 
 **Cause.** Any call that connected and then timed out was charged to the rank's present process.
 
-**Fix.** Only local ranks are judged.
+**Fix.** A remote rank is killed only if its own host finds it stopped: see 050-restart-stopped-rank.md.
 
-**Test.** `Surveyor.BlamesOnlyALocalRankForItsSilence`, which was seen to fail without the fix.
+**Test.** `RemoteRank.ThatRunsIsSparedWhenTheLauncherSuspectsIt`.
 
 **Wrong guesses.** Counting a replacement's silence only after its first answer. That leaves the bad link.
 
-**Cost.** Under `--hosts` a stopped rank is not replaced, as in the release. A safe check must ask on the rank's host.
+**Cost.** None.

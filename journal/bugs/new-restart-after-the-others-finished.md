@@ -7,9 +7,10 @@
 
 **Cause.** With a hosts file, a rank that refuses calls may also be one that has not started yet.
 
-**Fix.** The launcher, which knows, gives such a restart a `join_timeout` of a second. One that is already
-waiting when the last of the others finishes still waits its time, once.
+**Fix.** The launcher, which knows, gives such a restart a `join_timeout` of a second. Any other restart is
+told that the job has started, so it gives up once all ranks have refused its calls for `peer_timeout`.
 
-**Test.** `RunOnHosts.ARestartDoesNotWaitForRanksThatHaveFinished`. It was seen to fail without the fix.
+**Test.** `RunOnHosts.ARestartDoesNotWaitForRanksThatHaveFinished` and
+`RemoteRank.ThatFailsBesideAnotherAfterTheJobHasClosedWaitsForNoTimeout`. Both were seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** A firewall that refuses all of a restart's calls for `peer_timeout` uses up that restart, as with a job folder.

@@ -8,17 +8,16 @@ until none was left. The release ran the job.
 
 **Cause.** Every restart got `LANDFALL_RESTARTED=1`, which forbids starting a job, even if none had formed.
 
-**Fix.** The launcher sets it only once a status survey has found a running rank, or a signal has ended a rank.
-The second covers a crash that comes before the first survey.
+**Fix.** The launcher sets it only once some rank has been through `join`. The rank writes to a named pipe beside
+its hosts file, and its keeper then prints a random cue, which the launcher takes out of the errors. The keeper
+exits only after that, and the launcher also looks into the unread part of the pipe, so it knows before it restarts
+the rank. Status surveys still count, for a rank in a container that lacks the pipe.
 
-**Test.** `RunOnHosts.RanksThatAllFailBeforeJoiningStillStartTheJob`, which was seen to fail without the fix.
-`RunOnHosts.ARestartIsToldSoOnceTheJobHasBeenSeenToRun` guards the other side.
-`RunOnHosts.ARestartIsToldSoAndEvictsUnderTheLaunchersOwnId` asserted the bug: its rank, which never joins, now
-ends by a signal instead of an exit code.
+**Test.** `RunOnHosts.RanksThatAllFailBeforeJoiningStillStartTheJob`, and in `RemoteRank`,
+`StartsNoNewJobIfAllFailJustAfterJoining` and `JoinsAfterAllWereKilledBeforeTheyHadJoined`. Each bug was seen without the fix.
 
-**Wrong guesses.** Trusting ssh's code 255. A connection that drops in mid-job gives it too, and a program can
-fail before `join` with any code.
+**Wrong guesses.** Trusting ssh's code 255: a connection that drops in mid-job gives it too. Trusting surveys and
+deaths by a signal: ranks that all failed within a second of joining started afresh, and a signal before `join` kept
+the job from starting.
 
-**Cost.** The launcher's knowledge is not exact. Ranks that all join and exit with an error before any survey has
-reached one start afresh, as in the release. Once a signal has ended a rank, ranks that all fail before `join` are
-still refused. An exact rule needs each rank to tell the launcher that it has joined.
+**Cost.** One more shell for each rank under `--restart`.

@@ -175,16 +175,23 @@ bool is_under_another_launcher() {
 }
 
 /// A launcher's id is the same on all ranks only if that launcher itself started them.
-void read_job_id(Options& options) {
-  if (read({"LANDFALL_JOB_ID"}, options.job_id) || find({"LANDFALL_RANK"})) return;
+std::string id_of_own_step() {
+  if (find({"LANDFALL_JOB_ID", "LANDFALL_RANK"})) return {};
   const auto job = find({"SLURM_JOB_ID"});
   const auto step = find({"SLURM_STEP_ID"});
+  std::string id;
   // MPICH has no id, but starts all of its daemons in one step.
   if (is_under_another_launcher() && find({"OMPI_COMM_WORLD_RANK", "PMIX_RANK"})) {
-    read({"PMIX_NAMESPACE"}, options.job_id);
+    read({"PMIX_NAMESPACE"}, id);
   } else if (job && step) {
-    options.job_id = fmt::format("{}.{}", job->value, step->value);
+    id = fmt::format("{}.{}", job->value, step->value);
   }
+  return id;
+}
+
+void read_job_id(Options& options) {
+  read({"LANDFALL_JOB_ID"}, options.job_id);
+  if (std::string id = id_of_own_step(); !id.empty()) options.job_id = std::move(id);
 }
 
 /// sbatch makes its script task 0 of the whole allocation, although it starts no other task.
@@ -225,6 +232,8 @@ std::chrono::milliseconds peer_timeout_from_environment() {
   read({"LANDFALL_PEER_TIMEOUT"}, timeout);
   return timeout;
 }
+
+bool is_id_of_own_step(const std::string& id) { return !id.empty() && id == id_of_own_step(); }
 
 Options read_environment(Options options, bool has_place) {
   read_rendezvous(options);

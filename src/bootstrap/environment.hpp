@@ -10,6 +10,9 @@ namespace landfall::bootstrap {
 /// with `has_place`, the rank and size, since what the variables must say depends on those.
 Options read_environment(Options options, bool has_place);
 
+/// Whether it is the id that `srun` or `mpirun` gave when it started this process.
+bool is_id_of_own_step(const std::string& id);
+
 /// For a launcher, whose other variables may be valid only on the ranks' hosts.
 std::chrono::milliseconds peer_timeout_from_environment();
 

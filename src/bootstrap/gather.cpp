@@ -8,6 +8,7 @@
 #include "bootstrap/attendance.hpp"
 #include "bootstrap/member_table.hpp"
 #include "bootstrap/secret.hpp"
+#include "bootstrap/succession.hpp"
 #include "bootstrap/tree.hpp"
 
 namespace landfall::bootstrap {
@@ -145,8 +146,14 @@ class Gathering {
 
   void take_roster(const Outcome& outcome) {
     if (roster_) return;
-    roster_ = joiner_.roster_in(outcome.message);
-    if (roster_) joiner_.learn_own_address(outcome);
+    std::optional<Roster> roster = joiner_.roster_in(outcome.message);
+    if (!roster) return;
+    // The ranks of the program before may have yet to end, and to make way for this one's.
+    std::string why = why_no_replacement(joiner_.options, (*roster)[rank_]);
+    if (!joiner_.is_founder_in(*roster) && !why.empty())
+      return attendance_.note_earlier_job(std::move(why));
+    roster_ = std::move(roster);
+    joiner_.learn_own_address(outcome);
   }
 
   [[nodiscard]] bool is_parent(Rank rank) const {

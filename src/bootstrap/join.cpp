@@ -6,10 +6,11 @@
 #include "bootstrap/check_options.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/gather.hpp"
+#include "bootstrap/launcher_notes.hpp"
 #include "bootstrap/listener.hpp"
 #include "bootstrap/rejoin.hpp"
 #include "bootstrap/search.hpp"
-#include "bootstrap/secret.hpp"
+#include "bootstrap/succession.hpp"
 #include "bootstrap/tree.hpp"
 #include "os/elapsed_clock.hpp"
 
@@ -90,9 +91,11 @@ std::optional<Search> search_for(const Options& options, const Directory& direct
   if (auto error = directory.error_if_started()) return Search{.otherwise = std::move(*error)};
   // A job folder knows better whether there has been a job.
   if (!options.restarted || !directory.assignment(options.rank)) return std::nullopt;
+  const bool has_started = launcher_notes::has(options, launcher_notes::started);
   return Search{
       .otherwise = fmt::format("rank {} was restarted, but its job has ended", options.rank),
-      .others_may_be_late = true};
+      .may_gather = !has_started,
+      .others_may_be_late = !has_started};
 }
 
 /// Joins a job that may or may not have started.
@@ -112,6 +115,8 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener,
       if (rank <= tree::fan_out) joiner.directory.mark_started();
       return std::move(*roster);
     }
+    if (const std::string why = why_no_replacement(joiner.options, (*roster)[rank]); !why.empty())
+      give_up("rank {} cannot join: {}", rank, why);
     // Any sooner, a process that is refused would hide the one that keeps the rank. Any later, the
     // next replacement could not find this one, or this one could hide its own successor.
     const auto publish = [&] {
@@ -144,19 +149,19 @@ Membership join(const Options& options) {
 
   wire::Secret secret = directory->secret();
   RpcLoop rpc(secret);
-  Joiner joiner{.options = options,
-                .directory = *directory,
-                .interfaces = interfaces,
-                .listener = listener.socket,
-                .rpc = rpc,
-                .began_at = Clock::now(),
-                .self = {.life = random_value<std::uint64_t>() | 1,
-                         .rank = options.rank,
-                         .endpoint = listener.endpoints.front()},
-                .is_verified = listener.is_verified};
+  Joiner joiner{
+      .options = options,
+      .directory = *directory,
+      .interfaces = interfaces,
+      .listener = listener.socket,
+      .rpc = rpc,
+      .began_at = Clock::now(),
+      .self = {.life = make_life(), .rank = options.rank, .endpoint = listener.endpoints.front()},
+      .is_verified = listener.is_verified};
   joiner.serve_as_joining();
 
   Roster roster = join_or_replace(joiner, listener, search);
+  launcher_notes::tell_of_join(options);
   rpc.stop_serving();
   joiner.apply_replacements(roster);
   secret.run = joiner.self.run;

@@ -7,6 +7,7 @@
 #include "bootstrap/directory.hpp"
 #include "bootstrap/listener.hpp"
 #include "bootstrap/rpc_loop.hpp"
+#include "bootstrap/succession.hpp"
 #include "launch/system.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/hosts_job.hpp"
@@ -152,7 +153,7 @@ TEST(Finding, AnyOneSurvivorOfALargeJob) {
   std::vector<wire::Member> roster(size);
   const auto directory = open_directory(files.by_folder(0, size), Role::member);
   for (Rank rank = 0; rank < size; ++rank) {
-    roster[rank] = {.life = rank + 1, .rank = rank, .endpoint = {loopback_address, 7000}};
+    roster[rank] = {.life = make_life(), .rank = rank, .endpoint = {loopback_address, 7000}};
     roster[rank].endpoint.port += rank;
     directory->publish(rank, {roster[rank].endpoint});
   }

@@ -9,6 +9,7 @@
 #include "bootstrap/directory.hpp"
 #include "bootstrap/listener.hpp"
 #include "bootstrap/rpc_loop.hpp"
+#include "bootstrap/succession.hpp"
 #include "launch/command.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/joining.hpp"
@@ -227,7 +228,7 @@ TEST(HostsFile, ANewJobDoesNotJoinTheEndOfTheLastOne) {
   {
     const std::vector<wire::Member> old{
         {.life = 1, .rank = 0, .endpoint = {loopback_address, 7000}},
-        {.life = 2, .rank = 1, .endpoint = {loopback_address, 7001}}};
+        {.life = make_life(), .rank = 1, .endpoint = {loopback_address, 7001}}};
     const auto listener = try_listen(old[0].endpoint);
     RpcLoop closing_root(open_directory(files.by_hosts(0, 2), Role::observer)->secret());
     bool was_fenced = false;

@@ -136,6 +136,53 @@ TEST(Jobs, ASecondOneInTheSameFolderNeitherEvictsNorHidesARank) {
   EXPECT_EQ(inspect(node).peers[1].generation, 0);
 }
 
+/// Rank 1 has ended, and starts the next program while rank 0 is still in the first.
+void expect_next_program_to_wait(HostsJob& job) {
+  job.nodes[1].reset();
+  Options hasty = job.files.by_hosts(1, 2);
+  hasty.join_timeout = 2s;
+  EXPECT_THAT([&] { job.start(hasty).get(); }, FailsSaying("earlier job", "LANDFALL_RESTARTED"));
+  auto next = job.start(job.files.by_hosts(1, 2));
+  ASSERT_EQ(next.wait_for(300ms), std::future_status::timeout);
+  job.nodes[0].reset();
+  const Node root = job.start(job.files.by_hosts(0, 2)).get();
+  EXPECT_EQ(next.get().generation(), 0);
+
+  Options replacement = job.files.by_hosts(1, 2);
+  replacement.restarted = true;
+  EXPECT_EQ(job.start(replacement).get().generation(), 1);
+}
+
+TEST(NextProgram, InOneSlurmStepWaitsForTheOneBefore) {
+  if (!isolate()) return;
+  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet
+  ::setenv("SLURM_JOB_ID", "12", 1);
+  ::setenv("SLURM_STEP_ID", "0", 1);
+  // NOLINTEND(concurrency-mt-unsafe)
+  HostsJob job(2);
+  expect_next_program_to_wait(job);
+}
+
+TEST(NextProgram, OfAnotherNameWaitsForTheOneBefore) {
+  if (!isolate()) return;
+  HostsJob job(2);
+  static std::string name = "postprocess";
+  program_invocation_short_name = name.data();
+  expect_next_program_to_wait(job);
+}
+
+TEST(NextProgram, OfAnotherNameIsRefusedInTheSameFolder) {
+  if (!isolate()) return;
+  const JobFiles files;
+  ThreadPool pool(1, WorkerClass::normal);
+  auto other = std::async(std::launch::async, [&] { Node::join(files.by_folder(1, 2), pool); });
+  const Node node = Node::join(files.by_folder(0, 2), pool);
+  other.get();
+  static std::string name = "postprocess";
+  program_invocation_short_name = name.data();
+  EXPECT_THAT([&] { join(files.by_folder(1, 2)); }, FailsSaying("runs another program"));
+}
+
 TEST(Runs, ALeftoverOfAnEarlierOneIsAStranger) {
   if (!isolate()) return;
   const JobFiles files;

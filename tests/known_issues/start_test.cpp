@@ -11,8 +11,8 @@
 namespace landfall::test {
 namespace {
 
-/// As two programs in one `srun` step, of which the second starts while the first is ending.
-TEST(NextProgram, WithTheSameIdDoesNotJoinTheOneBefore) {
+/// One program is run twice by hand, and the second run starts while the first is ending.
+TEST(NextRun, ByHandWithTheSameIdDoesNotJoinTheOneBefore) {
   if (!isolate()) return;
   HostsJob job(2);
   job.nodes[1].reset();
@@ -21,7 +21,7 @@ TEST(NextProgram, WithTheSameIdDoesNotJoinTheOneBefore) {
   options.job_id = "12.0";
   const auto next = try_join(options, job.pool);
   const KnownIssue issue("joined the first");
-  EXPECT_FALSE(next) << "the second program's rank joined the first program";
+  EXPECT_FALSE(next) << "the second run's rank joined the first run";
 }
 
 TEST(Comeback, OfARankThatClosedFindsASurvivorThatHasMoved) {

@@ -1,9 +1,7 @@
 #include <csignal>
 #include <future>
 
-#include "bootstrap/connection.hpp"
 #include "landfall/landfall.hpp"
-#include "launch/surveyor.hpp"
 #include "tests/launch/fixture.hpp"
 
 namespace landfall::launch {
@@ -33,22 +31,6 @@ TEST_F(RunCommand, ReplacesAStoppedRankThatTheJobHasLost) {
             0);
   EXPECT_THAT(errors(), HasSubstr("rank 1 does not answer, and the job has lost it"));
   EXPECT_THAT(errors(), Not(HasSubstr("landfall: rank 0")));
-}
-
-TEST(Surveyor, BlamesOnlyALocalRankForItsSilence) {
-  const Guardian guardian({});
-  RankSet ranks(3, Output::captured, guardian);
-  ranks.start(0, {.command = {"true"}});
-  ranks.start(1, {.command = {"true"}});
-  ranks.start(2, {.command = {"true"}, .remote_input = ""});
-  Surveyor surveyor(ranks, {}, {});
-  const std::string silent =
-      R"({"problem": ")" + std::string(bootstrap::process_is_silent) + R"("})";
-  const std::string report =
-      R"({"ranks": 3, "reports": [{"lost": [[1, 2]]}, )" + silent + ", " + silent + "]}";
-  EXPECT_THAT(surveyor.judge(report), testing::IsEmpty());
-  EXPECT_THAT(surveyor.judge(report), testing::IsEmpty());
-  EXPECT_THAT(surveyor.judge(report), testing::ElementsAre(1));
 }
 
 }  // namespace

@@ -1,7 +1,8 @@
 #include <csignal>
 
+#include "bootstrap/launcher_notes.hpp"
 #include "landfall/landfall.hpp"
-#include "tests/launch/fixture.hpp"
+#include "tests/launch/run_on_hosts.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -9,27 +10,6 @@ namespace {
 using testing::ElementsAre;
 using testing::Not;
 using testing::UnorderedElementsAre;
-
-/// A hosts file means fixed ports, so a job that joins gets a loopback of its own.
-constexpr const char* isolate = R"(set -- unshare --map-root-user --net \
-    sh -c '/sbin/ip link set lo up && exec "$@"' sh "$@")";
-
-/// Starts ranks through a stand-in for ssh, which like ssh passes on neither the environment nor
-/// the working folder. It logs its arguments.
-class RunOnHosts : public RunCommand {
- protected:
-  RunOnHosts() {
-    std::ofstream(file("hosts"))
-        << "\xef\xbb\xbf# Saved on Windows\r\n127.0.0.2 slots=2\r\n127.0.0.3\r\n";
-    std::ofstream(file("remote")) << R"(printf '%s\n' "$*" >>"$WORK/calls"; cd /
-        exec env -i PATH="$PATH" WORK="$WORK" TMPDIR="$TMPDIR" HOST="$1" sh -c "$2")";
-  }
-
-  [[nodiscard]] Command on_hosts(const Command& rest) const {
-    return wrapped({"--hosts", file("hosts"), "--remote-start", "sh " + file("remote").string()},
-                   rest);
-  }
-};
 
 TEST_F(RunOnHosts, StartsARankInEachSlotWithOurOptionsAndFolder) {
   const std::string script = R"(echo $HOST $LANDFALL_RANK/$LANDFALL_SIZE $LANDFALL_PORTS
@@ -113,27 +93,31 @@ TEST_F(RunOnHosts, ASignalThatComesWhileConnectingEndsTheRanks) {
   expect_nothing_left();
 }
 
-TEST_F(RunOnHosts, ARestartIsToldSoAndEvictsUnderTheLaunchersOwnId) {
+TEST_F(RunOnHosts, ARestartEvictsUnderTheLaunchersOwnId) {
   const Command twice = on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c",
                                   R"(echo "<$LANDFALL_RESTARTED,$LANDFALL_EVICT>"; kill -9 $$)"});
   EXPECT_EQ(run(twice), 128 + SIGKILL);
-  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <1,1>"));
+  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <,1>"));
   EXPECT_EQ(run(twice, "export LANDFALL_JOB_ID=mine"), 128 + SIGKILL);
-  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <1,>"));
+  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <,>"));
 }
 
-TEST_F(RunOnHosts, ARestartEvictsUnderTheUsersIdOnceItsConnectionHasFailed) {
+TEST_F(RunOnHosts, ARestartEvictsUnderTheUsersIdOnceItHasJoinedAndItsConnectionHasFailed) {
+  std::ofstream(file("graph.csv")) << "task,rank,work_us,bytes,inputs\n0,0,0,0,\n";
   const std::string connect = contents_of(file("remote"));
-  for (const char* failure : {"exit 255", "kill -9 $$"}) {
-    std::filesystem::remove(file("tried"));
-    std::ofstream(file("remote")) << R"(mkdir "$WORK/tried" 2>/dev/null && )" << failure << '\n'
-                                  << connect;
-    EXPECT_EQ(run(on_hosts({"-n", "1", "--restart", "--max-restarts", "2", "--", "sh", "-c",
-                            R"(echo "<$LANDFALL_EVICT>"; exit 3)"}),
-                  "export LANDFALL_JOB_ID=mine"),
-              3);
-    EXPECT_THAT(output(), ElementsAre("[0] <1>", "[0] <1>")) << failure;
-  }
+  const auto evictions = [&](const char* ssh_end, const char* program) {
+    std::ofstream(file("remote")) << '(' << connect << "); " << ssh_end;
+    run(on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c",
+                  R"(echo "<$LANDFALL_EVICT>"; [ "$LANDFALL_RESTARTED" ] || "$@" >&2; exit 3)",
+                  "sh", program, "replay", file("graph.csv")}),
+        std::string("export LANDFALL_JOB_ID=mine; ") + isolate);
+    return output();
+  };
+  EXPECT_THAT(evictions("exit 255", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <1>"));
+  EXPECT_THAT(evictions("kill -9 $$", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <1>"));
+  EXPECT_THAT(evictions("exit", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <>"));
+  // As a second job does whose program returns -1 when `join` refuses.
+  EXPECT_THAT(evictions("exit 255", "false"), ElementsAre("[0] <>", "[0] <>"));
 }
 
 TEST_F(RunOnHosts, RanksThatAllFailBeforeJoiningStillStartTheJob) {
@@ -153,6 +137,8 @@ TEST_F(RunOnHosts, ARestartIsToldSoOnceTheJobHasBeenSeenToRun) {
   if (environment.contains("LANDFALL_RESTARTED")) return;
   if (environment.contains("LANDFALL_RANK")) {
     // The rank runs and fails until it is told, which it cannot be before a survey has met it.
+    // As in a container that has only the hosts file, it cannot say that it has joined.
+    std::filesystem::remove(environment.at("LANDFALL_HOSTS") + bootstrap::launcher_notes::joined);
     ThreadPool pool(1, WorkerClass::normal);
     const Node node = Node::join(Options::from_environment(), pool);
     std::this_thread::sleep_for(2s);

@@ -48,10 +48,13 @@ class LineReader {
   /// Returns false if there was nothing.
   bool copy_some() {
     std::array<char, bytes_a_read> bytes;
-    ssize_t count = pipe_.seams->read(fd(), bytes);
+    const auto read = [&] {
+      return pipe_.cue->watch(bytes, [&] { return pipe_.seams->read(fd(), bytes); });
+    };
+    ssize_t count = read();
     if (count == 0) {
       finish_line();
-      count = pipe_.seams->read(fd(), bytes);
+      count = read();
     }
     if (count > 0) copied_bytes_ += count;
     if (count > 0) print_lines({bytes.data(), static_cast<std::size_t>(count)});
@@ -74,9 +77,11 @@ class LineReader {
   void print_lines(std::string_view text) {
     std::string lines;
     for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;) {
-      lines.append(pipe_.label).append(unfinished_).append(text.substr(0, end + 1));
-      unfinished_.clear();
+      unfinished_.append(text.substr(0, end));
       text.remove_prefix(end + 1);
+      if (pipe_.cue->strip(unfinished_)) continue;
+      lines.append(pipe_.label).append(unfinished_).push_back('\n');
+      unfinished_.clear();
     }
     unfinished_.append(text);
     print_whole(pipe_.destination, lines);

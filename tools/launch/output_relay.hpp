@@ -12,6 +12,7 @@
 #include <thread>
 #include <vector>
 
+#include "launch/cue.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::launch {
@@ -36,6 +37,7 @@ struct LabelledPipe {
   std::filesystem::path path;
   std::string label;
   std::FILE* destination = nullptr;
+  std::shared_ptr<Cue> cue = std::make_shared<Cue>("");
   std::shared_ptr<Seams> seams = std::make_shared<Seams>();
 };
 

@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
+
+#include "launch/keeper.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -15,7 +18,7 @@ void tell(const os::Descriptor& input, const std::string& text) {
 
 }  // namespace
 
-RankSet::RankSet(Rank size, Output output, const Guardian& guardian)
+RankSet::RankSet(Rank size, Output output, const Guardian& guardian, const std::string& cue)
     : output_(output), guardian_(guardian) {
   if (size < 1 || size > max_ranks) {
     throw std::invalid_argument(fmt::format("a job has 1 to {} ranks, not {}", max_ranks, size));
@@ -28,6 +31,7 @@ RankSet::RankSet(Rank size, Output output, const Guardian& guardian)
     const std::string label = fmt::format("[{}] ", rank);
     slots_[rank].pipes = {{output_file(rank), label, output == Output::labelled ? stdout : stderr},
                           {errors_file(rank), label, stderr}};
+    for (LabelledPipe& pipe : slots_[rank].pipes) pipe.cue = std::make_shared<Cue>(cue);
     pipes.insert(pipes.end(), slots_[rank].pipes.begin(), slots_[rank].pipes.end());
   }
   relay_.emplace(pipes, guardian.scratch());
@@ -82,6 +86,19 @@ bool RankSet::have_others_finished(Rank rank) const {
     if (!exit || !exit->ok()) return false;
   }
   return size() > 1;
+}
+
+bool RankSet::has_cue_come() {
+  const auto has_given_it = [](const Slot& slot) {
+    return std::ranges::any_of(
+        slot.pipes, [](const LabelledPipe& pipe) { return pipe.cue->has_come(pipe.path); });
+  };
+  has_cue_come_ = has_cue_come_ || std::ranges::any_of(slots_, has_given_it);
+  return has_cue_come_;
+}
+
+void RankSet::end_if_stopped(Rank rank) const {
+  tell(slots_.at(rank).remote_input, fmt::format("{}\n", keeper::end_if_stopped));
 }
 
 void RankSet::pass_on(int signal_number) const {

@@ -19,7 +19,7 @@ struct RankSpec {
   Command command{};
   Environment environment{};
   /// For a proxy, such as ssh, of a rank on another host. It reads this text on its standard input,
-  /// followed by a line with the name of each signal that it is to pass on.
+  /// followed by the orders for the rank's keeper.
   std::optional<std::string> remote_input{};
   /// Gives the `command` of a restart. Empty: the same again.
   std::function<Command()> restart_command{};
@@ -28,8 +28,8 @@ struct RankSpec {
 /// The present process of each rank, and where its output goes.
 class RankSet {
  public:
-  /// `guardian` must outlive this object.
-  RankSet(Rank size, Output output, const Guardian& guardian);
+  /// `guardian` must outlive this object. A `cue` is kept out of the output that is relayed.
+  RankSet(Rank size, Output output, const Guardian& guardian, const std::string& cue = {});
   ~RankSet();
 
   [[nodiscard]] Rank size() const { return static_cast<Rank>(slots_.size()); }
@@ -48,7 +48,13 @@ class RankSet {
 
   /// Whether there are other ranks, and each has exited with 0.
   [[nodiscard]] bool have_others_finished(Rank rank) const;
+  /// Whether any rank has printed the cue.
+  [[nodiscard]] bool has_cue_come();
 
+  /// Has a remote rank killed if its own host finds it stopped.
+  void end_if_stopped(Rank rank) const;
+  /// Has the keeper of a remote rank that has ended clean up, as it does when ssh exits.
+  void hang_up(Rank rank) { slots_.at(rank).remote_input = {}; }
   /// Sends a signal that programs can catch to every rank, wherever it runs.
   void pass_on(int signal_number) const;
   /// Signals every process on this host.
@@ -70,6 +76,7 @@ class RankSet {
   [[nodiscard]] std::filesystem::path file(Rank rank, const char* stream) const;
 
   Output output_;
+  bool has_cue_come_ = false;
   const Guardian& guardian_;
   std::optional<OutputRelay> relay_;
   std::vector<Slot> slots_;  // Destroyed first, so that the relay gets their last output.

@@ -1,6 +1,5 @@
 #include "launch/remote_job.hpp"
 
-#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
@@ -13,28 +12,12 @@
 #include "bootstrap/resolver.hpp"
 #include "landfall/hosts.hpp"
 #include "launch/job_id.hpp"
+#include "launch/keeper.hpp"
 #include "launch/rank_set.hpp"
 #include "launch/supervisor.hpp"
 
 namespace landfall::launch {
 namespace {
-
-// Runs on the rank's host, in a session of its own, with the working folder and the command as its
-// arguments. The secret and the hosts file come on standard input, so no command line shows them.
-// A background loop then passes on the signals named there, and ends the rank when the input ends,
-// which it does however the launcher goes. The rank's own process starts that loop, so that it is
-// there to get a signal which has been waiting. One line, for the sake of login shells such as csh.
-constexpr const char* keeper =
-    R"(cd "$1" && folder=$(mktemp -d) || exit; shift; )"
-    R"(export LANDFALL_SECRET_FILE="$folder/secret" LANDFALL_HOSTS="$folder/hosts"; )"
-    R"(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )"
-    R"(read -r text && (umask 077; echo "$text" | base64 -d >"$file") || )"
-    R"({ rm -r "$folder"; exit 1; }; done; )"
-    R"(caught="HUP INT QUIT TERM USR1 USR2"; trap : $caught; exec 3<&0 </dev/null; )"
-    R"(( (trap "" $caught; )"
-    R"({ while read -r signal; do kill -s "$signal" 0; done; rm -r "$folder"; kill -s KILL 0; } )"
-    R"(<&3 >/dev/null 2>&1 &); exec "$@" 3<&-); code=$?; )"
-    R"(rm -r "$folder"; trap "" TERM; kill -s TERM 0; exit $code)";
 
 std::string shell_line(const Command& words) {
   std::string line = "exec";
@@ -92,9 +75,6 @@ Command option_assignments(Environment environment) {
 
 constexpr int ssh_failed = 255;
 
-/// The keeper's shell reports a signal as 128 plus its number.
-bool tells_of_a_signal(const Exit& exit) { return exit.code > 128 && exit.code < ssh_failed; }
-
 bool tells_of_a_lost_connection(const Exit& exit) {
   return exit.signal != 0 || exit.code == ssh_failed;
 }
@@ -134,42 +114,43 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   }
   check_loopback(std::span(slots).first(size), spec.hosts_file);
   const std::string secret = secret_text();
-  const std::string input =
-      fmt::format("{}\n{}\n", absl::Base64Escape(secret), absl::Base64Escape(hosts));
+  const std::string cue = restarts > 0 ? "landfall-" + bootstrap::make_secret_text() : "";
   const Command with_options = wrapped({"env"}, option_assignments(current_environment()));
-  const Command kept = wrapped(
-      {"setsid", "--wait", "/bin/sh", "-c", keeper, "landfall", std::filesystem::current_path()},
-      spec.command);
 
   raise_descriptor_limit();
   const Guardian guardian({});
-  RankSet ranks(size, Output::labelled, guardian);
-  const auto on_host = [&](Rank rank, const Command& variables) {
+  RankSet ranks(size, Output::labelled, guardian, cue);
+  const auto on_host = [&](Rank rank, const Command& variables, keeper::Start start) {
     const Command place{fmt::format("LANDFALL_RANK={}", rank),
                         fmt::format("LANDFALL_SIZE={}", size)};
-    const std::string line = shell_line(wrapped(wrapped(variables, place), kept));
+    const std::string line =
+        shell_line(wrapped(wrapped(variables, place), keeper::around(spec.command, start, cue)));
     const HostSlot& slot = slots[rank];
     return wrapped(spec.remote_start, {slot.login.empty() ? slot.host : slot.login, line});
   };
-  // Until the job has run, restarts must be free to start it. A crash can come before any survey.
-  bool may_have_run = false;
-  // The old process may have outlived its connection. With the user's id, what holds the rank may
-  // be another job's, so a connection must have failed first.
-  std::vector<bool> may_evict(size, variable("LANDFALL_JOB_ID").empty());
+  // Until the job has run, restarts must be free to start it. A rank that cannot give the cue, as
+  // in a container, is seen by the surveys.
+  bool was_seen_running = false;
+  std::vector<bool> has_lost_connection(size);
   const auto again_on_host = [&](Rank rank) {
     const auto exit = ranks.process(rank).wait_for({});
-    if (exit && tells_of_a_signal(*exit)) may_have_run = true;
-    if (exit && tells_of_a_lost_connection(*exit)) may_evict[rank] = true;
+    if (exit && tells_of_a_lost_connection(*exit)) has_lost_connection[rank] = true;
+    const bool has_joined = ranks.has_cue_come();
+    const bool has_run = has_joined || was_seen_running;
     Command variables = with_options;
-    if (may_evict[rank]) variables.emplace_back("LANDFALL_EVICT=1");
-    if (may_have_run) variables.emplace_back("LANDFALL_RESTARTED=1");
-    // A hosts file cannot tell `join` whether the others are late or have finished.
+    // The old process may have outlived its connection. With the user's id, what holds the rank may
+    // be another job's, which a survey cannot tell from this one.
+    if (variable("LANDFALL_JOB_ID").empty() || (has_joined && has_lost_connection[rank]))
+      variables.emplace_back("LANDFALL_EVICT=1");
+    if (has_run) variables.emplace_back("LANDFALL_RESTARTED=1");
+    // `join` cannot tell ranks that have finished from a firewall that refuses for a while.
     if (ranks.have_others_finished(rank)) variables.emplace_back("LANDFALL_JOIN_TIMEOUT=1s");
-    return on_host(rank, variables);
+    return on_host(rank, variables,
+                   has_run ? keeper::Start::again_in_started_job : keeper::Start::again);
   };
   const auto start = [&](Rank rank) {
-    ranks.start(rank, {.command = on_host(rank, with_options),
-                       .remote_input = input,
+    ranks.start(rank, {.command = on_host(rank, with_options, keeper::Start::first),
+                       .remote_input = keeper::input(secret, hosts),
                        .restart_command = [&, rank] { return again_on_host(rank); }});
   };
   Environment location;
@@ -180,7 +161,7 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   }
   return supervise(ranks,
                    {.start = start, .restarts = restarts, .location = location, .on_running = [&] {
-                      may_have_run = true;
+                      was_seen_running = true;
                     }});
 }
 

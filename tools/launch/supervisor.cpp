@@ -68,6 +68,11 @@ class Supervisor {
   void end_hung_ranks() {
     for (const Rank rank : surveyor_->find_hung_ranks()) {
       if (!live_.contains(rank)) continue;
+      // From afar, a bad link or a leftover at the rank's port looks the same.
+      if (ranks_.is_remote(rank)) {
+        ranks_.end_if_stopped(rank);
+        continue;
+      }
       say(fmt::format("rank {} does not answer, and the job has lost it; ending it", rank));
       ranks_.process(rank).signal(SIGKILL);
     }
@@ -103,6 +108,7 @@ class Supervisor {
   void handle_exit(Rank rank, const Exit& exit) {
     if (!exit.ok() && phase_ == Phase::running && restarts_ > 0 && restart(rank, exit)) return;
     live_.erase(rank);
+    ranks_.hang_up(rank);
     if (exit.ok()) return;
     if (exit_code_ == 0) exit_code_ = exit.code;
     const bool our_doing = interrupted_by_ != 0 || phase_ > Phase::reporting;
@@ -126,10 +132,16 @@ class Supervisor {
         ranks_.signal_all(SIGCONT);
         break;
       default:
-        ranks_.pass_on(number);
-        ranks_.signal_all(SIGCONT);
+        pass_on_and_wake(number);
         if (std::exchange(interrupted_by_, number) != 0 || phase_ == Phase::running) escalate();
     }
+  }
+
+  /// A stopped rank could not act on the signal, and a stopped ssh could not carry it.
+  void pass_on_and_wake(int number) const {
+    ranks_.pass_on(number);
+    ranks_.pass_on(SIGCONT);
+    ranks_.signal_all(SIGCONT);
   }
 
   /// Moves one step toward the end of the job.
@@ -143,8 +155,7 @@ class Supervisor {
       deadline_ = Clock::now() + time_to_terminate;
       say(live_.size() == 1 ? fmt::format("ending rank {}", *live_.begin())
                             : fmt::format("ending the {} ranks that remain", live_.size()));
-      ranks_.pass_on(SIGTERM);
-      ranks_.signal_all(SIGCONT);
+      pass_on_and_wake(SIGTERM);
     } else {
       phase_ = Phase::killing;
       deadline_.reset();

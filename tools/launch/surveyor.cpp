@@ -86,10 +86,10 @@ std::vector<Rank> Surveyor::judge(const std::string& report) {
   for (Rank rank = 0; rank < ranks_.size(); ++rank) {
     const std::string problem = reports.at(rank).value("problem", "");
     if (on_running_ && reports.at(rank).value("state", "") == "running") on_running_();
-    if (ranks_.is_remote(rank)) continue;
     // So many may have called a stopped process that its kernel takes no more.
+    const bool may_be_stopped = ranks_.is_remote(rank) || ranks_.process(rank).stopped();
     const bool is_silent = problem.find(bootstrap::process_is_silent) != std::string::npos ||
-                           (!problem.empty() && ranks_.process(rank).stopped());
+                           (!problem.empty() && may_be_stopped);
     silences_[rank] = is_silent ? silences_[rank] + 1 : 0;
     if (is_lost[rank] && silences_[rank] >= silences_for_proof) hung.push_back(rank);
   }

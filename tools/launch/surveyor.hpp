@@ -13,8 +13,7 @@ namespace landfall::launch {
 /// process of its own since it may have to enter the ranks' network, and waits for silent ranks.
 ///
 /// A rank hangs when the job has lost it, and its host takes the launcher's calls but its process
-/// does not answer them. Only local ranks are judged: on another host, a bad link or a leftover at
-/// the rank's port looks the same.
+/// does not answer them. For a rank on another host, that is only a suspicion.
 class Surveyor {
  public:
   /// `location` has the variables with which `status` finds the job. `on_running`, if given, is
@@ -25,12 +24,12 @@ class Surveyor {
   [[nodiscard]] std::optional<Clock::time_point> next_due() const;
   /// Starts a survey if one is due, or judges one that has ended.
   std::vector<Rank> find_hung_ranks();
-  /// Takes what `status --json` has printed, and returns the ranks that hang.
-  std::vector<Rank> judge(const std::string& report);
   void note_restart(Rank rank) { silences_[rank] = 0; }
 
  private:
   void begin();
+  /// Takes what `status --json` has printed, and returns the ranks that hang.
+  std::vector<Rank> judge(const std::string& report);
 
   const RankSet& ranks_;
   std::function<void()> on_running_;

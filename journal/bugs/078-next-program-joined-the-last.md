@@ -1,0 +1,25 @@
+# A job's next program joined the one before (fixed in part)
+
+**Found by.** A model-made test of restarts and replacements, on real processes.
+
+**How it showed.** Under `srun bash -c './a; ./b'`, a rank that finished `a` early started `b`, which joined `a` as
+that rank's replacement.
+
+**Cause.** Both have the step's id, and any process with the id took the place of a rank that had ended.
+
+**Fix.** A process is no replacement if its program has another name than the rank's last process, or if a launcher
+is known to have started it as the rank's first: `srun` or `mpirun` with the step's own id, or `run --hosts`. It keeps
+gathering until the earlier job has ended. In a job folder, which serves one job, another program is refused.
+`LANDFALL_RESTARTED=1` overrides both. The name travels as 16 bits of the member's `life`.
+
+**Test.** `NextProgram.*` and `RemoteRank.OfTheNextProgramWaitsForTheOneBeforeToEnd`. They fail without the fix.
+
+**What stays.** The same program, started again with an id or folder that the user gave it, sends exactly what a
+replacement by hand sends. No rule can admit one and refuse the other. `NextRun.*` shows it.
+
+**Other options.** Requiring `LANDFALL_RESTARTED=1` of every replacement closes that too, but breaks every restart
+script and each copy of the Slurm recipe. Requiring it only where the rank closed breaks them for a program that
+fails by an exception, since that closes its node. Comparing arguments refuses a replacement that has `--resume`.
+
+**Cost.** A restart loop of the user's own inside such a step must set `LANDFALL_RESTARTED=1`. So must a replacement
+under another name. Two names in 65,536 look alike.

@@ -1,0 +1,48 @@
+#include "bootstrap/succession.hpp"
+
+#include <fmt/format.h>
+
+#include <cerrno>
+#include <span>
+#include <string_view>
+
+#include "bootstrap/environment.hpp"
+#include "bootstrap/launcher_notes.hpp"
+#include "bootstrap/secret.hpp"
+#include "wire/checksum.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+constexpr unsigned random_bits = 48;
+
+std::uint16_t program_mark() {
+  const std::string_view name = program_invocation_short_name;
+  return static_cast<std::uint16_t>(wire::checksum(std::as_bytes(std::span(name))));
+}
+
+/// Each job has a folder of its own, so only with hosts can programs run one after another.
+bool is_launchers_first(const Options& options) {
+  const bool meets_by_hosts = !options.hosts_file.empty() || options.job_dir.empty();
+  return (meets_by_hosts && is_id_of_own_step(options.job_id)) ||
+         launcher_notes::has(options, launcher_notes::first);
+}
+
+}  // namespace
+
+std::uint64_t make_life() {
+  return std::uint64_t{program_mark()} << random_bits |
+         random_value<std::uint64_t>() >> (64 - random_bits) | 1;
+}
+
+std::string why_no_replacement(const Options& options, const wire::Member& holder) {
+  const bool is_same_program = holder.life >> random_bits == program_mark();
+  if (options.restarted || options.evict || (is_same_program && !is_launchers_first(options)))
+    return {};
+  return fmt::format(
+      "an earlier job with the same id or folder is still running, and this process {}. If it is "
+      "to replace rank {} of that job, set LANDFALL_RESTARTED=1",
+      is_same_program ? "was not started as a replacement" : "runs another program", holder.rank);
+}
+
+}  // namespace landfall::bootstrap

@@ -1,0 +1,196 @@
+// Ranks that join, stop and fail under `landfall run --hosts`.
+
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
+
+#include "landfall/landfall.hpp"
+#include "launch/keeper.hpp"
+#include "launch/rank_set.hpp"
+#include "tests/launch/run_on_hosts.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using testing::Not;
+using testing::UnorderedElementsAre;
+
+class RemoteRank : public RunOnHosts {
+ protected:
+  /// Gets the rank's options, and whether this is the rank's first process. Returns its exit code.
+  using Body = std::function<int(const Options&, ReadyQueue&, bool)>;
+
+  /// Runs the test again as each rank, which plays `body`. Returns the launcher's exit code.
+  int run_ranks(const Command& arguments, const Body& body) {
+    if (current_environment().contains("LANDFALL_RANK")) play(body);
+    const std::string name = testing::UnitTest::GetInstance()->current_test_info()->name();
+    return run(on_hosts(wrapped(arguments, {this_program(), "--gtest_filter=RemoteRank." + name})),
+               isolate);
+  }
+
+  /// In a rank, what `file` is in the test.
+  static std::filesystem::path shared(const std::string& name) {
+    return std::filesystem::path(current_environment().at("WORK")) / name;
+  }
+
+  static void record(const Node& node) {
+    std::ofstream(shared("joins"), std::ios::app)
+        << node.rank() << '.' << node.generation() << '\n';
+  }
+  [[nodiscard]] std::vector<std::string> joins() const {
+    return lines_of(contents_of(file("joins")));
+  }
+
+ private:
+  [[noreturn]] static void play(const Body& body) {
+    ThreadPool pool(1, WorkerClass::normal);
+    const Options options = Options::from_environment();
+    const bool is_first = create_directory(shared("started-" + std::to_string(options.rank)));
+    try {
+      std::_Exit(body(options, pool, is_first));
+    } catch (const Exception& error) {
+      std::fputs(error.what(), stderr);
+      std::_Exit(2);
+    }
+  }
+};
+
+TEST_F(RemoteRank, ThatHasStoppedIsReplaced) {
+  const auto body = [](const Options& options, ReadyQueue& queue, bool is_first) {
+    std::promise<void> replaced;
+    const Node node = Node::join(options, queue);
+    record(node);
+    // Its keeper stops too.
+    if (node.rank() == 1) return is_first ? ::kill(0, SIGSTOP) : 0;
+    node.on_peer_event([&](const PeerEvent& event) {
+      if (event.kind == PeerEvent::Kind::ready) replaced.set_value();
+    });
+    node.receive(1, 0, std::span<std::byte>{}, {});
+    return replaced.get_future().wait_for(patience) == std::future_status::ready ? 0 : 1;
+  };
+  EXPECT_EQ(run_ranks({"-n", "2", "--restart", "--"}, body), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1"));
+  EXPECT_THAT(errors(), HasSubstr("[1] landfall: ended this rank, which was stopped"));
+  EXPECT_THAT(errors(), Not(HasSubstr("landfall: rank 0")));
+}
+
+/// As one behind a bad link, or beside a stopped leftover, which both look stopped from afar.
+TEST_F(RemoteRank, ThatRunsIsSparedWhenTheLauncherSuspectsIt) {
+  const Guardian guardian({});
+  RankSet ranks(2, Output::captured, guardian);
+  const auto start = [&](Rank rank, const char* script) {
+    ranks.start(rank, {.command = keeper::around({"sh", "-c", script}, keeper::Start::first, ""),
+                       .remote_input = keeper::input("secret", "hosts")});
+    return eventually([&] { return contents_of(ranks.output_file(rank)) == "up\n"; });
+  };
+  ASSERT_TRUE(start(0, "trap 'exit 7' USR1; echo up; while :; do sleep 0.05; done"));
+  ASSERT_TRUE(start(1, "echo up; kill -s STOP $$"));
+  EXPECT_TRUE(eventually([&] {
+    for (const Rank rank : {0, 1}) ranks.end_if_stopped(rank);
+    return ranks.process(1).wait_for(100ms).has_value();
+  }));
+  ranks.pass_on(SIGUSR1);
+  EXPECT_EQ(ranks.process(0).wait().code, 7);
+}
+
+TEST_F(RemoteRank, StartsNoNewJobIfAllFailJustAfterJoining) {
+  const auto body = [](Options options, ReadyQueue& queue, bool is_first) {
+    const auto have_all_closed = [] { return exists(shared("0")) && exists(shared("1")); };
+    if (!is_first) eventually(have_all_closed);
+    if (!is_first) options.peer_timeout = 500ms;
+    record(Node::join(options, queue));
+    create_directory(shared(std::to_string(options.rank)));
+    return 1;
+  };
+  EXPECT_EQ(run_ranks({"-n", "2", "--restart", "--max-restarts=2", "--"}, body), 2);
+  EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0"));
+  EXPECT_THAT(errors(), HasSubstr("its job has ended"));
+}
+
+TEST_F(RemoteRank, JoinsAfterAllWereKilledBeforeTheyHadJoined) {
+  const auto body = [](const Options& options, ReadyQueue& queue, bool is_first) {
+    if (is_first) std::raise(SIGKILL);
+    record(Node::join(options, queue));
+    return 0;
+  };
+  EXPECT_EQ(run_ranks({"-n", "2", "--restart", "--max-restarts=2", "--"}, body), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0"));
+}
+
+/// Rank 0 finishes, and the two others fail. Their restarts have no job left to join.
+TEST_F(RemoteRank, ThatFailsBesideAnotherAfterTheJobHasClosedWaitsForNoTimeout) {
+  const auto body = [](Options options, ReadyQueue& queue, bool is_first) {
+    options.join_timeout = 1h;
+    if (!is_first) options.peer_timeout = 500ms;
+    record(Node::join(options, queue));
+    eventually([] { return lines_of(contents_of(shared("joins"))).size() >= 3; });
+    return options.rank > 0 ? 1 : 0;
+  };
+  EXPECT_EQ(run_ranks({"--restart", "--max-restarts=2", "--"}, body), 2) << errors();
+  EXPECT_THAT(errors(), HasSubstr("its job has ended"));
+}
+
+TEST_F(RemoteRank, OfTheNextProgramWaitsForTheOneBeforeToEnd) {
+  const auto body = [](const Options& options, ReadyQueue& queue, bool is_first) {
+    if (!is_first) create_directory(shared("next"));
+    const Node node = Node::join(options, queue);
+    record(node);
+    if (!is_first || node.rank() != 0) return 0;
+    eventually([] { return exists(shared("next")); });
+    std::this_thread::sleep_for(500ms);
+    return 0;
+  };
+  EXPECT_EQ(run_ranks({"-n", "2", "--", "sh", "-c", R"("$@" && "$@")", "sh"}, body), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "0.0", "1.0"));
+}
+
+TEST_F(RemoteRank, ThatJoinsInTheMiddleOfALineLeavesNoTraceInIt) {
+  const auto body = [](const Options& options, ReadyQueue& queue, bool /*is_first*/) {
+    std::fputs("joining: ", stderr);
+    record(Node::join(options, queue));
+    std::fputs("done\n", stderr);
+    return 0;
+  };
+  EXPECT_EQ(run_ranks({"-n", "1", "--restart", "--"}, body), 0);
+  EXPECT_EQ(errors(), "[0] joining: done\n");
+}
+
+TEST_F(RemoteRank, InAGroupOrSessionOfItsOwnGetsSignalsAndEndsWithTheLauncher) {
+  const Command rank{"sh", "-c", R"(trap 'echo told' USR1; echo $$ >>"$WORK/pids"; echo up
+                                    while :; do sleep 0.05; done)"};
+  for (const Command& wrapper : {Command{"setsid"}, Command{"bash", "-mc", R"("$@"; exit)", "-"}}) {
+    start(on_hosts(wrapped({"-n", "1", "--"}, wrapped(wrapper, rank))));
+    ASSERT_TRUE(await_lines(1)) << errors();
+    launcher->signal(SIGUSR1);
+    ASSERT_TRUE(await_lines(2)) << errors();
+    launcher->signal(SIGKILL);
+    expect_nothing_left();
+  }
+}
+
+TEST_F(RemoteRank, UnderTimeoutGetsTheLaunchersSignal) {
+  start(on_hosts({"-n", "1", "--", "timeout", "100", "sh", "-c", lingering_rank}));
+  ASSERT_TRUE(await_lines(1)) << errors();
+  launcher->signal(SIGTERM);
+  EXPECT_EQ(finish(), 128 + SIGTERM);
+  EXPECT_THAT(errors(), Not(HasSubstr("ending")));
+  expect_nothing_left();
+}
+
+TEST(Cue, IsFoundAcrossReadsAndInWhatIsStillUnread) {
+  const test::TemporaryFolder folder;
+  const std::filesystem::path path = folder.path() / "pipe";
+  run_command({"mkfifo", path});
+  std::fstream pipe(path, std::ios::in | std::ios::out);
+  Cue cue("ready");
+  const std::string_view start = "almost rea";
+  cue.watch(start, [&] { return std::ssize(start); });
+  EXPECT_FALSE(cue.has_come(path));
+  pipe << "dy" << std::endl;
+  EXPECT_TRUE(cue.has_come(path));
+  EXPECT_TRUE(cue.has_come(path)) << "the look took it out of the pipe";
+}
+
+}  // namespace
+}  // namespace landfall::launch

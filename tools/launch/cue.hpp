@@ -1,0 +1,34 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <functional>
+#include <mutex>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace landfall::launch {
+
+/// A line in a rank's output that is meant for the launcher, since ssh has no other way back.
+class Cue {
+ public:
+  /// With an empty text there is no such line.
+  explicit Cue(std::string text) : text_(std::move(text)) {}
+
+  /// Watches what `read` takes from the pipe into `bytes`, and returns its result.
+  ssize_t watch(std::span<const char> bytes, const std::function<ssize_t()>& read);
+  /// Also if it is still in the pipe, whose reader may be waiting for room to print.
+  [[nodiscard]] bool has_come(const std::filesystem::path& pipe);
+  /// Takes it off the end of a line, which it may have interrupted. False if it is not there.
+  bool strip(std::string& line) const;
+
+ private:
+  const std::string text_;
+  std::mutex mutex_;
+  std::string last_read_;  // It may be the start of the cue.
+  bool has_come_ = false;
+};
+
+}  // namespace landfall::launch

@@ -1,0 +1,77 @@
+#include "launch/keeper.hpp"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "bootstrap/launcher_notes.hpp"
+
+namespace landfall::launch::keeper {
+namespace {
+
+// Each script is one line without an exclamation mark, for the sake of login shells such as csh.
+
+// Follows the orders. It has a session of its own, so that it is not stopped along with the rank.
+constexpr const char* servant =
+    R"sh(keeper=$1 rank=$2 folder=$3; )sh"
+    // The id, state and group of each process of the rank, which may have made groups, as `timeout`
+    // does, or a session. Without `rank`, /proc numbers processes otherwise than this shell does.
+    R"sh(list() { [ "$rank" ] || return; )sh"
+    R"sh(for line in $(cut -c-99 /proc/[0-9]*/stat | tr -c "0-9A-Za-z)\n" ,); do )sh"
+    R"sh(IFS=,; set -- ${line##*),}; unset IFS; )sh"
+    R"sh(case $4 in "$keeper" | "$rank") echo "${line%%,*} $1 $3";; esac; done; }; )sh"
+    // In this order, a process that changes its group meanwhile is not missed.
+    R"sh(pass_on() { kill -s "$1" -- "-$keeper"; )sh"
+    R"sh(for group in $(list | cut -d" " -f3 | sort -u); do )sh"
+    R"sh([ "$group" = "$keeper" ] || kill -s "$1" -- "-$group"; done; }; )sh"
+    // The keeper is spared, to report the end.
+    R"sh(end_if_stopped() { case $(list) in *" T "*) touch "$folder/stopped"; )sh"
+    R"sh(for process in $(list | cut -d" " -f1); do )sh"
+    R"sh([ "$process" = "$keeper" ] || kill -s KILL "$process"; done; )sh"
+    R"sh(kill -s CONT "$keeper";; esac; }; )sh"
+    R"sh(while read -r order; do )sh"
+    R"sh(case $order in end_if_stopped) end_if_stopped;; *) pass_on "$order";; esac; done; )sh"
+    R"sh(rm -r "$folder"; pass_on KILL)sh";
+
+constexpr const char* script =
+    R"sh(cd "$1" && folder=$(mktemp -d) || exit; servant=$2 note=$3 pipe=$4 cue=$5; shift 5; )sh"
+    R"sh(export LANDFALL_SECRET_FILE="$folder/secret" LANDFALL_HOSTS="$folder/hosts"; )sh"
+    R"sh(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )sh"
+    R"sh(read -r text && (umask 077; echo "$text" | base64 -d >"$file") || )sh"
+    R"sh({ rm -r "$folder"; exit 1; }; done; )sh"
+    R"sh([ -z "$note" ] || : >"$LANDFALL_HOSTS$note"; pipe=$LANDFALL_HOSTS$pipe; )sh"
+    R"sh(caught="HUP INT QUIT TERM USR1 USR2"; trap "" $caught; exec 3<&0 </dev/null 4>&-; )sh"
+    R"sh([ -z "$cue" ] || { mkfifo "$pipe" && exec 4<>"$pipe" && )sh"
+    R"sh({ while read -r line <&4 && [ "$line" ]; do echo "$cue" >&2; done 3<&- & }; }; )sh"
+    R"sh(trap : $caught; )sh"
+    // The rank's own process starts the servant, so that it is there to get a waiting signal.
+    R"sh((read -r rank _ _ parent _ </proc/self/stat; [ "$parent" = $$ ] || rank=; )sh"
+    R"sh((trap "" $caught; )sh"
+    R"sh(setsid /bin/sh -c "$servant" landfall $$ "$rank" "$folder" <&3 >/dev/null 2>&1 4>&- &); )sh"
+    R"sh(exec "$@" 3<&- 4>&-); code=$?; trap "" $caught; )sh"
+    // The launcher must have the cue before it has the exit code.
+    R"sh({ echo >&4; } 2>/dev/null; kill -s CONT 0; wait; )sh"
+    R"sh(test -e "$folder/stopped" && echo "landfall: ended this rank, which was stopped" >&2; )sh"
+    R"sh(rm -r "$folder"; kill -s TERM 0; exit $code)sh";
+
+const char* note_for(Start start) {
+  if (start == Start::again) return "";
+  return start == Start::first ? bootstrap::launcher_notes::first
+                               : bootstrap::launcher_notes::started;
+}
+
+}  // namespace
+
+Command around(const Command& program, Start start, const std::string& cue) {
+  return wrapped(
+      {"setsid", "--wait", "/bin/sh", "-c", script, "landfall", std::filesystem::current_path(),
+       servant, note_for(start), bootstrap::launcher_notes::joined, cue},
+      program);
+}
+
+std::string input(const std::string& secret, const std::string& hosts) {
+  return fmt::format("{}\n{}\n", absl::Base64Escape(secret), absl::Base64Escape(hosts));
+}
+
+}  // namespace landfall::launch::keeper
