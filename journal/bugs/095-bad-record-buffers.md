@@ -5,16 +5,17 @@ chunks met it too.
 
 **Cause.** Records were copied with `memcpy`.
 
-**Fix.** Before each copy, one system call for each page reads a word of it or writes a byte. A
-record that cannot be read is announced, and then fails at both ends as a tile does. One that cannot
-be written fails in its confirmation. `send_copy` checks in the same way. A page that an
-unprivileged `userfaultfd` supplies refuses the kernel and serves the program, so after a failed
-check the process's map is asked whether that is the reason. A file that is truncated between the
-check and the copy still raises SIGBUS: that stays a known issue, with
-`Record.SurvivesItsFileBeingTruncatedInFlight`.
+**Fix.** The kernel makes each copy, through a pipe: a bad page then fails a system call, whenever it goes bad. A
+record that cannot be read is announced, and then fails at both ends as a tile does. One that cannot be written fails
+in its confirmation. `send_copy` does the same, and so does a tile that `process_vm_readv` refuses. A page that an
+unprivileged `userfaultfd` supplies refuses the kernel and serves the program, so after a failure the process's map is
+asked whether that is the reason. Such memory is checked and then copied plainly. So is any, if there is no descriptor
+for a pipe and `process_vm_readv` is refused too.
 
 **Test.** `BadMemory.PastTheEndOfItsFileFailsARecord`, `ThatIsProtectedFailsARecord` and
 `BadRecord.OfASendCopyFailsThroughItsCallback` each died of a signal on the released library.
+`BadMemory.ThatIsTruncatedInFlightFailsAtMostThatRecord`, `BadRecord.ThatIsTruncatedDuringASendCopyFailsAtMostThat` and
+`SandboxDeathTest` cover a truncation in flight.
 `BufferDeathTest` asserted that crash. `FaultDeathTest` replaces it, and still requires that a fault
 on a progress thread reaches the program's handler.
 
@@ -24,12 +25,16 @@ programs. Each post waited for the lock on the address space, 1 s beside a large
 an unprivileged `userfaultfd` was refused, and a seccomp filter killed the process. It also cut the
 rate of 4 KB records from between 221,000 and 280,000 a second to between 103,000 and 147,000. It is
 undone, and `RecordDeathTest.NeedsNoCallThatLocksTheAddressSpace` and
-`BadMemory.IsNotMemoryThatAnUnprivilegedHandlerSuppliesOnDemand` failed with it. A pipe or a memory
-file would copy without that lock, but needs a descriptor for each thread, and was not tried. A
-futex call is no check for writing: it refuses a page of any `userfaultfd` where a plain write would
-wait.
+`BadMemory.IsNotMemoryThatAnUnprivilegedHandlerSuppliesOnDemand` failed with it. The second fix checked each page and
+then copied, and a truncation between the two still raised SIGBUS.
 
-**Cost.** A system call for each page of a record, at each end. Three alternating runs before and
-after these fixes, on a 32-core virtual machine that ran nothing else: `landfall bench rate --case
-1k` gave 368,000 to 453,000 records a second before, and 336,000 to 397,000 after. The median half
-trip of `pingpong --case 4k` was 70 to 74 us before, and 69 to 84 after.
+| Instead of a pipe for each copy | Why not |
+|---|---|
+| Spare ordinary memory | Only the process's map tells it apart. Reading that takes the lock, and an answer cannot be kept, since an address can be mapped anew |
+| One memory file, at an offset for each thread | A write holds the file's lock through its page fault, and `ulimit -f` would raise a signal |
+| One socket pair for all | A thread could read another's datagram, and would have to wait for it |
+
+**Cost.** Two system calls and one more copy for each 64 KiB of a record, at each end, and up to 32 descriptors.
+Three alternating runs of `landfall bench rate --case 1k`, on a machine that was heavily loaded, gave 278,000, 349,000
+and 235,000 records a second with the second fix, and 257,000, 234,000 and 172,000 with the pipe. The second fix had
+itself taken the rate, on a quiet machine, from between 368,000 and 453,000 to between 336,000 and 397,000.

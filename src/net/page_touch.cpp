@@ -135,12 +135,24 @@ bool touch_pages_singly(std::span<const iovec> memory, Access access) {
   return for_each_page(memory, [access](std::uintptr_t at) { return touch_page(at, access); });
 }
 
-bool copy_in_kernel(std::span<const iovec> memory, std::span<std::byte> own, Access access) {
+Refusal examine_pages(std::span<const iovec> memory, Access access) {
+  Refusal refusal = Refusal::none;
+  for_each_page(memory, [&](std::uintptr_t address) {
+    if (touch_page(address, access)) return true;
+    refusal =
+        is_supplied_on_demand(address, access) ? Refusal::of_the_kernel_only : Refusal::of_all;
+    return false;
+  });
+  return refusal;
+}
+
+std::optional<bool> copy_in_kernel(std::span<const iovec> memory, std::span<std::byte> own,
+                                   Access access) {
   // Valgrind does not see that the call fills `own`, and would report a correct program.
   if (access == Access::read) std::memset(own.data(), 0, own.size());
   const long copied = ask_kernel_to_copy(memory, protocol::iovec_of(own), access);
   if (copied >= 0 || errno == EFAULT) return copied == std::ssize(own);
-  return touch_and_copy(memory, own, access);
+  return std::nullopt;
 }
 
 bool touch_and_copy(std::span<const iovec> memory, std::span<std::byte> own, Access access) {

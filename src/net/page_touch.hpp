@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "protocol/bulk/bulk_host.hpp"
 
 namespace landfall::net {
@@ -12,13 +14,17 @@ bool touch_pages(std::span<const iovec> memory, protocol::Access access);
 /// The same at a system call a page, which is how it is done where a sandbox refuses the fast way.
 bool touch_pages_singly(std::span<const iovec> memory, protocol::Access access);
 
-/// A `GuardedCopy` that only the kernel makes, so a page may go bad at any moment. It takes the
-/// lock on the address space for reading. Where a sandbox refuses that, it is `touch_and_copy`.
-bool copy_in_kernel(std::span<const iovec> memory, std::span<std::byte> own,
-                    protocol::Access access);
+/// Whom the first page that the kernel cannot touch refuses. An unprivileged `userfaultfd` serves
+/// the program's own accesses.
+enum class Refusal : std::uint8_t { none, of_the_kernel_only, of_all };
+Refusal examine_pages(std::span<const iovec> memory, protocol::Access access);
 
-/// One that needs no such lock for a usable page, but raises a signal if a page goes bad right
-/// after its check.
+/// As `protocol::Guard::copy`. Only the kernel makes it, so a page may go bad at any moment. It
+/// takes the lock on the address space for reading. Empty where a sandbox refuses the call.
+std::optional<bool> copy_in_kernel(std::span<const iovec> memory, std::span<std::byte> own,
+                                   protocol::Access access);
+
+/// A plain copy, which raises a signal if a page goes bad right after its check.
 bool touch_and_copy(std::span<const iovec> memory, std::span<std::byte> own,
                     protocol::Access access);
 

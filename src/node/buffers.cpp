@@ -10,10 +10,6 @@ using protocol::Access;
 using protocol::Operation;
 using protocol::Runs;
 
-/// The kernel's copy takes the lock on the address space, which no record may wait for.
-constexpr protocol::Guard usual_guard{&net::touch_and_copy, &net::copy_in_kernel};
-constexpr protocol::Guard lock_free_guard{&net::touch_and_copy, &net::touch_and_copy};
-
 /// The kernel is slow over short pieces, so for many of them it pays to look up what they lie in.
 bool is_long_and_ordinary(const Runs& runs, std::size_t pieces, Access access) {
   constexpr std::size_t fewest_pieces = 2048;
@@ -23,11 +19,12 @@ bool is_long_and_ordinary(const Runs& runs, std::size_t pieces, Access access) {
 }
 
 /// A long list that is not valid is kept plain too, for the post to refuse.
-void keep(Operation& operation, auto pieces, Access access) {
-  operation.guard = &usual_guard;
+void keep(Operation& operation, auto pieces, Access access, net::Guards& guards) {
+  operation.guard = &guards.usual();
   if (pieces.size() >= Runs::fewest_pieces) {
     if (auto runs = std::make_unique<Runs>(pieces); runs->is_valid()) {
-      if (is_long_and_ordinary(*runs, pieces.size(), access)) operation.guard = &lock_free_guard;
+      if (is_long_and_ordinary(*runs, pieces.size(), access))
+        operation.guard = &guards.for_ordinary_memory();
       operation.capacity = runs->bytes();
       operation.runs = std::move(runs);
       return;
@@ -52,20 +49,20 @@ bool move_to_storage(Operation& send) {
 
 }  // namespace
 
-void set_buffer(Operation& send, std::span<const ConstBuffer> pieces) {
-  keep(send, pieces, Access::read);
+void set_buffer(Operation& send, std::span<const ConstBuffer> pieces, net::Guards& guards) {
+  keep(send, pieces, Access::read, guards);
   send.size = send.capacity;
   // A bad page is left for the movers to report.
   if (send.runs && send.runs->reserve_packing(send.size)) move_to_storage(send);
 }
 
-void set_buffer(Operation& receive, std::span<const MutableBuffer> pieces) {
-  keep(receive, pieces, Access::write);
+void set_buffer(Operation& receive, std::span<const MutableBuffer> pieces, net::Guards& guards) {
+  keep(receive, pieces, Access::write, guards);
 }
 
-void set_copy(Operation& send, ConstBuffer record) {
-  set_buffer(send, std::span<const ConstBuffer>(&record, 1));
-  send.guard = &lock_free_guard;
+void set_copy(Operation& send, ConstBuffer record, net::Guards& guards) {
+  set_buffer(send, std::span<const ConstBuffer>(&record, 1), guards);
+  send.guard = &guards.for_posts();
   if (record.bytes().data() != nullptr && !move_to_storage(send))
     send.failure = protocol::bad_buffer(send, protocol::BadBuffer::senders);
 }

@@ -65,7 +65,7 @@ OperationId send(const Channel& channel, Rank destination, Tag tag,
   if (send == nullptr) return OperationId::none;
   address(*send, channel.id(), destination, tag, options);
   send->awaits_buffer = options.buffer_follows;
-  if (!send->awaits_buffer) set_buffer(*send, pieces);
+  if (!send->awaits_buffer) set_buffer(*send, pieces, core.guards);
   return post(core, std::move(send), extras);
 }
 
@@ -77,7 +77,7 @@ OperationId receive(const Channel& channel, Sources sources, Tag tag,
   if (receive == nullptr) return OperationId::none;
   address(*receive, channel.id(), std::move(sources), tag, options);
   receive->awaits_buffer = options.buffer_follows;
-  if (!receive->awaits_buffer) set_buffer(*receive, pieces);
+  if (!receive->awaits_buffer) set_buffer(*receive, pieces, core.guards);
   return post(core, std::move(receive), extras);
 }
 
@@ -146,7 +146,7 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
   detail::Draft send(Operation::allocate(Kind::send));
   if (send == nullptr) return ErrorCode::no_room;
   address(*send, id_, destination, tag, options);
-  detail::set_copy(*send, record);
+  detail::set_copy(*send, record, alive->guards);
   send->callback = std::move(callback);
   send->account = core_->copy_budget;
   send->on_completion = [](Operation& done) {
@@ -190,13 +190,13 @@ Callback Channel::defer_post(Callback callback) const {
 
 void Channel::supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const {
   detail::Draft carrier(Operation::allocate_beyond_limit(Kind::send));
-  detail::set_buffer(*carrier, pieces);
+  detail::set_buffer(*carrier, pieces, core_->guards);
   core_->supply_buffer(send, std::move(carrier));
 }
 
 void Channel::supply_buffer(OperationId receive, std::span<const MutableBuffer> pieces) const {
   detail::Draft carrier(Operation::allocate_beyond_limit(Kind::receive));
-  detail::set_buffer(*carrier, pieces);
+  detail::set_buffer(*carrier, pieces, core_->guards);
   core_->supply_buffer(receive, std::move(carrier));
 }
 

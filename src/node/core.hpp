@@ -54,6 +54,7 @@ class Core : public std::enable_shared_from_this<Core> {
   const std::shared_ptr<ReadyQueue> inspections = OrderedQueue(*queue).shared_state();
   std::shared_ptr<void> collectives_state;
   const std::shared_ptr<HandlerGate> handler_gate = std::make_shared<HandlerGate>();
+  net::Guards guards;
   net::ControlLoop loop;
 
  private:

@@ -59,7 +59,7 @@ void Offer::accept(MutableBuffer buffer, Callback callback) {
   receive->sources = source_;
   receive->tag = tag_;
   receive->posted_at = os::ElapsedClock::now();
-  detail::set_buffer(*receive, std::span<const MutableBuffer>(&buffer, 1));
+  detail::set_buffer(*receive, std::span<const MutableBuffer>(&buffer, 1), taken.core_->guards);
   if (!taken.core_->validate(receive)) return;
   receive->message_id = static_cast<std::uint64_t>(std::exchange(taken.id_, OperationId::none));
   taken.core_->loop.post(*receive.release(), [](Operation& accepted) {

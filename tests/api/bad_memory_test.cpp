@@ -43,6 +43,20 @@ class MappedFile {
   std::span<std::byte> bytes;
 };
 
+/// Repeats `work` while the file is emptied and restored 300 times.
+void while_truncating(const MappedFile& mapped, const std::function<void()>& work) {
+  std::atomic<int> truncations = 0;
+  const std::jthread truncating([&] {
+    for (; truncations < 300; ++truncations) {
+      std::this_thread::sleep_for(5ms);
+      mapped.resize(0);
+      std::this_thread::sleep_for(1ms);
+      mapped.resize(mapped.bytes.size());
+    }
+  });
+  while (truncations < 300 && !testing::Test::HasFailure()) work();
+}
+
 template <typename Buffer>
 std::vector<Buffer> cut_up(std::span<std::byte> bytes, std::size_t piece_bytes) {
   std::vector<Buffer> pieces;
@@ -67,17 +81,9 @@ class BadMemory : public testing::TestWithParam<bool> {
 
   void truncate_in_flight(std::size_t size) {
     const MappedFile mapped(size);
-    std::atomic<int> truncations = 0;
-    const std::jthread truncating([&] {
-      for (; truncations < 300; ++truncations) {
-        std::this_thread::sleep_for(5ms);
-        mapped.resize(0);
-        std::this_thread::sleep_for(1ms);
-        mapped.resize(size);
-      }
+    while_truncating(mapped, [&] {
+      EXPECT_THAT(move(mapped.bytes), AnyOf(ErrorCode::ok, ErrorCode::invalid_argument));
     });
-    while (truncations < 300)
-      ASSERT_THAT(move(mapped.bytes), AnyOf(ErrorCode::ok, ErrorCode::invalid_argument));
     EXPECT_EQ(move(mapped.bytes), ErrorCode::ok);
   }
 
@@ -118,18 +124,35 @@ TEST_P(BadMemory, InAnotherUsersFileFailsAListOfShortPieces) {
 
 TEST_P(BadMemory, ThatIsTruncatedInFlightFailsAtMostThatTile) { truncate_in_flight(16 * mib); }
 
-/// No `process_vm_*` call is allowed, so no record can wait for the lock that those take.
-void move_records_under_a_filter() {
+TEST_P(BadMemory, ThatIsTruncatedInFlightFailsAtMostThatRecord) { truncate_in_flight(128 * kib); }
+
+TEST(BadRecord, ThatIsTruncatedDuringASendCopyFailsAtMostThat) {
+  Nodes nodes(2);
+  nodes[1].subscribe(tag, {}, [](Message) {});
+  const MappedFile mapped(512 * kib);
+  while_truncating(mapped, [&] {
+    const Completions done;
+    ASSERT_EQ(nodes[0].send_copy(1, tag, mapped.bytes, done), ErrorCode::ok);
+    EXPECT_THAT(done.next().error.code, AnyOf(ErrorCode::ok, ErrorCode::invalid_argument));
+  });
+}
+
+/// Answers the `process_vm_*` calls with `action`, on the threads that start afterwards.
+void filter_process_vm_calls(std::uint32_t action) {
   std::array<sock_filter, 5> rules{
       {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 2, 0),
        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_writev, 1, 0),
-       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS)}};
+       BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW), BPF_STMT(BPF_RET | BPF_K, action)}};
   const sock_fprog filter{rules.size(), rules.data()};
   if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
       prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) != 0)
     std::_Exit(2);
+}
+
+/// No `process_vm_*` call is allowed, so no record can wait for the lock that those take.
+void move_records_under_a_filter() {
+  filter_process_vm_calls(SECCOMP_RET_KILL_PROCESS);
   bool is_intact = false;
   {
     Nodes nodes(2);
@@ -145,6 +168,26 @@ void move_records_under_a_filter() {
 TEST(RecordDeathTest, NeedsNoCallThatLocksTheAddressSpace) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(move_records_under_a_filter(), testing::ExitedWithCode(0), "");
+}
+
+void truncate_tiles_in_a_sandbox() {
+  filter_process_vm_calls(SECCOMP_RET_ERRNO | EPERM);
+  {
+    Nodes nodes(2);
+    const MappedFile mapped(16 * mib);
+    while_truncating(mapped, [&] {
+      const Completions done;
+      nodes[0].send(1, tag, mapped.bytes.first(8 * mib), done);
+      nodes[1].receive(0, tag, mapped.bytes.last(8 * mib), done);
+      EXPECT_EQ(done.next().error.code, done.next().error.code);
+    });
+  }
+  std::_Exit(testing::Test::HasFailure() ? 1 : 0);
+}
+
+TEST(SandboxDeathTest, SurvivesATilesFileBeingTruncatedInFlight) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(truncate_tiles_in_a_sandbox(), testing::ExitedWithCode(0), "");
 }
 
 TEST_P(BadMemory, IsNotMemoryThatAnUnprivilegedHandlerSuppliesOnDemand) {
@@ -164,6 +207,15 @@ TEST_P(BadMemory, IsNotMemoryThatAnUnprivilegedHandlerSuppliesOnDemand) {
     ioctl(faults.get(), UFFDIO_ZEROPAGE, &zeros);
   });
   EXPECT_EQ(move(mapped.bytes.first(4 * kib)), ErrorCode::ok);
+}
+
+TEST_P(BadMemory, IsNotMemoryThatTheKernelCannotPin) {
+  const os::Descriptor secret(static_cast<int>(syscall(SYS_memfd_secret, O_CLOEXEC)));
+  if (!secret || ftruncate(secret.get(), mib) != 0) GTEST_SKIP() << "needs memfd_secret";
+  void* const tile = mmap(nullptr, mib, PROT_READ | PROT_WRITE, MAP_SHARED, secret.get(), 0);
+  if (tile == MAP_FAILED) GTEST_SKIP() << "needs a megabyte of locked memory";
+  EXPECT_EQ(move({static_cast<std::byte*>(tile), mib}), ErrorCode::ok);
+  munmap(tile, mib);
 }
 
 TEST(LongList, WithAPageThatIsProtectedAfterItsPostFailsBothEnds) {

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "net/guards.hpp"
 #include "protocol/base/connection.hpp"
 
 namespace landfall::net {
@@ -55,20 +56,39 @@ TEST_P(PageTouch, ChangesNothingOutsideWhatItMayWrite) {
 INSTANTIATE_TEST_SUITE_P(, PageTouch, testing::Values(&touch_pages, &touch_pages_singly));
 
 TEST(GuardedCopy, MovesEveryPieceOrSaysThatOneIsBad) {
-  for (const protocol::GuardedCopy copy : {&copy_in_kernel, &touch_and_copy}) {
+  Guards guards;
+  for (protocol::Guard* guard :
+       {&guards.usual(), &guards.for_posts(), &guards.for_ordinary_memory()}) {
     std::array theirs{std::byte{1}, std::byte{2}, std::byte{3}};
     std::array<std::byte, 2> own{};
     const std::array<iovec, 2> ends{{{&theirs[2], 1}, {theirs.data(), 1}}};
-    EXPECT_TRUE(copy(ends, own, Access::read));
+    const std::array<iovec, 2> half_constant{{ends[0], {const_cast<char*>("constant"), 1}}};
+    EXPECT_TRUE(guard->copy(half_constant, own, Access::read, true));
+    EXPECT_FALSE(guard->copy(half_constant, own, Access::write, true));
+
+    theirs[2] = std::byte{3};
+    EXPECT_TRUE(guard->copy(ends, own, Access::read, true));
     EXPECT_EQ(own, (std::array{std::byte{3}, std::byte{1}}));
     own = {std::byte{7}, std::byte{8}};
-    EXPECT_TRUE(copy(ends, own, Access::write));
+    EXPECT_TRUE(guard->copy(ends, own, Access::write, true));
     EXPECT_EQ(theirs, (std::array{std::byte{8}, std::byte{2}, std::byte{7}}));
-
-    const std::array<iovec, 2> half_constant{{ends[0], {const_cast<char*>("constant"), 1}}};
-    EXPECT_TRUE(copy(half_constant, own, Access::read));
-    EXPECT_FALSE(copy(half_constant, own, Access::write));
   }
+}
+
+TEST(GuardedCopy, MovesMoreThanAPipeHolds) {
+  constexpr std::size_t first = 100'003;
+  std::vector<std::byte> own(300'000);
+  for (std::size_t i = 0; i < own.size(); ++i) own[i] = static_cast<std::byte>(i % 251);
+  std::vector<std::byte> theirs(own.size());
+  const std::size_t second = own.size() - first;
+  const std::array<iovec, 3> swapped{{{&theirs[second], first}, {}, {theirs.data(), second}}};
+  PipePool pipes;
+  EXPECT_EQ(pipes.copy(swapped, own, Access::write), true);
+  std::vector<std::byte> back(own.size());
+  EXPECT_EQ(pipes.copy(swapped, back, Access::read), true);
+  EXPECT_EQ(back, own);
+  std::rotate(own.begin(), own.begin() + first, own.end());
+  EXPECT_EQ(theirs, own);
 }
 
 }  // namespace

@@ -14,14 +14,14 @@ bool needs_guard(const Operation& operation) {
 
 bool copy_guarded(const Operation& operation, std::span<std::byte> own, std::uint64_t offset,
                   Access access) {
-  const GuardedCopy copy = operation.size <= wire::max_eager_bytes ? operation.guard->for_a_record
-                                                                   : operation.guard->for_a_tile;
+  const bool is_tile = operation.size > wire::max_eager_bytes;
   std::array<iovec, 256> slices;
   std::size_t count = 0;
   std::size_t bytes = 0;
   bool is_good = true;
   const auto flush = [&] {
-    is_good = is_good && copy({slices.data(), count}, own.first(bytes), access);
+    is_good =
+        is_good && operation.guard->copy({slices.data(), count}, own.first(bytes), access, is_tile);
     own = own.subspan(bytes);
     count = bytes = 0;
   };

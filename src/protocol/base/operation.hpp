@@ -44,15 +44,16 @@ enum class BadBuffer : std::uint8_t { none, senders, receivers };
 
 enum class Access : std::uint8_t { read, write };
 
-/// Copies between an application's `memory` and Landfall's `own`, which are of one size. False if
-/// `memory` does not allow that access, where a plain copy would raise a signal.
-using GuardedCopy = bool (*)(std::span<const iovec> memory, std::span<std::byte> own,
-                             Access access);
+/// How a buffer that may be bad is copied.
+class Guard {
+ public:
+  /// Copies between an application's `memory` and Landfall's `own`, which are of one size. False if
+  /// `memory` does not allow that access, where a plain copy would raise a signal.
+  virtual bool copy(std::span<const iovec> memory, std::span<std::byte> own, Access access,
+                    bool is_tile) = 0;
 
-/// How a buffer that may be bad is copied, by the size of its message.
-struct Guard {
-  GuardedCopy for_a_record;
-  GuardedCopy for_a_tile;
+ protected:
+  ~Guard() = default;
 };
 
 /// One posted operation, from the post to its callback. The same object rides the queue to the
@@ -115,7 +116,7 @@ struct Operation final : Job {
   /// The application's buffer, if its list was long. Any `pieces` are then a packed copy in
   /// `storage`.
   std::unique_ptr<Runs> runs;
-  const Guard* guard = nullptr;  ///< Null if the buffer cannot go bad.
+  Guard* guard = nullptr;  ///< Null if the buffer cannot go bad.
   Action action = nullptr;
   Action on_completion = &call_back;
   Engine* engine = nullptr;
