@@ -3,7 +3,6 @@
 #include <memory>
 #include <utility>
 
-#include "landfall/adapters/onetbb.hpp"
 #include "landfall/node.hpp"
 #include "replay/messenger.hpp"
 
@@ -34,7 +33,7 @@ class Hosted final : public replay::Messenger {
   Node node_ = Node::join(Options::from_environment(), host_.queue());
 };
 
-std::unique_ptr<replay::Messenger> join_on_onetbb(int workers, onetbb::Waker waker);
+std::unique_ptr<replay::Messenger> join_on_onetbb(int workers);
 std::unique_ptr<replay::Messenger> join_on_openmp(int workers);
 std::unique_ptr<replay::Messenger> join_on_starpu(int workers);
 

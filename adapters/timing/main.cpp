@@ -9,7 +9,6 @@
 
 int main(int argc, char** argv) try {
   using namespace landfall;
-  using enum onetbb::Waker;
   CLI::App app("Times Landfall under a host runtime.");
   const auto workers = [&app] {
     const CLI::Option* const option = app.get_option("--workers");
@@ -17,8 +16,7 @@ int main(int argc, char** argv) try {
   };
   const std::map<std::string, replay::MessengerFactory> hosts{
       {"pool", [](auto& pool) { return std::make_unique<replay::LandfallMessenger>(pool); }},
-      {"onetbb", [&](auto&) { return timing::join_on_onetbb(workers(), relay_thread); }},
-      {"onetbb-direct", [&](auto&) { return timing::join_on_onetbb(workers(), network_thread); }},
+      {"onetbb", [&](auto&) { return timing::join_on_onetbb(workers()); }},
       {"openmp", [&](auto&) { return timing::join_on_openmp(workers()); }},
       {"starpu", [&](auto&) { return timing::join_on_starpu(workers()); }},
   };

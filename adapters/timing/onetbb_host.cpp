@@ -1,11 +1,12 @@
 #include "hosts.hpp"
+#include "landfall/adapters/onetbb.hpp"
 
 namespace landfall::timing {
 namespace {
 
 class OneTbb {
  public:
-  OneTbb(int workers, onetbb::Waker waker) : arena_(workers + 1), queue_(arena_, waker) {}
+  explicit OneTbb(int workers) : arena_(workers + 1), queue_(arena_) {}
 
   ReadyQueue& queue() { return queue_; }
 
@@ -25,8 +26,8 @@ class OneTbb {
 
 }  // namespace
 
-std::unique_ptr<replay::Messenger> join_on_onetbb(int workers, onetbb::Waker waker) {
-  return std::make_unique<Hosted<OneTbb>>(workers, waker);
+std::unique_ptr<replay::Messenger> join_on_onetbb(int workers) {
+  return std::make_unique<Hosted<OneTbb>>(workers);
 }
 
 }  // namespace landfall::timing

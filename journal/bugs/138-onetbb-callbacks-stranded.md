@@ -21,4 +21,5 @@ critical task would stop a callback that waits from running others. The test of 
 passed on the old code until its batch was made long enough for the lent thread to come and go.
 
 **Cost.** Callbacks now go ahead of the arena's other tasks, and each takes a lock twice. The
-adapter uses `tbb::detail::d1::task` and `submit`, as oneTBB's own flow graph header does.
+adapter uses `tbb::detail::d1::task` and `submit`, as oneTBB's own flow graph header does. The
+first version [buried callbacks under each other](new-onetbb-callbacks-buried.md).

@@ -16,6 +16,13 @@ destructor whether a callback is calling it.
 another callback. A context on the stack would be freed under any task group that the callback
 starts.
 
-**Cost.** One nested wait for each callback. A task group that a callback uses first stays bound to
-that context, so a later callback's cancel can still reach it. Never reusing a context would take
-memory without bound.
+**Later.** A task group that a callback used first stayed bound to the pooled context, so a later
+callback's cancel dropped its tasks. oneTBB knows a parent by its address, and does not say when the
+last child is gone. So a context whose bytes a callback has changed is never reused. Its memory is
+given back in blocks, which stay readable. `ACallbacksCancelReachesNoGroupThatAnEarlierOneUsedFirst`
+failed before that. Constructing the context again in place helps only until the later callback
+starts a group too. In the arena's default context groups are not bound, but a cancel there aborts
+the program's enqueued tasks.
+
+**Cost.** 128 bytes of address space, for good, for each callback that starts a group or an
+algorithm, or cancels. That matters only under `ulimit -v`.

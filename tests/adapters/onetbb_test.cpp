@@ -4,6 +4,7 @@
 #include <oneapi/tbb/parallel_for.h>
 #include <oneapi/tbb/task.h>
 
+#include <csignal>
 #include <future>
 #include <latch>
 
@@ -12,6 +13,8 @@
 
 namespace landfall::test {
 namespace {
+
+using namespace std::chrono_literals;
 
 constexpr int threads = 3;
 
@@ -22,6 +25,34 @@ class OneTbb : public TwoRanks {
 
 void submit(ReadyQueue& queue, Function<void()> function) {
   queue.push(Batch(Job::from(std::move(function))));
+}
+
+void run_and_wait(ReadyQueue& queue, Function<void()> function) {
+  block_on<bool>([&](auto answer) {
+    submit(queue, [&, answer = std::move(answer)]() mutable {
+      function();
+      answer(true);
+    });
+  });
+}
+
+/// Since this thread's first call.
+std::ptrdiff_t stack_in_use() {
+  auto* const here = static_cast<const char*>(__builtin_frame_address(0));
+  static thread_local const char* const first = here;
+  return first - here;
+}
+
+// First, since oneTBB starts its workers from the thread that first needs them.
+TEST_F(OneTbb, WorkersHaveNoSignalBlocked) {
+  sigset_t blocked;
+  block_on([&](Callback then) {
+    node->drain([&, then = std::move(then)](Completion done) mutable {
+      pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+      then(std::move(done));
+    });
+  });
+  EXPECT_EQ(sigismember(&blocked, SIGTERM), 0);
 }
 
 TEST_F(OneTbb, ManyPendingReceivesCompleteAsTasksOfTheArena) {
@@ -153,7 +184,7 @@ TEST_F(OneTbb, ACallbackRunsAfterTheOnlyThreadHasLeftTheArena) {
   tbb::task_arena alone(1);
   for (int round = 0; round < 5; ++round) {
     std::promise<void> second_ran;
-    onetbb::ArenaQueue queue(alone, onetbb::Waker::network_thread);
+    onetbb::ArenaQueue queue(alone);
     alone.execute([&] {
       tbb::task_group group;
       tbb::task_handle held = group.defer([] {});
@@ -186,8 +217,7 @@ TEST_F(OneTbb, DestructorRunsWhatCallbacksQueueMeanwhile) {
     int left = 50;
     std::function<void()> step;
     {
-      using enum onetbb::Waker;
-      onetbb::ArenaQueue queue(*arena, round % 2 == 0 ? relay_thread : network_thread);
+      onetbb::ArenaQueue queue(*arena);
       step = [&] {
         if (--left > 0) submit(queue, step);
       };
@@ -220,6 +250,112 @@ TEST_F(OneTbb, ACallbackThatCancelsItsContextAffectsNoOther) {
     }
   }
   EXPECT_EQ(iterations, 20 * 100);
+}
+
+TEST_F(OneTbb, ACallbacksCancelReachesNoGroupThatAnEarlierOneUsedFirst) {
+  tbb::task_group group;
+  std::atomic<int> ran = 0;
+  tbb::task_arena alone(1, 0);
+  onetbb::ArenaQueue queue(alone);
+  run_and_wait(queue, [&] { group.run([&] { ++ran; }); });
+  // So many that the memory of the first context has been given back.
+  for (int job = 0; job < 10'000; ++job) {
+    submit(queue, [] {
+      tbb::parallel_for(0, 2, [](int) {});
+      tbb::task::current_context()->cancel_group_execution();
+    });
+  }
+  run_and_wait(queue, [&] {
+    group.run([&] { ++ran; });
+    EXPECT_EQ(group.wait(), tbb::complete);
+  });
+  EXPECT_EQ(ran, 2);
+}
+
+// Each callback brings the next, as when a peer keeps a window of messages in flight.
+TEST_F(OneTbb, CallbacksDoNotPileUpOnAStackUnderALastingBacklog) {
+  constexpr int window = 100;
+  constexpr int count = 20'000;
+  for (const int chunks : {0, 16}) {
+    std::atomic<int> too_deep = 0;
+    std::atomic<int> started = 0;
+    std::latch finished(count + window);
+    std::function<void()> step;
+    onetbb::ArenaQueue queue(*arena);
+    step = [&] {
+      if (stack_in_use() > 1 << 20) ++too_deep;
+      if (started++ < count && too_deep == 0) submit(queue, step);
+      tbb::parallel_for(0, chunks, [](int) { std::this_thread::yield(); });
+      finished.count_down();
+    };
+    for (int job = 0; job < window; ++job) submit(queue, step);
+    while (!finished.try_wait() && too_deep == 0) std::this_thread::sleep_for(1ms);
+    EXPECT_EQ(too_deep, 0) << chunks;
+  }
+}
+
+TEST_F(OneTbb, OtherTasksGoOnUnderALastingBacklog) {
+  tbb::task_arena alone(1, 0);
+  std::atomic<bool> finished = false;
+  std::function<void()> step;
+  onetbb::ArenaQueue queue(alone);
+  step = [&] {
+    if (!finished) submit(queue, step);
+  };
+  alone.execute([&] {
+    tbb::task_group group;
+    for (int task = 0; task < 20; ++task) group.run([] { std::this_thread::sleep_for(1ms); });
+    for (int job = 0; job < 10; ++job) submit(queue, step);
+    group.wait();
+  });
+  finished = true;
+}
+
+TEST_F(OneTbb, CallbacksRunWhileEveryThreadWaitsInsideACallback) {
+  for (const int slots : {1, 2}) {
+    tbb::task_arena small(slots, 0);
+    onetbb::ArenaQueue queue(small);
+    std::latch finished(slots);
+    for (int job = 0; job < slots; ++job) {
+      submit(queue, [&] {
+        // Too many for the adapter's last resort, which takes a second for each.
+        for (int round = 0; round < 1000; ++round) {
+          tbb::task_group group;
+          tbb::task_handle held = group.defer([] {});
+          submit(queue, [&] { tbb::task_handle(std::move(held)); });
+          group.wait();
+        }
+        finished.count_down();
+      });
+    }
+    finished.wait();
+  }
+}
+
+TEST_F(OneTbb, ACallbackMayRunTasksUntilAnotherTellsItToStop) {
+  tbb::task_arena alone(1, 0);
+  onetbb::ArenaQueue queue(alone);
+  std::atomic<bool> stop = false;
+  run_and_wait(queue, [&] {
+    submit(queue, [&] { stop = true; });
+    while (!stop) tbb::parallel_for(0, 8, [](int) {});
+  });
+}
+
+TEST_F(OneTbb, NoCallbackRunsInsideTheIsolationOfTheThreadThatPushedIt) {
+  const tbb::global_control only_the_caller(tbb::global_control::max_allowed_parallelism, 1);
+  tbb::task_arena alone(1);
+  bool is_isolated = true;
+  onetbb::ArenaQueue queue(alone, onetbb::Waker::network_thread);
+  alone.execute([&] {
+    const std::thread::id caller = std::this_thread::get_id();
+    tbb::this_task_arena::isolate([&] {
+      submit(queue,
+             [&, caller] { EXPECT_FALSE(caller == std::this_thread::get_id() && is_isolated); });
+      tbb::parallel_for(0, 8, [](int) { std::this_thread::sleep_for(1ms); });
+    });
+    is_isolated = false;
+  });
 }
 
 TEST_F(OneTbb, DestructorRunsWhatIsQueuedAfterCallbacksWereSuspended) {
@@ -266,21 +402,19 @@ TEST_F(OneTbb, ACallbackRunsWhileEveryThreadHasTasksOfItsOwn) {
 }
 
 TEST_F(OneTbb, AQueueDestroyedByItsOwnCallbackStillRunsTheOthers) {
-  for (const auto waker : {onetbb::Waker::relay_thread, onetbb::Waker::network_thread}) {
-    auto queue = std::make_unique<onetbb::ArenaQueue>(*arena, waker);
-    std::latch pushed(1);
-    std::latch ran(2);
-    Batch batch(Job::from([&] {
-      pushed.wait();
-      queue.reset();
-      ran.count_down();
-    }));
-    batch.push(Job::from([&] { ran.count_down(); }));
-    queue->push(std::move(batch));
-    pushed.count_down();
-    ran.wait();
-    EXPECT_EQ(queue, nullptr);
-  }
+  auto queue = std::make_unique<onetbb::ArenaQueue>(*arena);
+  std::latch pushed(1);
+  std::latch ran(2);
+  Batch batch(Job::from([&] {
+    pushed.wait();
+    queue.reset();
+    ran.count_down();
+  }));
+  batch.push(Job::from([&] { ran.count_down(); }));
+  queue->push(std::move(batch));
+  pushed.count_down();
+  ran.wait();
+  EXPECT_EQ(queue, nullptr);
 }
 
 // Last, since it cannot be undone.
@@ -309,6 +443,6 @@ int main(int argc, char** argv) {
   const tbb::global_control on_any_machine(tbb::global_control::max_allowed_parallelism, threads);
   tbb::task_arena arena(threads);
   OneTbb::arena = &arena;
-  landfall::onetbb::ArenaQueue queue(arena);
+  landfall::onetbb::ArenaQueue queue(arena, landfall::onetbb::Waker::network_thread);
   return TwoRanks::run_all(argc, argv, queue);
 }

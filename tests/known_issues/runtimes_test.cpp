@@ -103,16 +103,8 @@ TEST(OpenMpPlaces, DoNotBindTheCallerOfJoin) {
                    patience);
 }
 
-TEST(OneTbb, KeepsACallbacksCancelFromAGroupThatAnEarlierOneUsed) {
-  expect_clean_run("was dropped", {.command = {"onetbb", "cancel"}}, patience);
-}
-
-TEST(OneTbb, LeavesItsWorkersSignalsAloneWhenTheNetworkThreadWakesThem) {
-  expect_clean_run("blocks signals", {.command = {"onetbb", "signals"}}, patience);
-}
-
 TEST(OneTbb, AllowsExitFromACallback) {
-  expect_clean_run(crash, {.command = {"onetbb", "exit"}}, patience);
+  expect_clean_run(crash, {.command = {"onetbb"}}, patience);
 }
 
 TEST(ThreadSanitizer, ReportsNothingInACorrectProgram) {
