@@ -1,4 +1,4 @@
-# The live process of a rank was evicted (fixed in part)
+# The live process of a rank was evicted
 
 **Found by.** A model-made test of restarts and replacements, on real processes.
 
@@ -6,18 +6,17 @@
 Across a partition, two replacements evicted each other, and dead joiners evicted their successor. An old
 process whose peers had all restarted was never told.
 
-**Cause.** Any roster without its own life made a joiner take over. The other cases come from joins that
-return without having reached every rank.
+**Cause.** Any roster without its own life made a joiner take over. A `join` took a generation, and returned, without
+having reached every rank. And only gossip told an old process.
 
-**Fix.** The sleeper's `join` now fails, since the holder answers. The other three stay open, with tests that
-are expected to fail. They go away if a replacement waits for every rank, as the open case of a partition
-needs too.
+**Fix.** The sleeper's `join` fails, since the holder answers. A replacement [takes a generation](../fencing.md) only once
+every rank has answered it, and asks the holder again if that took long. The old process that is never told stays open.
 
-**Test.** `Jobs.ASecondOneInTheSameFolderNeitherEvictsNorHidesARank` covers the refusal. It was seen to fail
-on the released code.
+**Test.** `Jobs.ASecondOneInTheSameFolderNeitherEvictsNorHidesARank` and `TwoSides.*`.
 
 **Wrong guesses.** Breaking the tie between two replacements of one generation by their lives. The winner may
 be the one that joined first, and a rank that had met the later one would then take messages from a process
 that it rightly rejects today. This was reasoned, not run.
 
-**Cost.** None beyond that of telling runs apart.
+**Cost.** That of [the wait](074-receives-from-an-old-life.md). A replacement that is killed in the moment between its first
+fence and its return has still evicted the holder.

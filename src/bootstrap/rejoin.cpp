@@ -1,12 +1,13 @@
 #include "bootstrap/rejoin.hpp"
 
 #include <algorithm>
-#include <map>
-#include <set>
 #include <utility>
 
 #include "bootstrap/failure.hpp"
+#include "bootstrap/roll_call.hpp"
 #include "bootstrap/secret.hpp"
+#include "bootstrap/text.hpp"
+#include "os/socket.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -15,154 +16,136 @@ using namespace std::chrono_literals;
 using wire::Purpose;
 using wire::Verdict;
 
-constexpr auto redial_after_failure = 250ms;
-/// One silent call must not use up the leases' time, or a rank within reach would miss the news.
-constexpr auto redial_after_silence = 1s;
-
-/// Fences at every rank, and again at each that turns out to have a newer process.
-///
-/// A rank that has not acknowledged may accept the old process's messages until its lease ends, so
-/// this waits for that, and keeps retrying. A refused connection does not prove that a rank is
-/// gone, since a firewall may have sent it. One rank at least must acknowledge, since it is from
-/// those that the others will hear.
-class Fencing {
+/// Makes the calls of a `RollCall`.
+class Takeover {
  public:
-  /// Ends with no call under way.
-  Fencing(Joiner& joiner, Roster& roster, std::function<void()> on_accepted)
+  Takeover(Joiner& joiner, Roster& roster, std::function<void()> on_accepted)
       : joiner_(joiner),
         roster_(roster),
+        holder_(roster[joiner.self.rank]),
         on_accepted_(std::move(on_accepted)),
-        fenced_generation_(roster.size()) {
-    while (!rival_) {
-      call_new_processes();
-      const auto now = Clock::now();
-      const bool awaits_acknowledgement = !unacknowledged_.empty() && job_may_be_running_;
-      if (unheard_.empty() && (!awaits_acknowledgement || now >= leases_end_)) break;
-      check_deadline(now);
-      for (const auto& [rank, due] : unacknowledged_) {
-        if (due <= now && !joiner_.rpc.has_queued_calls()) call(rank);
-      }
-      joiner_.rpc.wait(std::min(now + redial_after_failure / 2,
-                                unheard_.empty() ? leases_end_ : Clock::time_point::max()));
-    }
-    joiner_.rpc.abandon_calls();
-  }
+        roll_(
+            joiner.self, roster,
+            [&joiner](const Address& address) { return joiner.interfaces.owns(address); },
+            awake_time()) {}
 
-  /// Another process that claims this rank, and whose generation this one must exceed.
-  [[nodiscard]] const std::optional<wire::Member>& rival() const { return rival_; }
-  [[nodiscard]] bool job_may_be_running() const { return job_may_be_running_; }
+  bool run() {
+    joiner_.self.run = holder_.run;
+    ask_holder();
+    const std::uint64_t first_holder = holder_.life;
+    const Clock::time_point claimed_at = Clock::now();
+    if (!call_the_roll()) return false;
+    // The partition that held this process up may have hidden the holder too.
+    if (holder_.life != first_holder || Clock::now() - claimed_at > 1s) ask_holder();
+    for (;;) {
+      joiner_.self.generation = std::max(holder_.generation, joiner_.self.generation) + 1;
+      roll_.begin_fencing(joiner_.self.generation, awake_time());
+      const bool has_found_job = call_the_roll();
+      if (!roll_.has_rival()) {
+        if (has_found_job && is_holder_running_) tell_holder();
+        roster_[joiner_.self.rank] = joiner_.self;
+        return has_found_job;
+      }
+      if (Clock::now() >= joiner_.deadline()) {
+        give_up("other processes keep claiming rank {}: start only one", joiner_.self.rank);
+      }
+      // Random back-off, or two processes that claim one rank could keep displacing each other.
+      joiner_.rpc.wait_for(random_value<std::uint8_t>() * 1ms);
+      ask_holder();
+    }
+  }
 
  private:
-  void call_new_processes() {
-    joiner_.apply_replacements(roster_);
-    for (Rank rank = 0; rank < roster_.size(); ++rank) {
-      if (rank == joiner_.self.rank || fenced_generation_[rank] == roster_[rank].generation)
-        continue;
-      if (fenced_generation_[rank]) last_restart_at_ = Clock::now();
-      fenced_generation_[rank] = roster_[rank].generation;
-      unheard_.insert(rank);
-      call(rank);
-    }
+  /// Refusals on either side of this process's own pause have not lasted through it.
+  [[nodiscard]] Clock::time_point awake_time() const {
+    return Clock::now() - joiner_.rpc.time_paused();
   }
 
-  void call(Rank rank) {
-    unacknowledged_[rank] = Clock::now() + redial_after_silence;
-    joiner_.rpc.call({roster_[rank].endpoint}, joiner_.make_message(Purpose::fence, rank),
-                     call_timeout,
-                     [this, rank, generation = roster_[rank].generation](const Outcome& outcome) {
-                       // An earlier process's answer does not speak for the rank's present one.
-                       if (generation == roster_[rank].generation) take(rank, outcome);
+  /// The ranks of a second job with the same hosts, secret and id look just like replacements. So
+  /// only a process that is dead, stopped, closing or out of reach is replaced unasked.
+  ///
+  /// The call is a claim. Another rank's replacement may have nobody else to hear of this one from.
+  void ask_holder() {
+    is_holder_running_ = false;
+    if (holder_.life == joiner_.self.life) return;
+    Letter claim = joiner_.make_message(Purpose::fence, holder_.rank);
+    claim.greeting.sender.generation = 0;
+    joiner_.rpc.call({holder_.endpoint}, std::move(claim),
+                     joiner_.options.evict ? 1s : call_timeout, [this](const Outcome& outcome) {
+                       is_holder_running_ = outcome.is(Verdict::accepted);
+                       if (outcome.result >= Result::silent) roll_.note_holder_in_reach();
                      });
+    joiner_.rpc.finish_calls();
+    if (!is_holder_running_ || joiner_.options.evict) return;
+    give_up(
+        "rank {} is still running at {}. If this is another job, give it its own job folder, or "
+        "its own ports and LANDFALL_JOB_ID. To replace that process, end it or set "
+        "LANDFALL_EVICT=1",
+        holder_.rank, to_string(holder_.endpoint));
   }
 
-  void take(Rank rank, const Outcome& outcome) {
-    unheard_.erase(rank);
-    if (const auto waiting = unacknowledged_.find(rank); waiting != unacknowledged_.end())
-      waiting->second = std::min(waiting->second, Clock::now() + redial_after_failure);
-    job_may_be_running_ |= outcome.result == Result::silent || outcome.is(Verdict::accepted);
-    if (outcome.result != Result::answered || outcome.is(Verdict::wrong_peer)) return;
-    if (outcome.is(Verdict::accepted) && on_accepted_) std::exchange(on_accepted_, {})();
-    if (unacknowledged_.erase(rank) > 0) {
-      // A process that is still joining has vouched for nobody. Its rank's earlier ones may have.
-      const bool is_first = has_acknowledged_.insert(rank).second;
-      if (is_first || !outcome.is(Verdict::joining)) leases_end_ = Clock::now() + wire::lease;
-    }
-    const wire::Greeting& answer = outcome.message.greeting;
-    if (outcome.is(Verdict::accepted))
-      joiner_.revoked_channels = std::max(joiner_.revoked_channels, answer.session);
-    const Roster restarted = outcome.message.enclosed<wire::Member>();
-    joiner_.note_replacement(answer.sender);
-    for (const wire::Member& member : restarted) joiner_.note_replacement(member);
-    if (outcome.is(Verdict::replaced) &&
-        (!rival_ || rival_->generation < answer.known_generation)) {
-      const auto named = std::ranges::find(restarted, joiner_.self.rank, &wire::Member::rank);
-      rival_ = named != restarted.end() ? *named : joiner_.self;
-      rival_->generation = std::max(answer.known_generation, joiner_.self.generation);
-    }
+  /// It comes last, since the holder may be the only rank that can accept another's replacement.
+  void tell_holder() {
+    joiner_.rpc.call({holder_.endpoint}, joiner_.make_message(Purpose::fence, holder_.rank),
+                     call_timeout, [](const Outcome&) {});
+    joiner_.rpc.finish_calls();
   }
 
-  void check_deadline(Clock::time_point now) const {
-    if (last_restart_at_ >= joiner_.deadline()) {
-      give_up("other ranks kept restarting while this replacement for rank {} was joining",
-              joiner_.self.rank);
+  /// One round. It ends with no call under way, and returns whether the job is running.
+  bool call_the_roll() {
+    // Each round gets its calls answered, however late it begins.
+    const Clock::time_point earliest_end = awake_time() + 1s;
+    for (;;) {
+      for (const auto& [key, member] : joiner_.replacements) roll_.learn(member);
+      const std::vector<Rank> missing = roll_.missing();
+      if (missing.empty() || roll_.has_rival() || roll_.finds_no_job()) break;
+      if (Clock::now() >= joiner_.deadline() && awake_time() >= earliest_end) time_out(missing);
+      if (!joiner_.rpc.has_queued_calls()) {
+        for (const wire::Member& member : roll_.next_calls(awake_time())) call(member);
+      }
+      joiner_.rpc.wait(Clock::now() + 20ms);
     }
-    if (has_acknowledged_.empty() && unheard_.empty() && now >= joiner_.deadline()) {
-      give_up("no rank of the running job has acknowledged this replacement for rank {}",
-              joiner_.self.rank);
-    }
+    joiner_.rpc.abandon_calls();
+    return roll_.is_accepted() && !roll_.finds_no_job();
+  }
+
+  void call(const wire::Member& member) {
+    joiner_.rpc.call({member.endpoint}, joiner_.make_message(Purpose::fence, member.rank),
+                     call_timeout,
+                     [this, member](const Outcome& outcome) { take(member, outcome); });
+  }
+
+  void take(const wire::Member& called, const Outcome& outcome) {
+    const bool is_vacant = !outcome.refusals.empty() &&
+                           joiner_.interfaces.owns(called.endpoint.address) &&
+                           os::is_vacant(called.endpoint);
+    roll_.take(called, outcome, is_vacant, awake_time());
+    if (joiner_.self.generation > 0 && roll_.is_accepted() && on_accepted_)
+      std::exchange(on_accepted_, {})();
+    if (!outcome.is(Verdict::accepted)) return;
+    joiner_.revoked_channels = std::max(joiner_.revoked_channels, outcome.message.greeting.session);
+  }
+
+  [[noreturn]] void time_out(const std::vector<Rank>& missing) const {
+    give_up(
+        "this replacement for rank {} waited {:g} s for {}, which could still take messages from "
+        "the old process (rank {}: {}). Each rank must answer, or be replaced too",
+        joiner_.self.rank, std::chrono::duration<double>(joiner_.options.join_timeout).count(),
+        name_ranks(missing), missing.front(), roll_.explain(missing.front()));
   }
 
   Joiner& joiner_;
   Roster& roster_;
+  const wire::Member& holder_;
   std::function<void()> on_accepted_;
-  std::vector<std::optional<std::uint32_t>> fenced_generation_;
-  std::map<Rank, Clock::time_point> unacknowledged_;  // With when to call it again.
-  std::set<Rank> unheard_;                            // No call to its present process has ended.
-  std::set<Rank> has_acknowledged_;                   // By any of its processes.
-  Clock::time_point leases_end_ = Clock::time_point::max();
-  Clock::time_point last_restart_at_{};
-  std::optional<wire::Member> rival_;
-  bool job_may_be_running_ = false;
+  RollCall roll_;
+  bool is_holder_running_ = false;
 };
-
-/// The ranks of a second job with the same hosts, secret and id look just like replacements. So
-/// only a process that is dead, stopped, closing or out of reach is replaced unasked.
-void refuse_to_evict(Joiner& joiner, const wire::Member& holder) {
-  if (joiner.options.evict || holder.life == joiner.self.life) return;
-  bool is_running = false;
-  joiner.rpc.call({holder.endpoint}, joiner.make_message(Purpose::roster, holder.rank),
-                  call_timeout, [&](const Outcome& outcome) {
-                    is_running = outcome.is(Verdict::running) &&
-                                 outcome.message.greeting.sender.run == holder.run;
-                  });
-  joiner.rpc.finish_calls();
-  if (!is_running) return;
-  give_up(
-      "rank {} is still running at {}. If this is another job, give it its own job folder, or its "
-      "own ports and LANDFALL_JOB_ID. To replace that process, end it or set LANDFALL_EVICT=1",
-      holder.rank, to_string(holder.endpoint));
-}
 
 }  // namespace
 
 bool take_over(Joiner& joiner, Roster& roster, const std::function<void()>& on_accepted) {
-  for (wire::Member holder = roster[joiner.self.rank];;) {
-    refuse_to_evict(joiner, holder);
-    joiner.self.run = holder.run;
-    joiner.self.generation = holder.generation + 1;
-    const Fencing fencing(joiner, roster, on_accepted);
-    const std::optional<wire::Member>& rival = fencing.rival();
-    if (!rival) {
-      roster[joiner.self.rank] = joiner.self;
-      return fencing.job_may_be_running();
-    }
-    if (Clock::now() >= joiner.deadline()) {
-      give_up("other processes keep claiming rank {}: start only one", joiner.self.rank);
-    }
-    // Random back-off, or two processes that claim one rank could keep displacing each other.
-    joiner.rpc.wait_for(random_value<std::uint8_t>() * 1ms);
-    holder = *rival;
-  }
+  return Takeover(joiner, roster, on_accepted).run();
 }
 
 }  // namespace landfall::bootstrap

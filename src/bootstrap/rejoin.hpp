@@ -6,10 +6,10 @@
 
 namespace landfall::bootstrap {
 
-/// Puts this process in its rank's place, in `roster` and at every rank that can be reached.
-/// False if each of the job's ranks is closing or out of reach. Throws if the rank's process still
-/// answers, unless `Options::evict` is set. Calls `on_accepted` when a running rank first accepts
-/// it.
+/// Puts this process in its rank's place, in `roster` and at every other rank. False if each of the
+/// job's ranks is closing or out of reach. Throws if some stay silent, or if the rank's process
+/// still answers and `Options::evict` is not set. Calls `on_accepted` when another rank first
+/// accepts its fence.
 [[nodiscard]] bool take_over(Joiner& joiner, Roster& roster,
                              const std::function<void()>& on_accepted);
 

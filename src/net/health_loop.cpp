@@ -90,13 +90,7 @@ void HealthLoop::refill_reserve() {
 }
 
 /// With SO_REUSEADDR only a listener is in the way, and this is not in a replacement's.
-bool HealthLoop::is_vacant(const wire::Endpoint& endpoint) {
-  constexpr int on = 1;
-  const os::SocketAddress address(endpoint);
-  const os::Descriptor trial(socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  return trial && setsockopt(trial.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
-         bind(trial.get(), address.get(), address.length) == 0;
-}
+bool HealthLoop::is_vacant(const wire::Endpoint& endpoint) { return os::is_vacant(endpoint); }
 
 protocol::Duration HealthLoop::cpu_time() {
   return std::chrono::duration<std::clock_t, std::ratio<1, CLOCKS_PER_SEC>>(std::clock());

@@ -93,6 +93,14 @@ bool has_small_packets(const Descriptor& socket) {
   return bytes <= small_segment_bytes;
 }
 
+bool is_vacant(const wire::Endpoint& endpoint) {
+  constexpr int on = 1;
+  const SocketAddress address(endpoint);
+  const Descriptor trial(socket(address.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  return trial && setsockopt(trial.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on) == 0 &&
+         bind(trial.get(), address.get(), address.length) == 0;
+}
+
 bool is_connected(const Descriptor& socket) {
   sockaddr_storage address{};
   socklen_t length = sizeof address;

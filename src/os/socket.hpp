@@ -39,6 +39,8 @@ enum class Packets : std::uint8_t { usual, small };
 /// Starts a non-blocking TCP connection. On failure the result is empty and errno says why.
 Descriptor start_connecting(const wire::Endpoint& endpoint, Packets packets = Packets::usual,
                             std::string_view congestion_control = {});
+/// Whether nothing listens at an endpoint of this host. It does not keep anybody from the port.
+bool is_vacant(const wire::Endpoint& endpoint);
 bool is_connected(const Descriptor& socket);
 /// Also true of the end that accepted a connection which was started so.
 bool has_small_packets(const Descriptor& socket);

@@ -16,8 +16,8 @@ namespace landfall::wire {
 
 inline constexpr std::uint32_t version = 5;
 
-/// How long a proof that a process runs lets its messages be delivered. A replacement waits this
-/// long for the ranks that it cannot reach, so it is the same on all, whatever their options.
+/// How long a proof that a process runs lets its messages be delivered. A replacement counts on
+/// it for ranks that refuse its calls, so it is the same on all, whatever their options.
 inline constexpr std::chrono::seconds lease{4};
 
 using Nonce = std::array<std::uint8_t, 16>;
@@ -50,7 +50,7 @@ enum class Purpose : std::uint8_t {
   control,  ///< Carries a session's frames.
   bulk,     ///< Carries grants from the dialler, and chunks back.
   join,     ///< A running node answers `running`, and a report of every Member.
-  fence,    ///< Announces a replacement. `accepted` brings a report of each restarted Member.
+  fence,    ///< Announces a replacement, or at generation 0 a claim. It brings `Standing`s.
   health,   ///< Carries heartbeats and news, whatever the state of the session.
   // These come from observers, who need the key but not the job's id.
   status,  ///< `accepted` brings a report in JSON.
@@ -105,6 +105,13 @@ struct Greeting {
   std::array<std::uint8_t, 32> signature{};
 };
 
+/// In the answer to a fence: a process that has restarted, left or fallen silent, or a claimant.
+struct Standing {
+  Member member{};
+  std::uint32_t has_left = 0;
+  std::uint32_t is_unheard = 0;  ///< The acceptor has no recent proof of it, even by relay.
+};
+
 /// Of the first frame that follows a greeting with this nonce.
 inline Position first_position(const Nonce& nonce) { return load<Position>(bytes_of(nonce)); }
 
@@ -112,6 +119,7 @@ void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce);
 bool is_signed(const Greeting& greeting, const Secret& secret, const Nonce& my_nonce);
 
 static_assert(Packed<Challenge> && sizeof(Challenge) == 32);
+static_assert(Packed<Standing> && sizeof(Standing) == 48);
 static_assert(Packed<Greeting> && sizeof(Greeting) == 128);
 
 }  // namespace landfall::wire

@@ -185,6 +185,8 @@ TEST(Finding, ASurvivorThatTheParentCannotReach) {
   job.cut_both_ways({0}, {2});
   job.restart(0);
   job.restart(1);
+  job.await("joined", 4);
+  job.processes().heal();
 }
 
 TEST(Rejoin, AReadmissionWaitsForAReplacementThatIsStillJoining) {
@@ -194,7 +196,11 @@ TEST(Rejoin, AReadmissionWaitsForAReplacementThatIsStillJoining) {
     Node node = Node::join(by_host_list(options, three_hosts), queue);
     if (node.generation() > 0) return job.await("readmitted");
     job.meet("joined", 3);
-    if (node.rank() != 2) job.linger("ready");
+    if (node.rank() == 0) {
+      node.close();
+      return job.mark("ready");
+    }
+    if (node.rank() == 1) job.linger("ready");
     const auto pending = receive(node, 1, 1, 8);
     job.mark("ready");
     EXPECT_THAT(pending.wait(), FailedWith(ErrorCode::peer_lost));
@@ -207,7 +213,7 @@ TEST(Rejoin, AReadmissionWaitsForAReplacementThatIsStillJoining) {
   });
   job.await("ready", 3);
   // With its parent gone too, the replacement listens for a second before it finds the job.
-  job.kill({0, 1});
+  job.kill(1);
   job.await("readmitting");
   job.restart(1);
 }

@@ -43,21 +43,31 @@ TEST(Rejoin, RanksThatRestartAtOnceLearnOfEachOther) {
   for (Rank rank = 0; rank < 5; ++rank) job.restart(rank);
 }
 
-TEST(Rejoin, StoppedRanksDelayItOnlyBriefly) {
+TEST(Rejoin, NamesTheStoppedRanksThatItWaitedForAndJoinsOnceTheyWake) {
   Scenario job({.ranks = 8});
-  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
-    const auto start = Clock::now();
+  job.start_unjoined([&](Options options, ReadyQueue& queue) {
+    if (job.count("fault") > 0) {
+      Options hasty = options;
+      hasty.join_timeout = 4s;
+      EXPECT_THAT([&] { Node::join(hasty, queue); }, FailsSaying("ranks 1-6", "does not answer"));
+      job.mark("failed");
+    }
     const Node node = Node::join(options, queue);
-    if (node.generation() == 0) job.linger("joined");
+    if (job.count("fault") == 0) job.linger("joined");
+    EXPECT_EQ(node.generation(), 1);
+    EXPECT_LT(job.since_fault(), 8s);
     job.mark("joined");
-    EXPECT_LT(Clock::now() - start, 8s);
   });
   job.await("joined", 8);
   for (Rank rank = 1; rank < 7; ++rank) job.stop(rank);
   job.kill(0);
   job.restart(0);
+  job.await("failed");
+  job.inject([&] {
+    for (Rank rank = 1; rank < 7; ++rank) job.resume(rank);
+  });
   job.await("joined", 9);
-  job.kill(7);
+  job.kill({1, 2, 3, 4, 5, 6, 7});
 }
 
 TEST(Rejoin, ARankThatDiesWhileJoiningMayStartAgain) {

@@ -5,6 +5,7 @@
 
 #include "bootstrap/directory.hpp"
 #include "bootstrap/rpc_loop.hpp"
+#include "bootstrap/succession.hpp"
 #include "landfall/status.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/hosts_job.hpp"
@@ -273,6 +274,25 @@ TEST(Runs, ARankThatRestartedBeforeTheOthersCameWaitsForThem) {
   EXPECT_EQ(joinings.front().wait_for(2s), std::future_status::timeout);
   joinings.push_back(start_joining(files.by_hosts(1, 2)));
   expect_one_job(joinings);
+}
+
+TEST(Rejoin, IsNotUndoneByAProcessThatDiedInTheMiddleOfItsFence) {
+  if (!isolate()) return;
+  HostsJob job(3);
+  job.nodes[2].reset();
+  Options options = job.files.by_hosts(2, 3);
+  options.job_id = "12.0";
+  wire::Greeting fence{.target_rank = 1, .job_size = 3, .purpose = Purpose::join};
+  const wire::Endpoint rank_1{loopback_address, 24'601};
+  fence.sender = ask(rank_1, secret_of(options), fence).message.enclosed<wire::Member>().at(2);
+  fence.sender.life = bootstrap::make_life();
+  ++fence.sender.generation;
+  fence.purpose = Purpose::fence;
+  ASSERT_TRUE(ask(rank_1, secret_of(options), fence).is(Verdict::accepted));
+
+  const Node replacement = job.start(job.files.by_hosts(2, 3)).get();
+  EXPECT_EQ(replacement.generation(), 2);
+  for (const Rank rank : {0, 1}) EXPECT_TRUE(learns(*job.nodes[rank], {0, 0, 2}));
 }
 
 TEST(Rejoin, AReplacedProcessGivesNoRosterAndAcknowledgesNoFence) {

@@ -214,7 +214,7 @@ TEST_F(Checker, DeadProcessIsHeardByARankThatIsCutOff) {
   breaks("old_incarnation");
 }
 
-TEST_F(Checker, OldProcessMayBeHeardOnlyByARankThatReachesItAndNobodyWhoKnowsBetter) {
+TEST_F(Checker, OldProcessIsHeardByARankThatReachesItAndNobodyWhoKnowsBetter) {
   fault(Kind::stop, 1, 10, 12);
   start(1, 11);
   note(2, Happening::ready, 1, 11.05, 1);
@@ -224,23 +224,6 @@ TEST_F(Checker, OldProcessMayBeHeardOnlyByARankThatReachesItAndNobodyWhoKnowsBet
   transfer(1, 0, 12, 12.5);
   breaks("old_incarnation");
   fault(Kind::cut, 0, 9, 13, only(2));
-  passes();
-  fault(Kind::cut, 0, 9, 13, only(1));
-  breaks("old_incarnation");
-}
-
-TEST_F(Checker, OldProcessMayBeHeardOnlyForALeaseAfterItWasLastInReach) {
-  fault(Kind::cut, 0, 9, 18, only(2));
-  fault(Kind::stop, 1, 10, 10.5);
-  const std::size_t replacement = start(1, 11);
-  close(replacement, 11.2);
-  fault(Kind::cut, 0, 12, 18, only(1));
-  note(1, Happening::replaced, 1, 13);
-  close(1, 19);
-  const auto [send, receive] = transfer(1, 0, 11.5, 15.9);
-  passes();
-  send.ready_us = at(16.2);
-  receive.ready_us = at(16.1);
   breaks("old_incarnation");
 }
 

@@ -132,45 +132,6 @@ TEST(Restart, OfTwoRanksAgainAndAgainIsHeardByEveryRank) {
   }
 }
 
-/// Rank 2's second process reaches only rank 0, and its third only rank 1. Both take generation 1.
-TEST(Restart, IsNotUndoneByADeadProcessOfTheSameGeneration) {
-  Scenario job({.ranks = 3, .own_networks = true});
-  job.start([&](Node& node) {
-    const Inbox<PeerEvent> events;
-    node.on_peer_event(events);
-    if (node.rank() == 2) {
-      if (node.generation() == 0) job.linger("ready");
-      job.mark("third has joined");
-      job.await("healed");
-      EXPECT_THAT(send(node, 0, tag, {}).wait(), Succeeded());
-      return job.mark("end");
-    }
-    job.mark("ready");
-    if (node.rank() == 0) {
-      await_event(events, Kind::ready, 2);
-      job.mark("second has fenced");
-      job.await("healed");
-      await_event(events, Kind::ready, 2);
-      readmit(node, 2);
-      EXPECT_THAT(receive(node, 2, tag, 0).wait(), Succeeded());
-    }
-    job.await("end");
-  });
-  job.await("ready", 3);
-  job.kill(2);
-  job.cut_both_ways({1}, {0, 2});
-  job.restart(2);
-  job.await("second has fenced");
-  job.kill(2);
-  job.cut_both_ways({0}, {1, 2});
-  job.processes().heal({1}, {2});
-  job.processes().heal({2}, {1});
-  job.restart(2);
-  job.await("third has joined");
-  job.processes().heal();
-  job.mark("healed");
-}
-
 TEST(Readmission, AfterACutTakesBothApplicationsAndStartsAfresh) {
   Scenario job({.ranks = 2, .own_networks = true});
   job.start([&](Node& node) {
@@ -200,7 +161,7 @@ TEST(Readmission, AfterACutTakesBothApplicationsAndStartsAfresh) {
   job.mark("healed");
 }
 
-TEST(Restart, BesideDeadAndStoppedRanksJoinsAndFailsWhatNamesThem) {
+TEST(Restart, BesideADeadRankJoinsAndFailsWhatNamesItOrAStoppedOne) {
   constexpr Rank ranks = 14;
   Scenario job({.ranks = ranks});
   job.start([&](Node& node) {
@@ -208,15 +169,18 @@ TEST(Restart, BesideDeadAndStoppedRanksJoinsAndFailsWhatNamesThem) {
       job.mark("ready");
       return job.await("end");
     }
-    job.inject([] {});  // For a replacement, the clock starts when it has joined.
+    job.mark("replaced");
+    job.await("stopped");
     const std::array doomed{receive(node, 6, tag, 0), receive(node, 7, tag, 0)};
     for (const auto& each : doomed) EXPECT_TRUE(job.fails_in_time(each));
     job.mark("end");
   });
   job.await("ready", ranks);
   job.kill({1, 6});
-  job.stop(7);
   job.restart(1);
+  job.await("replaced");
+  job.stop(7);
+  job.mark("stopped");
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ enum class Absence : std::uint8_t { paused, cut_off };
 enum class OldBytes : std::uint8_t { in_a_socket, early_arrival };
 enum class OldProcess : std::uint8_t { killed, woken };
 
-/// Rank 1 is absent for some seconds, and in any case until rank 0 has been replaced.
+/// Rank 1 is absent for some seconds, during which a replacement for rank 0 starts.
 class AbsentRank : public testing::TestWithParam<std::tuple<Absence, int, OldBytes, OldProcess>> {
  protected:
   // Processes. The last one is a spare host, on which rank 0 starts again.
@@ -25,6 +25,10 @@ class AbsentRank : public testing::TestWithParam<std::tuple<Absence, int, OldByt
   static constexpr Rank spare = 3;
   static constexpr Tag subscribed_tag = tag + 1;
   static constexpr std::size_t size = 100;
+  static constexpr std::size_t late_size = 101;
+
+  /// Then the absentee may take the old bytes when it returns, while `join` still waits for it.
+  [[nodiscard]] bool is_posted_early() const { return bytes_ == OldBytes::in_a_socket; }
 
   void play_old_sender(const Node& node) {
     const Inbox<PeerEvent> events;
@@ -43,8 +47,8 @@ class AbsentRank : public testing::TestWithParam<std::tuple<Absence, int, OldByt
     EXPECT_TRUE(sends.front().stays_pending());  // Time for the bytes to reach the kernel.
     job_.mark("sent");
     job_.await("replacement joined");
-    sends.push_back(send(node, absentee, subscribed_tag, pattern(size)));
-    for (const auto& sent : sends) EXPECT_FALSE(sent.wait().ok());
+    EXPECT_FALSE(send(node, absentee, subscribed_tag, pattern(late_size)).wait().ok());
+    for (const auto& sent : sends) EXPECT_TRUE(!sent.wait().ok() || is_posted_early());
     await_event(events, PeerEvent::Kind::replaced, 0);
   }
 
@@ -53,7 +57,8 @@ class AbsentRank : public testing::TestWithParam<std::tuple<Absence, int, OldByt
     node.on_peer_event(events);
     const Inbox<std::size_t> messages;
     const auto post = [&] {
-      node.subscribe(subscribed_tag, {}, [messages](Message) { messages(size); });
+      node.subscribe(subscribed_tag, {},
+                     [messages](Message message) { messages(message.bytes().size()); });
       return receive(node, 0, tag, size);
     };
     catch_up(node, old_sender);
@@ -69,9 +74,16 @@ class AbsentRank : public testing::TestWithParam<std::tuple<Absence, int, OldByt
     job_.await("replacement joined");
     const Clock::time_point running_since = Clock::now();
     if (!received) received = post();
-    EXPECT_THAT(received->wait(), FailedWith(ErrorCode::peer_lost));
+    if (!is_posted_early() || !received->wait().ok()) {
+      EXPECT_THAT(received->wait(), FailedWith(ErrorCode::peer_lost));
+    } else {
+      EXPECT_LT(job_.since_fault(received->wait().ready_at), 0s);
+    }
     EXPECT_LE(received->wait().ready_at - running_since, 10s);
     while (await_event(events, PeerEvent::Kind::ready, 0).generation == 0) {
+    }
+    if (is_posted_early() && !messages.stays_empty(1s)) {
+      EXPECT_EQ(messages.next(), size);
     }
     EXPECT_TRUE(messages.stays_empty(1s)) << "the subscription took the old process's message";
   }
@@ -85,7 +97,10 @@ class AbsentRank : public testing::TestWithParam<std::tuple<Absence, int, OldByt
     if (process == old_sender) play_old_sender(node);
     if (process == absentee) play_absentee(node);
     if (process == bystander) job_.mark("ready");
-    if (process == spare) job_.mark("replacement joined");
+    if (process == spare) {
+      job_.inject([] {});  // The clock starts here.
+      job_.mark("replacement joined");
+    }
     job_.meet("checked", old_ == OldProcess::killed ? 3 : 4);
   }
 
@@ -119,18 +134,19 @@ TEST_P(AbsentRank, TakesNothingFromTheOldProcessOnceItsReplacementHasJoined) {
   job_.await("sent");
   old_ == OldProcess::killed ? job_.kill(old_sender) : job_.stop(old_sender);
   job_.mark("vacant");
-  job_.await("replacement joined");
   std::this_thread::sleep_until(end);
+  EXPECT_EQ(job_.count("replacement joined"), 0U);
   if (absence_ == Absence::cut_off) {
     // The old host's kernel gets time to retransmit, before anybody can bring the news.
     job_.processes().heal({old_sender}, {absentee});
     job_.processes().heal({absentee}, {old_sender});
     std::this_thread::sleep_for(3s);
-    // The old process wakes only now. A rank that reaches it, and nobody else, cannot know better.
+    EXPECT_EQ(job_.count("replacement joined"), 0U);
     job_.processes().heal();
   }
-  if (old_ == OldProcess::woken) job_.resume(old_sender);
   job_.resume(absentee);
+  job_.await("replacement joined");
+  if (old_ == OldProcess::woken) job_.resume(old_sender);
 }
 
 /// Replaces rank 1, whose new process sends to rank 0 at once. The survivor marks "ready", and

@@ -1,5 +1,8 @@
 /* Once a replacement's join has returned, no rank completes a receive from the old incarnation.
  *
+ * This is the case of a join that goes on without a rank once a lease has passed. It does so only
+ * for a rank whose calls are refused: fence.pml has the rest of its rule.
+ *
  * The reader holds a message from the old process. The witness acknowledges the replacement. A
  * relay passes on proofs and news whenever it likes, so it may be paused along with the reader.
  * A tick is 1 s. Between two ticks, any heartbeats may be sent and read in any order. The only

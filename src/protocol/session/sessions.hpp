@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include <string>
+#include <vector>
 
 #include "protocol/peer.hpp"
 #include "protocol/session/connector.hpp"
@@ -62,7 +64,8 @@ class Sessions final : public Connector::Client {
 
   wire::Verdict judge(const wire::Greeting& greeting, wire::Greeting& answer);
   wire::Verdict judge_session(Peer& peer, const wire::Greeting& greeting, wire::Greeting& answer);
-  std::string members(bool only_restarted);
+  std::string members();
+  std::vector<wire::Standing> standings();
   /// True if the connection may be used.
   bool take_answer(Peer& peer, const Greeted& greeted);
   void take_control_answer(Peer& peer, wire::Verdict verdict);
@@ -80,6 +83,8 @@ class Sessions final : public Connector::Client {
   Engine& engine_;
   std::shared_ptr<const PeerEventHandler> handler_;
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
+  /// Of each rank, the last process that has said that it is waiting to fence.
+  std::map<Rank, wire::Member> claimants_;
   CauseRef end_cause_;
   Time closing_since_ = never;
   bool is_replaced_ = false;

@@ -38,27 +38,38 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
     return {answer, engine_.host().status_report(engine_.snapshot())};
   }
   answer.verdict = judge(greeting, answer);
-  if (answer.verdict == Verdict::running) return {answer, members(false)};
+  if (answer.verdict == Verdict::running) return {answer, members()};
   if (answer.verdict == Verdict::lost) {
     // This may overtake the loss notice, and only this end may know the cause.
     const CauseRef& cause = engine_.peer(greeting.sender.rank).cause;
     const bool says_why = cause && cause->text.starts_with(lost_prefix);
     return {answer, says_why ? cause->text.substr(lost_prefix.size(), wire::max_reason_bytes) : ""};
   }
-  const bool is_fenced =
-      greeting.purpose == Purpose::fence &&
-      (answer.verdict == Verdict::accepted || answer.verdict == Verdict::replaced);
-  if (is_fenced) answer.session = engine_.revocations().count();
-  return {answer, is_fenced ? members(true) : ""};
+  if (greeting.purpose != Purpose::fence) return {answer};
+  // The caller's `join` may return on this answer, so no completion may be left to follow it.
+  engine_.ledger().deliver(engine_.host());
+  if (answer.verdict == Verdict::wrong_peer) return {answer};
+  answer.session = engine_.revocations().count();
+  wire::Letter letter{answer};
+  letter.enclose(standings());
+  return letter;
 }
 
-std::string Sessions::members(bool only_restarted) {
+std::string Sessions::members() {
   std::string bytes;
-  for (const Peer& peer : engine_.peers()) {
-    if (only_restarted && peer.member.generation == 0) continue;
+  for (const Peer& peer : engine_.peers())
     bytes.append(reinterpret_cast<const char*>(&peer.member), sizeof peer.member);
-  }
   return bytes;
+}
+
+std::vector<wire::Standing> Sessions::standings() {
+  std::vector<wire::Standing> standings;
+  for (const Peer& peer : engine_.peers()) {
+    if (peer.member.generation > 0 || peer.has_left || peer.is_suspected())
+      standings.push_back({peer.member, peer.has_left ? 1U : 0U, peer.is_suspected() ? 1U : 0U});
+  }
+  for (const auto& [rank, claimant] : claimants_) standings.push_back({claimant});
+  return standings;
 }
 
 Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) {
@@ -72,6 +83,10 @@ Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) 
   if (greeting.job_size != engine_.size() || greeting.sender.rank >= engine_.size() ||
       greeting.target_rank != self.rank || greeting.purpose > Purpose::fence) {
     return Verdict::wrong_peer;
+  }
+  if (greeting.purpose == Purpose::fence && greeting.sender.generation == 0) {
+    claimants_[greeting.sender.rank] = greeting.sender;
+    return is_closing() ? Verdict::left : Verdict::accepted;
   }
   Peer& peer = engine_.peer(greeting.sender.rank);
   const bool is_current =
@@ -270,6 +285,7 @@ bool Sessions::learn(const wire::Member& member, Acquaintance acquaintance) {
 void Sessions::replace(Peer& peer, const wire::Member& member) {
   const bool was_readmitting = peer.state == PeerState::readmitting;
   peer.has_left = false;
+  claimants_.erase(peer.rank());
   // The old process must hear that it is replaced. A loss notice could overtake that news.
   if (peer.is_live()) lose(peer, "it was restarted", /*send_notice=*/false);
   disconnect(peer);

@@ -210,6 +210,8 @@ void Sessions::begin_closing() {
   }
   engine_.revocations().handle_closing();
   engine_.messaging().fail_local_operations(end_cause_);
+  // A replacement does not wait for a rank that has left, so no success may follow that news.
+  engine_.ledger().deliver(engine_.host());
   engine_.tell_health(std::mem_fn(&Health::begin_closing));
 }
 

@@ -16,9 +16,7 @@ void check_delivery(const History& history, Verdict& verdict);
 void check_order(const History& history, Verdict& verdict);
 /// Sticky failure, fresh sessions and true events.
 void check_sessions(const History& history, Verdict& verdict);
-/// Nobody takes a message from a process whose replacement has joined. The one exception is a rank
-/// that reaches the old process, still running, and for a lease has reached nobody who knows
-/// better.
+/// No rank takes a message from a process whose replacement has joined.
 void check_incarnations(const History& history, Verdict& verdict);
 /// No process has heard of one that never joined. The other checks rely on this.
 void check_members(const History& history, Verdict& verdict);

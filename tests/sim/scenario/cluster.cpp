@@ -197,25 +197,35 @@ void Cluster::limit_syns(Rank rank, unsigned per_second, Duration duration) {
 }
 
 void Cluster::restart(Rank rank) {
-  wire::Member& member = roster_[rank];
+  if (!joining_.insert(rank).second) return;
   const Life& old = latest(rank).life();
-  if (old.generation != member.generation) return;  // The last replacement is still joining.
-  member.life = world_.random.next();
-  ++member.generation;
+  const std::uint32_t generation = roster_[rank].generation + 1;
+  wire::Member claimant{
+      .life = world_.random.next(), .rank = rank, .endpoint = roster_[rank].endpoint};
   if (!(old.crashed || old.closed) || world_.random.one_in(2)) {
-    member.endpoint = endpoint_of(rank, member.generation);
+    claimant.endpoint = endpoint_of(rank, generation);
   }
-  Life& life = add_life(rank);
-  world_.trace("{} starts at port {}", life.name(), member.endpoint.port);
-  Station& station = stage_.network.add_station(rank, life.name());
-  stage_.network.listen(station, member.endpoint);
+  Station& station = stage_.network.add_station(rank, fmt::format("{}.{}", rank, generation));
+  world_.trace("{} starts at port {}", station.name, claimant.endpoint.port);
+  stage_.network.listen(station, claimant.endpoint);
 
   ++disturbances_;
-  joiners_.emplace_back(stage_, life, station, roster_, config_.secret, [this, &life, &station] {
-    world_.trace("{} has joined", life.name());
+  const auto life = std::make_shared<Life*>();
+  const auto take_generation = [=, this]() -> const Life& {
+    roster_[rank] = claimant;
+    roster_[rank].generation = generation;
+    return *(*life = &add_life(rank));
+  };
+  const auto on_end = [=, this, &station](bool has_joined) {
+    world_.trace("{} {}", station.name, has_joined ? "has joined" : "gives up joining");
     --disturbances_;
-    start(life, station);
-  });
+    joining_.erase(rank);
+    if (has_joined) return start(**life, station);
+    if (*life != nullptr) (*life)->crashed = stage_.moment();
+    stage_.network.end(station, Station::State::gone);
+  };
+  joiners_.emplace_back(stage_, station, claimant, roster_, config_.secret,
+                        Joiner::Hooks{take_generation, on_end});
 }
 
 void Cluster::intrude(Rank claimed, Rank target) {

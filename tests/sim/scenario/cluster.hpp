@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "tests/sim/scenario/application.hpp"
 #include "tests/sim/scenario/joiner.hpp"
 
@@ -66,6 +68,7 @@ class Cluster {
   std::deque<Application> applications_;
   std::vector<Application*> latest_;
   std::deque<Joiner> joiners_;
+  std::set<Rank> joining_;
   std::deque<Caller> callers_;
   std::map<const Application*, unsigned> stops_;  ///< A starved process may be paused as well.
   unsigned disturbances_ = 0;

@@ -82,8 +82,8 @@ TEST(Incarnations, AnOldProcessThatWakesWithItsReaderConvincesItOfNothing) {
   }
 }
 
-/// The old process runs on and answers, and only the replacement's waiting call has the news.
-TEST(Incarnations, ARankThatWakesGivesTheReplacementsCallTimeToFinish) {
+/// The old process runs on and answers, so its message may come before the fence, but not after.
+TEST(Incarnations, ARankThatWakesTakesNothingOnceTheReplacementHasJoined) {
   for (const bool wakes_briefly : {false, true}) {
     for (std::uint64_t seed = 1; seed <= 10 * draws; ++seed) {
       const Physics uneven{.latency = 1ms, .jitter = wakes_briefly ? 300ms : 60ms};
@@ -96,8 +96,10 @@ TEST(Incarnations, ARankThatWakesGivesTheReplacementsCallTimeToFinish) {
       script.pause(1, 4500ms);
       script.send(0, 1);
       script.replace(0);
+      const Moment joined = script.process(0).life().joined;
       script.run_for(error_deadline);
-      EXPECT_THAT(receive, LostItsPeer()) << "seed " << seed;
+      EXPECT_TRUE(receive.succeeded() ? receive.done < joined : bool(receive.done))
+          << "seed " << seed;
     }
   }
 }
@@ -112,8 +114,29 @@ TEST(Incarnations, JoinWaitsOnlyForRanksThatDoNotAcknowledge) {
   script.kill(0);
   EXPECT_LT(time_to_replace(0), 0.1);
   script.kill(1);
+  script.pause(2, 20s);
+  EXPECT_NEAR(time_to_replace(1), 20, 0.5);
+  // Its host's refusals must outlast a hiccup.
+  script.kill(1);
   script.kill(2);
-  EXPECT_NEAR(time_to_replace(1), seconds(lease), 0.1);
+  EXPECT_NEAR(time_to_replace(1), 5.8, 0.2);
+}
+
+TEST(Incarnations, RanksWhoseHostsDiedTogetherDoNotWaitForEachOther) {
+  Script script({.size = 12});
+  const auto have_joined = [&] {
+    return std::ranges::all_of(std::array<Rank, 4>{2, 3, 4, 5}, [&](Rank rank) {
+      return script.process(rank).life().generation == 1;
+    });
+  };
+  // A stopped process keeps its port, so each replacement is where no other can guess.
+  for (const Rank rank : {2, 3, 4, 5}) script.pause(rank, 50s);
+  for (const Rank rank : {2, 3, 4, 5}) {
+    EXPECT_FALSE(script.process(2).life().generation == 1);
+    script.restart(rank);
+    script.run_for(2s);
+  }
+  EXPECT_TRUE(have_joined());
 }
 
 /// A dial to the stopped process is never answered, and must not stand in for one to the next.

@@ -88,14 +88,15 @@ TEST(Readmission, OneThatSucceedsAtTheLastMomentLasts) {
 
 TEST(Readmission, OneThatWaitsOnADeadProcessGoesOnToItsReplacement) {
   sweep(3s, 8s, 250ms, [](Duration delay) {
-    Script script({.size = 3});
+    Script script({.size = 3, .physics = {.latency = 500us}});
     script.power_off(1);
     script.run_until_done(script.await(0, 1));
-    // With this rank away, the replacement is still joining when the dead process's time is up.
-    script.pause(2, 20s);
     const Record& readmit = script.readmit(0, 1);
     script.run_for(delay);
     script.restart(1);
+    // With this rank away, the replacement is still fencing when the dead process's time is up.
+    script.run_until([&] { return script.history().lives.size() > 3; });
+    script.pause(2, 9s);
     script.run_for(10ms);
     const bool was_waiting = !readmit.done;
     script.run_for(10s);

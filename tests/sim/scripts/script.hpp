@@ -95,6 +95,7 @@ class Script {
   void use_up_descriptors(Rank rank) {
     process(rank).process().station().socket_limit = station(rank).open_sockets;
   }
+  const History& history() { return cluster_.stage().history; }
   Network& network() { return cluster_.stage().network; }
 
   // What can be seen.

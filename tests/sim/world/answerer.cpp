@@ -1,6 +1,7 @@
 #include "tests/sim/world/answerer.hpp"
 
 #include "protocol/base/connection.hpp"
+#include "wire/checksum.hpp"
 
 namespace landfall::sim {
 namespace {
@@ -60,6 +61,7 @@ bool Answerer::answer(Call& call) const {
   wire::Greeting answer = answer_;
   answer.purpose = greeting.purpose;
   answer.target_rank = greeting.sender.rank;
+  answer.report_checksum = wire::checksum({});
   wire::sign(answer, secret_, greeting.nonce);
   append(call.output, wire::bytes_of(answer));
   call.is_answered = true;

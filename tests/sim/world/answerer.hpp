@@ -15,6 +15,7 @@ class Answerer {
 
   /// Hangs up on all, and leaves the listener to the process.
   void stop();
+  void speak_for(const wire::Member& self) { answer_.sender = self; }
 
  private:
   struct Call {

@@ -1,6 +1,7 @@
 #include "tests/sim/world/caller.hpp"
 
 #include "protocol/base/connection.hpp"
+#include "wire/checksum.hpp"
 
 namespace landfall::sim {
 
@@ -32,7 +33,8 @@ void Caller::take_turn() {
   std::array<std::byte, 1024> space;
   const iovec into{space.data(), space.size()};
   const protocol::Moved read = socket_->read({&into, 1});
-  if (read.error != 0) return hang_up();
+  error_ = read.error;
+  if (error_ != 0) return hang_up();
   if (!answered_) take(std::span(space).first(read.bytes));
   if (!socket_) return;
 
@@ -51,10 +53,16 @@ void Caller::take(std::span<const std::byte> bytes) {
     send(wire::bytes_of(greeting_));
   }
   if (input_.size() < sizeof(wire::Challenge) + sizeof(wire::Greeting)) return;
+  const auto rest = std::span(input_).subspan(sizeof(wire::Challenge));
+  const auto answer = wire::load<wire::Greeting>(rest);
+  const auto report = rest.subspan(sizeof answer);
+  const bool is_signed = wire::is_signed(answer, secret_, greeting_.nonce);
+  if (is_signed && report.size() < answer.report_bytes) return;
   answered_ = true;
-  const auto answer =
-      wire::load<wire::Greeting>(std::span(input_).subspan(sizeof(wire::Challenge)));
-  if (wire::is_signed(answer, secret_, greeting_.nonce)) on_answer_(answer);
+  if (!is_signed || wire::checksum(report.first(answer.report_bytes)) != answer.report_checksum)
+    return;
+  answer_ = {answer, {reinterpret_cast<const char*>(report.data()), answer.report_bytes}};
+  on_answer_(answer);
 }
 
 }  // namespace landfall::sim

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "tests/sim/world/network.hpp"
 #include "wire/handshake.hpp"
 
@@ -12,6 +14,9 @@ class Caller {
          const wire::Secret& secret, Function<void(const wire::Greeting&)> on_answer);
 
   [[nodiscard]] bool is_waiting() const { return socket_ && !answered_; }
+  /// Set once it has come whole and unharmed.
+  [[nodiscard]] const std::optional<wire::Letter>& answer() const { return answer_; }
+  [[nodiscard]] int error() const { return error_; }
   /// Seals it, and queues it to follow the greeting. What comes back after the answer is ignored.
   void send_frame(std::span<const std::byte> frame);
   void hang_up() { socket_.reset(); }
@@ -30,6 +35,8 @@ class Caller {
   Function<void(const wire::Greeting&)> on_answer_;
   std::vector<std::byte> input_;
   std::vector<std::byte> output_;
+  std::optional<wire::Letter> answer_;
+  int error_ = 0;
   bool greeted_ = false;
   bool answered_ = false;
 };

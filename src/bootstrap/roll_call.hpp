@@ -1,0 +1,102 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "bootstrap/address.hpp"
+#include "bootstrap/connection.hpp"
+
+namespace landfall::bootstrap {
+
+/// Accounts for every other rank before a replacement's `join` may return. It makes no calls and
+/// reads no clock itself. tests/model/fence.pml checks its rule.
+///
+/// A process that has not acknowledged the fence may still complete a receive from the old one,
+/// however long it has been silent. So each rank's newest process must answer, or have closed, or
+/// be dead by the word of its own host.
+///
+/// There are two rounds. The first only *claims* the rank, so a replacement that cannot finish
+/// evicts nobody and wakes no survivor. There, a claimant of another rank stands in for it, or
+/// ranks that are replaced together would wait for each other's old processes for ever.
+class RollCall {
+ public:
+  using IsHere = std::function<bool(const Address&)>;
+
+  /// Keeps the other ranks of `roster` up to date, and that of `self` at its newest other holder.
+  RollCall(const wire::Member& self, std::vector<wire::Member>& roster, IsHere is_here,
+           Clock::time_point now);
+
+  /// Starts the second round, in which every process must answer again.
+  void begin_fencing(std::uint32_t generation, Clock::time_point now);
+  /// Takes in a process that has a generation.
+  void learn(const wire::Member& member);
+  /// The old process's host has taken a call.
+  void note_holder_in_reach() { is_holder_in_reach_ = true; }
+
+  /// The processes to call now. Calls to one process may overlap.
+  std::vector<wire::Member> next_calls(Clock::time_point now);
+  /// `is_vacant` says that the address is this host's, and that nothing holds the port.
+  void take(const wire::Member& called, const Outcome& outcome, bool is_vacant,
+            Clock::time_point now);
+
+  /// The ranks that are not accounted for.
+  [[nodiscard]] std::vector<Rank> missing() const;
+  [[nodiscard]] std::string explain(Rank missing) const;
+  /// Whether a process that holds a rank has accepted this round's call.
+  [[nodiscard]] bool is_accepted() const { return is_accepted_; }
+  /// Every process has been called, and none is running or stopped, as far as that shows.
+  [[nodiscard]] bool finds_no_job() const;
+  /// Whether another process holds this rank at the generation of the fence, or a later one.
+  [[nodiscard]] bool has_rival() const { return has_rival_; }
+
+ private:
+  enum class State : std::uint8_t { uncalled, unreachable, silent, joining, running, gone };
+
+  struct Process {
+    wire::Member member;
+    bool is_claimant = false;
+    State state = State::uncalled;
+    Clock::time_point next_call{};
+    std::optional<Clock::time_point> refusing_since{};
+    Clock::time_point refused_at{};
+    std::optional<Clock::time_point> vouched_at{};
+    std::string problem{};
+
+    [[nodiscard]] bool has_answered() const {
+      return state == State::joining || state == State::running;
+    }
+  };
+
+  using Processes = std::map<std::uint64_t, Process>;  // By life.
+
+  [[nodiscard]] Process* find(const wire::Member& member);
+  void note_claim(const wire::Member& claimant);
+  void take_answer(Process& process, const wire::Letter& answer, Clock::time_point now);
+  void take_report(Rank from, const wire::Letter& answer, Clock::time_point now);
+  void take_failure(Process& process, const Outcome& outcome, Clock::time_point now);
+  [[nodiscard]] bool is_settled(const Process& process) const;
+  [[nodiscard]] bool is_settled(Rank rank) const;
+  [[nodiscard]] bool has_refused_for_long(const Process& process) const;
+  [[nodiscard]] bool is_in_the_open(const Address& address) const;
+  [[nodiscard]] Process* next_informant(Clock::time_point now);
+
+  wire::Member self_;
+  std::vector<wire::Member>& roster_;
+  IsHere is_here_;
+  std::vector<Processes> ranks_;
+  std::set<Address> open_addresses_;  ///< Where a running rank has answered.
+  bool is_fencing_ = false;
+  bool is_accepted_ = false;
+  bool has_rival_ = false;
+  bool is_holder_in_reach_ = false;
+  Clock::time_point began_at_;
+  Clock::duration pause_{};  ///< Between two calls to one process.
+  Clock::time_point next_question_{};
+  Rank informant_;
+};
+
+}  // namespace landfall::bootstrap
