@@ -174,11 +174,11 @@ void truncate_tiles_in_a_sandbox() {
   filter_process_vm_calls(SECCOMP_RET_ERRNO | EPERM);
   {
     Nodes nodes(2);
-    const MappedFile mapped(16 * mib);
+    const MappedFile mapped(mib);
     while_truncating(mapped, [&] {
       const Completions done;
-      nodes[0].send(1, tag, mapped.bytes.first(8 * mib), done);
-      nodes[1].receive(0, tag, mapped.bytes.last(8 * mib), done);
+      nodes[0].send(1, tag, mapped.bytes.first(mib / 2), done);
+      nodes[1].receive(0, tag, mapped.bytes.last(mib / 2), done);
       EXPECT_EQ(done.next().error.code, done.next().error.code);
     });
   }

@@ -88,6 +88,14 @@ TEST_F(ADrain, CarriesTheRefusalOfAPostThatNeverBecameAnOperation) {
   EXPECT_THAT(drain(nodes_[0]), Succeeded());
 }
 
+TEST_F(ADrain, CarriesTheRefusalOfASecondSubscriptionButNotTheEndOfTheFirst) {
+  const OperationId first = nodes_[0].subscribe(tag, {}, [](Message) {});
+  nodes_[0].subscribe(tag, {}, [](Message) {});
+  EXPECT_THAT(drain(nodes_[0]).error.message, HasSubstr("already has a handler"));
+  nodes_[0].cancel(first);
+  EXPECT_THAT(drain(nodes_[0]), Succeeded());
+}
+
 TEST_F(ADrain, ThatWaitsForADeferredPostFailsWhenTheNodeCloses) {
   const Callback never_posted = nodes_[0].defer_post({});
   const Completions drained = start_drain();

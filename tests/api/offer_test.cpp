@@ -232,5 +232,19 @@ TEST(OpenOffer, WithADeepQueueOfLostCancelsBehindItLosesNobody) {
   EXPECT_THAT(after.wait(), Succeeded());
 }
 
+TEST(OpenOffer, HoldsUpNoOthersUnderALongTimeoutAndAFullBudget) {
+  constexpr Tag count = 200;
+  Nodes nodes(2, [](Options& options) {
+    options.peer_timeout = std::chrono::hours(1);
+    options.early_budget_bytes = 0;
+  });
+  const Inbox<Offer> offers;
+  nodes[0].on_offer({0, count}, offers);
+  for (Tag each = 0; each <= count; ++each) nodes[1].send(0, each, {}, {});
+  const Offer kept = offers.next();
+  for (Tag each = 0; each < count; ++each)
+    ASSERT_THAT(accept(offers.next(), 0).wait(), Succeeded());
+}
+
 }  // namespace
 }  // namespace landfall::test

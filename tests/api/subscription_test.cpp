@@ -169,5 +169,18 @@ TEST(Subscriptions, ManySendersShareATightLimitWithoutLossOrDisorder) {
   for (const auto& sent : sends) ASSERT_THAT(sent.wait(), Succeeded());
 }
 
+TEST(Subscriptions, TakeWhatWaitedBehindACancelledMessageUnderALongTimeout) {
+  Nodes nodes(3, [](Options& options) { options.peer_timeout = std::chrono::hours(1); });
+  const Inbox<Message> messages;
+  nodes[0].subscribe(tag, {.bytes = 4 * kib}, messages);
+  EXPECT_THAT(send(nodes[1], 0, tag, pattern(100)).wait(), Succeeded());
+  const Transfer large = send(nodes[1], 0, tag, pattern(4 * kib));
+  EXPECT_TRUE(large.stays_pending());
+  const Transfer small = send(nodes[2], 0, tag, pattern(100));
+  static_cast<void>(small.stays_pending());
+  nodes[1].cancel(large.id());
+  EXPECT_THAT(small.wait(), Succeeded());
+}
+
 }  // namespace
 }  // namespace landfall::test

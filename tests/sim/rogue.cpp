@@ -59,6 +59,8 @@ class Duel {
     if (!life_.closed) stage_.verdict.add("no_hang", "the engine never closed");
     for (const Record& record : stage_.history.records) {
       stage_.verdict.require(bool(record.done), "one_completion", record, "never completed");
+      stage_.verdict.require(record.code() <= ErrorCode::join_failed, "explained_outcome", record,
+                             "has a code that does not exist");
     }
     if (engine().inbox().budget().used_bytes() > 0) stage_.verdict.add("budget_returns", "a leak");
     stage_.buffers.check_untouched();

@@ -206,6 +206,7 @@ std::unique_ptr<Arrival> Inbox::take_out(Arrival& arrival) {
   Inflow& from = engine_.peer(envelope.key.peer).in;
   budget_.refund(from, EarlyBudget::charge_for(envelope));
   from.early_pushes -= envelope.is_pushed;
+  engine_.standing().handle_arrival_gone(envelope.key);
   return matcher_.remove(arrival);
 }
 

@@ -57,7 +57,13 @@ void StandingReceives::post(Operation& operation) {
   }
   if (!standing.takes_offers ? subscriptions_.find(key_of(standing)) != nullptr
                              : offer_handler_in(operation.channel, standing.tags) != nullptr) {
-    return end(operation, make_cause(ErrorCode::invalid_argument, "the tag already has a handler"));
+    const CauseRef cause = make_cause(ErrorCode::invalid_argument, "the tag already has a handler");
+    // A drain hears of no other ending of a handler, since each one ends some time.
+    if (!operation.callback) {
+      engine_.ledger().note_refusal(
+          make_cause(cause->code, operation.describe() + " failed: " + cause->text));
+    }
+    return end(operation, cause);
   }
 
   if (!standing.takes_offers) {
@@ -225,7 +231,11 @@ void StandingReceives::complete(Operation& receive) {
   if (standing.takes_offers) {
     engine_.inbox().budget().refund(engine_.peer(receive.peer()).in, receive.early_charge);
     if (receive.early_charge == 0) --standing.held_messages;
-    if (standing.turned_away.is_linked() && standing.held_messages == 0) wake(standing);
+    // Waking it has refused senders probe all their tags, so it waits for the offers that will end.
+    if (standing.held_messages <= standing.kept_offers) {
+      standing.kept_offers = standing.held_messages;
+      if (standing.turned_away.is_linked()) wake(standing);
+    }
     return engine_.ledger().discard(receive);
   }
   if (receive.failure) {
@@ -253,6 +263,12 @@ void StandingReceives::release(Operation& message) {
   --standing.held_messages;
   message.recycle();
   if (standing.turned_away.is_linked()) wake(standing);
+}
+
+void StandingReceives::handle_arrival_gone(const Key& key) {
+  Standing* const standing = all_.empty() ? nullptr : find(key);
+  if (standing != nullptr && !standing->takes_offers && standing->turned_away.is_linked())
+    wake(*standing);
 }
 
 void StandingReceives::turn_away(Standing& standing) {
@@ -293,6 +309,7 @@ void StandingReceives::start_feeding() {
 void StandingReceives::retry(Standing& standing) {
   standing.turned_away.unlink();
   turned_away_.push_back(standing);
+  standing.kept_offers = standing.held_messages;
   if (standing.reservation.handle_tick()) ask_refused_senders(standing);
   wake(standing);
 }

@@ -30,10 +30,11 @@ struct Standing {
   bool takes_offers = false;
   std::uint64_t held_bytes = 0;
   std::uint32_t held_messages = 0;  ///< Unreleased messages, or offers outside the early budget.
-  std::uint32_t arriving = 0;       ///< Messages that the handler has yet to be given.
-  std::uint32_t oversized = 0;      ///< Those of them that wait for their turn to fail.
-  Tag next_tag = 0;                 ///< Where an offer handler looks for early arrivals next.
-  bool found_nothing = false;       ///< It has looked at every tag before that one in vain.
+  std::uint32_t kept_offers = UINT32_MAX;  ///< The fewest that it has held of late.
+  std::uint32_t arriving = 0;              ///< Messages that the handler has yet to be given.
+  std::uint32_t oversized = 0;             ///< Those of them that wait for their turn to fail.
+  Tag next_tag = 0;            ///< Where an offer handler looks for early arrivals next.
+  bool found_nothing = false;  ///< It has looked at every tag before that one in vain.
   std::unique_ptr<Want> want{};
   Reservation reservation{};
   /// Linked while a message or a sender waits for it.
@@ -63,6 +64,8 @@ class StandingReceives {
   void reject(std::uint64_t offer_id);
   /// Completes a receive that `take` made.
   void complete(Operation& receive);
+  /// It may have been too large for the room that is left, with a smaller one behind it.
+  void handle_arrival_gone(const Key& key);
   /// Each tick also looks for room that appeared unannounced, as in the budget.
   void take_turn(bool is_tick);
   [[nodiscard]] bool awaits_posts() const { return !awaiting_posts_.empty(); }
