@@ -52,8 +52,9 @@ RollCall::Process* RollCall::find(const wire::Member& member) {
 void RollCall::learn(const wire::Member& member) {
   if (member.rank >= roster_.size()) return;
   wire::Member& newest = roster_[member.rank];
-  if (member.run != newest.run || member.generation < newest.generation) return;
+  if (member.run != newest.run) return;
   if (member.generation == 0 && member.life != newest.life) return note_claim(member);
+  if (member.generation < newest.generation) return;
   if (member.rank == self_.rank) {
     if (member.life == self_.life) return;
     has_rival_ = has_rival_ || (is_fencing_ && member.generation >= self_.generation);
