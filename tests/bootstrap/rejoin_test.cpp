@@ -45,7 +45,7 @@ TEST(Rejoin, RanksThatRestartAtOnceLearnOfEachOther) {
 
 TEST(Rejoin, NamesTheStoppedRanksThatItWaitedForAndJoinsOnceTheyWake) {
   Scenario job({.ranks = 8});
-  job.start_unjoined([&](Options options, ReadyQueue& queue) {
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
     if (job.count("fault") > 0) {
       Options hasty = options;
       hasty.join_timeout = 4s;
