@@ -109,4 +109,10 @@ class LANDFALL_API ReadyQueue {
   }
 };
 
+namespace detail {
+/// Whether exit() is destroying statics while a node is open. Its peers can then keep a queue from
+/// ever being empty, so a queue's destructor must not wait for that.
+LANDFALL_API bool exits_under_a_node() noexcept;
+}  // namespace detail
+
 }  // namespace landfall

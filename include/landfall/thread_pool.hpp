@@ -24,6 +24,7 @@ class LANDFALL_API ThreadPool final : public ReadyQueue {
   ThreadPool& operator=(const ThreadPool&) = delete;
   /// Runs what is queued, then joins the workers. One of the pool's own jobs may get here too, as
   /// through exit(). It waits for the other workers for at most a second, since they may need it.
+  /// Under a node that exit() has left open, later jobs run only until those earlier ones are done.
   ~ThreadPool() override;
 
   void push(Batch batch) noexcept override;

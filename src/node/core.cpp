@@ -10,6 +10,7 @@
 #include "os/affinity.hpp"
 #include "os/elapsed_clock.hpp"
 #include "protocol/health/socket_shares.hpp"
+#include "scheduling/open_node.hpp"
 
 namespace landfall::detail {
 namespace {
@@ -105,8 +106,12 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   bootstrap::Membership membership = bootstrap::join(options);
   try {
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
-    core->thread_ = net::start_progress_thread(protocol::control_loop, options.progress_cores,
-                                               [core] { core->loop.run(); });
+    core->thread_ = net::start_progress_thread(
+        protocol::control_loop, options.progress_cores,
+        [core, open = std::make_unique<scheduling::OpenNode>()]() mutable {
+          core->loop.run();
+          open.reset();
+        });
     core->loop.await_threads();
     return core;
   } catch (const std::system_error& error) {

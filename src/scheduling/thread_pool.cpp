@@ -10,6 +10,7 @@
 #include <mutex>
 #include <optional>
 #include <thread>
+#include <utility>
 #include <vector>
 
 #include "landfall/job_stack.hpp"
@@ -48,16 +49,24 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   void finish() {
     const bool is_worker = std::ranges::any_of(threads_, &os::Thread::is_this_thread);
+    const bool has_other_owners =
+        std::cmp_greater(weak_from_this().use_count(), threads_.size() + 1);
+    const bool is_fed = has_other_owners && detail::exits_under_a_node();
     {
       const std::lock_guard lock(mutex_);
       stopping_ = true;
       if (is_worker) destroyer_ = std::this_thread::get_id();
+      if (is_fed) {
+        taken_.append(incoming_.take());
+        last_owed_ = started_ + taken_.size();
+        owed_ = running_ + taken_.size() - (is_worker ? 1 : 0);
+      }
     }
     wake_all();
-    if (!is_worker) {
+    if (!is_worker && !is_fed) {
       std::ranges::for_each(threads_, &os::Thread::join);
     } else {
-      wait_for_other_workers();
+      wait_for_other_workers(is_worker);
       std::ranges::for_each(threads_, &os::Thread::detach);
     }
   }
@@ -80,13 +89,15 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
  private:
-  /// For a pool that one of its own jobs destroys, as through exit(). The other workers' jobs may
-  /// use statics that are destroyed next, so they should end first. The wait is bounded, since they
-  /// may be blocked on a lock that the calling job holds, or in exit() themselves.
-  void wait_for_other_workers() {
+  /// For a pool that exit() or one of its own jobs destroys. The other workers' jobs may use
+  /// statics that are destroyed next, so they should end first. The wait is bounded, since they may
+  /// be blocked on a lock that the calling job holds, on a job that will not run, or in exit()
+  /// themselves.
+  void wait_for_other_workers(bool is_worker) {
     std::unique_lock lock(mutex_);
+    if (!is_worker) worker_ended_.wait(lock, [this] { return owed_ == 0; });
     worker_ended_.wait_for(lock, std::chrono::seconds(1),
-                           [this] { return ended_workers_ + 1 == threads_.size(); });
+                           [&] { return ended_workers_ + (is_worker ? 1 : 0) == threads_.size(); });
   }
 
   void note_worker_ended() {
@@ -97,10 +108,8 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   void work(WorkerClass worker_class, scheduling::WorkerSlot& slot) {
     scheduling::become_worker(worker_class);
-    for (bool has_run = false;;) {
-      Job* const job = take(has_run);
-      has_run = job != nullptr;
-      if (has_run) {
+    for (std::uint64_t number = 0;;) {
+      if (Job* const job = take(number)) {
         // Each worker wakes the next, so a progress thread pays for one wake-up per batch.
         if (more_.load(std::memory_order_relaxed) || !incoming_.empty()) wake_one();
         job->run();
@@ -119,17 +128,27 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   bool must_wake() {
     const std::lock_guard lock(mutex_);
-    return !taken_.empty() || !incoming_.empty() || may_end();
+    return !taken_.empty() || !incoming_.empty() || may_end() || owed_ == 0;
   }
 
-  Job* take(bool has_run_one) {
+  /// `number` is that of the job which the worker has just run, and then of the next. 0 is none.
+  Job* take(std::uint64_t& number) {
     const std::lock_guard lock(mutex_);
-    if (has_run_one) --running_;
+    if (number != 0) --running_;
+    if (number != 0 && number <= last_owed_) --*owed_;
+    number = 0;
+    if (owed_ == 0) {
+      is_over_ = true;
+      return nullptr;
+    }
     if (destroyer_ && destroyer_ == std::this_thread::get_id()) destroyer_.reset();
     if (taken_.empty()) taken_.append(incoming_.take());
     Job* const job = taken_.pop();
     more_.store(!taken_.empty(), std::memory_order_relaxed);
-    if (job != nullptr) ++running_;
+    if (job != nullptr) {
+      ++running_;
+      number = ++started_;
+    }
     if (job == nullptr && may_end()) is_over_ = true;
     return job;
   }
@@ -166,6 +185,10 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   std::atomic<bool> more_{false};
   std::atomic<bool> is_over_{false};
   std::size_t running_ = 0;
+  std::uint64_t started_ = 0;
+  /// Under an open node: how many of the jobs that the destructor found have yet to end.
+  std::optional<std::size_t> owed_;
+  std::uint64_t last_owed_ = 0;
   std::optional<std::thread::id> destroyer_;  ///< The worker whose present job destroys the pool.
   std::size_t ended_workers_ = 0;
   std::condition_variable worker_ended_;

@@ -1,5 +1,7 @@
 // A callback may call exit(), which destroys static nodes and queues on the callback's own thread.
 
+#include <unistd.h>
+
 #include <cstdlib>
 #include <future>
 #include <thread>
@@ -77,6 +79,32 @@ void exit_with_static_queues_only(unsigned workers, bool ordered) {
 TEST_P(ExitDeathTest, WithANodeThatOutlivesItsStaticQueue) {
   EXPECT_EXIT(exit_with_static_queues_only(GetParam(), false), exited_, "");
   EXPECT_EXIT(exit_with_static_queues_only(GetParam(), true), exited_, "");
+}
+
+/// Each message leads to the next, so the pool is never empty. One task was queued before the exit,
+/// and needs a callback that comes after it.
+void exit_under_traffic(unsigned workers) {
+  static std::atomic<bool> has_finished = false;
+  std::atexit([] { std::_Exit(has_finished ? status : 1); });
+  static ThreadPool pool(workers + 1, WorkerClass::normal);
+  static OrderedQueue in_order(pool);
+  const Node node = Node::join({}, in_order);
+  node.subscribe(tag, {}, [&](const Message&) {
+    node.send(0, tag, {}, {});
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  });
+  for (int message = 0; message < 64; ++message) node.send(0, tag, {}, {});
+  pool.submit([&] {
+    std::this_thread::sleep_for(a_while);
+    node.send(0, tag + 1, {}, {});
+    has_finished = receive(node, 0, tag + 1, 0).wait().ok();
+  });
+  alarm(30);
+  call_exit({});
+}
+
+TEST_P(ExitDeathTest, FromMainEndsAlthoughMessagesKeepComing) {
+  EXPECT_EXIT(exit_under_traffic(GetParam()), exited_, "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Workers, ExitDeathTest, testing::Values(1, 4));
