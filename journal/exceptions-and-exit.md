@@ -13,7 +13,8 @@ handler may exit with status 0 or never return.
 
 The line is formatted on the stack and written with `write`, since the usual cause is a lack of memory.
 On a posting thread `std::bad_alloc` can be survived, so there the call undoes itself and throws. The
-tests fail each allocation of a call in turn.
+tests fail each allocation of a call in turn. A progress thread's allocations now wait instead: see
+[97](bugs/097-out-of-memory.md).
 
 ## exit() in a callback
 

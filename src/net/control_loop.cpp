@@ -83,6 +83,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       health_(setup.config, network_, shared_, setup.roster, setup.joined_since, watchdog_,
               [this](HealthLoop::EngineNotice notice) { post_notice(std::move(notice)); }),
       nice_(getpriority(PRIO_PROCESS, 0)) {
+  memory_shortage::prepare();
   health_.start(setup.cores);
 }
 
@@ -147,6 +148,7 @@ void ControlLoop::serve() {
 bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   mailbox_.wake_up();
   engine_.begin_turn();
+  answer_memory_shortage();
   run_posted();
   mailbox_.run_notices(most_notices_in_a_turn);
   for (const epoll_event& event : events) {
@@ -164,6 +166,17 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   movers_.dispatch();
   usage_.update();
   return busy;
+}
+
+void ControlLoop::answer_memory_shortage() {
+  if (const std::uint32_t count = memory_shortage::count(); count != shortages_answered_) {
+    shortages_answered_ = count;
+    engine_.messaging().handle_memory_shortage();
+    // The errors need the reserve's room until they are delivered.
+    next_reserve_at_ = engine_.wall_time() + 10s;
+  } else if (engine_.wall_time() >= next_reserve_at_) {
+    next_reserve_at_ = memory_shortage::prepare() ? protocol::never : engine_.wall_time() + 1s;
+  }
 }
 
 /// A queue counts on the worker that it has woken. An empty job has it wake another.

@@ -9,6 +9,7 @@
 #include "net/health_loop.hpp"
 #include "net/leader_followers.hpp"
 #include "net/mailbox.hpp"
+#include "net/memory_shortage.hpp"
 #include "net/moderator.hpp"
 #include "net/movers.hpp"
 #include "net/network.hpp"
@@ -88,6 +89,7 @@ class ControlLoop final : public protocol::EngineHost {
   /// Returns true if another turn is due now.
   bool take_turn(std::span<const epoll_event> events);
   LeaderFollowers::Outcome take_turn_on_worker();
+  void answer_memory_shortage();
   void cover_for_late_workers();
   /// Sets the timer, unless posts have come in and the loop must not block.
   bool fall_asleep();
@@ -121,6 +123,8 @@ class ControlLoop final : public protocol::EngineHost {
   Moderator moderator_;
   protocol::Time next_look_ = protocol::never;  ///< At the movers.
   protocol::Time held_confirms_at_{};
+  std::uint32_t shortages_answered_ = memory_shortage::count();
+  protocol::Time next_reserve_at_ = protocol::never;
   bool is_relieved_ = false;
   alignas(64) std::atomic<bool> has_slow_fault_{false};
 

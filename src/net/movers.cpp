@@ -84,11 +84,7 @@ void Movers::take_turn(LoopIndex loop) {
 
 void Movers::submit(Function<void(protocol::Bulk&)> command) {
   commands_.push(Batch(Job::from([this, command = std::move(command)]() mutable {
-    try {
-      command(bulk_);
-    } catch (...) {
-      abort_on_current_exception();
-    }
+    abort_on_exception([&] { command(bulk_); });
   })));
 }
 

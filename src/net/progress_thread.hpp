@@ -5,6 +5,7 @@
 
 #include "landfall/function.hpp"
 #include "os/thread.hpp"
+#include "protocol/base/allocation.hpp"
 #include "protocol/base/host.hpp"
 
 namespace landfall::net {
@@ -15,8 +16,9 @@ namespace landfall::net {
 /// once.
 [[noreturn]] void abort_on_current_exception() noexcept;
 
-/// For work inside a `Job`, from which no exception can pass.
+/// For work from which no exception can pass. Its allocations wait for memory.
 void abort_on_exception(const auto& work) noexcept {
+  const protocol::AllocationScope scope(true);
   try {
     work();
   } catch (...) {

@@ -1,6 +1,7 @@
 #include "net/progress_thread.hpp"
 
 #include <csignal>
+#include <thread>
 
 #include "tests/allocation/failing_allocator.hpp"
 #include "tests/support/nodes.hpp"
@@ -31,16 +32,30 @@ TEST_F(ProgressThreadDeathTest, AnExceptionAbortsAndNamesTheThreadAndTheCause) {
   EXPECT_EXIT(throw_on(1, 42), aborted_, "landfall: .*lf-mover.*unknown type");
 }
 
-void send_a_tile_without_memory_on(const char* thread_name) {
+constexpr std::size_t tile_bytes = 8 << 20;
+
+void send_a_tile_without_memory_for_good() {
   Nodes nodes(2);
-  constexpr std::size_t size = 8 << 20;
-  fail_allocations_on(thread_name);
-  const auto received = receive(nodes[1], 0, 1, size);
-  send(nodes[0], 1, 1, pattern(size)).wait();
+  fail_allocations_on("lf-control");
+  const auto received = receive(nodes[1], 0, 1, tile_bytes);
+  send(nodes[0], 1, 1, pattern(tile_bytes)).wait();
 }
 
-TEST_F(ProgressThreadDeathTest, RunningOutOfMemoryEndsTheProcess) {
-  EXPECT_EXIT(send_a_tile_without_memory_on("lf-control"), aborted_, "bad_alloc");
+TEST_F(ProgressThreadDeathTest, AShortageThatNothingRelievesEndsTheProcess) {
+  EXPECT_EXIT(send_a_tile_without_memory_for_good(), aborted_, "bad_alloc");
+}
+
+TEST(ShortOfMemory, ForAMomentOnAProgressThreadCostsOnlyTime) {
+  Nodes nodes(2);
+  for (const char* const thread : {"lf-control", "lf-mover", "lf-health"}) {
+    fail_allocations_on(thread);
+    const auto received = receive(nodes[1], 0, 1, tile_bytes);
+    const auto sent = send(nodes[0], 1, 1, pattern(tile_bytes));
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    fail_allocations_on(nullptr);
+    EXPECT_TRUE(received.holds(tile_bytes));
+    EXPECT_THAT(sent.wait(), Succeeded());
+  }
 }
 
 }  // namespace

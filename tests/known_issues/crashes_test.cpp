@@ -1,6 +1,7 @@
 // Each of these should give an error, and kills the process instead.
 
 #include <cstdlib>
+#include <new>
 #include <thread>
 
 #include "tests/allocation/failing_allocator.hpp"
@@ -15,9 +16,10 @@ void expect_survival(const std::function<void()>& work) {
   EXPECT_EXIT((work(), std::_Exit(0)), testing::ExitedWithCode(0), "");
 }
 
-TEST(OutOfMemory, OnAProgressThreadCostsOnlyTimeOrAnError) {
+TEST(OutOfMemory, OnAProgressThreadCostsOnlyTimeOrAnErrorUnderTheProgramsOwnNewHandler) {
   const KnownIssue issue("Terminated by signal 6.*bad_alloc");
   expect_survival([] {
+    std::set_new_handler([] { throw std::bad_alloc(); });
     Nodes nodes(2);
     fail_allocations_on("lf-control");
     const std::array transfers{receive(nodes[1], 0, tag, 8 * mib),

@@ -34,6 +34,15 @@ bool copy_guarded(const Operation& operation, std::span<std::byte> own, std::uin
   return is_good;
 }
 
+std::string failure_text_of(const Operation& operation) {
+  try {
+    return fmt::format("{} failed: {}{}", operation.describe(), operation.failure->text,
+                       operation.delivery == Delivery::unknown ? "; it may have arrived" : "");
+  } catch (const std::bad_alloc&) {
+    return "out of memory";  // A string holds that much without allocating.
+  }
+}
+
 }  // namespace
 
 CauseRef wrong_size(std::uint64_t message_bytes, std::uint64_t buffer_bytes) {
@@ -105,11 +114,8 @@ void Operation::call_back(Operation& operation) {
                   .delivery = operation.delivery,
                   .ready_at = operation.ready_at};
   Callback callback = std::move(operation.callback);
-  if (operation.failure && callback) {
-    done.error = {operation.failure->code,
-                  fmt::format("{} failed: {}{}", operation.describe(), operation.failure->text,
-                              done.delivery == Delivery::unknown ? "; it may have arrived" : "")};
-  }
+  if (operation.failure && callback)
+    done.error = {operation.failure->code, failure_text_of(operation)};
   operation.recycle();
   if (callback) callback(std::move(done));
 }

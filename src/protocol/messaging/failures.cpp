@@ -150,6 +150,14 @@ void Messaging::fail_local_operations(const CauseRef& cause) {
   review_sets();
 }
 
+void Messaging::handle_memory_shortage() {
+  const std::string why = fmt::format("rank {} ran out of memory", engine_.self().rank());
+  for (Peer& peer : engine_.peers()) {
+    engine_.links().recall(peer);
+    if (peer.is_live() && awaits(peer)) engine_.sessions().lose(peer, why);
+  }
+}
+
 void Messaging::fail_operations_on(ChannelId channel, const CauseRef& cause) {
   backlog_.run([this, channel, cause] {
     if (Operation* const operation = engine_.ledger().take_next_on(channel)) {

@@ -81,6 +81,8 @@ class Messaging {
   void fail_tiles_to_self(const CauseRef& cause);
   /// Fails all receives and handlers, and drops all early arrivals.
   void fail_local_operations(const CauseRef& cause);
+  /// Ends each session that has anything pending, since nothing else frees memory.
+  void handle_memory_shortage();
   void fail_operations_on(ChannelId channel, const CauseRef& cause);
   void fail_operations_on_every_channel(const CauseRef& cause);
 

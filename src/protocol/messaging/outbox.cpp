@@ -310,6 +310,8 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
     decide(*send, wrong_size(send->size, frame.size));
   } else if (frame.code == ErrorCode::invalid_argument) {
     decide(*send, bad_buffer(*send, static_cast<BadBuffer>(frame.extra)));
+  } else if (frame.code == ErrorCode::no_room) {
+    decide(*send, make_cause(frame.code, "the receiver is out of memory for the message"));
   } else if (frame.code != ErrorCode::rejected && !engine_.is_self(peer)) {
     send->delivery = Delivery::unknown;
     return engine_.sessions().give_up(peer, "it sent a confirmation that makes no sense");

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "protocol/base/allocation.hpp"
 #include "protocol/engine.hpp"
 
 namespace landfall::protocol {
@@ -192,9 +193,10 @@ void StandingReceives::take_message(Standing& standing, Operation& receive,
   receive.on_completion = &hand_over;
   receive.capacity = standing.limits.bytes;
   ++standing.arriving;
-  if (envelope.size <= standing.limits.bytes) {
-    if (!envelope.eager)
-      receive.storage = std::make_unique_for_overwrite<std::byte[]>(envelope.size);
+  const bool fits = envelope.size <= standing.limits.bytes;
+  if (fits && !envelope.eager) receive.storage = try_to_allocate(envelope.size);
+  const bool has_memory = envelope.eager || receive.storage;
+  if (fits && has_memory) {
     receive.pieces.emplace_back(receive.storage.get(), envelope.size);
     standing.held_bytes += envelope.size;
     ++standing.held_messages;
@@ -203,7 +205,10 @@ void StandingReceives::take_message(Standing& standing, Operation& receive,
     ++standing.oversized;
   }
   engine_.inbox().deliveries().match(receive, envelope);
-  engine_.inbox().deliveries().fill(receive, {});
+  if (!fits || has_memory) return engine_.inbox().deliveries().fill(receive, {});
+  receive.head.reset();
+  engine_.messaging().set_failure(receive, make_cause(ErrorCode::no_room));
+  engine_.inbox().deliveries().handle_filled(receive);
 }
 
 void StandingReceives::take_offer(Standing& standing, Operation& receive,

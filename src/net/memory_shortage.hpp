@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+/// What happens when an allocation fails in the midst of the protocol's work.
+///
+/// An exception would leave that work half done, so the allocation has to succeed in the end. A new
+/// handler waits for memory, and then gives up a reserve. The nodes then end their sessions, which
+/// fails their operations and frees what peers made them hold. Outside an `AllocationScope` that
+/// waits, the handler throws `std::bad_alloc` as if it were not there.
+namespace landfall::net::memory_shortage {
+
+/// Maps the reserve if it is missing, and installs the handler unless the program has its own.
+/// False if there is no room for the reserve.
+bool prepare();
+
+/// How often the wait has been in vain, in this process.
+std::uint32_t count();
+
+}  // namespace landfall::net::memory_shortage
