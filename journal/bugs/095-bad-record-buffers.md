@@ -28,6 +28,10 @@ undone, and `RecordDeathTest.NeedsNoCallThatLocksTheAddressSpace` and
 `BadMemory.IsNotMemoryThatAnUnprivilegedHandlerSuppliesOnDemand` failed with it. The second fix checked each page and
 then copied, and a truncation between the two still raised SIGBUS.
 
+The first pipe could take the number of a closed standard stream. A model-made test showed a log line entering it,
+which shifted every later record, with success. No pipe with such a number is used now, and
+`GuardedCopyDeathTest.TakesInNoOutputToAClosedStandardStream` failed before that.
+
 | Instead of a pipe for each copy | Why not |
 |---|---|
 | Spare ordinary memory | Only the process's map tells it apart. Reading that takes the lock, and an answer cannot be kept, since an address can be mapped anew |

@@ -49,8 +49,13 @@ bool PipePool::Pipe::open() {
   if (exit_) return true;
   std::array<int, 2> ends{};
   if (pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return false;
-  exit_ = os::Descriptor(ends[0]);
-  entry_ = os::Descriptor(ends[1]);
+  os::Descriptor exit(ends[0]);
+  os::Descriptor entry(ends[1]);
+  // In the place of a closed standard stream, it would mix the program's output into the copies. So
+  // this one only fills that place while another is opened.
+  if (ends[0] <= STDERR_FILENO || ends[1] <= STDERR_FILENO) return open();
+  exit_ = std::move(exit);
+  entry_ = std::move(entry);
   return true;
 }
 

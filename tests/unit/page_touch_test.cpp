@@ -75,6 +75,23 @@ TEST(GuardedCopy, MovesEveryPieceOrSaysThatOneIsBad) {
   }
 }
 
+void copy_with_the_standard_streams_closed() {
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) close(stream);
+  PipePool pipes;
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (write(stream, "log", 3) >= 0) std::_Exit(1);
+  }
+  std::array theirs{std::byte{1}, std::byte{2}};
+  std::array<std::byte, 2> own{};
+  const iovec memory = protocol::iovec_of(theirs);
+  std::_Exit(pipes.copy({&memory, 1}, own, Access::read) == true && own == theirs ? 0 : 2);
+}
+
+TEST(GuardedCopyDeathTest, TakesInNoOutputToAClosedStandardStream) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(copy_with_the_standard_streams_closed(), testing::ExitedWithCode(0), "");
+}
+
 TEST(GuardedCopy, MovesMoreThanAPipeHolds) {
   constexpr std::size_t first = 100'003;
   std::vector<std::byte> own(300'000);
