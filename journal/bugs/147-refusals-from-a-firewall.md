@@ -11,7 +11,14 @@ another process that answers at the address, and, on the same host, a port that 
 rank's host could pass that on, but others may only vouch for a peer, so it does not.
 
 The wait first grew with `peer_timeout`. A model-made test with a debugger's hour then never heard that its rank had been
-killed, so the wait is 5.6 s at most. With a longer timeout, resets that last longer than that still pass for a crash.
+killed, so the wait is 5.6 s at most.
+
+With a longer timeout, resets that lasted longer than that still passed for a crash. But a firewall's reset answers a packet
+that it has not passed, while a dead process's kernel has acknowledged all that it was sent. So the 5.6 s now hold only if
+a connection broke with nothing unacknowledged, or the peer was silent before. Telling a FIN from a reset was the first idea,
+but a process that is stopped, dumps core or frees much memory dies with unread heartbeats, and so resets too. A crash
+that meets a packet in flight on every connection now waits out the long timeout. The tests are
+`LongTimeouts.OutlastAFirewall...`, which failed as a known issue before, and `LongTimeouts.HideNoCrash...`.
 
 A closing rank made the same mistake: one refusal ended its attempts to deliver a confirmation, and one ended the sender's
 wait for it. Both now keep trying (`Firewalls.ThatAnswerWithResetsAsAReceiverClosesLoseNoConfirmation`, which failed before).

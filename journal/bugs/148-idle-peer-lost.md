@@ -16,3 +16,8 @@ second, which the simulator's rule `settles` caught.
 guards the other side.
 
 **Cost.** A new kind of notice, and a dial about every 0.6 s for as long as the stall lasts.
+
+**The rest.** A model-made test of that fix posted just as a cut of 7.1 s healed, and the operation failed. The timer started
+afresh only if it had already run out. Now it never starts afresh: a verdict needs an operation that has waited
+throughout, or for 7.5 s. `IdleCut.*` on real processes failed as a known issue before, and
+`Cuts.JustAfterTheLastMessageFailNothing...` sweeps the length of the cut.

@@ -1,9 +1,11 @@
 #include "net/network.hpp"
 
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -84,6 +86,11 @@ class Network::TcpSocket final : public protocol::Socket {
 
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     return std::max<std::uint64_t>(statistics().tcpi_bytes_acked, 1) - 1;  // A SYN counts as one.
+  }
+
+  [[nodiscard]] bool is_all_acknowledged() const override {
+    int bytes = 0;
+    return ioctl(descriptor_.get(), SIOCOUTQ, &bytes) != 0 || bytes == 0;
   }
 
   void wake_at(std::size_t bytes) override { set(SOL_SOCKET, SO_RCVLOWAT, bytes); }

@@ -21,7 +21,7 @@ Engine::Engine(Config config, EngineHost& host, SharedState& shared,
       host_(host),
       shared_(shared),
       clock_(host.clock(), config_.longest_turn()),
-      next_tick_(now() + config_.tick()),
+      next_tick_(now() + config_.pace()),
       peers_(peers_of(roster)) {}
 
 void Engine::begin_turn() {
@@ -59,7 +59,7 @@ void Engine::take_over(Operation& held) {
 }
 
 void Engine::handle_tick() {
-  next_tick_ = now() + config_.tick();
+  next_tick_ = now() + config_.pace();
   shared_.ticks.fetch_add(1, std::memory_order_relaxed);
   // A link that has been heard withdraws its retry, before that can take its place.
   links_.handle_tick();

@@ -64,6 +64,9 @@ class Engine final : public BulkClient, public HealthClient {
   // Inputs from Bulk.
   void handle_released(Operation& operation) override { messaging_.handle_released(operation); }
   void handle_stall(Rank rank, const std::string& why) override;
+  void report_stall(Rank rank, const std::string& why) override {
+    if (rank != config_.rank && peers_[rank].is_live()) sessions_.report_stall(peers_[rank], why);
+  }
   void dial_bulk(Rank rank) override { connector_.dial_bulk(rank); }
   void redial_bulk(Rank rank) override { connector_.redial_bulk(rank); }
   void note_bulk_moved(Rank rank) override {

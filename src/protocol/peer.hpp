@@ -28,10 +28,11 @@ struct Link : Connection {
   bool synced = false;  ///< The peer has said where its stream stands.
   bool ack_owed = false;
   bool ping_owed = false;
-  bool awaits_pong = false;   ///< Any frame about the connection will do.
-  bool got_bytes = false;     ///< Since the last tick.
-  bool has_advanced = false;  ///< The peer has more of a frame that is under way, likewise.
-  bool is_stalled = false;    ///< It is worth trying a second connection.
+  bool awaits_pong = false;    ///< Any frame about the connection will do.
+  bool got_bytes = false;      ///< Since the last tick.
+  bool has_advanced = false;   ///< The peer has more of a frame that is under way, likewise.
+  bool is_stalled = false;     ///< It is worth trying a second connection.
+  bool has_confirmed = false;  ///< Some message, which may be ahead of its acknowledgement.
   bool write_failed = false;
   bool retiring = false;
   bool bye_sent = false;

@@ -66,17 +66,6 @@ TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
   script.network().machine(0).delay = {};
 }
 
-/// That timeout allows a hiccup of 25 s.
-TEST(FalseLoss, NotFromTenSecondsOfResetsWithALongTimeout) {
-  const KnownIssue issue(a_loss);
-  Script script({.config = {.peer_timeout = 30s}});
-  script.await(0, 1);
-  script.reject(0, 1, 10s);
-  script.transfer(0, 1);
-  script.run_for(60s);
-  EXPECT_THAT(script.losses(), IsEmpty());
-}
-
 /// That timeout allows a round trip of 10 s.
 TEST(FalseLoss, NotOnARoundTripOfOverFourSecondsWithALongTimeout) {
   const KnownIssue issue(a_loss);

@@ -1,6 +1,7 @@
 // Faults that the simulator shows to be reported after the promised 10 s.
 
 #include "tests/known_issues/known_issue.hpp"
+#include "tests/sim/run.hpp"
 #include "tests/sim/scripts/script.hpp"
 
 namespace landfall::sim {
@@ -69,6 +70,14 @@ TEST(LateError, NotWhenAPeerOnANoisyPathPausesTwice) {
     script.run_for(10s - 4600ms - between);
     EXPECT_TRUE(send.done) << "it is pending after 10 s";
   });
+}
+
+TEST(LateError, NotInSchedulesOfFlows) {
+  for (std::uint64_t seed = 1; seed <= 500; ++seed) {
+    const KnownIssue issue("no_stall|error_deadline|settles");
+    for (const Violation& violation : run_schedule(seed, nullptr, Scale::flows).violations)
+      ADD_FAILURE() << violation.rule << ": " << violation.text << ", in seed " << seed;
+  }
 }
 
 }  // namespace

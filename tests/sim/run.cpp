@@ -8,7 +8,10 @@ Outcome run_schedule(std::uint64_t seed, std::string* trace, Scale scale) {
   const bool is_large = scale == Scale::large;
   World world(seed, trace);
   const Settings settings = is_large ? choose_large_settings(world) : choose_settings(world);
-  Cluster cluster(world, settings.size, settings.config, settings.habits);
+  const auto timeouts = scale == Scale::flows ? choose_long_timeouts(world, settings.size)
+                                              : std::map<Rank, Duration>{};
+  Cluster cluster(world, settings.size, settings.config, settings.habits, timeouts);
+  cluster.stage().history.long_timeouts = timeouts;
   std::vector<Time> moments = schedule_faults(cluster);
   if (scale == Scale::flows) schedule_flow_faults(cluster, moments);
   Time last_post = schedule_work(cluster, settings, moments);

@@ -49,10 +49,6 @@ struct Config {
   [[nodiscard]] Duration tick() const { return peer_timeout / 60; }
   /// A longer gap between two turns is the node's own pause, and counts for no more than this.
   [[nodiscard]] Duration longest_turn() const { return 10 * tick(); }
-  /// Bytes that have gone unanswered for so long are tried on a second connection.
-  [[nodiscard]] Duration redial_after() const { return 12 * tick(); }
-  /// The same after a fault.
-  [[nodiscard]] Duration retry_after() const { return 5 * tick(); }
   /// Outlasts the longest round trip that a path may have.
   [[nodiscard]] Duration connect_timeout() const { return 22 * tick(); }
   /// A path that fails for less than this never costs a session.
@@ -62,9 +58,14 @@ struct Config {
   [[nodiscard]] Duration lose_after() const { return 77 * tick(); }
   [[nodiscard]] Duration longest_close() const { return 68 * tick(); }
 
-  // These never exceed their defaults, since the lease that they renew does not grow.
+  // These never exceed their defaults. The lease does not grow, and neither may a peer's timeout.
+  /// How often each loop looks at its timers.
   [[nodiscard]] Duration pace() const { return std::min<Duration>(tick(), 100ms); }
   [[nodiscard]] Duration suspect_after() const { return 25 * pace(); }
+  /// Bytes that have gone unanswered for so long are tried on a second connection.
+  [[nodiscard]] Duration redial_after() const { return 12 * pace(); }
+  /// The same after a fault.
+  [[nodiscard]] Duration retry_after() const { return 5 * pace(); }
 };
 
 }  // namespace landfall::protocol

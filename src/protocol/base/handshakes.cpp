@@ -94,10 +94,10 @@ void Handshakes::note_step(Pending& pending) {
         lost.handshake.sent().greeting,
         {Kind::overdue, "a call was not answered", {lost.began.awake, lost.began.awake, 0}});
   }
-  if (std::exchange(pending.is_connected, true)) {
-    note_delay(clock_.awake() - pending.began.awake);
+  if (std::exchange(pending.is_connected, true)) note_delay(clock_.awake() - pending.began.awake);
+  // The challenge can come before the knock has gone, so both steps may show at once.
+  if (pending.handshake.stage() != Stage::challenge)
     pending.is_waiting = pending.first != 0 || pending.handshake.sent().greeting.is_retry != 0;
-  }
   pending.began = clock_.now();
 }
 
@@ -134,7 +134,7 @@ void Handshakes::advance(Pending& pending, bool readable) {
     note_step(pending);
   // The first dial's answer may be among this turn's events too.
   if (error == 0 && (must_wait(pending) || (pending.is_waiting && pending.first != 0 && readable)))
-    return;
+    return connection.await_writable(false);
   if (Pending* const first = find(pending.first);
       std::exchange(pending.is_waiting, false) && first) {
     say_goodbye(*first);
@@ -185,7 +185,7 @@ void Handshakes::finish(Pending& pending) {
 
 void Handshakes::handle_tick() {
   slowness_ = slowness_ * 19 / 20;
-  note_delay(clock_.awake() - std::exchange(ticked_at_, clock_.awake()) - config_.tick());
+  note_delay(clock_.awake() - std::exchange(ticked_at_, clock_.awake()) - config_.pace());
   for (auto next = pending_.begin(); next != pending_.end();) {
     const Token token = next->first;
     if (next->second.is_waiting) {
@@ -208,17 +208,25 @@ void Handshakes::check(Pending& pending) {
   if (rival != nullptr && rival->is_waiting) return;
   const Pending& newest = rival != nullptr ? *rival : pending;
   const Pending& judged = pending.is_connected ? newest : pending;
-  if (!judged.is_connected && now - judged.began.awake >= config_.connect_timeout()) {
+  if (!judged.is_connected && now - judged.began.awake >= 22 * config_.pace()) {
     // TCP has repeated the call after a second, so this counts as two attempts.
-    return fail(pending, {Kind::broken,
-                          "the connection timed out",
-                          {pending.began.awake, judged.began.awake + 10 * config_.tick(), 2}});
+    const Fault fault{pending.began.awake, judged.began.awake + 10 * config_.tick(), 2};
+    if (now - judged.began.awake >= config_.connect_timeout())
+      return fail(pending, {Kind::broken, "the connection timed out", fault});
+    // A longer timeout keeps the dial, but the peer's may be shorter.
+    if (now - pending.asked_at >= config_.redial_after()) {
+      pending.asked_at = now;
+      owner_.handle_dial_failed(pending.handshake.sent().greeting,
+                                {Kind::overdue,
+                                 "the call is not answered",
+                                 {pending.began.awake, now - config_.redial_after()}});
+    }
   }
   // A new call gets through a healed path sooner than TCP's own backed-off retries would.
   const wire::Greeting& mine = pending.handshake.sent().greeting;
   const bool is_first_try = judged.is_connected && mine.is_retry == 0;
-  const Duration patience = is_first_try ? config_.redial_after() : 4 * config_.tick();
-  if (now - newest.began.awake < patience || now - newest.asked_at < 4 * config_.tick()) return;
+  const Duration patience = is_first_try ? config_.redial_after() : 4 * config_.pace();
+  if (now - newest.began.awake < patience || now - newest.asked_at < 4 * config_.pace()) return;
   if (pending.is_connected && (!newest.is_connected || !may_add_load())) return;
   // Nothing is judged by a call for heartbeats.
   if (rival == nullptr || !rival->is_connected || mine.purpose == wire::Purpose::health)

@@ -135,7 +135,7 @@ class Handshakes {
     bool was_dialled;
     Token first = 0;  ///< Of a rival.
     Token rival = 0;
-    Time asked_at{};  ///< When its peer was last asked about it.
+    Time asked_at{};  ///< When its silence was last asked about or reported.
     bool is_connected = false;
     bool is_waiting = false;  ///< With its challenge, to see whether it has overtaken.
   };

@@ -72,6 +72,8 @@ class Socket {
   [[nodiscard]] virtual Duration round_trip() const = 0;
   /// How much of what was written has been acknowledged. A relay may have done that.
   [[nodiscard]] virtual std::uint64_t acknowledged_bytes() const = 0;
+  /// Whether all of it has been. This still answers after the connection has broken.
+  [[nodiscard]] virtual bool is_all_acknowledged() const { return true; }
   /// Reports readable only once this many bytes wait, or the stream has ended.
   virtual void wake_at(std::size_t bytes) = 0;
   /// Lets the far end have at most this much on the wire, however much waits here unread.
@@ -159,6 +161,8 @@ class BulkClient {
   virtual void handle_released(Operation& operation) = 0;
   /// Tiles to or from `rank` have met one fault after another for too long. Either end may say so.
   virtual void handle_stall(Rank rank, const std::string& why) = 0;
+  /// The same, for long enough only if the peer's timeout is shorter than this node's.
+  virtual void report_stall(Rank /*rank*/, const std::string& /*why*/) {}
   /// Each call is answered once: by the Puller's `add_stream`, `handle_dial_fault` or
   /// `handle_dial_deferred`.
   virtual void dial_bulk(Rank rank) = 0;

@@ -63,6 +63,11 @@ class StallTimer {
     return is_lasting_ && faults_ > 0 && age >= 75 * config.tick();
   }
 
+  /// Whether a peer with the default timeout would have been given up, and so must be told.
+  [[nodiscard]] bool outlasts_the_default(Time now, const Config& config) const {
+    return faults_ >= fewest_faults && last_attempt_ - started_at_ >= 50 * config.pace() &&
+           now - started_at_ >= 75 * config.pace();
+  }
   /// While it runs. If an attempt begins from then on and fails, the trouble is no hiccup.
   [[nodiscard]] Time telling_from(const Config& config) const {
     return started_at_ + 50 * config.tick();

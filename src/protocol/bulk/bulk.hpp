@@ -28,7 +28,7 @@ class Bulk {
     if (!puller_.handle_socket(token, readable)) supplier_.handle_socket(token, readable, writable);
   }
 
-  /// Once in each `Config::tick` that the process runs.
+  /// Once in each `Config::pace` that the process runs.
   void handle_tick() {
     judge_.handle_tick();
     puller_.handle_tick();

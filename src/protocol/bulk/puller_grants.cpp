@@ -78,7 +78,7 @@ void Puller::probe_if_passed_over(Source& source) {
   if (source.share.outstanding_bytes > 0 || !source.ready_by_turn.is_linked()) return;
   const bool is_untried = source.streams.front()->chunks_done == 0;
   const bool is_due = ++source.ticks_passed_over >= fewest_ticks_between &&
-                      source.ticks_passed_over * config_.tick() >=
+                      source.ticks_passed_over * config_.pace() >=
                           window_.time_for(fairness_period * wanting_sources_ * probe_bytes);
   if (is_untried || is_due) {
     grant_chunk(source, *source.by_urgency.begin(), probe_bytes, host_.clock());

@@ -128,7 +128,7 @@ Time Puller::next_attempt_at(const Source& source) const {
   const Time now = judge_.now();
   if (!source.stall.is_running() || source.last_fault != overtaken) return now;
   const Time telling = source.stall.telling_from(config_);
-  const bool is_near = telling - now <= config_.retry_after() + 2 * config_.tick();
+  const bool is_near = telling - now <= config_.retry_after() + 2 * config_.pace();
   return is_near && !are_streams_awaited() ? std::max(now, telling) : now;
 }
 
@@ -139,7 +139,7 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
     const Source& source = *stream->source;
     const int times = source.stall.faults() < StallTimer::fewest_faults ? 3 : 0;
     return stream->is_stalled &&
-           stream->quiet_ticks * config_.tick() > times * (judge_.now() - source.dialled_at);
+           stream->quiet_ticks * config_.pace() > times * (judge_.now() - source.dialled_at);
   };
   const auto& streams = source_of(peer).streams;
   const bool has_overtaken = std::ranges::any_of(streams, is_overtaken);
@@ -187,7 +187,7 @@ void Puller::handle_dial_fault(Rank peer, Fault fault, Time reported_at, const s
     if (another_works) close(*stream);
   }
   note_fault(source, fault, "a failed dial: " + why);
-  if (took > config_.tick()) open_streams(source);
+  if (took > config_.pace()) open_streams(source);
 }
 
 void Puller::handle_dial_deferred(Rank peer) {
@@ -198,7 +198,7 @@ void Puller::handle_dial_deferred(Rank peer) {
 /// Faults on either side of a long wait are not one hiccup.
 void Puller::note_put_off(Source& source) {
   if (judge_.now() - source.stall.last_fault_at() >
-      StallJudge::ticks_to_prove_a_stream * config_.tick()) {
+      StallJudge::ticks_to_prove_a_stream * config_.pace()) {
     source.stall = {};
   }
 }
@@ -262,7 +262,7 @@ void Puller::flush_streams() {
 
 /// A stall shows late. After a silence that outlasts every deadline, the wait was for the sender.
 Time Puller::failed_at(const PullStream& stream) const {
-  const Duration quiet = stream.quiet_ticks * config_.tick();
+  const Duration quiet = stream.quiet_ticks * config_.pace();
   return judge_.now() - (stream.is_stalled && quiet < config_.lose_after() ? quiet : Duration{});
 }
 
@@ -276,7 +276,7 @@ void Puller::fail(PullStream& stream, std::string_view why) {
   // Where nothing came at all, smaller chunks could only hide a path that drops large packets.
   if (const std::uint64_t moved_bytes = stream.chunks.front().moved_bytes; moved_bytes > 0) {
     source.repair.note_loss(moved_bytes, host_.clock() - stream.first_chunk_due_since,
-                            2 * config_.tick());
+                            2 * config_.pace());
   }
   note_fault(source, {failed_at(stream), stream.opened_at}, why);
   discard(stream);
@@ -352,7 +352,7 @@ void Puller::examine(PullStream& stream) {
   }
   ++stream.quiet_ticks;
   if (stream.chunks.empty()) {
-    if (stream.quiet_ticks * config_.tick() > config_.retire_after()) close(stream);
+    if (stream.quiet_ticks * config_.pace() > config_.retire_after()) close(stream);
     return;
   }
   if (std::exchange(stream.got_bytes, false) &&
@@ -371,14 +371,14 @@ void Puller::examine(PullStream& stream) {
   }
   // A bad path gives a fault with each dial. So a silence that outlasts every deadline without
   // one was a wait for the sender itself, and earlier faults are no part of any later trouble.
-  if (stream.quiet_ticks * config_.tick() >= config_.lose_after() &&
+  if (stream.quiet_ticks * config_.pace() >= config_.lose_after() &&
       judge_.now() - source.stall.last_fault_at() >= config_.lose_after()) {
     source.stall = {};
   }
   // Silence proves nothing, unless a fresh connection is answered or fails meanwhile.
   const Duration patience =
       are_streams_awaited() ? config_.retry_after() : source.stall.patience(config_);
-  stream.is_stalled = stream.quiet_ticks * config_.tick() >= patience && !stream.is_busy();
+  stream.is_stalled = stream.quiet_ticks * config_.pace() >= patience && !stream.is_busy();
   if (stream.is_stalled && !source.is_dialling() && !judge_.is_suspected(source.rank))
     dial(source, true);
 }

@@ -353,7 +353,7 @@ void Supplier::examine(SupplyStream& stream) {
     stream.blocked = false;
     requeue_and_wake(stream, control_loop);
   }
-  if (++stream.quiet_ticks > 2 * config_.retire_after() / config_.tick()) {
+  if (++stream.quiet_ticks > 2 * config_.retire_after() / config_.pace()) {
     close(stream);  // The receiver gave this one up long ago, and its close did not get through.
   } else if (stream.waiting.is_linked() && ++stream.ticks_waited >= max_ticks_waited) {
     admit_chunk(stream, host_.clock(), control_loop);

@@ -71,18 +71,25 @@ void FailureDetector::note_round_trip(Duration took) {
   round_trip_ = std::min(took, is_lasting ? 20 * config_.tick() : round_trip_);
 }
 
-void FailureDetector::note_broken_connection(Rank rank) {
-  if (may_have_crashed(rank)) return;
-  peers_[rank].broken_at = clock_.wall();
-  peers_[rank].refusals = 0;
+void FailureDetector::note_broken_connection(Rank rank, bool was_unprovoked) {
+  Peer& peer = peers_[rank];
+  if (!may_have_crashed(rank)) {
+    peer.broken_at = clock_.wall();
+    peer.refusals = 0;
+    peer.looks_like_a_crash = is_suspected(rank);  // It was stopped, and then killed.
+  }
+  peer.looks_like_a_crash = peer.looks_like_a_crash || was_unprovoked;
 }
 
 bool FailureDetector::note_refused(Rank rank, bool is_certain) {
   Peer& peer = peers_[rank];
   if (!may_have_crashed(rank)) return false;
   if (peer.refusals < refusals_that_prove_a_crash) ++peer.refusals;
-  const bool outlasts_a_hiccup = std::min(clock_.wall() - peer.broken_at, silence_of(rank)) >=
-                                 std::min(config_.longest_hiccup(), longest_refusal);
+  const Duration needed = peer.looks_like_a_crash
+                              ? std::min(config_.longest_hiccup(), longest_refusal)
+                              : config_.longest_hiccup();
+  const bool outlasts_a_hiccup =
+      std::min(clock_.wall() - peer.broken_at, silence_of(rank)) >= needed;
   if (peer.refusals < refusals_that_prove_a_crash || !(is_certain || outlasts_a_hiccup))
     return false;
   peer.broken_at = never;

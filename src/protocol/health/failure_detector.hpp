@@ -43,7 +43,9 @@ class FailureDetector {
   void note_progress(Rank rank, Time at);
   /// To any peer.
   void note_round_trip(Duration took);
-  void note_broken_connection(Rank rank);
+  /// It `was_unprovoked` if TCP had acknowledged all that was written to it. A firewall's reset
+  /// answers a packet that it has not passed.
+  void note_broken_connection(Rank rank, bool was_unprovoked = true);
   /// Returns true if that proves a crash. A firewall refuses too, so that takes longer than a
   /// hiccup, unless it `is_certain` that the process no longer listens.
   bool note_refused(Rank rank, bool is_certain);
@@ -95,6 +97,7 @@ class FailureDetector {
     Time broken_at = never;
     Epoch epoch = not_awaited;
     std::uint8_t refusals = 0;
+    bool looks_like_a_crash = false;
     bool was_suspected = false;
     bool was_heard = false;  ///< Since the last `poll`.
   };

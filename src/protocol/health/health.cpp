@@ -43,6 +43,7 @@ void Health::end_turn() {
     return overlay_.drop_all();
   }
   pass_on_revocations();
+  if (!questions_.empty()) pass_on_questions();
   prober_.handle_turn();
   if (!is_engine_stuck()) dial();
   gossip_.set_running_until(engine_running_until());
@@ -137,7 +138,7 @@ Time Health::deadline() const {
 
 /// `never` while the Engine takes its turns.
 Time Health::engine_running_until() const {
-  const bool misses_ticks = stage_ < Stage::handing_over && engine_silence_ > config_.tick();
+  const bool misses_ticks = stage_ < Stage::handing_over && engine_silence_ > config_.pace();
   return std::max(shared_.stepped_at.load(std::memory_order_relaxed),
                   std::min(shared_.turn_began.load(std::memory_order_relaxed),
                            misses_ticks ? engine_ticked_at_ : never));
@@ -345,13 +346,13 @@ void Health::handle_heartbeat(Rank rank) {
   if (rank > config_.rank && roster_.has_left(rank)) version_owed_ = gossip_.version();
 }
 
-void Health::note_broken(const wire::Member& member) {
-  if (roster_.is_current(member.rank, member.life)) handle_broken(member.rank);
+void Health::note_broken(const wire::Member& member, bool was_unprovoked) {
+  if (roster_.is_current(member.rank, member.life)) handle_broken(member.rank, was_unprovoked);
 }
 
-void Health::handle_broken(Rank rank) {
+void Health::handle_broken(Rank rank, bool was_unprovoked) {
   if (roster_.has_left(rank)) return;
-  detector_.note_broken_connection(rank);
+  detector_.note_broken_connection(rank, was_unprovoked);
   topology_.check_for_crash(rank);
 }
 
@@ -437,7 +438,7 @@ void Health::end_session(const wire::Member& member, std::uint64_t session, std:
 
 void Health::report_stall(const wire::Member& member, std::uint64_t session, std::string_view why) {
   if (!roster_.is_current(member.rank, member.life)) return;
-  notices_.add_stall(member, session, clock_.awake() + 3 * config_.tick());
+  notices_.add_stall(member, session, clock_.awake() + 3 * config_.pace());
   send_notice(member.rank, wire::Notice::Kind::stall, session,
               why.substr(0, wire::max_reason_bytes));
 }
@@ -445,9 +446,19 @@ void Health::report_stall(const wire::Member& member, std::uint64_t session, std
 void Health::ask_about_call(Rank rank, Token call) {
   send_notice(rank, wire::Notice::Kind::any_caller, call);
   // No question would reach a peer that only the data path shows to be running.
-  if (gossip_.proof_of(rank) < clock_.wall() - 40 * config_.tick() &&
-      clock_.since_last_pause() > 10 * config_.tick() && !detector_.is_suspected(rank)) {
+  if (gossip_.proof_of(rank) < clock_.wall() - 40 * config_.pace() &&
+      clock_.since_last_pause() > 10 * config_.pace() && !detector_.is_suspected(rank)) {
     host_.tell_engine([=](HealthClient& engine) { engine.handle_challenge_lost(rank, call); });
+  }
+}
+
+void Health::pass_on_questions() {
+  handle_listener();
+  for (const auto& question : std::exchange(questions_, {})) {
+    if (has_backlog_) return;
+    host_.tell_engine([question](HealthClient& engine) {
+      engine.handle_question_about_call(question.first, question.second);
+    });
   }
 }
 
@@ -467,11 +478,9 @@ void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
     return topology_.note_call_wanted(notice.from, 1ms * std::min(notice.session, most_ms));
   }
   if (notice.kind == Kind::any_caller) {
-    handle_listener();
-    if (has_backlog_) return;
-    return host_.tell_engine([notice](HealthClient& engine) {
-      engine.handle_question_about_call(notice.from, notice.session);
-    });
+    // Accepting now could close the very connection that is being read.
+    questions_.emplace(notice.from, notice.session);
+    return;
   }
   if (notice.kind == Kind::no_caller) {
     return host_.tell_engine([notice](HealthClient& engine) {
@@ -479,7 +488,12 @@ void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
     });
   }
   if (notice.kind == Kind::stall) {
-    if (detector_.awaited_for(notice.from) < config_.longest_hiccup()) return;
+    // Reports begin when the default timeout has run out.
+    const Duration reported_for =
+        notices_.note_stall_reported(notice.from, clock_.awake(), 50 * config_.pace());
+    if (detector_.awaited_for(notice.from) < config_.longest_hiccup() ||
+        reported_for < 60 * (config_.tick() - config_.pace()))
+      return;
   } else if (notice.kind == Kind::loss) {
     send_notice(notice.from, Kind::acknowledgement, notice.session);
   } else {

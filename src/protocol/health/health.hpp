@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 #include <span>
 
 #include "protocol/base/handshakes.hpp"
@@ -58,7 +59,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   /// None of these waits began before `since`.
   void set_awaited(std::span<const Interest> changes, Time since);
   void note_sign(const Sign& sign);
-  void note_broken(const wire::Member& member);
+  void note_broken(const wire::Member& member, bool was_unprovoked);
   void note_departure(const wire::Member& member);
   Precedence learn(const wire::Member& member, Acquaintance acquaintance);
   void revoke(const Revocation& revocation);
@@ -101,11 +102,12 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
     shared_.has_health_link[rank] = is_linked;
   }
   void handle_notice(const wire::Notice& notice, std::string_view why) override;
-  void handle_broken(Rank rank) override;
+  void handle_broken(Rank rank, bool was_unprovoked) override;
   void handle_corruption(Rank rank) override;
 
   void handle_tick();
   void pass_on_revocations();
+  void pass_on_questions();
   void take_in_proofs(bool settles);
   void watch_listener();
   [[nodiscard]] bool has_room() const;
@@ -140,6 +142,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   Overlay overlay_{config_, clock_, host_, roster_, topology_, gossip_, *this};
 
   std::deque<std::pair<Time, wire::Notice>> enclosed_notices_;  ///< With when each is due.
+  std::set<std::pair<Rank, Token>> questions_;                  ///< About calls, from this turn.
   Stage stage_ = Stage::running;
   bool is_replaced_ = false;
   bool is_accepting_ = false;

@@ -37,6 +37,13 @@ class LossNotices {
     stalls_[peer.rank] = {peer.life, session, until};
   }
 
+  /// A peer has reported a stall. Returns for how long it has been doing so.
+  Duration note_stall_reported(Rank rank, Time now, Duration longest_gap) {
+    Reports& reports = reports_[rank];
+    if (std::exchange(reports.last, now) < now - longest_gap) reports.first = now;
+    return now - reports.first;
+  }
+
   /// A path may pass handshakes, which prove that this rank runs, and nothing else. So they carry
   /// the notices too, without their reasons.
   [[nodiscard]] wire::Greeting enclose(wire::Greeting greeting, Time now) const {
@@ -101,6 +108,11 @@ class LossNotices {
     Time until;
   };
 
+  struct Reports {
+    Time first{};
+    Time last = Time::min();
+  };
+
   [[nodiscard]] bool can_reach(const Owed& owed) const {
     return !detector_.is_long_gone(owed.notice.to);
   }
@@ -109,6 +121,7 @@ class LossNotices {
   const FailureDetector& detector_;
   std::map<Rank, Owed> owed_;
   std::map<Rank, Stall> stalls_;
+  std::map<Rank, Reports> reports_;
   Rank last_sent_ = 0;
 };
 

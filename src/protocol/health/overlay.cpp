@@ -11,6 +11,8 @@ using wire::FrameType;
 constexpr std::size_t buffer_bytes = wire::max_eager_bytes + (16 << 10);
 /// The most that a connection holds back ahead of a heartbeat, or writes in one turn.
 constexpr std::size_t most_bytes_at_once = 16 << 10;
+/// In hops. It may lead back to where it began.
+constexpr std::uint32_t longest_detour = 64;
 
 /// Visits each value, which the visit may erase.
 void for_each_erasing(auto& map, auto visit) {
@@ -89,8 +91,9 @@ void Overlay::close(Link& link) {
 void Overlay::break_off(Link& link) {
   const Rank rank = link.rank();
   const bool was_heard = link.conversation.their_stamp != 0;
+  const bool was_unprovoked = link.connection.socket().is_all_acknowledged();
   drop(rank);
-  if (was_heard) listener_.handle_broken(rank);
+  if (was_heard) listener_.handle_broken(rank, was_unprovoked);
 }
 
 bool Overlay::close_a_spare() {
@@ -134,8 +137,7 @@ void Overlay::handle_tick() {
                             !is_closing && !topology_.wants_call(link.rank(), 100) &&
                             (&link != newest_own || topology_.missing_neighbours() == 0) &&
                             substitutes() > topology_.missing_neighbours();
-    topology_.set_stalled(link.rank(),
-                          clock_.awake() - link.echoed_at > period() + 7 * config_.pace());
+    topology_.set_stalled(link.rank(), is_stalled(link));
     if (is_dead_end || is_surplus) close(link);
   });
 }
@@ -190,10 +192,31 @@ bool Overlay::take(Link& link, const wire::Parsed& parsed) {
   return true;
 }
 
+bool Overlay::is_stalled(const Link& link) const {
+  return clock_.awake() - link.echoed_at > period() + 7 * config_.pace();
+}
+
+/// Each of the others has its turn, since one may know no better way than through this rank.
+Overlay::Link& Overlay::detour_around(Link& stalled) {
+  auto next = links_.upper_bound(last_detour_);
+  for (std::size_t seen = 0; seen < links_.size(); ++seen, ++next) {
+    if (next == links_.end()) next = links_.begin();
+    if (is_stalled(next->second)) continue;
+    last_detour_ = next->first;
+    return next->second;
+  }
+  return stalled;
+}
+
 /// A notice that cannot go on is dropped, since its author repeats it.
-void Overlay::route(const wire::Notice& notice, std::string_view why) {
+void Overlay::route(wire::Notice notice, std::string_view why) {
   const std::optional<Rank> hop = gossip_.next_hop_to(notice.to);
-  Link* const link = hop ? link_to(*hop) : nullptr;
+  Link* link = hop ? link_to(*hop) : nullptr;
+  // The newest proofs may come on a connection that carries nothing back.
+  if (link != nullptr && is_stalled(*link) && clock_.awake() - link->heard_at < 2 * period()) {
+    link = &detour_around(*link);
+    notice.hops_left = std::min(notice.hops_left, longest_detour);
+  }
   if (link == nullptr || link->connection.held_bytes() > most_bytes_at_once) return;
   std::string payload(reinterpret_cast<const char*>(&notice), sizeof notice);
   payload += why;

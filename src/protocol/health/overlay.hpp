@@ -19,7 +19,7 @@ class Overlay {
     virtual void handle_linked(Rank rank, bool is_linked) = 0;
     virtual void handle_notice(const wire::Notice& notice, std::string_view why) = 0;
     /// A connection that had carried heartbeats has ended with no `hang_up`.
-    virtual void handle_broken(Rank rank) = 0;
+    virtual void handle_broken(Rank rank, bool was_unprovoked) = 0;
     virtual void handle_corruption(Rank rank) = 0;
 
    protected:
@@ -41,7 +41,7 @@ class Overlay {
   /// At once, and not when they are due.
   void send_heartbeats();
   /// Passes it on towards its addressee, if there is a way.
-  void route(const wire::Notice& notice, std::string_view why);
+  void route(wire::Notice notice, std::string_view why);
   /// Writes what is owed, and drops the connections of processes that have been replaced.
   void flush();
 
@@ -66,6 +66,8 @@ class Overlay {
   };
 
   Link* link_to(Rank rank);
+  [[nodiscard]] bool is_stalled(const Link& link) const;
+  Link& detour_around(Link& stalled);
   [[nodiscard]] bool is_substitute(const Link& link) const;
   [[nodiscard]] bool is_new(const Link& link) const;
   [[nodiscard]] Duration period() const;
@@ -86,6 +88,7 @@ class Overlay {
   Listener& listener_;
 
   std::map<Token, Link> links_;  ///< Oldest first.
+  Token last_detour_ = 0;
   std::unique_ptr<std::byte[]> read_buffer_;
   std::unique_ptr<std::byte[]> write_buffer_;
 };

@@ -201,6 +201,7 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
       if (!is_self) {
         peer.link->last_used = engine_.now();
         peer.link->ticks_receiving = 0;
+        peer.link->has_confirmed |= parsed.frame.type == FrameType::confirm;
       }
       sound = engine_.handle_frame(peer, parsed.frame, parsed.payload);
     } else if (sound) {
@@ -232,9 +233,10 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   peer.out.push.invitation.store(static_cast<wire::Invitation>(frame.extra),
                                  std::memory_order_relaxed);
   if (frame.size > stream.acknowledged) {
+    const bool is_progress = is_progress_up_to(peer, frame.size);
     stream.acknowledge(frame.size);
     engine_.messaging().handle_acknowledged(peer);
-    note_progress(peer);
+    is_progress ? note_progress(peer) : note_answer(peer);
   }
 
   if (frame.type == FrameType::sync) {
@@ -242,7 +244,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;
-    if (!peer.has_undelivered()) {
+    if (!peer.has_undelivered() && !is_between_attempts(peer)) {
       note_progress(peer);
       peer.stall.clear();
     }

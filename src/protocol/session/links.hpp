@@ -47,6 +47,8 @@ class Links {
   bool has_work() { return std::exchange(more_to_read_, false) || !dirty_.empty(); }
   /// Whether there is a reason to have a connection to the peer.
   [[nodiscard]] bool is_wanted(const Peer& peer) const;
+  /// Whether it has nothing to send only because it must be asked again for what a fault has lost.
+  [[nodiscard]] bool is_between_attempts(const Peer& peer) const;
   /// Acknowledges, and replaces the connections that have stopped working.
   void handle_tick();
   /// A connection or a dial has failed. If that keeps happening, the peer is given up.
@@ -67,6 +69,8 @@ class Links {
 
   void hang_up(Peer& peer);
   void mark_retiring(Link& link);
+  [[nodiscard]] bool is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) const;
+  static void note_answer(Peer& peer);
   void note_progress(Peer& peer);
   void acknowledge_in_time(Peer& peer);
   void report_signs_of_life(Peer& peer);

@@ -21,12 +21,17 @@ void Links::break_link(Peer& peer, const std::string& why) {
   const bool was_synced = peer.link->synced;
   const Time attached_at = peer.link->attached_at;
   const bool was_trickling = peer.link->ticks_trickling >= ticks_that_show_a_slow_link;
+  // A posting thread in the lane may hold the socket's lock.
+  const bool was_unprovoked = !peer.lane.was_used() && peer.link->socket().is_all_acknowledged();
   drop(peer);
   if (was_ending) return;
   // A record that takes seconds to cross may be hit every time. Chunks get across in small steps.
   if (was_trickling) peer.out.pulls_large = true;
-  if (was_synced)
-    engine_.tell_health([member = peer.member](Health& health) { health.note_broken(member); });
+  if (was_synced) {
+    engine_.tell_health([member = peer.member, was_unprovoked](Health& health) {
+      health.note_broken(member, was_unprovoked);
+    });
+  }
   // The peer would take the refusals that follow for a crash, so it is owed a farewell.
   if (engine_.sessions().is_closing()) peer.awaits_farewell = true;
   engine_.connector().back_off(peer.rank(), engine_.config().pace());
@@ -61,7 +66,7 @@ void Links::acknowledge_in_time(Peer& peer) {
   peer.link->ticks_receiving = is_under_way ? peer.link->ticks_receiving + 1 : 0;
   const bool is_owed = peer.stream.reported < peer.stream.received;
   if (time_held(peer.link->unreported_since, is_owed, engine_.now()) <
-          2 * engine_.config().tick() &&
+          2 * engine_.config().pace() &&
       !is_under_way)
     return;
   peer.link->unreported_since = never;
@@ -125,10 +130,35 @@ void Links::check_progress(Peer& peer) {
   if (waited > config.retire_after()) hang_up(peer);
 }
 
-void Links::note_progress(Peer& peer) {
+bool Links::is_between_attempts(const Peer& peer) const {
+  return peer.out.refused && peer.stall.has_faults() &&
+         engine_.now() - peer.stall.last_fault_at() < 15 * engine_.config().pace();
+}
+
+/// A refused sender and its receiver haggle again after each repair. Those frames are small and
+/// come first, so they cross a path on which no message does.
+bool Links::is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) const {
+  if (!peer.out.refused || !peer.stall.has_faults() || peer.link->has_confirmed ||
+      engine_.now() - peer.link->attached_at >= engine_.config().redial_after())
+    return true;
+  const auto is_no_haggling = [&](const Sequencer::Numbered& each) {
+    return each.sequence < acknowledged && each.frame.type != wire::FrameType::want;
+  };
+  const auto is_delivered = [&](const Operation& send) {
+    return peer.stream.acknowledged <= send.sequence && send.sequence < acknowledged;
+  };
+  return std::ranges::any_of(peer.stream.unacknowledged, is_no_haggling) ||
+         std::any_of(peer.out.in_flight.begin(), peer.out.in_flight.end(), is_delivered);
+}
+
+void Links::note_answer(Peer& peer) {
   peer.link->waiting_since = never;
   peer.link->ticks_trickling = 0;
   peer.stall.set_overdue(std::nullopt);
+}
+
+void Links::note_progress(Peer& peer) {
+  note_answer(peer);
   peer.out.pulls_large = peer.had_fresh_start = false;
   peer.stall.note_progress(engine_.now());
   engine_.connector().note_success(peer.rank());

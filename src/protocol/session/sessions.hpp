@@ -39,6 +39,8 @@ class Sessions final : public Connector::Client {
   void lose(Peer& peer, const std::string& why, bool send_notice = true);
   /// Like `lose`, for a fault that only this end can see. The peer is told first.
   void give_up(Peer& peer, const std::string& why);
+  /// For such a fault that is no reason to give up here. The peer decides for itself.
+  void report_stall(const Peer& peer, const std::string& why);
   void handle_loss_notice(Peer& peer, std::uint64_t session, const std::string& why);
   void readmit(Operation& operation);
   void handle_leave(Peer& peer, const wire::Frame& frame);
@@ -72,7 +74,6 @@ class Sessions final : public Connector::Client {
   void hand_to_bulk(Greeted greeted);
   [[nodiscard]] bool is_awaited(const Peer& peer) const;
   void review_supply(Peer& peer);
-  void tolerate_stall(Peer& peer);
   void replace(Peer& peer, const wire::Member& member);
   void begin(Peer& peer);
   void end(Peer& peer, PeerState state, const CauseRef& cause, bool certain);

@@ -70,27 +70,25 @@ bool Sessions::review(Peer& peer) {
     return false;
   }
   if (!engine_.links().is_wanted(peer)) {
-    peer.stall.clear();
+    if (!engine_.links().is_between_attempts(peer)) peer.stall.clear();
     return is_awaited;
   }
   if (!peer.link) engine_.links().mark_dirty(peer);
+  const bool is_due = peer.stall.review(engine_.now(), peer.suspected_since, config);
+  peer.stall.note_awaited(is_awaited, is_due, engine_.now());
   // A new operation gets the whole of its time.
-  if (is_awaited && peer.stall.was_tolerated()) peer.stall.clear();
-  if (!peer.stall.review(engine_.now(), peer.suspected_since, config)) return is_awaited;
-  if (is_awaited || peer.has_left) {
+  if (is_due && (peer.stall.is_long_awaited(engine_.now(), config) || peer.has_left)) {
     give_up(peer, peer.stall.describe(engine_.now()));
-  } else {
-    tolerate_stall(peer);
+  } else if (is_due || peer.stall.outlasts_the_default(engine_.now(), config)) {
+    // No operation here involves the peer, or none is due yet. One there may be.
+    report_stall(peer, peer.stall.describe(engine_.now()));
   }
   return is_awaited;
 }
 
-/// No operation here involves the peer. One there may wait for these frames, so the peer decides.
-void Sessions::tolerate_stall(Peer& peer) {
-  peer.stall.tolerate();
+void Sessions::report_stall(const Peer& peer, const std::string& why) {
   if (peer.is_suspected()) return;
-  engine_.tell_health([member = peer.member, session = peer.session,
-                       why = peer.stall.describe(engine_.now())](Health& health) {
+  engine_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
     health.report_stall(member, session, why);
   });
 }

@@ -22,8 +22,8 @@ void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
   // The resets that follow an overtaking would hide its cause.
   if (trouble_->last_fault != overtaken) trouble_->last_fault = why;
   // A pause too short for suspicion may have hidden the start of this.
-  if (owed_since_ < fault.happened_at - 20 * config.tick())
-    timer.note_trouble(fault.happened_at - 5 * config.tick());
+  if (owed_since_ < fault.happened_at - 20 * config.pace())
+    timer.note_trouble(fault.happened_at - 5 * config.pace());
   timer.note_fault(fault, now);
   trouble_->overdue.reset();
 }
@@ -41,14 +41,20 @@ void StreamStall::note_new_connection(Time asked_at, Time now, const Config& con
 }
 
 bool StreamStall::review(Time now, Time silent_since, const Config& config) {
-  if (trouble_ && !has_faults() && trouble_->progress_at < now - 5 * config.tick() &&
+  if (trouble_ && !has_faults() && trouble_->progress_at < now - 5 * config.pace() &&
       !trouble_->overdue) {
     clear();
   }
   note_owed(now);
   if (silent_since != never)
-    trouble().timer.note_trouble(std::max(owed_since_, now - 10 * config.tick()));
+    trouble().timer.note_trouble(std::max(owed_since_, now - 10 * config.pace()));
   return trouble_ && trouble_->timer.review(now, silent_since, config, owed_since_);
+}
+
+void StreamStall::note_awaited(bool is_awaited, bool is_due, Time now) {
+  if (!trouble_) return;
+  if (!is_awaited) trouble_->unawaited_at = now;
+  trouble_->was_tolerated = is_due && !is_awaited;
 }
 
 std::string StreamStall::describe(Time now) const {

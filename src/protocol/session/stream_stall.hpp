@@ -30,14 +30,23 @@ class StreamStall {
   void note_new_connection(Time asked_at, Time now, const Config& config);
   /// For each tick with something owed. Returns whether the peer is to be given up.
   bool review(Time now, Time silent_since, const Config& config);
-  /// `review` said so, but the peer is kept.
-  void tolerate() { trouble().was_tolerated = true; }
+  [[nodiscard]] bool outlasts_the_default(Time now, const Config& config) const {
+    return timer().outlasts_the_default(now, config);
+  }
+  /// After each `review`, with its result: whether any operation involves the peer.
+  void note_awaited(bool is_awaited, bool is_due, Time now);
+  /// Whether one has done so throughout the trouble, or for as long as a verdict takes.
+  [[nodiscard]] bool is_long_awaited(Time now, const Config& config) const {
+    return trouble_ && trouble_->unawaited_at <= now - 75 * config.tick();
+  }
+  /// The peer was due to be given up, and is kept since nothing involves it.
   [[nodiscard]] bool was_tolerated() const { return trouble_ && trouble_->was_tolerated; }
 
   [[nodiscard]] Duration patience(const Config& config) const { return timer().patience(config); }
   [[nodiscard]] bool has_faults() const { return timer().faults() > 0; }
   [[nodiscard]] bool is_idle() const { return owed_since_ == never && !trouble_; }
   [[nodiscard]] Time started_at() const { return timer().started_at(); }
+  [[nodiscard]] Time last_fault_at() const { return timer().last_fault_at(); }
   [[nodiscard]] std::string describe(Time now) const;
 
  private:
@@ -46,6 +55,7 @@ class StreamStall {
     Time progress_at = never;  ///< The one that has not yet stopped the timer.
     std::optional<Fault> overdue;
     std::string last_fault;
+    Time unawaited_at = Time::min();
     bool was_tolerated = false;
   };
 

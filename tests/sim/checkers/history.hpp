@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <limits>
+#include <map>
 #include <optional>
 #include <span>
 
@@ -172,8 +173,14 @@ struct History {
   std::vector<Fence> fences;
   std::optional<Stall> first_stall;
   std::uint64_t steps = 0;
+  /// The ranks whose deadlines are as much longer than the default as their timeouts.
+  std::map<Rank, Duration> long_timeouts;
 
   Moment moment(const World& world) { return {world.now(), ++steps}; }
+  [[nodiscard]] Duration scaled_for(Rank rank, Duration deadline) const {
+    const auto found = long_timeouts.find(rank);
+    return found == long_timeouts.end() ? deadline : deadline * (found->second / 6s);
+  }
   [[nodiscard]] auto first_replacement() const { return lives.begin() + size; }
   [[nodiscard]] const Life* find_life(Rank rank, std::uint32_t generation) const;
   [[nodiscard]] const Life& life_of(Rank rank, std::uint32_t generation) const {

@@ -20,6 +20,15 @@ Time last_progress(const Record& record) {
   return last;
 }
 
+/// What the end of a fault lets through, such as an announcement, is progress too.
+Time last_healing(const FaultIndex::Faults& faults, Time now) {
+  Time last{};
+  for (const Fault* fault : faults) {
+    if (fault->end <= now) last = std::max(last, fault->end);
+  }
+  return last;
+}
+
 }  // namespace
 
 void StallWatch::look(History& history, Time now) {
@@ -35,10 +44,15 @@ void StallWatch::look(History& history, Time now) {
     if (now - owed_since <= promise) continue;
     const FaultIndex faults(history);
     const Life& life = *record.life;
-    for (const Fault* fault : faults.between(life, history.peer_of(life, record.peer()))) {
-      const Time since = std::max({owed_since, last_progress(record), fault->start});
+    const Life& peer = history.peer_of(life, record.peer());
+    // A replacement that is still in `join` keeps its `readmit` waiting, and says so.
+    if (record.kind == Record::Kind::readmit && peer.joined.time > now - promise) continue;
+    const FaultIndex::Faults of_pair = faults.between(life, peer);
+    for (const Fault* fault : of_pair) {
+      const Time since =
+          std::max({owed_since, last_progress(record), fault->start, last_healing(of_pair, now)});
       if (fault->end < now || fault->kind == Fault::Kind::stalled_writer ||
-          faults.time_awake(life, since, now) <= promise) {
+          faults.time_awake(life, since, now) <= history.scaled_for(life.rank, promise)) {
         continue;
       }
       history.first_stall = Stall{&record, reason, since};

@@ -56,6 +56,7 @@ void check_deadline(const History& history, const FaultIndex& faults, const Reco
   const Life& life = *record.life;
   const auto require_by = [&](Time since, Duration allowed, Time fault_end, const char* rule) {
     if (since == never) return;
+    if (allowed == error_deadline) allowed = history.scaled_for(life.rank, allowed);
     const Time start = std::max(since, record.posted.time);
     const Duration waited =
         faults.time_awake(life, start, std::min({record.done.time, life.crashed.time, fault_end}));
@@ -201,7 +202,8 @@ void check_timing(const History& history, Verdict& verdict) {
                   seconds(at.time), event.cause);
     }
     const Time gone = std::min(life.closed.time, life.crashed.time);
-    if (life.closing && faults.time_awake(life, life.closing.time, gone) > error_deadline) {
+    if (life.closing && faults.time_awake(life, life.closing.time, gone) >
+                            history.scaled_for(life.rank, error_deadline)) {
       verdict.add("error_deadline", "{} took too long to close", life.name());
     }
   }

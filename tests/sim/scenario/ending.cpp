@@ -10,8 +10,9 @@
 namespace landfall::sim {
 namespace {
 
-Duration patience_in(const World& world) {
-  return world.physics.bytes_per_second < 100'000 ? 120s : 20s;
+Duration patience_in(const Stage& stage) {
+  const bool is_slow = stage.world.physics.bytes_per_second < 100'000;
+  return (is_slow ? 120s : 20s) + (stage.history.long_timeouts.empty() ? 0s : 100s);
 }
 
 /// Runs until `check` finds nothing, or the history has stood still for longer than any deadline.
@@ -31,7 +32,7 @@ void settle(Cluster& cluster, absl::FunctionRef<void(Verdict&)> check) {
     Verdict owed;
     check(owed);
     if (owed.violations.empty()) return;
-    if (world.now() - last_change > patience_in(world)) stage.verdict = owed;
+    if (world.now() - last_change > patience_in(stage)) stage.verdict = owed;
   }
 }
 
@@ -134,7 +135,7 @@ Outcome conclude(Cluster& cluster, Idleness idleness) {
   Verdict restless;
   if (idleness == Idleness::checked && stage.verdict.violations.empty()) {
     stage.world.trace("--- the job is idle");
-    restless = wait_until_idle(cluster, patience_in(stage.world));
+    restless = wait_until_idle(cluster, patience_in(stage));
   }
   close_all(cluster);
 

@@ -70,6 +70,10 @@ void schedule_flow_faults(Cluster& cluster, std::vector<Time>& moments) {
   Random& random = world.random;
   // A rank in short turns has no time to spare for a hiccup.
   if (cluster.stage().has_short_turns) return;
+  if (random.one_in(4)) {
+    for (Rank rank = 0; rank < cluster.size(); ++rank)
+      cluster.stage().network.machine(rank).early_accept_odds = 10;
+  }
   for (auto times = random.between(1, 3); times > 0; --times) {
     const Rank from = random.below(cluster.size());
     const Rank to = (from + random.between(1, cluster.size() - 1)) % cluster.size();

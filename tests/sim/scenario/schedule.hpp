@@ -16,6 +16,8 @@ struct Settings {
 /// Also sets the world's physics.
 Settings choose_settings(World& world);
 Settings choose_large_settings(World& world);
+/// Now and then, for some of the ranks.
+std::map<Rank, Duration> choose_long_timeouts(World& world, Rank size);
 
 /// Schedules faults. Returns the moments at which something begins or ends, in any order.
 std::vector<Time> schedule_faults(Cluster& cluster);

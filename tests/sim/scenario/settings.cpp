@@ -57,6 +57,17 @@ Settings choose_settings(World& world) {
   return settings;
 }
 
+std::map<Rank, Duration> choose_long_timeouts(World& world, Rank size) {
+  std::map<Rank, Duration> timeouts;
+  if (!world.random.one_in(6)) return timeouts;
+  for (Rank rank = 0; rank < size; ++rank) {
+    if (world.random.one_in(2)) continue;
+    timeouts[rank] = world.random.pick({30s, 60s});
+    world.trace("rank {} has a timeout of {} s", rank, seconds(timeouts[rank]));
+  }
+  return timeouts;
+}
+
 Settings choose_large_settings(World& world) {
   Random& random = world.random;
   Settings settings;

@@ -210,5 +210,19 @@ TEST(Cuts, JustAfterTheLastMessageLoseNobody) {
   }
 }
 
+TEST(Cuts, JustAfterTheLastMessageFailNothingThatIsPostedAsTheyHeal) {
+  for (const std::uint64_t bytes : {std::uint64_t{8}, tile_bytes}) {
+    sweep(5s, 8500ms, 100ms, [&](Duration duration) {
+      Script script({.size = 3});
+      script.run_until_done(script.transfer(0, 1, bytes).send);
+      script.cut_both_ways(0, 1, duration);
+      script.run_for(duration - 200ms);
+      const Transfer transfer = script.transfer(0, 1, bytes);
+      script.run_for(outage);
+      EXPECT_THAT(transfer, Arrived());
+    });
+  }
+}
+
 }  // namespace
 }  // namespace landfall::sim

@@ -98,6 +98,11 @@ class Script {
   const History& history() { return cluster_.stage().history; }
   Network& network() { return cluster_.stage().network; }
 
+  /// Has the rules allow the rank as much more time for an error as its timeout does.
+  void scale_deadlines(Rank rank, Duration timeout) {
+    cluster_.stage().history.long_timeouts[rank] = timeout;
+  }
+
   // What can be seen.
   Application& process(Rank rank) { return cluster_.latest(rank); }
   const Station& station(Rank rank) { return process(rank).process().station(); }

@@ -29,6 +29,9 @@ struct Path {
 struct Machine {
   /// A proxy accepts each of its calls at once, and connects afterwards from a port of its own.
   bool is_proxied = false;
+  /// Its listener hands over one caller in so many before it has spoken, as Linux does with one
+  /// that was slow to connect.
+  unsigned early_accept_odds = 0;
   Duration delay{};              ///< Of all that it sends, as behind a full queue.
   unsigned syns_per_second = 0;  ///< That its firewall admits, or 0 for all.
   Time syns_paid_at{};

@@ -60,6 +60,9 @@ void Tcp::attach(Station& listener, const wire::Endpoint& endpoint) {
   far_->dialled_ = endpoint;
   far_->is_deferred_ = true;
   (path().calls.is_of_callee ? far_ : this)->suffer(path().calls);
+  const bool is_early = world_.random.one_in(network_.machine(listener.rank).early_accept_odds);
+  if (is_early && !network_.machine(station_.rank).is_proxied && is_connected())
+    far_->enter_backlog();
   report();
 }
 
@@ -279,6 +282,7 @@ void Tcp::receive(const Packet& packet) {
     abort();
   } else {
     arrived_bytes_ += packet.bytes;
+    taken_bytes_ += packet.bytes;
     enter_backlog();
   }
   report();

@@ -34,6 +34,9 @@ class Tcp {
   [[nodiscard]] bool is_connected() const { return far_ != nullptr && error_ == 0 && !closed_; }
   [[nodiscard]] protocol::Duration round_trip() const;
   std::uint64_t acknowledged_bytes();
+  [[nodiscard]] bool is_all_acknowledged() const {
+    return far_ == nullptr || far_->taken_bytes_ >= written_.size();
+  }
   [[nodiscard]] protocol::Ports ports() const;
   [[nodiscard]] bool leads_to(Rank rank) const;
   [[nodiscard]] const Loop* loop() const { return loop_; }
@@ -86,6 +89,7 @@ class Tcp {
   std::size_t acknowledged_bytes_ = 0;
   std::size_t freed_bytes_ = 0;
   std::size_t arrived_bytes_ = 0;
+  std::size_t taken_bytes_ = 0;  ///< The same, with those that a reset has discarded.
   std::size_t read_bytes_ = 0;
   Harm harm_;
   bool is_harmed_ = false;

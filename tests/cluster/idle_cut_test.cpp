@@ -1,8 +1,8 @@
-// Cuts that nothing waits on.
+// A cut that nothing waits on loses nobody, however long it is.
 
 #include <thread>
 
-#include "tests/known_issues/steps.hpp"
+#include "tests/cluster/traffic.hpp"
 
 namespace landfall::test {
 namespace {
@@ -22,10 +22,7 @@ TEST_P(IdleCut, FailsNothingThatIsPostedAfterItHasHealed) {
     EXPECT_THAT(pass_a_tile().wait(), Succeeded());
     job.mark("idle");
     job.await("healed");
-    {
-      const KnownIssue issue("peer_lost");
-      EXPECT_THAT(pass_a_tile().wait(), Succeeded());
-    }
+    EXPECT_THAT(pass_a_tile().wait(), Succeeded());
     job.linger("checked");
   });
   job.await("idle", 3);
