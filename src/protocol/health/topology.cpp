@@ -88,7 +88,11 @@ void Topology::plan_search() {
   std::vector<Rank> long_gone;
   for (Rank distance = 1; distance < roster_.size(); ++distance) {
     const Rank rank = ahead(distance);
-    if (roster_.has_left(rank)) continue;
+    if (roster_.has_left(rank)) {
+      // It may come back, and find this process only by its call, since a replacement may move.
+      if (roster_.self().generation > 0 && detector_.is_unheard(rank)) long_gone.push_back(rank);
+      continue;
+    }
     if (!detector_.is_unheard(rank)) break;
     (detector_.is_long_gone(rank) ? long_gone : recent).push_back(rank);
   }
