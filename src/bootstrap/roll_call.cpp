@@ -52,9 +52,8 @@ RollCall::Process* RollCall::find(const wire::Member& member) {
 void RollCall::learn(const wire::Member& member) {
   if (member.rank >= roster_.size()) return;
   wire::Member& newest = roster_[member.rank];
-  if (member.run != newest.run) return;
-  if (member.generation == 0 && member.life != newest.life) return note_claim(member);
-  if (member.generation < newest.generation) return;
+  if (member.run != newest.run || member.generation < newest.generation) return;
+  if (member.generation == 0 && member.life != newest.life) return;
   if (member.rank == self_.rank) {
     if (member.life == self_.life) return;
     has_rival_ = has_rival_ || (is_fencing_ && member.generation >= self_.generation);
@@ -74,7 +73,7 @@ void RollCall::learn(const wire::Member& member) {
 }
 
 void RollCall::note_claim(const wire::Member& claimant) {
-  if (claimant.rank == self_.rank) return;
+  if (claimant.rank == self_.rank || claimant.run != roster_[claimant.rank].run) return;
   ranks_[claimant.rank].try_emplace(claimant.life, Process{claimant, true});
 }
 
@@ -159,7 +158,7 @@ void RollCall::take_report(Rank from, const wire::Letter& answer, Clock::time_po
   for (const Standing& standing : answer.enclosed<Standing>()) {
     const wire::Member& member = standing.member;
     if (member.rank >= ranks_.size()) continue;
-    learn(member);
+    standing.is_claimant != 0 ? note_claim(member) : learn(member);
     if (standing.is_unheard != 0) is_unheard[member.rank] = true;
     if (standing.has_left == 0) continue;
     if (Process* const process = find(member)) process->state = State::gone;

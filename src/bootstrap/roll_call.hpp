@@ -32,7 +32,7 @@ class RollCall {
 
   /// Starts the second round, in which every process must answer again.
   void begin_fencing(std::uint32_t generation, Clock::time_point now);
-  /// Takes in another process. One that is new and has no generation is a claimant.
+  /// Takes in a process that has, or had, a rank.
   void learn(const wire::Member& member);
   /// The old process's host has taken a call.
   void note_holder_in_reach() { is_holder_in_reach_ = true; }

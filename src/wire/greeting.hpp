@@ -108,8 +108,10 @@ struct Greeting {
 /// In the answer to a fence: a process that has restarted, left or fallen silent, or a claimant.
 struct Standing {
   Member member{};
-  std::uint32_t has_left = 0;
-  std::uint32_t is_unheard = 0;  ///< The acceptor has no recent proof of it, even by relay.
+  std::uint16_t has_left = 0;
+  std::uint16_t is_unheard = 0;   ///< The acceptor has no recent proof of it, even by relay.
+  std::uint16_t is_claimant = 0;  ///< It is waiting to fence.
+  std::uint16_t is_former = 0;    ///< It has been replaced, and may not know.
 };
 
 /// Of the first frame that follows a greeting with this nonce.

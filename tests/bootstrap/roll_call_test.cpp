@@ -38,7 +38,7 @@ class RollCallTest : public testing::Test {
 
   void refuse_for(Clock::duration duration, bool is_heard) {
     for (const auto end = now_ + duration; now_ < end; now_ += 250ms) {
-      answer(roster_[1], Verdict::accepted, {{roster_[2], 0, is_heard ? 0U : 1U}});
+      answer(roster_[1], Verdict::accepted, {{roster_[2], 0, !is_heard}});
       roll_->take(roster_[2], failed_dial(roster_[2].endpoint, ECONNREFUSED), false, now_);
     }
   }
@@ -83,7 +83,8 @@ TEST_F(RollCallTest, DoesNotWaitForARankThatHasClosed) {
 TEST_F(RollCallTest, LetsAClaimantStandInForARestartedRankOnlyUntilTheFence) {
   begin(5, 2);
   const Member claimant = member(2, 6, 0, 13);
-  answer(roster_[1], Verdict::accepted, {{roster_[2], 0, 1}, {claimant}});
+  answer(roster_[1], Verdict::accepted,
+         {{roster_[2], 0, 1}, {.member = claimant, .is_claimant = 1}});
   EXPECT_THAT(roll_->missing(), ElementsAre(2));
   answer(claimant, Verdict::joining);
   EXPECT_THAT(roll_->missing(), IsEmpty());

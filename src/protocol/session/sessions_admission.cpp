@@ -66,9 +66,10 @@ std::vector<wire::Standing> Sessions::standings() {
   std::vector<wire::Standing> standings;
   for (const Peer& peer : engine_.peers()) {
     if (peer.member.generation > 0 || peer.has_left || peer.is_suspected())
-      standings.push_back({peer.member, peer.has_left ? 1U : 0U, peer.is_suspected() ? 1U : 0U});
+      standings.push_back({peer.member, peer.has_left, peer.is_suspected()});
   }
-  for (const auto& [rank, claimant] : claimants_) standings.push_back({claimant});
+  for (const auto& [rank, claimant] : claimants_)
+    standings.push_back({.member = claimant, .is_claimant = 1});
   return standings;
 }
 
