@@ -8,15 +8,17 @@
 **Cause.** Addresses are ranked with loopback last, also within `lo`. A name was never compared with the
 chosen address.
 
-**Fix.** `lo` means its loopback address. A rank looks up its own name, and listens only on the chosen address
-if the name gives it. If the name gives another network, or only loopback, the rank still listens everywhere:
-it has one listener, and must be found at both.
+**Fix.** `lo` means its loopback address. A rank looks up its own name, and has one listener for the chosen address
+and one for each that the name gives.
 
-**Test.** `Interfaces.LoMeansLoopbackEvenBesideARoutedAddress` and `ANamedOneLimitsListeningWithHostNamesToo`.
-They were seen to fail on the released code.
+**What stays.** If the name gives loopback, or an address that the host does not have, the rank cannot know where the
+others will call. Listening on less would keep such jobs from starting.
+
+**Test.** `Interfaces.LoMeansLoopbackEvenBesideARoutedAddress`, `ANamedOneLimitsListeningWithHostNamesToo` and
+`ANamedOneAndThatOfTheHostsNameAreAllThatARankListensOn`. They were seen to fail without the fix.
 
 **Cost.** A site that routes to an address on `lo` must name that address or its subnet.
 
 **What the first fix broke.** A model-made review found that no job started where a host's own name gave both
-networks there, and only the other one elsewhere. The name must now give the chosen address alone
+networks there, and only the other one elsewhere. A rank now listens on all that the name gives
 (`Interfaces.ANamedOneLeavesARankListeningWhereOthersKnowItsName`).

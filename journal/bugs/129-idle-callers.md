@@ -8,9 +8,10 @@
 queue.
 
 **Fix.** A caller that has not sent its first byte makes way at once. A member's first byte is there when its
-call is accepted. Callers that send that byte and then nothing still get 250 ms each, since that is what a
-slow member looks like.
+call is accepted. Callers that send that byte and then nothing look like slow members. They get 250 ms, or as much
+less as clears the kernel's queue in half a second. One that is dropped is told "busy", so that a member calls again.
 
-**Test.** `Startup.IdleCallersAheadOfARankDoNotLockItOut`. It was seen to fail on the released code.
+**Test.** `Startup.IdleCallersAheadOfARankDoNotLockItOut` and `CallersThatKnockAndThenSayNothingDoNotLockARankOut`.
+They were seen to fail without the fix.
 
-**Cost.** None.
+**Cost.** While the queue is long, a member on a slow path may have to call again.

@@ -28,6 +28,12 @@ void Connection::advance() {
   }
 }
 
+void Connection::say_busy() {
+  if (stage() > Handshake::Stage::greeting || !handshake_.output().empty()) return;
+  const wire::Challenge signal = wire::busy_signal();
+  ::send(socket_.get(), &signal, sizeof signal, MSG_NOSIGNAL);
+}
+
 bool Connection::transfer() {
   const auto output = handshake_.output();
   const auto input = handshake_.input();

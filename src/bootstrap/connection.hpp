@@ -56,6 +56,8 @@ class Connection {
 
   /// Moves as many bytes as the socket allows.
   void advance();
+  /// Before hanging up on a caller, which would otherwise blame its secret.
+  void say_busy();
 
   [[nodiscard]] pollfd interest() const;
   [[nodiscard]] State state() const { return state_; }

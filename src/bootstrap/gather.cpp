@@ -37,7 +37,7 @@ class Gathering {
     members_.add({joiner.self, host_key_, static_cast<std::uint8_t>(joiner.is_verified)});
     attendance_.note(rank_, Attendance::came);
     joiner.rpc.serve(
-        joiner.listener, [this](const wire::Greeting& greeting) { return answer(greeting); },
+        joiner.listeners, [this](const wire::Greeting& greeting) { return answer(greeting); },
         [this](Outcome& request) { handle_request(request); });
   }
 

@@ -19,7 +19,7 @@ namespace {
 
 /// Where this process listens.
 struct Listener {
-  os::Descriptor socket;
+  std::vector<os::Descriptor> sockets;
   Endpoints endpoints;  ///< Best first.
   bool is_verified = false;
   /// Set if the assigned port is in use, as by a stopped process that this one replaces.
@@ -36,13 +36,24 @@ std::optional<Address> chosen_address(const Options& options, const Interfaces& 
   return std::nullopt;
 }
 
-bool is_listed_only_at(const Address& address, const Options& options, Directory& directory) {
+/// A hosts file may name one network while LANDFALL_INTERFACE picks another for the data. Empty if
+/// calls may come in at any address.
+std::vector<Address> addresses_to_listen_on(const Address& chosen, const Options& options,
+                                            Directory& directory, const Interfaces& interfaces) {
+  std::vector addresses{chosen};
+  const auto assignment = directory.assignment(options.rank);
+  if (!assignment) return addresses;
   const Listing listing =
       directory.await_listing(options.rank, Clock::now() + options.join_timeout / 2);
-  // Of several addresses that its name gives here, the other hosts may know any.
-  return !listing.endpoints.empty() &&
-         std::ranges::all_of(listing.endpoints,
-                             [&](const wire::Endpoint& at) { return at.address == address; });
+  if (listing.endpoints.empty()) return {};
+  for (const wire::Endpoint& at : listing.endpoints) {
+    if (std::ranges::count(addresses, at.address) > 0) continue;
+    // A host's own name often gives loopback there, and elsewhere an address that it cannot know.
+    if (!interfaces.owns(at.address) || (is_loopback(at.address) && !assignment->address))
+      return {};
+    addresses.push_back(at.address);
+  }
+  return addresses;
 }
 
 std::string explain_conflict(Rank rank, std::uint16_t port, Directory& directory,
@@ -59,24 +70,24 @@ std::string explain_conflict(Rank rank, std::uint16_t port, Directory& directory
 Listener open_listener(const Options& options, Directory& directory, const Interfaces& interfaces) {
   const auto assignment = directory.assignment(options.rank);
   const auto chosen = chosen_address(options, interfaces, assignment);
-  // A hosts file may name one network while LANDFALL_INTERFACE picks another for the data.
-  const bool is_only_address =
-      chosen && (!assignment || is_listed_only_at(*chosen, options, directory));
-  const Address bound = is_only_address ? *chosen : wildcard_address(interfaces.has_ipv6());
+  std::vector<Address> bound;
+  if (chosen) bound = addresses_to_listen_on(*chosen, options, directory, interfaces);
+  if (bound.empty()) bound.push_back(wildcard_address(interfaces.has_ipv6()));
 
   Listener listener;
   listener.is_verified = chosen.has_value();
   if (assignment) {
-    listener.socket = try_listen({bound, assignment->port});
-    if (!listener.socket) {
+    listener.sockets = try_listen_on_all(bound, assignment->port);
+    if (listener.sockets.empty()) {
       listener.port_conflict =
           explain_conflict(options.rank, assignment->port, directory, interfaces);
     }
   }
-  if (!listener.socket) {
-    listener.socket = listen_in_range(bound, options.first_port, options.last_port, options.rank);
+  if (listener.sockets.empty()) {
+    listener.sockets.push_back(
+        listen_in_range(bound.front(), options.first_port, options.last_port, options.rank));
   }
-  const std::uint16_t port = local_endpoint(listener.socket).port;
+  const std::uint16_t port = local_endpoint(listener.sockets.front()).port;
   for (const Address& address : chosen ? std::vector{*chosen} : interfaces.candidates()) {
     listener.endpoints.push_back({address, port});
   }
@@ -153,7 +164,7 @@ Membership join(const Options& options) {
       .options = options,
       .directory = *directory,
       .interfaces = interfaces,
-      .listener = listener.socket,
+      .listeners = listener.sockets,
       .rpc = rpc,
       .began_at = Clock::now(),
       .self = {.life = make_life(), .rank = options.rank, .endpoint = listener.endpoints.front()},
@@ -165,7 +176,7 @@ Membership join(const Options& options) {
   rpc.stop_serving();
   joiner.apply_replacements(roster);
   secret.run = joiner.self.run;
-  return {options.rank,      secret, std::move(listener.socket),
+  return {options.rank,      secret, std::move(listener.sockets),
           std::move(roster), began,  joiner.revoked_channels};
 }
 

@@ -12,7 +12,8 @@ namespace landfall::bootstrap {
 struct Membership {
   Rank rank = 0;
   wire::Secret secret{};
-  os::Descriptor listener;             ///< Listening and non-blocking.
+  /// Non-blocking. The first is for the address in the roster.
+  std::vector<os::Descriptor> listeners;
   std::vector<wire::Member> roster;    ///< Indexed by rank.
   Clock::time_point joined_since;      ///< The roster is no older, by `os::ElapsedClock`.
   std::uint64_t revoked_channels = 0;  ///< How many a replacement has yet to hear of.

@@ -36,7 +36,7 @@ Letter Joiner::answer_joining(const wire::Greeting& greeting) {
 
 void Joiner::serve_as_joining() {
   rpc.serve(
-      listener, [this](const wire::Greeting& greeting) { return answer_joining(greeting); },
+      listeners, [this](const wire::Greeting& greeting) { return answer_joining(greeting); },
       [](Outcome&) {});
 }
 

@@ -22,7 +22,7 @@ struct Joiner {
   const Options& options;
   Directory& directory;
   const Interfaces& interfaces;
-  const os::Descriptor& listener;
+  std::span<const os::Descriptor> listeners;
   RpcLoop& rpc;
   Clock::time_point began_at;
 

@@ -43,6 +43,15 @@ os::Descriptor try_listen(const wire::Endpoint& endpoint) {
   return {};
 }
 
+std::vector<os::Descriptor> try_listen_on_all(const std::vector<Address>& addresses,
+                                              std::uint16_t port) {
+  std::vector<os::Descriptor> sockets;
+  for (const Address& address : addresses) {
+    if (!sockets.emplace_back(try_listen({address, port}))) return {};
+  }
+  return sockets;
+}
+
 os::Descriptor listen_in_range(const Address& address, std::uint16_t first, std::uint16_t last,
                                std::uint32_t offset) {
   if (first == 0) {

@@ -12,6 +12,9 @@ Address wildcard_address(bool with_ipv6);
 
 /// A non-blocking listener. Empty if the port is taken; any other failure throws.
 os::Descriptor try_listen(const wire::Endpoint& endpoint);
+/// One for each address, or none if the port is taken at any.
+std::vector<os::Descriptor> try_listen_on_all(const std::vector<Address>& addresses,
+                                              std::uint16_t port);
 
 /// Takes the first free port from `first + offset` on, wrapping around. Ports 0 to 0 mean any.
 os::Descriptor listen_in_range(const Address& address, std::uint16_t first, std::uint16_t last,

@@ -1,5 +1,7 @@
 #include "bootstrap/rpc_loop.hpp"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -16,6 +18,8 @@ using namespace std::chrono_literals;
 
 constexpr auto inbound_timeout = 10s;
 constexpr auto inbound_timeout_when_full = 250ms;
+/// Well within a call's timeout.
+constexpr auto time_to_clear_queue = 500ms;
 constexpr auto pause_without_descriptors = 50ms;
 constexpr auto shutdown_grace = 20ms;
 constexpr auto longest_poll = 250ms;
@@ -36,6 +40,13 @@ Clock::duration poll_until(std::vector<pollfd>& interests, Clock::time_point dea
   return took > timeout + 4 * longest_poll ? took : Clock::duration{};
 }
 
+std::size_t waiting_callers(int listener) {
+  tcp_info info{};
+  socklen_t length = sizeof info;
+  ::getsockopt(listener, IPPROTO_TCP, TCP_INFO, &info, &length);
+  return info.tcpi_unacked;  // That is what it counts in a listener.
+}
+
 /// A member's first byte is there by the time that its call is accepted.
 bool has_not_knocked(const Connection& connection) {
   return connection.stage() == Handshake::Stage::knock;
@@ -46,8 +57,10 @@ bool has_not_knocked(const Connection& connection) {
 RpcLoop::RpcLoop(const wire::Secret& secret)
     : secret_(secret), max_outbound_(half_of_descriptor_limit()), max_inbound_(max_outbound_ / 2) {}
 
-void RpcLoop::serve(const os::Descriptor& listener, Answerer answerer, CallHandler on_request) {
-  listener_ = listener.get();
+void RpcLoop::serve(std::span<const os::Descriptor> listeners, Answerer answerer,
+                    CallHandler on_request) {
+  listeners_.clear();
+  for (const os::Descriptor& listener : listeners) listeners_.push_back(listener.get());
   answerer_ = std::move(answerer);
   on_request_ = std::move(on_request);
 }
@@ -77,17 +90,19 @@ void RpcLoop::wait(Clock::time_point deadline) {
   if (!may_accept) deadline = std::min(deadline, next_accept());
 
   std::vector<pollfd> interests;
-  interests.reserve(connections.size() + 1);
+  interests.reserve(connections.size() + listeners_.size());
   for (const Connection* connection : connections) interests.push_back(connection->interest());
-  interests.push_back({may_accept ? listener_ : -1, POLLIN, 0});
+  for (const int listener : listeners_)
+    interests.push_back({may_accept ? listener : -1, POLLIN, 0});
   time_paused_ += poll_until(interests, deadline);
 
   for (std::size_t i = 0; i < connections.size(); ++i) {
     if (interests[i].revents != 0) connections[i]->advance();
   }
   update_inbound();
-  if (interests.back().revents != 0) {
-    accept_inbound();
+  for (const pollfd& listener : std::span(interests).subspan(connections.size())) {
+    if (listener.revents == 0) continue;
+    accept_inbound(listener.fd);
     update_inbound();
   }
   update_calls();
@@ -103,7 +118,7 @@ void RpcLoop::finish_calls() {
 }
 
 void RpcLoop::stop_serving() {
-  listener_ = -1;
+  listeners_.clear();
   const auto deadline = Clock::now() + shutdown_grace;
   while (!inbound_.empty() && Clock::now() < deadline) wait(deadline);
   inbound_.clear();
@@ -144,19 +159,26 @@ void RpcLoop::update_inbound() {
 }
 
 /// At the limit, a caller that has said nothing makes way for a new one at once, and any other
-/// after a while. So idle connections cannot lock the job's own ranks out.
+/// after a while, which is the shorter the more are waiting. So idle connections cannot lock the
+/// job's own ranks out.
 Clock::time_point RpcLoop::next_accept() const {
   if (inbound_.size() < max_inbound_ || std::ranges::any_of(inbound_, has_not_knocked))
     return accept_paused_until_;
-  return std::max(accept_paused_until_, inbound_.front().opened_at() + inbound_timeout_when_full);
+  std::size_t waiting = 1;
+  for (const int listener : listeners_) waiting += waiting_callers(listener);
+  const auto share = Clock::duration(time_to_clear_queue) * static_cast<Clock::rep>(max_inbound_) /
+                     static_cast<Clock::rep>(waiting);
+  return std::max(
+      accept_paused_until_,
+      inbound_.front().opened_at() + std::min<Clock::duration>(inbound_timeout_when_full, share));
 }
 
-void RpcLoop::accept_inbound() {
+void RpcLoop::accept_inbound(int listener) {
   for (std::size_t i = 0; i < max_inbound_ && next_accept() <= Clock::now(); ++i) {
     sockaddr_storage storage{};
     socklen_t length = sizeof storage;
     auto& address = reinterpret_cast<sockaddr&>(storage);
-    os::Descriptor socket(::accept4(listener_, &address, &length, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    os::Descriptor socket(::accept4(listener, &address, &length, SOCK_NONBLOCK | SOCK_CLOEXEC));
     if (!socket) {
       if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
         accept_paused_until_ = Clock::now() + pause_without_descriptors;
@@ -165,8 +187,10 @@ void RpcLoop::accept_inbound() {
       return;
     }
     if (inbound_.size() >= max_inbound_) {
-      const auto idle = std::ranges::find_if(inbound_, has_not_knocked);
-      inbound_.erase(idle != inbound_.end() ? idle : inbound_.begin());
+      auto dropped = std::ranges::find_if(inbound_, has_not_knocked);
+      if (dropped == inbound_.end()) dropped = inbound_.begin();
+      dropped->say_busy();
+      inbound_.erase(dropped);
     }
     // By reference, since `serve` may change the answerer before the greeting comes.
     inbound_.emplace_back(std::move(socket), os::endpoint_of(address),

@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <functional>
 #include <list>
+#include <span>
+#include <vector>
 
 #include "bootstrap/call.hpp"
 
@@ -16,7 +18,10 @@ class RpcLoop {
 
   /// From now on, `answerer` replies to each authenticated request. `on_request` then gets the
   /// request, with its report if the reply was `accepted`.
-  void serve(const os::Descriptor& listener, Answerer answerer, CallHandler on_request);
+  void serve(std::span<const os::Descriptor> listeners, Answerer answerer, CallHandler on_request);
+  void serve(const os::Descriptor& listener, Answerer answerer, CallHandler on_request) {
+    serve({&listener, 1}, std::move(answerer), std::move(on_request));
+  }
 
   /// Calls queue for descriptors. The timeout starts when this one leaves the queue.
   void call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
@@ -40,7 +45,7 @@ class RpcLoop {
  private:
   bool update_calls();
   void update_inbound();
-  void accept_inbound();
+  void accept_inbound(int listener);
   [[nodiscard]] Clock::time_point next_accept() const;
 
   wire::Secret secret_;
@@ -49,7 +54,7 @@ class RpcLoop {
   std::list<Call> queued_;
   std::list<Call> calls_;
 
-  int listener_ = -1;
+  std::vector<int> listeners_;
   Answerer answerer_;
   CallHandler on_request_;
   std::list<Connection> inbound_;  // Oldest first.

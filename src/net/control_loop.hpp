@@ -24,7 +24,7 @@ class ControlLoop final : public protocol::EngineHost {
  public:
   struct Setup {
     protocol::Config config;
-    os::Descriptor listener;
+    std::vector<os::Descriptor> listeners;
     std::vector<wire::Member> roster;
     protocol::Time joined_since;
     std::vector<unsigned> cores;

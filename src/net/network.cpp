@@ -181,14 +181,17 @@ class Network::TcpSocket final : public protocol::Socket {
   bool resets_ = false;
 };
 
-Network::Network(os::Descriptor listener, unsigned movers, std::string congestion_control)
+Network::Network(std::vector<os::Descriptor> listeners, unsigned movers,
+                 std::string congestion_control)
     : pollers_(movers + 2),
-      listener_(std::move(listener)),
+      listeners_(std::move(listeners)),
       congestion_control_(std::move(congestion_control)) {
-  // Accepted connections inherit it.
-  if (!congestion_control_.empty()) os::choose_congestion_control(listener_, congestion_control_);
-  poller(protocol::control_loop).watch(listener_.get(), listener_token, EPOLLIN, true);
-  poller(protocol::health_loop).watch(listener_.get(), listener_token, 0, true);
+  for (const os::Descriptor& listener : listeners_) {
+    // Accepted connections inherit it.
+    if (!congestion_control_.empty()) os::choose_congestion_control(listener, congestion_control_);
+    poller(protocol::control_loop).watch(listener.get(), listener_token, EPOLLIN, true);
+    poller(protocol::health_loop).watch(listener.get(), listener_token, 0, true);
+  }
 }
 
 protocol::Opened Network::wrap(os::Descriptor descriptor) {
@@ -201,8 +204,17 @@ protocol::Opened Network::dial(const wire::Endpoint& endpoint, os::Packets packe
 }
 
 protocol::Opened Network::accept() {
-  auto opened = wrap(
-      os::Descriptor(accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
+  const std::size_t first = next_listener_.fetch_add(1, std::memory_order_relaxed);
+  for (std::size_t i = 0; i < listeners_.size(); ++i) {
+    protocol::Opened opened = accept_from(listeners_[(first + i) % listeners_.size()]);
+    if (opened.socket || opened.error != 0) return opened;
+  }
+  return {};
+}
+
+protocol::Opened Network::accept_from(const os::Descriptor& listener) {
+  auto opened =
+      wrap(os::Descriptor(accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)));
   // These concern only the one caller, if there was one: see accept(2).
   constexpr std::array passing{EAGAIN,    EINTR,  ECONNABORTED, ENETDOWN,   EPROTO,     ENOPROTOOPT,
                                EHOSTDOWN, ENONET, EHOSTUNREACH, EOPNOTSUPP, ENETUNREACH};
@@ -212,13 +224,16 @@ protocol::Opened Network::accept() {
 
 void Network::set_accepting(protocol::LoopIndex loop, bool accepting) {
   // Changing a registration takes no memory, so it cannot fail.
-  poller(loop).watch(listener_.get(), listener_token, accepting ? EPOLLIN : 0U, false);
+  for (const os::Descriptor& listener : listeners_)
+    poller(loop).watch(listener.get(), listener_token, accepting ? EPOLLIN : 0U, false);
 }
 
 void Network::stop_listening() {
-  poller(protocol::control_loop).unwatch(listener_.get());
-  poller(protocol::health_loop).unwatch(listener_.get());
-  listener_ = {};
+  for (os::Descriptor& listener : listeners_) {
+    poller(protocol::control_loop).unwatch(listener.get());
+    poller(protocol::health_loop).unwatch(listener.get());
+    listener = {};
+  }
   --open_sockets_;
 }
 

@@ -15,7 +15,8 @@ class Network {
   static constexpr protocol::Token listener_token = std::numeric_limits<protocol::Token>::max();
 
   /// With no `congestion_control`, it is chosen as `os::turn_off_pacing` says.
-  Network(os::Descriptor listener, unsigned movers, std::string congestion_control = {});
+  Network(std::vector<os::Descriptor> listeners, unsigned movers,
+          std::string congestion_control = {});
 
   protocol::Opened dial(const wire::Endpoint& endpoint, os::Packets packets = os::Packets::usual);
   protocol::Opened accept();
@@ -33,10 +34,12 @@ class Network {
  private:
   class TcpSocket;
 
+  protocol::Opened accept_from(const os::Descriptor& listener);
   protocol::Opened wrap(os::Descriptor descriptor);
 
   std::vector<Poller> pollers_;
-  os::Descriptor listener_;
+  std::vector<os::Descriptor> listeners_;
+  std::atomic<std::size_t> next_listener_{0};  // They take turns, so that none starves another.
   const std::string congestion_control_;
   std::atomic<std::uint32_t> open_sockets_{1};
   std::atomic<std::uint32_t> peak_sockets_{1};

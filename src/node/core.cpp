@@ -73,7 +73,7 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
   config.secret = membership.secret;
   config.revoked_before_joining = membership.revoked_channels;
   return {.config = std::move(config),
-          .listener = std::move(membership.listener),
+          .listeners = std::move(membership.listeners),
           .roster = std::move(membership.roster),
           .joined_since = membership.joined_since,
           .cores = options.progress_cores,

@@ -65,7 +65,7 @@ std::vector<Membership> expect_one_job(std::vector<Joining>& joinings) {
                                    std::as_bytes(std::span(first.roster))));
     const wire::Member& listed = first.roster.at(member.rank);
     EXPECT_EQ(listed.rank, member.rank);
-    EXPECT_EQ(listed.endpoint.port, bootstrap::local_endpoint(member.listener).port);
+    EXPECT_EQ(listed.endpoint.port, bootstrap::local_endpoint(member.listeners.at(0)).port);
   }
   return members;
 }

@@ -141,7 +141,30 @@ TEST(Interfaces, ANamedOneLimitsListeningWithHostNamesToo) {
   Options options = hosts.files.by_hosts(0, 1);
   options.interface = "cable";
   const Membership member = hosts.a.start([&] { return bootstrap::join(options); }).get();
-  EXPECT_EQ(to_string(bootstrap::local_endpoint(member.listener)), "10.9.0.1:24600");
+  EXPECT_EQ(to_string(bootstrap::local_endpoint(member.listeners.at(0))), "10.9.0.1:24600");
+}
+
+TEST(Interfaces, ANamedOneAndThatOfTheHostsNameAreAllThatARankListensOn) {
+  if (!isolate()) return;
+  TwoHosts hosts;
+  hosts.use_ipv4();
+  hosts.a.set_names("anna", hosts.files.write("names", "192.168.7.1 anna\n"));
+  hosts.files.write_hosts("anna slots=2\n");
+  ThreadPool pool(1, WorkerClass::normal);
+  const auto start = [&](Rank rank) {
+    Options options = hosts.files.by_hosts(rank, 2);
+    options.interface = "cable";
+    return hosts.a.start([&pool, options] { return Node::join(options, pool); });
+  };
+  auto other = start(1);
+  const std::array nodes{start(0).get(), other.get()};
+  const auto call = [&](const char* endpoint) {
+    return hosts.a.start([&] { return ask(*bootstrap::parse_endpoint(endpoint), {}, {}).result; })
+        .get();
+  };
+  EXPECT_EQ(call("10.9.0.1:24600"), bootstrap::Result::foreign);
+  EXPECT_EQ(call("192.168.7.1:24600"), bootstrap::Result::foreign);
+  EXPECT_EQ(call("172.17.0.1:24600"), bootstrap::Result::unreachable);
 }
 
 TEST(Interfaces, ANamedOneLeavesARankListeningWhereOthersKnowItsName) {

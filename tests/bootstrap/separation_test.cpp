@@ -27,7 +27,7 @@ Result fence_across(const Membership& first, const Membership& second) {
   RpcLoop rpc(first.secret);
   const wire::Greeting answer{.sender = first.roster[0], .job_size = 1};
   rpc.serve(
-      first.listener, [&](const wire::Greeting&) { return Letter{answer}; }, [](Outcome&) {});
+      first.listeners, [&](const wire::Greeting&) { return Letter{answer}; }, [](Outcome&) {});
   auto asked = std::async(std::launch::async, [&] {
     return ask(first.roster[0].endpoint, second.secret,
                {.job_size = 1, .purpose = wire::Purpose::fence});

@@ -185,6 +185,29 @@ TEST(Startup, IdleCallersAheadOfARankDoNotLockItOut) {
   expect_one_job(joinings);
 }
 
+TEST(Startup, CallersThatKnockAndThenSayNothingDoNotLockARankOut) {
+  if (!isolate()) return;
+  const JobFiles files;
+  const auto options_of = [&](Rank rank) { return within(10s, files.by_folder(rank, 2)); };
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit low{24, limit.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &low);
+  Joining root = start_joining(options_of(0));
+  const wire::Endpoint endpoint = await_card(options_of(0));
+  ask(endpoint, {}, {});  // By now it has sized its RPC loop.
+  setrlimit(RLIMIT_NOFILE, &limit);
+  std::vector<os::Descriptor> callers(700);
+  for (os::Descriptor& caller : callers) {
+    caller = connect_to(endpoint);
+    const std::byte knock = wire::knock_for(wire::Purpose::control);
+    ASSERT_EQ(::send(caller.get(), &knock, 1, MSG_NOSIGNAL), 1);
+  }
+  Joining child = start_joining(options_of(1));
+  EXPECT_EQ(error_of(child), "");
+  EXPECT_EQ(error_of(root), "");
+}
+
 TEST(Names, ThatGiveAnOldAddressAtFirstAreLookedUpAgain) {
   if (!isolate()) return;
   TwoHosts hosts;
