@@ -8,13 +8,19 @@ its ranks started. The job began, and lost live peers at its first tile.
 **Cause.** A rank's address was taken from calls that it had made. Behind translation, that is not where it is
 called. A host was known by the hash of its addresses.
 
-**Fix.** A parent calls back a child on another host before it counts. A rank that is listed by number
-advertises that address. Ranks that connect within a host share their parent's key. What is left: only the
-links of the tree are tried, so a network that links just some pairs of hosts still passes, and a replacement
-is not called back.
+**Fix.** A parent calls back a child on another host before it counts. A call carries the address that was
+dialled, and a parent advertises that. Ranks that connect within a host share their parent's key. Since only the links
+of the tree are tried, each rank then calls one address in each foreign subnet, up to eight. If that fails, it tries the
+other addresses that those ranks are listed at, and keeps one that answers.
 
-**Test.** `Firewalls.*` and `Interfaces.AHostThatGainsAnAddressWhileItsRanksStartStaysOneHost`. They were seen
-to fail on the released code.
+**What stays.** Two hosts with no path between them. Trying every pair is the storm that the design forbids, and a
+failed sample looks just like a cut, which `join` must outlast. A replacement is not called back, and a rank that hears
+of one later takes no detour to it.
+
+**Test.** `Firewalls.*`, `Interfaces.AHostThatGainsAnAddressWhileItsRanksStartStaysOneHost` and
+`RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach`. They were seen to fail without the fix.
 
 **Cost.** One more call for each rank whose parent is on another host, and its handshake for each level of the
 tree.
+In a routed cluster whose hosts list several addresses, up to eight more for each rank, and 3 s if one is silent.
+A cut of 3 s at that moment leaves those ranks on the other network.

@@ -1,6 +1,8 @@
 #include "bootstrap/call.hpp"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <iterator>
 #include <utility>
 
@@ -33,7 +35,13 @@ bool is_from_right_rank(const wire::Greeting& question, const wire::Greeting& an
          (gives_roster || answer.sender.rank == question.target_rank);
 }
 
+using AddressHalves = std::array<std::uint64_t, 2>;
+
 }  // namespace
+
+Address dialled_address(const wire::Greeting& greeting) {
+  return std::bit_cast<Address>(AddressHalves{greeting.target_life, greeting.session});
+}
 
 Call::Call(const Endpoints& endpoints, Letter message, Clock::duration timeout, CallHandler handler)
     : untried_(endpoints.begin(), endpoints.end()),
@@ -89,7 +97,10 @@ void Call::take(Connection& connection, Clock::time_point now) {
             fmt::format("{}: it is rank {} of {}, not rank {} of {}; give all ranks the same "
                         "LANDFALL_HOSTS or LANDFALL_JOB_DIR, which a heterogeneous srun needs too",
                         to_string(outcome.remote), answer.sender.rank, answer.job_size,
-                        question.target_rank, question.job_size)});
+                        question.target_rank, question.job_size),
+            {},
+            {},
+            outcome.remote});
   } else {
     record(std::move(outcome));
   }
@@ -97,10 +108,12 @@ void Call::take(Connection& connection, Clock::time_point now) {
 
 void Call::record(Outcome outcome) {
   if (outcome_.result == Result::answered) return;
+  if (outcome.result == Result::foreign) outcome.strangers.push_back(outcome.remote);
   if (outcome.result != Result::answered && !outcome_.problem.empty()) {
     outcome.problem = fmt::format("{}; {}", outcome_.problem, outcome.problem);
     outcome.result = std::max(outcome.result, outcome_.result);
     std::ranges::copy(outcome_.refusals, std::back_inserter(outcome.refusals));
+    std::ranges::copy(outcome_.strangers, std::back_inserter(outcome.strangers));
   }
   outcome_ = std::move(outcome);
 }
@@ -114,6 +127,11 @@ void Call::dial(const wire::Secret& secret) {
   if (local_endpoint(socket) == endpoint) {
     os::reset_on_close(socket);
     return record(failed_dial(endpoint, ECONNREFUSED));
+  }
+  if (wire::Greeting& greeting = request_.greeting; greeting.purpose == wire::Purpose::join) {
+    const auto halves = std::bit_cast<AddressHalves>(endpoint.address);
+    greeting.target_life = halves[0];
+    greeting.session = halves[1];
   }
   connections_.emplace_back(std::move(socket), endpoint,
                             Handshake(secret, random_value<wire::Nonce>(), request_));

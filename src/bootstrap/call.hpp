@@ -12,6 +12,10 @@ namespace landfall::bootstrap {
 
 using CallHandler = std::function<void(Outcome&)>;
 
+/// The address that the sender of a `join` greeting has dialled, which its callee cannot see behind
+/// translation. It travels in `target_life` and `session`.
+Address dialled_address(const wire::Greeting& greeting);
+
 /// One request to one rank, at whichever of its addresses answers first.
 ///
 /// Attempts are staggered as in Happy Eyeballs (RFC 8305), so an unreachable address costs little

@@ -37,7 +37,8 @@ struct Outcome {
   Letter message{};
   wire::Endpoint local{};
   wire::Endpoint remote{};
-  std::vector<wire::Endpoint> refusals{};  ///< Where the connection was refused.
+  std::vector<wire::Endpoint> refusals{};   ///< Where the connection was refused.
+  std::vector<wire::Endpoint> strangers{};  ///< Where something else listens.
 
   [[nodiscard]] bool is(wire::Verdict verdict) const {
     return result == Result::answered && message.greeting.verdict == verdict;

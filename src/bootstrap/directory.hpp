@@ -18,12 +18,15 @@ struct Listing {
   bool is_pending = false;  ///< Its host's name is still being looked up.
   /// Where the rank is if this process has moved away from its host, which shifts the ports there.
   Endpoints if_shifted{};
+  /// Where the rank is if its predecessor still held the port when it started.
+  Endpoints if_displaced{};
 };
 
 /// The endpoint that a hosts file assigns to a rank.
 struct Assignment {
   std::optional<Address> address;  ///< Empty if its host is listed by name.
   std::uint16_t port;
+  std::uint16_t spare_port;  ///< For when `port` is in use.
 };
 
 /// How the ranks of a job first find each other. Once they have, the roster takes its place.

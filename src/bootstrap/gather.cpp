@@ -105,19 +105,12 @@ class Gathering {
       }
       return;
     }
-    members_.verify_address(rank_, own_address_in(request));
+    members_.verify_address(rank_, dialled_address(message.greeting));
     call_back(*sender, from, arrivals);
   }
 
   void add(const Arrival& arrival) {
     if (arrival.member.rank != rank_) has_news_ |= members_.add(arrival);
-  }
-
-  /// Behind a published port, the address that was dialled is not the one at which the call came
-  /// in.
-  [[nodiscard]] Address own_address_in(const Outcome& request) const {
-    const auto assignment = joiner_.directory.assignment(rank_);
-    return assignment && assignment->address ? *assignment->address : request.local.address;
   }
 
   /// A rank on another host counts only once it has taken a call at the address that it will

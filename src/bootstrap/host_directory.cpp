@@ -53,9 +53,8 @@ class HostDirectory final : public Directory {
              slots_.size(), options.size);
     }
     if (role == Role::member || options.size > 1) slots_.resize(options.size);
-    ports_after_ = assign_ports(slots_, options.first_port == 0
-                                            ? default_ports
-                                            : NumberRange{options.first_port, options.last_port});
+    if (options.first_port != 0) ports_ = {options.first_port, options.last_port};
+    ports_after_ = assign_ports(slots_, ports_);
     // Moving this rank's line shifts only the ports of later ones.
     ports_after_.erase(ports_after_.begin(), ports_after_.upper_bound(options.rank));
     if (options.secret_file.empty()) {
@@ -66,13 +65,15 @@ class HostDirectory final : public Directory {
   }
 
   [[nodiscard]] std::optional<Assignment> assignment(Rank rank) const override {
-    return Assignment{literal_address(slots_[rank].host), slots_[rank].port};
+    return Assignment{literal_address(slots_[rank].host), slots_[rank].port, spare_port(rank)};
   }
 
   Listing look_up(Rank rank) override {
     const HostSlot& slot = slots_[rank];
     Listing listing = resolver_.look_up(slot.host);
     for (wire::Endpoint& endpoint : listing.endpoints) endpoint.port = slot.port;
+    listing.if_displaced = listing.endpoints;
+    for (wire::Endpoint& endpoint : listing.if_displaced) endpoint.port = spare_port(rank);
     if (const auto after = ports_after_.find(rank); after != ports_after_.end()) {
       listing.if_shifted = listing.endpoints;
       for (wire::Endpoint& endpoint : listing.if_shifted) endpoint.port = after->second;
@@ -86,6 +87,13 @@ class HostDirectory final : public Directory {
   [[nodiscard]] wire::Secret key() const override { return key_; }
   [[nodiscard]] std::string identity() const override { return job_id_; }
 
+  /// Listed ports count up from the start of the range, and spare ones down from its end.
+  [[nodiscard]] std::uint16_t spare_port(Rank rank) const {
+    const auto offset = static_cast<std::uint16_t>(slots_[rank].port - ports_.first);
+    return static_cast<std::uint16_t>(ports_.last - offset % (ports_.last - ports_.first + 1));
+  }
+
+  NumberRange ports_ = default_ports;
   std::string job_id_;
   std::vector<HostSlot> slots_;
   wire::Secret key_{};

@@ -10,6 +10,7 @@
 #include <sys/ioctl.h>
 
 #include <algorithm>
+#include <bit>
 #include <memory>
 #include <tuple>
 
@@ -20,16 +21,35 @@
 namespace landfall::bootstrap {
 namespace {
 
-/// Zero if the driver does not say. Asks the kernel, since /sys may show another namespace.
-int speed_mbit_s_of(const std::string& name) {
+/// Asks the kernel, since /sys may show another namespace. Zeros if the driver does not say.
+template <typename Answer>
+Answer ask_driver(const std::string& name, std::uint32_t question) {
   const os::Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  ethtool_cmd settings{};
-  settings.cmd = ETHTOOL_GSET;
+  Answer answer{};
+  answer.cmd = question;
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_data = reinterpret_cast<char*>(&settings);
-  if (::ioctl(socket.get(), SIOCETHTOOL, &request) != 0) return 0;
+  request.ifr_data = reinterpret_cast<char*>(&answer);
+  return ::ioctl(socket.get(), SIOCETHTOOL, &request) == 0 ? answer : Answer{};
+}
+
+int speed_mbit_s_of(const std::string& name) {
+  const auto settings = ask_driver<ethtool_cmd>(name, ETHTOOL_GSET);
   return std::max(static_cast<int>(ethtool_cmd_speed(&settings)), 0);
+}
+
+bool is_bridge(const std::string& name) {
+  const auto info = ask_driver<ethtool_drvinfo>(name, ETHTOOL_GDRVINFO);
+  return std::string_view(info.driver) == "bridge";
+}
+
+unsigned prefix_bits_of(const sockaddr* netmask) {
+  if (netmask == nullptr) return 128;
+  const Address mask = os::endpoint_of(*netmask).address;
+  // An IPv4 mask is mapped as an address is, behind 80 zeros.
+  unsigned bits = netmask->sa_family == AF_INET ? 80 : 0;
+  for (const std::uint8_t byte : mask) bits += std::popcount(byte);
+  return bits;
 }
 
 }  // namespace
@@ -45,7 +65,8 @@ Interfaces::Interfaces() {
     has_link_local_ = has_link_local_ || is_link_local(address);
     if (is_link_local(address)) continue;
     entries_.push_back({item->ifa_name, address, (item->ifa_flags & IFF_RUNNING) != 0,
-                        is_loopback(address) ? 0 : speed_mbit_s_of(item->ifa_name)});
+                        is_loopback(address) ? 0 : speed_mbit_s_of(item->ifa_name),
+                        prefix_bits_of(item->ifa_netmask), (item->ifa_flags & IFF_BROADCAST) != 0});
   }
   if (entries_.empty()) give_up("no network interface is up, not even loopback");
   std::ranges::stable_sort(entries_, std::greater{}, [](const Entry& entry) {
@@ -60,6 +81,13 @@ std::vector<Address> Interfaces::candidates() const {
     if (addresses.empty() || !is_loopback(entry.address)) addresses.push_back(entry.address);
   }
   return addresses;
+}
+
+Address Interfaces::best_guess() const {
+  const auto card = std::ranges::find_if(entries_, [](const Entry& entry) {
+    return entry.has_carrier && entry.can_broadcast && !is_bridge(entry.name);
+  });
+  return (card != entries_.end() ? *card : entries_.front()).address;
 }
 
 Address Interfaces::choose(const std::string& wanted) const {
@@ -87,6 +115,12 @@ Endpoints Interfaces::foreign_first(Endpoints endpoints) const {
 
 bool Interfaces::owns(const Address& address) const {
   return is_loopback(address) || std::ranges::count(entries_, address, &Entry::address) > 0;
+}
+
+bool Interfaces::is_neighbour(const Address& address) const {
+  return owns(address) || std::ranges::any_of(entries_, [&](const Entry& entry) {
+           return Subnet{entry.address, entry.prefix_bits}.contains(address);
+         });
 }
 
 bool Interfaces::has_only_link_local() const {

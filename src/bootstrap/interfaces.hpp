@@ -15,6 +15,8 @@ class Interfaces {
 
   /// Those that another host might reach, most promising first. Loopback only if there is no other.
   [[nodiscard]] std::vector<Address> candidates() const;
+  /// To advertise in a job that has met no other host. A bridge may lead only to containers.
+  [[nodiscard]] Address best_guess() const;
   /// The best one that `wanted` names, as `Options::interface` does. Throws if there is none.
   [[nodiscard]] Address choose(const std::string& wanted) const;
 
@@ -23,6 +25,8 @@ class Interfaces {
   [[nodiscard]] Endpoints foreign_first(Endpoints endpoints) const;
 
   [[nodiscard]] bool owns(const Address& address) const;
+  /// Whether it is in one of this host's subnets.
+  [[nodiscard]] bool is_neighbour(const Address& address) const;
   [[nodiscard]] bool has_ipv6() const;
   /// Apart from loopback.
   [[nodiscard]] bool has_only_link_local() const;
@@ -35,6 +39,8 @@ class Interfaces {
     Address address;
     bool has_carrier;
     int speed_mbit_s;
+    unsigned prefix_bits;
+    bool can_broadcast;  ///< Loopback and tunnels cannot.
   };
 
   std::vector<Entry> entries_;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "bootstrap/check_options.hpp"
+#include "bootstrap/detours.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/gather.hpp"
 #include "bootstrap/launcher_notes.hpp"
@@ -21,6 +22,7 @@ namespace {
 struct Listener {
   std::vector<os::Descriptor> sockets;
   Endpoints endpoints;  ///< Best first.
+  wire::Endpoint advertised;
   bool is_verified = false;
   /// Set if the assigned port is in use, as by a stopped process that this one replaces.
   std::optional<std::string> port_conflict;
@@ -81,6 +83,7 @@ Listener open_listener(const Options& options, Directory& directory, const Inter
     if (listener.sockets.empty()) {
       listener.port_conflict =
           explain_conflict(options.rank, assignment->port, directory, interfaces);
+      listener.sockets = try_listen_on_all(bound, assignment->spare_port);
     }
   }
   if (listener.sockets.empty()) {
@@ -91,6 +94,7 @@ Listener open_listener(const Options& options, Directory& directory, const Inter
   for (const Address& address : chosen ? std::vector{*chosen} : interfaces.candidates()) {
     listener.endpoints.push_back({address, port});
   }
+  listener.advertised = {chosen ? *chosen : interfaces.best_guess(), port};
   return listener;
 }
 
@@ -124,10 +128,12 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener,
       send_roster_to_children(joiner, *roster);
       // The root's children do it too, in case the root dies now.
       if (rank <= tree::fan_out) joiner.directory.mark_started();
+      take_detours(joiner, *roster);
       return std::move(*roster);
     }
     if (const std::string why = why_no_replacement(joiner.options, (*roster)[rank]); !why.empty())
       give_up("rank {} cannot join: {}", rank, why);
+    take_detours(joiner, *roster);
     // Any sooner, a process that is refused would hide the one that keeps the rank. Any later, the
     // next replacement could not find this one, or this one could hide its own successor.
     const auto publish = [&] {
@@ -167,7 +173,7 @@ Membership join(const Options& options) {
       .listeners = listener.sockets,
       .rpc = rpc,
       .began_at = Clock::now(),
-      .self = {.life = make_life(), .rank = options.rank, .endpoint = listener.endpoints.front()},
+      .self = {.life = make_life(), .rank = options.rank, .endpoint = listener.advertised},
       .is_verified = listener.is_verified};
   joiner.serve_as_joining();
 

@@ -69,14 +69,27 @@ void Joiner::call(Letter message, const CallHandler& handler) {
     Outcome unlisted{Result::unlisted, listing.problem};
     return handler(unlisted);
   }
-  const auto take = [=, this, shifted = std::move(listing.if_shifted)](Outcome& outcome) {
-    // This host's refusal says nothing about another that has the same address, as on a bridge.
+  std::vector<Endpoints> elsewhere;
+  elsewhere.push_back(std::move(listing.if_shifted));
+  // A displaced rank may be a leftover of an earlier run, which must not capture a new one.
+  if (options.restarted || options.evict || is_nearly_out_of_time())
+    elsewhere.push_back(std::move(listing.if_displaced));
+  const auto take = [=, this](Outcome& outcome) {
+    // What this host does says nothing about another that has the same address, as on a bridge.
+    if (outcome.result == Result::foreign && !is_here(endpoints.front()) &&
+        std::ranges::all_of(outcome.strangers, is_here)) {
+      outcome.result = Result::unreachable;
+    }
     const bool is_refused = outcome.refusals.size() == endpoints.size() ||
                             !std::ranges::all_of(outcome.refusals, is_here);
     if (outcome.result == Result::unreachable && is_refused) outcome.result = Result::refused;
-    if (outcome.result == Result::refused && !shifted.empty() &&
-        Clock::now() > began_at + look_aside_after) {
-      rpc.call(shifted, make_message(wire::Purpose::join, rank), call_timeout,
+    const bool may_have_moved = outcome.result == Result::refused ||
+                                outcome.result == Result::silent ||
+                                outcome.is(wire::Verdict::wrong_peer);
+    const bool looks_aside = may_have_moved && Clock::now() > began_at + look_aside_after;
+    for (const Endpoints& place : elsewhere) {
+      if (!looks_aside || place.empty()) continue;
+      rpc.call(place, make_message(wire::Purpose::join, rank), call_timeout,
                [handler](Outcome& aside) {
                  if (aside.is(wire::Verdict::running)) handler(aside);
                });

@@ -51,7 +51,7 @@ struct Joiner {
   void apply_replacements(Roster& roster) const;
 
   /// Calls a rank where the directory lists it. The handler may run at once, and a second time if a
-  /// running rank turns up at a shifted port.
+  /// running rank turns up at a shifted or spare port.
   void call(Letter message, const CallHandler& handler);
   /// Asks `callers` for the roster. It is only a last resort: a survivor that has moved looks just
   /// like a leftover of an earlier run, until it is clear that the listed ranks will not come.

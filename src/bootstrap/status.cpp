@@ -26,6 +26,7 @@ class StatusQuery {
         may_be_job_of_one_(job.size == 1),
         ranks_(directory_->size()),
         tried_(directory_->size()),
+        is_host_up_(directory_->size()),
         generations_(directory_->size()) {}
 
   std::vector<RankStatus> run() {
@@ -37,11 +38,26 @@ class StatusQuery {
       if (!tried_[rank].empty()) ask(rank, tried_[rank]);
     }
     rpc_.finish_calls();
+    if (rosters_asked_ == 0) look_for_displaced_ranks();
     if (may_be_job_of_one_ && is_rank_0_foreign_) ask_as_job_of_one();
     return std::move(ranks_);
   }
 
  private:
+  /// No running rank is at its listed port to say where the others are.
+  void look_for_displaced_ranks() {
+    for (Rank rank = 0; rank < ranks_.size(); ++rank) {
+      if (!is_host_up_[rank]) continue;
+      const Endpoints spare = interfaces_.foreign_first(directory_->look_up(rank).if_displaced);
+      if (spare.empty()) continue;
+      rpc_.call(spare, make_message(Purpose::status, rank), timeout_,
+                [this, rank](Outcome& outcome) {
+                  if (outcome.is(Verdict::accepted)) take(rank, outcome);
+                });
+    }
+    rpc_.finish_calls();
+  }
+
   /// A size of 1 is also the default, which stands for all of a hosts file's slots.
   void ask_as_job_of_one() {
     std::vector<RankStatus> all = std::exchange(ranks_, std::vector<RankStatus>(1));
@@ -68,6 +84,7 @@ class StatusQuery {
     if (status.state != State::silent) return;
     if (outcome.result != Result::answered) {
       status.problem = std::move(outcome.problem);
+      is_host_up_[rank] = !outcome.refusals.empty() || outcome.result == Result::silent;
       is_rank_0_foreign_ |= rank == 0 && outcome.result == Result::foreign;
     } else if (outcome.is(Verdict::accepted) && generation < generations_[rank]) {
       if (status.problem.empty()) status.problem = was_replaced(to_string(outcome.remote));
@@ -120,6 +137,7 @@ class StatusQuery {
   bool is_rank_0_foreign_ = false;
   std::vector<RankStatus> ranks_;
   std::vector<Endpoints> tried_;
+  std::vector<bool> is_host_up_;
   std::vector<std::uint32_t> generations_;  ///< The newest that is known of each rank.
   unsigned rosters_asked_ = 0;
 };

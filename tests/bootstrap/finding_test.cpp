@@ -8,6 +8,7 @@
 #include "bootstrap/listener.hpp"
 #include "bootstrap/rpc_loop.hpp"
 #include "bootstrap/succession.hpp"
+#include "landfall/status.hpp"
 #include "launch/system.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/hosts_job.hpp"
@@ -143,6 +144,18 @@ TEST(Finding, SurvivorsWhosePortsTheReplacementsOwnLineHasShifted) {
     moved.join_timeout = 20s;
     EXPECT_EQ(job.start(moved).get().generation(), 1);
   }
+}
+
+TEST(Finding, ASurvivorWhosePredecessorHeldItsPort) {
+  if (!isolate()) return;
+  HostsJob job(2);
+  const Node survivor = job.start(evicting(job.files.by_hosts(1, 2))).get();
+  for (auto& node : job.nodes) node.reset();
+  Options options = job.files.by_hosts(0, 2);
+  EXPECT_EQ(ask_status(options, patience).at(1).state, RankStatus::State::running);
+  options.restarted = true;
+  options.join_timeout = 30s;
+  EXPECT_EQ(job.start(options).get().generation(), 1);
 }
 
 TEST(Finding, AnyOneSurvivorOfALargeJob) {

@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
+#include "bootstrap/directory.hpp"
 #include "bootstrap/listener.hpp"
 #include "tests/bootstrap/two_hosts.hpp"
 #include "tests/support/scenario.hpp"
+#include "tests/support/transfer.hpp"
 
 namespace landfall::test {
 namespace {
@@ -244,6 +246,92 @@ TEST(Firewalls, ARankBehindAPublishedPortAdvertisesTheAddressThatWasDialled) {
   auto joinings =
       hosts.start("ab", [&](Rank rank, Rank size) { return hosts.files.by_hosts(rank, size); });
   EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.77.0.1", "10.9.0.2"));
+}
+
+TEST(Firewalls, ARootBehindATranslatedNameAdvertisesTheAddressThatWasDialled) {
+  if (!isolate()) return;
+  TwoHosts hosts;
+  hosts.use_ipv4();
+  hosts.b.ip("route add 10.77.0.1/32 via 10.9.0.1");
+  add_rules(hosts.a,
+            "table ip n { chain pre { type nat hook prerouting priority -100; "
+            "ip daddr 10.77.0.1 dnat to 172.17.0.1; }; }");
+  hosts.a.set_names("anna", hosts.files.write("a", "172.17.0.1 anna\n10.9.0.2 boris\n"));
+  hosts.b.set_names("boris", hosts.files.write("b", "10.77.0.1 anna\n10.9.0.2 boris\n"));
+  hosts.files.write_hosts("anna\nboris\n");
+  auto joinings =
+      hosts.start("ab", [&](Rank rank, Rank size) { return hosts.files.by_hosts(rank, size); });
+  EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.77.0.1", "10.9.0.2"));
+}
+
+/// Three hosts, with a network of its own for each pair.
+TEST(Interfaces, RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  const Host c;
+  hosts.a.connect(c, "second");
+  hosts.a.ip("addr add 10.9.1.1/24 dev second");
+  c.ip("addr add 10.9.1.3/24 dev second");
+  hosts.b.connect(c, "third");
+  hosts.b.ip("addr add 10.9.2.2/24 dev third");
+  c.ip("addr add 10.9.2.3/24 dev third");
+  ThreadPool pool(1, WorkerClass::normal);
+  std::vector<std::future<Node>> joinings;
+  for (const Host* host : {&hosts.a, &hosts.b, &c}) {
+    Options options = hosts.files.by_folder(joinings.size(), 3);
+    options.interface.clear();
+    joinings.push_back(host->start([&pool, options] { return Node::join(options, pool); }));
+  }
+  const std::array nodes{joinings[0].get(), joinings[1].get(), joinings[2].get()};
+  constexpr std::size_t tile_bytes = 1 << 20;
+  for (Rank from = 0; from < 3; ++from) {
+    for (const Rank to : {(from + 1) % 3, (from + 2) % 3}) {
+      const Transfer received = receive(nodes[to], from, 0, tile_bytes);
+      EXPECT_THAT(send(nodes[from], to, 0, pattern(tile_bytes)).wait(), Succeeded());
+      EXPECT_THAT(received.wait(), Succeeded());
+    }
+  }
+}
+
+TEST(Interfaces, ARankThatReachesItselfOnABridgeKeepsWaitingForAHostThatIsOut) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  const auto options_of = [&](Rank rank) {
+    Options options = hosts.files.by_folder(rank, 2);
+    options.interface.clear();
+    options.first_port = options.last_port = 7000;
+    options.peer_timeout = 100ms;
+    return options;
+  };
+  // The root has listed itself and crashed.
+  bootstrap::open_directory(options_of(0), bootstrap::Role::member)
+      ->publish(0, {*bootstrap::parse_endpoint("10.9.0.1:7000"),
+                    *bootstrap::parse_endpoint("172.17.0.1:7000")});
+  std::vector<Joining> joinings(2);
+  joinings[1] = hosts.b.start([&] { return bootstrap::join(options_of(1)); });
+  ASSERT_EQ(joinings[1].wait_for(1s), std::future_status::timeout) << error_of(joinings[1]);
+  joinings[0] = hosts.a.start([&] { return bootstrap::join(options_of(0)); });
+  expect_one_job(joinings);
+}
+
+TEST(Interfaces, AJobOnOneHostAdvertisesItsCardAndNotItsBridge) {
+  if (!isolate()) return;
+  const Host a;
+  const Host b;
+  a.ip(dead_end_bridge);
+  a.connect(b, "cable");
+  a.ip("addr add fd00::1/64 dev cable nodad");
+  const JobFiles files;
+  Options options = files.by_folder(0, 1);
+  options.interface.clear();
+  // A link reports its carrier a moment after it has come up.
+  EXPECT_TRUE(eventually([&] {
+    std::filesystem::remove_all(options.job_dir);
+    const Membership member = a.start([&] { return bootstrap::join(options); }).get();
+    return bootstrap::parse_address("fd00::1") == member.roster[0].endpoint.address;
+  }));
 }
 
 class OwnName : public testing::TestWithParam<std::string> {};

@@ -59,34 +59,14 @@ TEST(Unreachable, AReplacementOnAHostThatRefusesInboundCallsIsRefusedOrWorks) {
   expect_refusal_or_tiles(std::move(joins));
 }
 
-TEST(Unreachable, RankZeroBehindATranslatedNameIsRefusedOrWorks) {
-  if (!isolate()) return;
-  Network hosts;
-  hosts.b.ip("route add 10.77.0.1/32 via 10.9.0.1");
-  add_rules(hosts.a,
-            "table ip nat { chain in { type nat hook prerouting priority -100; "
-            "ip daddr 10.77.0.1 dnat to 172.17.0.1; }; }");
-  const std::string names = hosts.files.write("names", "10.77.0.1 anna\n10.9.0.2 boris\n");
-  hosts.a.set_names("anna", names);
-  hosts.b.set_names("boris", names);
-  hosts.files.write_hosts("anna\nboris\n");
-  std::vector<std::future<std::optional<Node>>> joins;
-  joins.push_back(hosts.join(hosts.a, hosts.files.by_hosts(0, 2)));
-  joins.push_back(hosts.join(hosts.b, hosts.files.by_hosts(1, 2)));
-  expect_refusal_or_tiles(std::move(joins));
-}
-
-/// Three hosts, with a network of its own for each pair.
-TEST(Unreachable, AnAddressThatOnlySomeRanksReachIsRefusedOrWorks) {
+/// Three hosts, of which two have no link.
+TEST(Unreachable, HostsThatOnlyTheRootReachesAreRefusedOrWork) {
   if (!isolate()) return;
   Network hosts;
   const Host c;
   hosts.a.connect(c, "second");
   hosts.a.ip("addr add 10.9.1.1/24 dev second");
   c.ip("addr add 10.9.1.3/24 dev second");
-  hosts.b.connect(c, "third");
-  hosts.b.ip("addr add 10.9.2.2/24 dev third");
-  c.ip("addr add 10.9.2.3/24 dev third");
   std::vector<std::future<std::optional<Node>>> joins;
   for (const Host* host : {&std::as_const(hosts.a), &std::as_const(hosts.b), &c}) {
     joins.push_back(hosts.join(*host, hosts.files.by_folder(joins.size(), 3)));

@@ -159,7 +159,8 @@ TEST_F(RemoteRank, ThatJoinsInTheMiddleOfALineLeavesNoTraceInIt) {
 TEST_F(RemoteRank, InAGroupOrSessionOfItsOwnGetsSignalsAndEndsWithTheLauncher) {
   const Command rank{"sh", "-c", R"(trap 'echo told' USR1; echo $$ >>"$WORK/pids"; echo up
                                     while :; do sleep 0.05; done)"};
-  for (const Command& wrapper : {Command{"setsid"}, Command{"bash", "-mc", R"("$@"; exit)", "-"}}) {
+  for (const Command& wrapper :
+       {Command{"setsid"}, Command{"bash", "-c", R"(set -m; trap : USR1; "$@"; exit)", "-"}}) {
     start(on_hosts(wrapped({"-n", "1", "--"}, wrapped(wrapper, rank))));
     ASSERT_TRUE(await_lines(1)) << errors();
     launcher->signal(SIGUSR1);

@@ -93,6 +93,16 @@ TEST_F(RunOnHosts, ASignalThatComesWhileConnectingEndsTheRanks) {
   expect_nothing_left();
 }
 
+TEST_F(RunOnHosts, ALargeHostsFileArrivesWholeAndHoldsUpNoOtherRank) {
+  std::ofstream(file("hosts")) << "127.0.0.2\n127.0.0.3\n# " << std::string(2 << 20, 'x') << '\n';
+  const std::string connect = contents_of(file("remote"));
+  std::ofstream(file("remote"))
+      << R"(until [ $1 = 127.0.0.3 ] || [ -e "$WORK/done" ]; do sleep 0.05; done;)" << connect;
+  EXPECT_EQ(run(on_hosts(
+                {"--", "sh", "-c", R"(touch "$WORK/done"; cmp "$LANDFALL_HOSTS" "$WORK/hosts")"})),
+            0);
+}
+
 TEST_F(RunOnHosts, ARestartEvictsUnderTheLaunchersOwnId) {
   const Command twice = on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c",
                                   R"(echo "<$LANDFALL_RESTARTED,$LANDFALL_EVICT>"; kill -9 $$)"});

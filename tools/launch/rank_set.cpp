@@ -9,14 +9,6 @@
 #include "launch/keeper.hpp"
 
 namespace landfall::launch {
-namespace {
-
-/// Write errors are ignored: if the command has ended, its exit code gives the cause.
-void tell(const os::Descriptor& input, const std::string& text) {
-  ::send(input.get(), text.data(), text.size(), MSG_NOSIGNAL);
-}
-
-}  // namespace
 
 RankSet::RankSet(Rank size, Output output, const Guardian& guardian, const std::string& cue)
     : output_(output), guardian_(guardian) {
@@ -64,8 +56,8 @@ void RankSet::launch(Rank rank, const Command& command) {
                                                        .errors = errors_file(rank),
                                                        .registry = guardian_.registry()});
   input.childs = {};
-  slot.remote_input = std::move(input.ours);
-  if (slot.spec.remote_input) tell(slot.remote_input, *slot.spec.remote_input);
+  slot.remote_input = InputQueue(std::move(input.ours));
+  if (slot.spec.remote_input) slot.remote_input.write(*slot.spec.remote_input);
 }
 
 Process& RankSet::set_aside(Rank rank) {
@@ -97,18 +89,24 @@ bool RankSet::has_cue_come() {
   return has_cue_come_;
 }
 
-void RankSet::end_if_stopped(Rank rank) const {
-  tell(slots_.at(rank).remote_input, fmt::format("{}\n", keeper::end_if_stopped));
+void RankSet::end_if_stopped(Rank rank) {
+  slots_.at(rank).remote_input.write(fmt::format("{}\n", keeper::end_if_stopped));
 }
 
-void RankSet::pass_on(int signal_number) const {
-  for (const Slot& slot : slots_) {
-    if (slot.remote_input) {
-      tell(slot.remote_input, fmt::format("{}\n", ::sigabbrev_np(signal_number)));
+void RankSet::pass_on(int signal_number) {
+  for (Slot& slot : slots_) {
+    if (slot.spec.remote_input) {
+      slot.remote_input.write(fmt::format("{}\n", ::sigabbrev_np(signal_number)));
     } else if (slot.process) {
       slot.process->signal(signal_number);
     }
   }
+}
+
+bool RankSet::flush_inputs() {
+  bool is_done = true;
+  for (Slot& slot : slots_) is_done = slot.remote_input.flush() && is_done;
+  return is_done;
 }
 
 void RankSet::signal_all(int signal_number) const {

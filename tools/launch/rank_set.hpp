@@ -9,6 +9,7 @@
 
 #include "landfall/types.hpp"
 #include "launch/guardian.hpp"
+#include "launch/input_socket.hpp"
 #include "launch/output.hpp"
 #include "launch/output_relay.hpp"
 #include "launch/process.hpp"
@@ -52,11 +53,13 @@ class RankSet {
   [[nodiscard]] bool has_cue_come();
 
   /// Has a remote rank killed if its own host finds it stopped.
-  void end_if_stopped(Rank rank) const;
+  void end_if_stopped(Rank rank);
   /// Has the keeper of a remote rank that has ended clean up, as it does when ssh exits.
   void hang_up(Rank rank) { slots_.at(rank).remote_input = {}; }
   /// Sends a signal that programs can catch to every rank, wherever it runs.
-  void pass_on(int signal_number) const;
+  void pass_on(int signal_number);
+  /// False while some proxy has yet to make room for its input.
+  bool flush_inputs();
   /// Signals every process on this host.
   void signal_all(int signal_number) const;
 
@@ -68,7 +71,7 @@ class RankSet {
   struct Slot {
     RankSpec spec;
     std::vector<LabelledPipe> pipes;
-    os::Descriptor remote_input;
+    InputQueue remote_input;
     std::unique_ptr<Process> process;
   };
 

@@ -18,6 +18,7 @@ using namespace std::chrono_literals;
 /// Every rank hears of a failure within this time, and may want to say so or save its work.
 constexpr auto time_to_report = 10s;
 constexpr auto time_to_terminate = 2s;
+constexpr auto pause_for_input = 10ms;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
 
@@ -33,8 +34,9 @@ class Supervisor {
     for (collect_exits(); !live_.empty(); collect_exits()) {
       if (phase_ == Phase::reporting && only_stopped_ranks_remain()) escalate();
       if (surveyor_) end_hung_ranks();
-      for (const int number : signals_.take(surveyor_ ? surveyor_->next_due() : deadline_))
-        handle_signal(number);
+      std::optional<Clock::time_point> wake_at = surveyor_ ? surveyor_->next_due() : deadline_;
+      if (!ranks_.flush_inputs()) wake_at = Clock::now() + pause_for_input;
+      for (const int number : signals_.take(wake_at)) handle_signal(number);
       if (deadline_ && Clock::now() >= *deadline_) escalate();
     }
     if (failures_ > failures_named) {
@@ -138,7 +140,7 @@ class Supervisor {
   }
 
   /// A stopped rank could not act on the signal, and a stopped ssh could not carry it.
-  void pass_on_and_wake(int number) const {
+  void pass_on_and_wake(int number) {
     ranks_.pass_on(number);
     ranks_.pass_on(SIGCONT);
     ranks_.signal_all(SIGCONT);
