@@ -21,5 +21,10 @@ do not quote it. A model-made test of the first fix found that it took a row suc
 the words of a comment, for the header, and refused comments and titles that the release had read.
 So a bare `# ` always starts a comment.
 
-**Cost.** UTF-16 without a byte-order mark is now refused, with that cause. It was read only by
-accident.
+**What the first fix broke.** It refused files that the release had read: UTF-16 without a byte-order mark, a column
+named `#`, and tables with tabs whose other columns had no name. A model-made test and a comparison with the release on
+30,000 generated files found them. The byte order now follows from the first letter, and a header is tried with `#` as
+text if the file makes no sense otherwise. Cells such as `###` had passed for comments, and are refused.
+`ReadsWideTextWithoutAMarkAndLinesThatWereAddedInIt` and `AnIgnoredColumnMayHaveAnyNameOrNone` fail without that.
+
+**Cost.** A row that is switched off with a bare `#` is refused if the table's first column is an ignored one.

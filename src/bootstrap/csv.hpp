@@ -13,7 +13,8 @@ namespace landfall::bootstrap {
 
 inline constexpr std::array csv_separators{',', ';', '\t', '|'};
 
-/// Drops a byte-order mark, and converts UTF-16 that starts with one. Nothing if that is not valid.
+/// Drops a byte-order mark, and converts UTF-16, or UTF-32 with a mark. Nothing if that is not
+/// valid.
 std::optional<std::string> to_utf8(std::string bytes);
 
 /// Splits the text of a hosts table or a graph into rows of fields, without copying it. Lines may

@@ -40,6 +40,8 @@ Column column_named(std::string_view name) {
                                                           {"hostname", Column::host},
                                                           {"host name", Column::host},
                                                           {"host_name", Column::host},
+                                                          {"hostnames", Column::host},
+                                                          {"nodelist", Column::host},
                                                           {"address", Column::host},
                                                           {"port", Column::port},
                                                           {"slots", Column::slots},

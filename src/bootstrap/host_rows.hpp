@@ -41,21 +41,28 @@ Row read_plain_row(const Cells& words);
 /// A row that names the columns, as in a spreadsheet.
 class Header {
  public:
+  /// "Rack #,host" is a header, but in "n1 # gpu, host" the last word is no column's name.
+  enum class Hash : std::uint8_t { starts_comment, is_text };
+
   /// Nothing if the text is not a table.
-  static std::optional<Header> find(std::string_view text);
+  static std::optional<Header> find(std::string_view text, Hash hash);
 
   /// Whether the current row could be a header. A title such as "Hosts" could.
-  static bool could_be(const CsvReader& csv) { return parse(csv).has_value(); }
+  static bool could_be(const CsvReader& csv) {
+    return parse(csv, Hash::starts_comment).has_value();
+  }
 
   /// Nothing for a comment. Throws `Exception`.
   [[nodiscard]] std::optional<Row> read_row(const CsvReader& csv) const;
+  /// A cell that is read and holds something like ### or #SPILL!, which would pass for a comment.
+  [[nodiscard]] std::optional<std::string_view> spreadsheet_error(const CsvReader& csv) const;
 
   [[nodiscard]] char separator() const { return separator_; }
   [[nodiscard]] std::uint64_t line() const { return line_; }
   [[nodiscard]] std::size_t width() const { return columns_.size(); }
 
  private:
-  static std::optional<Header> parse(const CsvReader& csv);
+  static std::optional<Header> parse(const CsvReader& csv, Hash hash);
 
   [[nodiscard]] bool is_title_of(const Header& other) const;
   [[nodiscard]] Cells cells_of(const CsvReader& csv) const;

@@ -1,6 +1,9 @@
 // Hosts files with a header, as spreadsheets save them.
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
+#include <array>
 
 #include "bootstrap/failure.hpp"
 #include "bootstrap/host_rows.hpp"
@@ -10,7 +13,12 @@ namespace landfall::bootstrap {
 namespace {
 
 std::string_view value_of(std::string_view cell) {
-  return trim(cell.substr(0, find_comment(cell)), " \t\"'");
+  return trim(cell.substr(0, find_comment(cell)), " \t\n\"'");
+}
+
+bool is_hash_and_capitals(std::string_view cell) {
+  return cell.size() > 1 && cell.starts_with('#') &&
+         std::ranges::none_of(cell, [](char c) { return c == ' ' || absl::ascii_islower(c); });
 }
 
 bool is_inside_range(std::string_view hosts) {
@@ -19,15 +27,19 @@ bool is_inside_range(std::string_view hosts) {
 
 }  // namespace
 
-std::optional<Header> Header::parse(const CsvReader& csv) {
-  if (csv.field(0).starts_with('#')) return std::nullopt;
+std::optional<Header> Header::parse(const CsvReader& csv, Hash hash) {
+  const bool has_comments = hash == Hash::starts_comment;
+  if (has_comments ? csv.field(0).starts_with('#') : csv.is_plain_comment()) return std::nullopt;
   if (csv.field(0).find_first_of(",;|") == 0) return std::nullopt;  // It has another separator.
   Header header;
   header.separator_ = csv.separator();
   header.line_ = csv.line();
   // The separators of "host slots # a, b" are in its comment.
-  const std::string_view before_comment = csv.row().substr(0, find_comment(csv.row()));
+  const std::string_view before_comment =
+      csv.row().substr(0, has_comments ? find_comment(csv.row()) : std::string_view::npos);
   header.has_words_ = before_comment.find_first_of(",;|\t") == std::string_view::npos;
+  if (!header.has_words_ && before_comment.find(csv.separator()) == std::string_view::npos)
+    return std::nullopt;
   Cells names = header.has_words_ ? split_words(csv.row()) : csv.fields();
   if (!header.has_words_) names.resize(csv.width());
   for (const std::string_view name : names) {
@@ -36,11 +48,11 @@ std::optional<Header> Header::parse(const CsvReader& csv) {
   }
   const auto host = std::ranges::find(header.columns_, Column::host);
   if (host == header.columns_.end()) return std::nullopt;
-  // "Rack #" may be a column's name, but in "n1,7000 # gpu, host" the last word is none.
   const auto has_comment = [](std::string_view name) {
     return find_comment(name) < name.size() - 1;
   };
-  if (std::any_of(names.begin(), names.begin() + (host - header.columns_.begin()), has_comment)) {
+  if (has_comments &&
+      std::any_of(names.begin(), names.begin() + (host - header.columns_.begin()), has_comment)) {
     return std::nullopt;
   }
   // A sentence that happens to contain "hosts" is a title.
@@ -48,11 +60,11 @@ std::optional<Header> Header::parse(const CsvReader& csv) {
   return header;
 }
 
-std::optional<Header> Header::find(std::string_view text) {
+std::optional<Header> Header::find(std::string_view text, Hash hash) {
   std::optional<Header> best;
   for (const char separator : csv_separators) {
     for (CsvReader csv(text, separator); csv.next();) {
-      const std::optional<Header> header = parse(csv);
+      const std::optional<Header> header = parse(csv, hash);
       if (header && (!best || best->is_title_of(*header))) best = header;
     }
   }
@@ -88,6 +100,23 @@ Cells Header::cells_of(const CsvReader& csv) const {
   return cells;
 }
 
+std::optional<std::string_view> Header::spreadsheet_error(const CsvReader& csv) const {
+  if (has_words_) return std::nullopt;
+  const Cells cells = cells_of(csv);
+  bool is_first = true;
+  for (std::size_t i = 0; i < std::min(cells.size(), width()); ++i) {
+    const std::string_view cell = cells[i];
+    const bool is_read = columns_[i] != Column::other;
+    // At the start of a line, ### is a rule and #N7 a host that is switched off.
+    const bool stands_out =
+        !is_first || (cells.size() > 1 && (cell.ends_with('!') || cell.ends_with('?')));
+    if (is_read && stands_out && is_hash_and_capitals(cell)) return cell;
+    if ((is_read || is_first) && find_comment(cell) != std::string_view::npos) break;
+    is_first = is_first && cell.empty();
+  }
+  return std::nullopt;
+}
+
 std::optional<Row> Header::read_row(const CsvReader& csv) const {
   const Cells cells = cells_of(csv);
   if (cells.empty()) return std::nullopt;
@@ -114,7 +143,8 @@ std::optional<Row> Header::read_row(const CsvReader& csv) const {
     if (std::string_view& cell = cell_of(row, columns_[i]); cell.empty()) cell = value;
   }
   const std::string_view host = cell_of(row, Column::host);
-  if (lower(host) == "total" || lower(host) == "sum")
+  constexpr std::array totals{"total", "totals", "subtotal", "sum", "summe"};
+  if (std::ranges::count(totals, lower(host)) > 0)
     refuse("{} is not a host: remove the row", quote(host));
   return row;
 }

@@ -1,5 +1,6 @@
 #include "landfall/hosts.hpp"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
@@ -15,10 +16,21 @@ namespace landfall {
 namespace bootstrap {
 namespace {
 
+/// As when PowerShell's >> has added lines in UTF-16. Other letters than ASCII's could then pass
+/// for separators, and a run of zeros may stand where rows were lost.
+bool has_only_harmless_zeros(std::string_view text) {
+  const auto is_plain = [](char c) {
+    return c == 0 || absl::ascii_isprint(c) || absl::ascii_isspace(c);
+  };
+  return std::ranges::all_of(text, is_plain) &&
+         text.find(std::string_view("\0\0", 2)) == std::string_view::npos;
+}
+
 /// In UTF-8, with \n for line ends.
 std::string plain_text(std::string_view bytes, std::string_view source) {
   std::optional<std::string> text = to_utf8(std::string(bytes));
   if (!text) refuse("{} starts as UTF-16 but is not valid UTF-16", source);
+  if (has_only_harmless_zeros(*text)) std::erase(*text, '\0');
   // Files that were joined have a byte-order mark inside.
   absl::StrReplaceAll({{"\xef\xbb\xbf", ""}, {"\xc2\xa0", " "}, {"\r\n", "\n"}, {"\r", "\n"}},
                       &*text);
@@ -28,9 +40,8 @@ std::string plain_text(std::string_view bytes, std::string_view source) {
   const std::size_t odd = text->find_first_of(std::string_view("\0\x1b", 2));
   if (odd == std::string::npos) return *text;
   refuse("{}, line {}: {}", source, std::ranges::count(text->substr(0, odd), '\n') + 1,
-         (*text)[odd] == 0
-             ? "there is a zero byte: save the file as UTF-8, or as UTF-16 with a byte-order mark"
-             : "there is a terminal's colour code: write the file without colours");
+         (*text)[odd] == 0 ? "there is a zero byte: save the whole file as UTF-8"
+                           : "there is a terminal's colour code: write the file without colours");
 }
 
 std::uint32_t read_number(std::string_view text, std::string_view what, NumberRange allowed) {
@@ -165,7 +176,10 @@ void at_line(std::string_view source, std::uint64_t line, auto read) {
 /// A word without a digit is taken for a title, unless it follows what may be another header.
 bool might_be_a_host(const CsvReader& csv, const Header& header, bool follows_a_header) {
   const Cells words = split_words(csv.row());
-  if (words.empty()) return false;
+  // Inside quotes a # starts no comment, so "Rack #3" is not the host Rack.
+  const bool is_quoted_title =
+      csv.row().starts_with('"') && csv.field(0).find(" #") != std::string_view::npos;
+  if (words.empty() || is_quoted_title) return false;
   if (follows_a_header && gives_a_host([&] { return Row{csv.field(0)}; })) return true;
   if (!has_digit(csv.row()) && header.width() > 1) return false;
   // "Exported,2026" and "Nodes,2" read as rows of the table, so there the host needs the digit.
@@ -181,6 +195,10 @@ void add_table_row(const CsvReader& csv, const Header& header, SlotTable& table)
     return gives_a_host([&] { return header.read_row(line); });
   };
   const std::string_view first = *std::ranges::find_if_not(csv.fields(), &std::string_view::empty);
+  if (const auto error = header.spreadsheet_error(csv)) {
+    refuse("{} is a spreadsheet's error: mend the cell, or put a space after a comment's #",
+           quote(*error));
+  }
   if (find_comment(first) == 0) {
     const bool is_quoted = !csv.starts_with_hash() && !csv.field(0).empty();
     if (csv.is_plain_comment() || csv.fields().size() == 1 || (!is_quoted && !has_host(csv)))
@@ -229,15 +247,30 @@ SlotTable read_lines(std::string_view text, std::string_view source) {
   return table;
 }
 
+/// For a file that makes no sense if each # before the header's hosts starts a comment.
+std::optional<std::vector<HostSlot>> read_with_hashes_in_header(std::string_view text) {
+  const std::optional<Header> header = Header::find(text, Header::Hash::is_text);
+  try {
+    return header ? std::optional(read_table(text, *header, {}).in_rank_order({})) : std::nullopt;
+  } catch (const Exception&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 }  // namespace bootstrap
 
 std::vector<HostSlot> parse_hosts(std::string_view text, std::string_view source) {
   using namespace bootstrap;
   const std::string plain = plain_text(text, source);
-  const std::optional<Header> header = Header::find(plain);
-  return (header ? read_table(plain, *header, source) : read_lines(plain, source))
-      .in_rank_order(source);
+  const std::optional<Header> header = Header::find(plain, Header::Hash::starts_comment);
+  try {
+    return (header ? read_table(plain, *header, source) : read_lines(plain, source))
+        .in_rank_order(source);
+  } catch (const Exception&) {
+    if (auto slots = read_with_hashes_in_header(plain)) return std::move(*slots);
+    throw;
+  }
 }
 
 std::vector<HostSlot> read_hosts_file(const std::string& path) {

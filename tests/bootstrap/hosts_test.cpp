@@ -68,6 +68,29 @@ TEST(ParseHosts, ANoteAddsAndHidesNothing) {
   }
 }
 
+TEST(ParseHosts, ReadsWideTextWithoutAMarkAndLinesThatWereAddedInIt) {
+  const std::u16string noted = u"host,note,slots\nn1,\u2022,2\nn2,\u0423,1";
+  const std::u32string wide = U"\uFEFFn1 slots=2\nn2";
+  for (const std::string& text :
+       std::vector<std::string>{{reinterpret_cast<const char*>(noted.data()), 2 * noted.size()},
+                                {reinterpret_cast<const char*>(wide.data()), 4 * wide.size()},
+                                '\0' + as_utf16("n1\nn1\nn2\n").substr(2, 17),
+                                "n1 slots=2\n" + as_utf16("n2\r\n").substr(2)}) {
+    EXPECT_EQ(parse_hosts(text, "hosts"), (Slots{{"n1"}, {"n1"}, {"n2"}})) << text;
+  }
+}
+
+TEST(ParseHosts, AnIgnoredColumnMayHaveAnyNameOrNone) {
+  for (const char* text :
+       {"#,host,slots\n1,n1,2\n2,n2,1", "\"#\",\"host\",\"slots\"\n1,n1,2\n2,n2,1",
+        "Rack #,host,slots\n3,n1,2\n3,n2,1", "id,# GPUs,host,slots\n1,4,n1,2\n2,4,n2,1",
+        "host\t#\nn1\t1\nn1\t2\nn2\t3", "\tHost\nRack #3\tn1\nold\tn1\n\tn2",
+        "\"Rack #3\"\nhost\nn1\nn1\nn2", "host,\"slots\n\"\nn1,2\n###\n#N7,4\nn2,1",
+        "NODELIST\nn1\nn1\nn2"}) {
+    EXPECT_EQ(parse_hosts(text, "hosts"), (Slots{{"n1"}, {"n1"}, {"n2"}})) << text;
+  }
+}
+
 TEST(ParseHosts, RefusesANoteThatMayHideCellsOrRows) {
   const std::vector<std::pair<std::string, std::string>> mistakes{
       {"\"old,n2,2\n,n3,2", "is not closed"},
@@ -76,7 +99,11 @@ TEST(ParseHosts, RefusesANoteThatMayHideCellsOrRows) {
       {"#2,n2,2", "may be a cell or start a comment"},
       {",n2 # was,2", "more cells follow"},
       {"\x1b[31mold,n2,2", "colour code"},
-      {std::string("\0,n2,2", 6), "zero byte"}};
+      {std::string("\0\0,n2,2", 7), "zero byte"},
+      {std::string("\0\x04,n2,2", 7), "zero byte"},
+      {",n2,###", "spreadsheet's error"},
+      {",n2,#NV", "spreadsheet's error"},
+      {",#SPILL!,2", "spreadsheet's error"}};
   for (const auto& mistake : mistakes) {
     EXPECT_THAT([&] { parse_hosts("note,host,slots\n\"a\nb\",n1,2\n" + mistake.first, "hosts"); },
                 FailsSaying("hosts, line 4: ", mistake.second));
