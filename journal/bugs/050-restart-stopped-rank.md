@@ -23,3 +23,6 @@ a few seconds beyond the loss.
 raises a suspicion, and the rank's keeper kills it if `/proc` on its host shows a process of its session stopped.
 The shell that takes such orders has a session of its own, or stopping the rank's group would stop it too.
 `RemoteRank.ThatHasStoppedIsReplaced` failed before. A remote rank in a debugger or a frozen control group is spared.
+
+**A stopped rank that nobody has lost.** A replacement's `join` waits for every rank, so such a rank is ended too while a
+restarted one is joining a running job. `RunCommand.ReplacesAStoppedRankForWhichARestartWaits` fails without that.

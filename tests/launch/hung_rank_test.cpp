@@ -33,5 +33,30 @@ TEST_F(RunCommand, ReplacesAStoppedRankThatTheJobHasLost) {
   EXPECT_THAT(errors(), Not(HasSubstr("landfall: rank 0")));
 }
 
+/// With so long a timeout nobody loses rank 2, and the restart of rank 1 must wait for it.
+void be_one_of_three() {
+  const std::filesystem::path work = current_environment().at("WORK");
+  ThreadPool pool(1, WorkerClass::normal);
+  Options options = Options::from_environment();
+  options.peer_timeout = 1h;
+  const Node node = Node::join(options, pool);
+  const std::string life = std::to_string(node.rank()) + '.' + std::to_string(node.generation());
+  create_directory(work / life);
+  if (life == "2.0") std::raise(SIGSTOP);
+  if (life == "1.0" && eventually([&] { return exists(work / "2.0"); })) {
+    std::this_thread::sleep_for(500ms);
+    std::raise(SIGKILL);
+  }
+  std::_Exit(eventually([&] { return exists(work / "1.1") && exists(work / "2.1"); }) ? 0 : 1);
+}
+
+TEST_F(RunCommand, ReplacesAStoppedRankForWhichARestartWaits) {
+  if (current_environment().contains("LANDFALL_RANK")) return be_one_of_three();
+  EXPECT_EQ(run({"-n", "3", "--restart", "--max-restarts=2", "--", this_program(),
+                 "--gtest_filter=RunCommand.ReplacesAStoppedRankForWhichARestartWaits"}),
+            0);
+  EXPECT_THAT(errors(), HasSubstr("rank 2 does not answer"));
+}
+
 }  // namespace
 }  // namespace landfall::launch

@@ -75,7 +75,8 @@ class Supervisor {
         ranks_.end_if_stopped(rank);
         continue;
       }
-      say(fmt::format("rank {} does not answer, and the job has lost it; ending it", rank));
+      say(fmt::format("rank {} does not answer, and the job has lost it or waits for it; ending it",
+                      rank));
       ranks_.process(rank).signal(SIGKILL);
     }
   }

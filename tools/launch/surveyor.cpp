@@ -48,7 +48,8 @@ Surveyor::Surveyor(const RankSet& ranks, Environment location, std::function<voi
               .registry = ranks.guardian().registry()},
       period_(std::max<Clock::duration>(shortest_period, ranks.size() * period_per_rank)),
       due_(Clock::now() + period_),
-      silences_(ranks.size()) {}
+      silences_(ranks.size()),
+      is_rejoining_(ranks.size()) {}
 
 std::optional<Clock::time_point> Surveyor::next_due() const {
   return process_ ? std::nullopt : std::optional(due_);
@@ -67,6 +68,7 @@ std::vector<Rank> Surveyor::find_hung_ranks() {
 }
 
 void Surveyor::begin() {
+  restarted_during_survey_.clear();
   due_ = Clock::now() + period_;
   try {
     std::filesystem::remove(status_.output);
@@ -76,12 +78,28 @@ void Surveyor::begin() {
   }
 }
 
+/// Its `join` waits for every other rank, also for one that nobody has missed. A survey cannot
+/// find a replacement that has not been let in yet.
+bool Surveyor::is_a_replacement_waiting(const Json& reports) {
+  bool is_job_running = false;
+  bool is_joining = false;
+  for (Rank rank = 0; rank < ranks_.size(); ++rank) {
+    if (restarted_during_survey_.contains(rank)) continue;
+    const bool is_running = reports.at(rank).value("state", "") == "running";
+    if (is_running || ranks_.process(rank).wait_for({})) is_rejoining_[rank] = false;
+    is_job_running = is_job_running || is_running;
+    is_joining = is_joining || is_rejoining_[rank];
+  }
+  return is_job_running && is_joining;
+}
+
 std::vector<Rank> Surveyor::judge(const std::string& report) {
   const Json status = Json::parse(report, nullptr, /*allow_exceptions=*/false);
   // There is none before the first rank has called `join`.
   if (!status.is_object() || status.at("ranks") != ranks_.size()) return {};
   const Json& reports = status.at("reports");
   const std::vector<bool> is_lost = lost_in(reports, ranks_.size());
+  const bool are_all_needed = is_a_replacement_waiting(reports);
   std::vector<Rank> hung;
   for (Rank rank = 0; rank < ranks_.size(); ++rank) {
     const std::string problem = reports.at(rank).value("problem", "");
@@ -91,7 +109,8 @@ std::vector<Rank> Surveyor::judge(const std::string& report) {
     const bool is_silent = problem.find(bootstrap::process_is_silent) != std::string::npos ||
                            (!problem.empty() && may_be_stopped);
     silences_[rank] = is_silent ? silences_[rank] + 1 : 0;
-    if (is_lost[rank] && silences_[rank] >= silences_for_proof) hung.push_back(rank);
+    if ((is_lost[rank] || are_all_needed) && silences_[rank] >= silences_for_proof)
+      hung.push_back(rank);
   }
   return hung;
 }

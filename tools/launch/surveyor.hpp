@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,8 +14,9 @@ namespace landfall::launch {
 /// Finds the ranks that hang, by running `landfall status` on the job every so often. That is a
 /// process of its own since it may have to enter the ranks' network, and waits for silent ranks.
 ///
-/// A rank hangs when the job has lost it, and its host takes the launcher's calls but its process
-/// does not answer them. For a rank on another host, that is only a suspicion.
+/// A rank hangs when the job has lost it or a replacement waits for it, and its host takes the
+/// launcher's calls but its process does not answer them. For a rank on another host, that is only
+/// a suspicion.
 class Surveyor {
  public:
   /// `location` has the variables with which `status` finds the job. `on_running`, if given, is
@@ -24,10 +27,15 @@ class Surveyor {
   [[nodiscard]] std::optional<Clock::time_point> next_due() const;
   /// Starts a survey if one is due, or judges one that has ended.
   std::vector<Rank> find_hung_ranks();
-  void note_restart(Rank rank) { silences_[rank] = 0; }
+  void note_restart(Rank rank) {
+    silences_[rank] = 0;
+    is_rejoining_[rank] = true;
+    restarted_during_survey_.insert(rank);
+  }
 
  private:
   void begin();
+  [[nodiscard]] bool is_a_replacement_waiting(const nlohmann::json& reports);
   /// Takes what `status --json` has printed, and returns the ranks that hang.
   std::vector<Rank> judge(const std::string& report);
 
@@ -38,6 +46,8 @@ class Surveyor {
   Clock::time_point due_;
   std::optional<Process> process_;
   std::vector<unsigned> silences_;  // For each rank, the surveys in a row that it has not answered.
+  std::vector<bool> is_rejoining_;  // It has been restarted, and not been seen to run since.
+  std::set<Rank> restarted_during_survey_;  // Their reports may be those of earlier processes.
 };
 
 }  // namespace landfall::launch
