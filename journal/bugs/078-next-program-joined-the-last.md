@@ -14,6 +14,10 @@ gathering until the earlier job has ended. In a job folder, which serves one job
 
 **Test.** `NextProgram.*` and `RemoteRank.OfTheNextProgramWaitsForTheOneBeforeToEnd`. They fail without the fix.
 
+**What the first fix missed.** A model-made test found that a restart's script passed the launcher's variables on to its
+next program. They now count for one `join`, and never for another program's job
+(`RemoteRank.OfTheNextProgramWaitsAfterARestartToo`).
+
 **What stays.** The same program, started again with an id or folder that the user gave it, sends exactly what a
 replacement by hand sends. No rule can admit one and refuse the other. `NextRun.*` shows it.
 

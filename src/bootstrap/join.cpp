@@ -155,7 +155,8 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener,
 
 }  // namespace
 
-Membership join(const Options& options) {
+Membership join(const Options& given) {
+  const Options options = launcher_notes::without_spent_marks(given);
   check_options(options);
   const Clock::time_point began = os::ElapsedClock::look_for_gaps();
   const auto directory = open_directory(options, Role::member);

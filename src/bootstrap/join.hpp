@@ -21,6 +21,6 @@ struct Membership {
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.
 /// Throws `Exception`.
-Membership join(const Options& options);
+Membership join(const Options& given);
 
 }  // namespace landfall::bootstrap

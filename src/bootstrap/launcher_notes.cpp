@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <string_view>
 #include <tuple>
 
@@ -14,6 +15,11 @@ bool has(const Options& options, const char* note) {
   return !options.hosts_file.empty() && ::access((options.hosts_file + note).c_str(), F_OK) == 0;
 }
 
+Options without_spent_marks(Options options) {
+  if (has(options, rejoined)) options.restarted = options.evict = false;
+  return options;
+}
+
 void tell_of_join(const Options& options) {
   if (!has(options, joined)) return;
   // It is open for reading too, so that the write cannot raise SIGPIPE.
@@ -21,8 +27,10 @@ void tell_of_join(const Options& options) {
       ::open((options.hosts_file + joined).c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
   constexpr std::string_view line = "joined\n";
   std::ignore = ::write(pipe.get(), line.data(), line.size());
-  // That note was about this job, and the rank's script may go on to another program.
-  ::unlink((options.hosts_file + started).c_str());
+  for (const char* note : {again, started}) {
+    std::ignore =
+        std::rename((options.hosts_file + note).c_str(), (options.hosts_file + rejoined).c_str());
+  }
 }
 
 }  // namespace landfall::bootstrap::launcher_notes

@@ -25,7 +25,8 @@ std::uint16_t program_mark() {
 bool is_launchers_first(const Options& options) {
   const bool meets_by_hosts = !options.hosts_file.empty() || options.job_dir.empty();
   return (meets_by_hosts && is_id_of_own_step(options.job_id)) ||
-         launcher_notes::has(options, launcher_notes::first);
+         launcher_notes::has(options, launcher_notes::first) ||
+         launcher_notes::has(options, launcher_notes::rejoined);
 }
 
 }  // namespace
@@ -37,6 +38,11 @@ std::uint64_t make_life() {
 
 std::string why_no_replacement(const Options& options, const wire::Member& holder) {
   const bool is_same_program = holder.life >> random_bits == program_mark();
+  // The launcher restarts a rank's whole script, and cannot know which of its programs failed.
+  if (launcher_notes::has(options, launcher_notes::again) ||
+      launcher_notes::has(options, launcher_notes::started)) {
+    return is_same_program ? "" : "its job is running another program than this restart is";
+  }
   if (options.restarted || options.evict || (is_same_program && !is_launchers_first(options)))
     return {};
   return fmt::format(

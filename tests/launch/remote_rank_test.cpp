@@ -145,6 +145,26 @@ TEST_F(RemoteRank, OfTheNextProgramWaitsForTheOneBeforeToEnd) {
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "0.0", "1.0"));
 }
 
+TEST_F(RemoteRank, OfTheNextProgramWaitsAfterARestartToo) {
+  const auto body = [](const Options& options, ReadyQueue& queue, bool is_first) {
+    if (options.rank == 1 && exists(shared("replaced"))) create_directory(shared("next"));
+    const Node node = Node::join(options, queue);
+    record(node);
+    if (node.rank() == 1 && is_first) {
+      eventually([] { return lines_of(contents_of(shared("joins"))).size() == 2; });
+      std::raise(SIGKILL);
+    }
+    if (node.rank() == 1) create_directory(shared("replaced"));
+    if (!is_first) return 0;
+    eventually([] { return exists(shared("next")); });
+    std::this_thread::sleep_for(500ms);
+    return 0;
+  };
+  EXPECT_EQ(run_ranks({"-n", "2", "--restart", "--", "sh", "-c", R"("$@" && "$@")", "sh"}, body), 0)
+      << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1", "0.0", "1.0"));
+}
+
 TEST_F(RemoteRank, ThatJoinsInTheMiddleOfALineLeavesNoTraceInIt) {
   const auto body = [](const Options& options, ReadyQueue& queue, bool /*is_first*/) {
     std::fputs("joining: ", stderr);

@@ -40,7 +40,7 @@ constexpr const char* script =
     R"sh(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )sh"
     R"sh(read -r text && (umask 077; echo "$text" | base64 -d >"$file") || )sh"
     R"sh({ rm -r "$folder"; exit 1; }; done; )sh"
-    R"sh([ -z "$note" ] || : >"$LANDFALL_HOSTS$note"; pipe=$LANDFALL_HOSTS$pipe; )sh"
+    R"sh(: >"$LANDFALL_HOSTS$note"; pipe=$LANDFALL_HOSTS$pipe; )sh"
     R"sh(caught="HUP INT QUIT TERM USR1 USR2"; trap "" $caught; exec 3<&0 </dev/null 4>&-; )sh"
     R"sh([ -z "$cue" ] || { mkfifo "$pipe" && exec 4<>"$pipe" && )sh"
     R"sh({ while read -r line <&4 && [ "$line" ]; do echo "$cue" >&2; done 3<&- & }; }; )sh"
@@ -56,7 +56,7 @@ constexpr const char* script =
     R"sh(rm -r "$folder"; kill -s TERM 0; exit $code)sh";
 
 const char* note_for(Start start) {
-  if (start == Start::again) return "";
+  if (start == Start::again) return bootstrap::launcher_notes::again;
   return start == Start::first ? bootstrap::launcher_notes::first
                                : bootstrap::launcher_notes::started;
 }
