@@ -28,6 +28,10 @@ the library's own `RollCall`, and neither its checker nor that of `landfall chao
 **Wrong guesses.** That refusals which outlast a hiccup prove a death. A partition made with `reject` then brought the whole
 bug back. That one round would do: see the options.
 
+**What the first fix broke.** A model-made test on real processes raised a firewall in the middle of a `join`, and the hidden
+rank's own earlier answer passed for a witness on its host. A witness must now answer after the refusals have lasted. A claimant that
+had died long ago also stood in for its rank, so a long claim is made again.
+
 **Cost.** A replacement cannot join while a rank is stopped, on a dead host or cut off from it, unless that rank is
 replaced too. A dead rank on another host costs 5.6 s, where it cost 4 s. A replacement makes two calls to each rank, where it
 made one.

@@ -31,12 +31,7 @@ class Takeover {
 
   bool run() {
     joiner_.self.run = holder_.run;
-    ask_holder();
-    const std::uint64_t first_holder = holder_.life;
-    const Clock::time_point claimed_at = Clock::now();
-    if (!call_the_roll()) return false;
-    // The partition that held this process up may have hidden the holder too.
-    if (holder_.life != first_holder || Clock::now() - claimed_at > 1s) ask_holder();
+    if (!claim()) return false;
     for (;;) {
       joiner_.self.generation = std::max(holder_.generation, joiner_.self.generation) + 1;
       roll_.begin_fencing(joiner_.self.generation, awake_time());
@@ -46,9 +41,7 @@ class Takeover {
         roster_[joiner_.self.rank] = joiner_.self;
         return has_found_job;
       }
-      if (Clock::now() >= joiner_.deadline()) {
-        give_up("other processes keep claiming rank {}: start only one", joiner_.self.rank);
-      }
+      check_time_for_rivals();
       // Random back-off, or two processes that claim one rank could keep displacing each other.
       joiner_.rpc.wait_for(random_value<std::uint8_t>() * 1ms);
       ask_holder();
@@ -56,6 +49,21 @@ class Takeover {
   }
 
  private:
+  /// Returns whether the job is running. The answers of a long round are stale by its end, and the
+  /// partition that held it up may have hidden the holder too. So it is made again, with more
+  /// allowance each time, since a large job's rounds are all long.
+  bool claim() {
+    for (Clock::duration allowance = 1s;; allowance *= 3) {
+      ask_holder();
+      const std::uint64_t asked = holder_.life;
+      const Clock::time_point began_at = Clock::now();
+      roll_.begin_again(awake_time());
+      if (!call_the_roll()) return false;
+      if (holder_.life == asked && Clock::now() - began_at < allowance) return true;
+      if (holder_.life != asked) check_time_for_rivals();
+    }
+  }
+
   /// Refusals on either side of this process's own pause have not lasted through it.
   [[nodiscard]] Clock::time_point awake_time() const {
     return Clock::now() - joiner_.rpc.time_paused();
@@ -70,11 +78,9 @@ class Takeover {
     if (holder_.life == joiner_.self.life) return;
     Letter claim = joiner_.make_message(Purpose::fence, holder_.rank);
     claim.greeting.sender.generation = 0;
-    joiner_.rpc.call({holder_.endpoint}, std::move(claim),
-                     joiner_.options.evict ? 1s : call_timeout, [this](const Outcome& outcome) {
-                       is_holder_running_ = outcome.is(Verdict::accepted);
-                       if (outcome.result >= Result::silent) roll_.note_holder_in_reach();
-                     });
+    joiner_.rpc.call(
+        {holder_.endpoint}, std::move(claim), joiner_.options.evict ? 1s : call_timeout,
+        [this](const Outcome& outcome) { is_holder_running_ = outcome.is(Verdict::accepted); });
     joiner_.rpc.finish_calls();
     if (!is_holder_running_ || joiner_.options.evict) return;
     give_up(
@@ -124,6 +130,11 @@ class Takeover {
       std::exchange(on_accepted_, {})();
     if (!outcome.is(Verdict::accepted)) return;
     joiner_.revoked_channels = std::max(joiner_.revoked_channels, outcome.message.greeting.session);
+  }
+
+  void check_time_for_rivals() const {
+    if (Clock::now() >= joiner_.deadline())
+      give_up("other processes keep claiming rank {}: start only one", joiner_.self.rank);
   }
 
   [[noreturn]] void time_out(const std::vector<Rank>& missing) const {

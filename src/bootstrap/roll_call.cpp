@@ -1,6 +1,7 @@
 #include "bootstrap/roll_call.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace landfall::bootstrap {
@@ -33,6 +34,10 @@ RollCall::RollCall(const wire::Member& self, std::vector<wire::Member>& roster, 
 void RollCall::begin_fencing(std::uint32_t generation, Clock::time_point now) {
   self_.generation = generation;
   is_fencing_ = true;
+  begin_again(now);
+}
+
+void RollCall::begin_again(Clock::time_point now) {
   has_rival_ = is_accepted_ = false;
   began_at_ = now;
   for (Processes& processes : ranks_) {
@@ -57,7 +62,7 @@ void RollCall::learn(const wire::Member& member) {
   if (member.rank == self_.rank) {
     if (member.life == self_.life) return;
     has_rival_ = has_rival_ || (is_fencing_ && member.generation >= self_.generation);
-    if (member.life != newest.life) is_holder_in_reach_ = false;
+    if (member.life != newest.life) has_holder_left_ = false;
     newest = member;
     return;
   }
@@ -94,12 +99,33 @@ std::vector<wire::Member> RollCall::next_calls(Clock::time_point now) {
       if (is_awaited && process.state != State::gone && process.next_call <= now) call(process);
     }
   }
+  for (Process* const witness : witnesses_of(ranks)) {
+    if (witness->next_call <= now) call(*witness);
+  }
   // Claims, restarts and departures are known to the ranks that have answered already.
   if (!ranks.empty() && now >= std::max(next_question_, began_at_ + pause_)) {
     next_question_ = now + pause_;
     if (Process* const informant = next_informant(now)) call(*informant);
   }
   return calls;
+}
+
+std::vector<RollCall::Process*> RollCall::witnesses_of(const std::vector<Rank>& missing) {
+  std::set<Address> addresses;
+  for (const Rank rank : missing) {
+    for (const auto& [life, process] : ranks_[rank]) {
+      if (process.is_claimant || !has_refused_for_long(process)) continue;
+      addresses.insert({process.member.endpoint.address, roster_[self_.rank].endpoint.address});
+    }
+  }
+  std::vector<Process*> witnesses;
+  for (Processes& processes : ranks_) {
+    for (auto& [life, process] : processes) {
+      if (process.state == State::running && addresses.contains(process.member.endpoint.address))
+        witnesses.push_back(&process);
+    }
+  }
+  return witnesses;
 }
 
 RollCall::Process* RollCall::next_informant(Clock::time_point now) {
@@ -143,7 +169,7 @@ void RollCall::take_answer(Process& process, const wire::Letter& answer, Clock::
   if (verdict == Verdict::joining) return;
   if (verdict == Verdict::accepted) {
     is_accepted_ = true;
-    open_addresses_.insert(sender.endpoint.address);
+    answered_at_[sender.endpoint.address] = now;
   }
   if (sender.generation == roster_[sender.rank].generation) roster_[sender.rank] = sender;
   take_report(sender.rank, answer, now);
@@ -162,7 +188,7 @@ void RollCall::take_report(Rank from, const wire::Letter& answer, Clock::time_po
     if (standing.is_unheard != 0) is_unheard[member.rank] = true;
     if (standing.has_left == 0) continue;
     if (Process* const process = find(member)) process->state = State::gone;
-    if (member.life == roster_[self_.rank].life) is_holder_in_reach_ = true;
+    if (member.life == roster_[self_.rank].life) has_holder_left_ = true;
   }
   if (answer.greeting.verdict != Verdict::accepted) return;
   for (Rank rank = 0; rank < ranks_.size(); ++rank) {
@@ -188,13 +214,16 @@ void RollCall::take_failure(Process& process, const Outcome& outcome, Clock::tim
 }
 
 bool RollCall::has_refused_for_long(const Process& process) const {
-  return process.refusing_since &&
+  return process.state == State::unreachable && process.refusing_since &&
          process.refused_at - *process.refusing_since >= longest_refusal &&
          (!process.vouched_at || process.refused_at - *process.vouched_at >= vouching_lasts);
 }
 
-bool RollCall::is_in_the_open(const Address& address) const {
-  return open_addresses_.contains(address) || is_here_(address);
+/// An earlier answer from there shows nothing, since the firewall may have come after it.
+bool RollCall::is_in_the_open(const Address& address, const Process& refuser) const {
+  const auto answer = answered_at_.find(address);
+  return is_here_(address) || (answer != answered_at_.end() &&
+                               answer->second - *refuser.refusing_since >= longest_refusal);
 }
 
 /// A firewall refuses calls too. But it would not hide a process from the ranks of its own host.
@@ -202,8 +231,8 @@ bool RollCall::is_in_the_open(const Address& address) const {
 bool RollCall::is_settled(const Process& process) const {
   if (process.has_answered() || process.state == State::gone) return true;
   return has_refused_for_long(process) &&
-         (is_holder_in_reach_ || is_in_the_open(roster_[self_.rank].endpoint.address) ||
-          is_in_the_open(process.member.endpoint.address));
+         (has_holder_left_ || is_in_the_open(roster_[self_.rank].endpoint.address, process) ||
+          is_in_the_open(process.member.endpoint.address, process));
 }
 
 bool RollCall::is_settled(Rank rank) const {

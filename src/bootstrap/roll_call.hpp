@@ -3,7 +3,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -30,12 +29,11 @@ class RollCall {
   RollCall(const wire::Member& self, std::vector<wire::Member>& roster, IsHere is_here,
            Clock::time_point now);
 
-  /// Starts the second round, in which every process must answer again.
+  /// Makes every process answer again.
+  void begin_again(Clock::time_point now);
   void begin_fencing(std::uint32_t generation, Clock::time_point now);
   /// Takes in a process that has, or had, a rank.
   void learn(const wire::Member& member);
-  /// The old process's host has taken a call.
-  void note_holder_in_reach() { is_holder_in_reach_ = true; }
 
   /// The processes to call now. Calls to one process may overlap.
   std::vector<wire::Member> next_calls(Clock::time_point now);
@@ -81,18 +79,19 @@ class RollCall {
   [[nodiscard]] bool is_settled(const Process& process) const;
   [[nodiscard]] bool is_settled(Rank rank) const;
   [[nodiscard]] bool has_refused_for_long(const Process& process) const;
-  [[nodiscard]] bool is_in_the_open(const Address& address) const;
+  [[nodiscard]] bool is_in_the_open(const Address& address, const Process& refuser) const;
+  [[nodiscard]] std::vector<Process*> witnesses_of(const std::vector<Rank>& missing);
   [[nodiscard]] Process* next_informant(Clock::time_point now);
 
   wire::Member self_;
   std::vector<wire::Member>& roster_;
   IsHere is_here_;
   std::vector<Processes> ranks_;
-  std::set<Address> open_addresses_;  ///< Where a running rank has answered.
+  std::map<Address, Clock::time_point> answered_at_;  ///< When a running rank last did, there.
   bool is_fencing_ = false;
   bool is_accepted_ = false;
   bool has_rival_ = false;
-  bool is_holder_in_reach_ = false;
+  bool has_holder_left_ = false;
   Clock::time_point began_at_;
   Clock::duration pause_{};  ///< Between two calls to one process.
   Clock::time_point next_question_{};

@@ -66,6 +66,13 @@ TEST_F(RollCallTest, BelievesNoRefusalsThatCouldHideBothProcessesOrComeFromThisH
   }
 }
 
+TEST_F(RollCallTest, TakesNoAnswerFromBeforeTheRefusalsForAWitness) {
+  begin(2, 2);
+  answer(roster_[2], Verdict::accepted);
+  refuse_for(1min, false);
+  EXPECT_THAT(roll_->missing(), ElementsAre(2));
+}
+
 TEST_F(RollCallTest, BelievesNoRefusalsWhileARankStillHearsTheProcess) {
   begin(here, 2);
   refuse_for(1min, true);
