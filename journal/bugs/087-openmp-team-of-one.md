@@ -29,5 +29,19 @@ inside its task.
 **Cost.** In a team of one on libomp, each event passes through one more thread. On a loaded machine,
 50,000 exchanges took 5.0 to 7.8 s, against 2.4 to 3.7 s before (three runs each).
 
-**Left.** (1) in teams of two or more, (3), (4) and (5). Cancellation on libomp is refused, and not
-made to work.
+**Larger teams on libomp.** Events go to thread 1 whenever its queue exists and is not full. The
+others hung because a thief looks only at the first task of a queue, unless the team has had an
+untied task. The throttle now creates one.
+`OpenMp.ATeamOfTwoFinishesSubtasksThatWereQueuedBetweenTwoBlocks` hangs without it. With 1,000
+subtasks in each task, which fill the queue, a team of two still hung in two runs of two.
+
+**Left.** That case, (3), (4) and (5). Cancellation on libomp is refused, and not made to work. Two of
+these show without Landfall. After `cancel taskgroup`, libomp 14 never ends a group in which a
+detached task is then created. And libgomp 12.2 passes a `taskwait depend` although the event of the
+task that it waits for is never fulfilled.
+
+For (4), libgomp has no call with which a task can run its siblings, and the adapter gets no call in
+the parent between the creation of the two tasks. A spare thread only moves the limit: a team of
+four hangs when four tasks wait so. The adapter cannot refuse it either. What it sees, all threads
+waiting for their operations, is also what a correct program shows beside a slow peer. For (3), a
+team of one records no reduction that the adapter could find.

@@ -14,5 +14,15 @@ tasks while it runs. It asserts what it did, and is unchanged on libgomp.
 
 **Cost.** None.
 
-**Left.** The race itself, and the crash of oneTBB 2021.8 when a task on one of its workers calls
-`exit`.
+**Left.** The race itself. It needs neither Landfall nor a detached task: with four threads, this
+loop in a `single` construct ended by SIGSEGV in three runs of three. No call reaches the adapter
+from such a wait, so it cannot refuse one.
+
+```cpp
+for (int i = 0; i < 2'000'000; ++i) {
+#pragma omp task depend(out : x)
+  x = 1;
+#pragma omp task depend(in : x) shared(sum) if (false)
+  sum += x;
+}
+```

@@ -1,7 +1,11 @@
-// exit() destroys a static ArenaQueue and its arena, but leaves a local node running. The test
-// passes if the process ends with status 0 although that node completes more.
+// exit() destroys a static ArenaQueue and its arena, but leaves a local node running. The argument
+// says who calls it. The test passes if the process ends with status 0 although that node always
+// has more callbacks, and completes one more after the destructors.
+
+#include <unistd.h>
 
 #include <cstdlib>
+#include <string_view>
 #include <thread>
 
 #include "landfall/adapters/onetbb.hpp"
@@ -9,20 +13,34 @@
 
 namespace {
 
+using namespace std::chrono_literals;
+
 const landfall::Node* running = nullptr;
 
 void complete_one_more() {
-  running->drain([](const landfall::Completion&) {});
-  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  running->drain([](const landfall::Completion&) { std::abort(); });
+  std::this_thread::sleep_for(100ms);
+}
+
+void keep_a_backlog(const landfall::Completion& /*done*/) {
+  running->drain(keep_a_backlog);
+  std::this_thread::sleep_for(1ms);
+}
+
+[[noreturn]] void leave() {
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe): it is what is tested
 }
 
 }  // namespace
 
-int main() {
+int main(int /*argc*/, char** argv) {
   std::atexit(complete_one_more);  // Registered first, so it runs after the destructors.
   static tbb::task_arena arena(3);
   static landfall::onetbb::ArenaQueue queue(arena);
   const auto node = landfall::Node::join({}, queue);
   running = &node;
-  std::exit(0);  // NOLINT(concurrency-mt-unsafe): it is what is tested
+  for (int chain = 0; chain < 64; ++chain) node.drain(keep_a_backlog);
+  if (std::string_view(argv[1]) == "main") leave();
+  node.drain([](const landfall::Completion&) { leave(); });
+  pause();
 }

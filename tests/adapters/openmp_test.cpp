@@ -385,6 +385,47 @@ TEST_F(OpenMp, ATeamOfOneFinishesSubtasksThatWereQueuedWhenABlockCame) {
   }
   EXPECT_EQ(subtasks_run, 1);
 }
+
+// Thread 1's queue gets an event, a subtask and another event, while both threads wait for
+// subtasks.
+TEST_F(OpenMp, ATeamOfTwoFinishesSubtasksThatWereQueuedBetweenTwoBlocks) {
+  std::atomic<int> step = 0;
+  const auto await_step = [&](int awaited) {
+    while (step < awaited) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  };
+#pragma omp parallel num_threads(2)
+#pragma omp master
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit(5);
+    for (int tag = 0; tag < 2; ++tag) {
+      omp_event_handle_t event{};
+#pragma omp task detach(event) shared(step)
+      {
+#pragma omp task  // It gives the thread a queue.
+        ++other_tasks_run;
+        receives[tag].fulfil_when_done(event, admitted);
+        ++step;
+      }
+    }
+    await_step(2);
+#pragma omp task if (false) shared(step)
+    {
+#pragma omp task shared(step)
+      {
+        std::jthread(receives[0].callback(), Completion{}).join();
+#pragma omp task
+        ++other_tasks_run;
+        std::jthread(receives[1].callback(), Completion{}).join();
+        ++step;
+#pragma omp taskwait
+      }
+      await_step(3);
+#pragma omp taskwait
+    }
+  }
+  EXPECT_EQ(other_tasks_run, 3);
+}
 #endif
 
 TEST_F(OpenMp, ATeamOfOneWorksInsideALargerTeam) {

@@ -69,8 +69,8 @@ TEST(Libomp, RunsUndeferredTasksThatWaitForTransfers) {
   expect_clean_run(crash, openmp("libomp", "many-dependences", 4), 5s);
 }
 
-TEST(Libomp, RunsTaskloopsInATeamOfTwoWhileBlocksArrive) {
-  expect_clean_run("hangs", openmp("libomp", "taskloops", 2), 10s);
+TEST(Libomp, RunsAThousandSubtasksInATeamOfTwoWhileBlocksArrive) {
+  expect_clean_run("hangs", openmp("libomp", "subtasks", 2), 10s);
 }
 
 launch::JobSpec with_cancellation(launch::JobSpec spec) {
@@ -101,10 +101,6 @@ TEST(OpenMpPlaces, HideNoCoreFromLandfallsThreads) {
 TEST(OpenMpPlaces, DoNotBindTheCallerOfJoin) {
   expect_clean_run("lacks some", with_places("threads", openmp("libomp", "caller-cores", 1)),
                    patience);
-}
-
-TEST(OneTbb, AllowsExitFromACallback) {
-  expect_clean_run(crash, {.command = {"onetbb"}}, patience);
 }
 
 TEST(ThreadSanitizer, ReportsNothingInACorrectProgram) {

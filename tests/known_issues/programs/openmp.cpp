@@ -119,9 +119,9 @@ bool throttle_inside_a_reduction(const Node& node) {
   return sum == std::ssize(blocks);
 }
 
-/// A halo exchange whose updates split their rows.
-bool use_taskloops(const Node& node) {
-  constexpr long steps = 300;
+/// A halo exchange whose updates have more subtasks than one of libomp's queues holds.
+bool use_many_subtasks(const Node& node) {
+  constexpr long steps = 40;
   std::vector<Block> mine(16);
   std::vector<Block> theirs(mine.size());
   const Node* const self = &node;
@@ -147,8 +147,13 @@ bool use_taskloops(const Node& node) {
         in->transfer.fulfil_when_done(received, admitted);
       }
 #pragma omp task depend(in : *in) depend(inout : *out)
-#pragma omp taskloop grainsize(1)
-      for (int row = 0; row < 64; ++row) out->values[row] = in->values[row] + 1;
+      {
+        for (int part = 0; part < 1000; ++part) {
+#pragma omp task
+          if (part == 0) out->values.front() = in->values.front() + 1;
+        }
+#pragma omp taskwait
+      }
     }
   }
   return mine.back().values.front() == steps;
@@ -213,7 +218,7 @@ int main(int /*argc*/, char** argv) {
       {"dependence", [](const Node& node) { return wait_on_a_dependence(node, 20); }},
       {"many-dependences", [](const Node& node) { return wait_on_a_dependence(node, 20'000); }},
       {"unadmitted", make_more_tasks_than_admitted},
-      {"taskloops", use_taskloops},
+      {"subtasks", use_many_subtasks},
       {"worker-cores", leave_a_worker_unbound},
       {"caller-cores", [](const Node&) { return has_all_cores("the caller of join"); }},
       {"cancel", cancel_a_send},

@@ -152,11 +152,26 @@ struct Fulfiller {
   NestedTeam* nested = nullptr;
 };
 
+/// An event from outside the team puts a task on top of thread 1's queue, which buries any subtasks
+/// that this thread waits for. The others can dig those out, but libomp lets them look beyond the
+/// first task of a queue only once the team has had an untied one. This is the first task that
+/// thread 1 can steal, and its child gives that thread a queue. Until then, events bury other
+/// threads.
+inline void let_threads_search_whole_queues() {
+#pragma omp task untied
+#pragma omp task
+  std::atomic_signal_fence(std::memory_order_relaxed);
+}
+
 /// Replaces a team of one by a nested team.
 class Team {
  public:
   Team() {
-    if (omp_get_num_threads() == 1) nested_.emplace();
+    if (omp_get_num_threads() == 1) {
+      nested_.emplace();
+    } else {
+      let_threads_search_whole_queues();
+    }
   }
 
   /// libomp honours an event however many tasks it has.

@@ -27,6 +27,7 @@
 #include <utility>
 
 #include "landfall/adapters/detail/onetbb_contexts.hpp"
+#include "landfall/adapters/detail/onetbb_exit.hpp"
 #include "landfall/job_stack.hpp"
 #include "landfall/thread_pool.hpp"
 
@@ -80,6 +81,30 @@ class ArenaTasks final : public ReadyQueue, private Job {
     stop_waking();
   }
 
+  /// For exit() under a node, whose peers may never let the queue run empty. It waits for the jobs
+  /// that are here now, and then starts no more. A task that calls it may be what those wait for,
+  /// so it waits for a second at most, as everyone does for the jobs that have started meanwhile.
+  void wind_down() {
+    constexpr std::chrono::seconds patience(1);
+    std::unique_lock lock(mutex_);
+    waiting_.append(incoming_.take());
+    const auto await_jobs = [&](std::uint64_t last, Clock::time_point deadline) {
+      const auto is_awaited = [last](const Seat& seat) {
+        return seat.number <= last && seat.thread != std::this_thread::get_id();
+      };
+      while ((started_ < last || std::ranges::any_of(busy_seats_, is_awaited)) &&
+             Clock::now() < deadline) {
+        lock.unlock();
+        std::this_thread::sleep_for(pause);
+        lock.lock();
+      }
+    };
+    await_jobs(started_ + waiting_.size(),
+               is_inside_a_task() ? Clock::now() + patience : Clock::time_point::max());
+    is_halted_ = true;
+    await_jobs(started_, Clock::now() + patience);
+  }
+
   /// Hands what is queued to the arena, and stops using it. The tasks need this state, and a
   /// task that waited for them could be run inside one of them. So it is never freed.
   void abandon(std::shared_ptr<ArenaTasks> self) {
@@ -112,6 +137,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     CallbackContext context;
     tbb::task_group_context* in_use = nullptr;
     const Stack* stack = nullptr;
+    std::uint64_t number = 0;
     std::thread::id thread;
     Way way = Way::when_idle;
     bool has_been_idle = false;  ///< The job has waited with nothing of its own left to run.
@@ -242,6 +268,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     busy_seats_.splice(busy_seats_.end(), free_seats_, seat);
     seat->in_use = &seat->context.fresh(context_space_);
     seat->stack = &stack;
+    seat->number = ++started_;
     seat->thread = std::this_thread::get_id();
     seat->way = way;
     seat->has_been_idle = false;
@@ -250,6 +277,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     tbb::detail::d1::spawn(*new Runner(*this, way, has_more ? Errand::next_job : Errand::probe),
                            context_);
     if (has_more) enqueue_runner(nullptr);
+    ExitGuard::watch_this_thread();
     // A job may cancel its current context, which must reach no other job.
     stack.context = seat->in_use;
     job->run();
@@ -264,7 +292,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   bool has_jobs() {
     waiting_.append(incoming_.take());
-    return !waiting_.empty();
+    return !waiting_.empty() && !is_halted_;
   }
 
   Seat* innermost_on(const Stack& stack) {
@@ -298,10 +326,12 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::list<Seat> free_seats_;
   std::list<Seat> busy_seats_;  // Oldest first.
   ContextSpace context_space_;
+  std::uint64_t started_ = 0;
   Clock::time_point last_start_;
   std::optional<Clock::time_point> turn_began_;
   Reminder reminder_{*this};
   bool can_remind_ = true;
+  bool is_halted_ = false;
 
   std::atomic<bool> wake_due_{false};
   std::atomic<bool> enqueued_{false};
