@@ -16,7 +16,8 @@ adapter. `LateBuffer.*` covers failures, bad buffers and a full budget.
 
 **Wrong guesses.** These were thought through and not built. Holding later posts in a queue before the
 matcher needs its own cancelling, revoking, closing and failing. Refusing a post that would overtake
-makes a program's success depend on how fast its tasks run.
+makes a program's success depend on how fast its tasks run. The first version asked again only for
+receives, so a model-made test found a subscription that never got a refused message.
 
 **Cost.** Two public names. While a send awaits its buffer, no posting thread writes to that peer
 itself. A transfer counts among the pending operations from its submission. Not timed.

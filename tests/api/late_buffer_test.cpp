@@ -123,5 +123,19 @@ TEST(LateBuffer, RefusedMessagesComeOnceTheirReceivesHaveBuffers) {
   EXPECT_LE(inspect(nodes[0]).early_bytes_peak, 1U << 20);
 }
 
+TEST(LateBuffer, LeavesARefusedMessageToTheSubscriptionWhenItIsCancelled) {
+  constexpr std::size_t size = 100;
+  Nodes nodes(2, use_a_small_budget);
+  const Inbox<std::size_t> sizes;
+  nodes[0].subscribe(tag, {}, [sizes](Message message) { sizes(message.bytes().size()); });
+  const auto held = receive(nodes[0], 1, tag, size, late);
+  for (int i = 0; i < 2000; ++i) send(nodes[1], 0, tag + 1, pattern(size));
+  ASSERT_TRUE(eventually([&] { return inspect(nodes[0]).peers[1].counters.refusals > 0; }));
+  const auto sent = send(nodes[1], 0, tag, pattern(size));
+  EXPECT_TRUE(sent.stays_pending());
+  nodes[0].cancel(held.id());
+  EXPECT_EQ(sizes.next(), size);
+}
+
 }  // namespace
 }  // namespace landfall::test

@@ -72,6 +72,7 @@ void Inbox::handle_buffer(Operation& receive) {
 
 void Inbox::ask_again_for(const Operation& receive) {
   if (!backpressure_.has_probers()) return;
+  engine_.standing().ask_again_for({receive.tag, receive.channel});
   for (ReceiveQueue* const queue : matcher_.queues_beside(receive)) {
     if (queue->posted.empty()) continue;
     backpressure_.ask(queue->want, {receive.tag, receive.channel}, queue->posted.front().sources);
@@ -107,6 +108,7 @@ void Inbox::cancel_from(Operation& receive) {
 void Inbox::fail(Operation& receive, const Obstacle& obstacle) {
   if (Matcher::is_cancelled(receive)) {
     matcher_.remove(receive);
+    if (receive.awaits_buffer) ask_again_for(receive);
     return deliveries_.fail_out_of_turn(receive, cancellation_);
   }
   if (receive.stage == Stage::waiting) {

@@ -276,6 +276,14 @@ void StandingReceives::handle_arrival_gone(const Key& key) {
     wake(*standing);
 }
 
+void StandingReceives::ask_again_for(const Key& tag) {
+  Standing* const standing = find(tag);
+  if (standing == nullptr) return;
+  standing->reservation.note_unseen_probes();
+  turn_away(*standing);
+  wake(*standing);
+}
+
 void StandingReceives::turn_away(Standing& standing) {
   standing.found_nothing = false;
   if (!standing.turned_away.is_linked()) turned_away_.push_back(standing);

@@ -66,6 +66,8 @@ class StandingReceives {
   void complete(Operation& receive);
   /// It may have been too large for the room that is left, with a smaller one behind it.
   void handle_arrival_gone(const Key& key);
+  /// Senders have probed the tag, and were not asked for a handler that may have had room.
+  void ask_again_for(const Key& tag);
   /// Each tick also looks for room that appeared unannounced, as in the budget.
   void take_turn(bool is_tick);
   [[nodiscard]] bool awaits_posts() const { return !awaiting_posts_.empty(); }
