@@ -23,6 +23,9 @@ passes the news on by the same rule. That also covers a stopped host whose ranks
 `Revocation.OfRanksThatTheOthersHaveLostStaysAmongThemUntilOneIsReadmitted` fail without the fix.
 `Revocation.OfARankThatPausedAndWasNotLostReachesEveryRank` guards what worked before.
 
+A model-made test then showed that each later replacement waited 7.7 s for the lost rank's private revocations. That
+rank's count now yields to any other's, and `LostRank.DoesNotHoldUpAReplacementWithItsRevocations` failed before.
+
 **Limits.** A mistake in the rule floods as before, and hangs nothing. That happens if over 64 ranks are cut off
 together, if a loss notice takes over 3 s, or after a pause that no clock shows.
 

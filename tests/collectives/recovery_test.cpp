@@ -41,5 +41,39 @@ TEST(LostRank, DoesNotRevokeTheFreshChannelOfTheSurvivors) {
   job.resume(sleeper);
 }
 
+TEST(LostRank, DoesNotHoldUpAReplacementWithItsRevocations) {
+  constexpr Rank sleeper = 2;
+  constexpr Rank restarted = 3;
+  // The replacement would wait for as long as its own timeout.
+  Scenario job({.ranks = 4, .configure = [](Options& options) {
+                  options.peer_timeout = options.rank == restarted ? 3600s : 2s;
+                }});
+  job.start([&](Node& node) {
+    if (node.rank() == restarted && node.generation() == 0) job.linger("ready");
+    if (node.rank() == restarted) {
+      const auto sent = send(node, restarted, 0, {});
+      EXPECT_THAT(receive(node, restarted, 0, 0).wait(), Succeeded());
+      return job.mark("checked");
+    }
+    const auto watch = receive(node, node.rank() == sleeper ? 0 : sleeper, never_sent, 0);
+    job.mark("ready");
+    EXPECT_THAT(watch.wait(), FailedWith(ErrorCode::peer_lost));
+    if (node.rank() == sleeper) {
+      EXPECT_THAT(receive(node, 1, never_sent, 0).wait(), FailedWith(ErrorCode::peer_lost));
+      node.channel(2).revoke("alone");
+      inspect(node);
+    }
+    job.mark("lost");
+    job.await("checked");
+  });
+  job.await("ready", 4);
+  job.stop(sleeper);
+  job.await("lost", 2);
+  job.kill(restarted);
+  job.resume(sleeper);
+  job.await("lost", 3);
+  job.restart(restarted);
+}
+
 }  // namespace
 }  // namespace landfall::test

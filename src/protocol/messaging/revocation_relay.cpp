@@ -44,6 +44,10 @@ void RevocationRelay::review_isolation(const Census& census) {
   if (census.in_touch <= most_told_singly && census.in_touch < census.silent + census.lost) doubt();
 }
 
+bool RevocationRelay::is_withholding() const {
+  return flooded_ < log_.size() && engine_.now() < in_doubt_until_;
+}
+
 void RevocationRelay::take_turn(bool is_tick) {
   if (flooded_ < log_.size() && (is_tick || considered_ < log_.size())) pass_on(most_for_health);
 }

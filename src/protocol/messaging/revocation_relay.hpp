@@ -24,6 +24,7 @@ class RevocationRelay {
   void note_long_pause();
   /// Call it before any suspicion ends, since a long silence is then forgotten.
   void review_isolation();
+  [[nodiscard]] bool is_withholding() const;
   void take_turn(bool is_tick);
   /// Passes on all that is left, since Health is about to hand over its news.
   void handle_closing();

@@ -19,7 +19,9 @@ Revocations::Revocations(Engine& engine)
       catch_up_by_(engine.now() + engine.config().lose_after()) {}
 
 std::uint64_t Revocations::count() const {
-  return are_caught_up() ? log_.size() : engine_.config().revoked_before_joining;
+  const std::uint64_t known =
+      are_caught_up() ? log_.size() : engine_.config().revoked_before_joining;
+  return known | (relay_.is_withholding() ? 0 : are_all_flooded);
 }
 
 bool Revocations::are_caught_up() const {

@@ -13,6 +13,8 @@ namespace landfall::protocol {
 /// them ahead of any later message, so a straggler can be dropped without a reply.
 class Revocations {
  public:
+  static constexpr std::uint64_t are_all_flooded = std::uint64_t{1} << 63;
+
   explicit Revocations(Engine& engine);
 
   void revoke(ChannelId channel, Rank origin, std::string_view reason);
@@ -31,7 +33,9 @@ class Revocations {
   /// Null unless the channel is revoked.
   [[nodiscard]] CauseRef cause_for(ChannelId channel) const;
   [[nodiscard]] bool empty() const { return log_.size() == 0 && !ahead_; }
-  /// How many channels this node knows to be revoked, whether or not it has heard which.
+  /// For a replacement: how many channels this node knows to be revoked, whether or not it has
+  /// heard which. The replacement waits for the highest answer. It might never hear of those that a
+  /// lost rank withholds, so any other rank's answer has `are_all_flooded` added.
   [[nodiscard]] std::uint64_t count() const;
   /// False while a replacement has yet to hear of revocations that came before it. Any channel may
   /// be among those, so no receive succeeds meanwhile.
