@@ -17,8 +17,9 @@ fix.
 reasons would be missing.
 
 **It came back,** in a model-made test of histories: a replacement that revoked a channel as it started counted
-that one too. Its own revocations now take effect at once, but join its log only when it has caught up or closes, so
-that no other replacement counts them either. `Replacement.DoesNotTakeItsOwnRevocationsForThoseBeforeItJoined`
+that one too. It now counts only what comes by the flood or from a rank's first process, and floods nothing until it
+has caught up or closes. Keeping its own out of its log meanwhile, which I tried first, let its later messages pass them.
+`Replacement.DoesNotTakeItsOwnRevocationsForThoseBeforeItJoined`
 failed without that.
 
 **Cost.** In a job that has revoked channels, a replacement's first receives wait for its first

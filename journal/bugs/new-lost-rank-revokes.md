@@ -24,9 +24,12 @@ passes the news on by the same rule. That also covers a stopped host whose ranks
 `Revocation.OfARankThatPausedAndWasNotLostReachesEveryRank` guards what worked before.
 
 A model-made test then showed that each later replacement waited 7.7 s for the lost rank's private revocations. That
-rank's count now yields to any other's, and `LostRank.DoesNotHoldUpAReplacementWithItsRevocations` failed before.
+rank's count now yields to any other's, and `LostRank.DoesNotHoldUpAReplacementWithItsRevocations` failed before. It
+also showed that the one survivor of five crashes never told replacements that it had yet to readmit. A waiting
+replacement now outweighs lost ranks that are silent: `Revocation.OfALoneSurvivorReachesAReplacement`.
 
-**Limits.** A mistake in the rule floods as before, and hangs nothing. That happens if over 64 ranks are cut off
+**Limits.** A lost rank that readmits a replacement has a way back to the survivors, and its revocations take it: ranks in a
+session must agree. A mistake in the rule floods as before, and hangs nothing. That happens if over 64 ranks are cut off
 together, if a loss notice takes over 3 s, or after a pause that no clock shows.
 
 **Cost.** In a job of over 65 ranks, a revocation within 3 s of its rank's own long pause or cut waits for the rest

@@ -27,7 +27,7 @@ Engine::Engine(Config config, EngineHost& host, SharedState& shared,
 void Engine::begin_turn() {
   const Time last_turn = wall_time();
   clock_.advance(host_.clock());
-  if (wall_time() - last_turn >= config_.longest_hiccup()) revocations().relay().note_long_pause();
+  revocations().relay().note_gap(wall_time() - last_turn);
   links_.begin_turn();
   shared_.turn_began.store(wall_time(), std::memory_order_relaxed);
 }
@@ -94,7 +94,7 @@ void Engine::handle_socket(Token token, bool readable) {
 bool Engine::handle_frame(Peer& peer, const wire::Frame& frame,
                           std::span<const std::byte> payload) {
   if (frame.type > FrameType::leave) return false;
-  if (frame.type == FrameType::revoke) return revocations().handle_frame(frame, payload);
+  if (frame.type == FrameType::revoke) return revocations().handle_frame(peer, frame, payload);
   if (frame.type == FrameType::leave) {
     messaging_.settle_receives();
     sessions_.handle_leave(peer, frame);

@@ -10,6 +10,9 @@ constexpr Rank most_told_singly = 64;
 /// The rest of a burst waits in the log, where it takes little room.
 constexpr std::size_t most_for_health = 16384;
 
+/// It does not grow with this rank's timeout, since the others lose it by theirs.
+Duration long_absence(const Config& config) { return 56 * config.pace(); }
+
 }  // namespace
 
 void RevocationRelay::note_flooded() {
@@ -17,23 +20,29 @@ void RevocationRelay::note_flooded() {
 }
 
 /// A run of pauses does not prolong the doubt, or a large job would never hear.
-void RevocationRelay::note_long_pause() {
-  if (engine_.now() >= in_doubt_until_) doubt();
+void RevocationRelay::note_gap(Duration gap) {
+  if (gap >= long_absence(engine_.config()) && engine_.now() >= in_doubt_until_) doubt();
 }
 
 /// That is time for a heartbeat to cross the job, and for the notices that it prompts to come back.
 void RevocationRelay::doubt() { in_doubt_until_ = engine_.now() + 30 * engine_.config().pace(); }
 
 bool RevocationRelay::is_silent(const Peer& peer) const {
-  return peer.suspected_since <= engine_.now() - engine_.config().longest_hiccup();
+  return peer.suspected_since <= engine_.now() - long_absence(engine_.config());
 }
 
 RevocationRelay::Census RevocationRelay::take_census() const {
   Census census;
   for (const Peer& peer : engine_.peers()) {
-    // A replacement that has had no session yet has lost nobody.
-    if (engine_.is_self(peer) || peer.has_left || peer.session == 0) continue;
-    ++(!peer.is_live() ? census.lost : is_silent(peer) ? census.silent : census.in_touch);
+    if (engine_.is_self(peer) || peer.has_left) continue;
+    if (peer.session == 0) {
+      census.has_newcomer = census.has_newcomer || !peer.is_suspected();
+    } else if (peer.is_live()) {
+      ++(is_silent(peer) ? census.silent : census.in_touch);
+    } else {
+      ++census.lost;
+      if (!peer.is_suspected()) ++census.lost_and_running;
+    }
   }
   return census;
 }
@@ -41,7 +50,9 @@ RevocationRelay::Census RevocationRelay::take_census() const {
 void RevocationRelay::review_isolation() { review_isolation(take_census()); }
 
 void RevocationRelay::review_isolation(const Census& census) {
-  if (census.in_touch <= most_told_singly && census.in_touch < census.silent + census.lost) doubt();
+  // Only a flood reaches a newcomer, and that comes before sparing ranks that may well be dead.
+  const Rank apart = census.has_newcomer ? census.lost_and_running : census.silent + census.lost;
+  if (census.in_touch <= most_told_singly && census.in_touch < apart) doubt();
 }
 
 bool RevocationRelay::is_withholding() const {

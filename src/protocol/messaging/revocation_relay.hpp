@@ -20,8 +20,8 @@ class RevocationRelay {
 
   /// The log's newest entry is being flooded already.
   void note_flooded();
-  /// This process has not run for longer than a hiccup.
-  void note_long_pause();
+  /// Between two turns.
+  void note_gap(Duration gap);
   /// Call it before any suspicion ends, since a long silence is then forgotten.
   void review_isolation();
   [[nodiscard]] bool is_withholding() const;
@@ -34,6 +34,8 @@ class RevocationRelay {
     Rank in_touch = 0;
     Rank silent = 0;  ///< Live, but unheard for so long that they may have lost this rank.
     Rank lost = 0;
+    Rank lost_and_running = 0;
+    bool has_newcomer = false;  ///< A running replacement that has had no session yet.
   };
 
   [[nodiscard]] bool is_silent(const Peer& peer) const;

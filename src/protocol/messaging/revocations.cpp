@@ -25,42 +25,32 @@ std::uint64_t Revocations::count() const {
 }
 
 bool Revocations::are_caught_up() const {
-  return log_.size() >= engine_.config().revoked_before_joining || engine_.now() >= catch_up_by_;
+  return log_.size() - uncounted_.size() >= engine_.config().revoked_before_joining ||
+         engine_.now() >= catch_up_by_;
 }
 
 void Revocations::revoke(ChannelId channel, Rank origin, std::string_view reason) {
-  if (!engine_.messaging().obstacle_on(channel)) add_own(revocation_of(channel, origin, reason));
-}
-
-bool Revocations::hear(const Revocation& revocation) {
-  const bool is_news =
-      !engine_.sessions().end_cause() && !exhausted_ && !log_.contains(revocation.channel);
-  if (is_news) add(revocation);
-  return is_news;
+  take(revocation_of(channel, origin, reason), false);
 }
 
 void Revocations::handle_flooded(const Revocation& revocation) {
-  if (hear(revocation)) relay_.note_flooded();
+  if (take(revocation, true)) relay_.note_flooded();
 }
 
-void Revocations::add_own(const Revocation& revocation) {
-  if (are_caught_up()) return add(revocation);
-  if (!ahead_) ahead_ = std::make_unique<RevocationLog>(engine_.config());
-  engine_.messaging().settle_receives();
-  engine_.links().mark_all_dirty();
-  if (!ahead_->add(revocation)) return;
-  engine_.messaging().fail_operations_on(revocation.channel, cause_for(revocation.channel));
-}
-
-void Revocations::log_those_ahead() {
-  const std::unique_ptr<RevocationLog> ahead = std::move(ahead_);
-  for (std::size_t i = 0; ahead && i < ahead->size(); ++i) {
-    if (const Revocation revocation = ahead->at(i); !cause_for(revocation.channel)) add(revocation);
-  }
+bool Revocations::take(const Revocation& revocation, bool counts) {
+  const bool was_caught_up = are_caught_up();
+  const bool is_news = !engine_.messaging().obstacle_on(revocation.channel);
+  if (is_news) add(revocation);
+  if (was_caught_up) return is_news;
+  if (counts) uncounted_.erase(revocation.channel);
+  if (!counts && is_news) uncounted_.insert(revocation.channel);
+  if (are_caught_up()) engine_.inbox().deliveries().retry_leases();
+  return is_news;
 }
 
 void Revocations::take_turn(bool is_tick) {
-  if (are_caught_up()) log_those_ahead();
+  if (!are_caught_up()) return;
+  if (!uncounted_.empty()) uncounted_ = {};
   relay_.take_turn(is_tick);
 }
 
@@ -84,7 +74,6 @@ void Revocations::revoke_for_failed_steps() {
 }
 
 void Revocations::handle_closing() {
-  log_those_ahead();
   for (const auto& [channel, reason] : std::exchange(failed_steps_, {})) {
     if (!cause_for(channel)) add(revocation_of(channel, engine_.self().rank(), reason));
   }
@@ -95,9 +84,11 @@ void Revocations::handle_closing() {
   relay_.handle_closing();
 }
 
-bool Revocations::handle_frame(const wire::Frame& frame, std::span<const std::byte> payload) {
-  return RevocationLog::parse(frame, payload,
-                              [this](const Revocation& revocation) { hear(revocation); });
+bool Revocations::handle_frame(const Peer& peer, const wire::Frame& frame,
+                               std::span<const std::byte> payload) {
+  return RevocationLog::parse(frame, payload, [&](const Revocation& revocation) {
+    take(revocation, peer.member.generation == 0);
+  });
 }
 
 void Revocations::add(const Revocation& revocation) {
@@ -106,8 +97,6 @@ void Revocations::add(const Revocation& revocation) {
   engine_.links().mark_all_dirty();
   log_.add(revocation);
   messaging.fail_operations_on(revocation.channel, messaging.obstacle_on(revocation.channel));
-  if (log_.size() == engine_.config().revoked_before_joining)
-    messaging.inbox().deliveries().retry_leases();
   if (!log_.is_full()) return;
 
   exhausted_ = make_cause(
@@ -132,9 +121,8 @@ void Revocations::handle_restart(Rank rank) {
 }
 
 CauseRef Revocations::cause_for(ChannelId channel) const {
-  const RevocationLog& log = ahead_ && ahead_->contains(channel) ? *ahead_ : log_;
-  if (!log.contains(channel)) return exhausted_;
-  const Revocation::Reason* const reason = log.reason_for(channel);
+  if (!log_.contains(channel)) return exhausted_;
+  const Revocation::Reason* const reason = log_.reason_for(channel);
   if (reason == nullptr) return forgotten_;
   if (!last_cause_.second || last_cause_.first != channel) {
     last_cause_ = {channel,
@@ -146,8 +134,7 @@ CauseRef Revocations::cause_for(ChannelId channel) const {
 
 void Revocations::tell(Peer& peer) {
   if (!peer.is_live() || peer.leave_sent) return;
-  while (peer.revocations_told < log_.size())
-    engine_.links().send(peer, log_.next_frame(peer.revocations_told));
+  while (!are_known_to(peer)) engine_.links().send(peer, log_.next_frame(peer.revocations_told));
 }
 
 void Revocations::write(const wire::Frame& frame, wire::FrameWriter& writer) const {

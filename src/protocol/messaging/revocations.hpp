@@ -21,7 +21,7 @@ class Revocations {
   /// For one that Health has heard of.
   void handle_flooded(const Revocation& revocation);
   /// False if the frame makes no sense.
-  bool handle_frame(const wire::Frame& frame, std::span<const std::byte> payload);
+  bool handle_frame(const Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
   void revoke_on_restart(ChannelId channel, const Sources& peers);
   void handle_restart(Rank rank);
   /// Raises the alarm of the step's collective. True if its channel is now due to be revoked, which
@@ -32,7 +32,7 @@ class Revocations {
   void handle_closing();
   /// Null unless the channel is revoked.
   [[nodiscard]] CauseRef cause_for(ChannelId channel) const;
-  [[nodiscard]] bool empty() const { return log_.size() == 0 && !ahead_; }
+  [[nodiscard]] bool empty() const { return log_.size() == 0; }
   /// For a replacement: how many channels this node knows to be revoked, whether or not it has
   /// heard which. The replacement waits for the highest answer. It might never hear of those that a
   /// lost rank withholds, so any other rank's answer has `are_all_flooded` added.
@@ -42,7 +42,7 @@ class Revocations {
   [[nodiscard]] bool are_caught_up() const;
 
   [[nodiscard]] bool are_known_to(const Peer& peer) const {
-    return peer.revocations_told == log_.size() && !ahead_;
+    return peer.revocations_told == log_.size();
   }
   void tell(Peer& peer);
   /// Adds any queued frame to `writer`, and to a `revoke` what is still known of it.
@@ -52,16 +52,15 @@ class Revocations {
 
  private:
   /// False if it is nothing new.
-  bool hear(const Revocation& revocation);
-  void add_own(const Revocation& revocation);
-  void log_those_ahead();
+  bool take(const Revocation& revocation, bool counts);
   void add(const Revocation& revocation);
 
   Engine& engine_;
   RevocationLog log_;
-  /// A replacement's own, until it has caught up. Every log thus begins with the old revocations,
-  /// which is why counting tells when all of those have come.
-  std::unique_ptr<RevocationLog> ahead_;
+  /// A replacement counts to tell when it has heard all the old revocations. So it counts only what
+  /// comes from a log that begins with those: the flood's, or that of a rank's first process. To
+  /// keep the flood so, it adds nothing to it meanwhile.
+  absl::flat_hash_set<ChannelId> uncounted_;
   RevocationRelay relay_{engine_, log_};
   /// By then, the ranks that knew of the missing ones are out of reach.
   const Time catch_up_by_;

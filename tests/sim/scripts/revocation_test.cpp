@@ -102,6 +102,19 @@ TEST(Revocation, OfARankThatPausedAndWasNotLostReachesEveryRank) {
   }
 }
 
+TEST(Revocation, OfALoneSurvivorReachesAReplacement) {
+  Script script({.size = 5});
+  await_across(script, 5, {0});
+  script.run_for(1s);
+  for (const Rank rank : ranks(1, 5)) script.kill(rank);
+  script.run_for(error_deadline);
+  revoke(script, 0, 1);
+  script.replace(1);
+  const Record& receive = receive_on(script, 1, 1);
+  script.run_for(5s);
+  EXPECT_THAT(receive, FailedWith(ErrorCode::revoked));
+}
+
 TEST(Revocation, AReplacementHearsOfOldOnesWithoutTheirReasons) {
   constexpr ChannelId count = 40'000;
   Script script({});
