@@ -22,5 +22,11 @@ guard the other side.
 waits for other tasks. A limit on depth starves the outer callbacks. Running a callback inside
 `task_arena::execute` lets its waits take the program's enqueued tasks, which may wait for it. The
 critical task at first spawned its runner, which a loop of short `parallel_for`s then never reached.
+A second model-made test overflowed the stack through tasks that callbacks spawn, and through callbacks
+that each wait for a moment. So such tasks are left alone too, and half of the stack is a limit.
+`TasksThatCallbacksSpawnDoNotPileUpOnAStack` and `CallbacksThatWaitLeaveHalfOfTheStack` show those.
 
 **Cost.** One more task for each callback, and a second relay thread for each queue. Not timed.
+
+**A replaced test.** `WorkersAreLoweredOnlyWhenAsked` failed under load: a worker that was already in
+the arena had taken a task before the observer existed. It now asserts the same of a new arena.

@@ -294,6 +294,56 @@ TEST_F(OneTbb, CallbacksDoNotPileUpOnAStackUnderALastingBacklog) {
   }
 }
 
+TEST_F(OneTbb, TasksThatCallbacksSpawnDoNotPileUpOnAStack) {
+  constexpr int count = 2000;
+  tbb::task_arena alone(1, 0);
+  tbb::task_group group;
+  int depth = 0;
+  int deepest = 0;
+  std::latch finished(count);
+  onetbb::ArenaQueue queue(alone);
+  const auto task = [&] {
+    deepest = std::max(deepest, ++depth);
+    tbb::parallel_for(0, 4, [](int) { std::this_thread::sleep_for(20us); });
+    --depth;
+    finished.count_down();
+  };
+  for (int job = 0; job < count; ++job) {
+    submit(queue, [&] { group.run(task); });
+    std::this_thread::sleep_for(20us);
+  }
+  finished.wait();
+  alone.execute([&] { group.wait(); });
+  EXPECT_LT(deepest, 50);
+}
+
+// Another thread ends their waits now and then. No stack has room for all of them.
+TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
+  constexpr int count = 200;
+  tbb::task_arena alone(1, 0);
+  std::vector<tbb::task_handle> held;
+  std::mutex mutex;
+  std::latch finished(count);
+  onetbb::ArenaQueue queue(alone);
+  for (int job = 0; job < count; ++job) {
+    submit(queue, [&] {
+      std::array<volatile char, 64 << 10> scratch{};
+      tbb::task_group group;
+      {
+        const std::lock_guard lock(mutex);
+        held.push_back(group.defer([] {}));
+      }
+      group.wait();
+      finished.count_down(1 + scratch.back());
+    });
+  }
+  while (!finished.try_wait()) {
+    std::this_thread::sleep_for(20ms);
+    const std::lock_guard lock(mutex);
+    held.clear();
+  }
+}
+
 TEST_F(OneTbb, OtherTasksGoOnUnderALastingBacklog) {
   tbb::task_arena alone(1, 0);
   std::atomic<bool> finished = false;
@@ -419,16 +469,18 @@ TEST_F(OneTbb, AQueueDestroyedByItsOwnCallbackStillRunsTheOthers) {
 
 // Last, since it cannot be undone.
 TEST_F(OneTbb, WorkersAreLoweredOnlyWhenAsked) {
-  const auto callback_is_in_background = [&] {
-    return block_on<bool>([&](auto answer) {
-      submit(node->ready_queue(),
-             [answer = std::move(answer)]() mutable { answer(in_background()); });
-    });
+  const auto callback_is_in_background = [](ReadyQueue& queue) {
+    bool is_lowered = false;
+    run_and_wait(queue, [&] { is_lowered = in_background(); });
+    return is_lowered;
   };
-  EXPECT_FALSE(callback_is_in_background());
-  const onetbb::LowerWorkers lower(*arena);
-  EXPECT_TRUE(callback_is_in_background());
-  EXPECT_FALSE(arena->execute(in_background));
+  EXPECT_FALSE(callback_is_in_background(node->ready_queue()));
+  // A new arena, since a worker that is already inside one may have taken its next task.
+  tbb::task_arena other(threads);
+  const onetbb::LowerWorkers lower(other);
+  onetbb::ArenaQueue queue(other);
+  EXPECT_TRUE(callback_is_in_background(queue));
+  EXPECT_FALSE(other.execute(in_background));
 }
 
 }  // namespace

@@ -5,7 +5,6 @@
 #pragma once
 
 #include <omp.h>
-#include <pthread.h>
 
 #include <algorithm>
 #include <atomic>
@@ -16,6 +15,8 @@
 #include <deque>
 #include <mutex>
 #include <optional>
+
+#include "landfall/adapters/detail/stack.hpp"
 
 // libomp exports these for programs built by GCC. Unlike a `parallel` construct, they let the
 // caller go on as the new team's first thread, so a region can last as long as an object does.
@@ -57,13 +58,8 @@ class Witness {
  private:
   /// A task's variables never are.
   [[nodiscard]] bool is_on_stack() const {
-    pthread_attr_t attributes;
-    if (pthread_getattr_np(pthread_self(), &attributes) != 0) return true;
-    void* start = nullptr;
-    std::size_t bytes = 0;
-    pthread_attr_getstack(&attributes, &start, &bytes);
-    pthread_attr_destroy(&attributes);
-    return reinterpret_cast<std::uintptr_t>(this) - reinterpret_cast<std::uintptr_t>(start) < bytes;
+    const auto& stack = landfall::detail::ThreadStack::own();
+    return stack.bytes == 0 || stack.holds(this);
   }
 
   mutable std::atomic<bool> is_used_ = false;

@@ -19,15 +19,18 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <thread>
+#include <unordered_map>
 #include <utility>
 
 #include "landfall/adapters/detail/onetbb_contexts.hpp"
 #include "landfall/adapters/detail/onetbb_exit.hpp"
+#include "landfall/adapters/detail/stack.hpp"
 #include "landfall/job_stack.hpp"
 #include "landfall/thread_pool.hpp"
 
@@ -136,11 +139,17 @@ class ArenaTasks final : public ReadyQueue, private Job {
   struct Seat {
     CallbackContext context;
     tbb::task_group_context* in_use = nullptr;
-    const Stack* stack = nullptr;
     std::uint64_t number = 0;
     std::thread::id thread;
-    Way way = Way::when_idle;
     bool has_been_idle = false;  ///< The job has waited with nothing of its own left to run.
+  };
+
+  /// The last job that went ahead of a stack's tasks. It lasts until the runner below that job's
+  /// own tasks has run.
+  struct Interruption {
+    std::thread::id thread;
+    const void* frame;
+    std::uint64_t number;
   };
 
   /// Why a runner was made.
@@ -158,7 +167,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     Task* execute(Stack& stack) noexcept override {
       const std::unique_ptr<Runner> self(this);
       if (errand == Errand::enqueued) tasks.enqueued_ = false;
-      tasks.run_next(stack, way, errand);
+      tasks.run_next(stack, __builtin_frame_address(0), *this);
       tasks.unfinished_.release();
       return nullptr;
     }
@@ -167,6 +176,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
     ArenaTasks& tasks;
     Way way;
     Errand errand;
+    const Stack* spawned_on = nullptr;
+    std::uint64_t below = 0;  ///< The number of the job that it was spawned before.
   };
 
   struct Signal final : Task {
@@ -175,7 +186,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     // It runs no job itself, since a thread takes no critical task while it is inside one.
     Task* execute(Stack& stack) noexcept override {
       tasks.signalled_ = false;
-      const std::optional<Way> way = tasks.may_interrupt(stack);
+      const std::optional<Way> way = tasks.may_interrupt(stack, __builtin_frame_address(0));
       auto next = way ? std::make_unique<Runner>(tasks, *way, Errand::next_job) : nullptr;
       tasks.unfinished_.release();
       return next.release();
@@ -236,27 +247,40 @@ class ArenaTasks final : public ReadyQueue, private Job {
     while (wakers_ > 0) std::this_thread::yield();
   }
 
-  /// A job that has tasks of its own to run, as in a `parallel_for`, is left alone. Otherwise each
-  /// would be buried under the next until the stack overflowed. But it may be running those tasks
-  /// until another job tells it to stop, so it is interrupted when no job has started for long.
-  std::optional<Way> may_interrupt(const Stack& stack) {
+  /// What a job has started is left alone: its own `parallel_for`, or that of a task which it
+  /// spawned. Otherwise each would be buried under the next. But those tasks may run until another
+  /// job tells them to stop, so they are interrupted when no job has started for long.
+  std::optional<Way> may_interrupt(const Stack& stack, const void* frame) {
     const std::lock_guard lock(mutex_);
     if (!has_jobs()) return std::nullopt;
     remind();  // Even its runner may be put off, by another critical task.
     const Seat* const seat = innermost_on(stack);
-    if (seat == nullptr || seat->has_been_idle) return Way::ahead_of_tasks;
-    constexpr std::ptrdiff_t most_doublings = 6;
-    const auto earlier = std::ranges::count(busy_seats_, Way::ahead_of_a_jobs_tasks, &Seat::way);
-    const std::chrono::seconds patience(1 << std::min(earlier, most_doublings));
+    if ((seat == nullptr || seat->has_been_idle) && !is_above_an_interruption(stack, frame) &&
+        !is_too_deep(frame)) {
+      return Way::ahead_of_tasks;
+    }
+    constexpr unsigned most_doublings = 6;
+    const std::chrono::seconds patience(1 << std::min(last_resorts_, most_doublings));
     if (Clock::now() > last_start_ + patience) return Way::ahead_of_a_jobs_tasks;
     return std::nullopt;
   }
 
-  void run_next(Stack& stack, Way way, Errand errand) {
+  /// As for oneTBB's own stealing.
+  static bool is_too_deep(const void* frame) {
+    return landfall::detail::ThreadStack::own().is_half_used_at(frame);
+  }
+
+  void run_next(Stack& stack, const void* frame, const Runner& runner) {
+    const Way way = runner.way;
     std::unique_lock lock(mutex_);
+    if (const auto last = interruptions_.find(runner.spawned_on);
+        last != interruptions_.end() && last->second.number == runner.below) {
+      interruptions_.erase(last);
+    }
     Seat* const outer = innermost_on(stack);
     if (outer != nullptr && way != Way::ahead_of_a_jobs_tasks) outer->has_been_idle = true;
-    if (!has_jobs() || (errand == Errand::probe && outer == nullptr)) return;
+    if (!has_jobs() || (runner.errand == Errand::probe && outer == nullptr)) return;
+    if (way != Way::ahead_of_a_jobs_tasks && is_too_deep(frame)) return remind();
     const Clock::time_point now = Clock::now();
     if (way != Way::when_idle && !has_turn(now)) return remind();
     last_start_ = now;
@@ -267,15 +291,18 @@ class ArenaTasks final : public ReadyQueue, private Job {
     const auto seat = free_seats_.begin();
     busy_seats_.splice(busy_seats_.end(), free_seats_, seat);
     seat->in_use = &seat->context.fresh(context_space_);
-    seat->stack = &stack;
+    innermost_[&stack] = &*seat;
     seat->number = ++started_;
     seat->thread = std::this_thread::get_id();
-    seat->way = way;
+    if (way == Way::ahead_of_a_jobs_tasks) ++last_resorts_;
     seat->has_been_idle = false;
+    if (way != Way::when_idle) interruptions_[&stack] = {seat->thread, frame, seat->number};
     lock.unlock();
 
-    tbb::detail::d1::spawn(*new Runner(*this, way, has_more ? Errand::next_job : Errand::probe),
-                           context_);
+    auto* const next = new Runner(*this, way, has_more ? Errand::next_job : Errand::probe);
+    next->spawned_on = &stack;
+    next->below = seat->number;
+    tbb::detail::d1::spawn(*next, context_);
     if (has_more) enqueue_runner(nullptr);
     ExitGuard::watch_this_thread();
     // A job may cancel its current context, which must reach no other job.
@@ -284,6 +311,12 @@ class ArenaTasks final : public ReadyQueue, private Job {
     stack.context = &context_;
 
     lock.lock();
+    if (way == Way::ahead_of_a_jobs_tasks) --last_resorts_;
+    if (outer != nullptr) {
+      innermost_[&stack] = outer;
+    } else {
+      innermost_.erase(&stack);
+    }
     free_seats_.splice(free_seats_.begin(), busy_seats_, seat);
     if (!has_jobs()) turn_began_.reset();
   }
@@ -296,9 +329,14 @@ class ArenaTasks final : public ReadyQueue, private Job {
   }
 
   Seat* innermost_on(const Stack& stack) {
-    const auto found = std::find_if(busy_seats_.rbegin(), busy_seats_.rend(),
-                                    [&](const Seat& seat) { return seat.stack == &stack; });
-    return found == busy_seats_.rend() ? nullptr : &*found;
+    const auto found = innermost_.find(&stack);
+    return found == innermost_.end() ? nullptr : found->second;
+  }
+
+  bool is_above_an_interruption(const Stack& stack, const void* frame) const {
+    const auto last = interruptions_.find(&stack);
+    return last != interruptions_.end() && last->second.thread == std::this_thread::get_id() &&
+           std::less()(frame, last->second.frame);
   }
 
   /// Whether a job may go ahead of other tasks, which a lasting backlog must not starve.
@@ -324,7 +362,10 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::mutex mutex_;  // For this group. No pusher takes it.
   Batch waiting_;
   std::list<Seat> free_seats_;
-  std::list<Seat> busy_seats_;  // Oldest first.
+  std::list<Seat> busy_seats_;
+  std::unordered_map<const Stack*, Seat*> innermost_;
+  unsigned last_resorts_ = 0;  // Running jobs that went ahead of another job's tasks.
+  std::unordered_map<const Stack*, Interruption> interruptions_;
   ContextSpace context_space_;
   std::uint64_t started_ = 0;
   Clock::time_point last_start_;
