@@ -18,6 +18,10 @@ gathering until the earlier job has ended. In a job folder, which serves one job
 next program. They now count for one `join`, and never for another program's job
 (`RemoteRank.OfTheNextProgramWaitsAfterARestartToo`).
 
+The same test found that a script which failed between two programs was told that its job had ended, and that one which
+failed in the second brought the first into that job. A rank now reports a checksum of its command line with each `join`,
+and a restart is told which commands have started and which it has gone past (`RemoteRank.ThatFails*Program*`).
+
 **What stays.** The same program, started again with an id or folder that the user gave it, sends exactly what a
 replacement by hand sends. No rule can admit one and refuse the other. `NextRun.*` shows it.
 

@@ -106,7 +106,7 @@ std::optional<Search> search_for(const Options& options, const Directory& direct
   if (auto error = directory.error_if_started()) return Search{.otherwise = std::move(*error)};
   // A job folder knows better whether there has been a job.
   if (!options.restarted || !directory.assignment(options.rank)) return std::nullopt;
-  const bool has_started = launcher_notes::has(options, launcher_notes::started);
+  const bool has_started = launcher_notes::has_for_command(options, launcher_notes::started);
   return Search{
       .otherwise = fmt::format("rank {} was restarted, but its job has ended", options.rank),
       .may_gather = !has_started,
@@ -114,8 +114,7 @@ std::optional<Search> search_for(const Options& options, const Directory& direct
 }
 
 /// Joins a job that may or may not have started.
-Roster join_or_replace(Joiner& joiner, const Listener& listener,
-                       const std::optional<Search>& search) {
+Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<Search> search) {
   const Rank rank = joiner.self.rank;
   for (;;) {
     std::optional<Roster> roster = search ? find_running_job(joiner, *search) : std::nullopt;
@@ -131,8 +130,12 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener,
       take_detours(joiner, *roster);
       return std::move(*roster);
     }
-    if (const std::string why = why_no_replacement(joiner.options, (*roster)[rank]); !why.empty())
-      give_up("rank {} cannot join: {}", rank, why);
+    if (const std::string why = why_no_replacement(joiner.options, (*roster)[rank]); !why.empty()) {
+      // A restarted script may have skipped a program that the other ranks have yet to finish.
+      if (!search || !search->others_may_be_late) give_up("rank {} cannot join: {}", rank, why);
+      search.reset();
+      continue;
+    }
     take_detours(joiner, *roster);
     // Any sooner, a process that is refused would hide the one that keeps the rank. Any later, the
     // next replacement could not find this one, or this one could hide its own successor.
@@ -158,6 +161,10 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener,
 Membership join(const Options& given) {
   const Options options = launcher_notes::without_spent_marks(given);
   check_options(options);
+  if (launcher_notes::has_for_command(options, launcher_notes::passed)) {
+    give_up("rank {} was restarted in a program that it had finished: have its script skip that",
+            options.rank);
+  }
   const Clock::time_point began = os::ElapsedClock::look_for_gaps();
   const auto directory = open_directory(options, Role::member);
   const Interfaces interfaces;

@@ -1,18 +1,36 @@
 #include "bootstrap/launcher_notes.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <cstdio>
-#include <string_view>
+#include <fstream>
+#include <span>
 #include <tuple>
 
 #include "os/descriptor.hpp"
+#include "wire/checksum.hpp"
 
 namespace landfall::bootstrap::launcher_notes {
+namespace {
 
-bool has(const Options& options, const char* note) {
+std::string command_mark() {
+  std::ifstream file("/proc/self/cmdline");
+  std::uint32_t sum = 0;
+  for (std::string word; std::getline(file, word, '\0');)
+    sum = wire::checksum(std::as_bytes(std::span(word.c_str(), word.size() + 1)), sum);
+  return fmt::format("{:0{}x}", sum, mark_digits);
+}
+
+}  // namespace
+
+bool has(const Options& options, const std::string& note) {
   return !options.hosts_file.empty() && ::access((options.hosts_file + note).c_str(), F_OK) == 0;
+}
+
+bool has_for_command(const Options& options, const char* note) {
+  return has(options, again) && has(options, note + command_mark());
 }
 
 Options without_spent_marks(Options options) {
@@ -21,16 +39,15 @@ Options without_spent_marks(Options options) {
 }
 
 void tell_of_join(const Options& options) {
+  const std::string& hosts = options.hosts_file;
+  if (has(options, again))
+    std::ignore = std::rename((hosts + again).c_str(), (hosts + rejoined).c_str());
   if (!has(options, joined)) return;
   // It is open for reading too, so that the write cannot raise SIGPIPE.
   const os::Descriptor pipe(
-      ::open((options.hosts_file + joined).c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
-  constexpr std::string_view line = "joined\n";
+      ::open((hosts + joined).c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  const std::string line = command_mark() + '\n';
   std::ignore = ::write(pipe.get(), line.data(), line.size());
-  for (const char* note : {again, started}) {
-    std::ignore =
-        std::rename((options.hosts_file + note).c_str(), (options.hosts_file + rejoined).c_str());
-  }
 }
 
 }  // namespace landfall::bootstrap::launcher_notes

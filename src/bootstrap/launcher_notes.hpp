@@ -1,24 +1,33 @@
 #pragma once
 
+#include <cstddef>
+#include <string>
+
 #include "landfall/options.hpp"
 
 // A hosts file does not say whether its job has started. So `landfall run --hosts` and a rank tell
 // each other through files beside the rank's private copy, whose names add these endings to its
-// own.
+// own. What the launcher starts may be a script, which runs several programs in turn.
 namespace landfall::bootstrap::launcher_notes {
 
 /// It exists if no earlier process had this rank.
 inline constexpr const char* first = ".landfall-first";
-/// One of these exists in a restart: the second if some rank has been through `join`.
+/// It exists in a restart, and becomes `rejoined` when a program of that restart has joined.
 inline constexpr const char* again = ".landfall-again";
-inline constexpr const char* started = ".landfall-started";
-/// The restart's note becomes this one when it joins, since its script may go on to another
-/// program.
 inline constexpr const char* rejoined = ".landfall-rejoined";
-/// A named pipe, into which a rank writes a line before its `join` returns.
+/// With a command's mark after it: some rank has been through `join` in that command.
+inline constexpr const char* started = ".landfall-started-";
+/// Likewise: this rank has, and has gone on to join in another.
+inline constexpr const char* passed = ".landfall-passed-";
+/// A named pipe, into which a rank writes a line with its command's mark before `join` returns.
 inline constexpr const char* joined = ".landfall-joined";
 
-bool has(const Options& options, const char* note);
+/// A mark is a checksum of the command line, in so many hexadecimal digits.
+inline constexpr std::size_t mark_digits = 8;
+
+bool has(const Options& options, const std::string& note);
+/// Whether this is a restart that has yet to join, and has that note for this process's command.
+bool has_for_command(const Options& options, const char* note);
 /// The options, less what the launcher set for an earlier program of this rank's script.
 Options without_spent_marks(Options options);
 /// Does nothing under another launcher.

@@ -39,8 +39,7 @@ std::uint64_t make_life() {
 std::string why_no_replacement(const Options& options, const wire::Member& holder) {
   const bool is_same_program = holder.life >> random_bits == program_mark();
   // The launcher restarts a rank's whole script, and cannot know which of its programs failed.
-  if (launcher_notes::has(options, launcher_notes::again) ||
-      launcher_notes::has(options, launcher_notes::started)) {
+  if (launcher_notes::has(options, launcher_notes::again)) {
     return is_same_program ? "" : "its job is running another program than this restart is";
   }
   if (options.restarted || options.evict || (is_same_program && !is_launchers_first(options)))

@@ -80,7 +80,7 @@ TEST_F(RemoteRank, ThatRunsIsSparedWhenTheLauncherSuspectsIt) {
   const Guardian guardian({});
   RankSet ranks(2, Output::captured, guardian);
   const auto start = [&](Rank rank, const char* script) {
-    ranks.start(rank, {.command = keeper::around({"sh", "-c", script}, keeper::Start::first, ""),
+    ranks.start(rank, {.command = keeper::around({"sh", "-c", script}, {}, ""),
                        .remote_input = keeper::input("secret", "hosts")});
     return eventually([&] { return contents_of(ranks.output_file(rank)) == "up\n"; });
   };
@@ -165,6 +165,37 @@ TEST_F(RemoteRank, OfTheNextProgramWaitsAfterARestartToo) {
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1", "0.0", "1.0"));
 }
 
+TEST_F(RemoteRank, ThatFailsBetweenTwoProgramsJoinsTheSecond) {
+  const auto body = [](const Options& options, ReadyQueue& queue, bool /*is_first*/) {
+    record(Node::join(options, queue));
+    return 0;
+  };
+  const char* script =
+      R"(if mkdir "$WORK/ran$LANDFALL_RANK"; then "$@" one; touch "$WORK/$LANDFALL_RANK"
+      until [ -e "$WORK/0" ]; do sleep 0.05; done; [ $LANDFALL_RANK = 0 ] || exit; fi; "$@" two)";
+  EXPECT_EQ(
+      run_ranks({"-n", "2", "--restart", "--max-restarts=1", "--", "sh", "-c", script, "sh"}, body),
+      0)
+      << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "0.0", "1.0"));
+}
+
+TEST_F(RemoteRank, ThatFailsInItsSecondProgramDoesNotBringTheFirstIntoThatJob) {
+  const auto body = [](const Options& options, ReadyQueue& queue, bool is_first) {
+    const Node node = Node::join(options, queue);
+    record(node);
+    if (is_first) return 0;
+    if (node.rank() == 1) return 1;
+    eventually([] { return exists(shared("over")); });
+    return 0;
+  };
+  const char* script = R"("$@" one || { touch "$WORK/over"; exit 7; }; "$@" two)";
+  EXPECT_EQ(
+      run_ranks({"-n", "2", "--restart", "--max-restarts=1", "--", "sh", "-c", script, "sh"}, body),
+      7);
+  EXPECT_THAT(errors(), HasSubstr("in a program that it had finished"));
+}
+
 TEST_F(RemoteRank, ThatJoinsInTheMiddleOfALineLeavesNoTraceInIt) {
   const auto body = [](const Options& options, ReadyQueue& queue, bool /*is_first*/) {
     std::fputs("joining: ", stderr);
@@ -207,10 +238,10 @@ TEST(Cue, IsFoundAcrossReadsAndInWhatIsStillUnread) {
   Cue cue("ready");
   const std::string_view start = "almost rea";
   cue.watch(start, [&] { return std::ssize(start); });
-  EXPECT_FALSE(cue.has_come(path));
-  pipe << "dy" << std::endl;
-  EXPECT_TRUE(cue.has_come(path));
-  EXPECT_TRUE(cue.has_come(path)) << "the look took it out of the pipe";
+  EXPECT_THAT(cue.marks(path), testing::IsEmpty());
+  pipe << "dy0123abcd" << std::endl;
+  EXPECT_THAT(cue.marks(path), testing::ElementsAre("0123abcd"));
+  EXPECT_THAT(cue.marks(path), testing::SizeIs(1)) << "the look took it out of the pipe";
 }
 
 }  // namespace

@@ -6,11 +6,14 @@
 #include <algorithm>
 #include <array>
 
+#include "bootstrap/launcher_notes.hpp"
 #include "launch/system.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::launch {
 namespace {
+
+using bootstrap::launcher_notes::mark_digits;
 
 /// Leaves the bytes in the pipe.
 std::string peek_into(const std::filesystem::path& path) {
@@ -33,22 +36,35 @@ std::string peek_into(const std::filesystem::path& path) {
 ssize_t Cue::watch(std::span<const char> bytes, const std::function<ssize_t()>& read) {
   const std::scoped_lock lock(mutex_);
   const ssize_t count = read();
-  if (count <= 0 || has_come_ || text_.empty()) return count;
-  last_read_.append(bytes.data(), count);
-  has_come_ = last_read_.find(text_) != std::string::npos;
-  last_read_.erase(0, last_read_.size() - std::min(last_read_.size(), text_.size()));
+  if (count > 0 && !text_.empty()) take_marks(last_read_.append(bytes.data(), count), marks_);
   return count;
 }
 
-bool Cue::has_come(const std::filesystem::path& pipe) {
+std::vector<std::string> Cue::marks(const std::filesystem::path& pipe) {
+  if (text_.empty()) return {};
   const std::scoped_lock lock(mutex_);
-  return has_come_ ||
-         (!text_.empty() && (last_read_ + peek_into(pipe)).find(text_) != std::string::npos);
+  std::vector<std::string> all = marks_;
+  std::string unread = last_read_ + peek_into(pipe);
+  take_marks(unread, all);
+  return all;
+}
+
+void Cue::take_marks(std::string& bytes, std::vector<std::string>& marks) const {
+  const std::size_t length = text_.size() + mark_digits;
+  for (std::size_t at = 0;
+       (at = bytes.find(text_)) != std::string::npos && at + length <= bytes.size();) {
+    marks.push_back(bytes.substr(at + text_.size(), mark_digits));
+    bytes.erase(0, at + length);
+  }
+  bytes.erase(0, bytes.size() - std::min(bytes.size(), length));
 }
 
 bool Cue::strip(std::string& line) const {
-  if (text_.empty() || !line.ends_with(text_)) return false;
-  line.resize(line.size() - text_.size());
+  const std::size_t length = text_.size() + mark_digits;
+  if (text_.empty() || line.size() < length ||
+      line.compare(line.size() - length, text_.size(), text_) != 0)
+    return false;
+  line.resize(line.size() - length);
   return true;
 }
 

@@ -7,11 +7,12 @@
 #include <mutex>
 #include <span>
 #include <string>
-#include <string_view>
+#include <vector>
 
 namespace landfall::launch {
 
 /// A line in a rank's output that is meant for the launcher, since ssh has no other way back.
+/// It is a fixed text and a command's mark.
 class Cue {
  public:
   /// With an empty text there is no such line.
@@ -19,16 +20,20 @@ class Cue {
 
   /// Watches what `read` takes from the pipe into `bytes`, and returns its result.
   ssize_t watch(std::span<const char> bytes, const std::function<ssize_t()>& read);
-  /// Also if it is still in the pipe, whose reader may be waiting for room to print.
-  [[nodiscard]] bool has_come(const std::filesystem::path& pipe);
+  /// Of all cues so far, also those that are still in the pipe, whose reader may be waiting for
+  /// room to print.
+  [[nodiscard]] std::vector<std::string> marks(const std::filesystem::path& pipe);
   /// Takes it off the end of a line, which it may have interrupted. False if it is not there.
   bool strip(std::string& line) const;
 
  private:
+  /// Moves the marks from `bytes` to `marks`, and leaves only what may be the start of a cue.
+  void take_marks(std::string& bytes, std::vector<std::string>& marks) const;
+
   const std::string text_;
   std::mutex mutex_;
   std::string last_read_;  // It may be the start of the cue.
-  bool has_come_ = false;
+  std::vector<std::string> marks_;
 };
 
 }  // namespace landfall::launch

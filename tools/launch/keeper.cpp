@@ -1,6 +1,7 @@
 #include "launch/keeper.hpp"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
 #include <filesystem>
@@ -35,15 +36,15 @@ constexpr const char* servant =
     R"sh(rm -r "$folder"; pass_on KILL)sh";
 
 constexpr const char* script =
-    R"sh(cd "$1" && folder=$(mktemp -d) || exit; servant=$2 note=$3 pipe=$4 cue=$5; shift 5; )sh"
+    R"sh(cd "$1" && folder=$(mktemp -d) || exit; servant=$2 notes=$3 pipe=$4 cue=$5; shift 5; )sh"
     R"sh(export LANDFALL_SECRET_FILE="$folder/secret" LANDFALL_HOSTS="$folder/hosts"; )sh"
     R"sh(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )sh"
     R"sh(read -r text && (umask 077; echo "$text" | base64 -d >"$file") || )sh"
     R"sh({ rm -r "$folder"; exit 1; }; done; )sh"
-    R"sh(: >"$LANDFALL_HOSTS$note"; pipe=$LANDFALL_HOSTS$pipe; )sh"
+    R"sh(for note in $notes; do : >"$LANDFALL_HOSTS$note"; done; pipe=$LANDFALL_HOSTS$pipe; )sh"
     R"sh(caught="HUP INT QUIT TERM USR1 USR2"; trap "" $caught; exec 3<&0 </dev/null 4>&-; )sh"
     R"sh([ -z "$cue" ] || { mkfifo "$pipe" && exec 4<>"$pipe" && )sh"
-    R"sh({ while read -r line <&4 && [ "$line" ]; do echo "$cue" >&2; done 3<&- & }; }; )sh"
+    R"sh({ while read -r line <&4 && [ "$line" ]; do echo "$cue$line" >&2; done 3<&- & }; }; )sh"
     R"sh(trap : $caught; )sh"
     // The rank's own process starts the servant, so that it is there to get a waiting signal.
     R"sh((read -r rank _ _ parent _ </proc/self/stat; [ "$parent" = $$ ] || rank=; )sh"
@@ -55,18 +56,13 @@ constexpr const char* script =
     R"sh(test -e "$folder/stopped" && echo "landfall: ended this rank, which was stopped" >&2; )sh"
     R"sh(rm -r "$folder"; kill -s TERM 0; exit $code)sh";
 
-const char* note_for(Start start) {
-  if (start == Start::again) return bootstrap::launcher_notes::again;
-  return start == Start::first ? bootstrap::launcher_notes::first
-                               : bootstrap::launcher_notes::started;
-}
-
 }  // namespace
 
-Command around(const Command& program, Start start, const std::string& cue) {
+Command around(const Command& program, const std::vector<std::string>& notes,
+               const std::string& cue) {
   return wrapped(
       {"setsid", "--wait", "/bin/sh", "-c", script, "landfall", std::filesystem::current_path(),
-       servant, note_for(start), bootstrap::launcher_notes::joined, cue},
+       servant, absl::StrJoin(notes, " "), bootstrap::launcher_notes::joined, cue},
       program);
 }
 

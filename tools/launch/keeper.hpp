@@ -1,7 +1,7 @@
 #pragma once
 
-#include <cstdint>
 #include <string>
+#include <vector>
 
 #include "launch/command.hpp"
 
@@ -13,12 +13,10 @@ namespace landfall::launch::keeper {
 
 inline constexpr const char* end_if_stopped = "end_if_stopped";
 
-/// What the launcher knows as it starts a rank.
-enum class Start : std::uint8_t { first, again, again_in_started_job };
-
-/// `program` under a keeper, in this process's working folder. Unless `cue` is empty, it is printed
-/// as a line of the errors each time that the rank is through `join`.
-Command around(const Command& program, Start start, const std::string& cue);
+/// `program` under a keeper, in this process's working folder, with these `launcher_notes`. Unless
+/// `cue` is empty, it is printed among the errors, with the command's mark, after each `join`.
+Command around(const Command& program, const std::vector<std::string>& notes,
+               const std::string& cue);
 
 std::string input(const std::string& secret, const std::string& hosts);
 

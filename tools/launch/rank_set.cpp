@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <csignal>
 #include <cstring>
 
@@ -80,13 +79,11 @@ bool RankSet::have_others_finished(Rank rank) const {
   return size() > 1;
 }
 
-bool RankSet::has_cue_come() {
-  const auto has_given_it = [](const Slot& slot) {
-    return std::ranges::any_of(
-        slot.pipes, [](const LabelledPipe& pipe) { return pipe.cue->has_come(pipe.path); });
-  };
-  has_cue_come_ = has_cue_come_ || std::ranges::any_of(slots_, has_given_it);
-  return has_cue_come_;
+std::vector<std::string> RankSet::cues_of(Rank rank) const {
+  for (const LabelledPipe& pipe : slots_.at(rank).pipes) {
+    if (auto marks = pipe.cue->marks(pipe.path); !marks.empty()) return marks;
+  }
+  return {};
 }
 
 void RankSet::end_if_stopped(Rank rank) {

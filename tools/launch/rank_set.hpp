@@ -49,8 +49,8 @@ class RankSet {
 
   /// Whether there are other ranks, and each has exited with 0.
   [[nodiscard]] bool have_others_finished(Rank rank) const;
-  /// Whether any rank has printed the cue.
-  [[nodiscard]] bool has_cue_come();
+  /// The mark after each cue that the rank's processes have printed.
+  [[nodiscard]] std::vector<std::string> cues_of(Rank rank) const;
 
   /// Has a remote rank killed if its own host finds it stopped.
   void end_if_stopped(Rank rank);
@@ -79,7 +79,6 @@ class RankSet {
   [[nodiscard]] std::filesystem::path file(Rank rank, const char* stream) const;
 
   Output output_;
-  bool has_cue_come_ = false;
   const Guardian& guardian_;
   std::optional<OutputRelay> relay_;
   std::vector<Slot> slots_;  // Destroyed first, so that the relay gets their last output.

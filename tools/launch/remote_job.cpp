@@ -9,11 +9,13 @@
 
 #include "bootstrap/environment.hpp"
 #include "bootstrap/interfaces.hpp"
+#include "bootstrap/launcher_notes.hpp"
 #include "bootstrap/resolver.hpp"
 #include "landfall/hosts.hpp"
 #include "launch/job_id.hpp"
 #include "launch/keeper.hpp"
 #include "launch/rank_set.hpp"
+#include "launch/restart_notes.hpp"
 #include "launch/supervisor.hpp"
 
 namespace landfall::launch {
@@ -120,22 +122,25 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   raise_descriptor_limit();
   const Guardian guardian({});
   RankSet ranks(size, Output::labelled, guardian, cue);
-  const auto on_host = [&](Rank rank, const Command& variables, keeper::Start start) {
+  const auto on_host = [&](Rank rank, const Command& variables,
+                           const std::vector<std::string>& notes) {
     const Command place{fmt::format("LANDFALL_RANK={}", rank),
                         fmt::format("LANDFALL_SIZE={}", size)};
     const std::string line =
-        shell_line(wrapped(wrapped(variables, place), keeper::around(spec.command, start, cue)));
+        shell_line(wrapped(wrapped(variables, place), keeper::around(spec.command, notes, cue)));
     const HostSlot& slot = slots[rank];
     return wrapped(spec.remote_start, {slot.login.empty() ? slot.host : slot.login, line});
   };
   // Until the job has run, restarts must be free to start it. A rank that cannot give the cue, as
   // in a container, is seen by the surveys.
   bool was_seen_running = false;
+  RestartNotes restart_notes(ranks);
   std::vector<bool> has_lost_connection(size);
   const auto again_on_host = [&](Rank rank) {
     const auto exit = ranks.process(rank).wait_for({});
     if (exit && tells_of_a_lost_connection(*exit)) has_lost_connection[rank] = true;
-    const bool has_joined = ranks.has_cue_come();
+    const std::vector<std::string> notes = restart_notes.make_for(rank);
+    const bool has_joined = restart_notes.has_any_joined();
     const bool has_run = has_joined || was_seen_running;
     Command variables = with_options;
     // The old process may have outlived its connection. With the user's id, what holds the rank may
@@ -145,11 +150,10 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
     if (has_run) variables.emplace_back("LANDFALL_RESTARTED=1");
     // `join` cannot tell ranks that have finished from a firewall that refuses for a while.
     if (ranks.have_others_finished(rank)) variables.emplace_back("LANDFALL_JOIN_TIMEOUT=1s");
-    return on_host(rank, variables,
-                   has_run ? keeper::Start::again_in_started_job : keeper::Start::again);
+    return on_host(rank, variables, notes);
   };
   const auto start = [&](Rank rank) {
-    ranks.start(rank, {.command = on_host(rank, with_options, keeper::Start::first),
+    ranks.start(rank, {.command = on_host(rank, with_options, {bootstrap::launcher_notes::first}),
                        .remote_input = keeper::input(secret, hosts),
                        .restart_command = [&, rank] { return again_on_host(rank); }});
   };
