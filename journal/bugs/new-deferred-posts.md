@@ -7,12 +7,13 @@ one then succeeded with block 1.
 
 **Cause.** `defer_post` names no tag, so a cancel could not find it.
 
-**Fix.** A cancel that wins is remembered while an earlier deferral stands, and the post is checked against it. A send
+**Fix.** A cancel that wins is remembered until the earlier deferrals are posted, and the post is checked against it. A send
 that is posted while its receiver is still deciding the cancel joins those that the cancel will take.
 
 **Test.** `DeferredPost.IsTakenAlongByACancelOnItsTag` failed without the fix.
 
-**Cost.** Memory for each cancelled tag while an older deferral stands. A plain send that is posted between an
+**Cost.** Memory for each cancelled tag while an older deferral is unposted, about 200 bytes. At first that lasted until
+the deferral had completed, which a model-made test showed as a leak: `Cancels.KeepNoMemoryBehindADeferredPostThatIsMade`. A plain send that is posted between an
 undecided cancel and such a deferred send is cancelled too.
 
 **Still open.** The callback is all that ties a post to its deferral. One that is wrapped, as behind a `shared_ptr`,

@@ -62,7 +62,7 @@ bool DeferredPost::is_callback_of(Operation& operation, const Core& core) {
 }
 
 void DeferredPost::post(Operation& operation) {
-  const Entry& entry = *operation.callback.target<DeferredPost>()->entry_;
+  Entry& entry = *operation.callback.target<DeferredPost>()->entry_;
   net::abort_on_exception(
       [&] { operation.engine->messaging().post(operation, entry.beginning.deferral); });
 }

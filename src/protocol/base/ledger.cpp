@@ -74,10 +74,12 @@ void Ledger::complete(Operation& operation) {
 void Ledger::open(Deferral& deferral) {
   deferral.order = ++opened_;
   (deferral.has_begun ? begun_deferrals_ : deferrals_).push_back(deferral);
+  if (!deferral.has_begun) unposted_.push_back(deferral);
 }
 
 void Ledger::complete(Deferral& deferral, const CauseRef& unheard) {
   deferral.by_age.unlink();
+  deferral.unposted.unlink();
   if (CauseRef& error = error_of_drain_after(deferral.order); !error) error = unheard;
 }
 

@@ -16,6 +16,7 @@ struct Deferral {
   std::uint64_t post_number = 0;  ///< Its place in `Messaging::posts_run`.
   bool has_begun = false;         ///< It may be using a buffer, so not even closing gives it up.
   ListHook by_age;
+  ListHook unposted;
 };
 
 /// Every operation enters and leaves through here, which is why each completes exactly once.
@@ -63,9 +64,9 @@ class Ledger {
   Operation* take_next_on(ChannelId channel);
   /// The `order` of the newest operation.
   [[nodiscard]] std::uint64_t last_order() const { return opened_; }
-  /// Of those that have not begun. Beyond every order if there is none.
+  /// Of those that have yet to be posted. Beyond every order if there is none.
   [[nodiscard]] std::uint64_t order_of_oldest_deferral() const {
-    return deferrals_.empty() ? UINT64_MAX : deferrals_.front().order;
+    return unposted_.empty() ? UINT64_MAX : unposted_.front().order;
   }
   [[nodiscard]] std::uint64_t open_count() const { return open_count_; }
   [[nodiscard]] std::vector<ChannelId> channels_to_revoke_on_close() const;
@@ -89,6 +90,7 @@ class Ledger {
   AgeList::iterator not_taken_ = pending_.end();  ///< For `take_next_posted_by`.
   List<Deferral, &Deferral::by_age> deferrals_;
   List<Deferral, &Deferral::by_age> begun_deferrals_;
+  List<Deferral, &Deferral::unposted> unposted_;
   std::deque<Operation*> drains_;  ///< Oldest first.
   CauseRef deferrals_end_;
   Table<OnChannel> by_channel_;

@@ -105,7 +105,8 @@ void Messaging::defer(Deferral& deferral) {
   engine_.ledger().open(deferral);
 }
 
-void Messaging::post(Operation& operation, const Deferral& deferral) {
+void Messaging::post(Operation& operation, Deferral& deferral) {
+  deferral.unposted.unlink();
   Obstacle obstacle = earlier_session_of(operation, deferral.post_number);
   if (const std::uint64_t through = past_cancels_.reach_for(operation); deferral.order <= through) {
     past_cancels_.add(operation, through);  // The cancel spreads to its other sources.

@@ -48,7 +48,7 @@ class Messaging {
   void defer(Deferral& deferral);
   /// Posts what `deferral` stood for. It belongs to the sessions of that moment, and a cancel since
   /// then takes it along.
-  void post(Operation& operation, const Deferral& deferral);
+  void post(Operation& operation, Deferral& deferral);
   /// Moves the buffer of `carrier` to the operation, if that still awaits one.
   void supply_buffer(std::uint64_t id, Operation& carrier);
   void cancel(std::uint64_t id);

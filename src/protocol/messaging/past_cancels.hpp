@@ -10,7 +10,7 @@
 namespace landfall::protocol {
 
 /// Lets a cancel take along the deferred posts on its tag. Their tags are known only once they are
-/// posted, so each cancel that wins is remembered while an earlier deferral stands.
+/// posted, so each cancel that wins is remembered until the earlier deferrals are posted.
 class PastCancels {
  public:
   explicit PastCancels(const Ledger& ledger) : ledger_(ledger) {}
