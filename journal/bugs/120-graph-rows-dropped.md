@@ -9,8 +9,8 @@ took any later quote as the closing one.
 
 **Fix.** The caller judges comments. A quoted label is data, and a bare one that may be a comment is
 refused. Quotes are checked as for [hosts tables](054-hosts-tables-misread.md). A row is a total if
-a cell says so and its work and bytes are the sums of those above. Two digits before `E+` count as
-rounded, while a typed `2.5e6` is read as before.
+a cell says so and its work and bytes are the sums of those above. One or two digits before `E+` bring a
+warning, which a typed `2.5e6` does not.
 
 **Test.** `GraphFile.ALabelDropsAndAddsNoTask` and `BadRowsAreRefusedWithTheirLine` failed on the
 released reader. `Commands.TheFirstReleasesFilesGiveItsDigest` opens a graph and parts that 0.1.0
@@ -20,5 +20,19 @@ wrote.
 test of the first fix found real tasks and comments that it refused. So a total must also be the
 last row and have exactly such a label, and a bare `# ` always starts a comment.
 
-**Cost.** An exact `1.5E+06` cannot be told from a rounded one, and is now refused too. So is a
-quoted first cell that starts with `# `, if a task follows it.
+The second fix still refused files that 78584e8 had read as they were meant. A comparison of the two
+readers, by their rules and on 300,000 generated files, found these, which `WhatTheFirstReleaseReadAsItWasMeantStillOpens` now opens:
+
+| File | Now |
+|---|---|
+| An exact `1.5E+06`, which nothing tells from a rounded one | Read, with a warning |
+| A quote that is never closed, and so swallows nothing | Read, with a warning |
+| A note of several lines with quotes or a few numbers in it | Read |
+| A comment such as `#2 stage,3` | A comment, unless a task's numbers are there |
+| A last task called "sum" whose input is not the sum of the inputs above | Read |
+| Inputs `12 345` beside grouped tasks, none of which is 12345 | Read |
+
+**Cost.** A rounded `2.7E+08` is only warned of. A task whose extra first cell is a bare `#2 image` or
+a quoted `"# image"` is refused, though the release skipped it, which its author may have meant. One with
+a quoted `"#2 image"` is now a task, with a warning. A note of several lines is refused if one of them
+starts with a quote that is not doubled, since that looks like the next row.

@@ -5,7 +5,7 @@ input `1 498` as tasks 1 and 498.
 
 **Cause.** A space groups digits in every column, and also parts the inputs.
 
-**Fix.** Once a task's number has been grouped with spaces, inputs that could be one such number are
+**Fix.** Once a task's number has been grouped with spaces, inputs that could be one such task are
 refused with their line. Before that row, no such task can be meant.
 
 **Test.** `GraphFile.InputsThatMayBeGroupedLikeTheTasksAreRefused` failed on the released reader.

@@ -141,8 +141,10 @@ void CsvReader::skip_quoted() {
   } while (text_.substr(++end).starts_with('"'));
   const std::string_view field = text_.substr(at_, end - at_);
   if (const std::size_t lines = count_line_ends(field); lines > 0) {
-    // A quote with text after it opens a field of a later row.
-    if (starts_with_hash_ || !ends_field(text_.find_first_not_of(' ', end))) {
+    // A quote at the start of a field, with text after it, opens a field of a later row.
+    const bool opens_a_field = ends_field(text_.find_last_not_of(' ', end - 2)) &&
+                               !ends_field(text_.find_first_not_of(' ', end));
+    if (starts_with_hash_ || opens_a_field) {
       has_unclosed_quote_ = true;
       return;
     }

@@ -46,6 +46,8 @@ class CsvReader {
   [[nodiscard]] std::uint64_t line() const { return line_; }
   [[nodiscard]] char separator() const { return separator_; }
 
+  /// Such a quote has been read as an ordinary character.
+  [[nodiscard]] bool has_unclosed_quote() const { return has_unclosed_quote_; }
   /// Why the row's quotes cannot be trusted: one is not closed, or it is closed only by a stray one
   /// in a later row. `is_data` says whether a line inside quotes would be a valid row by itself.
   [[nodiscard]] std::optional<std::string> quote_problem(

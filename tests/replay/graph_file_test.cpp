@@ -76,7 +76,6 @@ TEST(GraphFile, BadRowsAreRefusedWithTheirLine) {
       {"1,0,1", "bytes \"\" is empty"},
       {"#REF!,0,1,1,", "task \"#REF!\" is not a whole number"},
       {"1,0,1,2.68E+08,", "bytes \"2.68E+08\" may have been rounded"},
-      {"1,0,1,2.7E+08,", "bytes \"2.7E+08\" may have been rounded"},
       {"1,0,90.000,1,", "work_us \"90.000\" could be thousands or a fraction"},
       {"1,0,1,1,0,0", "6 fields under a header of 5"},
       {"1,0,1,1,\"0,0\"", "inputs \"0,0\": separate them with spaces"},
@@ -99,7 +98,6 @@ TEST(GraphFile, ALabelDropsAndAddsNoTask) {
       {"#2 image,2,0,1,1,", "\"#2 image\" may be a label"},
       {"\"# of shots\",2,0,1,1,", "\"# of shots\" may be a label"},
       {"Total,3,1,501,4097,", "this is the total of the rows above"},
-      {"\"rack,2,0,1,1,\nx,3,0,1,1,", "a double quote is not closed"},
       {"\"rack,2,0,1,1,\nx,3,0,1,1,\n19\",4,0,1,1,",
        "a double quote is not closed until after the start of line 5"}};
   for (const auto& test : cases) {
@@ -108,9 +106,35 @@ TEST(GraphFile, ALabelDropsAndAddsNoTask) {
   }
 }
 
+TEST(GraphFile, WhatTheFirstReleaseReadAsItWasMeantStillOpens) {
+  struct Case {
+    const char* rows;
+    const char* warning;
+  };
+  const std::string start = "label,task,rank,work_us,bytes,inputs\nload,0,0,500,4096,\n";
+  const Graph meant = graph_of("0,0,500,4096,\n1,1,9,1500000,0\n2,0,1,1,1\n");
+  for (const Case& test : std::vector<Case>{
+           {"a,1,1,9,1.5E+06,0\nb,2,0,1E+00,1,1", "line 3: bytes \"1.5E+06\" is read as 1500000"},
+           {"a,1,1,9,1.500000E+06,0\nb,2,0,1,1,1", nullptr},
+           {"\"rack,1,1,9,1500000,0\nb,2,0,1,1,1", "line 3: a double quote is not closed"},
+           {"\"see\nthe \"new\" rack\",1,1,9,1500000,0\nb,2,0,1,1,1", nullptr},
+           {"\"shots\n1,2,3,a,b,c\",1,1,9,1500000,0\nb,2,0,1,1,1", nullptr},
+           {"#2 stage,3\n#9,0,1,1,\n\"#3 stage\",4,5\na,1,1,9,1500000,0\nb,2,0,1,1,1", nullptr}}) {
+    std::vector<std::string> warnings;
+    EXPECT_EQ(parse_graph(start + test.rows, [&](auto& text) { warnings.push_back(text); }), meant);
+    if (test.warning == nullptr) {
+      EXPECT_THAT(warnings, testing::IsEmpty()) << test.rows;
+    } else {
+      EXPECT_THAT(warnings, ElementsAre(HasSubstr(test.warning)));
+    }
+  }
+  EXPECT_EQ(graph_of("12,0,1,1,\n345,0,1,1,\n1 000,0,1,1,12 345\n").inputs(2).size(), 2);
+}
+
 TEST(GraphFile, ATaskThatOnlyResemblesATotalIsRead) {
   const std::string start = "task,rank,work_us,bytes,inputs,name\n0,0,1,8,,a\n1,0,1,8,0,b\n";
   EXPECT_EQ(parse_graph(start + "2,0,2,16,1,sum_traces").size(), 3);
+  EXPECT_EQ(parse_graph(start + "2,0,2,16,1,sum").size(), 3);
   EXPECT_EQ(parse_graph(start + "2,0,2,16,1,sum\n3,0,1,1,2,end").size(), 4);
 }
 

@@ -5,12 +5,14 @@
 #include <filesystem>
 #include <fstream>
 #include <optional>
+#include <set>
 #include <stdexcept>
 #include <system_error>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_cat.h>
 #include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
@@ -82,14 +84,6 @@ bool is_number(std::string_view text, char separator) {
   }
 }
 
-/// Whether two of its words could be one number, as "1 498" could.
-bool has_group_of_three(std::string_view words) {
-  const std::vector<std::string> parts = absl::StrSplit(std::string(words), ' ');
-  return std::ranges::adjacent_find(parts, [](const std::string& first, const std::string& next) {
-           return first.size() <= 3 && next.size() == 3;
-         }) != parts.end();
-}
-
 /// A row that starts with a spreadsheet's #REF! or #### is damaged data, and must not be skipped.
 bool looks_like_a_comment(const CsvReader& csv) {
   const std::string_view first = csv.field(0);
@@ -100,8 +94,12 @@ bool looks_like_a_comment(const CsvReader& csv) {
 
 class Parser {
  public:
-  Parser(CsvReader at_header, const Layout& layout)
-      : csv_(std::move(at_header)), header_(csv_.fields()), width_(csv_.width()), layout_(layout) {}
+  Parser(CsvReader at_header, const Layout& layout, Warn warn)
+      : warn_(std::move(warn)),
+        csv_(std::move(at_header)),
+        header_(csv_.fields()),
+        width_(csv_.width()),
+        layout_(layout) {}
 
   Graph parse() && {
     while (csv_.next()) {
@@ -116,19 +114,36 @@ class Parser {
     return std::ranges::find(layout_, index) != layout_.end();
   }
 
-  [[nodiscard]] bool has_a_task(const CsvReader& csv) const {
-    return is_number(csv.field(layout_[task_id]), csv.separator()) ||
-           is_number(csv.field(layout_[rank]), csv.separator());
+  enum class Doubt : std::uint8_t { rounding, quote, label };
+
+  void doubt(Doubt kind, const std::string& text) {
+    if (warn_ && doubts_told_.insert(kind).second)
+      warn_(fmt::format("line {}: {}", csv_.line(), text));
   }
 
+  [[nodiscard]] std::ptrdiff_t count_numbers(const CsvReader& csv) const {
+    return std::ranges::count_if(std::array{task_id, rank, work_us, bytes}, [&](Column column) {
+      return is_number(csv.field(layout_[column]), csv.separator());
+    });
+  }
+
+  /// A remark may hold a number or two, and a task may have one that is damaged.
+  [[nodiscard]] bool has_a_task(const CsvReader& csv) const { return count_numbers(csv) >= 3; }
+
   /// In an extra first column, a # may as well start a label.
-  [[nodiscard]] bool is_comment() const {
+  [[nodiscard]] bool is_comment() {
     if (!csv_.field(0).starts_with('#') || is_ours(0)) return looks_like_a_comment(csv_);
     if (csv_.is_plain_comment()) return true;
     if (!looks_like_a_comment(csv_)) return false;
-    if (!has_a_task(csv_)) return true;
+    if (!has_a_task(csv_) || (csv_.starts_with_hash() && count_numbers(csv_) < 4)) return true;
     // In quotes, "#2 image" is a label. But a spreadsheet also quotes a row that is commented out.
-    if (!csv_.starts_with_hash() && !csv_.field(0).starts_with("# ")) return false;
+    if (!csv_.starts_with_hash() && !csv_.field(0).starts_with("# ")) {
+      doubt(Doubt::label,
+            fmt::format("{} is read as a task's label. Start the row with a bare \"# \" "
+                        "if it is a comment",
+                        shown(csv_.field(0))));
+      return false;
+    }
     refuse(csv_, fmt::format("{} may be a label or start a comment: start a comment with a bare "
                              "\"# \", and a label without #",
                              shown(csv_.field(0))));
@@ -137,7 +152,8 @@ class Parser {
   /// A task may well be called "sum", so the numbers have to agree too, and no row may follow.
   [[nodiscard]] bool is_a_total(const Task& task) const {
     if (graph_.size() < 2 || task.work_us != total_work_us_ || task.bytes != total_bytes_ ||
-        task.work_us + task.bytes == 0 || field(inputs).find(' ') != std::string_view::npos) {
+        task.work_us + task.bytes == 0 ||
+        (!field(inputs).empty() && field(inputs) != std::to_string(total_of_lone_inputs_))) {
       return false;
     }
     const auto says_total = [](std::string_view field) {
@@ -148,7 +164,10 @@ class Parser {
   }
 
   void add_row() {
-    if (const auto problem = csv_.quote_problem([this](auto& line) { return has_a_task(line); })) {
+    if (csv_.has_unclosed_quote()) {
+      doubt(Doubt::quote, "a double quote is not closed, so it is read as an ordinary character");
+    } else if (const auto problem =
+                   csv_.quote_problem([this](auto& line) { return has_a_task(line); })) {
       refuse(csv_, *problem);
     }
     if (csv_.fields().size() > width_) {
@@ -167,13 +186,29 @@ class Parser {
     if (row_of(task.id)) refuse(csv_, fmt::format("task {} is on an earlier row too", task.id));
     groups_with_spaces_ = groups_with_spaces_ || field(task_id).find(' ') != std::string_view::npos;
     read_inputs(task.id);
+    if (inputs_.size() == 1) total_of_lone_inputs_ += graph_.task(inputs_.front()).id;
     if (task.id != graph_.size()) rows_by_id_.emplace(task.id, graph_.size());
     graph_.add(task, inputs_);
   }
 
+  /// Whether some of its words together are the number of a task, as "1 498" may be.
+  [[nodiscard]] bool names_a_grouped_task(std::string_view text) const {
+    const std::vector<std::string> words = absl::StrSplit(std::string(text), ' ');
+    for (auto first = words.begin(); first != words.end(); ++first) {
+      std::string digits = *first;
+      for (auto next = first + 1; first->size() <= 3 && next != words.end() && next->size() == 3;
+           ++next) {
+        std::uint64_t id = 0;
+        if (digits.starts_with('0') || !absl::SimpleAtoi(digits += *next, &id)) break;
+        if (row_of(id)) return true;
+      }
+    }
+    return false;
+  }
+
   void read_inputs(std::uint64_t consumer) {
     inputs_.clear();
-    if (groups_with_spaces_ && has_group_of_three(field(inputs))) {
+    if (groups_with_spaces_ && names_a_grouped_task(field(inputs))) {
       refuse(csv_, fmt::format("inputs {} may hold thousands, since task numbers here are grouped "
                                "with spaces: write all numbers in plain digits",
                                shown(field(inputs))));
@@ -208,20 +243,28 @@ class Parser {
 
   [[nodiscard]] std::string_view field(Column column) const { return csv_.field(layout_[column]); }
 
-  [[nodiscard]] std::uint64_t number(Column column, std::uint64_t most) const {
+  [[nodiscard]] std::uint64_t number(Column column, std::uint64_t most) {
     const std::uint64_t value = number(column_names[column], field(column));
     if (value <= most) return value;
     refuse(csv_, fmt::format("{} {} is over the limit of {}", column_names[column], value, most));
   }
 
-  [[nodiscard]] std::uint64_t number(std::string_view name, std::string_view text) const {
+  [[nodiscard]] std::uint64_t number(std::string_view name, std::string_view text) {
     try {
-      return read_whole_number(text, csv_.separator());
+      const std::uint64_t value = read_whole_number(text, csv_.separator());
+      if (may_be_rounded(text)) {
+        doubt(Doubt::rounding, fmt::format("{} {} is read as {}. If a spreadsheet has rounded such "
+                                           "numbers, format the column to show every digit",
+                                           name, shown(text), value));
+      }
+      return value;
     } catch (const std::invalid_argument& problem) {
       refuse(csv_, fmt::format("{} {} {}", name, shown(text), problem.what()));
     }
   }
 
+  Warn warn_;
+  std::set<Doubt> doubts_told_;
   CsvReader csv_;
   std::vector<std::string_view> header_;
   std::size_t width_;
@@ -232,6 +275,7 @@ class Parser {
   bool groups_with_spaces_ = false;
   std::uint64_t total_work_us_ = 0;
   std::uint64_t total_bytes_ = 0;
+  std::uint64_t total_of_lone_inputs_ = 0;  ///< A spreadsheet's sum takes any others for text.
 };
 
 /// A row above the header is a title, unless it is all numbers: then a task would be lost.
@@ -243,7 +287,7 @@ bool looks_like_a_task(const CsvReader& csv) {
 
 }  // namespace
 
-Graph parse_graph(std::string bytes) {
+Graph parse_graph(std::string bytes, const Warn& warn) {
   const std::optional<std::string> text = bootstrap::to_utf8(std::move(bytes));
   if (!text) throw std::invalid_argument("the file starts as UTF-16 but is not valid UTF-16");
   if (text->empty()) throw std::invalid_argument("the file is empty");
@@ -253,7 +297,7 @@ Graph parse_graph(std::string bytes) {
     for (int row = 0; row <= most_title_rows && csv.next();) {
       if (looks_like_a_comment(csv)) continue;
       ++row;
-      if (const auto layout = read_header(csv)) return Parser(csv, *layout).parse();
+      if (const auto layout = read_header(csv)) return Parser(csv, *layout, warn).parse();
       if (looks_like_a_task(csv)) refuse(csv, "a task comes before " + expected);
     }
   }
@@ -270,7 +314,9 @@ Graph read_graph(const std::string& path) {
   }
   if (!file.eof()) throw std::system_error(errno, std::generic_category(), "cannot read " + path);
   try {
-    return parse_graph(std::move(bytes));
+    return parse_graph(std::move(bytes), [&](const std::string& text) {
+      fmt::print(stderr, "landfall: {}: {}\n", path, text);
+    });
   } catch (const std::invalid_argument& problem) {
     throw std::invalid_argument(fmt::format("{}: {}", path, problem.what()));
   }

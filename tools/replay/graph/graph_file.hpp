@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdio>
+#include <functional>
 #include <span>
 #include <string>
 
@@ -8,10 +9,13 @@
 
 namespace landfall::replay {
 
-/// Reads the text of a graph file in linear time. Throws std::invalid_argument, naming the line.
-Graph parse_graph(std::string bytes);
+using Warn = std::function<void(const std::string&)>;
 
-/// The same from a file, or from standard input if `path` is "-".
+/// Reads the text of a graph file in linear time. Throws std::invalid_argument, naming the line.
+/// `warn` hears of the first row of each kind that it reads, but that may be a mistake.
+Graph parse_graph(std::string bytes, const Warn& warn = {});
+
+/// The same from a file, or from standard input if `path` is "-". It warns on standard error.
 Graph read_graph(const std::string& path);
 
 /// Streams a graph file. Throws std::system_error if it cannot write.

@@ -16,6 +16,8 @@
 namespace landfall::replay {
 namespace {
 
+/// A spreadsheet rounds what it shows as 2.68E+08 to this many digits or more, and "1e6" is typed.
+constexpr std::size_t digits_of_a_rounded_number = 3;
 constexpr int most_digits = 20;
 
 bool is_digits(const std::string& text) {
@@ -45,8 +47,6 @@ std::optional<std::string> ungrouped(const std::string& text, char mark) {
 std::uint64_t read_scientific(const std::string& text, std::size_t e, const char* marks) {
   const std::string mantissa = text.substr(0, e);
   const std::string exponent_text = text.substr(e + 1);
-  // A spreadsheet rounds what it shows as 2.7E+08 or 2.68E+08, but 2.5e6 is typed.
-  const std::size_t digits_of_a_rounded_number = text.compare(e, 2, "E+") == 0 ? 2 : 3;
   const std::size_t mark = std::min(mantissa.find_first_of(marks), mantissa.size());
   const std::string fraction = mantissa.substr(std::min(mark + 1, mantissa.size()));
   std::string digits = mantissa.substr(0, mark) + fraction;
@@ -99,6 +99,14 @@ std::uint64_t read_whole_number(std::string_view text, char separator) {
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error == std::errc{} && end == text.end()) return value;
   return read_formatted(std::string(text), separator);
+}
+
+bool may_be_rounded(std::string_view text) {
+  const std::size_t e = text.find("E+");
+  int exponent = 0;
+  return e != std::string_view::npos &&
+         absl::SimpleAtoi(std::string(text.substr(e + 2)), &exponent) &&
+         exponent >= std::count_if(text.begin(), text.begin() + e, absl::ascii_isdigit);
 }
 
 }  // namespace landfall::replay

@@ -12,4 +12,8 @@ namespace landfall::replay {
 /// could be read in two ways, or that has lost digits, is refused.
 std::uint64_t read_whole_number(std::string_view text, char separator);
 
+/// Of a number that was read: 1.5E+06 is exact from `printf`, but a spreadsheet rounds to that
+/// form.
+bool may_be_rounded(std::string_view text);
+
 }  // namespace landfall::replay
