@@ -25,4 +25,5 @@ The shell that takes such orders has a session of its own, or stopping the rank'
 `RemoteRank.ThatHasStoppedIsReplaced` failed before. A remote rank in a debugger or a frozen control group is spared.
 
 **A stopped rank that nobody has lost.** A replacement's `join` waits for every rank, so such a rank is ended too while a
-restarted one is joining a running job. `RunCommand.ReplacesAStoppedRankForWhichARestartWaits` fails without that.
+restarted one is joining a running job. At first that killed a rank which was paused within a long `peer_timeout`,
+as a model-made test found. Ranks now report their timeout, and the launcher waits it out. `RunCommand.ReplacesAStoppedRankForWhichARestartWaits` fails without that.

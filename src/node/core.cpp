@@ -78,7 +78,12 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
           .roster = std::move(membership.roster),
           .joined_since = membership.joined_since,
           .cores = options.progress_cores,
-          .status_report = [](const Snapshot& snapshot) { return to_json(snapshot); },
+          .status_report =
+              [timeout = options.peer_timeout](const Snapshot& snapshot) {
+                // The launcher must know how long a pause the program allows.
+                return to_json(snapshot).insert(
+                    1, fmt::format(R"("peer_timeout_ms":{},)", timeout.count()));
+              },
           .congestion_control = options.congestion_control};
 }
 

@@ -33,12 +33,12 @@ TEST_F(RunCommand, ReplacesAStoppedRankThatTheJobHasLost) {
   EXPECT_THAT(errors(), Not(HasSubstr("landfall: rank 0")));
 }
 
-/// With so long a timeout nobody loses rank 2, and the restart of rank 1 must wait for it.
+/// Nobody awaits rank 2, so nobody loses it. The restart of rank 1 must wait for it.
 void be_one_of_three() {
   const std::filesystem::path work = current_environment().at("WORK");
   ThreadPool pool(1, WorkerClass::normal);
   Options options = Options::from_environment();
-  options.peer_timeout = 1h;
+  options.peer_timeout = 12s;
   const Node node = Node::join(options, pool);
   const std::string life = std::to_string(node.rank()) + '.' + std::to_string(node.generation());
   create_directory(work / life);
@@ -56,6 +56,8 @@ TEST_F(RunCommand, ReplacesAStoppedRankForWhichARestartWaits) {
                  "--gtest_filter=RunCommand.ReplacesAStoppedRankForWhichARestartWaits"}),
             0);
   EXPECT_THAT(errors(), HasSubstr("rank 2 does not answer"));
+  EXPECT_GE(last_write_time(file("2.1")) - last_write_time(file("2.0")), 12s)
+      << "it was ended within its peer_timeout";
 }
 
 }  // namespace

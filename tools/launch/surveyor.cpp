@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <system_error>
+#include <utility>
 
 #include "bootstrap/connection.hpp"
 #include "launch/system.hpp"
@@ -19,6 +20,8 @@ constexpr auto shortest_period = 1s;
 /// These outlast a hiccup. They are counted, not timed, so that a pause of the launcher condemns
 /// nobody.
 constexpr unsigned silences_for_proof = 3;
+/// If a survey takes longer, the launcher may have been paused.
+constexpr auto longest_survey = 3s;
 
 /// For each rank, whether some running rank has no session with it.
 std::vector<bool> lost_in(const Json& reports, Rank size) {
@@ -35,6 +38,13 @@ std::vector<bool> lost_in(const Json& reports, Rank size) {
   return is_lost;
 }
 
+std::chrono::milliseconds longest_peer_timeout_in(const Json& reports) {
+  std::chrono::milliseconds longest{};
+  for (const Json& report : reports)
+    longest = std::max(longest, 1ms * report.value("peer_timeout_ms", std::int64_t{0}));
+  return longest;
+}
+
 }  // namespace
 
 Surveyor::Surveyor(const RankSet& ranks, Environment location, std::function<void()> on_running)
@@ -49,6 +59,7 @@ Surveyor::Surveyor(const RankSet& ranks, Environment location, std::function<voi
       period_(std::max<Clock::duration>(shortest_period, ranks.size() * period_per_rank)),
       due_(Clock::now() + period_),
       silences_(ranks.size()),
+      silent_for_(ranks.size()),
       is_rejoining_(ranks.size()) {}
 
 std::optional<Clock::time_point> Surveyor::next_due() const {
@@ -100,6 +111,10 @@ std::vector<Rank> Surveyor::judge(const std::string& report) {
   const Json& reports = status.at("reports");
   const std::vector<bool> is_lost = lost_in(reports, ranks_.size());
   const bool are_all_needed = is_a_replacement_waiting(reports);
+  const auto longest_pause = longest_peer_timeout_in(reports);
+  const Clock::time_point now = Clock::now();
+  const Clock::duration since_last =
+      std::min(now - std::exchange(judged_at_, now), period_ + longest_survey);
   std::vector<Rank> hung;
   for (Rank rank = 0; rank < ranks_.size(); ++rank) {
     const std::string problem = reports.at(rank).value("problem", "");
@@ -109,7 +124,9 @@ std::vector<Rank> Surveyor::judge(const std::string& report) {
     const bool is_silent = problem.find(bootstrap::process_is_silent) != std::string::npos ||
                            (!problem.empty() && may_be_stopped);
     silences_[rank] = is_silent ? silences_[rank] + 1 : 0;
-    if ((is_lost[rank] || are_all_needed) && silences_[rank] >= silences_for_proof)
+    silent_for_[rank] = silences_[rank] > 1 ? silent_for_[rank] + since_last : Clock::duration{};
+    const bool is_overdue = are_all_needed && silent_for_[rank] >= longest_pause;
+    if ((is_lost[rank] || is_overdue) && silences_[rank] >= silences_for_proof)
       hung.push_back(rank);
   }
   return hung;

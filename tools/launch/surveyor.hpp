@@ -14,9 +14,9 @@ namespace landfall::launch {
 /// Finds the ranks that hang, by running `landfall status` on the job every so often. That is a
 /// process of its own since it may have to enter the ranks' network, and waits for silent ranks.
 ///
-/// A rank hangs when the job has lost it or a replacement waits for it, and its host takes the
-/// launcher's calls but its process does not answer them. For a rank on another host, that is only
-/// a suspicion.
+/// A rank hangs when the job has lost it, or a replacement waits for it beyond `peer_timeout`, and
+/// its host takes the launcher's calls but its process does not answer them. For a rank on another
+/// host, that is only a suspicion.
 class Surveyor {
  public:
   /// `location` has the variables with which `status` finds the job. `on_running`, if given, is
@@ -46,6 +46,8 @@ class Surveyor {
   Clock::time_point due_;
   std::optional<Process> process_;
   std::vector<unsigned> silences_;  // For each rank, the surveys in a row that it has not answered.
+  std::vector<Clock::duration> silent_for_;
+  Clock::time_point judged_at_ = Clock::now();
   std::vector<bool> is_rejoining_;  // It has been restarted, and not been seen to run since.
   std::set<Rank> restarted_during_survey_;  // Their reports may be those of earlier processes.
 };
