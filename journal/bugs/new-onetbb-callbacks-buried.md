@@ -25,6 +25,7 @@ critical task at first spawned its runner, which a loop of short `parallel_for`s
 A second model-made test overflowed the stack through tasks that callbacks spawn, and through callbacks
 that each wait for a moment. So such tasks are left alone too, and half of the stack is a limit.
 `TasksThatCallbacksSpawnDoNotPileUpOnAStack` and `CallbacksThatWaitLeaveHalfOfTheStack` show those.
+That limit at first hung callbacks that wait for later ones, so it is off after a second without a start.
 
 **Cost.** One more task for each callback, and a second relay thread for each queue. Not timed.
 

@@ -317,9 +317,12 @@ TEST_F(OneTbb, TasksThatCallbacksSpawnDoNotPileUpOnAStack) {
   EXPECT_LT(deepest, 50);
 }
 
-// Another thread ends their waits now and then. No stack has room for all of them.
+// Another thread ends their waits now and then. oneTBB's workers have 4 MiB.
 TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
-  constexpr int count = 200;
+  constexpr int count = 44;
+  int depth = 0;
+  bool has_stalled = false;  // That lifts the limit, and a crowded machine can cause it.
+  Clock::time_point last_start = Clock::now();
   tbb::task_arena alone(1, 0);
   std::vector<tbb::task_handle> held;
   std::mutex mutex;
@@ -328,12 +331,16 @@ TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
   for (int job = 0; job < count; ++job) {
     submit(queue, [&] {
       std::array<volatile char, 64 << 10> scratch{};
+      has_stalled = has_stalled || Clock::now() > last_start + 500ms;
+      last_start = Clock::now();
+      EXPECT_TRUE(++depth <= 33 || has_stalled);
       tbb::task_group group;
       {
         const std::lock_guard lock(mutex);
         held.push_back(group.defer([] {}));
       }
       group.wait();
+      --depth;
       finished.count_down(1 + scratch.back());
     });
   }
@@ -341,6 +348,30 @@ TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
     std::this_thread::sleep_for(20ms);
     const std::lock_guard lock(mutex);
     held.clear();
+  }
+}
+
+TEST_F(OneTbb, CallbacksThatWaitForALaterOneMayFillMoreThanHalfOfTheStack) {
+  constexpr int count = 44;
+  tbb::task_arena alone(1, 0);
+  std::vector<tbb::task_handle> held;
+  std::latch finished(count);
+  onetbb::ArenaQueue queue(alone);
+  for (int job = 0; job < count; ++job) {
+    submit(queue, [&] {
+      std::array<volatile char, 64 << 10> scratch{};
+      tbb::task_group group;
+      held.push_back(group.defer([] {}));
+      std::this_thread::sleep_for(5ms);
+      group.wait();
+      finished.count_down(1 + scratch.back());
+    });
+  }
+  submit(queue, [&] { held.clear(); });
+  const auto deadline = Clock::now() + 1min;
+  while (!finished.try_wait()) {
+    if (Clock::now() > deadline) std::abort();  // No destructor could end.
+    std::this_thread::sleep_for(10ms);
   }
 }
 

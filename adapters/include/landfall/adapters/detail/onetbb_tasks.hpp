@@ -265,11 +265,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
     return std::nullopt;
   }
 
-  /// As for oneTBB's own stealing.
-  static bool is_too_deep(const void* frame) {
-    return landfall::detail::ThreadStack::own().is_half_used_at(frame);
-  }
-
   void run_next(Stack& stack, const void* frame, const Runner& runner) {
     const Way way = runner.way;
     std::unique_lock lock(mutex_);
@@ -278,7 +273,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
       interruptions_.erase(last);
     }
     Seat* const outer = innermost_on(stack);
-    if (outer != nullptr && way != Way::ahead_of_a_jobs_tasks) outer->has_been_idle = true;
+    if (outer != nullptr && (way != Way::ahead_of_a_jobs_tasks || runner.below == outer->number))
+      outer->has_been_idle = true;
     if (!has_jobs() || (runner.errand == Errand::probe && outer == nullptr)) return;
     if (way != Way::ahead_of_a_jobs_tasks && is_too_deep(frame)) return remind();
     const Clock::time_point now = Clock::now();
@@ -331,6 +327,12 @@ class ArenaTasks final : public ReadyQueue, private Job {
   Seat* innermost_on(const Stack& stack) {
     const auto found = innermost_.find(&stack);
     return found == innermost_.end() ? nullptr : found->second;
+  }
+
+  /// The limit is that of oneTBB's own stealing. It is off once waiting has not helped, since the
+  /// jobs on the stack then wait for later ones.
+  bool is_too_deep(const void* frame) const {
+    return last_resorts_ == 0 && landfall::detail::ThreadStack::own().is_half_used_at(frame);
   }
 
   bool is_above_an_interruption(const Stack& stack, const void* frame) const {
