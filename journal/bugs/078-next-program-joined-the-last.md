@@ -15,7 +15,7 @@ gathering until the earlier job has ended. In a job folder, which serves one job
 **Test.** `NextProgram.*` and `RemoteRank.OfTheNextProgramWaitsForTheOneBeforeToEnd`. They fail without the fix.
 
 **What the first fix missed.** A model-made test found that a restart's script passed the launcher's variables on to its
-next program. They now count for one `join`, and never for another program's job
+next program. They now have a value of their own, so that the user's still count, and serve for one `join`, and never for another program's job
 (`RemoteRank.OfTheNextProgramWaitsAfterARestartToo`).
 
 The same test found that a script which failed between two programs was told that its job had ended, and that one which

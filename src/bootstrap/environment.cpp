@@ -56,8 +56,8 @@ std::optional<std::uint64_t> parse_quantity(std::string_view text, const Units& 
 void parse(const Variable& variable, std::string& text) { text = variable.value; }
 
 void parse(const Variable& variable, bool& is_on) {
-  if (variable.value != "0" && variable.value != "1") variable.expected("0 or 1");
-  is_on = variable.value == "1";
+  is_on = variable.value == "1" || variable.value == on_by_launcher;
+  if (!is_on && variable.value != "0") variable.expected("0 or 1");
 }
 
 void parse(const Variable& variable, std::uint32_t& count) {
@@ -231,6 +231,11 @@ std::chrono::milliseconds peer_timeout_from_environment() {
   std::chrono::milliseconds timeout = Options{}.peer_timeout;
   read({"LANDFALL_PEER_TIMEOUT"}, timeout);
   return timeout;
+}
+
+bool is_on_by_launcher(const char* variable_name) {
+  const auto variable = find({variable_name});
+  return variable && variable->value == on_by_launcher;
 }
 
 bool is_id_of_own_step(const std::string& id) { return !id.empty() && id == id_of_own_step(); }

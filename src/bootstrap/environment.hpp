@@ -13,6 +13,10 @@ Options read_environment(Options options, bool has_place);
 /// Whether it is the id that `srun` or `mpirun` gave when it started this process.
 bool is_id_of_own_step(const std::string& id);
 
+/// The value that `run --hosts` gives a restart's switches, so that they differ from the user's 1.
+inline constexpr const char* on_by_launcher = "launcher";
+bool is_on_by_launcher(const char* variable_name);
+
 /// For a launcher, whose other variables may be valid only on the ranks' hosts.
 std::chrono::milliseconds peer_timeout_from_environment();
 

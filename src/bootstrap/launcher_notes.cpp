@@ -9,6 +9,7 @@
 #include <span>
 #include <tuple>
 
+#include "bootstrap/environment.hpp"
 #include "os/descriptor.hpp"
 #include "wire/checksum.hpp"
 
@@ -34,7 +35,9 @@ bool has_for_command(const Options& options, const char* note) {
 }
 
 Options without_spent_marks(Options options) {
-  if (has(options, rejoined)) options.restarted = options.evict = false;
+  if (!has(options, rejoined)) return options;
+  if (is_on_by_launcher("LANDFALL_RESTARTED")) options.restarted = false;
+  if (is_on_by_launcher("LANDFALL_EVICT")) options.evict = false;
   return options;
 }
 

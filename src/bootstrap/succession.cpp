@@ -39,11 +39,9 @@ std::uint64_t make_life() {
 std::string why_no_replacement(const Options& options, const wire::Member& holder) {
   const bool is_same_program = holder.life >> random_bits == program_mark();
   // The launcher restarts a rank's whole script, and cannot know which of its programs failed.
-  if (launcher_notes::has(options, launcher_notes::again)) {
-    return is_same_program ? "" : "its job is running another program than this restart is";
-  }
-  if (options.restarted || options.evict || (is_same_program && !is_launchers_first(options)))
-    return {};
+  const bool is_asked_for = (options.restarted && !is_on_by_launcher("LANDFALL_RESTARTED")) ||
+                            (options.evict && !is_on_by_launcher("LANDFALL_EVICT"));
+  if (is_asked_for || (is_same_program && !is_launchers_first(options))) return {};
   return fmt::format(
       "an earlier job with the same id or folder is still running, and this process {}. If it is "
       "to replace rank {} of that job, set LANDFALL_RESTARTED=1",

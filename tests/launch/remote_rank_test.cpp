@@ -165,6 +165,22 @@ TEST_F(RemoteRank, OfTheNextProgramWaitsAfterARestartToo) {
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1", "0.0", "1.0"));
 }
 
+TEST_F(RemoteRank, ThatHasBeenRestartedComesBackWhenItsScriptSaysSo) {
+  const auto body = [](const Options& options, ReadyQueue& queue, bool is_first) {
+    const Node node = Node::join(options, queue);
+    record(node);
+    if (node.generation() == 2) create_directory(shared("back"));
+    if (node.rank() == 0) eventually([] { return exists(shared("back")); });
+    return node.rank() == 1 && is_first ? 1 : 0;
+  };
+  const char* script = R"("$@" && { [ $LANDFALL_RANK = 0 ] || LANDFALL_RESTARTED=1 "$@"; })";
+  EXPECT_EQ(
+      run_ranks({"-n", "2", "--restart", "--max-restarts=1", "--", "sh", "-c", script, "sh"}, body),
+      0)
+      << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1", "1.2"));
+}
+
 TEST_F(RemoteRank, ThatFailsBetweenTwoProgramsJoinsTheSecond) {
   const auto body = [](const Options& options, ReadyQueue& queue, bool /*is_first*/) {
     record(Node::join(options, queue));

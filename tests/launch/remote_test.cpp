@@ -107,7 +107,7 @@ TEST_F(RunOnHosts, ARestartEvictsUnderTheLaunchersOwnId) {
   const Command twice = on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c",
                                   R"(echo "<$LANDFALL_RESTARTED,$LANDFALL_EVICT>"; kill -9 $$)"});
   EXPECT_EQ(run(twice), 128 + SIGKILL);
-  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <,1>"));
+  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <,launcher>"));
   EXPECT_EQ(run(twice, "export LANDFALL_JOB_ID=mine"), 128 + SIGKILL);
   EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <,>"));
 }
@@ -123,8 +123,8 @@ TEST_F(RunOnHosts, ARestartEvictsUnderTheUsersIdOnceItHasJoinedAndItsConnectionH
         std::string("export LANDFALL_JOB_ID=mine; ") + isolate);
     return output();
   };
-  EXPECT_THAT(evictions("exit 255", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <1>"));
-  EXPECT_THAT(evictions("kill -9 $$", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <1>"));
+  EXPECT_THAT(evictions("exit 255", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <launcher>"));
+  EXPECT_THAT(evictions("kill -9 $$", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <launcher>"));
   EXPECT_THAT(evictions("exit", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <>"));
   // As a second job does whose program returns -1 when `join` refuses.
   EXPECT_THAT(evictions("exit 255", "false"), ElementsAre("[0] <>", "[0] <>"));

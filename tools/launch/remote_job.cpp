@@ -146,8 +146,9 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
     // The old process may have outlived its connection. With the user's id, what holds the rank may
     // be another job's, which a survey cannot tell from this one.
     if (variable("LANDFALL_JOB_ID").empty() || (has_joined && has_lost_connection[rank]))
-      variables.emplace_back("LANDFALL_EVICT=1");
-    if (has_run) variables.emplace_back("LANDFALL_RESTARTED=1");
+      variables.push_back(fmt::format("LANDFALL_EVICT={}", bootstrap::on_by_launcher));
+    if (has_run)
+      variables.push_back(fmt::format("LANDFALL_RESTARTED={}", bootstrap::on_by_launcher));
     // `join` cannot tell ranks that have finished from a firewall that refuses for a while.
     if (ranks.have_others_finished(rank)) variables.emplace_back("LANDFALL_JOIN_TIMEOUT=1s");
     return on_host(rank, variables, notes);
