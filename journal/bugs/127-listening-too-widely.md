@@ -17,7 +17,8 @@ others will call. Listening on less would keep such jobs from starting.
 **Test.** `Interfaces.LoMeansLoopbackEvenBesideARoutedAddress`, `ANamedOneLimitsListeningWithHostNamesToo` and
 `ANamedOneAndThatOfTheHostsNameAreAllThatARankListensOn`. They were seen to fail without the fix.
 
-**Cost.** A site that routes to an address on `lo` must name that address or its subnet.
+**Cost.** A site that routes to an address on `lo` must name that address or its subnet. If a host's name gives one
+network there and a third one elsewhere, the job does not start. Serving that case means listening everywhere in all.
 
 **What the first fix broke.** A model-made review found that no job started where a host's own name gave both
 networks there, and only the other one elsewhere. A rank now listens on all that the name gives

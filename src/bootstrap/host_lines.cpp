@@ -40,8 +40,6 @@ Column column_named(std::string_view name) {
                                                           {"hostname", Column::host},
                                                           {"host name", Column::host},
                                                           {"host_name", Column::host},
-                                                          {"hostnames", Column::host},
-                                                          {"nodelist", Column::host},
                                                           {"address", Column::host},
                                                           {"port", Column::port},
                                                           {"slots", Column::slots},

@@ -22,8 +22,14 @@ bool has_only_harmless_zeros(std::string_view text) {
   const auto is_plain = [](char c) {
     return c == 0 || absl::ascii_isprint(c) || absl::ascii_isspace(c);
   };
-  return std::ranges::all_of(text, is_plain) &&
-         text.find(std::string_view("\0\0", 2)) == std::string_view::npos;
+  for (std::size_t at = text.find('\0'); at != std::string_view::npos;
+       at = text.find('\0', at + 1)) {
+    // In UTF-16 every second byte is one, up to the end of a line.
+    const std::string_view next = text.substr(at + 1, 2);
+    const bool is_last = next.empty() || (at > 0 && text[at - 1] == '\n');
+    if (next.starts_with('\0') || !(is_last || next.ends_with('\0'))) return false;
+  }
+  return std::ranges::all_of(text, is_plain);
 }
 
 /// In UTF-8, with \n for line ends.
@@ -95,7 +101,9 @@ std::string login_for(std::string_view user, const std::string& host, std::uint3
 
 void check_host(const std::string& host) {
   if (parse_address(host)) return;
-  if (column_named(host) == Column::host) refuse("{} is a column's name, not a host", quote(host));
+  // The last two head the output of Slurm's sinfo.
+  if (column_named(host) == Column::host || host == "NODELIST" || host == "HOSTNAMES")
+    refuse("{} is a column's name, not a host", quote(host));
   if (is_number(host) || !is_name(host)) {
     refuse("{} is not a host name or an address", quote(host));
   }

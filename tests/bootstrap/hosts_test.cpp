@@ -86,7 +86,7 @@ TEST(ParseHosts, AnIgnoredColumnMayHaveAnyNameOrNone) {
         "Rack #,host,slots\n3,n1,2\n3,n2,1", "id,# GPUs,host,slots\n1,4,n1,2\n2,4,n2,1",
         "host\t#\nn1\t1\nn1\t2\nn2\t3", "\tHost\nRack #3\tn1\nold\tn1\n\tn2",
         "\"Rack #3\"\nhost\nn1\nn1\nn2", "host,\"slots\n\"\nn1,2\n###\n#N7,4\nn2,1",
-        "NODELIST\nn1\nn1\nn2"}) {
+        "NodeList\tHostname\nn[1-2]\tn1\nn[1-2]\tn1\nn[1-2]\tn2"}) {
     EXPECT_EQ(parse_hosts(text, "hosts"), (Slots{{"n1"}, {"n1"}, {"n2"}})) << text;
   }
 }
@@ -159,6 +159,8 @@ TEST(ParseHosts, RefusesAMistakeWithItsLine) {
       {"alice@", "the host is missing"},
       {"n2 port=70000", "not a port"},
       {";||host", "a column's name"},
+      {"NODELIST", "a column's name"},
+      {std::string("n2\0n3", 5), "zero byte"},
       {"n2 slots=0", "number of slots"},
       {"n2 slots=", "slots="},
       {"n2:65535 slots=2", "past 65535"},
