@@ -317,10 +317,9 @@ TEST_F(OneTbb, TasksThatCallbacksSpawnDoNotPileUpOnAStack) {
   EXPECT_LT(deepest, 50);
 }
 
-// Another thread ends their waits now and then. oneTBB's workers have 4 MiB.
+// Another thread ends their waits now and then. No stack has room for all of them.
 TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
-  constexpr int count = 44;
-  int depth = 0;
+  constexpr int count = 200;
   bool has_stalled = false;  // That lifts the limit, and a crowded machine can cause it.
   Clock::time_point last_start = Clock::now();
   tbb::task_arena alone(1, 0);
@@ -333,14 +332,15 @@ TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
       std::array<volatile char, 64 << 10> scratch{};
       has_stalled = has_stalled || Clock::now() > last_start + 500ms;
       last_start = Clock::now();
-      EXPECT_TRUE(++depth <= 33 || has_stalled);
+      if (has_stalled) return finished.count_down();
+      const auto& stack = landfall::detail::ThreadStack::own();
+      EXPECT_GT(stack.height_of(__builtin_frame_address(0)), stack.bytes / 2 - 2 * sizeof scratch);
       tbb::task_group group;
       {
         const std::lock_guard lock(mutex);
         held.push_back(group.defer([] {}));
       }
       group.wait();
-      --depth;
       finished.count_down(1 + scratch.back());
     });
   }
@@ -351,6 +351,7 @@ TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
   }
 }
 
+// oneTBB's workers have 4 MiB, unless they get an older thread's stack.
 TEST_F(OneTbb, CallbacksThatWaitForALaterOneMayFillMoreThanHalfOfTheStack) {
   constexpr int count = 44;
   tbb::task_arena alone(1, 0);
