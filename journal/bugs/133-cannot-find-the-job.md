@@ -9,10 +9,10 @@ implied, or was outside a fixed sample of 128, or could not be reached by the re
 the search to its parent.
 
 **Fix.** As a last resort it calls back the replacements that call it, takes a roster from any running rank, tries the port after a
-host's last, and asks every rank in turn. What is left: a survivor that has moved does not call a rank that
-closed cleanly, so that rank cannot come back through it alone.
+host's last, and asks every rank in turn. A replacement also calls the ranks that have closed,
+once a second, since one that comes back could not find it otherwise.
 
-**Test.** `Finding.ASurvivorThatHasMoved`, `SurvivorsWhosePortsTheReplacementsOwnLineHasShifted`,
+**Test.** `Finding.ASurvivorThatHasMoved*`, `SurvivorsWhosePortsTheReplacementsOwnLineHasShifted`,
 `AnyOneSurvivorOfALargeJob` and `ASurvivorThatTheParentCannotReach`. They were seen to fail on the released
 code.
 

@@ -190,8 +190,13 @@ Membership join(const Options& given) {
   rpc.stop_serving();
   joiner.apply_replacements(roster);
   secret.run = joiner.self.run;
-  return {options.rank,      secret, std::move(listener.sockets),
-          std::move(roster), began,  joiner.revoked_channels};
+  return {options.rank,
+          secret,
+          std::move(listener.sockets),
+          std::move(roster),
+          began,
+          joiner.revoked_channels,
+          std::move(joiner.former_members)};
 }
 
 }  // namespace landfall::bootstrap

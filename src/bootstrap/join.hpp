@@ -14,9 +14,10 @@ struct Membership {
   wire::Secret secret{};
   /// Non-blocking. The first is for the address in the roster.
   std::vector<os::Descriptor> listeners;
-  std::vector<wire::Member> roster;    ///< Indexed by rank.
-  Clock::time_point joined_since;      ///< The roster is no older, by `os::ElapsedClock`.
-  std::uint64_t revoked_channels = 0;  ///< How many a replacement has yet to hear of.
+  std::vector<wire::Member> roster;            ///< Indexed by rank.
+  Clock::time_point joined_since;              ///< The roster is no older, by `os::ElapsedClock`.
+  std::uint64_t revoked_channels = 0;          ///< How many a replacement has yet to hear of.
+  std::vector<wire::Member> former_members{};  ///< Replaced processes that may not know it.
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.

@@ -35,6 +35,8 @@ struct Joiner {
   std::map<Rank, wire::Endpoint> callers{};
   /// The most revoked channels that any rank knew of when it accepted the fence.
   std::uint64_t revoked_channels = 0;
+  /// Replaced processes of any rank that may not know it.
+  std::vector<wire::Member> former_members{};
 
   /// It moves by the time for which this process has been stopped.
   [[nodiscard]] Clock::time_point deadline() const {

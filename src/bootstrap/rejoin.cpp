@@ -16,6 +16,9 @@ using namespace std::chrono_literals;
 using wire::Purpose;
 using wire::Verdict;
 
+/// Those on hosts that are down for good are never heard of again, and must not pile up.
+constexpr std::size_t most_predecessors = 4;
+
 /// Makes the calls of a `RollCall`.
 class Takeover {
  public:
@@ -34,10 +37,12 @@ class Takeover {
     if (!claim()) return false;
     for (;;) {
       joiner_.self.generation = std::max(holder_.generation, joiner_.self.generation) + 1;
+      list_predecessors();
       roll_.begin_fencing(joiner_.self.generation, awake_time());
       const bool has_found_job = call_the_roll();
       if (!roll_.has_rival()) {
         if (has_found_job && is_holder_running_) tell_holder();
+        list_former_members();
         roster_[joiner_.self.rank] = joiner_.self;
         return has_found_job;
       }
@@ -74,13 +79,16 @@ class Takeover {
   ///
   /// The call is a claim. Another rank's replacement may have nobody else to hear of this one from.
   void ask_holder() {
-    is_holder_running_ = false;
+    is_holder_running_ = may_holder_exist_ = false;
     if (holder_.life == joiner_.self.life) return;
     Letter claim = joiner_.make_message(Purpose::fence, holder_.rank);
     claim.greeting.sender.generation = 0;
-    joiner_.rpc.call(
-        {holder_.endpoint}, std::move(claim), joiner_.options.evict ? 1s : call_timeout,
-        [this](const Outcome& outcome) { is_holder_running_ = outcome.is(Verdict::accepted); });
+    joiner_.rpc.call({holder_.endpoint}, std::move(claim),
+                     joiner_.options.evict ? 1s : call_timeout, [this](const Outcome& outcome) {
+                       is_holder_running_ = outcome.is(Verdict::accepted);
+                       may_holder_exist_ =
+                           outcome.result != Result::answered && outcome.refusals.empty();
+                     });
     joiner_.rpc.finish_calls();
     if (!is_holder_running_ || joiner_.options.evict) return;
     give_up(
@@ -88,6 +96,28 @@ class Takeover {
         "its own ports and LANDFALL_JOB_ID. To replace that process, end it or set "
         "LANDFALL_EVICT=1",
         holder_.rank, to_string(holder_.endpoint));
+  }
+
+  /// The fence names them, so that this process's own successor can go on calling them.
+  void list_predecessors() {
+    predecessors_.clear();
+    for (const auto& [life, member] : roll_.former_members()) {
+      if (member.rank == joiner_.self.rank && !is_vacant(member)) predecessors_.push_back(member);
+    }
+    if (may_holder_exist_) predecessors_.push_back(holder_);
+    std::ranges::sort(predecessors_, std::greater{}, &wire::Member::generation);
+    predecessors_.resize(std::min(predecessors_.size(), most_predecessors));
+  }
+
+  void list_former_members() {
+    joiner_.former_members = predecessors_;
+    for (const auto& [life, member] : roll_.former_members()) {
+      if (member.rank != joiner_.self.rank) joiner_.former_members.push_back(member);
+    }
+  }
+
+  [[nodiscard]] bool is_vacant(const wire::Member& member) const {
+    return joiner_.interfaces.owns(member.endpoint.address) && os::is_vacant(member.endpoint);
   }
 
   /// It comes last, since the holder may be the only rank that can accept another's replacement.
@@ -116,16 +146,14 @@ class Takeover {
   }
 
   void call(const wire::Member& member) {
-    joiner_.rpc.call({member.endpoint}, joiner_.make_message(Purpose::fence, member.rank),
-                     call_timeout,
+    Letter fence = joiner_.make_message(Purpose::fence, member.rank);
+    fence.enclose(predecessors_);
+    joiner_.rpc.call({member.endpoint}, std::move(fence), call_timeout,
                      [this, member](const Outcome& outcome) { take(member, outcome); });
   }
 
   void take(const wire::Member& called, const Outcome& outcome) {
-    const bool is_vacant = !outcome.refusals.empty() &&
-                           joiner_.interfaces.owns(called.endpoint.address) &&
-                           os::is_vacant(called.endpoint);
-    roll_.take(called, outcome, is_vacant, awake_time());
+    roll_.take(called, outcome, !outcome.refusals.empty() && is_vacant(called), awake_time());
     if (joiner_.self.generation > 0 && roll_.is_accepted() && on_accepted_)
       std::exchange(on_accepted_, {})();
     if (!outcome.is(Verdict::accepted)) return;
@@ -150,7 +178,9 @@ class Takeover {
   const wire::Member& holder_;
   std::function<void()> on_accepted_;
   RollCall roll_;
+  std::vector<wire::Member> predecessors_;
   bool is_holder_running_ = false;
+  bool may_holder_exist_ = false;  ///< Stopped, or out of reach.
 };
 
 }  // namespace

@@ -62,16 +62,20 @@ void RollCall::learn(const wire::Member& member) {
   if (member.rank == self_.rank) {
     if (member.life == self_.life) return;
     has_rival_ = has_rival_ || (is_fencing_ && member.generation >= self_.generation);
-    if (member.life != newest.life) has_holder_left_ = false;
-    newest = member;
+    if (member.life != newest.life) {
+      has_holder_left_ = false;
+      newest = member;
+    }
+    newest.generation = member.generation;
     return;
   }
   // Two may have taken one generation, and either may be the one that lives.
   Processes& processes = ranks_[member.rank];
-  Process& process = processes[member.life];
-  process.member = member;
+  // A known process keeps its address, which may be another than the one that it advertises.
+  Process& process = processes.try_emplace(member.life, Process{member}).first->second;
+  process.member.generation = member.generation;
   process.is_claimant = false;
-  if (member.generation > newest.generation) newest = member;
+  if (member.generation > newest.generation) newest = process.member;
   std::erase_if(processes, [&](const auto& entry) {
     return !entry.second.is_claimant && entry.second.member.generation < newest.generation;
   });
@@ -159,19 +163,21 @@ void RollCall::take_answer(Process& process, const wire::Letter& answer, Clock::
   process.refusing_since.reset();
   if (verdict == Verdict::wrong_peer) return;
   learn(sender);
-  if (Process* const answerer = find(sender)) {
-    answerer->state = verdict == Verdict::left      ? State::gone
-                      : verdict == Verdict::joining ? State::joining
-                                                    : State::running;
+  Process* const answerer = find(sender);
+  if (answerer == nullptr) return;
+  const wire::Member member = answerer->member;
+  if (verdict == Verdict::joining) {
+    answerer->state = State::joining;
     // When all ranks are replaced at once, the job lives on in processes that are still fencing.
-    if (is_fencing_ && verdict == Verdict::joining && !answerer->is_claimant) is_accepted_ = true;
+    is_accepted_ = is_accepted_ || (is_fencing_ && !answerer->is_claimant);
+    return;
   }
-  if (verdict == Verdict::joining) return;
+  answerer->state = verdict == Verdict::left ? State::gone : State::running;
   if (verdict == Verdict::accepted) {
     is_accepted_ = true;
-    answered_at_[sender.endpoint.address] = now;
+    answered_at_[member.endpoint.address] = now;
   }
-  if (sender.generation == roster_[sender.rank].generation) roster_[sender.rank] = sender;
+  if (member.generation == roster_[member.rank].generation) roster_[member.rank] = member;
   take_report(sender.rank, answer, now);
   if (verdict != Verdict::replaced) return;
   has_rival_ = true;
@@ -184,6 +190,10 @@ void RollCall::take_report(Rank from, const wire::Letter& answer, Clock::time_po
   for (const Standing& standing : answer.enclosed<Standing>()) {
     const wire::Member& member = standing.member;
     if (member.rank >= ranks_.size()) continue;
+    if (standing.is_former != 0) {
+      former_members_[member.life] = member;
+      continue;
+    }
     standing.is_claimant != 0 ? note_claim(member) : learn(member);
     if (standing.is_unheard != 0) is_unheard[member.rank] = true;
     if (standing.has_left == 0) continue;
@@ -236,18 +246,21 @@ bool RollCall::is_settled(const Process& process) const {
 }
 
 bool RollCall::is_settled(Rank rank) const {
-  bool are_settled = true;
+  bool are_holders_settled = true;
+  bool has_joined = false;
   for (const auto& [life, process] : ranks_[rank]) {
     if (!process.is_claimant) {
-      are_settled = are_settled && is_settled(process);
+      are_holders_settled = are_holders_settled && is_settled(process);
+      has_joined = has_joined || process.state == State::running;
     } else if (is_fencing_) {
       // It may be about to fence, and the ranks that it calls may be gone before they can tell it.
-      are_settled = are_settled && process.state != State::uncalled;
+      if (process.state == State::uncalled) return false;
     } else if (process.has_answered()) {
       return true;
     }
   }
-  return are_settled;
+  // Of two that took one generation, one that runs has won.
+  return are_holders_settled || has_joined;
 }
 
 std::vector<Rank> RollCall::missing() const {

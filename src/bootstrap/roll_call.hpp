@@ -50,6 +50,10 @@ class RollCall {
   [[nodiscard]] bool finds_no_job() const;
   /// Whether another process holds this rank at the generation of the fence, or a later one.
   [[nodiscard]] bool has_rival() const { return has_rival_; }
+  /// By life: the replaced processes that the ranks have named as ones that may not know it.
+  [[nodiscard]] const std::map<std::uint64_t, wire::Member>& former_members() const {
+    return former_members_;
+  }
 
  private:
   enum class State : std::uint8_t { uncalled, unreachable, silent, joining, running, gone };
@@ -88,6 +92,7 @@ class RollCall {
   IsHere is_here_;
   std::vector<Processes> ranks_;
   std::map<Address, Clock::time_point> answered_at_;  ///< When a running rank last did, there.
+  std::map<std::uint64_t, wire::Member> former_members_;
   bool is_fencing_ = false;
   bool is_accepted_ = false;
   bool has_rival_ = false;

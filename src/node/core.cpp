@@ -71,6 +71,7 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
 net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership membership) {
   protocol::Config config = config_for(options, membership.roster);
   config.secret = membership.secret;
+  config.former_members = std::move(membership.former_members);
   config.revoked_before_joining =
       membership.revoked_channels & ~protocol::Revocations::are_all_flooded;
   return {.config = std::move(config),

@@ -133,6 +133,22 @@ TEST_F(WaitingReplacement, DoesNotHideItsSuccessorAfterAPause) {
   job_.mark("over");
 }
 
+TEST(Finding, ASurvivorThatHasMovedByARankThatHadClosed) {
+  if (!isolate()) return;
+  HostsJob job(2);
+  job.nodes[1].reset();
+  Options moved = job.files.by_hosts(1, 2);
+  moved.hosts_file = job.files.write("moved", "localhost:24600\nlocalhost:25000\n");
+  const Node survivor = job.start(moved).get();
+  const Completions readmitted;
+  job.nodes[0]->readmit(1, readmitted);
+  ASSERT_THAT(readmitted.next(), Succeeded());
+  job.nodes[0].reset();
+  Options options = job.files.by_hosts(0, 2);
+  options.join_timeout = 8s;
+  EXPECT_NO_THROW(job.start(options).get());
+}
+
 TEST(Finding, SurvivorsWhosePortsTheReplacementsOwnLineHasShifted) {
   if (!isolate()) return;
   for (const Rank size : {2, 4}) {

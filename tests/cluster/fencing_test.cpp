@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
 #include <thread>
 
 #include "tests/cluster/stopping_queue.hpp"
@@ -172,6 +173,30 @@ TEST_F(TwoSides, LeaveTheRankToALiveReplacementRatherThanToDeadOnes) {
   expect_one_holder_after_healing(1);
   EXPECT_EQ(job_.count("evicted"), 0U);
   job_.kill({0, 2, spare});
+}
+
+TEST(Sleeper, IsToldOfItsReplacementAlthoughAllThatKnewOfItHaveRestarted) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    node.on_peer_event([&job](const PeerEvent& event) {
+      if (event.kind == PeerEvent::Kind::replaced) job.mark("old told");
+    });
+    job.linger("joined");
+  });
+  job.await("joined", 2);
+  job.stop(1);
+  const launch::Process& old = job.processes().set_aside(1);
+  job.restart(1);
+  std::uint32_t joined = 3;
+  job.await("joined", joined);
+  for (const Rank rank : {0, 1}) {
+    job.kill(rank);
+    job.restart(rank);
+    job.await("joined", ++joined);
+  }
+  old.signal(SIGCONT);
+  EXPECT_TRUE(eventually([&] { return job.count("old told") > 0; }, 10s));
+  job.kill({0, 1});
 }
 
 TEST(Replacements, OfRanksWhoseHostsDiedTogetherFindEachOtherOnNewOnes) {

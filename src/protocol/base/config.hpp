@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cstdint>
+#include <vector>
 
 #include "protocol/base/host.hpp"
 
@@ -39,6 +40,8 @@ struct Config {
   std::uint32_t max_revoked_channels = 1 << 22;
   /// In a replacement: how many channels the job had revoked when it joined.
   std::uint64_t revoked_before_joining = 0;
+  /// In a replacement: the replaced processes, of any rank, that may not know it.
+  std::vector<wire::Member> former_members{};
   /// Only so many of the latest revocations keep their reasons.
   std::uint32_t kept_reasons = 1024;
 

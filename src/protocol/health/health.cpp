@@ -116,6 +116,7 @@ void Health::handle_tick() {
             attempt.age > 4 * config_.pace() + 2 * detector_.round_trip());
   });
   handshakes_.handle_tick();
+  call_predecessors();
   // A rank that is closing looks for an heir instead of substitutes.
   const std::size_t substitutes =
       stage_ == Stage::running ? overlay_.substitutes() : roster_.size();
@@ -238,11 +239,29 @@ void Health::dial() {
   }
 }
 
+void Health::call_predecessors() {
+  const std::vector<wire::Member> due = predecessors_.due(clock_.awake());
+  if (due.empty()) return;
+  handshakes_.abandon([this](const Handshakes::Attempt& attempt) {
+    return attempt.was_dialled && attempt.rank == config_.rank;
+  });
+  for (const wire::Member& old : due) {
+    if (!has_room()) return;
+    handshakes_.dial(host_.dial(old.endpoint),
+                     {.sender = roster_.self(),
+                      .target_life = old.life,
+                      .target_rank = old.rank,
+                      .job_size = roster_.size(),
+                      .purpose = Purpose::health},
+                     host_.random_nonce());
+  }
+}
+
 void Health::dial_rival(const wire::Greeting& mine, Token first, bool is_connected) {
   const Rank rank = mine.target_rank;
   // Everybody may be calling a suspect, so only its neighbours call it more often than TCP does.
   const bool is_urgent = topology_.is_neighbour(rank) && !detector_.is_long_gone(rank);
-  if (!has_room() || !(is_connected || is_urgent)) return;
+  if (rank == config_.rank || !has_room() || !(is_connected || is_urgent)) return;
   handshakes_.dial(host_.dial(roster_[rank].endpoint), mine, host_.random_nonce(), first);
 }
 
@@ -253,10 +272,12 @@ wire::Letter Health::answer(const wire::Greeting& greeting) {
                         .purpose = Purpose::health,
                         .verdict = Verdict::wrong_peer};
   if (greeting.purpose != Purpose::health || greeting.job_size != roster_.size() ||
-      greeting.sender.rank >= roster_.size() || greeting.sender.rank == config_.rank) {
+      greeting.sender.rank >= roster_.size()) {
     return {answer};
   }
-  if (learn(greeting.sender, Acquaintance::met) == Precedence::older) {
+  const Precedence precedence = learn(greeting.sender, Acquaintance::met);
+  if (greeting.sender.rank == config_.rank) return {answer};
+  if (precedence == Precedence::older) {
     answer.verdict = Verdict::replaced;
     answer.known_generation = roster_[greeting.sender.rank].generation;
   } else if (greeting.target_life == roster_.self().life) {
@@ -269,6 +290,7 @@ wire::Letter Health::answer(const wire::Greeting& greeting) {
 void Health::handle_greeted(Greeted greeted) {
   const wire::Greeting& theirs = greeted.theirs;
   const Rank rank = greeted.mine.target_rank;
+  if (rank == config_.rank) return predecessors_.note_answer(greeted.mine.target_life);
   if (greeted.was_dialled()) {
     topology_.note_dial_ended(rank, false);
     if (theirs.verdict == Verdict::replaced) return be_replaced(theirs.known_generation);
@@ -300,6 +322,10 @@ void Health::handle_greeted(Greeted greeted) {
 
 void Health::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
   const Rank rank = mine.target_rank;
+  if (rank == config_.rank) {
+    if (failure.kind == DialFailure::Kind::refused) predecessors_.note_refusal(mine.target_life);
+    return;
+  }
   if (failure.has_ended()) topology_.note_dial_ended(rank, false);
   if (failure.kind == DialFailure::Kind::refused && roster_.is_current(rank, mine.target_life)) {
     // On this host, the kernel can say whether it was a firewall that refused.

@@ -10,6 +10,7 @@
 #include "protocol/health/loss_notices.hpp"
 #include "protocol/health/overlay.hpp"
 #include "protocol/health/path_prober.hpp"
+#include "protocol/health/predecessors.hpp"
 
 namespace landfall::protocol {
 
@@ -113,6 +114,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   [[nodiscard]] bool has_room() const;
   bool make_room(bool is_pressing);
   void dial();
+  void call_predecessors();
   void note_refused(Rank rank, const std::string& why, bool is_certain);
   void send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session,
                    std::string_view why = {});
@@ -138,6 +140,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   Topology topology_{config_, clock_, roster_, detector_};
   Gossip gossip_{roster_, revocations_, *this};
   LossNotices notices_{roster_, detector_};
+  Predecessors predecessors_{config_};
   Handshakes handshakes_{config_, clock_, shared_, health_loop, *this};
   Overlay overlay_{config_, clock_, host_, roster_, topology_, gossip_, *this};
 

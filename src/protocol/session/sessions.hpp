@@ -18,7 +18,7 @@ namespace landfall::protocol {
 ///   live -> left          the two have exchanged `leave`, or news of its departure came
 class Sessions final : public Connector::Client {
  public:
-  explicit Sessions(Engine& engine) : engine_(engine) {}
+  explicit Sessions(Engine& engine);
 
   // Connector::Client.
   std::optional<Connector::Call> prepare_dial(Rank rank, wire::Purpose purpose) override;
@@ -68,6 +68,7 @@ class Sessions final : public Connector::Client {
   wire::Verdict judge_session(Peer& peer, const wire::Greeting& greeting, wire::Greeting& answer);
   std::string members();
   std::vector<wire::Standing> standings();
+  void note_predecessors(const Greeted& fence);
   /// True if the connection may be used.
   bool take_answer(Peer& peer, const Greeted& greeted);
   void take_control_answer(Peer& peer, wire::Verdict verdict);
@@ -86,6 +87,8 @@ class Sessions final : public Connector::Client {
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
   /// Of each rank, the last process that has said that it is waiting to fence.
   std::map<Rank, wire::Member> claimants_;
+  /// Replaced processes that may not know it, for the next replacement of their rank to call.
+  std::vector<wire::Member> former_members_;
   CauseRef end_cause_;
   Time closing_since_ = never;
   bool is_replaced_ = false;

@@ -11,6 +11,9 @@ namespace landfall::protocol {
 using wire::Purpose;
 using wire::Verdict;
 
+Sessions::Sessions(Engine& engine)
+    : engine_(engine), former_members_(engine.config().former_members) {}
+
 std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose) {
   const Peer& peer = engine_.peer(rank);
   const bool is_retry = purpose == Purpose::control && peer.link && peer.link->is_stalled;
@@ -70,7 +73,18 @@ std::vector<wire::Standing> Sessions::standings() {
   }
   for (const auto& [rank, claimant] : claimants_)
     standings.push_back({.member = claimant, .is_claimant = 1});
+  for (const wire::Member& member : former_members_)
+    standings.push_back({.member = member, .is_former = 1});
   return standings;
+}
+
+void Sessions::note_predecessors(const Greeted& fence) {
+  const wire::Member& sender = fence.theirs.sender;
+  if (sender.generation == 0) return;
+  std::erase_if(former_members_, [&](const wire::Member& old) { return old.rank == sender.rank; });
+  for (const wire::Member& old : wire::Letter{{}, fence.report}.enclosed<wire::Member>()) {
+    if (old.rank == sender.rank) former_members_.push_back(old);
+  }
 }
 
 Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) {
@@ -162,7 +176,7 @@ void Sessions::handle_greeted(Greeted greeted) {
   if (greeted.theirs.sender.life == peer.member.life) {
     engine_.note_sign(peer, Health::Sign::Kind::round_trip, greeted.began.wall);
   }
-  if (purpose == Purpose::fence) return;
+  if (purpose == Purpose::fence) return note_predecessors(greeted);
   if (purpose == Purpose::bulk) {
     if (is_usable) return hand_to_bulk(std::move(greeted));
     return handle_dial_failed(greeted.mine, {DialFailure::Kind::busy, {}, {}});

@@ -45,6 +45,10 @@ void Cluster::start(Life& life, Station& station) {
   life.joined = stage_.moment();
   protocol::Config config = config_;
   config.rank = life.rank;
+  for (const wire::Member& old : former_members_) {
+    if (old.rank == life.rank && old.generation + 1 == life.generation)
+      config.former_members.push_back(old);
+  }
   if (peer_timeouts_.contains(life.rank)) config.peer_timeout = peer_timeouts_.at(life.rank);
   latest_[life.rank] = &applications_.emplace_back(stage_, life, station, config, roster_, habits_);
 }
@@ -212,7 +216,7 @@ void Cluster::restart(Rank rank) {
   ++disturbances_;
   const auto life = std::make_shared<Life*>();
   const auto take_generation = [=, this]() -> const Life& {
-    roster_[rank] = claimant;
+    former_members_.push_back(std::exchange(roster_[rank], claimant));
     roster_[rank].generation = generation;
     return *(*life = &add_life(rank));
   };

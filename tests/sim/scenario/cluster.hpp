@@ -65,6 +65,7 @@ class Cluster {
   std::map<Rank, Duration> peer_timeouts_;
   Stage stage_;
   std::vector<wire::Member> roster_;
+  std::vector<wire::Member> former_members_;
   std::deque<Application> applications_;
   std::vector<Application*> latest_;
   std::deque<Joiner> joiners_;
