@@ -37,6 +37,49 @@ TEST(OpenMpCancellationDeathTest, EndsTheRegionOrNamesTheCause) {
 #endif
 }
 
+#ifndef KMP_VERSION_MAJOR
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
+void start_in_a_task(Transfer* transfer, Admission admitted) {
+  omp_event_handle_t event{};
+#pragma omp task detach(event)
+  {
+    transfer->callback()({});
+    transfer->fulfil_when_done(event, admitted);
+  }
+}
+
+TEST(OpenMpCancellation, LeavesNoEarlierSuccessInATransferWhoseTaskWasDropped) {
+  Transfer reused;
+  Transfer posted_early;
+  posted_early.callback()({});
+#pragma omp parallel num_threads(1)
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit();
+    omp_event_handle_t event{};
+#pragma omp task detach(event) shared(posted_early)
+    posted_early.fulfil_when_done(event, admitted);
+    start_in_a_task(&reused, throttle.admit());
+#pragma omp taskwait
+    EXPECT_TRUE(reused.completion().ok());
+#pragma omp taskgroup
+    {
+      const auto before_the_cancel = throttle.admit(2);
+#pragma omp task
+      {
+#pragma omp cancel taskgroup
+      }
+#pragma omp taskwait
+      start_in_a_task(&reused, before_the_cancel);
+    }
+    EXPECT_EQ(reused.completion().error.code, ErrorCode::cancelled);
+    EXPECT_TRUE(posted_early.completion().ok());
+    start_in_a_task(&reused, throttle.admit());
+  }
+  EXPECT_TRUE(reused.completion().ok());
+}
+#endif
+
 TEST(OpenMpCancellation, DoesNoHarmUnlessItIsUsed) { run_a_transfer(false); }
 
 }  // namespace

@@ -173,6 +173,7 @@ bool cancel_a_send(const Node& node) {
       make_receive_task(blocks.data(), throttle.admit());
     }
     Throttle throttle;
+    const auto admitted = throttle.admit(2);
 #pragma omp taskgroup
     {
 #pragma omp task
@@ -180,7 +181,7 @@ bool cancel_a_send(const Node& node) {
 #pragma omp cancel taskgroup
       }
 #pragma omp taskwait
-      make_send_task(&node, 1, &sending, throttle.admit());
+      make_send_task(&node, 1, &sending, admitted);
     }
   }
   if (sending.completion().ok()) std::fputs("the cancelled send reads as delivered\n", stderr);

@@ -3,6 +3,7 @@
 #include <omp.h>
 
 #include <atomic>
+#include <cstdint>
 #include <utility>
 
 #include "landfall/adapters/detail/task_group.hpp"
@@ -39,6 +40,8 @@ class Transfer {
   /// For the operation. The transfer must stay where it is until its task has completed.
   [[nodiscard]] Callback callback() {
     has_result_ = false;
+    dropped_before_ = unaffected;
+    last_started_here_ = this;
     // If the last operation's task was cancelled, that one must not release this one's task.
     Party stale = Party::operation;
     first_.compare_exchange_strong(stale, Party::nobody);
@@ -52,6 +55,8 @@ class Transfer {
   /// For the body of the detached task, which then completes when the operation has.
   void fulfil_when_done(omp_event_handle_t event, const Admission& admitted) {
     admitted.witness_.note_use();
+    if (std::exchange(last_started_here_, nullptr) == this)
+      dropped_before_ = detail::dropped_tasks();
     event_ = event;
     fulfil_ = admitted.fulfil_;
     if (first_ == Party::nobody && detail::event_would_be_ignored()) first_.wait(Party::nobody);
@@ -59,16 +64,30 @@ class Transfer {
   }
 
   /// For the dependent tasks. They run after a failure too, so they have to look. It is an error
-  /// until the operation that was last given `callback()` has ended, and if there was none.
+  /// until the operation that was last given `callback()` has ended, and if there was none. If its
+  /// own task gave it that callback, it is also an error once a cancel may have dropped such a
+  /// task.
   [[nodiscard]] const Completion& completion() const {
     static const Completion too_soon{
         .error = {ErrorCode::invalid_argument, "the transfer has not ended, or was never started"},
         .delivery = Delivery::unknown};
+    static const Completion in_doubt{
+        .error = {ErrorCode::cancelled,
+                  "a cancel may have dropped a task that was to reuse this transfer, so its result "
+                  "may be that of an earlier operation"},
+        .delivery = Delivery::unknown};
+    if (dropped_before_ < detail::dropped_tasks() && has_result_ && completion_.ok())
+      return in_doubt;
     return has_result_ && first_ != Party::task ? completion_ : too_soon;
   }
 
  private:
+  friend class Throttle;
+
   enum class Party { nobody, operation, task };
+
+  static constexpr std::uint64_t unaffected = UINT64_MAX;
+  static inline thread_local const Transfer* last_started_here_ = nullptr;
 
   void meet(Party arriving) {
     if (first_.exchange(arriving) == Party::nobody) return first_.notify_one();
@@ -80,6 +99,8 @@ class Transfer {
   omp_event_handle_t event_{};
   detail::Fulfiller fulfil_;
   std::atomic<bool> has_result_{false};
+  /// If its task started the operation. A task that is to start the next one may be dropped unseen.
+  std::atomic<std::uint64_t> dropped_before_{unaffected};
   std::atomic<Party> first_{Party::nobody};
 };
 
@@ -104,6 +125,7 @@ class Throttle {
       team_.try_reserve(tasks);  // With no earlier task left, either outcome is safe.
     }
     admitted_ += tasks;
+    Transfer::last_started_here_ = nullptr;  // That was no task of this admission.
     return Admission(team_.fulfiller());
   }
 

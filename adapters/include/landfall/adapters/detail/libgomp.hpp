@@ -8,7 +8,10 @@
 #include <omp.h>
 #include <unwind.h>
 
+#include <atomic>
 #include <cstdint>
+
+#include "landfall/adapters/detail/task_group.hpp"
 
 namespace landfall::openmp::detail {
 
@@ -58,9 +61,32 @@ inline bool event_would_be_ignored() {
   return ignored;
 }
 
-/// libgomp completes a detached task that is cancelled, so there is nothing to watch for.
-struct Witness {
+/// Rises whenever a transfer's task may have been dropped. Visible, so that libraries share it.
+[[gnu::visibility("default")]] inline std::atomic<std::uint64_t> dropped_task_count = 0;
+
+inline std::uint64_t dropped_tasks() { return dropped_task_count; }
+
+/// libgomp runs a task that has copied its admission, even if it is cancelled. But it drops one
+/// that is created in a cancelled group without a trace, so the creator's admission looks for that.
+class Witness {
+ public:
+  Witness() : is_creators_(true) { look(); }
+  Witness(const Witness& /*other*/) {}
+  Witness& operator=(const Witness& /*other*/) {  // NOLINT(cert-oop54-cpp): it copies no state
+    return *this;
+  }
+  ~Witness() { look(); }
+
   void note_use() const {}
+
+ private:
+  void look() const {
+    constexpr int task_group = 8;
+    if (!is_creators_ || omp_get_cancellation() == 0 || omp_get_level() == 0) return;
+    if (GOMP_cancellation_point(task_group)) ++dropped_task_count;
+  }
+
+  bool is_creators_ = false;
 };
 
 /// How a task's event is fulfilled, from any thread.

@@ -17,18 +17,21 @@
 #include <optional>
 
 #include "landfall/adapters/detail/stack.hpp"
+#include "landfall/adapters/detail/task_group.hpp"
 
 // libomp exports these for programs built by GCC. Unlike a `parallel` construct, they let the
 // caller go on as the new team's first thread, so a region can last as long as an object does.
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" void GOMP_parallel_start(void (*body)(void*), void* argument, unsigned threads);
 extern "C" void GOMP_parallel_end();
-extern "C" bool GOMP_cancellation_point(int construct);
 // NOLINTEND(readability-identifier-naming)
 
 namespace landfall::openmp::detail {
 
 inline bool event_would_be_ignored() { return false; }
+
+/// None goes unnoticed: see `Witness`.
+inline std::uint64_t dropped_tasks() { return 0; }
 
 /// Travels in a task's copy of its admission. libomp discards the body of a cancelled detached task
 /// and still waits for its event, which only that body could have passed on. It does destroy the

@@ -5,6 +5,7 @@
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" void GOMP_taskgroup_start();
 extern "C" void GOMP_taskgroup_end();
+extern "C" bool GOMP_cancellation_point(int construct);
 // NOLINTEND(readability-identifier-naming)
 
 namespace landfall::openmp::detail {
