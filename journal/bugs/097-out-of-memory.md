@@ -6,7 +6,8 @@
 
 **Fix.** The allocation no longer fails. A new handler waits for 2 s, which peers take for a hiccup, and then unmaps a
 reserve. At its next turn each node loses the peers with which it has anything pending, by the usual path: that frees
-early arrivals, and gives errors that name the cause at both ends. A subscription's buffer, whose size the peer chooses,
+early arrivals, and gives errors that name the cause at both ends. The early budget admits nothing until the
+reserve is back: a model-made test showed a new peer's records using it up. A subscription's buffer, whose size the peer chooses,
 does not wait, and fails only its send. An error's text that cannot be built is "out of memory".
 
 | Option | Why not |

@@ -178,6 +178,7 @@ void ControlLoop::answer_memory_shortage() {
   } else if (engine_.wall_time() >= next_reserve_at_) {
     next_reserve_at_ = memory_shortage::prepare() ? protocol::never : engine_.wall_time() + 1s;
   }
+  engine_.inbox().budget().set_closed(next_reserve_at_ != protocol::never);
 }
 
 /// A queue counts on the worker that it has woken. An empty job has it wake another.

@@ -26,13 +26,16 @@ class EarlyBudget {
   }
 
   [[nodiscard]] bool admits(const Inflow& from, std::uint64_t bytes) const {
-    return bytes <= free_bytes() &&
+    return !is_closed_ && bytes <= free_bytes() &&
            (from.held_bytes + bytes) / share_factor <= free_bytes() - bytes;
   }
   /// Whether a refused peer could send for a good while before it is refused again.
   [[nodiscard]] bool has_plenty_for(const Inflow& from, std::uint64_t refused_bytes) const {
     return admits(from, std::max({refused_bytes, from.held_bytes / 2, limit_bytes_ / 8}));
   }
+
+  /// While the process is short of memory, it admits nothing more.
+  void set_closed(bool is_closed) { is_closed_ = is_closed; }
 
   void charge(Inflow& from, std::uint64_t bytes) {
     from.held_bytes += bytes;
@@ -55,6 +58,7 @@ class EarlyBudget {
   std::uint64_t limit_bytes_;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t peak_bytes_ = 0;
+  bool is_closed_ = false;
 };
 
 }  // namespace landfall::protocol
