@@ -5,19 +5,26 @@
 **Cause.** News from the health thread and the movers shared one queue with the program's posts, and
 each `inspect` built a snapshot.
 
-**Fix.** That news has a queue of its own, which every turn serves. Consecutive `inspect` calls in
-one turn share a snapshot.
+**Fix.** That news has a queue of its own, which every turn serves. After the first 16 `inspect` calls in
+a backlog of posts, those of one turn share a snapshot. Sharing only among consecutive calls, which came first, left a
+send behind a million calls and other posts to fail after 22 s.
 
-**Test.** `Deadline.HoldsBehindAFloodOfInspectCalls` failed on the released library.
+**Test.** `Deadline.HoldsBehindAFloodOfInspectCalls` and `HeavyDeadline.HoldsForAPostBehindAFloodOfInspectCallsAndPosts`
+failed on the released library.
 
-**Cost.** None.
+**Cost.** A shared snapshot may show posts that followed its call.
 
 **A burst of revocations** delayed verdicts too, and passed the bound on memory: the health thread
 queued a notice for each, with its reason. At most 4,096 are now on their way to the engine, and the
 rest wait in the log. `Flood.OfRevocationsBehindABusyControlThread` failed on the released library.
 In such a burst, a rank may learn of a revocation after its reason is forgotten.
 
-**Still open.** Ten million pending receives take over 10 s to fail, one by one. A post waits behind
-the program's earlier ones, so a send behind a million `inspect` calls that alternate with other
-posts failed after 22 s. And two million revocations still made a rank grow by 80 MiB, where 78 are
-promised, and held a record for 3.3 s on a loaded host.
+The engine's own notices to the health thread were unbounded too, and each log's one set held two tables as it grew. Now
+16,384 are on their way at most, and the sets are in 61 parts. `HeavyMemoryBound.HoldsUnderABurstOfRevocations` checks
+two million. A record still waits for the revocations that came before it, as it must.
+
+**Still open.** Ten million pending receives take over 10 s to fail. The verdict comes at 7.7 s, and failing them took
+3.5 s more on a loaded machine. Nearly half of that is a cache miss as each tag leaves its hash table, and a quarter
+is the miss on the next operation. Erasing the tags afterwards would help this case, but the limit of 2^24 operations
+leaves 137 ns for each, and every one must be unlinked and queued by the one thread that owns it. The verdict cannot come
+sooner, or a pause of 5 s would lose a peer.

@@ -67,10 +67,14 @@ void Node::inspect(Function<void(Snapshot)> callback) const {
   if (!callback) return;
   core_->command(
       [callback = std::move(callback), in_turn = core_->inspections](Engine& engine) mutable {
-        Job* const job =
-            Job::from([callback = std::move(callback),
-                       snapshot = engine.snapshot_for_post()]() mutable { callback(*snapshot); });
-        engine.ledger().add_job([in_turn, job] { in_turn->push(Batch(job)); });
+        engine.messaging().inspections().ask([&engine, callback = std::move(callback),
+                                              in_turn = std::move(in_turn)](auto snapshot) mutable {
+          Job* const job =
+              Job::from([callback = std::move(callback), snapshot = std::move(snapshot)]() mutable {
+                callback(*snapshot);
+              });
+          engine.ledger().add_job([in_turn, job] { in_turn->push(Batch(job)); });
+        });
       });
 }
 

@@ -33,7 +33,6 @@ void Engine::begin_turn() {
 }
 
 bool Engine::end_turn() {
-  shared_snapshot_.reset();
   const bool is_tick = now() >= next_tick_ && !closed_;
   if (is_tick) handle_tick();
   messaging_.take_turn(is_tick);

@@ -48,8 +48,6 @@ class Engine final : public BulkClient, public HealthClient {
   void cancel(std::uint64_t id) { messaging_.cancel(id); }
   void watch(const Sources& peers);
   Snapshot snapshot();
-  /// The same from within a post. A run of such posts in one turn shares one.
-  std::shared_ptr<const Snapshot> snapshot_for_post();
   /// Lays `send` out in `space` and claims its peer's lane. Returns the frames, which the caller
   /// must pass to that lane's `write`, or nothing if the send has to be posted. Call it only while
   /// no earlier post waits for a turn, or the send would overtake it.
@@ -157,8 +155,6 @@ class Engine final : public BulkClient, public HealthClient {
   AwakeClock clock_;
   Time next_tick_;
   Time next_warning_{};
-  std::shared_ptr<const Snapshot> shared_snapshot_;
-  std::uint64_t shared_with_post_ = 0;
   AgeWarnings of_sends_;
   AgeWarnings of_receives_;
   bool closed_ = false;

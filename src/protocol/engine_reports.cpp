@@ -72,13 +72,6 @@ Snapshot Engine::snapshot() {
   return snapshot;
 }
 
-std::shared_ptr<const Snapshot> Engine::snapshot_for_post() {
-  const std::uint64_t post = messaging_.posts_run();
-  if (std::exchange(shared_with_post_, post) + 1 != post || !shared_snapshot_)
-    shared_snapshot_ = std::make_shared<const Snapshot>(snapshot());
-  return shared_snapshot_;
-}
-
 /// Looks at each operation once, when it comes of age. Receives are often posted far ahead, so only
 /// the first few in each period are explained, and they do not count against the sends.
 void Engine::warn_of_old_operations() {

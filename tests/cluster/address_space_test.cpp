@@ -5,6 +5,7 @@
 #include <cstdlib>
 #include <fstream>
 
+#include "tests/cluster/resources.hpp"
 #include "tests/cluster/traffic.hpp"
 
 namespace landfall::test {
@@ -15,9 +16,7 @@ using testing::HasSubstr;
 class AddressSpace : public testing::Test {
  protected:
   void SetUp() override {
-#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
-    GTEST_SKIP() << "a sanitizer ends the process when an allocation fails";
-#endif
+    if (sanitized) GTEST_SKIP() << "a sanitizer ends the process when an allocation fails";
   }
 
   static void set_limit(rlim_t bytes) {

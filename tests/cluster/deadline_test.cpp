@@ -272,5 +272,27 @@ TEST(Deadline, HoldsBehindAFloodOfInspectCalls) {
   job.kill(0);
 }
 
+TEST(HeavyDeadline, HoldsForAPostBehindAFloodOfInspectCallsAndPosts) {
+  SKIP_UNLESS_MACHINE_HAS(2, 4);
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    if (node.rank() == 1) job.linger("ready");
+    for (Tag each = 0; each < 100; ++each) node.receive(1, each, {}, {}, {.label = "a halo"});
+    job.mark("ready");
+    job.await("fault");
+    for (int call = 0; call < 1'000'000; ++call) {
+      node.inspect([](Snapshot) {});
+      call % 2 == 0 ? node.send(0, tag, {}, {}) : node.receive(0, tag, {}, {});
+    }
+    job.inject([] {});  // The clock starts at the post.
+    EXPECT_TRUE(job.fails_in_time(send(node, 1, tag, Bytes(8))));
+    job.linger("checked");
+  });
+  job.await("ready", 2);
+  job.stop(1);
+  job.await("checked");
+  job.kill(0);
+}
+
 }  // namespace
 }  // namespace landfall::test

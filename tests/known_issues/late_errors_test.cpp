@@ -74,31 +74,6 @@ TEST(LateError, NotForATileFromAHostWhoseAddressHasChanged) {
   job.kill({0, 1, 2});
 }
 
-TEST(HeavyLateError, NotBehindAFloodOfInspectCallsAndPosts) {
-  SKIP_UNLESS_MACHINE_HAS(2, 4);
-  Scenario job({.ranks = 2});
-  job.start([&](Node& node) {
-    if (node.rank() == 1) job.linger("ready");
-    for (Tag each = 0; each < 100; ++each) node.receive(1, each, {}, {}, {.label = "a halo"});
-    job.mark("ready");
-    job.await("fault");
-    for (int call = 0; call < 1'000'000; ++call) {
-      node.inspect([](Snapshot) {});
-      call % 2 == 0 ? node.send(0, tag, {}, {}) : node.receive(0, tag, {}, {});
-    }
-    job.inject([] {});  // The clock starts at the post.
-    {
-      const KnownIssue issue("over 10 s");
-      EXPECT_TRUE(ends_in_time(job, send(node, 1, tag, Bytes(8))));
-    }
-    job.linger("checked");
-  });
-  job.await("ready", 2);
-  job.stop(1);
-  job.await("checked");
-  job.kill(0);
-}
-
 TEST(HeavyLateError, NotWithTenMillionPendingReceives) {
   SKIP_UNLESS_MACHINE_HAS(2, 10);
   Scenario job({.ranks = 2});

@@ -11,7 +11,8 @@ constexpr std::size_t max_channels_in_a_frame = 1024;
 }  // namespace
 
 bool RevocationLog::add(const Revocation& revocation) {
-  if (is_full() || !revoked_.insert(revocation.channel).second) return false;
+  if (is_full() || !revoked_[revocation.channel % shards].insert(revocation.channel).second)
+    return false;
   order_.push_back(revocation.channel);
   if (revocation.reason) reasons_.emplace(revocation.channel, *revocation.reason);
   if (count_without_reasons() > 0) reasons_.erase(order_[count_without_reasons() - 1]);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -35,7 +36,9 @@ class RevocationLog {
 
   [[nodiscard]] std::size_t size() const { return order_.size(); }
   [[nodiscard]] bool is_full() const { return size() >= config_.max_revoked_channels; }
-  [[nodiscard]] bool contains(ChannelId channel) const { return revoked_.contains(channel); }
+  [[nodiscard]] bool contains(ChannelId channel) const {
+    return revoked_[channel % shards].contains(channel);
+  }
   /// The one that became known `index`th, with what is still known of it.
   [[nodiscard]] Revocation at(std::size_t index) const;
   /// Null unless it is among the latest.
@@ -50,10 +53,13 @@ class RevocationLog {
                     absl::FunctionRef<void(const Revocation&)> visit);
 
  private:
+  static constexpr std::size_t shards = 61;
+
   [[nodiscard]] std::size_t count_without_reasons() const;
 
   const Config& config_;
-  absl::flat_hash_set<ChannelId> revoked_;
+  /// A set holds its old and its new table while it grows, so only a part grows at a time.
+  std::array<absl::flat_hash_set<ChannelId>, shards> revoked_;
   std::vector<ChannelId> order_;
   absl::flat_hash_map<ChannelId, Revocation::Reason> reasons_;
 };

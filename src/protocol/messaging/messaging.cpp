@@ -38,6 +38,7 @@ void Messaging::run_posts(std::size_t waiting, absl::FunctionRef<void()> run_nex
     deadline = std::min(deadline, now + longest_run_of_posts);
     if (now > deadline) posts_this_turn_ = limit;
   }
+  inspections_.finish_run(posts_run_ < posts_seen_);
 }
 
 bool Messaging::take_turn(bool is_tick) {
@@ -71,6 +72,7 @@ void Messaging::deliver() {
 }
 
 void Messaging::finish_late_work() {
+  inspections_.finish_run(false);
   while (has_deferred_work()) {
     take_turn(false);
     settle_receives();

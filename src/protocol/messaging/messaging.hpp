@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/base/ledger.hpp"
+#include "protocol/inspections.hpp"
 #include "protocol/messaging/inbox.hpp"
 #include "protocol/messaging/outbox.hpp"
 #include "protocol/messaging/past_cancels.hpp"
@@ -108,6 +109,7 @@ class Messaging {
   Outbox& outbox() { return outbox_; }
   Inbox& inbox() { return inbox_; }
   StandingReceives& standing() { return standing_; }
+  Inspections& inspections() { return inspections_; }
   PastCancels& past_cancels() { return past_cancels_; }
   Revocations& revocations() { return revocations_; }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
@@ -142,6 +144,7 @@ class Messaging {
   Inbox inbox_{engine_, backlog_};
   StandingReceives standing_{engine_, backlog_};
   Revocations revocations_{engine_};
+  Inspections inspections_{engine_};
 };
 
 }  // namespace landfall::protocol

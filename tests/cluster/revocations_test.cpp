@@ -1,7 +1,7 @@
-// Stated bounds that are passed.
+// Revocations stay within their part of the bound on memory.
 
 #include "tests/cluster/resources.hpp"
-#include "tests/known_issues/steps.hpp"
+#include "tests/cluster/traffic.hpp"
 
 namespace landfall::test {
 namespace {
@@ -19,8 +19,7 @@ TEST(HeavyMemoryBound, HoldsUnderABurstOfRevocations) {
     for (ChannelId id = 1; node.rank() == 1 && id <= count; ++id) node.channel(id).revoke(reason);
     EXPECT_THAT(last.wait(), FailedWith(ErrorCode::revoked));
     job.meet("revoked", 3);
-    if (node.rank() == 1) return;
-    const KnownIssue issue("MiB more");
+    if (node.rank() == 1 || sanitized) return;
     const std::size_t about = 17 + std::size_t{32} * count / mib;
     EXPECT_LE((peak_resident_bytes() - before) / mib, about) << "MiB more are resident";
   });
