@@ -15,7 +15,9 @@ other addresses that those ranks are listed at, and keeps one that answers.
 
 **What stays.** Two hosts with no path between them. Trying every pair is the storm that the design forbids, and a
 failed sample looks just like a cut, which `join` must outlast. A replacement is not called back, and a rank that hears
-of one later takes no detour to it.
+of one later takes no detour to it. The first needs running ranks to call a process that is not yet a member. Waiting for
+their health calls would not do, since only a few neighbours make those, and they may be dead. The second needs the
+detours to be applied where a running node dials. Neither was built.
 
 **Test.** `Firewalls.*`, `Interfaces.AHostThatGainsAnAddressWhileItsRanksStartStaysOneHost` and
 `RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach`. They were seen to fail without the fix.

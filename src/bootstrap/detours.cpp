@@ -48,17 +48,16 @@ Letter trial(const Joiner& joiner, Rank rank) {
 
 }  // namespace
 
-void take_detours(Joiner& joiner, Roster& roster) {
+void take_detours(Joiner& joiner, const Roster& roster) {
   if (!joiner.options.interface.empty()) return;
   const std::vector<std::vector<Rank>> networks = distant_ranks(joiner, roster);
   std::set<Address> tried;
-  std::map<Address, Address> detours;
   const auto look_for_detour = [&](const wire::Member& member) {
     const Endpoints others = other_endpoints(joiner, member);
     if (others.empty() || !tried.insert(member.endpoint.address).second) return;
     joiner.rpc.call(others, trial(joiner, member.rank), call_timeout, [&](const Outcome& outcome) {
       if (outcome.result == Result::answered && outcome.message.greeting.sender.life == member.life)
-        detours[member.endpoint.address] = outcome.remote.address;
+        joiner.rpc.add_detour(member.endpoint.address, outcome.remote.address);
     });
   };
   for (std::size_t i = 0; i < std::min(networks.size(), most_trials); ++i) {
@@ -71,10 +70,6 @@ void take_detours(Joiner& joiner, Roster& roster) {
                     });
   }
   joiner.rpc.finish_calls();
-  for (wire::Member& member : roster) {
-    if (const auto detour = detours.find(member.endpoint.address); detour != detours.end())
-      member.endpoint.address = detour->second;
-  }
 }
 
 }  // namespace landfall::bootstrap

@@ -189,6 +189,7 @@ Membership join(const Options& given) {
   launcher_notes::tell_of_join(options);
   rpc.stop_serving();
   joiner.apply_replacements(roster);
+  for (wire::Member& member : roster) member.endpoint = rpc.by_detour(member.endpoint);
   secret.run = joiner.self.run;
   return {options.rank,
           secret,

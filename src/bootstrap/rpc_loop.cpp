@@ -67,7 +67,15 @@ void RpcLoop::serve(std::span<const os::Descriptor> listeners, Answerer answerer
 
 void RpcLoop::call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
                    CallHandler handler) {
-  queued_.emplace_back(endpoints, std::move(message), timeout, std::move(handler));
+  Endpoints dialled = endpoints;
+  for (wire::Endpoint& endpoint : dialled) endpoint = by_detour(endpoint);
+  queued_.emplace_back(dialled, std::move(message), timeout, std::move(handler));
+}
+
+wire::Endpoint RpcLoop::by_detour(wire::Endpoint endpoint) const {
+  if (const auto found = detours_.find(endpoint.address); found != detours_.end())
+    endpoint.address = found->second;
+  return endpoint;
 }
 
 void RpcLoop::abandon_calls() {

@@ -283,7 +283,9 @@ TEST(Interfaces, RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach) {
     options.interface.clear();
     joinings.push_back(host->start([&pool, options] { return Node::join(options, pool); }));
   }
-  const std::array nodes{joinings[0].get(), joinings[1].get(), joinings[2].get()};
+  std::vector<Node> nodes;
+  nodes.reserve(3);
+  for (auto& joining : joinings) nodes.push_back(joining.get());
   constexpr std::size_t tile_bytes = 1 << 20;
   for (Rank from = 0; from < 3; ++from) {
     for (const Rank to : {(from + 1) % 3, (from + 2) % 3}) {
@@ -292,6 +294,13 @@ TEST(Interfaces, RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach) {
       EXPECT_THAT(received.wait(), Succeeded());
     }
   }
+
+  // A replacement must reach every rank too.
+  nodes.pop_back();
+  Options options = hosts.files.by_folder(2, 3);
+  options.interface.clear();
+  options.join_timeout = 30s;
+  EXPECT_EQ(c.start([&] { return Node::join(options, pool).generation(); }).get(), 1);
 }
 
 TEST(Interfaces, ARankThatReachesItselfOnABridgeKeepsWaitingForAHostThatIsOut) {
