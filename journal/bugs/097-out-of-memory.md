@@ -8,7 +8,8 @@
 reserve. At its next turn each node loses the peers with which it has anything pending, by the usual path: that frees
 early arrivals, and gives errors that name the cause at both ends. The early budget admits nothing until the
 reserve is back: a model-made test showed a new peer's records using it up. A subscription's buffer, whose size the peer chooses,
-does not wait, and fails only its send. An error's text that cannot be built is "out of memory".
+does not wait, and fails only its send. On the workers, an error's text that cannot be built is "out of memory", a log line
+allocates nothing, and the copy of a snapshot waits.
 
 | Option | Why not |
 |---|---|

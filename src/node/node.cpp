@@ -11,6 +11,16 @@ namespace landfall {
 using protocol::Engine;
 using protocol::Operation;
 
+namespace {
+
+/// For a job, from which an exception would end the process.
+Snapshot copy_of(const Snapshot& snapshot) {
+  const protocol::AllocationScope scope(true);
+  return snapshot;
+}
+
+}  // namespace
+
 Node Node::join(const Options& options, ReadyQueue& queue) {
   // A whole node first, so that its destructor stops the threads if the next line throws.
   Node node(detail::Core::start(options, queue));
@@ -71,7 +81,7 @@ void Node::inspect(Function<void(Snapshot)> callback) const {
                                               in_turn = std::move(in_turn)](auto snapshot) mutable {
           Job* const job =
               Job::from([callback = std::move(callback), snapshot = std::move(snapshot)]() mutable {
-                callback(*snapshot);
+                callback(copy_of(*snapshot));
               });
           engine.ledger().add_job([in_turn, job] { in_turn->push(Batch(job)); });
         });

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "protocol/base/allocation.hpp"
 #include "protocol/engine.hpp"
 
 namespace landfall::protocol {
@@ -113,10 +114,12 @@ void Engine::log(LogLevel level, std::string text) {
   if (level < config_.log_level) return;
   ledger_.add_log_job([sink = config_.log_sink, level, text = std::move(text),
                        rank = config_.rank](std::uint64_t dropped) mutable {
-    if (dropped > 0)
+    if (dropped > 0) {
+      const AllocationScope scope(true);  // An exception from a job would end the process.
       text += fmt::format(" ({} earlier lines were dropped while the workers were busy)", dropped);
+    }
     if (sink) return sink(level, text);
-    std::fputs(fmt::format("landfall[{}]: {}\n", rank, text).c_str(), stderr);
+    std::fprintf(stderr, "landfall[%u]: %s\n", rank, text.c_str());
   });
 }
 

@@ -58,5 +58,18 @@ TEST(ShortOfMemory, ForAMomentOnAProgressThreadCostsOnlyTime) {
   }
 }
 
+TEST(ShortOfMemory, OnAWorkerSparesLogLinesErrorsAndSnapshots) {
+  Nodes nodes(2, [](Options& options) { options.warn_after = std::chrono::milliseconds(1); });
+  std::atomic<int> ended = 0;
+  fail_allocations_on("lf-worker");
+  const OperationId id = nodes[0].receive(1, 1, {}, [&](const Completion&) { ++ended; });
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  nodes[0].cancel(id);
+  nodes[0].inspect([&](const Snapshot&) { ++ended; });
+  std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  fail_allocations_on(nullptr);
+  EXPECT_TRUE(eventually([&] { return ended == 2; }, patience));
+}
+
 }  // namespace
 }  // namespace landfall::test
