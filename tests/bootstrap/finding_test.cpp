@@ -83,7 +83,7 @@ TEST(Finding, ASurvivorThatHasMoved) {
   job.restart(0);
 }
 
-/// Rank 2 is dead, so that a replacement waits out the leases after it has been accepted.
+/// Rank 2 has a claimant that does not answer, which holds up a replacement once it is accepted.
 class WaitingReplacement : public testing::Test {
  protected:
   void replace_rank_1() {
@@ -99,14 +99,28 @@ class WaitingReplacement : public testing::Test {
     });
     job_.await("joined", 3);
     job_.kill({1, 2});
+    claim_rank_2();
     const std::string before = card();
     job_.restart(1);
     job_.await("accepted");
     eventually([&] { return card() != before; }, 2s);
   }
 
+  void claim_rank_2() {
+    const Options options{.size = 3, .job_dir = job_.processes().job_dir()};
+    const wire::Endpoint rank_0 = await_card(options);
+    const wire::Secret secret = open_directory(options, Role::member)->secret();
+    wire::Greeting claim{.job_size = 3, .purpose = wire::Purpose::join};
+    claim.sender = ask(rank_0, secret, claim).message.enclosed<wire::Member>().at(2);
+    ++claim.sender.life;
+    claim.sender.endpoint = local_endpoint(claimant_);
+    claim.purpose = wire::Purpose::fence;
+    EXPECT_TRUE(ask(rank_0, secret, claim).is(wire::Verdict::accepted));
+  }
+
   std::string card() { return launch::contents_of(job_.processes().job_dir() / "rank-1"); }
 
+  const os::Descriptor claimant_ = try_listen({loopback_address, 0});
   Scenario job_{{.ranks = 3}};
 };
 

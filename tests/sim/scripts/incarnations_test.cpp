@@ -48,14 +48,17 @@ TEST(Incarnations, ARankThatWasCutOffRejectsTheDeadProcess) {
   expect_rejection([](Script& script, Duration away) { script.cut_off({1}, away); });
 }
 
+/// Its firewall refuses calls, so it passes for dead, and only its lease protects it.
 TEST(Incarnations, ARankThatIsStillCutOffRejectsAnEarlyArrival) {
   sweep(0ms, 3s, 500ms, [](Duration delay) {
     Script script({.size = 3});
     script.send(0, 1);
     script.run_for(10ms);
-    script.cut_off({1}, 30s);
+    for (const Rank other : {0, 2}) script.reject(1, other, 30s);
     script.kill(0);
+    const Time cut_at = script.now();
     script.replace(0);
+    EXPECT_LT(script.now() - cut_at, 10s);
     script.run_for(delay);
     const Record& receive = script.receive(1, 0);
     script.run_for(error_deadline);
