@@ -31,3 +31,6 @@ That limit at first hung callbacks that wait for later ones, so it is off after 
 
 **A replaced test.** `WorkersAreLoweredOnlyWhenAsked` failed under load: a worker that was already in
 the arena had taken a task before the observer existed. It now asserts the same of a new arena.
+
+**Left.** Callbacks that all wait for a later one have to nest, and thousands overflow the stack. With
+a firm limit they hung instead.

@@ -103,6 +103,10 @@ TEST(OpenMpPlaces, DoNotBindTheCallerOfJoin) {
                    patience);
 }
 
+TEST(OneTbb, HasRoomForManyCallbacksThatWaitForALaterOne) {
+  expect_clean_run("ended by SIGSEGV", {.command = {"onetbb"}}, patience);
+}
+
 TEST(ThreadSanitizer, ReportsNothingInACorrectProgram) {
   expect_clean_run("WARNING: ThreadSanitizer", {.ranks = 2, .command = {"sanitized"}}, patience);
 }

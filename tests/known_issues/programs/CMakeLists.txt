@@ -9,6 +9,10 @@ endfunction()
 known_issue_program(sanitized sanitized.cpp landfall -fsanitize=thread)
 target_compile_options(known_sanitized PRIVATE -fsanitize=thread)
 
+if(TARGET landfall::onetbb)
+  known_issue_program(onetbb onetbb.cpp landfall::onetbb)
+endif()
+
 if(TARGET landfall::openmp)
   known_issue_program(libgomp openmp.cpp landfall::openmp)
 endif()
