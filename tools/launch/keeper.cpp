@@ -14,6 +14,7 @@ namespace {
 // Each script is one line without an exclamation mark, for the sake of login shells such as csh.
 
 // Follows the orders. It has a session of its own, so that it is not stopped along with the rank.
+// It goes into the background only then, since the rank may be stopped as soon as it starts.
 constexpr const char* servant =
     R"sh(keeper=$1 rank=$2 folder=$3; )sh"
     // The id, state and group of each process of the rank, which may have made groups, as `timeout`
@@ -31,9 +32,9 @@ constexpr const char* servant =
     R"sh(for process in $(list | cut -d" " -f1); do )sh"
     R"sh([ "$process" = "$keeper" ] || kill -s KILL "$process"; done; )sh"
     R"sh(kill -s CONT "$keeper";; esac; }; )sh"
-    R"sh(while read -r order; do )sh"
+    R"sh({ while read -r order; do )sh"
     R"sh(case $order in end_if_stopped) end_if_stopped;; *) pass_on "$order";; esac; done; )sh"
-    R"sh(rm -r "$folder"; pass_on KILL)sh";
+    R"sh(rm -r "$folder"; pass_on KILL; } <&3 &)sh";
 
 constexpr const char* script =
     R"sh(cd "$1" && folder=$(mktemp -d) || exit; servant=$2 notes=$3 pipe=$4 cue=$5; shift 5; )sh"
@@ -49,7 +50,7 @@ constexpr const char* script =
     // The rank's own process starts the servant, so that it is there to get a waiting signal.
     R"sh((read -r rank _ _ parent _ </proc/self/stat; [ "$parent" = $$ ] || rank=; )sh"
     R"sh((trap "" $caught; )sh"
-    R"sh(setsid /bin/sh -c "$servant" landfall $$ "$rank" "$folder" <&3 >/dev/null 2>&1 4>&- &); )sh"
+    R"sh(setsid /bin/sh -c "$servant" landfall $$ "$rank" "$folder" >/dev/null 2>&1 4>&-); )sh"
     R"sh(exec "$@" 3<&- 4>&-); code=$?; trap "" $caught; )sh"
     // The launcher must have the cue before it has the exit code.
     R"sh({ echo >&4; } 2>/dev/null; kill -s CONT 0; wait; )sh"
