@@ -14,6 +14,7 @@ set(cxx_runtime ${CMAKE_CXX_IMPLICIT_LINK_LIBRARIES})
 list(REMOVE_ITEM cxx_runtime ${CMAKE_C_IMPLICIT_LINK_LIBRARIES})
 target_link_libraries(landfall INTERFACE "$<$<LINK_LANGUAGE:C>:${cxx_runtime}>")
 
+add_compile_options("SHELL:-include \"${CMAKE_CURRENT_SOURCE_DIR}/shared_handovers.hpp\"")
 include(${PROJECT_SOURCE_DIR}/cmake/Layers.cmake)
 landfall_layer(wire fmt::fmt PkgConfig::isal PkgConfig::sodium)
 landfall_layer(os landfall_wire Threads::Threads)

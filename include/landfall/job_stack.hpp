@@ -3,6 +3,7 @@
 #include <atomic>
 #include <utility>
 
+#include "landfall/handover.hpp"
 #include "landfall/ready_queue.hpp"
 
 namespace landfall {
@@ -15,13 +16,19 @@ class JobStack {
     if (oldest == nullptr) return;
     Job* newest = oldest;
     while (Job* job = batch.pop()) job->next = std::exchange(newest, job);
+    detail::hand_over_at(this);
     oldest->next = newest_.load();
     while (!newest_.compare_exchange_weak(oldest->next, newest)) {
     }
   }
 
   /// Everything pushed so far, oldest first.
-  Batch take() { return Batch::from_newest(empty() ? nullptr : newest_.exchange(nullptr)); }
+  Batch take() {
+    if (empty()) return {};
+    Job* const newest = newest_.exchange(nullptr);
+    detail::take_over_at(this);
+    return Batch::from_newest(newest);
+  }
 
   [[nodiscard]] bool empty() const { return newest_.load() == nullptr; }
 

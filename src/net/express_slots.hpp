@@ -31,7 +31,10 @@ class ExpressSlots {
   };
 
   struct GiveBack {
-    void operator()(Slot* slot) const { slot->is_taken.store(false, std::memory_order_release); }
+    void operator()(Slot* slot) const {
+      detail::hand_over_at(slot);
+      slot->is_taken.store(false, std::memory_order_release);
+    }
   };
   using Taken = std::unique_ptr<Slot, GiveBack>;
 
@@ -39,6 +42,7 @@ class ExpressSlots {
   Taken take() {
     for (Slot& slot : slots_) {
       if (slot.is_taken.exchange(true, std::memory_order_acquire)) continue;
+      detail::take_over_at(&slot);
       Taken taken(&slot);
       if (!slot.space) slot.space = std::make_unique_for_overwrite<protocol::ExpressLane::Space>();
       if (!slot.recall) slot.recall = std::make_unique<LaneRecall>();

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "landfall/handover.hpp"
 #include "net/page_touch.hpp"
 #include "protocol/base/connection.hpp"
 
@@ -96,7 +97,11 @@ std::optional<bool> PipePool::copy(std::span<const iovec> memory, std::span<std:
   };
   for (Slot& slot : std::span(slots_).first(kept_)) {
     if (slot.is_taken.exchange(true, std::memory_order_acquire)) continue;
-    const absl::Cleanup give_back = [&] { slot.is_taken.store(false, std::memory_order_release); };
+    detail::take_over_at(&slot);
+    const absl::Cleanup give_back = [&] {
+      detail::hand_over_at(&slot);
+      slot.is_taken.store(false, std::memory_order_release);
+    };
     return through(slot.pipe);
   }
   // A thousand threads may wait in page faults, and must not each hold two descriptors meanwhile.

@@ -15,13 +15,16 @@ class OrderedQueue::Strand final : public Job,
 
   void push(Batch batch) noexcept override {
     waiting_.push(std::move(batch));
-    if (pushes_.fetch_add(1) == 0) schedule(shared_from_this());
+    if (pushes_.fetch_add(1) != 0) return;
+    detail::take_over_at(this);
+    schedule(shared_from_this());
   }
 
   void run() noexcept override {
     auto self = std::move(self_);
     const std::size_t seen = pushes_.load();
     waiting_.take().run_all();
+    detail::hand_over_at(this);
     if (pushes_.fetch_sub(seen) != seen) schedule(std::move(self));
   }
 

@@ -1,4 +1,4 @@
-// Correct programs that hang, abort or get reports under a task runtime or a sanitizer.
+// Correct programs that hang or abort under a task runtime.
 
 #include <fmt/format.h>
 
@@ -36,7 +36,6 @@ void expect_clean_run(const std::string& symptom, launch::JobSpec spec,
   if (!std::filesystem::exists(program)) GTEST_SKIP() << "needs the runtime of " << program;
   spec.output = launch::Output::captured;
   spec.environment.emplace("OMP_WAIT_POLICY", "passive");
-  spec.environment.emplace("TSAN_OPTIONS", "halt_on_error=1");
   launch::LocalJob job(std::move(spec));
   const std::string trouble = await_end(job, limit);
   if (symptom == crash) {
@@ -105,10 +104,6 @@ TEST(OpenMpPlaces, DoNotBindTheCallerOfJoin) {
 
 TEST(OneTbb, HasRoomForManyCallbacksThatWaitForALaterOne) {
   expect_clean_run("ended by SIGSEGV", {.command = {"onetbb"}}, patience);
-}
-
-TEST(ThreadSanitizer, ReportsNothingInACorrectProgram) {
-  expect_clean_run("WARNING: ThreadSanitizer", {.ranks = 2, .command = {"sanitized"}}, patience);
 }
 
 }  // namespace

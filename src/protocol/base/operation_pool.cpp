@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "landfall/handover.hpp"
 #include "protocol/base/operation.hpp"
 
 namespace landfall::protocol {
@@ -41,6 +42,7 @@ std::uint32_t make_slot(std::uint32_t limit) {
     auto& block = blocks[index / slots_per_block];
     if (block.load() == nullptr) {
       auto* const fresh = new Block;
+      for (Slot& slot : *fresh) detail::hand_over_at(&slot);
       Block* none = nullptr;
       if (!block.compare_exchange_strong(none, fresh)) delete fresh;
     }
@@ -62,6 +64,7 @@ Operation* construct(Operation::Kind kind, std::uint32_t limit) {
   const std::uint32_t index = take_slot(limit);
   if (index == no_slot) return nullptr;
   Slot& slot = slot_at(index);
+  detail::take_over_at(&slot);
   if (++slot.uses == 0) slot.uses = 1;
   auto* const operation = ::new (slot.memory.data()) Operation;
   operation->id = pack(slot.uses, index);
@@ -82,6 +85,7 @@ Operation* Operation::allocate_beyond_limit(Kind kind) {
 void Operation::recycle() {
   const std::uint32_t index = index_of(id);
   this->~Operation();
+  detail::hand_over_at(&slot_at(index));
   std::uint64_t head = free_list.load();
   do {
     slot_at(index).next_free.store(index_of(head), std::memory_order_relaxed);

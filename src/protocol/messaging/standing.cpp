@@ -30,7 +30,9 @@ void begin_job(Standing& standing) { ++std::atomic_ref(standing.unfinished_jobs)
 
 /// The callback may free what the handler uses, so it waits for calls that other workers are in.
 void finish_job(Standing& standing) {
+  detail::hand_over_at(&standing);
   if (--std::atomic_ref(standing.unfinished_jobs) > 0) return;
+  detail::take_over_at(&standing);
   // The engine may be the last to hold `standing`, and must not run the program's destructors.
   standing.on_message = nullptr;
   standing.on_offer = nullptr;

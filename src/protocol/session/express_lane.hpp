@@ -4,6 +4,7 @@
 #include <atomic>
 #include <cstdint>
 
+#include "landfall/handover.hpp"
 #include "protocol/base/config.hpp"
 #include "protocol/base/connection.hpp"
 #include "protocol/base/operation.hpp"
@@ -44,8 +45,12 @@ class ExpressLane {
   bool claim(Operation& send) {
     std::uintptr_t state = state_.load();
     send.next = newest_in(state);
-    return (state & free) != 0 &&
-           state_.compare_exchange_strong(state, reinterpret_cast<std::uintptr_t>(&send) | writing);
+    detail::hand_over_at(this);
+    const bool has_won =
+        (state & free) != 0 &&
+        state_.compare_exchange_strong(state, reinterpret_cast<std::uintptr_t>(&send) | writing);
+    detail::take_over_at(this);
+    return has_won;
   }
   /// After a claim, since only that settles their places on the connection.
   std::span<const std::byte> seal(std::span<std::byte> frames) { return connection_->seal(frames); }
@@ -56,6 +61,7 @@ class ExpressLane {
   bool write(std::span<const std::byte> frame) {
     const bool finished =
         connection_->write(frame) == 0 && !connection_->holds_output() && --credit_ > 0;
+    detail::hand_over_at(this);
     std::uintptr_t state = state_.load();
     const auto may_go_on = [&] { return finished && (state & recalled) == 0; };
     while (!state_.compare_exchange_weak(state,
@@ -74,6 +80,7 @@ class ExpressLane {
     room_.store(room, std::memory_order_relaxed);
     credit_ = credit;
     connection_ = &connection;
+    detail::hand_over_at(this);
     state_.store(free);
   }
 
@@ -85,6 +92,7 @@ class ExpressLane {
     std::uintptr_t state = state_.load();
     while (!state_.compare_exchange_weak(state, (state & writing) != 0 ? writing | recalled : 0)) {
     }
+    detail::take_over_at(this);
     return Batch::from_newest(newest_in(state));
   }
 

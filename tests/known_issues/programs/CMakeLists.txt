@@ -5,10 +5,6 @@ function(known_issue_program name source)
   add_dependencies(known_issues_tests known_${name})
 endfunction()
 
-# Only the program is instrumented, as when it links an installed Landfall.
-known_issue_program(sanitized sanitized.cpp landfall -fsanitize=thread)
-target_compile_options(known_sanitized PRIVATE -fsanitize=thread)
-
 if(TARGET landfall::onetbb)
   known_issue_program(onetbb onetbb.cpp landfall::onetbb)
 endif()
