@@ -172,13 +172,13 @@ TEST(RecordDeathTest, NeedsNoCallThatLocksTheAddressSpace) {
 
 void truncate_tiles_in_a_sandbox() {
   filter_process_vm_calls(SECCOMP_RET_ERRNO | EPERM);
-  {
+  for (const std::size_t size : {mib / 2, 16 * mib}) {
     Nodes nodes(2);
-    const MappedFile mapped(mib);
+    const MappedFile mapped(2 * size);
     while_truncating(mapped, [&] {
       const Completions done;
-      nodes[0].send(1, tag, mapped.bytes.first(mib / 2), done);
-      nodes[1].receive(0, tag, mapped.bytes.last(mib / 2), done);
+      nodes[0].send(1, tag, mapped.bytes.first(size), done);
+      nodes[1].receive(0, tag, mapped.bytes.last(size), done);
       EXPECT_EQ(done.next().error.code, done.next().error.code);
     });
   }

@@ -285,12 +285,13 @@ TEST(HeavyDeadline, HoldsForAPostBehindAFloodOfInspectCallsAndPosts) {
       call % 2 == 0 ? node.send(0, tag, {}, {}) : node.receive(0, tag, {}, {});
     }
     job.inject([] {});  // The clock starts at the post.
-    EXPECT_TRUE(job.fails_in_time(send(node, 1, tag, Bytes(8))));
+    if (job.fails_in_time(send(node, 1, tag, Bytes(8)))) job.mark("in time");
     job.linger("checked");
   });
   job.await("ready", 2);
   job.stop(1);
   job.await("checked");
+  EXPECT_EQ(job.count("in time"), 1U);
   job.kill(0);
 }
 
