@@ -66,7 +66,7 @@ class Engine final : public BulkClient, public HealthClient {
     if (rank != config_.rank && peers_[rank].is_live()) sessions_.report_stall(peers_[rank], why);
   }
   void dial_bulk(Rank rank) override { connector_.dial_bulk(rank); }
-  void redial_bulk(Rank rank) override { connector_.redial_bulk(rank); }
+  void redial_bulk(Rank rank, Duration silence) override { connector_.redial_bulk(rank, silence); }
   void note_bulk_moved(Rank rank) override {
     peers_[rank].supply_stall.note_progress();
     note_sign(peers_[rank], Health::Sign::Kind::progress, wall_time());

@@ -88,6 +88,9 @@ enum class Verdict : std::uint8_t {
   unattended,  ///< Like `not_yet`, but its application has no handler to hear of the dialler.
 };
 
+/// For `bulk`, `is_retry` says in these units how long the last connection was silent.
+inline constexpr std::chrono::milliseconds retry_unit{100};
+
 struct Greeting {
   Member sender{};
   std::uint64_t target_life = 0;  ///< For `control`, `bulk` and `health`.

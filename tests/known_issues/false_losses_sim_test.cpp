@@ -78,16 +78,5 @@ TEST(FalseLoss, NotOnARoundTripOfOverFourSecondsWithALongTimeout) {
   script.network().machine(0).delay = {};
 }
 
-TEST(FalseLoss, NotBehindAQueueOfASecondWhileDialsWaitForSockets) {
-  const KnownIssue issue(a_loss);
-  constexpr Rank size = 100;
-  Script script({.size = size, .config = {.max_sockets = 24}});
-  script.network().machine(0).delay = 1s;
-  for (const Rank peer : ranks(1, size)) script.transfer(0, peer);
-  script.run_for(60s);
-  EXPECT_THAT(script.losses(), IsEmpty());
-  script.network().machine(0).delay = {};
-}
-
 }  // namespace
 }  // namespace landfall::sim

@@ -103,10 +103,10 @@ void BulkRig::Host::dial_bulk(Rank rank) {
 }
 
 /// A process that is stopped, or cannot write, answers no handshake meanwhile.
-void BulkRig::Host::redial_bulk(Rank rank) {
+void BulkRig::Host::redial_bulk(Rank rank, protocol::Duration silence) {
   const Host& callee = rig_.host(rank);
   if (!callee.is_paused && callee.write_error == 0) return dial_bulk(rank);
-  tell_engine([rank](BulkClient& engine) { engine.redial_bulk(rank); });
+  tell_engine([=](BulkClient& engine) { engine.redial_bulk(rank, silence); });
 }
 
 void BulkRig::Host::take_turn() {

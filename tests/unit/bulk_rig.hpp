@@ -61,7 +61,7 @@ class BulkRig {
     void handle_released(Operation& operation) override;
     void handle_stall(Rank rank, const std::string& why) override;
     void dial_bulk(Rank rank) override;
-    void redial_bulk(Rank rank) override;
+    void redial_bulk(Rank rank, protocol::Duration silence) override;
     void note_bulk_moved(Rank /*rank*/) override {}
     void note_corruption(Rank /*rank*/) override {}
 

@@ -84,7 +84,7 @@ class BulkStar::Host final : public BulkHost, public BulkClient {
     constexpr int packets_in_a_handshake = 5;
     star_.connect(rank_, rank, packets_in_a_handshake);
   }
-  void redial_bulk(Rank rank) override { dial_bulk(rank); }
+  void redial_bulk(Rank rank, protocol::Duration /*silence*/) override { dial_bulk(rank); }
   void note_bulk_moved(Rank /*rank*/) override {}
   void note_corruption(Rank /*rank*/) override {}
 

@@ -301,7 +301,8 @@ bool Handshakes::evict(Choice choice) {
 bool Handshakes::time_out_early() {
   for (auto& [token, pending] : pending_) {
     if (!pending.was_dialled || pending.is_connected || pending.first != 0) continue;
-    if (clock_.awake() - pending.began.awake < 4 * config_.tick() + slowness_) return false;
+    const Duration patience = 4 * config_.tick() + slowness_ + shared_.round_trip.load();
+    if (clock_.awake() - pending.began.awake < patience) return false;
     fail(pending, {Kind::broken, "the connection timed out", Fault::at(pending.began.awake)});
     return true;
   }

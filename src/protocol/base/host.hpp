@@ -166,8 +166,8 @@ class BulkClient {
   /// Each call is answered once: by the Puller's `add_stream`, `handle_dial_fault` or
   /// `handle_dial_deferred`.
   virtual void dial_bulk(Rank rank) = 0;
-  /// The same, when granted chunks do not come. The sender is told so.
-  virtual void redial_bulk(Rank rank) = 0;
+  /// The same, when granted chunks do not come. The sender is told so, and for how long.
+  virtual void redial_bulk(Rank rank, Duration silence) = 0;
   /// Bytes have crossed the path to `rank` since the last tick.
   virtual void note_bulk_moved(Rank rank) = 0;
   virtual void note_corruption(Rank rank) = 0;

@@ -148,7 +148,8 @@ class Puller {
   [[nodiscard]] bool are_streams_awaited() const {
     return !awaiting_stream_.empty() || !giving_way_.empty();
   }
-  void dial(Source& source, bool is_retry = false);
+  /// With the `silence` of a stream, it is to take that one's place.
+  void dial(Source& source, Duration silence = {});
   Source& end_dial(Rank peer);
   [[nodiscard]] Time next_attempt_at(const Source& source) const;
   void hand_out_streams();

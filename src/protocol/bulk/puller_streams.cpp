@@ -104,12 +104,13 @@ void Puller::rotate_streams() {
   }
 }
 
-void Puller::dial(Source& source, bool is_retry) {
+void Puller::dial(Source& source, Duration silence) {
+  const bool is_retry = silence > Duration::zero();
   source.dialled_at = judge_.now();
   source.is_retrying = is_retry;
   if (!is_retry) ++dials_;
-  host_.tell_engine([rank = source.rank, is_retry](BulkClient& engine) {
-    is_retry ? engine.redial_bulk(rank) : engine.dial_bulk(rank);
+  host_.tell_engine([rank = source.rank, is_retry, silence](BulkClient& engine) {
+    is_retry ? engine.redial_bulk(rank, silence) : engine.dial_bulk(rank);
   });
 }
 
@@ -380,7 +381,7 @@ void Puller::examine(PullStream& stream) {
       are_streams_awaited() ? config_.retry_after() : source.stall.patience(config_);
   stream.is_stalled = stream.quiet_ticks * config_.pace() >= patience && !stream.is_busy();
   if (stream.is_stalled && !source.is_dialling() && !judge_.is_suspected(source.rank))
-    dial(source, true);
+    dial(source, stream.quiet_ticks * config_.pace());
 }
 
 void Puller::examine(Source& source) {

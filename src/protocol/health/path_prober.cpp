@@ -60,6 +60,7 @@ void PathProber::handle_tick(absl::FunctionRef<void(Rank, Duration)> ask_for_cal
     return now - probe.began.awake >= life || paths_[probe.address].unanswered_since == never;
   });
   most_probes_ = config_.sockets.probes;
+  shared_.round_trip = detector_.round_trip();
 
   // Ticks that came late are made up for.
   const auto period =
@@ -107,6 +108,9 @@ void PathProber::excuse_delay(const Path& path) {
     at = now - (ticks_in_a_period + 1) * config_.tick();
   } else if (needs_last_probe(path)) {
     at = now - (ticks_in_a_period + ticks_to_last_probe + 2) * config_.tick();
+    // On time, a call back would have had as long to come. A probe that knocks takes two trips.
+    if (path.is_queued && clock_.awake() - path.unanswered_since > config_.longest_hiccup())
+      at += 2 * detector_.round_trip();
   }
   for (const Rank rank : path.ranks) detector_.note_path(rank, at);
 }

@@ -41,9 +41,9 @@ void Connector::redial_control(Rank rank) {
   if (contacts_[rank].state == Contact::State::idle && handshakes_.may_add_load()) enqueue(rank);
 }
 
-void Connector::redial_bulk(Rank rank) {
+void Connector::redial_bulk(Rank rank, Duration silence) {
   if (handshakes_.may_add_load()) {
-    bulk_queue_.emplace_front(rank, true);
+    bulk_queue_.emplace_front(rank, std::clamp<Duration::rep>(silence / wire::retry_unit, 1, 255));
     return;
   }
   handle_dial_failed({.target_rank = rank, .purpose = Purpose::bulk},
@@ -221,7 +221,8 @@ Rank Connector::pop_control() {
   return last_dialled_;
 }
 
-void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket, bool is_retry) {
+void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket,
+                      std::uint8_t is_retry) {
   const Contact& contact = contacts_[rank];
   const bool gives_way = contact.is_suspected && handshakes_.count([this](const Attempt& attempt) {
     return is_to_suspect(attempt);
@@ -231,7 +232,7 @@ void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket, b
     return handle_dial_failed({.target_rank = rank, .purpose = purpose},
                               {DialFailure::Kind::withdrawn, {}, Fault::at(clock_.awake())});
   }
-  if (is_retry) prepared->greeting.is_retry = 1;
+  if (is_retry != 0) prepared->greeting.is_retry = is_retry;
   call(*prepared, std::move(ticket), 0);
 }
 

@@ -43,10 +43,10 @@ class Connector final : Handshakes::Owner {
 
   /// Does nothing if one is under way.
   void dial_control(Rank rank);
-  void dial_bulk(Rank rank) { bulk_queue_.emplace_back(rank, false); }
+  void dial_bulk(Rank rank) { bulk_queue_.emplace_back(rank, 0); }
   /// For a connection that has stalled. They may decline, if hosts are busy.
   void redial_control(Rank rank);
-  void redial_bulk(Rank rank);
+  void redial_bulk(Rank rank, Duration silence);
   void accept(Caller caller);
   /// Accepts while there are sockets to spare. Health sees to the rest.
   void handle_listener();
@@ -103,7 +103,8 @@ class Connector final : Handshakes::Owner {
   void withdraw(Rank rank);
   bool start_next();
   Rank pop_control();
-  void start(Rank rank, wire::Purpose purpose, SocketBudget::Ticket ticket, bool is_retry = false);
+  void start(Rank rank, wire::Purpose purpose, SocketBudget::Ticket ticket,
+             std::uint8_t is_retry = 0);
   void call(const Call& call, SocketBudget::Ticket ticket, Token first);
 
   const Config& config_;
@@ -117,7 +118,7 @@ class Connector final : Handshakes::Owner {
   std::vector<Contact> contacts_;
   std::set<std::pair<Time, Rank>> delayed_;
   std::set<Rank> control_queue_;
-  std::deque<std::pair<Rank, bool>> bulk_queue_;  ///< With whether it is a retry.
+  std::deque<std::pair<Rank, std::uint8_t>> bulk_queue_;  ///< With its greeting's `is_retry`.
   Rank last_dialled_;
   Time short_until_{};  ///< The process has run out of something that closing a socket frees.
   bool is_accepting_ = true;

@@ -36,7 +36,7 @@ class Sessions final : public Connector::Client {
   /// Whether a live peer is worth a connection.
   [[nodiscard]] bool has_business_with(const Peer& peer) const;
 
-  void lose(Peer& peer, const std::string& why, bool send_notice = true);
+  void lose(Peer& peer, const std::string& evidence, bool send_notice = true);
   /// Like `lose`, for a fault that only this end can see. The peer is told first.
   void give_up(Peer& peer, const std::string& why);
   /// For such a fault that is no reason to give up here. The peer decides for itself.
@@ -74,6 +74,7 @@ class Sessions final : public Connector::Client {
   void take_control_answer(Peer& peer, wire::Verdict verdict);
   void hand_to_bulk(Greeted greeted);
   [[nodiscard]] bool is_awaited(const Peer& peer) const;
+  [[nodiscard]] std::string with_shortage(const std::string& why) const;
   void review_supply(Peer& peer);
   void replace(Peer& peer, const wire::Member& member);
   void begin(Peer& peer);
@@ -91,6 +92,8 @@ class Sessions final : public Connector::Client {
   std::vector<wire::Member> former_members_;
   CauseRef end_cause_;
   Time closing_since_ = never;
+  std::string shortage_;  ///< Why a connection could last not be opened or accepted.
+  Time short_at_{};
   bool is_replaced_ = false;
   bool closed_ = false;
 };

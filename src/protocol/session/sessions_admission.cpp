@@ -136,7 +136,11 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
     if (greeting.is_retry != 0) {
       const Time now = engine_.now();
       StallTimer& stall = peer.supply_stall;
-      stall.note_fault({now - engine_.config().retry_after(), stall.last_fault_at()}, now);
+      // A longer silence may have been a wait for this very process.
+      const Duration silence =
+          std::clamp<Duration>(greeting.is_retry * wire::retry_unit, engine_.config().retry_after(),
+                               engine_.config().redial_after());
+      stall.note_fault({now - silence, stall.last_fault_at()}, now);
     }
     return peer.is_live() ? Verdict::accepted : Verdict::busy;
   }
@@ -203,6 +207,8 @@ void Sessions::hand_to_bulk(Greeted greeted) {
 }
 
 void Sessions::handle_shortage(const std::string& why) {
+  shortage_ = why;
+  short_at_ = engine_.now();
   engine_.warn_rarely("cannot open a connection: " + why);
 }
 

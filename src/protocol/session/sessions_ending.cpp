@@ -119,8 +119,18 @@ void Sessions::handle_loss_notice(Peer& peer, std::uint64_t session, const std::
   }
 }
 
-void Sessions::lose(Peer& peer, const std::string& why, bool send_notice) {
+/// A caller that this process cannot accept sees only a reset, and may be the first to give up.
+std::string Sessions::with_shortage(const std::string& why) const {
+  const bool is_recent =
+      !shortage_.empty() && engine_.now() - short_at_ < engine_.config().lose_after();
+  if (!is_recent || why.find(shortage_) != std::string::npos) return why;
+  return fmt::format("{}; rank {} could not open a connection: {}", why, engine_.self().rank(),
+                     shortage_);
+}
+
+void Sessions::lose(Peer& peer, const std::string& evidence, bool send_notice) {
   if (peer.state == PeerState::lost || engine_.is_self(peer)) return;
+  const std::string why = with_shortage(evidence);
   // A replacement still waits for its first session, and would take a higher number for a loss.
   if (peer.state == PeerState::readmitting && peer.session == 1)
     peer.session = peer.session_offered = 0;

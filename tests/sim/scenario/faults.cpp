@@ -96,7 +96,7 @@ class FaultPlanner {
         return at(time, [=, &cluster] { cluster.swallow_connections(rank, other); });
       case Trouble::syn_limit:
         return at(time, [=, &cluster, duration = choose_duration(time),
-                         limit = random_.between(20U, 50U) * std::max(cluster.size() / 32, 1U)] {
+                         limit = random_.between(20U, 50U)] {
           cluster.limit_syns(rank, limit, duration);
         });
       case Trouble::swallow:

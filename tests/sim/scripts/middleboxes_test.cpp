@@ -122,7 +122,9 @@ TEST(Relays, ThatSwallowTilesOrGrantsFailTheSenderAlthoughTheReceiverPauses) {
       const Transfer transfer = script.transfer(0, 1, tile_bytes);
       script.run_for(delay);
       script.pause(1, hiccup);
-      script.run_for(9300ms - delay);  // The sender has to notice the pause first.
+      // If the retry that would decide never comes, the sender has to notice the pause first.
+      const bool misses_last_retry = 5s < delay && delay <= 6s;
+      script.run_for((misses_last_retry ? 8700ms : 7800ms) - delay);
       EXPECT_THAT(transfer.send, LostItsPeer());
     });
   }
@@ -343,7 +345,7 @@ TEST_F(SynLimit, IsNotTrippedForGoodByAShortCut) {
 
 TEST(DeepQueues, OnlySlowFirstContactAndRepair) {
   for (const Duration queue : {Duration(500ms), Duration(1s), Duration(1950ms)}) {
-    for (const std::uint64_t bytes : {std::uint64_t{900}, tile_bytes}) {
+    for (const std::uint64_t bytes : {std::uint64_t{900}, std::uint64_t{200'000}, tile_bytes}) {
       SCOPED_TRACE(fmt::format("a queue of {} s, {} B", seconds(queue), bytes));
       Script script({.size = 30});
       script.network().machine(0).delay = queue;
@@ -357,7 +359,7 @@ TEST(DeepQueues, OnlySlowFirstContactAndRepair) {
         }
         script.run_for(1s);
         if (resets) script.reset_connections(0);
-        script.run_for(100s);
+        script.run_for(bytes < tile_bytes ? 60s : 100s);
         EXPECT_THAT(transfers, Each(Arrived()));
       }
       EXPECT_THAT(script.losses(), IsEmpty());
@@ -378,6 +380,19 @@ TEST(DeepQueues, ThatOutlastEveryLeaseFailATransferInTime) {
   EXPECT_THAT(transfer.send, LostItsPeer());
   EXPECT_THAT(transfer.receive.result.error.message, HasSubstr("round trip"));
   script.network().machine(0).delay = {};
+}
+
+TEST(DeepQueues, LoseNobodyWhileDialsWaitForSockets) {
+  for (const Duration queue : {1000ms, 1900ms}) {
+    SCOPED_TRACE(fmt::format("a queue of {} s", seconds(queue)));
+    constexpr Rank size = 100;
+    Script script({.size = size, .config = {.max_sockets = 24}});
+    script.network().machine(0).delay = queue;
+    for (const Rank peer : ranks(1, size)) script.transfer(0, peer);
+    script.run_for(60s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+    script.network().machine(0).delay = {};
+  }
 }
 
 TEST(DeepQueues, LoseNoPathsWhenAllProbesAreSlow) {

@@ -1,10 +1,10 @@
-// Errors that do not name their cause.
+// An error names the limit that caused it, whichever end gave up first.
 
 #include <fcntl.h>
 
 #include "os/descriptor.hpp"
 #include "tests/cluster/resources.hpp"
-#include "tests/known_issues/steps.hpp"
+#include "tests/cluster/traffic.hpp"
 
 namespace landfall::test {
 namespace {
@@ -25,7 +25,6 @@ TEST(NoDescriptorLeft, AtAReceiverIsNamedInItsError) {
     const Completion& done = transfer.wait();
     all.clear();
     if (node.rank() == 0 || done.ok()) return;
-    const KnownIssue issue("the peer is lost");
     EXPECT_THAT(done.error.message, testing::ContainsRegex("descriptor|ulimit|open files"));
   });
 }
