@@ -21,3 +21,13 @@ Two cuts close together, and a hiccup of a rank that runs in short turns, still 
 **Test.** `Hiccups.OnAVerySlowLinkLoseNobody`, which failed as a known issue before.
 
 **Cost.** None was seen in 40,000 schedules.
+
+## Why the rest has no fix within 8 s
+
+A path is probed every 2 s, so a cut may have begun 2 s before its first unanswered probe. Two cuts that last 6.5 s together
+thus end 8.5 s after the last proof, and a lasting cut that began with that proof must be reported by then. Catching the gap
+between them would take a call every 0.2 s from each rank, which is the storm that a limit on SYNs punishes.
+
+After a hiccup of 5 s, a rank with a core every 0.8 s needs three turns for a new connection, and the dial may have to wait
+for TCP's retry. Holding the verdict while its handshake advances was thought through and not built: the detector's proof
+runs out at about the same time. So random schedules still keep short turns apart from hiccups.

@@ -20,6 +20,9 @@ but a process that is stopped, dumps core or frees much memory dies with unread 
 that meets a packet in flight on every connection now waits out the long timeout. The tests are
 `LongTimeouts.OutlastAFirewall...`, which failed as a known issue before, and `LongTimeouts.HideNoCrash...`.
 
+A model-made test of that rejected packets one way only, and the reset answered a bare acknowledgement. So a reset within
+0.1 s of incoming data counts as provoked too, and an orderly end never does (`OneWayResets.*`, on real processes).
+
 A closing rank made the same mistake: one refusal ended its attempts to deliver a confirmation, and one ended the sender's
 wait for it. Both now keep trying (`Firewalls.ThatAnswerWithResetsAsAReceiverClosesLoseNoConfirmation`, which failed before).
 

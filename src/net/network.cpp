@@ -35,6 +35,7 @@ class Network::TcpSocket final : public protocol::Socket {
   Moved read(std::span<const iovec> into) override {
     msghdr message = message_of(into);
     const ssize_t result = recvmsg(descriptor_.get(), &message, 0);
+    if (result == 0) has_read_end_ = true;
     return result == 0 ? Moved{.error = ECONNRESET} : moved(result);
   }
 
@@ -88,9 +89,13 @@ class Network::TcpSocket final : public protocol::Socket {
     return std::max<std::uint64_t>(statistics().tcpi_bytes_acked, 1) - 1;  // A SYN counts as one.
   }
 
-  [[nodiscard]] bool is_all_acknowledged() const override {
-    int bytes = 0;
-    return ioctl(descriptor_.get(), SIOCOUTQ, &bytes) != 0 || bytes == 0;
+  [[nodiscard]] bool was_break_unprovoked() const override {
+    if (has_read_end_) return true;
+    int unacknowledged = 0;
+    ioctl(descriptor_.get(), SIOCOUTQ, &unacknowledged);
+    // What comes in is acknowledged, after 40 ms or a round trip at most.
+    const tcp_info info = statistics();
+    return unacknowledged == 0 && info.tcpi_last_data_recv > 100 + 3 * info.tcpi_rtt / 1000;
   }
 
   void wake_at(std::size_t bytes) override { set(SOL_SOCKET, SO_RCVLOWAT, bytes); }
@@ -176,6 +181,7 @@ class Network::TcpSocket final : public protocol::Socket {
 
   Network& network_;
   os::Descriptor descriptor_;
+  bool has_read_end_ = false;
   Poller* poller_ = nullptr;
   std::size_t segment_bytes_ = 0;
   bool resets_ = false;

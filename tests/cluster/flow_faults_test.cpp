@@ -36,6 +36,7 @@ TEST(FlowFault, SilentConnectionsToASenderThatTakesNoCallsEndInTime) {
     job.await("fault");
     job.inject([] {});  // The clock starts at the post.
     EXPECT_TRUE(job.fails_in_time(post(node)));
+    if (HasFailure()) throw std::runtime_error("it failed before it would be killed");
     job.linger("checked");
   });
   job.await("warm", 2);

@@ -23,6 +23,7 @@ TEST_P(IdleCut, FailsNothingThatIsPostedAfterItHasHealed) {
     job.mark("idle");
     job.await("healed");
     EXPECT_THAT(pass_a_tile().wait(), Succeeded());
+    if (HasFailure()) throw std::runtime_error("it failed before it would be killed");
     job.linger("checked");
   });
   job.await("idle", 3);

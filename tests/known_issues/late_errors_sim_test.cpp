@@ -72,12 +72,17 @@ TEST(LateError, NotWhenAPeerOnANoisyPathPausesTwice) {
   });
 }
 
+/// Which seeds are late changes with the protocol. About 1 in 1,000 is, and more is a new bug.
 TEST(LateError, NotInSchedulesOfFlows) {
+  int failing = 0;
   for (std::uint64_t seed = 1; seed <= 500; ++seed) {
     const KnownIssue issue("no_stall|error_deadline|settles");
-    for (const Violation& violation : run_schedule(seed, nullptr, Scale::flows).violations)
+    const Outcome outcome = run_schedule(seed, nullptr, Scale::flows);
+    for (const Violation& violation : outcome.violations)
       ADD_FAILURE() << violation.rule << ": " << violation.text << ", in seed " << seed;
+    if (!outcome.violations.empty()) ++failing;
   }
+  EXPECT_LE(failing, 3);
 }
 
 }  // namespace

@@ -72,8 +72,8 @@ class Socket {
   [[nodiscard]] virtual Duration round_trip() const = 0;
   /// How much of what was written has been acknowledged. A relay may have done that.
   [[nodiscard]] virtual std::uint64_t acknowledged_bytes() const = 0;
-  /// Whether all of it has been. This still answers after the connection has broken.
-  [[nodiscard]] virtual bool is_all_acknowledged() const { return true; }
+  /// After it has broken: false if that may have been the answer to a packet from this end.
+  [[nodiscard]] virtual bool was_break_unprovoked() const { return true; }
   /// Reports readable only once this many bytes wait, or the stream has ended.
   virtual void wake_at(std::size_t bytes) = 0;
   /// Lets the far end have at most this much on the wire, however much waits here unread.

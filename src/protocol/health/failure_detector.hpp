@@ -43,8 +43,8 @@ class FailureDetector {
   void note_progress(Rank rank, Time at);
   /// To any peer.
   void note_round_trip(Duration took);
-  /// It `was_unprovoked` if TCP had acknowledged all that was written to it. A firewall's reset
-  /// answers a packet that it has not passed.
+  /// It `was_unprovoked` if no packet from this end was on its way. A firewall's reset answers
+  /// one that it has not passed.
   void note_broken_connection(Rank rank, bool was_unprovoked = true);
   /// Returns true if that proves a crash. A firewall refuses too, so that takes longer than a
   /// hiccup, unless it `is_certain` that the process no longer listens.

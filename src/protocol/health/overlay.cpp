@@ -91,7 +91,7 @@ void Overlay::close(Link& link) {
 void Overlay::break_off(Link& link) {
   const Rank rank = link.rank();
   const bool was_heard = link.conversation.their_stamp != 0;
-  const bool was_unprovoked = link.connection.socket().is_all_acknowledged();
+  const bool was_unprovoked = link.connection.socket().was_break_unprovoked();
   drop(rank);
   if (was_heard) listener_.handle_broken(rank, was_unprovoked);
 }

@@ -22,7 +22,7 @@ void Links::break_link(Peer& peer, const std::string& why) {
   const Time attached_at = peer.link->attached_at;
   const bool was_trickling = peer.link->ticks_trickling >= ticks_that_show_a_slow_link;
   // A posting thread in the lane may hold the socket's lock.
-  const bool was_unprovoked = !peer.lane.was_used() && peer.link->socket().is_all_acknowledged();
+  const bool was_unprovoked = !peer.lane.was_used() && peer.link->socket().was_break_unprovoked();
   drop(peer);
   if (was_ending) return;
   // A record that takes seconds to cross may be hit every time. Chunks get across in small steps.

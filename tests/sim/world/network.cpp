@@ -38,7 +38,7 @@ class Descriptor final : public protocol::Socket {
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     return tcp_.acknowledged_bytes();
   }
-  [[nodiscard]] bool is_all_acknowledged() const override { return tcp_.is_all_acknowledged(); }
+  [[nodiscard]] bool was_break_unprovoked() const override { return tcp_.was_break_unprovoked(); }
   void wake_at(std::size_t bytes) override { tcp_.wake_at(bytes); }
   void limit_wire_bytes(std::size_t /*bytes*/) override {}
   void limit_held_bytes(std::size_t /*bytes*/) override {}

@@ -34,7 +34,7 @@ class Tcp {
   [[nodiscard]] bool is_connected() const { return far_ != nullptr && error_ == 0 && !closed_; }
   [[nodiscard]] protocol::Duration round_trip() const;
   std::uint64_t acknowledged_bytes();
-  [[nodiscard]] bool is_all_acknowledged() const {
+  [[nodiscard]] bool was_break_unprovoked() const {
     return far_ == nullptr || far_->taken_bytes_ >= written_.size();
   }
   [[nodiscard]] protocol::Ports ports() const;
