@@ -14,7 +14,8 @@ rank also acknowledged before it had pushed the completions of that turn.
 the rule and the options. A rank pushes its completions before it answers a fence or says that it is closing.
 
 **Test.** `Fencing.*`, `Replacements.*` and `AbsentRank.*` on real processes, and `Model.fence.*`. The simulator now runs
-the library's own `RollCall`, and neither its checker nor that of `landfall chaos` excuses any such receive.
+the library's own `RollCall`, and neither its checker nor that of `landfall chaos` excuses any such receive, except at a process
+that is itself being replaced. The three `Fencing` tests and two `AbsentRank` cases were seen to fail on the old code.
 
 **What is left.** Two partitions that cannot be told from crashes. `OldIncarnation.*` in the known issues show both.
 
@@ -34,4 +35,8 @@ had died long ago also stood in for its rank, so a long claim is made again.
 
 **Cost.** A replacement cannot join while a rank is stopped, on a dead host or cut off from it, unless that rank is
 replaced too. A dead rank on another host costs 5.6 s, where it cost 4 s. A replacement makes two calls to each rank, where it
-made one.
+made one. A `readmit` that is posted before `ready` can fail while the replacement waits.
+
+With 16 of 512 ranks replaced after their host's death, all on 18 busy cores, a waiting replacement made 6 calls a second. The
+last joined 20 s after the last had started. Before the survivors' calls to a joining rank were slowed with the job's size, none had
+joined after 24 s. Each figure is of one run.

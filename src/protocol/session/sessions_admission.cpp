@@ -194,7 +194,11 @@ void Sessions::handle_greeted(Greeted greeted) {
     return;
   }
   // A peer that readmits this node calls it, so there is no hurry to ask again.
-  engine_.connector().back_off(peer.rank(), (peer.unadmitted ? 8 : 1) * engine_.config().pace());
+  unsigned paces = peer.unadmitted ? 8 : 1;
+  // The whole job may be calling a replacement that still waits, and would hold it up further.
+  if (greeted.theirs.verdict == Verdict::joining && peer.member.generation > 0)
+    paces = std::clamp<unsigned>(engine_.size() / 16, 1, 20);
+  engine_.connector().back_off(peer.rank(), paces * engine_.config().pace());
   engine_.links().mark_dirty(peer);
 }
 

@@ -105,6 +105,21 @@ TEST(Readmission, OneThatWaitsOnADeadProcessGoesOnToItsReplacement) {
   });
 }
 
+TEST(Readmission, OneFailsInTimeWhileTheReplacementWaitsForASilentRankAndTheNextSucceeds) {
+  Script script({.size = 3});
+  script.power_off(1);
+  script.run_until_done(script.await(0, 1));
+  script.pause(2, 20s);
+  const Record& early = script.readmit(0, 1);
+  script.restart(1);
+  script.run_for(error_deadline);
+  EXPECT_THAT(early, LostItsPeer());
+  script.run_until([&] { return script.process(1).life().generation == 1; });
+  const Record& late = script.readmit(0, 1);
+  script.run_for(1s);
+  EXPECT_TRUE(late.succeeded()) << late;
+}
+
 TEST(Readmission, ATileThatStalledWithADeadProcessDoesNotCountAgainstTheNext) {
   sweep(4s, 8s, 200ms, [](Duration delay) {
     Script script(
