@@ -10,8 +10,10 @@
 | A post of another buffer can block while the address space is locked | A post of over 16 KiB calls `mincore` before it writes the message itself, and a very long list reads the process's map. Any post may also allocate |
 
 **Attempt.** I sent every message of over 16 KiB by way of the engine, so that no post called `mincore`. The post in
-`LockedAddressSpace.BlocksNoPostOfAnotherBuffer` still waited. I did not find on what. An allocation is the likely cause:
-the first express write of a slot makes a buffer of 128 KiB. It is undone, since it would also slow every chain of blocks.
-A fix has to take all of a post's memory from pools that are filled ahead, and refuse the post when they are empty.
+`LockedAddressSpace.BlocksNoPostOfAnotherBuffer` still waited, since it first took an express slot, which allocates 128 KiB on
+its first use. With the size checked at the top of `ControlLoop::send_express`, that test passed in two runs of two. That is
+not shipped. It leaves the first small post, and any other that allocates, to block as before. It also strands the code for
+large express writes, and I had not timed what it costs a chain of blocks. A whole fix takes all of a post's memory from
+pools that are filled ahead.
 
 **Test.** `StalledPage.*` and `LockedAddressSpace.*` are expected to fail.
