@@ -10,6 +10,7 @@ namespace landfall::test {
 namespace {
 
 TEST(NoDescriptorLeft, AtAReceiverIsNamedInItsError) {
+  if (!may_run_out_of_descriptors) GTEST_SKIP() << "the sanitizer needs spare descriptors";
   Scenario job(
       {.ranks = 2, .configure = [](Options& options) { limit_descriptors(options, 128); }});
   job.start([&](Node& node) {
