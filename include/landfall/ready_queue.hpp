@@ -107,12 +107,11 @@ class LANDFALL_API ReadyQueue {
   [[nodiscard]] virtual std::shared_ptr<ReadyQueue> shared_state() {
     return {std::shared_ptr<void>(), this};
   }
-};
 
-namespace detail {
-/// Whether exit() is destroying statics while a node is open. Its peers can then keep a queue from
-/// ever being empty, so a queue's destructor must not wait for that.
-LANDFALL_API bool exits_under_a_node() noexcept;
-}  // namespace detail
+ protected:
+  /// Whether exit() is destroying statics while a node is open. Its peers can then keep a queue
+  /// from ever being empty, so a queue's destructor must not wait for that.
+  static bool exits_under_a_node() noexcept;
+};
 
 }  // namespace landfall

@@ -22,6 +22,6 @@ scheduling::OpenNode::OpenNode() {
 
 scheduling::OpenNode::~OpenNode() { --open_nodes; }
 
-bool detail::exits_under_a_node() noexcept { return is_exiting && open_nodes > 0; }
+bool ReadyQueue::exits_under_a_node() noexcept { return is_exiting && open_nodes > 0; }
 
 }  // namespace landfall

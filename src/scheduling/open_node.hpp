@@ -2,7 +2,7 @@
 
 namespace landfall::scheduling {
 
-/// Lasts while a node may push, so that `detail::exits_under_a_node` can tell.
+/// Lasts while a node may push, so that `ReadyQueue::exits_under_a_node` can tell.
 class OpenNode {
  public:
   OpenNode();

@@ -51,7 +51,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     const bool is_worker = std::ranges::any_of(threads_, &os::Thread::is_this_thread);
     const bool has_other_owners =
         std::cmp_greater(weak_from_this().use_count(), threads_.size() + 1);
-    const bool is_fed = has_other_owners && detail::exits_under_a_node();
+    const bool is_fed = has_other_owners && exits_under_a_node();
     {
       const std::lock_guard lock(mutex_);
       stopping_ = true;

@@ -27,7 +27,7 @@ class ArenaQueue final : public ReadyQueue {
   /// Runs what is queued. One of the queue's own callbacks may get here too, as through exit(). It
   /// cannot wait for a task group that includes itself, so it leaves the rest to the arena.
   ~ArenaQueue() noexcept override {
-    const bool is_fed = tasks_.use_count() > 1 && landfall::detail::exits_under_a_node();
+    const bool is_fed = tasks_.use_count() > 1 && exits_under_a_node();
     if (is_fed) tasks_->wind_down();
     if (is_fed || tasks_->is_running_here()) {
       tasks_->abandon(tasks_);
