@@ -160,9 +160,11 @@ TEST(Join, SilentStrangersCannotUseUpItsDescriptors) {
 
   std::vector<os::Descriptor> strangers(100);
   for (os::Descriptor& stranger : strangers) stranger = connect_to(root);
-  std::array<char, sizeof(wire::Challenge) + 1> bytes{};
-  EXPECT_EQ(::recv(strangers.front().get(), bytes.data(), bytes.size(), MSG_WAITALL),
-            sizeof(wire::Challenge));
+  // The first is hung up on with the busy signal, after a challenge if its knock was read in time.
+  std::array<wire::Challenge, 3> heard{};
+  const auto size = ::recv(strangers.front().get(), heard.data(), sizeof heard, MSG_WAITALL);
+  ASSERT_THAT(size, testing::AnyOf(sizeof(wire::Challenge), 2 * sizeof(wire::Challenge)));
+  EXPECT_EQ(heard.at(size / sizeof(wire::Challenge) - 1).nonce, wire::busy_signal().nonce);
   joinings.push_back(start_joining(files.by_folder(1, 2)));
   expect_one_job(joinings);
 }
