@@ -77,6 +77,8 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 ## Fixing
 
 - [Collectives on a scheduler that is late, or reorders](collectives-and-schedulers.md)
+- [When a replacement's `join` may return](fencing.md)
+- [Margins of the tests that rest on a measured value](margins-of-tests.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 
 ## Bugs
@@ -90,8 +92,10 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [Landfall did not build with fmt 8.1 or 12](bugs/031-other-versions-of-fmt.md)
 - [Under `--cores`, StarPU bound every rank to the same cores](bugs/032-starpu-ignores-cores.md)
 - [`status` spoke of a deadlock in a healthy job](bugs/033-status-saw-a-deadlock.md)
+- [A buffer in a stalled page fault (45 and 83), still open](bugs/045-stalled-page-faults.md)
 - [`--restart` never replaced a stopped rank](bugs/050-restart-stopped-rank.md)
 - [`status` named the wrong cause](bugs/051-status-named-the-wrong-cause.md)
+- [A correct program got reports under ThreadSanitizer](bugs/052-thread-sanitizer.md)
 - [Hosts tables were misread in silence](bugs/054-hosts-tables-misread.md)
 - [Short pieces of another user's truncated file raised SIGBUS](bugs/055-another-users-file.md)
 - [A tile waits for ever behind a blocked port](bugs/056-blocked-port.md)
@@ -101,21 +105,29 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [A callback waited behind an idle worker that was held](bugs/060-held-idle-worker.md)
 - [The checksum left the vector registers dirty](bugs/061-vector-registers.md)
 - [A change of the process's cores was undone or missed](bugs/062-change-of-cores.md)
+- [`OMP_PLACES` and Landfall's threads, still open](bugs/063-openmp-places.md)
 - [The installed pages had dead links](bugs/065-dead-links-in-the-package.md)
 - [A queue with its own `worker_count` had no upgrade step](bugs/066-worker-count-upgrade-step.md)
-- [The live process of a rank was evicted (fixed in part)](bugs/077-live-process-evicted.md)
+- [A rank received from an old process after its replacement had joined](bugs/074-receives-from-an-old-life.md)
+- [The live process of a rank was evicted](bugs/077-live-process-evicted.md)
+- [A job's next program joined the one before (fixed in part)](bugs/078-next-program-joined-the-last.md)
 - [Runs with the same id, or none, were taken for one job](bugs/078-runs-taken-for-one-job.md)
 - [A clean close was taken for a crash](bugs/079-close-during-a-cut.md)
 - [Faults of single connections gave errors after 10 s](bugs/080-faults-of-single-connections.md)
 - [A collective's error waited for a free worker, and could blame the wrong rank](bugs/081-collective-waits-for-a-worker.md)
+- [A barrier went on waiting after a member had closed without entering](bugs/082-member-closes-early.md)
 - [Destroying an old `Collectives` turned off its successor's check for restarts](bugs/082-restart-check-turned-off.md)
+- [Errors that still come after 10 s](bugs/085-late-errors.md)
 - [A proxy that kept the caller's port hid a cut](bugs/086-proxy-that-keeps-the-port.md)
 - [OpenMP teams of one hung or aborted, and so did a cancelled task group on libomp](bugs/087-openmp-team-of-one.md)
 - [A hiccup on a very slow link lost the peer](bugs/088-hiccup-on-a-slow-link.md)
+- [A queue in the link lost peers while dials waited for sockets](bugs/091-queue-in-the-link.md)
 - [A `peer_timeout` too short to work was accepted](bugs/093-timeout-too-short.md)
 - [A record's bad buffer killed the process](bugs/095-bad-record-buffers.md)
 - [A tile whose file was truncated in flight killed either end](bugs/096-tile-truncated-in-flight.md)
+- [A failed allocation on a progress thread aborted the process](bugs/097-out-of-memory.md)
 - [libomp 14 can abort when an undeferred task waits for a dependence](bugs/098-libomp-dependence-race.md)
+- [`exit` crashed in a oneTBB callback, and waited for a peer's traffic](bugs/098-onetbb-exit.md)
 - [A hiccup failed `join`](bugs/099-hiccup-fails-join.md)
 - [A post from an exit handler wrote into freed memory](bugs/102-post-at-exit.md)
 - [A StarPU receive was confirmed, and the next task read the old data](bugs/103-starpu-home-elsewhere.md)
@@ -184,31 +196,48 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [The sum of send latencies overflowed](bugs/162-latency-sum.md)
 - [Each good multicast to one receiver counted as a failure](bugs/162-multicast-counts-failures.md)
 - [A multicast receiver relayed up to three tiles, and a bad tile crashed](bugs/163-multicast-link-load.md)
+- [A receiver with no descriptor left did not name the limit](bugs/163-no-descriptor-at-a-receiver.md)
 - [`send_copy`'s limit was off at half the budget and at huge sizes](bugs/163-send-copy-limits.md)
 - [C: an operation's id was written after its callback had run](bugs/164-c-id-written-late.md)
+- [Once every rank had moved to another port, none could be replaced](bugs/new-all-ranks-on-other-ports.md)
 - [Two lone programs in batch scripts collided on a port](bugs/new-batch-alone-takes-port.md)
+- [A `docker0` ended joins, and kept replacements out](bugs/new-bridge-address-misleads.md)
 - [After a cut, the most urgent call-backs came last](bugs/new-call-backs-out-of-order.md)
+- [A deferred post escaped a cancel, and a wrapped one escapes its session](bugs/new-deferred-posts.md)
+- [A dial ended twice](bugs/new-dial-that-ended-twice.md)
 - [With the user's own `LANDFALL_JOB_ID`, one dropped ssh connection ended the job](bugs/new-dropped-connection-under-the-users-id.md)
+- [`exit` did not end while a peer kept sending](bugs/new-exit-under-traffic.md)
 - [Assigning a `Function` one that its own captures hold used freed memory](bugs/new-function-assigned-from-its-capture.md)
 - [A graph whose numbers are grouped with spaces got other edges](bugs/new-graph-grouped-inputs.md)
+- [Handlers with room waited for a tick, and two outcomes were wrong](bugs/new-handlers-not-woken.md)
 - [Under `--hosts --restart`, the launcher killed healthy ranks as hung](bugs/new-healthy-ranks-killed-as-hung.md)
+- [A large hosts file hung a remote rank's start](bugs/new-hosts-file-cut-short.md)
 - [With a hosts file and no rank, a process ran alone](bugs/new-hosts-without-rank.md)
 - [An idle peer cost over a kilobyte](bugs/new-idle-memory.md)
+- [`adapter.libomp` is slow on busy cores](bugs/new-libomp-test-is-slow-on-busy-cores.md)
+- [A long timeout slowed repair, and broke its peers' promises](bugs/new-long-timeouts-slowed-repair.md)
 - [Many cancels that lost stalled their receiver](bugs/new-lost-cancels-stall.md)
+- [A rank that the others had lost revoked their fresh channels](bugs/new-lost-rank-revokes.md)
 - [The metrics recipe replaced a good file with a cut one](bugs/new-metrics-recipe-on-a-full-disk.md)
+- [On oneTBB, callbacks nested until the stack overflowed](bugs/new-onetbb-callbacks-buried.md)
 - [A oneTBB callback that cancelled its context or suspended itself broke the queue](bugs/new-onetbb-callbacks-share-state.md)
+- [With `Waker::network_thread`, oneTBB inherited the state of whoever pushed](bugs/new-onetbb-direct-wake-up.md)
 - [An OpenMP transfer that was never started read as delivered](bugs/new-openmp-unused-transfer.md)
 - [Three documented ways of getting Landfall could fail](bugs/new-packaging.md)
 - [`~ThreadPool` let idle workers go while a job still waited for another](bugs/new-pool-ends-early.md)
+- [A remote rank in a process group of its own got no signal](bugs/new-remote-rank-in-its-own-group.md)
 - [`replay --link` ran faster than its lower bound](bugs/new-replay-beats-its-bound.md)
 - [With a hosts file, every `replay` rank took the whole host](bugs/new-replay-takes-the-whole-host.md)
 - [`replay` did not compare bytes 8 to 15 of a block](bugs/new-replay-unchecked-bytes.md)
 - [A remote restart waited for ranks that had finished](bugs/new-restart-after-the-others-finished.md)
 - [A restart joined two processes' output into one line](bugs/new-restart-joins-two-lines.md)
 - [Under `run --hosts --restart`, ranks that all failed before `join` could never start the job](bugs/new-restarts-could-not-start-the-job.md)
+- [`on_room` crashed once the node had been freed](bugs/new-room-after-the-node-is-freed.md)
+- [A second job evicted the first after an exit code of 255](bugs/new-second-job-evicts-by-exit-code.md)
 - [The test of the send window raced with its own set-up](bugs/new-send-window-test-raced.md)
 - [`--mtu` under 1280 never started](bugs/new-small-mtu.md)
 - [StarPU transfers swapped or hung across libraries, nodes and threads](bugs/new-starpu-lanes.md)
+- [A plain post overtook a StarPU transfer whose handle was busy](bugs/new-starpu-plain-post-overtakes.md)
 - [A StarPU send succeeded although its receive failed](bugs/new-starpu-short-message.md)
 - [`status` reported the old process of a replaced rank](bugs/new-status-of-a-replaced-process.md)
 - [`status DIR` used an exported secret file](bugs/new-status-secret.md)
