@@ -4,30 +4,23 @@ Each entry in [bugs/](bugs) has its own cost. This one has the sum, against the 
 
 ## Speed
 
-78584e8 and bdd8942 ran alternately, three times each, on a virtual machine with 32 cores of AMD EPYC that ran
-nothing else. Each figure is `landfall bench SCENARIO --case CASE`, in the order of the runs.
+78584e8 and 96aeb23 ran alternately, three times each, on a virtual machine with 32 cores of AMD EPYC that ran
+nothing else. Its cores waited for their host for at most 0.5 s in any run. Each figure is
+`landfall bench SCENARIO --case CASE`, in the order of the runs.
 
-| Scenario and case | 78584e8 | bdd8942 |
-|---|---|---|
-| Time that the machine's cores waited for its host, s | 3.5, 7.6, 0.6 | 31.6, 64.2, 1.0 |
-| `graph seismic-8x4`, s | 2.42, 2.52, 2.29 | 3.72, 3.18, 2.46 |
-| `graph seismic-2x16`, s | 1.57, 1.71, 1.75 | 1.86, 3.76, 1.69 |
-| `graph record-chain`, s | 1.03, 1.38, 1.01 | 1.36, 1.92, 0.99 |
-| `tiles 8x10g`, record p99, us | 271, 272, 880 | 443, 464, 397 |
-| `tiles 8x10g`, Gbit/s | 9.5, 9.3, 9.6 | 9.5, 9.6, 9.5 |
-| `tiles 1x10g-16-busy`, record p99, us | 2,978, 4,351, 1,614 | 4,003, 3,659, 3,522 |
-| `tiles 1x10g-16-busy`, Gbit/s | 7.2, 6.1, 7.9 | 6.1, 6.2, 6.6 |
-| `rate 1k`, thousands of records a second | 450, 348, 466 | 310, 371, 333 |
-| `bulk 4m`, GB/s | 3.0, 5.8, 6.4 | 4.6, 5.1, 5.0 |
+| Scenario and case | 78584e8 | 96aeb23 | Change of the median |
+|---|---|---|---|
+| `graph seismic-8x4`, s | 2.38, 2.27, 2.29 | 2.46, 2.58, 2.42 | 8% longer |
+| `graph record-chain`, s | 1.03, 0.93, 0.92 | 1.13, 1.10, 1.02 | 19% longer |
+| `tiles 8x10g`, record p99, us | 439, 660, 662 | 483, 399, 493 | The ranges overlap |
+| `tiles 1x10g-16-busy`, record p99, us | 1,352, 1,505, 918 | 3,340, 3,778, 3,260 | 2.5 times as long |
+| `rate 1k`, thousands of records a second | 655, 475, 421 | 276, 270, 283 | 42% lower |
+| `bulk 4m`, GB/s | 8.1, 7.1, 8.6 | 6.0, 4.0, 4.7 | 42% lower |
 
-The host took much time from the new commit's first two runs, so only the third pair compares like with like. In it
-the seismic graph is 7% slower on 8 ranks and level on 2, and the chain is level. The record rate is 29% lower, and
-large tiles without a link limit are 22% slower. With every core busy, a record's p99 under tiles has doubled. One pair
-is little evidence.
-
-The likely causes, which I did not separate, are the check of each record's pages ([95](bugs/095-bad-record-buffers.md)),
+The likely causes, which I did not separate, are the kernel's copy of each record ([95](bugs/095-bad-record-buffers.md)),
 the copy of each tile's chunks ([96](bugs/096-tile-truncated-in-flight.md)), and the end of borrowing a core
-([59](bugs/059-borrowing-a-core.md)).
+([59](bugs/059-borrowing-a-core.md)). Before records went through the kernel, bdd8942's rate was 29% lower than the
+release's, in the one pair of runs that its host left alone.
 
 ## Availability
 
@@ -36,6 +29,8 @@ the copy of each tile's chunks ([96](bugs/096-tile-truncated-in-flight.md)), and
 | A crash on another host is reported after | No time | About 5.7 s |
 | `close` beside a neighbour that has just stopped | It did not wait for that one | Up to 5.6 s |
 | Replacing a stopped or unreachable process, without `LANDFALL_EVICT` | | 3 s more |
+| A replacement's `join` beside a stopped or cut-off rank | 4 s | Until that rank answers or is replaced, or `join_timeout` |
+| The same beside a rank that has died on another host | 4 s | 5.6 s, or [as beside a silent one](../docs/joining.md#replacing-a-rank) |
 | A rank that cannot be reached fails `join` after | 6 s | `join_timeout` |
 
 ## Formats
