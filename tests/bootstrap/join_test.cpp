@@ -160,11 +160,15 @@ TEST(Join, SilentStrangersCannotUseUpItsDescriptors) {
 
   std::vector<os::Descriptor> strangers(100);
   for (os::Descriptor& stranger : strangers) stranger = connect_to(root);
-  // The first is hung up on with the busy signal, after a challenge if its knock was read in time.
+  // The first is challenged and hung up on. If it has made way for another, the busy signal lies
+  // in between, but the kernel may hand it over last.
   std::array<wire::Challenge, 3> heard{};
   const auto size = ::recv(strangers.front().get(), heard.data(), sizeof heard, MSG_WAITALL);
-  ASSERT_THAT(size, testing::AnyOf(sizeof(wire::Challenge), 2 * sizeof(wire::Challenge)));
-  EXPECT_EQ(heard.at(size / sizeof(wire::Challenge) - 1).nonce, wire::busy_signal().nonce);
+  EXPECT_THAT(size, testing::AnyOf(sizeof(wire::Challenge), 2 * sizeof(wire::Challenge)));
+  EXPECT_NE(heard[0].nonce, wire::busy_signal().nonce);
+  if (size == 2 * sizeof(wire::Challenge)) {
+    EXPECT_EQ(heard[1].nonce, wire::busy_signal().nonce);
+  }
   joinings.push_back(start_joining(files.by_folder(1, 2)));
   expect_one_job(joinings);
 }
