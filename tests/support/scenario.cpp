@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <cstdio>
 #include <cstdlib>
 
 namespace landfall::test {
@@ -122,6 +123,11 @@ void Scenario::meet(std::string_view name, std::uint32_t count) {
 }
 
 void Scenario::linger(std::string_view name) {
+  // Only a rank's exit code tells the director of a failure, and a killed rank has none.
+  if (testing::Test::HasFailure()) {
+    std::fflush(stdout);
+    _exit(1);
+  }
   mark(name);
   for (;;) pause();
 }

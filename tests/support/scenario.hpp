@@ -55,7 +55,8 @@ class Scenario {
   void await(std::string_view name, std::uint32_t count = 1);
   /// Marks `name` and waits until `count` have: a barrier that does not use the library.
   void meet(std::string_view name, std::uint32_t count);
-  /// Marks `name` and sleeps for good, in a rank that the director will kill or stop.
+  /// Marks `name` and sleeps for good, in a rank that the director will kill or stop. A rank
+  /// that has failed an expectation exits instead.
   [[noreturn]] void linger(std::string_view name);
   [[nodiscard]] std::chrono::duration<double> since_fault(
       Clock::time_point now = Clock::now()) const;
