@@ -39,6 +39,7 @@ struct Link : Connection {
   bool bye_received = false;
   Time attached_at{};
   Time last_used{};
+  std::size_t frame_bytes = sizeof(wire::Frame);  ///< The mean, in the last read that had any.
   // Ticks keep these.
   Time waiting_since = never;     ///< For an answer of any kind, with none since.
   Time unreported_since = never;  ///< Since when this node has owed an acknowledgement.

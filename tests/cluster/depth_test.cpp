@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
 #include <thread>
 
 #include "tests/cluster/resources.hpp"
@@ -446,6 +447,43 @@ TEST(DeepMailbox, CarriesNoSendToALostPeerIntoItsNextSession) {
   job.await("joined", 2);
   job.kill(1);
   job.restart(1);
+}
+
+TEST(Turns, TakeOnlyAPartOfAFullWindowOfSmallFrames) {
+  static constexpr std::uint64_t sends = 4096;
+  Scenario job({.ranks = 2});
+  job.start_unjoined([&](const Options& options, ReadyQueue& pool) {
+    TurnMeter runs_callbacks_inline;
+    Node node = Node::join(options, options.rank == 0U ? runs_callbacks_inline : pool);
+    catch_up(node, 1 - node.rank());
+    if (node.rank() == 1) {
+      job.await("held");
+      for (Tag tag = 0; tag < sends; ++tag) node.channel(1).send(0, tag, {}, {});
+      inspect(node);
+      job.mark("sent");
+      catch_up(node, 0);
+      return job.await("over");
+    }
+    // Each look asks for the next, so at most two turns lie between them.
+    std::vector<std::uint64_t> early_bytes;
+    std::atomic<bool> is_wanted = true;
+    std::function<void(const Snapshot&)> look = [&](const Snapshot& now) {
+      if (early_bytes.empty()) {
+        job.mark("held");
+        job.await("sent");
+      }
+      early_bytes.push_back(now.early_bytes);
+      is_wanted ? node.inspect(look) : job.mark("over");
+    };
+    node.inspect(look);
+    job.await("sent");
+    catch_up(node, 1);
+    is_wanted = false;
+    job.await("over");
+    std::vector<std::uint64_t> steps;
+    std::adjacent_difference(early_bytes.begin(), early_bytes.end(), std::back_inserter(steps));
+    EXPECT_LT(std::ranges::max(steps), early_bytes.back() / 3);
+  });
 }
 
 }  // namespace

@@ -15,6 +15,8 @@ constexpr std::size_t buffer_bytes = (256 << 10) + wire::max_eager_bytes;
 /// Once a turn has read this much, each further socket gets only a little, so that it stays short.
 constexpr std::size_t bytes_in_a_turn = 128 << 10;
 constexpr std::size_t bytes_in_a_long_turn = 32 << 10;
+/// A turn's cost is in its frames as well, and a full buffer of the smallest takes milliseconds.
+constexpr std::size_t frames_in_a_read = 512;
 /// Each may cost a system call. The rest go first in the next turn.
 constexpr int flushes_in_a_turn = 48;
 /// The peer keeps control frames until they are acknowledged.
@@ -172,7 +174,9 @@ void Links::read(Peer& peer) {
   const Token token = peer.link->token();
   const auto is_gone = [&] { return !peer.link || peer.link->token() != token; };
   std::span<const std::byte> bytes;
-  const std::size_t most = bytes_read_ < bytes_in_a_turn ? buffer_bytes : bytes_in_a_long_turn;
+  const std::size_t most = bytes_read_ < bytes_in_a_turn
+                               ? std::min(buffer_bytes, frames_in_a_read * peer.link->frame_bytes)
+                               : bytes_in_a_long_turn;
   const Moved moved = peer.link->read({read_buffer_.get(), buffer_bytes}, bytes, most);
   if (moved.error != 0) return break_link(peer, std::generic_category().message(moved.error));
   if (moved.bytes == 0) return;
@@ -184,8 +188,12 @@ void Links::read(Peer& peer) {
   engine_.host().run_posted();
   if (is_gone()) return;
   recall(peer);
-  bytes = take_frames(peer, bytes);
-  if (!is_gone()) peer.link->keep(bytes);
+  const std::uint64_t received = peer.stream.received;
+  const std::span<const std::byte> rest = take_frames(peer, bytes);
+  if (is_gone()) return;
+  peer.link->keep(rest);
+  if (const std::uint64_t frames = peer.stream.received - received; frames > 0)
+    peer.link->frame_bytes = (bytes.size() - rest.size()) / frames;
 }
 
 std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::byte> bytes) {
