@@ -28,3 +28,9 @@ text if the file makes no sense otherwise. Cells such as `###` had passed for co
 `ReadsWideTextWithoutAMarkAndLinesThatWereAddedInIt` and `AnIgnoredColumnMayHaveAnyNameOrNone` fail without that.
 
 **Cost.** A row that is switched off with a bare `#` is refused if the table's first column is an ignored one.
+
+**Rows of totals.** A model-made lead suspected that "Totals" was read as a host. In a table it was refused already, but
+"Gesamt" and "Grand_Total" were not, nor any total in a file without a header. Such a job failed only at `join_timeout`, for a
+host that did not resolve. Hosts files and graphs now share one list of labels. Without a header the row's number must be
+the sum too, since a host may be called "sum". The sum alone proves nothing: "n1 2, n2 2, bigmem 4" is an ordinary
+cluster. `NeverTakesATotalForAHost` fails without that. 221 other ways of saving five sample files gave no silent misreading.

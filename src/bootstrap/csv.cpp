@@ -48,6 +48,15 @@ const char* wide_encoding_of(std::string_view bytes) {
 
 }  // namespace
 
+bool says_total(std::string_view cell) {
+  constexpr std::array labels{"total",      "totals", "totale",   "totaal",      "subtotal",
+                              "grandtotal", "sum",    "summe",    "somme",       "suma",
+                              "summa",      "gesamt", "ergebnis", "gesamtsumme", "gesamtergebnis"};
+  std::string word = absl::AsciiStrToLower(std::string(cell));
+  std::erase_if(word, [](char c) { return c == ' ' || c == '_' || c == '-' || c == ':'; });
+  return std::ranges::count(labels, word) > 0;
+}
+
 std::optional<std::string> to_utf8(std::string bytes) {
   if (bytes.starts_with(byte_order_mark)) bytes.erase(0, byte_order_mark.size());
   const char* const encoding = wide_encoding_of(bytes);

@@ -17,6 +17,9 @@ inline constexpr std::array csv_separators{',', ';', '\t', '|'};
 /// valid.
 std::optional<std::string> to_utf8(std::string bytes);
 
+/// Whether a cell is one of the labels that people and spreadsheets give to a row of totals.
+bool says_total(std::string_view cell);
+
 /// Splits the text of a hosts table or a graph into rows of fields, without copying it. Lines may
 /// end in LF, CRLF or CR. What a comment is depends on the columns, so the caller decides.
 class CsvReader {

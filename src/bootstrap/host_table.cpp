@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
-#include <array>
 
 #include "bootstrap/failure.hpp"
 #include "bootstrap/host_rows.hpp"
@@ -143,9 +142,7 @@ std::optional<Row> Header::read_row(const CsvReader& csv) const {
     if (std::string_view& cell = cell_of(row, columns_[i]); cell.empty()) cell = value;
   }
   const std::string_view host = cell_of(row, Column::host);
-  constexpr std::array totals{"total", "totals", "subtotal", "sum", "summe"};
-  if (std::ranges::count(totals, lower(host)) > 0)
-    refuse("{} is not a host: remove the row", quote(host));
+  if (says_total(host)) refuse("{} is not a host: remove the row", quote(host));
   return row;
 }
 

@@ -127,6 +127,13 @@ class SlotTable {
     next_rank_ = number(Column::rank, "a rank", {0, max_ranks - 1}, next_rank_);
     if (port != 0 && port + count - 1 > 65535) refuse("the slots' ports run past 65535");
     if (cell_of(row, Column::host).empty()) refuse("the host is missing");
+    // A host may well be called "sum", so a number has to agree too.
+    const bool adds_up = count == slots_.size() || (port != 0 && port == sum_of_ports_);
+    if (rows_++ > 1 && adds_up && says_total(cell_of(row, Column::host))) {
+      refuse("{} is the total of the lines above, not a host: remove it",
+             quote(cell_of(row, Column::host)));
+    }
+    sum_of_ports_ += port;
     for (const std::string& host : expand_node_list(cell_of(row, Column::host))) {
       check_host(host);
       for (std::uint32_t i = 0; i < count; ++i) {
@@ -159,6 +166,8 @@ class SlotTable {
   std::map<Rank, HostSlot> slots_;
   std::map<std::pair<std::string, std::uint16_t>, Rank> owners_;
   Rank next_rank_ = 0;
+  std::size_t rows_ = 0;
+  std::uint64_t sum_of_ports_ = 0;
 };
 
 /// Whether what `read` returns is a valid row.

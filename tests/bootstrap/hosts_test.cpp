@@ -190,6 +190,18 @@ TEST(ParseHosts, NeverTakesAHostForATitle) {
 TEST(ParseHosts, NeverTakesATotalForAHost) {
   EXPECT_THAT([] { parse_hosts("host,slots\nn1,2\nn2,2\nTotal,4", "hosts"); },
               FailsSaying("line 4", "not a host"));
+  for (const char* text :
+       {"host,slots\nn1,2\nn2,2\nTotals,4", "host;slots\nn1;2\nn2;2\nGesamt;4",
+        "host,slots\nn1,2\nn2,2\nGrand_Total,4", "\nn1 slots=2\nn2 slots=2\nTotals slots=4",
+        "\nn[1-2] slots=2\nn3\nSum slots=5", "\nn1,7000\nn2,7000\nTotal,14000"}) {
+    EXPECT_THAT([&] { parse_hosts(text, "hosts"); }, FailsSaying("line 4", "not a host")) << text;
+  }
+}
+
+TEST(ParseHosts, APlainLineMayNameAHostLikeATotalIfItIsNone) {
+  EXPECT_EQ(parse_hosts("anna\nsum\n", "hosts").size(), 2);
+  EXPECT_EQ(parse_hosts("anna slots=2\nsum slots=2\n", "hosts").size(), 4);
+  EXPECT_EQ(parse_hosts("anna slots=2\nboris slots=2\nsum slots=2\n", "hosts").size(), 6);
 }
 
 TEST(ParseHosts, ReadsBackAnyTable) {

@@ -156,11 +156,7 @@ class Parser {
         (!field(inputs).empty() && field(inputs) != std::to_string(total_of_lone_inputs_))) {
       return false;
     }
-    const auto says_total = [](std::string_view field) {
-      constexpr std::array words{"total", "total:", "totals", "grandtotal", "sum", "summe"};
-      return std::ranges::any_of(words, [&](const char* word) { return names(field, word); });
-    };
-    return std::ranges::any_of(csv_.fields(), says_total) && !CsvReader(csv_).next();
+    return std::ranges::any_of(csv_.fields(), bootstrap::says_total) && !CsvReader(csv_).next();
   }
 
   void add_row() {
