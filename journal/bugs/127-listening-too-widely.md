@@ -11,15 +11,32 @@ chosen address.
 **Fix.** `lo` means its loopback address. A rank looks up its own name, and has one listener for the chosen address
 and one for each that the name gives.
 
-**What stays.** If the name gives loopback, or an address that the host does not have, the rank cannot know where the
-others will call. Listening on less would keep such jobs from starting.
-
 **Test.** `Interfaces.LoMeansLoopbackEvenBesideARoutedAddress`, `ANamedOneLimitsListeningWithHostNamesToo` and
 `ANamedOneAndThatOfTheHostsNameAreAllThatARankListensOn`. They were seen to fail without the fix.
 
-**Cost.** A site that routes to an address on `lo` must name that address or its subnet. If a host's name gives one
-network there and a third one elsewhere, the job does not start. Serving that case means listening everywhere in all.
+**Cost.** A site that routes to an address on `lo` must name that address or its subnet.
 
 **What the first fix broke.** A model-made review found that no job started where a host's own name gave both
 networks there, and only the other one elsewhere. A rank now listens on all that the name gives
 (`Interfaces.ANamedOneLeavesARankListeningWhereOthersKnowItsName`).
+
+## The rest, and a second regression
+
+If a host's own name gave loopback or a translated address, its ranks still listened everywhere. And if it gave a third
+network, the job no longer started, although it had in the release. Both came from asking only the host's own name, which
+is the one line that a host often resolves differently from the rest of the cluster.
+
+**Fix.** The other hosts' names say which network the file means. Whenever a rank calls another by its line, it first
+listens on the address from which that call would come. It asks the kernel's routes, and sends nothing for that. This
+happens call by call, so a name that resolves late does no harm. Before `join` returns it does the same for one rank on
+another host, for the sake of replacements and `status`. A child also tries the address that its parent says it has, in
+case only one of the two knows the other in the named network. The fall-back to all addresses is gone.
+
+**Not taken.** Listening everywhere during `join` and narrowing afterwards opens the port for up to `join_timeout`. Widening
+when nobody comes does so whenever a host is late.
+
+**Test.** `NamedInterface.*`. All six fail without the fix.
+
+**Cost.** Two hosts that know each other's names in two different networks, and name a third, do not meet: each would have
+to listen where nothing on its host tells it to. A job on one host whose name gives loopback there is found from elsewhere only
+if the name gives the named address there.

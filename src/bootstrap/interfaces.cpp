@@ -15,6 +15,7 @@
 #include <tuple>
 
 #include "bootstrap/failure.hpp"
+#include "bootstrap/listener.hpp"
 #include "bootstrap/text.hpp"
 #include "os/socket.hpp"
 
@@ -111,6 +112,20 @@ Endpoints Interfaces::foreign_first(Endpoints endpoints) const {
   std::stable_partition(endpoints.begin(), endpoints.end(),
                         [this](const wire::Endpoint& endpoint) { return !owns(endpoint.address); });
   return endpoints;
+}
+
+std::optional<Address> Interfaces::facing(const wire::Endpoint& endpoint) const {
+  Address address = endpoint.address;
+  if (!owns(address)) {
+    const os::SocketAddress remote(endpoint);
+    const os::Descriptor socket(::socket(remote.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+    if (!socket || ::connect(socket.get(), remote.get(), remote.length) != 0) return std::nullopt;
+    address = local_endpoint(socket).address;
+  }
+  // The route may lead through a link-local address, and the host may lack IPv6's loopback one.
+  const bool is_real = std::ranges::count(entries_, address, &Entry::address) > 0 ||
+                       (is_loopback(address) && is_ipv4(address));
+  return is_real ? std::optional(address) : std::nullopt;
 }
 
 bool Interfaces::owns(const Address& address) const {

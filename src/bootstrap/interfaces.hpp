@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,10 @@ class Interfaces {
   /// Puts this host's own addresses last. Another host may have the same one, as on a Docker
   /// bridge, and dialling it would only reach this host.
   [[nodiscard]] Endpoints foreign_first(Endpoints endpoints) const;
+
+  /// This host's address in the network of `endpoint`: that very one if it is this host's, or else
+  /// the one from which a call to it would come. Nothing if there is no route. It sends no packet.
+  [[nodiscard]] std::optional<Address> facing(const wire::Endpoint& endpoint) const;
 
   [[nodiscard]] bool owns(const Address& address) const;
   /// Whether it is in one of this host's subnets.

@@ -38,22 +38,17 @@ std::optional<Address> chosen_address(const Options& options, const Interfaces& 
   return std::nullopt;
 }
 
-/// A hosts file may name one network while LANDFALL_INTERFACE picks another for the data. Empty if
-/// calls may come in at any address.
+/// A hosts file may name one network while LANDFALL_INTERFACE picks another for the data.
+/// `Joiner::listen_for` adds what the other ranks' lines tell.
 std::vector<Address> addresses_to_listen_on(const Address& chosen, const Options& options,
                                             Directory& directory, const Interfaces& interfaces) {
   std::vector addresses{chosen};
-  const auto assignment = directory.assignment(options.rank);
-  if (!assignment) return addresses;
+  if (!directory.assignment(options.rank)) return addresses;
   const Listing listing =
       directory.await_listing(options.rank, Clock::now() + options.join_timeout / 2);
-  if (listing.endpoints.empty()) return {};
   for (const wire::Endpoint& at : listing.endpoints) {
-    if (std::ranges::count(addresses, at.address) > 0) continue;
-    // A host's own name often gives loopback there, and elsewhere an address that it cannot know.
-    if (!interfaces.owns(at.address) || (is_loopback(at.address) && !assignment->address))
-      return {};
-    addresses.push_back(at.address);
+    const auto address = interfaces.facing(at);
+    if (address && std::ranges::count(addresses, *address) == 0) addresses.push_back(*address);
   }
   return addresses;
 }
@@ -72,9 +67,9 @@ std::string explain_conflict(Rank rank, std::uint16_t port, Directory& directory
 Listener open_listener(const Options& options, Directory& directory, const Interfaces& interfaces) {
   const auto assignment = directory.assignment(options.rank);
   const auto chosen = chosen_address(options, interfaces, assignment);
-  std::vector<Address> bound;
-  if (chosen) bound = addresses_to_listen_on(*chosen, options, directory, interfaces);
-  if (bound.empty()) bound.push_back(wildcard_address(interfaces.has_ipv6()));
+  const std::vector<Address> bound =
+      chosen ? addresses_to_listen_on(*chosen, options, directory, interfaces)
+             : std::vector{wildcard_address(interfaces.has_ipv6())};
 
   Listener listener;
   listener.is_verified = chosen.has_value();
@@ -186,6 +181,7 @@ Membership join(const Options& given) {
   joiner.serve_as_joining();
 
   Roster roster = join_or_replace(joiner, listener, search);
+  joiner.listen_for_another_host(roster);
   launcher_notes::tell_of_join(options);
   rpc.stop_serving();
   joiner.apply_replacements(roster);

@@ -1,9 +1,12 @@
 #include "bootstrap/joiner.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "bootstrap/failure.hpp"
+#include "bootstrap/listener.hpp"
+#include "bootstrap/tree.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -12,6 +15,7 @@ constexpr std::size_t most_callers = 16;
 constexpr std::chrono::seconds last_stretch{10};
 /// Until then, a rank that refuses a call is most likely still starting.
 constexpr std::chrono::milliseconds look_aside_after{500};
+constexpr std::chrono::milliseconds wait_for_a_name{500};
 
 }  // namespace
 
@@ -28,6 +32,12 @@ Letter Joiner::answer_joining(const wire::Greeting& greeting) {
       sender.rank < options.size && sender.rank != self.rank) {
     if (callers.size() >= most_callers) callers.erase(callers.begin());
     callers[sender.rank] = sender.endpoint;
+  }
+  // A process that has a run may be a leftover of an earlier one, which must capture nobody.
+  if (!options.interface.empty() && greeting.purpose == wire::Purpose::join &&
+      greeting.job_size == options.size && sender.run == wire::Run{} && self.rank != 0 &&
+      sender.rank == tree::parent_of(self.rank)) {
+    parent_endpoint = sender.endpoint;
   }
   Letter answer = make_message(greeting.purpose, greeting.sender.rank);
   answer.greeting.verdict = wire::Verdict::joining;
@@ -53,6 +63,39 @@ void Joiner::apply_replacements(Roster& roster) const {
   }
 }
 
+bool Joiner::follows_names() const {
+  const auto assignment = directory.assignment(self.rank);
+  return assignment && !options.interface.empty() &&
+         !(assignment->address && interfaces.owns(*assignment->address));
+}
+
+void Joiner::listen_for(const Endpoints& listed) {
+  if (!follows_names()) return;
+  // Its own name may have been unknown so far.
+  Endpoints places = directory.look_up(self.rank).endpoints;
+  // Another host's name may give an address that every host has, as on a Docker bridge.
+  std::ranges::copy_if(listed, std::back_inserter(places), [this](const wire::Endpoint& at) {
+    return !interfaces.owns(at.address) && !is_loopback(self.endpoint.address);
+  });
+  for (const wire::Endpoint& place : places) {
+    const auto address = interfaces.facing(place);
+    if (!address) continue;
+    const wire::Endpoint endpoint{*address, self.endpoint.port};
+    if (std::ranges::count(listeners, endpoint, local_endpoint) > 0) continue;
+    if (os::Descriptor socket = try_listen(endpoint))
+      rpc.add_listener(listeners.emplace_back(std::move(socket)));
+  }
+}
+
+void Joiner::listen_for_another_host(const Roster& roster) {
+  if (!follows_names()) return;
+  const auto other = std::ranges::find_if(roster, [this](const wire::Member& member) {
+    return !interfaces.owns(member.endpoint.address);
+  });
+  if (other == roster.end()) return;
+  listen_for(directory.await_listing(other->rank, Clock::now() + wait_for_a_name).endpoints);
+}
+
 void Joiner::call(Letter message, const CallHandler& handler) {
   const Rank rank = message.greeting.target_rank;
   Listing listing = directory.look_up(rank);
@@ -63,6 +106,13 @@ void Joiner::call(Letter message, const CallHandler& handler) {
         "rank {} has a loopback address, such as localhost, but rank {} is on another host ({}): "
         "give it a name or an interface that the other hosts can reach",
         self.rank, rank, to_string(listing.endpoints.front()));
+  }
+  listen_for(listing.endpoints);
+  // The parent may have guessed wrongly where this host knows it.
+  if (parent_endpoint && rank == tree::parent_of(self.rank) && !listing.endpoints.empty() &&
+      listing.endpoints.front().port == parent_endpoint->port &&
+      std::ranges::count(listing.endpoints, *parent_endpoint) == 0) {
+    listing.endpoints.push_back(*parent_endpoint);
   }
   const Endpoints endpoints = interfaces.foreign_first(std::move(listing.endpoints));
   if (endpoints.empty()) {

@@ -22,7 +22,7 @@ struct Joiner {
   const Options& options;
   Directory& directory;
   const Interfaces& interfaces;
-  std::span<const os::Descriptor> listeners;
+  std::vector<os::Descriptor>& listeners;
   RpcLoop& rpc;
   Clock::time_point began_at;
 
@@ -33,6 +33,8 @@ struct Joiner {
   std::map<std::pair<wire::Run, Rank>, wire::Member> replacements{};
   /// Replacements that have called. One that has moved is not where the directory lists it.
   std::map<Rank, wire::Endpoint> callers{};
+  /// Where the parent says that it listens, if the user has chosen the network.
+  std::optional<wire::Endpoint> parent_endpoint{};
   /// The most revoked channels that any rank knew of when it accepted the fence.
   std::uint64_t revoked_channels = 0;
   /// Replaced processes of any rank that may not know it.
@@ -51,6 +53,14 @@ struct Joiner {
   /// Keeps `member` if it is the newest process of another rank so far.
   void note_replacement(const wire::Member& member);
   void apply_replacements(Roster& roster) const;
+
+  /// Whether LANDFALL_INTERFACE limits listening, and the hosts file leaves it open at which of
+  /// this host's addresses the others call. Its own name may give another one here than elsewhere.
+  [[nodiscard]] bool follows_names() const;
+  /// If so, listens also at the addresses from which this host calls a rank that is listed there.
+  void listen_for(const Endpoints& listed);
+  /// For replacements and observers, since this rank may have called nobody on another host.
+  void listen_for_another_host(const Roster& roster);
 
   /// Calls a rank where the directory lists it. The handler may run at once, and a second time if a
   /// running rank turns up at a shifted or spare port.

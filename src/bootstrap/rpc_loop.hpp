@@ -24,6 +24,8 @@ class RpcLoop {
     serve({&listener, 1}, std::move(answerer), std::move(on_request));
   }
 
+  void add_listener(const os::Descriptor& listener) { listeners_.push_back(listener.get()); }
+
   /// Calls queue for descriptors. The timeout starts when this one leaves the queue.
   void call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
             CallHandler handler);
