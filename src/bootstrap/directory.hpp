@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "bootstrap/address.hpp"
 #include "landfall/options.hpp"
@@ -49,6 +50,19 @@ class Directory {
   virtual void mark_started() {}
   /// Set if the job is known to have started: the error to give if none of its ranks answers.
   [[nodiscard]] virtual std::optional<std::string> error_if_started() const { return {}; }
+
+  // What a shared directory can tell across a partition.
+
+  /// Shows that the process with this life runs, for as long as the result is kept.
+  virtual std::shared_ptr<void> show_life(std::uint64_t /*life*/) { return {}; }
+  /// False proves nothing. Call `show_life` first.
+  [[nodiscard]] virtual bool shows_life(std::uint64_t /*life*/) const { return false; }
+  virtual void record_replacement(const wire::Member& /*member*/) {}
+  /// The recorded replacements that `roster` may lack.
+  [[nodiscard]] virtual std::vector<wire::Member> replacements_beyond(
+      const std::vector<wire::Member>& /*roster*/) const {
+    return {};
+  }
 
  private:
   [[nodiscard]] virtual wire::Secret key() const = 0;

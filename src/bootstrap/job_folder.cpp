@@ -1,14 +1,16 @@
 #include "bootstrap/directory.hpp"
 #include "bootstrap/failure.hpp"
+#include "bootstrap/life_lock.hpp"
 #include "bootstrap/private_folder.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
+#include "wire/layout.hpp"
 
 namespace landfall::bootstrap {
 namespace {
 
 /// Holds `secret`, a random `token`, `size`, any `id`, each rank's endpoints in `rank-N` and, once
-/// all have joined, `started`.
+/// all have joined, `started`. Each replacement adds a `replacement-RANK-GENERATION-LIFE`.
 class JobFolder final : public Directory {
  public:
   JobFolder(const Options& options, Role role)
@@ -56,6 +58,40 @@ class JobFolder final : public Directory {
     return fmt::format("the job folder {} is stale (give each job a new one)", folder_.path());
   }
 
+  std::shared_ptr<void> show_life(std::uint64_t life) override {
+    lock_ = std::make_shared<LifeLock>(folder_.path() + "/token", life);
+    return lock_;
+  }
+
+  [[nodiscard]] bool shows_life(std::uint64_t life) const override {
+    return lock_->is_held_by(life);
+  }
+
+  /// Each has a name of its own, so one that was stopped cannot hide a later one.
+  void record_replacement(const wire::Member& member) override {
+    folder_.write(fmt::format("replacement-{}-{}-{}", member.rank, member.generation, member.life),
+                  std::string(reinterpret_cast<const char*>(&member), sizeof member));
+  }
+
+  [[nodiscard]] std::vector<wire::Member> replacements_beyond(
+      const std::vector<wire::Member>& roster) const override {
+    std::vector<wire::Member> members;
+    for (const std::string& name : folder_.names()) {
+      const std::vector<std::string_view> parts = split(name, '-');
+      if (parts.size() != 4 || parts[0] != "replacement") continue;
+      const Rank rank = parse_number<Rank>(parts[1]).value_or(size_);
+      if (rank >= size_ || parse_number<std::uint32_t>(parts[2]) < roster[rank].generation ||
+          parse_number<std::uint64_t>(parts[3]) == roster[rank].life) {
+        continue;
+      }
+      const std::string bytes = read(name);
+      if (bytes.size() != sizeof(wire::Member))
+        refuse("the job file {}/{} is damaged", folder_.path(), name);
+      members.push_back(wire::load<wire::Member>(std::as_bytes(std::span(bytes))));
+    }
+    return members;
+  }
+
  private:
   [[nodiscard]] wire::Secret key() const override {
     if (!secret_file_.empty()) return read_secret_file(secret_file_);
@@ -98,6 +134,7 @@ class JobFolder final : public Directory {
   std::string secret_file_;
   std::string token_;
   Rank size_ = 0;
+  std::shared_ptr<LifeLock> lock_;
 };
 
 }  // namespace

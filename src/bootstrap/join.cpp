@@ -178,6 +178,7 @@ Membership join(const Options& given) {
       .began_at = Clock::now(),
       .self = {.life = make_life(), .rank = options.rank, .endpoint = listener.advertised},
       .is_verified = listener.is_verified};
+  std::shared_ptr<void> sign_of_life = directory->show_life(joiner.self.life);
   joiner.serve_as_joining();
 
   Roster roster = join_or_replace(joiner, listener, search);
@@ -193,7 +194,8 @@ Membership join(const Options& given) {
           std::move(roster),
           began,
           joiner.revoked_channels,
-          std::move(joiner.former_members)};
+          std::move(joiner.former_members),
+          std::move(sign_of_life)};
 }
 
 }  // namespace landfall::bootstrap

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "landfall/options.hpp"
@@ -18,6 +19,7 @@ struct Membership {
   Clock::time_point joined_since;              ///< The roster is no older, by `os::ElapsedClock`.
   std::uint64_t revoked_channels = 0;          ///< How many a replacement has yet to hear of.
   std::vector<wire::Member> former_members{};  ///< Replaced processes that may not know it.
+  std::shared_ptr<void> sign_of_life{};        ///< To be kept until the node has closed.
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.

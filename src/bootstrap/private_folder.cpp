@@ -58,6 +58,17 @@ bool PrivateFolder::has(const std::string& name) const {
   return ::faccessat(open_folder(path_).get(), name.c_str(), F_OK, 0) == 0;
 }
 
+std::vector<std::string> PrivateFolder::names() const {
+  std::vector<std::string> names;
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(path_))
+      names.push_back(entry.path().filename());
+  } catch (const std::filesystem::filesystem_error& error) {
+    refuse("cannot list the job folder {}: {}", path_, error.code().message());
+  }
+  return names;
+}
+
 std::optional<std::string> PrivateFolder::read(const std::string& name) const {
   const os::Descriptor folder = open_folder(path_);
   const os::Descriptor file(

@@ -1,6 +1,7 @@
 #include "bootstrap/rejoin.hpp"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "bootstrap/failure.hpp"
@@ -30,7 +31,10 @@ class Takeover {
         roll_(
             joiner.self, roster,
             [&joiner](const Address& address) { return joiner.interfaces.owns(address); },
-            awake_time()) {}
+            awake_time(),
+            [&joiner](const wire::Member& member) {
+              return joiner.directory.shows_life(member.life);
+            }) {}
 
   bool run() {
     joiner_.self.run = holder_.run;
@@ -134,6 +138,7 @@ class Takeover {
     for (;;) {
       for (const auto& [key, member] : joiner_.replacements) roll_.learn(member);
       const std::vector<Rank> missing = roll_.missing();
+      if (missing.empty() && learn_from_directory()) continue;
       if (missing.empty() || roll_.has_rival() || roll_.finds_no_job()) break;
       if (Clock::now() >= joiner_.deadline() && awake_time() >= earliest_end) time_out(missing);
       if (!joiner_.rpc.has_queued_calls()) {
@@ -145,6 +150,26 @@ class Takeover {
     return roll_.is_accepted() && !roll_.finds_no_job();
   }
 
+  /// A partition can hide a replacement from every rank that this one reaches. But each enters the
+  /// directory before it last reads it, so of any two, one sees the other. True if it had news.
+  bool learn_from_directory() {
+    bool has_news = false;
+    for (const wire::Member& member : joiner_.directory.replacements_beyond(roster_)) {
+      if (!read_in_directory_.emplace(member.life, member.generation).second) continue;
+      roll_.learn(member);
+      has_news = true;
+    }
+    return has_news;
+  }
+
+  /// Any sooner, a process that cannot finish would evict the holder.
+  void enter_directory() {
+    if (std::exchange(recorded_generation_, joiner_.self.generation) == joiner_.self.generation)
+      return;
+    joiner_.directory.record_replacement(joiner_.self);
+    if (on_accepted_) std::exchange(on_accepted_, {})();
+  }
+
   void call(const wire::Member& member) {
     Letter fence = joiner_.make_message(Purpose::fence, member.rank);
     fence.enclose(predecessors_);
@@ -154,8 +179,7 @@ class Takeover {
 
   void take(const wire::Member& called, const Outcome& outcome) {
     roll_.take(called, outcome, !outcome.refusals.empty() && is_vacant(called), awake_time());
-    if (joiner_.self.generation > 0 && roll_.is_accepted() && on_accepted_)
-      std::exchange(on_accepted_, {})();
+    if (joiner_.self.generation > 0 && roll_.is_accepted()) enter_directory();
     if (!outcome.is(Verdict::accepted)) return;
     joiner_.revoked_channels = std::max(joiner_.revoked_channels, outcome.message.greeting.session);
   }
@@ -179,6 +203,8 @@ class Takeover {
   std::function<void()> on_accepted_;
   RollCall roll_;
   std::vector<wire::Member> predecessors_;
+  std::set<std::pair<std::uint64_t, std::uint32_t>> read_in_directory_;
+  std::uint32_t recorded_generation_ = 0;
   bool is_holder_running_ = false;
   bool may_holder_exist_ = false;  ///< Stopped, or out of reach.
 };

@@ -6,12 +6,11 @@
 
 #include <algorithm>
 #include <array>
-#include <csignal>
 
+#include "bootstrap/background.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/text.hpp"
 #include "os/socket.hpp"
-#include "os/thread.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -49,22 +48,8 @@ Listing resolve(const std::string& host) {
   return listing;
 }
 
-/// A look-up cannot be interrupted, so nobody waits for its thread.
 std::future<Listing> start_resolving(const std::string& host) {
-  std::packaged_task<Listing()> task([host] { return resolve(host); });
-  std::future<Listing> result = task.get_future();
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, &before);
-  try {
-    os::Thread(std::move(task)).detach();
-  } catch (const std::system_error& error) {
-    pthread_sigmask(SIG_SETMASK, &before, nullptr);
-    give_up("cannot start a thread to look up {}: {}", host, error.what());
-  }
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return result;
+  return in_background("look up " + host, 0ms, [host] { return resolve(host); });
 }
 
 bool is_under_way(const std::future<Listing>& result) {

@@ -21,10 +21,11 @@ constexpr Clock::duration usual_pause = 250ms;
 }  // namespace
 
 RollCall::RollCall(const wire::Member& self, std::vector<wire::Member>& roster, IsHere is_here,
-                   Clock::time_point now)
+                   Clock::time_point now, IsAlive is_alive)
     : self_(self),
       roster_(roster),
       is_here_(std::move(is_here)),
+      is_alive_(std::move(is_alive)),
       ranks_(roster.size()),
       began_at_(now),
       informant_(self.rank) {
@@ -221,10 +222,14 @@ void RollCall::take_failure(Process& process, const Outcome& outcome, Clock::tim
   if (!is_refused && outcome.result != Result::foreign) return process.refusing_since.reset();
   process.refusing_since = process.refusing_since.value_or(now);
   process.refused_at = now;
+  // It may cost a call to a file server, so it is asked only once it matters.
+  process.is_behind_firewall =
+      now - *process.refusing_since >= longest_refusal && is_alive_ && is_alive_(process.member);
 }
 
 bool RollCall::has_refused_for_long(const Process& process) const {
   return process.state == State::unreachable && process.refusing_since &&
+         !process.is_behind_firewall &&
          process.refused_at - *process.refusing_since >= longest_refusal &&
          (!process.vouched_at || process.refused_at - *process.vouched_at >= vouching_lasts);
 }

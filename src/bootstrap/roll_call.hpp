@@ -24,10 +24,12 @@ namespace landfall::bootstrap {
 class RollCall {
  public:
   using IsHere = std::function<bool(const Address&)>;
+  /// Whether something that no firewall can fake says that the process has not ended.
+  using IsAlive = std::function<bool(const wire::Member&)>;
 
   /// Keeps the other ranks of `roster` up to date, and that of `self` at its newest other holder.
   RollCall(const wire::Member& self, std::vector<wire::Member>& roster, IsHere is_here,
-           Clock::time_point now);
+           Clock::time_point now, IsAlive is_alive = {});
 
   /// Makes every process answer again.
   void begin_again(Clock::time_point now);
@@ -66,6 +68,7 @@ class RollCall {
     std::optional<Clock::time_point> refusing_since{};
     Clock::time_point refused_at{};
     std::optional<Clock::time_point> vouched_at{};
+    bool is_behind_firewall = false;
     std::string problem{};
 
     [[nodiscard]] bool has_answered() const {
@@ -90,6 +93,7 @@ class RollCall {
   wire::Member self_;
   std::vector<wire::Member>& roster_;
   IsHere is_here_;
+  IsAlive is_alive_;
   std::vector<Processes> ranks_;
   std::map<Address, Clock::time_point> answered_at_;  ///< When a running rank last did, there.
   std::map<std::uint64_t, wire::Member> former_members_;

@@ -112,7 +112,9 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   os::grow_descriptor_table(sockets_per_peer * (options.size + 2));
   bootstrap::Membership membership = bootstrap::join(options);
   try {
+    std::shared_ptr<void> sign_of_life = std::move(membership.sign_of_life);
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
+    core->sign_of_life_ = std::move(sign_of_life);
     core->thread_ = net::start_progress_thread(
         protocol::control_loop, options.progress_cores,
         [core, open = std::make_unique<scheduling::OpenNode>()]() mutable {
@@ -151,7 +153,11 @@ void Core::close() {
               [](Operation& request) { request.engine->sessions().begin_closing(); });
   }
   // A ready queue that runs callbacks inside `push` gets here on the control thread.
-  if (!loop.is_own_thread()) std::call_once(joined_, [this] { thread_.join(); });
+  if (loop.is_own_thread()) return;
+  std::call_once(joined_, [this] {
+    thread_.join();
+    sign_of_life_.reset();
+  });
 }
 
 void Core::refuse(Callback callback, Completion result, ErrorCode code, std::string message) {

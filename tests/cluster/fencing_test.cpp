@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "tests/cluster/partitions.hpp"
 #include "tests/cluster/stopping_queue.hpp"
 #include "tests/cluster/traffic.hpp"
 
@@ -173,6 +174,27 @@ TEST_F(TwoSides, LeaveTheRankToALiveReplacementRatherThanToDeadOnes) {
   expect_one_holder_after_healing(1);
   EXPECT_EQ(job_.count("evicted"), 0U);
   job_.kill({0, 2, spare});
+}
+
+Options by_folder(Rank /*process*/, Options options) { return options; }
+
+TEST(JobFolders, KeepEachSideOfAPartitionFromReplacingTheOther) {
+  EXPECT_FALSE(partitions::replace_each_side_from_the_other(by_folder));
+}
+
+TEST(JobFolders, ShowThatARankLivesBehindAFirewallThatRefuses) {
+  EXPECT_FALSE(partitions::replace_beside_a_firewall(by_folder));
+}
+
+TEST(JobFolders, DoNotHoldUpAReplacementForARankThatCrashedAloneOnItsHost) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  job.start([&](Node& node) { job.linger(node.generation() == 0 ? "joined" : "replaced"); });
+  job.await("joined", 3);
+  job.kill({1, 2});
+  job.restart(1);
+  job.await("replaced");
+  EXPECT_LT(job.since_fault(), 10s);
+  job.kill({0, 1});
 }
 
 TEST(Sleeper, IsToldOfItsReplacementAlthoughAllThatKnewOfItHaveRestarted) {

@@ -11,11 +11,15 @@
  *   FIREWALL   The other rank runs, but every call to it is refused. Here the lease is trusted.
  *   NO_SURVIVOR  The third rank may go too, but each joiner reaches its own old process.
  *
- * These show the cases that stay open:
+ * These show the cases that stay open with a hosts file:
  *   OLD_IS_HIDDEN    With NO_SURVIVOR: a joiner may fail to reach its own old process.
  *   STOPS_IN_PUSH    With FIREWALL: the rank behind it may be stopped between the two steps.
  *
+ * FOLDER closes both. A joiner lists itself there once its fence is accepted, and then reads the
+ * list. And each process holds a lock there, so refusals do not count while it lives.
+ *
  * Switches that remove a rule:
+ *   READ_FIRST       With FOLDER: a joiner may read the list before it is on it.
  *   GIVE_UP_WAITING  Join returns without a silent rank.
  *   ACK_BEFORE_PUSH  A rank may acknowledge between the two steps.
  *   LEAVE_BEFORE_PUSH  A rank may say that it closes between the two steps.
@@ -47,6 +51,8 @@ byte claims[5];   /* The joiners that have said that they are waiting to fence. 
 byte settled[5];  /* The processes that a joiner need not wait for in this round. */
 byte accepted;    /* The joiners that have found a job in this round. */
 byte decided;     /* The processes that have checked a receive from OLD, and not pushed it. */
+byte listed;      /* The joiners that the job folder names. */
+byte have_read;   /* The joiners that have read that list in their fence. */
 bool has_joined, lease_has_lapsed;
 bool has_reached_other_new;  /* A message from OLD. The first processes always hold one. */
 bool knew_other_new;         /* The replacement, when its join returned. */
@@ -97,11 +103,23 @@ bool knew_other_new;         /* The replacement, when its join returned. */
 #define has_told_claimant(j) true
 #endif
 
+#ifdef FOLDER
+#define has_used_folder(j) (stage[j] == CLAIMING || has(listed & have_read, j))
+#else
+#define has_used_folder(j) true
+#endif
+
+#ifdef READ_FIRST
+#define may_read(j) true
+#else
+#define may_read(j) has(listed, j)
+#endif
+
 #ifdef GIVE_UP_WAITING
 #define is_complete(j) has(accepted, j)
 #else
 #define is_complete(j) (has(accepted, j) && has(settled[j], THIRD) && has_told_own_old(j) && \
-                        has_told_claimant(j) && \
+                        has_told_claimant(j) && has_used_folder(j) && \
                         (has(settled[j], other_holder(j)) || has_stand_in(j)))
 #endif
 
@@ -153,6 +171,16 @@ inline find_gone(j, p) {
   settled[j] = settled[j] | only(p)
 }
 
+inline enter_list(j) {
+  stage[j] == FENCING && has(accepted, j) && !has(listed, j) -> listed = listed | only(j)
+}
+
+inline read_list(j) {
+  stage[j] == FENCING && may_read(j) && !has(have_read, j) ->
+  knows[j] = knows[j] | listed;
+  have_read = have_read | only(j)
+}
+
 inline end_round(j) {
   is_joining(j) && is_complete(j) ->
   stage[j]++;
@@ -185,7 +213,13 @@ inline push(p) {
 
 inline go(p) { stage[p] = GONE; knows[p] = 0; claims[p] = 0; settled[p] = 0 }
 
-#define joins(j) \
+#ifdef FOLDER
+#define uses_folder(j) :: d_step { enter_list(j) } :: d_step { read_list(j) }
+#else
+#define uses_folder(j)
+#endif
+
+#define joins(j) uses_folder(j) \
   :: d_step { start(j, THIRD) } :: d_step { start(j, other_old(j)) } \
   :: d_step { start(j, other_new(j)) } \
   :: d_step { ask(j, THIRD) } :: d_step { ask(j, other_old(j)) } \
@@ -227,7 +261,7 @@ active proctype job() {
   :: d_step { gossip(NEW, THIRD) } :: d_step { gossip(OTHER_NEW, THIRD) }
 #endif
 
-#ifdef FIREWALL
+#if defined(FIREWALL) && !defined(FOLDER)
   /* Refusals have outlasted a lease. If the old process's host is on the joiner's side, the rank
    * behind the firewall has had no proof of it meanwhile. */
   :: d_step {
