@@ -85,9 +85,7 @@ class Transfer final : Job {
 
  private:
   Transfer(const Channel& channel, starpu_data_handle_t handle, Callback callback)
-      : channel_(channel),
-        handle_(handle),
-        end_(channel.defer_post(or_throw(std::move(callback)))) {}
+      : channel_(channel), handle_(handle), callback_(or_throw(std::move(callback))) {}
 
   void supply_buffer() noexcept {
     channel_.supply_buffer(operation_, pieces_of<Buffer>(handle_));
@@ -98,14 +96,17 @@ class Transfer final : Job {
 
   void run() noexcept override {
     const std::unique_ptr<Transfer> self(this);
-    end_(std::move(done_));
+    unfinished_ = {};  // First, since the callback may wait for a drain.
+    callback_(std::move(done_));
     starpu_data_release_on_node(handle_, STARPU_MAIN_RAM);
   }
 
   Channel channel_;
   std::shared_ptr<ReadyQueue> queue_ = channel_.ready_queue().shared_state();
   starpu_data_handle_t handle_;
-  Callback end_;  ///< A drain waits for it, even if the operation has failed.
+  Callback callback_;
+  /// A drain waits for it, even if the operation has failed.
+  PostCallback unfinished_ = channel_.defer_post({});
   OperationId operation_{};
   Completion done_;
   std::atomic<int> awaited_ = 2;
