@@ -175,8 +175,8 @@ bool is_under_another_launcher() {
 }
 
 /// A launcher's id is the same on all ranks only if that launcher itself started them.
-std::string id_of_own_step() {
-  if (find({"LANDFALL_JOB_ID", "LANDFALL_RANK"})) return {};
+std::string own_step() {
+  if (find({"LANDFALL_RANK"})) return {};
   const auto job = find({"SLURM_JOB_ID"});
   const auto step = find({"SLURM_STEP_ID"});
   std::string id;
@@ -188,6 +188,8 @@ std::string id_of_own_step() {
   }
   return id;
 }
+
+std::string id_of_own_step() { return find({"LANDFALL_JOB_ID"}) ? "" : own_step(); }
 
 void read_job_id(Options& options) {
   read({"LANDFALL_JOB_ID"}, options.job_id);
@@ -239,6 +241,16 @@ bool is_on_by_launcher(const char* variable_name) {
 }
 
 bool is_id_of_own_step(const std::string& id) { return !id.empty() && id == id_of_own_step(); }
+
+std::string step_of_whole_job(Rank size) {
+  const auto tasks = find({"OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"});
+  return tasks && parse_number<Rank>(tasks->value) == size ? own_step() : "";
+}
+
+std::string launchers_variable(const char* name) {
+  const auto variable = find({name});
+  return variable ? std::string(variable->value) : "";
+}
 
 Options read_environment(Options options, bool has_place) {
   read_rendezvous(options);

@@ -7,7 +7,6 @@
 
 #include "bootstrap/attendance.hpp"
 #include "bootstrap/member_table.hpp"
-#include "bootstrap/secret.hpp"
 #include "bootstrap/succession.hpp"
 #include "bootstrap/tree.hpp"
 
@@ -47,7 +46,7 @@ class Gathering {
     // Children that came first have backed off by now.
     Clock::time_point wake_children_at = started_at_ + 20ms;
     while (!roster_) {
-      if (rank_ == 0 && members_.is_whole()) return members_.roster(random_run());
+      if (rank_ == 0 && members_.is_whole()) return members_.roster(make_run(joiner_.options));
       const auto now = Clock::now();
       if (now >= joiner_.deadline()) attendance_.time_out();
       if (now >= next_report()) report_to_parent();
@@ -65,12 +64,6 @@ class Gathering {
   }
 
  private:
-  static wire::Run random_run() {
-    auto run = random_value<wire::Run>();
-    run.front() |= 1;
-    return run;
-  }
-
   Letter answer(const wire::Greeting& greeting) {
     Letter message = joiner_.answer_joining(greeting);
     if (greeting.purpose != Purpose::join || greeting.job_size != size_ ||

@@ -24,7 +24,18 @@ std::string command_mark() {
   return fmt::format("{:0{}x}", sum, mark_digits);
 }
 
+/// A process that a rank starts for another job, or for another rank, inherits the variable too.
+std::string own_restart_note(const Options& options) {
+  std::string note = launchers_variable(restart_variable);
+  if (!options.hosts_file.empty() || note != restart_note(options.job_dir, options.rank)) return {};
+  return note;
+}
+
 }  // namespace
+
+std::string restart_note(const std::string& job_dir, Rank rank) {
+  return fmt::format("{}/restart-{}", job_dir, rank);
+}
 
 bool has(const Options& options, const std::string& note) {
   return !options.hosts_file.empty() && ::access((options.hosts_file + note).c_str(), F_OK) == 0;
@@ -32,6 +43,23 @@ bool has(const Options& options, const std::string& note) {
 
 bool has_for_command(const Options& options, const char* note) {
   return has(options, again) && has(options, note + command_mark());
+}
+
+bool says_no_restart(const Options& options) {
+  const std::string note = own_restart_note(options);
+  return has(options, first) || has(options, rejoined) ||
+         (!note.empty() && ::access(note.c_str(), F_OK) != 0);
+}
+
+bool would_restart(const Options& options, Rank rank) {
+  return has(options, again) && !has(options, finished) &&
+         !has(options, finished + std::to_string(rank));
+}
+
+std::string launch_of(const Options& options) {
+  if (has(options, first) || has(options, again) || has(options, rejoined))
+    return launchers_variable(launch_variable);
+  return step_of_whole_job(options.size);
 }
 
 Options without_spent_marks(Options options) {
@@ -42,6 +70,7 @@ Options without_spent_marks(Options options) {
 }
 
 void tell_of_join(const Options& options) {
+  if (const std::string note = own_restart_note(options); !note.empty()) ::unlink(note.c_str());
   const std::string& hosts = options.hosts_file;
   if (has(options, again))
     std::ignore = std::rename((hosts + again).c_str(), (hosts + rejoined).c_str());

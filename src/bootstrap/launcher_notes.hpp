@@ -21,6 +21,15 @@ inline constexpr const char* started = ".landfall-started-";
 inline constexpr const char* passed = ".landfall-passed-";
 /// A named pipe, into which a rank writes a line with its command's mark before `join` returns.
 inline constexpr const char* joined = ".landfall-joined";
+/// With a rank after it: that rank has exited, and will not be restarted. Alone: many have.
+inline constexpr const char* finished = ".landfall-finished-";
+
+/// It holds a text that is new each time that `run --hosts` starts a job.
+inline constexpr const char* launch_variable = "LANDFALL_LAUNCH";
+/// With a job folder, `landfall run` and the Slurm recipe set it to `restart_note`. They make that
+/// file before each restart, and the `join` that succeeds removes it.
+inline constexpr const char* restart_variable = "LANDFALL_RESTART_NOTE";
+std::string restart_note(const std::string& job_dir, Rank rank);
 
 /// A mark is a checksum of the command line, in so many hexadecimal digits.
 inline constexpr std::size_t mark_digits = 8;
@@ -28,6 +37,12 @@ inline constexpr std::size_t mark_digits = 8;
 bool has(const Options& options, const std::string& note);
 /// Whether this is a restart that has yet to join, and has that note for this process's command.
 bool has_for_command(const Options& options, const char* note);
+/// Whether a launcher looks after this rank's restarts, and has not made one since its last `join`.
+bool says_no_restart(const Options& options);
+/// Whether the launcher would restart that other rank if its process had ended.
+bool would_restart(const Options& options, Rank rank);
+/// The same in all processes that one launcher starts for a whole job. Empty if there is none.
+std::string launch_of(const Options& options);
 /// The options, less what the launcher set for an earlier program of this rank's script.
 Options without_spent_marks(Options options);
 /// Does nothing under another launcher.

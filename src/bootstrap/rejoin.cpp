@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "bootstrap/failure.hpp"
+#include "bootstrap/launcher_notes.hpp"
 #include "bootstrap/roll_call.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
@@ -33,7 +34,7 @@ class Takeover {
             [&joiner](const Address& address) { return joiner.interfaces.owns(address); },
             awake_time(),
             [&joiner](const wire::Member& member) {
-              return joiner.directory.shows_life(member.life);
+              return joiner.directory.shows_life(member.life) || launcher_notes::would_restart(joiner.options, member.rank);
             }) {}
 
   bool run() {

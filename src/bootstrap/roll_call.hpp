@@ -24,7 +24,7 @@ namespace landfall::bootstrap {
 class RollCall {
  public:
   using IsHere = std::function<bool(const Address&)>;
-  /// Whether something that no firewall can fake says that the process has not ended.
+  /// Whether something that no firewall can fake says that refusals are not the process's end.
   using IsAlive = std::function<bool(const wire::Member&)>;
 
   /// Keeps the other ranks of `roster` up to date, and that of `self` at its newest other holder.

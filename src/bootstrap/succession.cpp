@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cerrno>
+#include <cstring>
 #include <span>
 #include <string_view>
 
@@ -25,8 +26,17 @@ std::uint16_t program_mark() {
 bool is_launchers_first(const Options& options) {
   const bool meets_by_hosts = !options.hosts_file.empty() || options.job_dir.empty();
   return (meets_by_hosts && is_id_of_own_step(options.job_id)) ||
-         launcher_notes::has(options, launcher_notes::first) ||
-         launcher_notes::has(options, launcher_notes::rejoined);
+         launcher_notes::says_no_restart(options);
+}
+
+/// `run` with the mark of this process's launch in its first half, if it has a launcher.
+wire::Run with_launch_mark(wire::Run run, const Options& options) {
+  if (const std::string launch = launcher_notes::launch_of(options); !launch.empty()) {
+    const std::uint32_t mark = wire::checksum(std::as_bytes(std::span(launch)));
+    std::memcpy(run.data(), &mark, run.size() / 2);
+    run.front() |= 1;
+  }
+  return run;
 }
 
 }  // namespace
@@ -36,12 +46,19 @@ std::uint64_t make_life() {
          random_value<std::uint64_t>() >> (64 - random_bits) | 1;
 }
 
+wire::Run make_run(const Options& options) {
+  auto run = random_value<wire::Run>();
+  run.front() |= 1;
+  return with_launch_mark(run, options);
+}
+
 std::string why_no_replacement(const Options& options, const wire::Member& holder) {
   const bool is_same_program = holder.life >> random_bits == program_mark();
   // The launcher restarts a rank's whole script, and cannot know which of its programs failed.
   const bool is_asked_for = (options.restarted && !is_on_by_launcher("LANDFALL_RESTARTED")) ||
                             (options.evict && !is_on_by_launcher("LANDFALL_EVICT"));
-  if (is_asked_for || (is_same_program && !is_launchers_first(options))) return {};
+  const bool is_same_launch = with_launch_mark(holder.run, options) == holder.run;
+  if (is_asked_for || (is_same_program && is_same_launch && !is_launchers_first(options))) return {};
   return fmt::format(
       "an earlier job with the same id or folder is still running, and this process {}. If it is "
       "to replace rank {} of that job, set LANDFALL_RESTARTED=1",

@@ -164,6 +164,29 @@ TEST(NextProgram, InOneSlurmStepWaitsForTheOneBefore) {
   expect_next_program_to_wait(job);
 }
 
+TEST(NextRun, InAnotherSlurmStepWithTheUsersIdDoesNotJoinTheOneBefore) {
+  if (!isolate()) return;
+  // NOLINTBEGIN(concurrency-mt-unsafe): only `join` reads these
+  ::setenv("LANDFALL_JOB_ID", "12.0", 1);
+  ::setenv("SLURM_JOB_ID", "7", 1);
+  ::setenv("SLURM_STEP_ID", "0", 1);
+  ::setenv("SLURM_STEP_NUM_TASKS", "2", 1);
+  HostsJob job(2);
+  const auto replace = [&] {
+    job.nodes[1].reset();
+    job.nodes[1].emplace(job.start(job.files.by_hosts(1, 2)).get());
+    return job.nodes[1]->generation();
+  };
+  EXPECT_EQ(replace(), 1) << "a restart within the step";
+  ::setenv("SLURM_STEP_ID", "1", 1);
+  ::setenv("SLURM_STEP_NUM_TASKS", "1", 1);
+  EXPECT_EQ(replace(), 2) << "a step for this rank alone";
+  ::setenv("SLURM_STEP_ID", "2", 1);
+  ::setenv("SLURM_STEP_NUM_TASKS", "2", 1);
+  // NOLINTEND(concurrency-mt-unsafe)
+  expect_next_program_to_wait(job);
+}
+
 TEST(NextProgram, OfAnotherNameWaitsForTheOneBefore) {
   if (!isolate()) return;
   HostsJob job(2);

@@ -6,6 +6,7 @@ namespace landfall::launch {
 
 /// They go on a command line, and each rank's command may be its own.
 constexpr std::size_t most_marks = 64;
+constexpr std::size_t most_finished = 1024;
 
 std::vector<std::string> RestartNotes::make_for(Rank rank) {
   namespace notes = bootstrap::launcher_notes;
@@ -28,6 +29,14 @@ std::vector<std::string> RestartNotes::make_for(Rank rank) {
   std::vector<std::string> all{notes::again};
   for (const std::string& mark : started) all.push_back(notes::started + mark);
   for (const std::string& mark : history.passed) all.push_back(notes::passed + mark);
+
+  std::vector<std::string> finished;
+  for (Rank other = 0; other < ranks_.size(); ++other) {
+    const auto exit = ranks_.started(other) ? ranks_.process(other).wait_for({}) : std::nullopt;
+    if (exit && exit->ok()) finished.push_back(notes::finished + std::to_string(other));
+  }
+  if (finished.size() > most_finished) finished = {notes::finished};
+  all.insert(all.end(), finished.begin(), finished.end());
   return all;
 }
 
