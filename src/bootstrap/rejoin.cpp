@@ -34,7 +34,8 @@ class Takeover {
             [&joiner](const Address& address) { return joiner.interfaces.owns(address); },
             awake_time(),
             [&joiner](const wire::Member& member) {
-              return joiner.directory.shows_life(member.life) || launcher_notes::would_restart(joiner.options, member.rank);
+              return joiner.directory.shows_life(member.life) ||
+                     launcher_notes::would_restart(joiner.options, member.rank);
             }) {}
 
   bool run() {

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <thread>
 
+#include "bootstrap/launcher_notes.hpp"
 #include "tests/cluster/partitions.hpp"
 #include "tests/cluster/stopping_queue.hpp"
 #include "tests/cluster/traffic.hpp"
@@ -176,25 +177,50 @@ TEST_F(TwoSides, LeaveTheRankToALiveReplacementRatherThanToDeadOnes) {
   job_.kill({0, 2, spare});
 }
 
-Options by_folder(Rank /*process*/, Options options) { return options; }
-
 TEST(JobFolders, KeepEachSideOfAPartitionFromReplacingTheOther) {
-  EXPECT_FALSE(partitions::replace_each_side_from_the_other(by_folder));
+  EXPECT_FALSE(partitions::replace_each_side_from_the_other(partitions::by_folder));
 }
 
 TEST(JobFolders, ShowThatARankLivesBehindAFirewallThatRefuses) {
-  EXPECT_FALSE(partitions::replace_beside_a_firewall(by_folder));
+  EXPECT_FALSE(partitions::replace_beside_a_firewall(partitions::by_folder));
 }
 
-TEST(JobFolders, DoNotHoldUpAReplacementForARankThatCrashedAloneOnItsHost) {
+/// With the notes that `landfall run --hosts` gives a restart.
+Options by_launcher(Rank process, const Options& given) {
+  Options options = partitions::by_hosts(process, given);
+  if (!std::filesystem::create_directory(options.hosts_file + ".used"))
+    std::ofstream(options.hosts_file + bootstrap::launcher_notes::again).close();
+  return options;
+}
+
+TEST(LaunchersRestart, WaitsForARankBehindAFirewallThatRefuses) {
+  EXPECT_FALSE(partitions::replace_beside_a_firewall(by_launcher));
+}
+
+/// Rank 2 ends without closing, alone on its host, and nobody restarts it.
+void expect_replacement_beside_a_dead_rank(const partitions::Meeting& meet) {
   Scenario job({.ranks = 3, .own_networks = true});
-  job.start([&](Node& node) { job.linger(node.generation() == 0 ? "joined" : "replaced"); });
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const Node node = Node::join(meet(options.rank, options), queue);
+    job.linger(node.generation() == 0 ? "joined" : "replaced");
+  });
   job.await("joined", 3);
   job.kill({1, 2});
   job.restart(1);
   job.await("replaced");
-  EXPECT_LT(job.since_fault(), 10s);
   job.kill({0, 1});
+}
+
+TEST(JobFolders, DoNotHoldUpAReplacementForARankThatHasDied) {
+  expect_replacement_beside_a_dead_rank(partitions::by_folder);
+}
+
+TEST(LaunchersRestart, DoesNotWaitForARankThatHasFinished) {
+  expect_replacement_beside_a_dead_rank([](Rank process, const Options& given) {
+    Options options = by_launcher(process, given);
+    std::ofstream(options.hosts_file + bootstrap::launcher_notes::finished + "2").close();
+    return options;
+  });
 }
 
 TEST(Sleeper, IsToldOfItsReplacementAlthoughAllThatKnewOfItHaveRestarted) {

@@ -2,6 +2,9 @@
 // `join` has returned, no rank may complete a receive from the old process.
 #pragma once
 
+#include <fmt/format.h>
+
+#include <fstream>
 #include <functional>
 #include <optional>
 
@@ -26,6 +29,23 @@ inline std::optional<Node> join_within(std::chrono::seconds time, Options option
 
 /// Given a process's number and its options, it says how that finds the job.
 using Meeting = std::function<Options(Rank process, Options)>;
+
+inline Options by_folder(Rank /*process*/, Options options) { return options; }
+
+/// Process N has the address 198.18.0.N+1, and lists itself there.
+inline Options by_hosts(Rank process, Options options) {
+  namespace fs = std::filesystem;
+  fs::create_directories(options.job_dir);
+  options.secret_file = fmt::format("{}/key-{}", options.job_dir, process);
+  options.hosts_file = fmt::format("{}/hosts-{}", options.job_dir, process);
+  options.job_dir.clear();
+  std::ofstream(options.secret_file) << "the secret of a test job";
+  fs::permissions(options.secret_file, fs::perms::owner_read | fs::perms::owner_write);
+  std::ofstream hosts(options.hosts_file);
+  for (Rank rank = 0; rank < options.size; ++rank)
+    hosts << "198.18.0." << 1 + (rank == options.rank ? process : rank) << '\n';
+  return options;
+}
 
 // Each returns whether a rank took the old process's message.
 

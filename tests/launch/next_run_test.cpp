@@ -28,11 +28,13 @@ class NextRun : public RunOnHosts {
   [[noreturn]] static void play(const std::function<int(const Node&)>& exit_code) {
     ThreadPool pool(1, WorkerClass::normal);
     Options options = Options::from_environment();
-    if (!create_directory(shared("started-" + std::to_string(options.rank)))) options.join_timeout = 3s;
+    if (!create_directory(shared("started-" + std::to_string(options.rank))))
+      options.join_timeout = 3s;
     int code = 0;
     try {
       const Node node = Node::join(options, pool);
-      std::ofstream(shared("joins"), std::ios::app) << node.rank() << '.' << node.generation() << '\n';
+      std::ofstream(shared("joins"), std::ios::app)
+          << node.rank() << '.' << node.generation() << '\n';
       eventually([] { return lines_of(contents_of(shared("joins"))).size() >= 2; });
       if (node.rank() == 0) eventually([] { return exists(shared("over")); });
       if (node.rank() == 1) code = exit_code(node);
@@ -75,6 +77,14 @@ TEST_F(NextRun, OfASecondLauncherWithTheSameIdAndSecretDoesNotJoinTheOneBefore) 
       twice + isolate);
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0")) << errors();
   EXPECT_THAT(errors(), HasSubstr("was not started as a replacement"));
+}
+
+TEST_F(RunOnHosts, ARestartIsToldWhichRanksHaveFinished) {
+  const char* script = R"(case $LANDFALL_RANK in
+      0) until [ -e "$WORK/over" ]; do sleep 0.05; done;;
+      1) ls "$LANDFALL_HOSTS".landfall-finished-* || { sleep 0.2; exit 1; }; touch "$WORK/over";; esac)";
+  EXPECT_EQ(run(on_hosts({"--restart", "--max-restarts=100", "--", "sh", "-c", script})), 0);
+  EXPECT_THAT(output(), testing::ElementsAre(testing::EndsWith("finished-2")));
 }
 
 }  // namespace

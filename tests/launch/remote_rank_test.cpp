@@ -94,6 +94,26 @@ TEST_F(RemoteRank, ThatRunsIsSparedWhenTheLauncherSuspectsIt) {
   EXPECT_EQ(ranks.process(0).wait().code, 7);
 }
 
+/// The first keeper's input stays open, as when its host has not seen the connection fail.
+TEST_F(RemoteRank, ThatOutlivesItsConnectionEndsBeforeItsRestartBegins) {
+  const Guardian guardian({});
+  RankSet ranks(3, Output::captured, guardian);
+  const auto start = [&](Rank slot, const char* rank, const char* script) {
+    ranks.start(slot, {.command = keeper::around({"sh", "-c", script}, {}, "cue"),
+                       .environment = {{"LANDFALL_LAUNCH", "7"},
+                                       {"LANDFALL_RANK", rank},
+                                       {"TMPDIR", guardian.scratch()}},
+                       .remote_input = keeper::input("secret", "hosts")});
+    eventually([&] { return contents_of(ranks.output_file(slot)).ends_with('\n'); });
+    return std::stoi(contents_of(ranks.output_file(slot)));
+  };
+  const pid_t old = start(0, "1", "echo $$; kill -s STOP 0");
+  const pid_t other = start(1, "11", "echo $$; sleep 300");
+  start(2, "1", "echo $$; sleep 300");
+  EXPECT_TRUE(eventually([&] { return is_gone(old); }));
+  EXPECT_FALSE(is_gone(other));
+}
+
 TEST_F(RemoteRank, StartsNoNewJobIfAllFailJustAfterJoining) {
   const auto body = [](Options options, ReadyQueue& queue, bool is_first) {
     const auto have_all_closed = [] { return exists(shared("0")) && exists(shared("1")); };

@@ -32,17 +32,24 @@ constexpr const char* servant =
     R"sh(for process in $(list | cut -d" " -f1); do )sh"
     R"sh([ "$process" = "$keeper" ] || kill -s KILL "$process"; done; )sh"
     R"sh(kill -s CONT "$keeper";; esac; }; )sh"
+    // A restart opens this pipe, to end a process whose host has not seen its connection fail.
+    R"sh(true <"$folder/end" 3<&- && { pass_on KILL; rm -r "$folder"; kill -s KILL 0; } 3<&- & )sh"
     R"sh({ while read -r order; do )sh"
     R"sh(case $order in end_if_stopped) end_if_stopped;; *) pass_on "$order";; esac; done; )sh"
-    R"sh(rm -r "$folder"; pass_on KILL; } <&3 &)sh";
+    R"sh(rm -r "$folder"; pass_on KILL; kill -s KILL 0; } <&3 &)sh";
 
 constexpr const char* script =
-    R"sh(cd "$1" && folder=$(mktemp -d) || exit; servant=$2 notes=$3 pipe=$4 cue=$5; shift 5; )sh"
+    R"sh(tag=.$LANDFALL_LAUNCH.$LANDFALL_RANK; cd "$1" && folder=$(mktemp -d --suffix="$tag") || exit; )sh"
+    R"sh(servant=$2 notes=$3 pipe=$4 cue=$5; shift 5; )sh"
     R"sh(export LANDFALL_SECRET_FILE="$folder/secret" LANDFALL_HOSTS="$folder/hosts"; )sh"
     R"sh(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )sh"
     R"sh(read -r text && (umask 077; echo "$text" | base64 -d >"$file") || )sh"
     R"sh({ rm -r "$folder"; exit 1; }; done; )sh"
     R"sh(for note in $notes; do : >"$LANDFALL_HOSTS$note"; done; pipe=$LANDFALL_HOSTS$pipe; )sh"
+    // An earlier process that lived on could later be taken for the job's last survivor.
+    R"sh([ -z "$cue" ] || { for end in "${folder%/*}"/*"$tag/end"; do for _ in $(seq 40); do )sh"
+    R"sh([ -O "${end%/*}" ] && [ -p "$end" ] || break; true <>"$end"; sleep 0.05; done; done; )sh"
+    R"sh(mkfifo "$folder/end"; } 2>/dev/null; )sh"
     R"sh(caught="HUP INT QUIT TERM USR1 USR2"; trap "" $caught; exec 3<&0 </dev/null 4>&-; )sh"
     R"sh([ -z "$cue" ] || { mkfifo "$pipe" && exec 4<>"$pipe" && )sh"
     R"sh({ while read -r line <&4 && [ "$line" ]; do echo "$cue$line" >&2; done 3<&- & }; }; )sh"

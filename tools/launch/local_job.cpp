@@ -72,7 +72,8 @@ void LocalJob::start(Rank rank, const Command& command, const Environment& envir
     variables.emplace(starpu_reads_mask, "1");
   }
   RankSpec spec{.command = on_rank(rank, command), .environment = variables};
-  if (const auto note = variables.find(bootstrap::launcher_notes::restart_variable); note != variables.end()) {
+  if (const auto note = variables.find(bootstrap::launcher_notes::restart_variable);
+      note != variables.end()) {
     spec.restart_command = [path = note->second, again = spec.command] {
       const std::ofstream created(path);
       return again;

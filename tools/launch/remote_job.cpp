@@ -68,7 +68,8 @@ Command option_assignments(Environment environment) {
     environment.erase(std::string("LANDFALL_") + ours);
   }
   environment["LANDFALL_JOB_ID"] = choose_job_id();
-  environment[bootstrap::launcher_notes::launch_variable] = bootstrap::make_secret_text().substr(0, 16);
+  environment[bootstrap::launcher_notes::launch_variable] =
+      bootstrap::make_secret_text().substr(0, 16);
   Command assignments;
   for (const auto& [name, value] : environment) {
     if (name.starts_with("LANDFALL_")) assignments.push_back(fmt::format("{}={}", name, value));
