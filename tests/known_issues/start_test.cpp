@@ -1,5 +1,6 @@
 // Joins that let the wrong process in.
 
+#include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/hosts_job.hpp"
 #include "tests/known_issues/steps.hpp"
 
