@@ -34,6 +34,7 @@ struct Arguments {
 
 const std::map<std::string, chaos::FaultMix> fault_mixes{
     {"everything", chaos::FaultMix::everything},
+    {"connections", chaos::FaultMix::connections},
     {"hiccups", chaos::FaultMix::hiccups},
     {"restarts", chaos::FaultMix::restarts},
     {"none", chaos::FaultMix::none}};

@@ -158,7 +158,7 @@ class DeadlineCheck {
       return fmt::format("it waited {:.2f} s for rank {}, which could not answer",
                          in_seconds(waited_us), awaited);
     };
-    if (waited_us > error_deadline_us + inquiry_.clock_error_us) {
+    if (waited_us > inquiry_.timeline.deadline_us() + inquiry_.clock_error_us) {
       inquiry_.violation("error_deadline", posted, account());
     }
     Verdict& verdict = inquiry_.verdict;
@@ -180,7 +180,8 @@ class DeadlineCheck {
         for (const Outage& outage : inquiry_.timeline.outages(receiver, rival)) {
           if (outage.clean) continue;
           known->second.push_back(
-              {outage.start_us, std::min(outage.end_us, outage.start_us + error_deadline_us)});
+              {outage.start_us,
+               std::min(outage.end_us, outage.start_us + inquiry_.timeline.deadline_us())});
         }
       }
     }

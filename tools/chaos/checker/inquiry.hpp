@@ -69,6 +69,8 @@ void check_order(Inquiry& inquiry);
 void check_collectives(Inquiry& inquiry);
 /// Errors come in time, and nothing hangs.
 void check_deadlines(Inquiry& inquiry);
+/// Messages move or fail while some connections are harmed.
+void check_stalls(Inquiry& inquiry);
 /// Each loss has a cause, and a pair that can meet again does.
 void check_losses(Inquiry& inquiry);
 /// Processes join, close and learn of their replacement, and stay within their memory.

@@ -33,7 +33,7 @@ void check_ending(Inquiry& inquiry, const Life& life) {
   }
   const Micros closing_us = life.time_of(Happening::closing);
   if (closed_us != never &&
-      time_outside(timeline.pauses(life), closing_us, closed_us) > error_deadline_us) {
+      time_outside(timeline.pauses(life), closing_us, closed_us) > timeline.deadline_us()) {
     report(inquiry, "no_hang", life, closing_us,
            fmt::format("close took until {}", inquiry.describe(closed_us)));
   }

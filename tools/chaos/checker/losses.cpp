@@ -11,7 +11,7 @@ bool follows_a_fault(const Inquiry& inquiry, const Life& life, const Note& loss)
   const std::vector<Span> spans = inquiry.timeline.disturbances(life, loss.peer);
   return std::ranges::any_of(spans, [&](const Span& span) {
     return loss.at_us + inquiry.clock_error_us >= span.excuses_from_us &&
-           time_outside(spans, span.end_us, loss.at_us) <= error_deadline_us &&
+           time_outside(spans, span.end_us, loss.at_us) <= inquiry.timeline.deadline_us() &&
            readmitted_us(life, loss.peer, span.end_us + inquiry.clock_error_us) >= loss.at_us;
   });
 }

@@ -18,8 +18,12 @@ Micros last_time_in(const Life& life) {
   return last_us;
 }
 
-bool is_cut(const Fault& fault) {
-  return fault.kind == Fault::Kind::cut || fault.kind == Fault::Kind::mute;
+/// One of the contract's figures, as it grows with the process's `peer_timeout`.
+Micros scaled(Micros figure_us, const Life& life) {
+  constexpr Micros default_timeout_ms = 6'000;
+  const Note* started = life.first(Happening::started);
+  const Micros timeout_ms = started == nullptr ? 0 : started->generation;
+  return figure_us * std::max(timeout_ms, default_timeout_ms) / default_timeout_ms;
 }
 
 }  // namespace
@@ -57,6 +61,10 @@ bool overlaps(const std::vector<Span>& spans, Micros start_us, Micros end_us) {
 Timeline::Timeline(const History& history) : history_(history), fates_(history.lives.size()) {
   for (std::size_t index = fates_.size(); index-- > 0;)
     fates_[index] = find_fate(history.lives[index]);
+  for (const Life& life : history.lives) {
+    deadline_us_ = std::max(deadline_us_, scaled(error_deadline_us, life));
+    hiccup_us_ = std::min(hiccup_us_, scaled(longest_hiccup_us, life));
+  }
 }
 
 Timeline::Fate Timeline::find_fate(const Life& life) const {
@@ -89,7 +97,8 @@ std::vector<Span> Timeline::link_troubles(Rank a, Rank b) const {
   std::vector<Span> spans;
   for (const Fault& fault : history_.faults) {
     if (!fault.lies_between(a, b)) continue;
-    if (is_cut(fault) || fault.kind == Fault::Kind::reset || fault.kind == Fault::Kind::corrupt) {
+    if (fault.is_cut() || fault.harms_some_connections() || fault.kind == Fault::Kind::reset ||
+        fault.kind == Fault::Kind::corrupt) {
       spans.push_back({fault.start_us, fault.end_us});
     }
   }
@@ -117,8 +126,8 @@ std::vector<Span> Timeline::disturbances(const Life& observer, Rank peer) const 
   }
   spans = joined(spans, repair_us);
   for (Span& span : spans) {
-    if (span.end_us - span.start_us < longest_hiccup_us) continue;
-    span.excuses_from_us = std::min(span.excuses_from_us, span.start_us + longest_hiccup_us);
+    if (span.end_us - span.start_us < hiccup_us_) continue;
+    span.excuses_from_us = std::min(span.excuses_from_us, span.start_us + hiccup_us_);
   }
   return spans;
 }
@@ -126,7 +135,7 @@ std::vector<Span> Timeline::disturbances(const Life& observer, Rank peer) const 
 std::vector<Outage> Timeline::cuts(Rank a, Rank b) const {
   std::vector<Outage> cuts;
   for (const Fault& fault : history_.faults) {
-    if (is_cut(fault) && fault.lies_between(a, b)) cuts.push_back({fault.start_us, fault.end_us});
+    if (fault.is_cut() && fault.lies_between(a, b)) cuts.push_back({fault.start_us, fault.end_us});
   }
   return cuts;
 }

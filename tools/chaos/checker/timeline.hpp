@@ -6,7 +6,7 @@
 
 namespace landfall::chaos {
 
-/// The contract's two figures.
+/// The contract's two figures, for the default `peer_timeout`.
 inline constexpr Micros error_deadline_us = 10 * second;
 inline constexpr Micros longest_hiccup_us = 5 * second;
 
@@ -30,6 +30,9 @@ struct Outage {
 class Timeline {
  public:
   explicit Timeline(const History& history);
+
+  /// The time that an error may take, by the longest `peer_timeout` of the job.
+  [[nodiscard]] Micros deadline_us() const { return deadline_us_; }
 
   /// The next process of the same rank, or null.
   [[nodiscard]] const Life* successor(const Life& life) const;
@@ -73,6 +76,8 @@ class Timeline {
 
   const History& history_;
   std::vector<Fate> fates_;
+  Micros deadline_us_ = error_deadline_us;
+  Micros hiccup_us_ = never;
 };
 
 /// Sorts the spans, and makes one of any that lie within `gap_us` of each other.

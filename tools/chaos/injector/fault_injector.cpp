@@ -66,6 +66,10 @@ class FaultInjector {
     const RankSet victims = draw_victims(kind);
     const Micros duration_us = draw_duration(kind);
     if (victims == 0 || duration_us > time_left_us()) return;
+    strike(kind, victims, duration_us);
+  }
+
+  void strike(Kind kind, RankSet victims, Micros duration_us) {
     busy_ |= victims;
     Fault& fault = begin(kind, victims);
     switch (kind) {
@@ -84,7 +88,21 @@ class FaultInjector {
         return reset(fault);
       case Kind::corrupt:
         return corrupt(fault, duration_us);
+      case Kind::reject:
+      case Kind::sever:
+      case Kind::firewall:
+        return filter(fault, duration_us);
     }
+  }
+
+  /// The rank's peers readmit it within a second of its return. It is busy until then.
+  void harm_while_readmitted(Rank rank) {
+    timers_.after(random_.spread(millisecond, second), [this, rank] {
+      const Kind kind = random_.pick<Kind>({Kind::cut, Kind::mute, Kind::reject, Kind::firewall});
+      const Micros duration_us = draw_duration(kind);
+      if (duration_us > time_left_us()) return release(only(rank));
+      strike(kind, only(rank), duration_us);
+    });
   }
 
   /// One rank is paused or cut off for the whole time that another is being replaced. The old
@@ -137,6 +155,10 @@ class FaultInjector {
 
   Kind draw_kind() {
     if (fault_mix_ == FaultMix::restarts) return random_.one_in(3) ? Kind::leave : Kind::kill;
+    if (fault_mix_ == FaultMix::connections) {
+      return random_.pick<Kind>({Kind::sever, Kind::sever, Kind::sever, Kind::firewall,
+                                 Kind::firewall, Kind::firewall, Kind::reject, Kind::kill});
+    }
     if (fault_mix_ == FaultMix::hiccups || random_.one_in(2)) {
       return random_.pick<Kind>(
           {Kind::stop, Kind::cut, Kind::mute, Kind::reset, Kind::reset, Kind::corrupt});
@@ -148,6 +170,9 @@ class FaultInjector {
   Micros draw_duration(Kind kind) {
     if (kind == Kind::reset) return 0;
     if (kind == Kind::corrupt) return random_.between(300 * millisecond, 2 * second);
+    // Only a fault that outlasts the deadline shows a stall that its end would have mended.
+    if (fault_mix_ == FaultMix::connections && kind != Kind::kill && random_.one_in(2))
+      return random_.between(11 * second, 14 * second);
     const bool is_long = fault_mix_ == FaultMix::everything && random_.one_in(3);
     if (is_long)
       return random_.between(random_.one_in(3) ? 3 * second : 10'500 * millisecond, 12 * second);
@@ -158,7 +183,8 @@ class FaultInjector {
   /// Usually one rank, and occasionally the most that are allowed.
   RankSet draw_victims(Kind kind) {
     const bool spares_first = fault_mix_ == FaultMix::restarts;
-    const bool is_mass = kind != Kind::reset && kind != Kind::corrupt && random_.one_in(8);
+    const bool is_mass = fault_mix_ != FaultMix::connections && kind != Kind::reset &&
+                         kind != Kind::corrupt && random_.one_in(8);
     const int size = std::popcount(all_);
     // Short faults at both ends of a pair would add up to a long one.
     const int most_busy = fault_mix_ == FaultMix::hiccups ? 1 : is_mass ? size * 3 / 4 : size / 2;
@@ -227,6 +253,20 @@ class FaultInjector {
     });
   }
 
+  void filter(Fault& fault, Micros duration_us) {
+    const Rank rank = std::countr_zero(fault.ranks);
+    fault.others = draw_others(all_ & ~fault.ranks);
+    PacketFilter rules = processes_.packet_filter(rank, fault.others);
+    rules.raise(fault.kind, random_);
+    timers_.after(fault.start_us + duration_us - now_us(), [this, &fault, rank, rules,
+                                                            duration_us]() mutable {
+      fault.detail = rules.lift();
+      fault.end_us = now_us();
+      const bool has_lost_peers = fault.kind == Kind::reject && duration_us > 10 * second;
+      has_lost_peers ? harm_while_readmitted(rank) : release(fault.ranks);
+    });
+  }
+
   void reset(Fault& fault) {
     fault.others = draw_others(all_ & ~fault.ranks);
     processes_.reset_connections(std::countr_zero(fault.ranks), fault.others);
@@ -252,7 +292,11 @@ class FaultInjector {
           return processes_.has_reached(rank, Happening::joined) ||
                  processes_.has_ended(processes_.host_of(rank));
         },
-        [this, rank] { release(only(rank)); });
+        [this, rank] {
+          if (fault_mix_ == FaultMix::connections && processes_.has_restarted(rank))
+            return harm_while_readmitted(rank);
+          release(only(rank));
+        });
   }
 
   void release(RankSet ranks) {

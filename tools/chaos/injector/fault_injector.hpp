@@ -10,8 +10,9 @@ namespace landfall::chaos {
 
 enum class FaultMix : std::uint8_t {
   everything,
-  hiccups,   ///< Only faults that must fail nothing.
-  restarts,  ///< Kills and clean closes, which spare rank 0.
+  connections,  ///< Faults of single connections and of new calls, and cuts during `readmit`.
+  hiccups,      ///< Only faults that must fail nothing.
+  restarts,     ///< Kills and clean closes, which spare rank 0.
   none,
 };
 

@@ -67,6 +67,15 @@ void ProcessGroup::reset_connections(Rank rank, RankSet others) {
                                    fmt::format("( {} )", fmt::join(filters, " or "))}));
 }
 
+PacketFilter ProcessGroup::packet_filter(Rank rank, RankSet others) const {
+  std::vector<std::string> addresses;
+  for (const Host host : hosts_of(others)) addresses.push_back(job_.address(host));
+  return {[this, host = host_of(rank)](const launch::Command& command) {
+            return job_.on_rank(host, command);
+          },
+          std::move(addresses)};
+}
+
 std::future<std::string> ProcessGroup::flip_bits(Rank rank, Micros duration_us,
                                                  std::uint64_t seed) {
   const Host host = host_of(rank);

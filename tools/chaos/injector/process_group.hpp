@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "chaos/injector/packet_filter.hpp"
 #include "chaos/record/fault.hpp"
 #include "chaos/workload/workload.hpp"
 #include "launch/local_job.hpp"
@@ -27,12 +28,15 @@ class ProcessGroup {
   void start(Rank rank, Place place);
   void signal(Host host, int signal_number) { job_.signal(host, signal_number); }
   [[nodiscard]] bool has_ended(Host host);
+  [[nodiscard]] bool has_restarted(Rank rank) const { return members_[rank].incarnations > 1; }
   /// Whether the rank's newest process has recorded `step`.
   [[nodiscard]] bool has_reached(Rank rank, Happening step) const;
 
   void cut(RankSet from, RankSet to) { job_.cut(hosts_of(from), hosts_of(to)); }
   void heal(RankSet from, RankSet to) { job_.heal(hosts_of(from), hosts_of(to)); }
   void reset_connections(Rank rank, RankSet others);
+  /// For what passes between the rank's present host and any host of the others.
+  [[nodiscard]] PacketFilter packet_filter(Rank rank, RankSet others) const;
   /// Ready when the flipping has ended.
   [[nodiscard]] std::future<std::string> flip_bits(Rank rank, Micros duration_us,
                                                    std::uint64_t seed);

@@ -104,7 +104,7 @@ struct Note {
   Micros at_us = 0;
   std::uint32_t order = 0;
   Rank peer = 0;
-  std::uint32_t generation = 0;
+  std::uint32_t generation = 0;  ///< In `started`, the `peer_timeout` in milliseconds instead.
   std::array<char, 235> cause{};
   Happening kind{};
 };

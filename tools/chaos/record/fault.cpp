@@ -12,8 +12,8 @@
 namespace landfall::chaos {
 namespace {
 
-constexpr std::array<std::string_view, 7> kind_names{"kill", "stop",  "leave",  "cut",
-                                                     "mute", "reset", "corrupt"};
+constexpr std::array<std::string_view, 10> kind_names{
+    "kill", "stop", "leave", "cut", "mute", "reset", "corrupt", "reject", "sever", "firewall"};
 
 RankSet parse_ranks(const nlohmann::json& list) {
   RankSet set = 0;
@@ -40,7 +40,10 @@ Fault parse_fault(const nlohmann::json& entry) {
   Fault fault{.kind = static_cast<Fault::Kind>(known - kind_names.begin()),
               .ranks = parse_ranks(entry.at("ranks")),
               .start_us = parse_time(entry.at("start")),
-              .end_us = parse_time(entry.value("end", entry.at("start")))};
+              .end_us = parse_time(entry.value("end", entry.at("start"))),
+              .detail = entry.contains("detail") && entry.at("detail").is_string()
+                            ? entry.at("detail").get<std::string>()
+                            : ""};
   fault.others = entry.contains("others") ? parse_ranks(entry.at("others")) : ~fault.ranks;
   if (fault.end_us < fault.start_us) throw std::runtime_error("it ends before it starts");
   return fault;
@@ -84,6 +87,7 @@ void write_faults(const std::filesystem::path& path, const std::vector<Fault>& f
                                  {"start", in_seconds(fault.start_us)},
                                  {"end", in_seconds(fault.end_us)}};
     if (fault.others != ~fault.ranks) entry["others"] = ranks_in(fault.others);
+    if (!fault.detail.empty()) entry["detail"] = fault.detail;
     lines.push_back(entry.dump());
   }
   std::ofstream file(path);

@@ -13,11 +13,14 @@ struct Fault {
   enum class Kind : std::uint8_t {
     kill,
     stop,
-    leave,    ///< The ranks were asked to close their nodes.
-    cut,      ///< Both ways.
-    mute,     ///< Only what `ranks` send to `others` is lost.
-    reset,    ///< Their connections.
-    corrupt,  ///< What they send.
+    leave,     ///< The ranks were asked to close their nodes.
+    cut,       ///< Both ways.
+    mute,      ///< Only what `ranks` send to `others` is lost.
+    reset,     ///< Their connections.
+    corrupt,   ///< What they send.
+    reject,    ///< A cut that answers with resets.
+    sever,     ///< Some of their connections, while the others and new ones pass.
+    firewall,  ///< New connections, while older ones pass.
   };
 
   Kind kind{};
@@ -25,7 +28,14 @@ struct Fault {
   RankSet others = ~RankSet{0};
   Micros start_us = 0;
   Micros end_us = 0;
+  std::string detail{};  ///< For the reader. No rule depends on it.
 
+  [[nodiscard]] bool is_cut() const {
+    return kind == Kind::cut || kind == Kind::mute || kind == Kind::reject;
+  }
+  [[nodiscard]] bool harms_some_connections() const {
+    return kind == Kind::sever || kind == Kind::firewall;
+  }
   [[nodiscard]] bool lies_between(Rank a, Rank b) const {
     return a != b && ((has(ranks, a) && has(others, b)) || (has(ranks, b) && has(others, a)));
   }

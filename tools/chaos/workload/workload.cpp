@@ -148,7 +148,8 @@ void run_workload(const Load& load, const std::filesystem::path& folder) {
   std::optional<Workload> workload;
   // In one job, so that no callback runs before the handlers are in place.
   on_worker(worker, [&] {
-    recorder.note_step(Happening::started);
+    recorder.note_step(Happening::started,
+                       static_cast<std::uint32_t>(options.peer_timeout.count()));
     node.emplace(Node::join(options, recorder));
     recorder.note_step(Happening::joined, node->generation());
     if (random.one_in(2)) pool.cooperate([&] { return node->make_idle_wait(); });
