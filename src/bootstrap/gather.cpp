@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "bootstrap/attendance.hpp"
+#include "bootstrap/launcher_notes.hpp"
 #include "bootstrap/member_table.hpp"
 #include "bootstrap/succession.hpp"
 #include "bootstrap/tree.hpp"
@@ -73,6 +74,7 @@ class Gathering {
     attendance_.note_caller(greeting.sender.rank);
     if (is_parent(greeting.sender.rank) && !parent_listens_) report_due_ = {};
     if (greeting.report_bytes > 0) message.greeting.verdict = Verdict::accepted;
+    message.greeting.session = command_;
     message.enclose(attendance_.signs());
     return message;
   }
@@ -221,6 +223,7 @@ class Gathering {
   const Clock::duration round_;
   const Clock::time_point started_at_ = Clock::now();
   const std::uint64_t host_key_ = joiner_.interfaces.host_key();
+  const std::uint32_t command_ = launcher_notes::command_checksum();  // See `Search::command`.
 
   MemberTable members_;
   Attendance attendance_;

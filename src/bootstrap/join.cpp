@@ -93,6 +93,32 @@ Listener open_listener(const Options& options, Directory& directory, const Inter
   return listener;
 }
 
+std::string has_finished(Rank rank) {
+  return fmt::format(
+      "rank {} was restarted in a program that it had finished: have its script skip that", rank);
+}
+
+/// Under `run --hosts` a whole script starts again, and the others may be in any of its programs.
+Search search_after_restart(const Options& options) {
+  namespace notes = launcher_notes;
+  Search search{.otherwise =
+                    fmt::format("rank {} was restarted, but its job has ended", options.rank)};
+  const bool is_between = notes::has(options, notes::between);
+  if (notes::has_for_command(options, notes::passed)) {
+    // A script that loops comes to the same command again.
+    search.otherwise = has_finished(options.rank);
+    search.command = notes::command_checksum();
+  } else if (notes::has_for_command(options, notes::started)) {
+    search.may_gather = false;
+  } else if (is_between || !notes::has(options, notes::again)) {
+    search.others_may_be_late = true;
+  } else {
+    // Its last program failed, so this is most likely that one with other arguments.
+    search.command = notes::command_checksum();
+  }
+  return search;
+}
+
 /// Why this process must not start a new job, if it must not.
 std::optional<Search> search_for(const Options& options, const Directory& directory,
                                  const Listener& listener) {
@@ -101,11 +127,7 @@ std::optional<Search> search_for(const Options& options, const Directory& direct
   if (auto error = directory.error_if_started()) return Search{.otherwise = std::move(*error)};
   // A job folder knows better whether there has been a job.
   if (!options.restarted || !directory.assignment(options.rank)) return std::nullopt;
-  const bool has_started = launcher_notes::has_for_command(options, launcher_notes::started);
-  return Search{
-      .otherwise = fmt::format("rank {} was restarted, but its job has ended", options.rank),
-      .may_gather = !has_started,
-      .others_may_be_late = !has_started};
+  return search_after_restart(options);
 }
 
 /// Joins a job that may or may not have started.
@@ -127,8 +149,14 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<S
     }
     if (const std::string why = why_no_replacement(joiner.options, (*roster)[rank]); !why.empty()) {
       // A restarted script may have skipped a program that the other ranks have yet to finish.
-      if (!search || !search->others_may_be_late) give_up("rank {} cannot join: {}", rank, why);
-      search.reset();
+      const bool may_wait = search && (search->others_may_be_late || search->command);
+      if (!may_wait || Clock::now() >= joiner.deadline())
+        give_up("rank {} cannot join: {}", rank, why);
+      if (search->others_may_be_late) {
+        search.reset();
+      } else {
+        joiner.rpc.wait_for(std::chrono::milliseconds(250));
+      }
       continue;
     }
     take_detours(joiner, *roster);
@@ -156,10 +184,11 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<S
 Membership join(const Options& given) {
   const Options options = launcher_notes::without_spent_marks(given);
   check_options(options);
-  if (launcher_notes::has_for_command(options, launcher_notes::passed)) {
-    give_up("rank {} was restarted in a program that it had finished: have its script skip that",
-            options.rank);
+  if (launcher_notes::has_for_command(options, launcher_notes::passed) &&
+      !launcher_notes::has(options, launcher_notes::between)) {
+    give_up("{}", has_finished(options.rank));
   }
+  launcher_notes::tell_of_next_program(options);
   const Clock::time_point began = os::ElapsedClock::look_for_gaps();
   const auto directory = open_directory(options, Role::member);
   const Interfaces interfaces;
@@ -183,7 +212,7 @@ Membership join(const Options& given) {
 
   Roster roster = join_or_replace(joiner, listener, search);
   joiner.listen_for_another_host(roster);
-  launcher_notes::tell_of_join(options);
+  launcher_notes::tell_of_join(options, joiner.self.run);
   rpc.stop_serving();
   joiner.apply_replacements(roster);
   for (wire::Member& member : roster) member.endpoint = rpc.by_detour(member.endpoint);

@@ -1,10 +1,12 @@
 #include "bootstrap/launcher_notes.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <cstdio>
+#include <cstdlib>
 #include <fstream>
 #include <span>
 #include <tuple>
@@ -16,12 +18,43 @@
 namespace landfall::bootstrap::launcher_notes {
 namespace {
 
-std::string command_mark() {
-  std::ifstream file("/proc/self/cmdline");
-  std::uint32_t sum = 0;
-  for (std::string word; std::getline(file, word, '\0');)
-    sum = wire::checksum(std::as_bytes(std::span(word.c_str(), word.size() + 1)), sum);
-  return fmt::format("{:0{}x}", sum, mark_digits);
+std::string mark(char kind, std::uint32_t checksum) {
+  return fmt::format("{}{:0{}x}", kind, checksum >> 4, mark_digits - 1);
+}
+
+std::string command_mark() { return mark(of_command, command_checksum()); }
+
+std::string run_mark(const wire::Run& run) {
+  return mark(of_run, wire::checksum(std::as_bytes(std::span(run))));
+}
+
+void write_lines(const std::string& path, const std::string& lines) {
+  // It is open for reading too, so that the write cannot raise SIGPIPE.
+  const os::Descriptor pipe(::open(path.c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  std::ignore = ::write(pipe.get(), lines.data(), lines.size());
+}
+
+/// Only the exit code tells a program that is finished from one that its script will resume: both
+/// may have closed their nodes.
+void tell_of_success_at_exit(const std::string& path) {
+  struct Farewell {
+    std::string path;
+    pid_t process;  ///< A forked child inherits the handler.
+  };
+  constexpr auto tell = +[](int code, void* argument) {
+    const auto& farewell = *static_cast<const Farewell*>(argument);
+    if (code == 0 && ::getpid() == farewell.process)
+      write_lines(farewell.path, mark(of_success, 0) + '\n');
+  };
+  // Such a handler cannot be withdrawn, so a plug-in that holds it must stay loaded.
+  if (Dl_info module{}; ::dladdr(reinterpret_cast<void*>(tell), &module) != 0)
+    ::dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
+  static auto* const farewell = [&] {
+    auto* made = new Farewell{path, ::getpid()};
+    ::on_exit(tell, made);
+    return made;
+  }();
+  std::ignore = farewell;
 }
 
 /// A process that a rank starts for another job, or for another rank, inherits the variable too.
@@ -33,6 +66,14 @@ std::string own_restart_note(const Options& options) {
 
 }  // namespace
 
+std::uint32_t command_checksum() {
+  std::ifstream file("/proc/self/cmdline");
+  std::uint32_t sum = 0;
+  for (std::string word; std::getline(file, word, '\0');)
+    sum = wire::checksum(std::as_bytes(std::span(word.c_str(), word.size() + 1)), sum);
+  return sum;
+}
+
 std::string restart_note(const std::string& job_dir, Rank rank) {
   return fmt::format("{}/restart-{}", job_dir, rank);
 }
@@ -43,6 +84,10 @@ bool has(const Options& options, const std::string& note) {
 
 bool has_for_command(const Options& options, const char* note) {
   return has(options, again) && has(options, note + command_mark());
+}
+
+bool is_done_with(const Options& options, const wire::Run& run) {
+  return has(options, again) && has(options, done + run_mark(run));
 }
 
 bool says_no_restart(const Options& options) {
@@ -69,17 +114,19 @@ Options without_spent_marks(Options options) {
   return options;
 }
 
-void tell_of_join(const Options& options) {
+void tell_of_next_program(const Options& options) {
+  if (has(options, joined) && says_no_restart(options) && !options.restarted && !options.evict)
+    write_lines(options.hosts_file + joined, mark(of_next, 0) + '\n');
+}
+
+void tell_of_join(const Options& options, const wire::Run& run) {
   if (const std::string note = own_restart_note(options); !note.empty()) ::unlink(note.c_str());
   const std::string& hosts = options.hosts_file;
   if (has(options, again))
     std::ignore = std::rename((hosts + again).c_str(), (hosts + rejoined).c_str());
   if (!has(options, joined)) return;
-  // It is open for reading too, so that the write cannot raise SIGPIPE.
-  const os::Descriptor pipe(
-      ::open((hosts + joined).c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
-  const std::string line = command_mark() + '\n';
-  std::ignore = ::write(pipe.get(), line.data(), line.size());
+  write_lines(hosts + joined, run_mark(run) + '\n' + command_mark() + '\n');
+  tell_of_success_at_exit(hosts + joined);
 }
 
 }  // namespace landfall::bootstrap::launcher_notes

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 
 #include "landfall/options.hpp"
+#include "wire/member.hpp"
 
 // A hosts file does not say whether its job has started. So `landfall run --hosts` and a rank tell
 // each other through files beside the rank's private copy, whose names add these endings to its
@@ -17,9 +19,14 @@ inline constexpr const char* again = ".landfall-again";
 inline constexpr const char* rejoined = ".landfall-rejoined";
 /// With a command's mark after it: some rank has been through `join` in that command.
 inline constexpr const char* started = ".landfall-started-";
-/// Likewise: this rank has, and has gone on to join in another.
+/// Likewise: this rank has, and that program is over.
 inline constexpr const char* passed = ".landfall-passed-";
-/// A named pipe, into which a rank writes a line with its command's mark before `join` returns.
+/// With a run's mark after it: this rank's script has gone on from its program in that run.
+inline constexpr const char* done = ".landfall-done-";
+/// It exists if this rank's last program exited with 0, and no rank has joined a later run.
+inline constexpr const char* between = ".landfall-between";
+/// A named pipe, into which a rank writes marks, one a line. Those of its run and its command come
+/// before `join` returns.
 inline constexpr const char* joined = ".landfall-joined";
 /// With a rank after it: that rank has exited, and will not be restarted. Alone: many have.
 inline constexpr const char* finished = ".landfall-finished-";
@@ -31,12 +38,21 @@ inline constexpr const char* launch_variable = "LANDFALL_LAUNCH";
 inline constexpr const char* restart_variable = "LANDFALL_RESTART_NOTE";
 std::string restart_note(const std::string& job_dir, Rank rank);
 
-/// A mark is a checksum of the command line, in so many hexadecimal digits.
+/// A mark has this length. It is one of these letters, and a checksum in hexadecimal digits.
 inline constexpr std::size_t mark_digits = 8;
+inline constexpr char of_command = 'c';
+inline constexpr char of_run = 'r';
+inline constexpr char of_success = 's';  ///< The program exits with 0.
+inline constexpr char of_next = 'n';     ///< The script has come to its next `join`.
+
+/// Of this process's command line.
+std::uint32_t command_checksum();
 
 bool has(const Options& options, const std::string& note);
 /// Whether this is a restart that has yet to join, and has that note for this process's command.
 bool has_for_command(const Options& options, const char* note);
+/// Whether this is a restart that has yet to join, and an earlier process was `done` with `run`.
+bool is_done_with(const Options& options, const wire::Run& run);
 /// Whether a launcher looks after this rank's restarts, and has not made one since its last `join`.
 bool says_no_restart(const Options& options);
 /// Whether the launcher would restart that other rank if its process had ended.
@@ -45,7 +61,8 @@ bool would_restart(const Options& options, Rank rank);
 std::string launch_of(const Options& options);
 /// The options, less what the launcher set for an earlier program of this rank's script.
 Options without_spent_marks(Options options);
-/// Does nothing under another launcher.
-void tell_of_join(const Options& options);
+/// These two do nothing under another launcher. The first is for the start of `join`.
+void tell_of_next_program(const Options& options);
+void tell_of_join(const Options& options, const wire::Run& run);
 
 }  // namespace landfall::bootstrap::launcher_notes

@@ -90,7 +90,9 @@ class Searching {
     }
     // What has this rank's own port may be a running rank. If not, it tells nothing about the job.
     if (rank == joiner_.self.rank) return;
-    sweep_.has_gatherer |= outcome.is(Verdict::joining) && !outcome.message.report.empty();
+    sweep_.has_gatherer |=
+        outcome.is(Verdict::joining) && !outcome.message.report.empty() &&
+        (!search_.command || outcome.message.greeting.session == search_.command);
     sweep_.is_local &= outcome.result == Result::refused && !joiner_.directory.assignment(rank) &&
                        std::ranges::all_of(outcome.refusals, [this](const wire::Endpoint& at) {
                          return joiner_.interfaces.owns(at.address);

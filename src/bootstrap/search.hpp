@@ -12,6 +12,8 @@ struct Search {
   std::string otherwise;  ///< The error, if there is no job to join.
   /// False if the others could not find this process where the directory lists it.
   bool may_gather = true;
+  /// If set, only with ranks that have this `command_checksum`. Others are in another program.
+  std::optional<std::uint32_t> command{};
   /// Whether a rank that refuses calls may not have started yet.
   bool others_may_be_late = false;
 };

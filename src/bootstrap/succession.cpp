@@ -58,8 +58,12 @@ std::string why_no_replacement(const Options& options, const wire::Member& holde
   const bool is_asked_for = (options.restarted && !is_on_by_launcher("LANDFALL_RESTARTED")) ||
                             (options.evict && !is_on_by_launcher("LANDFALL_EVICT"));
   const bool is_same_launch = with_launch_mark(holder.run, options) == holder.run;
-  if (is_asked_for || (is_same_program && is_same_launch && !is_launchers_first(options)))
-    return {};
+  if (is_asked_for) return {};
+  if (launcher_notes::is_done_with(options, holder.run) ||
+      launcher_notes::has_for_command(options, launcher_notes::passed)) {
+    return "a job is still running, but this rank had finished its program or this one";
+  }
+  if (is_same_program && is_same_launch && !is_launchers_first(options)) return {};
   return fmt::format(
       "an earlier job with the same id or folder is still running, and this process {}. If it is "
       "to replace rank {} of that job, set LANDFALL_RESTARTED=1",

@@ -1,34 +1,77 @@
 #include "launch/restart_notes.hpp"
 
+#include <algorithm>
+
 #include "bootstrap/launcher_notes.hpp"
 
 namespace landfall::launch {
+
+namespace {
+
+namespace notes = bootstrap::launcher_notes;
 
 /// They go on a command line, and each rank's command may be its own.
 constexpr std::size_t most_marks = 64;
 constexpr std::size_t most_finished = 1024;
 
+/// A program of a rank's script that has been through `join`.
+struct Program {
+  std::string run;
+  std::string command{};
+  bool has_succeeded = false;
+  bool is_over = false;  ///< It has succeeded, or its script has gone on all the same.
+};
+
+std::vector<Program> programs_in(const std::vector<std::string>& marks) {
+  std::vector<Program> programs;
+  for (const std::string& mark : marks) {
+    if (mark.starts_with(notes::of_run)) programs.push_back({mark});
+    if (programs.empty()) continue;
+    if (mark.starts_with(notes::of_command)) programs.back().command = mark;
+    if (mark.starts_with(notes::of_success)) programs.back().has_succeeded = true;
+    if (mark.starts_with(notes::of_success) || mark.starts_with(notes::of_next))
+      programs.back().is_over = true;
+  }
+  return programs;
+}
+
+}  // namespace
+
 std::vector<std::string> RestartNotes::make_for(Rank rank) {
-  namespace notes = bootstrap::launcher_notes;
   History& history = histories_[rank];
-  const std::vector<std::string> own = ranks_.cues_of(rank);
+  const std::vector<Program> own = programs_in(ranks_.cues_of(rank));
   // Only within one process, since a restart may run the same program with other arguments.
-  for (std::size_t i = history.earlier_joins; i + 1 < own.size(); ++i) {
-    if (history.passed.size() < most_marks) history.passed.insert(own[i]);
+  for (std::size_t i = history.earlier_joins; i < own.size(); ++i) {
+    if (i + 1 == own.size() && !own[i].is_over) {
+      history.passed.erase(own[i].command);
+    } else if (history.passed.size() < most_marks) {
+      history.passed.insert(own[i].command);
+    }
   }
   history.earlier_joins = own.size();
-  if (!own.empty()) history.passed.erase(own.back());
 
+  const bool is_done = !own.empty() && own.back().is_over;
+  bool is_between = is_done && own.back().has_succeeded;
   std::set<std::string> started;
-  for (Rank step = 0; step < ranks_.size() && started.size() < most_marks; ++step) {
-    const std::vector<std::string> marks = ranks_.cues_of((rank + step) % ranks_.size());
-    if (!marks.empty()) started.insert(marks.back());
+  std::set<std::string> passed = history.passed;
+  for (Rank step = 0; step < ranks_.size(); ++step) {
+    const std::vector<Program> programs =
+        programs_in(ranks_.cues_of((rank + step) % ranks_.size()));
+    if (programs.empty()) continue;
+    const Program& last = programs.back();
+    if (started.size() < most_marks) started.insert(last.command);
+    if (std::ranges::count(own, last.run, &Program::run) > 0) continue;
+    // No run begins without this rank, so it died in that one's `join`.
+    is_between = false;
+    passed.erase(last.command);
   }
   has_any_joined_ = !started.empty();
 
   std::vector<std::string> all{notes::again};
   for (const std::string& mark : started) all.push_back(notes::started + mark);
-  for (const std::string& mark : history.passed) all.push_back(notes::passed + mark);
+  for (const std::string& mark : passed) all.push_back(notes::passed + mark);
+  if (is_done) all.push_back(notes::done + own.back().run);
+  if (is_between) all.emplace_back(notes::between);
 
   std::vector<std::string> finished;
   for (Rank other = 0; other < ranks_.size(); ++other) {
