@@ -360,6 +360,57 @@ TEST_F(Checker, AReadmissionThatTimesOutAtThePeerExcusesNoLoss) {
   breaks("healthy_pair");
 }
 
+TEST_F(Checker, MessageSitsOutAFaultOfSingleConnections) {
+  fault(Kind::firewall, 0, 10, 24, only(1));
+  const auto [send, receive] = transfer(0, 1, 11, 20.9);
+  passes();
+  receive.ready_us = at(24);
+  send.ready_us = at(24.01);
+  breaks("no_stall");
+  receive.posted_us = at(15);
+  passes();
+}
+
+TEST_F(Checker, MessageStaysStuckAfterSuchAFault) {
+  fault(Kind::sever, 1, 10, 11, only(0));
+  transfer(0, 2, 9, 22);
+  passes();
+  transfer(0, 1, 9, 22);
+  breaks("no_stall");
+}
+
+TEST_F(Checker, OnlyTilesAreProgressForATile) {
+  fault(Kind::firewall, 0, 10, 24, only(1));
+  const auto tile = transfer(0, 1, 11, 24);
+  tile.send.size = tile.receive.size = 1 << 20;
+  const auto other = transfer(0, 1, 16, 17);
+  other.send.tag = other.receive.tag = 1;
+  breaks("no_stall");
+  other.send.size = other.receive.size = 1 << 20;
+  passes();
+}
+
+TEST_F(Checker, OperationSitsOutALongCutWithResets) {
+  fault(Kind::reject, 1, 10, 22);
+  transfer(0, 1, 11, 22.5);
+  breaks("error_deadline");
+}
+
+TEST_F(Checker, ShortFaultOfSingleConnectionsLosesAPeer) {
+  fault(Kind::sever, 0, 10, 14.9, only(1));
+  apart(0, 1, 16, 17);
+  breaks("healthy_pair");
+}
+
+TEST_F(Checker, ALongerTimeoutAllowsLaterErrorsAndFewerLosses) {
+  set_timeout(30'000);
+  fault(Kind::cut, 0, 10, 22, only(1));
+  transfer(0, 1, 11, 22.5);
+  passes();
+  apart(0, 1, 23, 24);
+  breaks("healthy_pair");
+}
+
 TEST_F(Checker, CutUnderFiveSecondsLosesAPeer) {
   fault(Kind::cut, 0, 10, 14.9, only(1));
   apart(0, 1, 16, 17);

@@ -34,6 +34,11 @@ class Story {
     return process;
   }
 
+  /// For the processes so far.
+  void set_timeout(unsigned milliseconds) {
+    for (Process& process : processes_) process.notes.front().generation = milliseconds;
+  }
+
   void close(std::size_t process, double seconds, double took = 0.01) {
     processes_[process].ended = true;
     note(process, Happening::closing, no_peer, seconds);

@@ -11,4 +11,4 @@ file(GLOB sources CONFIGURE_DEPENDS workload/*.cpp injector/*.cpp report/*.cpp)
 add_library(landfall_chaos STATIC ${sources})
 target_link_libraries(landfall_chaos
   PUBLIC landfall_chaos_judge landfall_common
-  PRIVATE landfall_launch absl::any_invocable absl::hash fmt::fmt)
+  PRIVATE landfall_launch absl::any_invocable absl::hash absl::strings fmt::fmt)
