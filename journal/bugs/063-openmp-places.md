@@ -1,18 +1,23 @@
-# `OMP_PLACES` and Landfall's threads, still open
+# `OMP_PLACES` and Landfall's threads
 
 **Found.** By a model-made test that followed public reports.
 
-**Cause.** OpenMP binds the main thread, and new threads inherit that. So Landfall asks OpenMP for its places, and takes
+**Cause.** OpenMP binds the main thread, and new threads inherit that. So Landfall asked OpenMP for its places, and took
 them for the rank's cores. They may be fewer, and on libomp the question starts the runtime, which binds the caller.
 
-| Option, on paper | Why it was not built |
+| Option | Outcome |
 |---|---|
-| Read the mask in a static initializer | libgomp has bound the thread by then. It would serve libomp, but not once a program that is bound already loads Landfall with `dlopen` |
-| Read it in an IFUNC resolver, which runs before any initializer | The same with `dlopen`, and it runs before a sanitizer's runtime is ready. This is the one to try, with today's answer as the fallback |
-| Ask libomp from a spare thread | That thread becomes the runtime's first, which can change the place that the main thread gets |
-| Restore the caller's mask after asking | libomp takes the thread for bound, and the program's own binding is lost |
-| Take the parent process's mask | It is wrong under `taskset`, which runs the program in its own place |
+| Read the mask in a static initializer | Not built. libgomp has bound the thread by then. It would serve libomp, but not once a program that is bound already loads Landfall with `dlopen` |
+| Read it in an IFUNC resolver, which runs before any initializer | Chosen. The places are added, for `dlopen`. In C++, the resolver still called the thread sanitizer under clang and the profiler under GCC, whatever its attributes, so it is in assembly |
+| Ask libomp from a spare thread | Chosen. The fear was that the main thread would get another place. It does not, since it has asked for the policy first: under six settings, teams had the same cores with and without `join` |
+| Restore the caller's mask after asking | Not built. libomp takes the thread for bound, and the program's own binding is lost |
+| Take the parent process's mask | Not built. It is wrong under `taskset`, which runs the program in its own place |
 
-`progress_cores` places the progress threads whatever OpenMP does.
+**Fix.** A thread whose cores are one of OpenMP's places counts as bound. Landfall's threads then get the cores that the
+process had at load, and all places. Any other thread passes on its own cores.
 
-**Test.** `OpenMpPlaces.*` are expected to fail.
+**Test.** `adapter.libgomp.worker-cores` and `adapter.libomp.caller-cores` fail on the old library. The resolver was also
+run without PIE, with link-time optimization, under both sanitizers, and with gold and lld.
+
+**Cost.** Where OpenMP binds, one short thread for each question. On other processors than x86-64, and under a `dlopen`
+from a bound thread, Landfall's threads still get only the places.

@@ -35,13 +35,64 @@ untied task. The throttle now creates one.
 `OpenMp.ATeamOfTwoFinishesSubtasksThatWereQueuedBetweenTwoBlocks` hangs without it. With 1,000
 subtasks in each task, which fill the queue, a team of two still hung in two runs of two.
 
-**Left.** That case, (3), (4) and (5). Cancellation on libomp is refused, and not made to work. Two of
-these show without Landfall. After `cancel taskgroup`, libomp 14 never ends a group in which a
-detached task is then created. And libgomp 12.2 passes a `taskwait depend` although the event of the
-task that it waits for is never fulfilled.
+**(3), (4) and (5)** were fixed later, once the adapter [stood in front of the runtime](../openmp-entry-points.md). For (3),
+the nested team's tasks use the reduction's variable itself. For (4) and (5), the throttle's task runs its ready
+children before anything can hold the thread. libgomp has no call for that. But the end of a task group whose only
+task is blocked runs them, the newest first, and honours their events. So the throttle keeps an empty task at the old
+end of the queue, and makes a group whose task depends on it.
 
-For (4), libgomp has no call with which a task can run its siblings, and the adapter gets no call in
-the parent between the creation of the two tasks. A spare thread only moves the limit: a team of
-four hangs when four tasks wait so. The adapter cannot refuse it either. What it sees, all threads
-waiting for their operations, is also what a correct program shows beside a slow peer. For (3), a
-team of one records no reduction that the adapter could find.
+`adapter.libomp.reduction` crashed on the old adapter, and `adapter.libgomp.dependence`, `update` and `unadmitted` hung.
+132 runs of random programs on two ranks, with every kind of consumer and with tasks beyond those admitted, gave
+the right answers on libgomp or libomp.
+
+| Other way for (4) | Why it was not built |
+|---|---|
+| A plain `taskwait` first | It also waits for receives that the program has posted for later |
+| Wait in a group whose task has the program's dependences | An event that releases a task outside that group does not wake it |
+| Run each task as it is created | It changes the order of all programs, and tasks that events release are still queued |
+
+**Left on libgomp.** A wait runs only its own task's children. A send that is the task of a task stays queued, and
+so does any send while all threads are held. This hangs without Landfall, in a team of one:
+
+```cpp
+#pragma omp task
+#pragma omp task shared(handle)
+omp_fulfill_event(handle);
+#pragma omp task detach(event) shared(handle)
+handle = event;
+#pragma omp taskwait
+```
+
+The end of the throttle's group would run such a task, but not one from before the throttle, and `admit` cannot end a
+group in which the program may have opened its own. The adapter cannot refuse the use either: what it sees is also
+what a correct program shows beside a slow peer. So it names the cause on standard error after 10 s, and goes on
+waiting. `LibgompTeamOfOne.StartsASendThatATaskCreated` fails if that line is missing, and `adapter.libgomp.slow-peer`
+shows that a late block still arrives.
+
+**Left on libomp.** Cancellation is refused, and not made to work: after `cancel taskgroup`, libomp 14 never ends a
+group in which a detached task is then created, also without Landfall. So `libomp_cancel_after_death_hang` ends with
+that cause and does not pass. Fulfilling the event for the discarded task was not built. The region would end while
+the operation still writes to the block and the transfer.
+
+Full queues still hang, also without Landfall. On two threads, 2,000 rounds of this, with a `taskwait` after every 16,
+did not end in three runs of three. With 100 subtasks they ended in all three.
+
+```cpp
+#pragma omp task detach(event)
+std::thread([event] { omp_fulfill_event(event); }).detach();
+#pragma omp task
+{
+  for (int part = 0; part < 1000; ++part) {
+#pragma omp task
+    std::this_thread::yield();
+  }
+#pragma omp taskwait
+}
+```
+
+| Attempt | Outcome |
+|---|---|
+| Let queues grow, as `KMP_ENABLE_TASK_THROTTLING=0` does | The known issue's program ended in five runs of five, but the one above in none of three |
+| Lift the scheduling constraint, as `KMP_TASK_STEALING_CONSTRAINT=0` does | Both ended. But a task can then run on top of one that uses per-thread data, which trades a hang for a wrong answer |
+| Fulfil events inside the team, from a task that one outside event releases | Not built. Threads that all wait inside tasks may not run that task, so the hang only moves |
+| Report the hang | Not built. The adapter cannot tell threads that spin in a wait from threads that run long subtasks in it |

@@ -6,17 +6,18 @@
 **Cause.** It is LLVM's issue 85963. The waiting thread keeps its dependence node on its stack.
 Another thread that ends the predecessor lets it go, and then touches the node again.
 
-**Fix.** None is possible in the adapter, which decides neither which thread ends a task nor when
-the waiter returns. The test can no longer meet the race: on libomp the team's other threads take no
-tasks while it runs. It asserts what it did, and is unchanged on libgomp.
+**Fix.** While a throttle lives, the adapter [takes the call](../openmp-entry-points.md). It gives the
+dependences to an empty task, whose node is on the heap, and waits for that in a task group.
 
-**Test.** `Libomp.RunsUndeferredTasksThatWaitForTransfers` is expected to fail.
+**Test.** `adapter.libomp.many-dependences` crashed in three runs of three on the old adapter. The tests
+of undeferred consumers had kept libomp's other threads from taking tasks, and no longer do.
 
-**Cost.** None.
+**Wrong guesses.** That no fix was possible, since no call reached the adapter from such a wait.
 
-**Left.** The race itself. It needs neither Landfall nor a detached task: with four threads, this
-loop in a `single` construct ended by SIGSEGV in three runs of three. No call reaches the adapter
-from such a wait, so it cannot refuse one.
+**Cost.** One more task for each wait. Not timed.
+
+**Without Landfall.** The race needs no detached task: with four threads, this loop in a `single`
+construct ended by SIGSEGV in three runs of three. Outside a throttle it still can.
 
 ```cpp
 for (int i = 0; i < 2'000'000; ++i) {

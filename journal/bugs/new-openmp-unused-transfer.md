@@ -12,14 +12,22 @@ next task early.
 **Test.** `OpenMp.ATransferWhoseOperationHasNotEndedShowsNoEarlierSuccess` failed on the released
 adapter.
 
-**A reused transfer.** libgomp runs a queued task that has copied its admission, cancelled or not. It
-drops only a task that is created after the cancel, and then nothing touches the transfer. A program
+**A reused transfer.** A runtime drops a cancelled task, and then nothing touches the transfer. A program
 that would have reused this transfer makes the same calls as one that would have used another, so no
-exact answer is possible. An admission that is made or destroyed in a cancelled group therefore puts
-in doubt every earlier success of an operation that its own task started.
-`OpenMpCancellation.LeavesNoEarlierSuccessInATransferWhoseTaskWasDropped` failed before that.
+exact answer is possible. The adapter now [sees each cancel](../openmp-entry-points.md) of a group or a region. A success
+stands only if there has been none since its throttle was made. A throttle has a group of its own, so an
+earlier cancel drops none of its tasks. If the adapter cannot see the cancels, a throttle refuses to start.
 
-**Cost.** With `OMP_CANCELLATION`, true successes read as `cancelled` after such a cancel too.
+`adapter.libgomp.cancel`, `OpenMpCancellation.OfARegionLeavesNoEarlierSuccess` and
+`LeavesNoEarlierSuccessInATransferWhosePostWasDropped` fail on the old adapter, the last on libomp too.
 
-**Left.** If the admission is declared outside the group, the adapter may get no call inside it. Nor is
-an operation put in doubt if one task starts it and another waits for it.
+| Other way | Outcome |
+|---|---|
+| Let an admission look whether its group is cancelled | It was the first fix. It missed an admission outside the group, and a post with a task of its own |
+| Refuse reuse where cancellation is on | Not built. If the first reuse is the one that is dropped, nothing is there to refuse |
+| Refuse a post from inside a task | Not built. The first use may be posted outside |
+| Refuse every throttle where cancellation is on | Sound, but it breaks programs that cancel nothing, and those that give up after a failure |
+
+**Cost.** With `OMP_CANCELLATION`, true successes read as `cancelled` after such a cancel too, even one
+that had nothing to do with transfers. A test had asserted that a receive which was posted early keeps its
+success. That cannot hold, since the dropped task may have been its reuse.

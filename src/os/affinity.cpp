@@ -25,9 +25,39 @@ using Mask = std::array<cpu_set_t, most_cores / CPU_SETSIZE>;
 
 }  // namespace
 
-std::vector<unsigned> allowed_cores(pid_t thread) {
-  Mask mask{};
-  sched_getaffinity(thread, sizeof mask, mask.data());
+/// The process's cores as it loaded Landfall. It stays empty on other processors than x86-64.
+[[gnu::used, gnu::visibility("hidden")]] constinit Mask mask_at_load asm("landfall_mask_at_load"){};
+
+// libgomp binds the main thread in its initializer, which may run before any of Landfall's. Only
+// the resolver of an indirect function runs earlier. Neither libc nor a sanitizer is ready by then,
+// so this one is in assembly. It calls sched_getaffinity, and resolves to an empty initializer.
+#if defined(__x86_64__) && defined(__LP64__)
+static_assert(sizeof(Mask) == 1024);
+asm(R"(
+  .pushsection .text
+  .type landfall_read_mask, @gnu_indirect_function
+landfall_read_mask:
+  endbr64
+  mov $204, %eax
+  xor %edi, %edi
+  mov $1024, %esi
+  lea landfall_mask_at_load(%rip), %rdx
+  syscall
+  lea 1f(%rip), %rax
+1:
+  endbr64
+  ret
+  .popsection
+  .pushsection .init_array, "aw"
+  .balign 8
+  .quad landfall_read_mask
+  .popsection
+)");
+#endif
+
+namespace {
+
+std::vector<unsigned> cores_in(const Mask& mask) {
   std::vector<unsigned> cores;
   for (unsigned core = 0; core < most_cores; ++core) {
     if (CPU_ISSET_S(core, sizeof mask, mask.data())) cores.push_back(core);
@@ -35,16 +65,38 @@ std::vector<unsigned> allowed_cores(pid_t thread) {
   return cores;
 }
 
-// libgomp binds the main thread as it is loaded, so the earlier mask cannot be read any more.
+/// libomp binds the thread that asks for its places, so a spare one does.
+std::set<std::vector<unsigned>> openmp_places() {
+  std::set<std::vector<unsigned>> places;
+  Thread([&] {
+    for (int place = 0; place < omp_get_num_places(); ++place) {
+      std::vector<int> cores(omp_get_place_num_procs(place));
+      omp_get_place_proc_ids(place, cores.data());
+      places.emplace(cores.begin(), cores.end());
+    }
+  }).join();
+  return places;
+}
+
+}  // namespace
+
+std::vector<unsigned> allowed_cores(pid_t thread) {
+  Mask mask{};
+  sched_getaffinity(thread, sizeof mask, mask.data());
+  return cores_in(mask);
+}
+
 std::vector<unsigned> rank_cores() {
-  if (omp_get_num_places == nullptr || omp_get_proc_bind() == 0) return allowed_cores();
-  std::set<unsigned> cores;
-  for (int place = 0; place < omp_get_num_places(); ++place) {
-    std::vector<int> of_place(omp_get_place_num_procs(place));
-    omp_get_place_proc_ids(place, of_place.data());
-    cores.insert(of_place.begin(), of_place.end());
+  std::vector<unsigned> own = allowed_cores();
+  if (omp_get_num_places == nullptr || omp_get_proc_bind() == 0) return own;
+  const auto places = openmp_places();
+  if (!places.contains(own)) return own;
+  // The places count too, since `dlopen` may have loaded Landfall on a thread that was bound.
+  Mask mask = mask_at_load;
+  for (const auto& place : places) {
+    for (const unsigned core : place) CPU_SET_S(core, sizeof mask, mask.data());
   }
-  return cores.empty() ? allowed_cores() : std::vector(cores.begin(), cores.end());
+  return cores_in(mask);
 }
 
 bool confine_thread(pid_t thread, std::span<const unsigned> cores) {

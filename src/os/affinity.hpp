@@ -10,8 +10,8 @@ namespace landfall::os {
 /// The cores that a thread may run on: by default, the calling one.
 std::vector<unsigned> allowed_cores(pid_t thread = 0);
 
-/// The cores of the calling thread's rank. They are its own, unless OpenMP has bound it to one of
-/// the places that it divided the rank's cores into.
+/// The cores of the calling thread's rank. They are its own, unless OpenMP has bound it to a place.
+/// Then they are those that the process started with.
 std::vector<unsigned> rank_cores();
 
 /// Threads that it starts afterwards inherit the limit. False if none of the cores exists, is

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "landfall/adapters/openmp.hpp"
 
 namespace landfall::openmp {
@@ -50,15 +52,9 @@ void start_in_a_task(Transfer* transfer, Admission admitted) {
 
 TEST(OpenMpCancellation, LeavesNoEarlierSuccessInATransferWhoseTaskWasDropped) {
   Transfer reused;
-  Transfer posted_early;
-  posted_early.callback()({});
 #pragma omp parallel num_threads(1)
   {
     Throttle throttle;
-    const auto admitted = throttle.admit();
-    omp_event_handle_t event{};
-#pragma omp task detach(event) shared(posted_early)
-    posted_early.fulfil_when_done(event, admitted);
     start_in_a_task(&reused, throttle.admit());
 #pragma omp taskwait
     EXPECT_TRUE(reused.completion().ok());
@@ -73,12 +69,89 @@ TEST(OpenMpCancellation, LeavesNoEarlierSuccessInATransferWhoseTaskWasDropped) {
       start_in_a_task(&reused, before_the_cancel);
     }
     EXPECT_EQ(reused.completion().error.code, ErrorCode::cancelled);
-    EXPECT_TRUE(posted_early.completion().ok());
+  }
+#pragma omp parallel num_threads(1)
+  {
+    Throttle throttle;
     start_in_a_task(&reused, throttle.admit());
   }
   EXPECT_TRUE(reused.completion().ok());
 }
 #endif
+
+/// The transfer's first use is posted by the throttle's own task.
+void succeed_once(Transfer* transfer, Throttle& throttle) {
+  transfer->callback()({});
+  const auto admitted = throttle.admit();
+  omp_event_handle_t event{};
+#pragma omp task detach(event)
+  transfer->fulfil_when_done(event, admitted);
+#pragma omp taskwait
+}
+
+TEST(OpenMpCancellation, LeavesNoEarlierSuccessInATransferWhosePostWasDropped) {
+  Transfer reused;
+#pragma omp parallel num_threads(2)
+#pragma omp single
+  {
+    Throttle throttle;
+    succeed_once(&reused, throttle);
+    EXPECT_TRUE(reused.completion().ok());
+#pragma omp taskgroup
+    {
+#pragma omp task depend(out : reused)
+      {
+#pragma omp cancel taskgroup
+      }
+#pragma omp task depend(out : reused) shared(reused)
+      reused.callback()({});
+    }
+  }
+  EXPECT_EQ(reused.completion().error.code, ErrorCode::cancelled);
+}
+
+#ifndef KMP_VERSION_MAJOR
+TEST(OpenMpCancellation, OfARegionLeavesNoEarlierSuccess) {
+  Transfer reused;
+  std::atomic<bool> has_succeeded = false;
+#pragma omp parallel num_threads(2)
+  if (omp_get_thread_num() == 0) {
+    Throttle throttle;
+    succeed_once(&reused, throttle);
+    has_succeeded = true;
+    // Tasks are dropped once the other thread has cancelled.
+    for (bool has_run = true; std::exchange(has_run, false);) {
+#pragma omp task shared(has_run) if (false)
+      has_run = true;
+    }
+  } else {
+    while (!has_succeeded) std::this_thread::yield();
+#pragma omp cancel parallel
+  }
+  EXPECT_EQ(reused.completion().error.code, ErrorCode::cancelled);
+}
+#endif
+
+TEST(OpenMpCancellation, OfALoopOrBeforeTheThrottleLeavesSuccessesAlone) {
+  Transfer transfer;
+#pragma omp parallel num_threads(2)
+  {
+#pragma omp single
+    {
+#pragma omp taskgroup
+#pragma omp task
+      {
+#pragma omp cancel taskgroup
+      } Throttle throttle;
+      succeed_once(&transfer, throttle);
+    }
+#pragma omp for
+    for (int i = 0; i < 2; ++i) {
+#pragma omp cancel for
+    }
+  }
+  EXPECT_TRUE(transfer.completion().ok());
+}
 
 TEST(OpenMpCancellation, DoesNoHarmUnlessItIsUsed) { run_a_transfer(false); }
 

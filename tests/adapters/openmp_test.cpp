@@ -1,7 +1,5 @@
 #include "landfall/adapters/openmp.hpp"
 
-#include <functional>
-#include <latch>
 #include <thread>
 
 #include "two_ranks.hpp"
@@ -67,26 +65,7 @@ class OpenMp : public TwoRanks {
   std::vector<Transfer> sends{many};
 };
 
-class OpenMpTeam : public OpenMp, public testing::WithParamInterface<int> {
- protected:
-  /// Runs `create` on one thread of the team. In libomp 14 a thread that ends what an undeferred
-  /// task waits for can write to a stack frame that is gone, with or without Landfall. So there
-  /// the other threads take no tasks meanwhile.
-  static void run_with_undeferred_tasks(const std::function<void()>& create) {
-    std::latch created(1);
-#pragma omp parallel num_threads(GetParam())
-    {
-#pragma omp single nowait
-      {
-        create();
-        created.count_down();
-      }
-#ifdef KMP_VERSION_MAJOR
-      created.wait();
-#endif
-    }
-  }
-};
+class OpenMpTeam : public OpenMp, public testing::WithParamInterface<int> {};
 
 TEST_P(OpenMpTeam, ManyPendingReceivesReleaseTheirTasks) {
   post_receives(many);
@@ -249,12 +228,14 @@ TEST_P(OpenMpTeam, AnUndeferredConsumerWaitsForItsBlock) {
   constexpr Tag count = 50;
   post_receives(count);
   const std::jthread sender = send_slowly(count);
-  run_with_undeferred_tasks([&] {
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+  {
     for (Tag tag = 0; tag < count; ++tag) {
       Throttle throttle;
       check_when_received(tag, throttle.admit(2), false);
     }
-  });
+  }
   EXPECT_EQ(intact, count);
 }
 
@@ -262,14 +243,16 @@ TEST_P(OpenMpTeam, AnUndeferredConsumerThatATaskCreatesWaitsForItsBlock) {
   constexpr Tag count = 50;
   post_receives(count);
   const std::jthread sender = send_slowly(count);
-  run_with_undeferred_tasks([&] {
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+  {
     Throttle throttle;
     for (Tag tag = 0; tag < count; ++tag) {
       const auto admitted = throttle.admit(3);
 #pragma omp task
       check_when_received(tag, admitted, false);
     }
-  });
+  }
   EXPECT_EQ(intact, count);
 }
 

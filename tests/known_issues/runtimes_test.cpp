@@ -7,9 +7,6 @@
 namespace landfall::test {
 namespace {
 
-/// A program whose memory is damaged may also hang.
-constexpr const char* crash = "ended by SIG|hangs";
-
 /// Empty if all ranks exit with 0. It does not wait for the others once one has failed.
 std::string await_end(launch::LocalJob& job, std::chrono::seconds limit) {
   const auto ranks = ranks_between(0, job.size());
@@ -18,7 +15,7 @@ std::string await_end(launch::LocalJob& job, std::chrono::seconds limit) {
   const auto is_over = [&] {
     return std::ranges::all_of(ranks, has_ended) || std::ranges::any_of(ranks, has_failed);
   };
-  if (!eventually(is_over, limit)) return "the job hangs";
+  if (!eventually(is_over, limit)) return "the job hangs: " + job.errors(0);
   std::string trouble;
   for (const Rank rank : ranks) {
     if (!has_failed(rank)) continue;
@@ -28,44 +25,30 @@ std::string await_end(launch::LocalJob& job, std::chrono::seconds limit) {
   return trouble;
 }
 
-/// Runs one of `programs/` as each rank, and expects all to exit with 0 within `limit`.
+/// Runs a program as each rank, and expects all to exit with 0 within `limit`.
 void expect_clean_run(const std::string& symptom, launch::JobSpec spec,
                       std::chrono::seconds limit = 5s) {
   std::string& program = spec.command.front();
-  program = PROGRAMS_FOLDER "/known_" + program;
+  program = PROGRAMS_FOLDER "/" + program;
   if (!std::filesystem::exists(program)) GTEST_SKIP() << "needs the runtime of " << program;
   spec.output = launch::Output::captured;
   spec.environment.emplace("OMP_WAIT_POLICY", "passive");
   launch::LocalJob job(std::move(spec));
   const std::string trouble = await_end(job, limit);
-  if (symptom == crash) {
-    ASSERT_THAT(trouble, testing::Not(testing::HasSubstr("terminate called")));
-  }
   const KnownIssue issue(symptom);
   EXPECT_TRUE(trouble.empty()) << trouble;
 }
 
-launch::JobSpec openmp(const char* runtime, const char* use, unsigned threads) {
+launch::JobSpec openmp(const std::string& runtime, const char* use, unsigned threads) {
   return {.ranks = 2,
-          .command = {runtime, use},
+          .command = {runtime + "_uses", use},
           .environment = {{"OMP_NUM_THREADS", std::to_string(threads)}}};
 }
 
-TEST(LibgompTeamOfOne, WaitsOnAReceivesDependenceAfterASend) {
-  expect_clean_run("hangs", openmp("libgomp", "dependence", 1));
-}
-
-TEST(LibgompTeamOfOne, CopesWithMoreTasksThanWereAdmitted) {
-  expect_clean_run("hangs", openmp("libgomp", "unadmitted", 1));
-}
-
-TEST(LibompTeamOfOne, AllowsAThrottleInsideATaskReduction) {
-  expect_clean_run(crash, openmp("libomp", "reduction", 1), patience);
-}
-
-/// The runtime damages its own memory, so it crashes in many ways.
-TEST(Libomp, RunsUndeferredTasksThatWaitForTransfers) {
-  expect_clean_run(crash, openmp("libomp", "many-dependences", 4), 5s);
+/// A hang without the adapter's report fails the test.
+TEST(LibgompTeamOfOne, StartsASendThatATaskCreated) {
+  expect_clean_run("hangs: .*libgomp does not start every queued task",
+                   openmp("libgomp", "send-from-a-task", 1), 25s);
 }
 
 TEST(Libomp, RunsAThousandSubtasksInATeamOfTwoWhileBlocksArrive) {
@@ -82,28 +65,8 @@ TEST(Libomp, AllowsCancellation) {
                    patience);
 }
 
-TEST(Libgomp, ShowsNoEarlierSuccessForATransferWhoseTaskWasCancelled) {
-  expect_clean_run("reads as delivered", with_cancellation(openmp("libgomp", "cancel", 2)),
-                   patience);
-}
-
-launch::JobSpec with_places(const char* places, launch::JobSpec spec) {
-  spec.environment.emplace("OMP_PLACES", places);
-  return spec;
-}
-
-TEST(OpenMpPlaces, HideNoCoreFromLandfallsThreads) {
-  expect_clean_run("lacks some", with_places("threads(1)", openmp("libgomp", "worker-cores", 1)),
-                   patience);
-}
-
-TEST(OpenMpPlaces, DoNotBindTheCallerOfJoin) {
-  expect_clean_run("lacks some", with_places("threads", openmp("libomp", "caller-cores", 1)),
-                   patience);
-}
-
 TEST(OneTbb, HasRoomForManyCallbacksThatWaitForALaterOne) {
-  expect_clean_run("ended by SIGSEGV", {.command = {"onetbb"}}, patience);
+  expect_clean_run("ended by SIGSEGV", {.command = {"known_onetbb"}}, patience);
 }
 
 }  // namespace

@@ -23,9 +23,11 @@ namespace landfall::openmp {
 class Admission {
   friend class Throttle;
   friend class Transfer;
-  explicit Admission(detail::Fulfiller fulfil) : fulfil_(fulfil) {}
+  explicit Admission(detail::Fulfiller fulfil, std::uint64_t cancels)
+      : fulfil_(fulfil), cancels_(cancels) {}
 
   detail::Fulfiller fulfil_;
+  std::uint64_t cancels_;
   detail::Witness witness_;
 };
 
@@ -40,8 +42,7 @@ class Transfer {
   /// For the operation. The transfer must stay where it is until its task has completed.
   [[nodiscard]] Callback callback() {
     has_result_ = false;
-    dropped_before_ = unaffected;
-    last_started_here_ = this;
+    harmless_cancels_ = 0;
     // If the last operation's task was cancelled, that one must not release this one's task.
     Party stale = Party::operation;
     first_.compare_exchange_strong(stale, Party::nobody);
@@ -55,18 +56,16 @@ class Transfer {
   /// For the body of the detached task, which then completes when the operation has.
   void fulfil_when_done(omp_event_handle_t event, const Admission& admitted) {
     admitted.witness_.note_use();
-    if (std::exchange(last_started_here_, nullptr) == this)
-      dropped_before_ = detail::dropped_tasks();
+    cancels_before_throttle_ = admitted.cancels_;
     event_ = event;
     fulfil_ = admitted.fulfil_;
-    if (first_ == Party::nobody && detail::event_would_be_ignored()) first_.wait(Party::nobody);
+    if (first_ == Party::nobody && fulfil_.must_wait(event)) first_.wait(Party::nobody);
     meet(Party::task);
   }
 
   /// For the dependent tasks. They run after a failure too, so they have to look. It is an error
-  /// until the operation that was last given `callback()` has ended, and if there was none. If its
-  /// own task gave it that callback, it is also an error once a cancel may have dropped such a
-  /// task.
+  /// until the operation that was last given `callback()` has ended, and if there was none. A
+  /// success also becomes an error after a cancel, which may have dropped the transfer's next use.
   [[nodiscard]] const Completion& completion() const {
     static const Completion too_soon{
         .error = {ErrorCode::invalid_argument, "the transfer has not ended, or was never started"},
@@ -76,21 +75,16 @@ class Transfer {
                   "a cancel may have dropped a task that was to reuse this transfer, so its result "
                   "may be that of an earlier operation"},
         .delivery = Delivery::unknown};
-    if (dropped_before_ < detail::dropped_tasks() && has_result_ && completion_.ok())
-      return in_doubt;
-    return has_result_ && first_ != Party::task ? completion_ : too_soon;
+    if (!has_result_ || first_ == Party::task) return too_soon;
+    return completion_.ok() && detail::cancels > harmless_cancels_ ? in_doubt : completion_;
   }
 
  private:
-  friend class Throttle;
-
   enum class Party { nobody, operation, task };
-
-  static constexpr std::uint64_t unaffected = UINT64_MAX;
-  static inline thread_local const Transfer* last_started_here_ = nullptr;
 
   void meet(Party arriving) {
     if (first_.exchange(arriving) == Party::nobody) return first_.notify_one();
+    harmless_cancels_ = cancels_before_throttle_;
     first_ = Party::nobody;
     fulfil_(event_);
   }
@@ -99,8 +93,9 @@ class Transfer {
   omp_event_handle_t event_{};
   detail::Fulfiller fulfil_;
   std::atomic<bool> has_result_{false};
-  /// If its task started the operation. A task that is to start the next one may be dropped unseen.
-  std::atomic<std::uint64_t> dropped_before_{unaffected};
+  std::uint64_t cancels_before_throttle_ = 0;
+  /// A throttle has a task group of its own, so no earlier cancel drops its tasks.
+  std::atomic<std::uint64_t> harmless_cancels_{0};
   std::atomic<Party> first_{Party::nobody};
 };
 
@@ -112,7 +107,9 @@ class Transfer {
 class Throttle {
  public:
   /// The default leaves half of libgomp's limit to tasks that are created elsewhere.
-  explicit Throttle(int tasks_per_thread = 32) : limit_(tasks_per_thread * omp_get_num_threads()) {}
+  explicit Throttle(int tasks_per_thread = 32) : limit_(tasks_per_thread * omp_get_num_threads()) {
+    detail::require_sight_of_cancels();
+  }
   Throttle(const Throttle&) = delete;
   Throttle& operator=(const Throttle&) = delete;
   ~Throttle() { wait(); }
@@ -125,18 +122,18 @@ class Throttle {
       team_.try_reserve(tasks);  // With no earlier task left, either outcome is safe.
     }
     admitted_ += tasks;
-    Transfer::last_started_here_ = nullptr;  // That was no task of this admission.
-    return Admission(team_.fulfiller());
+    return Admission(team_.fulfiller(), cancels_);
   }
 
  private:
   void wait() {
-#pragma omp taskwait
+    detail::Team::await_children();
     admitted_ = 0;
   }
 
   int limit_;
   int admitted_ = 0;
+  std::uint64_t cancels_ = detail::cancels;
   detail::Team team_;  // After `limit_`, since it may add a thread that runs no task.
   // No task is left to the barrier. libgomp's can sleep through an event, and libomp's does not
   // wait for the event of a task that a task created.

@@ -8,10 +8,14 @@
 #include <omp.h>
 #include <unwind.h>
 
-#include <atomic>
 #include <cstdint>
+#include <memory>
+#include <optional>
 
-#include "landfall/adapters/detail/task_group.hpp"
+#include "landfall/adapters/detail/libgomp_alarm.hpp"
+#include "landfall/adapters/detail/libgomp_team.hpp"
+#include "landfall/adapters/detail/openmp_entries.hpp"
+#include "landfall/adapters/detail/stack.hpp"
 
 namespace landfall::openmp::detail {
 
@@ -61,67 +65,63 @@ inline bool event_would_be_ignored() {
   return ignored;
 }
 
-/// Rises whenever a transfer's task may have been dropped. Visible, so that libraries share it.
-[[gnu::visibility("default")]] inline std::atomic<std::uint64_t> dropped_task_count = 0;
+bool cancel(int construct, bool condition) asm("GOMP_cancel");
+LANDFALL_OPENMP_ENTRY bool cancel(int construct, bool condition) {
+  auto* const pass_on = like(cancel, NextEntries::get().cancel);
+  constexpr int region = 1;
+  constexpr int task_group = 8;
+  if (condition && (construct == region || construct == task_group) && omp_get_cancellation() != 0)
+    ++cancels;
+  return pass_on(construct, condition);
+}
 
-inline std::uint64_t dropped_tasks() { return dropped_task_count; }
-
-/// libgomp runs a task that has copied its admission, even if it is cancelled. But it drops one
-/// that is created in a cancelled group without a trace, so the creator's admission looks for that.
-class Witness {
- public:
-  Witness() : is_creators_(true) { look(); }
-  Witness(const Witness& /*other*/) {}
-  Witness& operator=(const Witness& /*other*/) {  // NOLINT(cert-oop54-cpp): it copies no state
-    return *this;
-  }
-  ~Witness() { look(); }
+/// libgomp runs a queued task that has called a copy constructor, even if it is cancelled. So such
+/// a task still waits for its operation.
+struct Witness {
+  Witness() = default;
+  Witness(const Witness& /*other*/) {}  // NOLINT(modernize-use-equals-default)
+  Witness& operator=(const Witness&) = default;
 
   void note_use() const {}
-
- private:
-  void look() const {
-    constexpr int task_group = 8;
-    if (!is_creators_ || omp_get_cancellation() == 0 || omp_get_level() == 0) return;
-    if (GOMP_cancellation_point(task_group)) ++dropped_task_count;
-  }
-
-  bool is_creators_ = false;
 };
 
 /// How a task's event is fulfilled, from any thread.
-struct Fulfiller {
-  void operator()(omp_event_handle_t event) const { omp_fulfill_event(event); }
-};
-
-/// Keeps a team of one from deadlock. A detached task that is run at once holds the only thread
-/// until its operation ends, so no earlier task, which a peer may be waiting for, may still be
-/// queued. Hence the tasks of one admission are either all queued or all run at once.
-class Team {
+class Fulfiller {
  public:
-  /// Whether the next `tasks` tasks will be queued. If not, all of them will be run at once.
-  ///
-  /// libgomp does not say how many tasks it has, so this creates as many empty ones. They are taken
-  /// out again if all fit, and otherwise stay to keep the queue full until the next `taskwait`.
-  bool try_reserve(int tasks) {
-    if (!is_alone_) return true;
-    static thread_local bool probe_ran = false;  // Not a local, since probes may outlive this call.
-    [[maybe_unused]] static thread_local char probes = 0;
-    const int first_in_line = omp_get_max_task_priority();
-    probe_ran = false;
-    for (int probe = 0; probe < tasks; ++probe) {
-#pragma omp task depend(in : probes) priority(first_in_line)
-      probe_ran = true;
-      if (probe_ran) return false;
-    }
-#pragma omp taskwait depend(out : probes)
-    return true;
+  /// For a task whose operation is pending. True if the task has to wait for that itself.
+  bool must_wait(omp_event_handle_t event) {
+    const bool is_ignored = event_would_be_ignored();
+    const bool is_run_at_once = landfall::detail::ThreadStack::own().holds(
+        reinterpret_cast<const void*>(event));  // NOLINT(performance-no-int-to-ptr)
+    if (is_ignored || is_run_at_once) alarm_ = std::make_shared<Alarm>();
+    return is_ignored;
   }
 
-  Fulfiller fulfiller() { return {}; }
+  void operator()(omp_event_handle_t event) {
+    alarm_.reset();
+    omp_fulfill_event(event);
+  }
 
  private:
-  bool is_alone_ = omp_get_num_threads() == 1;
+  std::shared_ptr<Alarm> alarm_;
+};
+
+class Team {
+ public:
+  Team() {
+    if (omp_get_num_threads() == 1) alone_.emplace();
+  }
+
+  bool try_reserve(int tasks) { return !alone_ || alone_->try_reserve(tasks); }
+  Fulfiller fulfiller() { return {}; }
+
+  static void await_children() {
+    const TeamOfOne::Wait wait;
+#pragma omp taskwait
+  }
+
+ private:
+  std::optional<TeamOfOne> alone_;
 };
 
 }  // namespace landfall::openmp::detail

@@ -9,13 +9,13 @@
 #include <algorithm>
 #include <atomic>
 #include <condition_variable>
-#include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <deque>
 #include <mutex>
 #include <optional>
 
+#include "landfall/adapters/detail/libomp_entries.hpp"
 #include "landfall/adapters/detail/stack.hpp"
 #include "landfall/adapters/detail/task_group.hpp"
 
@@ -27,11 +27,6 @@ extern "C" void GOMP_parallel_end();
 // NOLINTEND(readability-identifier-naming)
 
 namespace landfall::openmp::detail {
-
-inline bool event_would_be_ignored() { return false; }
-
-/// None goes unnoticed: see `Witness`.
-inline std::uint64_t dropped_tasks() { return 0; }
 
 /// Travels in a task's copy of its admission. libomp discards the body of a cancelled detached task
 /// and still waits for its event, which only that body could have passed on. It does destroy the
@@ -80,6 +75,7 @@ class NestedTeam {
     GOMP_parallel_start([](void* team) { static_cast<NestedTeam*>(team)->relay_events(); }, this,
                         2);
     omp_set_dynamic(dynamic_);
+    nested_teams_level = omp_get_level();
   }
   NestedTeam(const NestedTeam&) = delete;
   NestedTeam& operator=(const NestedTeam&) = delete;
@@ -87,6 +83,7 @@ class NestedTeam {
   ~NestedTeam() {
     change([this] { has_ended_ = true; });
     GOMP_parallel_end();
+    nested_teams_level = outer_level_;
     omp_set_dynamic(dynamic_);
     omp_set_max_active_levels(max_active_levels_);
   }
@@ -134,6 +131,7 @@ class NestedTeam {
   }
 
   int max_active_levels_ = omp_get_max_active_levels();
+  int outer_level_ = nested_teams_level;
   int dynamic_ = omp_get_dynamic();
   std::mutex mutex_;
   std::condition_variable changed_;
@@ -144,6 +142,9 @@ class NestedTeam {
 
 /// How a task's event is fulfilled, from any thread.
 struct Fulfiller {
+  /// libomp ignores no event.
+  bool must_wait(omp_event_handle_t /*event*/) { return false; }
+
   void operator()(omp_event_handle_t event) const {
     nested != nullptr ? nested->fulfil(event) : omp_fulfill_event(event);
   }
@@ -171,12 +172,22 @@ class Team {
     } else {
       let_threads_search_whole_queues();
     }
+    ++throttles;
   }
+  Team(const Team&) = delete;
+  Team& operator=(const Team&) = delete;
+  ~Team() { --throttles; }
 
   /// libomp honours an event however many tasks it has.
   bool try_reserve(int /*tasks*/) { return true; }
 
-  Fulfiller fulfiller() { return {nested_ ? &*nested_ : nullptr}; }
+  static void await_children(){
+#pragma omp taskwait
+  }
+
+  Fulfiller fulfiller() {
+    return {nested_ ? &*nested_ : nullptr};
+  }
 
  private:
   std::optional<NestedTeam> nested_;

@@ -5,10 +5,12 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdio>
 #include <map>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "landfall/landfall.hpp"
@@ -79,24 +81,98 @@ bool wait_on_a_dependence(const Node& node, Tag steps) {
   return sum == static_cast<long>(steps);
 }
 
-bool make_more_tasks_than_admitted(const Node& node) {
-  std::vector<Block> halo(1);
-  post_receives(node, halo);
-  Transfer sending;
-  std::atomic<int> others = 0;
+/// Each send waits for a task that fills its block, and the halo is awaited by `taskwait depend`.
+bool wait_behind_an_update(const Node& node) {
+  std::vector<Block> halos(100);
+  std::vector<Block> edges(halos.size());
+  post_receives(node, halos);
+  const Node* const self = &node;
+  long sum = 0;
 #pragma omp parallel
 #pragma omp single
   {
     Throttle throttle;
-    const auto admitted = throttle.admit(2);
+    for (Tag step = 0; step < halos.size(); ++step) {
+      Block* const edge = &edges[step];
+      Block* const halo = &halos[step];
+      omp_event_handle_t sent{};
+      const auto admitted = throttle.admit(3);
+#pragma omp task depend(out : *edge)
+      edge->values = ones;
+#pragma omp task detach(sent) depend(in : *edge)
+      {
+        self->send(1 - self->rank(), step, edge->values, edge->transfer.callback());
+        edge->transfer.fulfil_when_done(sent, admitted);
+      }
+      make_receive_task(halo, admitted);
+#pragma omp taskwait depend(in : *halo)
+      sum += halo->last();
+    }
+  }
+  return sum == std::ssize(halos);
+}
+
+/// Each rank's send is the task of a task.
+bool send_from_a_task(const Node& node) {
+  std::vector<Block> halo(1);
+  post_receives(node, halo);
+  Transfer sending;
+#pragma omp parallel
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit(3);
+#pragma omp task shared(node, sending)
     make_send_task(&node, 0, &sending, admitted);
-    for (int i = 0; i < 100; ++i) {
+    make_receive_task(halo.data(), admitted);
+  }
+  return halo.front().last() == 1;
+}
+
+/// The only thread is held for longer than the adapter keeps quiet about it.
+bool wait_for_a_slow_peer(const Node& node) {
+  std::vector<Block> halo(1);
+  Block* const block = halo.data();
+  post_receives(node, halo);
+  if (node.rank() == 0) std::this_thread::sleep_for(std::chrono::seconds(12));
+  post_sends(node, 1);
+#pragma omp parallel
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit();
+    omp_event_handle_t event{};
+#pragma omp task detach(event) if (false)
+    block->transfer.fulfil_when_done(event, admitted);
+  }
+  return block->last() == 1;
+}
+
+/// The runtime's limit falls before, between and after the tasks of the two transfers.
+bool make_more_tasks_than_admitted(const Node& node) {
+  constexpr int steps = 100;
+  std::vector<Block> halos(steps);
+  std::vector<Transfer> sends(steps);
+  post_receives(node, halos);
+  std::atomic<int> others = 0;
+  const auto make_others = [&others](int count) {
+    for (int i = 0; i < count; ++i) {
 #pragma omp task shared(others)
       ++others;
     }
-    make_receive_task(halo.data(), admitted);
+  };
+#pragma omp parallel
+#pragma omp single
+  for (int step = 0; step < steps; ++step) {
+    Throttle throttle;
+    const auto admitted = throttle.admit(2);
+    make_others(step);
+    make_send_task(&node, step, &sends[step], admitted);
+    make_others(steps - step);
+    make_receive_task(&halos[step], admitted);
   }
-  return halo.front().last() == 1 && others == 100;
+  return others == steps * steps &&
+         std::ranges::all_of(halos, [](const Block& halo) { return halo.last() == 1; });
 }
 
 bool throttle_inside_a_reduction(const Node& node) {
@@ -217,7 +293,10 @@ bool leave_a_worker_unbound(const Node& node) {
 int main(int /*argc*/, char** argv) {
   const std::map<std::string_view, bool (*)(const Node&)> uses{
       {"dependence", [](const Node& node) { return wait_on_a_dependence(node, 20); }},
-      {"many-dependences", [](const Node& node) { return wait_on_a_dependence(node, 20'000); }},
+      {"many-dependences", [](const Node& node) { return wait_on_a_dependence(node, 10'000); }},
+      {"update", wait_behind_an_update},
+      {"send-from-a-task", send_from_a_task},
+      {"slow-peer", wait_for_a_slow_peer},
       {"unadmitted", make_more_tasks_than_admitted},
       {"subtasks", use_many_subtasks},
       {"worker-cores", leave_a_worker_unbound},
