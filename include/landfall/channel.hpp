@@ -40,24 +40,24 @@ class LANDFALL_API Channel {
   [[nodiscard]] Channel channel(ChannelId id) const { return {core_, id}; }
 
   /// Succeeds only once the matching receive has completed, as MPI_Ssend would.
-  OperationId send(Rank destination, Tag tag, ConstBuffer block, PostCallback callback,
+  OperationId send(Rank destination, Tag tag, ConstBuffer block, Callback callback,
                    PostOptions options = {}) const;
   /// Sends the pieces as one message. The list is copied; the memory that it names is borrowed.
   OperationId send_gather(Rank destination, Tag tag, std::span<const ConstBuffer> pieces,
-                          PostCallback callback, PostOptions options = {}) const;
+                          Callback callback, PostOptions options = {}) const;
   /// Copies `record` before it returns. Returns `no_room` when the copy budget is used up, and
   /// `too_large` for a record that could never fit. Then nothing is sent and no callback runs.
   [[nodiscard]] ErrorCode send_copy(Rank destination, Tag tag, ConstBuffer record,
-                                    PostCallback callback = {}, PostOptions options = {}) const;
+                                    Callback callback = {}, PostOptions options = {}) const;
   /// Runs `callback` once, as soon as half of the copy budget is free or the node is closed.
   void on_room(Function<void()> callback) const;
 
   /// Until it has matched a message, it fails when any of the sources is lost, or when all of them
   /// but this rank have left. After that only the sender counts.
-  OperationId receive(Sources sources, Tag tag, MutableBuffer buffer, PostCallback callback,
+  OperationId receive(Sources sources, Tag tag, MutableBuffer buffer, Callback callback,
                       PostOptions options = {}) const;
   OperationId receive_scatter(Sources sources, Tag tag, std::span<const MutableBuffer> pieces,
-                              PostCallback callback, PostOptions options = {}) const;
+                              Callback callback, PostOptions options = {}) const;
 
   /// Takes every message on `tag` that no posted receive matches, from any rank. It stands until
   /// `cancel`, `revoke` or `close`, and `ended` gets the reason once the handler has returned
@@ -69,7 +69,8 @@ class LANDFALL_API Channel {
 
   /// For a send or receive that a task runtime will post later, with the callback returned. To
   /// drains, sessions and cancels it counts as posted now. Destroying that callback withdraws it.
-  [[nodiscard]] PostCallback defer_post(Callback callback) const;
+  /// The post needs that very callback: from one that wraps it, a success is `invalid_argument`.
+  [[nodiscard]] Callback defer_post(Callback callback) const;
 
   /// For a send, and for a receive, that was posted with `buffer_follows`. It does nothing if the
   /// operation has failed meanwhile. A buffer that is not valid cancels it, with that cause.

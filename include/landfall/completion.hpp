@@ -1,8 +1,6 @@
 #pragma once
 
-#include <concepts>
 #include <cstdint>
-#include <utility>
 
 #include "landfall/error.hpp"
 #include "landfall/function.hpp"
@@ -30,20 +28,5 @@ struct Completion {
 };
 
 using Callback = Function<void(Completion)>;
-
-/// The callback of a send or receive: anything that makes a `Callback`, or what `defer_post`
-/// returns. Only a post can call it. So no other callback can wrap a deferred one, and pass its
-/// post off as a new one.
-class PostCallback {
- public:
-  PostCallback() = default;
-  template <std::convertible_to<Callback> F>
-  PostCallback(F&& callable) : callback_(std::forward<F>(callable)) {}
-
- private:
-  friend class Channel;
-
-  Callback callback_;
-};
 
 }  // namespace landfall

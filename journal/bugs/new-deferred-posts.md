@@ -1,4 +1,4 @@
-# A deferred post escaped a cancel, and a wrapped one escaped its session
+# A deferred post escaped a cancel, and a wrapped one escapes its session
 
 **Found.** The first by a model-made test of the clients, the second by reading and then on processes.
 
@@ -16,17 +16,21 @@ that is posted while its receiver is still deciding the cancel joins those that 
 the deferral had completed, which a model-made test showed as a leak: `Cancels.KeepNoMemoryBehindADeferredPostThatIsMade`. A plain send that is posted between an
 undecided cancel and such a deferred send is cancelled too.
 
-**The wrapped one.** The callback is all that ties a post to its deferral. One that was wrapped, as behind a `shared_ptr`,
-left a post that was in every way like a plain one, which must succeed. Now `defer_post` returns a `PostCallback`, which
-sends and receives take and which nothing else can call, so wrapping it does not compile. That costs programs which keep
-the result in a `Callback` one changed type.
+**The wrapped one.** The callback is all that ties a post to its deferral. One that is wrapped, as behind a `shared_ptr`,
+leaves a post that is in every way like a plain one, which must succeed. So that use is refused, every time and not only
+after a fault: a deferred callback that no post has claimed turns a real success into `invalid_argument`, and logs why. No
+program that wraps passes its first run. A failure passes through, and so does a completion that the program has made up.
+
+**Still open.** The refusal comes when the wrapper calls in. By then the message has moved, and the wrapper and the peer have
+seen a success.
 
 | Option | Why not |
 |---|---|
 | Look for the deferral's address inside the post's callback | It finds one level of direct capture, and no more |
 | Hold `readmit` and `cancel` until all earlier deferrals are posted | One of them may wait for a message of the new session, or for the very operation that is cancelled |
 | Count every plain post as old as the oldest deferral that is not posted | It refuses right programs' posts during a recovery, and their next post takes the refused one's message. Only ending the session or the channel would prevent that |
-| Turn the success into an error when the wrapper calls in | The message has moved. A receive would lose one whose sender was told of success |
+| Return a type that only a post can call | It closes the hole, and was built. But every program that keeps the result in a `Callback`, as the manual of 0.2 does, stopped compiling |
 | Remove `defer_post` in favour of `buffer_follows` | Every user would have to restructure, and the StarPU adapter needs it to hold drains |
 
-`DeferredPost.CannotBeWrappedInAnotherCallback` fails without the fix. It replaces the test on processes, which no longer compiles.
+`DeferredPost.WhoseCallbackIsWrappedNeverSucceeds` fails without the refusal.
+`DeferredPost.WhoseCallbackIsWrappedBelongsToTheSessionInWhichItWasAccepted` is expected to fail.

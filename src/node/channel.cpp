@@ -126,17 +126,17 @@ Rank Channel::rank() const { return core_->rank; }
 Rank Channel::size() const { return core_->size; }
 ReadyQueue& Channel::ready_queue() const { return core_->users_queue; }
 
-OperationId Channel::send(Rank destination, Tag tag, ConstBuffer block, PostCallback callback,
+OperationId Channel::send(Rank destination, Tag tag, ConstBuffer block, Callback callback,
                           PostOptions options) const {
   return send_gather(destination, tag, {&block, 1}, std::move(callback), options);
 }
 
 OperationId Channel::send_gather(Rank destination, Tag tag, std::span<const ConstBuffer> pieces,
-                                 PostCallback callback, PostOptions options) const {
-  return detail::send(*this, destination, tag, pieces, std::move(callback.callback_), options, {});
+                                 Callback callback, PostOptions options) const {
+  return detail::send(*this, destination, tag, pieces, std::move(callback), options, {});
 }
 
-ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, PostCallback callback,
+ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Callback callback,
                              PostOptions options) const {
   const auto bytes = record.bytes();
   if (!core_->copy_budget->could_ever_hold(bytes.size())) return ErrorCode::too_large;
@@ -147,7 +147,8 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Post
   if (send == nullptr) return ErrorCode::no_room;
   address(*send, id_, destination, tag, options);
   detail::set_copy(*send, record, alive->guards);
-  send->callback = std::move(callback.callback_);
+  detail::DeferredPost::claim(callback);
+  send->callback = std::move(callback);
   send->account = core_->copy_budget;
   send->on_completion = [](Operation& done) {
     done.storage.reset();
@@ -164,16 +165,15 @@ void Channel::on_room(Function<void()> callback) const {
   if (callback) alive->copy_budget->on_room(std::move(callback));
 }
 
-OperationId Channel::receive(Sources sources, Tag tag, MutableBuffer buffer, PostCallback callback,
+OperationId Channel::receive(Sources sources, Tag tag, MutableBuffer buffer, Callback callback,
                              PostOptions options) const {
   return receive_scatter(std::move(sources), tag, {&buffer, 1}, std::move(callback), options);
 }
 
 OperationId Channel::receive_scatter(Sources sources, Tag tag,
-                                     std::span<const MutableBuffer> pieces, PostCallback callback,
+                                     std::span<const MutableBuffer> pieces, Callback callback,
                                      PostOptions options) const {
-  return detail::receive(*this, std::move(sources), tag, pieces, std::move(callback.callback_),
-                         options, {});
+  return detail::receive(*this, std::move(sources), tag, pieces, std::move(callback), options, {});
 }
 
 OperationId Channel::subscribe(Tag tag, SubscriptionLimits limits, MessageHandler handler,
@@ -185,7 +185,8 @@ OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ende
   return detail::on_offer(*this, tags, std::move(handler), std::move(ended), {});
 }
 
-PostCallback Channel::defer_post(Callback callback) const {
+Callback Channel::defer_post(Callback callback) const {
+  if (detail::DeferredPost::is_one(callback, *core_)) return callback;
   return detail::DeferredPost(core_, std::move(callback));
 }
 

@@ -182,6 +182,7 @@ Draft Core::allocate(Operation::Kind kind, Callback& callback) {
            fmt::format("this process has reached its limit of {} pending operations",
                        max_pending_operations));
   } else {
+    DeferredPost::claim(callback);
     operation->callback = std::move(callback);
   }
   return operation;
@@ -215,7 +216,7 @@ OperationId Core::post(Draft operation) {
   const auto alive = shared_from_this();
   const OperationId id{operation->id};
   if (!validate(operation)) return id;
-  if (DeferredPost::is_callback_of(*operation, *this)) {
+  if (DeferredPost::is_one(operation->callback, *this)) {
     operation->posted_at = os::ElapsedClock::now();
     loop.post(*operation, &DeferredPost::post);
   } else {

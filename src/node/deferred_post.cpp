@@ -7,6 +7,14 @@ namespace landfall::detail {
 using protocol::Engine;
 using protocol::Operation;
 
+namespace {
+
+constexpr const char* wrapped =
+    "the callback from defer_post was wrapped in another, which hid its post from readmit and "
+    "cancel; wrap a callback before deferring it";
+
+}  // namespace
+
 /// It is the command that ends the deferral, and holds the one that begins it.
 struct DeferredPost::Entry final : net::Command {
   struct Beginning final : net::Command {
@@ -17,6 +25,7 @@ struct DeferredPost::Entry final : net::Command {
 
   void apply(Engine& engine) override {
     const std::unique_ptr<Entry> self(this);
+    if (was_wrapped) engine.log(LogLevel::error, wrapped);
     engine.ledger().complete(
         beginning.deferral,
         unheard ? protocol::make_cause(unheard.code, std::move(unheard.message)) : nullptr);
@@ -25,11 +34,15 @@ struct DeferredPost::Entry final : net::Command {
   Beginning beginning;
   Callback callback;
   Error unheard;
+  bool is_claimed = false;
+  bool was_wrapped = false;
 };
 
 DeferredPost::DeferredPost(std::shared_ptr<Core> core, Callback callback, bool has_begun)
     : core_(std::move(core)), entry_(new Entry) {
+  claim(callback);
   entry_->callback = std::move(callback);
+  entry_->is_claimed = has_begun;
   entry_->beginning.deferral.has_begun = has_begun;
   core_->loop.post(entry_->beginning);
 }
@@ -45,6 +58,13 @@ DeferredPost::~DeferredPost() {
 
 void DeferredPost::operator()(Completion done) {
   if (entry_ == nullptr) return;
+  // That is refused every time, and not only after a fault, so that no such program ever works. A
+  // completion that the program has made up has no time.
+  if (!entry_->is_claimed && done.ok() && done.ready_at != Clock::time_point()) {
+    done.error = {ErrorCode::invalid_argument, wrapped};
+    done.delivery = Delivery::unknown;
+    entry_->was_wrapped = true;
+  }
   Callback callback = std::move(entry_->callback);
   if (!callback) {
     entry_->unheard = std::move(done.error);
@@ -56,9 +76,14 @@ void DeferredPost::operator()(Completion done) {
 
 void DeferredPost::end() { core_->loop.post(*std::exchange(entry_, nullptr)); }
 
-bool DeferredPost::is_callback_of(Operation& operation, const Core& core) {
-  const DeferredPost* const deferred = operation.callback.target<DeferredPost>();
+bool DeferredPost::is_one(Callback& callback, const Core& core) {
+  const DeferredPost* const deferred = callback.target<DeferredPost>();
   return deferred != nullptr && deferred->core_.get() == &core && deferred->entry_ != nullptr;
+}
+
+void DeferredPost::claim(Callback& callback) {
+  DeferredPost* const deferred = callback.target<DeferredPost>();
+  if (deferred != nullptr && deferred->entry_ != nullptr) deferred->entry_->is_claimed = true;
 }
 
 void DeferredPost::post(Operation& operation) {

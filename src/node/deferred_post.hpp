@@ -19,9 +19,11 @@ class DeferredPost {
 
   void operator()(Completion done);
 
-  /// Whether the operation's callback is one of these, made by `core` and not yet called.
-  static bool is_callback_of(protocol::Operation& operation, const Core& core);
-  /// The action with which to post such an operation.
+  /// Whether the callback is one of these, made by `core` and not yet called.
+  static bool is_one(Callback& callback, const Core& core);
+  /// If the callback is one of these, it notes that Landfall will call it, and no wrapper.
+  static void claim(Callback& callback);
+  /// The action with which to post an operation whose callback `is_one`.
   static void post(protocol::Operation& operation);
 
  private:

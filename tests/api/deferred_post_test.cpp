@@ -19,7 +19,7 @@ class DeferredPost : public testing::Test {
 
 TEST_F(DeferredPost, HoldsADrainBackUntilItHasCompleted) {
   const Completions sent;
-  PostCallback callback = nodes_[0].channel(5).defer_post(sent);
+  Callback callback = nodes_[0].channel(5).defer_post(sent);
   const Completions drained = start_drain();
   EXPECT_TRUE(drained.stays_empty());
   nodes_[0].send(1, tag, {}, std::move(callback));
@@ -30,11 +30,11 @@ TEST_F(DeferredPost, HoldsADrainBackUntilItHasCompleted) {
 }
 
 TEST_F(DeferredPost, HoldsBackOnlyLaterDrains) {
-  PostCallback first = nodes_[0].defer_post({});
+  Callback first = nodes_[0].defer_post({});
   const Completions after_first = start_drain();
-  PostCallback second = nodes_[0].defer_post({});
+  Callback second = nodes_[0].defer_post({});
   const Completions after_second = start_drain();
-  const PostCallback third = nodes_[0].defer_post({});
+  const Callback third = nodes_[0].defer_post({});
   const auto never_matched = receive(nodes_[0], 1, tag, 0);
 
   second = {};
@@ -46,7 +46,7 @@ TEST_F(DeferredPost, HoldsBackOnlyLaterDrains) {
 }
 
 TEST_F(DeferredPost, ADrainStillWaitsForPlainPostsAndCarriesTheirError) {
-  PostCallback deferred = nodes_[0].defer_post({});
+  Callback deferred = nodes_[0].defer_post({});
   const OperationId plain = nodes_[0].receive(1, tag, {}, {});
   const Completions drained = start_drain();
   deferred = {};
@@ -59,8 +59,8 @@ TEST_F(DeferredPost, BelongsToTheSessionInWhichItWasAccepted) {
   const Inbox<PeerEvent> events;
   nodes_[0].on_peer_event(events);
   const Completions stale;
-  PostCallback old_receive = nodes_[0].defer_post(stale);
-  PostCallback old_send = nodes_[0].defer_post(stale);
+  Callback old_receive = nodes_[0].defer_post(stale);
+  Callback old_send = nodes_[0].defer_post(stale);
   const auto replaced = nodes_.replace(1);
   await_event(events, PeerEvent::Kind::ready, 1);
   block_on_success([&](Callback done) { nodes_[0].readmit(1, std::move(done)); });
@@ -78,16 +78,43 @@ TEST_F(DeferredPost, BelongsToTheSessionInWhichItWasAccepted) {
   EXPECT_THAT(fresh.next(), Succeeded());
 }
 
-/// The post of a callback that wrapped it would pass for a new one, in any session.
-TEST_F(DeferredPost, CannotBeWrappedInAnotherCallback) {
-  using Deferred = decltype(nodes_[0].defer_post({}));
-  EXPECT_FALSE((std::invocable<Deferred&, Completion>));
-  EXPECT_FALSE((std::constructible_from<Callback, Deferred>));
+Callback wrap(Callback inner) {
+  return [shared = std::make_shared<Callback>(std::move(inner))](Completion done) {
+    (*shared)(std::move(done));
+  };
+}
+
+TEST_F(DeferredPost, WhoseCallbackIsWrappedNeverSucceeds) {
+  const Completions sent;
+  nodes_[0].send(1, tag, {}, wrap(nodes_[0].defer_post(sent)));
+  nodes_[0].send(1, tag, {}, wrap(nodes_[0].defer_post({})));
+  for (int i = 0; i < 2; ++i) receive(nodes_[1], 0, tag, 0).wait();
+  const Completion done = sent.next();
+  EXPECT_THAT(done, FailedWith(ErrorCode::invalid_argument));
+  EXPECT_THAT(done.error.message, testing::HasSubstr("wrap a callback before deferring it"));
+  EXPECT_EQ(done.delivery, Delivery::unknown);
+  EXPECT_THAT(drain(nodes_[0]), FailedWith(ErrorCode::invalid_argument));
+
+  nodes_[0].cancel(nodes_[0].receive(1, tag, {}, wrap(nodes_[0].defer_post(sent))));
+  EXPECT_THAT(sent.next(), FailedWith(ErrorCode::cancelled));
+}
+
+TEST_F(DeferredPost, SucceedsWhereverItsCallbackIsPassedAsItIs) {
+  const Completions done;
+  const auto deferred = [&] { return nodes_[0].defer_post(wrap(done)); };
+  const Inbox<Offer> offers;
+  nodes_[0].on_offer({tag, tag}, offers);
+  ASSERT_EQ(nodes_[0].send_copy(0, tag, {}, deferred()), ErrorCode::ok);
+  offers.next().accept({}, deferred());
+  nodes_[0].barrier(deferred());
+  nodes_[1].barrier(nodes_[0].defer_post(deferred()));
+  deferred()({});
+  for (int i = 0; i < 5; ++i) EXPECT_THAT(done.next(), Succeeded());
 }
 
 TEST_F(DeferredPost, IsTakenAlongByACancelOnItsTag) {
   for (const bool is_send : {false, true}) {
-    const auto post = [&](Tag on, PostCallback callback) {
+    const auto post = [&](Tag on, Callback callback) {
       return is_send ? nodes_[0].send(1, on, {}, std::move(callback))
                      : nodes_[0].receive(1, on, {}, std::move(callback));
     };
@@ -95,11 +122,11 @@ TEST_F(DeferredPost, IsTakenAlongByACancelOnItsTag) {
     const Completions spared;
     const OperationId first = post(tag, taken);
     EXPECT_TRUE(taken.stays_empty());  // A send is written, and its receiver decides the cancel.
-    PostCallback posted_at_once = nodes_[0].defer_post(taken);
-    PostCallback posted_later = nodes_[0].defer_post(taken);
-    PostCallback on_another_tag = nodes_[0].defer_post(spared);
+    Callback posted_at_once = nodes_[0].defer_post(taken);
+    Callback posted_later = nodes_[0].defer_post(taken);
+    Callback on_another_tag = nodes_[0].defer_post(spared);
     nodes_[0].cancel(first);
-    PostCallback accepted_afterwards = nodes_[0].defer_post(spared);
+    Callback accepted_afterwards = nodes_[0].defer_post(spared);
     post(tag, std::move(posted_at_once));
     for (int i = 0; i < 2; ++i) EXPECT_THAT(taken.next(), UndeliveredWith(ErrorCode::cancelled));
     post(tag, std::move(posted_later));

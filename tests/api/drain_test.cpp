@@ -58,7 +58,7 @@ TEST_F(ADrain, WithNoCallbackLeavesTheFailureToTheNext) {
 
 TEST_F(ADrain, CarriesTheFailureOfADeferredPostThatIsMadeAfterIt) {
   const Completions earlier = start_drain();
-  PostCallback deferred = nodes_[0].defer_post({});
+  Callback deferred = nodes_[0].defer_post({});
   const Completions covering = start_drain();
   nodes_[0].send(1, tag, record_, std::move(deferred));
   const Completions later = start_drain();
@@ -97,7 +97,7 @@ TEST_F(ADrain, CarriesTheRefusalOfASecondSubscriptionButNotTheEndOfTheFirst) {
 }
 
 TEST_F(ADrain, ThatWaitsForADeferredPostFailsWhenTheNodeCloses) {
-  const PostCallback never_posted = nodes_[0].defer_post({});
+  const Callback never_posted = nodes_[0].defer_post({});
   const Completions drained = start_drain();
   nodes_[0].close();
   EXPECT_THAT(drained.next(), FailedWith(ErrorCode::closed));

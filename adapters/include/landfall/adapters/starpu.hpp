@@ -106,7 +106,7 @@ class Transfer final : Job {
   starpu_data_handle_t handle_;
   Callback callback_;
   /// A drain waits for it, even if the operation has failed.
-  PostCallback unfinished_ = channel_.defer_post({});
+  Callback unfinished_ = channel_.defer_post({});
   OperationId operation_{};
   Completion done_;
   std::atomic<int> awaited_ = 2;
