@@ -1,6 +1,7 @@
 // Operations live in one lock-free pool for the whole process. It is never freed, since a callback
 // may wait in a ready queue for longer than its node lives. An id is a slot and a count of its
-// uses, so looking one up takes no hashing and a stale id finds nothing.
+// uses, so looking one up takes no hashing and a stale id finds nothing. A slot whose count is used
+// up is never taken again, so no id repeats.
 
 #include <atomic>
 
@@ -65,9 +66,8 @@ Operation* construct(Operation::Kind kind, std::uint32_t limit) {
   if (index == no_slot) return nullptr;
   Slot& slot = slot_at(index);
   detail::take_over_at(&slot);
-  if (++slot.uses == 0) slot.uses = 1;
   auto* const operation = ::new (slot.memory.data()) Operation;
-  operation->id = pack(slot.uses, index);
+  operation->id = pack(++slot.uses, index);
   operation->kind = kind;
   return operation;
 }
@@ -84,7 +84,9 @@ Operation* Operation::allocate_beyond_limit(Kind kind) {
 
 void Operation::recycle() {
   const std::uint32_t index = index_of(id);
+  const bool is_used_up = id >> 32 == UINT32_MAX;
   this->~Operation();
+  if (is_used_up) return;
   detail::hand_over_at(&slot_at(index));
   std::uint64_t head = free_list.load();
   do {
