@@ -101,6 +101,10 @@ struct Collectives::State {
     }
   }
 
+  [[nodiscard]] const Sources& meant_by(const Sources& receivers) const {
+    return receivers.is_any() ? members : receivers;
+  }
+
   Setting multicast_setting(const Sources& receivers, Tag tag, Callback callback,
                             PostOptions options) {
     return {.channel = channel,
@@ -138,9 +142,10 @@ void Collectives::allreduce_bytes(MutableBuffer values, Combiner combiner, Callb
 
 void Collectives::multicast(const Sources& receivers, Tag tag, ConstBuffer tile, Callback callback,
                             PostOptions options) {
-  std::vector<Rank> others = listed(receivers, state_->channel);
+  const Sources& meant = state_->meant_by(receivers);
+  std::vector<Rank> others = listed(meant, state_->channel);
   std::erase(others, state_->channel.rank());
-  const Sources guarded = others.empty() ? Sources(state_->channel.rank()) : receivers;
+  const Sources guarded = others.empty() ? Sources(state_->channel.rank()) : meant;
   Setting setting = state_->multicast_setting(guarded, tag, std::move(callback), options);
   if (std::string fault = fault_in(tag, tile.bytes()); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
@@ -152,11 +157,11 @@ void Collectives::multicast(const Sources& receivers, Tag tag, ConstBuffer tile,
 void Collectives::receive_multicast(Rank root, const Sources& receivers, Tag tag,
                                     MutableBuffer buffer, Callback callback, PostOptions options) {
   const Rank self = state_->channel.rank();
-  Setting setting =
-      state_->multicast_setting(with(receivers, root), tag, std::move(callback), options);
+  const Sources& meant = state_->meant_by(receivers);
+  Setting setting = state_->multicast_setting(with(meant, root), tag, std::move(callback), options);
   if (std::string fault = fault_in(tag, buffer.bytes()); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
-  } else if (self == root || !receivers.contains(self)) {
+  } else if (self == root || !meant.contains(self)) {
     refuse(std::move(setting), fmt::format("rank {} is the root, or not a receiver", self));
   } else {
     start_multicast_receiver(std::move(setting), root, tag, buffer.bytes());

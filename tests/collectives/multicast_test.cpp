@@ -33,6 +33,17 @@ TEST_P(MulticastOf, ReachesItsReceiversAndNobodyElse) {
   for (const auto& peer : inspect(nodes[5]).peers) EXPECT_EQ(peer.counters.messages_received, 0);
 }
 
+TEST(Multicast, ToAnyRankMeansTheMembersOfItsGroup) {
+  Nodes nodes(3);
+  const Sources members = Sources::of({0, 2});
+  Collectives root(nodes[0].channel(1), members);
+  Collectives other(nodes[2].channel(1), members);
+  nodes[1].close();
+  const Transfer received = receive_multicast(other, 0, everyone, tag, mib);
+  EXPECT_THAT(multicast(root, everyone, tag, pattern(mib)).wait(), Succeeded());
+  EXPECT_TRUE(received.holds(mib));
+}
+
 TEST(Multicast, SparesTheRootsLink) {
   constexpr Rank size = 12;
   Nodes nodes(size);
