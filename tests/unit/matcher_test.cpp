@@ -115,5 +115,54 @@ TEST(Withdrawn, ArrivalsMatchNothingWhileTheyWaitToBeDropped) {
   EXPECT_EQ(matcher.find(key), nullptr);
 }
 
+/// Receives from one peer, whose `order` rises in steps of two, and one from any rank among them.
+class DeepQueue : public testing::Test {
+ protected:
+  DeepQueue() {
+    matcher_.add(cancelled_, matcher_.queue_for(cancelled_));
+    post(10'000);
+  }
+  ~DeepQueue() override {
+    for (Operation& receive : receives_) matcher_.remove(receive);
+    matcher_.remove(cancelled_);
+  }
+
+  void post(std::size_t count) {
+    for (; count > 0; --count) {
+      Operation& receive = receives_.emplace_back();
+      receive.order = 2 * receives_.size();
+      receive.sources = 1;
+      matcher_.add(receive, matcher_.queue_for(receive));
+    }
+  }
+
+  /// What goes first with a receive that was posted just before the one at `index`.
+  const Operation* first_taken_from(std::size_t index) {
+    cancelled_.order = 2 * index + 1;
+    return matcher_.first_to_cancel_with(cancelled_).back();
+  }
+
+  std::vector<Peer> peers_{2};
+  Matcher matcher_{peers_, 0};
+  Operation cancelled_;
+  std::deque<Operation> receives_;
+};
+
+TEST_F(DeepQueue, GivesACancelItsFirstLaterReceiveFromAnyPlace) {
+  matcher_.cancel_from(receives_[3'000], receives_.back().order);
+  post(3'000);
+  for (std::size_t i = 0; i < receives_.size(); ++i)
+    ASSERT_EQ(first_taken_from(i), &receives_[i >= 3'000 && i < 10'000 ? 10'000 : i]);
+}
+
+TEST_F(DeepQueue, IsNotWalkedByACancel) {
+  // A walk from either end would stop at one of these.
+  const std::uint64_t early = std::exchange(receives_[1'000].order, UINT64_MAX);
+  const std::uint64_t late = std::exchange(receives_[9'000].order, 0);
+  EXPECT_EQ(first_taken_from(5'000), &receives_[5'000]);
+  receives_[1'000].order = early;
+  receives_[9'000].order = late;
+}
+
 }  // namespace
 }  // namespace landfall::protocol

@@ -12,19 +12,17 @@ namespace {
 using Kind = ReceiveQueue::Kind;
 
 constexpr std::size_t long_search = 32;
+constexpr std::uint64_t landmark_spacing = 1024;
 
 Key tag_of(const Key& key) { return {key.tag, key.channel}; }
+
+bool is_landmark(const Operation& receive) {
+  return (receive.sequence + 1) % landmark_spacing == 0;
+}
 
 ReceiveQueue* older_of(ReceiveQueue* one, ReceiveQueue* other) {
   if (one == nullptr || other == nullptr) return one == nullptr ? other : one;
   return one->posted.front().order < other->posted.front().order ? one : other;
-}
-
-Operation* first_after(TagList& receives, std::uint64_t order) {
-  if (receives.empty() || receives.back().order <= order) return nullptr;
-  if (receives.front().order > order) return &receives.front();
-  const auto is_earlier = [order](const Operation& receive) { return receive.order <= order; };
-  return &*std::find_if(receives.rbegin(), receives.rend(), is_earlier).base();
 }
 
 }  // namespace
@@ -65,6 +63,7 @@ void Matcher::add(Operation& receive, ReceiveQueue& queue) {
   receive.sequence = is_first ? 0 : queue.posted.back().sequence + 1;
   receive.posted_in = &queue;
   queue.posted.push_back(receive);
+  if (is_landmark(receive)) landmarks_.emplace(Place{&queue, receive.order}, &receive);
   if (SourceSet* const set = set_of(queue)) {
     set->receives.push_back(receive);
     ++wildcards_;
@@ -77,6 +76,7 @@ void Matcher::add(Operation& receive, ReceiveQueue& queue) {
 void Matcher::remove(Operation& receive) {
   ReceiveQueue& queue = *std::exchange(receive.posted_in, nullptr);
   receive.by_tag.unlink();
+  if (is_landmark(receive)) landmarks_.erase({&queue, receive.order});
   note_new_front(queue);
   if (queue.kind == Kind::one_source) return;
   receive.by_peer.unlink();
@@ -146,6 +146,17 @@ std::vector<ReceiveQueue*> Matcher::queues_beside(const Operation& receive) {
   return queues_for(tag, all);
 }
 
+Operation* Matcher::first_after(ReceiveQueue& queue, std::uint64_t order) {
+  TagList& receives = queue.posted;
+  if (receives.empty() || receives.back().order <= order) return nullptr;
+  if (receives.front().order > order) return &receives.front();
+  const auto landmark = landmarks_.upper_bound({&queue, order});
+  const bool has_one = landmark != landmarks_.end() && landmark->first.first == &queue;
+  auto first = receives.iterator_to(has_one ? *landmark->second : receives.back());
+  while (std::prev(first)->order > order) --first;
+  return &*first;
+}
+
 /// Each receive that goes leaves its own sources' messages to later ones, so the cancel spreads. It
 /// reaches a rank once, by the oldest receive that names it.
 std::vector<Operation*> Matcher::first_to_cancel_with(Operation& receive) {
@@ -165,7 +176,7 @@ std::vector<Operation*> Matcher::first_to_cancel_with(Operation& receive) {
     }
     for (ReceiveQueue* const queue : queues_for({receive.tag, receive.channel}, ranks)) {
       if (!reached_queues.insert(queue).second) continue;
-      if (Operation* const later = first_after(queue->posted, first.order))
+      if (Operation* const later = first_after(*queue, first.order))
         waiting.emplace(later->order, later);
     }
   }
@@ -179,6 +190,8 @@ void Matcher::cancel_from(Operation& first, std::uint64_t last_order) {
   auto& [receives, ranges] = *queue.cancelled;
   receives.splice(receives.end(), queue.posted, queue.posted.iterator_to(first),
                   queue.posted.end());
+  landmarks_.erase(landmarks_.lower_bound({&queue, first.order}),
+                   landmarks_.upper_bound({&queue, UINT64_MAX}));
   while (!ranges.empty() && ranges.back().first > first.order) ranges.pop_back();
   ranges.emplace_back(first.order, last_order);
   note_new_front(queue);

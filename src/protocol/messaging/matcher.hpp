@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 #include <tuple>
@@ -84,6 +85,9 @@ class Matcher {
   Arrival* first_arrival_from(const Key& tag);
 
  private:
+  using Place = std::pair<const ReceiveQueue*, std::uint64_t>;  ///< With a receive's `order`.
+
+  Operation* first_after(ReceiveQueue& queue, std::uint64_t order);
   /// The queues on the tag that take from any of `ranks`, which are sorted. Some may be empty.
   std::vector<ReceiveQueue*> queues_for(const Key& tag, std::span<const Rank> ranks);
   SetBucket* first_set_with(Rank rank, TagBucket& tag);
@@ -96,6 +100,8 @@ class Matcher {
   Table<SourceBucket> by_source_;
   Table<TagBucket> by_tag_;
   Table<SetBucket> by_set_;
+  /// One receive in about a thousand, so that a search of a deep queue walks only that far.
+  std::map<Place, Operation*> landmarks_;
   std::uint64_t wildcards_ = 0;
   std::uint64_t arrivals_ = 0;
 };
