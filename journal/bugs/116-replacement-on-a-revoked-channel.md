@@ -22,5 +22,12 @@ has caught up or closes. Keeping its own out of its log meanwhile, which I tried
 `Replacement.DoesNotTakeItsOwnRevocationsForThoseBeforeItJoined`
 failed without that.
 
+**And again,** in two forms, by another such test. A first replacement's "none" outweighed the count of a lone survivor that
+was still in doubt. An answer now yields only if its rank is isolated at that moment, as an unadmitted replacement is. And a
+replacement waited out its whole timeout if its lone survivor was a replacement too, since it counted nothing from that one. A
+session's frames now say how many their writer has told, once those include all that it had to catch up with itself.
+`UnadmittedReplacement.DoesNotHideTheLoneSurvivorsRevocationFromTheNext` and
+`LoneSurvivor.ThatIsAReplacementItselfHoldsUpNoRankThatItReadmits` failed before.
+
 **Cost.** In a job that has revoked channels, a replacement's first receives wait for its first
 heartbeats. The `session` of a fence's answer has a new meaning.

@@ -28,6 +28,11 @@ rank's count now yields to any other's, and `LostRank.DoesNotHoldUpAReplacementW
 also showed that the one survivor of five crashes never told replacements that it had yet to readmit. A waiting
 replacement now outweighs lost ranks that are silent: `Revocation.OfALoneSurvivorReachesAReplacement`.
 
+**A replacement that nobody had readmitted** flooded too, as a model-made test of histories showed: it starts with every peer
+live. Now a peer counts as lost to it until a connection of their session has been made.
+`UnadmittedReplacement.RevokesNoChannelOfTheSurvivorsUntilOneReadmitsIt` failed before.
+`Replacement.DoesNotTakeItsOwnRevocationsForThoseBeforeItJoined` counted on that flood, and now readmits first.
+
 **Limits.** A lost rank that readmits a replacement has a way back to the survivors, and its revocations take it: ranks in a
 session must agree. A mistake in the rule floods as before, and hangs nothing. That happens if over 64 ranks are cut off
 together, if a loss notice takes over 3 s, or after a pause that no clock shows.

@@ -93,7 +93,7 @@ void Engine::handle_socket(Token token, bool readable) {
 bool Engine::handle_frame(Peer& peer, const wire::Frame& frame,
                           std::span<const std::byte> payload) {
   if (frame.type > FrameType::leave) return false;
-  if (frame.type == FrameType::revoke) return revocations().handle_frame(peer, frame, payload);
+  if (frame.type == FrameType::revoke) return revocations().handle_frame(frame, payload);
   if (frame.type == FrameType::leave) {
     messaging_.settle_receives();
     sessions_.handle_leave(peer, frame);

@@ -221,6 +221,7 @@ TEST(Replacement, DoesNotTakeItsOwnRevocationsForThoseBeforeItJoined) {
     const Transfer sent = send(nodes[1].channel(1), 1, tag, {});
     EXPECT_THAT(received.wait(), FailedWith(ErrorCode::revoked));
     EXPECT_THAT(sent.wait(), FailedWith(ErrorCode::revoked));
+    block_on_success([&](Callback done) { nodes[0].readmit(1, std::move(done)); });
     for (const Rank rank : {1, 0}) {
       EXPECT_THAT(receive(nodes[rank].channel(own + 99), rank, tag, 0).wait(),
                   FailedWith(ErrorCode::revoked));

@@ -75,5 +75,100 @@ TEST(LostRank, DoesNotHoldUpAReplacementWithItsRevocations) {
   job.restart(restarted);
 }
 
+TEST(UnadmittedReplacement, RevokesNoChannelOfTheSurvivorsUntilOneReadmitsIt) {
+  constexpr Rank restarted = 2;
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    if (node.rank() == restarted) {
+      if (node.generation() == 0) job.linger("ready");
+      node.channel(2).revoke("it cannot know what the survivors do there");
+      job.mark("revoked");
+      return job.await("checked", 2);
+    }
+    const auto pending = receive(node.channel(2), 1 - node.rank(), never_sent, 0);
+    job.mark("ready");
+    job.await("revoked");
+    EXPECT_TRUE(pending.stays_pending(1s)) << pending.wait();
+    job.meet("spared", 2);
+    if (node.rank() == 0) node.readmit(restarted);
+    EXPECT_THAT(pending.wait(), FailedWith(ErrorCode::revoked));
+    job.meet("checked", 2);
+  });
+  job.await("ready", 3);
+  job.kill(restarted);
+  job.restart(restarted);
+}
+
+TEST(UnadmittedReplacement, DoesNotHideTheLoneSurvivorsRevocationFromTheNext) {
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    if (node.rank() == 0) {
+      const std::array watches{receive(node, 1, never_sent, 0), receive(node, 2, never_sent, 0)};
+      job.mark("ready");
+      for (const Transfer& watch : watches) watch.wait();
+      job.mark("alone");
+      job.await("replaced");
+      node.channel(2).revoke("abandoned");
+      inspect(node);
+      job.mark("revoked");
+    } else if (node.generation() == 0) {
+      job.linger("ready");
+    } else if (node.rank() == 1) {
+      job.mark("replaced");
+    } else {
+      const auto sent = send(node.channel(2), 2, 0, {});
+      EXPECT_THAT(receive(node.channel(2), 2, 0, 0).wait(), FailedWith(ErrorCode::revoked));
+      job.mark("checked");
+    }
+    job.await("checked");
+  });
+  job.await("ready", 3);
+  job.kill({1, 2});
+  job.await("alone");
+  job.restart(1);
+  job.await("revoked");
+  job.restart(2);
+}
+
+TEST(LoneSurvivor, ThatIsAReplacementItselfHoldsUpNoRankThatItReadmits) {
+  // Rank 0's replacement would wait for as long as its own timeout.
+  Scenario job({.ranks = 4, .configure = [](Options& options) {
+                  if (options.rank == 0) options.peer_timeout = 3600s;
+                }});
+  job.start([&](Node& node) {
+    const Inbox<PeerEvent> events;
+    node.on_peer_event(events);
+    const auto readmit_when_ready = [&](Rank rank) {
+      await_event(events, PeerEvent::Kind::ready, rank);
+      block_on_success([&](Callback done) { node.readmit(rank, std::move(done)); });
+    };
+    if (node.generation() == 0) {
+      if (node.rank() == 1) job.linger("ready");
+      job.mark("ready");
+      readmit_when_ready(1);
+      job.linger("admitted");
+    }
+    if (node.rank() == 0) {
+      EXPECT_THAT(receive(node, 1, 0, 0).wait(), Succeeded());
+      return;
+    }
+    std::vector<Transfer> watches;
+    for (const Rank rank : {0, 2, 3}) watches.push_back(receive(node, rank, never_sent, 0));
+    for (const Transfer& watch : watches) watch.wait();
+    node.channel(2).revoke("roll back");
+    inspect(node);
+    job.mark("revoked");
+    readmit_when_ready(0);
+    EXPECT_THAT(send(node, 0, 0, {}).wait(), Succeeded());
+  });
+  job.await("ready", 4);
+  job.kill(1);
+  job.restart(1);
+  job.await("admitted", 3);
+  job.kill({0, 2, 3});
+  job.await("revoked");
+  job.restart(0);
+}
+
 }  // namespace
 }  // namespace landfall::test

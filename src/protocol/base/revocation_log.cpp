@@ -40,16 +40,18 @@ wire::Frame RevocationLog::next_frame(std::uint32_t& told) const {
   return {.type = wire::FrameType::revoke, .tag = told - first, .id = first};
 }
 
-void RevocationLog::write(const wire::Frame& stand_in, wire::FrameWriter& writer) const {
+void RevocationLog::write(const wire::Frame& stand_in, wire::FrameWriter& writer,
+                          std::uint64_t id) const {
   const auto channels = std::span(order_).subspan(stand_in.id, stand_in.tag);
   if (const Revocation::Reason* reason = reason_for(channels.front())) {
     return writer.add({.type = stand_in.type,
                        .channel = channels.front(),
+                       .id = id,
                        .size = reason->text.size(),
                        .extra = reason->origin},
                       std::as_bytes(std::span(reason->text)));
   }
-  writer.add({.type = stand_in.type, .tag = 1, .size = channels.size_bytes()},
+  writer.add({.type = stand_in.type, .tag = 1, .id = id, .size = channels.size_bytes()},
              std::as_bytes(channels));
 }
 

@@ -46,8 +46,8 @@ class RevocationLog {
 
   /// A stand-in for the frame that tells of the entries from `told` on, which it advances.
   [[nodiscard]] wire::Frame next_frame(std::uint32_t& told) const;
-  /// Writes the frame that `stand_in` stands for, with what is still known.
-  void write(const wire::Frame& stand_in, wire::FrameWriter& writer) const;
+  /// Writes the frame that `stand_in` stands for, with what is still known and that `id`.
+  void write(const wire::Frame& stand_in, wire::FrameWriter& writer, std::uint64_t id = 0) const;
   /// False if the frame makes no sense.
   static bool parse(const wire::Frame& frame, std::span<const std::byte> payload,
                     absl::FunctionRef<void(const Revocation&)> visit);

@@ -31,13 +31,18 @@ bool RevocationRelay::is_silent(const Peer& peer) const {
   return peer.suspected_since <= engine_.now() - long_absence(engine_.config());
 }
 
+/// A replacement starts with every peer live, while each of them holds it as lost.
+bool RevocationRelay::is_in_session_with(const Peer& peer) const {
+  return peer.is_live() && (peer.has_synced || engine_.self().member.generation == 0);
+}
+
 RevocationRelay::Census RevocationRelay::take_census() const {
   Census census;
   for (const Peer& peer : engine_.peers()) {
     if (engine_.is_self(peer) || peer.has_left) continue;
     if (peer.session == 0) {
       census.has_newcomer = census.has_newcomer || !peer.is_suspected();
-    } else if (peer.is_live()) {
+    } else if (is_in_session_with(peer)) {
       ++(is_silent(peer) ? census.silent : census.in_touch);
     } else {
       ++census.lost;
@@ -47,16 +52,14 @@ RevocationRelay::Census RevocationRelay::take_census() const {
   return census;
 }
 
-void RevocationRelay::review_isolation() { review_isolation(take_census()); }
-
-void RevocationRelay::review_isolation(const Census& census) {
+bool RevocationRelay::Census::shows_isolation() const {
   // Only a flood reaches a newcomer, and that comes before sparing ranks that may well be dead.
-  const Rank apart = census.has_newcomer ? census.lost_and_running : census.silent + census.lost;
-  if (census.in_touch <= most_told_singly && census.in_touch < apart) doubt();
+  const Rank apart = has_newcomer ? lost_and_running : silent + lost;
+  return in_touch <= most_told_singly && in_touch < apart;
 }
 
-bool RevocationRelay::is_withholding() const {
-  return flooded_ < log_.size() && engine_.now() < in_doubt_until_;
+void RevocationRelay::review_isolation() {
+  if (is_isolated()) doubt();
 }
 
 void RevocationRelay::take_turn(bool is_tick) {
@@ -70,7 +73,7 @@ void RevocationRelay::handle_closing() {
 void RevocationRelay::pass_on(std::size_t most_on_their_way) {
   considered_ = log_.size();
   const Census census = take_census();
-  review_isolation(census);
+  if (census.shows_isolation()) doubt();
   // A closing rank cannot wait for a silence or its own doubt to end.
   const bool is_closing = engine_.sessions().is_closing();
   const bool are_few = census.in_touch + (is_closing ? census.silent : 0) <= most_told_singly;
@@ -78,7 +81,7 @@ void RevocationRelay::pass_on(std::size_t most_on_their_way) {
   if (!are_few) return;
   for (Peer& peer : engine_.peers()) {
     if (engine_.is_self(peer) || peer.has_left || (is_silent(peer) && !is_closing)) continue;
-    engine_.revocations().tell(peer);
+    if (is_in_session_with(peer)) engine_.revocations().tell(peer);
   }
 }
 

@@ -24,7 +24,7 @@ class RevocationRelay {
   void note_gap(Duration gap);
   /// Call it before any suspicion ends, since a long silence is then forgotten.
   void review_isolation();
-  [[nodiscard]] bool is_withholding() const;
+  [[nodiscard]] bool is_isolated() const { return take_census().shows_isolation(); }
   void take_turn(bool is_tick);
   /// Passes on all that is left, since Health is about to hand over its news.
   void handle_closing();
@@ -36,11 +36,13 @@ class RevocationRelay {
     Rank lost = 0;
     Rank lost_and_running = 0;
     bool has_newcomer = false;  ///< A running replacement that has had no session yet.
+
+    [[nodiscard]] bool shows_isolation() const;
   };
 
   [[nodiscard]] bool is_silent(const Peer& peer) const;
+  [[nodiscard]] bool is_in_session_with(const Peer& peer) const;
   [[nodiscard]] Census take_census() const;
-  void review_isolation(const Census& census);
   void doubt();
   void pass_on(std::size_t most_on_their_way);
   void flood(std::size_t most_on_their_way);

@@ -21,7 +21,7 @@ Revocations::Revocations(Engine& engine)
 std::uint64_t Revocations::count() const {
   const std::uint64_t known =
       are_caught_up() ? log_.size() : engine_.config().revoked_before_joining;
-  return known | (relay_.is_withholding() ? 0 : are_all_flooded);
+  return known | (relay_.is_isolated() ? 0 : are_all_flooded);
 }
 
 bool Revocations::are_caught_up() const {
@@ -42,6 +42,7 @@ bool Revocations::take(const Revocation& revocation, bool counts) {
   const bool is_news = !engine_.messaging().obstacle_on(revocation.channel);
   if (is_news) add(revocation);
   if (was_caught_up) return is_news;
+  unsure_entries_ = log_.size();
   if (counts) uncounted_.erase(revocation.channel);
   if (!counts && is_news) uncounted_.insert(revocation.channel);
   if (are_caught_up()) engine_.inbox().deliveries().retry_leases();
@@ -84,11 +85,14 @@ void Revocations::handle_closing() {
   relay_.handle_closing();
 }
 
-bool Revocations::handle_frame(const Peer& peer, const wire::Frame& frame,
-                               std::span<const std::byte> payload) {
-  return RevocationLog::parse(frame, payload, [&](const Revocation& revocation) {
-    take(revocation, peer.member.generation == 0);
-  });
+bool Revocations::handle_frame(const wire::Frame& frame, std::span<const std::byte> payload) {
+  const auto take_one = [&](const Revocation& revocation) { take(revocation, false); };
+  if (!RevocationLog::parse(frame, payload, take_one)) return false;
+  if (!are_caught_up() && frame.id >= engine_.config().revoked_before_joining) {
+    catch_up_by_ = engine_.now();
+    engine_.inbox().deliveries().retry_leases();
+  }
+  return true;
 }
 
 void Revocations::add(const Revocation& revocation) {
@@ -138,8 +142,9 @@ void Revocations::tell(Peer& peer) {
 }
 
 void Revocations::write(const wire::Frame& frame, wire::FrameWriter& writer) const {
-  if (frame.type == wire::FrameType::revoke) return log_.write(frame, writer);
-  writer.add(frame);
+  if (frame.type != wire::FrameType::revoke) return writer.add(frame);
+  const std::uint64_t told = frame.id + frame.tag;
+  log_.write(frame, writer, are_caught_up() && told >= unsure_entries_ ? told : 0);
 }
 
 }  // namespace landfall::protocol

@@ -21,7 +21,7 @@ class Revocations {
   /// For one that Health has heard of.
   void handle_flooded(const Revocation& revocation);
   /// False if the frame makes no sense.
-  bool handle_frame(const Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
+  bool handle_frame(const wire::Frame& frame, std::span<const std::byte> payload);
   void revoke_on_restart(ChannelId channel, const Sources& peers);
   void handle_restart(Rank rank);
   /// Raises the alarm of the step's collective. True if its channel is now due to be revoked, which
@@ -34,8 +34,8 @@ class Revocations {
   [[nodiscard]] CauseRef cause_for(ChannelId channel) const;
   [[nodiscard]] bool empty() const { return log_.size() == 0; }
   /// For a replacement: how many channels this node knows to be revoked, whether or not it has
-  /// heard which. The replacement waits for the highest answer. It might never hear of those that a
-  /// lost rank withholds, so any other rank's answer has `are_all_flooded` added.
+  /// heard which. The replacement waits for the highest answer. It might never hear of those that
+  /// an isolated rank withholds, so any other rank's answer has `are_all_flooded` added.
   [[nodiscard]] std::uint64_t count() const;
   /// False while a replacement has yet to hear of revocations that came before it. Any channel may
   /// be among those, so no receive succeeds meanwhile.
@@ -58,12 +58,13 @@ class Revocations {
   Engine& engine_;
   RevocationLog log_;
   /// A replacement counts to tell when it has heard all the old revocations. So it counts only what
-  /// comes from a log that begins with those: the flood's, or that of a rank's first process. To
-  /// keep the flood so, it adds nothing to it meanwhile.
+  /// comes by the flood, which begins with those. To keep the flood so, it adds nothing to it
+  /// meanwhile. A session's frames carry their sender's count.
   absl::flat_hash_set<ChannelId> uncounted_;
+  std::size_t unsure_entries_ = 0;  ///< Fewer of the log than this may lack an old one.
   RevocationRelay relay_{engine_, log_};
   /// By then, the ranks that knew of the missing ones are out of reach.
-  const Time catch_up_by_;
+  Time catch_up_by_;
   /// Operations fail in runs on one channel, and share its cause.
   mutable std::pair<ChannelId, CauseRef> last_cause_;
   CauseRef forgotten_ =
