@@ -22,7 +22,12 @@ allocates nothing, and the copy of a snapshot waits.
 allocation of each kind of thread. All three abort without the fix. The tests' `operator new` now calls the new handler,
 as the standard one does.
 
-**Still open.** A program's own handler, or an `operator new` that calls none, can still throw on a progress thread. And
+**A program's own handler** at first kept Landfall's out, and its exception aborted the process. The first `join` now
+takes its place and calls it first, and also the successor that it names.
+`ProgressThreadDeathTest.AShortageForAMomentCostsOnlyTimeUnderTheProgramsOwnNewHandler` aborts without that. Taking the place
+of one that is set later would be wrong: a program that puts the earlier one back would go on being called.
+
+**Still open.** A handler that is set after `join`, or an `operator new` that calls none, can still throw on a progress thread. And
 if the program's threads use up the reserve's room too, the process aborts after 7 s, since it could report nothing in time.
 
 **Cost.** 16 MiB of address space for each process, which is never touched, and a handler that is global to the process.

@@ -2,6 +2,8 @@
 
 #include <sys/mman.h>
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <chrono>
 #include <new>
@@ -25,12 +27,37 @@ constexpr int most_tries = 7s / pause;
 
 std::atomic<void*> reserve{nullptr};
 std::atomic<std::uint32_t> shortages{0};
+std::atomic<bool> was_installed{false};
+/// The program's own handler, which this one took the place of.
+std::atomic<std::new_handler> programs_handler{nullptr};
 
 thread_local int tries = 0;
 thread_local Clock::time_point tried_at{};
 
+void handle_failed_allocation();
+
+void install() {
+  const std::new_handler found = std::set_new_handler(&handle_failed_allocation);
+  if (found != &handle_failed_allocation) programs_handler = found;
+}
+
+/// It returns if it has made room.
+void call_programs_handler() {
+  const std::new_handler handler = programs_handler;
+  if (handler == nullptr) throw std::bad_alloc();
+  // A handler that has done all that it can may name a successor, or none.
+  const absl::Cleanup stay = [was_in_place = std::get_new_handler() == &handle_failed_allocation] {
+    if (was_in_place) install();
+  };
+  handler();
+}
+
 void handle_failed_allocation() {
-  if (!protocol::AllocationScope::waits()) throw std::bad_alloc();
+  try {
+    return call_programs_handler();
+  } catch (const std::bad_alloc&) {
+    if (!protocol::AllocationScope::waits()) throw;
+  }
   // After a longer gap, the last try has succeeded and this is another allocation.
   tries = Clock::now() - tried_at < pause ? tries + 1 : 1;
   if (tries > most_tries) throw std::bad_alloc();
@@ -45,13 +72,14 @@ void handle_failed_allocation() {
 
 /// The library may be unloaded before the process ends.
 [[gnu::destructor]] void uninstall() {
-  if (std::get_new_handler() == &handle_failed_allocation) std::set_new_handler(nullptr);
+  if (std::get_new_handler() == &handle_failed_allocation) std::set_new_handler(programs_handler);
 }
 
 }  // namespace
 
 bool prepare() {
-  if (std::get_new_handler() == nullptr) std::set_new_handler(&handle_failed_allocation);
+  // A handler that the program has set since may call this one, or put it back later.
+  if (!was_installed.exchange(true) || std::get_new_handler() == nullptr) install();
   if (reserve.load() != nullptr) return true;
   void* const memory =
       mmap(nullptr, reserve_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);

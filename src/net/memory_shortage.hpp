@@ -6,12 +6,12 @@
 ///
 /// An exception would leave that work half done, so the allocation has to succeed in the end. A new
 /// handler waits for memory, and then gives up a reserve. The nodes then end their sessions, which
-/// fails their operations and frees what peers made them hold. Outside an `AllocationScope` that
-/// waits, the handler throws `std::bad_alloc` as if it were not there.
+/// fails their operations and frees what peers made them hold. The program's own handler comes
+/// first, and outside an `AllocationScope` that waits, it is as if this one were not there.
 namespace landfall::net::memory_shortage {
 
-/// Maps the reserve if it is missing, and installs the handler unless the program has its own.
-/// False if there is no room for the reserve.
+/// Maps the reserve if it is missing, and installs the handler, at the first call or if there is
+/// none. False if there is no room for the reserve.
 bool prepare();
 
 /// How often the wait has been in vain, in this process.

@@ -45,6 +45,35 @@ TEST_F(ProgressThreadDeathTest, AShortageThatNothingRelievesEndsTheProcess) {
   EXPECT_EXIT(send_a_tile_without_memory_for_good(), aborted_, "bad_alloc");
 }
 
+/// The program's first handler names a second, as one does that has spent its reserve.
+void run_short_under_the_programs_own_handlers() {
+  static std::atomic<int> firsts = 0;
+  static std::atomic<int> seconds = 0;
+  std::set_new_handler([] {
+    ++firsts;
+    std::set_new_handler([] {
+      ++seconds;
+      throw std::bad_alloc();
+    });
+  });
+  Nodes nodes(2);
+  const auto allocate = [] { operator delete(operator new(1)); };
+  fail_allocation(0, allocate);
+  fail_allocation(0, allocate);
+  if (firsts != 1 || seconds != 1) std::_Exit(1);
+
+  fail_allocations_on("lf-control");
+  const auto received = receive(nodes[1], 0, 1, tile_bytes);
+  const auto sent = send(nodes[0], 1, 1, pattern(tile_bytes));
+  eventually([] { return seconds > 10; });
+  fail_allocations_on(nullptr);
+  std::_Exit(received.holds(tile_bytes) && sent.wait().ok() ? 0 : 2);
+}
+
+TEST_F(ProgressThreadDeathTest, AShortageForAMomentCostsOnlyTimeUnderTheProgramsOwnNewHandler) {
+  EXPECT_EXIT(run_short_under_the_programs_own_handlers(), testing::ExitedWithCode(0), "");
+}
+
 TEST(ShortOfMemory, ForAMomentOnAProgressThreadCostsOnlyTime) {
   Nodes nodes(2);
   for (const char* const thread : {"lf-control", "lf-mover", "lf-health"}) {

@@ -16,11 +16,11 @@ void expect_survival(const std::function<void()>& work) {
   EXPECT_EXIT((work(), std::_Exit(0)), testing::ExitedWithCode(0), "");
 }
 
-TEST(OutOfMemory, OnAProgressThreadCostsOnlyTimeOrAnErrorUnderTheProgramsOwnNewHandler) {
+TEST(OutOfMemory, OnAProgressThreadCostsOnlyTimeOrAnErrorUnderANewHandlerThatIsSetAfterJoining) {
   const KnownIssue issue("Terminated by signal 6.*bad_alloc");
   expect_survival([] {
-    std::set_new_handler([] { throw std::bad_alloc(); });
     Nodes nodes(2);
+    std::set_new_handler([] { throw std::bad_alloc(); });
     fail_allocations_on("lf-control");
     const std::array transfers{receive(nodes[1], 0, tag, 8 * mib),
                                send(nodes[0], 1, tag, pattern(8 * mib))};
