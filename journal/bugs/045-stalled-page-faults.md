@@ -7,13 +7,12 @@
 | The operation does not fail until its fault ends | No fix exists. The thread is inside a copy to or from the buffer, and only a fatal signal ends that wait. A completion would give back a buffer that the copy touches afterwards |
 | Peers may lose a rank while a fault locks the address space | No fix exists. Any thread that maps memory, as `malloc` does, stops in the kernel, and a stopped rank must be lost |
 | Records of other tags pause once, for up to half a second | The control thread copies records, and is replaced only when it is seen to be held. Asking first needs `mincore`, which takes that very lock, and the page can still go before the copy. Copying every record on another thread would fix it, at two more hand-offs at each end, and was not tried. [The design's entry](../slow-record-buffers.md) has the figures |
-| A post of another buffer can block while the address space is locked | A post of over 16 KiB calls `mincore` before it writes the message itself, and a very long list reads the process's map. Any post may also allocate |
+| A post that needs more memory can block while the address space is locked | The heap grows by `brk` or `mmap`. Operations come from a pool, which grows by 256 at a time. Filling it ahead only moves the limit, and 2^24 of them would take 10 GB of address space |
 
-**Attempt.** I sent every message of over 16 KiB by way of the engine, so that no post called `mincore`. The post in
-`LockedAddressSpace.BlocksNoPostOfAnotherBuffer` still waited, since it first took an express slot, which allocates 128 KiB on
-its first use. With the size checked at the top of `ControlLoop::send_express`, that test passed in two runs of two. That is
-not shipped. It leaves the first small post, and any other that allocates, to block as before. It also strands the code for
-large express writes, and I had not timed what it costs a chain of blocks. A whole fix takes all of a post's memory from
-pools that are filled ahead.
+**Fixed: posts asked for the lock themselves.** A post of over 16 KiB called `mincore` before it wrote the message, the first
+small one allocated 128 KiB, a packed list was copied by `process_vm_writev`, and a very long one read the process's map. Now
+a posting thread writes only sends of up to 16 KiB, from space that `join` has allocated, and copies only through a pipe.
+The code for larger writes and for plain copies of long lists is gone.
 
-**Test.** `StalledPage.*` and `LockedAddressSpace.*` are expected to fail.
+**Test.** `LockedAddressSpace.BlocksNoPostOfAnotherBuffer` failed without that. `StalledPage.*` and
+`LockedAddressSpace.BlocksNoPostThatNeedsMoreMemory` are expected to fail.

@@ -253,7 +253,7 @@ void ControlLoop::run_after_end() {
   // The push is under the lock too, or a thread's later completion could overtake its earlier one.
   const std::lock_guard lock(after_end_);
   mailbox_.run_all();
-  movers_.dispatch();  // A posting thread may have exposed its send before the lane closed.
+  movers_.dispatch();
   engine_.messaging().finish_late_work();
   if (!delivered_after_end_.empty()) queue_.push(std::move(delivered_after_end_));
 }

@@ -26,7 +26,7 @@ class ExpressSlots {
   /// Both parts are made ahead: after the claim of a lane, an exception could not undo the send.
   struct alignas(64) Slot {
     std::atomic<bool> is_taken{false};
-    std::unique_ptr<protocol::ExpressLane::Space> space;
+    protocol::ExpressLane::Space* space = nullptr;
     std::unique_ptr<LaneRecall> recall;
   };
 
@@ -38,13 +38,21 @@ class ExpressSlots {
   };
   using Taken = std::unique_ptr<Slot, GiveBack>;
 
+  /// The heap may need the lock on the address space to grow, so that is done now.
+  ExpressSlots() {
+    for (std::size_t i = 0; i < count; ++i) {
+      slots_[i].space = &spaces_[i];
+      slots_[i].recall = std::make_unique<LaneRecall>();
+    }
+    spaces_[0].fill({});
+  }
+
   /// Null if all are in use. The send then goes by way of the engine.
   Taken take() {
     for (Slot& slot : slots_) {
       if (slot.is_taken.exchange(true, std::memory_order_acquire)) continue;
       detail::take_over_at(&slot);
       Taken taken(&slot);
-      if (!slot.space) slot.space = std::make_unique_for_overwrite<protocol::ExpressLane::Space>();
       if (!slot.recall) slot.recall = std::make_unique<LaneRecall>();
       return taken;
     }
@@ -52,7 +60,11 @@ class ExpressSlots {
   }
 
  private:
-  std::array<Slot, 32> slots_;
+  static constexpr std::size_t count = 32;
+
+  std::unique_ptr<protocol::ExpressLane::Space[]> spaces_ =
+      std::make_unique_for_overwrite<protocol::ExpressLane::Space[]>(count);
+  std::array<Slot, count> slots_;
 };
 
 }  // namespace landfall::net

@@ -24,9 +24,4 @@ bool Guards::ByKernel::copy(std::span<const iovec> memory, std::span<std::byte> 
   return false;
 }
 
-bool Guards::Plain::copy(std::span<const iovec> memory, std::span<std::byte> own, Access access,
-                         bool /*is_tile*/) {
-  return touch_and_copy(memory, own, access);
-}
-
 }  // namespace landfall::net

@@ -11,8 +11,6 @@ class Guards {
   protocol::Guard& usual() { return usual_; }
   /// For a copy on a posting thread, which must not wait for the lock on the address space.
   protocol::Guard& for_posts() { return for_posts_; }
-  /// For memory that `is_ordinary`.
-  protocol::Guard& for_ordinary_memory() { return ordinary_; }
 
  private:
   class ByKernel final : public protocol::Guard {
@@ -26,16 +24,9 @@ class Guards {
     const bool may_lock_;  ///< For a tile.
   };
 
-  class Plain final : public protocol::Guard {
-   public:
-    bool copy(std::span<const iovec> memory, std::span<std::byte> own, protocol::Access access,
-              bool is_tile) override;
-  };
-
   PipePool pipes_;
   ByKernel usual_{pipes_, true};
   ByKernel for_posts_{pipes_, false};
-  Plain ordinary_;
 };
 
 }  // namespace landfall::net

@@ -84,8 +84,8 @@ struct Mapping {
   /// False, with nothing changed, if the line does not begin an entry.
   bool parse(const char* line) {
     Mapping next;
-    const bool is_entry = std::sscanf(line, "%" SCNxPTR "-%" SCNxPTR " %4c %*s %*s %" SCNu64,
-                                      &next.start, &next.end, next.rights.data(), &next.inode) == 4;
+    const bool is_entry = std::sscanf(line, "%" SCNxPTR "-%" SCNxPTR " %4c", &next.start, &next.end,
+                                      next.rights.data()) == 3;
     if (is_entry) *this = next;
     return is_entry;
   }
@@ -97,7 +97,6 @@ struct Mapping {
   std::uintptr_t start = 0;
   std::uintptr_t end = 0;
   std::array<char, 4> rights{};
-  std::uint64_t inode = 0;
 };
 
 /// Whether a `userfaultfd` supplies the page. An unprivileged one serves the program's own accesses
@@ -171,16 +170,6 @@ bool touch_and_copy(std::span<const iovec> memory, std::span<std::byte> own, Acc
     next += part.iov_len;
   }
   return true;
-}
-
-bool is_ordinary(const iovec& memory, Access access, std::size_t most_lines) {
-  const auto start = reinterpret_cast<std::uintptr_t>(memory.iov_base);
-  Mapping mapping;
-  os::for_each_line("/proc/self/maps", [&](const char* line) {
-    return mapping.parse(line) && mapping.end <= start && --most_lines > 0;
-  });
-  return mapping.allows(start, memory.iov_len, access) && mapping.inode == 0 &&
-         mapping.rights[3] == 'p';
 }
 
 /// Each part costs a system call.

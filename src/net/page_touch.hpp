@@ -28,10 +28,6 @@ std::optional<bool> copy_in_kernel(std::span<const iovec> memory, std::span<std:
 bool touch_and_copy(std::span<const iovec> memory, std::span<std::byte> own,
                     protocol::Access access);
 
-/// Whether the first `most_lines` of the process's map show `memory` inside one private mapping of
-/// no file, which allows the access. Only the program itself can spoil such memory.
-bool is_ordinary(const iovec& memory, protocol::Access access, std::size_t most_lines);
-
 // These two also say no to a long list. They trust `mincore`, which calls every page of another
 // user's file resident, so they may wait for a page fault after all.
 

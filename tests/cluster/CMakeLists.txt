@@ -1,4 +1,5 @@
 landfall_test_suite(landfall_test_support)
+target_sources(cluster_tests PRIVATE ../bootstrap/host.cpp)
 
 # tap.cpp stands between the library and these calls.
 target_link_options(cluster_tests PRIVATE

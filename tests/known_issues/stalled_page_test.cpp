@@ -1,14 +1,10 @@
 // A buffer whose page does not come, as from a file server that hangs.
 
-#include <linux/futex.h>
-
 #include <cstring>
-#include <thread>
 
-#include "tests/bootstrap/host.hpp"
+#include "tests/cluster/locked_address_space.hpp"
 #include "tests/cluster/resources.hpp"
 #include "tests/cluster/slow_page.hpp"
-#include "tests/known_issues/hung_file.hpp"
 #include "tests/known_issues/steps.hpp"
 
 namespace landfall::test {
@@ -70,55 +66,16 @@ TEST_F(StalledPage, DoesNotPauseTheRecordsOfOtherTags) {
   });
 }
 
-/// A fault inside a futex call keeps the lock on the address space, as any fault does on some file
-/// systems. A thread that then maps memory waits for it, and shuts out all who would share it.
-std::array<std::jthread, 2> lock_address_space(Scenario& job, const std::filesystem::path& file) {
-  std::jthread mapper([&job] {
-    job.await("faulting");
-    const LazyMemory memory(page_bytes);
+TEST(LockedAddressSpace, BlocksNoPostThatNeedsMoreMemory) {
+  const auto prepare = [](const Node& node) -> std::function<void()> {
+    return [&node] {
+      for (Tag each = 0; each < 10'000; ++each) node.receive(0, each, {}, {});
+    };
+  };
+  run_under_a_locked_address_space(prepare, [](bool has_waited) {
+    const KnownIssue issue("the post waited");
+    EXPECT_FALSE(has_waited) << "the post waited for the fault to end";
   });
-  std::jthread faulter([file] {
-    const os::Descriptor hung(open(file.c_str(), O_RDONLY | O_CLOEXEC));
-    void* const page =
-        mmap(nullptr, page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE, hung.get(), 0);
-    std::uint32_t own = 0;
-    EXPECT_EQ(syscall(SYS_futex, &own, FUTEX_WAKE_OP_PRIVATE, 0, 0UL, page, 0), -1);
-  });
-  return {std::move(mapper), std::move(faulter)};
-}
-
-TEST(LockedAddressSpace, BlocksNoPostOfAnotherBuffer) {
-  if (!isolate()) return;
-  const std::filesystem::path folder = std::filesystem::temp_directory_path() / "hung";
-  Scenario job({.ranks = 2});
-  std::optional<HungFileSystem> files;
-  job.prepare([&] {
-    create_directory(folder);
-    files.emplace();
-  });
-  if (files && !files->mount_on(folder)) GTEST_SKIP() << "needs FUSE";
-  job.start([&](Node& node) {
-    trade(node, 1 - node.rank(), {20 * kib});
-    if (node.rank() == 1) {
-      EXPECT_TRUE(receive(node, 0, tag, 20 * kib).holds(20 * kib));
-      return;
-    }
-    Bytes record = pattern(20 * kib);
-    const auto threads = lock_address_space(job, folder / "file");
-    job.await("locked");
-    const auto sent = send(node, 1, tag, std::move(record));
-    {
-      const KnownIssue issue("the post waited");
-      EXPECT_EQ(job.count("unlocking"), 0U) << "the post waited for the fault to end";
-    }
-    EXPECT_THAT(sent.wait(), Succeeded());
-  });
-  files->serve_until_read();
-  job.mark("faulting");
-  std::this_thread::sleep_for(200ms);
-  job.mark("locked");
-  std::this_thread::sleep_for(2s);
-  job.mark("unlocking");
 }
 
 }  // namespace

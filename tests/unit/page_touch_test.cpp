@@ -57,8 +57,7 @@ INSTANTIATE_TEST_SUITE_P(, PageTouch, testing::Values(&touch_pages, &touch_pages
 
 TEST(GuardedCopy, MovesEveryPieceOrSaysThatOneIsBad) {
   Guards guards;
-  for (protocol::Guard* guard :
-       {&guards.usual(), &guards.for_posts(), &guards.for_ordinary_memory()}) {
+  for (protocol::Guard* guard : {&guards.usual(), &guards.for_posts()}) {
     std::array theirs{std::byte{1}, std::byte{2}, std::byte{3}};
     std::array<std::byte, 2> own{};
     const std::array<iovec, 2> ends{{{&theirs[2], 1}, {theirs.data(), 1}}};

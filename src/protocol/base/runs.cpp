@@ -61,15 +61,4 @@ void Runs::for_each_run(std::uint64_t offset, std::uint64_t length,
   }
 }
 
-iovec Runs::extent() const {
-  std::byte* start = runs_.front().piece(0);
-  std::byte* end = start;
-  for (const Run& run : runs_) {
-    start = std::min({start, run.piece(0), run.piece(run.count - 1)}, std::less());
-    end = std::max({end, run.piece(0) + run.length, run.piece(run.count - 1) + run.length},
-                   std::less());
-  }
-  return {start, static_cast<std::size_t>(end - start)};
-}
-
 }  // namespace landfall::protocol

@@ -48,8 +48,6 @@ class Runs {
   bool reserve_packing(std::uint64_t bytes);
   [[nodiscard]] std::uint64_t bytes() const { return bytes_; }
   [[nodiscard]] std::span<std::byte> first_piece() const;
-  /// From the lowest address of any piece to the highest.
-  [[nodiscard]] iovec extent() const;
 
   void for_each_slice(std::uint64_t offset, std::uint64_t length, auto&& visit) const {
     for_each_run(offset, length, [&](const Run& run) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <limits>
 #include <memory>
 #include <vector>
@@ -77,9 +76,8 @@ struct Push {
   std::uint32_t written = 0;
   std::uint64_t ends_at = 0;  ///< The stream's count after its latest frame.
   Time began{};
-  // Posting threads read these.
-  std::atomic<wire::Invitation> invitation{};
-  std::atomic<std::uint32_t> limit_bytes{0};
+  wire::Invitation invitation{};
+  std::uint32_t limit_bytes = 0;
 };
 
 struct Outflow {

@@ -79,33 +79,8 @@ wire::Frame header_of(const Operation& send, FrameType type) {
 Outbox::Outbox(Engine& engine, Backlog& backlog)
     : engine_(engine), backlog_(backlog), pusher_(engine, engine.config()) {}
 
-bool Outbox::lay_out_express(Operation& send, ExpressLane::Room room, wire::FrameWriter& writer) {
-  if (send.size <= std::min(room.eager_bytes, engine_.config().eager_bytes)) {
-    // Only beside a long copy is the check cheap.
-    if (send.size > ExpressLane::most_plain_bytes &&
-        !engine_.host().is_ready_to_read(slices_of(send, 0, send.size))) {
-      return false;
-    }
-    return Copies::add_copy(send, header_of(send, FrameType::eager), 0, writer);
-  }
-  if (room.may_push != 0) send.head_bytes = pusher_.reserve(engine_.peer(send.peer()), send);
-  if (send.head_bytes == 0) return false;
-  writer.add(header_of(send, FrameType::announce));
-  try {
-    if (pusher_.lay_out(send, 0, pusher_.express_bytes(send.head_bytes), writer)) {
-      // A grant may come before the engine has heard of this send.
-      expose(send);
-      return true;
-    }
-  } catch (const std::bad_alloc&) {
-    // A post cannot fail at this point, and the engine's way needs no memory of this thread.
-  }
-  withdraw_express(send);
-  return false;
-}
-
-void Outbox::withdraw_express(Operation& send) {
-  if (std::exchange(send.head_bytes, 0) > 0) pusher_.unreserve();
+bool Outbox::lay_out_express(const Operation& send, wire::FrameWriter& writer) {
+  return Copies::add_copy(send, header_of(send, FrameType::eager), 0, writer);
 }
 
 void Outbox::expose(Operation& send) {
@@ -116,9 +91,7 @@ void Outbox::expose(Operation& send) {
 
 SendQueue& Outbox::enqueue(Operation& send) {
   SendQueue& queue = queues_.find_or_add({send.tag, send.channel, send.peer()});
-  Peer& peer = engine_.peer(send.peer());
-  if (send.with_movers) ++peer.transfers;
-  Outflow& out = peer.out;
+  Outflow& out = engine_.peer(send.peer()).out;
   if (queue.sends.empty() && !queue.completing) ++out.tags;
   queue.sends.push_back(send);
   send.queue = &queue;
@@ -141,9 +114,8 @@ void Outbox::post(Operation& send) {
 void Outbox::adopt(Operation& send) {
   SendQueue& queue = enqueue(send);
   Peer& peer = engine_.peer(send.peer());
-  send.eager = send.head_bytes == 0;
+  send.eager = true;
   mark_written(peer, send);
-  if (!send.eager) pusher_.begin(peer, send, pusher_.express_bytes(send.head_bytes));
   // A revocation goes ahead of any record on the connection, so the receiver will drop this one.
   if (CauseRef obstacle = engine_.messaging().obstacle_to(send).cause) {
     decide(send, std::move(obstacle));
@@ -215,7 +187,7 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
     writer.add(header_of(send, FrameType::announce));
   }
   mark_written(peer, send);
-  if (send.head_bytes > 0) pusher_.begin(peer, send, 0);
+  if (send.head_bytes > 0) pusher_.begin(peer, send);
   return true;
 }
 

@@ -35,14 +35,12 @@ class Outbox {
   /// Takes back every message and probe from `sequence` on.
   void rewind(Peer& peer, std::uint64_t sequence);
   void handle_frame(Peer& peer, const wire::Frame& frame);
+  Pusher& pusher() { return pusher_; }
 
   // Any thread may use these.
   Patience& patience() { return patience_; }
-  Pusher& pusher() { return pusher_; }
-  /// Lays out the frames that a posting thread would write. False if it must post the send instead.
-  /// Otherwise the lane must be claimed, or else `withdraw_express` called.
-  bool lay_out_express(Operation& send, ExpressLane::Room room, wire::FrameWriter& writer);
-  void withdraw_express(Operation& send);
+  /// Lays out the record that a posting thread would write. False if its buffer is bad.
+  static bool lay_out_express(const Operation& send, wire::FrameWriter& writer);
 
  private:
   void expose(Operation& send);

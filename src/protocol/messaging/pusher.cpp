@@ -5,8 +5,6 @@
 namespace landfall::protocol {
 namespace {
 
-constexpr auto relaxed = std::memory_order_relaxed;
-
 /// A record of this node's can wait behind all of them.
 constexpr std::uint32_t most_on_their_way = 4;
 /// A message may be this many times the least head, and twice the present one. A longer one would
@@ -24,17 +22,17 @@ using Seconds = std::chrono::duration<double>;
 }  // namespace
 
 std::uint32_t Pusher::reserve(const Peer& peer, const Operation& send) {
-  const std::uint32_t limit = std::max(peer.out.push.limit_bytes.load(relaxed), least_head_bytes());
-  const bool is_alone = peer.out.push.invitation.load(relaxed) == wire::Invitation::any;
+  const std::uint32_t limit = std::max(peer.out.push.limit_bytes, least_head_bytes());
+  const bool is_alone = peer.out.push.invitation == wire::Invitation::any;
   if (!is_alone && send.size > least_head_bytes()) return 0;
   const auto longest =
       std::max<std::uint64_t>(most_heads_in_a_message * least_head_bytes(), 2 * limit);
   if (send.size == 0 || send.is_in_runs() || send.size > longest) return 0;
   // A head only fills an idle link. A whole block also saves the movers' work at both ends.
   const bool is_whole = send.size <= limit;
-  if (on_their_way_++ < (is_whole ? most_on_their_way : 1)) return is_whole ? send.size : limit;
-  unreserve();
-  return 0;
+  if (on_their_way_ >= (is_whole ? most_on_their_way : 1)) return 0;
+  ++on_their_way_;
+  return is_whole ? send.size : limit;
 }
 
 bool Pusher::lay_out(const Operation& send, std::uint32_t offset, std::uint32_t end,
@@ -55,14 +53,13 @@ bool Pusher::lay_out(const Operation& send, std::uint32_t offset, std::uint32_t 
   return true;
 }
 
-void Pusher::begin(Peer& peer, Operation& send, std::uint32_t written) {
-  end(peer);  // A posting thread that was slow to claim its lane has missed one.
+void Pusher::begin(Peer& peer, Operation& send) {
   Push& push = peer.out.push;
   push.send = &send;
   push.size = send.head_bytes;
   push.written = 0;
-  push.began = written > 0 ? send.posted_at : engine_.wall_time();
-  note_written(peer, written);
+  push.began = engine_.wall_time();
+  note_written(peer, 0);
 }
 
 void Pusher::note_written(Peer& peer, std::uint32_t end) {
@@ -98,7 +95,7 @@ void Pusher::adapt_limit(Peer& peer) {
   constexpr double most_growth = 4;
   constexpr std::size_t most_heads = wire::max_head_bytes / (2 * wire::max_eager_bytes);
   Push& push = peer.out.push;
-  const std::uint32_t limit = push.limit_bytes.load(relaxed);
+  const std::uint32_t limit = push.limit_bytes;
   if (push.size < least_head_bytes() || !peer.link) return;
   const Seconds round_trip = peer.link->socket().round_trip();
   const Seconds allowed =
@@ -107,14 +104,13 @@ void Pusher::adapt_limit(Peer& peer) {
   const double growth = sending * most_growth <= allowed ? most_growth : allowed / sending;
   // A short head that was quick says nothing against the limit.
   if (growth >= 1 && push.size * growth <= limit) return;
-  push.limit_bytes.store(std::min<double>(push.size * growth, most_heads * least_head_bytes()),
-                         relaxed);
+  push.limit_bytes = std::min<double>(push.size * growth, most_heads * least_head_bytes());
 }
 
 void Pusher::end(Peer& peer) {
   Push& push = peer.out.push;
   push.send = nullptr;
-  if (std::exchange(push.size, 0) > 0) unreserve();
+  if (std::exchange(push.size, 0) > 0) --on_their_way_;
 }
 
 }  // namespace landfall::protocol

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
@@ -15,26 +13,11 @@ class Pusher {
  public:
   Pusher(Engine& engine, const Config& config) : engine_(engine), config_(config) {}
 
-  // Any thread may call these.
-
   /// The size of the head that `send` should have, or 0. It counts as on its way until it has been
-  /// given to `begin` and acknowledged, or until `unreserve`.
+  /// given to `begin` and acknowledged.
   std::uint32_t reserve(const Peer& peer, const Operation& send);
-  void unreserve() { --on_their_way_; }
-  /// How much of a head its posting thread writes. It must copy that before the first byte can go,
-  /// so a long head's other frames are left to the engine, which wakes meanwhile.
-  [[nodiscard]] std::uint32_t express_bytes(std::uint32_t head_bytes) const {
-    return head_bytes <= 2 * frame_bytes() ? head_bytes : frame_bytes();
-  }
-  /// Lays out the head's frames from `offset` up to `end`. False, with nothing added, if that part
-  /// of the buffer is bad or would have to be paged in.
-  bool lay_out(const Operation& send, std::uint32_t offset, std::uint32_t end,
-               wire::FrameWriter& writer) const;
-
-  // For the engine.
-
-  /// Follows the announcement of `send`, and the `written` bytes of its head that came with that.
-  void begin(Peer& peer, Operation& send, std::uint32_t written);
+  /// Follows the announcement of `send`.
+  void begin(Peer& peer, Operation& send);
   /// Writes some more of the head. `writer` must have room.
   void write(Peer& peer, wire::FrameWriter& writer);
   void handle_acknowledged(Peer& peer);
@@ -46,12 +29,16 @@ class Pusher {
  private:
   /// With its header, the largest fills one of the kernel's packets of 64 KiB.
   [[nodiscard]] std::uint32_t frame_bytes() const { return config_.eager_bytes * 15 / 32 + 1; }
+  /// Lays out the head's frames from `offset` up to `end`. False, with nothing added, if that part
+  /// of the buffer is bad or would have to be paged in.
+  bool lay_out(const Operation& send, std::uint32_t offset, std::uint32_t end,
+               wire::FrameWriter& writer) const;
   void note_written(Peer& peer, std::uint32_t end);
   void adapt_limit(Peer& peer);
 
   Engine& engine_;
   const Config& config_;
-  std::atomic<std::uint32_t> on_their_way_{0};
+  std::uint32_t on_their_way_ = 0;
 };
 
 }  // namespace landfall::protocol

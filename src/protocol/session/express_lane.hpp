@@ -18,17 +18,10 @@ namespace landfall::protocol {
 /// heartbeats fail and the connection is replaced.
 class ExpressLane {
  public:
-  /// Room for the most that one posting thread writes at once, headers included.
-  using Space = std::array<std::byte, wire::max_eager_bytes + 4 * sizeof(wire::Frame)>;
-
-  /// A message of up to this size needs no `Room`.
-  static constexpr std::uint32_t most_plain_bytes = 16 << 10;
-
-  /// What the receiver allows a larger one.
-  struct alignas(8) Room {
-    std::uint32_t eager_bytes = most_plain_bytes;
-    std::uint32_t may_push = 0;
-  };
+  /// For a larger message, the engine first asks whether its pages are resident. That takes the
+  /// lock on the address space, which no post may wait for.
+  static constexpr std::uint32_t most_bytes = 16 << 10;
+  using Space = std::array<std::byte, sizeof(wire::Frame) + most_bytes>;
 
   // For posting threads.
 
@@ -37,9 +30,6 @@ class ExpressLane {
     return (state_.load(std::memory_order_relaxed) & free) != 0 &&
            now - written_at_.load(std::memory_order_relaxed) > 3us;
   }
-
-  /// Only the first to ask gets it, until the lane is lent again.
-  Room take_room() { return room_.exchange({}); }
 
   /// On success the operation belongs to the engine, and the caller must call `write`.
   bool claim(Operation& send) {
@@ -76,8 +66,7 @@ class ExpressLane {
 
   /// The engine may not write to `connection`, or destroy it, until `is_closed`. The lane closes
   /// by itself after `credit` records.
-  void lend(Connection& connection, std::uint32_t credit, Room room) {
-    room_.store(room, std::memory_order_relaxed);
+  void lend(Connection& connection, std::uint32_t credit) {
     credit_ = credit;
     connection_ = &connection;
     detail::hand_over_at(this);
@@ -109,7 +98,6 @@ class ExpressLane {
 
   std::atomic<std::uintptr_t> state_{0};
   std::atomic<Time> written_at_{};
-  std::atomic<Room> room_{Room{most_plain_bytes, 0}};
   Connection* connection_ = nullptr;
   std::uint32_t credit_ = 0;
 };

@@ -136,20 +136,12 @@ void Links::recall(Peer& peer) {
 std::span<const std::byte> Links::claim_lane(Operation& send, ExpressLane::Space& space) {
   ExpressLane& lane = engine_.peer(send.peer()).lane;
   if (!lane.is_open(send.posted_at)) return {};
-  const bool is_plain =
-      send.size <= std::min(ExpressLane::most_plain_bytes, engine_.config().eager_bytes);
+  if (send.size > std::min(ExpressLane::most_bytes, engine_.config().eager_bytes)) return {};
   // The copy comes first, since the send may complete at any moment after the claim.
   wire::FrameWriter writer(space);
-  Outbox& outbox = engine_.outbox();
-  if (!outbox.lay_out_express(send, is_plain ? ExpressLane::Room{} : lane.take_room(), writer))
-    return {};
-  const bool is_whole = outbox.pusher().express_bytes(send.head_bytes) == send.head_bytes;
-  if (!lane.claim(send)) {
-    outbox.withdraw_express(send);
-    return {};
-  }
+  if (!Outbox::lay_out_express(send, writer) || !lane.claim(send)) return {};
   if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
-  if (!is_whole || next_look_.load() == never) lane.close_after_write();
+  if (next_look_.load() == never) lane.close_after_write();
   return lane.seal(writer.bytes());
 }
 
@@ -238,8 +230,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   link.awaits_pong = false;
   if (std::exchange(link.partial_bytes, frame.id) < frame.id) link.has_advanced = true;
   peer.out.allowance.set_share(frame.channel);
-  peer.out.push.invitation.store(static_cast<wire::Invitation>(frame.extra),
-                                 std::memory_order_relaxed);
+  peer.out.push.invitation = static_cast<wire::Invitation>(frame.extra);
   if (frame.size > stream.acknowledged) {
     const bool is_progress = is_progress_up_to(peer, frame.size);
     stream.acknowledge(frame.size);
@@ -455,8 +446,7 @@ void Links::after_write(Peer& peer) {
     mark_retiring(link);
     mark_dirty(peer);
   } else if (engine_.is_undisturbed(peer) && peer.out.allows_express() && peer.lane.is_closed()) {
-    peer.lane.lend(link, peer.out.express_credit(),
-                   {peer.out.allowance.room_bytes(), peer.out.may_push()});
+    peer.lane.lend(link, peer.out.express_credit());
   }
 }
 

@@ -1,4 +1,4 @@
-#include "tests/known_issues/hung_file.hpp"
+#include "tests/cluster/hung_file.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
