@@ -27,3 +27,9 @@ The shell that takes such orders has a session of its own, or stopping the rank'
 **A stopped rank that nobody has lost.** A replacement's `join` waits for every rank, so such a rank is ended too while a
 restarted one is joining a running job. At first that killed a rank which was paused within a long `peer_timeout`,
 as a model-made test found. Ranks now report their timeout, and the launcher waits it out. `RunCommand.ReplacesAStoppedRankForWhichARestartWaits` fails without that.
+
+**Stopped before `join` returned.** A model-made soak of the tomography example found two forms that stayed. A restart that was
+stopped under its script before it had a port refused the launcher's calls, and only the script's own state was looked at. Now any
+stopped process of the rank's group counts. And a restart that waited in the job's first `join` did not count as waiting, since no
+rank ran. No rank reports its `peer_timeout` then, so that of the launcher's environment is used.
+`ReplacesARestartThatStopsUnderItsScriptBeforeItJoins` and `ReplacesAStoppedRankForWhichARestartWaitsInTheFirstJoin` fail without that.

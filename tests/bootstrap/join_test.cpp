@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
 
@@ -145,6 +146,15 @@ TEST(Join, StrangersDoNotDisturbIt) {
   expect_one_job(joinings);
 }
 
+/// It was challenged, told that the rank is busy, and hung up on. A timeout has no busy signal.
+bool was_evicted(const os::Descriptor& stranger) {
+  pollfd hang_up{stranger.get(), POLLRDHUP, 0};
+  std::array<wire::Challenge, 3> heard{};
+  return ::poll(&hang_up, 1, 0) == 1 &&
+         ::recv(stranger.get(), heard.data(), sizeof heard, MSG_PEEK) == 2 * sizeof heard[0] &&
+         heard[0].nonce != wire::busy_signal().nonce && heard[1].nonce == wire::busy_signal().nonce;
+}
+
 TEST(Join, SilentStrangersCannotUseUpItsDescriptors) {
   if (!isolate()) return;
   rlimit limit{};
@@ -160,15 +170,15 @@ TEST(Join, SilentStrangersCannotUseUpItsDescriptors) {
 
   std::vector<os::Descriptor> strangers(100);
   for (os::Descriptor& stranger : strangers) stranger = connect_to(root);
-  // The first is challenged and hung up on. If it has made way for another, the busy signal lies
-  // in between, but the kernel may hand it over last.
-  std::array<wire::Challenge, 3> heard{};
-  const auto size = ::recv(strangers.front().get(), heard.data(), sizeof heard, MSG_WAITALL);
-  EXPECT_THAT(size, testing::AnyOf(sizeof(wire::Challenge), 2 * sizeof(wire::Challenge)));
-  EXPECT_NE(heard[0].nonce, wire::busy_signal().nonce);
-  if (size == 2 * sizeof(wire::Challenge)) {
-    EXPECT_EQ(heard[1].nonce, wire::busy_signal().nonce);
+  // It keeps a quarter of its descriptors for callers. The kernel hands them over in any order.
+  const std::size_t too_many = strangers.size() - low.rlim_cur / 4;
+  const auto give_up_at = std::chrono::steady_clock::now() + std::chrono::seconds(30);
+  std::size_t evicted = 0;
+  while (evicted < too_many && std::chrono::steady_clock::now() < give_up_at) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    evicted = std::ranges::count_if(strangers, was_evicted);
   }
+  EXPECT_EQ(evicted, too_many);
   joinings.push_back(start_joining(files.by_folder(1, 2)));
   expect_one_job(joinings);
 }

@@ -60,5 +60,46 @@ TEST_F(RunCommand, ReplacesAStoppedRankForWhichARestartWaits) {
       << "it was ended within its peer_timeout";
 }
 
+/// It has no port yet, so calls to its rank are refused.
+TEST_F(RunCommand, ReplacesARestartThatStopsUnderItsScriptBeforeItJoins) {
+  if (current_environment().contains("LANDFALL_RANK")) {
+    const std::filesystem::path work = current_environment().at("WORK");
+    ThreadPool pool(1, WorkerClass::normal);
+    const Options options = Options::from_environment();
+    if (options.rank == 1 && exists(work / "1.0") && create_directory(work / "stopped"))
+      std::raise(SIGSTOP);
+    const Node node = Node::join(options, pool);
+    if (node.rank() == 0) node.receive(1, 0, std::span<std::byte>{}, {});
+    create_directory(work /
+                     (std::to_string(node.rank()) + '.' + std::to_string(node.generation())));
+    if (node.rank() == 1 && node.generation() == 0 &&
+        eventually([&] { return exists(work / "0.0"); }))
+      std::raise(SIGKILL);
+    std::_Exit(eventually([&] { return exists(work / "1.1"); }) ? 0 : 1);
+  }
+  EXPECT_EQ(run({"-n", "2", "--restart", "--max-restarts=2", "--", "sh", "-c", R"("$@"; exit)",
+                 "sh", this_program(),
+                 "--gtest_filter=RunCommand.ReplacesARestartThatStopsUnderItsScriptBeforeItJoins"}),
+            0);
+  EXPECT_THAT(errors(), HasSubstr("rank 1 does not answer"));
+}
+
+TEST_F(RunCommand, ReplacesAStoppedRankForWhichARestartWaitsInTheFirstJoin) {
+  if (current_environment().contains("LANDFALL_RANK")) {
+    const std::filesystem::path work = current_environment().at("WORK");
+    const Options options = Options::from_environment();
+    if (create_directory(work / std::to_string(options.rank)))
+      std::raise(options.rank == 0 ? SIGKILL : SIGSTOP);
+    ThreadPool pool(1, WorkerClass::normal);
+    Node::join(options, pool).close();
+    std::_Exit(0);
+  }
+  EXPECT_EQ(
+      run({"-n", "2", "--restart", "--max-restarts=2", "--", this_program(),
+           "--gtest_filter=RunCommand.ReplacesAStoppedRankForWhichARestartWaitsInTheFirstJoin"}),
+      0);
+  EXPECT_THAT(errors(), HasSubstr("rank 1 does not answer"));
+}
+
 }  // namespace
 }  // namespace landfall::launch

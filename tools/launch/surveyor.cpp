@@ -1,11 +1,16 @@
 #include "launch/surveyor.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <fstream>
 #include <nlohmann/json.hpp>
+#include <sstream>
 #include <system_error>
 #include <utility>
 
 #include "bootstrap/connection.hpp"
+#include "bootstrap/environment.hpp"
 #include "launch/system.hpp"
 
 namespace landfall::launch {
@@ -38,11 +43,31 @@ std::vector<bool> lost_in(const Json& reports, Rank size) {
   return is_lost;
 }
 
+/// Only running ranks report theirs.
 std::chrono::milliseconds longest_peer_timeout_in(const Json& reports) {
   std::chrono::milliseconds longest{};
   for (const Json& report : reports)
     longest = std::max(longest, 1ms * report.value("peer_timeout_ms", std::int64_t{0}));
-  return longest;
+  return longest > 0ms ? longest : bootstrap::peer_timeout_from_environment();
+}
+
+/// The process groups in which a signal has stopped some process, as one under a rank's script.
+std::set<pid_t> groups_with_a_stopped_process() {
+  std::set<pid_t> groups;
+  std::error_code error;
+  // The /proc of another namespace numbers processes otherwise.
+  if (std::filesystem::read_symlink("/proc/self", error) != std::to_string(::getpid())) return {};
+  for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+       entry.increment(error)) {
+    std::string line;
+    std::getline(std::ifstream(entry->path() / "stat"), line);
+    std::istringstream after_name(line.substr(line.rfind(')') + 1));
+    char state = 0;
+    pid_t parent = 0;
+    pid_t group = 0;
+    if (after_name >> state >> parent >> group && state == 'T') groups.insert(group);
+  }
+  return groups;
 }
 
 }  // namespace
@@ -92,16 +117,18 @@ void Surveyor::begin() {
 /// Its `join` waits for every other rank, also for one that nobody has missed. A survey cannot
 /// find a replacement that has not been let in yet.
 bool Surveyor::is_a_replacement_waiting(const Json& reports) {
-  bool is_job_running = false;
+  bool has_a_job = false;
   bool is_joining = false;
   for (Rank rank = 0; rank < ranks_.size(); ++rank) {
     if (restarted_during_survey_.contains(rank)) continue;
     const bool is_running = reports.at(rank).value("state", "") == "running";
     if (is_running || ranks_.process(rank).wait_for({})) is_rejoining_[rank] = false;
-    is_job_running = is_job_running || is_running;
+    const bool is_gathering =
+        is_rejoining_[rank] && reports.at(rank).value("state", "") == "joining";
+    has_a_job = has_a_job || is_running || is_gathering;
     is_joining = is_joining || is_rejoining_[rank];
   }
-  return is_job_running && is_joining;
+  return has_a_job && is_joining;
 }
 
 std::vector<Rank> Surveyor::judge(const std::string& report) {
@@ -115,14 +142,21 @@ std::vector<Rank> Surveyor::judge(const std::string& report) {
   const Clock::time_point now = Clock::now();
   const Clock::duration since_last =
       std::min(now - std::exchange(judged_at_, now), period_ + longest_survey);
+  std::optional<std::set<pid_t>> stopped_groups;
+  const auto may_be_stopped = [&](Rank rank) {
+    if (ranks_.is_remote(rank) || ranks_.process(rank).stopped()) return true;
+    if (!is_lost[rank] && !are_all_needed) return false;
+    if (!stopped_groups) stopped_groups = groups_with_a_stopped_process();
+    return stopped_groups->contains(ranks_.process(rank).pid());
+  };
   std::vector<Rank> hung;
   for (Rank rank = 0; rank < ranks_.size(); ++rank) {
     const std::string problem = reports.at(rank).value("problem", "");
     if (on_running_ && reports.at(rank).value("state", "") == "running") on_running_();
-    // So many may have called a stopped process that its kernel takes no more.
-    const bool may_be_stopped = ranks_.is_remote(rank) || ranks_.process(rank).stopped();
+    // So many may have called a stopped process that its kernel takes no more. Or it has no port
+    // yet.
     const bool is_silent = problem.find(bootstrap::process_is_silent) != std::string::npos ||
-                           (!problem.empty() && may_be_stopped);
+                           (!problem.empty() && may_be_stopped(rank));
     silences_[rank] = is_silent ? silences_[rank] + 1 : 0;
     silent_for_[rank] = silences_[rank] > 1 ? silent_for_[rank] + since_last : Clock::duration{};
     const bool is_overdue = are_all_needed && silent_for_[rank] >= longest_pause;
