@@ -26,3 +26,22 @@ detours to be applied where a running node dials. Neither was built.
 tree.
 In a routed cluster whose hosts list several addresses, up to eight more for each rank, and 3 s if one is silent.
 A cut of 3 s at that moment leaves those ranks on the other network.
+
+## Why `join` cannot find two hosts without a path
+
+Take H hosts on which a `join` passes, and two of them between which it sent no packet. Put a rule on one that drops what comes
+from the other. No process sees any difference, so that `join` passes too. A `join` that finds every such pair therefore sends
+packets between all H(H-1)/2 pairs. With one rank on each of 1,024 hosts that is 523,776 calls, where the tree makes about 4,000. That is the
+storm at start-up that the design rules out. Pacing the calls only makes it long: 51 s at ten a second for each rank, before any `join` returns.
+
+What was considered short of that:
+
+| Option | Why not |
+|---|---|
+| Fail when one of the eight samples of foreign subnets finds no detour | It comes after the roster, when other ranks have returned. A rank that has finished or died since then looks the same |
+| Ask the kernel for a route to every address, which sends nothing | It sees nothing on a host with a default route, and no firewall |
+| Try all pairs in jobs of up to 17 hosts, before the roster | It would keep a job from starting whose two hosts never talk to each other, as under one master. One bad link must cost only that pair |
+| Relay through a third rank | That is a new data path |
+
+So the pair fails at its first operation, within the 10 s. On three hosts of which two reached only rank 0, that took 6.7 s without a route
+and 7.6 s with silent drops, but the error said only "no progress". It now says that the peer is alive and that the two have never connected.
