@@ -17,6 +17,8 @@ constexpr auto longest_refusal = 5600ms;
 constexpr auto vouching_lasts = 2s;
 constexpr Clock::duration shortest_pause = 10ms;
 constexpr Clock::duration usual_pause = 250ms;
+/// A fellow may be waiting for a rank that only this process reaches.
+constexpr auto longest_wait_for_fellows = 10s;
 
 }  // namespace
 
@@ -35,6 +37,12 @@ RollCall::RollCall(const wire::Member& self, std::vector<wire::Member>& roster, 
 void RollCall::begin_fencing(std::uint32_t generation, Clock::time_point now) {
   self_.generation = generation;
   is_fencing_ = true;
+  fellows_.clear();
+  for (const Processes& processes : ranks_) {
+    for (const auto& [life, process] : processes) {
+      if (process.state == State::joining) fellows_.push_back(process.member);
+    }
+  }
   begin_again(now);
 }
 
@@ -89,7 +97,8 @@ void RollCall::note_claim(const wire::Member& claimant) {
 
 std::vector<wire::Member> RollCall::next_calls(Clock::time_point now) {
   std::vector<wire::Member> calls;
-  const std::vector<Rank> ranks = missing();
+  std::vector<Rank> ranks = awaited_fellows(now);
+  if (ranks.empty()) ranks = missing();
   // Many may be waiting for many, so a longer list is called less often.
   const Clock::duration longest = std::max<Clock::duration>(usual_pause, ranks.size() * 4ms);
   pause_ = std::clamp((now - began_at_) / 2, shortest_pause, longest);
@@ -113,6 +122,23 @@ std::vector<wire::Member> RollCall::next_calls(Clock::time_point now) {
     if (Process* const informant = next_informant(now)) call(*informant);
   }
   return calls;
+}
+
+/// A running rank that has had the fence keeps calling this process, to readmit it. If processes
+/// that are replaced together then still needed each other's answers, those calls would bury them.
+std::vector<Rank> RollCall::awaited_fellows(Clock::time_point now) {
+  std::vector<Rank> ranks;
+  for (const wire::Member& fellow : fellows_) {
+    const Process* const process = find(fellow);
+    if (process == nullptr || is_settled(fellow.rank)) continue;
+    if (process->state == State::uncalled || process->state == State::joining)
+      ranks.push_back(fellow.rank);
+  }
+  if (ranks.empty() || now - began_at_ >= longest_wait_for_fellows) {
+    fellows_.clear();
+    ranks.clear();
+  }
+  return ranks;
 }
 
 std::vector<RollCall::Process*> RollCall::witnesses_of(const std::vector<Rank>& missing) {

@@ -87,6 +87,7 @@ class RollCall {
   [[nodiscard]] bool is_settled(Rank rank) const;
   [[nodiscard]] bool has_refused_for_long(const Process& process) const;
   [[nodiscard]] bool is_in_the_open(const Address& address, const Process& refuser) const;
+  [[nodiscard]] std::vector<Rank> awaited_fellows(Clock::time_point now);
   [[nodiscard]] std::vector<Process*> witnesses_of(const std::vector<Rank>& missing);
   [[nodiscard]] Process* next_informant(Clock::time_point now);
 
@@ -97,6 +98,7 @@ class RollCall {
   std::vector<Processes> ranks_;
   std::map<Address, Clock::time_point> answered_at_;  ///< When a running rank last did, there.
   std::map<std::uint64_t, wire::Member> former_members_;
+  std::vector<wire::Member> fellows_;  ///< Still joining when this fence began. They get it first.
   bool is_fencing_ = false;
   bool is_accepted_ = false;
   bool has_rival_ = false;

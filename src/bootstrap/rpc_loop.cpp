@@ -23,6 +23,7 @@ constexpr auto time_to_clear_queue = 500ms;
 constexpr auto pause_without_descriptors = 50ms;
 constexpr auto shutdown_grace = 20ms;
 constexpr auto longest_poll = 250ms;
+constexpr std::size_t accepts_beside_calls = 8;
 
 std::size_t half_of_descriptor_limit() {
   rlimit limit{};
@@ -182,7 +183,9 @@ Clock::time_point RpcLoop::next_accept() const {
 }
 
 void RpcLoop::accept_inbound(int listener) {
-  for (std::size_t i = 0; i < max_inbound_ && next_accept() <= Clock::now(); ++i) {
+  // A rush of callers must not keep this process from its own calls until those have timed out.
+  const std::size_t most = has_calls() ? std::min(accepts_beside_calls, max_inbound_) : max_inbound_;
+  for (std::size_t i = 0; i < most && next_accept() <= Clock::now(); ++i) {
     sockaddr_storage storage{};
     socklen_t length = sizeof storage;
     auto& address = reinterpret_cast<sockaddr&>(storage);
