@@ -52,6 +52,7 @@ void Joiner::serve_as_joining() {
 
 void Joiner::note_replacement(const wire::Member& member) {
   if (member.generation == 0 || member.rank >= options.size || member.rank == self.rank) return;
+  recent_fences[member.rank] = member;
   wire::Member& known = replacements[{member.run, member.rank}];
   if (member.generation > known.generation) known = member;
 }

@@ -31,6 +31,8 @@ struct Joiner {
   bool is_verified;
   /// Replacements of other ranks whose fence arrived during this join.
   std::map<std::pair<wire::Run, Rank>, wire::Member> replacements{};
+  /// Those whose fence has arrived since this was last emptied.
+  std::map<Rank, wire::Member> recent_fences{};
   /// Replacements that have called. One that has moved is not where the directory lists it.
   std::map<Rank, wire::Endpoint> callers{};
   /// Where the parent says that it listens, if the user has chosen the network.

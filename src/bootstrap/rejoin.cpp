@@ -65,6 +65,7 @@ class Takeover {
   /// allowance each time, since a large job's rounds are all long.
   bool claim() {
     for (Clock::duration allowance = 1s;; allowance *= 3) {
+      joiner_.recent_fences.clear();
       ask_holder();
       const std::uint64_t asked = holder_.life;
       const Clock::time_point began_at = Clock::now();
@@ -139,6 +140,7 @@ class Takeover {
     const Clock::time_point earliest_end = awake_time() + 1s;
     for (;;) {
       for (const auto& [key, member] : joiner_.replacements) roll_.learn(member);
+      for (const auto& [rank, member] : std::exchange(joiner_.recent_fences, {})) roll_.note_fence(member);
       const std::vector<Rank> missing = roll_.missing();
       if (missing.empty() && learn_from_directory()) continue;
       if (missing.empty() || roll_.has_rival() || roll_.finds_no_job()) break;

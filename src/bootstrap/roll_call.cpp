@@ -90,6 +90,13 @@ void RollCall::learn(const wire::Member& member) {
   });
 }
 
+void RollCall::note_fence(const wire::Member& member) {
+  Process* const process = find(member);
+  if (is_fencing_ || process == nullptr || is_settled(*process)) return;
+  process->state = State::joining;
+  process->refusing_since.reset();
+}
+
 void RollCall::note_claim(const wire::Member& claimant) {
   if (claimant.rank == self_.rank || claimant.run != roster_[claimant.rank].run) return;
   ranks_[claimant.rank].try_emplace(claimant.life, Process{claimant, true});

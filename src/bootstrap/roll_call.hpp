@@ -36,6 +36,9 @@ class RollCall {
   void begin_fencing(std::uint32_t generation, Clock::time_point now);
   /// Takes in a process that has, or had, a rank.
   void learn(const wire::Member& member);
+  /// A known process has just called with its fence, which will do for an answer to the claim. It
+  /// may be too busy with readmissions to give one, and be waiting for this process meanwhile.
+  void note_fence(const wire::Member& member);
 
   /// The processes to call now. Calls to one process may overlap.
   std::vector<wire::Member> next_calls(Clock::time_point now);

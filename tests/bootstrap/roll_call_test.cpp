@@ -105,5 +105,44 @@ TEST_F(RollCallTest, LetsAClaimantStandInForARestartedRankOnlyUntilTheFence) {
   EXPECT_EQ(roster_[2].life, 13U);
 }
 
+TEST_F(RollCallTest, TakesAnothersFenceForAnAnswerToTheClaimButNotToItsOwnFence) {
+  begin(5, 2);
+  answer(roster_[1], Verdict::accepted);
+  roll_->note_fence(roster_[2]);
+  EXPECT_THAT(roll_->missing(), IsEmpty());
+  roll_->begin_fencing(1, now_);
+  answer(roster_[1], Verdict::accepted);
+  roll_->note_fence(roster_[2]);
+  EXPECT_THAT(roll_->missing(), ElementsAre(2));
+}
+
+class RollCallWithAFellow : public RollCallTest {
+ protected:
+  RollCallWithAFellow() {
+    begin(5, 2);
+    answer(roster_[1], Verdict::accepted, {{.member = fellow_, .is_claimant = 1}});
+    answer(fellow_, Verdict::joining);
+    roll_->begin_fencing(1, now_);
+    answer(fellow_, Verdict::joining);
+    EXPECT_FALSE(calls_the_survivor());
+  }
+
+  bool calls_the_survivor() {
+    return std::ranges::count(roll_->next_calls(now_), 1U, &Member::rank) > 0;
+  }
+
+  const Member fellow_ = member(2, 6, 0, 13);
+};
+
+TEST_F(RollCallWithAFellow, FencesTheRunningRanksOnceItHasTakenItsGeneration) {
+  answer(member(2, 6, 4, 13), Verdict::joining);
+  EXPECT_TRUE(calls_the_survivor());
+}
+
+TEST_F(RollCallWithAFellow, DoesNotWaitLongForIt) {
+  now_ += 10s;
+  EXPECT_TRUE(calls_the_survivor());
+}
+
 }  // namespace
 }  // namespace landfall::bootstrap
