@@ -118,6 +118,15 @@ void Engine::handle_stall(Rank rank, const std::string& why) {
   messaging_.fail_tiles_to_self(make_cause(ErrorCode::peer_lost, why));
 }
 
+void Engine::report_tile_trouble(Rank rank, const wire::TileTrouble& trouble,
+                                 const std::string& why) {
+  const Peer& peer = peers_[rank];
+  if (!peer.is_live()) return;
+  tell_health([member = peer.member, session = peer.session, trouble, why](Health& health) {
+    health.report_tile_trouble(member, session, trouble, why);
+  });
+}
+
 void Engine::pass_on_signs() {
   host_.tell_health(
       [signs = std::exchange(signs_, {})](Health& health) {
@@ -176,6 +185,13 @@ void Engine::handle_member(const wire::Member& member, Acquaintance acquaintance
 
 void Engine::handle_departure(const wire::Member& member) {
   if (Peer* const peer = find(member)) sessions_.handle_departure(*peer);
+}
+
+void Engine::handle_tile_trouble(const wire::Member& member, std::uint64_t session,
+                                 const wire::TileTrouble& trouble, const std::string& why) {
+  const Peer* const peer = find(member);
+  if (peer != nullptr && peer->is_live() && peer->session == session)
+    sessions_.tile_troubles().note_report(member.rank, trouble, why, now());
 }
 
 void Engine::handle_loss_notice(const wire::Member& member, std::uint64_t session,

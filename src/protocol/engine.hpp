@@ -65,10 +65,12 @@ class Engine final : public BulkClient, public HealthClient {
   void report_stall(Rank rank, const std::string& why) override {
     if (rank != config_.rank && peers_[rank].is_live()) sessions_.report_stall(peers_[rank], why);
   }
+  void report_tile_trouble(Rank rank, const wire::TileTrouble& trouble,
+                           const std::string& why) override;
   void dial_bulk(Rank rank) override { connector_.dial_bulk(rank); }
   void redial_bulk(Rank rank, Duration silence) override { connector_.redial_bulk(rank, silence); }
   void note_bulk_moved(Rank rank) override {
-    peers_[rank].supply_stall.note_progress();
+    sessions_.tile_troubles().forget(rank);
     note_sign(peers_[rank], Health::Sign::Kind::progress, wall_time());
   }
   void note_corruption(Rank rank) override;
@@ -89,6 +91,8 @@ class Engine final : public BulkClient, public HealthClient {
   void handle_revocation(const Revocation& revocation) override {
     revocations().handle_flooded(revocation);
   }
+  void handle_tile_trouble(const wire::Member& member, std::uint64_t session,
+                           const wire::TileTrouble& trouble, const std::string& why) override;
   void handle_loss_notice(const wire::Member& member, std::uint64_t session,
                           const std::string& why) override;
   void handle_leases_renewed() override { messaging_.handle_leases_renewed(); }

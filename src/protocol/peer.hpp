@@ -78,7 +78,6 @@ struct Peer : Flows {
   std::uint64_t session_offered = 0;
   CauseRef cause;  ///< Why the session ended.
   StreamStall stall;
-  StallTimer supply_stall;  ///< Of the tiles that it pulls, by its own word.
   Time suspected_since = never;
   Time unattended_since = never;  ///< Unadmitted, by an application that cannot hear of this node.
 

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <sstream>
+#include <thread>
 
 #include "tests/cluster/traffic.hpp"
+#include "wire/greeting.hpp"
 
 namespace landfall::test {
 namespace {
@@ -47,6 +49,116 @@ TEST(FlowFault, SilentConnectionsToASenderThatTakesNoCallsEndInTime) {
   });
   job.await("checked", 2);
   job.kill({sender, receiver});
+}
+
+constexpr std::size_t tile_bytes = 8 * mib;
+constexpr const char* calls = "tcp flags syn / syn,ack ";
+
+/// Only the receiver sees its calls fail, and it is stopped before its verdict.
+TEST(FlowFault, ATileThatCannotBePulledFailsItsSendAlthoughTheReceiverStops) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  job.start([&](Node& node) {
+    catch_up(node, 1 - node.rank());
+    job.mark("warm");
+    job.await("fault");
+    if (node.rank() == receiver) {
+      const Transfer received = receive(node, sender, tag, tile_bytes);
+      job.linger("posted");
+    }
+    const auto posted_at = Clock::now();
+    EXPECT_THAT(send(node, receiver, tag, pattern(tile_bytes)).wait(),
+                FailedWith(ErrorCode::peer_lost));
+    EXPECT_LT(Clock::now() - posted_at, 10s);
+    job.linger("checked");
+  });
+  job.await("warm", 2);
+  job.inject([&] { filter_input(job, sender, std::string(calls) + "reject with tcp reset"); });
+  job.await("posted");
+  std::this_thread::sleep_for(5s);
+  job.stop(receiver);
+  job.await("checked");
+  job.kill({sender, receiver});
+}
+
+/// A firewall resets each call at its greeting and tells only the caller. The sender keeps those
+/// connections, and would say that it is busy if they used up its sockets.
+TEST(FlowFault, CallsThatBreakOnlyAtTheCallerEndInTime) {
+  Scenario job({.ranks = 2, .own_networks = true, .configure = [](Options& options) {
+                  options.max_sockets = 32;
+                }});
+  job.start([&](Node& node) {
+    catch_up(node, 1 - node.rank());
+    job.mark("warm");
+    job.await("fault");
+    job.inject([] {});  // The clock starts at the post.
+    EXPECT_TRUE(job.fails_in_time(node.rank() == sender
+                                      ? send(node, receiver, tag, pattern(tile_bytes))
+                                      : receive(node, sender, tag, tile_bytes)));
+    job.linger("checked");
+  });
+  job.await("warm", 2);
+  job.inject([&] {
+    constexpr std::size_t headers_bytes = 52;
+    filter_input(job, sender,
+                 fmt::format("meta l4proto tcp meta length {} reject with tcp reset",
+                             headers_bytes + sizeof(wire::Greeting)));
+  });
+  job.await("checked", 2);
+  job.kill({sender, receiver});
+}
+
+/// The sender hears no heartbeat and no call, so the news can come only behind the records.
+TEST(FlowFault, ALossReachesAPeerThatOnlyRecordsReach) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  job.start([&](Node& node) {
+    job.mark("joined");
+    job.await("listed");
+    catch_up(node, 1 - node.rank());
+    job.mark("warm");
+    job.await("fault");
+    job.inject([] {});  // The clock starts at the post.
+    const Transfer tile = node.rank() == sender ? send(node, receiver, tag, pattern(tile_bytes))
+                                                : receive(node, sender, tag, tile_bytes);
+    const auto pass_record = [&] {
+      return node.rank() == sender ? send(node, receiver, tag + 1, pattern(8))
+                                   : receive(node, sender, tag + 1, 8);
+    };
+    while (pass_record().wait().error.code == ErrorCode::ok) std::this_thread::sleep_for(100ms);
+    EXPECT_TRUE(job.fails_in_time(tile));
+    job.linger("checked");
+  });
+  job.await("joined", 2);
+  std::this_thread::sleep_for(1s);
+  const std::string heartbeats = silence_connections(job, sender);
+  job.mark("listed");
+  job.await("warm", 2);
+  job.inject([&] {
+    const std::string refusal = std::string(calls) + "reject with tcp reset";
+    filter_input(job, sender, heartbeats + refusal);
+    filter_input(job, receiver, refusal);
+  });
+  job.await("checked", 2);
+  job.kill({sender, receiver});
+}
+
+/// It has too few sockets to call all who wait for it back in time.
+TEST(FlowFault, ARankWithFewSocketsThatTakesNoCallsIsLostByNobodyWhoWaitsForIt) {
+  constexpr Rank ranks = 56;
+  Scenario job({.ranks = ranks, .own_networks = true, .configure = [](Options& options) {
+                  options.max_sockets = 32;
+                }});
+  job.start([&](Node& node) {
+    const Transfer awaited = receive(node, node.rank() == 0 ? 1 : 0, never_sent, 0);
+    job.mark("ready");
+    job.await("enough");
+    EXPECT_TRUE(has_lost_nobody(node));
+    job.meet("checked", ranks);
+  });
+  job.await("ready", ranks);
+  job.inject([&] { filter_input(job, 0, std::string(calls) + "drop"); });
+  std::this_thread::sleep_for(11s);
+  job.run_on(0, {"/usr/sbin/nft", "flush ruleset"});
+  job.mark("enough");
 }
 
 }  // namespace

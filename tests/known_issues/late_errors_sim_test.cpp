@@ -38,25 +38,6 @@ TEST(LateError, NotWithLastingNoiseOnASlowLink) {
   });
 }
 
-/// The peer is slower to replace a connection, so its records come in for long on each. They must
-/// at least not hide the fault for good.
-TEST(LateError, NotWhenRecordsComeInWhileLargePacketsAreSwallowed) {
-  bool has_ended = false;
-  {
-    const KnownIssue issue(late);
-    Script script({.peer_timeouts = {{1, 12s}}, .physics = {.bytes_per_second = 100'000}});
-    for (int record = 0; record < 800; ++record) script.transfer(1, 0, 4000);
-    script.run_for(100ms);
-    script.swallow(0, 1, 30s, 1500);
-    const Record& send = script.send(0, 1, 4000, 1);
-    script.run_for(10s);
-    EXPECT_TRUE(send.done) << "it is pending after 10 s";
-    script.run_for(2s);
-    has_ended = bool(send.done);
-  }
-  EXPECT_TRUE(has_ended);
-}
-
 TEST(LateError, NotWhenAPeerOnANoisyPathPausesTwice) {
   sweep(2ms, 16ms, 2ms, [](Duration between) {
     const KnownIssue issue(late);

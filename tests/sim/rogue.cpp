@@ -146,7 +146,7 @@ class Duel {
       add(wire::Member{.life = value(), .generation = script_.below(16) / 15, .rank = rank()});
     } else if (type == FrameType::loss) {
       add(wire::Notice{rank(), rank(), value(), rank(), rank(),
-                       wire::Notice::Kind{script_.below(4)}, rank()});
+                       wire::Notice::Kind{script_.below(8)}, rank()});
     } else {
       add(wire::Heartbeat{value(), value(), value(), script_.below(8) / 7, script_.below(2)});
       for (unsigned i = 0; i < job_size; ++i) add(static_cast<std::uint16_t>(value()));

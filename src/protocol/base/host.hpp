@@ -15,6 +15,7 @@
 #include "landfall/snapshot.hpp"
 #include "protocol/base/socket_budget.hpp"
 #include "wire/greeting.hpp"
+#include "wire/health.hpp"
 
 // Everything that the protocol needs from outside. Real sockets and threads implement these
 // interfaces, and so does the simulator.
@@ -163,6 +164,9 @@ class BulkClient {
   virtual void handle_stall(Rank rank, const std::string& why) = 0;
   /// The same, for long enough only if the peer's timeout is shorter than this node's.
   virtual void report_stall(Rank /*rank*/, const std::string& /*why*/) {}
+  /// Attempts to pull from `rank` keep failing, and one more has.
+  virtual void report_tile_trouble(Rank /*rank*/, const wire::TileTrouble& /*trouble*/,
+                                   const std::string& /*why*/) {}
   /// Each call is answered once: by the Puller's `add_stream`, `handle_dial_fault` or
   /// `handle_dial_deferred`.
   virtual void dial_bulk(Rank rank) = 0;

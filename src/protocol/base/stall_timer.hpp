@@ -1,6 +1,9 @@
 #pragma once
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <string>
 
 #include "protocol/base/config.hpp"
 
@@ -77,6 +80,7 @@ class StallTimer {
     return faults_ > 0 ? config.retry_after() : config.redial_after();
   }
   [[nodiscard]] bool is_running() const { return started_at_ != never; }
+  [[nodiscard]] bool is_lasting() const { return is_lasting_; }
   /// `never` while it is not running.
   [[nodiscard]] Time started_at() const { return started_at_; }
   [[nodiscard]] Time last_fault_at() const { return last_fault_at_; }
@@ -94,5 +98,10 @@ class StallTimer {
 inline constexpr std::string_view overtaken =
     "handshakes get through, but data does not; if only large packets are dropped, check the MTU "
     "along the path";
+
+inline std::string describe_tile_stall(Duration age, std::string_view last_fault) {
+  return fmt::format("a large message has made no progress for {:.1f} s ({})",
+                     std::chrono::duration<double>(age).count(), last_fault);
+}
 
 }  // namespace landfall::protocol

@@ -110,7 +110,9 @@ class Puller {
     RepairLimit repair;
     bool has_moved = false;    ///< Since the last tick.
     Time dialled_at = never;   ///< When the dial under way was asked for.
+    unsigned dial_ticks = 0;   ///< Since then.
     bool is_retrying = false;  ///< That dial is to take the place of a stream, and needs no room.
+    Time rests_until{};        ///< From dials that keep failing at once.
     std::string last_fault;
     bool gave_way = false;           ///< When it last asked for a stream.
     unsigned ticks_passed_over = 0;  ///< In a row, ready and with nothing granted.

@@ -35,7 +35,7 @@ void Puller::forget(Rank peer) {
 }
 
 void Puller::open_streams(Source& source) {
-  if (source.is_dialling() || source.by_age.empty()) return;
+  if (source.is_dialling() || source.by_age.empty() || judge_.now() < source.rests_until) return;
   if (source.streams.empty()) {
     if (source.gave_way != gives_way(source)) {
       source.gave_way = !source.gave_way;
@@ -107,6 +107,7 @@ void Puller::rotate_streams() {
 void Puller::dial(Source& source, Duration silence) {
   const bool is_retry = silence > Duration::zero();
   source.dialled_at = judge_.now();
+  source.dial_ticks = 0;
   source.is_retrying = is_retry;
   if (!is_retry) ++dials_;
   host_.tell_engine([rank = source.rank, is_retry, silence](BulkClient& engine) {
@@ -135,12 +136,12 @@ Time Puller::next_attempt_at(const Source& source) const {
 
 void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   // The sender has answered this call, and has left grants unanswered for several times as
-  // long. Once that has happened again and again, the sender is not merely slow.
+  // long. Once that has happened again and again, the sender is not merely slow. Both are counted
+  // in ticks, which are longer on a busy host.
   const auto is_overtaken = [&](const PullStream* stream) {
     const Source& source = *stream->source;
-    const int times = source.stall.faults() < StallTimer::fewest_faults ? 3 : 0;
-    return stream->is_stalled &&
-           stream->quiet_ticks * config_.pace() > times * (judge_.now() - source.dialled_at);
+    const unsigned times = source.stall.faults() < StallTimer::fewest_faults ? 3 : 0;
+    return stream->is_stalled && stream->quiet_ticks > times * source.dial_ticks;
   };
   const auto& streams = source_of(peer).streams;
   const bool has_overtaken = std::ranges::any_of(streams, is_overtaken);
@@ -188,6 +189,10 @@ void Puller::handle_dial_fault(Rank peer, Fault fault, Time reported_at, const s
     if (another_works) close(*stream);
   }
   note_fault(source, fault, "a failed dial: " + why);
+  // A call that fails at this end may stay open at the other. Too many would use up the sender's
+  // sockets, and its "busy" would then hide the fault.
+  if (has_ended && source.stall.faults() >= StallTimer::fewest_faults)
+    source.rests_until = judge_.now() - took + config_.retry_after();
   if (took > config_.pace()) open_streams(source);
 }
 
@@ -269,7 +274,7 @@ Time Puller::failed_at(const PullStream& stream) const {
 
 void Puller::note_fault(Source& source, const Fault& fault, std::string_view why) {
   source.last_fault = why;
-  source.stall.note_fault(fault, judge_.now());
+  judge_.note_fault(source.rank, source.stall, fault, why);
 }
 
 void Puller::fail(PullStream& stream, std::string_view why) {
@@ -380,11 +385,14 @@ void Puller::examine(PullStream& stream) {
   const Duration patience =
       are_streams_awaited() ? config_.retry_after() : source.stall.patience(config_);
   stream.is_stalled = stream.quiet_ticks * config_.pace() >= patience && !stream.is_busy();
-  if (stream.is_stalled && !source.is_dialling() && !judge_.is_suspected(source.rank))
+  if (stream.is_stalled && !source.is_dialling() && !judge_.is_suspected(source.rank) &&
+      judge_.now() >= source.rests_until) {
     dial(source, stream.quiet_ticks * config_.pace());
+  }
 }
 
 void Puller::examine(Source& source) {
+  if (source.is_dialling()) ++source.dial_ticks;
   if (std::exchange(source.has_moved, false) && !source.stall.is_running()) {
     host_.tell_engine([rank = source.rank](BulkClient& engine) { engine.note_bulk_moved(rank); });
   }

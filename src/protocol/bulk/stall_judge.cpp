@@ -1,7 +1,5 @@
 #include "protocol/bulk/stall_judge.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 namespace landfall::protocol {
@@ -29,14 +27,25 @@ void StallJudge::set_suspected(Rank peer, bool is_suspected) {
   }
 }
 
+void StallJudge::note_fault(Rank peer, StallTimer& timer, const Fault& fault,
+                            std::string_view why) {
+  timer.note_fault(fault, now());
+  if (timer.faults() < StallTimer::fewest_faults || peer == config_.rank) return;
+  const auto ms_since = [this](Time time) {
+    return static_cast<std::uint32_t>(std::max(now() - time, Duration::zero()) / 1ms);
+  };
+  const wire::TileTrouble trouble{ms_since(timer.started_at()), ms_since(fault.attempt_began)};
+  host_.tell_engine([peer, trouble, why = std::string(why)](BulkClient& engine) {
+    engine.report_tile_trouble(peer, trouble, why);
+  });
+}
+
 void StallJudge::review(const Transfer& transfer, StallTimer& timer, std::string_view last_fault) {
   const auto suspect = suspects_.find(transfer.peer);
   const bool is_due =
       timer.review(now(), suspect == suspects_.end() ? never : suspect->second, config_);
   if (!is_due && !timer.outlasts_the_default(now(), config_)) return;
-  std::string why =
-      fmt::format("a large message has made no progress for {:.1f} s ({})",
-                  std::chrono::duration<double>(now() - timer.started_at()).count(), last_fault);
+  std::string why = describe_tile_stall(now() - timer.started_at(), last_fault);
   // The operation lives until a later notice releases it. If it has been decided meanwhile, its
   // session may have ended, and the verdict must not fall on the next.
   host_.tell_engine([operation = transfer.operation, peer = transfer.peer, is_due,

@@ -21,6 +21,8 @@ class StallJudge {
   /// A clock that leaves out most of this process's own pauses.
   [[nodiscard]] Time now() const;
   void handle_tick();
+  /// The sender hears of it too, once attempts keep failing.
+  void note_fault(Rank peer, StallTimer& timer, const Fault& fault, std::string_view why);
   /// For each tick in which `transfer` waits.
   void review(const Transfer& transfer, StallTimer& timer, std::string_view last_fault);
   void set_suspected(Rank peer, bool is_suspected);

@@ -30,6 +30,8 @@ class HealthClient {
   virtual void handle_replaced(std::uint32_t generation) = 0;
   virtual void handle_departure(const wire::Member& member) = 0;
   virtual void handle_revocation(const Revocation& revocation) = 0;
+  virtual void handle_tile_trouble(const wire::Member& member, std::uint64_t session,
+                                   const wire::TileTrouble& trouble, const std::string& why) = 0;
   virtual void handle_loss_notice(const wire::Member& member, std::uint64_t session,
                                   const std::string& why) = 0;
 

@@ -11,6 +11,17 @@ using wire::Verdict;
 /// A dial that may give way to another keeps its socket for at least this long.
 constexpr Duration shortest_dial = 30ms;
 
+/// Some notices carry a value where others have their reason.
+std::string text_of(const wire::Packed auto& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+template <wire::Packed T>
+std::optional<T> value_in(std::string_view text) {
+  if (text.size() < sizeof(T)) return std::nullopt;
+  return wire::load<T>(std::as_bytes(std::span(text)));
+}
+
 }  // namespace
 
 Health::Health(Config config, HealthHost& host, SharedState& shared,
@@ -88,7 +99,8 @@ void Health::handle_tick() {
   for (Rank rank = 0; rank < roster_.size(); ++rank)
     detector_.set_held_back(rank, shared_.leases.holds_back(rank, clock_.wall()) && !is_starved);
   prober_.handle_tick([this](Rank rank, Duration unanswered_for) {
-    send_notice(rank, wire::Notice::Kind::call_back, unanswered_for / 1ms);
+    const std::uint64_t stamp_ns = clock_.wall().time_since_epoch() / 1ns;
+    send_notice(rank, wire::Notice::Kind::call_back, unanswered_for / 1ms, text_of(stamp_ns));
   });
   if (auto findings = detector_.poll();
       findings.losses.size() + findings.suspicion_changed.size() > 0) {
@@ -469,6 +481,14 @@ void Health::report_stall(const wire::Member& member, std::uint64_t session, std
               why.substr(0, wire::max_reason_bytes));
 }
 
+void Health::report_tile_trouble(const wire::Member& member, std::uint64_t session,
+                                 const wire::TileTrouble& trouble, std::string_view why) {
+  if (!roster_.is_current(member.rank, member.life)) return;
+  std::string text = text_of(trouble);
+  text += why.substr(0, wire::max_reason_bytes - sizeof trouble);
+  send_notice(member.rank, wire::Notice::Kind::tile_trouble, session, text);
+}
+
 void Health::ask_about_call(Rank rank, Token call) {
   send_notice(rank, wire::Notice::Kind::any_caller, call);
   // No question would reach a peer that only the data path shows to be running.
@@ -495,13 +515,28 @@ void Health::send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session
       why);
 }
 
+/// Calls take sockets, of which there may be too few for all who ask. So this node also says when
+/// its own probe last got through. That is dated from the question, as any proof is.
+void Health::answer_call_back(const wire::Notice& request, std::string_view stamp) {
+  const std::uint64_t most_ms = config_.lose_after() / 1ms;
+  topology_.note_call_wanted(request.from, 1ms * std::min(request.session, most_ms));
+  const Duration age = clock_.wall() - prober_.note_asked_by(request.from);
+  const std::uint64_t age_ns = age / 1ns;
+  const auto asked_at_ns = value_in<std::uint64_t>(stamp);
+  // An older proof is no news to the asker.
+  if (asked_at_ns > age_ns && age < 1ms * std::min(request.session, most_ms))
+    send_notice(request.from, wire::Notice::Kind::path_proof, *asked_at_ns - age_ns);
+}
+
 void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
   if (notice.to_life != roster_.self().life || !roster_.is_current(notice.from, notice.from_life))
     return;
   using Kind = wire::Notice::Kind;
-  if (notice.kind == Kind::call_back) {
-    const std::uint64_t most_ms = config_.lose_after() / 1ms;
-    return topology_.note_call_wanted(notice.from, 1ms * std::min(notice.session, most_ms));
+  if (notice.kind == Kind::call_back) return answer_call_back(notice, why);
+  if (notice.kind == Kind::path_proof) {
+    const std::uint64_t now_ns = clock_.wall().time_since_epoch() / 1ns;
+    if (notice.session <= now_ns) prober_.note_vouched(notice.from, Time(1ns * notice.session));
+    return;
   }
   if (notice.kind == Kind::any_caller) {
     // Accepting now could close the very connection that is being read.
@@ -512,6 +547,15 @@ void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
     return host_.tell_engine([notice](HealthClient& engine) {
       engine.handle_challenge_lost(notice.from, notice.session);
     });
+  }
+  if (notice.kind == Kind::tile_trouble) {
+    const auto trouble = value_in<wire::TileTrouble>(why);
+    if (!trouble) return;
+    return host_.tell_engine(
+        [member = roster_[notice.from], session = notice.session, trouble = *trouble,
+         why = std::string(why.substr(sizeof *trouble))](HealthClient& engine) {
+          engine.handle_tile_trouble(member, session, trouble, why);
+        });
   }
   if (notice.kind == Kind::stall) {
     // Reports begin when the default timeout has run out.

@@ -70,6 +70,9 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void end_session(const wire::Member& member, std::uint64_t session, std::string why);
   /// Tells the peer once, since the Engine repeats it.
   void report_stall(const wire::Member& member, std::uint64_t session, std::string_view why);
+  /// Likewise.
+  void report_tile_trouble(const wire::Member& member, std::uint64_t session,
+                           const wire::TileTrouble& trouble, std::string_view why);
   /// Asks the peer, by relay, whether a call that has had no challenge may still be waiting there.
   void ask_about_call(Rank rank, Token call);
   /// Answers that it is not.
@@ -109,6 +112,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void handle_tick();
   void pass_on_revocations();
   void pass_on_questions();
+  void answer_call_back(const wire::Notice& request, std::string_view stamp);
   void take_in_proofs(bool settles);
   void watch_listener();
   [[nodiscard]] bool has_room() const;

@@ -50,6 +50,18 @@ void PathProber::note_round_trip(Rank rank, Time asked_at) {
   crossed_at = std::max(crossed_at, asked_at);
 }
 
+Time PathProber::note_asked_by(Rank rank) {
+  Path& path = paths_[roster_[rank].endpoint.address];
+  path.asked_until = clock_.awake() + ticks_in_a_period * config_.pace();
+  return path.proved_at;
+}
+
+/// The path stays unanswered, so that this node goes on asking and sends no more probes.
+void PathProber::note_vouched(Rank rank, Time at) {
+  for (const Rank each : paths_[roster_[rank].endpoint.address].ranks)
+    detector_.note_path(each, at);
+}
+
 void PathProber::handle_tick(absl::FunctionRef<void(Rank, Duration)> ask_for_call) {
   const Time now = clock_.awake();
   if (grouped_at_change_ != roster_.changes()) regroup();
@@ -77,9 +89,10 @@ void PathProber::handle_tick(absl::FunctionRef<void(Rank, Duration)> ask_for_cal
         path.is_covered, since_crossed < ticks_of_cover * config_.pace() + detector_.round_trip());
     if (was_covered && !path.is_covered) path.phase = period - ticks_ % period;
     const bool has_its_turn = (ticks_ + path.phase) % period < elapsed;
-    const bool may_ask =
-        (ticks_ + path.phase) % ticks_between_requests < elapsed || is_nearly_lost(path);
-    if (!is_awaited(path)) {
+    const bool is_wanted = is_awaited(path);
+    const bool may_ask = is_wanted && ((ticks_ + path.phase) % ticks_between_requests < elapsed ||
+                                       is_nearly_lost(path));
+    if (!is_wanted && now >= path.asked_until) {
       path.unanswered_since = never;
     } else if (address == roster_.self().endpoint.address) {
       note_proof(path, clock_.wall());
@@ -206,6 +219,7 @@ bool PathProber::handle_socket(Token token) {
 void PathProber::note_proof(Path& path, Time at) {
   path.unanswered_since = never;
   path.has_connected = false;
+  path.proved_at = std::max(path.proved_at, at);
   for (const Rank rank : path.ranks) detector_.note_path(rank, at);
 }
 

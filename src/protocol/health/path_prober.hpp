@@ -43,6 +43,11 @@ class PathProber {
   bool handle_socket(Token token);
   /// On a health connection.
   void note_round_trip(Rank rank, Time asked_at);
+  /// The rank's own probes go unanswered, so this node probes it for a while, awaited or not.
+  /// Returns when the path last worked, on the host's clock.
+  Time note_asked_by(Rank rank);
+  /// Its answer to such a question.
+  void note_vouched(Rank rank, Time at);
   /// Whether its kernel has taken a probe that nobody answers, as when the process is stopped.
   [[nodiscard]] bool is_deaf(Rank rank) {
     return paths_[roster_[rank].endpoint.address].has_connected;
@@ -60,7 +65,9 @@ class PathProber {
     std::vector<Rank> ranks;
     Time probed_at{};
     Time unanswered_since = never;
-    Time crossed_at{};        ///< By a round trip on a health connection, on the host's clock.
+    Time crossed_at{};  ///< By a round trip on a health connection, on the host's clock.
+    Time proved_at{};   ///< In any way, likewise.
+    Time asked_until{};
     std::uint64_t phase = 0;  ///< Its place in the period.
     std::size_t target = 0;   ///< Which of `ranks` lends its port.
     bool is_queued = false;

@@ -81,6 +81,17 @@ void Links::hang_up(Peer& peer) {
   drop(peer);
 }
 
+void Links::tell_of_loss(Peer& peer, std::string_view why) {
+  recall(peer);
+  if (!peer.link || !peer.lane.is_closed()) return;
+  why = why.substr(0, wire::max_reason_bytes);
+  std::array<std::byte, sizeof(wire::Frame) + wire::max_reason_bytes> space{};
+  wire::FrameWriter writer(space);
+  writer.add({.type = FrameType::loss, .size = why.size()}, std::as_bytes(std::span(why)));
+  peer.link->hold(peer.link->seal(writer.bytes()));
+  peer.link->write();
+}
+
 void Links::drop(Peer& peer) {
   mark_dirty(peer);
   if (!peer.link) return;
@@ -204,6 +215,11 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
         peer.link->has_confirmed |= parsed.frame.type == FrameType::confirm;
       }
       sound = engine_.handle_frame(peer, parsed.frame, parsed.payload);
+    } else if (sound && parsed.frame.type == FrameType::loss && !is_self) {
+      const auto why =
+          parsed.payload.first(std::min(parsed.payload.size(), wire::max_reason_bytes));
+      engine_.sessions().handle_loss_notice(
+          peer, peer.session, {reinterpret_cast<const char*>(why.data()), why.size()});
     } else if (sound) {
       sound = take_link_frame(peer, parsed.frame);
     }

@@ -23,6 +23,8 @@ class Links {
   /// calls again before it has answered on that connection, it has really lost it.
   bool insist_on_own_link(Peer& peer);
   void drop(Peer& peer);
+  /// The last frame of a session. Its connection may be the only one that still reaches the peer.
+  void tell_of_loss(Peer& peer, std::string_view why);
   void begin_turn() { bytes_read_ = 0; }
   /// Repairs a turn that stopped for good in a record's copy. That turn keeps its buffers.
   void abandon_turn();

@@ -39,8 +39,12 @@ void Links::break_link(Peer& peer, const std::string& why) {
 }
 
 void Links::note_fault(Peer& peer, const Fault& fault, std::string_view why) {
-  if ((!peer.link || peer.link->is_stalled) && is_wanted(peer))
-    peer.stall.note_fault(fault, why, engine_.now(), engine_.config());
+  if ((peer.link && !peer.link->is_stalled) || !is_wanted(peer)) return;
+  // The path may have been failing the peer's tiles, while this node had no reason to call.
+  Fault whole = fault;
+  whole.happened_at =
+      std::min(fault.happened_at, engine_.sessions().tile_troubles().failing_since(peer.rank()));
+  peer.stall.note_fault(whole, why, engine_.now(), engine_.config());
 }
 
 void Links::handle_tick() {
@@ -159,6 +163,8 @@ void Links::note_answer(Peer& peer) {
 
 void Links::note_progress(Peer& peer) {
   note_answer(peer);
+  // What follows the `sync` of a connection that is newer than the trouble has got past it.
+  if (peer.link->synced && peer.link->attached_at > peer.stall.started_at()) peer.stall.clear();
   peer.out.pulls_large = peer.had_fresh_start = false;
   peer.stall.note_progress(engine_.now());
   engine_.connector().note_success(peer.rank());

@@ -6,6 +6,7 @@
 
 #include "protocol/peer.hpp"
 #include "protocol/session/connector.hpp"
+#include "protocol/session/tile_troubles.hpp"
 
 namespace landfall::protocol {
 
@@ -54,6 +55,7 @@ class Sessions final : public Connector::Client {
   /// Ends what remains once the farewells are over. Returns whether they are.
   bool finish_closing();
 
+  TileTroubles& tile_troubles() { return tile_troubles_; }
   void set_handler(PeerEventHandler handler);
   /// Set once the node is closing or has been replaced.
   [[nodiscard]] const CauseRef& end_cause() const { return end_cause_; }
@@ -74,7 +76,9 @@ class Sessions final : public Connector::Client {
   void take_control_answer(Peer& peer, wire::Verdict verdict);
   void hand_to_bulk(Greeted greeted);
   [[nodiscard]] bool is_awaited(const Peer& peer) const;
+  [[nodiscard]] bool is_short_of_sockets() const;
   [[nodiscard]] std::string with_shortage(const std::string& why) const;
+  [[nodiscard]] std::string describe_stall(const Peer& peer) const;
   void review_supply(Peer& peer);
   void replace(Peer& peer, const wire::Member& member);
   void begin(Peer& peer);
@@ -84,6 +88,7 @@ class Sessions final : public Connector::Client {
   void announce(PeerEvent::Kind kind, const Peer& peer, std::string cause = {});
 
   Engine& engine_;
+  TileTroubles tile_troubles_;
   std::shared_ptr<const PeerEventHandler> handler_;
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
   /// Of each rank, the last process that has said that it is waiting to fence.

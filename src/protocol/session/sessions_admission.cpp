@@ -12,7 +12,9 @@ using wire::Purpose;
 using wire::Verdict;
 
 Sessions::Sessions(Engine& engine)
-    : engine_(engine), former_members_(engine.config().former_members) {}
+    : engine_(engine),
+      tile_troubles_(engine.config()),
+      former_members_(engine.config().former_members) {}
 
 std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose) {
   const Peer& peer = engine_.peer(rank);
@@ -133,15 +135,8 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
   if (peer.state == PeerState::lost || theirs < peer.session) return Verdict::lost;
 
   if (greeting.purpose == Purpose::bulk) {
-    if (greeting.is_retry != 0) {
-      const Time now = engine_.now();
-      StallTimer& stall = peer.supply_stall;
-      // A longer silence may have been a wait for this very process.
-      const Duration silence =
-          std::clamp<Duration>(greeting.is_retry * wire::retry_unit, engine_.config().retry_after(),
-                               engine_.config().redial_after());
-      stall.note_fault({now - silence, stall.last_fault_at()}, now);
-    }
+    if (greeting.is_retry != 0)
+      tile_troubles_.note_retry(peer.rank(), greeting.is_retry * wire::retry_unit, engine_.now());
     return peer.is_live() ? Verdict::accepted : Verdict::busy;
   }
   // Of two crossing dials, the lower rank's is kept.

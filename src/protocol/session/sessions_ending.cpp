@@ -58,7 +58,7 @@ bool Sessions::has_business_with(const Peer& peer) const {
 bool Sessions::review(Peer& peer) {
   const Config& config = engine_.config();
   const bool is_awaited = this->is_awaited(peer);
-  if (peer.supply_stall.is_running()) review_supply(peer);
+  if (tile_troubles_.contains(peer.rank())) review_supply(peer);
   // Nearly all peers, at nearly all ticks.
   if (peer.stall.is_idle() && !is_closing() && engine_.self().member.generation == 0)
     return is_awaited;
@@ -78,10 +78,10 @@ bool Sessions::review(Peer& peer) {
   peer.stall.note_awaited(is_awaited, is_due, engine_.now());
   // A new operation gets the whole of its time.
   if (is_due && (peer.stall.is_long_awaited(engine_.now(), config) || peer.has_left)) {
-    give_up(peer, peer.stall.describe(engine_.now()));
+    give_up(peer, describe_stall(peer));
   } else if (is_due || peer.stall.outlasts_the_default(engine_.now(), config)) {
     // No operation here involves the peer, or none is due yet. One there may be.
-    report_stall(peer, peer.stall.describe(engine_.now()));
+    report_stall(peer, describe_stall(peer));
   }
   return is_awaited;
 }
@@ -93,14 +93,19 @@ void Sessions::report_stall(const Peer& peer, const std::string& why) {
   });
 }
 
-/// The receiver of a tile judges it. The sender does too, in case the receiver is paused meanwhile.
+std::string Sessions::describe_stall(const Peer& peer) const {
+  std::string why = peer.stall.describe(engine_.now());
+  if (peer.has_synced || peer.is_suspected() || is_short_of_sockets()) return why;
+  return fmt::format(
+      "{}; it is alive, but ranks {} and {} have yet to connect: every host must reach every other",
+      why, engine_.self().rank(), peer.rank());
+}
+
 void Sessions::review_supply(Peer& peer) {
-  const Config& config = engine_.config();
-  if (!peer.is_live() || !engine_.messaging().has_transfers_with(peer)) {
-    peer.supply_stall.note_progress();
-  } else if (peer.supply_stall.review(engine_.now(), peer.suspected_since, config)) {
-    give_up(peer, fmt::format("a large message has made no progress ({})", overtaken));
-  }
+  if (!peer.is_live() || !engine_.messaging().has_transfers_with(peer))
+    return tile_troubles_.forget(peer.rank());
+  if (const auto why = tile_troubles_.review(peer.rank(), engine_.now(), peer.suspected_since))
+    give_up(peer, *why);
 }
 
 void Sessions::give_up(Peer& peer, const std::string& why) {
@@ -119,11 +124,13 @@ void Sessions::handle_loss_notice(Peer& peer, std::uint64_t session, const std::
   }
 }
 
+bool Sessions::is_short_of_sockets() const {
+  return !shortage_.empty() && engine_.now() - short_at_ < engine_.config().lose_after();
+}
+
 /// A caller that this process cannot accept sees only a reset, and may be the first to give up.
 std::string Sessions::with_shortage(const std::string& why) const {
-  const bool is_recent =
-      !shortage_.empty() && engine_.now() - short_at_ < engine_.config().lose_after();
-  if (!is_recent || why.find(shortage_) != std::string::npos) return why;
+  if (!is_short_of_sockets() || why.find(shortage_) != std::string::npos) return why;
   return fmt::format("{}; rank {} could not open a connection: {}", why, engine_.self().rank(),
                      shortage_);
 }
@@ -144,6 +151,7 @@ void Sessions::lose(Peer& peer, const std::string& evidence, bool send_notice) {
     end(peer, PeerState::lost, make_cause(ErrorCode::peer_lost, std::string(lost_prefix) + why),
         false);
     if (send_notice && peer.session > 0 && !end_cause_) {
+      engine_.links().tell_of_loss(peer, why);
       engine_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
         health.send_loss_notice(member, session, why);
       });
@@ -180,7 +188,7 @@ void Sessions::disconnect(Peer& peer) {
   peer.revocations_told = 0;
   peer.unattended_since = never;
   peer.stall.clear();
-  peer.supply_stall.note_progress();
+  tile_troubles_.forget(peer.rank());
 }
 
 void Sessions::be_replaced(std::uint32_t generation) {

@@ -11,7 +11,10 @@ namespace landfall::protocol {
 void StreamStall::note_progress(Time now) {
   if (!trouble_ || trouble_->progress_at != never) return clear();
   const Time since = started_at();
+  const unsigned faults =
+      trouble_->timer.is_lasting() ? StallTimer::fewest_faults : trouble_->timer.faults();
   *trouble_ = {};
+  trouble_->earlier_faults = faults;
   trouble_->timer.note_trouble(since);
   trouble_->progress_at = now;
 }
@@ -24,7 +27,10 @@ void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
   // A pause too short for suspicion may have hidden the start of this.
   if (owed_since_ < fault.happened_at - 20 * config.pace())
     timer.note_trouble(fault.happened_at - 5 * config.pace());
-  timer.note_fault(fault, now);
+  // Had the trouble gone on, the next attempt would have failed by now.
+  if (trouble_->progress_at < now - 15 * config.pace()) trouble_->earlier_faults = 0;
+  const unsigned earlier = fault.attempts > 0 ? std::exchange(trouble_->earlier_faults, 0) : 0;
+  timer.note_fault({fault.happened_at, fault.attempt_began, fault.attempts + earlier}, now);
   trouble_->overdue.reset();
 }
 

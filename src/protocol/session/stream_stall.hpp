@@ -42,7 +42,10 @@ class StreamStall {
   /// The peer was due to be given up, and is kept since nothing involves it.
   [[nodiscard]] bool was_tolerated() const { return trouble_ && trouble_->was_tolerated; }
 
-  [[nodiscard]] Duration patience(const Config& config) const { return timer().patience(config); }
+  [[nodiscard]] Duration patience(const Config& config) const {
+    const bool had_faults = trouble_ && trouble_->earlier_faults > 0;
+    return had_faults ? config.retry_after() : timer().patience(config);
+  }
   [[nodiscard]] bool has_faults() const { return timer().faults() > 0; }
   [[nodiscard]] bool is_idle() const { return owed_since_ == never && !trouble_; }
   [[nodiscard]] Time started_at() const { return timer().started_at(); }
@@ -52,7 +55,8 @@ class StreamStall {
  private:
   struct Trouble {
     StallTimer timer;
-    Time progress_at = never;  ///< The one that has not yet stopped the timer.
+    Time progress_at = never;     ///< The one that has not yet stopped the timer.
+    unsigned earlier_faults = 0;  ///< From before that. They count again with the next.
     std::optional<Fault> overdue;
     std::string last_fault;
     Time unawaited_at = Time::min();

@@ -41,14 +41,11 @@ class FaultPlanner {
         if (!random_.one_in(3)) add_proxy(rank);
       }
     }
-    // A rank that is this slow has no time to spare for a hiccup, so the others only come and go.
     has_short_turns_ = cluster_.size() < 100 && random_.one_in(16);
     cluster_.stage().has_short_turns = has_short_turns_;
     if (has_short_turns_) add_short_turns();
-    const int first_kind = has_short_turns_ ? static_cast<int>(Trouble::close) : 0;
     for (int kinds = random_.pick({0, 1, 1, 2, 2, 3}); kinds > 0; --kinds) {
-      const auto trouble =
-          Trouble(random_.between(first_kind, static_cast<int>(Trouble::count) - 1));
+      const Trouble trouble = choose_trouble();
       for (auto times = random_.spread(1, trouble < Trouble::pause ? 12 : 3); times > 0; --times) {
         add(trouble, random_.pick_from(moments_) + random_.spread(1us, 1s));
       }
@@ -65,6 +62,16 @@ class FaultPlanner {
       if (world.stalled_threads() == 0) return action();
       attempt(world, world.now() + 100us, std::move(action));
     });
+  }
+
+  /// A rank in short turns has no time to spare for a hiccup, so it meets only faults of an
+  /// instant.
+  Trouble choose_trouble() {
+    for (;;) {
+      const auto trouble = Trouble(random_.between(0, static_cast<int>(Trouble::count) - 1));
+      if (!has_short_turns_ || trouble < Trouble::pause || trouble >= Trouble::close)
+        return trouble;
+    }
   }
 
   /// Harmless, barely harmless, borderline, or longer than any deadline.

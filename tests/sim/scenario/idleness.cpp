@@ -5,7 +5,8 @@ namespace {
 
 /// Just under two periods of the path probes, so that it has at most two for each address.
 constexpr Duration window = 3900ms;
-constexpr int samples_in_a_window = 13;
+/// They must not be whole ticks apart, or each could fall on the probes that a tick starts.
+constexpr int samples_in_a_window = 11;
 constexpr std::uint64_t dials_for_an_awaited_rank = 2;
 /// Five a second.
 constexpr std::uint64_t dials_for_an_absent_rank = 20;

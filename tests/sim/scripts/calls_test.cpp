@@ -1,5 +1,8 @@
 // Faults of new connections, while the old ones and the heartbeats on them pass.
 
+#include <functional>
+#include <set>
+
 #include "tests/sim/scripts/script.hpp"
 
 namespace landfall::sim {
@@ -81,6 +84,79 @@ TEST(Calls, ThatCannotReplaceAHalfDeadConnectionDoNotHideALoss) {
   script.run_for(error_deadline);
   EXPECT_THAT(transfer.send, LostItsPeer());
   EXPECT_THAT(transfer.receive, LostItsPeer());
+}
+
+/// Only the receiver sees the faults, and it is gone before its verdict.
+TEST(Calls, ThatFailForATileFailItsSendWhateverBecomesOfTheReceiver) {
+  const std::map<std::string, std::function<void(Script&)>> fates{
+      {"is paused", [](Script& script) { script.pause(1, outage); }},
+      {"is cut off", [](Script& script) { script.cut_off({1}, outage); }},
+      {"closes", [](Script& script) { script.close(1); }}};
+  for (const auto& [name, fate] : fates) {
+    SCOPED_TRACE("the receiver " + name);
+    sweep(2600ms, 6600ms, 1s, [&fate = fate](Duration delay) {
+      Script script({.size = 3});
+      const Record& send = script.send(0, 1, tile_bytes);
+      script.run_for(1s);
+      for (const Rank from : {0, 1}) script.harm_calls(from, 1 - from, {Kind::reset}, 20s);
+      script.receive(1, 0, tile_bytes);
+      script.run_for(delay);
+      fate(script);
+      script.run_for(9500ms - delay);
+      EXPECT_THAT(send, testing::Not(IsPending()));
+    });
+  }
+}
+
+/// Heartbeats and calls fail one way, so only the connection for records can carry the news.
+TEST(Calls, ThatFailLeaveNeitherEndWaitingWhileOnlyRecordsPass) {
+  Script script({});
+  std::set<const Tcp*> for_heartbeats;
+  script.network().harm(1, 0, {},
+                        [&](const Tcp& tcp) { return !for_heartbeats.insert(&tcp).second; });
+  script.run_until_done(script.transfer(0, 1).send);
+  for (const Rank from : {0, 1}) script.harm_calls(from, 1 - from, {Kind::refuse}, 20s);
+  script.network().harm(1, 0, {Kind::swallow},
+                        [&](const Tcp& tcp) { return for_heartbeats.contains(&tcp); });
+  const Transfer transfer = script.transfer(0, 1, tile_bytes);
+  for (int record = 0; record < 16; ++record) {
+    script.transfer(0, 1, 8, 1);
+    script.run_for(500ms);
+  }
+  EXPECT_THAT(transfer.send, LostItsPeer());
+  EXPECT_THAT(transfer.receive, LostItsPeer());
+}
+
+/// Each call stays open at the sender, which has few sockets, and says so when they are used up.
+TEST(Calls, ThatBreakOnlyAtTheCallerDoNotPassForABusySender) {
+  Script script({.size = 9, .config = {.max_sockets = 24, .watched_each_way = 2}});
+  for (const Rank peer : ranks(1, 9)) script.transfer(0, peer);
+  script.run_for(1s);
+  script.harm_calls(1, 0, {Kind::forget, 1}, 20s);
+  const Transfer transfer = script.transfer(0, 1, tile_bytes);
+  script.run_for(error_deadline);
+  EXPECT_THAT(transfer.send, LostItsPeer());
+  EXPECT_THAT(transfer.receive, LostItsPeer());
+}
+
+TEST(Calls, ThatFailForATileEndInTimeAtTheEndWithTheShorterTimeout) {
+  for (const Kind kind :
+       {Kind::drop_syn, Kind::refuse, Kind::drop, Kind::drop_data, Kind::swallow}) {
+    for (const bool is_of_callee : {false, true}) {
+      for (const Rank patient : {0, 1}) {
+        const Harm harm{kind, 0, never, {}, is_of_callee};
+        SCOPED_TRACE(fmt::format("{}, at the callee: {}, rank {} has the long timeout",
+                                 harm.describe(), is_of_callee, patient));
+        Script script({.size = 3, .peer_timeouts = {{patient, 60s}}});
+        script.scale_deadlines(patient, 60s);
+        script.run_until_done(script.transfer(0, 1).send);
+        script.harm_calls(1, 0, harm, 30s);
+        const Transfer transfer = script.transfer(0, 1, tile_bytes);
+        script.run_for(error_deadline);
+        EXPECT_THAT(patient == 0 ? transfer.receive : transfer.send, LostItsPeer());
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -122,12 +122,67 @@ TEST(Relays, ThatSwallowTilesOrGrantsFailTheSenderAlthoughTheReceiverPauses) {
       const Transfer transfer = script.transfer(0, 1, tile_bytes);
       script.run_for(delay);
       script.pause(1, hiccup);
-      // If the retry that would decide never comes, the sender has to notice the pause first.
-      const bool misses_last_retry = 5s < delay && delay <= 6s;
-      script.run_for((misses_last_retry ? 8700ms : 7800ms) - delay);
+      // If the pause falls within the attempt that would decide, the sender has to notice it first.
+      const bool hides_last_attempt = 5s < delay && delay <= 5500ms;
+      script.run_for((hides_last_attempt ? 8100ms : 7800ms) - delay);
       EXPECT_THAT(transfer.send, LostItsPeer());
     });
   }
+}
+
+/// Its retries take several of its long turns, and the sender counts each as a fault.
+TEST(Relays, ThatSwallowOneStreamOfASlowReceiverLoseNobody) {
+  sweep(200ms, 800ms, 100ms, [](Duration gap) {
+    Script script({});
+    script.run_until_done(script.transfer(0, 1, tile_bytes).send);
+    script.starve(1, gap, 40s);
+    int seen = 0;
+    script.network().swallow(0, 1, [&](const Tcp&) { return ++seen == 3; });
+    const Transfer transfer = script.transfer(0, 1, tile_bytes);
+    script.run_for(45s);
+    EXPECT_THAT(transfer, Arrived());
+  });
+}
+
+/// The peer is slower to replace a connection, so its records come in for long on each.
+TEST(Relays, ThatSwallowLargePacketsFailASendAlthoughRecordsComeIn) {
+  Script script({.peer_timeouts = {{1, 12s}}, .physics = {.bytes_per_second = 100'000}});
+  for (int record = 0; record < 800; ++record) script.transfer(1, 0, 4000);
+  script.run_for(100ms);
+  script.swallow(0, 1, 30s, 1500);
+  const Record& send = script.send(0, 1, 4000, 1);
+  script.run_for(error_deadline);
+  EXPECT_THAT(send, LostItsPeer());
+}
+
+/// One acknowledgement is all that crosses between the two.
+TEST(Relays, ThatSwallowForAHiccupAreNoPartOfLaterNoise) {
+  sweep(1s, 1500ms, 50ms, [](Duration gap) {
+    Script script({});
+    script.run_until_done(script.transfer(0, 1).send);
+    script.swallow(0, 1, 4200ms, 160);
+    const Transfer first = script.transfer(0, 1);
+    script.run_for(4200ms + gap);
+    script.add_noise(0, 1, 2s);
+    const Transfer second = script.transfer(0, 1);
+    script.run_for(outage);
+    EXPECT_THAT((std::array{first, second}), Each(Arrived()));
+  });
+}
+
+/// On waking, the peer acknowledges what had reached it before. That must not hide the relay.
+TEST(Relays, ThatSwallowDuringALongPauseFailASendSoonAfterIt) {
+  sweep(6700ms, 7100ms, 200ms, [](Duration pause) {
+    Script script({});
+    script.run_until_done(script.transfer(0, 1).send);
+    script.pause(1, pause);
+    script.send(0, 1, 8, 1);
+    script.run_for(1ms);
+    script.swallow(0, 1, outage, 160);
+    const Record& send = script.send(0, 1, 8, 2);
+    script.run_for(error_deadline);
+    EXPECT_THAT(send, LostItsPeer());
+  });
 }
 
 TEST(Firewalls, ThatAnswerWithResetsForAHiccupLoseNobody) {
@@ -403,6 +458,25 @@ TEST(DeepQueues, LoseNoPathsWhenAllProbesAreSlow) {
   script.run_for(30s);
   EXPECT_THAT(script.losses(), IsEmpty());
   script.network().machine(0).delay = {};
+}
+
+/// It could call only a few of its probers back in time.
+TEST(Firewalls, ThatLimitCallsToARankWithFewSocketsLoseNobodyWhoWaitsForIt) {
+  for (const bool waits_too : {false, true}) {
+    constexpr Rank size = 130;
+    Script script({.size = size, .config = {.max_sockets = 24}});
+    for (const Rank rank : ranks(1, size)) script.await(rank, 0);
+    if (waits_too) script.await(0, Sources::any());
+    script.run_for(3s);
+    script.network().machine(0).syns_per_second = 1;
+    script.run_for(20s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+    const Record& cut_off = script.await(size / 2, 0);
+    script.cut(size / 2, 0, outage);
+    script.run_for(error_deadline);
+    EXPECT_THAT(cut_off, LostItsPeer());
+    script.network().machine(0).syns_per_second = 0;
+  }
 }
 
 }  // namespace
