@@ -33,6 +33,12 @@ live. Now a peer counts as lost to it until a connection of their session has be
 `UnadmittedReplacement.RevokesNoChannelOfTheSurvivorsUntilOneReadmitsIt` failed before.
 `Replacement.DoesNotTakeItsOwnRevocationsForThoseBeforeItJoined` counted on that flood, and now readmits first.
 
+**With collectives alone it still showed,** in 13 of 18 jobs of the same test. The first survivor's verdict revoked the
+channel, which ended the others' waits just before their own verdicts. So the sleeper woke with sessions. Now a member that is
+silent when its collective is revoked stays awaited until that silence ends.
+`LostRank.IsLostByEachMemberThatWaitedAlthoughTheFirstVerdictRevokesTheChannel` failed before. A survivor that had not entered the
+collective still keeps its session, unless it watches the members.
+
 **Limits.** A lost rank that readmits a replacement has a way back to the survivors, and its revocations take it: ranks in a
 session must agree. A mistake in the rule floods as before, and hangs nothing. That happens if over 64 ranks are cut off
 together, if a loss notice takes over 3 s, or after a pause that no clock shows.

@@ -1,10 +1,38 @@
 // Revocations stay within their part of the bound on memory.
 
+#include <fmt/format.h>
+
+#include <cstdlib>
+
+#include "protocol/base/revocation_log.hpp"
 #include "tests/cluster/resources.hpp"
 #include "tests/cluster/traffic.hpp"
 
 namespace landfall::test {
 namespace {
+
+/// A node has two logs, so each gets half of the 32 bytes a channel, and half of the 16 MiB that
+/// the bound has beside those.
+void fill_a_log() {
+  const protocol::Config config;
+  protocol::RevocationLog log(config);
+  const std::size_t before = resident_bytes();
+  for (ChannelId id = 1; log.add({id, std::nullopt}); ++id) {
+    if (id % 10'000 != 0) continue;
+    const std::size_t peak = peak_resident_bytes() - before;
+    if (peak <= std::size_t{16} * id + 8 * mib) continue;
+    fmt::print(stderr, "{} channels took {} bytes\n", id, peak);
+    std::_Exit(1);
+  }
+  std::_Exit(0);
+}
+
+/// In a job the two logs seldom grow at the same moment, which hides the peak of either.
+TEST(MemoryBoundDeathTest, HoldsAtEverySizeOfALogOfRevocations) {
+  if (sanitized) GTEST_SKIP() << "it measures memory";
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(fill_a_log(), testing::ExitedWithCode(0), "");
+}
 
 TEST(HeavyMemoryBound, HoldsUnderABurstOfRevocations) {
   constexpr ChannelId count = 2'000'000;

@@ -41,6 +41,24 @@ TEST(LostRank, DoesNotRevokeTheFreshChannelOfTheSurvivors) {
   job.resume(sleeper);
 }
 
+TEST(LostRank, IsLostByEachMemberThatWaitedAlthoughTheFirstVerdictRevokesTheChannel) {
+  constexpr Rank sleeper = 2;
+  Scenario job({.ranks = 3, .configure = [](Options& options) {
+                  if (options.rank == 1) options.peer_timeout = 8s;
+                }});
+  job.start([&](Node& node) {
+    if (node.rank() == sleeper) job.linger("ready");
+    const Inbox<PeerEvent> events;
+    node.on_peer_event(events);
+    job.mark("ready");
+    EXPECT_FALSE(barrier_among(node, {0, 1, sleeper}).ok());
+    await_event(events, PeerEvent::Kind::lost, sleeper);
+    job.meet("lost", 2);
+  });
+  job.await("ready", 3);
+  job.stop(sleeper);
+}
+
 TEST(LostRank, DoesNotHoldUpAReplacementWithItsRevocations) {
   constexpr Rank sleeper = 2;
   constexpr Rank restarted = 3;

@@ -57,6 +57,8 @@ void Messaging::set_failure(Operation& operation, CauseRef cause) {
     operation.address = peer.member.endpoint;
     if (!operation.is_guard) ++peer.counters().failures;
   }
+  if (operation.is_guard && operation.failure->code == ErrorCode::revoked)
+    await_verdicts_on(operation.sources);
   if (operation.alarm != nullptr && revocations_.handle_failed_step(operation)) {
     backlog_.defer([this] {
       revocations_.revoke_for_failed_steps();
@@ -65,7 +67,21 @@ void Messaging::set_failure(Operation& operation, CauseRef cause) {
   }
 }
 
+/// The first member to lose a silent one revokes the channel, just before the others' verdicts are
+/// due. If they stopped waiting, it would wake up with sessions, and could revoke their next
+/// channel.
+void Messaging::await_verdicts_on(const Sources& members) {
+  const std::size_t count = members.is_any() ? engine_.size() : members.ranks().size();
+  for (Rank i = 0; i < count; ++i) {
+    const Peer& peer = engine_.peer(members.is_any() ? i : members.ranks()[i]);
+    if (peer.is_live() && peer.is_suspected())
+      awaited_silences_[peer.rank()] = peer.suspected_since;
+  }
+  backlog_.charge(count / ranks_per_step);
+}
+
 void Messaging::end_session(Peer& peer, const CauseRef& cause, bool certain) {
+  awaited_silences_.erase(peer.rank());
   peer.out.refused = peer.out.probed = false;
   peer.out.window = {};
   peer.out.stale_before = 0;

@@ -89,7 +89,8 @@ class Messaging {
 
   // Questions. Each takes constant time.
 
-  /// Whether any operation or early arrival involves the peer.
+  /// Whether any operation or early arrival involves the peer, or a revoked collective did when its
+  /// present silence had begun.
   [[nodiscard]] bool awaits(const Peer& peer) const;
   /// Whether any operation names the peer alone.
   [[nodiscard]] bool has_operations_with(const Peer& peer) const;
@@ -121,6 +122,7 @@ class Messaging {
   [[nodiscard]] bool is_ending_sessions() const { return endings_ > 0 || is_reviewing_; }
   void take_back(Operation& operation);
   bool fail_one_from(Peer& peer, const CauseRef& cause);
+  void await_verdicts_on(const Sources& members);
   void review_sets();
   void complete_readmits(Rank rank, const CauseRef& failure);
   void fail_revoked(Operation& operation, const CauseRef& cause);
@@ -139,6 +141,8 @@ class Messaging {
   /// For each readmitted peer, how many posts had been made when its session began.
   std::map<Rank, std::uint64_t> posts_before_session_;
   std::uint64_t posts_before_newest_session_ = 0;
+  /// The `suspected_since` of members that were silent when their collective was revoked.
+  std::map<Rank, Time> awaited_silences_;
   CauseRef local_ending_;
   Outbox outbox_{engine_, backlog_};
   Inbox inbox_{engine_, backlog_};
