@@ -19,7 +19,7 @@ constexpr std::size_t narrow_fan_out = 2;
 /// Arrays up to this size travel in the opening sweep.
 constexpr std::size_t small_bytes = 16 << 10;
 constexpr std::size_t segment_bytes = 256 << 10;
-constexpr std::size_t segments_in_flight = 16;
+constexpr std::size_t segments_in_flight = 15;
 
 /// The arguments on which members must agree.
 struct Signature {
@@ -142,17 +142,28 @@ class Reduction final : public Operation {
     if (to_combine_.size() > 1) return;
     for (; !to_combine_.empty() && result_.ok(); to_combine_.pop_front()) {
       Sweep& whole = *to_combine_.front();
-      call_unlocked([&] { combine(whole); });
+      bool is_good = false;
+      call_unlocked([&] { is_good = combine(whole); });
+      if (!is_good) {
+        fail(ErrorCode::invalid_argument, channel().rank(),
+             "its buffer cannot be read and written (it is unmapped, protected, or past a file's "
+             "end)");
+      }
       if (result_.ok()) ascend(whole);
     }
   }
 
-  /// Combining in the order of arrival would round differently from run to run.
-  void combine(const Sweep& sweep) {
-    const std::size_t count = sweep.values.size() / combiner_.element_bytes;
+  /// False if the program's buffer is bad, which only a copy by the kernel can survive.
+  bool combine(const Sweep& sweep) {
+    combined_.make_room(sweep.values.size(), combiner_.element_bytes);
+    const std::span<std::byte> own = combined_.values();
+    if (!detail::read_buffer(channel(), sweep.values, own)) return false;
+    // Combining in the order of arrival would round differently from run to run.
     for (const Contribution& contribution : sweep.from_children) {
-      combiner_.combine(sweep.values.data(), contribution.values().data(), count);
+      combiner_.combine(own.data(), contribution.values().data(),
+                        own.size() / combiner_.element_bytes);
     }
+    return detail::write_buffer(channel(), sweep.values, own);
   }
 
   void report_mismatch(Rank child, const Signature& theirs) {
@@ -205,6 +216,7 @@ class Reduction final : public Operation {
   std::optional<Completion> departure_;
   std::vector<Sweep> pipeline_;
   std::list<Sweep*> to_combine_;  ///< The first is with the program's function.
+  Contribution combined_;
 };
 
 }  // namespace

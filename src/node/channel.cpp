@@ -53,6 +53,13 @@ OperationId post_standing(const Channel& channel, protocol::Standing standing, b
   return post(core, std::move(operation), extras);
 }
 
+bool copy_guarded(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own,
+                  protocol::Access access) {
+  const iovec memory = protocol::iovec_of(buffer);
+  return Inside::core_of(channel)->guards.usual().copy({&memory, 1}, own, access,
+                                                       own.size() > wire::max_eager_bytes);
+}
+
 }  // namespace
 
 namespace detail {
@@ -107,6 +114,14 @@ OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler
 
 Callback begin_work(const Channel& channel, Callback callback) {
   return DeferredPost(Inside::core_of(channel), std::move(callback), /*has_begun=*/true);
+}
+
+bool read_buffer(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own) {
+  return copy_guarded(channel, buffer, own, protocol::Access::read);
+}
+
+bool write_buffer(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own) {
+  return copy_guarded(channel, buffer, own, protocol::Access::write);
 }
 
 void push(const Channel& channel, Job& job) {

@@ -1,3 +1,5 @@
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <cmath>
 #include <limits>
@@ -234,6 +236,23 @@ TEST(Allreduce, FailsEverywhereWhenOneMemberPassesHalfAnElement) {
   nodes[1].collectives().allreduce_bytes(half, Combiner::of<int>(Reduce::sum), refused);
   EXPECT_THAT(refused.next(), FailedWith(ErrorCode::invalid_argument));
   EXPECT_THAT(proper.wait().error.message, HasSubstr("2 bytes are not a whole number"));
+}
+
+TEST(BadBuffer, FailsAnAllreduceOnTheRankThatCombines) {
+  for (const std::size_t size : {4 * kib, mib}) {
+    for (const int rights : {PROT_READ, PROT_NONE}) {
+      Nodes nodes(2);
+      void* const memory = mmap(nullptr, size, rights, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      const std::span values(static_cast<double*>(memory), size / sizeof(double));
+      const Completions done;
+      nodes[0].collectives().allreduce(values, Reduce::sum, done);
+      const Transfer other =
+          allreduce(nodes[1].collectives(), std::vector<double>(values.size()), Reduce::sum);
+      EXPECT_THAT(done.next(), FailedWith(ErrorCode::invalid_argument));
+      EXPECT_THAT(other.wait(), FailedOrRevokedWith(ErrorCode::invalid_argument));
+      munmap(memory, size);
+    }
+  }
 }
 
 }  // namespace
