@@ -21,10 +21,13 @@ In such a burst, a rank may learn of a revocation after its reason is forgotten.
 
 The engine's own notices to the health thread were unbounded too, and each log's one set held two tables as it grew. Now
 16,384 are on their way at most, and the sets are in 61 parts. `HeavyMemoryBound.HoldsUnderABurstOfRevocations` checks
-two million. A record still waits for the revocations that came before it, as it must.
+two million, but passes without the parts, since the two logs seldom grow together.
+`MemoryBoundDeathTest.HoldsAtEverySizeOfALogOfRevocations` fails without them. A record still waits for the revocations that came before it, as it must.
 
 **Still open.** Ten million pending receives take over 10 s to fail. The verdict comes at 7.7 s, and failing them took
 3.5 s more on a loaded machine. Nearly half of that is a cache miss as each tag leaves its hash table, and a quarter
 is the miss on the next operation. Erasing the tags afterwards would help this case, but the limit of 2^24 operations
 leaves 137 ns for each, and every one must be unlinked and queued by the one thread that owns it. The verdict cannot come
-sooner, or a pause of 5 s would lose a peer.
+sooner, or a pause of 5 s would lose a peer. On a loaded machine, queueing ten million errors took 9.9 s with random
+tags, 3.8 s with consecutive ones and 1.7 s with one tag, which erases nothing from any table. So even with no table the limit
+would take 2.9 s, of the 2.3 s that there are. A fix needs several threads to own the operations, or a lower limit.

@@ -4,6 +4,7 @@
 
 #include "node/core.hpp"
 #include "node/deferred_post.hpp"
+#include "node/exit_turn.hpp"
 #include "node/inner_posts.hpp"
 
 namespace landfall {
@@ -168,7 +169,7 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
   send->on_completion = [](Operation& done) {
     done.storage.reset();
     static_cast<detail::CopyBudget*>(done.account.get())->refund(done.size);
-    Operation::call_back(done);
+    detail::call_back_with_one_exit(done);
   };
   alive->post(std::move(send));
   std::move(refund).Cancel();

@@ -7,6 +7,7 @@
 #include "landfall/report.hpp"
 #include "net/progress_thread.hpp"
 #include "node/deferred_post.hpp"
+#include "node/exit_turn.hpp"
 #include "os/affinity.hpp"
 #include "os/elapsed_clock.hpp"
 #include "protocol/health/socket_shares.hpp"
@@ -184,6 +185,7 @@ Draft Core::allocate(Operation::Kind kind, Callback& callback) {
   } else {
     DeferredPost::claim(callback);
     operation->callback = std::move(callback);
+    operation->on_completion = &call_back_with_one_exit;
   }
   return operation;
 }

@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <future>
+#include <latch>
 #include <thread>
 
 #include "landfall/ordered_queue.hpp"
@@ -44,6 +45,34 @@ void exit_with_static_pool_and_node(unsigned workers) {
 
 TEST_P(ExitDeathTest, WithAStaticPoolAndNode) {
   EXPECT_EXIT(exit_with_static_pool_and_node(GetParam()), exited_, "");
+}
+
+/// A second thread in exit() would run the first of these handlers beside the other.
+void exit_from_every_failure(unsigned workers) {
+  static std::atomic<bool> is_in_a_handler = false;
+  ThreadPool pool(workers, WorkerClass::normal);
+  Node node = Node::join({}, pool);
+  for (int i = 0; i < 2; ++i) {
+    std::atexit([] {
+      if (is_in_a_handler.exchange(true)) std::_Exit(1);
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      is_in_a_handler = false;
+    });
+  }
+  static std::latch all_have_failed(workers);
+  for (int i = 0; i < 100; ++i) {
+    node.receive(0, tag, {}, [](const Completion& done) {
+      all_have_failed.arrive_and_wait();
+      call_exit(done);
+    });
+  }
+  node.close();
+  std::this_thread::sleep_for(patience);
+  std::_Exit(2);
+}
+
+TEST_P(ExitDeathTest, FromTheCallbacksOfManyFailuresAtOnce) {
+  EXPECT_EXIT(exit_from_every_failure(GetParam()), exited_, "");
 }
 
 void exit_while_holding_a_lock(unsigned workers) {
