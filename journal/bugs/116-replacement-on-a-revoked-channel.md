@@ -23,7 +23,8 @@ has caught up or closes. Keeping its own out of its log meanwhile, which I tried
 failed without that.
 
 **And again,** in two forms, by another such test. A first replacement's "none" outweighed the count of a lone survivor that
-was still in doubt. An answer now yields only if its rank is isolated at that moment, as an unadmitted replacement is. And a
+was still in doubt. An answer now yields only if its rank is isolated at that moment, as an unadmitted replacement is. The
+second replacement writes no send either until it has caught up, since the first may not have heard yet. And a
 replacement waited out its whole timeout if its lone survivor was a replacement too, since it counted nothing from that one. A
 session's frames now say how many their writer has told, once those include all that it had to catch up with itself.
 `UnadmittedReplacement.DoesNotHideTheLoneSurvivorsRevocationFromTheNext` and

@@ -108,7 +108,8 @@ bool Engine::holds_lease(const Peer& peer, Time now) const {
 }
 
 bool Engine::is_undisturbed(const Peer& peer) const {
-  return peer.is_live() && !sessions_.end_cause() && messaging_.revocations().are_known_to(peer);
+  return peer.is_live() && !sessions_.end_cause() && messaging_.revocations().are_known_to(peer) &&
+         !messaging_.outbox().holds_sends();
 }
 
 void Engine::handle_stall(Rank rank, const std::string& why) {

@@ -132,13 +132,19 @@ TEST(UnadmittedReplacement, DoesNotHideTheLoneSurvivorsRevocationFromTheNext) {
     } else if (node.generation() == 0) {
       job.linger("ready");
     } else if (node.rank() == 1) {
+      const Inbox<PeerEvent> events;
+      node.on_peer_event(events);
       job.mark("replaced");
+      await_event(events, PeerEvent::Kind::ready, 2);
+      block_on_success([&](Callback done) { node.readmit(2, std::move(done)); });
+      EXPECT_THAT(receive(node.channel(2), 2, 0, 0).wait(), FailedWith(ErrorCode::revoked));
     } else {
+      const auto to_the_first = send(node.channel(2), 1, 0, {});
       const auto sent = send(node.channel(2), 2, 0, {});
       EXPECT_THAT(receive(node.channel(2), 2, 0, 0).wait(), FailedWith(ErrorCode::revoked));
-      job.mark("checked");
+      EXPECT_THAT(to_the_first.wait(), FailedWith(ErrorCode::revoked));
     }
-    job.await("checked");
+    job.meet("checked", 3);
   });
   job.await("ready", 3);
   job.kill({1, 2});

@@ -33,7 +33,7 @@ struct SendQueue : TableEntry {
   bool completing = false;  ///< A task is completing its decided sends.
   bool is_parked = false;
   SetHook by_priority;
-  ListHook in_line;  ///< In `ReadyQueues` or in `Outflow::parked`.
+  ListHook in_line;  ///< In `ReadyQueues`, `Outflow::parked` or `Outbox::held_`.
 
   bool operator<(const SendQueue& other) const { return priority > other.priority; }
 };

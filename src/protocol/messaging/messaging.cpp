@@ -47,6 +47,7 @@ bool Messaging::take_turn(bool is_tick) {
   standing_.take_turn(is_tick);
   backlog_.take_turn();
   revocations_.take_turn(is_tick);
+  outbox_.take_turn();
   for (std::uint32_t n = 0; n < backlog_.steps_per_turn(); ++n) {
     if (held_readmits_.empty() || is_ending_sessions()) break;
     Operation& readmit = held_readmits_.front();

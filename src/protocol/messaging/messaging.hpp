@@ -108,6 +108,7 @@ class Messaging {
   void set_failure(Operation& operation, CauseRef cause);
 
   Outbox& outbox() { return outbox_; }
+  [[nodiscard]] const Outbox& outbox() const { return outbox_; }
   Inbox& inbox() { return inbox_; }
   StandingReceives& standing() { return standing_; }
   Inspections& inspections() { return inspections_; }

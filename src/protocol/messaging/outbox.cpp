@@ -129,9 +129,25 @@ void Outbox::schedule(SendQueue& queue) {
       queue.next->awaits_buffer)
     return unschedule(queue);
   if (queue.in_line.is_linked()) return;
+  if (!engine_.revocations().are_caught_up()) return held_.push_back(queue);
   Peer& peer = engine_.peer(queue.key.peer);
   peer.out.ready.add(queue);
   engine_.links().mark_dirty(peer);
+}
+
+void Outbox::take_turn() {
+  if (held_.empty() || !engine_.revocations().are_caught_up()) return;
+  backlog_.run([this] {
+    if (held_.empty()) return false;
+    SendQueue& queue = held_.front();
+    held_.pop_front();
+    schedule(queue);
+    return true;
+  });
+}
+
+bool Outbox::holds_sends() const {
+  return !held_.empty() || !engine_.revocations().are_caught_up();
 }
 
 void Outbox::write(Peer& peer, wire::FrameWriter& writer) {

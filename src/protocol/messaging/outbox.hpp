@@ -29,6 +29,9 @@ class Outbox {
   /// The buffer that it awaited is there.
   void handle_buffer(Operation& send);
   void handle_released(Operation& send);
+  /// A replacement writes no send until it has heard of the revocations that came before it.
+  void take_turn();
+  [[nodiscard]] bool holds_sends() const;
 
   /// Writes messages and probes, mostly the most urgent first, while there is room.
   void write(Peer& peer, wire::FrameWriter& writer);
@@ -63,6 +66,7 @@ class Outbox {
   Engine& engine_;
   Backlog& backlog_;
   Table<SendQueue> queues_;
+  List<SendQueue, &SendQueue::in_line> held_;  ///< While a replacement catches up.
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
   std::uint64_t in_flight_ = 0;  ///< To all peers.
   Patience patience_;

@@ -38,7 +38,7 @@ class Revocations {
   /// an isolated rank withholds, so any other rank's answer has `are_all_flooded` added.
   [[nodiscard]] std::uint64_t count() const;
   /// False while a replacement has yet to hear of revocations that came before it. Any channel may
-  /// be among those, so no receive succeeds meanwhile.
+  /// be among those, so no receive succeeds and no send is written meanwhile.
   [[nodiscard]] bool are_caught_up() const;
 
   [[nodiscard]] bool are_known_to(const Peer& peer) const {
