@@ -25,6 +25,8 @@ TRACE=1 tests/model/run lease old_life_is_rejected OLD_HIDDEN SETTLE_AFTER_LAPSE
 
 ## What remains undecidable
 
+This is for leases alone. [fencing.md](fencing.md) has the rules that were built on them, and their model.
+
 If the old process died before the replacement started, or the replacement's call reached it, no
 receive from it completes after `join` returns, whoever is paused or cut off. Otherwise one can, but
 only if all of these hold:

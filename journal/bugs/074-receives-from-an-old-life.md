@@ -17,14 +17,18 @@ the rule and the options. A rank pushes its completions before it answers a fenc
 the library's own `RollCall`, and neither its checker nor that of `landfall chaos` excuses any such receive, except at a process
 that is itself being replaced. The three `Fencing` tests and two `AbsentRank` cases were seen to fail on the old code.
 
-**What is left.** Two partitions that cannot be told from crashes. `OldIncarnation.*` in the known issues show both.
+Two partitions look just like crashes, and the first fix left them. In one, every rank that knows of a replacement is dead or being replaced, and
+the next newcomer joins an old process. In the other, a rank's host refuses all calls, and the rank is stopped inside a completion or its clocks miss a pause.
+The job folder now lists replacements and holds a lock for each process. Under `run --hosts` a restart ends its predecessor, and
+believes refusals only of ranks that have finished. `JobFolders.Keep*` and `Show*` are the scenarios that failed as known issues with a folder.
+`LaunchersRestart.*` and `RemoteRank.ThatOutlivesItsConnection*` are for the launcher, and `UnseenPause.*` for a pause that no clock shows.
 
-- Every rank that knows of a replacement is dead or being replaced, and the next newcomer reaches only an old process
-  that nobody could tell. Closing it takes a majority, or a wait for the old process itself. Then one survivor would no
-  longer do, or no rank of a dead host could be replaced.
-- A rank's host refuses all calls for over 5.6 s, and the rank is stopped inside a completion, or its clocks miss a pause.
-  The same if the last holder died in the middle of its fence, and an older process runs behind that firewall. Closing it
-  means that a rank which crashed alone on its host blocks every replacement until it is restarted.
+**What is left.** Both, for ranks that have a list of hosts and are not started by `landfall run`. The second also where the folder's locks do not
+reach across hosts, or expire because the host is cut off from the file server too. `OldIncarnation.*` in the known issues show them, and
+[fencing.md](../fencing.md#why-the-network-alone-cannot-do) proves that the network alone cannot close them.
+
+**The scripts that found it.** Both stop with "the replacement did not join", since they need `join` to return beside a rank that is cut off or
+stopped. That wait is the fix. `Fencing.FailsAcrossAPartition*` and `Fencing.WaitsForARankThatWasStopped*` set up the same faults.
 
 **Wrong guesses.** That refusals which outlast a hiccup prove a death. A partition made with `reject` then brought the whole
 bug back. That one round would do: see the options.
@@ -37,6 +41,7 @@ had died long ago also stood in for its rank, so a long claim is made again.
 replaced too. A dead rank on another host costs 5.6 s, where it cost 4 s. A replacement makes two calls to each rank, where it
 made one. A `readmit` that is posted before `ready` can fail while the replacement waits.
 
-With 16 of 512 ranks replaced after their host's death, all on 18 busy cores, a waiting replacement made 6 calls a second. The
-last joined 20 s after the last had started. Before the survivors' calls to a joining rank were slowed with the job's size, none had
-joined after 24 s. Each figure is of one run.
+With a folder, `join` starts a short-lived thread to take the lock, and waits up to 1 s for it. The lock keeps `token` open until `close`, so on NFS a rank
+cannot remove the folder before that, and `close` needs the file server. A replacement writes one more file and lists the folder at least twice. After a host's
+reboot it waits until the file server has dropped the old locks. Under `run --hosts --restart` each rank has one more sleeping shell, and a rank whose script outlives its
+crashed program holds up other ranks' restarts.

@@ -15,6 +15,10 @@ in the end once a minute, until they answer. Its fence names them, so that the l
 
 **Test.** `Jobs.ASecondOneInTheSameFolderNeitherEvictsNorHidesARank`, `TwoSides.*` and `Sleeper.*`.
 
+The scripts that found it stop early now. Two need a replacement to take a generation across a partition, which the fix forbids: `TwoSides.LeaveTheRankToOne*` and
+`LeaveTheRankToALive*` have their faults and their verdicts. The third reads the generation of the sleeper, whose `join` now fails:
+`Sleeper.InItsFirstJoin*` takes its place.
+
 **Wrong guesses.** Breaking the tie between two replacements of one generation by their lives. The winner may
 be the one that joined first, and a rank that had met the later one would then take messages from a process
 that it rightly rejects today. This was reasoned, not run. Calling every 8 s for good: a job with a

@@ -15,4 +15,7 @@ the open case of a partition.
 **Test.** `Rejoin.AReplacedProcessGivesNoRosterAndAcknowledgesNoFence`. It was seen to fail on the released
 code.
 
+The script that found it stops at its first replacement, which is refused because the hung process still answers. With `LANDFALL_EVICT=1` for
+that one, it passes.
+
 **Cost.** A replacement that can find nothing but such leftovers fails to join.

@@ -16,6 +16,10 @@ once a second, since one that comes back could not find it otherwise.
 `AnyOneSurvivorOfALargeJob` and `ASurvivorThatTheParentCannotReach`. They were seen to fail on the released
 code.
 
+Two of the scripts that found it still fail, after the replacement has found its job, since they predate [the wait](074-receives-from-an-old-life.md). In one, the old
+process's host refuses all calls and nobody restarts its second rank, which could be a firewall's doing. It passes if that rank is restarted too. In the
+other, the rank that is cut off from the survivor must join as well. It passes if the cut heals once the other rank has joined, as in the test.
+
 **Cost.** A waiting rank makes about one more call a second.
 
 **What the first fix broke.** A model-made review on real processes found that calling back at once let a

@@ -1,4 +1,5 @@
 landfall_test_suite(landfall_test_support)
 
-# The tests move the boot clock and the wall clock, as a host's suspension does.
-target_link_options(clocks_tests PRIVATE "LINKER:--wrap=clock_gettime")
+# The tests move the clocks, as a host's suspension does, or hide a pause from them.
+target_link_options(clocks_tests PRIVATE
+  "LINKER:--wrap=clock_gettime,--wrap=timerfd_settime,--wrap=_ZNSt6chrono3_V212steady_clock3nowEv")

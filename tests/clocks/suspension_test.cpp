@@ -1,26 +1,8 @@
 // To a process, its host's suspension is a jump of some clock other than the steady one.
 
-#include <atomic>
-#include <ctime>
-
+#include "tests/clocks/moved_clocks.hpp"
 #include "tests/support/payload.hpp"
 #include "tests/support/scenario.hpp"
-
-namespace {
-
-std::atomic<clockid_t> moved_clock{CLOCK_BOOTTIME};
-std::atomic<time_t> moved_by_seconds{0};
-
-}  // namespace
-
-// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming): the linker's names
-extern "C" int __real_clock_gettime(clockid_t clock, timespec* time);
-extern "C" int __wrap_clock_gettime(clockid_t clock, timespec* time) {
-  const int result = __real_clock_gettime(clock, time);
-  if (clock == moved_clock) time->tv_sec += moved_by_seconds;
-  return result;
-}
-// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
 
 namespace landfall::test {
 namespace {
@@ -33,10 +15,7 @@ constexpr std::size_t size = 100;
 
 class Suspension : public testing::TestWithParam<clockid_t> {
  protected:
-  static void move_clock(std::chrono::seconds by) {
-    moved_clock = GetParam();
-    moved_by_seconds += by.count();
-  }
+  static void move_clock(std::chrono::seconds by) { test::move_clock(GetParam(), by); }
 };
 
 INSTANTIATE_TEST_SUITE_P(, Suspension, testing::Values(CLOCK_BOOTTIME, CLOCK_REALTIME),

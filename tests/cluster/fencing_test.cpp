@@ -247,6 +247,41 @@ TEST(Sleeper, IsToldOfItsReplacementAlthoughAllThatKnewOfItHaveRestarted) {
   job.kill({0, 1});
 }
 
+/// It has reported to the root, so the job starts with it.
+TEST(Sleeper, InItsFirstJoinEvictsNobodyWhenItWakesBesideItsReplacement) {
+  Scenario job({.ranks = 3});
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    if (options.rank == 1) job.await("fault");
+    if (options.rank == 0) job.mark("root");
+    if (options.rank == 2 && job.count("fault") == 0) {
+      try {
+        const Node node = Node::join(options, queue);
+        const Inbox<PeerEvent> events;
+        node.on_peer_event(events);
+        await_event(events, PeerEvent::Kind::replaced, 2);
+      } catch (const Exception& error) {
+        EXPECT_THAT(error.what(), HasSubstr("still running"));
+      }
+      pass_and_linger(job, "gave way");
+    }
+    const Node node = Node::join(options, queue);
+    job.mark("joined");
+    job.await("gave way");
+    EXPECT_EQ(inspect(node).peers[2].generation, 1U);
+    if (node.rank() == 2) catch_up(node, 2);
+    job.meet("checked", 3);
+  });
+  job.await("root");
+  ASSERT_TRUE(eventually([&] { return exists(job.processes().job_dir() / "rank-2"); }));
+  std::this_thread::sleep_for(2500ms);  // Two rounds of reports.
+  job.stop(2);
+  job.await("joined", 2);
+  const launch::Process& sleeper = job.processes().set_aside(2);
+  job.restart(2);
+  job.await("joined", 3);
+  sleeper.signal(SIGCONT);
+}
+
 TEST(Replacements, OfRanksWhoseHostsDiedTogetherFindEachOtherOnNewOnes) {
   constexpr Rank ranks = 3;
   Scenario job({.ranks = 5, .own_networks = true});

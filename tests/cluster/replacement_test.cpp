@@ -15,6 +15,11 @@ enum class Absence : std::uint8_t { paused, cut_off };
 enum class OldBytes : std::uint8_t { in_a_socket, early_arrival };
 enum class OldProcess : std::uint8_t { killed, woken };
 
+/// A handler then runs at the moment at which its message is queued.
+class InlineQueue final : public ReadyQueue {
+  void push(Batch batch) noexcept override { batch.run_all(); }
+};
+
 /// Rank 1 is absent for some seconds, during which a replacement for rank 0 starts.
 class AbsentRank : public testing::TestWithParam<std::tuple<Absence, int, OldBytes, OldProcess>> {
  protected:
@@ -57,8 +62,10 @@ class AbsentRank : public testing::TestWithParam<std::tuple<Absence, int, OldByt
     node.on_peer_event(events);
     const Inbox<std::size_t> messages;
     const auto post = [&] {
-      node.subscribe(subscribed_tag, {},
-                     [messages](Message message) { messages(message.bytes().size()); });
+      node.subscribe(subscribed_tag, {}, [this, messages](Message message) {
+        EXPECT_EQ(job_.count("replacement joined"), 0U) << "the subscription took it too late";
+        messages(message.bytes().size());
+      });
       return receive(node, 0, tag, size);
     };
     catch_up(node, old_sender);
@@ -93,7 +100,8 @@ class AbsentRank : public testing::TestWithParam<std::tuple<Absence, int, OldByt
     if (process == spare) job_.await("vacant");
     options.rank = process % spare;
     options.size = spare;
-    const Node node = Node::join(options, queue);
+    InlineQueue at_once;
+    const Node node = Node::join(options, process == absentee ? at_once : queue);
     if (process == old_sender) play_old_sender(node);
     if (process == absentee) play_absentee(node);
     if (process == bystander) job_.mark("ready");
