@@ -57,7 +57,7 @@ void take_detours(Joiner& joiner, const Roster& roster) {
     if (others.empty() || !tried.insert(member.endpoint.address).second) return;
     joiner.rpc.call(others, trial(joiner, member.rank), call_timeout, [&](const Outcome& outcome) {
       if (outcome.result == Result::answered && outcome.message.greeting.sender.life == member.life)
-        joiner.rpc.add_detour(member.endpoint.address, outcome.remote.address);
+        joiner.rpc.detours().add(member.endpoint.address, outcome.remote.address);
     });
   };
   for (std::size_t i = 0; i < std::min(networks.size(), most_trials); ++i) {

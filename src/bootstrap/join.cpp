@@ -159,6 +159,9 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<S
       }
       continue;
     }
+    // The others know a way to the old process's address, if only by a detour.
+    const Address& known = (*roster)[rank].endpoint.address;
+    if (!joiner.is_verified && joiner.interfaces.owns(known)) joiner.self.endpoint.address = known;
     take_detours(joiner, *roster);
     // Any sooner, a process that is refused would hide the one that keeps the rank. Any later, the
     // next replacement could not find this one, or this one could hide its own successor.
@@ -215,7 +218,6 @@ Membership join(const Options& given) {
   launcher_notes::tell_of_join(options, joiner.self.run);
   rpc.stop_serving();
   joiner.apply_replacements(roster);
-  for (wire::Member& member : roster) member.endpoint = rpc.by_detour(member.endpoint);
   secret.run = joiner.self.run;
   return {options.rank,
           secret,
@@ -224,7 +226,8 @@ Membership join(const Options& given) {
           began,
           joiner.revoked_channels,
           std::move(joiner.former_members),
-          std::move(sign_of_life)};
+          std::move(sign_of_life),
+          rpc.detours()};
 }
 
 }  // namespace landfall::bootstrap

@@ -5,6 +5,7 @@
 
 #include "landfall/options.hpp"
 #include "os/descriptor.hpp"
+#include "wire/detours.hpp"
 #include "wire/greeting.hpp"
 
 namespace landfall::bootstrap {
@@ -20,6 +21,7 @@ struct Membership {
   std::uint64_t revoked_channels = 0;          ///< How many a replacement has yet to hear of.
   std::vector<wire::Member> former_members{};  ///< Replaced processes that may not know it.
   std::shared_ptr<void> sign_of_life{};        ///< To be kept until the node has closed.
+  wire::Detours detours{};
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.

@@ -28,6 +28,8 @@ Letter Joiner::answer_joining(const wire::Greeting& greeting) {
     note_replacement(greeting.sender);
   }
   const wire::Member& sender = greeting.sender;
+  if (greeting.purpose == wire::Purpose::health && greeting.target_life == 0)
+    called_back_by.insert(sender.rank);
   if (sender.run != wire::Run{} && sender.generation > 0 && greeting.job_size == options.size &&
       sender.rank < options.size && sender.rank != self.rank) {
     if (callers.size() >= most_callers) callers.erase(callers.begin());

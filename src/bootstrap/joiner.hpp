@@ -3,6 +3,7 @@
 #include <chrono>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -37,6 +38,8 @@ struct Joiner {
   std::map<Rank, wire::Endpoint> callers{};
   /// Where the parent says that it listens, if the user has chosen the network.
   std::optional<wire::Endpoint> parent_endpoint{};
+  /// The running ranks that have answered this claimant's request for a call.
+  std::set<Rank> called_back_by{};
   /// The most revoked channels that any rank knew of when it accepted the fence.
   std::uint64_t revoked_channels = 0;
   /// Replaced processes of any rank that may not know it.

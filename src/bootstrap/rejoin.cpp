@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "bootstrap/call_backs.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/launcher_notes.hpp"
 #include "bootstrap/roll_call.hpp"
@@ -64,16 +65,28 @@ class Takeover {
   /// partition that held it up may have hidden the holder too. So it is made again, with more
   /// allowance each time, since a large job's rounds are all long.
   bool claim() {
-    for (Clock::duration allowance = 1s;; allowance *= 3) {
+    for (Clock::duration allowance = 1s;;) {
       joiner_.recent_fences.clear();
       ask_holder();
       const std::uint64_t asked = holder_.life;
       const Clock::time_point began_at = Clock::now();
       roll_.begin_again(awake_time());
       if (!call_the_roll()) return false;
-      if (holder_.life == asked && Clock::now() - began_at < allowance) return true;
+      const bool is_fresh = Clock::now() - began_at < allowance;
+      if (!is_fresh) allowance *= 3;
+      if (holder_.life == asked && is_fresh && can_be_called()) return true;
       if (holder_.life != asked) check_time_for_rivals();
     }
+  }
+
+  /// A rank that owes a call may have ended meanwhile, which the next round will show.
+  bool can_be_called() {
+    const std::vector<Rank> owing = await_call_backs(joiner_, roll_.running());
+    if (owing.empty() || Clock::now() < joiner_.deadline()) return owing.empty();
+    give_up(
+        "this replacement for rank {} makes calls, but {} cannot reach it at {}: check its "
+        "firewall and LANDFALL_INTERFACE",
+        joiner_.self.rank, name_ranks(owing), to_string(joiner_.self.endpoint));
   }
 
   /// Refusals on either side of this process's own pause have not lasted through it.
@@ -140,7 +153,8 @@ class Takeover {
     const Clock::time_point earliest_end = awake_time() + 1s;
     for (;;) {
       for (const auto& [key, member] : joiner_.replacements) roll_.learn(member);
-      for (const auto& [rank, member] : std::exchange(joiner_.recent_fences, {})) roll_.note_fence(member);
+      for (const auto& [rank, member] : std::exchange(joiner_.recent_fences, {}))
+        roll_.note_fence(member);
       const std::vector<Rank> missing = roll_.missing();
       if (missing.empty() && learn_from_directory()) continue;
       if (missing.empty() || roll_.has_rival() || roll_.finds_no_job()) break;

@@ -309,6 +309,16 @@ std::vector<Rank> RollCall::missing() const {
   return ranks;
 }
 
+std::vector<wire::Member> RollCall::running() const {
+  std::vector<wire::Member> members;
+  for (const Processes& processes : ranks_) {
+    for (const auto& [life, process] : processes) {
+      if (process.state == State::running) members.push_back(process.member);
+    }
+  }
+  return members;
+}
+
 std::string RollCall::explain(Rank missing) const {
   for (const auto& [life, process] : ranks_[missing]) {
     if (process.is_claimant || is_settled(process) || process.problem.empty()) continue;

@@ -48,6 +48,8 @@ class RollCall {
 
   /// The ranks that are not accounted for.
   [[nodiscard]] std::vector<Rank> missing() const;
+  /// The processes that have answered this round as running, by rank.
+  [[nodiscard]] std::vector<wire::Member> running() const;
   [[nodiscard]] std::string explain(Rank missing) const;
   /// Whether a process that holds a rank has accepted this round's call.
   [[nodiscard]] bool is_accepted() const { return is_accepted_; }

@@ -69,14 +69,8 @@ void RpcLoop::serve(std::span<const os::Descriptor> listeners, Answerer answerer
 void RpcLoop::call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
                    CallHandler handler) {
   Endpoints dialled = endpoints;
-  for (wire::Endpoint& endpoint : dialled) endpoint = by_detour(endpoint);
+  for (wire::Endpoint& endpoint : dialled) endpoint = detours_.to(endpoint);
   queued_.emplace_back(dialled, std::move(message), timeout, std::move(handler));
-}
-
-wire::Endpoint RpcLoop::by_detour(wire::Endpoint endpoint) const {
-  if (const auto found = detours_.find(endpoint.address); found != detours_.end())
-    endpoint.address = found->second;
-  return endpoint;
 }
 
 void RpcLoop::abandon_calls() {
@@ -184,7 +178,8 @@ Clock::time_point RpcLoop::next_accept() const {
 
 void RpcLoop::accept_inbound(int listener) {
   // A rush of callers must not keep this process from its own calls until those have timed out.
-  const std::size_t most = has_calls() ? std::min(accepts_beside_calls, max_inbound_) : max_inbound_;
+  const std::size_t most =
+      has_calls() ? std::min(accepts_beside_calls, max_inbound_) : max_inbound_;
   for (std::size_t i = 0; i < most && next_accept() <= Clock::now(); ++i) {
     sockaddr_storage storage{};
     socklen_t length = sizeof storage;

@@ -3,11 +3,11 @@
 #include <cstddef>
 #include <functional>
 #include <list>
-#include <map>
 #include <span>
 #include <vector>
 
 #include "bootstrap/call.hpp"
+#include "wire/detours.hpp"
 
 namespace landfall::bootstrap {
 
@@ -30,8 +30,7 @@ class RpcLoop {
   void call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
             CallHandler handler);
   /// From now on, calls to the first address go to the second.
-  void add_detour(const Address& from, const Address& to) { detours_[from] = to; }
-  [[nodiscard]] wire::Endpoint by_detour(wire::Endpoint endpoint) const;
+  wire::Detours& detours() { return detours_; }
   [[nodiscard]] bool has_calls() const { return !calls_.empty() || !queued_.empty(); }
   [[nodiscard]] bool has_queued_calls() const { return !queued_.empty(); }
   /// Drops every outgoing call, without running its handler.
@@ -57,7 +56,7 @@ class RpcLoop {
   wire::Secret secret_;
   std::size_t max_outbound_;
   std::size_t max_inbound_;
-  std::map<Address, Address> detours_;
+  wire::Detours detours_;
   std::list<Call> queued_;
   std::list<Call> calls_;
 

@@ -65,8 +65,8 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
     : queue_(queue),
       status_report_(std::move(setup.status_report)),
       shared_(setup.roster.size()),
-      network_(std::move(setup.listeners), setup.config.movers,
-               std::move(setup.congestion_control)),
+      network_(std::move(setup.listeners), setup.config.movers, std::move(setup.congestion_control),
+               std::move(setup.detours)),
       engine_(setup.config, *this, shared_, setup.roster),
       usage_(1 + setup.config.movers,
              [this](std::string text) {

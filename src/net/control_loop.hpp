@@ -30,6 +30,7 @@ class ControlLoop final : public protocol::EngineHost {
     std::vector<unsigned> cores;
     std::function<std::string(const Snapshot&)> status_report;
     std::string congestion_control{};
+    wire::Detours detours{};
   };
 
   ControlLoop(Setup setup, ReadyQueue& queue);

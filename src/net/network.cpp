@@ -188,10 +188,11 @@ class Network::TcpSocket final : public protocol::Socket {
 };
 
 Network::Network(std::vector<os::Descriptor> listeners, unsigned movers,
-                 std::string congestion_control)
+                 std::string congestion_control, wire::Detours detours)
     : pollers_(movers + 2),
       listeners_(std::move(listeners)),
-      congestion_control_(std::move(congestion_control)) {
+      congestion_control_(std::move(congestion_control)),
+      detours_(std::move(detours)) {
   for (const os::Descriptor& listener : listeners_) {
     // Accepted connections inherit it.
     if (!congestion_control_.empty()) os::choose_congestion_control(listener, congestion_control_);
@@ -206,7 +207,7 @@ protocol::Opened Network::wrap(os::Descriptor descriptor) {
 }
 
 protocol::Opened Network::dial(const wire::Endpoint& endpoint, os::Packets packets) {
-  return wrap(os::start_connecting(endpoint, packets, congestion_control_));
+  return wrap(os::start_connecting(detours_.to(endpoint), packets, congestion_control_));
 }
 
 protocol::Opened Network::accept() {

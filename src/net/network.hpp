@@ -6,6 +6,7 @@
 
 #include "net/poller.hpp"
 #include "os/socket.hpp"
+#include "wire/detours.hpp"
 
 namespace landfall::net {
 
@@ -16,7 +17,7 @@ class Network {
 
   /// With no `congestion_control`, it is chosen as `os::turn_off_pacing` says.
   Network(std::vector<os::Descriptor> listeners, unsigned movers,
-          std::string congestion_control = {});
+          std::string congestion_control = {}, wire::Detours detours = {});
 
   protocol::Opened dial(const wire::Endpoint& endpoint, os::Packets packets = os::Packets::usual);
   protocol::Opened accept();
@@ -41,6 +42,7 @@ class Network {
   std::vector<os::Descriptor> listeners_;
   std::atomic<std::size_t> next_listener_{0};  // They take turns, so that none starves another.
   const std::string congestion_control_;
+  const wire::Detours detours_;
   std::atomic<std::uint32_t> open_sockets_{1};
   std::atomic<std::uint32_t> peak_sockets_{1};
 };

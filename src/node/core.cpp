@@ -86,7 +86,8 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
                 return to_json(snapshot).insert(
                     1, fmt::format(R"("peer_timeout_ms":{},)", timeout.count()));
               },
-          .congestion_control = options.congestion_control};
+          .congestion_control = options.congestion_control,
+          .detours = std::move(membership.detours)};
 }
 
 std::string fault_in(const Operation& operation, Rank job_size) {

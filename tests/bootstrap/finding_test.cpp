@@ -235,15 +235,13 @@ TEST(Finding, ASurvivorThatTheParentCannotReach) {
 TEST(Rejoin, AReadmissionWaitsForAReplacementThatIsStillJoining) {
   Scenario job({.ranks = 3, .own_networks = true});
   write_key(job);
-  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
-    Node node = Node::join(by_host_list(options, three_hosts), queue);
+  job.start_unjoined([&](Options options, ReadyQueue& queue) {
+    // The `join` takes 7 s, which would leave the readmission under a second to spare.
+    options.peer_timeout = 9s;
+    const Node node = Node::join(by_host_list(options, three_hosts), queue);
     if (node.generation() > 0) return job.await("readmitted");
     job.meet("joined", 3);
-    if (node.rank() == 0) {
-      node.close();
-      return job.mark("ready");
-    }
-    if (node.rank() == 1) job.linger("ready");
+    if (node.rank() != 2) job.linger("ready");
     const auto pending = receive(node, 1, 1, 8);
     job.mark("ready");
     EXPECT_THAT(pending.wait(), FailedWith(ErrorCode::peer_lost));
@@ -255,10 +253,37 @@ TEST(Rejoin, AReadmissionWaitsForAReplacementThatIsStillJoining) {
     job.mark("readmitted");
   });
   job.await("ready", 3);
-  // With its parent gone too, the replacement listens for a second before it finds the job.
-  job.kill(1);
+  // With its parent dead too, the replacement listens for a second, and then waits out its
+  // refusals.
+  job.kill({0, 1});
   job.await("readmitting");
   job.restart(1);
+}
+
+TEST(Rejoin, NamesTheRanksThatCannotCallItAndJoinsOnceTheyCan) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    if (job.count("fault") > 0) {
+      Options hasty = options;
+      hasty.join_timeout = 2s;
+      EXPECT_THAT([&] { Node::join(hasty, queue); }, FailsSaying("rank 2 cannot reach it"));
+      job.mark("refused");
+    }
+    const Node node = Node::join(options, queue);
+    if (job.count("fault") > 0) {
+      EXPECT_EQ(node.generation(), 1) << "the first attempt took a generation";
+    }
+    job.meet("joined", 4);
+  });
+  job.await("joined", 3);
+  job.kill(1);
+  job.run_on(1, {"/usr/sbin/nft",
+                 "table ip wall { chain in { type filter hook input priority 0; "
+                 "ip saddr 198.18.0.3 tcp flags syn / syn,ack drop; }; }"});
+  job.restart(1);
+  job.await("refused");
+  std::this_thread::sleep_for(1s);
+  job.run_on(1, {"/usr/sbin/nft", "delete table ip wall"});
 }
 
 TEST(Rejoin, IsNotHeldUpByAnotherRankThatKeepsRestarting) {

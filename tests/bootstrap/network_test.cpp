@@ -286,21 +286,31 @@ TEST(Interfaces, RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach) {
   std::vector<Node> nodes;
   nodes.reserve(3);
   for (auto& joining : joinings) nodes.push_back(joining.get());
-  constexpr std::size_t tile_bytes = 1 << 20;
-  for (Rank from = 0; from < 3; ++from) {
-    for (const Rank to : {(from + 1) % 3, (from + 2) % 3}) {
-      const Transfer received = receive(nodes[to], from, 0, tile_bytes);
-      EXPECT_THAT(send(nodes[from], to, 0, pattern(tile_bytes)).wait(), Succeeded());
-      EXPECT_THAT(received.wait(), Succeeded());
+  const auto trade_tiles = [&] {
+    constexpr std::size_t tile_bytes = 1 << 20;
+    for (Rank from = 0; from < 3; ++from) {
+      for (const Rank to : {(from + 1) % 3, (from + 2) % 3}) {
+        const Transfer received = receive(nodes[to], from, 0, tile_bytes);
+        EXPECT_THAT(send(nodes[from], to, 0, pattern(tile_bytes)).wait(), Succeeded());
+        EXPECT_THAT(received.wait(), Succeeded());
+      }
     }
-  }
+  };
+  trade_tiles();
 
-  // A replacement must reach every rank too.
+  // A replacement must reach every rank too, and be reached by each.
   nodes.pop_back();
   Options options = hosts.files.by_folder(2, 3);
   options.interface.clear();
   options.join_timeout = 30s;
-  EXPECT_EQ(c.start([&] { return Node::join(options, pool).generation(); }).get(), 1);
+  nodes.push_back(c.start([&] { return Node::join(options, pool); }).get());
+  EXPECT_EQ(nodes.back().generation(), 1);
+  for (const Rank rank : {0, 1}) {
+    const Completions readmitted;
+    nodes[rank].readmit(2, readmitted);
+    EXPECT_THAT(readmitted.next(), Succeeded());
+  }
+  trade_tiles();
 }
 
 TEST(Interfaces, ARankThatReachesItselfOnABridgeKeepsWaitingForAHostThatIsOut) {

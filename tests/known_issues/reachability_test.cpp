@@ -16,12 +16,6 @@ void expect_refusal_or_tiles(std::vector<std::future<std::optional<Node>>> joins
   if (!std::ranges::all_of(nodes, [](const auto& node) { return node.has_value(); })) return;
   const Node& one = *nodes.at(nodes.size() - 2);
   const Node& other = *nodes.back();
-  if (other.generation() > 0) {
-    const Completions readmitted;
-    one.readmit(other.rank(), readmitted);
-    const KnownIssue issue("peer_lost");
-    ASSERT_THAT(readmitted.next(), Succeeded());
-  }
   const std::array transfers{receive(one, other.rank(), tag, tile_bytes),
                              receive(other, one.rank(), tag, tile_bytes),
                              send(one, other.rank(), tag, pattern(tile_bytes)),
@@ -41,23 +35,6 @@ struct Network : TwoHosts {
 
   ThreadPool pool{1, WorkerClass::normal};
 };
-
-void add_rules(const Host& host, const char* rules) {
-  host.start([&] { launch::run_command({"/usr/sbin/nft", rules}); }).get();
-}
-
-TEST(Unreachable, AReplacementOnAHostThatRefusesInboundCallsIsRefusedOrWorks) {
-  if (!isolate()) return;
-  Network hosts;
-  std::vector<std::future<std::optional<Node>>> joins;
-  joins.push_back(hosts.join(hosts.a, hosts.files.by_folder(0, 2)));
-  ASSERT_TRUE(hosts.join(hosts.b, hosts.files.by_folder(1, 2)).get());
-  add_rules(hosts.b,
-            "table ip wall { chain in { type filter hook input priority 0; "
-            "iif cable tcp flags syn / syn,ack drop; }; }");
-  joins.push_back(hosts.join(hosts.b, hosts.files.by_folder(1, 2)));
-  expect_refusal_or_tiles(std::move(joins));
-}
 
 /// Three hosts, of which two have no link.
 TEST(Unreachable, HostsThatOnlyTheRootReachesAreRefusedOrWork) {

@@ -122,6 +122,7 @@ void Health::handle_tick() {
     // With no socket for a rival, a dial that a relay has swallowed would wait for ever.
     if (attempt.was_dialled && attempt.age > 50 * config_.pace() && !has_room()) return true;
     if (!attempt.was_dialled || attempt.stage > wire::Handshake::Stage::challenge) return false;
+    if (attempt.rank == config_.rank) return false;
     // Dials to the dead would otherwise hold their sockets for most of the time.
     return topology_.has_working_link(*attempt.rank) ||
            (!attempt.is_connected && detector_.is_long_gone(*attempt.rank) &&
@@ -257,16 +258,19 @@ void Health::call_predecessors() {
   handshakes_.abandon([this](const Handshakes::Attempt& attempt) {
     return attempt.was_dialled && attempt.rank == config_.rank;
   });
-  for (const wire::Member& old : due) {
-    if (!has_room()) return;
-    handshakes_.dial(host_.dial(old.endpoint),
-                     {.sender = roster_.self(),
-                      .target_life = old.life,
-                      .target_rank = old.rank,
-                      .job_size = roster_.size(),
-                      .purpose = Purpose::health},
-                     host_.random_nonce());
-  }
+  for (const wire::Member& old : due) call_outsider(old.endpoint, old.life);
+}
+
+/// It bears this rank's own number, so that it is evidence about no peer.
+void Health::call_outsider(const wire::Endpoint& endpoint, std::uint64_t life) {
+  if (is_replaced_ || is_finished() || !make_room(false)) return;
+  handshakes_.dial(host_.dial(endpoint),
+                   {.sender = roster_.self(),
+                    .target_life = life,
+                    .target_rank = config_.rank,
+                    .job_size = roster_.size(),
+                    .purpose = Purpose::health},
+                   host_.random_nonce());
 }
 
 void Health::dial_rival(const wire::Greeting& mine, Token first, bool is_connected) {

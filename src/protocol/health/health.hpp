@@ -64,6 +64,8 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void note_departure(const wire::Member& member);
   Precedence learn(const wire::Member& member, Acquaintance acquaintance);
   void revoke(const Revocation& revocation);
+  /// For a process that holds no rank: a predecessor or, with a `life` of 0, a claimant.
+  void call_outsider(const wire::Endpoint& endpoint, std::uint64_t life);
   /// Tells the peer until it acknowledges.
   void send_loss_notice(const wire::Member& member, std::uint64_t session, std::string why);
   /// Tells the peer first and the Engine next, since a program may exit at its first error.

@@ -103,6 +103,10 @@ Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) 
   }
   if (greeting.purpose == Purpose::fence && greeting.sender.generation == 0) {
     claimants_[greeting.sender.rank] = greeting.sender;
+    if (greeting.is_retry != 0) {
+      engine_.tell_health(
+          [at = greeting.sender.endpoint](Health& health) { health.call_outsider(at, 0); });
+    }
     return is_closing() ? Verdict::left : Verdict::accepted;
   }
   Peer& peer = engine_.peer(greeting.sender.rank);

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <map>
+
+#include "wire/member.hpp"
+
+namespace landfall::wire {
+
+/// Where this process dials the hosts that it cannot reach at the address that they advertise.
+class Detours {
+ public:
+  using Address = decltype(Endpoint::address);
+
+  void add(const Address& from, const Address& to) { addresses_[from] = to; }
+
+  [[nodiscard]] Endpoint to(Endpoint endpoint) const {
+    if (const auto found = addresses_.find(endpoint.address); found != addresses_.end())
+      endpoint.address = found->second;
+    return endpoint;
+  }
+
+ private:
+  std::map<Address, Address> addresses_;
+};
+
+}  // namespace landfall::wire
