@@ -14,10 +14,12 @@ of the tree are tried, each rank then calls one address in each foreign subnet, 
 other addresses that those ranks are listed at, and keeps one that answers.
 
 **What stays.** Two hosts with no path between them. Trying every pair is the storm that the design forbids, and a
-failed sample looks just like a cut, which `join` must outlast. A replacement is not called back, and a rank that hears
-of one later takes no detour to it. The first needs running ranks to call a process that is not yet a member. Waiting for
-their health calls would not do, since only a few neighbours make those, and they may be dead. The second needs the
-detours to be applied where a running node dials. Neither was built.
+failed sample looks just like a cut, which `join` must outlast.
+
+**A replacement** was not called back at first, and a rank took no detour to it. It now asks one running rank on each other host for a call before
+it fences, and names those whose call has not come at `join_timeout`. Detours apply where a node dials, so rosters keep the advertised addresses, and a replacement
+on the old host advertises the old address. Waiting for the survivors' own health calls would not have done, since only a few neighbours make those. The tests are
+`Rejoin.NamesTheRanksThatCannotCallIt*` and the test of detours below, and both fail without the fix. It costs two more calls for each other host.
 
 **Test.** `Firewalls.*`, `Interfaces.AHostThatGainsAnAddressWhileItsRanksStartStaysOneHost` and
 `RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach`. They were seen to fail without the fix.
