@@ -14,6 +14,9 @@ node, the destructor waits only for the callbacks that it finds, as a `ThreadPoo
 **Test.** On the old adapter, `adapter.onetbb.exit_from_callback` crashed and
 `adapter.onetbb.exit_from_main` hung.
 
+A later model-made test called `exit` after a suspend, on a worker that had started no callback, and it crashed
+in 25 runs of 30. So every thread that enters the arena is watched now. `adapter.onetbb.exit_from_task` shows that.
+
 **Wrong guesses.** These were not built. Ending with `_exit` would skip other libraries' destructors.
 A second `exit` from another thread blocks in newer versions of glibc.
 

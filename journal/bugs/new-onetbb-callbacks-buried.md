@@ -32,5 +32,18 @@ That limit at first hung callbacks that wait for later ones, so it is off after 
 **A replaced test.** `WorkersAreLoweredOnlyWhenAsked` failed under load: a worker that was already in
 the arena had taken a task before the observer existed. It now asserts the same of a new arena.
 
-**Left.** Callbacks that all wait for a later one have to nest, and thousands overflow the stack. With
-a firm limit they hung instead.
+**Callbacks that all wait for a later one** have to nest, and thousands overflowed the stack. With a firm
+limit they hung instead. Now the limit always holds, and a callback that must start beyond it gets a new stack
+from `makecontext`. Two other ways were not built. Giving every such callback a new stack at once lets a steady
+stream of waiting callbacks grow without bound. `tbb::task::suspend` in the adapter would move the callbacks
+below it to other threads, which they have not asked for.
+
+A third model-made test found three faults in these rules:
+
+| Fault | Fix |
+|---|---|
+| glibc counts thread-local data as stack. With over 2 MiB of it, a worker's stack was half used from the start, and one callback ran each second | A stack counts from the highest frame that the adapter has seen on it |
+| After a suspend, a worker runs on a stack of oneTBB's making, where there was no limit | The same, with the size that oneTBB gives those |
+| The second doubled with each interruption in the whole queue, so an error's callback ran after 31 s | It doubles for each stack. That callback now runs after 5 s |
+
+Each of the four tests of `adapter.onetbb.stacks` fails on the old adapter.

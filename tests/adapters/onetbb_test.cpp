@@ -333,7 +333,7 @@ TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
       has_stalled = has_stalled || Clock::now() > last_start + 500ms;
       last_start = Clock::now();
       if (has_stalled) return finished.count_down();
-      const auto& stack = landfall::detail::ThreadStack::own();
+      const auto& stack = landfall::detail::StackExtent::of_this_thread();
       EXPECT_GT(stack.height_of(__builtin_frame_address(0)), stack.bytes / 2 - 2 * sizeof scratch);
       tbb::task_group group;
       {

@@ -11,10 +11,12 @@ target_sources(known_issues_tests PRIVATE
   ../cluster/resources.cpp ../cluster/traffic.cpp
   ../sim/scripts/script.cpp)
 
-# Whole programs that the tests start. They are no part of the test program.
-file(GLOB programs CONFIGURE_DEPENDS programs/*.cpp)
-set_source_files_properties(${programs} PROPERTIES HEADER_FILE_ONLY ON)
-add_subdirectory(programs)
+# tests/adapters builds these. A test whose program cannot be built on this machine is skipped.
+foreach(program libgomp_uses libomp_uses)
+  if(TARGET ${program})
+    add_dependencies(known_issues_tests ${program})
+  endif()
+endforeach()
 target_compile_definitions(known_issues_tests PRIVATE
   LANDFALL_COMMAND="$<TARGET_FILE:landfall_cli>" PROGRAMS_FOLDER="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 add_dependencies(known_issues_tests landfall_cli)

@@ -1,4 +1,4 @@
-// Correct programs that hang or abort under a task runtime.
+// Correct programs that hang or abort under an OpenMP runtime.
 
 #include <fmt/format.h>
 
@@ -63,10 +63,6 @@ launch::JobSpec with_cancellation(launch::JobSpec spec) {
 TEST(Libomp, AllowsCancellation) {
   expect_clean_run("task was cancelled", with_cancellation(openmp("libomp", "cancel", 2)),
                    patience);
-}
-
-TEST(OneTbb, HasRoomForManyCallbacksThatWaitForALaterOne) {
-  expect_clean_run("ended by SIGSEGV", {.command = {"known_onetbb"}}, patience);
 }
 
 }  // namespace

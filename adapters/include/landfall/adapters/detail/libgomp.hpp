@@ -91,7 +91,7 @@ class Fulfiller {
   /// For a task whose operation is pending. True if the task has to wait for that itself.
   bool must_wait(omp_event_handle_t event) {
     const bool is_ignored = event_would_be_ignored();
-    const bool is_run_at_once = landfall::detail::ThreadStack::own().holds(
+    const bool is_run_at_once = landfall::detail::StackExtent::of_this_thread().holds(
         reinterpret_cast<const void*>(event));  // NOLINT(performance-no-int-to-ptr)
     if (is_ignored || is_run_at_once) alarm_ = std::make_shared<Alarm>();
     return is_ignored;

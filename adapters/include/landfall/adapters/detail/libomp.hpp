@@ -56,7 +56,7 @@ class Witness {
  private:
   /// A task's variables never are.
   [[nodiscard]] bool is_on_stack() const {
-    const auto& stack = landfall::detail::ThreadStack::own();
+    const auto& stack = landfall::detail::StackExtent::of_this_thread();
     return stack.bytes == 0 || stack.holds(this);
   }
 

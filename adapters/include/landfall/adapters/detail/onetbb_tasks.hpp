@@ -30,6 +30,7 @@
 
 #include "landfall/adapters/detail/onetbb_contexts.hpp"
 #include "landfall/adapters/detail/onetbb_exit.hpp"
+#include "landfall/adapters/detail/spare_stack.hpp"
 #include "landfall/adapters/detail/stack.hpp"
 #include "landfall/job_stack.hpp"
 #include "landfall/thread_pool.hpp"
@@ -41,6 +42,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
  public:
   explicit ArenaTasks(tbb::task_arena& arena) : arena_(arena) {
     arena_.initialize();
+    exit_watch_.observe(true);
     const unsigned threads = std::min<std::size_t>(
         arena_.max_concurrency(),
         tbb::global_control::active_value(tbb::global_control::max_allowed_parallelism));
@@ -82,6 +84,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     end_relay();
     finish_tasks();
     stop_waking();
+    exit_watch_.observe(false);
   }
 
   /// For exit() under a node, whose peers may never let the queue run empty. It waits for the jobs
@@ -127,6 +130,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   using Task = tbb::detail::d1::task;
   /// There is one for each stack, and it follows a suspended task to its next thread.
   using Stack = tbb::detail::d1::execution_data;
+  using StackExtent = landfall::detail::StackExtent;
 
   /// For how long jobs go ahead of the arena's other tasks, and for how long they then give way.
   static constexpr std::chrono::milliseconds turn{10};
@@ -141,6 +145,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     tbb::task_group_context* in_use = nullptr;
     std::uint64_t number = 0;
     std::thread::id thread;
+    unsigned buried = 0;         ///< How many jobs below it were interrupted while they had work.
     bool has_been_idle = false;  ///< The job has waited with nothing of its own left to run.
   };
 
@@ -256,11 +261,12 @@ class ArenaTasks final : public ReadyQueue, private Job {
     remind();  // Even its runner may be put off, by another critical task.
     const Seat* const seat = innermost_on(stack);
     if ((seat == nullptr || seat->has_been_idle) && !is_above_an_interruption(stack, frame) &&
-        !is_too_deep(frame)) {
+        !is_too_deep(stack, frame)) {
       return Way::ahead_of_tasks;
     }
     constexpr unsigned most_doublings = 6;
-    const std::chrono::seconds patience(1 << std::min(last_resorts_, most_doublings));
+    const std::chrono::seconds patience(
+        1 << std::min(seat != nullptr ? seat->buried : 0, most_doublings));
     if (Clock::now() > last_start_ + patience) return Way::ahead_of_a_jobs_tasks;
     return std::nullopt;
   }
@@ -276,7 +282,9 @@ class ArenaTasks final : public ReadyQueue, private Job {
     if (outer != nullptr && (way != Way::ahead_of_a_jobs_tasks || runner.below == outer->number))
       outer->has_been_idle = true;
     if (!has_jobs() || (runner.errand == Errand::probe && outer == nullptr)) return;
-    if (way != Way::ahead_of_a_jobs_tasks && is_too_deep(frame)) return remind();
+    if (runner.errand == Errand::enqueued) extents_[&stack] = {};  // No task lies below that one.
+    const bool lacks_room = is_too_deep(stack, frame);
+    if (way != Way::ahead_of_a_jobs_tasks && lacks_room) return remind();
     const Clock::time_point now = Clock::now();
     if (way != Way::when_idle && !has_turn(now)) return remind();
     last_start_ = now;
@@ -290,7 +298,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     innermost_[&stack] = &*seat;
     seat->number = ++started_;
     seat->thread = std::this_thread::get_id();
-    if (way == Way::ahead_of_a_jobs_tasks) ++last_resorts_;
+    seat->buried = outer == nullptr ? 0 : outer->buried + (outer->has_been_idle ? 0 : 1);
     seat->has_been_idle = false;
     if (way != Way::when_idle) interruptions_[&stack] = {seat->thread, frame, seat->number};
     lock.unlock();
@@ -303,11 +311,10 @@ class ArenaTasks final : public ReadyQueue, private Job {
     ExitGuard::watch_this_thread();
     // A job may cancel its current context, which must reach no other job.
     stack.context = seat->in_use;
-    job->run();
+    lacks_room ? run_on_a_spare_stack(*job, stack) : job->run();
     stack.context = &context_;
 
     lock.lock();
-    if (way == Way::ahead_of_a_jobs_tasks) --last_resorts_;
     if (outer != nullptr) {
       innermost_[&stack] = outer;
     } else {
@@ -315,6 +322,22 @@ class ArenaTasks final : public ReadyQueue, private Job {
     }
     free_seats_.splice(free_seats_.begin(), busy_seats_, seat);
     if (!has_jobs()) turn_began_.reset();
+  }
+
+  /// Not inlined, so that its two contexts are no part of every waiting job's frame.
+  [[gnu::noinline]] void run_on_a_spare_stack(Job& job, const Stack& stack) {
+    landfall::detail::SpareStack spare(4 * worker_stack_bytes());
+    const auto note = [&](const StackExtent& extent) {
+      const std::lock_guard lock(mutex_);
+      return std::exchange(extents_[&stack], extent);
+    };
+    const StackExtent below = note(spare.extent());
+    spare.run(job);
+    note(below);
+  }
+
+  static std::size_t worker_stack_bytes() {
+    return tbb::global_control::active_value(tbb::global_control::thread_stack_size);
   }
 
   // The rest need the mutex.
@@ -329,10 +352,17 @@ class ArenaTasks final : public ReadyQueue, private Job {
     return found == innermost_.end() ? nullptr : found->second;
   }
 
-  /// The limit is that of oneTBB's own stealing. It is off once waiting has not helped, since the
-  /// jobs on the stack then wait for later ones.
-  bool is_too_deep(const void* frame) const {
-    return last_resorts_ == 0 && landfall::detail::ThreadStack::own().is_half_used_at(frame);
+  /// The limit is that of oneTBB's own stealing. A stack counts from the highest frame that was
+  /// seen on it, since a thread's own begins with its thread-local data. Any other is one that
+  /// oneTBB made when a task was suspended, and up to half of that may be in use already.
+  bool is_too_deep(const Stack& stack, const void* frame) {
+    StackExtent& extent = extents_[&stack];
+    if (!extent.holds(frame)) {
+      const StackExtent& own = StackExtent::of_this_thread();
+      const std::size_t room = own.holds(frame) ? own.height_of(frame) : worker_stack_bytes() / 2;
+      extent = {reinterpret_cast<std::uintptr_t>(frame) - room, room + 1};
+    }
+    return extent.is_half_used_at(frame);
   }
 
   bool is_above_an_interruption(const Stack& stack, const void* frame) const {
@@ -354,6 +384,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   Signal signal_{*this};
   tbb::task_arena& arena_;
+  ExitWatch exit_watch_{arena_};
   // Isolated, because cancelling the user's tasks must not drop a completion.
   tbb::task_group_context context_{
       tbb::task_group_context::isolated,
@@ -366,7 +397,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::list<Seat> free_seats_;
   std::list<Seat> busy_seats_;
   std::unordered_map<const Stack*, Seat*> innermost_;
-  unsigned last_resorts_ = 0;  // Running jobs that went ahead of another job's tasks.
+  std::unordered_map<const Stack*, StackExtent> extents_;
   std::unordered_map<const Stack*, Interruption> interruptions_;
   ContextSpace context_space_;
   std::uint64_t started_ = 0;

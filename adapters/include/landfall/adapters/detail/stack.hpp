@@ -7,17 +7,18 @@
 
 namespace landfall::detail {
 
-/// The calling thread's stack, which grows down. It is empty if the system does not tell.
-struct ThreadStack {
-  static const ThreadStack& own() {
-    static thread_local const ThreadStack stack = [] {
+/// A stack, which grows down.
+struct StackExtent {
+  /// It is empty if the system does not tell.
+  static const StackExtent& of_this_thread() {
+    static thread_local const StackExtent stack = [] {
       pthread_attr_t attributes;
-      if (pthread_getattr_np(pthread_self(), &attributes) != 0) return ThreadStack{};
+      if (pthread_getattr_np(pthread_self(), &attributes) != 0) return StackExtent{};
       void* lowest = nullptr;
       std::size_t bytes = 0;
       pthread_attr_getstack(&attributes, &lowest, &bytes);
       pthread_attr_destroy(&attributes);
-      return ThreadStack{reinterpret_cast<std::uintptr_t>(lowest), bytes};
+      return StackExtent{reinterpret_cast<std::uintptr_t>(lowest), bytes};
     }();
     return stack;
   }
