@@ -45,6 +45,9 @@ end of the queue, and makes a group whose task depends on it.
 132 runs of random programs on two ranks, with every kind of consumer and with tasks beyond those admitted, gave
 the right answers on libgomp or libomp.
 
+A model-made test of that fix found a new hang: a receive's task with a priority ran inside the adapter's own wait
+for a spare task. The spare now has the highest priority, and `adapter.libgomp.priority` shows it.
+
 | Other way for (4) | Why it was not built |
 |---|---|
 | A plain `taskwait` first | It also waits for receives that the program has posted for later |

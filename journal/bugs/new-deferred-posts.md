@@ -34,3 +34,7 @@ seen a success.
 
 `DeferredPost.WhoseCallbackIsWrappedNeverSucceeds` fails without the refusal.
 `DeferredPost.WhoseCallbackIsWrappedBelongsToTheSessionInWhichItWasAccepted` is expected to fail.
+
+**StarPU.** A model-made test gave `starpu::receive` a callback from `defer_post`, and got `invalid_argument`. The adapter
+has to wrap its callback, to release the handle after it. Letting that pass would again hide the deferral from `readmit`
+and `cancel`, so it stays refused, with an upgrade step.

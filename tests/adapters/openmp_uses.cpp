@@ -112,6 +112,26 @@ bool wait_behind_an_update(const Node& node) {
   return sum == std::ssize(halos);
 }
 
+/// The receive's task goes first, and a wait that has nothing to do with it follows.
+bool prefer_the_receive(const Node& node) {
+  std::vector<Block> halo(1);
+  Block* const block = halo.data();
+  post_receives(node, halo);
+  Transfer sending;
+#pragma omp parallel
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit(2);
+    make_send_task(&node, 0, &sending, admitted);
+    omp_event_handle_t event{};
+#pragma omp task detach(event) priority(5)
+    block->transfer.fulfil_when_done(event, admitted);
+#pragma omp taskwait depend(in : halo)
+  }
+  return block->last() == 1;
+}
+
 /// Each rank's send is the task of a task.
 bool send_from_a_task(const Node& node) {
   std::vector<Block> halo(1);
@@ -296,6 +316,7 @@ int main(int /*argc*/, char** argv) {
       {"many-dependences", [](const Node& node) { return wait_on_a_dependence(node, 10'000); }},
       {"update", wait_behind_an_update},
       {"send-from-a-task", send_from_a_task},
+      {"priority", prefer_the_receive},
       {"slow-peer", wait_for_a_slow_peer},
       {"unadmitted", make_more_tasks_than_admitted},
       {"subtasks", use_many_subtasks},

@@ -68,6 +68,8 @@ class TeamOfOne {
     if (!is_marked_) return;
     is_busy_ = true;
 #pragma omp taskwait depend(out : *&spare_)
+    if (!has_room_for(1)) return;
+    is_busy_ = true;
 #pragma omp taskgroup
     {
 #pragma omp task depend(out : *&is_marked_)
@@ -79,13 +81,14 @@ class TeamOfOne {
   }
 
  private:
-  /// The spare task keeps a place for the one that `start_queued_tasks` needs.
+  /// The spare task keeps a place for the one that `start_queued_tasks` needs. A wait for it would
+  /// first run any task of a higher priority.
   void mark_the_queue() {
     if (std::exchange(is_marked_, true)) return;
     is_busy_ = true;
 #pragma omp task depend(in : *&is_marked_)
     is_marked_ = false;
-#pragma omp task depend(in : *&spare_)
+#pragma omp task depend(in : *&spare_) priority(omp_get_max_task_priority())
     std::atomic_signal_fence(std::memory_order_relaxed);
     is_busy_ = false;
   }
