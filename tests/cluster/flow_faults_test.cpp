@@ -83,10 +83,12 @@ TEST(FlowFault, ATileThatCannotBePulledFailsItsSendAlthoughTheReceiverStops) {
 /// A firewall resets each call at its greeting and tells only the caller. The sender keeps those
 /// connections, and would say that it is busy if they used up its sockets.
 TEST(FlowFault, CallsThatBreakOnlyAtTheCallerEndInTime) {
-  Scenario job({.ranks = 2, .own_networks = true, .configure = [](Options& options) {
+  constexpr Rank ranks = 9;  // Their heartbeats leave the sender fewer sockets for callers.
+  Scenario job({.ranks = ranks, .own_networks = true, .configure = [](Options& options) {
                   options.max_sockets = 32;
                 }});
   job.start([&](Node& node) {
+    if (node.rank() > receiver) job.linger("idle");
     catch_up(node, 1 - node.rank());
     job.mark("warm");
     job.await("fault");
@@ -104,7 +106,7 @@ TEST(FlowFault, CallsThatBreakOnlyAtTheCallerEndInTime) {
                              headers_bytes + sizeof(wire::Greeting)));
   });
   job.await("checked", 2);
-  job.kill({sender, receiver});
+  job.kill(ranks_between(0, ranks));
 }
 
 /// The sender hears no heartbeat and no call, so the news can come only behind the records.

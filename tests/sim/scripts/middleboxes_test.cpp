@@ -1,5 +1,7 @@
 // Relays, proxies, firewalls and queues in the path, which answer in a peer's place or not at all.
 
+#include <set>
+
 #include "tests/sim/scripts/script.hpp"
 
 namespace landfall::sim {
@@ -133,11 +135,14 @@ TEST(Relays, ThatSwallowTilesOrGrantsFailTheSenderAlthoughTheReceiverPauses) {
 /// Its retries take several of its long turns, and the sender counts each as a fault.
 TEST(Relays, ThatSwallowOneStreamOfASlowReceiverLoseNobody) {
   sweep(200ms, 800ms, 100ms, [](Duration gap) {
-    Script script({});
+    Script script({.physics = {.latency = 500us}});
+    std::set<const Tcp*> for_the_rest;
+    script.run_until_done(script.transfer(0, 1).send);
+    script.network().swallow(0, 1,
+                             [&](const Tcp& tcp) { return !for_the_rest.insert(&tcp).second; });
     script.run_until_done(script.transfer(0, 1, tile_bytes).send);
     script.starve(1, gap, 40s);
-    int seen = 0;
-    script.network().swallow(0, 1, [&](const Tcp&) { return ++seen == 3; });
+    script.network().swallow(0, 1, [&](const Tcp& tcp) { return !for_the_rest.contains(&tcp); });
     const Transfer transfer = script.transfer(0, 1, tile_bytes);
     script.run_for(45s);
     EXPECT_THAT(transfer, Arrived());
@@ -157,16 +162,15 @@ TEST(Relays, ThatSwallowLargePacketsFailASendAlthoughRecordsComeIn) {
 
 /// One acknowledgement is all that crosses between the two.
 TEST(Relays, ThatSwallowForAHiccupAreNoPartOfLaterNoise) {
-  sweep(1s, 1500ms, 50ms, [](Duration gap) {
+  sweep(4s, 4900ms, 100ms, [](Duration duration) {
     Script script({});
     script.run_until_done(script.transfer(0, 1).send);
-    script.swallow(0, 1, 4200ms, 160);
-    const Transfer first = script.transfer(0, 1);
-    script.run_for(4200ms + gap);
-    script.add_noise(0, 1, 2s);
-    const Transfer second = script.transfer(0, 1);
+    script.swallow(0, 1, duration, 160);
+    script.run_until_done(script.transfer(0, 1).send);
+    script.add_noise(0, 1, 3s);
+    const Transfer transfer = script.transfer(0, 1);
     script.run_for(outage);
-    EXPECT_THAT((std::array{first, second}), Each(Arrived()));
+    EXPECT_THAT(transfer, Arrived());
   });
 }
 
