@@ -101,9 +101,10 @@ TEST(FlowFault, CallsThatBreakOnlyAtTheCallerEndInTime) {
   job.await("warm", 2);
   job.inject([&] {
     constexpr std::size_t headers_bytes = 52;
-    filter_input(job, sender,
-                 fmt::format("meta l4proto tcp meta length {} reject with tcp reset",
-                             headers_bytes + sizeof(wire::Greeting)));
+    filter_input(
+        job, sender,
+        fmt::format("tcp flags rst drop; meta l4proto tcp meta length {} reject with tcp reset",
+                    headers_bytes + sizeof(wire::Greeting)));
   });
   job.await("checked", 2);
   job.kill(ranks_between(0, ranks));

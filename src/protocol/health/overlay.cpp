@@ -187,7 +187,7 @@ bool Overlay::take(Link& link, const wire::Parsed& parsed) {
   if (notice.to == config_.rank) {
     listener_.handle_notice(notice, why);
   } else if (notice.hops_left-- > 0) {
-    route(notice, why);
+    relay(notice, why, &link);
   }
   return true;
 }
@@ -197,24 +197,26 @@ bool Overlay::is_stalled(const Link& link) const {
 }
 
 /// Each of the others has its turn, since one may know no better way than through this rank.
-Overlay::Link& Overlay::detour_around(Link& stalled) {
+Overlay::Link& Overlay::detour_around(Link& avoided, const Link* came_on) {
   auto next = links_.upper_bound(last_detour_);
   for (std::size_t seen = 0; seen < links_.size(); ++seen, ++next) {
     if (next == links_.end()) next = links_.begin();
-    if (is_stalled(next->second)) continue;
+    if (is_stalled(next->second) || &next->second == came_on) continue;
     last_detour_ = next->first;
     return next->second;
   }
-  return stalled;
+  return avoided;
 }
 
 /// A notice that cannot go on is dropped, since its author repeats it.
-void Overlay::route(wire::Notice notice, std::string_view why) {
+void Overlay::relay(wire::Notice notice, std::string_view why, const Link* came_on) {
   const std::optional<Rank> hop = gossip_.next_hop_to(notice.to);
   Link* link = hop ? link_to(*hop) : nullptr;
-  // The newest proofs may come on a connection that carries nothing back.
-  if (link != nullptr && is_stalled(*link) && clock_.awake() - link->heard_at < 2 * period()) {
-    link = &detour_around(*link);
+  // The newest proofs may come on a connection that carries nothing back, or through a rank that
+  // has such a one, and has sent the notice this way round.
+  if (link != nullptr &&
+      (link == came_on || (is_stalled(*link) && clock_.awake() - link->heard_at < 2 * period()))) {
+    link = &detour_around(*link, came_on);
     notice.hops_left = std::min(notice.hops_left, longest_detour);
   }
   if (link == nullptr || link->connection.held_bytes() > most_bytes_at_once) return;

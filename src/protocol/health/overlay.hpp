@@ -41,7 +41,7 @@ class Overlay {
   /// At once, and not when they are due.
   void send_heartbeats();
   /// Passes it on towards its addressee, if there is a way.
-  void route(wire::Notice notice, std::string_view why);
+  void route(wire::Notice notice, std::string_view why) { relay(notice, why, nullptr); }
   /// Writes what is owed, and drops the connections of processes that have been replaced.
   void flush();
 
@@ -67,7 +67,8 @@ class Overlay {
 
   Link* link_to(Rank rank);
   [[nodiscard]] bool is_stalled(const Link& link) const;
-  Link& detour_around(Link& stalled);
+  Link& detour_around(Link& avoided, const Link* came_on);
+  void relay(wire::Notice notice, std::string_view why, const Link* came_on);
   [[nodiscard]] bool is_substitute(const Link& link) const;
   [[nodiscard]] bool is_new(const Link& link) const;
   [[nodiscard]] Duration period() const;

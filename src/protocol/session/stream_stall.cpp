@@ -28,7 +28,7 @@ void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
   if (owed_since_ < fault.happened_at - 20 * config.pace())
     timer.note_trouble(fault.happened_at - 5 * config.pace());
   // Had the trouble gone on, the next attempt would have failed by now.
-  if (trouble_->progress_at < now - 15 * config.pace()) trouble_->earlier_faults = 0;
+  if (trouble_->progress_at < now - 25 * config.pace()) trouble_->earlier_faults = 0;
   const unsigned earlier = fault.attempts > 0 ? std::exchange(trouble_->earlier_faults, 0) : 0;
   timer.note_fault({fault.happened_at, fault.attempt_began, fault.attempts + earlier}, now);
   trouble_->overdue.reset();

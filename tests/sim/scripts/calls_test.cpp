@@ -159,5 +159,17 @@ TEST(Calls, ThatFailForATileEndInTimeAtTheEndWithTheShorterTimeout) {
   }
 }
 
+/// Rank 0's only other neighbour has its own newest proofs of rank 1 from rank 0.
+TEST(Calls, ThatCannotReplaceAHalfDeadConnectionOfARingDoNotHideALoss) {
+  for (const Rank size : {5, 8}) {
+    Script script({.size = size, .config = {.watched_each_way = 1}});
+    script.network().harm(0, 1, {Kind::swallow}, [](const Tcp&) { return true; });
+    for (const Rank from : {0, 1}) script.harm_calls(from, 1 - from, {Kind::drop_data, 1}, 30s);
+    const Record& send = script.send(1, 0);
+    script.run_for(error_deadline);
+    EXPECT_THAT(send, LostItsPeer()) << size << " ranks";
+  }
+}
+
 }  // namespace
 }  // namespace landfall::sim

@@ -135,9 +135,9 @@ TEST(Relays, ThatSwallowTilesOrGrantsFailTheSenderAlthoughTheReceiverPauses) {
 /// Its retries take several of its long turns, and the sender counts each as a fault.
 TEST(Relays, ThatSwallowOneStreamOfASlowReceiverLoseNobody) {
   sweep(200ms, 800ms, 100ms, [](Duration gap) {
-    Script script({.physics = {.latency = 500us}});
+    Script script({.config = {.eager_bytes = 0}});
     std::set<const Tcp*> for_the_rest;
-    script.run_until_done(script.transfer(0, 1).send);
+    script.run_until_done(script.transfer(0, 1, 0).send);
     script.network().swallow(0, 1,
                              [&](const Tcp& tcp) { return !for_the_rest.insert(&tcp).second; });
     script.run_until_done(script.transfer(0, 1, tile_bytes).send);
