@@ -44,6 +44,7 @@ struct Link : Connection {
   Time waiting_since = never;     ///< For an answer of any kind, with none since.
   Time unreported_since = never;  ///< Since when this node has owed an acknowledgement.
   Time lane_held_since = never;   ///< By a posting thread that should have left it.
+  Time flowing_since = never;     ///< It has not stalled since.
   Time heard_at{};
   std::uint64_t partial_bytes = 0;  ///< What the peer last had of a frame that is under way.
   unsigned ticks_trickling = 0;     ///< In which that has grown, since the last whole frame.

@@ -259,6 +259,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;
+    peer.stall.note_sync();
     if (!peer.has_undelivered() && !is_between_attempts(peer)) {
       note_progress(peer);
       peer.stall.clear();

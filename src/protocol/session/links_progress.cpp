@@ -126,6 +126,10 @@ void Links::check_progress(Peer& peer) {
                              : std::nullopt);
   // The answer may be behind what the peer is still sending. If so, it hears nothing from here.
   const bool is_stalled = std::min(waited, now - link.heard_at) >= peer.stall.patience(config);
+  if (time_held(link.flowing_since, link.synced && !is_stalled, now) > config.suspect_after() &&
+      now - link.heard_at < config.redial_after()) {
+    peer.stall.note_flow();
+  }
   if (std::exchange(link.is_stalled, is_stalled) && !is_stalled)
     engine_.connector().abandon(peer.rank(), wire::Purpose::control);
   if (!is_stalled || peer.is_suspected()) return;
@@ -163,8 +167,6 @@ void Links::note_answer(Peer& peer) {
 
 void Links::note_progress(Peer& peer) {
   note_answer(peer);
-  // What follows the `sync` of a connection that is newer than the trouble has got past it.
-  if (peer.link->synced && peer.link->attached_at > peer.stall.started_at()) peer.stall.clear();
   peer.out.pulls_large = peer.had_fresh_start = false;
   peer.stall.note_progress(engine_.now());
   engine_.connector().note_success(peer.rank());

@@ -7,16 +7,21 @@
 
 namespace landfall::protocol {
 
-/// The first progress may be from before the trouble. It takes a second one, or a quiet spell.
+/// The first progress may be from before the trouble, unless a `sync` has told of all that since.
+/// It takes a second one, or a quiet spell.
 void StreamStall::note_progress(Time now) {
-  if (!trouble_ || trouble_->progress_at != never) return clear();
-  const Time since = started_at();
-  const unsigned faults =
-      trouble_->timer.is_lasting() ? StallTimer::fewest_faults : trouble_->timer.faults();
+  if (!trouble_ || trouble_->progress_at != never || trouble_->has_synced) return clear();
+  const StallTimer before = trouble_->timer;
   *trouble_ = {};
-  trouble_->earlier_faults = faults;
-  trouble_->timer.note_trouble(since);
+  trouble_->timer.note_trouble(before.started_at());
   trouble_->progress_at = now;
+  trouble_->was_lasting = before.is_lasting();
+}
+
+void StreamStall::note_flow() {
+  if (!trouble_ || has_faults()) return;
+  trouble_->timer = {};
+  trouble_->was_lasting = false;
 }
 
 void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
@@ -27,10 +32,10 @@ void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
   // A pause too short for suspicion may have hidden the start of this.
   if (owed_since_ < fault.happened_at - 20 * config.pace())
     timer.note_trouble(fault.happened_at - 5 * config.pace());
-  // Had the trouble gone on, the next attempt would have failed by now.
-  if (trouble_->progress_at < now - 25 * config.pace()) trouble_->earlier_faults = 0;
-  const unsigned earlier = fault.attempts > 0 ? std::exchange(trouble_->earlier_faults, 0) : 0;
-  timer.note_fault({fault.happened_at, fault.attempt_began, fault.attempts + earlier}, now);
+  const bool decides = trouble_->was_lasting && fault.attempts > 0;
+  timer.note_fault({fault.happened_at, fault.attempt_began,
+                    decides ? StallTimer::fewest_faults : fault.attempts},
+                   now);
   trouble_->overdue.reset();
 }
 

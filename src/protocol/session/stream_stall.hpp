@@ -22,6 +22,12 @@ class StreamStall {
   }
   void note_owed(Time now) { owed_since_ = std::min(owed_since_, now); }
   void note_progress(Time now);
+  /// A new connection has said where the stream stands.
+  void note_sync() {
+    if (trouble_) trouble_->has_synced = true;
+  }
+  /// The peer's bytes keep coming, and its answer may be behind them. That wait is no trouble.
+  void note_flow();
   void note_fault(const Fault& fault, std::string_view why, Time now, const Config& config);
   /// The connection leaves bytes unanswered. That becomes a fault if another takes its place.
   void set_overdue(std::optional<Fault> fault);
@@ -43,8 +49,7 @@ class StreamStall {
   [[nodiscard]] bool was_tolerated() const { return trouble_ && trouble_->was_tolerated; }
 
   [[nodiscard]] Duration patience(const Config& config) const {
-    const bool had_faults = trouble_ && trouble_->earlier_faults > 0;
-    return had_faults ? config.retry_after() : timer().patience(config);
+    return trouble_ && trouble_->was_lasting ? config.retry_after() : timer().patience(config);
   }
   [[nodiscard]] bool has_faults() const { return timer().faults() > 0; }
   [[nodiscard]] bool is_idle() const { return owed_since_ == never && !trouble_; }
@@ -55,8 +60,9 @@ class StreamStall {
  private:
   struct Trouble {
     StallTimer timer;
-    Time progress_at = never;     ///< The one that has not yet stopped the timer.
-    unsigned earlier_faults = 0;  ///< From before that. They count again with the next.
+    Time progress_at = never;  ///< The one that has not yet stopped the timer.
+    bool was_lasting = false;  ///< Before that. One more fault is then enough.
+    bool has_synced = false;
     std::optional<Fault> overdue;
     std::string last_fault;
     Time unawaited_at = Time::min();

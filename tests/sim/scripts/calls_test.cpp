@@ -163,8 +163,12 @@ TEST(Calls, ThatFailForATileEndInTimeAtTheEndWithTheShorterTimeout) {
 TEST(Calls, ThatCannotReplaceAHalfDeadConnectionOfARingDoNotHideALoss) {
   for (const Rank size : {5, 8}) {
     Script script({.size = size, .config = {.watched_each_way = 1}});
+    script.await(0, 1);
+    script.await(1, 0);
+    script.run_for(3s);
     script.network().harm(0, 1, {Kind::swallow}, [](const Tcp&) { return true; });
-    for (const Rank from : {0, 1}) script.harm_calls(from, 1 - from, {Kind::drop_data, 1}, 30s);
+    for (const Rank from : {0, 1})
+      script.harm_calls(from, 1 - from, {Kind::drop_data, 0, never, {}, true}, 30s);
     const Record& send = script.send(1, 0);
     script.run_for(error_deadline);
     EXPECT_THAT(send, LostItsPeer()) << size << " ranks";
