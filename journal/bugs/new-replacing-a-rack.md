@@ -20,6 +20,7 @@ Each row is one run on shared, busy cores, with a job folder and 16 ranks to a n
 |---|---|---|---|---|
 | 512 | 18 | Before | 48 s | 28 of 64 at rank 0 |
 | 512 | 18 | The order and the limit | 21 s | 0 of 28,672 |
+| 512 | 18 | All three, and the [call back](021-unreachable-ranks.md) | 23 s | 6,074 of 28,672 |
 | 256 | 4 | Before | 36 s, and 34 s | 3,770 and 6,173 of 12,288 |
 | 256 | 4 | The order alone | 38 s, and 33 s | 4,059 and 7,542 |
 | 256 | 4 | The limit alone | Not in 70 s, nor in 45 s | All |
