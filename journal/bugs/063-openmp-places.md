@@ -16,6 +16,9 @@ them for the rank's cores. They may be fewer, and on libomp the question starts 
 **Fix.** A thread whose cores are one of OpenMP's places counts as bound. Landfall's threads then get the cores that the
 process had at load, and all places. Any other thread passes on its own cores.
 
+A model-made test of that fix pinned its rank before libomp started. Its cores were then a place, and Landfall's threads
+left them. So the cores at load count only if OpenMP says that it started with as many (`adapter.libomp.own-cores`).
+
 **Test.** `adapter.libgomp.worker-cores` and `adapter.libomp.caller-cores` fail on the old library. The resolver was also
 run without PIE, with link-time optimization, under both sanitizers, and with gold and lld.
 

@@ -11,6 +11,7 @@
 // Null in a program without OpenMP.
 extern "C" {
 [[gnu::weak]] int omp_get_proc_bind();
+[[gnu::weak]] int omp_get_num_procs();
 [[gnu::weak]] int omp_get_num_places();
 [[gnu::weak]] int omp_get_place_num_procs(int place);
 [[gnu::weak]] void omp_get_place_proc_ids(int place, int* cores);
@@ -65,17 +66,23 @@ std::vector<unsigned> cores_in(const Mask& mask) {
   return cores;
 }
 
-/// libomp binds the thread that asks for its places, so a spare one does.
-std::set<std::vector<unsigned>> openmp_places() {
+struct OpenMpCores {
+  std::size_t count_at_start = 0;
   std::set<std::vector<unsigned>> places;
+};
+
+/// libomp binds the thread that asks, so a spare one does.
+OpenMpCores ask_openmp() {
+  OpenMpCores answer;
   Thread([&] {
+    answer.count_at_start = omp_get_num_procs();
     for (int place = 0; place < omp_get_num_places(); ++place) {
       std::vector<int> cores(omp_get_place_num_procs(place));
       omp_get_place_proc_ids(place, cores.data());
-      places.emplace(cores.begin(), cores.end());
+      answer.places.emplace(cores.begin(), cores.end());
     }
   }).join();
-  return places;
+  return answer;
 }
 
 }  // namespace
@@ -89,10 +96,11 @@ std::vector<unsigned> allowed_cores(pid_t thread) {
 std::vector<unsigned> rank_cores() {
   std::vector<unsigned> own = allowed_cores();
   if (omp_get_num_places == nullptr || omp_get_proc_bind() == 0) return own;
-  const auto places = openmp_places();
+  const auto [count_at_start, places] = ask_openmp();
   if (!places.contains(own)) return own;
+  // libomp starts late, and by then the program may have given up some cores.
+  Mask mask = count_at_start < cores_in(mask_at_load).size() ? Mask{} : mask_at_load;
   // The places count too, since `dlopen` may have loaded Landfall on a thread that was bound.
-  Mask mask = mask_at_load;
   for (const auto& place : places) {
     for (const unsigned core : place) CPU_SET_S(core, sizeof mask, mask.data());
   }

@@ -11,7 +11,7 @@ namespace landfall::os {
 std::vector<unsigned> allowed_cores(pid_t thread = 0);
 
 /// The cores of the calling thread's rank. They are its own, unless OpenMP has bound it to a place.
-/// Then they are those that the process started with.
+/// Then they are those that OpenMP started with.
 std::vector<unsigned> rank_cores();
 
 /// Threads that it starts afterwards inherit the limit. False if none of the cores exists, is

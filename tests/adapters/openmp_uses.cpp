@@ -308,6 +308,22 @@ bool leave_a_worker_unbound(const Node& node) {
   return is_unbound;
 }
 
+/// Before OpenMP starts, as a program may that places its ranks itself.
+void keep_one_core() {
+  cpu_set_t cores;
+  CPU_ZERO(&cores);
+  CPU_SET(sched_getcpu(), &cores);
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
+bool keep_a_worker_on_one_core(const Node& node) {
+  return landfall::block_on<bool>([&](auto answer) {
+    node.drain([answer = std::move(answer)](const landfall::Completion&) mutable {
+      answer(count_cores_of(0) == 1);
+    });
+  });
+}
+
 }  // namespace
 
 int main(int /*argc*/, char** argv) {
@@ -322,8 +338,10 @@ int main(int /*argc*/, char** argv) {
       {"subtasks", use_many_subtasks},
       {"worker-cores", leave_a_worker_unbound},
       {"caller-cores", [](const Node&) { return has_all_cores("the caller of join"); }},
+      {"own-cores", keep_a_worker_on_one_core},
       {"cancel", cancel_a_send},
       {"reduction", throttle_inside_a_reduction}};
+  if (std::string_view(argv[1]) == "own-cores") keep_one_core();
   landfall::ThreadPool pool(1, landfall::WorkerClass::normal);
   const Node node = Node::join(landfall::Options::from_environment(), pool);
   const bool is_right = uses.at(argv[1])(node);
