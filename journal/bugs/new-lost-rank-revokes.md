@@ -36,7 +36,8 @@ live. Now a peer counts as lost to it until a connection of their session has be
 **With collectives alone it still showed,** in 13 of 18 jobs of the same test. The first survivor's verdict revoked the
 channel, which ended the others' waits just before their own verdicts. So the sleeper woke with sessions. Now a member that is
 silent when its collective is revoked stays awaited until that silence ends.
-`LostRank.IsLostByEachMemberThatWaitedAlthoughTheFirstVerdictRevokesTheChannel` failed before. A survivor that had not entered the
+`LostRank.IsLostByEachMemberThatWaitedAlthoughTheFirstVerdictRevokesTheChannel` failed before. I first told one silence from
+the next by when it began, and one run in twenty failed: a relayed proof that is old begins it anew. A survivor that had not entered the
 collective still keeps its session, unless it watches the members.
 
 **Limits.** A lost rank that readmits a replacement has a way back to the survivors, and its revocations take it: ranks in a

@@ -74,14 +74,13 @@ void Messaging::await_verdicts_on(const Sources& members) {
   const std::size_t count = members.is_any() ? engine_.size() : members.ranks().size();
   for (Rank i = 0; i < count; ++i) {
     const Peer& peer = engine_.peer(members.is_any() ? i : members.ranks()[i]);
-    if (peer.is_live() && peer.is_suspected())
-      awaited_silences_[peer.rank()] = peer.suspected_since;
+    if (peer.is_live() && peer.is_suspected()) silent_members_.insert(peer.rank());
   }
   backlog_.charge(count / ranks_per_step);
 }
 
 void Messaging::end_session(Peer& peer, const CauseRef& cause, bool certain) {
-  awaited_silences_.erase(peer.rank());
+  silent_members_.erase(peer.rank());
   peer.out.refused = peer.out.probed = false;
   peer.out.window = {};
   peer.out.stale_before = 0;

@@ -248,11 +248,7 @@ void Messaging::complete_readmits(Rank rank, const CauseRef& failure) {
 }
 
 bool Messaging::awaits(const Peer& peer) const {
-  if (has_operations_with(peer)) return true;
-  if (const auto silence = awaited_silences_.find(peer.rank());
-      silence != awaited_silences_.end() && silence->second == peer.suspected_since) {
-    return true;
-  }
+  if (has_operations_with(peer) || silent_members_.contains(peer.rank())) return true;
   return !local_ending_ &&
          (!peer.in.arrivals.empty() || inbox_.matcher().sets().involve(peer.rank()));
 }

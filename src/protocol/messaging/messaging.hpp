@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -67,6 +68,8 @@ class Messaging {
   void handle_link_dropped(Peer& peer);
   /// `Engine::holds_lease` may have become true for some peer.
   void handle_leases_renewed();
+  /// The peer is no longer suspected.
+  void handle_silence_ended(Rank rank) { silent_members_.erase(rank); }
 
   // Sessions. Each call follows the change of the peer's state and cause.
 
@@ -142,8 +145,7 @@ class Messaging {
   /// For each readmitted peer, how many posts had been made when its session began.
   std::map<Rank, std::uint64_t> posts_before_session_;
   std::uint64_t posts_before_newest_session_ = 0;
-  /// The `suspected_since` of members that were silent when their collective was revoked.
-  std::map<Rank, Time> awaited_silences_;
+  std::set<Rank> silent_members_;  ///< Since before their collective was revoked.
   CauseRef local_ending_;
   Outbox outbox_{engine_, backlog_};
   Inbox inbox_{engine_, backlog_};
