@@ -131,3 +131,19 @@ The hour's soak is on [the performance page of 0.1.0](performance-of-0.1.0.md#so
 minutes and by 0.15 MiB in its last 15, in steps. That looks like pools reaching their peaks, plus 16 bytes for each
 revoked channel, but no heap profile was taken. The checker then ran for over four minutes without a verdict: two
 checks went through every send once for each of 6,620 processes, or each loss. Gathering those once brought it to 76 s.
+
+## Faults of single connections
+
+They are a mix of their own, `--faults connections`, so that the default still needs no nftables and its seeds draw what they did.
+Each fault counts the packets that it hits. In the first four runs every form hit some, except the plain reset, which drops none.
+Rules lie on one host only, so a drop on the way out is seen by the sender's kernel, as with a real local firewall.
+
+Such a fault may doom nothing, so `error_deadline` cannot judge it. `no_stall` takes a send and its posted receive. The records hold no
+progress within a message, so other completions stand in for it, and for a tile only other tiles. It does not cover subscriptions, offers or `readmit`,
+which have only `no_hang`.
+
+| Library | Runs of 60 s, at 3,000 messages a second on a loaded host | Violations |
+|---|---|---|
+| The release, with this tool | Seeds 9302, 9304, 9306, 9308 | 87 of `healthy_pair`, and 3 of `no_stall` |
+| With the fixes | Seeds 9101 to 9106, 9108, 9110 | 0 |
+| The same, with a timeout of 30 s | Seeds 9201 to 9203 | 0 |

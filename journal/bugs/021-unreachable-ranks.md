@@ -47,3 +47,4 @@ What was considered short of that:
 
 So the pair fails at its first operation, within the 10 s. On three hosts of which two reached only rank 0, that took 6.7 s without a route
 and 7.6 s with silent drops, but the error said only "no progress". It now says that the peer is alive and that the two have never connected.
+`Firewalls.HostsThatReachOnlyTheRootAreToldSoWhenTheyLoseEachOther` checks that.

@@ -5,9 +5,11 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
+#include <memory>
 #include <span>
 #include <tuple>
 
@@ -42,19 +44,16 @@ void tell_of_success_at_exit(const std::string& path) {
     pid_t process;  ///< A forked child inherits the handler.
   };
   constexpr auto tell = +[](int code, void* argument) {
-    const auto& farewell = *static_cast<const Farewell*>(argument);
-    if (code == 0 && ::getpid() == farewell.process)
-      write_lines(farewell.path, mark(of_success, 0) + '\n');
+    const std::unique_ptr<Farewell> farewell(static_cast<Farewell*>(argument));
+    if (code == 0 && ::getpid() == farewell->process)
+      write_lines(farewell->path, mark(of_success, 0) + '\n');
   };
+  static std::atomic_flag is_registered;
+  if (is_registered.test_and_set()) return;
   // Such a handler cannot be withdrawn, so a plug-in that holds it must stay loaded.
   if (Dl_info module{}; ::dladdr(reinterpret_cast<void*>(tell), &module) != 0)
     ::dlopen(module.dli_fname, RTLD_LAZY | RTLD_NOLOAD | RTLD_NODELETE);
-  static auto* const farewell = [&] {
-    auto* made = new Farewell{path, ::getpid()};
-    ::on_exit(tell, made);
-    return made;
-  }();
-  std::ignore = farewell;
+  ::on_exit(tell, new Farewell{path, ::getpid()});
 }
 
 /// A process that a rank starts for another job, or for another rank, inherits the variable too.

@@ -264,6 +264,28 @@ TEST(Firewalls, ARootBehindATranslatedNameAdvertisesTheAddressThatWasDialled) {
   EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.77.0.1", "10.9.0.2"));
 }
 
+TEST(Firewalls, HostsThatReachOnlyTheRootAreToldSoWhenTheyLoseEachOther) {
+  if (!isolate()) return;
+  const TwoHosts hosts;
+  hosts.use_ipv4();
+  const Host c;
+  hosts.a.connect(c, "second");
+  hosts.a.ip("addr add 10.9.1.1/24 dev second");
+  c.ip("addr add 10.9.1.3/24 dev second");
+  ThreadPool pool(1, WorkerClass::normal);
+  std::vector<std::future<Node>> joinings;
+  for (const Host* host : {&hosts.a, &hosts.b, &c}) {
+    Options options = hosts.files.by_folder(joinings.size(), 3);
+    options.interface.clear();
+    joinings.push_back(host->start([&pool, options] { return Node::join(options, pool); }));
+  }
+  const std::array nodes{joinings[0].get(), joinings[1].get(), joinings[2].get()};
+  const Transfer received = receive(nodes[2], 1, 0, 100);
+  const Transfer sent = send(nodes[1], 2, 0, pattern(100));
+  EXPECT_THAT(sent.wait().error.message, Says("every host must reach every other"));
+  EXPECT_THAT(received.wait().error.message, Says("every host must reach every other"));
+}
+
 /// Three hosts, with a network of its own for each pair.
 TEST(Interfaces, RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach) {
   if (!isolate()) return;
