@@ -282,8 +282,11 @@ TEST(Firewalls, HostsThatReachOnlyTheRootAreToldSoWhenTheyLoseEachOther) {
   const std::array nodes{joinings[0].get(), joinings[1].get(), joinings[2].get()};
   const Transfer received = receive(nodes[2], 1, 0, 100);
   const Transfer sent = send(nodes[1], 2, 0, pattern(100));
-  EXPECT_THAT(sent.wait().error.message, Says("every host must reach every other"));
-  EXPECT_THAT(received.wait().error.message, Says("every host must reach every other"));
+  // The second is the probes' verdict, which comes a second later.
+  const auto blames_the_path =
+      testing::AnyOf(Says("every host must reach every other"), Says("on the path", "is running"));
+  EXPECT_THAT(sent.wait().error.message, blames_the_path);
+  EXPECT_THAT(received.wait().error.message, blames_the_path);
 }
 
 /// Three hosts, with a network of its own for each pair.
