@@ -1,6 +1,7 @@
 #include "bootstrap/call_backs.hpp"
 
 #include <algorithm>
+#include <optional>
 #include <set>
 #include <utility>
 
@@ -8,6 +9,15 @@ namespace landfall::bootstrap {
 namespace {
 
 using namespace std::chrono_literals;
+
+/// A handshake on the slowest path that a job may have.
+constexpr auto patience = 6s;
+
+void request_call(Joiner& joiner, const wire::Member& member) {
+  Letter claim = joiner.make_message(wire::Purpose::fence, member.rank);
+  claim.greeting.is_retry = 1;
+  joiner.rpc.call({member.endpoint}, std::move(claim), call_timeout, [](const Outcome&) {});
+}
 
 /// One for each host from which no call has come.
 std::vector<wire::Member> owing_a_call(const Joiner& joiner,
@@ -29,18 +39,16 @@ std::vector<wire::Member> owing_a_call(const Joiner& joiner,
 std::vector<Rank> await_call_backs(Joiner& joiner, const std::vector<wire::Member>& running) {
   std::vector<wire::Member> owing = owing_a_call(joiner, running);
   Clock::time_point next_request{};
-  for (auto until = Clock::now() + call_timeout; !owing.empty() && Clock::now() < until;) {
+  // The wait begins once the first requests are through, which takes seconds on a slow path.
+  std::optional<Clock::time_point> until;
+  while (!owing.empty() && (!until || Clock::now() < *until)) {
     if (Clock::now() >= next_request && !joiner.rpc.has_calls()) {
       next_request = Clock::now() + 1s;
-      for (const wire::Member& member : owing) {
-        Letter claim = joiner.make_message(wire::Purpose::fence, member.rank);
-        claim.greeting.is_retry = 1;
-        joiner.rpc.call({member.endpoint}, std::move(claim), call_timeout, [](const Outcome&) {});
-      }
+      for (const wire::Member& member : owing) request_call(joiner, member);
     }
     joiner.rpc.wait(Clock::now() + 20ms);
     const std::size_t before = std::exchange(owing, owing_a_call(joiner, running)).size();
-    if (owing.size() < before) until = Clock::now() + call_timeout;
+    if (until ? owing.size() < before : !joiner.rpc.has_calls()) until = Clock::now() + patience;
   }
   joiner.rpc.abandon_calls();
   std::vector<Rank> ranks(owing.size());
