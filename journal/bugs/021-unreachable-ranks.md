@@ -20,6 +20,7 @@ failed sample looks just like a cut, which `join` must outlast.
 it fences, and names those whose call has not come at `join_timeout`. Detours apply where a node dials, so rosters keep the advertised addresses, and a replacement
 on the old host advertises the old address. Waiting for the survivors' own health calls would not have done, since only a few neighbours make those. The tests are
 `Rejoin.NamesTheRanksThatCannotCallIt*` and the test of detours below, and both fail without the fix. It costs two more calls for each other host.
+The first version gave up after 3 s, before a request had crossed a slow path (`Rejoin.IsCalledBackOnASlowPath`).
 
 **Test.** `Firewalls.*`, `Interfaces.AHostThatGainsAnAddressWhileItsRanksStartStaysOneHost` and
 `RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach`. They were seen to fail without the fix.

@@ -286,6 +286,16 @@ TEST(Rejoin, NamesTheRanksThatCannotCallItAndJoinsOnceTheyCan) {
   job.run_on(1, {"/usr/sbin/nft", "delete table ip wall"});
 }
 
+TEST(Rejoin, IsCalledBackOnASlowPath) {
+  Scenario job({.ranks = 2, .own_networks = true, .paths = {.delay_us = 700'000}, .patience = 90s});
+  job.start([&](Node& node) { job.linger(node.generation() == 0 ? "joined" : "replaced"); });
+  job.await("joined", 2);
+  job.kill(1);
+  job.restart(1);
+  job.await("replaced");
+  job.kill({0, 1});
+}
+
 TEST(Rejoin, IsNotHeldUpByAnotherRankThatKeepsRestarting) {
   Scenario job({.ranks = 4});
   job.start([&](Node& node) {
