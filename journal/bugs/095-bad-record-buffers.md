@@ -32,6 +32,10 @@ The first pipe could take the number of a closed standard stream. A model-made t
 which shifted every later record, with success. No pipe with such a number is used now, and
 `GuardedCopyDeathTest.TakesInNoOutputToAClosedStandardStream` failed before that.
 
+A lead said that a truncated file could still kill a process with few descriptors left. Records of 4 and 70 KB, at either end,
+with none to two free descriptors and with the file truncated before or during the copy, gave only errors and successes. Later
+records arrived whole.
+
 | Instead of a pipe for each copy | Why not |
 |---|---|
 | Spare ordinary memory | Only the process's map tells it apart. Reading that takes the lock, and an answer cannot be kept, since an address can be mapped anew |

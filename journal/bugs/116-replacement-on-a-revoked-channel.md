@@ -30,5 +30,5 @@ session's frames now say how many their writer has told, once those include all 
 `UnadmittedReplacement.DoesNotHideTheLoneSurvivorsRevocationFromTheNext` and
 `LoneSurvivor.ThatIsAReplacementItselfHoldsUpNoRankThatItReadmits` failed before.
 
-**Cost.** In a job that has revoked channels, a replacement's first receives wait for its first
+**Cost.** In a job that has revoked channels, a replacement's first receives and sends wait for its first
 heartbeats. The `session` of a fence's answer has a new meaning.
