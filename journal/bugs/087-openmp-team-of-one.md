@@ -75,7 +75,8 @@ shows that a late block still arrives.
 **Left on libomp.** Cancellation is refused, and not made to work: after `cancel taskgroup`, libomp 14 never ends a
 group in which a detached task is then created, also without Landfall. So `libomp_cancel_after_death_hang` ends with
 that cause and does not pass. Fulfilling the event for the discarded task was not built. The region would end while
-the operation still writes to the block and the transfer.
+the operation still writes to the block and the transfer. A task with `shared(admitted)` has no copy whose destruction
+could tell of the cancel, and was seen to hang.
 
 Full queues still hang, also without Landfall. On two threads, 2,000 rounds of this, with a `taskwait` after every 16,
 did not end in three runs of three. With 100 subtasks they ended in all three.
