@@ -147,3 +147,7 @@ which have only `no_hang`.
 | The release, with this tool | Seeds 9302, 9304, 9306, 9308 | 87 of `healthy_pair`, and 3 of `no_stall` |
 | With the fixes | Seeds 9101 to 9106, 9108, 9110 | 0 |
 | The same, with a timeout of 30 s | Seeds 9201 to 9203 | 0 |
+| With later fixes | Seeds 9402 three times, 9404 to 9406, 9408, 9502, 9504 | 1 of `no_stall` |
+
+In that one, a tile whose new connections were never answered failed after 10.5 s, while records went on passing. It did not
+show again with its seed.
