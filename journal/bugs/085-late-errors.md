@@ -15,15 +15,39 @@ Of the 19, two kept one socket too many, and the rest were late.
 says how long the silence was. With a receiver that pauses meanwhile, the error came after up to 9.0 s. It now takes 7.8 s, or
 up to 8.6 s if the pause begins just before the retry that would decide.
 
-**Open.** None of these has had a fix built.
+## A second pass
+
+I sorted 21 failures of 20,000 schedules of flows, and 8 of 100,000 ordinary ones, by their traces.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Only a tile's receiver sees its calls fail. If it was then paused, cut off or closed, the sender began from nothing, and took up to 13.3 s | The receiver reports each fault by relay, and the sender's own calls go on from that time | `Calls.ThatFailForATileFailItsSend...`, `FlowFault.ATileThatCannotBePulled...` |
+| A notice of loss had no way to go, although records still passed: 12.4 s on real processes | It is also the last frame behind them | `Calls.ThatFailLeaveNeitherEndWaiting...`, `FlowFault.ALossReaches...` |
+| Calls that broke only at the caller used up the sender's sockets, and its "busy" reset the timer, for as long as the fault lasted | Calls that keep failing come twice a second, not ten times | `Calls.ThatBreakOnlyAtTheCaller...`. Real processes have 32 sockets or more, and did not show it |
+| A notice that went round a half-dead connection was passed straight back, again for as long as the fault lasted | It never leaves the way that it came | `Calls.ThatCannotReplaceAHalfDeadConnectionOfARing...` |
+| If no knock arrives, the kernel holds each call for 1 s, so three faults took 10.5 s. `landfall chaos` found this | A call for a tile that follows a failed one is a retry, as for records | `FlowFault.CallsWhoseCallerIsNeverHeard...` |
+| A peer that woke from 6.7 s of silence acknowledged old frames, which wiped out the evidence | One more fault is then enough | `Relays.ThatSwallowDuringALongPause...` |
+
+**Wrong guesses.** I first kept the count of faults across any first acknowledgement. A slow rank was then lost to three resets
+that were seconds apart. I also let a report replace the sender's timer, which put the verdict off by the receiver's pause.
+Having the receiver announce the attempt that will decide would save 0.3 s more, but a late notice could then lose a peer whose
+tile had arrived. So `Relays.ThatSwallowTilesOrGrants...` allows 8.1 s for a pause that begins within that attempt, and 7.8 s otherwise.
+
+Two suspects were no bugs. Ranks with different timeouts fail an unanswered tile in time, and so does a path that drops
+large packets while records come the other way. The second took 13.8 s only behind a queue of 4 s, which is past the limit.
+
+The rule `settles` sampled sockets every 0.3 s, so all samples could fall on a tick's probes. It now takes fewer, off that beat.
+
+**Cost.** One kind of notice. A tile resumes up to 0.4 s later after its calls were refused.
+
+**Open.** The counts fell only by a quarter for flows, and not at all for ordinary schedules, which now have more faults.
 
 | Case | Why |
 |---|---|
-| A hiccup, and then calls for a tile fail | The receiver must try for 5 s to tell the second from a hiccup. After a first of 5 s that leaves no slack at all |
-| One end gives up, while calls fail and the pair's only connection for heartbeats is dead | The notice has no way to go, so the other end needs its own 7.7 s. A last frame on the records' connection could carry it |
-| A receiver closes while its confirmations are stuck | The sender's timer starts only at the refusals. It could start at the news of the close |
-| A sender's host changes its address | Until it sends, it is a live peer that has not posted. Losing every rank that cannot be called would lose pairs whose records pass. The sender would have to dial the tile's connection |
-| More bad paths than sockets | Each path needs its own failed attempts, since only a node's own evidence loses a peer |
+| One small frame crosses on each new connection | That is progress, and cannot be told from a string of hiccups. It was the commonest cause that remained in the seeds that I read |
+| A second fault hides the attempt that would decide, or takes the only relay | Without that attempt it could be a hiccup and a slow peer. Most ordinary ones end between 8 and 10 s |
+| A replacement cannot finish its `join` over a bad path | It answers, so others wait for it until its `join_timeout` |
+| A sender's host changes its address | Until it sends, it is a live peer that has not posted, and a tile needs 5 s of failed calls after that. So no timer can meet 10 s from the receive. Losing every rank that cannot be called would lose pairs whose records pass, and every host that limits SYNs. The sender would have to dial the tile's connection, which was not built |
+| More bad paths than sockets | Each path needs two failed attempts, 5 s apart, and each holds a socket for 0.5 s. So 10 s have room for at most ten paths a socket, and any judgement of the untried ones loses healthy peers |
+| Noise on a very slow link | A record of 100 KB takes 40 s at 2,500 B/s, and has one checksum |
 | A tenth of a core | The threads that judge wait for the quota too |
-
-`landfall chaos` still has no faults of single connections.

@@ -31,3 +31,21 @@ between them would take a call every 0.2 s from each rank, which is the storm th
 After a hiccup of 5 s, a rank with a core every 0.8 s needs three turns for a new connection, and the dial may have to wait
 for TCP's retry. Holding the verdict while its handshake advances was thought through and not built: the detector's proof
 runs out at about the same time. So random schedules still keep short turns apart from hiccups.
+
+## Measured
+
+With two cuts of 4.95 s, 8 of 8 runs lose a peer at a gap of 0.6 s, 1 of 8 at 0.8 s, and none from 1 s on.
+
+I let every kind of fault meet a rank in short turns, in 30,000 schedules. None failed with a turn every 0.1 s. From 0.2 s
+on, 43 lost a healthy peer and 90 were late. Most of those losses followed a cut of over 4 s. The rest showed the bugs below,
+so schedules now mix short turns with faults of an instant, and keep only lasting ones apart.
+
+## Three more false losses
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A cut of 2 s lost a peer whose records had been coming in for 6 s | Acknowledgements waited behind them, and that wait counted as the start of the trouble | The timer does not run while a connection without faults is heard | `Hiccups.AreNotTimedFromAWait...`, `FlowFault.AShortCutIsNotTimed...` |
+| A hiccup, one delivered record and then noise lost the peer | A first acknowledgement never ended a trouble, since it might be of older frames | After a `sync` it cannot be | `Relays.ThatSwallowForAHiccupAreNoPartOfLaterNoise` |
+| A sender gave up a slow receiver over one dead stream | The receiver counted the silence in ticks, which were long, and its call in seconds. So it kept the stream, and the sender took each retry for a fault | Both are counted in ticks | `Relays.ThatSwallowOneStreamOfASlowReceiverLoseNobody` |
+
+My first fix for the first stopped the timer, but kept the date of the wait, and a cut without resets brought that back. Real processes showed it.

@@ -6,7 +6,6 @@
 #include <thread>
 
 #include "tests/cluster/traffic.hpp"
-#include "wire/greeting.hpp"
 
 namespace landfall::test {
 namespace {
@@ -14,13 +13,13 @@ namespace {
 constexpr Rank sender = 0;
 constexpr Rank receiver = 1;
 
-/// Rules that drop all that comes in on the rank's present connections.
-std::string silence_connections(Scenario& job, Rank rank) {
+/// Rules for all that comes in on the rank's present connections.
+std::string present_connections(Scenario& job, Rank rank, std::string_view verdict) {
   std::istringstream lines(job.run_on(rank, {"ss", "-Htn", "state", "established"}));
   const auto port_of = [](const std::string& end) { return end.substr(end.rfind(':') + 1); };
   std::string rules;
   for (std::string unread, unsent, own, other; lines >> unread >> unsent >> own >> other;) {
-    rules += fmt::format("tcp sport {} tcp dport {} drop; ", port_of(other), port_of(own));
+    rules += fmt::format("tcp sport {} tcp dport {} {}; ", port_of(other), port_of(own), verdict);
   }
   return rules;
 }
@@ -43,8 +42,9 @@ TEST(FlowFault, SilentConnectionsToASenderThatTakesNoCallsEndInTime) {
   });
   job.await("warm", 2);
   job.inject([&] {
-    const std::string at_receiver = silence_connections(job, receiver);
-    filter_input(job, sender, silence_connections(job, sender) + "tcp flags syn / syn,ack drop");
+    const std::string at_receiver = present_connections(job, receiver, "drop");
+    filter_input(job, sender,
+                 present_connections(job, sender, "drop") + "tcp flags syn / syn,ack drop");
     filter_input(job, receiver, at_receiver + "accept");
   });
   job.await("checked", 2);
@@ -80,36 +80,6 @@ TEST(FlowFault, ATileThatCannotBePulledFailsItsSendAlthoughTheReceiverStops) {
   job.kill({sender, receiver});
 }
 
-/// A firewall resets each call at its greeting and tells only the caller. The sender keeps those
-/// connections, and would say that it is busy if they used up its sockets.
-TEST(FlowFault, CallsThatBreakOnlyAtTheCallerEndInTime) {
-  constexpr Rank ranks = 9;  // Their heartbeats leave the sender fewer sockets for callers.
-  Scenario job({.ranks = ranks, .own_networks = true, .configure = [](Options& options) {
-                  options.max_sockets = 32;
-                }});
-  job.start([&](Node& node) {
-    if (node.rank() > receiver) job.linger("idle");
-    catch_up(node, 1 - node.rank());
-    job.mark("warm");
-    job.await("fault");
-    job.inject([] {});  // The clock starts at the post.
-    EXPECT_TRUE(job.fails_in_time(node.rank() == sender
-                                      ? send(node, receiver, tag, pattern(tile_bytes))
-                                      : receive(node, sender, tag, tile_bytes)));
-    job.linger("checked");
-  });
-  job.await("warm", 2);
-  job.inject([&] {
-    constexpr std::size_t headers_bytes = 52;
-    filter_input(
-        job, sender,
-        fmt::format("tcp flags rst drop; meta l4proto tcp meta length {} reject with tcp reset",
-                    headers_bytes + sizeof(wire::Greeting)));
-  });
-  job.await("checked", 2);
-  job.kill(ranks_between(0, ranks));
-}
-
 /// The sender hears no heartbeat and no call, so the news can come only behind the records.
 TEST(FlowFault, ALossReachesAPeerThatOnlyRecordsReach) {
   Scenario job({.ranks = 2, .own_networks = true});
@@ -132,7 +102,7 @@ TEST(FlowFault, ALossReachesAPeerThatOnlyRecordsReach) {
   });
   job.await("joined", 2);
   std::this_thread::sleep_for(1s);
-  const std::string heartbeats = silence_connections(job, sender);
+  const std::string heartbeats = present_connections(job, sender, "drop");
   job.mark("listed");
   job.await("warm", 2);
   job.inject([&] {
@@ -162,6 +132,59 @@ TEST(FlowFault, ARankWithFewSocketsThatTakesNoCallsIsLostByNobodyWhoWaitsForIt) 
   std::this_thread::sleep_for(11s);
   job.run_on(0, {"/usr/sbin/nft", "flush ruleset"});
   job.mark("enough");
+}
+
+/// The receiver has waited for 6 s for an acknowledgement that is behind the sender's own records.
+TEST(FlowFault, AShortCutIsNotTimedFromAWaitBehindRecords) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  job.start([&](Node& node) {
+    catch_up(node, 1 - node.rank());
+    job.mark("warm");
+    job.await("slow");
+    constexpr std::size_t count = 200;
+    std::vector<Transfer> transfers;
+    transfers.reserve(count);
+    while (transfers.size() < count) {
+      transfers.push_back(node.rank() == sender ? send(node, receiver, tag, pattern(4000))
+                                                : receive(node, sender, tag, 4000));
+    }
+    job.mark("posted");
+    job.await("healed");
+    for (const Transfer& transfer : transfers) ASSERT_THAT(transfer.wait(), Succeeded());
+  });
+  job.await("warm", 2);
+  const std::string device = job.processes().interface();
+  job.run_on(sender, {"/sbin/tc", "qdisc", "replace", "dev", device, "root", "tbf", "rate",
+                      "200kbit", "burst", "16k", "latency", "800ms"});
+  job.mark("slow");
+  job.await("posted", 2);
+  std::this_thread::sleep_for(6s);
+  filter_input(job, sender, "meta l4proto tcp reject with tcp reset");
+  std::this_thread::sleep_for(2s);
+  job.run_on(sender, {"/usr/sbin/nft", "flush ruleset"});
+  job.run_on(sender, {"/sbin/tc", "qdisc", "delete", "dev", device, "root"});
+  job.mark("healed");
+}
+
+/// The sender's kernel holds each call back for a second, since it gets no knock.
+TEST(FlowFault, CallsWhoseCallerIsNeverHeardFailATileInTime) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  job.start([&](Node& node) {
+    catch_up(node, 1 - node.rank());
+    job.mark("warm");
+    job.await("fault");
+    job.inject([] {});  // The clock starts at the post.
+    EXPECT_TRUE(job.fails_in_time(node.rank() == sender
+                                      ? send(node, receiver, tag, pattern(tile_bytes))
+                                      : receive(node, sender, tag, tile_bytes)));
+    job.linger("checked");
+  });
+  job.await("warm", 2);
+  job.inject([&] {
+    filter_input(job, sender, present_connections(job, sender, "accept") + "tcp flags psh drop");
+  });
+  job.await("checked", 2);
+  job.kill({sender, receiver});
 }
 
 }  // namespace

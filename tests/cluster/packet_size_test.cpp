@@ -121,7 +121,7 @@ TEST(LargePacketsDroppedOneWay, FailASendInTimeWhileRecordsComeIn) {
   });
   job.await("joined", 2);
   job.run_on(1, {"/sbin/tc", "qdisc", "replace", "dev", job.processes().interface(), "root", "tbf",
-                 "rate", "800kbit", "burst", "4k", "latency", "200ms"});
+                 "rate", "800kbit", "burst", "16k", "latency", "200ms"});
   job.mark("slow");
   job.await("ready", 2);
   std::this_thread::sleep_for(1s);

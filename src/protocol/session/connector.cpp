@@ -232,6 +232,7 @@ void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket,
     return handle_dial_failed({.target_rank = rank, .purpose = purpose},
                               {DialFailure::Kind::withdrawn, {}, Fault::at(clock_.awake())});
   }
+  if (purpose == Purpose::bulk && contact.bulk_dial_failed && is_retry == 0) is_retry = 1;
   if (is_retry != 0) prepared->greeting.is_retry = is_retry;
   call(*prepared, std::move(ticket), 0);
 }
@@ -261,6 +262,8 @@ void Connector::handle_greeted(Greeted greeted) {
   if (greeted.was_dialled() && greeted.mine.purpose == Purpose::control) {
     contacts_[greeted.mine.target_rank].state = Contact::State::idle;
   }
+  if (greeted.was_dialled() && greeted.mine.purpose == Purpose::bulk)
+    contacts_[greeted.mine.target_rank].bulk_dial_failed = false;
   client_.handle_greeted(std::move(greeted));
 }
 
@@ -268,6 +271,8 @@ void Connector::handle_dial_failed(const wire::Greeting& mine, const DialFailure
   const Rank rank = mine.target_rank;
   Contact& contact = contacts_[rank];
   if (failure.kind == DialFailure::Kind::local) note_shortage(failure);
+  if (mine.purpose == Purpose::bulk && failure.has_ended())
+    contact.bulk_dial_failed = failure.is_fault();
   if (mine.purpose == Purpose::control && failure.has_ended()) {
     contact.state = Contact::State::idle;
     back_off(rank, failure.kind == DialFailure::Kind::busy ? 500ms : config_.pace());

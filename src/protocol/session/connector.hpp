@@ -88,6 +88,7 @@ class Connector final : Handshakes::Owner {
     State state = State::idle;
     bool was_insisted_on = false;
     bool is_suspected = false;
+    bool bulk_dial_failed = false;  ///< The last one. The next is a retry, and is judged sooner.
   };
 
   wire::Letter answer(const wire::Greeting& greeting) override { return client_.answer(greeting); }

@@ -125,17 +125,19 @@ TEST(Hiccups, OnAVerySlowLinkLoseNobody) {
 
 /// The acknowledgement of rank 0's record has long been behind the records of rank 1.
 TEST(Hiccups, AreNotTimedFromAWaitBehindThePeersOwnRecords) {
-  sweep(4s, 8s, 1s, [](Duration wait) {
-    Script script({.physics = {.bytes_per_second = 100'000}});
-    std::vector<Transfer> transfers;
-    for (int record = 0; record < 250; ++record) transfers.push_back(script.transfer(1, 0, 4000));
-    script.run_for(100ms);
-    transfers.push_back(script.transfer(0, 1));
-    script.run_for(wait);
-    script.reject(0, 1, 2s);
-    script.run_for(30s);
-    EXPECT_THAT(transfers, Each(Arrived()));
-  });
+  for (const bool resets : {true, false}) {
+    sweep(4s, 8s, 1s, [=](Duration wait) {
+      Script script({.physics = {.bytes_per_second = 100'000}});
+      std::vector<Transfer> transfers;
+      for (int record = 0; record < 250; ++record) transfers.push_back(script.transfer(1, 0, 4000));
+      script.run_for(100ms);
+      transfers.push_back(script.transfer(0, 1));
+      script.run_for(wait);
+      resets ? script.reject(0, 1, 2s) : script.cut_both_ways(0, 1, 4600ms);
+      script.run_for(30s);
+      EXPECT_THAT(transfers, Each(Arrived()));
+    });
+  }
 }
 
 }  // namespace
