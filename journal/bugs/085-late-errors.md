@@ -33,8 +33,7 @@ that were seconds apart. I also let a report replace the sender's timer, which p
 Having the receiver announce the attempt that will decide would save 0.3 s more, but a late notice could then lose a peer whose
 tile had arrived. So `Relays.ThatSwallowTilesOrGrants...` allows 8.1 s for a pause that begins within that attempt, and 7.8 s otherwise.
 
-Two suspects were no bugs. Ranks with different timeouts fail an unanswered tile in time, and so does a path that drops
-large packets while records come the other way. The second took 13.8 s only behind a queue of 4 s, which is past the limit.
+One suspect was no bug: ranks with different timeouts fail an unanswered tile in time.
 
 The rule `settles` sampled sockets every 0.3 s, so all samples could fall on a tick's probes. It now takes fewer, off that beat.
 
@@ -46,6 +45,7 @@ The rule `settles` sampled sockets every 0.3 s, so all samples could fall on a t
 |---|---|
 | One small frame crosses on each new connection | That is progress, and cannot be told from a string of hiccups. It was the commonest cause that remained in the seeds that I read |
 | A second fault hides the attempt that would decide, or takes the only relay | Without that attempt it could be a hiccup and a slow peer. Most ordinary ones end between 8 and 10 s |
+| Large packets are dropped while records come the other way | The simulator no longer shows it. On real processes at 800 kbit/s, 4 of 20 runs took 10.3 to 11.9 s. Older frames are acknowledged late, behind those records, and that counts as progress. Not counting it would time a hiccup from before it began |
 | A replacement cannot finish its `join` over a bad path | It answers, so others wait for it until its `join_timeout` |
 | A sender's host changes its address | Until it sends, it is a live peer that has not posted, and a tile needs 5 s of failed calls after that. So no timer can meet 10 s from the receive. Losing every rank that cannot be called would lose pairs whose records pass, and every host that limits SYNs. The sender would have to dial the tile's connection, which was not built |
 | More bad paths than sockets | Each path needs two failed attempts, 5 s apart, and each holds a socket for 0.5 s. So 10 s have room for at most ten paths a socket, and any judgement of the untried ones loses healthy peers |

@@ -44,8 +44,10 @@ so schedules now mix short turns with faults of an instant, and keep only lastin
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A cut of 2 s lost a peer whose records had been coming in for 6 s | Acknowledgements waited behind them, and that wait counted as the start of the trouble | The timer does not run while a connection without faults is heard | `Hiccups.AreNotTimedFromAWait...`, `FlowFault.AShortCutIsNotTimed...` |
+| A cut of 2 s lost a peer whose records had been coming in for 6 s | Acknowledgements waited behind them, and that wait counted as the start of the trouble | The timer does not run while a connection without faults is heard | `Hiccups.AreNotTimedFromAWait...` |
 | A hiccup, one delivered record and then noise lost the peer | A first acknowledgement never ended a trouble, since it might be of older frames | After a `sync` it cannot be | `Relays.ThatSwallowForAHiccupAreNoPartOfLaterNoise` |
 | A sender gave up a slow receiver over one dead stream | The receiver counted the silence in ticks, which were long, and its call in seconds. So it kept the stream, and the sender took each retry for a fault | Both are counted in ticks | `Relays.ThatSwallowOneStreamOfASlowReceiverLoseNobody` |
 
-My first fix for the first stopped the timer, but kept the date of the wait, and a cut without resets brought that back. Real processes showed it.
+My first fix for the first stopped the timer, but kept the date of the wait, and a cut without resets brought that back.
+On real processes at 200 kbit/s, 3 of 20 runs still lose the peer, probably where lost packets left gaps in the flow.
+That is `FalseLoss.NotFromAShortCutOfASlowLinkThatIsFullOfRecords`, an expected failure.
