@@ -48,6 +48,7 @@ so schedules now mix short turns with faults of an instant, and keep only lastin
 | A hiccup, one delivered record and then noise lost the peer | A first acknowledgement never ended a trouble, since it might be of older frames | After a `sync` it cannot be | `Relays.ThatSwallowForAHiccupAreNoPartOfLaterNoise` |
 | A sender gave up a slow receiver over one dead stream | The receiver counted the silence in ticks, which were long, and its call in seconds. So it kept the stream, and the sender took each retry for a fault | Both are counted in ticks | `Relays.ThatSwallowOneStreamOfASlowReceiverLoseNobody` |
 
-My first fix for the first stopped the timer, but kept the date of the wait, and a cut without resets brought that back.
-On real processes at 200 kbit/s, 3 of 20 runs still lose the peer, probably where lost packets left gaps in the flow.
+My first fix for the first stopped the timer, but a cut without resets brought the date of the wait back. The second forgot that date,
+and a path that drops large packets then failed late in 10 of 40 runs. Now only an overtaking brings it back.
+On real processes at 200 kbit/s, 20 of 20 runs lost the peer before, and 2 of 40 still do, probably where lost packets left gaps in the flow.
 That is `FalseLoss.NotFromAShortCutOfASlowLinkThatIsFullOfRecords`, an expected failure.

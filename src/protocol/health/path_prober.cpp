@@ -111,8 +111,8 @@ void PathProber::handle_tick(absl::FunctionRef<void(Rank, Duration)> ask_for_cal
     excuse_delay(path);
   }
   // A probe for another rank's sake must not hold up a verdict of this one's.
-  std::ranges::stable_partition(
-      queue_, [this](const Address& address) { return is_awaited(paths_[address]); });
+  std::stable_partition(queue_.begin(), queue_.end(),
+                        [this](const Address& address) { return is_awaited(paths_[address]); });
 }
 
 /// A probe that waits for a socket, or for this thread to get a core, is no evidence. So a path

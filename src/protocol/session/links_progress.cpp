@@ -128,8 +128,7 @@ void Links::check_progress(Peer& peer) {
   const bool is_stalled = std::min(waited, now - link.heard_at) >= peer.stall.patience(config);
   if (time_held(link.flowing_since, link.synced && !is_stalled, now) > config.suspect_after() &&
       now - link.heard_at < config.redial_after()) {
-    peer.stall.note_flow();
-    link.waiting_since = std::max(link.waiting_since, link.heard_at - config.retry_after());
+    peer.stall.note_flow(link.heard_at);
   }
   if (std::exchange(link.is_stalled, is_stalled) && !is_stalled)
     engine_.connector().abandon(peer.rank(), wire::Purpose::control);

@@ -18,10 +18,11 @@ void StreamStall::note_progress(Time now) {
   trouble_->was_lasting = before.is_lasting();
 }
 
-void StreamStall::note_flow() {
+void StreamStall::note_flow(Time heard_at) {
   if (!trouble_ || has_faults()) return;
   trouble_->timer = {};
   trouble_->was_lasting = false;
+  trouble_->flowed_at = heard_at;
 }
 
 void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
@@ -40,7 +41,8 @@ void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
 }
 
 void StreamStall::set_overdue(std::optional<Fault> fault) {
-  if (fault) trouble().timer.note_trouble(fault->happened_at);
+  // Only an overtaking shows that the wait during a flow was trouble too.
+  if (fault) trouble().timer.note_trouble(std::max(fault->happened_at, trouble().flowed_at));
   if (trouble_) trouble_->overdue = fault;
 }
 

@@ -27,7 +27,7 @@ class StreamStall {
     if (trouble_) trouble_->has_synced = true;
   }
   /// The peer's bytes keep coming, and its answer may be behind them. That wait is no trouble.
-  void note_flow();
+  void note_flow(Time heard_at);
   void note_fault(const Fault& fault, std::string_view why, Time now, const Config& config);
   /// The connection leaves bytes unanswered. That becomes a fault if another takes its place.
   void set_overdue(std::optional<Fault> fault);
@@ -63,6 +63,7 @@ class StreamStall {
     Time progress_at = never;  ///< The one that has not yet stopped the timer.
     bool was_lasting = false;  ///< Before that. One more fault is then enough.
     bool has_synced = false;
+    Time flowed_at{};
     std::optional<Fault> overdue;
     std::string last_fault;
     Time unawaited_at = Time::min();

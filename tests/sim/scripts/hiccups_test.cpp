@@ -129,6 +129,7 @@ TEST(Hiccups, AreNotTimedFromAWaitBehindThePeersOwnRecords) {
     sweep(4s, 8s, 1s, [=](Duration wait) {
       Script script({.physics = {.bytes_per_second = 100'000}});
       std::vector<Transfer> transfers;
+      transfers.reserve(251);
       for (int record = 0; record < 250; ++record) transfers.push_back(script.transfer(1, 0, 4000));
       script.run_for(100ms);
       transfers.push_back(script.transfer(0, 1));
