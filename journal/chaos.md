@@ -151,3 +151,4 @@ which have only `no_hang`.
 
 In that one, a tile whose new connections were never answered failed after 10.5 s, while records went on passing. It did not
 show again with its seed.
+Its cause was found and mended: `FlowFault.CallsWhoseCallerIsNeverHeardFailATileInTime` tests it.
