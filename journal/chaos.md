@@ -140,7 +140,9 @@ Rules lie on one host only, so a drop on the way out is seen by the sender's ker
 
 Such a fault may doom nothing, so `error_deadline` cannot judge it. `no_stall` takes a send and its posted receive. The records hold no
 progress within a message, so other completions stand in for it, and for a tile only other tiles. It does not cover subscriptions, offers or `readmit`,
-which have only `no_hang`.
+which have only `no_hang`. As in the simulator, the end of the fault starts the count again: it lets announcements and chunks through, which
+is progress that the records cannot show. So a stall that spans that moment can last for almost 20 s unflagged. The faults of 11 to 14 s are
+there to show such a stall before they end.
 
 | Library | Runs of 60 s, at 3,000 messages a second on a loaded host | Violations |
 |---|---|---|
