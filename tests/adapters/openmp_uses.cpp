@@ -284,6 +284,29 @@ bool cancel_a_send(const Node& node) {
   return !sending.completion().ok();
 }
 
+bool cancel_a_task_that_shares_its_admission(const Node& /*node*/) {
+  Transfer transfer;
+  transfer.callback()({});
+#pragma omp parallel
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit(2);
+#pragma omp taskgroup
+    {
+#pragma omp task
+      {
+#pragma omp cancel taskgroup
+      }
+#pragma omp taskwait
+      omp_event_handle_t event{};
+#pragma omp task detach(event) shared(transfer, admitted)
+      transfer.fulfil_when_done(event, admitted);
+    }
+  }
+  return true;
+}
+
 int count_cores_of(pid_t thread) {
   cpu_set_t cores;
   sched_getaffinity(thread, sizeof cores, &cores);
@@ -329,7 +352,7 @@ bool keep_a_worker_on_one_core(const Node& node) {
 int main(int /*argc*/, char** argv) {
   const std::map<std::string_view, bool (*)(const Node&)> uses{
       {"dependence", [](const Node& node) { return wait_on_a_dependence(node, 20); }},
-      {"many-dependences", [](const Node& node) { return wait_on_a_dependence(node, 10'000); }},
+      {"many-dependences", [](const Node& node) { return wait_on_a_dependence(node, 20'000); }},
       {"update", wait_behind_an_update},
       {"send-from-a-task", send_from_a_task},
       {"priority", prefer_the_receive},
@@ -340,6 +363,7 @@ int main(int /*argc*/, char** argv) {
       {"caller-cores", [](const Node&) { return has_all_cores("the caller of join"); }},
       {"own-cores", keep_a_worker_on_one_core},
       {"cancel", cancel_a_send},
+      {"cancel-shared", cancel_a_task_that_shares_its_admission},
       {"reduction", throttle_inside_a_reduction}};
   if (std::string_view(argv[1]) == "own-cores") keep_one_core();
   landfall::ThreadPool pool(1, landfall::WorkerClass::normal);

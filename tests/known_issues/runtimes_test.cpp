@@ -65,5 +65,9 @@ TEST(Libomp, AllowsCancellation) {
                    patience);
 }
 
+TEST(Libomp, EndsAGroupWhoseCancelledTaskSharesItsAdmission) {
+  expect_clean_run("hangs", with_cancellation(openmp("libomp", "cancel-shared", 2)));
+}
+
 }  // namespace
 }  // namespace landfall::test
