@@ -15,7 +15,7 @@ it does not move the wait once its rank has acknowledged. Restarts after `join_t
 `IsNotHeldUpByAnotherRankThatKeepsRestarting`. They were seen to fail on the released code.
 
 **What a later fix changed.** Since `join` waits out a dead rank's refusals, it takes 7 s in the first test, and a readmission has 7.7 s. The test was
-changed to close that rank, which a model-made review found weaker. It kills both ranks again, with a `peer_timeout` of 9 s for a margin.
+changed to close that rank, which a model-made review found weaker. A second test kills both ranks again, with a `peer_timeout` of 9 s for a margin.
 
 **Wrong guesses.** Letting a readmission wait for as long as a claimant answers at the old address. The simulator showed a `readmit` that was pending for 39 s
 after its peer's crash, against the 10 s.

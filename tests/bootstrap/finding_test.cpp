@@ -232,15 +232,21 @@ TEST(Finding, ASurvivorThatTheParentCannotReach) {
   job.processes().heal();
 }
 
-TEST(Rejoin, AReadmissionWaitsForAReplacementThatIsStillJoining) {
+/// Rank 1's parent has closed or died, so its replacement listens for a second before it finds the
+/// job.
+void expect_readmission_to_wait(bool does_parent_close) {
   Scenario job({.ranks = 3, .own_networks = true});
   write_key(job);
   job.start_unjoined([&](Options options, ReadyQueue& queue) {
-    // The `join` takes 7 s, which would leave the readmission under a second to spare.
-    options.peer_timeout = 9s;
-    const Node node = Node::join(by_host_list(options, three_hosts), queue);
+    // Beside a dead rank the `join` takes 7 s, which leaves the default under a second to spare.
+    if (!does_parent_close) options.peer_timeout = 9s;
+    Node node = Node::join(by_host_list(options, three_hosts), queue);
     if (node.generation() > 0) return job.await("readmitted");
     job.meet("joined", 3);
+    if (node.rank() == 0 && does_parent_close) {
+      node.close();
+      return job.mark("ready");
+    }
     if (node.rank() != 2) job.linger("ready");
     const auto pending = receive(node, 1, 1, 8);
     job.mark("ready");
@@ -253,11 +259,17 @@ TEST(Rejoin, AReadmissionWaitsForAReplacementThatIsStillJoining) {
     job.mark("readmitted");
   });
   job.await("ready", 3);
-  // With its parent dead too, the replacement listens for a second, and then waits out its
-  // refusals.
-  job.kill({0, 1});
+  does_parent_close ? job.kill(1) : job.kill({0, 1});
   job.await("readmitting");
   job.restart(1);
+}
+
+TEST(Rejoin, AReadmissionWaitsForAReplacementThatIsStillJoining) {
+  expect_readmission_to_wait(true);
+}
+
+TEST(Rejoin, AReadmissionWaitsForAReplacementThatWaitsForADeadRank) {
+  expect_readmission_to_wait(false);
 }
 
 TEST(Rejoin, NamesTheRanksThatCannotCallItAndJoinsOnceTheyCan) {

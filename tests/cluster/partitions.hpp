@@ -7,6 +7,7 @@
 #include <fstream>
 #include <functional>
 #include <optional>
+#include <stdexcept>
 
 #include "tests/cluster/stopping_queue.hpp"
 #include "tests/cluster/traffic.hpp"
@@ -58,6 +59,7 @@ inline bool replace_each_side_from_the_other(const Meeting& meet) {
     options.rank %= 2;
     options.size = 2;
     const auto node = join_within(15s, meet(process, options), queue);
+    if (!node && process < 2) throw std::runtime_error("the job did not start");
     const Inbox<PeerEvent> events;
     if (node) node->on_peer_event(events);
     if (node && process >= 2) job.mark("replaced");
