@@ -159,7 +159,7 @@ The allowances are gone, and the stricter rules were run against the old detecto
   lost another. In the one that was read, the other was still joining.
 - **A process that has been replaced itself is excused** for hearing another old process. Nobody
   calls it, and it may not know where the new ones listen.
-- **`settles` takes the fewest sockets of 13 samples,** which leaves out probes in flight. Sockets that
+- **`settles` takes the fewest sockets of 11 samples,** which leaves out probes in flight. Sockets that
   come and go show as dials.
 
 The profile of an ordinary schedule is flat: the event queue has 8%, the allocator 12%, and no other

@@ -1,6 +1,7 @@
 // Healthy peers that the simulator shows to be lost.
 
 #include "tests/known_issues/known_issue.hpp"
+#include "tests/sim/run.hpp"
 #include "tests/sim/scripts/script.hpp"
 
 namespace landfall::sim {
@@ -76,6 +77,45 @@ TEST(FalseLoss, NotOnARoundTripOfOverFourSecondsWithALongTimeout) {
   script.run_for(100s);
   EXPECT_THAT(script.losses(), IsEmpty());
   script.network().machine(0).delay = {};
+}
+
+TEST(FalseLoss, NotFromAShortCutOfARankWithATurnEveryFewTenthsOfASecond) {
+  sweep(200ms, 400ms, 10ms, [](Duration gap) {
+    for (const Rank slow : {0, 1}) {
+      const KnownIssue issue(a_loss);
+      Script script({.physics = {.latency = 2ms, .socket_bytes = 300}});
+      script.starve(slow, gap, 30s);
+      script.transfer(0, 1, 4000);
+      script.transfer(1, 0, 4000);
+      script.run_for(2s);
+      script.reject(0, 1, hiccup);
+      script.run_for(30s);
+      EXPECT_THAT(script.losses(), IsEmpty());
+    }
+  });
+}
+
+TEST(FalseLoss, NotFromResetsOfARankWithATurnEveryHalfSecond) {
+  sweep(2s, 4s, 500ms, [](Duration between) {
+    const KnownIssue issue(a_loss);
+    Script script({.physics = {.socket_bytes = 300}});
+    script.starve(1, 550ms, 30s);
+    script.transfer(0, 1, 4000);
+    script.transfer(1, 0, 4000);
+    for (int times = 0; times < 6; ++times) {
+      script.run_for(between);
+      script.reset_connections(0);
+    }
+    script.run_for(20s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+  });
+}
+
+/// In this large schedule, rank 53 has a proxy and 64 sockets among 190 busy hosts.
+TEST(HeavyFalseLoss, NotBehindAProxyWithFewSocketsAmongManyBusyHosts) {
+  const KnownIssue issue("healthy_pair|error_deadline|settles");
+  for (const Violation& violation : run_schedule(7'000'094, nullptr, Scale::large).violations)
+    ADD_FAILURE() << violation.rule << ": " << violation.text;
 }
 
 }  // namespace
