@@ -12,6 +12,9 @@ for the other such callbacks to return or arrive, and the later callers sleep.
 **Wrong guesses.** `exit` first destroys its caller's thread-locals, and a destructor could hold the later callers. But
 registering one takes the loader's lock, so a worker would hang under a library that joins or closes in `dlopen` or `dlclose`.
 
+At first only callbacks were held, and another such test saw a `main` that returned 0 overtake the waiting `exit(3)` in 97 of
+100 runs. Now every later caller is held.
+
 **Limits.** Handlers that the program registers after a thread's first failure can still run side by side. Two callbacks of
 successes that call `exit` together are the program's own race.
 

@@ -34,7 +34,8 @@ thread_local int waits_ms = 0;
 
 /// `exit` takes each handler off its list before calling it, so one that is still needed goes back.
 void take_turn() {
-  if (depth <= 0 || role == Role::held) return;
+  // Any other thread is held too, or a `main` that returns 0 would pass the first while it waits.
+  if ((depth <= 0 && !is_exiting) || role == Role::held) return;
   if (role == Role::none) role = is_exiting.exchange(true) ? Role::held : Role::first;
   if (role == Role::held) {
     std::atexit(take_turn);

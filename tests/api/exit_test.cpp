@@ -75,6 +75,31 @@ TEST_P(ExitDeathTest, FromTheCallbacksOfManyFailuresAtOnce) {
   EXPECT_EXIT(exit_from_every_failure(GetParam()), exited_, "");
 }
 
+/// The other callback keeps the first caller of exit() waiting for a second.
+void exit_from_a_failure_and_then_from_main(unsigned workers) {
+  ThreadPool pool(workers + 1, WorkerClass::normal);
+  Node node = Node::join({}, pool);
+  static std::latch has_begun(1);
+  static std::latch is_exiting(1);
+  node.receive(0, tag, {}, [](const Completion&) {
+    has_begun.count_down();
+    std::this_thread::sleep_for(patience);
+  });
+  node.receive(0, tag, {}, [](const Completion& done) {
+    has_begun.wait();
+    std::atexit([] { is_exiting.count_down(); });
+    call_exit(done);
+  });
+  node.close();
+  is_exiting.wait();
+  std::this_thread::sleep_for(std::chrono::milliseconds(300));
+  std::exit(0);  // NOLINT(concurrency-mt-unsafe): it is what is tested
+}
+
+TEST_P(ExitDeathTest, FromAFailureIsNotOvertakenByALaterSuccess) {
+  EXPECT_EXIT(exit_from_a_failure_and_then_from_main(GetParam()), exited_, "");
+}
+
 void exit_while_holding_a_lock(unsigned workers) {
   static std::mutex mutex;
   static ThreadPool pool(workers, WorkerClass::normal);
