@@ -87,5 +87,13 @@ TEST_F(RunOnHosts, ARestartIsToldWhichRanksHaveFinished) {
   EXPECT_THAT(output(), testing::ElementsAre(testing::EndsWith("finished-2")));
 }
 
+TEST_F(RunOnHosts, ARestartIsToldOfARankThatFinishesLater) {
+  const char* script = R"(await() { until [ -e "$1" ]; do sleep 0.05; done; }
+      [ $LANDFALL_RANK = 0 ] && { await "$WORK/restarted"; exit; }
+      mkdir "$WORK/first" && exit 1
+      touch "$WORK/restarted"; await "$LANDFALL_HOSTS.landfall-finished-0")";
+  EXPECT_EQ(run(on_hosts({"-n", "2", "--restart", "--", "sh", "-c", script})), 0) << errors();
+}
+
 }  // namespace
 }  // namespace landfall::launch

@@ -95,7 +95,7 @@ TEST_F(RemoteRank, ThatRunsIsSparedWhenTheLauncherSuspectsIt) {
 }
 
 /// The first keeper's input stays open, as when its host has not seen the connection fail.
-TEST_F(RemoteRank, ThatOutlivesItsConnectionEndsBeforeItsRestartBegins) {
+TEST_F(RemoteRank, ThatOutlivesItsConnectionEndsOnceItsRestartHasJoined) {
   const Guardian guardian({});
   RankSet ranks(3, Output::captured, guardian);
   const auto start = [&](Rank slot, const char* rank, const char* script) {
@@ -109,9 +109,14 @@ TEST_F(RemoteRank, ThatOutlivesItsConnectionEndsBeforeItsRestartBegins) {
   };
   const pid_t old = start(0, "1", "echo $$; kill -s STOP 0");
   const pid_t other = start(1, "11", "echo $$; sleep 300");
-  start(2, "1", "echo $$; sleep 300");
+  const pid_t restart =
+      start(2, "1", R"(trap 'echo r0000000 >"$LANDFALL_HOSTS.landfall-joined"' USR1
+      echo $$; while :; do sleep 0.05; done)");
+  EXPECT_FALSE(is_gone(old)) << "it may be the job's last survivor";
+  ::kill(restart, SIGUSR1);
   EXPECT_TRUE(eventually([&] { return is_gone(old); }));
   EXPECT_FALSE(is_gone(other));
+  EXPECT_FALSE(is_gone(restart));
 }
 
 TEST_F(RemoteRank, StartsNoNewJobIfAllFailJustAfterJoining) {

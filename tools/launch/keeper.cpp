@@ -35,7 +35,8 @@ constexpr const char* servant =
     // A restart opens this pipe, to end a process whose host has not seen its connection fail.
     R"sh(true <"$folder/end" 3<&- && { pass_on KILL; rm -r "$folder"; kill -s KILL 0; } 3<&- & )sh"
     R"sh({ while read -r order; do )sh"
-    R"sh(case $order in end_if_stopped) end_if_stopped;; *) pass_on "$order";; esac; done; )sh"
+    R"sh(case $order in end_if_stopped) end_if_stopped;; .*) touch "$folder/hosts$order";; )sh"
+    R"sh(*) pass_on "$order";; esac; done; )sh"
     R"sh(rm -r "$folder"; pass_on KILL; kill -s KILL 0; } <&3 &)sh";
 
 constexpr const char* script =
@@ -46,13 +47,15 @@ constexpr const char* script =
     R"sh(read -r text && (umask 077; echo "$text" | base64 -d >"$file") || )sh"
     R"sh({ rm -r "$folder"; exit 1; }; done; )sh"
     R"sh(for note in $notes; do : >"$LANDFALL_HOSTS$note"; done; pipe=$LANDFALL_HOSTS$pipe; )sh"
-    // An earlier process that lived on could later be taken for the job's last survivor.
-    R"sh([ -z "$cue" ] || { for end in "${folder%/*}"/*"$tag/end"; do for _ in $(seq 40); do )sh"
-    R"sh([ -O "${end%/*}" ] && [ -p "$end" ] || break; true <>"$end"; sleep 0.05; done; done; )sh"
-    R"sh(mkfifo "$folder/end"; } 2>/dev/null; )sh"
+    // An earlier process that lived on could later be taken for the job's last survivor. Until this
+    // one has joined, it may really be that.
+    R"sh(end_earlier() { for end in "${folder%/*}"/*"$tag/end"; do for _ in $(seq 40); do )sh"
+    R"sh([ "$end" = "$folder/end" ] && break; [ -O "${end%/*}" ] && [ -p "$end" ] || break; )sh"
+    R"sh(true <>"$end"; sleep 0.05; done; done; }; [ -z "$cue" ] || mkfifo "$folder/end"; )sh"
     R"sh(caught="HUP INT QUIT TERM USR1 USR2"; trap "" $caught; exec 3<&0 </dev/null 4>&-; )sh"
     R"sh([ -z "$cue" ] || { mkfifo "$pipe" && exec 4<>"$pipe" && )sh"
-    R"sh({ while read -r line <&4 && [ "$line" ]; do echo "$cue$line" >&2; done 3<&- & }; }; )sh"
+    R"sh({ while read -r line <&4 && [ "$line" ]; do )sh"
+    R"sh(case $line in r*) end_earlier 2>/dev/null;; esac; echo "$cue$line" >&2; done 3<&- & }; }; )sh"
     R"sh(trap : $caught; )sh"
     // The rank's own process starts the servant, so that it is there to get a waiting signal.
     R"sh((read -r rank _ _ parent _ </proc/self/stat; [ "$parent" = $$ ] || rank=; )sh"

@@ -7,8 +7,8 @@
 
 // The shell script that stands between ssh and a rank on another host. The secret and the hosts
 // file come on its standard input, so no command line shows them. Then come orders, one a line: a
-// signal's name, or `end_if_stopped`. It ends the rank when the input ends, which it does however
-// the launcher goes, or when the rank is restarted.
+// signal's name, a note to add, or `end_if_stopped`. It ends the rank when the input ends, which it
+// does however the launcher goes, or when a restart of the rank has joined.
 namespace landfall::launch::keeper {
 
 inline constexpr const char* end_if_stopped = "end_if_stopped";

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <cstring>
 
+#include "bootstrap/launcher_notes.hpp"
 #include "launch/keeper.hpp"
 
 namespace landfall::launch {
@@ -38,6 +39,7 @@ void RankSet::start(Rank rank, RankSpec spec) {
 
 void RankSet::restart(Rank rank) {
   const RankSpec& spec = slots_.at(rank).spec;
+  slots_[rank].was_restarted = true;
   launch(rank, spec.restart_command ? spec.restart_command() : spec.command);
 }
 
@@ -88,6 +90,13 @@ std::vector<std::string> RankSet::cues_of(Rank rank) const {
 
 void RankSet::end_if_stopped(Rank rank) {
   slots_.at(rank).remote_input.write(fmt::format("{}\n", keeper::end_if_stopped));
+}
+
+void RankSet::tell_of_finish(Rank rank) {
+  for (Slot& slot : slots_) {
+    if (slot.spec.remote_input && slot.was_restarted)
+      slot.remote_input.write(fmt::format("{}{}\n", bootstrap::launcher_notes::finished, rank));
+  }
 }
 
 void RankSet::pass_on(int signal_number) {

@@ -54,6 +54,8 @@ class RankSet {
 
   /// Has a remote rank killed if its own host finds it stopped.
   void end_if_stopped(Rank rank);
+  /// Tells the remote ranks that have been restarted, which may be waiting for this one in `join`.
+  void tell_of_finish(Rank rank);
   /// Has the keeper of a remote rank that has ended clean up, as it does when ssh exits.
   void hang_up(Rank rank) { slots_.at(rank).remote_input = {}; }
   /// Sends a signal that programs can catch to every rank, wherever it runs.
@@ -73,6 +75,7 @@ class RankSet {
     std::vector<LabelledPipe> pipes;
     InputQueue remote_input;
     std::unique_ptr<Process> process;
+    bool was_restarted = false;
   };
 
   void launch(Rank rank, const Command& command);

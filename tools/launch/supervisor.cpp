@@ -112,7 +112,7 @@ class Supervisor {
     if (!exit.ok() && phase_ == Phase::running && restarts_ > 0 && restart(rank, exit)) return;
     live_.erase(rank);
     ranks_.hang_up(rank);
-    if (exit.ok()) return;
+    if (exit.ok()) return ranks_.tell_of_finish(rank);
     if (exit_code_ == 0) exit_code_ = exit.code;
     const bool our_doing = interrupted_by_ != 0 || phase_ > Phase::reporting;
     if (!our_doing && ++failures_ <= failures_named) {
