@@ -34,7 +34,7 @@ Two cases were left in which the network alone cannot tell a partition from a cr
 | Each process locks a byte of a file in the folder, and refusals do not count while that is held | **Chosen.** It only ever adds a wait for a process that lives. A free lock proves nothing, since locks may be local to a host |
 | The launcher writes a note for each rank that has ended, and only that counts | Not built for the folder. It covers no job that is started by hand, and nobody is left to write it when a task's shell dies too |
 | Under `run --hosts`, refusals count only for ranks that have exited with 0 | **Chosen.** The launcher restarts every other rank that ends |
-| Under `run --hosts`, a restart's keeper ends the rank's earlier process | **Chosen.** It is on the same host, so no old process is left to hide |
+| Under `run --hosts`, a restart's keeper ends the rank's earlier process | **Chosen.** It is on the same host, so no old process is left to hide. It does so as the restart joins, since until then that may be the last survivor |
 | The launcher tells a restart each rank's newest generation | Not built. It hears of a `join` only afterwards, so two restarts can still miss each other |
 | Believe an orderly end of a rank's connections | Not built. The ranks that saw it may be dead, and a proxy sends one too |
 

@@ -23,6 +23,10 @@ The job folder now lists replacements and holds a lock for each process. Under `
 believes refusals only of ranks that have finished. `JobFolders.Keep*` and `Show*` are the scenarios that failed as known issues with a folder.
 `LaunchersRestart.*` and `RemoteRank.ThatOutlivesItsConnection*` are for the launcher, and `UnseenPause.*` for a pause that no clock shows.
 
+A model-made test of that found two regressions. The list of finished ranks was taken when the restart began, so it waited for one that exited later without closing. The launcher
+now tells it (`RunOnHosts.ARestartIsToldOfARankThatFinishesLater`). And when every connection failed at once, the restarts ended all survivors before they had the roster. A
+predecessor is now ended when its restart has joined.
+
 **What is left.** Both, for ranks that have a list of hosts and are not started by `landfall run`. The second also where the folder's locks do not
 reach across hosts, or expire because the host is cut off from the file server too. `OldIncarnation.*` in the known issues show them, and
 [fencing.md](../fencing.md#why-the-network-alone-cannot-do) proves that the network alone cannot close them.
