@@ -115,7 +115,7 @@ Options without_spent_marks(Options options) {
 
 void tell_of_next_program(const Options& options) {
   if (has(options, joined) && says_no_restart(options) && !options.restarted && !options.evict)
-    write_lines(options.hosts_file + joined, mark(of_next, 0) + '\n');
+    write_lines(options.hosts_file + joined, mark(of_next, command_checksum()) + '\n');
 }
 
 void tell_of_join(const Options& options, const wire::Run& run) {

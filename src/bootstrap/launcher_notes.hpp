@@ -21,6 +21,8 @@ inline constexpr const char* rejoined = ".landfall-rejoined";
 inline constexpr const char* started = ".landfall-started-";
 /// Likewise: this rank has, and that program is over.
 inline constexpr const char* passed = ".landfall-passed-";
+/// Likewise: this rank was waiting in that command's `join`, so its job may begin without it.
+inline constexpr const char* waited = ".landfall-waited-";
 /// With a run's mark after it: this rank's script has gone on from its program in that run.
 inline constexpr const char* done = ".landfall-done-";
 /// It exists if this rank's last program exited with 0, and no rank has joined a later run.
@@ -43,7 +45,7 @@ inline constexpr std::size_t mark_digits = 8;
 inline constexpr char of_command = 'c';
 inline constexpr char of_run = 'r';
 inline constexpr char of_success = 's';  ///< The program exits with 0.
-inline constexpr char of_next = 'n';     ///< The script has come to its next `join`.
+inline constexpr char of_next = 'n';  ///< The script has come to the `join` of this next command.
 
 /// Of this process's command line.
 std::uint32_t command_checksum();

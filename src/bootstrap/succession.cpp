@@ -59,8 +59,9 @@ std::string why_no_replacement(const Options& options, const wire::Member& holde
                             (options.evict && !is_on_by_launcher("LANDFALL_EVICT"));
   const bool is_same_launch = with_launch_mark(holder.run, options) == holder.run;
   if (is_asked_for) return {};
-  if (launcher_notes::is_done_with(options, holder.run) ||
-      launcher_notes::has_for_command(options, launcher_notes::passed)) {
+  const bool is_past_command = launcher_notes::has_for_command(options, launcher_notes::passed) &&
+                               !launcher_notes::has_for_command(options, launcher_notes::waited);
+  if (launcher_notes::is_done_with(options, holder.run) || is_past_command) {
     return "a job is still running, but this rank had finished its program or this one";
   }
   if (is_same_program && is_same_launch && !is_launchers_first(options)) return {};

@@ -1,56 +1,11 @@
 // Under `run --hosts --restart`, a rank's script runs several programs and is started again whole.
 
-#include <csignal>
-
-#include "landfall/landfall.hpp"
-#include "tests/launch/run_on_hosts.hpp"
+#include "tests/launch/restarted_script.hpp"
 
 namespace landfall::launch {
 namespace {
 
 using testing::UnorderedElementsAre;
-
-/// The scripts run "$@" with arguments that only tell commands apart. Such a program joins, records
-/// that as $STAGE, and stays until the file $UNTIL exists. Then it exits, or dies if $DIE is set.
-class RestartedScript : public RunOnHosts {
- protected:
-  int run_script(const std::string& script) {
-    if (current_environment().contains("LANDFALL_RANK")) play();
-    const std::string name = testing::UnitTest::GetInstance()->current_test_info()->name();
-    constexpr const char* prelude = R"(cd "$WORK"; r=$LANDFALL_RANK; mkdir ran$r || again=1
-        await() { until [ -e $1 ]; do sleep 0.05; done; }
-        )";
-    return run(
-        on_hosts({"-n", "2", "--restart", "--max-restarts=1", "--", "sh", "-c", prelude + script,
-                  "sh", this_program(), "--gtest_filter=RestartedScript." + name}),
-        isolate);
-  }
-
-  [[nodiscard]] std::vector<std::string> joins() const {
-    return lines_of(contents_of(file("joins")));
-  }
-
- private:
-  [[noreturn]] static void play() {
-    Environment variables = current_environment();
-    int code = 0;
-    try {
-      ThreadPool pool(1, WorkerClass::normal);
-      const Node node = Node::join(Options::from_environment(), pool);
-      const std::string& stage = variables["STAGE"];
-      std::ofstream("joins", std::ios::app)
-          << stage << ' ' << node.rank() << '.' << node.generation() << '\n';
-      std::filesystem::create_directory(stage + std::to_string(node.rank()));
-      const std::string& until = variables["UNTIL"];
-      eventually([&] { return until.empty() || std::filesystem::exists(until); });
-      if (variables.contains("DIE")) std::raise(SIGKILL);
-    } catch (const Exception& error) {
-      std::fputs(error.what(), stderr);
-      code = 2;
-    }
-    std::exit(code);  // NOLINT(concurrency-mt-unsafe): the other threads have ended
-  }
-};
 
 TEST_F(RestartedScript, ThatResumesAProgramDoesNotMeetTheOthersInTheirNext) {
   run_script(R"(
@@ -86,6 +41,18 @@ TEST_F(RestartedScript, ThatLoopsJoinsTheNextRoundOfACommand) {
             0)
       << errors();
   EXPECT_THAT(joins(), UnorderedElementsAre("a 0.0", "a 1.0", "b 0.0", "b 1.0", "c 0.0", "c 1.0"));
+}
+
+/// Rank 1 reports to rank 0 and dies. The round then begins with it, while its restart is loading.
+TEST_F(RestartedScript, ThatDiedInTheJoinOfALoopsNextRoundIsReplacedInIt) {
+  const char* script = R"(
+      [ $again ] && { touch loading; await b0; STAGE=b exec "$@"; }
+      STAGE=a "$@"; touch round$r; await round0; await round1; await round2
+      [ $r = 1 ] && { STAGE=b timeout -s KILL 5 "$@"; exit 1; }
+      [ $r = 2 ] && await loading
+      STAGE=b UNTIL=b1 "$@")";
+  EXPECT_EQ(run_script(script, false, 3), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("a 0.0", "a 1.0", "a 2.0", "b 0.0", "b 1.1", "b 2.0"));
 }
 
 TEST_F(RestartedScript, ThatRepeatsAFinishedProgramJoinsNoJob) {

@@ -18,6 +18,7 @@ constexpr std::size_t most_finished = 1024;
 struct Program {
   std::string run;
   std::string command{};
+  std::string next_command{};
   bool has_succeeded = false;
   bool is_over = false;  ///< It has succeeded, or its script has gone on all the same.
 };
@@ -28,6 +29,8 @@ std::vector<Program> programs_in(const std::vector<std::string>& marks) {
     if (mark.starts_with(notes::of_run)) programs.push_back({mark});
     if (programs.empty()) continue;
     if (mark.starts_with(notes::of_command)) programs.back().command = mark;
+    if (mark.starts_with(notes::of_next))
+      programs.back().next_command = notes::of_command + mark.substr(1);
     if (mark.starts_with(notes::of_success)) programs.back().has_succeeded = true;
     if (mark.starts_with(notes::of_success) || mark.starts_with(notes::of_next))
       programs.back().is_over = true;
@@ -71,6 +74,8 @@ std::vector<std::string> RestartNotes::make_for(Rank rank) {
   for (const std::string& mark : started) all.push_back(notes::started + mark);
   for (const std::string& mark : passed) all.push_back(notes::passed + mark);
   if (is_done) all.push_back(notes::done + own.back().run);
+  if (is_done && !own.back().next_command.empty())
+    all.push_back(notes::waited + own.back().next_command);
   if (is_between) all.emplace_back(notes::between);
 
   std::vector<std::string> finished;

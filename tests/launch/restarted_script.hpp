@@ -1,0 +1,62 @@
+#pragma once
+
+#include <csignal>
+
+#include "landfall/landfall.hpp"
+#include "tests/launch/run_on_hosts.hpp"
+
+namespace landfall::launch {
+
+/// The scripts run "$@" with arguments that only tell commands apart. Such a program joins, records
+/// that as $STAGE, and stays until the file $UNTIL exists. Then it exits, or dies if $DIE is set.
+/// With $ABRUPTLY it runs no exit handlers.
+class RestartedScript : public RunOnHosts {
+ protected:
+  int run_script(const std::string& script, bool is_local = false, int ranks = 2) {
+    if (current_environment().contains("LANDFALL_RANK")) play();
+    const std::string name = testing::UnitTest::GetInstance()->current_test_info()->name();
+    constexpr const char* prelude = R"(cd "$WORK"; r=$LANDFALL_RANK; mkdir ran$r || again=1
+        await() { until [ -e $1 ]; do sleep 0.05; done; }
+        )";
+    const Command rest{"-n",
+                       std::to_string(ranks),
+                       "--restart",
+                       "--max-restarts=1",
+                       "--",
+                       "sh",
+                       "-c",
+                       prelude + script,
+                       "sh",
+                       this_program(),
+                       "--gtest_filter=RestartedScript." + name};
+    return run(is_local ? rest : on_hosts(rest), isolate);
+  }
+
+  [[nodiscard]] std::vector<std::string> joins() const {
+    return lines_of(contents_of(file("joins")));
+  }
+
+ private:
+  [[noreturn]] static void play() {
+    Environment variables = current_environment();
+    int code = 0;
+    try {
+      ThreadPool pool(1, WorkerClass::normal);
+      const Node node = Node::join(Options::from_environment(), pool);
+      const std::string& stage = variables["STAGE"];
+      std::ofstream("joins", std::ios::app)
+          << stage << ' ' << node.rank() << '.' << node.generation() << '\n';
+      std::filesystem::create_directory(stage + std::to_string(node.rank()));
+      const std::string& until = variables["UNTIL"];
+      eventually([&] { return until.empty() || std::filesystem::exists(until); });
+      if (variables.contains("DIE")) std::raise(SIGKILL);
+    } catch (const Exception& error) {
+      std::fputs(error.what(), stderr);
+      code = 2;
+    }
+    if (variables.contains("ABRUPTLY")) std::_Exit(code);
+    std::exit(code);  // NOLINT(concurrency-mt-unsafe): the other threads have ended
+  }
+};
+
+}  // namespace landfall::launch
