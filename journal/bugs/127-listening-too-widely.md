@@ -40,3 +40,7 @@ when nobody comes does so whenever a host is late.
 **Cost.** Two hosts that know each other's names in two different networks, and name a third, do not meet: each would have
 to listen where nothing on its host tells it to. A job on one host whose name gives loopback there is found from elsewhere only
 if the name gives the named address there.
+
+A model-made test met that last cost: on such a job, `status` and the surveys of `run --hosts --restart` from a login node are refused, so a stopped
+rank is not replaced. The fix was kept. Nothing on that host names the login node's network, so serving it means listening everywhere, which was the bug.
+Under ssh, `SSH_CONNECTION` would tell the address that the launcher used. That was not built.
