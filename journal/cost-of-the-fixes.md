@@ -4,18 +4,21 @@ Each entry in [bugs/](bugs) has its own cost. This one has the sum, against the 
 
 ## Speed
 
-78584e8 and 96aeb23 ran alternately, three times each, on a virtual machine with 32 cores of AMD EPYC that ran
-nothing else. Its cores waited for their host for at most 0.5 s in any run. Each figure is
+78584e8 and c449b94 ran alternately, three times each, on a virtual machine with 32 cores of AMD EPYC that ran
+nothing else. Its cores waited for their host for at most 1 s in any run. Each figure is
 `landfall bench SCENARIO --case CASE`, in the order of the runs.
 
-| Scenario and case | 78584e8 | 96aeb23 | Change of the median |
+| Scenario and case | 78584e8 | c449b94 | Change of the median |
 |---|---|---|---|
-| `graph seismic-8x4`, s | 2.38, 2.27, 2.29 | 2.46, 2.58, 2.42 | 8% longer |
-| `graph record-chain`, s | 1.03, 0.93, 0.92 | 1.13, 1.10, 1.02 | 19% longer |
-| `tiles 8x10g`, record p99, us | 439, 660, 662 | 483, 399, 493 | The ranges overlap |
-| `tiles 1x10g-16-busy`, record p99, us | 1,352, 1,505, 918 | 3,340, 3,778, 3,260 | 2.5 times as long |
-| `rate 1k`, thousands of records a second | 655, 475, 421 | 276, 270, 283 | 42% lower |
-| `bulk 4m`, GB/s | 8.1, 7.1, 8.6 | 6.0, 4.0, 4.7 | 42% lower |
+| `graph seismic-8x4`, s | 2.39, 2.27, 2.28 | 2.51, 2.50, 2.48 | 10% longer |
+| `graph record-chain`, s | 0.96, 0.94, 0.92 | 0.96, 1.04, 0.91 | The ranges overlap |
+| `tiles 8x10g`, record p99, us | 376, 326, 244 | 492, 621, 435 | 51% longer |
+| `tiles 1x10g-16-busy`, record p99, us | 2,146, 1,818, 1,044 | 3,647, 3,370, 3,060 | 85% longer |
+| `rate 1k`, thousands of records a second | 648, 539, 493 | 289, 304, 331 | 44% lower |
+| `bulk 4m`, GB/s | 8.0, 7.1, 5.9 | 5.5, 5.6, 4.7 | 23% lower |
+
+The figures move from one machine to the next. The same method gave 96aeb23 a chain that was 19% longer, no change in `8x10g`,
+and 42% less in `bulk 4m`.
 
 The likely causes, which I did not separate, are the kernel's copy of each record ([95](bugs/095-bad-record-buffers.md)),
 the copy of each tile's chunks ([96](bugs/096-tile-truncated-in-flight.md)), and the end of borrowing a core
