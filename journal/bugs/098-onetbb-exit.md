@@ -15,7 +15,10 @@ node, the destructor waits only for the callbacks that it finds, as a `ThreadPoo
 `adapter.onetbb.exit_from_main` hung.
 
 A later model-made test called `exit` after a suspend, on a worker that had started no callback, and it crashed
-in 25 runs of 30. So every thread that enters the arena is watched now. `adapter.onetbb.exit_from_task` shows that.
+in 25 runs of 30. That is still open. An observer that watched every thread of the arena made all 30 pass, but was taken
+out: oneTBB's record of it could outlive `main`, and the leak checker then failed correct programs. Asking in the handler
+itself whether it runs inside a task is left to try. It would have to tell `exit` from `dlclose`.
+`OneTbb.AllowsExitOnAWorkerThatHasStartedNoCallback` is expected to fail.
 
 **Wrong guesses.** These were not built. Ending with `_exit` would skip other libraries' destructors.
 A second `exit` from another thread blocks in newer versions of glibc.

@@ -33,12 +33,10 @@ if(TARGET landfall::onetbb)
 
   add_executable(onetbb_exit onetbb_exit.cpp)
   target_link_libraries(onetbb_exit PRIVATE landfall::onetbb)
-  foreach(caller main callback task)
+  foreach(caller main callback)
     add_test(NAME adapter.onetbb.exit_from_${caller} COMMAND onetbb_exit ${caller})
     set_tests_properties(adapter.onetbb.exit_from_${caller} PROPERTIES LABELS adapters TIMEOUT 120)
   endforeach()
-  # Both workers are busy to the end, so the arena's last task is never run or freed.
-  set_tests_properties(adapter.onetbb.exit_from_task PROPERTIES ENVIRONMENT ASAN_OPTIONS=detect_leaks=0)
 endif()
 
 if(TARGET landfall::starpu)

@@ -43,7 +43,7 @@ int main(int /*argc*/, char** argv) {
   const auto node = landfall::Node::join({}, queue);
   running = &node;
   if (std::string_view(argv[1]) == "task") {
-    // The worker that takes the task has started no callback.
+    // The worker that takes the task has started no callback. That is a known issue.
     node.drain([](const landfall::Completion&) {
       static tbb::task_group& group = *new tbb::task_group;
       group.run(leave);

@@ -1,4 +1,4 @@
-// Correct programs that hang or abort under an OpenMP runtime.
+// Correct programs that hang or abort under a task runtime.
 
 #include <fmt/format.h>
 
@@ -67,6 +67,10 @@ TEST(Libomp, AllowsCancellation) {
 
 TEST(Libomp, EndsAGroupWhoseCancelledTaskSharesItsAdmission) {
   expect_clean_run("hangs", with_cancellation(openmp("libomp", "cancel-shared", 2)));
+}
+
+TEST(OneTbb, AllowsExitOnAWorkerThatHasStartedNoCallback) {
+  expect_clean_run("ended by SIGSEGV", {.command = {"onetbb_exit", "task"}}, patience);
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 
 #include <oneapi/tbb/task.h>
 #include <oneapi/tbb/task_arena.h>
-#include <oneapi/tbb/task_scheduler_observer.h>
 
 #include <atomic>
 #include <cstdlib>
@@ -43,15 +42,6 @@ class ExitGuard {
 
  private:
   static inline std::atomic<bool> exits_from_a_task_ = false;
-};
-
-/// For the threads that only go on with a callback: after it was suspended, or with one of its
-/// tasks.
-struct ExitWatch final : tbb::task_scheduler_observer {
-  using task_scheduler_observer::task_scheduler_observer;
-  ~ExitWatch() override { observe(false); }
-
-  void on_scheduler_entry(bool /*is_worker*/) override { ExitGuard::watch_this_thread(); }
 };
 
 /// Made before the program's own statics, so that those are still destroyed by the caller of

@@ -42,7 +42,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
  public:
   explicit ArenaTasks(tbb::task_arena& arena) : arena_(arena) {
     arena_.initialize();
-    exit_watch_.observe(true);
     const unsigned threads = std::min<std::size_t>(
         arena_.max_concurrency(),
         tbb::global_control::active_value(tbb::global_control::max_allowed_parallelism));
@@ -84,7 +83,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
     end_relay();
     finish_tasks();
     stop_waking();
-    exit_watch_.observe(false);
   }
 
   /// For exit() under a node, whose peers may never let the queue run empty. It waits for the jobs
@@ -384,7 +382,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   Signal signal_{*this};
   tbb::task_arena& arena_;
-  ExitWatch exit_watch_{arena_};
   // Isolated, because cancelling the user's tasks must not drop a completion.
   tbb::task_group_context context_{
       tbb::task_group_context::isolated,
