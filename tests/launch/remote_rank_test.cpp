@@ -119,6 +119,38 @@ TEST_F(RemoteRank, ThatOutlivesItsConnectionEndsOnceItsRestartHasJoined) {
   EXPECT_FALSE(is_gone(restart));
 }
 
+/// The input stays open, as on a connection that is half open. What outlived the keeper would one
+/// day signal process numbers that others have by then.
+TEST_F(RemoteRank, LeavesNothingBehindThatWaitsForItsConnectionToEnd) {
+  const Guardian guardian({});
+  const auto has_a_process_left = [&] {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end;
+         entry.increment(error)) {
+      std::string words;
+      std::getline(std::ifstream(entry->path() / "cmdline"), words);
+      if (words.find(guardian.scratch().string() + "/tmp.") != std::string::npos) return true;
+    }
+    return false;
+  };
+  for (const char* cue : {"", "cue"}) {
+    for (const char* ending : {"exit 3", "kill -s KILL $PPID; sleep 300"}) {
+      RankSet ranks(1, Output::captured, guardian);
+      const std::string script =
+          std::string("trap '") + ending + "' USR1; echo $$; while :; do sleep 0.05; done";
+      std::filesystem::remove(ranks.output_file(0));
+      ranks.start(0, {.command = keeper::around({"sh", "-c", script}, {}, cue),
+                      .environment = {{"TMPDIR", guardian.scratch()}},
+                      .remote_input = keeper::input("secret", "hosts")});
+      ASSERT_TRUE(eventually([&] { return contents_of(ranks.output_file(0)).ends_with('\n'); }));
+      const pid_t rank = std::stoi(contents_of(ranks.output_file(0)));
+      ASSERT_TRUE(has_a_process_left());
+      ::kill(rank, SIGUSR1);
+      ASSERT_TRUE(eventually([&] { return !has_a_process_left() && is_gone(rank); })) << ending;
+    }
+  }
+}
+
 TEST_F(RemoteRank, StartsNoNewJobIfAllFailJustAfterJoining) {
   const auto body = [](Options options, ReadyQueue& queue, bool is_first) {
     const auto have_all_closed = [] { return exists(shared("0")) && exists(shared("1")); };

@@ -32,6 +32,9 @@ constexpr const char* servant =
     R"sh(for process in $(list | cut -d" " -f1); do )sh"
     R"sh([ "$process" = "$keeper" ] || kill -s KILL "$process"; done; )sh"
     R"sh(kill -s CONT "$keeper";; esac; }; )sh"
+    // It must not outlive the keeper, whose number may soon be another's. Only that holds the pipe.
+    R"sh(if [ -p "$folder/alive" ]; then )sh"
+    R"sh({ read -r _ <&6; pass_on KILL; rm -r "$folder"; kill -s KILL 0; } 3<&- & fi; )sh"
     // A restart opens this pipe, to end a process whose host has not seen its connection fail.
     R"sh(true <"$folder/end" 3<&- && { pass_on KILL; rm -r "$folder"; kill -s KILL 0; } 3<&- & )sh"
     R"sh({ while read -r order; do )sh"
@@ -56,12 +59,12 @@ constexpr const char* script =
     R"sh([ -z "$cue" ] || { mkfifo "$pipe" && exec 4<>"$pipe" && )sh"
     R"sh({ while read -r line <&4 && [ "$line" ]; do )sh"
     R"sh(case $line in r*) end_earlier 2>/dev/null;; esac; echo "$cue$line" >&2; done 3<&- & }; }; )sh"
-    R"sh(trap : $caught; )sh"
+    R"sh(mkfifo "$folder/alive"; exec 5<>"$folder/alive" 6<"$folder/alive"; trap : $caught; )sh"
     // The rank's own process starts the servant, so that it is there to get a waiting signal.
-    R"sh((read -r rank _ _ parent _ </proc/self/stat; [ "$parent" = $$ ] || rank=; )sh"
+    R"sh((exec 5>&-; read -r rank _ _ parent _ </proc/self/stat; [ "$parent" = $$ ] || rank=; )sh"
     R"sh((trap "" $caught; )sh"
     R"sh(setsid /bin/sh -c "$servant" landfall $$ "$rank" "$folder" >/dev/null 2>&1 4>&-); )sh"
-    R"sh(exec "$@" 3<&- 4>&-); code=$?; trap "" $caught; )sh"
+    R"sh(exec "$@" 3<&- 4>&- 6<&-); code=$?; trap "" $caught; )sh"
     // The launcher must have the cue before it has the exit code.
     R"sh({ echo >&4; } 2>/dev/null; kill -s CONT 0; wait; )sh"
     R"sh(test -e "$folder/stopped" && echo "landfall: ended this rank, which was stopped" >&2; )sh"
