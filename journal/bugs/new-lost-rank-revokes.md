@@ -38,7 +38,9 @@ channel, which ended the others' waits just before their own verdicts. So the sl
 silent when its collective is revoked stays awaited until that silence ends.
 `LostRank.IsLostByEachMemberThatWaitedAlthoughTheFirstVerdictRevokesTheChannel` failed before. I first told one silence from
 the next by when it began, and one run in twenty failed: a relayed proof that is old begins it anew. A survivor that had not entered the
-collective still keeps its session, unless it watches the members.
+collective still keeps its session, unless it watches the members. Any suspect counted at first, so a program that revoked its
+own barrier after 3.5 s lost a member that paused for 10 s. Now the silence must have lasted 5.5 s:
+`SilentMember.IsKeptIfItsCollectiveIsRevokedWithinAHiccup`.
 
 **Limits.** A lost rank that readmits a replacement has a way back to the survivors, and its revocations take it: ranks in a
 session must agree. A mistake in the rule floods as before, and hangs nothing. That happens if over 64 ranks are cut off

@@ -165,9 +165,7 @@ void Engine::handle_findings(const FailureDetector::Findings& findings) {
     if (peer.link) links_.mark_dirty(peer);
   }
   // A proof that is new but old ends a suspicion and begins the next at once.
-  for (const Rank rank : findings.suspicion_changed) {
-    if (!peers_[rank].is_suspected()) messaging_.handle_silence_ended(rank);
-  }
+  for (const Rank rank : findings.suspicion_changed) messaging_.handle_suspicion(peers_[rank]);
   for (const auto& [rank, epoch, why] : findings.losses) {
     if (watchlist_.is_current(rank, epoch)) sessions_.lose(peers_[rank], why);
   }

@@ -59,6 +59,24 @@ TEST(LostRank, IsLostByEachMemberThatWaitedAlthoughTheFirstVerdictRevokesTheChan
   job.stop(sleeper);
 }
 
+TEST(SilentMember, IsKeptIfItsCollectiveIsRevokedWithinAHiccup) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    if (node.rank() == 1) job.linger("ready");
+    const Inbox<PeerEvent> events;
+    node.on_peer_event(events);
+    job.await("fault");
+    Collectives group(node.channel(2));
+    const Transfer entered = enter_barrier(group);
+    EXPECT_TRUE(entered.stays_pending(3s));
+    node.channel(2).revoke("enough");
+    EXPECT_THAT(entered.wait(), FailedWith(ErrorCode::revoked));
+    EXPECT_TRUE(events.stays_empty(7s));
+  });
+  job.await("ready");
+  job.stop(1);
+}
+
 TEST(LostRank, DoesNotHoldUpAReplacementWithItsRevocations) {
   constexpr Rank sleeper = 2;
   constexpr Rank restarted = 3;

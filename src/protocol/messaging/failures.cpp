@@ -71,12 +71,22 @@ void Messaging::set_failure(Operation& operation, CauseRef cause) {
 /// due. If they stopped waiting, it would wake up with sessions, and could revoke their next
 /// channel.
 void Messaging::await_verdicts_on(const Sources& members) {
-  const std::size_t count = members.is_any() ? engine_.size() : members.ranks().size();
-  for (Rank i = 0; i < count; ++i) {
-    const Peer& peer = engine_.peer(members.is_any() ? i : members.ranks()[i]);
-    if (peer.is_live() && peer.is_suspected()) silent_members_.insert(peer.rank());
+  // Suspicion takes 25 paces, so this spares a silence that may still be a hiccup.
+  const Time long_ago = engine_.now() - 30 * engine_.config().pace();
+  for (const auto& [rank, since] : suspects_) {
+    if (since <= long_ago && members.contains(rank) && engine_.peer(rank).is_live())
+      silent_members_.insert(rank);
   }
-  backlog_.charge(count / ranks_per_step);
+  backlog_.charge(suspects_.size() / ranks_per_step);
+}
+
+void Messaging::handle_suspicion(const Peer& peer) {
+  if (peer.is_suspected()) {
+    suspects_.emplace(peer.rank(), engine_.now());
+  } else {
+    suspects_.erase(peer.rank());
+    silent_members_.erase(peer.rank());
+  }
 }
 
 void Messaging::end_session(Peer& peer, const CauseRef& cause, bool certain) {

@@ -68,8 +68,8 @@ class Messaging {
   void handle_link_dropped(Peer& peer);
   /// `Engine::holds_lease` may have become true for some peer.
   void handle_leases_renewed();
-  /// The peer is no longer suspected.
-  void handle_silence_ended(Rank rank) { silent_members_.erase(rank); }
+  /// `Peer::is_suspected` may have changed.
+  void handle_suspicion(const Peer& peer);
 
   // Sessions. Each call follows the change of the peer's state and cause.
 
@@ -145,6 +145,7 @@ class Messaging {
   /// For each readmitted peer, how many posts had been made when its session began.
   std::map<Rank, std::uint64_t> posts_before_session_;
   std::uint64_t posts_before_newest_session_ = 0;
+  std::map<Rank, Time> suspects_;  ///< With the start of an unbroken suspicion.
   std::set<Rank> silent_members_;  ///< Since before their collective was revoked.
   CauseRef local_ending_;
   Outbox outbox_{engine_, backlog_};
