@@ -79,6 +79,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Collectives on a scheduler that is late, or reorders](collectives-and-schedulers.md)
 - [When a replacement's `join` may return](fencing.md)
 - [Margins of the tests that rest on a measured value](margins-of-tests.md)
+- [Standing in front of an OpenMP runtime](openmp-entry-points.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 
 ## Bugs
@@ -105,7 +106,7 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [A callback waited behind an idle worker that was held](bugs/060-held-idle-worker.md)
 - [The checksum left the vector registers dirty](bugs/061-vector-registers.md)
 - [A change of the process's cores was undone or missed](bugs/062-change-of-cores.md)
-- [`OMP_PLACES` and Landfall's threads, still open](bugs/063-openmp-places.md)
+- [`OMP_PLACES` and Landfall's threads](bugs/063-openmp-places.md)
 - [The installed pages had dead links](bugs/065-dead-links-in-the-package.md)
 - [A queue with its own `worker_count` had no upgrade step](bugs/066-worker-count-upgrade-step.md)
 - [A rank received from an old process after its replacement had joined](bugs/074-receives-from-an-old-life.md)
@@ -121,6 +122,7 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [A proxy that kept the caller's port hid a cut](bugs/086-proxy-that-keeps-the-port.md)
 - [OpenMP teams of one hung or aborted, and so did a cancelled task group on libomp](bugs/087-openmp-team-of-one.md)
 - [A hiccup on a very slow link lost the peer](bugs/088-hiccup-on-a-slow-link.md)
+- [A rank with few sockets was lost behind a limit on calls](bugs/090-few-sockets-and-a-limit-on-calls.md)
 - [A queue in the link lost peers while dials waited for sockets](bugs/091-queue-in-the-link.md)
 - [A `peer_timeout` too short to work was accepted](bugs/093-timeout-too-short.md)
 - [A record's bad buffer killed the process](bugs/095-bad-record-buffers.md)
@@ -200,12 +202,15 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [`send_copy`'s limit was off at half the budget and at huge sizes](bugs/163-send-copy-limits.md)
 - [C: an operation's id was written after its callback had run](bugs/164-c-id-written-late.md)
 - [Once every rank had moved to another port, none could be replaced](bugs/new-all-ranks-on-other-ports.md)
+- [An allreduce with a bad buffer killed the rank that combined](bugs/new-allreduce-bad-buffer.md)
 - [Two lone programs in batch scripts collided on a port](bugs/new-batch-alone-takes-port.md)
 - [A `docker0` ended joins, and kept replacements out](bugs/new-bridge-address-misleads.md)
 - [After a cut, the most urgent call-backs came last](bugs/new-call-backs-out-of-order.md)
+- [A cancel walked a deep queue in one step](bugs/new-cancel-walks-a-deep-queue.md)
 - [A deferred post escaped a cancel, and a wrapped one escapes its session](bugs/new-deferred-posts.md)
 - [A dial ended twice](bugs/new-dial-that-ended-twice.md)
 - [With the user's own `LANDFALL_JOB_ID`, one dropped ssh connection ended the job](bugs/new-dropped-connection-under-the-users-id.md)
+- [`exit` from several callbacks at once crashed](bugs/new-exit-from-many-callbacks.md)
 - [`exit` did not end while a peer kept sending](bugs/new-exit-under-traffic.md)
 - [Assigning a `Function` one that its own captures hold used freed memory](bugs/new-function-assigned-from-its-capture.md)
 - [A graph whose numbers are grouped with spaces got other edges](bugs/new-graph-grouped-inputs.md)
@@ -216,25 +221,31 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [An idle peer cost over a kilobyte](bugs/new-idle-memory.md)
 - [`adapter.libomp` is slow on busy cores](bugs/new-libomp-test-is-slow-on-busy-cores.md)
 - [A long timeout slowed repair, and broke its peers' promises](bugs/new-long-timeouts-slowed-repair.md)
+- [A read of thousands of small frames made one long turn](bugs/new-long-turn-of-small-frames.md)
 - [Many cancels that lost stalled their receiver](bugs/new-lost-cancels-stall.md)
 - [A rank that the others had lost revoked their fresh channels](bugs/new-lost-rank-revokes.md)
 - [The metrics recipe replaced a good file with a cut one](bugs/new-metrics-recipe-on-a-full-disk.md)
+- [A group's multicast to any rank waited for the whole job](bugs/new-multicast-to-any.md)
 - [On oneTBB, callbacks nested until the stack overflowed](bugs/new-onetbb-callbacks-buried.md)
 - [A oneTBB callback that cancelled its context or suspended itself broke the queue](bugs/new-onetbb-callbacks-share-state.md)
 - [With `Waker::network_thread`, oneTBB inherited the state of whoever pushed](bugs/new-onetbb-direct-wake-up.md)
 - [An OpenMP transfer that was never started read as delivered](bugs/new-openmp-unused-transfer.md)
+- [Operation ids repeated after 2^32 posts](bugs/new-operation-ids-repeat.md)
 - [Three documented ways of getting Landfall could fail](bugs/new-packaging.md)
 - [`~ThreadPool` let idle workers go while a job still waited for another](bugs/new-pool-ends-early.md)
 - [A remote rank in a process group of its own got no signal](bugs/new-remote-rank-in-its-own-group.md)
+- [Many ranks that were replaced at once could bury each other](bugs/new-replacing-a-rack.md)
 - [`replay --link` ran faster than its lower bound](bugs/new-replay-beats-its-bound.md)
 - [With a hosts file, every `replay` rank took the whole host](bugs/new-replay-takes-the-whole-host.md)
 - [`replay` did not compare bytes 8 to 15 of a block](bugs/new-replay-unchecked-bytes.md)
 - [A remote restart waited for ranks that had finished](bugs/new-restart-after-the-others-finished.md)
 - [A restart joined two processes' output into one line](bugs/new-restart-joins-two-lines.md)
+- [A restarted script met the other ranks in the wrong program](bugs/new-restarted-script-in-the-wrong-program.md)
 - [Under `run --hosts --restart`, ranks that all failed before `join` could never start the job](bugs/new-restarts-could-not-start-the-job.md)
 - [`on_room` crashed once the node had been freed](bugs/new-room-after-the-node-is-freed.md)
 - [A second job evicted the first after an exit code of 255](bugs/new-second-job-evicts-by-exit-code.md)
 - [The test of the send window raced with its own set-up](bugs/new-send-window-test-raced.md)
+- [A remote rank's servant killed other people's processes](bugs/new-servant-outlived-its-keeper.md)
 - [`--mtu` under 1280 never started](bugs/new-small-mtu.md)
 - [StarPU transfers swapped or hung across libraries, nodes and threads](bugs/new-starpu-lanes.md)
 - [A plain post overtook a StarPU transfer whose handle was busy](bugs/new-starpu-plain-post-overtakes.md)
@@ -242,7 +253,9 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [`status` reported the old process of a replaced rank](bugs/new-status-of-a-replaced-process.md)
 - [`status DIR` used an exported secret file](bugs/new-status-secret.md)
 - [A strided or two-dimensional container was taken for contiguous elements](bugs/new-strided-buffer.md)
+- [A throttle took the cancel that was meant for the program's task group](bugs/new-throttle-takes-the-cancel.md)
 - [One failed tile to self failed every operation with self, and the next message slipped](bugs/new-tile-to-self-fails-others.md)
 - [A peer's tiles starved behind a debt for tiles that never moved](bugs/new-tiles-starve-behind-a-debt.md)
 - [A tomography job failed although its result was complete](bugs/new-tomography-late-replacement.md)
 - [A replaced rank 0 put an old checkpoint over a newer one](bugs/new-tomography-stale-root.md)
+- [Under `run --hosts`, a dead rank is not noticed while its output is unread (open)](bugs/new-unread-output-hides-a-remote-death.md)

@@ -6,7 +6,7 @@ of the tests logged both sides of each comparison. All runs passed. The build wa
 
 | Test | Limit | Worst | Remark |
 |---|---|---|---|
-| `Depth.*` | A turn of 20 ms | 16.0 ms | One of 472 measurements, in `LosingAPeer`. The next was 8.1 ms |
+| `Depth.*` | A turn of 20 ms | 16.0 ms | One of 472 measurements, in `LosingAPeer`. The next was 8.1 ms. It later failed, and [its cause is mended](bugs/new-long-turn-of-small-frames.md) |
 | `ShortTurns.UnderACpuQuota...` | 10 s | 8.07 s | |
 | `LargePacketsDroppedAfterALateKnock` | 10 s | 9.16 s | The other seven took 8.5 to 8.6 s. Timers set it |
 | `Deadline.HoldsBehindAFloodOfInspectCalls` | 10 s | 7.80 s | |
