@@ -90,6 +90,9 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
  private:
   enum class Stage : std::uint8_t { running, closing, handing_over, finished };
 
+  /// A dial that may give way to another keeps its socket for at least this long.
+  static constexpr Duration shortest_dial = 30ms;
+
   // Handshakes::Owner.
   wire::Letter answer(const wire::Greeting& greeting) override;
   void handle_greeted(Greeted greeted) override;
@@ -114,6 +117,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void handle_tick();
   void pass_on_revocations();
   void pass_on_questions();
+  void ask_for_call(Rank rank, Duration unanswered_for);
   void answer_call_back(const wire::Notice& request, std::string_view stamp);
   void take_in_proofs(bool settles);
   void watch_listener();
