@@ -36,3 +36,23 @@ readers, by their rules and on 300,000 generated files, found these, which `What
 a quoted `"# image"` is refused, though the release skipped it, which its author may have meant. One with
 a quoted `"#2 image"` is now a task, with a warning. A note of several lines is refused if one of them
 starts with a quote that is not doubled, since that looks like the next row.
+
+## Rows that were still skipped in silence
+
+A model-made review found that a row whose first cell starts with three backticks was dropped, whatever else it held. The rule was meant for
+Markdown's fences. Going through every way in which the reader passes over a line showed four more:
+
+| Line | Now |
+|---|---|
+| A task after three backticks | An ordinary row: read if they are in a label, and refused if they are in a number |
+| `#7,0,500,4096,` or `"#7",...`, which may be task number 7 | Skipped, with a warning |
+| A task whose bare label is `# of shots` | Skipped, with a warning |
+| A task above the header that has a label or `4096.0`, as after sorting | Skipped, with a warning |
+| A task inside the quotes of a comment or a title of several lines | Skipped, with a warning |
+
+The last four may be meant as the release read them, so those files keep their digests. One place now judges all that is skipped. An input that
+had spilled into a nameless column was lost too, and gets a warning.
+
+**Test.** `GraphFile.BackticksHideNoTask` and `NothingThatLooksLikeATaskIsSkippedWithoutAWarning`.
+
+**Cost.** A file with a task after backticks gets another digest, or is refused. A task that is commented out without a space brings a warning.

@@ -131,6 +131,36 @@ TEST(GraphFile, WhatTheFirstReleaseReadAsItWasMeantStillOpens) {
   EXPECT_EQ(graph_of("12,0,1,1,\n345,0,1,1,\n1 000,0,1,1,12 345\n").inputs(2).size(), 2);
 }
 
+TEST(GraphFile, BackticksHideNoTask) {
+  const std::string header = "task,rank,work_us,bytes,inputs\n";
+  EXPECT_EQ(parse_graph("```csv\n" + header + "0,0,1,1,\n```,,,,\n", [](auto&) { FAIL(); }).size(),
+            1);
+  EXPECT_EQ(parse_graph("label," + header + "a,0,0,1,1,\n```b```,1,0,1,1,0\n").size(), 2);
+  EXPECT_THAT([] { graph_of("0,0,1,1,\n```1,0,1,1,0\n"); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("line 3: task \"```1\" is not")));
+}
+
+TEST(GraphFile, NothingThatLooksLikeATaskIsSkippedWithoutAWarning) {
+  const std::string plain = "task,rank,work_us,bytes,inputs\n0,0,1,1,\n";
+  const std::string labelled = "label,task,rank,work_us,bytes,inputs\na,0,0,1,1,\n";
+  const std::string skipped = ": this looks like a task, but is skipped because it is ";
+  const std::vector<std::pair<std::string, std::string>> cases{
+      {plain + "#1,0,1,1,0\n\n\"#2\",0,1,1,0\n",
+       "line 3" + skipped + "part of a comment (2 such lines, up to line 5)"},
+      {plain + "\"# note\r\n1,0,1,1,0\r\nof 19\"\n", "line 4" + skipped + "part of a comment"},
+      {labelled + "# of shots,1,0,1,1,0\n", "line 3" + skipped + "part of a comment"},
+      {"Title\nb,1,0,1,1,\n" + labelled, "line 2" + skipped + "above the header"},
+      {"1,0,1,4096.0,\n" + plain, "line 1" + skipped + "above the header"},
+      {"task,rank,work_us,bytes,inputs,\n0,0,1,1,,7\n", "line 2: \"7\" is ignored"},
+      {"Survey,12,2027\n" + plain + "# 1,0,1,1,0\n#2 stage,3\n", ""}};
+  for (const auto& [file, warning] : cases) {
+    std::string warnings;
+    EXPECT_EQ(parse_graph(file, [&](auto& text) { warnings += text; }), graph_of("0,0,1,1,\n"));
+    EXPECT_THAT(warnings, testing::StartsWith(warning)) << file;
+    EXPECT_EQ(warnings.empty(), warning.empty()) << file;
+  }
+}
+
 TEST(GraphFile, ATaskThatOnlyResemblesATotalIsRead) {
   const std::string start = "task,rank,work_us,bytes,inputs,name\n0,0,1,8,,a\n1,0,1,8,0,b\n";
   EXPECT_EQ(parse_graph(start + "2,0,2,16,1,sum_traces").size(), 3);

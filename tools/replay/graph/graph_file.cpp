@@ -8,6 +8,7 @@
 #include <set>
 #include <stdexcept>
 #include <system_error>
+#include <utility>
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/strings/ascii.h>
@@ -84,10 +85,13 @@ bool is_number(std::string_view text, char separator) {
   }
 }
 
+/// Of a table that was pasted from Markdown.
+bool is_fence(const CsvReader& csv) { return csv.field(0).starts_with("```"); }
+
 /// A row that starts with a spreadsheet's #REF! or #### is damaged data, and must not be skipped.
 bool looks_like_a_comment(const CsvReader& csv) {
   const std::string_view first = csv.field(0);
-  if (!first.starts_with('#')) return first.starts_with("```");
+  if (!first.starts_with('#')) return is_fence(csv);
   return csv.fields().size() == 1 ||
          (first.size() > 1 && (first[1] == ' ' || absl::ascii_isdigit(first[1])));
 }
@@ -101,10 +105,19 @@ class Parser {
         width_(csv_.width()),
         layout_(layout) {}
 
-  Graph parse() && {
+  /// `above` is at the start of the text.
+  Graph parse(CsvReader above) && {
+    while (above.next() && above.line() < csv_.line()) skip(above);
+    tell_of_skipped_tasks("it is above the header");
     while (csv_.next()) {
-      if (csv_.fields() != header_ && !is_comment()) add_row();
+      if (csv_.fields() == header_) continue;
+      if (is_comment()) {
+        skip(csv_);
+      } else {
+        add_row();
+      }
     }
+    tell_of_skipped_tasks("it is part of a comment");
     if (graph_.size() == 0) throw std::invalid_argument("there is a header but no task");
     return std::move(graph_);
   }
@@ -114,7 +127,7 @@ class Parser {
     return std::ranges::find(layout_, index) != layout_.end();
   }
 
-  enum class Doubt : std::uint8_t { rounding, quote, label };
+  enum class Doubt : std::uint8_t { rounding, quote, label, overflow };
 
   void doubt(Doubt kind, const std::string& text) {
     if (warn_ && doubts_told_.insert(kind).second)
@@ -130,8 +143,35 @@ class Parser {
   /// A remark may hold a number or two, and a task may have one that is damaged.
   [[nodiscard]] bool has_a_task(const CsvReader& csv) const { return count_numbers(csv) >= 3; }
 
+  /// Notes each line of a title or a comment that has a task's numbers, apart from one that its
+  /// mark spoils.
+  void skip(const CsvReader& row) {
+    // No number starts with "# ", though a label may.
+    if (row.is_plain_comment() && is_ours(0)) return;
+    const bool spoils_a_number = is_ours(0) && layout_[inputs] != 0;
+    std::uint64_t number = row.line();
+    const std::string text = absl::StrReplaceAll(std::string(row.row()), {{"\r\n", "\n"}});
+    for (const auto line : absl::StrSplit(text, absl::ByAnyChar("\r\n"))) {
+      CsvReader alone({line.data(), line.size()}, row.separator());
+      if (alone.next() && count_numbers(alone) >= (spoils_a_number ? 3 : 4))
+        skipped_tasks_.push_back(number);
+      ++number;
+    }
+  }
+
+  void tell_of_skipped_tasks(std::string_view why) {
+    const std::vector<std::uint64_t> lines = std::exchange(skipped_tasks_, {});
+    if (!warn_ || lines.empty()) return;
+    warn_(fmt::format(
+        "line {}: this looks like a task, but is skipped because {}{}", lines.front(), why,
+        lines.size() == 1
+            ? ""
+            : fmt::format(" ({} such lines, up to line {})", lines.size(), lines.back())));
+  }
+
   /// In an extra first column, a # may as well start a label.
   [[nodiscard]] bool is_comment() {
+    if (is_fence(csv_)) return !has_a_task(csv_);
     if (!csv_.field(0).starts_with('#') || is_ours(0)) return looks_like_a_comment(csv_);
     if (csv_.is_plain_comment()) return true;
     if (!looks_like_a_comment(csv_)) return false;
@@ -169,6 +209,14 @@ class Parser {
     if (csv_.fields().size() > width_) {
       refuse(csv_, fmt::format("{} fields under a header of {}: separate inputs with spaces",
                                csv_.fields().size(), width_));
+    }
+    // A spreadsheet pads the header for inputs that were separated like fields.
+    if (const std::size_t next = layout_[inputs] + 1;
+        next == header_.size() && next < csv_.fields().size() &&
+        is_number(csv_.field(next), csv_.separator())) {
+      doubt(Doubt::overflow, fmt::format("{} is ignored, since its column has no name. If it is an "
+                                         "input, separate inputs with spaces",
+                                         shown(csv_.field(next))));
     }
     if (graph_.size() == max_tasks) refuse(csv_, fmt::format("more than {} tasks", max_tasks));
     const Task task{.id = number(task_id, UINT64_MAX),
@@ -261,6 +309,7 @@ class Parser {
 
   Warn warn_;
   std::set<Doubt> doubts_told_;
+  std::vector<std::uint64_t> skipped_tasks_;
   CsvReader csv_;
   std::vector<std::string_view> header_;
   std::size_t width_;
@@ -293,7 +342,8 @@ Graph parse_graph(std::string bytes, const Warn& warn) {
     for (int row = 0; row <= most_title_rows && csv.next();) {
       if (looks_like_a_comment(csv)) continue;
       ++row;
-      if (const auto layout = read_header(csv)) return Parser(csv, *layout, warn).parse();
+      if (const auto layout = read_header(csv))
+        return Parser(csv, *layout, warn).parse({*text, separator});
       if (looks_like_a_task(csv)) refuse(csv, "a task comes before " + expected);
     }
   }
