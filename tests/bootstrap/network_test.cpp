@@ -264,22 +264,24 @@ TEST(Firewalls, ARootBehindATranslatedNameAdvertisesTheAddressThatWasDialled) {
   EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.77.0.1", "10.9.0.2"));
 }
 
-TEST(Firewalls, HostsThatReachOnlyTheRootAreToldSoWhenTheyLoseEachOther) {
-  if (!isolate()) return;
-  const TwoHosts hosts;
-  hosts.use_ipv4();
-  const Host c;
-  hosts.a.connect(c, "second");
-  hosts.a.ip("addr add 10.9.1.1/24 dev second");
-  c.ip("addr add 10.9.1.3/24 dev second");
-  ThreadPool pool(1, WorkerClass::normal);
+std::vector<Node> join_one_on_each(const ThreeHosts& hosts, ThreadPool& pool) {
   std::vector<std::future<Node>> joinings;
-  for (const Host* host : {&hosts.a, &hosts.b, &c}) {
+  for (const Host* host : {&hosts.a, &hosts.b, &hosts.c}) {
     Options options = hosts.files.by_folder(joinings.size(), 3);
     options.interface.clear();
     joinings.push_back(host->start([&pool, options] { return Node::join(options, pool); }));
   }
-  const std::array nodes{joinings[0].get(), joinings[1].get(), joinings[2].get()};
+  std::vector<Node> nodes;
+  nodes.reserve(joinings.size());
+  for (auto& joining : joinings) nodes.push_back(joining.get());
+  return nodes;
+}
+
+TEST(Firewalls, HostsThatReachOnlyTheRootAreToldSoWhenTheyLoseEachOther) {
+  if (!isolate()) return;
+  const ThreeHosts hosts;
+  ThreadPool pool(1, WorkerClass::normal);
+  const std::vector<Node> nodes = join_one_on_each(hosts, pool);
   const Transfer received = receive(nodes[2], 1, 0, 100);
   const Transfer sent = send(nodes[1], 2, 0, pattern(100));
   // The second is the probes' verdict, which comes a second later.
@@ -292,25 +294,12 @@ TEST(Firewalls, HostsThatReachOnlyTheRootAreToldSoWhenTheyLoseEachOther) {
 /// Three hosts, with a network of its own for each pair.
 TEST(Interfaces, RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach) {
   if (!isolate()) return;
-  const TwoHosts hosts;
-  hosts.use_ipv4();
-  const Host c;
-  hosts.a.connect(c, "second");
-  hosts.a.ip("addr add 10.9.1.1/24 dev second");
-  c.ip("addr add 10.9.1.3/24 dev second");
-  hosts.b.connect(c, "third");
+  const ThreeHosts hosts;
+  hosts.b.connect(hosts.c, "third");
   hosts.b.ip("addr add 10.9.2.2/24 dev third");
-  c.ip("addr add 10.9.2.3/24 dev third");
+  hosts.c.ip("addr add 10.9.2.3/24 dev third");
   ThreadPool pool(1, WorkerClass::normal);
-  std::vector<std::future<Node>> joinings;
-  for (const Host* host : {&hosts.a, &hosts.b, &c}) {
-    Options options = hosts.files.by_folder(joinings.size(), 3);
-    options.interface.clear();
-    joinings.push_back(host->start([&pool, options] { return Node::join(options, pool); }));
-  }
-  std::vector<Node> nodes;
-  nodes.reserve(3);
-  for (auto& joining : joinings) nodes.push_back(joining.get());
+  std::vector<Node> nodes = join_one_on_each(hosts, pool);
   const auto trade_tiles = [&] {
     constexpr std::size_t tile_bytes = 1 << 20;
     for (Rank from = 0; from < 3; ++from) {
@@ -328,7 +317,7 @@ TEST(Interfaces, RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach) {
   Options options = hosts.files.by_folder(2, 3);
   options.interface.clear();
   options.join_timeout = 30s;
-  nodes.push_back(c.start([&] { return Node::join(options, pool); }).get());
+  nodes.push_back(hosts.c.start([&] { return Node::join(options, pool); }).get());
   EXPECT_EQ(nodes.back().generation(), 1);
   for (const Rank rank : {0, 1}) {
     const Completions readmitted;

@@ -53,4 +53,16 @@ struct TwoHosts {
   JobFiles files;
 };
 
+/// The third host has a link only to the first.
+struct ThreeHosts : TwoHosts {
+  ThreeHosts() {
+    use_ipv4();
+    a.connect(c, "second");
+    a.ip("addr add 10.9.1.1/24 dev second");
+    c.ip("addr add 10.9.1.3/24 dev second");
+  }
+
+  Host c;
+};
+
 }  // namespace landfall::test

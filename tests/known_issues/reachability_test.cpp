@@ -24,9 +24,7 @@ void expect_refusal_or_tiles(std::vector<std::future<std::optional<Node>>> joins
   for (const Transfer& transfer : transfers) EXPECT_THAT(transfer.wait(), Succeeded());
 }
 
-struct Network : TwoHosts {
-  Network() { use_ipv4(); }
-
+struct Network : ThreeHosts {
   std::future<std::optional<Node>> join(const Host& host, Options options) {
     options.interface.clear();
     options.join_timeout = 10s;
@@ -40,12 +38,8 @@ struct Network : TwoHosts {
 TEST(Unreachable, HostsThatOnlyTheRootReachesAreRefusedOrWork) {
   if (!isolate()) return;
   Network hosts;
-  const Host c;
-  hosts.a.connect(c, "second");
-  hosts.a.ip("addr add 10.9.1.1/24 dev second");
-  c.ip("addr add 10.9.1.3/24 dev second");
   std::vector<std::future<std::optional<Node>>> joins;
-  for (const Host* host : {&std::as_const(hosts.a), &std::as_const(hosts.b), &c}) {
+  for (const Host* host : {&hosts.a, &hosts.b, &hosts.c}) {
     joins.push_back(hosts.join(*host, hosts.files.by_folder(joins.size(), 3)));
   }
   expect_refusal_or_tiles(std::move(joins));
