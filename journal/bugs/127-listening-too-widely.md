@@ -41,6 +41,18 @@ when nobody comes does so whenever a host is late.
 to listen where nothing on its host tells it to. A job on one host whose name gives loopback there is found from elsewhere only
 if the name gives the named address there.
 
-A model-made test met that last cost: on such a job, `status` and the surveys of `run --hosts --restart` from a login node are refused, so a stopped
-rank is not replaced. The fix was kept. Nothing on that host names the login node's network, so serving it means listening everywhere, which was the bug.
-Under ssh, `SSH_CONNECTION` would tell the address that the launcher used. That was not built.
+## A job on one host was hidden from its launcher
+
+A model-made test met that last cost: on such a job, `status` and the surveys of `run --hosts --restart` from a login node were refused, so a stopped
+rank was not replaced. At first this was left, since nothing on that host names the login node's network.
+
+It let no second job start. A survey only ends stopped ranks, and adds to the evidence that the job has run, which the ranks' own cues give first.
+A restart runs on the job's host, and finds the job by the loopback name.
+
+**Fix.** The launcher knows what the host does not. It looks up rank 0's host, and hands each address to the ranks as a note. A rank that has
+such an address listens there from the start. `SSH_CONNECTION` was not taken: only ssh sets it, and it may name a public network that no line means.
+
+**Test.** `RemoteRank.IsReplacedOnALoneHostThatKnowsItsNameAsLoopbackAndNamesAnotherNetwork`.
+
+**Cost.** One look-up at each launch, of 2 s at most. A job that is started by other means gets no such note. It listens as narrowly as it was told to,
+and `status` from another network says that it is out of reach.

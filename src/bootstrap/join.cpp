@@ -43,12 +43,20 @@ std::optional<Address> chosen_address(const Options& options, const Interfaces& 
 std::vector<Address> addresses_to_listen_on(const Address& chosen, const Options& options,
                                             Directory& directory, const Interfaces& interfaces) {
   std::vector addresses{chosen};
-  if (!directory.assignment(options.rank)) return addresses;
+  const auto assignment = directory.assignment(options.rank);
+  if (!assignment) return addresses;
+  const auto add = [&](const Address& address) {
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  };
   const Listing listing =
       directory.await_listing(options.rank, Clock::now() + options.join_timeout / 2);
   for (const wire::Endpoint& at : listing.endpoints) {
-    const auto address = interfaces.facing(at);
-    if (address && std::ranges::count(addresses, *address) == 0) addresses.push_back(*address);
+    if (const auto address = interfaces.facing(at)) add(*address);
+  }
+  if (assignment->address || is_loopback(chosen)) return addresses;
+  // A job on one host has no other line to tell the network, if its own name gives loopback there.
+  for (const Address& address : interfaces.candidates()) {
+    if (launcher_notes::has(options, launcher_notes::called_at(address))) add(address);
   }
   return addresses;
 }

@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -71,6 +72,10 @@ std::uint32_t command_checksum() {
   for (std::string word; std::getline(file, word, '\0');)
     sum = wire::checksum(std::as_bytes(std::span(word.c_str(), word.size() + 1)), sum);
   return sum;
+}
+
+std::string called_at(const Address& address) {
+  return fmt::format(".landfall-called-at-{:02x}", fmt::join(address, ""));
 }
 
 std::string restart_note(const std::string& job_dir, Rank rank) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 
+#include "bootstrap/address.hpp"
 #include "landfall/options.hpp"
 #include "wire/member.hpp"
 
@@ -32,6 +33,8 @@ inline constexpr const char* between = ".landfall-between";
 inline constexpr const char* joined = ".landfall-joined";
 /// With a rank after it: that rank has exited, and will not be restarted. Alone: many have.
 inline constexpr const char* finished = ".landfall-finished-";
+/// The launcher's name server gives this address for rank 0's host, so its surveys call there.
+std::string called_at(const Address& address);
 
 /// It holds a text that is new each time that `run --hosts` starts a job.
 inline constexpr const char* launch_variable = "LANDFALL_LAUNCH";

@@ -22,11 +22,11 @@ class RemoteRank : public RunOnHosts {
   using Body = std::function<int(const Options&, ReadyQueue&, bool)>;
 
   /// Runs the test again as each rank, which plays `body`. Returns the launcher's exit code.
-  int run_ranks(const Command& arguments, const Body& body) {
+  int run_ranks(const Command& arguments, const Body& body, const char* prelude = isolate) {
     if (current_environment().contains("LANDFALL_RANK")) play(body);
     const std::string name = testing::UnitTest::GetInstance()->current_test_info()->name();
     return run(on_hosts(wrapped(arguments, {this_program(), "--gtest_filter=RemoteRank." + name})),
-               isolate);
+               prelude);
   }
 
   /// In a rank, what `file` is in the test.
@@ -40,6 +40,19 @@ class RemoteRank : public RunOnHosts {
   }
   [[nodiscard]] std::vector<std::string> joins() const {
     return lines_of(contents_of(file("joins")));
+  }
+
+  static int stop_rank_1(const Options& options, ReadyQueue& queue, bool is_first) {
+    std::promise<void> replaced;
+    const Node node = Node::join(options, queue);
+    record(node);
+    // Its keeper stops too.
+    if (node.rank() == 1) return is_first ? ::kill(0, SIGSTOP) : 0;
+    node.on_peer_event([&](const PeerEvent& event) {
+      if (event.kind == PeerEvent::Kind::ready) replaced.set_value();
+    });
+    node.receive(1, 0, std::span<std::byte>{}, {});
+    return replaced.get_future().wait_for(patience) == std::future_status::ready ? 0 : 1;
   }
 
  private:
@@ -57,22 +70,24 @@ class RemoteRank : public RunOnHosts {
 };
 
 TEST_F(RemoteRank, ThatHasStoppedIsReplaced) {
-  const auto body = [](const Options& options, ReadyQueue& queue, bool is_first) {
-    std::promise<void> replaced;
-    const Node node = Node::join(options, queue);
-    record(node);
-    // Its keeper stops too.
-    if (node.rank() == 1) return is_first ? ::kill(0, SIGSTOP) : 0;
-    node.on_peer_event([&](const PeerEvent& event) {
-      if (event.kind == PeerEvent::Kind::ready) replaced.set_value();
-    });
-    node.receive(1, 0, std::span<std::byte>{}, {});
-    return replaced.get_future().wait_for(patience) == std::future_status::ready ? 0 : 1;
-  };
-  EXPECT_EQ(run_ranks({"-n", "2", "--restart", "--"}, body), 0) << errors();
+  EXPECT_EQ(run_ranks({"-n", "2", "--restart", "--"}, stop_rank_1), 0) << errors();
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1"));
   EXPECT_THAT(errors(), HasSubstr("[1] landfall: ended this rank, which was stopped"));
   EXPECT_THAT(errors(), Not(HasSubstr("landfall: rank 0")));
+}
+
+TEST_F(RemoteRank, IsReplacedOnALoneHostThatKnowsItsNameAsLoopbackAndNamesAnotherNetwork) {
+  std::ofstream(file("hosts")) << "anna slots=2\n";
+  std::ofstream(file("names-here")) << "10.9.0.1 anna\n";
+  std::ofstream(file("names-there")) << "127.0.1.1 anna\n";
+  std::ofstream(file("remote")) << R"(exec unshare --mount \
+      sh -c 'mount --bind "$WORK/names-there" /etc/hosts && exec sh -c "$0"' "$2")";
+  const char* networks = R"(export LANDFALL_INTERFACE=10.64.0.1
+      set -- unshare --map-root-user --net --mount sh -c '/sbin/ip link set lo up &&
+          for net in 9 64; do /sbin/ip addr add 10.$net.0.1/24 dev lo; done &&
+          mount --bind "$WORK/names-here" /etc/hosts && exec "$@"' sh "$@")";
+  EXPECT_EQ(run_ranks({"--restart", "--"}, stop_rank_1, networks), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1"));
 }
 
 /// As one behind a bad link, or beside a stopped leftover, which both look stopped from afar.

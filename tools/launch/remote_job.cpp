@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <thread>
 
 #include "bootstrap/environment.hpp"
 #include "bootstrap/interfaces.hpp"
@@ -52,6 +53,21 @@ void check_loopback(std::span<const HostSlot> slots, const std::string& source) 
         "{} lists {} beside {}, which cannot reach it by that name: give this host's own", source,
         local->host, slot.host));
   }
+}
+
+/// Tells the ranks where the surveys will call `host`, whose name may give another address there.
+std::vector<std::string> address_notes(const std::string& host) {
+  using namespace std::chrono_literals;
+  bootstrap::Resolver resolver;
+  const auto deadline = Clock::now() + 2s;
+  bootstrap::Listing listing;
+  while ((listing = resolver.look_up(host)).is_pending && Clock::now() < deadline)
+    std::this_thread::sleep_for(2ms);
+  std::vector<std::string> notes;
+  notes.reserve(listing.endpoints.size());
+  for (const wire::Endpoint& at : listing.endpoints)
+    notes.push_back(bootstrap::launcher_notes::called_at(at.address));
+  return notes;
 }
 
 /// A file that goes when the job does. The folder is private from the start.
@@ -118,14 +134,15 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   }
   check_loopback(std::span(slots).first(size), spec.hosts_file);
   const std::string secret = secret_text();
+  const std::vector<std::string> addresses = address_notes(slots.front().host);
   const std::string cue = restarts > 0 ? "landfall-" + bootstrap::make_secret_text() : "";
   const Command with_options = wrapped({"env"}, option_assignments(current_environment()));
 
   raise_descriptor_limit();
   const Guardian guardian({});
   RankSet ranks(size, Output::labelled, guardian, cue);
-  const auto on_host = [&](Rank rank, const Command& variables,
-                           const std::vector<std::string>& notes) {
+  const auto on_host = [&](Rank rank, const Command& variables, std::vector<std::string> notes) {
+    notes.insert(notes.end(), addresses.begin(), addresses.end());
     const Command place{fmt::format("LANDFALL_RANK={}", rank),
                         fmt::format("LANDFALL_SIZE={}", size)};
     const std::string line =
