@@ -140,9 +140,14 @@ Rules lie on one host only, so a drop on the way out is seen by the sender's ker
 
 Such a fault may doom nothing, so `error_deadline` cannot judge it. `no_stall` takes a send and its posted receive. The records hold no
 progress within a message, so other completions stand in for it, and for a tile only other tiles. It does not cover subscriptions, offers or `readmit`,
-which have only `no_hang`. As in the simulator, the end of the fault starts the count again: it lets announcements and chunks through, which
-is progress that the records cannot show. So a stall that spans that moment can last for almost 20 s unflagged. The faults of 11 to 14 s are
-there to show such a stall before they end.
+which have only `no_hang`.
+
+78584e8 had no such rule. Its first form started the count again at the end of the fault for every message, as the simulator does, and a model-made review
+called that too weak. The promise is that repair which makes no progress fails within 10 s. The fault's end lets announcements and chunks through, which is progress
+that the records cannot show. So a tile that is stuck for 9 s and then flows for 3 s breaks no promise, and a count that ran on would flag it. That does not hold
+for a message of up to 1 KiB, the workload's least `eager_bytes`, with no larger one before it on its tag: its progress is its arrival. For those the count now runs on,
+with 1 s for the round trips that a full budget adds (`Checker.TheEndOfSuchAFaultIsProgressOnlyForWhatTakesSeveralSteps`). A stall of a larger message that spans
+the fault's end can still last for almost 20 s unflagged. The faults of 11 to 14 s are there to show such a stall before they end.
 
 | Library | Runs of 60 s, at 3,000 messages a second on a loaded host | Violations |
 |---|---|---|

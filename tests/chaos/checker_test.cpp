@@ -379,6 +379,17 @@ TEST_F(Checker, MessageStaysStuckAfterSuchAFault) {
   breaks("no_stall");
 }
 
+TEST_F(Checker, TheEndOfSuchAFaultIsProgressOnlyForWhatTakesSeveralSteps) {
+  fault(Kind::firewall, 0, 10, 19, only(1));
+  const auto tile = transfer(0, 1, 10, 27);
+  const auto record = transfer(0, 1, 10.5, 27.1);
+  breaks("no_stall");
+  tile.send.size = tile.receive.size = 1 << 20;
+  passes();
+  record.send.tag = record.receive.tag = 1;
+  breaks("no_stall");
+}
+
 TEST_F(Checker, OnlyTilesAreProgressForATile) {
   fault(Kind::firewall, 0, 10, 24, only(1));
   const auto tile = transfer(0, 1, 11, 24);

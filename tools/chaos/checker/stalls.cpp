@@ -13,6 +13,10 @@ namespace {
 
 /// Larger than any record of the workload.
 constexpr std::uint32_t tile_bytes = 128 << 10;
+/// No process of the workload announces a message of this size before it sends it.
+constexpr std::uint32_t one_step_bytes = 1 << 10;
+/// For the round trips that follow progress, when a full budget has made it announce one after all.
+constexpr Micros time_to_finish_us = second;
 
 /// The receives that one process has had from one rank.
 using Arrivals = std::vector<const Operation*>;
@@ -42,10 +46,16 @@ class StallCheck {
         continue;
       }
       Micros quiet_since_us = std::max(from_us, fault.start_us);
-      for (const Span& span : interruptions(send, receive, fault, until_us)) {
+      std::vector<Span> spans = interruptions(send, receive, until_us);
+      // The fault's end lets announcements and chunks through, which the records cannot show.
+      if (!goes_in_one_step(send, fault.end_us)) spans.push_back({fault.end_us, fault.end_us});
+      for (const Span& span : joined(spans)) {
         if (quiet_since_us > fault.end_us || quiet_since_us >= until_us) break;
         const Micros quiet_us = span.start_us - quiet_since_us;
-        if (quiet_us > limit_us() + time_on_the_link_us(send)) {
+        const Micros finish_us = span.start_us > fault.end_us
+                                     ? std::min(time_to_finish_us, fault.end_us - quiet_since_us)
+                                     : 0;
+        if (quiet_us > limit_us() + time_on_the_link_us(send) + finish_us) {
           return inquiry_.violation(
               "no_stall", send,
               fmt::format("its receive was posted, but it neither moved nor failed for {:.1f} s "
@@ -72,11 +82,18 @@ class StallCheck {
     return rate == 0 ? 0 : static_cast<Micros>(std::uint64_t{send->size} * second / rate);
   }
 
-  /// What starts the count again, in order: progress, the end of the fault, and what other rules
-  /// judge. The last is the end of the wait.
-  std::vector<Span> interruptions(Posted send, Posted receive, const Fault& fault,
-                                  Micros until_us) {
-    std::vector<Span> spans{{until_us, never}, {fault.end_us, fault.end_us}};
+  /// Whether that holds for the message, and for all that it waits behind at that time.
+  [[nodiscard]] bool goes_in_one_step(Posted send, Micros at_us) const {
+    return std::ranges::none_of(send.life->operations, [&](const Operation& other) {
+      return other.size > one_step_bytes && other.peer == send->peer && other.tag == send->tag &&
+             other.channel == send->channel && other.posted_us <= send->posted_us &&
+             end_of({send.life, &other}) > at_us;
+    });
+  }
+
+  /// What starts the count again: progress, and what other rules judge. And the end of the wait.
+  std::vector<Span> interruptions(Posted send, Posted receive, Micros until_us) {
+    std::vector<Span> spans{{until_us, never}};
     for (const Operation* arrival : arrivals_[{receive.life, send.life->rank}]) {
       if (shows_progress(*arrival, *send.operation))
         spans.push_back({arrival->ready_us, arrival->ready_us});
@@ -85,7 +102,7 @@ class StallCheck {
       for (const Outage& outage : inquiry_.timeline.outages(*one.life, other.life->rank))
         spans.push_back({outage.start_us, std::min(outage.end_us, outage.replaced_us)});
     }
-    return joined(spans);
+    return spans;
   }
 
   Inquiry& inquiry_;
