@@ -1,6 +1,7 @@
 #include "bootstrap/join.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "bootstrap/check_options.hpp"
@@ -116,13 +117,15 @@ Search search_after_restart(const Options& options) {
     // A script that loops comes to the same command again.
     search.otherwise = has_finished(options.rank);
     search.command = notes::command_checksum();
+    search.others_may_be_between = true;
   } else if (notes::has_for_command(options, notes::started)) {
     search.may_gather = false;
   } else if (is_between || !notes::has(options, notes::again)) {
     search.others_may_be_late = true;
   } else {
-    // Its last program failed, so this is most likely that one with other arguments.
+    // Its last program may have failed, and then this is that one with other arguments.
     search.command = notes::command_checksum();
+    search.others_may_be_between = notes::has(options, notes::left);
   }
   return search;
 }
@@ -158,7 +161,8 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<S
     if (const std::string why = why_no_replacement(joiner.options, (*roster)[rank]); !why.empty()) {
       // A restarted script may have skipped a program that the other ranks have yet to finish.
       const bool may_wait = search && (search->others_may_be_late || search->command);
-      if (!may_wait || Clock::now() >= joiner.deadline())
+      // If the time ran out in the next search, its error would not name the cause.
+      if (!may_wait || Clock::now() + std::chrono::milliseconds(500) >= joiner.deadline())
         give_up("rank {} cannot join: {}", rank, why);
       if (search->others_may_be_late) {
         search.reset();
@@ -218,12 +222,13 @@ Membership join(const Options& given) {
       .began_at = Clock::now(),
       .self = {.life = make_life(), .rank = options.rank, .endpoint = listener.advertised},
       .is_verified = listener.is_verified};
-  std::shared_ptr<void> sign_of_life = directory->show_life(joiner.self.life);
+  std::shared_ptr<void> lock = directory->show_life(joiner.self.life);
   joiner.serve_as_joining();
 
   Roster roster = join_or_replace(joiner, listener, search);
   joiner.listen_for_another_host(roster);
-  launcher_notes::tell_of_join(options, joiner.self.run);
+  std::shared_ptr<void> sign_of_life = std::make_shared<std::array<std::shared_ptr<void>, 2>>(
+      std::array{std::move(lock), launcher_notes::tell_of_join(options, joiner.self.run)});
   rpc.stop_serving();
   joiner.apply_replacements(roster);
   secret.run = joiner.self.run;

@@ -6,13 +6,16 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
 #include <fstream>
+#include <iterator>
 #include <memory>
 #include <span>
 #include <tuple>
+#include <utility>
 
 #include "bootstrap/environment.hpp"
 #include "os/descriptor.hpp"
@@ -21,33 +24,33 @@
 namespace landfall::bootstrap::launcher_notes {
 namespace {
 
-std::string mark(char kind, std::uint32_t checksum) {
-  return fmt::format("{}{:0{}x}", kind, checksum >> 4, mark_digits - 1);
-}
+using script_marks::checksum_mark;
+using script_marks::code_mark;
 
-std::string command_mark() { return mark(of_command, command_checksum()); }
+std::string command_mark() { return checksum_mark(script_marks::of_command, command_checksum()); }
 
 std::string run_mark(const wire::Run& run) {
-  return mark(of_run, wire::checksum(std::as_bytes(std::span(run))));
+  return checksum_mark(script_marks::of_run, wire::checksum(std::as_bytes(std::span(run))));
 }
 
 void write_lines(const std::string& path, const std::string& lines) {
   // It is open for reading too, so that the write cannot raise SIGPIPE.
-  const os::Descriptor pipe(::open(path.c_str(), O_RDWR | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
-  std::ignore = ::write(pipe.get(), lines.data(), lines.size());
+  const os::Descriptor file(
+      ::open(path.c_str(), O_RDWR | O_APPEND | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC));
+  std::ignore = ::write(file.get(), lines.data(), lines.size());
 }
 
 /// Only the exit code tells a program that is finished from one that its script will resume: both
 /// may have closed their nodes.
-void tell_of_success_at_exit(const std::string& path) {
+void tell_of_exit(const std::string& path) {
   struct Farewell {
     std::string path;
     pid_t process;  ///< A forked child inherits the handler.
   };
   constexpr auto tell = +[](int code, void* argument) {
     const std::unique_ptr<Farewell> farewell(static_cast<Farewell*>(argument));
-    if (code == 0 && ::getpid() == farewell->process)
-      write_lines(farewell->path, mark(of_success, 0) + '\n');
+    if (::getpid() == farewell->process)
+      write_lines(farewell->path, code_mark(script_marks::of_exit, code) + '\n');
   };
   static std::atomic_flag is_registered;
   if (is_registered.test_and_set()) return;
@@ -62,6 +65,23 @@ std::string own_restart_note(const Options& options) {
   std::string note = launchers_variable(restart_variable);
   if (!options.hosts_file.empty() || note != restart_note(options.job_dir, options.rank)) return {};
   return note;
+}
+
+/// Where this rank's marks go. Empty if no launcher would restart it.
+std::string marks_file(const Options& options) {
+  if (has(options, joined)) return options.hosts_file + joined;
+  const std::string note = own_restart_note(options);
+  return !note.empty() && ::access((note + trail).c_str(), F_OK) == 0 ? note + trail : "";
+}
+
+/// Whether this is a restart that has yet to join, and has that one of `notes_on` its last program.
+bool has_on_last_program(const Options& options, const std::string& note) {
+  if (!options.hosts_file.empty()) return has(options, again) && has(options, note);
+  if (says_no_restart(options)) return false;
+  std::ifstream file(marks_file(options));
+  const std::vector<std::string> marks(std::istream_iterator<std::string>(file), {});
+  const auto programs = script_marks::programs_in(marks);
+  return !programs.empty() && std::ranges::count(notes_on(programs.back()), note) > 0;
 }
 
 }  // namespace
@@ -82,6 +102,12 @@ std::string restart_note(const std::string& job_dir, Rank rank) {
   return fmt::format("{}/restart-{}", job_dir, rank);
 }
 
+std::vector<std::string> notes_on(const script_marks::Program& last) {
+  if (last.is_over()) return {done + last.run};
+  if (last.may_be_over()) return {left, left + last.run, left_as + last.command};
+  return {};
+}
+
 bool has(const Options& options, const std::string& note) {
   return !options.hosts_file.empty() && ::access((options.hosts_file + note).c_str(), F_OK) == 0;
 }
@@ -91,7 +117,12 @@ bool has_for_command(const Options& options, const char* note) {
 }
 
 bool is_done_with(const Options& options, const wire::Run& run) {
-  return has(options, again) && has(options, done + run_mark(run));
+  return has_on_last_program(options, done + run_mark(run));
+}
+
+bool may_be_done_with(const Options& options, const wire::Run& run) {
+  return has_on_last_program(options, left + run_mark(run)) &&
+         !has_on_last_program(options, left_as + command_mark());
 }
 
 bool says_no_restart(const Options& options) {
@@ -119,18 +150,24 @@ Options without_spent_marks(Options options) {
 }
 
 void tell_of_next_program(const Options& options) {
-  if (has(options, joined) && says_no_restart(options) && !options.restarted && !options.evict)
-    write_lines(options.hosts_file + joined, mark(of_next, command_checksum()) + '\n');
+  const std::string path = marks_file(options);
+  if (!path.empty() && says_no_restart(options) && !options.restarted && !options.evict)
+    write_lines(path, checksum_mark(script_marks::of_next, command_checksum()) + '\n');
 }
 
-void tell_of_join(const Options& options, const wire::Run& run) {
+std::shared_ptr<void> tell_of_join(const Options& options, const wire::Run& run) {
   if (const std::string note = own_restart_note(options); !note.empty()) ::unlink(note.c_str());
   const std::string& hosts = options.hosts_file;
   if (has(options, again))
     std::ignore = std::rename((hosts + again).c_str(), (hosts + rejoined).c_str());
-  if (!has(options, joined)) return;
-  write_lines(hosts + joined, run_mark(run) + '\n' + command_mark() + '\n');
-  tell_of_success_at_exit(hosts + joined);
+  std::string path = marks_file(options);
+  if (path.empty()) return {};
+  write_lines(path, run_mark(run) + '\n' + command_mark() + '\n');
+  tell_of_exit(path);
+  return {nullptr, [path = std::move(path), line = code_mark(script_marks::of_close, 0) + '\n',
+                    process = ::getpid()](void*) {
+            if (::getpid() == process) write_lines(path, line);
+          }};
 }
 
 }  // namespace landfall::bootstrap::launcher_notes

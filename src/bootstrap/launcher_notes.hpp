@@ -1,10 +1,12 @@
 #pragma once
 
-#include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <string>
+#include <vector>
 
 #include "bootstrap/address.hpp"
+#include "bootstrap/script_marks.hpp"
 #include "landfall/options.hpp"
 #include "wire/member.hpp"
 
@@ -26,10 +28,13 @@ inline constexpr const char* passed = ".landfall-passed-";
 inline constexpr const char* waited = ".landfall-waited-";
 /// With a run's mark after it: this rank's script has gone on from its program in that run.
 inline constexpr const char* done = ".landfall-done-";
+/// Likewise, and alone: it may have. The second note has the mark of that program's command.
+inline constexpr const char* left = ".landfall-left-";
+inline constexpr const char* left_as = ".landfall-left-as-";
 /// It exists if this rank's last program exited with 0, and no rank has joined a later run.
 inline constexpr const char* between = ".landfall-between";
-/// A named pipe, into which a rank writes marks, one a line. Those of its run and its command come
-/// before `join` returns.
+/// A named pipe, into which a rank writes `script_marks`, one a line. Those of its run and its
+/// command come before `join` returns.
 inline constexpr const char* joined = ".landfall-joined";
 /// With a rank after it: that rank has exited, and will not be restarted. Alone: many have.
 inline constexpr const char* finished = ".landfall-finished-";
@@ -42,13 +47,12 @@ inline constexpr const char* launch_variable = "LANDFALL_LAUNCH";
 /// file before each restart, and the `join` that succeeds removes it.
 inline constexpr const char* restart_variable = "LANDFALL_RESTART_NOTE";
 std::string restart_note(const std::string& job_dir, Rank rank);
+/// If they may restart the rank, they make the file whose name adds this ending. It takes the place
+/// of `joined`, and a restart reads it in place of the notes.
+inline constexpr const char* trail = "-marks";
 
-/// A mark has this length. It is one of these letters, and a checksum in hexadecimal digits.
-inline constexpr std::size_t mark_digits = 8;
-inline constexpr char of_command = 'c';
-inline constexpr char of_run = 'r';
-inline constexpr char of_success = 's';  ///< The program exits with 0.
-inline constexpr char of_next = 'n';  ///< The script has come to the `join` of this next command.
+/// What a restart must know of the rank's last program: `done`, `left` and `left_as`.
+std::vector<std::string> notes_on(const script_marks::Program& last);
 
 /// Of this process's command line.
 std::uint32_t command_checksum();
@@ -58,6 +62,8 @@ bool has(const Options& options, const std::string& note);
 bool has_for_command(const Options& options, const char* note);
 /// Whether this is a restart that has yet to join, and an earlier process was `done` with `run`.
 bool is_done_with(const Options& options, const wire::Run& run);
+/// Likewise, if it has `left` that run, and had another command line than this one.
+bool may_be_done_with(const Options& options, const wire::Run& run);
 /// Whether a launcher looks after this rank's restarts, and has not made one since its last `join`.
 bool says_no_restart(const Options& options);
 /// Whether the launcher would restart that other rank if its process had ended.
@@ -66,8 +72,9 @@ bool would_restart(const Options& options, Rank rank);
 std::string launch_of(const Options& options);
 /// The options, less what the launcher set for an earlier program of this rank's script.
 Options without_spent_marks(Options options);
-/// These two do nothing under another launcher. The first is for the start of `join`.
+/// These two do nothing under another launcher. The first is for the start of `join`. The result of
+/// the second tells of the node's close when it is dropped.
 void tell_of_next_program(const Options& options);
-void tell_of_join(const Options& options, const wire::Run& run);
+std::shared_ptr<void> tell_of_join(const Options& options, const wire::Run& run);
 
 }  // namespace landfall::bootstrap::launcher_notes

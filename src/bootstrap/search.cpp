@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "bootstrap/failure.hpp"
+#include "bootstrap/launcher_notes.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -101,11 +102,14 @@ class Searching {
         fmt::format("rank {}: {}", rank,
                     outcome.result == Result::answered ? "it is starting, closing or replaced"
                                                        : outcome.problem);
-    if (may_be_running(outcome)) sweep_.doubt = problem_;
+    if (may_be_running(rank, outcome)) sweep_.doubt = problem_;
   }
 
-  [[nodiscard]] bool may_be_running(const Outcome& outcome) const {
-    if (outcome.result == Result::refused) return search_.others_may_be_late;
+  [[nodiscard]] bool may_be_running(Rank rank, const Outcome& outcome) const {
+    if (outcome.result == Result::refused) {
+      return search_.others_may_be_late || (search_.others_may_be_between &&
+                                            launcher_notes::would_restart(joiner_.options, rank));
+    }
     // A joining process that has a roster is about to run.
     if (outcome.is(Verdict::joining)) return outcome.message.greeting.sender.run != wire::Run{};
     return outcome.result != Result::foreign && outcome.result != Result::answered;

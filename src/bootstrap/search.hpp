@@ -16,6 +16,8 @@ struct Search {
   std::optional<std::uint32_t> command{};
   /// Whether a rank that refuses calls may not have started yet.
   bool others_may_be_late = false;
+  /// Or may be between two programs of its script, unless the launcher says that it has finished.
+  bool others_may_be_between = false;
 };
 
 /// Fetches the roster of a running job. Empty if its ranks turn out to be gathering still, as they

@@ -64,6 +64,12 @@ std::string why_no_replacement(const Options& options, const wire::Member& holde
   if (launcher_notes::is_done_with(options, holder.run) || is_past_command) {
     return "a job is still running, but this rank had finished its program or this one";
   }
+  if (launcher_notes::may_be_done_with(options, holder.run)) {
+    return fmt::format(
+        "a job is still running, but this rank's program ended in order and had another command "
+        "line. If this process is to replace rank {} of that job, set LANDFALL_RESTARTED=1",
+        holder.rank);
+  }
   if (is_same_program && is_same_launch && !is_launchers_first(options)) return {};
   return fmt::format(
       "an earlier job with the same id or folder is still running, and this process {}. If it is "

@@ -1,7 +1,7 @@
 // Failures that the launcher misses or misreads.
 
 #include "tests/known_issues/known_issue.hpp"
-#include "tests/launch/restarted_script.hpp"
+#include "tests/launch/run_on_hosts.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -20,24 +20,6 @@ TEST_F(RunOnHosts, RestartsARankWhoseOutputNobodyReads) {
   EXPECT_TRUE(exists(file("replaced")));
   const test::KnownIssue issue("only once its output was read");
   EXPECT_TRUE(was_restarted) << "it was restarted only once its output was read";
-}
-
-/// Rank 1's restart skips the first stage, in which rank 0 still is.
-constexpr const char* skips_a_stage = R"(
-    if [ $r = 0 ]; then STAGE=one UNTIL=over exec "$@" one; fi
-    [ $again ] || { STAGE=one UNTIL=one0 "$@" one; exit 1; }
-    LANDFALL_JOIN_TIMEOUT=3s STAGE=two "$@" two; touch over)";
-
-TEST_F(RestartedScript, OfALocalJobDoesNotJoinTheStageThatItSkips) {
-  EXPECT_EQ(run_script(skips_a_stage, true), 0);
-  const test::KnownIssue issue("two 1.1");
-  EXPECT_THAT(joins(), testing::UnorderedElementsAre("one 0.0", "one 1.0"));
-}
-
-TEST_F(RestartedScript, DoesNotJoinAStageThatEndedWithoutExitHandlers) {
-  EXPECT_EQ(run_script(std::string("export ABRUPTLY=1") + skips_a_stage), 0);
-  const test::KnownIssue issue("two 1.1");
-  EXPECT_THAT(joins(), testing::UnorderedElementsAre("one 0.0", "one 1.0"));
 }
 
 }  // namespace

@@ -52,8 +52,8 @@ class NextRun : public RunOnHosts {
 
 TEST_F(NextRun, InARanksScriptDoesNotJoinTheOneBeforeAlthoughARestartDoes) {
   if (is_rank()) play([](const Node& node) { return node.generation() == 0 ? 1 : 0; });
-  const char* script = R"([ $LANDFALL_RANK = 0 ] && exec "$@"; "$@"; code=$?
-      "$@"; [ $code = 1 ] || touch "$WORK/over"; exit $code)";
+  const char* script = R"([ $LANDFALL_RANK = 0 ] && exec "$@"; "$@" || exit
+      "$@"; touch "$WORK/over")";
   EXPECT_EQ(run(wrapped({"-n", "2", "--restart", "--", "sh", "-c", script, "sh"}, this_test())), 0)
       << errors();
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1"));

@@ -8,8 +8,8 @@
 namespace landfall::launch {
 
 /// The scripts run "$@" with arguments that only tell commands apart. Such a program joins, records
-/// that as $STAGE, and stays until the file $UNTIL exists. Then it exits, or dies if $DIE is set.
-/// With $ABRUPTLY it runs no exit handlers.
+/// that as $STAGE, and stays until the file $UNTIL exists. Then it closes its node and exits
+/// with $CODE, or dies if $DIE is set. With $ABRUPTLY it runs no exit handlers.
 class RestartedScript : public RunOnHosts {
  protected:
   int run_script(const std::string& script, bool is_local = false, int ranks = 2) {
@@ -32,6 +32,14 @@ class RestartedScript : public RunOnHosts {
     return run(is_local ? rest : on_hosts(rest), isolate);
   }
 
+  /// Rank 1's restart skips the first stage, in which rank 0 still is. `ending` is for that stage.
+  static std::string skipping_a_stage(const std::string& ending) {
+    return R"(if [ $r = 0 ]; then STAGE=one UNTIL=over exec "$@" one; fi
+        [ $again ] || { )" +
+           ending + R"( STAGE=one UNTIL=one0 "$@" one; exit 1; }
+        LANDFALL_JOIN_TIMEOUT=2s STAGE=two "$@" two; touch over)";
+  }
+
   [[nodiscard]] std::vector<std::string> joins() const {
     return lines_of(contents_of(file("joins")));
   }
@@ -50,6 +58,7 @@ class RestartedScript : public RunOnHosts {
       const std::string& until = variables["UNTIL"];
       eventually([&] { return until.empty() || std::filesystem::exists(until); });
       if (variables.contains("DIE")) std::raise(SIGKILL);
+      if (variables.contains("CODE")) code = std::stoi(variables["CODE"]);
     } catch (const Exception& error) {
       std::fputs(error.what(), stderr);
       code = 2;

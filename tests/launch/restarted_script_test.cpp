@@ -1,4 +1,4 @@
-// Under `run --hosts --restart`, a rank's script runs several programs and is started again whole.
+// Under `run --restart`, a rank's script runs several programs and is started again whole.
 
 #include "tests/launch/restarted_script.hpp"
 
@@ -62,6 +62,85 @@ TEST_F(RestartedScript, ThatRepeatsAFinishedProgramJoinsNoJob) {
       LANDFALL_JOIN_TIMEOUT=2s STAGE=repeat "$@" one; touch over)");
   EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
   EXPECT_THAT(errors(), HasSubstr("had finished"));
+}
+
+TEST_F(RestartedScript, OfALocalJobDoesNotJoinTheStageThatItSkips) {
+  EXPECT_EQ(run_script(skipping_a_stage(""), true), 0);
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
+  EXPECT_THAT(errors(), HasSubstr("had finished"));
+}
+
+TEST_F(RestartedScript, DoesNotJoinAStageThatEndedWithoutExitHandlers) {
+  EXPECT_EQ(run_script(skipping_a_stage("ABRUPTLY=1")), 0);
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
+}
+
+TEST_F(RestartedScript, OfALocalJobDoesNotJoinAStageWhoseExitCodeItAccepted) {
+  EXPECT_EQ(run_script(skipping_a_stage("CODE=3"), true), 0);
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
+  EXPECT_THAT(errors(), HasSubstr("had another command line"));
+}
+
+/// The first stage leaves no word, and the refusal of the second is what the launcher restarts.
+TEST_F(RestartedScript, OfALocalJobDoesNotJoinTheStageThatRefusedIt) {
+  const char* script = R"(
+      if [ $r = 0 ]; then STAGE=one UNTIL=over exec "$@"; fi
+      [ $again ] || { STAGE=one UNTIL=one0 DIE=1 "$@"; STAGE=two "$@"; exit; }
+      STAGE=two "$@"; touch over)";
+  EXPECT_EQ(run_script(script, true), 0);
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
+  EXPECT_THAT(errors(), HasSubstr("had finished"));
+}
+
+/// Rank 1's program ends as `ending` says, and its script runs `then`. The restart has `arguments`.
+std::string failing(const std::string& ending, const std::string& then,
+                    const std::string& arguments) {
+  return R"(if [ $r = 0 ]; then STAGE=a UNTIL=over exec "$@"; fi
+      [ $again ] || { )" +
+         ending + R"( STAGE=a UNTIL=a0 "$@"; )" + then + R"(; }
+      STAGE=a "$@" )" +
+         arguments + "; touch over";
+}
+
+auto has_a_replacement() { return UnorderedElementsAre("a 0.0", "a 1.0", "a 1.1"); }
+
+TEST_F(RestartedScript, ResumesAProgramOfWhoseExitCodeItFailed) {
+  EXPECT_EQ(run_script(failing("CODE=3", "exit", "resume")), 0);
+  EXPECT_THAT(joins(), has_a_replacement()) << errors();
+}
+
+TEST_F(RestartedScript, OfALocalJobResumesAProgramOfWhoseExitCodeItFailed) {
+  EXPECT_EQ(run_script(failing("CODE=3", "exit", "resume"), true), 0);
+  EXPECT_THAT(joins(), has_a_replacement()) << errors();
+}
+
+TEST_F(RestartedScript, OfALocalJobResumesAProgramThatWasKilled) {
+  EXPECT_EQ(run_script(failing("DIE=1", "exit 1", "resume"), true), 0);
+  EXPECT_THAT(joins(), has_a_replacement()) << errors();
+}
+
+TEST_F(RestartedScript, OfALocalJobRepeatsAProgramThatFailedInOrder) {
+  EXPECT_EQ(run_script(failing("CODE=3", "exit 1", ""), true), 0);
+  EXPECT_THAT(joins(), has_a_replacement()) << errors();
+}
+
+/// Rank 0 takes several peer timeouts between its two programs.
+std::string with_a_slow_rank(const std::string& ending, const std::string& arguments) {
+  return "[ $again ] || { " + ending + R"( STAGE=a "$@"; touch round$r; await round0; }
+      [ $r = 1 ] && { [ $again ] || exit 1; touch back; }
+      [ $r = 0 ] && { await back; sleep 3; }
+      LANDFALL_PEER_TIMEOUT=1s STAGE=b "$@" )" +
+         arguments;
+}
+
+TEST_F(RestartedScript, WaitsForARankThatIsBetweenTwoRoundsOfALoop) {
+  EXPECT_EQ(run_script(with_a_slow_rank("", "")), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("a 0.0", "a 1.0", "b 0.0", "b 1.0"));
+}
+
+TEST_F(RestartedScript, WaitsForASlowRankAfterAStageThatEndedWithoutExitHandlers) {
+  EXPECT_EQ(run_script(with_a_slow_rank("ABRUPTLY=1", "two")), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("a 0.0", "a 1.0", "b 0.0", "b 1.0"));
 }
 
 }  // namespace

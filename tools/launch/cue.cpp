@@ -6,14 +6,14 @@
 #include <algorithm>
 #include <array>
 
-#include "bootstrap/launcher_notes.hpp"
+#include "bootstrap/script_marks.hpp"
 #include "launch/system.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::launch {
 namespace {
 
-using bootstrap::launcher_notes::mark_digits;
+using bootstrap::script_marks::mark_digits;
 
 /// Leaves the bytes in the pipe.
 std::string peek_into(const std::filesystem::path& path) {

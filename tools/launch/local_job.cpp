@@ -1,5 +1,6 @@
 #include "launch/local_job.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -74,7 +75,13 @@ void LocalJob::start(Rank rank, const Command& command, const Environment& envir
   RankSpec spec{.command = on_rank(rank, command), .environment = variables};
   if (const auto note = variables.find(bootstrap::launcher_notes::restart_variable);
       note != variables.end()) {
-    spec.restart_command = [path = note->second, again = spec.command] {
+    spec.restart_command = [&ranks = state_->ranks, rank, path = note->second,
+                            again = spec.command] {
+      namespace marks = bootstrap::script_marks;
+      if (const auto exit = ranks.process(rank).wait_for({})) {
+        std::ofstream(path + bootstrap::launcher_notes::trail, std::ios::app)
+            << marks::code_mark(marks::of_script, exit->code) << '\n';
+      }
       const std::ofstream created(path);
       return again;
     };
@@ -102,8 +109,16 @@ int LocalJob::supervise() {
 
 int LocalJob::run(const Command& command, unsigned restarts) {
   namespace notes = bootstrap::launcher_notes;
+  // A folder of the user's in which no rank has joined can serve the next try.
+  const absl::Cleanup remove_trails = [&] {
+    std::error_code ignored;
+    for (Rank rank = 0; restarts > 0 && rank < size(); ++rank)
+      std::filesystem::remove(notes::restart_note(job_dir(), rank) + notes::trail, ignored);
+  };
   const auto start_rank = [&](Rank rank) {
-    start(rank, command, {{notes::restart_variable, notes::restart_note(job_dir(), rank)}});
+    const std::string note = notes::restart_note(job_dir(), rank);
+    if (restarts > 0) std::ofstream(note + notes::trail).close();
+    start(rank, command, {{notes::restart_variable, note}});
   };
   return launch::supervise(state_->ranks,
                            {.start = start_rank,

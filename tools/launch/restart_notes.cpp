@@ -1,6 +1,7 @@
 #include "launch/restart_notes.hpp"
 
 #include <algorithm>
+#include <iterator>
 
 #include "bootstrap/launcher_notes.hpp"
 
@@ -9,43 +10,26 @@ namespace landfall::launch {
 namespace {
 
 namespace notes = bootstrap::launcher_notes;
+namespace marks = bootstrap::script_marks;
+using marks::Program;
+using marks::programs_in;
 
 /// They go on a command line, and each rank's command may be its own.
 constexpr std::size_t most_marks = 64;
 constexpr std::size_t most_finished = 1024;
 
-/// A program of a rank's script that has been through `join`.
-struct Program {
-  std::string run;
-  std::string command{};
-  std::string next_command{};
-  bool has_succeeded = false;
-  bool is_over = false;  ///< It has succeeded, or its script has gone on all the same.
-};
-
-std::vector<Program> programs_in(const std::vector<std::string>& marks) {
-  std::vector<Program> programs;
-  for (const std::string& mark : marks) {
-    if (mark.starts_with(notes::of_run)) programs.push_back({mark});
-    if (programs.empty()) continue;
-    if (mark.starts_with(notes::of_command)) programs.back().command = mark;
-    if (mark.starts_with(notes::of_next))
-      programs.back().next_command = notes::of_command + mark.substr(1);
-    if (mark.starts_with(notes::of_success)) programs.back().has_succeeded = true;
-    if (mark.starts_with(notes::of_success) || mark.starts_with(notes::of_next))
-      programs.back().is_over = true;
-  }
-  return programs;
-}
-
 }  // namespace
 
 std::vector<std::string> RestartNotes::make_for(Rank rank) {
   History& history = histories_[rank];
-  const std::vector<Program> own = programs_in(ranks_.cues_of(rank));
+  std::vector<Program> own = programs_in(ranks_.cues_of(rank));
+  const auto exit = ranks_.process(rank).wait_for({});
+  if (exit && own.size() > history.earlier_joins)
+    history.script_exit = marks::code_mark(marks::of_exit, exit->code);
+  if (!own.empty()) own.back().script_exit = history.script_exit;
   // Only within one process, since a restart may run the same program with other arguments.
   for (std::size_t i = history.earlier_joins; i < own.size(); ++i) {
-    if (i + 1 == own.size() && !own[i].is_over) {
+    if (i + 1 == own.size() && !own[i].is_over()) {
       history.passed.erase(own[i].command);
     } else if (history.passed.size() < most_marks) {
       history.passed.insert(own[i].command);
@@ -53,8 +37,8 @@ std::vector<std::string> RestartNotes::make_for(Rank rank) {
   }
   history.earlier_joins = own.size();
 
-  const bool is_done = !own.empty() && own.back().is_over;
-  bool is_between = is_done && own.back().has_succeeded;
+  const bool is_done = !own.empty() && own.back().is_over();
+  bool is_between = is_done && own.back().has_succeeded();
   std::set<std::string> started;
   std::set<std::string> passed = history.passed;
   for (Rank step = 0; step < ranks_.size(); ++step) {
@@ -73,15 +57,15 @@ std::vector<std::string> RestartNotes::make_for(Rank rank) {
   std::vector<std::string> all{notes::again};
   for (const std::string& mark : started) all.push_back(notes::started + mark);
   for (const std::string& mark : passed) all.push_back(notes::passed + mark);
-  if (is_done) all.push_back(notes::done + own.back().run);
+  if (!own.empty()) std::ranges::copy(notes::notes_on(own.back()), std::back_inserter(all));
   if (is_done && !own.back().next_command.empty())
     all.push_back(notes::waited + own.back().next_command);
   if (is_between) all.emplace_back(notes::between);
 
   std::vector<std::string> finished;
   for (Rank other = 0; other < ranks_.size(); ++other) {
-    const auto exit = ranks_.started(other) ? ranks_.process(other).wait_for({}) : std::nullopt;
-    if (exit && exit->ok()) finished.push_back(notes::finished + std::to_string(other));
+    const auto end = ranks_.started(other) ? ranks_.process(other).wait_for({}) : std::nullopt;
+    if (end && end->ok()) finished.push_back(notes::finished + std::to_string(other));
   }
   if (finished.size() > most_finished) finished = {notes::finished};
   all.insert(all.end(), finished.begin(), finished.end());

@@ -1,0 +1,30 @@
+// Nothing tells a script that skips a stage from one that resumes it with other arguments.
+
+#include "tests/launch/restarted_script.hpp"
+
+#include "tests/known_issues/known_issue.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+TEST_F(RestartedScript, DoesNotJoinAStageThatEndedWithoutAWord) {
+  EXPECT_EQ(run_script(skipping_a_stage("DIE=1"), true), 0);
+  const test::KnownIssue issue("two 1.1");
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
+}
+
+TEST_F(RestartedScript, StartsAStageWithArgumentsOfItsOwnAfterOneWithoutExitHandlers) {
+  const char* script = R"(
+      [ $again ] || { ABRUPTLY=1 STAGE=a "$@"; touch round$r; await round0; }
+      if [ $r = 0 ]; then STAGE=b "$@" part.0 & await over; await b0; exit 0; fi
+      [ $again ] || exit 1
+      LANDFALL_PEER_TIMEOUT=1s STAGE=b "$@" part.1 || touch b0; touch over)";
+  EXPECT_EQ(run_script(script), 0);
+  const test::KnownIssue issue("its job has ended");
+  EXPECT_THAT(joins(), UnorderedElementsAre("a 0.0", "a 1.0", "b 0.0", "b 1.0")) << errors();
+}
+
+}  // namespace
+}  // namespace landfall::launch
