@@ -27,7 +27,31 @@ be replaced in that round, since it had been through the command. The mark of th
 (`ThatDiedInTheJoinOfALoopsNextRoundIsReplacedInIt`). It also found that after a program that ends by `_exit`, or with another code than 0, a restart
 into a next program with arguments of its own for each rank is refused. That stays: it looks just like the `--resume` that took the next program's data.
 
-**What stays.** A restart that skips a stage still joins that stage's job, if the two have one program name and the launcher has no word of the
-first one's success. That is so after `_exit`, and always with a job folder, where the refusal of a second stage is itself taken for a failure. The
-second needs the exit handler to leave a note in the folder, which was not built. Two `RestartedScript` tests among the known issues show these. And between two
-rounds of one command, a restart waits for the others only for `peer_timeout`, after which it has used up that restart.
+**What the second fix added.** A restart that skipped a stage still joined that stage's job after `_exit`, and always with a job folder. There it took
+no fault, since the refusal of a second stage is itself a failure that gets restarted. Now a rank also marks its node's close and any exit code, and the launcher adds the code
+that the script failed with. With a folder the marks go to a file in it, which the restart reads by the same code as `run --hosts` does.
+A program that ended in order, and whose code was not the script's, may be finished. Only its own command line may then replace it.
+Between two rounds of a loop, a restart used to wait only for `peer_timeout`. A rank that refuses calls now counts as on its way until the launcher
+says that it has finished. The tests are `RestartedScript.OfALocalJob*`, `DoesNotJoinAStageThatEndedWithoutExitHandlers` and `WaitsFor*`, and
+`a_restart_does_not_join_the_stage_that_it_skips` on a real Slurm.
+
+`NextRun.InARanksScript*` had a script run its program again after a failure, and expected the restart after that to join. That is, mark for mark,
+a loop whose first round ends by `_exit(0)` and whose second is refused and restarted. Its script now fails first, and runs the program again in the restart.
+
+**Its cost.** A script that resumes with other arguments must pass on its program's exit code, or set `LANDFALL_RESTARTED=1`. It must set that too if the program was killed
+after it had closed. A restart that repeats a finished program waits for ranks that are doing other work, until they end or `join_timeout` does.
+
+**What stays, and why.** A program records that its stage is done and is then killed, and the restart runs `solver 2`. Or it is killed a moment
+sooner, and the restart runs `solver 1 --resume`. The marks, the exit codes and the other ranks are the same, and only the meaning of the arguments differs. The same goes for `_exit` with
+an open node, for an accepted exit code that the script later fails with by chance, and for rounds of one command that end by `_exit`.
+
+| Option | Outcome |
+|---|---|
+| Refuse every restart with another command line | Loses the job at the first crash of any script that adds `--resume`, a date or a temporary path. Rounds of one command would still mix |
+| Refuse every restart after `close` | Loses it for each program that fails by an exception |
+| Learn the real exit status | Only the script, as its parent, has it. Tracing the program would lock out debuggers, and replacing `_exit` is not for a library to do |
+| Measure how long the script outlived the program | A script that cleans up looks like one that went on |
+
+A restart into a stage with arguments of its own, after a stage that did not exit with 0, is refused for the like reason. It looks just like the `--resume` that took
+the next program's data. Admitting it when its name is new to the rank would be safe only if the waiting ranks had that name too, and helps no script of one program. That was not built.
+Each of the two has a `RestartedScript` test among the known issues.
