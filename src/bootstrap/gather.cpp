@@ -22,6 +22,13 @@ constexpr std::size_t probes_each_round = 16;
 /// It outlasts a hiccup. A child that misses the roster can ask only while some rank still runs.
 constexpr auto roster_offer = 5500ms;
 
+/// They tell a restart which program this rank is in. See `Search`.
+std::uint64_t checksums_for_searches(const Options& options) {
+  const std::uint64_t launch =
+      launcher_notes::is_in_first_join(options) ? launcher_notes::launch_checksum(options) : 0;
+  return launch << 32 | launcher_notes::command_checksum();
+}
+
 /// Arrivals travel up the tree and the roster comes down, each in a short call. Every round
 /// repeats the report, so any rank may crash and come back, and no connection is held meanwhile.
 class Gathering {
@@ -74,7 +81,7 @@ class Gathering {
     attendance_.note_caller(greeting.sender.rank);
     if (is_parent(greeting.sender.rank) && !parent_listens_) report_due_ = {};
     if (greeting.report_bytes > 0) message.greeting.verdict = Verdict::accepted;
-    message.greeting.session = command_;
+    message.greeting.session = checksums_;
     message.enclose(attendance_.signs());
     return message;
   }
@@ -223,7 +230,7 @@ class Gathering {
   const Clock::duration round_;
   const Clock::time_point started_at_ = Clock::now();
   const std::uint64_t host_key_ = joiner_.interfaces.host_key();
-  const std::uint32_t command_ = launcher_notes::command_checksum();  // See `Search::command`.
+  const std::uint64_t checksums_ = checksums_for_searches(joiner_.options);
 
   MemberTable members_;
   Attendance attendance_;

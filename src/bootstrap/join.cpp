@@ -119,7 +119,9 @@ Search search_after_restart(const Options& options) {
     search.command = notes::command_checksum();
     search.others_may_be_between = true;
   } else if (notes::has_for_command(options, notes::started)) {
-    search.may_gather = false;
+    // The ranks that had the roster may all have died before they could pass it on.
+    search.launch = notes::launch_checksum(options);
+    search.may_gather = search.launch != 0U;
   } else if (is_between || !notes::has(options, notes::again)) {
     search.others_may_be_late = true;
   } else {

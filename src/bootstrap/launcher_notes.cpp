@@ -131,15 +131,20 @@ bool says_no_restart(const Options& options) {
          (!note.empty() && ::access(note.c_str(), F_OK) != 0);
 }
 
+bool is_in_first_join(const Options& options) {
+  return has(options, first) || (has(options, again) && !options.restarted);
+}
+
 bool would_restart(const Options& options, Rank rank) {
   return has(options, again) && !has(options, finished) &&
          !has(options, finished + std::to_string(rank));
 }
 
-std::string launch_of(const Options& options) {
-  if (has(options, first) || has(options, again) || has(options, rejoined))
-    return launchers_variable(launch_variable);
-  return step_of_whole_job(options.size);
+std::uint32_t launch_checksum(const Options& options) {
+  const bool has_notes = has(options, first) || has(options, again) || has(options, rejoined);
+  const std::string launch =
+      has_notes ? launchers_variable(launch_variable) : step_of_whole_job(options.size);
+  return launch.empty() ? 0 : wire::checksum(std::as_bytes(std::span(launch))) | 1;
 }
 
 Options without_spent_marks(Options options) {
@@ -158,8 +163,10 @@ void tell_of_next_program(const Options& options) {
 std::shared_ptr<void> tell_of_join(const Options& options, const wire::Run& run) {
   if (const std::string note = own_restart_note(options); !note.empty()) ::unlink(note.c_str());
   const std::string& hosts = options.hosts_file;
-  if (has(options, again))
-    std::ignore = std::rename((hosts + again).c_str(), (hosts + rejoined).c_str());
+  for (const char* note : {first, again}) {
+    if (has(options, note))
+      std::ignore = std::rename((hosts + note).c_str(), (hosts + rejoined).c_str());
+  }
   std::string path = marks_file(options);
   if (path.empty()) return {};
   write_lines(path, run_mark(run) + '\n' + command_mark() + '\n');

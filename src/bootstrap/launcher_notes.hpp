@@ -15,10 +15,10 @@
 // own. What the launcher starts may be a script, which runs several programs in turn.
 namespace landfall::bootstrap::launcher_notes {
 
-/// It exists if no earlier process had this rank.
+/// It exists if no earlier process had this rank, and otherwise `again` does.
 inline constexpr const char* first = ".landfall-first";
-/// It exists in a restart, and becomes `rejoined` when a program of that restart has joined.
 inline constexpr const char* again = ".landfall-again";
+/// Either becomes this when a program has joined.
 inline constexpr const char* rejoined = ".landfall-rejoined";
 /// With a command's mark after it: some rank has been through `join` in that command.
 inline constexpr const char* started = ".landfall-started-";
@@ -66,10 +66,12 @@ bool is_done_with(const Options& options, const wire::Run& run);
 bool may_be_done_with(const Options& options, const wire::Run& run);
 /// Whether a launcher looks after this rank's restarts, and has not made one since its last `join`.
 bool says_no_restart(const Options& options);
+/// Whether the launcher's notes show that no process of this rank has been through `join`.
+bool is_in_first_join(const Options& options);
 /// Whether the launcher would restart that other rank if its process had ended.
 bool would_restart(const Options& options, Rank rank);
-/// The same in all processes that one launcher starts for a whole job. Empty if there is none.
-std::string launch_of(const Options& options);
+/// The same in all processes that one launcher starts for a whole job. 0 if there is none.
+std::uint32_t launch_checksum(const Options& options);
 /// The options, less what the launcher set for an earlier program of this rank's script.
 Options without_spent_marks(Options options);
 /// These two do nothing under another launcher. The first is for the start of `join`. The result of

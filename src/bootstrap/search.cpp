@@ -91,9 +91,11 @@ class Searching {
     }
     // What has this rank's own port may be a running rank. If not, it tells nothing about the job.
     if (rank == joiner_.self.rank) return;
+    const std::uint64_t checksums = outcome.message.greeting.session;
     sweep_.has_gatherer |=
         outcome.is(Verdict::joining) && !outcome.message.report.empty() &&
-        (!search_.command || outcome.message.greeting.session == search_.command);
+        (!search_.command || static_cast<std::uint32_t>(checksums) == search_.command) &&
+        (!search_.launch || checksums >> 32 == search_.launch);
     sweep_.is_local &= outcome.result == Result::refused && !joiner_.directory.assignment(rank) &&
                        std::ranges::all_of(outcome.refusals, [this](const wire::Endpoint& at) {
                          return joiner_.interfaces.owns(at.address);

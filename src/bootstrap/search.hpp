@@ -14,6 +14,8 @@ struct Search {
   bool may_gather = true;
   /// If set, only with ranks that have this `command_checksum`. Others are in another program.
   std::optional<std::uint32_t> command{};
+  /// If set, only with a rank that has this `launch_checksum` and is in its first `join`.
+  std::optional<std::uint32_t> launch{};
   /// Whether a rank that refuses calls may not have started yet.
   bool others_may_be_late = false;
   /// Or may be between two programs of its script, unless the launcher says that it has finished.

@@ -31,8 +31,7 @@ bool is_launchers_first(const Options& options) {
 
 /// `run` with the mark of this process's launch in its first half, if it has a launcher.
 wire::Run with_launch_mark(wire::Run run, const Options& options) {
-  if (const std::string launch = launcher_notes::launch_of(options); !launch.empty()) {
-    const std::uint32_t mark = wire::checksum(std::as_bytes(std::span(launch)));
+  if (const std::uint32_t mark = launcher_notes::launch_checksum(options); mark != 0) {
     std::memcpy(run.data(), &mark, run.size() / 2);
     run.front() |= 1;
   }

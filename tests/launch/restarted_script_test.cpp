@@ -124,6 +124,27 @@ TEST_F(RestartedScript, OfALocalJobRepeatsAProgramThatFailedInOrder) {
   EXPECT_THAT(joins(), has_a_replacement()) << errors();
 }
 
+/// Rank 0's first process has a job to itself, as if it had died before passing on the roster.
+TEST_F(RestartedScript, GathersAgainWithRanksThatNeverGotTheRoster) {
+  const char* script = R"(
+      [ $r$again = 0 ] && LANDFALL_SIZE=1 STAGE=lost DIE=1 exec "$@"
+      await lost0; LANDFALL_PEER_TIMEOUT=20s STAGE=a exec "$@")";
+  EXPECT_EQ(run_script(script), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("lost 0.0", "a 0.0", "a 1.0"));
+}
+
+TEST_F(RestartedScript, ThatRepeatsARoundDoesNotMeetTheOthersInTheirNext) {
+  run_script(R"(
+      if [ $r = 0 ]; then
+        STAGE=a UNTIL=a1 "$@"; touch solved
+        STAGE=b "$@" & await over; kill $!; exit 0
+      fi
+      [ $again ] || STAGE=a UNTIL=solved DIE=1 "$@" || exit
+      LANDFALL_PEER_TIMEOUT=1s STAGE=again "$@"; touch over)");
+  EXPECT_THAT(joins(), UnorderedElementsAre("a 0.0", "a 1.0"));
+  EXPECT_THAT(errors(), HasSubstr("its job has ended"));
+}
+
 /// Rank 0 takes several peer timeouts between its two programs.
 std::string with_a_slow_rank(const std::string& ending, const std::string& arguments) {
   return "[ $again ] || { " + ending + R"( STAGE=a "$@"; touch round$r; await round0; }
