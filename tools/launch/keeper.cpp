@@ -16,7 +16,7 @@ namespace {
 // Follows the orders. It has a session of its own, so that it is not stopped along with the rank.
 // It goes into the background only then, since the rank may be stopped as soon as it starts.
 constexpr const char* servant =
-    R"sh(keeper=$1 rank=$2 folder=$3; )sh"
+    R"sh(keeper=$1 rank=$2 folder=$3; echo "$rank" >"$folder/rank"; )sh"
     // The id, state and group of each process of the rank, which may have made groups, as `timeout`
     // does, or a session. Without `rank`, /proc numbers processes otherwise than this shell does.
     R"sh(list() { [ "$rank" ] || return; )sh"
@@ -70,6 +70,20 @@ constexpr const char* script =
     R"sh(test -e "$folder/stopped" && echo "landfall: ended this rank, which was stopped" >&2; )sh"
     R"sh(rm -r "$folder"; kill -s TERM 0; exit $code)sh";
 
+// It is outside the keeper's session, which may be killed as a whole. It puts the text together, so
+// that a rank which prints a list of processes does not say farewell.
+constexpr const char* farewell_script =
+    R"sh(launch=$1; shift; "$@"; code=$?; )sh"
+    R"sh(for stream in 2 1; do printf "landfall-end-%s%08d\n" "$launch" $code >&$stream; done; )sh"
+    R"sh(exit $code)sh";
+
+// The keeper may be waiting for room to say how the rank ended. A folder without the rank's number
+// goes when the keeper does.
+constexpr const char* await_end_script =
+    R"sh(for folder in "${TMPDIR:-/tmp}"/*"$1"; do )sh"
+    R"sh(while [ -O "$folder" ] && [ -d "/proc/$(cat "$folder/rank")" ]; do sleep 1; done; done; )sh"
+    R"sh(echo "$2")sh";
+
 }  // namespace
 
 Command around(const Command& program, const std::vector<std::string>& notes,
@@ -78,6 +92,17 @@ Command around(const Command& program, const std::vector<std::string>& notes,
       {"setsid", "--wait", "/bin/sh", "-c", script, "landfall", std::filesystem::current_path(),
        servant, absl::StrJoin(notes, " "), bootstrap::launcher_notes::joined, cue},
       program);
+}
+
+Command with_farewell(const Command& command, const std::string& launch) {
+  return wrapped({"/bin/sh", "-c", farewell_script, "landfall", launch}, command);
+}
+
+std::string farewell(const std::string& launch) { return "landfall-end-" + launch; }
+
+Command await_end(const std::string& launch, Rank rank) {
+  return {"/bin/sh", "-c", await_end_script, "landfall", fmt::format(".{}.{}", launch, rank),
+          has_ended};
 }
 
 std::string input(const std::string& secret, const std::string& hosts) {

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "landfall/types.hpp"
 #include "launch/command.hpp"
 
 // The shell script that stands between ssh and a rank on another host. The secret and the hosts
@@ -12,11 +13,19 @@
 namespace landfall::launch::keeper {
 
 inline constexpr const char* end_if_stopped = "end_if_stopped";
+inline constexpr const char* has_ended = "landfall-has-ended";
 
 /// `program` under a keeper, in this process's working folder, with these `launcher_notes`. Unless
 /// `cue` is empty, it is printed among the errors, with the command's mark, after each `join`.
 Command around(const Command& program, const std::vector<std::string>& notes,
                const std::string& cue);
+
+/// `command`, after which each stream gets a line of `farewell(launch)` and the exit code.
+Command with_farewell(const Command& command, const std::string& launch);
+std::string farewell(const std::string& launch);
+
+/// Prints `has_ended` once that rank of that launch has no process on this host.
+Command await_end(const std::string& launch, Rank rank);
 
 std::string input(const std::string& secret, const std::string& hosts);
 

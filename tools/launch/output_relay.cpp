@@ -38,6 +38,18 @@ void make_pipe(const fs::path& path) {
   checked(::mkfifo(path.c_str(), S_IRUSR | S_IWUSR), "make a pipe for a rank's output");
 }
 
+std::size_t unread_bytes_in(const os::Descriptor& pipe) {
+  int count = 0;
+  ::ioctl(pipe.get(), FIONREAD, &count);
+  return count;
+}
+
+ssize_t read_watched(const LabelledPipe& pipe, int fd, std::span<char> bytes) {
+  return pipe.cue->watch(bytes, [&] {
+    return pipe.farewell->watch(bytes, [&] { return ::read(fd, bytes.data(), bytes.size()); });
+  });
+}
+
 class LineReader {
  public:
   explicit LineReader(const LabelledPipe& pipe)
@@ -48,9 +60,7 @@ class LineReader {
   /// Returns false if there was nothing.
   bool copy_some() {
     std::array<char, bytes_a_read> bytes;
-    const auto read = [&] {
-      return pipe_.cue->watch(bytes, [&] { return pipe_.seams->read(fd(), bytes); });
-    };
+    const auto read = [&] { return pipe_.seams->read(pipe_, fd(), bytes); };
     ssize_t count = read();
     if (count == 0) {
       finish_line();
@@ -64,7 +74,8 @@ class LineReader {
 
   /// No more than the pipe holds, since a process that outlived the job may go on writing.
   void copy_the_rest() {
-    const std::size_t most_bytes = copied_bytes_ + std::max(::fcntl(fd(), F_GETPIPE_SZ), 0);
+    const std::size_t most_bytes =
+        copied_bytes_ + pipe_.seams->held_bytes() + std::max(::fcntl(fd(), F_GETPIPE_SZ), 0);
     while (copied_bytes_ < most_bytes && copy_some()) continue;
     finish_line();
   }
@@ -79,7 +90,7 @@ class LineReader {
     for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;) {
       unfinished_.append(text.substr(0, end));
       text.remove_prefix(end + 1);
-      if (pipe_.cue->strip(unfinished_)) continue;
+      if (pipe_.cue->strip(unfinished_) || pipe_.farewell->strip(unfinished_)) continue;
       lines.append(pipe_.label).append(unfinished_).push_back('\n');
       unfinished_.clear();
     }
@@ -168,22 +179,46 @@ bool same_file(int one, int other) {
 void Seams::add(const fs::path& pipe) {
   const os::Descriptor file = open_pipe(pipe, O_RDONLY);
   const std::scoped_lock lock(mutex_);
-  int unread_bytes = 0;
-  ::ioctl(file.get(), FIONREAD, &unread_bytes);
-  const std::uint64_t offset = read_bytes_ + unread_bytes;
+  const std::uint64_t offset = read_bytes_ + held_.size() + unread_bytes_in(file);
   if (offsets_.empty() || offsets_.back() != offset) offsets_.push_back(offset);
 }
 
-ssize_t Seams::read(int pipe, std::span<char> bytes) {
+ssize_t Seams::read(const LabelledPipe& pipe, int fd, std::span<char> bytes) {
   const std::scoped_lock lock(mutex_);
   if (!offsets_.empty() && offsets_.front() == read_bytes_) {
     offsets_.pop_front();
     return 0;
   }
   const std::uint64_t room = offsets_.empty() ? bytes.size() : offsets_.front() - read_bytes_;
-  const ssize_t count = ::read(pipe, bytes.data(), std::min<std::uint64_t>(room, bytes.size()));
+  bytes = bytes.first(std::min<std::uint64_t>(room, bytes.size()));
+  ssize_t count = std::min(std::ssize(held_), std::ssize(bytes));
+  std::copy_n(held_.begin(), count, bytes.begin());
+  held_.erase(held_.begin(), held_.begin() + count);
+  if (count == 0) count = read_watched(pipe, fd, bytes);
   if (count > 0) read_bytes_ += count;
   return count;
+}
+
+Seams::Level Seams::level(const fs::path& pipe) {
+  const os::Descriptor file = open_pipe(pipe, O_RDWR);
+  const std::scoped_lock lock(mutex_);
+  pollfd room{.fd = file.get(), .events = POLLOUT, .revents = 0};
+  return {read_bytes_ + held_.size() + unread_bytes_in(file), ::poll(&room, 1, 0) == 0};
+}
+
+std::size_t Seams::hold(const LabelledPipe& pipe) {
+  const os::Descriptor file = open_pipe(pipe.path, O_RDONLY);
+  const std::scoped_lock lock(mutex_);
+  // The byte that stays in the pipe wakes the reader, for as long as any are held.
+  std::vector<char> bytes(std::max<std::size_t>(unread_bytes_in(file), 1) - 1);
+  bytes.resize(std::max<ssize_t>(read_watched(pipe, file.get(), bytes), 0));
+  held_.insert(held_.end(), bytes.begin(), bytes.end());
+  return bytes.size();
+}
+
+std::size_t Seams::held_bytes() {
+  const std::scoped_lock lock(mutex_);
+  return held_.size();
 }
 
 OutputRelay::OutputRelay(const std::vector<LabelledPipe>& pipes, const fs::path& scratch) {

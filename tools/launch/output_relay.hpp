@@ -17,17 +17,31 @@
 
 namespace landfall::launch {
 
+struct LabelledPipe;
+
 /// Where each process's output ends in a pipe. The reader may be behind, and then never sees the
 /// pipe hang up between one process and the next.
 class Seams {
  public:
+  struct Level {
+    std::uint64_t written_bytes;
+    bool is_full;
+    bool operator==(const Level&) const = default;
+  };
+
   /// Call it when no process writes to the pipe.
   void add(const std::filesystem::path& pipe);
   /// Reads no further than the next seam. At one, returns 0 as at the end of a file.
-  ssize_t read(int pipe, std::span<char> bytes);
+  ssize_t read(const LabelledPipe& pipe, int fd, std::span<char> bytes);
+
+  [[nodiscard]] Level level(const std::filesystem::path& pipe);
+  /// Makes room in the pipe, and keeps what was in it for `read`. Returns how much that was.
+  std::size_t hold(const LabelledPipe& pipe);
+  [[nodiscard]] std::size_t held_bytes();
 
  private:
   std::mutex mutex_;
+  std::deque<char> held_;
   std::uint64_t read_bytes_ = 0;
   std::deque<std::uint64_t> offsets_;
 };
@@ -38,6 +52,7 @@ struct LabelledPipe {
   std::string label;
   std::FILE* destination = nullptr;
   std::shared_ptr<Cue> cue = std::make_shared<Cue>("");
+  std::shared_ptr<Cue> farewell = std::make_shared<Cue>("");
   std::shared_ptr<Seams> seams = std::make_shared<Seams>();
 };
 

@@ -163,6 +163,7 @@ std::optional<Exit> Process::wait_until_stopped() { return collect(WSTOPPED); }
 
 std::optional<Exit> Process::wait_for(std::chrono::milliseconds timeout) {
   using std::chrono::steady_clock;
+  if (reported_) return reported_;
   const auto deadline = steady_clock::now() + std::min(timeout, decltype(timeout){INT_MAX});
   while (!collect(WNOHANG) && steady_clock::now() < deadline) {
     const os::Descriptor handle(

@@ -38,12 +38,17 @@ class Process {
   /// Empty if the child stopped.
   std::optional<Exit> wait_until_stopped();
 
+  /// For a proxy whose work has ended. `wait_for` gives this from now on, but the child may go on.
+  void regard_as_ended(const Exit& exit) { reported_ = exit; }
+  [[nodiscard]] bool is_regarded_as_ended() const { return reported_.has_value(); }
+
  private:
   std::optional<Exit> collect(int wait_options);
 
   pid_t pid_ = -1;
   int registry_;
   std::optional<Exit> exit_;
+  std::optional<Exit> reported_;
 };
 
 /// Replaces this process with its own command line, run through `wrapper`. Throws on failure.

@@ -1,5 +1,6 @@
 #include "launch/rank_set.hpp"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include <csignal>
@@ -10,7 +11,8 @@
 
 namespace landfall::launch {
 
-RankSet::RankSet(Rank size, Output output, const Guardian& guardian, const std::string& cue)
+RankSet::RankSet(Rank size, Output output, const Guardian& guardian, const std::string& cue,
+                 const std::string& farewell)
     : output_(output), guardian_(guardian) {
   if (size < 1 || size > max_ranks) {
     throw std::invalid_argument(fmt::format("a job has 1 to {} ranks, not {}", max_ranks, size));
@@ -23,7 +25,11 @@ RankSet::RankSet(Rank size, Output output, const Guardian& guardian, const std::
     const std::string label = fmt::format("[{}] ", rank);
     slots_[rank].pipes = {{output_file(rank), label, output == Output::labelled ? stdout : stderr},
                           {errors_file(rank), label, stderr}};
-    for (LabelledPipe& pipe : slots_[rank].pipes) pipe.cue = std::make_shared<Cue>(cue);
+    for (LabelledPipe& pipe : slots_[rank].pipes) {
+      pipe.cue = std::make_shared<Cue>(cue);
+      pipe.farewell = std::make_shared<Cue>(farewell);
+    }
+    slots_[rank].earlier_farewells.resize(slots_[rank].pipes.size());
     pipes.insert(pipes.end(), slots_[rank].pipes.begin(), slots_[rank].pipes.end());
   }
   relay_.emplace(pipes, guardian.scratch());
@@ -39,15 +45,21 @@ void RankSet::start(Rank rank, RankSpec spec) {
 
 void RankSet::restart(Rank rank) {
   const RankSpec& spec = slots_.at(rank).spec;
-  slots_[rank].was_restarted = true;
+  ++slots_[rank].restarts;
   launch(rank, spec.restart_command ? spec.restart_command() : spec.command);
 }
 
 void RankSet::launch(Rank rank, const Command& command) {
   Slot& slot = slots_.at(rank);
   if (slot.process) {
+    // An ssh that lingers may carry other ranks' connections.
+    if (slot.process->is_regarded_as_ended()) set_aside(rank);
     slot.process.reset();
-    for (const LabelledPipe& pipe : slot.pipes) pipe.seams->add(pipe.path);
+    for (std::size_t i = 0; i < slot.pipes.size(); ++i) {
+      const LabelledPipe& pipe = slot.pipes[i];
+      pipe.seams->add(pipe.path);
+      slot.earlier_farewells[i] = pipe.farewell->marks(pipe.path).size();
+    }
   }
   InputSocket input = slot.spec.remote_input ? InputSocket::open() : InputSocket{};
   slot.process = std::make_unique<Process>(ProcessSpec{.command = command,
@@ -88,13 +100,35 @@ std::vector<std::string> RankSet::cues_of(Rank rank) const {
   return {};
 }
 
+std::optional<Exit> RankSet::farewell_of(Rank rank) const {
+  const Slot& slot = slots_.at(rank);
+  // One closes each stream, but the way from the host may have merged them.
+  std::vector<std::string> codes;
+  for (std::size_t i = 0; i < slot.pipes.size(); ++i) {
+    const std::vector<std::string> all = slot.pipes[i].farewell->marks(slot.pipes[i].path);
+    for (std::size_t at = slot.earlier_farewells[i]; at < all.size(); ++at)
+      codes.push_back(all[at]);
+  }
+  Exit exit;
+  if (codes.size() < 2 || !absl::SimpleAtoi(codes.back(), &exit.code)) return std::nullopt;
+  return exit;
+}
+
+std::size_t RankSet::held_bytes() const {
+  std::size_t sum = 0;
+  for (const Slot& slot : slots_) {
+    for (const LabelledPipe& pipe : slot.pipes) sum += pipe.seams->held_bytes();
+  }
+  return sum;
+}
+
 void RankSet::end_if_stopped(Rank rank) {
   slots_.at(rank).remote_input.write(fmt::format("{}\n", keeper::end_if_stopped));
 }
 
 void RankSet::tell_of_finish(Rank rank) {
   for (Slot& slot : slots_) {
-    if (slot.spec.remote_input && slot.was_restarted)
+    if (slot.spec.remote_input && slot.restarts > 0)
       slot.remote_input.write(fmt::format("{}{}\n", bootstrap::launcher_notes::finished, rank));
   }
 }

@@ -29,8 +29,10 @@ struct RankSpec {
 /// The present process of each rank, and where its output goes.
 class RankSet {
  public:
-  /// `guardian` must outlive this object. A `cue` is kept out of the output that is relayed.
-  RankSet(Rank size, Output output, const Guardian& guardian, const std::string& cue = {});
+  /// `guardian` must outlive this object. A `cue` and a `farewell` are kept out of the output that
+  /// is relayed.
+  RankSet(Rank size, Output output, const Guardian& guardian, const std::string& cue = {},
+          const std::string& farewell = {});
   ~RankSet();
 
   [[nodiscard]] Rank size() const { return static_cast<Rank>(slots_.size()); }
@@ -41,6 +43,7 @@ class RankSet {
   void restart(Rank rank);
   Process& set_aside(Rank rank);
   [[nodiscard]] bool started(Rank rank) const { return slots_.at(rank).process != nullptr; }
+  [[nodiscard]] unsigned restarts_of(Rank rank) const { return slots_.at(rank).restarts; }
   [[nodiscard]] bool is_remote(Rank rank) const {
     return slots_.at(rank).spec.remote_input.has_value();
   }
@@ -51,6 +54,13 @@ class RankSet {
   [[nodiscard]] bool have_others_finished(Rank rank) const;
   /// The mark after each cue that the rank's processes have printed.
   [[nodiscard]] std::vector<std::string> cues_of(Rank rank) const;
+  /// What the present process has told of its end, once all of its output has come.
+  [[nodiscard]] std::optional<Exit> farewell_of(Rank rank) const;
+  [[nodiscard]] const std::vector<LabelledPipe>& pipes_of(Rank rank) const {
+    return slots_.at(rank).pipes;
+  }
+  /// Of all ranks' output, what waits in memory for room to be printed.
+  [[nodiscard]] std::size_t held_bytes() const;
 
   /// Has a remote rank killed if its own host finds it stopped.
   void end_if_stopped(Rank rank);
@@ -75,7 +85,8 @@ class RankSet {
     std::vector<LabelledPipe> pipes;
     InputQueue remote_input;
     std::unique_ptr<Process> process;
-    bool was_restarted = false;
+    unsigned restarts = 0;
+    std::vector<std::size_t> earlier_farewells;  ///< In each pipe.
   };
 
   void launch(Rank rank, const Command& command);

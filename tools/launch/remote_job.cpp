@@ -36,6 +36,12 @@ std::string secret_text() {
   return file.empty() ? bootstrap::make_secret_text() : bootstrap::read_secret_text(file);
 }
 
+Rank size_of(const RemoteJobSpec& spec, std::size_t slots) {
+  if (spec.ranks <= slots) return spec.ranks != 0 ? spec.ranks : static_cast<Rank>(slots);
+  throw std::invalid_argument(fmt::format("{} has room for {} ranks, not {}: add hosts or slots",
+                                          spec.hosts_file, slots, spec.ranks));
+}
+
 /// The rank would refuse this too, but the others would then have to be ended.
 void check_loopback(std::span<const HostSlot> slots, const std::string& source) {
   const auto local = std::ranges::find_if(slots, [](const HostSlot& slot) {
@@ -79,13 +85,12 @@ std::string private_copy(const Guardian& guardian, const char* name, const std::
 }
 
 /// NAME=value for each option that the user has set, and for the job's id.
-Command option_assignments(Environment environment) {
+Command option_assignments(Environment environment, const std::string& launch) {
   for (const char* ours : {"RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
     environment.erase(std::string("LANDFALL_") + ours);
   }
   environment["LANDFALL_JOB_ID"] = choose_job_id();
-  environment[bootstrap::launcher_notes::launch_variable] =
-      bootstrap::make_secret_text().substr(0, 16);
+  environment[bootstrap::launcher_notes::launch_variable] = launch;
   Command assignments;
   for (const auto& [name, value] : environment) {
     if (name.starts_with("LANDFALL_")) assignments.push_back(fmt::format("{}={}", name, value));
@@ -127,28 +132,28 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   // Only once, since it may be a pipe.
   const std::string hosts = bootstrap::read_file(spec.hosts_file, "hosts file");
   const std::vector<HostSlot> slots = parse_hosts(hosts, spec.hosts_file);
-  const Rank size = spec.ranks != 0 ? spec.ranks : static_cast<Rank>(slots.size());
-  if (size > slots.size()) {
-    throw std::invalid_argument(fmt::format("{} has room for {} ranks, not {}: add hosts or slots",
-                                            spec.hosts_file, slots.size(), size));
-  }
+  const Rank size = size_of(spec, slots.size());
   check_loopback(std::span(slots).first(size), spec.hosts_file);
   const std::string secret = secret_text();
   const std::vector<std::string> addresses = address_notes(slots.front().host);
   const std::string cue = restarts > 0 ? "landfall-" + bootstrap::make_secret_text() : "";
-  const Command with_options = wrapped({"env"}, option_assignments(current_environment()));
+  const std::string launch = bootstrap::make_secret_text().substr(0, 16);
+  const Command with_options = wrapped({"env"}, option_assignments(current_environment(), launch));
 
   raise_descriptor_limit();
   const Guardian guardian({});
-  RankSet ranks(size, Output::labelled, guardian, cue);
+  RankSet ranks(size, Output::labelled, guardian, cue, keeper::farewell(launch));
+  const auto from_afar = [&](Rank rank, const Command& command) {
+    const HostSlot& slot = slots[rank];
+    return wrapped(spec.remote_start,
+                   {slot.login.empty() ? slot.host : slot.login, shell_line(command)});
+  };
   const auto on_host = [&](Rank rank, const Command& variables, std::vector<std::string> notes) {
     notes.insert(notes.end(), addresses.begin(), addresses.end());
     const Command place{fmt::format("LANDFALL_RANK={}", rank),
                         fmt::format("LANDFALL_SIZE={}", size)};
-    const std::string line =
-        shell_line(wrapped(wrapped(variables, place), keeper::around(spec.command, notes, cue)));
-    const HostSlot& slot = slots[rank];
-    return wrapped(spec.remote_start, {slot.login.empty() ? slot.host : slot.login, line});
+    const Command kept = keeper::with_farewell(keeper::around(spec.command, notes, cue), launch);
+    return from_afar(rank, wrapped(wrapped(variables, place), kept));
   };
   // Until the job has run, restarts must be free to start it. A rank that cannot give the cue, as
   // in a container, is seen by the surveys.
@@ -183,10 +188,13 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
                 {"LANDFALL_SECRET_FILE", private_copy(guardian, "secret", secret)},
                 {"LANDFALL_SIZE", std::to_string(size)}};
   }
-  return supervise(ranks,
-                   {.start = start, .restarts = restarts, .location = location, .on_running = [&] {
-                      was_seen_running = true;
-                    }});
+  return supervise(
+      ranks,
+      {.start = start,
+       .restarts = restarts,
+       .location = location,
+       .on_running = [&] { was_seen_running = true; },
+       .await_end = [&](Rank rank) { return from_afar(rank, keeper::await_end(launch, rank)); }});
 }
 
 }  // namespace landfall::launch

@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "launch/end_watch.hpp"
 #include "launch/signal_queue.hpp"
 #include "launch/surveyor.hpp"
 
@@ -27,6 +28,7 @@ class Supervisor {
   Supervisor(RankSet& ranks, const Supervision& supervision)
       : ranks_(ranks), start_(supervision.start), restarts_(supervision.restarts) {
     if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location, supervision.on_running);
+    if (supervision.await_end) end_watch_.emplace(ranks, supervision.await_end);
   }
 
   int run() {
@@ -35,6 +37,10 @@ class Supervisor {
       if (phase_ == Phase::reporting && only_stopped_ranks_remain()) escalate();
       if (surveyor_) end_hung_ranks();
       std::optional<Clock::time_point> wake_at = surveyor_ ? surveyor_->next_due() : deadline_;
+      if (end_watch_) {
+        wake_at =
+            std::min(end_watch_->look_after(live_), wake_at.value_or(Clock::time_point::max()));
+      }
       if (!ranks_.flush_inputs()) wake_at = Clock::now() + pause_for_input;
       for (const int number : signals_.take(wake_at)) handle_signal(number);
       if (deadline_ && Clock::now() >= *deadline_) escalate();
@@ -176,6 +182,7 @@ class Supervisor {
   std::function<void(Rank)> start_;
   unsigned restarts_;
   std::optional<Surveyor> surveyor_;  // Only while a rank can be replaced.
+  std::optional<EndWatch> end_watch_;
   std::set<Rank> live_;
   Phase phase_ = Phase::running;
   std::optional<Clock::time_point> deadline_;

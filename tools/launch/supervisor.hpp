@@ -15,6 +15,8 @@ struct Supervision {
   Environment location{};
   /// Called whenever `status` finds a rank that is through `join`.
   std::function<void()> on_running{};
+  /// For ranks on other hosts: see `EndWatch`.
+  std::function<Command(Rank)> await_end{};
 };
 
 /// Starts the ranks, waits for them, and restarts or ends them: see `LocalJob::run`.

@@ -1,0 +1,82 @@
+// Remote ranks that end while their ssh does not.
+
+#include "tests/launch/run_on_hosts.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using testing::ElementsAre;
+using testing::Not;
+
+class RemoteEnd : public RunOnHosts {
+ protected:
+  /// A prelude that reads nothing of the launcher's output until `resume_reader`.
+  static constexpr const char* paused_reader = R"({ "$@" 2>&1; echo $? >"$WORK/code"; } |
+      { until [ -e "$WORK/read" ]; do sleep 0.05; done; cat; }; exit $(cat "$WORK/code"))";
+
+  void resume_reader() const { std::ofstream(file("read")).close(); }
+
+  [[nodiscard]] bool appears(const std::string& name) const {
+    return eventually([&] { return exists(file(name)); });
+  }
+};
+
+/// The rank fills every pipe on the way to the reader, and is killed.
+TEST_F(RemoteEnd, IsSeenWhileNobodyReadsTheOutput) {
+  const char* rank = R"(mkdir "$WORK/first" 2>/dev/null || exec touch "$WORK/replaced"
+                        (sleep 1; kill -s KILL $$) & exec yes >&2)";
+  start(on_hosts({"-n", "1", "--restart", "--", "sh", "-c", rank}), paused_reader);
+  EXPECT_TRUE(appears("replaced"));
+  resume_reader();
+  EXPECT_EQ(finish(), 0);
+  expect_nothing_left();
+}
+
+/// Like ssh, this stand-in takes megabytes from a rank, and exits once it has passed them on.
+TEST_F(RemoteEnd, LosesNoneOfTheOutputThatWaits) {
+  std::ofstream(file("remote")) << R"(code=$(mktemp -p "$WORK")
+      { sh -c "$2"; echo $? >"$code"; } | dd obs=4M status=none; exit $(cat "$code"))";
+  const char* rank = R"(mkdir "$WORK/first" 2>/dev/null && { seq 200000; printf half; exit 3; }
+                        echo again; touch "$WORK/replaced")";
+  start(on_hosts({"-n", "1", "--restart", "--", "sh", "-c", rank}), paused_reader);
+  EXPECT_TRUE(appears("replaced"));
+  resume_reader();
+  EXPECT_EQ(finish(), 0);
+  std::vector<std::string> lines = output();
+  const std::string notice = "landfall: rank 0 exited with code 3; restarting it (9 restarts left)";
+  EXPECT_EQ(std::erase(lines, notice), 1);
+  std::vector<std::string> expected;
+  for (int number = 1; number <= 200'000; ++number)
+    expected.push_back("[0] " + std::to_string(number));
+  expected.insert(expected.end(), {"[0] half", "[0] again"});
+  EXPECT_EQ(lines, expected);
+}
+
+TEST_F(RemoteEnd, IsNotAssumedOfARankThatWaitsToPrint) {
+  const char* rank = R"(seq 200000; touch "$WORK/printed")";
+  start(on_hosts({"-n", "1", "--", "sh", "-c", rank}), paused_reader);
+  EXPECT_TRUE(eventually([&] { return lines_of(contents_of(file("calls"))).size() == 2; }));
+  std::this_thread::sleep_for(1s);
+  EXPECT_FALSE(exists(file("printed")));
+  resume_reader();
+  EXPECT_EQ(finish(), 0);
+  EXPECT_EQ(output().size(), 200'000);
+}
+
+/// As an ssh does that carries other ranks' connections, or whose output a daemon keeps open.
+TEST_F(RemoteEnd, IsSeenAlthoughSshLingers) {
+  std::ofstream(file("remote")) << R"(echo $$ >>"$WORK/pids"; sh -c "$2"; exec sleep 300)";
+  // The first process takes its keeper along. The second needs the first one's ssh alive.
+  const char* rank = R"(mkdir "$WORK/first" 2>/dev/null && kill -s KILL 0
+                        sleep 2.5; kill -s 0 $(head -1 "$WORK/pids") && echo alive; exit 7)";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c", rank})),
+            7)
+      << errors();
+  EXPECT_THAT(output(), ElementsAre("[0] alive"));
+  EXPECT_THAT(errors(), HasSubstr("rank 0 exited with code 137; restarting"));
+  EXPECT_THAT(errors(), Not(HasSubstr("landfall-end")));
+  expect_nothing_left();
+}
+
+}  // namespace
+}  // namespace landfall::launch
