@@ -91,6 +91,10 @@ class LANDFALL_API Channel {
  protected:
   Channel(std::shared_ptr<detail::Core> core, ChannelId id) : core_(std::move(core)), id_(id) {}
 
+  /// For the adapters: a callback that hands the completion, and `callback`, to `interceptor`. If
+  /// `callback` is from `defer_post`, a post takes the result for that very one.
+  static Callback intercept(Callback callback, Function<void(Completion, Callback)> interceptor);
+
   std::shared_ptr<detail::Core> core_;
 
  private:

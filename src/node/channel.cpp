@@ -206,6 +206,10 @@ Callback Channel::defer_post(Callback callback) const {
   return detail::DeferredPost(core_, std::move(callback));
 }
 
+Callback Channel::intercept(Callback callback, Function<void(Completion, Callback)> interceptor) {
+  return detail::DeferredPost::intercept(std::move(callback), std::move(interceptor));
+}
+
 void Channel::supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const {
   detail::Draft carrier(Operation::allocate_beyond_limit(Kind::send));
   detail::set_buffer(*carrier, pieces, core_->guards);

@@ -1,6 +1,7 @@
 #include "node/deferred_post.hpp"
 
 #include "node/core.hpp"
+#include "node/exit_turn.hpp"
 
 namespace landfall::detail {
 
@@ -33,6 +34,7 @@ struct DeferredPost::Entry final : net::Command {
 
   Beginning beginning;
   Callback callback;
+  Interceptor interceptor;
   Error unheard;
   bool is_claimed = false;
   bool was_wrapped = false;
@@ -52,12 +54,16 @@ DeferredPost::DeferredPost(DeferredPost&& other) noexcept
 
 DeferredPost::~DeferredPost() {
   if (entry_ == nullptr) return;
-  entry_->callback = {};  // Its captures must not be destroyed on a progress thread.
+  // Their captures must not be destroyed on a progress thread.
+  entry_->callback = {};
+  entry_->interceptor = {};
   end();
 }
 
 void DeferredPost::operator()(Completion done) {
   if (entry_ == nullptr) return;
+  if (Interceptor interceptor = std::move(entry_->interceptor))
+    return interceptor(std::move(done), std::move(*this));
   // That is refused every time, and not only after a fault, so that no such program ever works. A
   // completion that the program has made up has no time.
   if (!entry_->is_claimed && done.ok() && done.ready_at != Clock::time_point()) {
@@ -71,7 +77,9 @@ void DeferredPost::operator()(Completion done) {
     return end();
   }
   end();  // First, as for a plain post: the callback itself may wait for a drain.
-  callback(std::move(done));
+  if (done.ok()) return callback(std::move(done));
+  // A collective's failure can come with the success of its last step.
+  with_one_exit([&] { callback(std::move(done)); });
 }
 
 void DeferredPost::end() { core_->loop.post(*std::exchange(entry_, nullptr)); }
@@ -84,6 +92,16 @@ bool DeferredPost::is_one(Callback& callback, const Core& core) {
 void DeferredPost::claim(Callback& callback) {
   DeferredPost* const deferred = callback.target<DeferredPost>();
   if (deferred != nullptr && deferred->entry_ != nullptr) deferred->entry_->is_claimed = true;
+}
+
+Callback DeferredPost::intercept(Callback callback, Interceptor interceptor) {
+  DeferredPost* const deferred = callback.target<DeferredPost>();
+  if (deferred != nullptr && deferred->entry_ != nullptr && !deferred->entry_->interceptor) {
+    deferred->entry_->interceptor = std::move(interceptor);
+    return callback;
+  }
+  return [callback = std::move(callback), interceptor = std::move(interceptor)](
+             Completion done) mutable { interceptor(std::move(done), std::move(callback)); };
 }
 
 void DeferredPost::post(Operation& operation) {

@@ -3,6 +3,8 @@
 
 #include "node/exit_turn.hpp"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <atomic>
 #include <chrono>
 #include <cstdlib>
@@ -62,11 +64,17 @@ void take_turn() {
 
 }  // namespace
 
+void with_one_exit(absl::FunctionRef<void()> report) {
+  enter();
+  const absl::Cleanup on_return = leave;
+  report();
+}
+
 void call_back_with_one_exit(protocol::Operation& operation) {
   if (!operation.failure || !operation.callback) return protocol::Operation::call_back(operation);
-  enter();
-  protocol::Operation::call_back(operation);
-  leave();
+  with_one_exit([&] { protocol::Operation::call_back(operation); });
 }
+
+bool is_exiting_alone() { return role == Role::first && running <= depth; }
 
 }  // namespace landfall::detail

@@ -99,6 +99,26 @@ TEST_F(DeferredPost, WhoseCallbackIsWrappedNeverSucceeds) {
   EXPECT_THAT(sent.next(), FailedWith(ErrorCode::cancelled));
 }
 
+/// It looks just like a wrapper until it runs, so no rule for wrappers may fail it.
+TEST_F(DeferredPost, MayBeCarriedByTheCallbackOfAPostInALaterSession) {
+  const Inbox<PeerEvent> events;
+  nodes_[0].on_peer_event(events);
+  const Completions forwarded;
+  Callback deferred = nodes_[0].defer_post(forwarded);
+  const auto replaced = nodes_.replace(1);
+  await_event(events, PeerEvent::Kind::ready, 1);
+  block_on_success([&](Callback done) { nodes_[0].readmit(1, std::move(done)); });
+
+  const Completions carrier;
+  nodes_[0].receive(1, tag, {}, [&, inner = std::move(deferred)](const Completion& done) mutable {
+    nodes_[0].send(0, tag, {}, std::move(inner));
+    carrier(done);
+  });
+  const std::array others{send(nodes_[1], 0, tag, {}), receive(nodes_[0], 0, tag, 0)};
+  EXPECT_THAT(carrier.next(), Succeeded());
+  EXPECT_THAT(forwarded.next(), Succeeded());
+}
+
 TEST_F(DeferredPost, SucceedsWhereverItsCallbackIsPassedAsItIs) {
   const Completions done;
   const auto deferred = [&] { return nodes_[0].defer_post(wrap(done)); };
