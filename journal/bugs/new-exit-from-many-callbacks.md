@@ -15,6 +15,12 @@ registering one takes the loader's lock, so a worker would hang under a library 
 At first only callbacks were held, and another such test saw a `main` that returned 0 overtake the waiting `exit(3)` in 97 of
 100 runs. Now every later caller is held.
 
+**Other reports of a failure** had no such guard. A model-made test of histories saw `exit` from the peer-event handler crash in
+8 of 180 runs when eight peers stopped together. Its script then crashed 3 times in 120 runs before the fix, and never in 120 after it.
+The guard now also covers that handler, a handler's `ended`, a refused post, and a collective whose failure comes with no failed step.
+A static node's destructor does not wait for the handlers that are held, which would take 5 s.
+`ExitDeathTest.FromTheHandlersOfManyPeerEventsAtOnce` and `ExitDeathTest.FromTheCallbacksOfManyRefusalsOrEndingsAtOnce` fail without it.
+
 **Limits.** Handlers that the program registers after a thread's first failure can still run side by side. Two callbacks of
 successes that call `exit` together are the program's own race.
 

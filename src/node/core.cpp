@@ -173,7 +173,7 @@ void Core::refuse(Callback callback, Completion result, ErrorCode code, std::str
   result.ready_at = Clock::now();
   queue->push(
       Batch(Job::from([callback = std::move(callback), result = std::move(result)]() mutable {
-        callback(std::move(result));
+        with_one_exit([&] { callback(std::move(result)); });
       })));
 }
 

@@ -7,6 +7,8 @@
 #include <mutex>
 #include <thread>
 
+#include "node/exit_turn.hpp"
+
 namespace landfall::detail {
 
 /// Keeps the peer-event handler within the life of its node. It has to capture the node to call
@@ -26,12 +28,13 @@ class HandlerGate {
   }
 
   /// Waits for the handlers that run on other threads. The wait is bounded, since one of them may
-  /// be waiting for the caller, as when both call exit().
+  /// be waiting for the caller. Those that are held in exit() are not waited for.
   void shut() {
     std::unique_lock lock(mutex_);
     is_shut_ = true;
     const auto is_alone = [this] {
-      return std::ranges::count(inside_, std::this_thread::get_id()) == std::ssize(inside_);
+      return is_exiting_alone() ||
+             std::ranges::count(inside_, std::this_thread::get_id()) == std::ssize(inside_);
     };
     // Second by second, so that a pause of the whole process uses up only one.
     for (int waited_s = 0; waited_s < longest_wait_s && !is_alone(); ++waited_s) {

@@ -5,6 +5,7 @@
 
 #include "landfall/collectives.hpp"
 #include "node/core.hpp"
+#include "node/exit_turn.hpp"
 
 namespace landfall {
 
@@ -48,7 +49,7 @@ Collectives& Node::collectives() const { return *collectives_; }
 void Node::on_peer_event(PeerEventHandler handler) const {
   if (handler) {
     handler = [gate = core_->handler_gate, inner = std::move(handler)](const PeerEvent& event) {
-      gate->pass([&] { inner(event); });
+      detail::with_one_exit([&] { gate->pass([&] { inner(event); }); });
     };
   }
   core_->command([handler = std::move(handler)](Engine& engine) mutable {

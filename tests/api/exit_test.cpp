@@ -48,10 +48,8 @@ TEST_P(ExitDeathTest, WithAStaticPoolAndNode) {
 }
 
 /// A second thread in exit() would run the first of these handlers beside the other.
-void exit_from_every_failure(unsigned workers) {
+void fail_if_two_threads_exit() {
   static std::atomic<bool> is_in_a_handler = false;
-  ThreadPool pool(workers, WorkerClass::normal);
-  Node node = Node::join({}, pool);
   for (int i = 0; i < 2; ++i) {
     std::atexit([] {
       if (is_in_a_handler.exchange(true)) std::_Exit(1);
@@ -59,6 +57,12 @@ void exit_from_every_failure(unsigned workers) {
       is_in_a_handler = false;
     });
   }
+}
+
+void exit_from_every_failure(unsigned workers) {
+  ThreadPool pool(workers, WorkerClass::normal);
+  Node node = Node::join({}, pool);
+  fail_if_two_threads_exit();
   static std::latch all_have_failed(workers);
   for (int i = 0; i < 100; ++i) {
     node.receive(0, tag, {}, [](const Completion& done) {
@@ -73,6 +77,66 @@ void exit_from_every_failure(unsigned workers) {
 
 TEST_P(ExitDeathTest, FromTheCallbacksOfManyFailuresAtOnce) {
   EXPECT_EXIT(exit_from_every_failure(GetParam()), exited_, "");
+}
+
+/// The node is static, so exit() destroys it while the other handlers are held.
+void exit_from_every_peer_event() {
+  constexpr Rank peers = 3;
+  static Clock::time_point began;
+  std::atexit([] {
+    if (Clock::now() - began > std::chrono::seconds(5)) std::_Exit(3);
+  });
+  static Nodes nodes(1 + peers, {}, peers);
+  fail_if_two_threads_exit();
+  static std::latch all_have_heard(peers);
+  nodes[0].on_peer_event([](const PeerEvent&) {
+    all_have_heard.arrive_and_wait();
+    call_exit({});
+  });
+  nodes[0].watch(Sources::any());
+  began = Clock::now();
+  for (Rank peer = 1; peer <= peers; ++peer) nodes[peer].close();
+  std::this_thread::sleep_for(patience);
+  std::_Exit(2);
+}
+
+TEST_F(ExitDeathTest, FromTheHandlersOfManyPeerEventsAtOnce) {
+  EXPECT_EXIT(exit_from_every_peer_event(), exited_, "");
+}
+
+/// For failures that are not those of a send or receive.
+void exit_from_every(const std::function<void(const Node&, Tag, Callback)>& fail) {
+  constexpr unsigned workers = 4;
+  ThreadPool pool(workers, WorkerClass::normal);
+  const Node node = Node::join({}, pool);
+  fail_if_two_threads_exit();
+  static std::latch all_have_failed(workers);
+  const auto exit_together = [](const Completion& done) {
+    all_have_failed.arrive_and_wait();
+    call_exit(done);
+  };
+  for (Tag each = 0; each < workers; ++each) fail(node, each, exit_together);
+  std::this_thread::sleep_for(patience);
+  std::_Exit(2);
+}
+
+void refuse_a_post(const Node& node, Tag on, Callback callback) {
+  node.subscribe(on, {}, {}, std::move(callback));
+}
+
+void refuse_a_collective(const Node& node, Tag on, Callback callback) {
+  node.collectives().multicast(0, max_multicast_tag + 1 + on, {}, std::move(callback));
+}
+
+void end_a_subscription(const Node& node, Tag on, Callback callback) {
+  const auto ignore = [](const Message&) {};
+  node.cancel(node.subscribe(on, {}, ignore, std::move(callback)));
+}
+
+TEST_F(ExitDeathTest, FromTheCallbacksOfManyRefusalsOrEndingsAtOnce) {
+  EXPECT_EXIT(exit_from_every(refuse_a_post), exited_, "");
+  EXPECT_EXIT(exit_from_every(refuse_a_collective), exited_, "");
+  EXPECT_EXIT(exit_from_every(end_a_subscription), exited_, "");
 }
 
 /// The other callback keeps the first caller of exit() waiting for a second.

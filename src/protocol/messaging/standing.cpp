@@ -36,7 +36,7 @@ void finish_job(Standing& standing) {
   // The engine may be the last to hold `standing`, and must not run the program's destructors.
   standing.on_message = nullptr;
   standing.on_offer = nullptr;
-  Operation::call_back(*standing.ended);
+  standing.call_back(*standing.ended);
 }
 
 /// The handler may release the message at once, but `ended` keeps the account until this job is
@@ -53,7 +53,8 @@ void StandingReceives::post(Operation& operation) {
   Standing& standing = standing_of(operation);
   standing.operation = standing.ended = &operation;
   standing.takes_offers = standing.on_offer != nullptr;
-  operation.on_completion = [](Operation& ended) { finish_job(standing_of(ended)); };
+  standing.call_back = std::exchange(operation.on_completion,
+                                     [](Operation& ended) { finish_job(standing_of(ended)); });
   all_.push_back(operation);
   if (const CauseRef obstacle = engine_.messaging().obstacle_on(operation.channel)) {
     return end(operation, obstacle);

@@ -24,6 +24,7 @@ struct Standing {
   // Shared with the workers. Whoever finishes last runs the operation's callback.
   std::uint32_t unfinished_jobs = 1;  ///< The handler's calls, and the completion. Used atomically.
   Operation* ended = nullptr;
+  Operation::Action call_back = nullptr;  ///< The `on_completion` that it was posted with.
 
   // The engine's own.
   Operation* operation = nullptr;  ///< Null once it has completed.
