@@ -1,5 +1,7 @@
 // Survivors that go on without a lost member.
 
+#include <thread>
+
 #include "tests/collectives/posts.hpp"
 #include "tests/support/scenario.hpp"
 
@@ -170,6 +172,40 @@ TEST(UnadmittedReplacement, DoesNotHideTheLoneSurvivorsRevocationFromTheNext) {
   job.restart(1);
   job.await("revoked");
   job.restart(2);
+}
+
+/// Both joins wait for the survivor, so each replacement starts with the other live, and neither
+/// has a reason to call.
+TEST(ReplacementsThatJoinedTogether, HearOfEachOthersRevocationsAfterTheSurvivorHasLeft) {
+  constexpr Rank survivor = 2;
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    if (node.rank() == survivor) {
+      job.mark("ready");
+      job.await("replaced", 2);
+      node.close();
+      return job.mark("closed");
+    }
+    if (node.generation() == 0) job.linger("ready");
+    node.on_peer_event([&](const PeerEvent& event) {
+      if (event.kind == PeerEvent::Kind::ready) node.readmit(event.peer);
+    });
+    const Completions ended;
+    const auto ignore = [](const Message&) {};
+    node.channel(2).subscribe(0, {}, ignore, ended);
+    job.mark("replaced");
+    job.await("closed");
+    if (node.rank() == 0) node.channel(2).revoke("enough");
+    EXPECT_THAT(ended.next(), FailedWith(ErrorCode::revoked));
+    job.meet("checked", 2);
+  });
+  job.await("ready", 3);
+  job.stop(survivor);
+  job.kill({0, 1});
+  job.restart(0);
+  job.restart(1);
+  std::this_thread::sleep_for(1s);
+  job.resume(survivor);
 }
 
 TEST(LoneSurvivor, ThatIsAReplacementItselfHoldsUpNoRankThatItReadmits) {

@@ -81,7 +81,8 @@ void RevocationRelay::pass_on(std::size_t most_on_their_way) {
   if (!are_few) return;
   for (Peer& peer : engine_.peers()) {
     if (engine_.is_self(peer) || peer.has_left || (is_silent(peer) && !is_closing)) continue;
-    if (is_in_session_with(peer)) engine_.revocations().tell(peer);
+    // Two replacements that joined together need no readmission, and only a call shows that.
+    if (is_in_session_with(peer) || peer.member.generation > 0) engine_.revocations().tell(peer);
   }
 }
 
