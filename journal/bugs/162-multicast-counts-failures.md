@@ -8,4 +8,8 @@
 
 **Test.** `Multicast.ThatSucceedsCountsNoFailure` fails without the fix.
 
-**Cost.** None.
+**Offers.** Following a lead of a model-made test, I found that an open offer which ended with its peer or its channel was
+counted too, and then again if it was accepted. So was a message that a subscription could not take. Neither is an operation
+of the program, and neither is counted now. `Offers.CountAsFailuresOnlyIfTheirReceivesFail` counted 3 for 1 before.
+
+**Cost.** A message that is too large for a subscription counts only at its sender.

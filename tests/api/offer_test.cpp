@@ -128,6 +128,18 @@ TEST_P(Offers, RevokeFailsAnOpenOffer) {
   EXPECT_THAT(sent.wait(), FailedWith(ErrorCode::revoked));
 }
 
+TEST_P(Offers, CountAsFailuresOnlyIfTheirReceivesFail) {
+  listen();
+  const std::array sends{send_one(0), send_one(1)};
+  Offer accepted = offers_.next();
+  const Offer undecided = offers_.next();
+  receiver_.revoke("enough");
+  EXPECT_THAT(accept(std::move(accepted), size_).wait(), FailedWith(ErrorCode::revoked));
+  for (const Transfer& sent : sends) sent.wait();
+  const std::uint64_t own_sends = from_ == to_ ? sends.size() : 0;
+  EXPECT_EQ(inspect(nodes_[to_]).peers.at(from_).counters.failures, 1 + own_sends);
+}
+
 TEST_P(Offers, OneOutlivesItsNode) {
   listen();
   const auto sent = send_one();

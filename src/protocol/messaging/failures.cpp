@@ -55,7 +55,8 @@ void Messaging::set_failure(Operation& operation, CauseRef cause) {
   if (operation.names_one_peer()) {
     Peer& peer = engine_.peer(operation.peer());
     operation.address = peer.member.endpoint;
-    if (!operation.is_guard) ++peer.counters().failures;
+    // The program has posted neither a guard nor what a standing receive takes.
+    if (!operation.is_guard && !operation.unannounced) ++peer.counters().failures;
   }
   if (operation.is_guard && operation.failure->code == ErrorCode::revoked)
     await_verdicts_on(operation.sources);
