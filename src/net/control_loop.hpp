@@ -64,9 +64,7 @@ class ControlLoop final : public protocol::EngineHost {
   void run_posted() override;
   void deliver(Batch batch) override;
   protocol::Time clock() override { return os::ElapsedClock::look_for_gaps(); }
-  protocol::Time to_application_clock(protocol::Time time) override {
-    return os::ElapsedClock::to_steady(time);
-  }
+  Clocks clocks() override { return {Clock::now(), clock()}; }
   void tell_bulk(Function<void(protocol::Bulk&)> command) override {
     movers_.submit(std::move(command));
   }

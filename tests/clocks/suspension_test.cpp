@@ -1,5 +1,8 @@
 // To a process, its host's suspension is a jump of some clock other than the steady one.
 
+#include <thread>
+
+#include "os/elapsed_clock.hpp"
 #include "tests/clocks/moved_clocks.hpp"
 #include "tests/support/payload.hpp"
 #include "tests/support/scenario.hpp"
@@ -55,6 +58,29 @@ TEST_P(Suspension, CostsAHealthyJobOnlyTime) {
       EXPECT_TRUE(received.wait().ok());
       EXPECT_GE(received.wait().ready_at, began);
       EXPECT_LE(received.wait().ready_at, Clock::now());
+    }
+  });
+}
+
+/// Another thread finds each jump, as the health thread may while receives are being completed.
+TEST_P(Suspension, DatesNoCompletionBeforeItsPost) {
+  Scenario job({.ranks = 1});
+  job.start([&](Node& node) {
+    const std::jthread jumping([](const std::stop_token& stop) {
+      while (!stop.stop_requested()) {
+        move_clock(7s);
+        os::ElapsedClock::look_for_gaps();
+        std::this_thread::sleep_for(100us);
+      }
+    });
+    for (int round = 0; round < 50; ++round) {
+      const Clock::time_point began = Clock::now();
+      std::vector<Transfer> transfers;
+      for (int i = 0; i < 200; ++i) {
+        transfers.push_back(receive(node, 0, held_tag, 0));
+        transfers.push_back(send(node, 0, held_tag, {}));
+      }
+      for (const Transfer& transfer : transfers) ASSERT_GE(transfer.wait().ready_at, began);
     }
   });
 }

@@ -108,8 +108,15 @@ class EngineHost {
   /// Pushes callbacks into the ready queue, and `clock` says when.
   virtual void deliver(Batch batch) = 0;
   virtual Time clock() = 0;
-  /// `clock` goes on while the host is suspended, and the one that `ready_at` is read by does not.
-  virtual Time to_application_clock(Time time) { return time; }
+  struct Clocks {
+    Time application;  ///< For `ready_at`. Unlike `clock`, it stands still while a host is
+                       ///< suspended.
+    Time own;          ///< `clock`, read no sooner.
+  };
+  virtual Clocks clocks() {
+    const Time now = clock();
+    return {now, now};
+  }
 
   /// Runs `command` under Bulk's lock, now or later, in the order of these calls. A posting thread
   /// may call it too.

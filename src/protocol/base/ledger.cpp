@@ -163,7 +163,7 @@ void Ledger::stamp(Time now) {
 
 void Ledger::deliver(EngineHost& host) {
   if (ready_.empty()) return;
-  if (!unstamped_.empty()) stamp(host.to_application_clock(host.clock()));
+  if (!unstamped_.empty()) stamp(host.clocks().application);
   host.deliver(std::move(ready_));
 }
 

@@ -148,7 +148,7 @@ void Deliveries::advance(SourceBucket& bucket) {
 
 void Deliveries::settle() {
   if (!to_settle_.empty()) {
-    const Time now = engine_.host().clock();
+    const auto [ready_at, now] = engine_.host().clocks();
     while (!to_settle_.empty() && settles_left_ > 0) {
       Inflow& from = to_settle_.front();
       const Peer& peer = engine_.peer(from.rank);
@@ -160,7 +160,7 @@ void Deliveries::settle() {
       to_settle_.pop_front();
       if (!from.due.empty()) (may_succeed ? to_settle_ : without_lease_).push_back(from);
     }
-    engine_.ledger().stamp(engine_.host().to_application_clock(now));
+    engine_.ledger().stamp(ready_at);
   }
   settles_left_ = 0;
 }
