@@ -4,6 +4,7 @@
 #include <concepts>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <type_traits>
 #include <typeinfo>
 #include <utility>
@@ -42,7 +43,7 @@ struct LANDFALL_API Combiner {
   template <typename T>
   requires std::is_arithmetic_v<T>
   static Combiner of(Reduce how) {
-    if constexpr (std::floating_point<T>) {
+    if constexpr (is_standard_floating_point<T>) {
       return of_floating_point<T>(how);
     } else {
       const std::uint32_t identity = identity_of<T>(static_cast<std::uint8_t>(how));
@@ -50,9 +51,11 @@ struct LANDFALL_API Combiner {
         case Reduce::sum:
           return of<T>([](T a, T b) { return add(a, b); }, identity);
         case Reduce::min:
-          return of<T>([](T a, T b) { return b < a ? b : a; }, identity);
+          return of<T>([](T a, T b) { return !is_nan(a) && (is_nan(b) || b < a) ? b : a; },
+                       identity);
         case Reduce::max:
-          return of<T>([](T a, T b) { return b > a ? b : a; }, identity);
+          return of<T>([](T a, T b) { return !is_nan(a) && (is_nan(b) || b > a) ? b : a; },
+                       identity);
       }
       return {};
     }
@@ -65,15 +68,25 @@ struct LANDFALL_API Combiner {
  private:
   static constexpr std::uint8_t users_function = 0xff;
 
-  /// It is compiled into the library, where a program's -ffast-math cannot assume NaNs away.
+  /// Which other types there are, such as `__float128`, depends on the program's compiler and
+  /// flags.
+  template <typename T>
+  static constexpr bool is_standard_floating_point =
+      std::same_as<T, float> || std::same_as<T, double> || std::same_as<T, long double>;
+
+  /// These are compiled into the library, where a program's -ffast-math cannot assume NaNs away.
   template <typename T>
   static Combiner of_floating_point(Reduce how);
+  static bool is_nan_in_library(long double value);
+
   static std::uint32_t family_of(const std::type_info& type);
 
   /// Numbers of one family and size are the same type here, as `long` and `long long` are.
   template <typename T>
   static std::uint32_t identity_of(std::uint8_t operation) {
-    if constexpr (std::is_arithmetic_v<T>) {
+    if constexpr (std::floating_point<T> && !is_standard_floating_point<T>) {
+      return (4U + std::numeric_limits<T>::digits) << 8U | operation;
+    } else if constexpr (std::is_arithmetic_v<T>) {
       return (std::floating_point<T> ? 3U : 1U + std::is_signed_v<T>) << 8U | operation;
     } else {
 #ifdef __cpp_rtti
@@ -86,8 +99,17 @@ struct LANDFALL_API Combiner {
 
   template <typename T>
   static T add(T a, T b) {
-    using Unsigned = std::make_unsigned_t<T>;
-    return static_cast<T>(static_cast<Unsigned>(a) + static_cast<Unsigned>(b));
+    if constexpr (std::integral<T>) {
+      using Unsigned = std::make_unsigned_t<T>;
+      return static_cast<T>(static_cast<Unsigned>(a) + static_cast<Unsigned>(b));
+    } else {
+      return a + b;
+    }
+  }
+
+  template <typename T>
+  static bool is_nan(T value) {
+    return std::floating_point<T> && is_nan_in_library(static_cast<long double>(value));
   }
 };
 

@@ -1,2 +1,2 @@
 landfall_test_suite(landfall_test_support)
-set_source_files_properties(fast_math_test.cpp PROPERTIES COMPILE_OPTIONS -ffast-math)
+set_source_files_properties(fast_math_test.cpp PROPERTIES COMPILE_OPTIONS "-ffast-math;-std=gnu++20")
