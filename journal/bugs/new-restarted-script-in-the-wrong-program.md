@@ -27,31 +27,35 @@ be replaced in that round, since it had been through the command. The mark of th
 (`ThatDiedInTheJoinOfALoopsNextRoundIsReplacedInIt`). It also found that after a program that ends by `_exit`, or with another code than 0, a restart
 into a next program with arguments of its own for each rank is refused. That stays: it looks just like the `--resume` that took the next program's data.
 
-**What the second fix added.** A restart that skipped a stage still joined that stage's job after `_exit`, and always with a job folder. There it took
-no fault, since the refusal of a second stage is itself a failure that gets restarted. Now a rank also marks its node's close and any exit code, and the launcher adds the code
-that the script failed with. With a folder the marks go to a file in it, which the restart reads by the same code as `run --hosts` does.
-A program that ended in order, and whose code was not the script's, may be finished. Only its own command line may then replace it.
-Between two rounds of a loop, a restart used to wait only for `peer_timeout`. A rank that refuses calls now counts as on its way until the launcher
+**The second fix.** A restart that skipped a stage still joined that stage's job after `_exit`, and always with a job folder. There it took
+no fault, since the refusal of a second stage is itself a failure that gets restarted. A model-made test then showed that one kill does it anywhere, if it comes
+after the stage's output is written, and so with the tomography example on two folders in turn.
+
+Now a launcher's restart replaces a process only if it has that one's command line. With a folder the marks go to a file in it, which the restart reads by the same code as `run --hosts` does.
+Between two programs, a restart used to wait only for `peer_timeout`. A rank that refuses calls now counts as on its way until the launcher
 says that it has finished. The tests are `RestartedScript.OfALocalJob*`, `DoesNotJoinAStageThatEndedWithoutExitHandlers` and `WaitsFor*`, and
 `a_restart_does_not_join_the_stage_that_it_skips` on a real Slurm.
 
 `NextRun.InARanksScript*` had a script run its program again after a failure, and expected the restart after that to join. That is, mark for mark,
 a loop whose first round ends by `_exit(0)` and whose second is refused and restarted. Its script now fails first, and runs the program again in the restart.
 
-**Its cost.** A script that resumes with other arguments must pass on its program's exit code, or set `LANDFALL_RESTARTED=1`. It must set that too if the program was killed
-after it had closed. A restart that repeats a finished program waits for ranks that are doing other work, until they end or `join_timeout` does.
-
-**What stays, and why.** A program records that its stage is done and is then killed, and the restart runs `solver 2`. Or it is killed a moment
-sooner, and the restart runs `solver 1 --resume`. The marks, the exit codes and the other ranks are the same, and only the meaning of the arguments differs. The same goes for `_exit` with
-an open node, for an accepted exit code that the script later fails with by chance, and for rounds of one command that end by `_exit`.
+**Why the arguments must be the same.** A program writes its output and is then killed, and the restart runs `solver 2`. Or it is killed a moment
+sooner, and the restart runs `solver 1 --resume`. The marks, the exit codes and the other ranks are the same, and only the meaning of the arguments differs.
+So a rule admits both or neither, unless the script says which it is.
 
 | Option | Outcome |
 |---|---|
-| Refuse every restart with another command line | Loses the job at the first crash of any script that adds `--resume`, a date or a temporary path. Rounds of one command would still mix |
-| Refuse every restart after `close` | Loses it for each program that fails by an exception |
-| Learn the real exit status | Only the script, as its parent, has it. Tracing the program would lock out debuggers, and replacing `_exit` is not for a library to do |
-| Measure how long the script outlived the program | A script that cleans up looks like one that went on |
+| Ask for the same arguments only if the program closed its node or exited, and the script did not fail with its code | Built first. It kept `--resume` after a crash, and with it the wrong data after a kill |
+| Admit arguments that only add to the old ones | `solver`, then `solver --post`, would mix |
+| Refuse every restart after `close` | Loses the job for each program that fails by an exception, and misses the kill |
+| Learn the real exit status | Only the script has it, as the parent. It also misses the kill |
 
-A restart into a stage with arguments of its own, after a stage that did not exit with 0, is refused for the like reason. It looks just like the `--resume` that took
+**Its cost.** A script that gives a restart other arguments, such as `--resume`, a date or a temporary path, must set `LANDFALL_RESTARTED=1`. Without it the job is lost,
+with an error that says so. Under `run --hosts` that error comes only when the others give up, or at `join_timeout`. A restart that repeats a finished program waits for ranks that are doing other work, until they end or `join_timeout` does.
+
+**What stays.** Rounds that have the very same command line. If one is killed after its work, or ends otherwise than by `exit(0)`, and the script fails before the next `join`, then
+the restart of the next round is mark for mark a plain restart of that one. Refusing it would refuse every restart.
+
+A restart into a stage with arguments of its own, after a stage that did not exit with 0, is refused. It looks just like the `--resume` that took
 the next program's data. Admitting it when its name is new to the rank would be safe only if the waiting ranks had that name too, and helps no script of one program. That was not built.
 Each of the two has a `RestartedScript` test among the known issues.

@@ -1,7 +1,6 @@
 #include "bootstrap/join.hpp"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "bootstrap/check_options.hpp"
@@ -127,7 +126,7 @@ Search search_after_restart(const Options& options) {
   } else {
     // Its last program may have failed, and then this is that one with other arguments.
     search.command = notes::command_checksum();
-    search.others_may_be_between = notes::has(options, notes::left);
+    search.others_may_be_between = true;
   }
   return search;
 }
@@ -145,6 +144,7 @@ std::optional<Search> search_for(const Options& options, const Directory& direct
 
 /// Joins a job that may or may not have started.
 Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<Search> search) {
+  constexpr std::chrono::milliseconds pause{250};
   const Rank rank = joiner.self.rank;
   for (;;) {
     std::optional<Roster> roster = search ? find_running_job(joiner, *search) : std::nullopt;
@@ -163,13 +163,15 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<S
     if (const std::string why = why_no_replacement(joiner.options, (*roster)[rank]); !why.empty()) {
       // A restarted script may have skipped a program that the other ranks have yet to finish.
       const bool may_wait = search && (search->others_may_be_late || search->command);
-      // If the time ran out in the next search, its error would not name the cause.
-      if (!may_wait || Clock::now() + std::chrono::milliseconds(500) >= joiner.deadline())
+      if (!may_wait || Clock::now() + 2 * pause >= joiner.deadline())
         give_up("rank {} cannot join: {}", rank, why);
+      // That job may end only because it has waited for a replacement in vain.
+      if (search->otherwise.find(why) == std::string::npos)
+        search->otherwise += fmt::format(" (earlier, it could not join: {})", why);
       if (search->others_may_be_late) {
         search.reset();
       } else {
-        joiner.rpc.wait_for(std::chrono::milliseconds(250));
+        joiner.rpc.wait_for(pause);
       }
       continue;
     }
@@ -224,13 +226,12 @@ Membership join(const Options& given) {
       .began_at = Clock::now(),
       .self = {.life = make_life(), .rank = options.rank, .endpoint = listener.advertised},
       .is_verified = listener.is_verified};
-  std::shared_ptr<void> lock = directory->show_life(joiner.self.life);
+  std::shared_ptr<void> sign_of_life = directory->show_life(joiner.self.life);
   joiner.serve_as_joining();
 
   Roster roster = join_or_replace(joiner, listener, search);
   joiner.listen_for_another_host(roster);
-  std::shared_ptr<void> sign_of_life = std::make_shared<std::array<std::shared_ptr<void>, 2>>(
-      std::array{std::move(lock), launcher_notes::tell_of_join(options, joiner.self.run)});
+  launcher_notes::tell_of_join(options, joiner.self.run);
   rpc.stop_serving();
   joiner.apply_replacements(roster);
   secret.run = joiner.self.run;

@@ -15,7 +15,6 @@
 #include <memory>
 #include <span>
 #include <tuple>
-#include <utility>
 
 #include "bootstrap/environment.hpp"
 #include "os/descriptor.hpp"
@@ -24,13 +23,12 @@
 namespace landfall::bootstrap::launcher_notes {
 namespace {
 
-using script_marks::checksum_mark;
-using script_marks::code_mark;
+using script_marks::mark;
 
-std::string command_mark() { return checksum_mark(script_marks::of_command, command_checksum()); }
+std::string command_mark() { return mark(script_marks::of_command, command_checksum()); }
 
 std::string run_mark(const wire::Run& run) {
-  return checksum_mark(script_marks::of_run, wire::checksum(std::as_bytes(std::span(run))));
+  return mark(script_marks::of_run, wire::checksum(std::as_bytes(std::span(run))));
 }
 
 void write_lines(const std::string& path, const std::string& lines) {
@@ -42,15 +40,15 @@ void write_lines(const std::string& path, const std::string& lines) {
 
 /// Only the exit code tells a program that is finished from one that its script will resume: both
 /// may have closed their nodes.
-void tell_of_exit(const std::string& path) {
+void tell_of_success_at_exit(const std::string& path) {
   struct Farewell {
     std::string path;
     pid_t process;  ///< A forked child inherits the handler.
   };
   constexpr auto tell = +[](int code, void* argument) {
     const std::unique_ptr<Farewell> farewell(static_cast<Farewell*>(argument));
-    if (::getpid() == farewell->process)
-      write_lines(farewell->path, code_mark(script_marks::of_exit, code) + '\n');
+    if (code == 0 && ::getpid() == farewell->process)
+      write_lines(farewell->path, mark(script_marks::of_success, 0) + '\n');
   };
   static std::atomic_flag is_registered;
   if (is_registered.test_and_set()) return;
@@ -104,8 +102,8 @@ std::string restart_note(const std::string& job_dir, Rank rank) {
 
 std::vector<std::string> notes_on(const script_marks::Program& last) {
   if (last.is_over()) return {done + last.run};
-  if (last.may_be_over()) return {left, left + last.run, left_as + last.command};
-  return {};
+  if (last.command.empty()) return {};  // Its mark was lost on the way.
+  return {ran + last.run, ran_as + last.command};
 }
 
 bool has(const Options& options, const std::string& note) {
@@ -120,9 +118,9 @@ bool is_done_with(const Options& options, const wire::Run& run) {
   return has_on_last_program(options, done + run_mark(run));
 }
 
-bool may_be_done_with(const Options& options, const wire::Run& run) {
-  return has_on_last_program(options, left + run_mark(run)) &&
-         !has_on_last_program(options, left_as + command_mark());
+bool ran_another_command_in(const Options& options, const wire::Run& run) {
+  return has_on_last_program(options, ran + run_mark(run)) &&
+         !has_on_last_program(options, ran_as + command_mark());
 }
 
 bool says_no_restart(const Options& options) {
@@ -157,24 +155,20 @@ Options without_spent_marks(Options options) {
 void tell_of_next_program(const Options& options) {
   const std::string path = marks_file(options);
   if (!path.empty() && says_no_restart(options) && !options.restarted && !options.evict)
-    write_lines(path, checksum_mark(script_marks::of_next, command_checksum()) + '\n');
+    write_lines(path, mark(script_marks::of_next, command_checksum()) + '\n');
 }
 
-std::shared_ptr<void> tell_of_join(const Options& options, const wire::Run& run) {
+void tell_of_join(const Options& options, const wire::Run& run) {
   if (const std::string note = own_restart_note(options); !note.empty()) ::unlink(note.c_str());
   const std::string& hosts = options.hosts_file;
   for (const char* note : {first, again}) {
     if (has(options, note))
       std::ignore = std::rename((hosts + note).c_str(), (hosts + rejoined).c_str());
   }
-  std::string path = marks_file(options);
-  if (path.empty()) return {};
+  const std::string path = marks_file(options);
+  if (path.empty()) return;
   write_lines(path, run_mark(run) + '\n' + command_mark() + '\n');
-  tell_of_exit(path);
-  return {nullptr, [path = std::move(path), line = code_mark(script_marks::of_close, 0) + '\n',
-                    process = ::getpid()](void*) {
-            if (::getpid() == process) write_lines(path, line);
-          }};
+  tell_of_success_at_exit(path);
 }
 
 }  // namespace landfall::bootstrap::launcher_notes

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <string>
 #include <vector>
 
@@ -28,9 +27,9 @@ inline constexpr const char* passed = ".landfall-passed-";
 inline constexpr const char* waited = ".landfall-waited-";
 /// With a run's mark after it: this rank's script has gone on from its program in that run.
 inline constexpr const char* done = ".landfall-done-";
-/// Likewise, and alone: it may have. The second note has the mark of that program's command.
-inline constexpr const char* left = ".landfall-left-";
-inline constexpr const char* left_as = ".landfall-left-as-";
+/// Likewise: it had not, as far as is known. The second note has that program's command's mark.
+inline constexpr const char* ran = ".landfall-ran-";
+inline constexpr const char* ran_as = ".landfall-ran-as-";
 /// It exists if this rank's last program exited with 0, and no rank has joined a later run.
 inline constexpr const char* between = ".landfall-between";
 /// A named pipe, into which a rank writes `script_marks`, one a line. Those of its run and its
@@ -51,7 +50,7 @@ std::string restart_note(const std::string& job_dir, Rank rank);
 /// of `joined`, and a restart reads it in place of the notes.
 inline constexpr const char* trail = "-marks";
 
-/// What a restart must know of the rank's last program: `done`, `left` and `left_as`.
+/// What a restart must know of the rank's last program: `done`, or `ran` and `ran_as`.
 std::vector<std::string> notes_on(const script_marks::Program& last);
 
 /// Of this process's command line.
@@ -62,8 +61,8 @@ bool has(const Options& options, const std::string& note);
 bool has_for_command(const Options& options, const char* note);
 /// Whether this is a restart that has yet to join, and an earlier process was `done` with `run`.
 bool is_done_with(const Options& options, const wire::Run& run);
-/// Likewise, if it has `left` that run, and had another command line than this one.
-bool may_be_done_with(const Options& options, const wire::Run& run);
+/// Likewise, if it `ran` there with another command line than this one's.
+bool ran_another_command_in(const Options& options, const wire::Run& run);
 /// Whether a launcher looks after this rank's restarts, and has not made one since its last `join`.
 bool says_no_restart(const Options& options);
 /// Whether the launcher's notes show that no process of this rank has been through `join`.
@@ -74,9 +73,8 @@ bool would_restart(const Options& options, Rank rank);
 std::uint32_t launch_checksum(const Options& options);
 /// The options, less what the launcher set for an earlier program of this rank's script.
 Options without_spent_marks(Options options);
-/// These two do nothing under another launcher. The first is for the start of `join`. The result of
-/// the second tells of the node's close when it is dropped.
+/// These two do nothing under another launcher. The first is for the start of `join`.
 void tell_of_next_program(const Options& options);
-std::shared_ptr<void> tell_of_join(const Options& options, const wire::Run& run);
+void tell_of_join(const Options& options, const wire::Run& run);
 
 }  // namespace landfall::bootstrap::launcher_notes

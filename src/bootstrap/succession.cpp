@@ -63,10 +63,11 @@ std::string why_no_replacement(const Options& options, const wire::Member& holde
   if (launcher_notes::is_done_with(options, holder.run) || is_past_command) {
     return "a job is still running, but this rank had finished its program or this one";
   }
-  if (launcher_notes::may_be_done_with(options, holder.run)) {
+  // It may be that program resumed, or the next one after that had done its work.
+  if (launcher_notes::ran_another_command_in(options, holder.run)) {
     return fmt::format(
-        "a job is still running, but this rank's program ended in order and had another command "
-        "line. If this process is to replace rank {} of that job, set LANDFALL_RESTARTED=1",
+        "a job is still running, but this rank had another command line in it. If this process is "
+        "to replace rank {} of that job, set LANDFALL_RESTARTED=1",
         holder.rank);
   }
   if (is_same_program && is_same_launch && !is_launchers_first(options)) return {};

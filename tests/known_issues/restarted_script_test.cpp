@@ -1,4 +1,4 @@
-// Nothing tells a script that skips a stage from one that resumes it with other arguments.
+// A restart cannot always tell which of its script's stages the other ranks are in.
 
 #include "tests/launch/restarted_script.hpp"
 
@@ -9,8 +9,12 @@ namespace {
 
 using testing::UnorderedElementsAre;
 
-TEST_F(RestartedScript, DoesNotJoinAStageThatEndedWithoutAWord) {
-  EXPECT_EQ(run_script(skipping_a_stage("DIE=1"), true), 0);
+TEST_F(RestartedScript, DoesNotJoinTheRoundThatItSkipsInALoopOfOneCommand) {
+  const char* script = R"(
+      if [ $r = 0 ]; then STAGE=one UNTIL=over exec "$@"; fi
+      [ $again ] || STAGE=one UNTIL=one0 DIE=1 exec "$@"
+      STAGE=two "$@"; touch over)";
+  EXPECT_EQ(run_script(script, true), 0);
   const test::KnownIssue issue("two 1.1");
   EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
 }

@@ -73,6 +73,7 @@ TEST_F(RestartedScript, OfALocalJobDoesNotJoinTheStageThatItSkips) {
 TEST_F(RestartedScript, DoesNotJoinAStageThatEndedWithoutExitHandlers) {
   EXPECT_EQ(run_script(skipping_a_stage("ABRUPTLY=1")), 0);
   EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
+  EXPECT_THAT(errors(), HasSubstr("had another command line"));
 }
 
 TEST_F(RestartedScript, OfALocalJobDoesNotJoinAStageWhoseExitCodeItAccepted) {
@@ -92,35 +93,47 @@ TEST_F(RestartedScript, OfALocalJobDoesNotJoinTheStageThatRefusedIt) {
   EXPECT_THAT(errors(), HasSubstr("had finished"));
 }
 
-/// Rank 1's program ends as `ending` says, and its script runs `then`. The restart has `arguments`.
-std::string failing(const std::string& ending, const std::string& then,
-                    const std::string& arguments) {
+TEST_F(RestartedScript, OfALocalJobDoesNotJoinAStageThatWasKilledAfterItsWork) {
+  EXPECT_EQ(run_script(skipping_a_stage("DIE=1"), true), 0);
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
+  EXPECT_THAT(errors(), HasSubstr("had another command line"));
+}
+
+TEST_F(RestartedScript, WaitsForAStageThatWasKilledAfterItsWorkAndStartsTheNext) {
+  EXPECT_EQ(run_script(R"(
+      if [ $r = 0 ]; then STAGE=one UNTIL=late "$@" one
+      elif [ ! $again ]; then STAGE=one UNTIL=one0 DIE=1 "$@" one; exit
+      else (sleep 1; touch late) &
+      fi
+      STAGE=two "$@" two)"),
+            0)
+      << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0", "two 0.0", "two 1.0"));
+}
+
+/// Rank 1's program fails as `ending` says, and its restart runs `command`.
+std::string failing(const std::string& ending, const std::string& command) {
   return R"(if [ $r = 0 ]; then STAGE=a UNTIL=over exec "$@"; fi
       [ $again ] || { )" +
-         ending + R"( STAGE=a UNTIL=a0 "$@"; )" + then + R"(; }
-      STAGE=a "$@" )" +
-         arguments + "; touch over";
+         ending + R"( STAGE=a UNTIL=a0 "$@"; exit 1; }
+      STAGE=a )" +
+         command + "; touch over";
 }
 
 auto has_a_replacement() { return UnorderedElementsAre("a 0.0", "a 1.0", "a 1.1"); }
 
-TEST_F(RestartedScript, ResumesAProgramOfWhoseExitCodeItFailed) {
-  EXPECT_EQ(run_script(failing("CODE=3", "exit", "resume")), 0);
+TEST_F(RestartedScript, ResumesAProgramWithOtherArgumentsIfItSaysSo) {
+  EXPECT_EQ(run_script(failing("DIE=1", R"(LANDFALL_RESTARTED=1 "$@" resume)")), 0);
   EXPECT_THAT(joins(), has_a_replacement()) << errors();
 }
 
-TEST_F(RestartedScript, OfALocalJobResumesAProgramOfWhoseExitCodeItFailed) {
-  EXPECT_EQ(run_script(failing("CODE=3", "exit", "resume"), true), 0);
-  EXPECT_THAT(joins(), has_a_replacement()) << errors();
-}
-
-TEST_F(RestartedScript, OfALocalJobResumesAProgramThatWasKilled) {
-  EXPECT_EQ(run_script(failing("DIE=1", "exit 1", "resume"), true), 0);
+TEST_F(RestartedScript, OfALocalJobResumesAProgramWithOtherArgumentsIfItSaysSo) {
+  EXPECT_EQ(run_script(failing("DIE=1", R"(LANDFALL_RESTARTED=1 "$@" resume)"), true), 0);
   EXPECT_THAT(joins(), has_a_replacement()) << errors();
 }
 
 TEST_F(RestartedScript, OfALocalJobRepeatsAProgramThatFailedInOrder) {
-  EXPECT_EQ(run_script(failing("CODE=3", "exit 1", ""), true), 0);
+  EXPECT_EQ(run_script(failing("CODE=3", R"("$@")"), true), 0);
   EXPECT_THAT(joins(), has_a_replacement()) << errors();
 }
 

@@ -75,13 +75,7 @@ void LocalJob::start(Rank rank, const Command& command, const Environment& envir
   RankSpec spec{.command = on_rank(rank, command), .environment = variables};
   if (const auto note = variables.find(bootstrap::launcher_notes::restart_variable);
       note != variables.end()) {
-    spec.restart_command = [&ranks = state_->ranks, rank, path = note->second,
-                            again = spec.command] {
-      namespace marks = bootstrap::script_marks;
-      if (const auto exit = ranks.process(rank).wait_for({})) {
-        std::ofstream(path + bootstrap::launcher_notes::trail, std::ios::app)
-            << marks::code_mark(marks::of_script, exit->code) << '\n';
-      }
+    spec.restart_command = [path = note->second, again = spec.command] {
       const std::ofstream created(path);
       return again;
     };

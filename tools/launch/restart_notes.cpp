@@ -10,9 +10,8 @@ namespace landfall::launch {
 namespace {
 
 namespace notes = bootstrap::launcher_notes;
-namespace marks = bootstrap::script_marks;
-using marks::Program;
-using marks::programs_in;
+using bootstrap::script_marks::Program;
+using bootstrap::script_marks::programs_in;
 
 /// They go on a command line, and each rank's command may be its own.
 constexpr std::size_t most_marks = 64;
@@ -22,11 +21,7 @@ constexpr std::size_t most_finished = 1024;
 
 std::vector<std::string> RestartNotes::make_for(Rank rank) {
   History& history = histories_[rank];
-  std::vector<Program> own = programs_in(ranks_.cues_of(rank));
-  const auto exit = ranks_.process(rank).wait_for({});
-  if (exit && own.size() > history.earlier_joins)
-    history.script_exit = marks::code_mark(marks::of_exit, exit->code);
-  if (!own.empty()) own.back().script_exit = history.script_exit;
+  const std::vector<Program> own = programs_in(ranks_.cues_of(rank));
   // Only within one process, since a restart may run the same program with other arguments.
   for (std::size_t i = history.earlier_joins; i < own.size(); ++i) {
     if (i + 1 == own.size() && !own[i].is_over()) {
@@ -38,7 +33,7 @@ std::vector<std::string> RestartNotes::make_for(Rank rank) {
   history.earlier_joins = own.size();
 
   const bool is_done = !own.empty() && own.back().is_over();
-  bool is_between = is_done && own.back().has_succeeded();
+  bool is_between = is_done && own.back().has_succeeded;
   std::set<std::string> started;
   std::set<std::string> passed = history.passed;
   for (Rank step = 0; step < ranks_.size(); ++step) {

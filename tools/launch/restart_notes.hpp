@@ -23,7 +23,6 @@ class RestartNotes {
   struct History {
     std::size_t earlier_joins = 0;  ///< By the rank's earlier processes.
     std::set<std::string> passed;
-    std::string script_exit;  ///< The mark of the last process that joined.
   };
 
   const RankSet& ranks_;
