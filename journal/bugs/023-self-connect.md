@@ -12,3 +12,6 @@ that port as its own, and kept the rank from listening.
 **Test.** `Ports.InTheEphemeralRangeAreNotTakenByTheJobsOwnDials`. It was seen to fail on the released code.
 
 **Cost.** None.
+
+That test later failed once under load: the rank came to listen in the moment before such a dial was reset. Any other dial that held the port
+did the same for longer. Dials now have `SO_REUSEADDR`, so none keeps a rank from listening (`Ports.OfADialThatIsStillOpenCanBeListenedOn`).

@@ -80,6 +80,9 @@ Descriptor start_connecting(const wire::Endpoint& endpoint, Packets packets,
     setsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &small_segment_bytes,
                sizeof small_segment_bytes);
   }
+  // The port that it is given may be the listed one of a rank that has yet to listen.
+  constexpr int on = 1;
+  setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
   if (::connect(socket.get(), address.get(), address.length) != 0 && errno != EINPROGRESS) {
     return {};
   }

@@ -257,6 +257,13 @@ TEST(Names, LocalhostAmongOtherHostsIsRefusedAtOnce) {
   EXPECT_THAT(error_of(joinings[1]), Says("missing: rank 0", "localhost"));
 }
 
+TEST(Ports, OfADialThatIsStillOpenCanBeListenedOn) {
+  if (!isolate()) return;
+  const os::Descriptor callee = bootstrap::try_listen({bootstrap::loopback_address, 7000});
+  const os::Descriptor dial = os::start_connecting(bootstrap::local_endpoint(callee));
+  EXPECT_TRUE(bootstrap::try_listen(bootstrap::local_endpoint(dial)));
+}
+
 TEST(Ports, InTheEphemeralRangeAreNotTakenByTheJobsOwnDials) {
   if (!isolate()) return;
   std::ofstream("/proc/sys/net/ipv4/ip_local_port_range") << "40000 40007";
