@@ -51,8 +51,9 @@ Markdown's fences. Going through every way in which the reader passes over a lin
 | A task inside the quotes of a comment or a title of several lines | Skipped, with a warning |
 
 The last four may be meant as the release read them, so those files keep their digests. One place now judges all that is skipped. An input that
-had spilled into a nameless column was lost too, and gets a warning.
+had spilled into a nameless column was lost too, and gets a warning. So does a typed `64,000` without quotes, which a model-made test saw read as 64 bytes and an input
+from task 0. Its signs are a field too many or a leading zero. `1,0,5,64,500` has neither, and is simply a valid row.
 
-**Test.** `GraphFile.BackticksHideNoTask` and `NothingThatLooksLikeATaskIsSkippedWithoutAWarning`.
+**Test.** `GraphFile.BackticksHideNoTask`, `ACommaThatMayGroupThousandsBringsAWarning` and `NothingThatLooksLikeATaskIsSkippedWithoutAWarning`.
 
 **Cost.** A file with a task after backticks gets another digest, or is refused. A task that is commented out without a space brings a warning.

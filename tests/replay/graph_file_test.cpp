@@ -161,6 +161,21 @@ TEST(GraphFile, NothingThatLooksLikeATaskIsSkippedWithoutAWarning) {
   }
 }
 
+TEST(GraphFile, ACommaThatMayGroupThousandsBringsAWarning) {
+  const auto warnings_of = [](const std::string& rows) {
+    std::string warnings;
+    parse_graph("task,rank,work_us,bytes,inputs\n" + rows, [&](auto& text) { warnings += text; });
+    return warnings;
+  };
+  for (const char* row : {"1,0,5,64,000,", "1,0,5,64,000", "1,0,5,1,500,", "1,0,2,500,0,"}) {
+    EXPECT_THAT(warnings_of(std::string("0,0,1,1,\n500,0,1,1,\n") + row),
+                HasSubstr("line 4: every comma here"));
+  }
+  EXPECT_EQ(warnings_of("500,0,1,1,\n1,0,5,64,500\n2,0,5,64,1,\n"), "");
+  EXPECT_EQ(warnings_of("500,0,1,1,,\n1,0,5,64,500,\n"), "");
+  EXPECT_EQ(warnings_of("000,0,1,1,\n001,0,5,64,000\n"), "");
+}
+
 TEST(GraphFile, ATaskThatOnlyResemblesATotalIsRead) {
   const std::string start = "task,rank,work_us,bytes,inputs,name\n0,0,1,8,,a\n1,0,1,8,0,b\n";
   EXPECT_EQ(parse_graph(start + "2,0,2,16,1,sum_traces").size(), 3);

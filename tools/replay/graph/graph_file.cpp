@@ -85,6 +85,10 @@ bool is_number(std::string_view text, char separator) {
   }
 }
 
+bool is_padded(std::string_view number) {
+  return number.size() > 1 && number[0] == '0' && absl::ascii_isdigit(number[1]);
+}
+
 /// Of a table that was pasted from Markdown.
 bool is_fence(const CsvReader& csv) { return csv.field(0).starts_with("```"); }
 
@@ -127,7 +131,7 @@ class Parser {
     return std::ranges::find(layout_, index) != layout_.end();
   }
 
-  enum class Doubt : std::uint8_t { rounding, quote, label, overflow };
+  enum class Doubt : std::uint8_t { rounding, quote, label, overflow, thousands };
 
   void doubt(Doubt kind, const std::string& text) {
     if (warn_ && doubts_told_.insert(kind).second)
@@ -199,6 +203,32 @@ class Parser {
     return std::ranges::any_of(csv_.fields(), bootstrap::says_total) && !CsvReader(csv_).next();
   }
 
+  /// A separator within a value moves what follows it into the next column.
+  void check_for_shifted_fields() {
+    // A spreadsheet pads the header for inputs that were separated like fields.
+    if (const std::size_t next = layout_[inputs] + 1;
+        next == header_.size() && next < csv_.fields().size() &&
+        is_number(csv_.field(next), csv_.separator())) {
+      doubt(Doubt::overflow, fmt::format("{} is ignored, since its column has no name. If it is an "
+                                         "input, separate inputs with spaces",
+                                         shown(csv_.field(next))));
+    }
+    // Some files end every row with a separator, or pad their tasks' numbers with zeros.
+    if (graph_.size() == 0) usual_width_ = std::max(width_, csv_.width());
+    pads_with_zeros_ = pads_with_zeros_ || is_padded(field(task_id));
+    const bool has_signs =
+        csv_.width() > usual_width_ || (is_padded(field(inputs)) && !pads_with_zeros_);
+    if (!has_signs || csv_.separator() != ',') return;
+    const auto pair = std::ranges::adjacent_find(csv_.fields(), [](auto left, auto right) {
+      return left.size() <= 3 && right.size() == 3 &&
+             is_number(fmt::format("{},{}", left, right), ',');
+    });
+    if (pair == csv_.fields().end()) return;
+    doubt(Doubt::thousands,
+          "every comma here parts two fields. If one is meant to group thousands, as in 64,000, "
+          "remove it");
+  }
+
   void add_row() {
     if (csv_.has_unclosed_quote()) {
       doubt(Doubt::quote, "a double quote is not closed, so it is read as an ordinary character");
@@ -210,14 +240,7 @@ class Parser {
       refuse(csv_, fmt::format("{} fields under a header of {}: separate inputs with spaces",
                                csv_.fields().size(), width_));
     }
-    // A spreadsheet pads the header for inputs that were separated like fields.
-    if (const std::size_t next = layout_[inputs] + 1;
-        next == header_.size() && next < csv_.fields().size() &&
-        is_number(csv_.field(next), csv_.separator())) {
-      doubt(Doubt::overflow, fmt::format("{} is ignored, since its column has no name. If it is an "
-                                         "input, separate inputs with spaces",
-                                         shown(csv_.field(next))));
-    }
+    check_for_shifted_fields();
     if (graph_.size() == max_tasks) refuse(csv_, fmt::format("more than {} tasks", max_tasks));
     const Task task{.id = number(task_id, UINT64_MAX),
                     .rank = static_cast<std::uint32_t>(number(rank, UINT32_MAX)),
@@ -318,6 +341,8 @@ class Parser {
   absl::flat_hash_map<std::uint64_t, Row> rows_by_id_;
   std::vector<Row> inputs_;
   bool groups_with_spaces_ = false;
+  bool pads_with_zeros_ = false;
+  std::size_t usual_width_ = 0;
   std::uint64_t total_work_us_ = 0;
   std::uint64_t total_bytes_ = 0;
   std::uint64_t total_of_lone_inputs_ = 0;  ///< A spreadsheet's sum takes any others for text.
