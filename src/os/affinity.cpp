@@ -34,18 +34,20 @@ using Mask = std::array<cpu_set_t, most_cores / CPU_SETSIZE>;
 // so this one is in assembly. It calls sched_getaffinity, and resolves to an empty initializer.
 #if defined(__x86_64__) && defined(__LP64__)
 static_assert(sizeof(Mask) == 1024);
-asm(R"(
-  .pushsection .text
+// Only a function's `asm` can name both syntaxes, one of which `-masm` picks. Nothing calls this.
+[[gnu::used]] static void define_the_resolver() {
+  asm(R"(
+  .pushsection .text.landfall_read_mask, "ax"
   .type landfall_read_mask, @gnu_indirect_function
 landfall_read_mask:
   endbr64
-  mov $204, %eax
-  xor %edi, %edi
-  mov $1024, %esi
-  lea landfall_mask_at_load(%rip), %rdx
+  {mov $204, %%eax|mov eax, 204}
+  {xor %%edi, %%edi|xor edi, edi}
+  {mov $1024, %%esi|mov esi, 1024}
+  {lea landfall_mask_at_load(%%rip), %%rdx|lea rdx, [rip + landfall_mask_at_load]}
   syscall
-  lea 1f(%rip), %rax
-1:
+  {lea landfall_do_nothing(%%rip), %%rax|lea rax, [rip + landfall_do_nothing]}
+landfall_do_nothing:
   endbr64
   ret
   .popsection
@@ -53,7 +55,8 @@ landfall_read_mask:
   .balign 8
   .quad landfall_read_mask
   .popsection
-)");
+)" ::);
+}
 #endif
 
 namespace {
