@@ -28,8 +28,11 @@ class ArenaQueue final : public ReadyQueue {
   /// cannot wait for a task group that includes itself, so it leaves the rest to the arena.
   ~ArenaQueue() noexcept override {
     const bool is_fed = tasks_.use_count() > 1 && exits_under_a_node();
-    if (is_fed) tasks_->wind_down();
-    if (is_fed || tasks_->is_running_here()) {
+    const bool is_inside = !is_fed && tasks_->is_running_here();
+    // A callback may be waiting for the task that has called exit().
+    const bool may_never_end = is_fed || (!is_inside && detail::ExitGuard::exits_from_a_task());
+    if (may_never_end) tasks_->wind_down();
+    if (may_never_end || is_inside) {
       tasks_->abandon(tasks_);
     } else {
       tasks_->finish();

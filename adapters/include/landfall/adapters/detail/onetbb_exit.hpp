@@ -1,4 +1,4 @@
-// Lets a callback call exit().
+// Lets a task call exit().
 //
 // The last of oneTBB's static destructors takes the calling thread for an application thread, and
 // crashes on a worker. So the handlers that are left after the program's own run on a new thread.
@@ -11,8 +11,10 @@
 #include <cstdlib>
 #include <thread>
 
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): the C++ ABI's
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming): the C++ ABI's
+extern "C" int __cxa_atexit(void (*handler)(void*), void* argument, void* library) noexcept;
 extern "C" void __cxa_finalize(void* library);
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 
 namespace landfall::onetbb::detail {
 
@@ -26,22 +28,45 @@ class ExitGuard {
  public:
   ExitGuard() noexcept {
     std::atexit([] {
-      if (exits_from_a_task_) std::thread(__cxa_finalize, nullptr).join();
+      if (exits_from_a_task()) std::thread(__cxa_finalize, nullptr).join();
     });
   }
 
-  static void watch_this_thread() {
-    // A thread cannot end inside a task, but exit() begins by destroying its thread-locals.
+  /// The thread that has called exit() inside a task, if any.
+  static std::thread::id caller() { return caller_; }
+  static bool exits_from_a_task() { return caller() != std::thread::id(); }
+
+  static void watch_for_a_queue() { [[maybe_unused]] static const int once = add_handler(); }
+
+  /// A static queue's destructor runs before the handler that its constructor has added.
+  static void watch_for_a_callback() {
+    [[maybe_unused]] static const int once = add_handler();
+    // A handler that a shared library adds before `main` runs only after oneTBB's destructors. A
+    // thread cannot end inside a task, but exit() begins by destroying its thread-locals.
     struct Watch {
-      ~Watch() {
-        if (is_inside_a_task()) exits_from_a_task_ = true;
-      }
+      ~Watch() { note_the_caller(); }
     };
     static thread_local const Watch watch;
   }
 
  private:
-  static inline std::atomic<bool> exits_from_a_task_ = false;
+  /// dlclose() runs a library's handlers too, and may do so inside a task. So this one is added in
+  /// the name of no library, and withdrawn by an ordinary one, which exit() runs later.
+  static int add_handler() {
+    std::atexit([] {
+      is_withdrawing_ = true;
+      __cxa_finalize(&caller_);
+      is_withdrawing_ = false;
+    });
+    return __cxa_atexit([](void*) { note_the_caller(); }, nullptr, &caller_);
+  }
+
+  static void note_the_caller() {
+    if (!is_withdrawing_ && is_inside_a_task()) caller_ = std::this_thread::get_id();
+  }
+
+  static inline std::atomic<std::thread::id> caller_{};
+  static inline std::atomic<bool> is_withdrawing_ = false;
 };
 
 /// Made before the program's own statics, so that those are still destroyed by the caller of

@@ -42,6 +42,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
  public:
   explicit ArenaTasks(tbb::task_arena& arena) : arena_(arena) {
     arena_.initialize();
+    ExitGuard::watch_for_a_queue();
     const unsigned threads = std::min<std::size_t>(
         arena_.max_concurrency(),
         tbb::global_control::active_value(tbb::global_control::max_allowed_parallelism));
@@ -94,7 +95,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
     waiting_.append(incoming_.take());
     const auto await_jobs = [&](std::uint64_t last, Clock::time_point deadline) {
       const auto is_awaited = [last](const Seat& seat) {
-        return seat.number <= last && seat.thread != std::this_thread::get_id();
+        return seat.number <= last && seat.thread != std::this_thread::get_id() &&
+               seat.thread != ExitGuard::caller();
       };
       while ((started_ < last || std::ranges::any_of(busy_seats_, is_awaited)) &&
              Clock::now() < deadline) {
@@ -103,8 +105,9 @@ class ArenaTasks final : public ReadyQueue, private Job {
         lock.lock();
       }
     };
+    const bool is_for_a_task = ExitGuard::exits_from_a_task() || is_inside_a_task();
     await_jobs(started_ + waiting_.size(),
-               is_inside_a_task() ? Clock::now() + patience : Clock::time_point::max());
+               is_for_a_task ? Clock::now() + patience : Clock::time_point::max());
     is_halted_ = true;
     await_jobs(started_, Clock::now() + patience);
   }
@@ -306,7 +309,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     next->below = seat->number;
     tbb::detail::d1::spawn(*next, context_);
     if (has_more) enqueue_runner(nullptr);
-    ExitGuard::watch_this_thread();
+    ExitGuard::watch_for_a_callback();
     // A job may cancel its current context, which must reach no other job.
     stack.context = seat->in_use;
     lacks_room ? run_on_a_spare_stack(*job, stack) : job->run();
@@ -324,7 +327,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   /// Not inlined, so that its two contexts are no part of every waiting job's frame.
   [[gnu::noinline]] void run_on_a_spare_stack(Job& job, const Stack& stack) {
-    landfall::detail::SpareStack spare(4 * worker_stack_bytes());
+    landfall::detail::SpareStack spare(4 * worker_stack_bytes_);
     const auto note = [&](const StackExtent& extent) {
       const std::lock_guard lock(mutex_);
       return std::exchange(extents_[&stack], extent);
@@ -332,10 +335,6 @@ class ArenaTasks final : public ReadyQueue, private Job {
     const StackExtent below = note(spare.extent());
     spare.run(job);
     note(below);
-  }
-
-  static std::size_t worker_stack_bytes() {
-    return tbb::global_control::active_value(tbb::global_control::thread_stack_size);
   }
 
   // The rest need the mutex.
@@ -357,7 +356,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     StackExtent& extent = extents_[&stack];
     if (!extent.holds(frame)) {
       const StackExtent& own = StackExtent::of_this_thread();
-      const std::size_t room = own.holds(frame) ? own.height_of(frame) : worker_stack_bytes() / 2;
+      const std::size_t room = own.holds(frame) ? own.height_of(frame) : worker_stack_bytes_ / 2;
       extent = {reinterpret_cast<std::uintptr_t>(frame) - room, room + 1};
     }
     return extent.is_half_used_at(frame);
@@ -382,6 +381,9 @@ class ArenaTasks final : public ReadyQueue, private Job {
 
   Signal signal_{*this};
   tbb::task_arena& arena_;
+  // Read once: during exit(), callbacks may outlive the object that oneTBB keeps it in.
+  const std::size_t worker_stack_bytes_ =
+      tbb::global_control::active_value(tbb::global_control::thread_stack_size);
   // Isolated, because cancelling the user's tasks must not drop a completion.
   tbb::task_group_context context_{
       tbb::task_group_context::isolated,
