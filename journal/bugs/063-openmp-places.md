@@ -24,3 +24,8 @@ run without PIE, with link-time optimization, under both sanitizers, and with go
 
 **Cost.** Where OpenMP binds, one short thread for each question. On other processors than x86-64, and under a `dlopen`
 from a bound thread, Landfall's threads still get only the places.
+`Libgomp.LeavesTheWorkersOfAPlugInAllOfTheRanksCores` is expected to fail. By then the mask is gone, and OpenMP tells only its size.
+A thread could widen its mask to see whether that is every core of the control group. That was not kept: it leaves the cores
+that the user gave, and helps only a rank that has them all. No other processor was at hand to test a resolver on.
+
+**Intel syntax.** The assembly did not build under `-masm=intel`. It now has both forms (`adapter.intel_syntax.worker-cores`).

@@ -72,6 +72,11 @@ what a correct program shows beside a slow peer. So it names the cause on standa
 waiting. `LibgompTeamOfOne.StartsASendThatATaskCreated` fails if that line is missing, and `adapter.libgomp.slow-peer`
 shows that a late block still arrives.
 
+A later model-made test found one more hang in a team of one. The program's own `taskgroup` waits for a task that depends on
+a block's consumer outside it, and the event wakes only the consumer's group. A `taskwait` before each group's end was not
+built, since it also waits for receives that are meant for later. `LibgompTeamOfOne.EndsAGroupThatWaitsForAnEarlierConsumer`
+is expected to fail.
+
 **Left on libomp.** Cancellation is refused, and not made to work: after `cancel taskgroup`, libomp 14 never ends a
 group in which a detached task is then created, also without Landfall. So `libomp_cancel_after_death_hang` ends with
 that cause and does not pass. Fulfilling the event for the discarded task was not built. The region would end while

@@ -31,3 +31,20 @@ earlier cancel drops none of its tasks. If the adapter cannot see the cancels, a
 **Cost.** With `OMP_CANCELLATION`, true successes read as `cancelled` after such a cancel too, even one
 that had nothing to do with transfers. A test had asserted that a receive which was posted early keeps its
 success. That cannot hold, since the dropped task may have been its reuse.
+That stays open. `Libgomp.KeepsATrueSuccessAfterACancel` has the assertion, and is expected to fail, as is
+`StaticLibgomp.AllowsCancellation`.
+
+| Attempt to keep true successes | Outcome |
+|---|---|
+| Take the doubt out | Built, and it mended both. It was not kept, since it brings the false success back, which is worse |
+| Doubt only a transfer whose last task had the dropped one's code and dependences | Not built. It is wrong both ways: for a loop of sends without dependences, and for a reuse from other code |
+| Look for the transfer's address in the dropped task's variables | Not built. libgomp is not told their size before they are copied, and `sends[tag]` holds no such address |
+| Run the dropped task | Not built. It would send a block that nobody has filled |
+
+**Plug-ins.** The refusal also hit a plug-in that hides its symbols or is loaded after the runtime, although its own calls
+reach the adapter. The throttle now opens a group and looks whether that was counted. For a cancel by other libraries, it
+asks the runtime whenever it waits or a group ends. `adapter.plugin.cancel` and `adapter.plugin.stop` aborted before. If another
+library both opens and cancels a group under a plug-in's throttle, that is not seen. This was read and not run.
+
+A throttle [may now share the program's group](new-throttle-takes-the-cancel.md), so an earlier cancel can drop its tasks. It
+then counts that cancel again (`BeforeAThrottleInThatGroupLeavesNoEarlierSuccess`).

@@ -5,9 +5,12 @@
 #include <thread>
 
 #include "landfall/adapters/openmp.hpp"
+#include "openmp_cancel.hpp"
 
 namespace landfall::openmp {
 namespace {
+
+using test::cancel_the_group;
 
 void run_a_transfer(bool cancels) {
   ASSERT_TRUE(omp_get_cancellation());
@@ -39,6 +42,20 @@ TEST(OpenMpCancellationDeathTest, EndsTheRegionOrNamesTheCause) {
 #endif
 }
 
+// NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
+void await_in_a_task(Transfer* transfer, Admission admitted) {
+  omp_event_handle_t event{};
+#pragma omp task detach(event)
+  transfer->fulfil_when_done(event, admitted);
+}
+
+/// The operation is posted by the throttle's own task.
+void succeed_once(Transfer* transfer, Throttle& throttle) {
+  transfer->callback()({});
+  await_in_a_task(transfer, throttle.admit());
+#pragma omp taskwait
+}
+
 #ifndef KMP_VERSION_MAJOR
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
 void start_in_a_task(Transfer* transfer, Admission admitted) {
@@ -61,14 +78,11 @@ TEST(OpenMpCancellation, LeavesNoEarlierSuccessInATransferWhoseTaskWasDropped) {
 #pragma omp taskgroup
     {
       const auto before_the_cancel = throttle.admit(2);
-#pragma omp task
-      {
-#pragma omp cancel taskgroup
-      }
-#pragma omp taskwait
+      cancel_the_group();
       start_in_a_task(&reused, before_the_cancel);
     }
     EXPECT_EQ(reused.completion().error.code, ErrorCode::cancelled);
+    EXPECT_EQ(reused.completion().delivery, Delivery::unknown);
   }
 #pragma omp parallel num_threads(1)
   {
@@ -78,16 +92,6 @@ TEST(OpenMpCancellation, LeavesNoEarlierSuccessInATransferWhoseTaskWasDropped) {
   EXPECT_TRUE(reused.completion().ok());
 }
 #endif
-
-/// The transfer's first use is posted by the throttle's own task.
-void succeed_once(Transfer* transfer, Throttle& throttle) {
-  transfer->callback()({});
-  const auto admitted = throttle.admit();
-  omp_event_handle_t event{};
-#pragma omp task detach(event)
-  transfer->fulfil_when_done(event, admitted);
-#pragma omp taskwait
-}
 
 TEST(OpenMpCancellation, LeavesNoEarlierSuccessInATransferWhosePostWasDropped) {
   Transfer reused;
@@ -109,6 +113,70 @@ TEST(OpenMpCancellation, LeavesNoEarlierSuccessInATransferWhosePostWasDropped) {
   }
   EXPECT_EQ(reused.completion().error.code, ErrorCode::cancelled);
 }
+
+TEST(OpenMpCancellation, BeforeAThrottleInThatGroupLeavesNoEarlierSuccess) {
+  Transfer reused;
+#pragma omp parallel num_threads(2)
+#pragma omp single
+#pragma omp taskgroup
+  {
+    cancel_the_group();
+    Throttle throttle;
+#pragma omp taskgroup
+    succeed_once(&reused, throttle);
+#pragma omp task shared(reused)
+    reused.callback()({});
+    EXPECT_EQ(reused.completion().error.code, ErrorCode::cancelled);
+  }
+}
+
+class OpenMpCancellationInATeam : public testing::TestWithParam<int> {};
+
+TEST_P(OpenMpCancellationInATeam, ReachesTheGroupAroundAThrottle) {
+  bool has_gone_on = false;
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+#pragma omp taskgroup
+  {
+    {
+      Throttle throttle;
+      throttle.admit();
+      cancel_the_group();
+    }
+#pragma omp task shared(has_gone_on)
+    has_gone_on = true;
+  }
+  EXPECT_FALSE(has_gone_on);
+}
+
+TEST_P(OpenMpCancellationInATeam, StillLetsNoRegionEndBeforeTheTransferOfATasksTask) {
+  for (const bool is_in_a_group : {false, true}) {
+    Transfer transfer;
+    const std::jthread operation([done = transfer.callback()]() mutable {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      done({});
+    });
+    const auto create_tasks = [late = &transfer] {
+      Throttle throttle;
+      const auto admitted = throttle.admit(2);
+#pragma omp task
+      await_in_a_task(late, admitted);
+    };
+    // A group around the region waits for nothing inside it.
+#pragma omp taskgroup
+#pragma omp parallel num_threads(GetParam())
+#pragma omp master
+    if (is_in_a_group) {
+#pragma omp taskgroup
+      create_tasks();
+    } else {
+      create_tasks();
+    }
+    EXPECT_TRUE(transfer.completion().ok());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Threads, OpenMpCancellationInATeam, testing::Values(1, 2, 4));
 
 #ifndef KMP_VERSION_MAJOR
 TEST(OpenMpCancellation, OfARegionLeavesNoEarlierSuccess) {
@@ -139,10 +207,8 @@ TEST(OpenMpCancellation, OfALoopOrBeforeTheThrottleLeavesSuccessesAlone) {
 #pragma omp single
     {
 #pragma omp taskgroup
-#pragma omp task
-      {
-#pragma omp cancel taskgroup
-      } Throttle throttle;
+      cancel_the_group();
+      Throttle throttle;
       succeed_once(&transfer, throttle);
     }
 #pragma omp for

@@ -1,5 +1,6 @@
 #include "landfall/adapters/openmp.hpp"
 
+#include <functional>
 #include <thread>
 
 #include "two_ranks.hpp"
@@ -21,6 +22,11 @@ class OpenMp : public TwoRanks {
     omp_event_handle_t event{};
 #pragma omp task detach(event) depend(out : *transfer)
     transfer->fulfil_when_done(event, admitted);
+    check_after(tag, deferred);
+  }
+
+  void check_after(Tag tag, bool deferred = true) {
+    Transfer* const transfer = &receives[tag];
 #pragma omp task depend(in : *transfer) if (deferred)
     if (transfer->completion().ok() && inbox[tag] == block_for(tag)) ++intact;
   }
@@ -65,7 +71,49 @@ class OpenMp : public TwoRanks {
   std::vector<Transfer> sends{many};
 };
 
-class OpenMpTeam : public OpenMp, public testing::WithParamInterface<int> {};
+class OpenMpTeam : public OpenMp, public testing::WithParamInterface<int> {
+ protected:
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
+  void await_first_receive(openmp::Admission admitted) {
+    omp_event_handle_t event{};
+#pragma omp task detach(event)
+    receives[0].fulfil_when_done(event, admitted);
+  }
+
+  static void under_a_throttle(const std::function<void(Throttle&)>& create_tasks) {
+#pragma omp parallel num_threads(GetParam())
+#pragma omp single
+    {
+      Throttle throttle;
+      create_tasks(throttle);
+    }
+  }
+
+  /// Each receive's tasks are created by a task.
+  void expect_blocks_in_tasks_of_tasks(Tag count, bool deferred) {
+    post_receives(count);
+    const std::jthread sender = send_slowly(count);
+    under_a_throttle([this, count, deferred](Throttle& throttle) {
+      for (Tag tag = 0; tag < count; ++tag) {
+        const auto admitted = throttle.admit(3);
+#pragma omp task
+        check_when_received(tag, admitted, deferred);
+      }
+    });
+    EXPECT_EQ(intact, count);
+  }
+
+  /// The first receive fails when the team has nothing else left to do.
+  void expect_a_late_failure(const std::function<void(Throttle&)>& create_tasks) {
+    post_receives(1);
+    const std::jthread revoker([&] {
+      std::this_thread::sleep_for(std::chrono::milliseconds(100));
+      channel.revoke("no block will come");
+    });
+    under_a_throttle(create_tasks);
+    EXPECT_EQ(receives[0].completion().error.code, ErrorCode::revoked);
+  }
+};
 
 TEST_P(OpenMpTeam, ManyPendingReceivesReleaseTheirTasks) {
   post_receives(many);
@@ -102,21 +150,7 @@ TEST_P(OpenMpTeam, NoTaskRunsBeforeItsLateBlock) {
 
 // Without the throttle, libgomp's closing barrier sleeps through this event.
 TEST_P(OpenMpTeam, RegionEndsWhenItsLastOperationFailsLate) {
-  post_receives(1);
-  const std::jthread revoker([&] {
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    channel.revoke("no block will come");
-  });
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  {
-    Throttle throttle;
-    const auto admitted = throttle.admit();
-    omp_event_handle_t event{};
-#pragma omp task detach(event)
-    receives[0].fulfil_when_done(event, admitted);
-  }
-  EXPECT_EQ(receives[0].completion().error.code, ErrorCode::revoked);
+  expect_a_late_failure([this](Throttle& throttle) { await_first_receive(throttle.admit()); });
 }
 
 TEST_P(OpenMpTeam, OneTransferServesEveryStepOfALoop) {
@@ -239,60 +273,40 @@ TEST_P(OpenMpTeam, AnUndeferredConsumerWaitsForItsBlock) {
   EXPECT_EQ(intact, count);
 }
 
-TEST_P(OpenMpTeam, AnUndeferredConsumerThatATaskCreatesWaitsForItsBlock) {
-  constexpr Tag count = 50;
+// The blocks are late, on time and early in turn.
+TEST_P(OpenMpTeam, AConsumerWaitsForTheBlockOfAnUndeferredTask) {
+  constexpr Tag count = 200;
   post_receives(count);
   const std::jthread sender = send_slowly(count);
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  {
-    Throttle throttle;
+  under_a_throttle([this](Throttle& throttle) {
     for (Tag tag = 0; tag < count; ++tag) {
-      const auto admitted = throttle.admit(3);
-#pragma omp task
-      check_when_received(tag, admitted, false);
+      Transfer* const transfer = &receives[tag];
+      const auto admitted = throttle.admit(2);
+      omp_event_handle_t event{};
+#pragma omp task detach(event) depend(out : *transfer) if (tag % 3 == 2)
+      transfer->fulfil_when_done(event, admitted);
+      check_after(tag);
+      if (tag == count / 2) std::this_thread::sleep_for(std::chrono::milliseconds(20));
     }
-  }
+  });
   EXPECT_EQ(intact, count);
+}
+
+TEST_P(OpenMpTeam, AnUndeferredConsumerThatATaskCreatesWaitsForItsBlock) {
+  expect_blocks_in_tasks_of_tasks(50, false);
 }
 
 // The tasks that tasks create pile up beyond libgomp's limit.
 TEST_P(OpenMpTeam, NoConsumerThatATaskCreatesRunsBeforeItsLateBlock) {
-  constexpr Tag count = 1000;
-  post_receives(count);
-  const std::jthread sender = send_slowly(count);
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  {
-    Throttle throttle;
-    for (Tag tag = 0; tag < count; ++tag) {
-      const auto admitted = throttle.admit(3);
-#pragma omp task
-      check_when_received(tag, admitted);
-    }
-  }
-  EXPECT_EQ(intact, count);
+  expect_blocks_in_tasks_of_tasks(1000, true);
 }
 
 TEST_P(OpenMpTeam, RegionEndsWhenAnOperationOfATasksTaskFailsLate) {
-  post_receives(1);
-  const std::jthread revoker([&] {
-    std::this_thread::sleep_for(std::chrono::milliseconds(100));
-    channel.revoke("no block will come");
-  });
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  {
-    Throttle throttle;
+  expect_a_late_failure([this](Throttle& throttle) {
     const auto admitted = throttle.admit(2);
 #pragma omp task
-    {
-      omp_event_handle_t event{};
-#pragma omp task detach(event)
-      receives[0].fulfil_when_done(event, admitted);
-    }
-  }
-  EXPECT_EQ(receives[0].completion().error.code, ErrorCode::revoked);
+    await_first_receive(admitted);
+  });
 }
 
 INSTANTIATE_TEST_SUITE_P(Threads, OpenMpTeam, testing::Values(1, 2, 4));

@@ -8,12 +8,14 @@
 #include <algorithm>
 #include <atomic>
 #include <cstdio>
+#include <functional>
 #include <map>
 #include <string_view>
 #include <thread>
 #include <vector>
 
 #include "landfall/landfall.hpp"
+#include "openmp_cancel.hpp"
 
 namespace {
 
@@ -22,6 +24,7 @@ using landfall::Tag;
 using landfall::openmp::Admission;
 using landfall::openmp::Throttle;
 using landfall::openmp::Transfer;
+using landfall::test::cancel_the_group;
 
 struct Block {
   std::vector<long> values = std::vector<long>(512);
@@ -59,7 +62,16 @@ void make_send_task(const Node* node, Tag tag, Transfer* sending, Admission admi
   }
 }
 
-/// A halo exchange whose consumer is not deferred.
+void under_a_throttle(const std::function<void(Throttle&)>& create_tasks) {
+#pragma omp parallel
+#pragma omp single
+  {
+    Throttle throttle;
+    create_tasks(throttle);
+  }
+}
+
+/// A halo exchange whose consumer is not deferred. A step that takes 5 s ends the process.
 bool wait_on_a_dependence(const Node& node, Tag steps) {
   std::vector<Block> halos(steps);
   std::vector<Transfer> sends(steps);
@@ -70,6 +82,7 @@ bool wait_on_a_dependence(const Node& node, Tag steps) {
   {
     Throttle throttle;
     for (Tag step = 0; step < steps; ++step) {
+      alarm(5);
       Block* const halo = &halos[step];
       const auto admitted = throttle.admit(3);
       make_send_task(&node, step, &sends[step], admitted);
@@ -78,6 +91,7 @@ bool wait_on_a_dependence(const Node& node, Tag steps) {
       sum += halo->last();
     }
   }
+  alarm(0);
   return sum == static_cast<long>(steps);
 }
 
@@ -137,15 +151,12 @@ bool send_from_a_task(const Node& node) {
   std::vector<Block> halo(1);
   post_receives(node, halo);
   Transfer sending;
-#pragma omp parallel
-#pragma omp single
-  {
-    Throttle throttle;
+  under_a_throttle([self = &node, send = &sending, &halo](Throttle& throttle) {
     const auto admitted = throttle.admit(3);
-#pragma omp task shared(node, sending)
-    make_send_task(&node, 0, &sending, admitted);
+#pragma omp task
+    make_send_task(self, 0, send, admitted);
     make_receive_task(halo.data(), admitted);
-  }
+  });
   return halo.front().last() == 1;
 }
 
@@ -272,11 +283,7 @@ bool cancel_a_send(const Node& node) {
     const auto admitted = throttle.admit(2);
 #pragma omp taskgroup
     {
-#pragma omp task
-      {
-#pragma omp cancel taskgroup
-      }
-#pragma omp taskwait
+      cancel_the_group();
       make_send_task(&node, 1, &sending, admitted);
     }
   }
@@ -294,17 +301,100 @@ bool cancel_a_task_that_shares_its_admission(const Node& /*node*/) {
     const auto admitted = throttle.admit(2);
 #pragma omp taskgroup
     {
-#pragma omp task
-      {
-#pragma omp cancel taskgroup
-      }
-#pragma omp taskwait
+      cancel_the_group();
       omp_event_handle_t event{};
 #pragma omp task detach(event) shared(transfer, admitted)
       transfer.fulfil_when_done(event, admitted);
     }
   }
   return true;
+}
+
+/// A search runs until the peer's block tells it to stop.
+bool stop_a_search(const Node& node) {
+  std::vector<Block> stop(1);
+  Block* const block = stop.data();
+  post_receives(node, stop);
+  post_sends(node, 1);
+  const auto limit = landfall::Clock::now() + std::chrono::seconds(20);
+  std::atomic<bool> has_begun = false;
+#pragma omp parallel
+#pragma omp single
+#pragma omp taskgroup
+  {
+#pragma omp task
+    while (landfall::Clock::now() < limit) {
+      has_begun = true;
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+#pragma omp cancellation point taskgroup
+    }
+    while (!has_begun) std::this_thread::yield();  // So that another thread searches.
+    Throttle throttle;
+    make_receive_task(block, throttle.admit(2));
+#pragma omp task depend(in : *block)
+    {
+#pragma omp cancel taskgroup
+    }
+  }
+  return landfall::Clock::now() < limit && block->values == ones;
+}
+
+bool cancel_a_group_of_another_thread(const Node& /*node*/) {
+  std::atomic<bool> has_cancelled = false;
+  bool has_gone_on = false;
+#pragma omp parallel
+#pragma omp single
+#pragma omp taskgroup
+  {
+#pragma omp task shared(has_cancelled)
+    {
+      const Throttle throttle;
+      cancel_the_group();
+      has_cancelled = true;
+    }
+    while (!has_cancelled) std::this_thread::yield();
+#pragma omp task shared(has_gone_on)
+    has_gone_on = true;
+  }
+  if (has_gone_on) std::fputs("the cancelled group goes on\n", stderr);
+  return !has_gone_on;
+}
+
+/// The cancel has nothing to do with the receive, which has ended by then.
+bool cancel_after_a_success(const Node& node) {
+  std::vector<Block> posted_early(1);
+  post_receives(node, posted_early);
+  post_sends(node, 1);
+  under_a_throttle([&](Throttle& throttle) {
+    make_receive_task(posted_early.data(), throttle.admit(2));
+#pragma omp taskwait
+#pragma omp taskgroup
+    cancel_the_group();
+  });
+  const landfall::Completion& done = posted_early.front().transfer.completion();
+  std::fputs(done.error.message.c_str(), stderr);
+  return done.ok();
+}
+
+/// The block comes while the thread waits for a group whose task depends on that block's consumer.
+bool wait_in_a_group(const Node& node) {
+  std::vector<Block> halo(1);
+  Block* const block = halo.data();
+  post_receives(node, halo);
+  const std::jthread sender([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    post_sends(node, 1);
+  });
+  long sum = 0;
+  under_a_throttle([block, total = &sum](Throttle& throttle) {
+    make_receive_task(block, throttle.admit(3));
+#pragma omp task depend(in : *block) depend(out : *total)
+    *total = block->last();
+#pragma omp taskgroup
+#pragma omp task depend(inout : *total)
+    ++*total;
+  });
+  return sum == 2;
 }
 
 int count_cores_of(pid_t thread) {
@@ -364,6 +454,10 @@ int main(int /*argc*/, char** argv) {
       {"own-cores", keep_a_worker_on_one_core},
       {"cancel", cancel_a_send},
       {"cancel-shared", cancel_a_task_that_shares_its_admission},
+      {"stop", stop_a_search},
+      {"cancel-elsewhere", cancel_a_group_of_another_thread},
+      {"cancel-after-success", cancel_after_a_success},
+      {"group", wait_in_a_group},
       {"reduction", throttle_inside_a_reduction}};
   if (std::string_view(argv[1]) == "own-cores") keep_one_core();
   landfall::ThreadPool pool(1, landfall::WorkerClass::normal);

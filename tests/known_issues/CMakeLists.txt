@@ -12,7 +12,7 @@ target_sources(known_issues_tests PRIVATE
   ../sim/scripts/script.cpp)
 
 # tests/adapters builds these. A test whose program cannot be built on this machine is skipped.
-foreach(program libgomp_uses libomp_uses onetbb_exit)
+foreach(program libgomp_uses libomp_uses plugin_uses static_uses)
   if(TARGET ${program})
     add_dependencies(known_issues_tests ${program})
   endif()

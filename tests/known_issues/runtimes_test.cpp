@@ -51,6 +51,16 @@ TEST(LibgompTeamOfOne, StartsASendThatATaskCreated) {
                    openmp("libgomp", "send-from-a-task", 1), 25s);
 }
 
+TEST(Libgomp, LeavesTheWorkersOfAPlugInAllOfTheRanksCores) {
+  launch::JobSpec spec = openmp("plugin", "worker-cores", 1);
+  spec.environment.emplace("OMP_PLACES", "threads(1)");
+  expect_clean_run("lacks some of the rank's cores", std::move(spec), patience);
+}
+
+TEST(LibgompTeamOfOne, EndsAGroupThatWaitsForAnEarlierConsumer) {
+  expect_clean_run("hangs", openmp("libgomp", "group", 1));
+}
+
 TEST(Libomp, RunsAThousandSubtasksInATeamOfTwoWhileBlocksArrive) {
   expect_clean_run("hangs", openmp("libomp", "subtasks", 2), 10s);
 }
@@ -60,6 +70,21 @@ launch::JobSpec with_cancellation(launch::JobSpec spec) {
   return spec;
 }
 
+TEST(Libgomp, KeepsATrueSuccessAfterACancel) {
+  expect_clean_run("a cancel may have dropped a task",
+                   with_cancellation(openmp("libgomp", "cancel-after-success", 2)), patience);
+}
+
+TEST(Libgomp, CancelsAGroupThatAnotherThreadOpenedAroundAThrottle) {
+  expect_clean_run("the cancelled group goes on",
+                   with_cancellation(openmp("libgomp", "cancel-elsewhere", 2)), patience);
+}
+
+TEST(StaticLibgomp, AllowsCancellation) {
+  expect_clean_run("cannot see this program's cancels",
+                   with_cancellation(openmp("static", "stop", 4)), patience);
+}
+
 TEST(Libomp, AllowsCancellation) {
   expect_clean_run("task was cancelled", with_cancellation(openmp("libomp", "cancel", 2)),
                    patience);
@@ -67,10 +92,6 @@ TEST(Libomp, AllowsCancellation) {
 
 TEST(Libomp, EndsAGroupWhoseCancelledTaskSharesItsAdmission) {
   expect_clean_run("hangs", with_cancellation(openmp("libomp", "cancel-shared", 2)));
-}
-
-TEST(OneTbb, AllowsExitOnAWorkerThatHasStartedNoCallback) {
-  expect_clean_run("ended by SIGSEGV", {.command = {"onetbb_exit", "task"}}, patience);
 }
 
 }  // namespace

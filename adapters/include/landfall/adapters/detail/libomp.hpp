@@ -24,6 +24,7 @@
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" void GOMP_parallel_start(void (*body)(void*), void* argument, unsigned threads);
 extern "C" void GOMP_parallel_end();
+extern "C" bool GOMP_cancel(int construct, bool condition);
 // NOLINTEND(readability-identifier-naming)
 
 namespace landfall::openmp::detail {
@@ -41,7 +42,6 @@ class Witness {
   }
 
   ~Witness() {
-    constexpr int task_group = 8;
     if (is_used_ || omp_get_cancellation() == 0) return;
     if (!GOMP_cancellation_point(task_group) || is_on_stack()) return;
     std::fputs(
@@ -142,14 +142,25 @@ class NestedTeam {
 
 /// How a task's event is fulfilled, from any thread.
 struct Fulfiller {
-  /// libomp ignores no event.
-  bool must_wait(omp_event_handle_t /*event*/) { return false; }
+  /// For a task whose operation is pending. None has to wait for that itself.
+  bool must_wait(omp_event_handle_t event) {
+    stand_in = StandIn::take(event);
+    return false;
+  }
 
+  /// The last event may release tasks that destroy this.
   void operator()(omp_event_handle_t event) const {
+    const Fulfiller copy = *this;
+    copy.fulfil(event);
+    if (copy.stand_in) copy.fulfil(*copy.stand_in);
+  }
+
+  void fulfil(omp_event_handle_t event) const {
     nested != nullptr ? nested->fulfil(event) : omp_fulfill_event(event);
   }
 
   NestedTeam* nested = nullptr;
+  std::optional<omp_event_handle_t> stand_in{};
 };
 
 /// An event from outside the team puts a task on top of thread 1's queue, which buries any subtasks
@@ -172,11 +183,21 @@ class Team {
     } else {
       let_threads_search_whole_queues();
     }
+    if (nested_ || !is_in_a_group_) all_tasks_.emplace();
     ++throttles;
   }
   Team(const Team&) = delete;
   Team& operator=(const Team&) = delete;
-  ~Team() { --throttles; }
+
+  /// A nested team's tasks cannot reach a group around it, so their cancel is passed on.
+  ~Team() {
+    const bool passes_a_cancel_on =
+        nested_ && is_in_a_group_ && GOMP_cancellation_point(task_group);
+    all_tasks_.reset();
+    --throttles;
+    nested_.reset();
+    if (passes_a_cancel_on) GOMP_cancel(task_group, true);
+  }
 
   /// libomp honours an event however many tasks it has.
   bool try_reserve(int /*tasks*/) { return true; }
@@ -190,7 +211,10 @@ class Team {
   }
 
  private:
+  bool is_in_a_group_ = is_in_a_cancellable_group();
   std::optional<NestedTeam> nested_;
+  /// No task is left to the barrier, which does not wait for the event of a task's task.
+  std::optional<TaskGroup> all_tasks_;
 };
 
 }  // namespace landfall::openmp::detail

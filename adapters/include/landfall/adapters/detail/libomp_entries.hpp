@@ -6,7 +6,10 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
+#include <optional>
 #include <span>
+#include <utility>
 
 #include "landfall/adapters/detail/openmp_entries.hpp"
 #include "landfall/adapters/detail/task_group.hpp"
@@ -22,9 +25,9 @@ int cancel(void* source, int thread, int construct) asm("__kmpc_cancel");
 LANDFALL_OPENMP_ENTRY int cancel(void* source, int thread, int construct) {
   auto* const pass_on = like(cancel, NextEntries::get().cancel);
   constexpr int region = 1;
-  constexpr int task_group = 4;
-  if ((construct == region || construct == task_group) && omp_get_cancellation() != 0) ++cancels;
-  return pass_on(source, thread, construct);
+  constexpr int group = 4;
+  return count_cancel(construct == region || construct == group,
+                      [&] { return pass_on(source, thread, construct); });
 }
 
 /// A team of one records no task reduction, so its nested team would find none and abort. One
@@ -43,8 +46,33 @@ struct Dependence {
   std::uint8_t kind;
 };
 
+inline constexpr int tied = 1;
+inline constexpr int detached = 0x40;
+
+/// The task that this thread is creating, if it is detached, and what it has waited for.
+struct NewTask {
+  void* task = nullptr;
+  std::span<Dependence> dependences;
+};
+[[gnu::visibility("default")]] inline thread_local NewTask new_task;
+
 void* allocate_task(void* source, int thread, int flags, std::size_t bytes,
                     std::size_t shared_bytes, int (*body)(int, void*)) asm("__kmpc_omp_task_alloc");
+LANDFALL_OPENMP_ENTRY void* allocate_task(void* source, int thread, int flags, std::size_t bytes,
+                                          std::size_t shared_bytes, int (*body)(int, void*)) {
+  auto* const pass_on = like(allocate_task, NextEntries::get().allocate_task);
+  void* const task = pass_on(source, thread, flags, bytes, shared_bytes, body);
+  new_task = {(flags & detached) != 0 ? task : nullptr, {}};
+  return task;
+}
+
+inline void* allocate_empty_task(void* source, int thread, int flags) {
+  constexpr std::size_t bytes = 5 * sizeof(void*);
+  return allocate_task(source, thread, flags, bytes, 0, [](int, void*) { return 0; });
+}
+
+omp_event_handle_t event_of(void* source, int thread,
+                            void* task) asm("__kmpc_task_allow_completion_event");
 int submit_task(void* source, int thread, void* task, int count, Dependence* dependences,
                 int other_count, Dependence* others) asm("__kmpc_omp_task_with_deps");
 
@@ -63,12 +91,54 @@ LANDFALL_OPENMP_ENTRY void await_dependences(void* source, int thread, int count
   for (Dependence& dependence : std::span(dependences, count)) {
     if (dependence.kind == mutexinoutset) dependence.kind = inout;
   }
-  constexpr int tied = 1;
-  constexpr std::size_t task_bytes = 5 * sizeof(void*);
-  const TaskGroup group;
-  void* const task =
-      allocate_task(source, thread, tied, task_bytes, 0, [](int, void*) { return 0; });
-  submit_task(source, thread, task, count, dependences, other_count, others);
+  void* const waiter = new_task.task;
+  {
+    const TaskGroup group;
+    submit_task(source, thread, allocate_empty_task(source, thread, tied), count, dependences,
+                other_count, others);
+  }
+  new_task = {waiter, std::span(dependences, count)};
+}
+
+/// libomp records no dependences for a task with a false `if` clause, so later tasks would not wait
+/// for its event. An empty detached task with those dependences stands in for it.
+struct StandIn {
+  /// For the body of a task. Its stand-in's event, if it has one, is then the caller's to fulfil.
+  static std::optional<omp_event_handle_t> take(omp_event_handle_t tasks_event) {
+    if (innermost == nullptr || innermost->tasks_event != tasks_event) return std::nullopt;
+    return std::exchange(innermost->event, std::nullopt);
+  }
+
+  [[gnu::visibility("default")]] static inline thread_local StandIn* innermost = nullptr;
+
+  StandIn* outer;
+  void* task;
+  omp_event_handle_t tasks_event;
+  std::optional<omp_event_handle_t> event;
+};
+
+void begin_undeferred(void* source, int thread, void* task) asm("__kmpc_omp_task_begin_if0");
+LANDFALL_OPENMP_ENTRY void begin_undeferred(void* source, int thread, void* task) {
+  const auto [detached_task, dependences] = std::exchange(new_task, {});
+  if (detached_task == task && !dependences.empty()) {
+    void* const empty = allocate_empty_task(source, thread, tied | detached);
+    const omp_event_handle_t event = event_of(source, thread, empty);
+    submit_task(source, thread, empty, static_cast<int>(dependences.size()), dependences.data(), 0,
+                nullptr);
+    StandIn::innermost =
+        new StandIn{StandIn::innermost, task, event_of(source, thread, task), event};
+  }
+  like(begin_undeferred, NextEntries::get().begin_undeferred)(source, thread, task);
+}
+
+void end_undeferred(void* source, int thread, void* task) asm("__kmpc_omp_task_complete_if0");
+LANDFALL_OPENMP_ENTRY void end_undeferred(void* source, int thread, void* task) {
+  if (StandIn::innermost != nullptr && StandIn::innermost->task == task) {
+    const std::unique_ptr<StandIn> stand_in(StandIn::innermost);
+    StandIn::innermost = stand_in->outer;
+    if (stand_in->event) omp_fulfill_event(*stand_in->event);
+  }
+  like(end_undeferred, NextEntries::get().end_undeferred)(source, thread, task);
 }
 
 }  // namespace landfall::openmp::detail
