@@ -21,6 +21,7 @@ of one runs in a nested team, which needs its own group. Its throttle passes a c
 
 **Left.** A throttle in a task does not see a group that another thread has opened, so
 `Libgomp.CancelsAGroupThatAnotherThreadOpenedAroundAThrottle` is expected to fail. A group that encloses the `single`
-construct ends after its barrier, and so too late for the tasks of tasks.
+construct ends after its barrier, and so too late for the tasks of tasks. That hangs libgomp and aborts libomp, as in the release
+(`Libgomp.AwaitsTheTransferOfATasksTaskInAGroupAroundSingle`). Keeping the throttle's group there would take the cancel again.
 
 **Cost.** One more call at each end of a task group. Not timed.

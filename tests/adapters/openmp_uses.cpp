@@ -376,15 +376,36 @@ bool cancel_after_a_success(const Node& node) {
   return done.ok();
 }
 
+std::jthread exchange_late(const Node& node, std::vector<Block>& halo) {
+  post_receives(node, halo);
+  return std::jthread([&node] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    post_sends(node, 1);
+  });
+}
+
+/// The barrier of `single` comes before the group's end.
+bool open_a_group_around_single(const Node& node) {
+  std::vector<Block> halo(1);
+  Block* const block = halo.data();
+  const std::jthread sender = exchange_late(node, halo);
+#pragma omp parallel
+#pragma omp taskgroup
+#pragma omp single
+  {
+    Throttle throttle;
+    const auto admitted = throttle.admit(2);
+#pragma omp task
+    make_receive_task(block, admitted);
+  }
+  return block->last() == 1;
+}
+
 /// The block comes while the thread waits for a group whose task depends on that block's consumer.
 bool wait_in_a_group(const Node& node) {
   std::vector<Block> halo(1);
   Block* const block = halo.data();
-  post_receives(node, halo);
-  const std::jthread sender([&] {
-    std::this_thread::sleep_for(std::chrono::milliseconds(300));
-    post_sends(node, 1);
-  });
+  const std::jthread sender = exchange_late(node, halo);
   long sum = 0;
   under_a_throttle([block, total = &sum](Throttle& throttle) {
     make_receive_task(block, throttle.admit(3));
@@ -457,6 +478,7 @@ int main(int /*argc*/, char** argv) {
       {"stop", stop_a_search},
       {"cancel-elsewhere", cancel_a_group_of_another_thread},
       {"cancel-after-success", cancel_after_a_success},
+      {"group-around-single", open_a_group_around_single},
       {"group", wait_in_a_group},
       {"reduction", throttle_inside_a_reduction}};
   if (std::string_view(argv[1]) == "own-cores") keep_one_core();

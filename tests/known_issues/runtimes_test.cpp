@@ -80,6 +80,10 @@ TEST(Libgomp, CancelsAGroupThatAnotherThreadOpenedAroundAThrottle) {
                    with_cancellation(openmp("libgomp", "cancel-elsewhere", 2)), patience);
 }
 
+TEST(Libgomp, AwaitsTheTransferOfATasksTaskInAGroupAroundSingle) {
+  expect_clean_run("hangs", with_cancellation(openmp("libgomp", "group-around-single", 2)));
+}
+
 TEST(StaticLibgomp, AllowsCancellation) {
   expect_clean_run("cannot see this program's cancels",
                    with_cancellation(openmp("static", "stop", 4)), patience);
