@@ -64,6 +64,18 @@ TEST_F(RestartedScript, ThatRepeatsAFinishedProgramJoinsNoJob) {
   EXPECT_THAT(errors(), HasSubstr("had finished"));
 }
 
+/// The marks that rank 1 writes itself stand for 200 earlier rounds.
+TEST_F(RestartedScript, ThatRepeatsARoundOfALongLoopDoesNotMeetTheOthersInTheirNext) {
+  run_script(R"(
+      [ $again ] && { LANDFALL_PEER_TIMEOUT=1s STAGE=repeat "$@" one; touch over; exit; }
+      [ $r = 0 ] || printf 'r0000000\nc%07d\n' $(seq 200) >"$LANDFALL_HOSTS.landfall-joined"
+      STAGE=one "$@" one; STAGE=two "$@" two; touch round$r; await round0
+      [ $r = 0 ] || exit 1
+      STAGE=three "$@" three & await over; kill $!; exit 0)");
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0", "two 0.0", "two 1.0"));
+  EXPECT_THAT(errors(), HasSubstr("had finished"));
+}
+
 TEST_F(RestartedScript, OfALocalJobDoesNotJoinTheStageThatItSkips) {
   EXPECT_EQ(run_script(skipping_a_stage(""), true), 0);
   EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));

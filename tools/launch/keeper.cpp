@@ -49,7 +49,8 @@ constexpr const char* script =
     R"sh(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )sh"
     R"sh(read -r text && (umask 077; echo "$text" | base64 -d >"$file") || )sh"
     R"sh({ rm -r "$folder"; exit 1; }; done; )sh"
-    R"sh(for note in $notes; do : >"$LANDFALL_HOSTS$note"; done; pipe=$LANDFALL_HOSTS$pipe; )sh"
+    R"sh(read -r more || { rm -r "$folder"; exit 1; }; )sh"
+    R"sh(for note in $notes $more; do : >"$LANDFALL_HOSTS$note"; done; pipe=$LANDFALL_HOSTS$pipe; )sh"
     // An earlier process that lived on could later be taken for the job's last survivor. Until this
     // one has joined, it may really be that.
     R"sh(end_earlier() { for end in "${folder%/*}"/*"$tag/end"; do for _ in $(seq 40); do )sh"
@@ -105,8 +106,10 @@ Command await_end(const std::string& launch, Rank rank) {
           has_ended};
 }
 
-std::string input(const std::string& secret, const std::string& hosts) {
-  return fmt::format("{}\n{}\n", absl::Base64Escape(secret), absl::Base64Escape(hosts));
+std::string input(const std::string& secret, const std::string& hosts,
+                  const std::vector<std::string>& notes) {
+  return fmt::format("{}\n{}\n{}\n", absl::Base64Escape(secret), absl::Base64Escape(hosts),
+                     absl::StrJoin(notes, " "));
 }
 
 }  // namespace landfall::launch::keeper

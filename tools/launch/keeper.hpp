@@ -27,6 +27,8 @@ std::string farewell(const std::string& launch);
 /// Prints `has_ended` once that rank of that launch has no process on this host.
 Command await_end(const std::string& launch, Rank rank);
 
-std::string input(const std::string& secret, const std::string& hosts);
+/// It has room for any number of further `notes`, which a command line has not.
+std::string input(const std::string& secret, const std::string& hosts,
+                  const std::vector<std::string>& notes = {});
 
 }  // namespace landfall::launch::keeper

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "landfall/types.hpp"
@@ -41,6 +42,10 @@ class RankSet {
 
   void start(Rank rank, RankSpec spec);
   void restart(Rank rank);
+  /// For the rank's processes from now on. `restart_command` may call it.
+  void set_remote_input(Rank rank, std::string text) {
+    slots_.at(rank).spec.remote_input = std::move(text);
+  }
   Process& set_aside(Rank rank);
   [[nodiscard]] bool started(Rank rank) const { return slots_.at(rank).process != nullptr; }
   [[nodiscard]] unsigned restarts_of(Rank rank) const { return slots_.at(rank).restarts; }

@@ -163,7 +163,7 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   const auto again_on_host = [&](Rank rank) {
     const auto exit = ranks.process(rank).wait_for({});
     if (exit && tells_of_a_lost_connection(*exit)) has_lost_connection[rank] = true;
-    const std::vector<std::string> notes = restart_notes.make_for(rank);
+    ranks.set_remote_input(rank, keeper::input(secret, hosts, restart_notes.make_for(rank)));
     const bool has_joined = restart_notes.has_any_joined();
     const bool has_run = has_joined || was_seen_running;
     Command variables = with_options;
@@ -175,7 +175,7 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
       variables.push_back(fmt::format("LANDFALL_RESTARTED={}", bootstrap::on_by_launcher));
     // `join` cannot tell ranks that have finished from a firewall that refuses for a while.
     if (ranks.have_others_finished(rank)) variables.emplace_back("LANDFALL_JOIN_TIMEOUT=1s");
-    return on_host(rank, variables, notes);
+    return on_host(rank, variables, {});
   };
   const auto start = [&](Rank rank) {
     ranks.start(rank, {.command = on_host(rank, with_options, {bootstrap::launcher_notes::first}),

@@ -13,8 +13,8 @@ namespace notes = bootstrap::launcher_notes;
 using bootstrap::script_marks::Program;
 using bootstrap::script_marks::programs_in;
 
-/// They go on a command line, and each rank's command may be its own.
-constexpr std::size_t most_marks = 64;
+/// Each note is a file, and each rank's command may be its own. The restarted rank's comes first.
+constexpr std::size_t most_started = 64;
 constexpr std::size_t most_finished = 1024;
 
 }  // namespace
@@ -26,7 +26,7 @@ std::vector<std::string> RestartNotes::make_for(Rank rank) {
   for (std::size_t i = history.earlier_joins; i < own.size(); ++i) {
     if (i + 1 == own.size() && !own[i].is_over()) {
       history.passed.erase(own[i].command);
-    } else if (history.passed.size() < most_marks) {
+    } else {
       history.passed.insert(own[i].command);
     }
   }
@@ -41,7 +41,7 @@ std::vector<std::string> RestartNotes::make_for(Rank rank) {
         programs_in(ranks_.cues_of((rank + step) % ranks_.size()));
     if (programs.empty()) continue;
     const Program& last = programs.back();
-    if (started.size() < most_marks) started.insert(last.command);
+    if (started.size() < most_started) started.insert(last.command);
     if (std::ranges::count(own, last.run, &Program::run) > 0) continue;
     // No run begins without this rank, so it died in that one's `join`.
     is_between = false;
