@@ -36,7 +36,9 @@ live. Now a peer counts as lost to it until a connection of their session has be
 That rule went too far, as another such test showed: two replacements that join together are live to each other with no
 readmission, so nothing made them connect. Once the survivor had gone, neither heard of the other's revocations. An isolated
 replacement now calls each other replacement that is live to it, once. One that has lost it refuses the session.
-`ReplacementsThatJoinedTogether.HearOfEachOthersRevocationsAfterTheSurvivorHasLeft` failed before.
+`ReplacementsThatJoinedTogether.HearOfEachOthersRevocationsAfterTheSurvivorHasLeft` failed before. It also showed while the survivors
+ran, on real processes and in two of a million simulated schedules:
+`Revocation.OfAnUnadmittedReplacementReachesOneThatJoinedWithIt`.
 
 **With collectives alone it still showed,** in 13 of 18 jobs of the same test. The first survivor's verdict revoked the
 channel, which ended the others' waits just before their own verdicts. So the sleeper woke with sessions. Now a member that is

@@ -115,6 +115,27 @@ TEST(Revocation, OfALoneSurvivorReachesAReplacement) {
   EXPECT_THAT(receive, FailedWith(ErrorCode::revoked));
 }
 
+/// Ranks that joined together are in a session without any readmission, or any connection.
+TEST(Revocation, OfAnUnadmittedReplacementReachesOneThatJoinedWithIt) {
+  for (const bool closes : {false, true}) {
+    for (const Rank from : {0, 1}) {
+      Script script({.size = 6});
+      for (const Rank rank : {0, 1}) script.kill(rank);
+      for (const Rank rank : {0, 1}) script.restart(rank);
+      script.run_for(5s);
+      ASSERT_THAT(script.events(0, 1), IsEmpty());
+      ASSERT_THAT(script.events(1, 0), IsEmpty());
+      const Record& inside = receive_on(script, 1, 1 - from);
+      const Record& outside = receive_on(script, 1, 5);
+      script.process(from).revoke(1);
+      if (closes) script.close(from);
+      script.run_for(error_deadline);
+      EXPECT_THAT(inside, FailedWith(ErrorCode::revoked));
+      EXPECT_THAT(outside, IsPending());
+    }
+  }
+}
+
 TEST(Revocation, AReplacementHearsOfOldOnesWithoutTheirReasons) {
   constexpr ChannelId count = 40'000;
   Script script({});
