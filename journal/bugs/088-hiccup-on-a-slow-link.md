@@ -40,6 +40,11 @@ I let every kind of fault meet a rank in short turns, in 30,000 schedules. None 
 on, 43 lost a healthy peer and 90 were late. Most of those losses followed a cut of over 4 s. The rest showed the bugs below,
 so schedules now mix short turns with faults of an instant, and keep only lasting ones apart.
 
+A rank that pulls a tile from itself is such a peer too. With a turn every 0.58 s, its call to itself takes 4 s, so
+resets that are seconds apart fail the tile. One of 800,000 schedules showed that as an error without a cause, and
+`FalseLoss.NoTileToSelfFails...` keeps it as an expected failure. Sparing a rank's own tiles would hang those that a
+firewall or a lack of descriptors stops for good.
+
 ## Three more false losses
 
 | How it showed | Cause | Fix | Test |

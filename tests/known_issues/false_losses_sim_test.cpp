@@ -111,6 +111,20 @@ TEST(FalseLoss, NotFromResetsOfARankWithATurnEveryHalfSecond) {
   });
 }
 
+TEST(FalseLoss, NoTileToSelfFailsFromResetsOfARankWithATurnEveryHalfSecond) {
+  sweep(2s, 4s, 500ms, [](Duration between) {
+    const KnownIssue issue("explained_outcome");
+    Script script({});
+    script.starve(1, 580ms, 30s);
+    script.transfer(1, 1, tile_bytes);
+    for (int times = 0; times < 6; ++times) {
+      script.run_for(between);
+      script.reset_connections(1);
+    }
+    script.run_for(20s);
+  });
+}
+
 /// In this large schedule, rank 53 has a proxy and 64 sockets among 190 busy hosts.
 TEST(HeavyFalseLoss, NotBehindAProxyWithFewSocketsAmongManyBusyHosts) {
   const KnownIssue issue("healthy_pair|error_deadline|settles");
