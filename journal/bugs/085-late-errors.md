@@ -46,7 +46,6 @@ The rule `settles` sampled sockets every 0.3 s, so all samples could fall on a t
 | One small frame crosses on each new connection | That is progress, and cannot be told from a string of hiccups. It was the commonest cause that remained in the seeds that I read |
 | A second fault hides the attempt that would decide, or takes the only relay | Without that attempt it could be a hiccup and a slow peer. Most ordinary ones end between 8 and 10 s |
 | Large packets are dropped while records come the other way | The simulator no longer shows it. On real processes at 800 kbit/s, 1 of 40 runs took 10.8 s, and none of 20 before [a wait behind records stopped counting](088-hiccup-on-a-slow-link.md#three-more-false-losses). Older frames are acknowledged late, behind those records, and that counts as progress. Not counting it would time a hiccup from before it began |
-| A record is damaged on every try while others come in | A model-made test found it on real processes, pending after 30 s. After each repair the confirmations go first and are acknowledged, which counts as progress. No fix was tried. A timer for the oldest message that only its own acknowledgement stops might do |
 | A replacement cannot finish its `join` over a bad path | It answers, so others wait for it until its `join_timeout` |
 | A sender's host changes its address | Until it sends, it is a live peer that has not posted, and a tile needs 5 s of failed calls after that. So no timer can meet 10 s from the receive. Losing every rank that cannot be called would lose pairs whose records pass, and every host that limits SYNs. The sender would have to dial the tile's connection, which was not built |
 | More bad paths than sockets | Each path needs two failed attempts, 5 s apart, and each holds a socket for 0.5 s. So 10 s have room for at most ten paths a socket, and any judgement of the untried ones loses healthy peers |

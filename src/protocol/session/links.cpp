@@ -212,7 +212,7 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
       if (!is_self) {
         peer.link->last_used = engine_.now();
         peer.link->ticks_receiving = 0;
-        peer.link->has_confirmed |= parsed.frame.type == FrameType::confirm;
+        if (parsed.frame.type == FrameType::confirm) note_confirm(peer, parsed.frame.id);
       }
       sound = engine_.handle_frame(peer, parsed.frame, parsed.payload);
     } else if (sound && parsed.frame.type == FrameType::loss && !is_self) {
@@ -248,6 +248,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   peer.out.allowance.set_share(frame.channel);
   peer.out.push.invitation = static_cast<wire::Invitation>(frame.extra);
   if (frame.size > stream.acknowledged) {
+    note_arrivals_up_to(peer, frame.size);
     const bool is_progress = is_progress_up_to(peer, frame.size);
     stream.acknowledge(frame.size);
     engine_.messaging().handle_acknowledged(peer);
@@ -256,10 +257,10 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
 
   if (frame.type == FrameType::sync) {
     link.synced = peer.has_synced = true;
+    peer.stall.note_sync(first_unacknowledged(peer));
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;
-    peer.stall.note_sync();
     if (!peer.has_undelivered() && !is_between_attempts(peer)) {
       note_progress(peer);
       peer.stall.clear();

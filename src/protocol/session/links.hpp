@@ -71,6 +71,9 @@ class Links {
 
   void hang_up(Peer& peer);
   void mark_retiring(Link& link);
+  static std::optional<StreamStall::Message> first_unacknowledged(const Peer& peer);
+  static void note_arrivals_up_to(Peer& peer, std::uint64_t acknowledged);
+  void note_confirm(Peer& peer, std::uint64_t id);
   [[nodiscard]] bool is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) const;
   static void note_answer(Peer& peer);
   void note_progress(Peer& peer);

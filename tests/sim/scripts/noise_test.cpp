@@ -53,6 +53,59 @@ TEST(Noise, ATileThatMovesTheOtherWayExcusesNothing) {
   });
 }
 
+/// After each repair, confirmations and urgent records go ahead of the damaged one, and arrive.
+TEST(Noise, SmallFramesThatPassARecordExcuseNothing) {
+  for (const std::uint64_t budget : {0, 1 << 20}) {
+    for (const Rank from : {0, 1}) {
+      for (const Duration gap : {50ms, 700ms, 2000ms}) {
+        SCOPED_TRACE(fmt::format("budget {}, from {}, every {} ms", budget, from, gap / 1ms));
+        Script script({.size = 3, .config = {.early_budget_bytes = budget}});
+        script.send(0, 1, 8, 2);  // Without a budget, it has the sender refused.
+        script.run_for(100ms);
+        script.add_noise(0, 1, outage, 2000);
+        const Record& send = script.transfer(0, 1, 8000).send;
+        for (const Time end = script.now() + error_deadline; script.now() < end;) {
+          script.receive(1 - from, from, 8, 1);
+          script.process(from).post(
+              {.kind = Record::Kind::send, .peers = 1 - from, .tags = {1, 1}, .bytes = 8},
+              /*priority=*/1);
+          script.run_for(std::min(gap, end - script.now()));
+        }
+        EXPECT_THAT(send, LostItsPeer());
+      }
+    }
+  }
+}
+
+/// Each connection loses another record first.
+TEST(Noise, ConfirmationsThatPassAStreamOfRecordsExcuseNothing) {
+  sweep(10ms, 210ms, 100ms, [](Duration gap) {
+    Script script({.size = 3});
+    script.add_noise(0, 1, outage, 2000);
+    const Record& send = script.transfer(0, 1, 3000).send;
+    for (Tag tag = 1; tag <= static_cast<Tag>(error_deadline / gap); ++tag) {
+      script.transfer(0, 1, 3000 + tag % 7, tag);
+      script.transfer(1, 0);
+      script.run_for(gap);
+    }
+    EXPECT_THAT(send, LostItsPeer());
+  });
+}
+
+/// Every connection loses records, and delivers others.
+TEST(Noise, ThatLetsSomeRecordsThroughOnEachConnectionLosesNobody) {
+  for (const std::uint64_t budget : {0, 1 << 20}) {
+    Script script({.config = {.early_budget_bytes = budget}, .physics = {.latency = 2ms}});
+    script.add_noise(0, 1, 20s, 30'000);
+    for (Tag tag = 0; tag < 1000; ++tag) {
+      script.transfer(0, 1, tag * 7919 % 9000, tag % 50);
+      script.transfer(1, 0);
+      script.run_for(20ms);
+    }
+    EXPECT_THAT(script.losses(), IsEmpty());
+  }
+}
+
 TEST(Noise, APeerThatWakesToACrowdOfCallsGainsNoTime) {
   for_each_noise([](std::size_t spared) {
     sweep(4s, 4900ms, 300ms, [&](Duration pause) {
