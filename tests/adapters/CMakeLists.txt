@@ -33,6 +33,8 @@ if(TARGET landfall::onetbb)
 
   add_executable(onetbb_exit onetbb_exit.cpp)
   target_link_libraries(onetbb_exit PRIVATE landfall::onetbb)
+  # It also shows that the adapter needs no exceptions.
+  target_compile_options(onetbb_exit PRIVATE $<$<CXX_COMPILER_ID:GNU>:-fno-exceptions>)
   # These end with tasks queued, in memory of oneTBB's that the leak checker does not search.
   set(with_tasks_left task task_with_a_static_node main_beside_suspends callback_under_a_host)
   foreach(caller main callback ${with_tasks_left})

@@ -72,6 +72,34 @@ TEST(OneTbbStacks, HaveThatRoomWhileACallbackIsSuspended) {
   tbb::task::resume(suspended);
 }
 
+// A job that passes for busy doubles the next one's delay, which came to 127 s here.
+TEST(OneTbbStacks, ACallbackThatWasSuspendedHoldsUpNoneWhileItWaits) {
+  constexpr int count = 7;
+  tbb::task_arena alone(1, 0);
+  ArenaQueue queue(alone);
+  std::vector<tbb::task_handle> held;
+  std::latch finished(count);
+  const auto start = Clock::now();
+  for (int job = 0; job < count; ++job) {
+    std::atomic<tbb::task::suspend_point> suspended = nullptr;
+    std::atomic<bool> is_waiting = false;
+    submit(queue, [&] {
+      tbb::task::suspend([&](auto point) { suspended = point; });
+      tbb::task_group group;
+      held.push_back(group.defer([] {}));
+      is_waiting = true;
+      group.wait();
+      finished.count_down();
+    });
+    while (suspended == nullptr) std::this_thread::sleep_for(1ms);
+    submit(queue, [&] { tbb::task::resume(suspended); });
+    while (!is_waiting) std::this_thread::sleep_for(1ms);
+  }
+  submit(queue, [&] { held.clear(); });
+  finished.wait();
+  EXPECT_LT(Clock::now() - start, 30s);
+}
+
 // Each thread is interrupted once, which takes 8 s. If the wait doubled each time, it took 191 s.
 TEST(OneTbbStacks, AnInterruptionOnOneDelaysNoneOnAnother) {
   constexpr int threads = 8;

@@ -24,7 +24,8 @@ class ContextSpace {
   std::shared_ptr<Room> take() {
     if (block_ == nullptr || taken_ == rooms_in_a_block) {
       void* const memory = map(nullptr, PROT_READ | PROT_WRITE, 0);
-      if (memory == MAP_FAILED) throw std::bad_alloc();
+      // oneTBB throws it, so that this compiles without exceptions.
+      if (memory == MAP_FAILED) tbb::detail::throw_exception(tbb::detail::exception_id::bad_alloc);
       block_.reset(static_cast<Room*>(memory), [](Room* old) { map(old, PROT_READ, MAP_FIXED); });
       taken_ = 0;
     }

@@ -260,7 +260,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
     const std::lock_guard lock(mutex_);
     if (!has_jobs()) return std::nullopt;
     remind();  // Even its runner may be put off, by another critical task.
-    const Seat* const seat = innermost_on(stack);
+    const Seat* const seat = innermost_on(&stack);
     if ((seat == nullptr || seat->has_been_idle) && !is_above_an_interruption(stack, frame) &&
         !is_too_deep(stack, frame)) {
       return Way::ahead_of_tasks;
@@ -279,9 +279,15 @@ class ArenaTasks final : public ReadyQueue, private Job {
         last != interruptions_.end() && last->second.number == runner.below) {
       interruptions_.erase(last);
     }
-    Seat* const outer = innermost_on(stack);
+    Seat* const outer = innermost_on(&stack);
     if (outer != nullptr && (way != Way::ahead_of_a_jobs_tasks || runner.below == outer->number))
       outer->has_been_idle = true;
+    // If a job's own thread runs its runner on another stack, the job is suspended and idle too.
+    if (Seat* const left = innermost_on(runner.spawned_on);
+        left != nullptr && left->number == runner.below &&
+        left->thread == std::this_thread::get_id()) {
+      left->has_been_idle = true;
+    }
     if (!has_jobs() || (runner.errand == Errand::probe && outer == nullptr)) return;
     if (runner.errand == Errand::enqueued) extents_[&stack] = {};  // No task lies below that one.
     const bool lacks_room = is_too_deep(stack, frame);
@@ -344,8 +350,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
     return !waiting_.empty() && !is_halted_;
   }
 
-  Seat* innermost_on(const Stack& stack) {
-    const auto found = innermost_.find(&stack);
+  Seat* innermost_on(const Stack* stack) {
+    const auto found = innermost_.find(stack);
     return found == innermost_.end() ? nullptr : found->second;
   }
 
