@@ -8,6 +8,13 @@
 #include "landfall/peer_event.hpp"
 #include "landfall/snapshot.hpp"
 
+// That mode changes the containers that cross the interface, so a mixed build must not link.
+#ifdef _GLIBCXX_DEBUG
+#define LANDFALL_CONTAINER_ABI [[gnu::abi_tag("glibcxx_debug")]]
+#else
+#define LANDFALL_CONTAINER_ABI
+#endif
+
 namespace landfall {
 
 class Collectives;
@@ -17,7 +24,7 @@ class LANDFALL_API Node : public Channel {
  public:
   /// Blocks until every rank has joined or, in a restarted process, until every reachable rank has
   /// fenced off the old one. Throws `Exception`. `queue` must outlive the node and its channels.
-  static Node join(const Options& options, ReadyQueue& queue);
+  LANDFALL_CONTAINER_ABI static Node join(const Options& options, ReadyQueue& queue);
 
   Node(Node&& other) noexcept;
   Node& operator=(Node&&) = delete;
@@ -64,3 +71,5 @@ class LANDFALL_API Node : public Channel {
 };
 
 }  // namespace landfall
+
+#undef LANDFALL_CONTAINER_ABI

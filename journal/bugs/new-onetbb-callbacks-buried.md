@@ -46,4 +46,8 @@ A third model-made test found three faults in these rules:
 | After a suspend, a worker runs on a stack of oneTBB's making, where there was no limit | The same, with the size that oneTBB gives those |
 | The second doubled with each interruption in the whole queue, so an error's callback ran after 31 s | It doubles for each stack. That callback now runs after 5 s |
 
-Each of the four tests of `adapter.onetbb.stacks` fails on the old adapter.
+A fourth found that a callback which had suspended passed for busy from then on, so that later ones waited 1, 2, 4 and up to
+64 s in an idle arena. The task that finds a callback idle had run on the thread's new stack, where it saw no callback. It now marks
+the callback that its own thread has left. Five blocks took 31 s, and now take under 0.1 s.
+
+Each of the five tests of `adapter.onetbb.stacks` fails on the old adapter.

@@ -33,8 +33,6 @@ if(TARGET landfall::onetbb)
 
   add_executable(onetbb_exit onetbb_exit.cpp)
   target_link_libraries(onetbb_exit PRIVATE landfall::onetbb)
-  # It also shows that the adapter needs no exceptions.
-  target_compile_options(onetbb_exit PRIVATE $<$<CXX_COMPILER_ID:GNU>:-fno-exceptions>)
   # These end with tasks queued, in memory of oneTBB's that the leak checker does not search.
   set(with_tasks_left task task_with_a_static_node main_beside_suspends callback_under_a_host)
   foreach(caller main callback ${with_tasks_left})
@@ -45,6 +43,13 @@ if(TARGET landfall::onetbb)
         ENVIRONMENT ASAN_OPTIONS=detect_leaks=0)
     endif()
   endforeach()
+
+  add_test(NAME adapter.onetbb.without_exceptions
+           COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -fno-exceptions -fsyntax-only -xc++
+                   "-I$<JOIN:$<TARGET_PROPERTY:onetbb_exit,INCLUDE_DIRECTORIES>,;-I>"
+                   ${PROJECT_SOURCE_DIR}/adapters/include/landfall/adapters/onetbb.hpp
+           COMMAND_EXPAND_LISTS)
+  set_tests_properties(adapter.onetbb.without_exceptions PROPERTIES LABELS adapters TIMEOUT 300)
 endif()
 
 if(TARGET landfall::starpu)
