@@ -27,6 +27,9 @@ takes its place and calls it first, and also the successor that it names.
 `ProgressThreadDeathTest.AShortageForAMomentCostsOnlyTimeUnderTheProgramsOwnNewHandler` aborts without that. Taking the place
 of one that is set later would be wrong: a program that puts the earlier one back would go on being called.
 
+**`dlclose` leaked the reserve,** as a model-made test of the clients showed: 100 loads of a plug-in took 1,612 MiB of address
+space. Unloading now unmaps it. `unloading_gives_back_the_address_space` in `tests/install/run` fails without that.
+
 **Still open.** A handler that is set after `join`, or an `operator new` that calls none, can still throw on a progress thread. And
 if the program's threads use up the reserve's room too, the process aborts after 7 s, since it could report nothing in time.
 

@@ -41,6 +41,10 @@ void install() {
   if (found != &handle_failed_allocation) programs_handler = found;
 }
 
+void release_reserve() {
+  if (void* const memory = reserve.exchange(nullptr)) munmap(memory, reserve_bytes);
+}
+
 /// It returns if it has made room.
 void call_programs_handler() {
   const std::new_handler handler = programs_handler;
@@ -63,7 +67,7 @@ void handle_failed_allocation() {
   if (tries > most_tries) throw std::bad_alloc();
   if (tries == tries_before_the_reserve) {
     ++shortages;
-    if (void* const memory = reserve.exchange(nullptr)) munmap(memory, reserve_bytes);
+    release_reserve();
   } else {
     std::this_thread::sleep_for(pause);
   }
@@ -73,6 +77,7 @@ void handle_failed_allocation() {
 /// The library may be unloaded before the process ends.
 [[gnu::destructor]] void uninstall() {
   if (std::get_new_handler() == &handle_failed_allocation) std::set_new_handler(programs_handler);
+  release_reserve();
 }
 
 }  // namespace
