@@ -46,6 +46,11 @@ What was considered short of that:
 | Try all pairs in jobs of up to 17 hosts, before the roster | It would keep a job from starting whose two hosts never talk to each other, as under one master. One bad link must cost only that pair |
 | Relay through a third rank | That is a new data path |
 
+The full check was also built and run: after the roster, each rank called one rank at every other address, and gave up if that failed. It refused the
+three hosts of the known issue in 0.3 s. But that job is whole if ranks 1 and 2 talk only to rank 0, as workers do to a master, and `join` cannot know whether they will.
+So the check takes a working job from 78584e8's users, and for those that it rightly refuses it only brings the error 7 s forward. It also refused two sound jobs of the
+start-up tests, whose ranks could not call their own translated address. That could be mended, and the rest cannot, so it was taken out.
+
 So the pair fails at its first operation, within the 10 s. On three hosts of which two reached only rank 0, that took 6.7 s without a route
 and 7.6 s with silent drops, but the error said only "no progress". It now says that the peer is alive and that the two have never connected.
 `Firewalls.HostsThatReachOnlyTheRootAreToldSoWhenTheyLoseEachOther` checks that.
