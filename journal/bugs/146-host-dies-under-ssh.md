@@ -14,3 +14,6 @@ released code. With a real sshd the launcher ended after 30 s, in one run.
 
 **Cost.** A host that is out of the launcher's reach for 30 s fails its ranks, even if they reach each other.
 That is why the limit is not 10 s.
+
+A model-made test found that each restart on such a host then waited 134 s for TCP to give up, since keep-alives start only once ssh has
+connected. The default command now has a `ConnectTimeout` of the same 30 s.

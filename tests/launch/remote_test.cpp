@@ -69,13 +69,13 @@ TEST_F(RunOnHosts, TakesTheHostsFromAPipe) {
 }
 
 TEST_F(RunOnHosts, TellsSshToNoticeAHostThatHasDied) {
-  std::ofstream(file("ssh")) << "#!/bin/sh\necho $1 $2 $3 $4 $5 $6 $7\n";
+  std::ofstream(file("ssh")) << "#!/bin/sh\necho $1 $2 $3 $4 $5 $6 $7 $8 $9\n";
   std::filesystem::permissions(file("ssh"), std::filesystem::perms::owner_all);
   EXPECT_EQ(run({"--hosts", file("hosts"), "-n", "1", "--", "true"},
                 R"(export PATH="$WORK:$PATH" LANDFALL_PEER_TIMEOUT=1min)"),
             0);
   EXPECT_THAT(output(), ElementsAre("[0] -o BatchMode=yes -o ServerAliveInterval=60 -o "
-                                    "ServerAliveCountMax=4 127.0.0.2"));
+                                    "ServerAliveCountMax=4 -o ConnectTimeout=300 127.0.0.2"));
 }
 
 TEST_F(RunOnHosts, ASignalThatComesWhileConnectingEndsTheRanks) {

@@ -115,7 +115,8 @@ void raise_descriptor_limit() {
 }  // namespace
 
 Command default_remote_start() {
-  // A host that has died never closes its connection. This gives up after five peer timeouts.
+  // A host that has died never closes or takes a connection. This gives up after five peer
+  // timeouts.
   const auto seconds = std::clamp<std::int64_t>(
       std::chrono::ceil<std::chrono::seconds>(bootstrap::peer_timeout_from_environment()).count(),
       6, 86'400);
@@ -125,7 +126,9 @@ Command default_remote_start() {
           "-o",
           fmt::format("ServerAliveInterval={}", seconds),
           "-o",
-          "ServerAliveCountMax=4"};
+          "ServerAliveCountMax=4",
+          "-o",
+          fmt::format("ConnectTimeout={}", 5 * seconds)};
 }
 
 int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
