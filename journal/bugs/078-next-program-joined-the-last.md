@@ -37,6 +37,9 @@ So a rule either admits both, or refuses every replacement that does not announc
 script and each copy of the Slurm recipe. Their users would lose a job to its first crash, to be guarded against an id that the
 manual tells them not to reuse. Requiring it only where the rank closed breaks them for a program that
 fails by an exception, since that closes its node. Comparing arguments refuses a replacement that has `--resume`.
+[A launcher's restarts](new-restarted-script-in-the-wrong-program.md) are held to that all the same, since the release's manual gives them the same command line. It asks no such thing
+of a replacement by hand, and a second run of one command would still get in. Nor does it help to record that the rank exited with 0: the manual lets a rank that has left be replaced,
+and a rank that died leaves no record.
 
 **Cost.** A restart loop of the user's own inside such a step, `landfall run` or the recipe must set `LANDFALL_RESTARTED=1`. So must a replacement
 under another name. Two names in 65,536 look alike.

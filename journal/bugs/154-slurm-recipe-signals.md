@@ -14,3 +14,7 @@ after a second in which its shell may hear.
 `tests/slurm/run`. They were seen to fail on the released code.
 
 **Cost.** A restart comes a second later. A signal for both the script and the step may arrive more than once.
+
+**What stays.** A model-made test on a real Slurm found that `scancel --full` with SIGTERM, SIGHUP or SIGQUIT ends the ranks with SIGKILL. It signals every process of the batch step, and `srun`
+takes those three as an order to kill. `srun` handles them itself, so the recipe cannot have it ignore them. Moving it out of the job's reach would leave it behind when the job ends, and does not work where Slurm
+tracks processes by control group. `sigterm_to_every_process_leaves_the_ranks_time_to_save` shows it.

@@ -28,7 +28,9 @@ Each row is one run on shared, busy cores, with a job folder and 16 ranks to a n
 | 256 | 4 | The order and the limit | 22 s | 177 |
 | 256 | 4 | All three, with the starts spread over 16 s | 18 s after the last start | 65 |
 
-Some 6 s of each time is the wait for the old processes to answer. The failures that are left are the known issue of hundreds of busy ranks on few cores.
+Some 6 s of each time is the wait for the old processes to answer. The failures that are left are a known issue, which `HeavyCrowdedCore.ReadmitsEveryReplacementOfARack` shows
+with 64 of 256 ranks on two cores. A replacement that cannot answer for `peer_timeout` looks like one that is cut off, and `readmit` must then fail within the 10 s like any operation.
+Giving `ready` only once the replacement's `join` has returned would spread the calls, but a survivor would then hear late that the old process is fenced off. That was not built.
 
 **Wrong guesses.** That either the order or the limit would do alone.
 
