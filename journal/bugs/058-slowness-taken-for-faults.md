@@ -27,6 +27,12 @@ had accepted it, so that no fault was ever counted. Only a connection that the p
 The test passed 20 runs of 20 on two cores. On one core it passed 2 of 4: no connection is blamed any more, but there the
 heartbeats alone take half of the core, and a proof can be over 7.7 s old when it comes.
 
+**Still open on one core.** With 400 ranks, healthy peers are lost with "no answer" for 7.8 to 9.9 s. I tried to have the clock
+slow down with the host: a gap in which the process hardly ran counted for 0.2 s at most, not 1 s. Ranks were lost all the same, and
+errors under a CPU quota came after 14 to 24 s, not 11 to 20 s. Presumably most gaps are short, and add up along a proof's way.
+A rank cannot tell a peer that waits for a core from one that is stopped, and must fail the second within 10 s. So only less work
+for each rank can help, and for any amount there is a crowd that exceeds it.
+
 **Tests.** `DenseStart` itself, and `FailureDetectorTest.BeginsASuspicionAnewWithEachProofThatComesLate`.
 
 **Cost.** A rank that dials 128 peers at once takes 16 turns over it. On two cores the test took 20 to 24 s, against 22 to 24 s before.

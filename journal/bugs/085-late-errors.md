@@ -51,3 +51,14 @@ The rule `settles` sampled sockets every 0.3 s, so all samples could fall on a t
 | More bad paths than sockets | Each path needs two failed attempts, 5 s apart, and each holds a socket for 0.5 s. So 10 s have room for at most ten paths a socket, and any judgement of the untried ones loses healthy peers |
 | Noise on a very slow link | A record of 100 KB takes 40 s at 2,500 B/s, and has one checksum |
 | A tenth of a core | The threads that judge wait for the quota too |
+
+## A small CPU quota
+
+Six ranks with 32 busy threads each shared a tenth of a core, and their errors came after 10.7 to 19.8 s in two runs. I tried
+counting every gap of the health thread, and none as a pause. They then came after 10.3 to 15.7 s, so none was in time, and a rank
+would lose its peers whenever it had itself been stopped. In another run of the unchanged code, verdicts on a silence of 8.0 to 8.5 s reached the
+ready queue after 11.1 to 12.5 s.
+
+A verdict cannot come before about 7 s, or a hiccup would lose a peer. The health thread and then the control thread must each get a
+turn in the 3 s that remain, and the kernel stops them along with the threads that have spent the quota. Landfall can take them out of that
+group only with privileges, and does not lower the program's threads unasked. For any margin, some quota's wait exceeds it.

@@ -31,3 +31,15 @@ leaves 137 ns for each, and every one must be unlinked and queued by the one thr
 sooner, or a pause of 5 s would lose a peer. On a loaded machine, queueing ten million errors took 9.9 s with random
 tags, 3.8 s with consecutive ones and 1.7 s with one tag, which erases nothing from any table. So even with no table the limit
 would take 2.9 s, of the 2.3 s that there are. A fix needs several threads to own the operations, or a lower limit.
+
+A second attempt left every tag in its table, which is the most that erasing them afterwards could gain. These are seconds from
+the fault to the last error, with one worker, on a loaded machine:
+
+| | Queued | Its callback has run |
+|---|---|---|
+| 10 million, as it is (two runs) | 10.8, 11.6 | 13.1, 13.5 |
+| 10 million, nothing erased (two runs) | 8.6, 9.0 | 11.9, 12.3 |
+| 16.7 million, nothing erased (one run) | 9.7 | 15.6 |
+
+So it would queue the errors in time, with little to spare at the limit, but the program would still hear of the last ones late.
+I left it out: a sweep would have to spare the tags that the next session has taken up again, in the code that every message passes.

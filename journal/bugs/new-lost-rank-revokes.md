@@ -49,6 +49,13 @@ collective still keeps its session, unless it watches the members. Any suspect c
 own barrier after 3.5 s lost a member that paused for 10 s. Now the silence must have lasted 5.5 s:
 `SilentMember.IsKeptIfItsCollectiveIsRevokedWithinAHiccup`.
 
+**Open: ranks with different timeouts.** A model-made test of histories stopped a rank with the default timeout for 3 s, among
+ranks with 2 s. They lost it, but it doubts only after a pause of 5.6 s, so a revocation that it made on waking reached them.
+No rank knows the others' timeouts, which may be 100 ms. Doubting after any pause of 1 s passed the test 8 times of 8, where it
+otherwise showed 19 times of 20. I left that out. It misses timeouts of about 1 s or less, and crowded hosts pause that long all
+the time, so their revocations would wait 3 s, or longer as one doubt follows another. A whole fix needs the job's shortest timeout in the
+roster. `LostRank.RevokesNoChannelOfSurvivorsWhoseTimeoutIsShorterThanItsOwn` is expected to fail.
+
 **Limits.** A lost rank that readmits a replacement has a way back to the survivors, and its revocations take it: ranks in a
 session must agree. A mistake in the rule floods as before, and hangs nothing. That happens if over 64 ranks are cut off
 together, if a loss notice takes over 3 s, or after a pause that no clock shows.
