@@ -20,3 +20,6 @@ same: only its run time showed it. While the main thread was in `vfork`, the han
 with a descriptor table of its own, where the signals' pipe is closed. Those threads now block signals.
 
 **Cost.** None.
+
+**Not the launcher's.** A later model-made test twice saw an early SIGINT miss a remote `sh -c` rank, which SIGTERM ended 10 s later. dash loses that signal while it starts
+a command, with no launcher at all: `sh -c 'sleep 5; :'` outlived 10 of 44 SIGINTs sent to its group in its first 1.5 ms. That is the likely cause, so nothing was changed.

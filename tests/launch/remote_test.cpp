@@ -78,6 +78,15 @@ TEST_F(RunOnHosts, TellsSshToNoticeAHostThatHasDied) {
                                     "ServerAliveCountMax=4 -o ConnectTimeout=300 127.0.0.2"));
 }
 
+TEST_F(RunOnHosts, PassesArgumentsInALineThatCshTakesToo) {
+  const std::string text = "a!b \\!'\n\n$1 \\\n";
+  const char* rank = R"(printf %s "$0" >"$WORK/text")";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "sh", "-c", rank, text})), 0) << errors();
+  EXPECT_EQ(contents_of(file("text")), text);
+  EXPECT_THAT(lines_of(contents_of(file("calls"))),
+              ElementsAre(Not(testing::ContainsRegex(R"([^\]!)"))));
+}
+
 TEST_F(RunOnHosts, ASignalThatComesWhileConnectingEndsTheRanks) {
   std::ofstream(file("hosts")) << "127.0.0.2 slots=16\n";
   const std::string connect = contents_of(file("remote"));

@@ -22,12 +22,14 @@
 namespace landfall::launch {
 namespace {
 
+/// For any login shell. csh expands a ! within quotes, and refuses a line break there.
 std::string shell_line(const Command& words) {
   std::string line = "exec";
   for (const std::string& word : words) {
-    line += " '" + absl::StrReplaceAll(word, {{"'", R"('\'')"}}) + "'";
+    line += " '" + absl::StrReplaceAll(word, {{"'", R"('\'')"}, {"!", R"('\!')"}}) + "'";
   }
-  return line;
+  if (absl::StrReplaceAll({{"\n", R"('"${1%.}"')"}}, &line) == 0) return line;
+  return shell_line({"/bin/sh", "-c", R"sh(set -- "$(printf '\n.')"; )sh" + line});
 }
 
 /// The ranks see only a copy, so the user's file is checked here.
