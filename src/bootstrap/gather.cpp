@@ -1,5 +1,7 @@
 #include "bootstrap/gather.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -112,6 +114,11 @@ class Gathering {
   }
 
   void add(const Arrival& arrival) {
+    if (earlier_lives_.contains(arrival.member.life)) {
+      return attendance_.note_earlier_job(
+          fmt::format("rank {} has missed the job before this one, and still waits to join that",
+                      arrival.member.rank));
+    }
     if (arrival.member.rank != rank_) has_news_ |= members_.add(arrival);
   }
 
@@ -231,6 +238,7 @@ class Gathering {
   const Clock::time_point started_at_ = Clock::now();
   const std::uint64_t host_key_ = joiner_.interfaces.host_key();
   const std::uint64_t checksums_ = checksums_for_searches(joiner_.options);
+  const std::set<std::uint64_t> earlier_lives_ = launcher_notes::earlier_lives(joiner_.options);
 
   MemberTable members_;
   Attendance attendance_;

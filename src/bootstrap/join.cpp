@@ -231,7 +231,7 @@ Membership join(const Options& given) {
 
   Roster roster = join_or_replace(joiner, listener, search);
   joiner.listen_for_another_host(roster);
-  launcher_notes::tell_of_join(options, joiner.self.run);
+  launcher_notes::tell_of_join(options, joiner.self.run, roster);
   rpc.stop_serving();
   joiner.apply_replacements(roster);
   secret.run = joiner.self.run;

@@ -12,6 +12,7 @@
 #include <cstdlib>
 #include <fstream>
 #include <iterator>
+#include <locale>
 #include <memory>
 #include <span>
 #include <tuple>
@@ -152,18 +153,30 @@ Options without_spent_marks(Options options) {
   return options;
 }
 
+std::set<std::uint64_t> earlier_lives(const Options& options) {
+  if (!has(options, lives)) return {};
+  std::ifstream file(options.hosts_file + lives);
+  return {std::istream_iterator<std::uint64_t>(file), std::istream_iterator<std::uint64_t>()};
+}
+
 void tell_of_next_program(const Options& options) {
   const std::string path = marks_file(options);
   if (!path.empty() && says_no_restart(options) && !options.restarted && !options.evict)
     write_lines(path, mark(script_marks::of_next, command_checksum()) + '\n');
 }
 
-void tell_of_join(const Options& options, const wire::Run& run) {
+void tell_of_join(const Options& options, const wire::Run& run,
+                  const std::vector<wire::Member>& roster) {
   if (const std::string note = own_restart_note(options); !note.empty()) ::unlink(note.c_str());
   const std::string& hosts = options.hosts_file;
   for (const char* note : {first, again}) {
     if (has(options, note))
       std::ignore = std::rename((hosts + note).c_str(), (hosts + rejoined).c_str());
+  }
+  if (has(options, rejoined)) {
+    std::ofstream file(hosts + lives);
+    file.imbue(std::locale::classic());
+    for (const wire::Member& member : roster) file << member.life << '\n';
   }
   const std::string path = marks_file(options);
   if (path.empty()) return;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,8 @@ inline constexpr const char* between = ".landfall-between";
 /// A named pipe, into which a rank writes `script_marks`, one a line. Those of its run and its
 /// command come before `join` returns.
 inline constexpr const char* joined = ".landfall-joined";
+/// The lives in the roster that this rank's script last got, one a line.
+inline constexpr const char* lives = ".landfall-lives";
 /// With a rank after it: that rank has exited, and will not be restarted. Alone: many have.
 inline constexpr const char* finished = ".landfall-finished-";
 /// The launcher's name server gives this address for rank 0's host, so its surveys call there.
@@ -73,8 +76,11 @@ bool would_restart(const Options& options, Rank rank);
 std::uint32_t launch_checksum(const Options& options);
 /// The options, less what the launcher set for an earlier program of this rank's script.
 Options without_spent_marks(Options options);
+/// Those of the last run. One that still gathers has missed its roster, and is in that program.
+std::set<std::uint64_t> earlier_lives(const Options& options);
 /// These two do nothing under another launcher. The first is for the start of `join`.
 void tell_of_next_program(const Options& options);
-void tell_of_join(const Options& options, const wire::Run& run);
+void tell_of_join(const Options& options, const wire::Run& run,
+                  const std::vector<wire::Member>& roster);
 
 }  // namespace landfall::bootstrap::launcher_notes

@@ -19,6 +19,14 @@ TEST_F(RestartedScript, DoesNotJoinTheRoundThatItSkipsInALoopOfOneCommand) {
   EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
 }
 
+/// The launcher's notes are beside its own copy of the hosts file, so these ranks have none.
+TEST_F(RestartedScript, OfAnotherLauncherThatSleptThroughAStageIsNotTakenIntoTheNext) {
+  const std::string without_notes = R"(cp "$LANDFALL_HOSTS" hosts$r; LANDFALL_HOSTS=hosts$r)";
+  EXPECT_EQ(run_script(without_notes + sleeping_through_a_stage, false, 3), 0) << errors();
+  const test::KnownIssue issue("two [01].0");
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
+}
+
 TEST_F(RestartedScript, StartsAStageWithArgumentsOfItsOwnAfterOneWithoutExitHandlers) {
   const char* script = R"(
       [ $again ] || { ABRUPTLY=1 STAGE=a "$@"; touch round$r; await round0; }

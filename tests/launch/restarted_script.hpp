@@ -40,6 +40,16 @@ class RestartedScript : public RunOnHosts {
         LANDFALL_JOIN_TIMEOUT=2s STAGE=two "$@" two; touch over)";
   }
 
+  /// Rank 2 has reported, and is stopped until the two others have been through their first stage.
+  static constexpr const char* sleeping_through_a_stage = R"(
+      if [ $r = 2 ]; then
+        STAGE=one "$@" one & sleep 4; kill -s STOP $!; touch stopped
+        await past0; await past1; kill -s CONT $!; await over0; await over1; kill $!; exit 0
+      fi
+      [ $r = 0 ] || await stopped
+      STAGE=one DIE=1 "$@" one; touch past$r; await past0; await past1
+      LANDFALL_JOIN_TIMEOUT=3s STAGE=two DIE=1 "$@" two; touch over$r)";
+
   [[nodiscard]] std::vector<std::string> joins() const {
     return lines_of(contents_of(file("joins")));
   }

@@ -170,6 +170,11 @@ TEST_F(RestartedScript, ThatRepeatsARoundDoesNotMeetTheOthersInTheirNext) {
   EXPECT_THAT(errors(), HasSubstr("its job has ended"));
 }
 
+TEST_F(RestartedScript, ThatSleptThroughAStageIsNotTakenIntoTheNext) {
+  EXPECT_EQ(run_script(sleeping_through_a_stage, false, 3), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
+}
+
 /// Rank 0 takes several peer timeouts between its two programs.
 std::string with_a_slow_rank(const std::string& ending, const std::string& arguments) {
   return "[ $again ] || { " + ending + R"( STAGE=a "$@"; touch round$r; await round0; }
