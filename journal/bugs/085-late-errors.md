@@ -62,3 +62,26 @@ ready queue after 11.1 to 12.5 s.
 A verdict cannot come before about 7 s, or a hiccup would lose a peer. The health thread and then the control thread must each get a
 turn in the 3 s that remain, and the kernel stops them along with the threads that have spent the quota. Landfall can take them out of that
 group only with privileges, and does not lower the program's threads unasked. For any margin, some quota's wait exceeds it.
+
+## A third pass
+
+I read the faults of 29 late schedules of flows. About half have a path that passes each new connection's `sync` and
+one header. Announcements then cross one by one, and only afterwards does a tile's timer begin. I found no small rule for that.
+The errors that come after over a minute belong to ranks with a timeout of 60 s, and are in time.
+
+**Large packets that are dropped while records come the other way** were late in 3 of 60 runs on a busy machine, by up
+to 1.6 s. I logged three more such runs. The sender hears its peer, so only the peer calls, and each attempt takes 2 to 3 s
+through the link's queue. The first new connection's `sync` acknowledges older confirmations, which wipes out the first
+fault, so four attempts are needed. Keeping that fault would also keep the timer's early date on a slow, full link, and would
+lose a slow rank to one reset fewer. Both lose healthy peers, so I built neither.
+
+**Large seed 7000074** is late at a slow rank with 24 sockets, whose paths to 64 hosts are cut one way. That fits
+the case of more bad paths than sockets. I did not find which change took it from 8.6 to 12.2 s.
+
+**The 8.1 s of `Relays.ThatSwallowTilesOrGrants...` stay.** A pause that begins at 5.5 s is a suspicion only 2.5 s later.
+To decide by 7.8 s, the sender needs a second, shorter kind of suspicion, or the deciding attempt must fail within 0.2 s,
+which loses peers on a longer round trip. I built neither.
+
+Of 39 healthy peers that a million schedules lost, about half were in jobs with a rank that waits over 0.5 s for each turn.
+Most of the others that I read had a long fault, or two close together. In three schedules a rank closed and was replaced
+before the news had reached a peer, which then heard `lost` and not `left`.
