@@ -22,5 +22,7 @@ after 6.5 to 6.7 s, with a record every 0.05, 0.5 or 3 s.
 fail without the fix. `Noise.ThatLetsSomeRecordsThroughOnEachConnectionLosesNobody` guards the other side. They are
 simulated, since the kernel lets no rule rewrite packets in the user namespaces of the cluster tests.
 
-**Cost.** None was seen. Of 40,000 fresh schedules of flows 41 failed before and 37 after, and of 40,000 ordinary ones
-4 and 4. None lost a healthy peer that it had kept before.
+**Cost.** Of 40,000 fresh schedules of flows 41 failed before and 37 after, and of 40,000 ordinary ones 4 and 4. In 400,000
+more, the same 29 failed. I also swept 432 scripts, most with a reset every 0.4 to 2 s for 20 s, on slow links or with a slow
+rank. 78 lost the peer before, and 85 now. In each of the 11 that are new, none of the sender's records had arrived for 6.6 s.
+Confirmations used to keep such a session until a record crossed by luck.

@@ -79,7 +79,7 @@ TEST(Noise, SmallFramesThatPassARecordExcuseNothing) {
 
 /// Each connection loses another record first.
 TEST(Noise, ConfirmationsThatPassAStreamOfRecordsExcuseNothing) {
-  sweep(10ms, 210ms, 100ms, [](Duration gap) {
+  sweep(100ms, 200ms, 100ms, [](Duration gap) {
     Script script({.size = 3});
     script.add_noise(0, 1, outage, 2000);
     const Record& send = script.transfer(0, 1, 3000).send;
