@@ -34,4 +34,13 @@ usual, so the ranks' cues still come before the exit code. A wrong answer costs 
 
 **Cost.** The launcher looks at each remote rank's pipes once a second. A rank whose output has stalled gets one more connection, at eight a second for the
 whole job, so among 1,000 stalled ranks it can take two minutes until the last is asked. Up to 256 MiB of dead ranks' output wait in memory, and beyond that an end
-is seen only when the reader goes on. A job no longer waits for the output of a daemon that has left its rank's session, as a local job never did.
+is seen only when the reader goes on.
+
+## What the first fix broke
+
+A model-made test found two regressions.
+
+- The last line named only the launch. Where CMD hands its descriptors on and is killed, the old process says farewell after the restart has begun. That ended the healthy restart,
+  whose own farewell ended the next, until none was left. The line now has the number of the restart (`RemoteEnd.OfAnEarlierProcessIsNotTakenForItsRestarts`).
+- A CMD with work to do after ssh, such as fetching results, was killed when the job ended, and the job succeeded. A job that succeeds now waits for it and takes its code, as the release did,
+  and says so after 10 s. That also waits for a daemon that keeps the output. The CMD of a failed process gets 10 s (`RemoteEnd.LeavesTheCommandTimeForWorkOfItsOwnAndHeedsItsCode`).

@@ -65,10 +65,12 @@ TEST_F(RemoteEnd, IsNotAssumedOfARankThatWaitsToPrint) {
 
 /// As an ssh does that carries other ranks' connections, or whose output a daemon keeps open.
 TEST_F(RemoteEnd, IsSeenAlthoughSshLingers) {
-  std::ofstream(file("remote")) << R"(echo $$ >>"$WORK/pids"; sh -c "$2"; exec sleep 300)";
+  std::ofstream(file("remote")) << R"(echo $$ >>"$WORK/pids"; sh -c "$2"; code=$?
+      until [ -e "$WORK/over" ]; do sleep 0.05; done; exit $code)";
   // The first process takes its keeper along. The second needs the first one's ssh alive.
   const char* rank = R"(mkdir "$WORK/first" 2>/dev/null && kill -s KILL 0
-                        sleep 2.5; kill -s 0 $(head -1 "$WORK/pids") && echo alive; exit 7)";
+                        sleep 2.5; kill -s 0 $(head -1 "$WORK/pids") && echo alive
+                        touch "$WORK/over"; exit 7)";
   EXPECT_EQ(run(on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c", rank})),
             7)
       << errors();
@@ -76,6 +78,22 @@ TEST_F(RemoteEnd, IsSeenAlthoughSshLingers) {
   EXPECT_THAT(errors(), HasSubstr("rank 0 exited with code 137; restarting"));
   EXPECT_THAT(errors(), Not(HasSubstr("landfall-end")));
   expect_nothing_left();
+}
+
+/// The stand-in is killed, and the process that it has left says farewell after the restart began.
+TEST_F(RemoteEnd, OfAnEarlierProcessIsNotTakenForItsRestarts) {
+  std::ofstream(file("remote")) << R"(echo $$ >"$WORK/proxy"; exec setsid --wait sh -c "$2")";
+  const char* rank = R"(mkdir "$WORK/first" 2>/dev/null || exec sleep 3
+                        kill -s KILL $(cat "$WORK/proxy"); sleep 300)";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c", rank})),
+            0)
+      << errors();
+}
+
+TEST_F(RemoteEnd, LeavesTheCommandTimeForWorkOfItsOwnAndHeedsItsCode) {
+  std::ofstream(file("remote")) << R"(sh -c "$2"; sleep 3; echo fetched; exit 4)";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "true"})), 4);
+  EXPECT_THAT(output(), ElementsAre("[0] fetched"));
 }
 
 }  // namespace

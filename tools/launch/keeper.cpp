@@ -1,6 +1,7 @@
 #include "launch/keeper.hpp"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
@@ -74,8 +75,8 @@ constexpr const char* script =
 // It is outside the keeper's session, which may be killed as a whole. It puts the text together, so
 // that a rank which prints a list of processes does not say farewell.
 constexpr const char* farewell_script =
-    R"sh(launch=$1; shift; "$@"; code=$?; )sh"
-    R"sh(for stream in 2 1; do printf "landfall-end-%s%08d\n" "$launch" $code >&$stream; done; )sh"
+    R"sh(name=$1; shift; "$@"; code=$?; )sh"
+    R"sh(for stream in 2 1; do printf "landfall-end-%s%03d\n" "$name" $code >&$stream; done; )sh"
     R"sh(exit $code)sh";
 
 // The keeper may be waiting for room to say how the rank ended. A folder without the rank's number
@@ -84,6 +85,9 @@ constexpr const char* await_end_script =
     R"sh(for folder in "${TMPDIR:-/tmp}"/*"$1"; do )sh"
     R"sh(while [ -O "$folder" ] && [ -d "/proc/$(cat "$folder/rank")" ]; do sleep 1; done; done; )sh"
     R"sh(echo "$2")sh";
+
+/// With three for the exit code, they make a cue's mark.
+std::string digits_of(unsigned restarts) { return fmt::format("{:05}", restarts % 100'000); }
 
 }  // namespace
 
@@ -95,8 +99,17 @@ Command around(const Command& program, const std::vector<std::string>& notes,
       program);
 }
 
-Command with_farewell(const Command& command, const std::string& launch) {
-  return wrapped({"/bin/sh", "-c", farewell_script, "landfall", launch}, command);
+Command with_farewell(const Command& command, const std::string& launch, unsigned restarts) {
+  return wrapped({"/bin/sh", "-c", farewell_script, "landfall", launch + digits_of(restarts)},
+                 command);
+}
+
+std::optional<Exit> exit_in(const std::string& mark, unsigned restarts) {
+  const std::string start = digits_of(restarts);
+  Exit exit;
+  if (!mark.starts_with(start) || !absl::SimpleAtoi(mark.substr(start.size()), &exit.code))
+    return std::nullopt;
+  return exit;
 }
 
 std::string farewell(const std::string& launch) { return "landfall-end-" + launch; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,9 +21,11 @@ inline constexpr const char* has_ended = "landfall-has-ended";
 Command around(const Command& program, const std::vector<std::string>& notes,
                const std::string& cue);
 
-/// `command`, after which each stream gets a line of `farewell(launch)` and the exit code.
-Command with_farewell(const Command& command, const std::string& launch);
+/// `command`, after which each stream gets a line of `farewell(launch)` and a mark.
+Command with_farewell(const Command& command, const std::string& launch, unsigned restarts);
 std::string farewell(const std::string& launch);
+/// What that mark tells. Nothing if it is of another process, which may have outlived its ssh.
+std::optional<Exit> exit_in(const std::string& mark, unsigned restarts);
 
 /// Prints `has_ended` once that rank of that launch has no process on this host.
 Command await_end(const std::string& launch, Rank rank);

@@ -159,6 +159,8 @@ bool Process::stopped() const { return !exit_ && peek(pid_, WSTOPPED | WNOHANG).
 
 Exit Process::wait() { return collect(0).value_or(Exit{.code = EXIT_FAILURE}); }
 
+std::optional<Exit> Process::own_exit() { return collect(WNOHANG); }
+
 std::optional<Exit> Process::wait_until_stopped() { return collect(WSTOPPED); }
 
 std::optional<Exit> Process::wait_for(std::chrono::milliseconds timeout) {

@@ -1,8 +1,8 @@
 #include "launch/rank_set.hpp"
 
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstring>
 
@@ -29,7 +29,6 @@ RankSet::RankSet(Rank size, Output output, const Guardian& guardian, const std::
       pipe.cue = std::make_shared<Cue>(cue);
       pipe.farewell = std::make_shared<Cue>(farewell);
     }
-    slots_[rank].earlier_farewells.resize(slots_[rank].pipes.size());
     pipes.insert(pipes.end(), slots_[rank].pipes.begin(), slots_[rank].pipes.end());
   }
   relay_.emplace(pipes, guardian.scratch());
@@ -55,11 +54,7 @@ void RankSet::launch(Rank rank, const Command& command) {
     // An ssh that lingers may carry other ranks' connections.
     if (slot.process->is_regarded_as_ended()) set_aside(rank);
     slot.process.reset();
-    for (std::size_t i = 0; i < slot.pipes.size(); ++i) {
-      const LabelledPipe& pipe = slot.pipes[i];
-      pipe.seams->add(pipe.path);
-      slot.earlier_farewells[i] = pipe.farewell->marks(pipe.path).size();
-    }
+    for (const LabelledPipe& pipe : slot.pipes) pipe.seams->add(pipe.path);
   }
   InputSocket input = slot.spec.remote_input ? InputSocket::open() : InputSocket{};
   slot.process = std::make_unique<Process>(ProcessSpec{.command = command,
@@ -84,6 +79,12 @@ Process& RankSet::process(Rank rank) const {
   return *slots_[rank].process;
 }
 
+bool RankSet::has_earlier_proxies() const {
+  return std::ranges::any_of(set_aside_, [](const auto& earlier) {
+    return earlier->is_regarded_as_ended() && !earlier->own_exit();
+  });
+}
+
 bool RankSet::have_others_finished(Rank rank) const {
   for (Rank other = 0; other < size(); ++other) {
     if (other == rank) continue;
@@ -103,15 +104,13 @@ std::vector<std::string> RankSet::cues_of(Rank rank) const {
 std::optional<Exit> RankSet::farewell_of(Rank rank) const {
   const Slot& slot = slots_.at(rank);
   // One closes each stream, but the way from the host may have merged them.
-  std::vector<std::string> codes;
-  for (std::size_t i = 0; i < slot.pipes.size(); ++i) {
-    const std::vector<std::string> all = slot.pipes[i].farewell->marks(slot.pipes[i].path);
-    for (std::size_t at = slot.earlier_farewells[i]; at < all.size(); ++at)
-      codes.push_back(all[at]);
+  std::vector<Exit> exits;
+  for (const LabelledPipe& pipe : slot.pipes) {
+    for (const std::string& mark : pipe.farewell->marks(pipe.path)) {
+      if (const auto exit = keeper::exit_in(mark, slot.restarts)) exits.push_back(*exit);
+    }
   }
-  Exit exit;
-  if (codes.size() < 2 || !absl::SimpleAtoi(codes.back(), &exit.code)) return std::nullopt;
-  return exit;
+  return exits.size() < 2 ? std::nullopt : std::optional(exits.back());
 }
 
 std::size_t RankSet::held_bytes() const {

@@ -55,6 +55,8 @@ class RankSet {
   /// Throws for a rank that was never started.
   [[nodiscard]] Process& process(Rank rank) const;
 
+  /// Whether the proxy of a process that has been replaced still runs.
+  [[nodiscard]] bool has_earlier_proxies() const;
   /// Whether there are other ranks, and each has exited with 0.
   [[nodiscard]] bool have_others_finished(Rank rank) const;
   /// The mark after each cue that the rank's processes have printed.
@@ -91,7 +93,6 @@ class RankSet {
     InputQueue remote_input;
     std::unique_ptr<Process> process;
     unsigned restarts = 0;
-    std::vector<std::size_t> earlier_farewells;  ///< In each pipe.
   };
 
   void launch(Rank rank, const Command& command);

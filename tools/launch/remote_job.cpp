@@ -157,7 +157,8 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
     notes.insert(notes.end(), addresses.begin(), addresses.end());
     const Command place{fmt::format("LANDFALL_RANK={}", rank),
                         fmt::format("LANDFALL_SIZE={}", size)};
-    const Command kept = keeper::with_farewell(keeper::around(spec.command, notes, cue), launch);
+    const Command kept = keeper::with_farewell(keeper::around(spec.command, notes, cue), launch,
+                                               ranks.restarts_of(rank));
     return from_afar(rank, wrapped(wrapped(variables, place), kept));
   };
   // Until the job has run, restarts must be free to start it. A rank that cannot give the cue, as

@@ -45,6 +45,7 @@ class Supervisor {
       for (const int number : signals_.take(wake_at)) handle_signal(number);
       if (deadline_ && Clock::now() >= *deadline_) escalate();
     }
+    await_proxies();
     if (failures_ > failures_named) {
       say(fmt::format("{} more ranks failed", failures_ - failures_named));
     }
@@ -71,6 +72,47 @@ class Supervisor {
       live_.insert(rank);
     }
     return true;
+  }
+
+  /// The command that started a remote rank may have work to do after it, such as fetching results.
+  void await_proxies() {
+    std::optional<Clock::time_point> deadline = Clock::now() + time_to_report;
+    for (;;) {
+      const bool has_present = collect_proxies();
+      if (!has_present && !ranks_.has_earlier_proxies()) return;
+      const bool is_needed = has_present && exit_code_ == 0 && interrupted_by_ == 0;
+      if (!deadline && !is_needed) break;
+      if (deadline && Clock::now() >= *deadline) {
+        if (!is_needed) break;
+        say("every rank has finished; waiting for ssh or --remote-start to exit, which a process "
+            "that has kept a rank's output open can prevent");
+        deadline.reset();
+      }
+      for (const int number : signals_.take(deadline)) {
+        if (number == SIGCHLD || number == SIGUSR1 || number == SIGUSR2 || number == SIGTSTP) {
+          handle_signal(number);
+        } else {
+          if (exit_code_ == 0) exit_code_ = 128 + number;
+          deadline = Clock::now();
+        }
+      }
+    }
+    say("ending ssh or --remote-start, which has outlived its rank");
+  }
+
+  /// True while that of some rank's last process runs.
+  bool collect_proxies() {
+    bool has_present = false;
+    for (Rank rank = 0; rank < ranks_.size(); ++rank) {
+      if (!ranks_.started(rank) || !ranks_.process(rank).is_regarded_as_ended()) continue;
+      const std::optional<Exit> exit = ranks_.process(rank).own_exit();
+      has_present = has_present || !exit;
+      if (!exit || exit->ok() || exit_code_ != 0) continue;
+      exit_code_ = exit->code;
+      say(fmt::format("rank {} finished, but the command that started it {}", rank,
+                      exit->describe()));
+    }
+    return has_present;
   }
 
   void end_hung_ranks() {
