@@ -17,7 +17,7 @@ PIE, with link-time optimization, from a shared library, from both it and the pr
 compilers. With a static runtime they are overridden, and the adapter is as it was before. It then refuses
 cancellation, since that could give a wrong answer.
 
-Later fixes added the calls that [open and close a task group](bugs/new-throttle-takes-the-cancel.md), and on libomp those
+Later fixes added the calls that [open and close a task group](bugs/new-openmp-unused-transfer.md), and on libomp those
 around [an undeferred task](bugs/new-libomp-undeferred-transfer.md).
 
-Outside a throttle, they only count cancels and groups. Each task pays for one more call, which was not timed.
+Outside a throttle, they only look for cancels. Each task pays for one more call, which was not timed.

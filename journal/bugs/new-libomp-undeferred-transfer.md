@@ -6,13 +6,15 @@ received the wrong value with a success at both ends.
 **Cause.** Clang compiles such a task to a wait for its dependences and a direct call. The dependences are never
 recorded, and nothing waits for the event.
 
-**Fix.** The adapter [sees](../openmp-entry-points.md) the task allocated, its wait, its start and its end. If it is detached
-and has dependences, an empty detached task with the same ones is submitted first. The transfer fulfils both events. If no
-transfer takes the second, the task's end fulfils it.
+**Fix.** The adapter [sees](../openmp-entry-points.md) the task allocated, its wait and its start. If it is detached
+and has dependences, an empty detached task with the same ones is submitted first. `omp_fulfill_event` then fulfils both events.
 
 **Test.** `AConsumerWaitsForTheBlockOfAnUndeferredTask` fails on the old adapter in `adapter.libomp`.
 
-**Wrong guesses.** Holding the thread, as on libgomp, was not built: a team of one would then never start a queued send. The
+**Wrong guesses.** The first version gave the second event to a transfer in the task's own body, and else fulfilled it as that body
+ended. A model-made test passed the event to a child (`AConsumerWaitsForAnUndeferredTaskWhoseChildHasItsEvent`).
+Holding the thread, as on libgomp, was not built: a team of one would then never start a queued send. The
 wait alone does not tell such a task from a `taskwait depend` after a deferred one.
 
-**Cost.** On libomp, one more call for each task, and three for an undeferred one. Not timed.
+**Cost.** On libomp, one more call for each task, two for an undeferred one, and a lock for each event. Not timed.
+If a plug-in's host fulfils such a task's event, the adapter does not see it and the stand-in never ends. That was read and not run.

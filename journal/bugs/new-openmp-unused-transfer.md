@@ -42,9 +42,6 @@ That stays open. `Libgomp.KeepsATrueSuccessAfterACancel` has the assertion, and 
 | Run the dropped task | Not built. It would send a block that nobody has filled |
 
 **Plug-ins.** The refusal also hit a plug-in that hides its symbols or is loaded after the runtime, although its own calls
-reach the adapter. The throttle now opens a group and looks whether that was counted. For a cancel by other libraries, it
-asks the runtime whenever it waits or a group ends. `adapter.plugin.cancel` and `adapter.plugin.stop` aborted before. If another
+reach the adapter. The throttle now opens a group and looks whether the adapter saw that. For a cancel by other libraries, it
+asks the runtime whenever it waits or a group ends. `adapter.plugin.cancel` aborted before. If another
 library both opens and cancels a group under a plug-in's throttle, that is not seen. This was read and not run.
-
-A throttle [may now share the program's group](new-throttle-takes-the-cancel.md), so an earlier cancel can drop its tasks. It
-then counts that cancel again (`BeforeAThrottleInThatGroupLeavesNoEarlierSuccess`).

@@ -5,23 +5,17 @@
 **Cause.** The throttle holds a task group, and `cancel taskgroup` binds to the innermost. So a task under a throttle
 does not cancel a group around that throttle.
 
-**Fix.** A group around the throttle waits for the tasks of tasks just as well. So with cancellation on, the throttle
-opens none inside one. Neither runtime says whether there is one, so the adapter
-[stands in front of](../openmp-entry-points.md) the calls that open and close groups, and counts them for each thread and
-level. On libomp, a team
-of one runs in a nested team, which needs its own group. Its throttle passes a child's cancel on as it ends.
+**Still open.** The changelog has the step, which is to declare the throttle before the group.
+`Libgomp.CancelsTheGroupAroundAThrottle` is expected to fail.
 
-**Test.** `ReachesTheGroupAroundAThrottle` and the three `adapter.*.stop` fail on the old adapter.
+**The attempt.** With cancellation on, the throttle opened no group inside one of the program's, whose end waits for the tasks
+of tasks too. The adapter counted each thread's open groups. The search then stopped, on both runtimes. But a model-made test
+showed that the throttle's destructor now returned before a task's task had its block, in programs that cancel nothing. An untied task
+also left the counts wrong for good, and a group around `single` left such a task to the barrier. Wrong data is worse, so it was undone.
+`LetsNoThrottleEndBeforeTheTransferOfATasksTask` and `adapter.*.group-around-single` guard against that.
 
 | Other way | Why it was not built |
 |---|---|
-| No group whenever cancellation is on | Every such program would again leave the tasks of tasks to the barrier |
+| No group whenever cancellation is on | The same faults, in every such program |
 | Count admissions and events in place of a group | On libgomp, only a group's end or the barrier runs the tasks of tasks |
-| One count for the process | An unrelated `taskloop` on another thread would decide whether the throttle waits |
-
-**Left.** A throttle in a task does not see a group that another thread has opened, so
-`Libgomp.CancelsAGroupThatAnotherThreadOpenedAroundAThrottle` is expected to fail. A group that encloses the `single`
-construct ends after its barrier, and so too late for the tasks of tasks. That hangs libgomp and aborts libomp, as in the release
-(`Libgomp.AwaitsTheTransferOfATasksTaskInAGroupAroundSingle`). Keeping the throttle's group there would take the cancel again.
-
-**Cost.** One more call at each end of a task group. Not timed.
+| Pass the cancel on as the throttle ends | libomp aborts if there is no group around it, and cannot be asked. It also comes too late for a throttle that waits for the search |

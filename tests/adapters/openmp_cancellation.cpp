@@ -114,42 +114,9 @@ TEST(OpenMpCancellation, LeavesNoEarlierSuccessInATransferWhosePostWasDropped) {
   EXPECT_EQ(reused.completion().error.code, ErrorCode::cancelled);
 }
 
-TEST(OpenMpCancellation, BeforeAThrottleInThatGroupLeavesNoEarlierSuccess) {
-  Transfer reused;
-#pragma omp parallel num_threads(2)
-#pragma omp single
-#pragma omp taskgroup
-  {
-    cancel_the_group();
-    Throttle throttle;
-#pragma omp taskgroup
-    succeed_once(&reused, throttle);
-#pragma omp task shared(reused)
-    reused.callback()({});
-    EXPECT_EQ(reused.completion().error.code, ErrorCode::cancelled);
-  }
-}
-
 class OpenMpCancellationInATeam : public testing::TestWithParam<int> {};
 
-TEST_P(OpenMpCancellationInATeam, ReachesTheGroupAroundAThrottle) {
-  bool has_gone_on = false;
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-#pragma omp taskgroup
-  {
-    {
-      Throttle throttle;
-      throttle.admit();
-      cancel_the_group();
-    }
-#pragma omp task shared(has_gone_on)
-    has_gone_on = true;
-  }
-  EXPECT_FALSE(has_gone_on);
-}
-
-TEST_P(OpenMpCancellationInATeam, StillLetsNoRegionEndBeforeTheTransferOfATasksTask) {
+TEST_P(OpenMpCancellationInATeam, LetsNoThrottleEndBeforeTheTransferOfATasksTask) {
   for (const bool is_in_a_group : {false, true}) {
     Transfer transfer;
     const std::jthread operation([done = transfer.callback()]() mutable {
@@ -157,13 +124,14 @@ TEST_P(OpenMpCancellationInATeam, StillLetsNoRegionEndBeforeTheTransferOfATasksT
       done({});
     });
     const auto create_tasks = [late = &transfer] {
-      Throttle throttle;
-      const auto admitted = throttle.admit(2);
+      {
+        Throttle throttle;
+        const auto admitted = throttle.admit(2);
 #pragma omp task
-      await_in_a_task(late, admitted);
+        await_in_a_task(late, admitted);
+      }
+      EXPECT_TRUE(late->completion().ok());
     };
-    // A group around the region waits for nothing inside it.
-#pragma omp taskgroup
 #pragma omp parallel num_threads(GetParam())
 #pragma omp master
     if (is_in_a_group) {
@@ -172,7 +140,6 @@ TEST_P(OpenMpCancellationInATeam, StillLetsNoRegionEndBeforeTheTransferOfATasksT
     } else {
       create_tasks();
     }
-    EXPECT_TRUE(transfer.completion().ok());
   }
 }
 

@@ -292,6 +292,26 @@ TEST_P(OpenMpTeam, AConsumerWaitsForTheBlockOfAnUndeferredTask) {
   EXPECT_EQ(intact, count);
 }
 
+// Not for libgomp, where the task holds its thread and a team of one cannot run the child.
+#ifdef KMP_VERSION_MAJOR
+TEST_P(OpenMpTeam, AConsumerWaitsForAnUndeferredTaskWhoseChildHasItsEvent) {
+  constexpr Tag count = 50;
+  post_receives(count);
+  const std::jthread sender = send_slowly(count);
+  under_a_throttle([this](Throttle& throttle) {
+    for (Tag tag = 0; tag < count; ++tag) {
+      const auto admitted = throttle.admit(3);
+      omp_event_handle_t event{};
+#pragma omp task detach(event) depend(out : receives.data()[tag]) if (false)
+#pragma omp task
+      receives[tag].fulfil_when_done(event, admitted);
+      check_after(tag);
+    }
+  });
+  EXPECT_EQ(intact, count);
+}
+#endif
+
 TEST_P(OpenMpTeam, AnUndeferredConsumerThatATaskCreatesWaitsForItsBlock) {
   expect_blocks_in_tasks_of_tasks(50, false);
 }

@@ -316,7 +316,7 @@ bool stop_a_search(const Node& node) {
   Block* const block = stop.data();
   post_receives(node, stop);
   post_sends(node, 1);
-  const auto limit = landfall::Clock::now() + std::chrono::seconds(20);
+  const auto limit = landfall::Clock::now() + std::chrono::seconds(3);
   std::atomic<bool> has_begun = false;
 #pragma omp parallel
 #pragma omp single
@@ -336,28 +336,9 @@ bool stop_a_search(const Node& node) {
 #pragma omp cancel taskgroup
     }
   }
-  return landfall::Clock::now() < limit && block->values == ones;
-}
-
-bool cancel_a_group_of_another_thread(const Node& /*node*/) {
-  std::atomic<bool> has_cancelled = false;
-  bool has_gone_on = false;
-#pragma omp parallel
-#pragma omp single
-#pragma omp taskgroup
-  {
-#pragma omp task shared(has_cancelled)
-    {
-      const Throttle throttle;
-      cancel_the_group();
-      has_cancelled = true;
-    }
-    while (!has_cancelled) std::this_thread::yield();
-#pragma omp task shared(has_gone_on)
-    has_gone_on = true;
-  }
-  if (has_gone_on) std::fputs("the cancelled group goes on\n", stderr);
-  return !has_gone_on;
+  const bool has_stopped = landfall::Clock::now() < limit;
+  if (!has_stopped) std::fputs("the cancelled search goes on\n", stderr);
+  return has_stopped && block->values == ones;
 }
 
 /// The cancel has nothing to do with the receive, which has ended by then.
@@ -476,7 +457,6 @@ int main(int /*argc*/, char** argv) {
       {"cancel", cancel_a_send},
       {"cancel-shared", cancel_a_task_that_shares_its_admission},
       {"stop", stop_a_search},
-      {"cancel-elsewhere", cancel_a_group_of_another_thread},
       {"cancel-after-success", cancel_after_a_success},
       {"group-around-single", open_a_group_around_single},
       {"group", wait_in_a_group},

@@ -75,18 +75,14 @@ TEST(Libgomp, KeepsATrueSuccessAfterACancel) {
                    with_cancellation(openmp("libgomp", "cancel-after-success", 2)), patience);
 }
 
-TEST(Libgomp, CancelsAGroupThatAnotherThreadOpenedAroundAThrottle) {
-  expect_clean_run("the cancelled group goes on",
-                   with_cancellation(openmp("libgomp", "cancel-elsewhere", 2)), patience);
-}
-
-TEST(Libgomp, AwaitsTheTransferOfATasksTaskInAGroupAroundSingle) {
-  expect_clean_run("hangs", with_cancellation(openmp("libgomp", "group-around-single", 2)));
+TEST(Libgomp, CancelsTheGroupAroundAThrottle) {
+  expect_clean_run("the cancelled search goes on", with_cancellation(openmp("libgomp", "stop", 4)),
+                   patience);
 }
 
 TEST(StaticLibgomp, AllowsCancellation) {
   expect_clean_run("cannot see this program's cancels",
-                   with_cancellation(openmp("static", "stop", 4)), patience);
+                   with_cancellation(openmp("static", "cancel", 2)), patience);
 }
 
 TEST(Libomp, AllowsCancellation) {

@@ -94,7 +94,7 @@ class Transfer {
   detail::Fulfiller fulfil_;
   std::atomic<bool> has_result_{false};
   std::uint64_t cancels_before_throttle_ = 0;
-  /// A cancel from before a throttle counts again if it can still drop that throttle's tasks.
+  /// A throttle has a task group of its own, so no earlier cancel drops its tasks.
   std::atomic<std::uint64_t> harmless_cancels_{0};
   std::atomic<Party> first_{Party::nobody};
 };
@@ -109,7 +109,6 @@ class Throttle {
   /// The default leaves half of libgomp's limit to tasks that are created elsewhere.
   explicit Throttle(int tasks_per_thread = 32) : limit_(tasks_per_thread * omp_get_num_threads()) {
     detail::require_sight_of_cancels();
-    detail::look_for_a_cancel();
   }
   Throttle(const Throttle&) = delete;
   Throttle& operator=(const Throttle&) = delete;
@@ -137,6 +136,9 @@ class Throttle {
   int admitted_ = 0;
   std::uint64_t cancels_ = detail::cancels;
   detail::Team team_;  // After `limit_`, since it may add a thread that runs no task.
+  // No task is left to the barrier. libgomp's can sleep through an event, and libomp's does not
+  // wait for the event of a task that a task created.
+  detail::TaskGroup all_tasks_;
 };
 
 /// Moves the team's threads to `WorkerClass::background`, for good. Call it outside any parallel

@@ -14,6 +14,7 @@
 
 #include "landfall/adapters/detail/libgomp_alarm.hpp"
 #include "landfall/adapters/detail/libgomp_team.hpp"
+#include "landfall/adapters/detail/openmp_entries.hpp"
 #include "landfall/adapters/detail/stack.hpp"
 #include "landfall/adapters/detail/task_group.hpp"
 
@@ -69,8 +70,9 @@ bool cancel(int construct, bool condition) asm("GOMP_cancel");
 LANDFALL_OPENMP_ENTRY bool cancel(int construct, bool condition) {
   auto* const pass_on = like(cancel, NextEntries::get().cancel);
   constexpr int region = 1;
-  return count_cancel(condition && (construct == region || construct == task_group),
-                      [&] { return pass_on(construct, condition); });
+  if (condition && (construct == region || construct == task_group) && omp_get_cancellation() != 0)
+    ++cancels;
+  return pass_on(construct, condition);
 }
 
 /// libgomp runs a queued task that has called a copy constructor, even if it is cancelled. So such
@@ -108,7 +110,6 @@ class Team {
  public:
   Team() {
     if (omp_get_num_threads() == 1) alone_.emplace();
-    if (!is_in_a_cancellable_group()) all_tasks_.emplace();
   }
 
   bool try_reserve(int tasks) { return !alone_ || alone_->try_reserve(tasks); }
@@ -121,8 +122,6 @@ class Team {
 
  private:
   std::optional<TeamOfOne> alone_;
-  /// No task is left to the barrier, which can sleep through an event.
-  std::optional<TaskGroup> all_tasks_;
 };
 
 }  // namespace landfall::openmp::detail

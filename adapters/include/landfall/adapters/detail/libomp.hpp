@@ -24,7 +24,6 @@
 // NOLINTBEGIN(readability-identifier-naming)
 extern "C" void GOMP_parallel_start(void (*body)(void*), void* argument, unsigned threads);
 extern "C" void GOMP_parallel_end();
-extern "C" bool GOMP_cancel(int construct, bool condition);
 // NOLINTEND(readability-identifier-naming)
 
 namespace landfall::openmp::detail {
@@ -142,25 +141,14 @@ class NestedTeam {
 
 /// How a task's event is fulfilled, from any thread.
 struct Fulfiller {
-  /// For a task whose operation is pending. None has to wait for that itself.
-  bool must_wait(omp_event_handle_t event) {
-    stand_in = StandIn::take(event);
-    return false;
-  }
+  /// libomp ignores no event.
+  bool must_wait(omp_event_handle_t /*event*/) { return false; }
 
-  /// The last event may release tasks that destroy this.
   void operator()(omp_event_handle_t event) const {
-    const Fulfiller copy = *this;
-    copy.fulfil(event);
-    if (copy.stand_in) copy.fulfil(*copy.stand_in);
-  }
-
-  void fulfil(omp_event_handle_t event) const {
     nested != nullptr ? nested->fulfil(event) : omp_fulfill_event(event);
   }
 
   NestedTeam* nested = nullptr;
-  std::optional<omp_event_handle_t> stand_in{};
 };
 
 /// An event from outside the team puts a task on top of thread 1's queue, which buries any subtasks
@@ -183,21 +171,11 @@ class Team {
     } else {
       let_threads_search_whole_queues();
     }
-    if (nested_ || !is_in_a_group_) all_tasks_.emplace();
     ++throttles;
   }
   Team(const Team&) = delete;
   Team& operator=(const Team&) = delete;
-
-  /// A nested team's tasks cannot reach a group around it, so their cancel is passed on.
-  ~Team() {
-    const bool passes_a_cancel_on =
-        nested_ && is_in_a_group_ && GOMP_cancellation_point(task_group);
-    all_tasks_.reset();
-    --throttles;
-    nested_.reset();
-    if (passes_a_cancel_on) GOMP_cancel(task_group, true);
-  }
+  ~Team() { --throttles; }
 
   /// libomp honours an event however many tasks it has.
   bool try_reserve(int /*tasks*/) { return true; }
@@ -211,10 +189,7 @@ class Team {
   }
 
  private:
-  bool is_in_a_group_ = is_in_a_cancellable_group();
   std::optional<NestedTeam> nested_;
-  /// No task is left to the barrier, which does not wait for the event of a task's task.
-  std::optional<TaskGroup> all_tasks_;
 };
 
 }  // namespace landfall::openmp::detail

@@ -6,9 +6,10 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
+#include <unordered_map>
 #include <utility>
 
 #include "landfall/adapters/detail/openmp_entries.hpp"
@@ -26,8 +27,8 @@ LANDFALL_OPENMP_ENTRY int cancel(void* source, int thread, int construct) {
   auto* const pass_on = like(cancel, NextEntries::get().cancel);
   constexpr int region = 1;
   constexpr int group = 4;
-  return count_cancel(construct == region || construct == group,
-                      [&] { return pass_on(source, thread, construct); });
+  if ((construct == region || construct == group) && omp_get_cancellation() != 0) ++cancels;
+  return pass_on(source, thread, construct);
 }
 
 /// A team of one records no task reduction, so its nested team would find none and abort. One
@@ -102,19 +103,27 @@ LANDFALL_OPENMP_ENTRY void await_dependences(void* source, int thread, int count
 
 /// libomp records no dependences for a task with a false `if` clause, so later tasks would not wait
 /// for its event. An empty detached task with those dependences stands in for it.
-struct StandIn {
-  /// For the body of a task. Its stand-in's event, if it has one, is then the caller's to fulfil.
-  static std::optional<omp_event_handle_t> take(omp_event_handle_t tasks_event) {
-    if (innermost == nullptr || innermost->tasks_event != tasks_event) return std::nullopt;
-    return std::exchange(innermost->event, std::nullopt);
+class [[gnu::visibility("default")]] StandIns {
+ public:
+  static StandIns& get() {
+    static auto* const all = new StandIns;  // Operations may end during exit().
+    return *all;
   }
 
-  [[gnu::visibility("default")]] static inline thread_local StandIn* innermost = nullptr;
+  void add(omp_event_handle_t event, omp_event_handle_t stand_in) {
+    const std::lock_guard lock(mutex_);
+    by_event_.emplace(event, stand_in);
+  }
 
-  StandIn* outer;
-  void* task;
-  omp_event_handle_t tasks_event;
-  std::optional<omp_event_handle_t> event;
+  std::optional<omp_event_handle_t> take(omp_event_handle_t event) {
+    const std::lock_guard lock(mutex_);
+    const auto found = by_event_.extract(event);
+    return found ? std::optional(found.mapped()) : std::nullopt;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::unordered_map<omp_event_handle_t, omp_event_handle_t> by_event_;
 };
 
 void begin_undeferred(void* source, int thread, void* task) asm("__kmpc_omp_task_begin_if0");
@@ -125,20 +134,17 @@ LANDFALL_OPENMP_ENTRY void begin_undeferred(void* source, int thread, void* task
     const omp_event_handle_t event = event_of(source, thread, empty);
     submit_task(source, thread, empty, static_cast<int>(dependences.size()), dependences.data(), 0,
                 nullptr);
-    StandIn::innermost =
-        new StandIn{StandIn::innermost, task, event_of(source, thread, task), event};
+    StandIns::get().add(event_of(source, thread, task), event);
   }
   like(begin_undeferred, NextEntries::get().begin_undeferred)(source, thread, task);
 }
 
-void end_undeferred(void* source, int thread, void* task) asm("__kmpc_omp_task_complete_if0");
-LANDFALL_OPENMP_ENTRY void end_undeferred(void* source, int thread, void* task) {
-  if (StandIn::innermost != nullptr && StandIn::innermost->task == task) {
-    const std::unique_ptr<StandIn> stand_in(StandIn::innermost);
-    StandIn::innermost = stand_in->outer;
-    if (stand_in->event) omp_fulfill_event(*stand_in->event);
-  }
-  like(end_undeferred, NextEntries::get().end_undeferred)(source, thread, task);
+void fulfil_event(omp_event_handle_t event) asm("omp_fulfill_event");
+LANDFALL_OPENMP_ENTRY void fulfil_event(omp_event_handle_t event) {
+  auto* const pass_on = like(fulfil_event, NextEntries::get().fulfil_event);
+  const auto stand_in = StandIns::get().take(event);
+  pass_on(event);
+  if (stand_in) pass_on(*stand_in);
 }
 
 }  // namespace landfall::openmp::detail

@@ -29,7 +29,7 @@ struct [[gnu::visibility("hidden")]] NextEntries {
   void* cancel = find("__kmpc_cancel");
   void* allocate_task = find("__kmpc_omp_task_alloc");
   void* begin_undeferred = find("__kmpc_omp_task_begin_if0");
-  void* end_undeferred = find("__kmpc_omp_task_complete_if0");
+  void* fulfil_event = find("omp_fulfill_event");
   void* open_group = find("__kmpc_taskgroup");
   void* close_group = find("__kmpc_end_taskgroup");
   void* await_dependences = find("__kmpc_omp_wait_deps");
