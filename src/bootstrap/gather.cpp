@@ -43,7 +43,11 @@ class Gathering {
         round_(std::clamp<Clock::duration>(joiner.options.join_timeout / 8, 10ms, 1s)),
         members_(size_),
         attendance_(joiner) {
-    members_.add({joiner.self, host_key_, static_cast<std::uint8_t>(joiner.is_verified)});
+    members_.add({.member = joiner.self,
+                  .host_key = host_key_,
+                  .is_verified = static_cast<std::uint8_t>(joiner.is_verified),
+                  .is_retry = static_cast<std::uint8_t>(past_.is_retry),
+                  .last_run = past_.last_run});
     attendance_.note(rank_, Attendance::came);
     joiner.rpc.serve(
         joiner.listeners, [this](const wire::Greeting& greeting) { return answer(greeting); },
@@ -56,7 +60,7 @@ class Gathering {
     // Children that came first have backed off by now.
     Clock::time_point wake_children_at = started_at_ + 20ms;
     while (!roster_) {
-      if (rank_ == 0 && members_.is_whole()) return members_.roster(make_run(joiner_.options));
+      if (rank_ == 0 && may_begin()) return members_.roster(make_run(joiner_.options));
       const auto now = Clock::now();
       if (now >= joiner_.deadline()) attendance_.time_out();
       if (now >= next_report()) report_to_parent();
@@ -74,6 +78,17 @@ class Gathering {
   }
 
  private:
+  bool may_begin() {
+    if (!members_.is_whole()) return false;
+    const std::optional<Rank> behind = members_.one_left_behind();
+    if (behind) {
+      attendance_.note_earlier_job(fmt::format(
+          "rank {} was restarted too late for a program that the others have been through",
+          *behind));
+    }
+    return !behind;
+  }
+
   Letter answer(const wire::Greeting& greeting) {
     Letter message = joiner_.answer_joining(greeting);
     if (greeting.purpose != Purpose::join || greeting.job_size != size_ ||
@@ -114,7 +129,7 @@ class Gathering {
   }
 
   void add(const Arrival& arrival) {
-    if (earlier_lives_.contains(arrival.member.life)) {
+    if (past_.lives.contains(arrival.member.life)) {
       return attendance_.note_earlier_job(
           fmt::format("rank {} has missed the job before this one, and still waits to join that",
                       arrival.member.rank));
@@ -238,7 +253,7 @@ class Gathering {
   const Clock::time_point started_at_ = Clock::now();
   const std::uint64_t host_key_ = joiner_.interfaces.host_key();
   const std::uint64_t checksums_ = checksums_for_searches(joiner_.options);
-  const std::set<std::uint64_t> earlier_lives_ = launcher_notes::earlier_lives(joiner_.options);
+  const launcher_notes::Past past_ = launcher_notes::read_past(joiner_.options);
 
   MemberTable members_;
   Attendance attendance_;

@@ -227,6 +227,7 @@ Membership join(const Options& given) {
       .self = {.life = make_life(), .rank = options.rank, .endpoint = listener.advertised},
       .is_verified = listener.is_verified};
   std::shared_ptr<void> sign_of_life = directory->show_life(joiner.self.life);
+  launcher_notes::tell_of_attempt(options, joiner.self.life);
   joiner.serve_as_joining();
 
   Roster roster = join_or_replace(joiner, listener, search);

@@ -4,12 +4,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cstdio>
 #include <cstdlib>
+#include <filesystem>
 #include <fstream>
 #include <iterator>
 #include <locale>
@@ -18,6 +20,7 @@
 #include <tuple>
 
 #include "bootstrap/environment.hpp"
+#include "bootstrap/script_marks.hpp"
 #include "os/descriptor.hpp"
 #include "wire/checksum.hpp"
 
@@ -30,6 +33,19 @@ std::string command_mark() { return mark(script_marks::of_command, command_check
 
 std::string run_mark(const wire::Run& run) {
   return mark(script_marks::of_run, wire::checksum(std::as_bytes(std::span(run))));
+}
+
+std::string life_mark(std::uint64_t life) {
+  return mark(script_marks::of_life, wire::checksum(std::as_bytes(std::span(&life, 1))));
+}
+
+/// 0 only for no mark.
+std::uint32_t number_of(const std::string& run) {
+  return run.empty() ? 0 : wire::checksum(std::as_bytes(std::span(run))) | 1;
+}
+
+std::string lives_file(const Options& options) {
+  return options.hosts_file + lives + std::to_string(options.size);
 }
 
 void write_lines(const std::string& path, const std::string& lines) {
@@ -73,14 +89,13 @@ std::string marks_file(const Options& options) {
   return !note.empty() && ::access((note + trail).c_str(), F_OK) == 0 ? note + trail : "";
 }
 
-/// Whether this is a restart that has yet to join, and has that one of `notes_on` its last program.
-bool has_on_last_program(const Options& options, const std::string& note) {
+/// Whether this is a restart that has yet to join, and has that one of the `notes_on` its trail.
+bool has_on_trail(const Options& options, const std::string& note) {
   if (!options.hosts_file.empty()) return has(options, again) && has(options, note);
   if (says_no_restart(options)) return false;
   std::ifstream file(marks_file(options));
   const std::vector<std::string> marks(std::istream_iterator<std::string>(file), {});
-  const auto programs = script_marks::programs_in(marks);
-  return !programs.empty() && std::ranges::count(notes_on(programs.back()), note) > 0;
+  return std::ranges::count(notes_on(marks), note) > 0;
 }
 
 }  // namespace
@@ -101,10 +116,23 @@ std::string restart_note(const std::string& job_dir, Rank rank) {
   return fmt::format("{}/restart-{}", job_dir, rank);
 }
 
-std::vector<std::string> notes_on(const script_marks::Program& last) {
-  if (last.is_over()) return {done + last.run};
-  if (last.command.empty()) return {};  // Its mark was lost on the way.
-  return {ran + last.run, ran_as + last.command};
+std::vector<std::string> notes_on(const std::vector<std::string>& marks) {
+  std::vector<std::string> notes;
+  const auto note_ran = [&](const std::string& where, const std::string& command) {
+    // The command's mark may have been lost on the way.
+    if (!command.empty()) notes.insert(notes.end(), {ran + where, ran + where + command});
+  };
+  const auto programs = script_marks::programs_in(marks);
+  const script_marks::Program last = programs.empty() ? script_marks::Program{} : programs.back();
+  if (last.is_over()) {
+    notes.push_back(done + last.run);
+  } else {
+    note_ran(last.run, last.command);
+  }
+  const auto attempts = script_marks::attempts_in(marks);
+  for (const script_marks::Attempt& attempt : attempts) note_ran(attempt.life, attempt.command);
+  if (!attempts.empty()) notes.push_back(retries + last.run);
+  return notes;
 }
 
 bool has(const Options& options, const std::string& note) {
@@ -116,12 +144,14 @@ bool has_for_command(const Options& options, const char* note) {
 }
 
 bool is_done_with(const Options& options, const wire::Run& run) {
-  return has_on_last_program(options, done + run_mark(run));
+  return has_on_trail(options, done + run_mark(run));
 }
 
-bool ran_another_command_in(const Options& options, const wire::Run& run) {
-  return has_on_last_program(options, ran + run_mark(run)) &&
-         !has_on_last_program(options, ran_as + command_mark());
+bool ran_another_command(const Options& options, const wire::Member& holder) {
+  const auto is_another = [&](const std::string& note) {
+    return has_on_trail(options, note) && !has_on_trail(options, note + command_mark());
+  };
+  return is_another(ran + run_mark(holder.run)) || is_another(ran + life_mark(holder.life));
 }
 
 bool says_no_restart(const Options& options) {
@@ -153,16 +183,41 @@ Options without_spent_marks(Options options) {
   return options;
 }
 
-std::set<std::uint64_t> earlier_lives(const Options& options) {
-  if (!has(options, lives)) return {};
-  std::ifstream file(options.hosts_file + lives);
-  return {std::istream_iterator<std::uint64_t>(file), std::istream_iterator<std::uint64_t>()};
+Past read_past(const Options& options) {
+  Past past;
+  if (has(options, again)) {
+    const std::filesystem::path start = options.hosts_file + retries;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(start.parent_path(), error), end; entry != end;
+         entry.increment(error)) {
+      const std::string path = entry->path();
+      if (path.starts_with(start.native()))
+        return {.last_run = number_of(path.substr(start.native().size())), .is_retry = true};
+    }
+  } else if (has(options, rejoined)) {
+    std::ifstream file(lives_file(options));
+    file >> past.last_run;
+    past.lives.insert(std::istream_iterator<std::uint64_t>(file), {});
+  }
+  return past;
 }
 
 void tell_of_next_program(const Options& options) {
   const std::string path = marks_file(options);
   if (!path.empty() && says_no_restart(options) && !options.restarted && !options.evict)
     write_lines(path, mark(script_marks::of_next, command_checksum()) + '\n');
+}
+
+void tell_of_attempt(const Options& options, std::uint64_t life) {
+  const std::string note = own_restart_note(options);
+  if (!note.empty() && !launchers_variable(may_restart_variable).empty()) {
+    const os::Descriptor created(
+        ::open((note + trail).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  }
+  if (const std::string path = marks_file(options); !path.empty()) {
+    write_lines(path,
+                life_mark(life) + '\n' + mark(script_marks::of_attempt, command_checksum()) + '\n');
+  }
 }
 
 void tell_of_join(const Options& options, const wire::Run& run,
@@ -174,8 +229,9 @@ void tell_of_join(const Options& options, const wire::Run& run,
       std::ignore = std::rename((hosts + note).c_str(), (hosts + rejoined).c_str());
   }
   if (has(options, rejoined)) {
-    std::ofstream file(hosts + lives);
+    std::ofstream file(lives_file(options));
     file.imbue(std::locale::classic());
+    file << number_of(run_mark(run)) << '\n';
     for (const wire::Member& member : roster) file << member.life << '\n';
   }
   const std::string path = marks_file(options);

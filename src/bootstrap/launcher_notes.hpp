@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "bootstrap/address.hpp"
-#include "bootstrap/script_marks.hpp"
 #include "landfall/options.hpp"
 #include "wire/member.hpp"
 
@@ -28,16 +27,18 @@ inline constexpr const char* passed = ".landfall-passed-";
 inline constexpr const char* waited = ".landfall-waited-";
 /// With a run's mark after it: this rank's script has gone on from its program in that run.
 inline constexpr const char* done = ".landfall-done-";
-/// Likewise: it had not, as far as is known. The second note has that program's command's mark.
+/// With the mark of a run or a life, and again with a command's after that: this rank had that
+/// command there, and is not known to have finished it.
 inline constexpr const char* ran = ".landfall-ran-";
-inline constexpr const char* ran_as = ".landfall-ran-as-";
+/// With the mark of this rank's last run, if any: a later one may have begun with it, unseen.
+inline constexpr const char* retries = ".landfall-retries-";
 /// It exists if this rank's last program exited with 0, and no rank has joined a later run.
 inline constexpr const char* between = ".landfall-between";
 /// A named pipe, into which a rank writes `script_marks`, one a line. Those of its run and its
 /// command come before `join` returns.
 inline constexpr const char* joined = ".landfall-joined";
-/// The lives in the roster that this rank's script last got, one a line.
-inline constexpr const char* lives = ".landfall-lives";
+/// With a job's size after it: the number of the last such run of this script, and then its lives.
+inline constexpr const char* lives = ".landfall-lives-";
 /// With a rank after it: that rank has exited, and will not be restarted. Alone: many have.
 inline constexpr const char* finished = ".landfall-finished-";
 /// The launcher's name server gives this address for rank 0's host, so its surveys call there.
@@ -49,12 +50,13 @@ inline constexpr const char* launch_variable = "LANDFALL_LAUNCH";
 /// file before each restart, and the `join` that succeeds removes it.
 inline constexpr const char* restart_variable = "LANDFALL_RESTART_NOTE";
 std::string restart_note(const std::string& job_dir, Rank rank);
-/// If they may restart the rank, they make the file whose name adds this ending. It takes the place
-/// of `joined`, and a restart reads it in place of the notes.
+/// They set this too if they may restart the rank. Its marks then go to the file whose name adds
+/// `trail` to that one's, and a restart reads them in place of the notes.
+inline constexpr const char* may_restart_variable = "LANDFALL_MAY_RESTART";
 inline constexpr const char* trail = "-marks";
 
-/// What a restart must know of the rank's last program: `done`, or `ran` and `ran_as`.
-std::vector<std::string> notes_on(const script_marks::Program& last);
+/// What a restart must know of the end of its rank's trail: `done`, `ran` and `retries`.
+std::vector<std::string> notes_on(const std::vector<std::string>& marks);
 
 /// Of this process's command line.
 std::uint32_t command_checksum();
@@ -64,8 +66,8 @@ bool has(const Options& options, const std::string& note);
 bool has_for_command(const Options& options, const char* note);
 /// Whether this is a restart that has yet to join, and an earlier process was `done` with `run`.
 bool is_done_with(const Options& options, const wire::Run& run);
-/// Likewise, if it `ran` there with another command line than this one's.
-bool ran_another_command_in(const Options& options, const wire::Run& run);
+/// Likewise, if `holder` or its run `ran` with another command line than this one's.
+bool ran_another_command(const Options& options, const wire::Member& holder);
 /// Whether a launcher looks after this rank's restarts, and has not made one since its last `join`.
 bool says_no_restart(const Options& options);
 /// Whether the launcher's notes show that no process of this rank has been through `join`.
@@ -76,10 +78,20 @@ bool would_restart(const Options& options, Rank rank);
 std::uint32_t launch_checksum(const Options& options);
 /// The options, less what the launcher set for an earlier program of this rank's script.
 Options without_spent_marks(Options options);
-/// Those of the last run. One that still gathers has missed its roster, and is in that program.
-std::set<std::uint64_t> earlier_lives(const Options& options);
-/// These two do nothing under another launcher. The first is for the start of `join`.
+
+/// What a gathering process knows of its rank's past, under `run --hosts`.
+struct Past {
+  std::uint32_t last_run =
+      0;                  ///< Stands for the last that the rank has joined. 0: none, or unknown.
+  bool is_retry = false;  ///< Whether it `retries`.
+  /// Those of that run. One that still gathers has missed its roster, and is in that program.
+  std::set<std::uint64_t> lives{};
+};
+Past read_past(const Options& options);
+
+/// These do nothing under another launcher. The first two are for the start of `join`.
 void tell_of_next_program(const Options& options);
+void tell_of_attempt(const Options& options, std::uint64_t life);
 void tell_of_join(const Options& options, const wire::Run& run,
                   const std::vector<wire::Member>& roster);
 

@@ -21,4 +21,15 @@ std::vector<Program> programs_in(const std::vector<std::string>& marks) {
   return programs;
 }
 
+std::vector<Attempt> attempts_in(const std::vector<std::string>& marks) {
+  std::vector<Attempt> attempts;
+  for (const std::string& mark : marks) {
+    if (mark.starts_with(of_run)) attempts.clear();
+    if (mark.starts_with(of_life)) attempts.push_back({mark});
+    if (mark.starts_with(of_attempt) && !attempts.empty())
+      attempts.back().command = of_command + mark.substr(1);
+  }
+  return attempts;
+}
+
 }  // namespace landfall::bootstrap::script_marks

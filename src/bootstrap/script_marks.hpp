@@ -11,6 +11,9 @@ namespace landfall::bootstrap::script_marks {
 
 /// A mark has this length. It is one of these letters, and a checksum in hexadecimal digits.
 inline constexpr std::size_t mark_digits = 8;
+inline constexpr char of_life =
+    'l';  ///< A process is in `join` with this life. Its command follows.
+inline constexpr char of_attempt = 'a';
 inline constexpr char of_run = 'r';  ///< A program has joined this run. Its command follows.
 inline constexpr char of_command = 'c';
 inline constexpr char of_success = 's';  ///< The program exits with 0.
@@ -29,6 +32,14 @@ struct Program {
   [[nodiscard]] bool is_over() const { return has_succeeded || !next_command.empty(); }
 };
 
+/// A `join` that was not seen to return. A run may have begun with its life all the same.
+struct Attempt {
+  std::string life;
+  std::string command{};
+};
+
 std::vector<Program> programs_in(const std::vector<std::string>& marks);
+/// Those since the last program.
+std::vector<Attempt> attempts_in(const std::vector<std::string>& marks);
 
 }  // namespace landfall::bootstrap::script_marks

@@ -64,7 +64,7 @@ std::string why_no_replacement(const Options& options, const wire::Member& holde
     return "a job is still running, but this rank had finished its program or this one";
   }
   // It may be that program resumed, or the next one after that had done its work.
-  if (launcher_notes::ran_another_command_in(options, holder.run)) {
+  if (launcher_notes::ran_another_command(options, holder)) {
     return fmt::format(
         "a job is still running, but this rank had another command line in it. If this process is "
         "to replace rank {} of that job, set LANDFALL_RESTARTED=1",

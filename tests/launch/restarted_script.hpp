@@ -43,7 +43,7 @@ class RestartedScript : public RunOnHosts {
   /// Rank 2 has reported, and is stopped until the two others have been through their first stage.
   static constexpr const char* sleeping_through_a_stage = R"(
       if [ $r = 2 ]; then
-        STAGE=one "$@" one & sleep 4; kill -s STOP $!; touch stopped
+        STAGE=one "$@" one & sleep 5; kill -s STOP $!; touch stopped
         await past0; await past1; kill -s CONT $!; await over0; await over1; kill $!; exit 0
       fi
       [ $r = 0 ] || await stopped

@@ -175,6 +175,47 @@ TEST_F(RestartedScript, ThatSleptThroughAStageIsNotTakenIntoTheNext) {
   EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
 }
 
+/// Rank 2 reports and is killed. The first stage then begins with it, while its restart is loading.
+constexpr const char* dying_in_a_join = R"(
+    [ $r$again = 2 ] && { STAGE=one timeout -s KILL 5 "$@" one; exit 1; }
+    [ $r = 2 ] && touch loading
+    [ $r = 1 ] && await loading
+    )";
+
+TEST_F(RestartedScript, ThatDiedInAJoinDoesNotMeetTheOthersInTheirNextStage) {
+  run_script(dying_in_a_join + std::string(R"(
+      [ $r = 2 ] || { STAGE=one DIE=1 "$@" one; touch past$r; }
+      await past0; await past1; export LANDFALL_JOIN_TIMEOUT=3s DIE=1
+      if [ $r = 2 ]; then STAGE=late "$@" one; else STAGE=two "$@" two; fi; exit 0)"),
+             false, 3);
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0")) << errors();
+}
+
+constexpr const char* then_skipping_its_stage = R"(
+    [ $r = 2 ] || STAGE=one UNTIL=over exec "$@" one
+    await one0; await one1; LANDFALL_JOIN_TIMEOUT=2s STAGE=two "$@" two; touch over)";
+
+TEST_F(RestartedScript, ThatDiedInAJoinDoesNotJoinTheStageThatItSkips) {
+  run_script(dying_in_a_join + std::string(then_skipping_its_stage), false, 3);
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0")) << errors();
+}
+
+TEST_F(RestartedScript, OfALocalJobThatDiedInAJoinDoesNotJoinTheStageThatItSkips) {
+  run_script(dying_in_a_join + std::string(then_skipping_its_stage), true, 3);
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0")) << errors();
+  EXPECT_THAT(errors(), HasSubstr("had another command line"));
+}
+
+TEST_F(RestartedScript, ThatDiedInAJoinWhichNobodyFinishedStartsThatStage) {
+  const char* script = R"(
+      [ $again ] || { STAGE=one "$@" one $r; touch past$r; await past0; await past1; }
+      [ $r$again = 1 ] && { LANDFALL_JOIN_TIMEOUT=1s "$@" two $r; exit 1; }
+      if [ $r = 1 ]; then touch back; else await back; fi
+      STAGE=two "$@" two $r)";
+  EXPECT_EQ(run_script(script), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0", "two 0.0", "two 1.0"));
+}
+
 /// Rank 0 takes several peer timeouts between its two programs.
 std::string with_a_slow_rank(const std::string& ending, const std::string& arguments) {
   return "[ $again ] || { " + ending + R"( STAGE=a "$@"; touch round$r; await round0; }

@@ -1,6 +1,5 @@
 #include "launch/local_job.hpp"
 
-#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
@@ -103,16 +102,10 @@ int LocalJob::supervise() {
 
 int LocalJob::run(const Command& command, unsigned restarts) {
   namespace notes = bootstrap::launcher_notes;
-  // A folder of the user's in which no rank has joined can serve the next try.
-  const absl::Cleanup remove_trails = [&] {
-    std::error_code ignored;
-    for (Rank rank = 0; restarts > 0 && rank < size(); ++rank)
-      std::filesystem::remove(notes::restart_note(job_dir(), rank) + notes::trail, ignored);
-  };
   const auto start_rank = [&](Rank rank) {
-    const std::string note = notes::restart_note(job_dir(), rank);
-    if (restarts > 0) std::ofstream(note + notes::trail).close();
-    start(rank, command, {{notes::restart_variable, note}});
+    start(rank, command,
+          {{notes::restart_variable, notes::restart_note(job_dir(), rank)},
+           {notes::may_restart_variable, restarts > 0 ? "1" : ""}});
   };
   return launch::supervise(state_->ranks,
                            {.start = start_rank,

@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "bootstrap/launcher_notes.hpp"
+#include "bootstrap/script_marks.hpp"
 
 namespace landfall::launch {
 
@@ -21,7 +22,8 @@ constexpr std::size_t most_finished = 1024;
 
 std::vector<std::string> RestartNotes::make_for(Rank rank) {
   History& history = histories_[rank];
-  const std::vector<Program> own = programs_in(ranks_.cues_of(rank));
+  const std::vector<std::string> trail = ranks_.cues_of(rank);
+  const std::vector<Program> own = programs_in(trail);
   // Only within one process, since a restart may run the same program with other arguments.
   for (std::size_t i = history.earlier_joins; i < own.size(); ++i) {
     if (i + 1 == own.size() && !own[i].is_over()) {
@@ -52,7 +54,7 @@ std::vector<std::string> RestartNotes::make_for(Rank rank) {
   std::vector<std::string> all{notes::again};
   for (const std::string& mark : started) all.push_back(notes::started + mark);
   for (const std::string& mark : passed) all.push_back(notes::passed + mark);
-  if (!own.empty()) std::ranges::copy(notes::notes_on(own.back()), std::back_inserter(all));
+  std::ranges::copy(notes::notes_on(trail), std::back_inserter(all));
   if (is_done && !own.back().next_command.empty())
     all.push_back(notes::waited + own.back().next_command);
   if (is_between) all.emplace_back(notes::between);
