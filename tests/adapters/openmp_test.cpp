@@ -89,18 +89,22 @@ class OpenMpTeam : public OpenMp, public testing::WithParamInterface<int> {
     }
   }
 
-  /// Each receive's tasks are created by a task.
-  void expect_blocks_in_tasks_of_tasks(Tag count, bool deferred) {
+  /// Expects each of the blocks, which come slowly, to pass the check that its tasks make.
+  void expect_slow_blocks(Tag count, const std::function<void(Throttle&, Tag)>& create_tasks) {
     post_receives(count);
     const std::jthread sender = send_slowly(count);
-    under_a_throttle([this, count, deferred](Throttle& throttle) {
-      for (Tag tag = 0; tag < count; ++tag) {
-        const auto admitted = throttle.admit(3);
-#pragma omp task
-        check_when_received(tag, admitted, deferred);
-      }
+    under_a_throttle([&](Throttle& throttle) {
+      for (Tag tag = 0; tag < count; ++tag) create_tasks(throttle, tag);
     });
     EXPECT_EQ(intact, count);
+  }
+
+  void expect_blocks_in_tasks_of_tasks(Tag count, bool deferred) {
+    expect_slow_blocks(count, [this, deferred](Throttle& throttle, Tag tag) {
+      const auto admitted = throttle.admit(3);
+#pragma omp task
+      check_when_received(tag, admitted, deferred);
+    });
   }
 
   /// The first receive fails when the team has nothing else left to do.
@@ -275,40 +279,29 @@ TEST_P(OpenMpTeam, AnUndeferredConsumerWaitsForItsBlock) {
 
 // The blocks are late, on time and early in turn.
 TEST_P(OpenMpTeam, AConsumerWaitsForTheBlockOfAnUndeferredTask) {
-  constexpr Tag count = 200;
-  post_receives(count);
-  const std::jthread sender = send_slowly(count);
-  under_a_throttle([this](Throttle& throttle) {
-    for (Tag tag = 0; tag < count; ++tag) {
-      Transfer* const transfer = &receives[tag];
-      const auto admitted = throttle.admit(2);
-      omp_event_handle_t event{};
+  expect_slow_blocks(200, [this](Throttle& throttle, Tag tag) {
+    Transfer* const transfer = &receives[tag];
+    const auto admitted = throttle.admit(2);
+    omp_event_handle_t event{};
 #pragma omp task detach(event) depend(out : *transfer) if (tag % 3 == 2)
-      transfer->fulfil_when_done(event, admitted);
-      check_after(tag);
-      if (tag == count / 2) std::this_thread::sleep_for(std::chrono::milliseconds(20));
-    }
+    transfer->fulfil_when_done(event, admitted);
+    check_after(tag);
+    if (tag == 100) std::this_thread::sleep_for(std::chrono::milliseconds(20));
   });
-  EXPECT_EQ(intact, count);
 }
 
 // Not for libgomp, where the task holds its thread and a team of one cannot run the child.
 #ifdef KMP_VERSION_MAJOR
 TEST_P(OpenMpTeam, AConsumerWaitsForAnUndeferredTaskWhoseChildHasItsEvent) {
-  constexpr Tag count = 50;
-  post_receives(count);
-  const std::jthread sender = send_slowly(count);
-  under_a_throttle([this](Throttle& throttle) {
-    for (Tag tag = 0; tag < count; ++tag) {
-      const auto admitted = throttle.admit(3);
-      omp_event_handle_t event{};
-#pragma omp task detach(event) depend(out : receives.data()[tag]) if (false)
+  expect_slow_blocks(50, [this](Throttle& throttle, Tag tag) {
+    omp_event_handle_t event{};
+    Transfer* const transfer = &receives[tag];
+    const auto admitted = throttle.admit(3);
+#pragma omp task detach(event) depend(out : *transfer) if (false)
 #pragma omp task
-      receives[tag].fulfil_when_done(event, admitted);
-      check_after(tag);
-    }
+    transfer->fulfil_when_done(event, admitted);
+    check_after(tag);
   });
-  EXPECT_EQ(intact, count);
 }
 #endif
 

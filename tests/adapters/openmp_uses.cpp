@@ -341,6 +341,36 @@ bool stop_a_search(const Node& node) {
   return has_stopped && block->values == ones;
 }
 
+/// The cancel drops the task that fills a block, behind which that block's send is queued.
+bool cancel_what_fills_a_block(const Node& /*node*/) {
+  Block edge;
+  bool is_stale = false;
+  under_a_throttle([block = &edge, stale = &is_stale](Throttle& throttle) {
+    const auto admitted = throttle.admit(3);
+    std::atomic<bool> are_queued = false;
+    omp_event_handle_t event{};
+#pragma omp taskgroup
+    {
+#pragma omp task depend(out : *block) shared(are_queued)
+      {
+        while (!are_queued) std::this_thread::yield();
+#pragma omp cancel taskgroup
+      }
+#pragma omp task depend(out : *block)
+      block->values = ones;
+#pragma omp task detach(event) depend(in : *block)
+      {
+        *stale = block->values != ones;
+        block->transfer.callback()({});
+        block->transfer.fulfil_when_done(event, admitted);
+      }
+      are_queued = true;
+    }
+  });
+  if (is_stale) std::fputs("a send's task ran with a block that nobody had filled\n", stderr);
+  return !is_stale;
+}
+
 /// The cancel has nothing to do with the receive, which has ended by then.
 bool cancel_after_a_success(const Node& node) {
   std::vector<Block> posted_early(1);
@@ -459,6 +489,7 @@ int main(int /*argc*/, char** argv) {
       {"stop", stop_a_search},
       {"cancel-after-success", cancel_after_a_success},
       {"group-around-single", open_a_group_around_single},
+      {"cancel-the-filling", cancel_what_fills_a_block},
       {"group", wait_in_a_group},
       {"reduction", throttle_inside_a_reduction}};
   if (std::string_view(argv[1]) == "own-cores") keep_one_core();

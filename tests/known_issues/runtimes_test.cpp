@@ -70,6 +70,11 @@ launch::JobSpec with_cancellation(launch::JobSpec spec) {
   return spec;
 }
 
+TEST(Libgomp, DropsASendWhoseBlockACancelHasLeftUnfilled) {
+  expect_clean_run("a block that nobody had filled",
+                   with_cancellation(openmp("libgomp", "cancel-the-filling", 2)), patience);
+}
+
 TEST(Libgomp, KeepsATrueSuccessAfterACancel) {
   expect_clean_run("a cancel may have dropped a task",
                    with_cancellation(openmp("libgomp", "cancel-after-success", 2)), patience);
