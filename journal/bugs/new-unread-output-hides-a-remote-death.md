@@ -38,8 +38,9 @@ is seen only when the reader goes on.
 
 ## What the first fix broke
 
-A model-made test found two regressions.
+A model-made test found three regressions.
 
+- Behind `ssh -tt` the last lines appeared in the output, for their carriage returns (`RemoteEnd.LeavesNoLineBehindATerminal`).
 - The last line named only the launch. Where CMD hands its descriptors on and is killed, the old process says farewell after the restart has begun. That ended the healthy restart,
   whose own farewell ended the next, until none was left. The line now has the number of the restart (`RemoteEnd.OfAnEarlierProcessIsNotTakenForItsRestarts`).
 - A CMD with work to do after ssh, such as fetching results, was killed when the job ended, and the job succeeded. A job that succeeds now waits for it and takes its code, as the release did,

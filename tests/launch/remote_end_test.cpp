@@ -96,5 +96,11 @@ TEST_F(RemoteEnd, LeavesTheCommandTimeForWorkOfItsOwnAndHeedsItsCode) {
   EXPECT_THAT(output(), ElementsAre("[0] fetched"));
 }
 
+TEST_F(RemoteEnd, LeavesNoLineBehindATerminal) {
+  std::ofstream(file("remote")) << R"(sh -c "$2" 2>&1 | sed 's/$/\r/')";
+  EXPECT_EQ(run(on_hosts({"-n", "1", "--", "echo", "hello"})), 0);
+  EXPECT_THAT(output(), ElementsAre("[0] hello\r"));
+}
+
 }  // namespace
 }  // namespace landfall::launch

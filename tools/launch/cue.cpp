@@ -60,7 +60,8 @@ void Cue::take_marks(std::string& bytes, std::vector<std::string>& marks) const 
 }
 
 bool Cue::strip(std::string& line) const {
-  const std::size_t length = text_.size() + mark_digits;
+  // A terminal on the way, as from `ssh -tt`, adds a carriage return.
+  const std::size_t length = text_.size() + mark_digits + (line.ends_with('\r') ? 1 : 0);
   if (text_.empty() || line.size() < length ||
       line.compare(line.size() - length, text_.size(), text_) != 0)
     return false;
