@@ -248,7 +248,8 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   peer.out.allowance.set_share(frame.channel);
   peer.out.push.invitation = static_cast<wire::Invitation>(frame.extra);
   if (frame.size > stream.acknowledged) {
-    note_arrivals_up_to(peer, frame.size);
+    if (peer.stall.awaits_arrival() && has_message_before(peer, frame.size))
+      peer.stall.note_arrival();
     const bool is_progress = is_progress_up_to(peer, frame.size);
     stream.acknowledge(frame.size);
     engine_.messaging().handle_acknowledged(peer);
@@ -257,7 +258,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
 
   if (frame.type == FrameType::sync) {
     link.synced = peer.has_synced = true;
-    peer.stall.note_sync(first_unacknowledged(peer));
+    peer.stall.note_sync(has_message_before(peer, stream.sent));
     stream.rewind();
     engine_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;

@@ -71,8 +71,8 @@ class Links {
 
   void hang_up(Peer& peer);
   void mark_retiring(Link& link);
-  static std::optional<StreamStall::Message> first_unacknowledged(const Peer& peer);
-  static void note_arrivals_up_to(Peer& peer, std::uint64_t acknowledged);
+  /// Whether an unacknowledged message is in flight, earlier in the stream than `sequence`.
+  static bool has_message_before(const Peer& peer, std::uint64_t sequence);
   void note_confirm(Peer& peer, std::uint64_t id);
   [[nodiscard]] bool is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) const;
   static void note_answer(Peer& peer);

@@ -14,17 +14,6 @@ Duration time_held(Time& since, bool holds, Time now) {
   return holds ? now - since : Duration::zero();
 }
 
-StreamStall::Message message_of(const Operation& send) {
-  return {send.id, send.eager ? send.size : 0};
-}
-
-/// The latest first. The window keeps this short.
-void for_each_unacknowledged(const Peer& peer, absl::FunctionRef<void(const Operation&)> visit) {
-  const auto& sends = peer.out.in_flight;
-  auto send = sends.rbegin();
-  while (send != sends.rend() && send->sequence >= peer.stream.acknowledged) visit(*send++);
-}
-
 }  // namespace
 
 void Links::break_link(Peer& peer, const std::string& why) {
@@ -154,47 +143,35 @@ bool Links::is_between_attempts(const Peer& peer) const {
          engine_.now() - peer.stall.last_fault_at() < 15 * engine_.config().pace();
 }
 
-std::optional<StreamStall::Message> Links::first_unacknowledged(const Peer& peer) {
-  std::optional<StreamStall::Message> first;
-  for_each_unacknowledged(peer, [&](const Operation& send) { first = message_of(send); });
-  return first;
-}
-
-void Links::note_arrivals_up_to(Peer& peer, std::uint64_t acknowledged) {
-  if (!peer.stall.lost()) return;
-  for_each_unacknowledged(peer, [&](const Operation& send) {
-    if (send.sequence < acknowledged) peer.stall.note_arrival(message_of(send));
-  });
+bool Links::has_message_before(const Peer& peer, std::uint64_t sequence) {
+  // The window keeps this short.
+  const auto& sends = peer.out.in_flight;
+  const auto latest = std::find_if(sends.rbegin(), sends.rend(),
+                                   [&](const Operation& send) { return send.sequence < sequence; });
+  return latest != sends.rend() && latest->sequence >= peer.stream.acknowledged;
 }
 
 /// A confirmation may come ahead of the acknowledgement, or long after it.
 void Links::note_confirm(Peer& peer, std::uint64_t id) {
   peer.link->has_confirmed = true;
-  if (!peer.stall.lost()) return;
+  if (!peer.stall.awaits_arrival()) return;
   const Operation* const send = engine_.ledger().find(id);
-  if (send != nullptr && send->sequence >= peer.stream.acknowledged)
-    peer.stall.note_arrival(message_of(*send));
+  if (send != nullptr && send->sequence >= peer.stream.acknowledged) peer.stall.note_arrival();
 }
 
-/// After each repair, small frames go ahead of a lost message: confirmations, urgent records, and a
-/// refused sender's haggling with its receiver. They cross a path on which that message never does.
+/// After each repair, confirmations and a refused sender's haggling go ahead of the messages. Those
+/// frames are small, so they cross a path on which no message does.
 bool Links::is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) const {
   if (!peer.stall.has_faults() ||
       engine_.now() - peer.link->attached_at >= engine_.config().redial_after())
     return true;
-  if (const auto lost = peer.stall.lost()) {
-    const Operation* const send = engine_.ledger().find(lost->id);
-    if (send != nullptr && send->stage != Operation::Stage::decided) return false;
-  }
+  if (peer.stall.awaits_arrival() && peer.out.pending > 0) return false;
   if (!peer.out.refused || peer.link->has_confirmed) return true;
   const auto is_no_haggling = [&](const Sequencer::Numbered& each) {
     return each.sequence < acknowledged && each.frame.type != wire::FrameType::want;
   };
-  const auto is_delivered = [&](const Operation& send) {
-    return peer.stream.acknowledged <= send.sequence && send.sequence < acknowledged;
-  };
   return std::ranges::any_of(peer.stream.unacknowledged, is_no_haggling) ||
-         std::any_of(peer.out.in_flight.begin(), peer.out.in_flight.end(), is_delivered);
+         has_message_before(peer, acknowledged);
 }
 
 void Links::note_answer(Peer& peer) {

@@ -15,11 +15,6 @@ namespace landfall::protocol {
 /// faults, and when it ends the peer acknowledges what had reached it before.
 class StreamStall {
  public:
-  struct Message {
-    std::uint64_t id;
-    std::uint64_t bytes;  ///< In its frame, so a tile has none.
-  };
-
   /// Nothing is owed, or the wait is for the other application.
   void clear() {
     owed_since_ = never;
@@ -27,21 +22,16 @@ class StreamStall {
   }
   void note_owed(Time now) { owed_since_ = std::min(owed_since_, now); }
   void note_progress(Time now);
-  /// A new connection has said where the stream stands, and so which message was the first to be
-  /// lost.
-  void note_sync(std::optional<Message> lost) {
+  /// A new connection has said where the stream stands, and so whether the old one lost a message.
+  void note_sync(bool has_lost_a_message) {
     if (!trouble_) return;
     trouble_->has_synced = true;
-    trouble_->lost = lost;
+    trouble_->awaits_arrival = has_lost_a_message;
   }
-  /// That message, until it arrives or another that is as large does.
-  [[nodiscard]] std::optional<Message> lost() const {
-    return trouble_ ? trouble_->lost : std::nullopt;
-  }
-  void note_arrival(const Message& message) {
-    const std::optional<Message> awaited = lost();
-    if (awaited && (message.id == awaited->id || message.bytes >= awaited->bytes))
-      trouble_->lost.reset();
+  /// It has, and no message has arrived since.
+  [[nodiscard]] bool awaits_arrival() const { return trouble_ && trouble_->awaits_arrival; }
+  void note_arrival() {
+    if (trouble_) trouble_->awaits_arrival = false;
   }
   /// The peer's bytes keep coming, and its answer may be behind them. That wait is no trouble.
   void note_flow(Time heard_at);
@@ -80,7 +70,7 @@ class StreamStall {
     Time progress_at = never;  ///< The one that has not yet stopped the timer.
     bool was_lasting = false;  ///< Before that. One more fault is then enough.
     bool has_synced = false;
-    std::optional<Message> lost;
+    bool awaits_arrival = false;
     Time flowed_at{};
     std::optional<Fault> overdue;
     std::string last_fault;

@@ -53,26 +53,21 @@ TEST(Noise, ATileThatMovesTheOtherWayExcusesNothing) {
   });
 }
 
-/// After each repair, confirmations and urgent records go ahead of the damaged one, and arrive.
-TEST(Noise, SmallFramesThatPassARecordExcuseNothing) {
+/// After each repair, confirmations go ahead of the damaged record, and arrive.
+TEST(Noise, ConfirmationsThatPassARecordExcuseNothing) {
   for (const std::uint64_t budget : {0, 1 << 20}) {
-    for (const Rank from : {0, 1}) {
-      for (const Duration gap : {50ms, 700ms, 2000ms}) {
-        SCOPED_TRACE(fmt::format("budget {}, from {}, every {} ms", budget, from, gap / 1ms));
-        Script script({.size = 3, .config = {.early_budget_bytes = budget}});
-        script.send(0, 1, 8, 2);  // Without a budget, it has the sender refused.
-        script.run_for(100ms);
-        script.add_noise(0, 1, outage, 2000);
-        const Record& send = script.transfer(0, 1, 8000).send;
-        for (const Time end = script.now() + error_deadline; script.now() < end;) {
-          script.receive(1 - from, from, 8, 1);
-          script.process(from).post(
-              {.kind = Record::Kind::send, .peers = 1 - from, .tags = {1, 1}, .bytes = 8},
-              /*priority=*/1);
-          script.run_for(std::min(gap, end - script.now()));
-        }
-        EXPECT_THAT(send, LostItsPeer());
+    for (const Duration gap : {50ms, 700ms, 2000ms}) {
+      SCOPED_TRACE(fmt::format("budget {}, every {} ms", budget, gap / 1ms));
+      Script script({.size = 3, .config = {.early_budget_bytes = budget}});
+      script.send(0, 1, 8, 2);  // Without a budget, it has the sender refused.
+      script.run_for(100ms);
+      script.add_noise(0, 1, outage, 2000);
+      const Record& send = script.transfer(0, 1, 8000).send;
+      for (const Time end = script.now() + error_deadline; script.now() < end;) {
+        script.transfer(1, 0, 8, 1);
+        script.run_for(std::min(gap, end - script.now()));
       }
+      EXPECT_THAT(send, LostItsPeer());
     }
   }
 }
@@ -104,6 +99,19 @@ TEST(Noise, ThatLetsSomeRecordsThroughOnEachConnectionLosesNobody) {
     }
     EXPECT_THAT(script.losses(), IsEmpty());
   }
+}
+
+/// A lost record goes to the back of the line, so each that arrives is smaller than it.
+TEST(Noise, OfSteadyResetsLosesNobodyWhoseRecordsShrink) {
+  sweep(300ms, 500ms, 100ms, [](Duration period) {
+    Script script({.physics = {.bytes_per_second = 200'000, .socket_bytes = 4096}});
+    for (Tag tag = 0; tag < 1000; ++tag) script.transfer(0, 1, 5000 - 2 * tag, tag);
+    for (const Time end = script.now() + outage; script.now() < end;) {
+      script.run_for(period);
+      script.reset_connections(0);
+    }
+    EXPECT_THAT(script.losses(), IsEmpty());
+  });
 }
 
 TEST(Noise, APeerThatWakesToACrowdOfCallsGainsNoTime) {
