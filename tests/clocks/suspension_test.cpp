@@ -80,7 +80,10 @@ TEST_P(Suspension, DatesNoCompletionBeforeItsPost) {
         transfers.push_back(receive(node, 0, held_tag, 0));
         transfers.push_back(send(node, 0, held_tag, {}));
       }
-      for (const Transfer& transfer : transfers) ASSERT_GE(transfer.wait().ready_at, began);
+      for (const Transfer& transfer : transfers) {
+        ASSERT_THAT(transfer.wait(), Succeeded());
+        ASSERT_GE(transfer.wait().ready_at, began);
+      }
     }
   });
 }
