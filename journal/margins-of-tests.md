@@ -19,3 +19,11 @@ of the tests logged both sides of each comparison. All runs passed. The build wa
 | `Flood.OfEagerMessagesInOrder`, `OfTinyMessagesInReverse` | The budget, in resident memory | 1.3 and 0.9 MB below it | Each varied by under 0.2 MB, since the budget is meant to fill |
 
 No limit was changed.
+
+## A premise that did not always hold
+
+`Fairness.ASenderThatWasRefusedBeforeTheSubscriptionBeganGetsItsTurn` failed in 49 of 480 runs as eight copies on
+four cores. It took an empty message on a later tag as proof that 400 earlier sends had been refused. The empty
+message can overtake them, which no promise forbids: at the failures only 33 or 187 KiB of the budget of 256 were
+used, and the refusal always followed. The test now waits for the refusal before it posts the send that it is
+about, and passed 480 of 480. Its limit and its sizes are unchanged.

@@ -106,11 +106,12 @@ TEST(Fairness, ASenderThatWasRefusedBeforeTheSubscriptionBeganGetsItsTurn) {
   std::vector<Transfer> unmatched;
   unmatched.reserve(400);
   for (int i = 0; i < 400; ++i) unmatched.push_back(send(nodes[2], 0, tag + 1, pattern(kib)));
+  // Until the refusal, other tags may overtake these sends.
+  ASSERT_TRUE(eventually([&] { return inspect(nodes[0]).peers.at(2).counters.refusals > 0; }));
   const auto sent = send(nodes[2], 0, tag, pattern(8 * kib));
   // The probe of a later tag follows that of `sent`.
   const auto follower = receive(nodes[0], 2, tag + 2, 0);
   ASSERT_THAT(send(nodes[2], 0, tag + 2, {}).wait(), Succeeded());
-  ASSERT_GT(inspect(nodes[0]).peers.at(2).counters.refusals, 0U);
   {
     const Stream hog(nodes[1], tag, 1, 0, 48);
     ASSERT_TRUE(eventually([&] { return inspect(nodes[0]).peers.at(1).early_bytes > 16 * kib; }));
