@@ -74,6 +74,7 @@ shows that a late block still arrives.
 
 The remedy for (4) runs only the children that are ready as the wait begins. Where transfers depend on each other, 44 of 100 random
 programs with `taskwait depend` still hung in a team of one, with that line. No fix was tried.
+`LibgompTeamOfOne.StartsASendThatBecomesReadyDuringAWait` is expected to fail.
 
 A later model-made test found one more hang in a team of one. The program's own `taskgroup` waits for a task that depends on
 a block's consumer outside it, and the event wakes only the consumer's group. A `taskwait` before each group's end was not

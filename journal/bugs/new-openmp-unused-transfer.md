@@ -43,5 +43,5 @@ That stays open. `Libgomp.KeepsATrueSuccessAfterACancel` has the assertion, and 
 
 **Plug-ins.** The refusal also hit a plug-in that hides its symbols or is loaded after the runtime, although its own calls
 reach the adapter. The throttle now opens a group and looks whether the adapter saw that. For a cancel by other libraries, it
-asks the runtime whenever it waits or a group ends. `adapter.plugin.cancel` aborted before. If another
-library both opens and cancels a group under a plug-in's throttle, that is not seen. This was read and not run.
+asks the runtime whenever it waits or a group ends. `adapter.plugin.cancel` aborted before. That still
+missed a group which the host both opens and cancels, so on libgomp it also asks after each new task (`adapter.libgomp.host-cancels`).

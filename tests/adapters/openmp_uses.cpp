@@ -2,6 +2,7 @@
 
 #include "landfall/adapters/openmp.hpp"
 
+#include <dlfcn.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -266,6 +267,11 @@ bool use_many_subtasks(const Node& node) {
   return mine.back().values.front() == steps;
 }
 
+bool reads_as_failed(const Transfer& sending) {
+  if (sending.completion().ok()) std::fputs("the cancelled send reads as delivered\n", stderr);
+  return !sending.completion().ok();
+}
+
 /// A transfer is used once, and then for a send whose task is cancelled before it starts.
 bool cancel_a_send(const Node& node) {
   std::vector<Block> blocks(1);
@@ -287,8 +293,7 @@ bool cancel_a_send(const Node& node) {
       make_send_task(&node, 1, &sending, admitted);
     }
   }
-  if (sending.completion().ok()) std::fputs("the cancelled send reads as delivered\n", stderr);
-  return !sending.completion().ok();
+  return reads_as_failed(sending);
 }
 
 bool cancel_a_task_that_shares_its_admission(const Node& /*node*/) {
@@ -316,27 +321,31 @@ bool stop_a_search(const Node& node) {
   Block* const block = stop.data();
   post_receives(node, stop);
   post_sends(node, 1);
-  const auto limit = landfall::Clock::now() + std::chrono::seconds(3);
   std::atomic<bool> has_begun = false;
+  std::atomic<bool> has_cancelled = false;
+  bool has_stopped = true;
 #pragma omp parallel
 #pragma omp single
 #pragma omp taskgroup
   {
 #pragma omp task
-    while (landfall::Clock::now() < limit) {
+    {
       has_begun = true;
-      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+      for (int steps_too_many = 0; steps_too_many < 1000; steps_too_many += has_cancelled ? 1 : 0) {
+        std::this_thread::sleep_for(std::chrono::milliseconds(1));
 #pragma omp cancellation point taskgroup
+      }
+      has_stopped = false;
     }
     while (!has_begun) std::this_thread::yield();  // So that another thread searches.
     Throttle throttle;
     make_receive_task(block, throttle.admit(2));
 #pragma omp task depend(in : *block)
     {
+      has_cancelled = true;
 #pragma omp cancel taskgroup
     }
   }
-  const bool has_stopped = landfall::Clock::now() < limit;
   if (!has_stopped) std::fputs("the cancelled search goes on\n", stderr);
   return has_stopped && block->values == ones;
 }
@@ -410,6 +419,65 @@ bool open_a_group_around_single(const Node& node) {
     make_receive_task(block, admitted);
   }
   return block->last() == 1;
+}
+
+/// A late block releases a send and a receive, while the thread waits for that receive.
+bool wait_behind_a_late_block(const Node& node) {
+  std::vector<Block> first(1);
+  Block second;
+  Transfer sending;
+  node.receive(1 - node.rank(), 1, second.values, second.transfer.callback());
+  const std::jthread sender = exchange_late(node, first);
+  under_a_throttle(
+      [self = &node, late = first.data(), next = &second, send = &sending](Throttle& throttle) {
+        const auto admitted = throttle.admit(3);
+        make_receive_task(late, admitted);
+        omp_event_handle_t event{};
+#pragma omp task detach(event) depend(in : *late)
+        {
+          self->send(1 - self->rank(), 1, ones, send->callback());
+          send->fulfil_when_done(event, admitted);
+        }
+#pragma omp task detach(event) depend(in : *late) depend(out : *next)
+        next->transfer.fulfil_when_done(event, admitted);
+#pragma omp taskwait depend(in : *next)
+      });
+  return second.last() == 1;
+}
+
+/// Calls the runtime past the adapter, as the host of a plug-in does.
+template <typename Result = void, typename... Arguments>
+void call_as_a_host(const char* name, Arguments... arguments) {
+  reinterpret_cast<Result (*)(Arguments...)>(dlsym(RTLD_NEXT, name))(arguments...);
+}
+
+bool let_a_host_fulfil_an_undeferred_task(const Node& /*node*/) {
+  under_a_throttle([](Throttle& throttle) {
+    throttle.admit();
+    omp_event_handle_t event{};
+#pragma omp task detach(event) depend(out : throttle) if (false)
+    call_as_a_host("omp_fulfill_event", event);
+  });
+  return true;
+}
+
+bool let_a_host_cancel_a_reuse(const Node& node) {
+  std::vector<Block> blocks(1);
+  post_receives(node, blocks);
+  Transfer sending;
+  under_a_throttle([&](Throttle& throttle) {
+    constexpr int task_group = 8;
+    const auto admitted = throttle.admit(4);
+    make_send_task(&node, 0, &sending, admitted);
+    make_receive_task(blocks.data(), admitted);
+#pragma omp taskwait
+    call_as_a_host("GOMP_taskgroup_start");
+#pragma omp task if (false)
+    call_as_a_host<bool>("GOMP_cancel", task_group, true);
+    make_send_task(&node, 1, &sending, admitted);
+    call_as_a_host("GOMP_taskgroup_end");
+  });
+  return reads_as_failed(sending);
 }
 
 /// The block comes while the thread waits for a group whose task depends on that block's consumer.
@@ -490,6 +558,9 @@ int main(int /*argc*/, char** argv) {
       {"cancel-after-success", cancel_after_a_success},
       {"group-around-single", open_a_group_around_single},
       {"cancel-the-filling", cancel_what_fills_a_block},
+      {"late-block", wait_behind_a_late_block},
+      {"host-fulfils", let_a_host_fulfil_an_undeferred_task},
+      {"host-cancels", let_a_host_cancel_a_reuse},
       {"group", wait_in_a_group},
       {"reduction", throttle_inside_a_reduction}};
   if (std::string_view(argv[1]) == "own-cores") keep_one_core();

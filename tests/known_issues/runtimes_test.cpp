@@ -61,6 +61,14 @@ TEST(LibgompTeamOfOne, EndsAGroupThatWaitsForAnEarlierConsumer) {
   expect_clean_run("hangs", openmp("libgomp", "group", 1));
 }
 
+TEST(LibgompTeamOfOne, StartsASendThatBecomesReadyDuringAWait) {
+  expect_clean_run("hangs", openmp("libgomp", "late-block", 1));
+}
+
+TEST(Libomp, EndsAnUndeferredTaskWhoseEventAPlugInsHostFulfils) {
+  expect_clean_run("hangs", openmp("libomp", "host-fulfils", 2));
+}
+
 TEST(Libomp, RunsAThousandSubtasksInATeamOfTwoWhileBlocksArrive) {
   expect_clean_run("hangs", openmp("libomp", "subtasks", 2), 10s);
 }

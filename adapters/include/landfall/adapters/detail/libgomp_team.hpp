@@ -13,6 +13,7 @@
 
 #include "landfall/adapters/detail/libgomp_alarm.hpp"
 #include "landfall/adapters/detail/openmp_entries.hpp"
+#include "landfall/adapters/detail/task_group.hpp"
 
 namespace landfall::openmp::detail {
 
@@ -143,6 +144,7 @@ LANDFALL_OPENMP_ENTRY void create_task(void (*body)(void*), void* data, void (*c
     team->start_queued_tasks();
   }
   pass_on(body, data, copy, size, alignment, is_deferrable, flags, dependences, priority, event);
+  look_for_a_cancel();
 }
 
 void await_dependences(void** dependences) asm("GOMP_taskwait_depend");
