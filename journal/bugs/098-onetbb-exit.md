@@ -30,6 +30,9 @@ model-made test found the first: a host's static owned a plug-in's queue, so the
 for the callback that was in `exit`. In the second, that callback waited for the task that was. Once a task has called `exit`,
 the destructor waits a second at most. `exit_from_callback_under_a_host` and `exit_from_task_with_a_static_node` hung before.
 
+A model-made test of those fixes held the lock of `stdout` in a task of the main thread, and the new thread waited for it. The
+main thread now gets none unless it has run callbacks (`exit_from_mains_task`). oneTBB tells no other application thread from a worker.
+
 **Wrong guesses.** These were not built. Ending with `_exit` would skip other libraries' destructors.
 A second `exit` from another thread blocks in newer versions of glibc.
 

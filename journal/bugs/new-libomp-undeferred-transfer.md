@@ -16,6 +16,8 @@ ended. A model-made test passed the event to a child (`AConsumerWaitsForAnUndefe
 Holding the thread, as on libgomp, was not built: a team of one would then never start a queued send. The
 wait alone does not tell such a task from a `taskwait depend` after a deferred one.
 
+An `untied` task with a false `if` clause aborts libomp 14 on an assertion, also without Landfall.
+
 **Cost.** On libomp, one more call for each task, two for an undeferred one, and a lock for each event. Not timed.
 If a plug-in's host fulfils such a task's event, the adapter does not see it and the stand-in never ends.
 `Libomp.EndsAnUndeferredTaskWhoseEventAPlugInsHostFulfils` is expected to fail. That hang is new, and is the price of the right answer.

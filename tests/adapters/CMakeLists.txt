@@ -35,7 +35,7 @@ if(TARGET landfall::onetbb)
   target_link_libraries(onetbb_exit PRIVATE landfall::onetbb)
   # These end with tasks queued, in memory of oneTBB's that the leak checker does not search.
   set(with_tasks_left task task_with_a_static_node main_beside_suspends callback_under_a_host)
-  foreach(caller main callback ${with_tasks_left})
+  foreach(caller main callback mains_task ${with_tasks_left})
     add_test(NAME adapter.onetbb.exit_from_${caller} COMMAND onetbb_exit ${caller})
     set_tests_properties(adapter.onetbb.exit_from_${caller} PROPERTIES LABELS adapters TIMEOUT 120)
     if(caller IN_LIST with_tasks_left)

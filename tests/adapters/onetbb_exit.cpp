@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <iostream>
 #include <string_view>
 #include <thread>
 
@@ -76,6 +77,16 @@ Rank* rank_of_a_host = nullptr;
   for (;;) pause();
 }
 
+/// Another thread would wait for that lock as it flushes the standard streams.
+void leave_in_mains_task_with_a_lock() {
+  const Rank rank;
+  tbb::task_group().run_and_wait([] {
+    flockfile(stdout);
+    std::cout.flush();
+    leave();
+  });
+}
+
 /// Nothing stops a local queue, so its callbacks go on to the end.
 [[noreturn]] void leave_beside_suspends() {
   const Rank rank;
@@ -90,6 +101,7 @@ Rank* rank_of_a_host = nullptr;
 
 int main(int /*argc*/, char** argv) {
   if (std::string_view(argv[1]) == "main_beside_suspends") leave_beside_suspends();
+  if (std::string_view(argv[1]) == "mains_task") leave_in_mains_task_with_a_lock();
   if (std::string_view(argv[1]) == "callback_under_a_host") leave_under_a_host();
   if (std::string_view(argv[1]) == "task_with_a_static_node") {
     static const Rank rank;

@@ -6,6 +6,7 @@
 
 #include <oneapi/tbb/task.h>
 #include <oneapi/tbb/task_arena.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cstdlib>
@@ -28,7 +29,7 @@ class ExitGuard {
  public:
   ExitGuard() noexcept {
     std::atexit([] {
-      if (exits_from_a_task()) std::thread(__cxa_finalize, nullptr).join();
+      if (needs_a_thread_) std::thread(__cxa_finalize, nullptr).join();
     });
   }
 
@@ -44,7 +45,7 @@ class ExitGuard {
     // A handler that a shared library adds before `main` runs only after oneTBB's destructors. A
     // thread cannot end inside a task, but exit() begins by destroying its thread-locals.
     struct Watch {
-      ~Watch() { note_the_caller(); }
+      ~Watch() { note_the_caller(true); }
     };
     static thread_local const Watch watch;
   }
@@ -58,13 +59,17 @@ class ExitGuard {
       __cxa_finalize(&caller_);
       is_withdrawing_ = false;
     });
-    return __cxa_atexit([](void*) { note_the_caller(); }, nullptr, &caller_);
+    // The main thread is no worker, and may hold locks that the destructors take.
+    return __cxa_atexit([](void*) { note_the_caller(gettid() != getpid()); }, nullptr, &caller_);
   }
 
-  static void note_the_caller() {
-    if (!is_withdrawing_ && is_inside_a_task()) caller_ = std::this_thread::get_id();
+  static void note_the_caller(bool needs_a_thread) {
+    if (is_withdrawing_ || !is_inside_a_task()) return;
+    caller_ = std::this_thread::get_id();
+    if (needs_a_thread) needs_a_thread_ = true;
   }
 
+  static inline std::atomic<bool> needs_a_thread_ = false;
   static inline std::atomic<std::thread::id> caller_{};
   static inline std::atomic<bool> is_withdrawing_ = false;
 };
