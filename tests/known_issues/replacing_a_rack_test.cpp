@@ -29,7 +29,8 @@ TEST(HeavyCrowdedCore, ReadmitsEveryReplacementOfARack) {
     node.on_peer_event([&](const PeerEvent& event) {
       if (event.kind != PeerEvent::Kind::ready || node.rank() >= survivors) return;
       node.readmit(event.peer, [&](const Completion& done) {
-        job.mark(done.error.code == ErrorCode::ok ? "readmitted" : "failed");
+        if (done.error.code == ErrorCode::ok) return job.mark("readmitted");
+        job.mark(done.error.code == ErrorCode::peer_lost ? "failed" : "failed otherwise");
       });
     });
     job.linger("up");
@@ -43,6 +44,7 @@ TEST(HeavyCrowdedCore, ReadmitsEveryReplacementOfARack) {
   for (const auto end = Clock::now() + 45s; !is_decided() && Clock::now() < end;)
     std::this_thread::sleep_for(100ms);
   const std::uint32_t failed = job.count("failed");
+  EXPECT_EQ(job.count("failed otherwise"), 0U);
   job.kill(ranks_between(0, survivors + rack));
   const KnownIssue issue("readmissions failed");
   EXPECT_EQ(failed, 0U) << "readmissions failed";

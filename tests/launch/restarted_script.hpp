@@ -37,13 +37,13 @@ class RestartedScript : public RunOnHosts {
     return R"(if [ $r = 0 ]; then STAGE=one UNTIL=over exec "$@" one; fi
         [ $again ] || { )" +
            ending + R"( STAGE=one UNTIL=one0 "$@" one; exit 1; }
-        LANDFALL_JOIN_TIMEOUT=2s STAGE=two "$@" two; touch over)";
+        LANDFALL_JOIN_TIMEOUT=5s STAGE=two "$@" two; touch over)";
   }
 
   /// Rank 2 has reported, and is stopped until the two others have been through their first stage.
   static constexpr const char* sleeping_through_a_stage = R"(
       if [ $r = 2 ]; then
-        STAGE=one "$@" one & sleep 5; kill -s STOP $!; touch stopped
+        STAGE=one "$@" one & await joining0; await joining2; sleep 5; kill -s STOP $!; touch stopped
         await past0; await past1; kill -s CONT $!; await over0; await over1; kill $!; exit 0
       fi
       [ $r = 0 ] || await stopped
@@ -60,6 +60,7 @@ class RestartedScript : public RunOnHosts {
     int code = 0;
     try {
       ThreadPool pool(1, WorkerClass::normal);
+      std::filesystem::create_directory("joining" + variables["LANDFALL_RANK"]);
       const Node node = Node::join(Options::from_environment(), pool);
       const std::string& stage = variables["STAGE"];
       std::ofstream("joins", std::ios::app)

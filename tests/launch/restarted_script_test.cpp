@@ -177,7 +177,9 @@ TEST_F(RestartedScript, ThatSleptThroughAStageIsNotTakenIntoTheNext) {
 
 /// Rank 2 reports and is killed. The first stage then begins with it, while its restart is loading.
 constexpr const char* dying_in_a_join = R"(
-    [ $r$again = 2 ] && { STAGE=one timeout -s KILL 5 "$@" one; exit 1; }
+    if [ $r$again = 2 ]; then
+      STAGE=one "$@" one & await joining0; await joining2; sleep 5; kill -s KILL $!; wait; exit 1
+    fi
     [ $r = 2 ] && touch loading
     [ $r = 1 ] && await loading
     )";
@@ -193,7 +195,7 @@ TEST_F(RestartedScript, ThatDiedInAJoinDoesNotMeetTheOthersInTheirNextStage) {
 
 constexpr const char* then_skipping_its_stage = R"(
     [ $r = 2 ] || STAGE=one UNTIL=over exec "$@" one
-    await one0; await one1; LANDFALL_JOIN_TIMEOUT=2s STAGE=two "$@" two; touch over)";
+    await one0; await one1; LANDFALL_JOIN_TIMEOUT=5s STAGE=two "$@" two; touch over)";
 
 TEST_F(RestartedScript, ThatDiedInAJoinDoesNotJoinTheStageThatItSkips) {
   run_script(dying_in_a_join + std::string(then_skipping_its_stage), false, 3);
