@@ -81,6 +81,10 @@ a block's consumer outside it, and the event wakes only the consumer's group. A 
 built, since it also waits for receives that are meant for later. `LibgompTeamOfOne.EndsAGroupThatWaitsForAnEarlierConsumer`
 is expected to fail.
 
+Another found that receives with a false `if` clause can hang a team of four, on the release too. One creator is held in a send that
+it picked up while it waited for dependences, and the other threads sleep. The cause is not confirmed: libgomp may wake nobody
+for a task that it expects the held thread to run. No fix was tried. `Libgomp.RunsUndeferredReceivesInATeamOfFour` is expected to fail.
+
 **Left on libomp.** Cancellation is refused, and not made to work: after `cancel taskgroup`, libomp 14 never ends a
 group in which a detached task is then created, also without Landfall. So `libomp_cancel_after_death_hang` ends with
 that cause and does not pass. Fulfilling the event for the discarded task was not built. The region would end while

@@ -11,6 +11,7 @@
 #include <cstdio>
 #include <functional>
 #include <map>
+#include <random>
 #include <string_view>
 #include <thread>
 #include <vector>
@@ -445,6 +446,41 @@ bool wait_behind_a_late_block(const Node& node) {
   return second.last() == 1;
 }
 
+/// All ranks follow one random program, in which half of the receives are not deferred.
+bool follow_a_random_program(const Node& node) {
+  std::vector<Block> blocks(8);
+  std::vector<Transfer> transfers(5000);
+  under_a_throttle([&, self = &node](Throttle& throttle) {
+    std::minstd_rand random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): all ranks draw the same
+    for (Tag tag = 0; tag < transfers.size(); ++tag) {
+      const landfall::Rank from = random() % self->size();
+      const landfall::Rank to = random() % self->size();
+      Block* const block = &blocks[random() % blocks.size()];
+      const bool is_deferred = random() % 2 == 0;
+      Transfer* const transfer = &transfers[tag];
+      const auto admitted = throttle.admit();
+      omp_event_handle_t event{};
+      if (self->rank() == from && from == to) {
+#pragma omp task depend(inout : *block)
+        ++block->values.front();
+      } else if (self->rank() == from) {
+#pragma omp task detach(event) depend(in : *block)
+        {
+          self->send(to, tag, block->values, transfer->callback());
+          transfer->fulfil_when_done(event, admitted);
+        }
+      } else if (self->rank() == to) {
+#pragma omp task detach(event) depend(out : *block) if (is_deferred)
+        {
+          self->receive(from, tag, block->values, transfer->callback());
+          transfer->fulfil_when_done(event, admitted);
+        }
+      }
+    }
+  });
+  return true;
+}
+
 /// Calls the runtime past the adapter, as the host of a plug-in does.
 template <typename Result = void, typename... Arguments>
 void call_as_a_host(const char* name, Arguments... arguments) {
@@ -561,6 +597,7 @@ int main(int /*argc*/, char** argv) {
       {"late-block", wait_behind_a_late_block},
       {"host-fulfils", let_a_host_fulfil_an_undeferred_task},
       {"host-cancels", let_a_host_cancel_a_reuse},
+      {"random", follow_a_random_program},
       {"group", wait_in_a_group},
       {"reduction", throttle_inside_a_reduction}};
   if (std::string_view(argv[1]) == "own-cores") keep_one_core();

@@ -65,6 +65,12 @@ TEST(LibgompTeamOfOne, StartsASendThatBecomesReadyDuringAWait) {
   expect_clean_run("hangs", openmp("libgomp", "late-block", 1));
 }
 
+TEST(Libgomp, RunsUndeferredReceivesInATeamOfFour) {
+  launch::JobSpec spec = openmp("libgomp", "random", 4);
+  spec.ranks = 3;
+  expect_clean_run("hangs", std::move(spec), 10s);
+}
+
 TEST(Libomp, EndsAnUndeferredTaskWhoseEventAPlugInsHostFulfils) {
   expect_clean_run("hangs", openmp("libomp", "host-fulfils", 2));
 }
