@@ -79,7 +79,9 @@ TEST_F(RunOnHosts, TellsSshToNoticeAHostThatHasDied) {
 }
 
 TEST_F(RunOnHosts, PassesArgumentsInALineThatCshTakesToo) {
-  const std::string text = "a!b \\!'\n\n$1 \\\n";
+  std::string text = "a!b \\!'\n\n$1 \\c\\0101 \\\n";
+  // The whole line is one argument, of which the kernel takes 128 KiB.
+  while (text.size() < 44'000) text += "print('one', 'more')\n";
   const char* rank = R"(printf %s "$0" >"$WORK/text")";
   EXPECT_EQ(run(on_hosts({"-n", "1", "--", "sh", "-c", rank, text})), 0) << errors();
   EXPECT_EQ(contents_of(file("text")), text);

@@ -22,14 +22,27 @@
 namespace landfall::launch {
 namespace {
 
-/// For any login shell. csh expands a ! within quotes, and refuses a line break there.
+/// The same command in words without line breaks, which csh refuses within quotes.
+Command on_one_line(Command words) {
+  const auto has_a_break = [](const std::string& word) {
+    return word.find('\n') != std::string::npos;
+  };
+  if (std::ranges::none_of(words, has_a_break)) return words;
+  constexpr const char* unescape =
+      R"sh(for landfall_word; do case $landfall_word in *\\*) )sh"
+      R"sh(landfall_word=$(printf %b. "$landfall_word"); landfall_word=${landfall_word%.};; esac; )sh"
+      R"sh(shift; set -- "$@" "$landfall_word"; done; exec "$@")sh";
+  for (std::string& word : words) absl::StrReplaceAll({{"\\", R"(\\)"}, {"\n", R"(\n)"}}, &word);
+  return wrapped({"/bin/sh", "-c", unescape, "landfall"}, words);
+}
+
+/// For any login shell. csh expands a ! even within quotes.
 std::string shell_line(const Command& words) {
   std::string line = "exec";
-  for (const std::string& word : words) {
+  for (const std::string& word : on_one_line(words)) {
     line += " '" + absl::StrReplaceAll(word, {{"'", R"('\'')"}, {"!", R"('\!')"}}) + "'";
   }
-  if (absl::StrReplaceAll({{"\n", R"('"${1%.}"')"}}, &line) == 0) return line;
-  return shell_line({"/bin/sh", "-c", R"sh(set -- "$(printf '\n.')"; )sh" + line});
+  return line;
 }
 
 /// The ranks see only a copy, so the user's file is checked here.
