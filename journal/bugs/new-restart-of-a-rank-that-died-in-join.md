@@ -15,7 +15,12 @@ which run it last joined. Rank 0 begins no run if a restart whose rank died in `
 **Not taken.** Having the launcher send word of the run, which may come too late. Requiring the same last run of all ranks, which would stop a script whose join had failed
 and that goes on, with no restart at all. Letting such a restart in if it has another command, since that may be a skip or just another argument.
 
-**What stays.** A restart of a rank that died outside `join` reports no run, or it could not gather again after [a lost roster](new-roster-died-with-its-holders.md). So if all other
+**What the fix broke.** A model-made test found that a prompt restart was taken for late if its script had run a job of one rank in between. Runs are now compared by their size
+(`ThatRanAJobOfItsOwnAndDiedInAJoinStartsThatStage`).
+
+**What stays.** A script that tries a stage again by itself is no restart, so its late try still meets the next stage (`ThatTriesAStageAgainByItself*`). Holding it to the same rule would also stop a
+script that goes on after its rank was killed in `join`, which works today. The late one also gets into a next stage of another size.
+A restart of a rank that died outside `join` reports no run, or it could not gather again after [a lost roster](new-roster-died-with-its-holders.md). So if all other
 ranks have just been restarted too, the late one gets in. That is listed with [the rank that sleeps through a stage](new-slept-through-a-stage.md).
 
 **Cost.** If the others get through a stage without such a rank, the job is lost, even if its restart skips that stage.

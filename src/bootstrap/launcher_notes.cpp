@@ -15,6 +15,7 @@
 #include <fstream>
 #include <iterator>
 #include <locale>
+#include <map>
 #include <memory>
 #include <span>
 #include <tuple>
@@ -39,9 +40,11 @@ std::string life_mark(std::uint64_t life) {
   return mark(script_marks::of_life, wire::checksum(std::as_bytes(std::span(&life, 1))));
 }
 
-/// 0 only for no mark.
+std::string size_mark(Rank size) { return mark(script_marks::of_size, size << 4); }
+
+/// Never 0.
 std::uint32_t number_of(const std::string& run) {
-  return run.empty() ? 0 : wire::checksum(std::as_bytes(std::span(run))) | 1;
+  return wire::checksum(std::as_bytes(std::span(run))) | 1;
 }
 
 std::string lives_file(const Options& options) {
@@ -131,7 +134,13 @@ std::vector<std::string> notes_on(const std::vector<std::string>& marks) {
   }
   const auto attempts = script_marks::attempts_in(marks);
   for (const script_marks::Attempt& attempt : attempts) note_ran(attempt.life, attempt.command);
-  if (!attempts.empty()) notes.push_back(retries + last.run);
+  if (attempts.empty()) return notes;
+  notes.emplace_back(retries);
+  // A script may run smaller jobs in between, of which the other ranks know nothing.
+  std::map<std::string, std::string> last_runs;
+  for (const script_marks::Program& program : programs) last_runs[program.size] = program.run;
+  for (const auto& [size, run] : last_runs)
+    notes.push_back(fmt::format("{}{}{}", retries, size, run));
   return notes;
 }
 
@@ -186,13 +195,14 @@ Options without_spent_marks(Options options) {
 Past read_past(const Options& options) {
   Past past;
   if (has(options, again)) {
-    const std::filesystem::path start = options.hosts_file + retries;
+    past.is_retry = has(options, retries);
+    const std::filesystem::path start = options.hosts_file + retries + size_mark(options.size);
     std::error_code error;
     for (std::filesystem::directory_iterator entry(start.parent_path(), error), end; entry != end;
          entry.increment(error)) {
       const std::string path = entry->path();
       if (path.starts_with(start.native()))
-        return {.last_run = number_of(path.substr(start.native().size())), .is_retry = true};
+        past.last_run = number_of(path.substr(start.native().size()));
     }
   } else if (has(options, rejoined)) {
     std::ifstream file(lives_file(options));
@@ -236,7 +246,7 @@ void tell_of_join(const Options& options, const wire::Run& run,
   }
   const std::string path = marks_file(options);
   if (path.empty()) return;
-  write_lines(path, run_mark(run) + '\n' + command_mark() + '\n');
+  write_lines(path, size_mark(options.size) + '\n' + run_mark(run) + '\n' + command_mark() + '\n');
   tell_of_success_at_exit(path);
 }
 

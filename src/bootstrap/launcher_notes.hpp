@@ -30,7 +30,8 @@ inline constexpr const char* done = ".landfall-done-";
 /// With the mark of a run or a life, and again with a command's after that: this rank had that
 /// command there, and is not known to have finished it.
 inline constexpr const char* ran = ".landfall-ran-";
-/// With the mark of this rank's last run, if any: a later one may have begun with it, unseen.
+/// A run may have begun with this rank, unseen. It also exists with the marks of a size and of the
+/// rank's last run of that size after it.
 inline constexpr const char* retries = ".landfall-retries-";
 /// It exists if this rank's last program exited with 0, and no rank has joined a later run.
 inline constexpr const char* between = ".landfall-between";

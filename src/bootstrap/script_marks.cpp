@@ -10,8 +10,10 @@ std::string mark(char kind, std::uint32_t checksum) {
 
 std::vector<Program> programs_in(const std::vector<std::string>& marks) {
   std::vector<Program> programs;
+  std::string size;
   for (const std::string& mark : marks) {
-    if (mark.starts_with(of_run)) programs.push_back({mark});
+    if (mark.starts_with(of_size)) size = mark;
+    if (mark.starts_with(of_run)) programs.push_back({mark, size});
     if (programs.empty()) continue;
     Program& last = programs.back();
     if (mark.starts_with(of_command)) last.command = mark;

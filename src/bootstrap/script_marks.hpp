@@ -14,7 +14,8 @@ inline constexpr std::size_t mark_digits = 8;
 inline constexpr char of_life =
     'l';  ///< A process is in `join` with this life. Its command follows.
 inline constexpr char of_attempt = 'a';
-inline constexpr char of_run = 'r';  ///< A program has joined this run. Its command follows.
+inline constexpr char of_size = 'z';  ///< That of the job whose run follows.
+inline constexpr char of_run = 'r';   ///< A program has joined this run. Its command follows.
 inline constexpr char of_command = 'c';
 inline constexpr char of_success = 's';  ///< The program exits with 0.
 inline constexpr char of_next = 'n';  ///< The script has come to the `join` of this next command.
@@ -24,6 +25,7 @@ std::string mark(char kind, std::uint32_t checksum);
 /// A program of a rank's script that has been through `join`. Each text is a mark, or empty.
 struct Program {
   std::string run;
+  std::string size{};
   std::string command{};
   std::string next_command{};
   bool has_succeeded = false;

@@ -27,6 +27,23 @@ TEST_F(RestartedScript, OfAnotherLauncherThatSleptThroughAStageIsNotTakenIntoThe
   EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
 }
 
+/// Rank 2 reports and is killed, and the others get through the stage before its second try.
+TEST_F(RestartedScript, ThatTriesAStageAgainByItselfIsNotTakenIntoTheNext) {
+  const char* script = R"(
+      export DIE=1
+      if [ $r = 2 ]; then
+        STAGE=one "$@" one & await joining0; await joining2; sleep 5; kill -s KILL $!; wait; touch dead
+      else
+        [ $r = 0 ] || await dead
+        STAGE=one "$@" one; touch past$r
+      fi
+      await past0; await past1; export LANDFALL_JOIN_TIMEOUT=3s
+      if [ $r = 2 ]; then STAGE=late "$@" one; else STAGE=two "$@" two; fi; exit 0)";
+  EXPECT_EQ(run_script(script, false, 3), 0) << errors();
+  const test::KnownIssue issue("(late|two) [0-2].0");
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0"));
+}
+
 TEST_F(RestartedScript, StartsAStageWithArgumentsOfItsOwnAfterOneWithoutExitHandlers) {
   const char* script = R"(
       [ $again ] || { ABRUPTLY=1 STAGE=a "$@"; touch round$r; await round0; }

@@ -218,6 +218,18 @@ TEST_F(RestartedScript, ThatDiedInAJoinWhichNobodyFinishedStartsThatStage) {
   EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0", "two 0.0", "two 1.0"));
 }
 
+TEST_F(RestartedScript, ThatRanAJobOfItsOwnAndDiedInAJoinStartsThatStage) {
+  const char* script = R"(
+      [ $again ] || { STAGE=one "$@" one; touch past$r; await past0; await past1; }
+      if [ $r$again = 0 ]; then
+        LANDFALL_SIZE=1 STAGE=own "$@" own; LANDFALL_JOIN_TIMEOUT=1s "$@" two; exit 1
+      fi
+      if [ $r = 0 ]; then touch back; else await back; fi
+      LANDFALL_JOIN_TIMEOUT=20s STAGE=two "$@" two)";
+  EXPECT_EQ(run_script(script), 0) << errors();
+  EXPECT_THAT(joins(), UnorderedElementsAre("one 0.0", "one 1.0", "own 0.0", "two 0.0", "two 1.0"));
+}
+
 /// Rank 0 takes several peer timeouts between its two programs.
 std::string with_a_slow_rank(const std::string& ending, const std::string& arguments) {
   return "[ $again ] || { " + ending + R"( STAGE=a "$@"; touch round$r; await round0; }
