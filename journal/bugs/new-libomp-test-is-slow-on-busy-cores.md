@@ -12,3 +12,7 @@ receives, runs alone, and has 600 s.
 
 **Wrong guesses.** With `KMP_USE_YIELD=2`, which makes the threads spin instead, the first of those cases
 took 37 s beside 17 s under the same load.
+
+**On two quiet cores** it could also crawl for minutes, and that was the test's own fault. `WorkersAreLoweredOnlyWhenAsked` moved a
+team to `SCHED_IDLE` from a thread of its own. But libomp has one pool for the process, so later teams of four got those threads, which
+starved beside the spinning ones. The same check now has its own process, as `adapter.libgomp.lowered` and `adapter.libomp.lowered`.

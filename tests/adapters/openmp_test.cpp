@@ -486,22 +486,6 @@ TEST_F(OpenMp, ATransferWhoseOperationHasNotEndedShowsNoEarlierSuccess) {
   EXPECT_FALSE(transfer.completion().ok());
 }
 
-TEST_F(OpenMp, WorkersAreLoweredOnlyWhenAsked) {
-  const auto lowered_threads = [] {
-    int count = 0;
-#pragma omp parallel reduction(+ : count)
-    count += in_background() ? 1 : 0;
-    return count;
-  };
-  std::jthread([&] {  // A team of its own, since this cannot be undone.
-    omp_set_num_threads(3);
-    EXPECT_EQ(lowered_threads(), 0);
-    openmp::lower_workers();
-    EXPECT_EQ(lowered_threads(), 3);
-  })
-      .join();
-}
-
 }  // namespace
 }  // namespace landfall::test
 

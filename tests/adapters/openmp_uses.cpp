@@ -533,6 +533,24 @@ bool wait_in_a_group(const Node& node) {
   return sum == 2;
 }
 
+/// It needs a process of its own, since libomp would put the lowered threads into later teams.
+bool lower_workers_only_when_asked(const Node& /*node*/) {
+  const auto lowered_threads = [] {
+    int count = 0;
+#pragma omp parallel reduction(+ : count)
+    count += sched_getscheduler(0) == SCHED_IDLE ? 1 : 0;
+    return count;
+  };
+  bool is_right = false;
+  std::jthread([&] {  // The main thread still has to close the node.
+    const int before = lowered_threads();
+    landfall::openmp::lower_workers();
+    is_right = before == 0 && lowered_threads() == 3;
+  })
+      .join();
+  return is_right;
+}
+
 int count_cores_of(pid_t thread) {
   cpu_set_t cores;
   sched_getaffinity(thread, sizeof cores, &cores);
@@ -598,6 +616,7 @@ int main(int /*argc*/, char** argv) {
       {"host-fulfils", let_a_host_fulfil_an_undeferred_task},
       {"host-cancels", let_a_host_cancel_a_reuse},
       {"random", follow_a_random_program},
+      {"lowered", lower_workers_only_when_asked},
       {"group", wait_in_a_group},
       {"reduction", throttle_inside_a_reduction}};
   if (std::string_view(argv[1]) == "own-cores") keep_one_core();
