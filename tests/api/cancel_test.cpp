@@ -147,5 +147,24 @@ TEST(CancelAmongPeers, TakesEachLaterReceiveThatCouldGetAnothersMessage) {
   for (const Transfer& each : after_any) EXPECT_THAT(each.wait(), FailedWith(ErrorCode::cancelled));
 }
 
+TEST(CancelAmongPeers, LosesOnceAMessageHasPassedAReceiveThatIsAboutToFail) {
+  Nodes nodes(2);
+  const Sources both = Sources::of({0, 1});
+  const Transfer first = receive(nodes[0], both, tag + 1, 0);
+  // These take many turns to fail, and so keep the next one waiting.
+  for (int i = 0; i < 100'000; ++i) nodes[0].receive(both, tag + 1, {}, [](const Completion&) {});
+  const Transfer passed = receive(nodes[0], both, tag, 8);
+  const Transfer later = receive(nodes[0], 0, tag, 8);
+  inspect(nodes[0]);  // All of them are posted when it answers.
+  const std::jthread leaver([&] { nodes[1].close(); });
+  ASSERT_THAT(first.wait(), FailedWith(ErrorCode::peer_left));
+
+  const Transfer sent = send(nodes[0], 0, tag, pattern(8));
+  ASSERT_TRUE(later.holds(8));
+  nodes[0].cancel(passed.id());
+  EXPECT_THAT(passed.wait(), FailedWith(ErrorCode::peer_left));
+  EXPECT_THAT(sent.wait(), Succeeded());
+}
+
 }  // namespace
 }  // namespace landfall::test

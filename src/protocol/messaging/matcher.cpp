@@ -158,9 +158,15 @@ Operation* Matcher::first_after(ReceiveQueue& queue, std::uint64_t order) {
 }
 
 /// Each receive that goes leaves its own sources' messages to later ones, so the cancel spreads. It
-/// reaches a rank once, by the oldest receive that names it.
+/// reaches a rank once, by the oldest receive that names it. It loses to an obstacle, since
+/// messages may have passed the receives that wait to fail.
 std::vector<Operation*> Matcher::first_to_cancel_with(Operation& receive) {
   if (wildcards_ == 0) return {&receive};
+  const auto is_failing = [this](ReceiveQueue& queue) {
+    SourceSet* const set = set_of(queue);
+    return set != nullptr && sets_.obstacle_to(*set).cause;
+  };
+  if (is_failing(*receive.posted_in)) return {};
   std::vector<Operation*> firsts;
   std::map<std::uint64_t, Operation*> waiting{{receive.order, &receive}};
   absl::flat_hash_set<const ReceiveQueue*> reached_queues{receive.posted_in};
@@ -175,7 +181,7 @@ std::vector<Operation*> Matcher::first_to_cancel_with(Operation& receive) {
       reached_ranks[rank] = true;
     }
     for (ReceiveQueue* const queue : queues_for({receive.tag, receive.channel}, ranks)) {
-      if (!reached_queues.insert(queue).second) continue;
+      if (!reached_queues.insert(queue).second || is_failing(*queue)) continue;
       if (Operation* const later = first_after(*queue, first.order))
         waiting.emplace(later->order, later);
     }

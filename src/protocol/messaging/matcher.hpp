@@ -66,7 +66,7 @@ class Matcher {
   /// The queues on its tag that share a source with `receive`. Some may be empty.
   std::vector<ReceiveQueue*> queues_beside(const Operation& receive);
   /// For cancelling `receive`: it, and in each other queue on its tag the first later receive that
-  /// could take a message which was meant for one of these. Oldest first.
+  /// could take a message which was meant for one of these. Oldest first. None is about to fail.
   std::vector<Operation*> first_to_cancel_with(Operation& receive);
   /// Moves `first` and all behind it to their queue's `cancelled`. `last_order` is the newest post.
   void cancel_from(Operation& first, std::uint64_t last_order);
