@@ -80,6 +80,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [When a replacement's `join` may return](fencing.md)
 - [Margins of the tests that rest on a measured value](margins-of-tests.md)
 - [Standing in front of an OpenMP runtime](openmp-entry-points.md)
+- [Fault scripts whose outcome changed](scripts-that-changed.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 
 ## Bugs
@@ -203,10 +204,13 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [C: an operation's id was written after its callback had run](bugs/164-c-id-written-late.md)
 - [Once every rank had moved to another port, none could be replaced](bugs/new-all-ranks-on-other-ports.md)
 - [An allreduce with a bad buffer killed the rank that combined](bugs/new-allreduce-bad-buffer.md)
+- [A csh login refused arguments with `!` or a line break](bugs/new-arguments-under-csh.md)
 - [Two lone programs in batch scripts collided on a port](bugs/new-batch-alone-takes-port.md)
 - [A `docker0` ended joins, and kept replacements out](bugs/new-bridge-address-misleads.md)
 - [After a cut, the most urgent call-backs came last](bugs/new-call-backs-out-of-order.md)
+- [A cancel won although a message had passed its receive](bugs/new-cancel-of-a-failing-receive.md)
 - [A cancel walked a deep queue in one step](bugs/new-cancel-walks-a-deep-queue.md)
+- [Two compiler flags broke programs](bugs/new-compiler-flags.md)
 - [A deferred post escaped a cancel, and a wrapped one escapes its session](bugs/new-deferred-posts.md)
 - [A dial ended twice](bugs/new-dial-that-ended-twice.md)
 - [With the user's own `LANDFALL_JOB_ID`, one dropped ssh connection ended the job](bugs/new-dropped-connection-under-the-users-id.md)
@@ -219,7 +223,9 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [A large hosts file hung a remote rank's start](bugs/new-hosts-file-cut-short.md)
 - [With a hosts file and no rank, a process ran alone](bugs/new-hosts-without-rank.md)
 - [An idle peer cost over a kilobyte](bugs/new-idle-memory.md)
+- [On libgomp, a queued send outlives the cancel that drops the task before it (open)](bugs/new-libgomp-send-outlives-a-cancel.md)
 - [`adapter.libomp` is slow on busy cores](bugs/new-libomp-test-is-slow-on-busy-cores.md)
+- [On libomp, a transfer's task with a false `if` clause released its dependents at once](bugs/new-libomp-undeferred-transfer.md)
 - [A long timeout slowed repair, and broke its peers' promises](bugs/new-long-timeouts-slowed-repair.md)
 - [A read of thousands of small frames made one long turn](bugs/new-long-turn-of-small-frames.md)
 - [Many cancels that lost stalled their receiver](bugs/new-lost-cancels-stall.md)
@@ -233,19 +239,26 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [Operation ids repeated after 2^32 posts](bugs/new-operation-ids-repeat.md)
 - [Three documented ways of getting Landfall could fail](bugs/new-packaging.md)
 - [`~ThreadPool` let idle workers go while a job still waited for another](bugs/new-pool-ends-early.md)
+- [`Reduce::sum` on `__float128` did not link](bugs/new-quadruple-precision.md)
+- [A `ready_at` was seconds too early](bugs/new-ready-at-too-early.md)
+- [A record that was always damaged stayed pending while small frames passed it](bugs/new-record-always-damaged.md)
 - [A remote rank in a process group of its own got no signal](bugs/new-remote-rank-in-its-own-group.md)
 - [Many ranks that were replaced at once could bury each other](bugs/new-replacing-a-rack.md)
 - [`replay --link` ran faster than its lower bound](bugs/new-replay-beats-its-bound.md)
 - [With a hosts file, every `replay` rank took the whole host](bugs/new-replay-takes-the-whole-host.md)
 - [`replay` did not compare bytes 8 to 15 of a block](bugs/new-replay-unchecked-bytes.md)
 - [A remote restart waited for ranks that had finished](bugs/new-restart-after-the-others-finished.md)
+- [After 64 rounds, a restart that repeated a finished one met a later round](bugs/new-restart-forgot-late-rounds.md)
 - [A restart joined two processes' output into one line](bugs/new-restart-joins-two-lines.md)
+- [The restart of a rank that had died in `join` met the others in another stage](bugs/new-restart-of-a-rank-that-died-in-join.md)
 - [A restarted script met the other ranks in the wrong program](bugs/new-restarted-script-in-the-wrong-program.md)
 - [Under `run --hosts --restart`, ranks that all failed before `join` could never start the job](bugs/new-restarts-could-not-start-the-job.md)
 - [`on_room` crashed once the node had been freed](bugs/new-room-after-the-node-is-freed.md)
+- [Restarts were told that the job had ended, while its other ranks waited in `join`](bugs/new-roster-died-with-its-holders.md)
 - [A second job evicted the first after an exit code of 255](bugs/new-second-job-evicts-by-exit-code.md)
 - [The test of the send window raced with its own set-up](bugs/new-send-window-test-raced.md)
 - [A remote rank's servant killed other people's processes](bugs/new-servant-outlived-its-keeper.md)
+- [A rank that missed its roster was taken into the next program's job (fixed under `run --hosts`)](bugs/new-slept-through-a-stage.md)
 - [`--mtu` under 1280 never started](bugs/new-small-mtu.md)
 - [StarPU transfers swapped or hung across libraries, nodes and threads](bugs/new-starpu-lanes.md)
 - [A plain post overtook a StarPU transfer whose handle was busy](bugs/new-starpu-plain-post-overtakes.md)
@@ -258,4 +271,4 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [A peer's tiles starved behind a debt for tiles that never moved](bugs/new-tiles-starve-behind-a-debt.md)
 - [A tomography job failed although its result was complete](bugs/new-tomography-late-replacement.md)
 - [A replaced rank 0 put an old checkpoint over a newer one](bugs/new-tomography-stale-root.md)
-- [Under `run --hosts`, a dead rank is not noticed while its output is unread (open)](bugs/new-unread-output-hides-a-remote-death.md)
+- [Under `run --hosts`, a dead rank was not noticed while its ssh lived](bugs/new-unread-output-hides-a-remote-death.md)
