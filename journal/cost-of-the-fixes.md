@@ -4,21 +4,21 @@ Each entry in [bugs/](bugs) has its own cost. This one has the sum, against the 
 
 ## Speed
 
-78584e8 and c449b94 ran alternately, three times each, on a virtual machine with 32 cores of AMD EPYC that ran
-nothing else. Its cores waited for their host for at most 1 s in any run. Each figure is
+78584e8 and c4b0e15 ran alternately, three times each, on a virtual machine with 32 cores of AMD EPYC that ran
+nothing else. Its cores waited for their host for at most 2.3 s in any run. Each figure is
 `landfall bench SCENARIO --case CASE`, in the order of the runs.
 
-| Scenario and case | 78584e8 | c449b94 | Change of the median |
+| Scenario and case | 78584e8 | c4b0e15 | Change of the median |
 |---|---|---|---|
-| `graph seismic-8x4`, s | 2.39, 2.27, 2.28 | 2.51, 2.50, 2.48 | 10% longer |
-| `graph record-chain`, s | 0.96, 0.94, 0.92 | 0.96, 1.04, 0.91 | The ranges overlap |
-| `tiles 8x10g`, record p99, us | 376, 326, 244 | 492, 621, 435 | 51% longer |
-| `tiles 1x10g-16-busy`, record p99, us | 2,146, 1,818, 1,044 | 3,647, 3,370, 3,060 | 85% longer |
-| `rate 1k`, thousands of records a second | 648, 539, 493 | 289, 304, 331 | 44% lower |
-| `bulk 4m`, GB/s | 8.0, 7.1, 5.9 | 5.5, 5.6, 4.7 | 23% lower |
+| `graph seismic-8x4`, s | 2.36, 2.39, 2.38 | 2.61, 2.56, 2.63 | 9% longer |
+| `graph record-chain`, s | 1.01, 1.11, 1.04 | 1.05, 1.09, 1.12 | The ranges overlap |
+| `tiles 8x10g`, record p99, us | 368, 503, 387 | 520, 578, 470 | 34% longer, and the ranges overlap |
+| `tiles 1x10g-16-busy`, record p99, us | 2,045, 1,524, 2,283 | 3,436, 3,632, 3,056 | 68% longer |
+| `rate 1k`, thousands of records a second | 448, 494, 436 | 319, 277, 252 | 38% lower |
+| `bulk 4m`, GB/s | 8.0, 7.2, 6.9 | 4.4, 4.5, 4.0 | 39% lower |
 
 The figures move from one machine to the next. The same method gave 96aeb23 a chain that was 19% longer, no change in `8x10g`,
-and 42% less in `bulk 4m`.
+and 42% less in `bulk 4m`. It gave c449b94 44% less in `rate 1k`, and 23% less in `bulk 4m`.
 
 The likely causes, which I did not separate, are the kernel's copy of each record ([95](bugs/095-bad-record-buffers.md)),
 the copy of each tile's chunks ([96](bugs/096-tile-truncated-in-flight.md)), and the end of borrowing a core
