@@ -252,6 +252,42 @@ TEST(CollectiveFaults, ClosingStraightAfterwardsFailsNoSlowerRank) {
   }
 }
 
+TEST(CollectiveFaults, ClosingStraightAfterwardsRevokesNothingWhileADepartureIsBeingReported) {
+  Nodes nodes(3);
+  const Sources members = Sources::of({1, 2});
+  // These take many turns to fail when rank 1 leaves, and the barrier's guard comes after them.
+  for (int i = 0; i < 200'000; ++i)
+    nodes[2].channel(1).receive(members, 1, {}, [](const Completion&) {});
+  inspect(nodes[2]);
+  Collectives at_root(nodes[1].channel(0), members);
+  Collectives at_leaf(nodes[2].channel(0), members);
+  const Completions last;
+  const Inbox<bool> resume;
+  const Inbox<bool> release;
+  const Transfer first = enter_barrier(at_root);
+  inspect(nodes[1]);
+  // The root's worker is held, so that the leaf cannot finish before its own worker is.
+  nodes.pool(1).submit([=] { release.next(); });
+  at_leaf.barrier([&](Completion done) {
+    nodes[2].close();
+    last(std::move(done));
+  });
+  ASSERT_TRUE(eventually([&] { return inspect(nodes[2]).peers[1].counters.messages_sent > 0; }));
+  inspect(nodes[2]);  // Its worker has now posted the barrier's last step.
+  nodes.pool(2).submit([=] { resume.next(); });
+  release(true);
+  EXPECT_THAT(first.wait(), Succeeded());
+
+  const Transfer from_root = receive(nodes[0], 1, 1, 0);
+  const Transfer from_leaf = receive(nodes[0], 2, 1, 0);
+  const std::jthread leaver([&] { nodes[1].close(); });
+  EXPECT_THAT(from_root.wait(), FailedWith(ErrorCode::peer_left));
+  std::this_thread::sleep_for(2ms);  // Rank 2 hears of it at about the same time.
+  resume(true);
+  EXPECT_THAT(last.next(), Succeeded());
+  EXPECT_THAT(from_leaf.wait(), FailedWith(ErrorCode::peer_left));
+}
+
 TEST(HeavyCollectives, ABarrierOfTwoHundredRanksTakesFewSockets) {
   Scenario job({.ranks = 200});
   job.start([&](Node& node) {

@@ -166,7 +166,8 @@ std::vector<Operation*> Matcher::first_to_cancel_with(Operation& receive) {
     SourceSet* const set = set_of(queue);
     return set != nullptr && sets_.obstacle_to(*set).cause;
   };
-  if (is_failing(*receive.posted_in)) return {};
+  // No message passes a collective's guard, and one that lingers would make `close` revoke.
+  if (!receive.is_guard && is_failing(*receive.posted_in)) return {};
   std::vector<Operation*> firsts;
   std::map<std::uint64_t, Operation*> waiting{{receive.order, &receive}};
   absl::flat_hash_set<const ReceiveQueue*> reached_queues{receive.posted_in};
