@@ -208,6 +208,7 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [Two lone programs in batch scripts collided on a port](bugs/new-batch-alone-takes-port.md)
 - [A `docker0` ended joins, and kept replacements out](bugs/new-bridge-address-misleads.md)
 - [After a cut, the most urgent call-backs came last](bugs/new-call-backs-out-of-order.md)
+- [A cancel is slow among many distinct sets of sources (open)](bugs/new-cancel-among-many-sets.md)
 - [A cancel won although a message had passed its receive](bugs/new-cancel-of-a-failing-receive.md)
 - [A cancel walked a deep queue in one step](bugs/new-cancel-walks-a-deep-queue.md)
 - [Two compiler flags broke programs](bugs/new-compiler-flags.md)

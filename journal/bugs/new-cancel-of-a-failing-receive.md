@@ -16,4 +16,9 @@ passed 20 of 20 with it. The three seeds pass.
 **Wrong guesses.** That the latest change to standing receives had brought it in: the two ordinary seeds fail before it too.
 Choosing the error when the receive completes would not do, since a cancel that came before the loss has taken later receives along.
 
+**A regression of the fix.** A model-made review saw that a finished collective's cancel of its guard could now lose too, once
+the other members had left. A prompt `close` then found the guard open, and revoked the channel for ranks outside the group.
+No message passes a guard, so its cancel always wins. `CollectiveFaults.ClosingStraightAfterwardsRevokesNothingWhileADepartureIsBeingReported`
+failed 20 of 20 runs before that, and passed 120 of 120 after. My first form of it had all ranks as members, and could not fail.
+
 **Cost.** One look at each set that a cancel reaches. It was not timed.
