@@ -81,6 +81,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Margins of the tests that rest on a measured value](margins-of-tests.md)
 - [Standing in front of an OpenMP runtime](openmp-entry-points.md)
 - [Fault scripts whose outcome changed](scripts-that-changed.md)
+- [The checks after the last fixes](last-checks.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 
 ## Bugs
