@@ -12,7 +12,7 @@
 
 #include "bootstrap/check_options.hpp"
 #include "bootstrap/failure.hpp"
-#include "bootstrap/node_list.hpp"
+#include "bootstrap/hosts/node_list.hpp"
 #include "bootstrap/text.hpp"
 #include "landfall/hosts.hpp"
 #include "landfall/options.hpp"

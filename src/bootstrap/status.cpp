@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
-#include "bootstrap/directory.hpp"
-#include "bootstrap/interfaces.hpp"
-#include "bootstrap/rpc_loop.hpp"
+#include "bootstrap/directory/directory.hpp"
+#include "bootstrap/rpc/interfaces.hpp"
+#include "bootstrap/rpc/rpc_loop.hpp"
 
 namespace landfall {
 namespace bootstrap {

@@ -4,7 +4,7 @@
 #include <memory>
 #include <mutex>
 
-#include "bootstrap/join.hpp"
+#include "bootstrap/join/join.hpp"
 #include "landfall/ordered_queue.hpp"
 #include "net/control_loop.hpp"
 #include "node/buffers.hpp"

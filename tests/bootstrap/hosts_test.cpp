@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "bootstrap/node_list.hpp"
+#include "bootstrap/hosts/node_list.hpp"
 #include "bootstrap/text.hpp"
 #include "tests/bootstrap/joining.hpp"
 #include "tests/bootstrap/property.hpp"

@@ -7,10 +7,10 @@
 #include <fstream>
 #include <thread>
 
-#include "bootstrap/directory.hpp"
-#include "bootstrap/listener.hpp"
-#include "bootstrap/rpc_loop.hpp"
-#include "bootstrap/succession.hpp"
+#include "bootstrap/directory/directory.hpp"
+#include "bootstrap/join/succession.hpp"
+#include "bootstrap/rpc/listener.hpp"
+#include "bootstrap/rpc/rpc_loop.hpp"
 #include "launch/command.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/joining.hpp"

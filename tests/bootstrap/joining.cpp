@@ -5,9 +5,9 @@
 #include <span>
 #include <thread>
 
-#include "bootstrap/directory.hpp"
-#include "bootstrap/listener.hpp"
-#include "bootstrap/rpc_loop.hpp"
+#include "bootstrap/directory/directory.hpp"
+#include "bootstrap/rpc/listener.hpp"
+#include "bootstrap/rpc/rpc_loop.hpp"
 #include "os/socket.hpp"
 
 namespace landfall::test {

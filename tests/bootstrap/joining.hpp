@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "bootstrap/connection.hpp"
-#include "bootstrap/join.hpp"
+#include "bootstrap/join/join.hpp"
+#include "bootstrap/rpc/connection.hpp"
 #include "landfall/error.hpp"
 #include "tests/support/temporary_folder.hpp"
 

@@ -1,6 +1,6 @@
 // With LANDFALL_INTERFACE, a rank listens on that network and on that of the hosts file's names.
 
-#include "bootstrap/listener.hpp"
+#include "bootstrap/rpc/listener.hpp"
 #include "launch/command.hpp"
 #include "tests/bootstrap/two_hosts.hpp"
 

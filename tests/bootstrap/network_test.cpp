@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "bootstrap/directory.hpp"
-#include "bootstrap/listener.hpp"
+#include "bootstrap/directory/directory.hpp"
+#include "bootstrap/rpc/listener.hpp"
 #include "tests/bootstrap/two_hosts.hpp"
 #include "tests/support/scenario.hpp"
 #include "tests/support/transfer.hpp"

@@ -1,4 +1,4 @@
-#include "bootstrap/roll_call.hpp"
+#include "bootstrap/join/roll_call.hpp"
 
 #include <gmock/gmock.h>
 

@@ -3,9 +3,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include "bootstrap/directory.hpp"
-#include "bootstrap/rpc_loop.hpp"
-#include "bootstrap/succession.hpp"
+#include "bootstrap/directory/directory.hpp"
+#include "bootstrap/join/succession.hpp"
+#include "bootstrap/rpc/rpc_loop.hpp"
 #include "landfall/status.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/hosts_job.hpp"

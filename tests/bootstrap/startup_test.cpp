@@ -8,7 +8,7 @@
 #include <sstream>
 #include <thread>
 
-#include "bootstrap/listener.hpp"
+#include "bootstrap/rpc/listener.hpp"
 #include "landfall/status.hpp"
 #include "os/socket.hpp"
 #include "tests/bootstrap/two_hosts.hpp"

@@ -6,7 +6,7 @@
 #include <csignal>
 #include <thread>
 
-#include "bootstrap/launcher_notes.hpp"
+#include "bootstrap/join/launcher_notes.hpp"
 #include "tests/cluster/partitions.hpp"
 #include "tests/cluster/stopping_queue.hpp"
 #include "tests/cluster/traffic.hpp"

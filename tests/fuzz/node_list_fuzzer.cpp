@@ -3,7 +3,7 @@
 
 #include <cstdlib>
 
-#include "bootstrap/node_list.hpp"
+#include "bootstrap/hosts/node_list.hpp"
 #include "bootstrap/text.hpp"
 #include "landfall/error.hpp"
 

@@ -1,6 +1,6 @@
 #include <csignal>
 
-#include "bootstrap/launcher_notes.hpp"
+#include "bootstrap/join/launcher_notes.hpp"
 #include "landfall/landfall.hpp"
 #include "tests/launch/run_on_hosts.hpp"
 

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <array>
 
-#include "bootstrap/script_marks.hpp"
+#include "bootstrap/join/script_marks.hpp"
 #include "launch/system.hpp"
 #include "os/descriptor.hpp"
 

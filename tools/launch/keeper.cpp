@@ -7,7 +7,7 @@
 
 #include <filesystem>
 
-#include "bootstrap/launcher_notes.hpp"
+#include "bootstrap/join/launcher_notes.hpp"
 
 namespace landfall::launch::keeper {
 namespace {

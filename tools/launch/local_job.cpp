@@ -6,7 +6,7 @@
 #include <fstream>
 #include <numeric>
 
-#include "bootstrap/launcher_notes.hpp"
+#include "bootstrap/join/launcher_notes.hpp"
 #include "launch/cores.hpp"
 #include "launch/job_id.hpp"
 #include "launch/rank_set.hpp"

@@ -6,7 +6,7 @@
 #include <csignal>
 #include <cstring>
 
-#include "bootstrap/launcher_notes.hpp"
+#include "bootstrap/join/launcher_notes.hpp"
 #include "launch/keeper.hpp"
 
 namespace landfall::launch {

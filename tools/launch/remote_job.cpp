@@ -8,10 +8,10 @@
 #include <fstream>
 #include <thread>
 
+#include "bootstrap/directory/resolver.hpp"
 #include "bootstrap/environment.hpp"
-#include "bootstrap/interfaces.hpp"
-#include "bootstrap/launcher_notes.hpp"
-#include "bootstrap/resolver.hpp"
+#include "bootstrap/join/launcher_notes.hpp"
+#include "bootstrap/rpc/interfaces.hpp"
 #include "landfall/hosts.hpp"
 #include "launch/job_id.hpp"
 #include "launch/keeper.hpp"

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
-#include "bootstrap/launcher_notes.hpp"
-#include "bootstrap/script_marks.hpp"
+#include "bootstrap/join/launcher_notes.hpp"
+#include "bootstrap/join/script_marks.hpp"
 
 namespace landfall::launch {
 

@@ -9,8 +9,8 @@
 #include <system_error>
 #include <utility>
 
-#include "bootstrap/connection.hpp"
 #include "bootstrap/environment.hpp"
+#include "bootstrap/rpc/connection.hpp"
 #include "launch/system.hpp"
 
 namespace landfall::launch {

@@ -2,7 +2,7 @@
 
 #include <cerrno>
 
-#include "bootstrap/joiner.hpp"
+#include "bootstrap/join/joiner.hpp"
 
 namespace landfall::sim {
 

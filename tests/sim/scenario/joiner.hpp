@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "bootstrap/roll_call.hpp"
+#include "bootstrap/join/roll_call.hpp"
 #include "tests/sim/scenario/stage.hpp"
 #include "tests/sim/world/answerer.hpp"
 #include "tests/sim/world/caller.hpp"

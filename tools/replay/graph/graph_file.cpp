@@ -20,7 +20,7 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include "bootstrap/csv.hpp"
+#include "bootstrap/hosts/csv.hpp"
 #include "replay/graph/number.hpp"
 
 namespace landfall::replay {

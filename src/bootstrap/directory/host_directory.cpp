@@ -1,0 +1,110 @@
+#include <algorithm>
+#include <map>
+
+#include "bootstrap/directory/directory.hpp"
+#include "bootstrap/directory/resolver.hpp"
+#include "bootstrap/failure.hpp"
+#include "bootstrap/secret.hpp"
+#include "bootstrap/text.hpp"
+#include "landfall/hosts.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+// Below the kernel's ephemeral range, where an outgoing connection could take a rank's port.
+constexpr NumberRange default_ports{24'600, 32'767};
+
+/// Ranks without a port of their own take their host's free ports in turn. Returns, for the last
+/// such rank of each host, the port that comes after its own.
+std::map<Rank, std::uint16_t> assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
+  std::map<std::string, Rank> last_rank;
+  std::map<std::string, std::uint32_t> next_port;
+  std::map<std::string, std::vector<std::uint16_t>> listed;
+  for (const HostSlot& slot : slots) {
+    if (slot.port != 0) listed[slot.host].push_back(slot.port);
+  }
+  for (Rank rank = 0; rank < slots.size(); ++rank) {
+    HostSlot& slot = slots[rank];
+    if (slot.port != 0) continue;
+    last_rank[slot.host] = rank;
+    std::uint32_t& port = next_port.emplace(slot.host, ports.first).first->second;
+    while (std::ranges::count(listed[slot.host], port) > 0) ++port;
+    if (port > ports.last) {
+      refuse("the ports {} to {} are too few for the ranks on {}: widen LANDFALL_PORTS",
+             ports.first, ports.last, slot.host);
+    }
+    slot.port = static_cast<std::uint16_t>(port++);
+  }
+  std::map<Rank, std::uint16_t> ports_after;
+  for (const auto& [host, port] : next_port) {
+    if (port <= ports.last) ports_after[last_rank[host]] = static_cast<std::uint16_t>(port);
+  }
+  return ports_after;
+}
+
+class HostDirectory final : public Directory {
+ public:
+  HostDirectory(const Options& options, Role role) : job_id_(options.job_id) {
+    const bool has_file = !options.hosts_file.empty();
+    const std::string source = has_file ? options.hosts_file : "the host list";
+    slots_ = has_file ? read_hosts_file(source) : parse_hosts(options.host_list, source);
+    if (slots_.size() < options.size) {
+      refuse("{} has room for {} of the job's {} ranks: add lines, or slots=N to a line", source,
+             slots_.size(), options.size);
+    }
+    if (role == Role::member || options.size > 1) slots_.resize(options.size);
+    if (options.first_port != 0) ports_ = {options.first_port, options.last_port};
+    ports_after_ = assign_ports(slots_, ports_);
+    // Moving this rank's line shifts only the ports of later ones.
+    ports_after_.erase(ports_after_.begin(), ports_after_.upper_bound(options.rank));
+    if (options.secret_file.empty()) {
+      refuse("{} needs LANDFALL_SECRET_FILE: a private file with the same text on every host",
+             source);
+    }
+    key_ = read_secret_file(options.secret_file);
+  }
+
+  [[nodiscard]] std::optional<Assignment> assignment(Rank rank) const override {
+    return Assignment{literal_address(slots_[rank].host), slots_[rank].port, spare_port(rank)};
+  }
+
+  Listing look_up(Rank rank) override {
+    const HostSlot& slot = slots_[rank];
+    Listing listing = resolver_.look_up(slot.host);
+    for (wire::Endpoint& endpoint : listing.endpoints) endpoint.port = slot.port;
+    listing.if_displaced = listing.endpoints;
+    for (wire::Endpoint& endpoint : listing.if_displaced) endpoint.port = spare_port(rank);
+    if (const auto after = ports_after_.find(rank); after != ports_after_.end()) {
+      listing.if_shifted = listing.endpoints;
+      for (wire::Endpoint& endpoint : listing.if_shifted) endpoint.port = after->second;
+    }
+    return listing;
+  }
+
+  [[nodiscard]] Rank size() const override { return static_cast<Rank>(slots_.size()); }
+
+ private:
+  [[nodiscard]] wire::Secret key() const override { return key_; }
+  [[nodiscard]] std::string identity() const override { return job_id_; }
+
+  /// Listed ports count up from the start of the range, and spare ones down from its end.
+  [[nodiscard]] std::uint16_t spare_port(Rank rank) const {
+    const auto offset = static_cast<std::uint16_t>(slots_[rank].port - ports_.first);
+    return static_cast<std::uint16_t>(ports_.last - offset % (ports_.last - ports_.first + 1));
+  }
+
+  NumberRange ports_ = default_ports;
+  std::string job_id_;
+  std::vector<HostSlot> slots_;
+  wire::Secret key_{};
+  std::map<Rank, std::uint16_t> ports_after_;
+  Resolver resolver_;
+};
+
+}  // namespace
+
+std::unique_ptr<Directory> open_host_directory(const Options& options, Role role) {
+  return std::make_unique<HostDirectory>(options, role);
+}
+
+}  // namespace landfall::bootstrap

@@ -1,0 +1,146 @@
+#include "bootstrap/directory/directory.hpp"
+#include "bootstrap/directory/private_folder.hpp"
+#include "bootstrap/failure.hpp"
+#include "bootstrap/join/life_lock.hpp"
+#include "bootstrap/secret.hpp"
+#include "bootstrap/text.hpp"
+#include "wire/layout.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+/// Holds `secret`, a random `token`, `size`, any `id`, each rank's endpoints in `rank-N` and, once
+/// all have joined, `started`. Each replacement adds a `replacement-RANK-GENERATION-LIFE`.
+class JobFolder final : public Directory {
+ public:
+  JobFolder(const Options& options, Role role)
+      : folder_(options.job_dir), secret_file_(options.secret_file) {
+    if (role == Role::member) create(options.size);
+    if (role == Role::observer && !folder_.has("size")) {
+      refuse("no job has used the folder {}", folder_.path());
+    }
+    if (role == Role::observer && folder_.has("secret")) secret_file_ = folder_.path() + "/secret";
+    size_ = parse_number<Rank>(trim(read("size"))).value_or(0);
+    if (size_ == 0 || size_ > max_ranks) refuse("{}/size holds no job size", folder_.path());
+    if (role == Role::member && size_ != options.size) {
+      give_up(
+          "the job folder {} belongs to a job of {} ranks, not {}: it is stale, or the ranks "
+          "disagree on LANDFALL_SIZE. Give each job a new folder",
+          folder_.path(), size_, options.size);
+    }
+    if (role == Role::member && !options.job_id.empty()) claim_for(options.job_id);
+    // An observer's calls are signed without it.
+    if (role == Role::member || folder_.has("token")) token_ = read("token");
+  }
+
+  void publish(Rank rank, const Endpoints& endpoints) override {
+    folder_.write(endpoints_file(rank), format_endpoints(endpoints));
+  }
+
+  Listing look_up(Rank rank) override {
+    const auto text = folder_.read(endpoints_file(rank));
+    if (!text) return {.problem = "it has not appeared in " + folder_.path()};
+    return parse_endpoints(*text);
+  }
+
+  [[nodiscard]] Rank size() const override { return size_; }
+
+  void mark_started() override {
+    try {
+      folder_.write_once("started", "");
+    } catch (const Exception&) {  // NOLINT(bugprone-empty-catch)
+      // The job runs by now, and a rank that has joined may already have removed the folder.
+    }
+  }
+
+  [[nodiscard]] std::optional<std::string> error_if_started() const override {
+    if (!folder_.has("started")) return std::nullopt;
+    return fmt::format("the job folder {} is stale (give each job a new one)", folder_.path());
+  }
+
+  std::shared_ptr<void> show_life(std::uint64_t life) override {
+    lock_ = std::make_shared<LifeLock>(folder_.path() + "/token", life);
+    return lock_;
+  }
+
+  [[nodiscard]] bool shows_life(std::uint64_t life) const override {
+    return lock_->is_held_by(life);
+  }
+
+  /// Each has a name of its own, so one that was stopped cannot hide a later one.
+  void record_replacement(const wire::Member& member) override {
+    folder_.write(fmt::format("replacement-{}-{}-{}", member.rank, member.generation, member.life),
+                  std::string(reinterpret_cast<const char*>(&member), sizeof member));
+  }
+
+  [[nodiscard]] std::vector<wire::Member> replacements_beyond(
+      const std::vector<wire::Member>& roster) const override {
+    std::vector<wire::Member> members;
+    for (const std::string& name : folder_.names()) {
+      const std::vector<std::string_view> parts = split(name, '-');
+      if (parts.size() != 4 || parts[0] != "replacement") continue;
+      const Rank rank = parse_number<Rank>(parts[1]).value_or(size_);
+      if (rank >= size_ || parse_number<std::uint32_t>(parts[2]) < roster[rank].generation ||
+          parse_number<std::uint64_t>(parts[3]) == roster[rank].life) {
+        continue;
+      }
+      const std::string bytes = read(name);
+      if (bytes.size() != sizeof(wire::Member))
+        refuse("the job file {}/{} is damaged", folder_.path(), name);
+      members.push_back(wire::load<wire::Member>(std::as_bytes(std::span(bytes))));
+    }
+    return members;
+  }
+
+ private:
+  [[nodiscard]] wire::Secret key() const override {
+    if (!secret_file_.empty()) return read_secret_file(secret_file_);
+    const std::string text = read("secret");
+    // Whoever may write to the folder could give this name to a file whose text they can guess.
+    if (!is_secret_text(trim(text))) {
+      refuse("{}/secret was not made by a rank: name a new job folder", folder_.path());
+    }
+    return secret_from_text(text);
+  }
+
+  /// Not the id, which a job need not have, and a replacement need not know.
+  [[nodiscard]] std::string identity() const override { return token_; }
+
+  static std::string endpoints_file(Rank rank) { return fmt::format("rank-{}", rank); }
+
+  [[nodiscard]] std::string read(const std::string& name) const {
+    auto text = folder_.read(name);
+    if (!text) refuse("the job folder {} has lost its file {}", folder_.path(), quote(name));
+    return std::move(*text);
+  }
+
+  void create(Rank size) {
+    folder_.claim();
+    if (secret_file_.empty()) folder_.write_once("secret", make_secret_text() + '\n');
+    folder_.write_once("token", make_secret_text() + '\n');
+    folder_.write_once("size", fmt::format("{}\n", size));
+  }
+
+  /// Stops a job that is submitted twice from replacing the ranks of the first.
+  void claim_for(const std::string& job_id) const {
+    folder_.write_once("id", job_id);
+    if (const std::string owner = read("id"); owner != job_id) {
+      give_up("the job folder {} belongs to job {}, not {}: give each job a new one",
+              folder_.path(), quote(owner), quote(job_id));
+    }
+  }
+
+  PrivateFolder folder_;
+  std::string secret_file_;
+  std::string token_;
+  Rank size_ = 0;
+  std::shared_ptr<LifeLock> lock_;
+};
+
+}  // namespace
+
+std::unique_ptr<Directory> open_job_folder(const Options& options, Role role) {
+  return std::make_unique<JobFolder>(options, role);
+}
+
+}  // namespace landfall::bootstrap

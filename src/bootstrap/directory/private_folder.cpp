@@ -1,0 +1,146 @@
+#include "bootstrap/directory/private_folder.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+#include <cstdlib>
+#include <filesystem>
+
+#include "bootstrap/failure.hpp"
+#include "bootstrap/text.hpp"
+#include "os/descriptor.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+constexpr off_t largest_file_bytes = 1 << 20;
+
+bool write_all(int file, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t written = ::write(file, text.data(), text.size());
+    if (written < 0 && errno != EINTR) return false;
+    if (written > 0) text.remove_prefix(written);
+  }
+  return true;
+}
+
+/// Opening the folder anew makes an NFS client forget that a file was absent.
+os::Descriptor open_folder(const std::string& path) {
+  os::Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder) refuse("cannot open the job folder {}: {}", path, errno_text());
+  return folder;
+}
+
+}  // namespace
+
+void PrivateFolder::claim() {
+  const std::filesystem::path folder = path_.substr(0, path_.find_last_not_of('/') + 1);
+  std::error_code error;
+  if (folder.has_parent_path()) std::filesystem::create_directories(folder.parent_path(), error);
+  if (!error && ::mkdir(path_.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    error.assign(errno, std::generic_category());
+  }
+  if (error) refuse("cannot create the job folder {}: {}", path_, error.message());
+  struct stat status {};
+  ::fstat(open_folder(path_).get(), &status);
+  // Root makes the volumes of containers, and could read every file anyway.
+  if (status.st_uid != 0 && !is_own(status.st_uid)) {
+    refuse("the job folder {} belongs to another user ({}): name a new one", path_, status.st_uid);
+  }
+  is_claimed_ = true;
+}
+
+bool PrivateFolder::has(const std::string& name) const {
+  return ::faccessat(open_folder(path_).get(), name.c_str(), F_OK, 0) == 0;
+}
+
+std::vector<std::string> PrivateFolder::names() const {
+  std::vector<std::string> names;
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator(path_))
+      names.push_back(entry.path().filename());
+  } catch (const std::filesystem::filesystem_error& error) {
+    refuse("cannot list the job folder {}: {}", path_, error.code().message());
+  }
+  return names;
+}
+
+std::optional<std::string> PrivateFolder::read(const std::string& name) const {
+  const os::Descriptor folder = open_folder(path_);
+  const os::Descriptor file(
+      ::openat(folder.get(), name.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const auto fail = [&]() -> std::optional<std::string> {
+    // On NFS, a file that another host has just replaced is stale for a moment.
+    if (errno == ENOENT || errno == ESTALE) return std::nullopt;
+    refuse("cannot read the job file {}: {}", path_of(name), errno_text());
+  };
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) return fail();
+  if (is_claimed_ && !is_own(status.st_uid)) {
+    refuse("the job file {} belongs to another user ({}): name a new job folder", path_of(name),
+           status.st_uid);
+  }
+  if ((status.st_mode & (S_IROTH | S_IWOTH)) != 0) {
+    refuse("the job file {} is open to every user: name a new job folder", path_of(name));
+  }
+  std::string contents(std::min(status.st_size, largest_file_bytes), '\0');
+  const ssize_t got = TEMP_FAILURE_RETRY(::read(file.get(), contents.data(), contents.size()));
+  if (got < 0) return fail();
+  contents.resize(got);
+  return contents;
+}
+
+void PrivateFolder::write(const std::string& name, const std::string& contents) const {
+  const std::string draft = write_draft(contents);
+  if (std::rename(draft.c_str(), path_of(name).c_str()) != 0) give_up_on(draft);
+}
+
+void PrivateFolder::write_once(const std::string& name, const std::string& contents) const {
+  if (has(name)) return;
+  const std::string draft = write_draft(contents);
+  if (::link(draft.c_str(), path_of(name).c_str()) != 0 && errno != EEXIST) give_up_on(draft);
+  ::unlink(draft.c_str());
+}
+
+bool PrivateFolder::is_own(uid_t owner) const {
+  if (owner == ::geteuid()) return true;
+  // A file server may know this user by another number, as NFS does root.
+  std::string path = path_of(".draft-XXXXXX");
+  const os::Descriptor file(::mkostemp(path.data(), O_CLOEXEC));
+  if (!file) return false;
+  struct stat status {};
+  const bool is_same = ::fstat(file.get(), &status) == 0 && status.st_uid == owner;
+  ::unlink(path.c_str());
+  return is_same;
+}
+
+std::string PrivateFolder::write_draft(const std::string& contents) const {
+  std::string path = path_of(".draft-XXXXXX");
+  const int file = ::mkostemp(path.data(), O_CLOEXEC);
+  if (file < 0) fail_to_write();
+  if (!write_all(file, contents)) {
+    const os::Descriptor closed_after_the_report(file);
+    give_up_on(path);
+  }
+  // A network file system may report a full disk or quota only here.
+  if (::close(file) != 0) give_up_on(path);
+  return path;
+}
+
+/// Removes the draft, and reports the error that is in errno.
+void PrivateFolder::give_up_on(const std::string& draft) const {
+  const int error = errno;
+  ::unlink(draft.c_str());
+  errno = error;
+  fail_to_write();
+}
+
+void PrivateFolder::fail_to_write() const {
+  give_up("cannot write to the job folder {}: {}", path_, errno_text());
+}
+
+}  // namespace landfall::bootstrap

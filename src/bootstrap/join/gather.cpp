@@ -1,0 +1,302 @@
+#include "bootstrap/join/gather.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "bootstrap/join/attendance.hpp"
+#include "bootstrap/join/launcher_notes.hpp"
+#include "bootstrap/join/member_table.hpp"
+#include "bootstrap/join/succession.hpp"
+#include "bootstrap/join/tree.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::Purpose;
+using wire::Verdict;
+
+constexpr std::size_t probes_each_round = 16;
+/// It outlasts a hiccup. A child that misses the roster can ask only while some rank still runs.
+constexpr auto roster_offer = 5500ms;
+
+/// They tell a restart which program this rank is in. See `Search`.
+std::uint64_t checksums_for_searches(const Options& options) {
+  const std::uint64_t launch =
+      launcher_notes::is_in_first_join(options) ? launcher_notes::launch_checksum(options) : 0;
+  return launch << 32 | launcher_notes::command_checksum();
+}
+
+/// Arrivals travel up the tree and the roster comes down, each in a short call. Every round
+/// repeats the report, so any rank may crash and come back, and no connection is held meanwhile.
+class Gathering {
+ public:
+  explicit Gathering(Joiner& joiner)
+      : joiner_(joiner),
+        rank_(joiner.options.rank),
+        size_(joiner.options.size),
+        subtree_(tree::subtree_of(rank_, size_)),
+        round_(std::clamp<Clock::duration>(joiner.options.join_timeout / 8, 10ms, 1s)),
+        members_(size_),
+        attendance_(joiner) {
+    members_.add({.member = joiner.self,
+                  .host_key = host_key_,
+                  .is_verified = static_cast<std::uint8_t>(joiner.is_verified),
+                  .is_retry = static_cast<std::uint8_t>(past_.is_retry),
+                  .last_run = past_.last_run});
+    attendance_.note(rank_, Attendance::came);
+    joiner.rpc.serve(
+        joiner.listeners, [this](const wire::Greeting& greeting) { return answer(greeting); },
+        [this](Outcome& request) { handle_request(request); });
+  }
+
+  Roster run() {
+    // A restarted root has no parent to tell it that the job is running, so it asks at once.
+    Clock::time_point next_round = rank_ == 0 ? started_at_ : started_at_ + round_;
+    // Children that came first have backed off by now.
+    Clock::time_point wake_children_at = started_at_ + 20ms;
+    while (!roster_) {
+      if (rank_ == 0 && may_begin()) return members_.roster(make_run(joiner_.options));
+      const auto now = Clock::now();
+      if (now >= joiner_.deadline()) attendance_.time_out();
+      if (now >= next_report()) report_to_parent();
+      if (now >= wake_children_at) {
+        call_missing_children();
+        wake_children_at = Clock::time_point::max();
+      }
+      if (now >= next_round) {
+        probe();
+        next_round = Clock::now() + round_;
+      }
+      joiner_.rpc.wait(std::min({joiner_.deadline(), next_round, wake_children_at, next_report()}));
+    }
+    return std::move(*roster_);
+  }
+
+ private:
+  bool may_begin() {
+    if (!members_.is_whole()) return false;
+    const std::optional<Rank> behind = members_.one_left_behind();
+    if (behind) {
+      attendance_.note_earlier_job(fmt::format(
+          "rank {} was restarted too late for a program that the others have been through",
+          *behind));
+    }
+    return !behind;
+  }
+
+  Letter answer(const wire::Greeting& greeting) {
+    Letter message = joiner_.answer_joining(greeting);
+    if (greeting.purpose != Purpose::join || greeting.job_size != size_ ||
+        greeting.target_rank != rank_ || greeting.sender.rank >= size_) {
+      return message;
+    }
+    attendance_.note_caller(greeting.sender.rank);
+    if (is_parent(greeting.sender.rank) && !parent_listens_) report_due_ = {};
+    if (greeting.report_bytes > 0) message.greeting.verdict = Verdict::accepted;
+    message.greeting.session = checksums_;
+    message.enclose(attendance_.signs());
+    return message;
+  }
+
+  void handle_request(const Outcome& request) {
+    const Letter& message = request.message;
+    if (message.report.empty()) return;
+    if (message.greeting.sender.rank < rank_) return take_roster(request);
+    const std::vector<Arrival> arrivals = message.enclosed<Arrival>();
+    const auto sender =
+        std::ranges::find(arrivals, message.greeting.sender.rank,
+                          [](const Arrival& arrival) { return arrival.member.rank; });
+    if (sender == arrivals.end()) return;
+    for (const Arrival& arrival : arrivals) {
+      if (arrival.member.rank < size_) attendance_.note(arrival.member.rank, Attendance::came);
+    }
+    const Address& from = request.remote.address;
+    if (from == request.local.address || joiner_.interfaces.owns(from)) {
+      // Its key differs from this process's if their host's addresses changed between their starts.
+      for (Arrival arrival : arrivals) {
+        if (arrival.host_key == sender->host_key) arrival.host_key = host_key_;
+        add(arrival);
+      }
+      return;
+    }
+    members_.verify_address(rank_, dialled_address(message.greeting));
+    call_back(*sender, from, arrivals);
+  }
+
+  void add(const Arrival& arrival) {
+    if (past_.lives.contains(arrival.member.life)) {
+      return attendance_.note_earlier_job(
+          fmt::format("rank {} has missed the job before this one, and still waits to join that",
+                      arrival.member.rank));
+    }
+    if (arrival.member.rank != rank_) has_news_ |= members_.add(arrival);
+  }
+
+  /// A rank on another host counts only once it has taken a call at the address that it will
+  /// advertise. Otherwise the job would start, and lose it at the first message that needs one.
+  void call_back(Arrival sender, const Address& from, std::vector<Arrival> arrivals) {
+    const Rank rank = sender.member.rank;
+    if (sender.is_verified == 0) sender.member.endpoint.address = from;
+    const auto admit = [=, this] {
+      for (const Arrival& arrival : held_reports_[rank]) add(arrival);
+      held_reports_.erase(rank);
+      members_.verify_address(rank, from);
+    };
+    const bool is_being_called = held_reports_.contains(rank);
+    held_reports_[rank] = std::move(arrivals);
+    if (is_being_called) return;
+    if (reached_lives_.contains(sender.member.life)) return admit();
+    joiner_.rpc.call({sender.member.endpoint}, joiner_.make_message(Purpose::join, rank),
+                     call_timeout, [=, this](const Outcome& outcome) {
+                       attendance_.note_call_back(rank, outcome);
+                       if (outcome.result != Result::answered)
+                         return void(held_reports_.erase(rank));
+                       reached_lives_.insert(outcome.message.greeting.sender.life);
+                       admit();
+                     });
+  }
+
+  void take_roster(const Outcome& outcome) {
+    if (roster_) return;
+    std::optional<Roster> roster = joiner_.roster_in(outcome.message);
+    if (!roster) return;
+    // The ranks of the program before may have yet to end, and to make way for this one's.
+    std::string why = why_no_replacement(joiner_.options, (*roster)[rank_]);
+    if (!joiner_.is_founder_in(*roster) && !why.empty())
+      return attendance_.note_earlier_job(std::move(why));
+    roster_ = std::move(roster);
+    joiner_.learn_own_address(outcome);
+  }
+
+  [[nodiscard]] bool is_parent(Rank rank) const {
+    return rank_ != 0 && rank == tree::parent_of(rank_);
+  }
+
+  [[nodiscard]] Clock::time_point next_report() const {
+    if (rank_ == 0 || being_called_.contains(tree::parent_of(rank_))) {
+      return Clock::time_point::max();
+    }
+    const bool is_urgent = has_news_ && parent_listens_ &&
+                           std::ranges::all_of(subtree_, [&](Rank r) { return members_.has(r); });
+    return is_urgent ? started_at_ : report_due_;
+  }
+
+  void report_to_parent() {
+    has_news_ = false;
+    call(tree::parent_of(rank_), true);
+  }
+
+  void call_missing_children() {
+    for (const Rank child : tree::children_of(rank_, size_)) {
+      if (!members_.has(child)) call(child, false);
+    }
+  }
+
+  /// Detects a job that is running already, and ranks that have started but cannot reach this one.
+  void probe() {
+    ++rounds_;
+    if (rank_ != 0 && !parent_listens_) {
+      // Reporting to the ancestors of a missing parent lets the error name exactly who is missing.
+      for (Rank rank = tree::parent_of(rank_); rank != 0;) {
+        rank = tree::parent_of(rank);
+        call(rank, true);
+      }
+    }
+    call_missing_children();
+    if (joiner_.is_nearly_out_of_time())
+      joiner_.call_callers([this](const Outcome& outcome) { take_roster(outcome); });
+    // Those who have come share the work, so that a late host causes no storm.
+    const std::size_t share = parent_listens_ ? 0 : probes_each_round / attendance_.count();
+    std::size_t probes = rank_ == 0 ? probes_each_round : std::max<std::size_t>(share, 1);
+    for (Rank looks = 0; probes > 0 && looks < size_; ++looks) {
+      next_absent_ = (next_absent_ + 1) % size_;
+      if (attendance_.has_come(next_absent_)) continue;
+      call(next_absent_, false);
+      --probes;
+    }
+    // One that has come may have found the running job since.
+    if (rounds_ % 4 != 0) return;
+    next_any_ = (next_any_ + 1) % size_;
+    if (next_any_ != rank_) call(next_any_, false);
+  }
+
+  void call(Rank rank, bool with_members) {
+    if (!being_called_.insert(rank).second) return;
+    Letter message = joiner_.make_message(Purpose::join, rank);
+    if (with_members || is_parent(rank)) message.enclose(members_.arrivals());
+    joiner_.call(std::move(message),
+                 [this, rank](Outcome& outcome) { handle_outcome(rank, outcome); });
+  }
+
+  void handle_outcome(Rank rank, const Outcome& outcome) {
+    being_called_.erase(rank);
+    if (outcome.is(Verdict::running)) take_roster(outcome);
+    if (is_parent(rank)) {
+      const auto now = Clock::now();
+      const auto pause = std::clamp<Clock::duration>(now - started_at_, 2ms, round_);
+      parent_listens_ = outcome.is(Verdict::accepted);
+      report_due_ = now + (parent_listens_ ? round_ : pause);
+    }
+    if (!roster_) attendance_.note_outcome(rank, outcome);
+  }
+
+  Joiner& joiner_;
+  const Rank rank_;
+  const Rank size_;
+  const std::vector<Rank> subtree_;
+  const Clock::duration round_;
+  const Clock::time_point started_at_ = Clock::now();
+  const std::uint64_t host_key_ = joiner_.interfaces.host_key();
+  const std::uint64_t checksums_ = checksums_for_searches(joiner_.options);
+  const launcher_notes::Past past_ = launcher_notes::read_past(joiner_.options);
+
+  MemberTable members_;
+  Attendance attendance_;
+  std::set<Rank> being_called_;
+  std::map<Rank, std::vector<Arrival>> held_reports_;  // Until their senders have been called back.
+  std::set<std::uint64_t> reached_lives_;
+  std::optional<Roster> roster_;
+  Clock::time_point report_due_{};
+  bool has_news_ = false;
+  bool parent_listens_ = false;
+  unsigned rounds_ = 0;
+  Rank next_absent_ = rank_;
+  Rank next_any_ = rank_;
+};
+
+}  // namespace
+
+Roster gather(Joiner& joiner) {
+  Roster roster = Gathering(joiner).run();
+  joiner.rpc.abandon_calls();
+  joiner.serve_as_joining();
+  return roster;
+}
+
+void send_roster_to_children(Joiner& joiner, const Roster& roster) {
+  const auto until = Clock::now() + roster_offer;
+  std::vector<Rank> children = tree::children_of(joiner.self.rank, joiner.options.size);
+  while (!children.empty() && Clock::now() < until) {
+    for (const Rank child : std::exchange(children, {})) {
+      Letter message = joiner.make_message(Purpose::join, child);
+      message.enclose(roster);
+      // A new call each second or so, since TCP's own retries grow too rare for a cut.
+      const auto timeout = std::min<Clock::duration>(until - Clock::now(), call_timeout / 2);
+      joiner.rpc.call({roster[child].endpoint}, std::move(message), timeout,
+                      [&children, child](const Outcome& outcome) {
+                        if (outcome.result == Result::silent ||
+                            (outcome.result == Result::unreachable && outcome.refusals.empty()))
+                          children.push_back(child);
+                      });
+    }
+    joiner.rpc.finish_calls();
+    if (!children.empty()) joiner.rpc.wait_for(20ms);
+  }
+}
+
+}  // namespace landfall::bootstrap

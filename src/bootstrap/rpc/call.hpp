@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <list>
+
+#include "bootstrap/address.hpp"
+#include "bootstrap/rpc/connection.hpp"
+
+namespace landfall::bootstrap {
+
+using CallHandler = std::function<void(Outcome&)>;
+
+/// The address that the sender of a `join` greeting has dialled, which its callee cannot see behind
+/// translation. It travels in `target_life` and `session`.
+Address dialled_address(const wire::Greeting& greeting);
+
+/// One request to one rank, at whichever of its addresses answers first.
+///
+/// Attempts are staggered as in Happy Eyeballs (RFC 8305), so an unreachable address costs little
+/// and the preferred network still wins.
+class Call {
+ public:
+  Call(const Endpoints& endpoints, Letter message, Clock::duration timeout, CallHandler handler);
+
+  /// Collects the connections that have ended, and starts attempts that are due. True once the call
+  /// is over.
+  bool update(const wire::Secret& secret, Clock::time_point now);
+  [[nodiscard]] Clock::time_point next_update() const;
+  void report() { handler_(outcome_); }
+
+  std::list<Connection>& connections() { return connections_; }
+  /// The most connections that it may still have open at once.
+  [[nodiscard]] std::size_t max_connections() const {
+    return connections_.size() + untried_.size();
+  }
+
+ private:
+  void take(Connection& connection, Clock::time_point now);
+  void record(Outcome outcome);
+  void dial(const wire::Secret& secret);
+
+  std::deque<wire::Endpoint> untried_;
+  Letter request_;
+  Clock::duration timeout_;
+  CallHandler handler_;
+  std::list<Connection> connections_;
+  Clock::time_point deadline_{};
+  Clock::time_point next_dial_{};
+  bool is_backing_off_ = false;
+  unsigned hang_ups_ = 0;
+  Outcome outcome_;
+};
+
+}  // namespace landfall::bootstrap
