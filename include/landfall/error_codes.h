@@ -14,3 +14,7 @@
   X(no_room, "a local limit is reached")                             \
   X(invalid_argument, "an argument or option is not valid")          \
   X(join_failed, "the job could not be joined")
+
+/// The exit status of a process that Landfall ends because a send failed and the program never
+/// heard of it. A restart would not bring the message back, so a launcher must not try one.
+#define LANDFALL_EXIT_UNHEARD_FAILURE 79
