@@ -24,6 +24,20 @@ struct PostOptions {
   bool buffer_follows = false;
 };
 
+/// Keeps drains waiting until it and all its copies have been released or destroyed.
+class DrainHold {
+ public:
+  DrainHold() = default;
+
+  void release() { hold_.reset(); }
+
+ private:
+  friend class Channel;
+  explicit DrainHold(std::shared_ptr<void> hold) : hold_(std::move(hold)) {}
+
+  std::shared_ptr<void> hold_;
+};
+
 /// A tag space to send and receive in. Copies are cheap and name the same channel.
 ///
 /// Any thread may post, callbacks included, and no post blocks. Each operation completes exactly
@@ -67,10 +81,9 @@ class LANDFALL_API Channel {
   /// Offers every message in `tags` that no receive or subscription is there for.
   OperationId on_offer(TagRange tags, OfferHandler handler, Callback ended = {}) const;
 
-  /// For a send or receive that a task runtime will post later, with the callback returned. To
-  /// drains, sessions and cancels it counts as posted now. Destroying that callback withdraws it.
-  /// The post needs that very callback: from one that wraps it, a success is `invalid_argument`.
-  [[nodiscard]] Callback defer_post(Callback callback) const;
+  /// Makes the node's later drains wait until the hold is released. It is for a runtime that has
+  /// accepted work of which Landfall cannot know. Closing the node fails those drains.
+  [[nodiscard]] DrainHold hold_drains() const;
 
   /// For a send, and for a receive, that was posted with `buffer_follows`. It does nothing if the
   /// operation has failed meanwhile. A buffer that is not valid cancels it, with that cause.
@@ -90,10 +103,6 @@ class LANDFALL_API Channel {
 
  protected:
   Channel(std::shared_ptr<detail::Core> core, ChannelId id) : core_(std::move(core)), id_(id) {}
-
-  /// For the adapters: a callback that hands the completion, and `callback`, to `interceptor`. If
-  /// `callback` is from `defer_post`, a post takes the result for that very one.
-  static Callback intercept(Callback callback, Function<void(Completion, Callback)> interceptor);
 
   std::shared_ptr<detail::Core> core_;
 

@@ -16,8 +16,6 @@ class Function;
 
 namespace detail {
 
-class DeferredPost;
-
 /// Callables that can be empty. Any other's conversion to bool is its own business.
 template <typename F>
 inline constexpr bool is_nullable = std::is_pointer_v<F>;
@@ -67,15 +65,6 @@ class Function<void(Args...)> {
   void operator()(Args... args) { methods_->call(storage_.data(), std::forward<Args>(args)...); }
 
  private:
-  friend class detail::DeferredPost;
-
-  /// The callable, if it is an `F` that is kept inline.
-  template <typename F>
-  F* target() {
-    return methods_ == &methods_of<F> ? std::launder(reinterpret_cast<F*>(storage_.data()))
-                                      : nullptr;
-  }
-
   static constexpr std::size_t inline_bytes = 48;
 
   template <typename F>

@@ -196,6 +196,14 @@ LANDFALL_API landfall_rank landfall_own_rank(const landfall_channel* channel);
 LANDFALL_API landfall_rank landfall_size(const landfall_channel* channel);
 LANDFALL_API landfall_code landfall_revoke(const landfall_channel* channel, const char* reason);
 
+/// Makes the node's later drains wait until it is released.
+typedef struct landfall_drain_hold landfall_drain_hold;
+
+LANDFALL_API landfall_code landfall_hold_drains(const landfall_channel* channel,
+                                                landfall_drain_hold** hold);
+/// Frees the hold, before or after its node is freed.
+LANDFALL_API void landfall_drain_hold_release(landfall_drain_hold* hold);
+
 // Sending and receiving -------------------------------------------------------------------------
 
 typedef struct landfall_post_options {

@@ -19,9 +19,6 @@ class LANDFALL_API Job {
   /// process through std::terminate, as it would on a std::thread.
   virtual void run() noexcept = 0;
 
-  /// False of every job that Landfall makes.
-  [[nodiscard]] virtual bool sleeps() const noexcept { return false; }
-
   /// Belongs to whichever queue holds the job.
   Job* next = nullptr;
 

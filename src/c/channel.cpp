@@ -34,6 +34,14 @@ landfall_rank landfall_size(const landfall_channel* channel) {
   return channel != nullptr ? unwrap(channel).size() : 0;
 }
 
+landfall_code landfall_hold_drains(const landfall_channel* channel, landfall_drain_hold** hold) {
+  return create<DrainHold>(hold, [&] { return new DrainHold(unwrap(channel).hold_drains()); });
+}
+
+void landfall_drain_hold_release(landfall_drain_hold* hold) {
+  delete reinterpret_cast<DrainHold*>(hold);
+}
+
 landfall_code landfall_revoke(const landfall_channel* channel, const char* reason) {
   return guarded([&] { unwrap(channel).revoke(reason != nullptr ? reason : ""); });
 }

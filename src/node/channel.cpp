@@ -3,8 +3,8 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "node/core.hpp"
-#include "node/deferred_post.hpp"
 #include "node/exit_turn.hpp"
+#include "node/hold.hpp"
 #include "node/inner_posts.hpp"
 
 namespace landfall {
@@ -114,7 +114,14 @@ OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler
 }
 
 Callback begin_work(const Channel& channel, Callback callback) {
-  return DeferredPost(Inside::core_of(channel), std::move(callback), /*has_begun=*/true);
+  return [hold = Hold(Inside::core_of(channel), /*borrows_buffer=*/true),
+          callback = std::move(callback)](Completion done) mutable {
+    if (!callback) return hold.end(std::move(done.error));
+    hold.end({});  // First, as for a plain post: the callback itself may wait for a drain.
+    if (done.ok()) return callback(std::move(done));
+    // A collective's failure can come with the success of its last step.
+    with_one_exit([&] { callback(std::move(done)); });
+  };
 }
 
 bool read_buffer(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own) {
@@ -163,7 +170,6 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
   if (send == nullptr) return ErrorCode::no_room;
   address(*send, id_, destination, tag, options);
   detail::set_copy(*send, record, alive->guards);
-  detail::DeferredPost::claim(callback);
   send->callback = std::move(callback);
   send->account = core_->copy_budget;
   send->on_completion = [](Operation& done) {
@@ -201,13 +207,8 @@ OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ende
   return detail::on_offer(*this, tags, std::move(handler), std::move(ended), {});
 }
 
-Callback Channel::defer_post(Callback callback) const {
-  if (detail::DeferredPost::is_one(callback, *core_)) return callback;
-  return detail::DeferredPost(core_, std::move(callback));
-}
-
-Callback Channel::intercept(Callback callback, Function<void(Completion, Callback)> interceptor) {
-  return detail::DeferredPost::intercept(std::move(callback), std::move(interceptor));
+DrainHold Channel::hold_drains() const {
+  return DrainHold(std::make_shared<detail::Hold>(core_, /*borrows_buffer=*/false));
 }
 
 void Channel::supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const {

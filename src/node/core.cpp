@@ -6,7 +6,6 @@
 #include "bootstrap/check_options.hpp"
 #include "landfall/report.hpp"
 #include "net/progress_thread.hpp"
-#include "node/deferred_post.hpp"
 #include "node/exit_turn.hpp"
 #include "os/affinity.hpp"
 #include "os/elapsed_clock.hpp"
@@ -184,7 +183,6 @@ Draft Core::allocate(Operation::Kind kind, Callback& callback) {
            fmt::format("this process has reached its limit of {} pending operations",
                        max_pending_operations));
   } else {
-    DeferredPost::claim(callback);
     operation->callback = std::move(callback);
     operation->on_completion = &call_back_with_one_exit;
   }
@@ -219,12 +217,7 @@ OperationId Core::post(Draft operation) {
   const auto alive = shared_from_this();
   const OperationId id{operation->id};
   if (!validate(operation)) return id;
-  if (DeferredPost::is_one(operation->callback, *this)) {
-    operation->posted_at = os::ElapsedClock::now();
-    loop.post(*operation, &DeferredPost::post);
-  } else {
-    loop.post(*operation);
-  }
+  loop.post(*operation);
   std::ignore = operation.release();
   return id;
 }

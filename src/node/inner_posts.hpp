@@ -33,7 +33,7 @@ OperationId subscribe(const Channel& channel, Tag tag, SubscriptionLimits limits
 OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler, Callback ended,
                      Extras extras);
 
-/// As `Channel::defer_post`, for work that borrows a buffer from now on.
+/// Holds drains until the callback returned is called, for work that borrows a buffer from now on.
 Callback begin_work(const Channel& channel, Callback callback);
 /// Copy between a program's buffer and Landfall's `own` memory of its size. False if it is bad.
 bool read_buffer(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own);

@@ -44,7 +44,7 @@ bool Engine::end_turn() {
   connector_.handle_turn();
   if (!signs_.empty()) pass_on_signs();
   closed_ = sessions_.finish_closing();
-  if (closed_) ledger_.give_up_deferrals(sessions_.end_cause());
+  if (closed_) ledger_.give_up_holds(sessions_.end_cause());
   messaging_.deliver();
   shared_.turn_began.store(never, std::memory_order_relaxed);
   return (!closed_ && links_.has_work()) || messaging_.has_deferred_work() ||

@@ -428,7 +428,7 @@ TEST_F(OneTbb, NoCallbackRunsInsideTheIsolationOfTheThreadThatPushedIt) {
   const tbb::global_control only_the_caller(tbb::global_control::max_allowed_parallelism, 1);
   tbb::task_arena alone(1);
   bool is_isolated = true;
-  onetbb::ArenaQueue queue(alone, onetbb::Waker::network_thread);
+  onetbb::ArenaQueue queue(alone);
   alone.execute([&] {
     const std::thread::id caller = std::this_thread::get_id();
     tbb::this_task_arena::isolate([&] {
@@ -527,6 +527,6 @@ int main(int argc, char** argv) {
   const tbb::global_control on_any_machine(tbb::global_control::max_allowed_parallelism, threads);
   tbb::task_arena arena(threads);
   OneTbb::arena = &arena;
-  landfall::onetbb::ArenaQueue queue(arena, landfall::onetbb::Waker::network_thread);
+  landfall::onetbb::ArenaQueue queue(arena);
   return TwoRanks::run_all(argc, argv, queue);
 }

@@ -303,27 +303,12 @@ TEST_F(StarPu, DrainWaitsForTransfersWhoseHandlesAreNotReadyYet) {
   unregister_all();
 }
 
-TEST_F(StarPu, TakesACallbackFromDeferPost) {
-  const auto count = [&](const Completion& done) { intact += done.ok() ? 1 : 0; };
-  Callback sent = channel.defer_post(count);
-  Callback received = channel.defer_post(count);
-  starpu::send(channel, peer, 0, vector_of(outbox[0] = block_for(1)), std::move(sent));
-  starpu::receive(channel, peer, 0, vector_of(inbox[0]), std::move(received));
-  starpu::send(channel, peer, 0, vector_of(outbox[1] = block_for(2)), channel.defer_post({}));
-  starpu::receive(channel, peer, 0, vector_of(inbox[1]), channel.defer_post({}));
-  block_on_success([](Callback done) { node->drain(std::move(done)); });
-  unregister_all();
-  EXPECT_EQ(intact, 2);
-  EXPECT_EQ(inbox[0], block_for(1));
-  EXPECT_EQ(inbox[1], block_for(2));
-}
-
-TEST_F(StarPu, ADeferredTransferIsTakenAlongByACancelOnItsTag) {
+TEST_F(StarPu, ATransferIsTakenAlongByACancelOnItsTag) {
   ErrorCode code = ErrorCode::ok;
   const OperationId first = channel.receive(peer, 0, {}, [](const Completion&) {});
-  Callback deferred = channel.defer_post([&](const Completion& done) { code = done.error.code; });
+  starpu::receive(channel, peer, 0, vector_of(inbox[0]),
+                  [&](const Completion& done) { code = done.error.code; });
   channel.cancel(first);
-  starpu::receive(channel, peer, 0, vector_of(inbox[0]), std::move(deferred));
   barrier();
   starpu::receive(channel, peer, 0, vector_of(inbox[1]));
   starpu::send(channel, peer, 0, vector_of(outbox[0] = block_for(1)));

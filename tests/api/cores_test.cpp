@@ -23,14 +23,10 @@ class BusyQueue final : public ReadyQueue {
 
   void push(Batch batch) noexcept override {
     if (os::allowed_cores() != os::allowed_cores(getpid())) ++confined_pushes;
-    while (Job* const job = batch.pop()) {
-      if (job->sleeps()) ++sleeping_jobs;
-      callbacks_.push(Batch(job));
-    }
+    callbacks_.push(std::move(batch));
   }
   [[nodiscard]] unsigned worker_count() const noexcept override { return workers_.worker_count(); }
 
-  std::atomic<unsigned> sleeping_jobs{0};
   /// A thread that the queue started in one of these would inherit too few cores.
   std::atomic<unsigned> confined_pushes{0};
 
@@ -105,12 +101,11 @@ class SerialBusyWorkers : public testing::Test {
   std::vector<unsigned> cores_ = all_cores_;
 };
 
-TEST_F(SerialBusyWorkers, GetNoJobThatSleepsAndNoPushFromAConfinedThread) {
+TEST_F(SerialBusyWorkers, GetNoPushFromAConfinedThread) {
   for (const std::size_t workers : {cores_.size(), cores_.size() - 1}) {
     BusyQueue queue(workers);
     TileStream stream(queue);
     EXPECT_TRUE(eventually([&] { return stream.usage().running > 1s; }));
-    EXPECT_EQ(queue.sleeping_jobs, 0U);
     EXPECT_EQ(queue.confined_pushes, 0U);
   }
 }

@@ -56,24 +56,16 @@ TEST_F(ADrain, WithNoCallbackLeavesTheFailureToTheNext) {
   EXPECT_THAT(drain(nodes_[0]), FailedWith(ErrorCode::too_large));
 }
 
-TEST_F(ADrain, CarriesTheFailureOfADeferredPostThatIsMadeAfterIt) {
+TEST_F(ADrain, CarriesTheFailureOfAPostWhoseBufferComesAfterIt) {
   const Completions earlier = start_drain();
-  Callback deferred = nodes_[0].defer_post({});
+  const OperationId late = nodes_[0].send(1, tag, {}, {}, {.buffer_follows = true});
   const Completions covering = start_drain();
-  nodes_[0].send(1, tag, record_, std::move(deferred));
+  nodes_[0].supply_buffer(late, std::array{ConstBuffer(record_)});
   const Completions later = start_drain();
   fail_the_send_on(tag);
   EXPECT_THAT(earlier.next(), Succeeded());
   EXPECT_THAT(covering.next(), FailedWith(ErrorCode::too_large));
   EXPECT_THAT(later.next(), Succeeded());
-}
-
-TEST_F(ADrain, LeavesADeferredPostsFailureToItsCallback) {
-  const Completions sent;
-  nodes_[0].send(1, tag, record_, nodes_[0].defer_post(sent));
-  fail_the_send_on(tag);
-  EXPECT_THAT(drain(nodes_[0]), Succeeded());
-  EXPECT_THAT(sent.next(), FailedWith(ErrorCode::too_large));
 }
 
 /// The limit of pending operations refuses in the same way, but takes 9 GiB to reach.
@@ -94,14 +86,6 @@ TEST_F(ADrain, CarriesTheRefusalOfASecondSubscriptionButNotTheEndOfTheFirst) {
   EXPECT_THAT(drain(nodes_[0]).error.message, HasSubstr("already has a handler"));
   nodes_[0].cancel(first);
   EXPECT_THAT(drain(nodes_[0]), Succeeded());
-}
-
-TEST_F(ADrain, ThatWaitsForADeferredPostFailsWhenTheNodeCloses) {
-  const Callback never_posted = nodes_[0].defer_post({});
-  const Completions drained = start_drain();
-  nodes_[0].close();
-  EXPECT_THAT(drained.next(), FailedWith(ErrorCode::closed));
-  EXPECT_THAT(drain(nodes_[0]), FailedWith(ErrorCode::closed));
 }
 
 }  // namespace

@@ -71,6 +71,54 @@ TEST(LateBuffer, FailsWithoutWaitingForItsBufferAndSoDoThoseBehindIt) {
   EXPECT_EQ(posts[0].buffer(), Bytes(100));
 }
 
+TEST(LateBuffer, BelongsToTheSessionInWhichItWasPosted) {
+  Nodes nodes(2);
+  const Inbox<PeerEvent> events;
+  nodes[0].on_peer_event(events);
+  const Completions stale;
+  const OperationId old_receive =
+      nodes[0].receive(Sources::any(), 0, {}, stale, {.buffer_follows = true});
+  const OperationId old_send = nodes[0].send(1, 0, {}, stale, {.buffer_follows = true});
+  const auto replaced = nodes.replace(1);
+  await_event(events, PeerEvent::Kind::ready, 1);
+  block_on_success([&](Callback done) { nodes[0].readmit(1, std::move(done)); });
+
+  const Completions at_replacement;
+  nodes[1].send(0, 0, {}, at_replacement);
+  nodes[1].receive(0, 0, {}, at_replacement);
+  nodes[0].supply_buffer(old_receive, std::span<const MutableBuffer>());
+  nodes[0].supply_buffer(old_send, std::span<const ConstBuffer>());
+  for (int i = 0; i < 2; ++i) {
+    const Completion done = stale.next();
+    EXPECT_THAT(done, UndeliveredWith(ErrorCode::peer_lost));
+    EXPECT_EQ(done.peer, 1U);
+  }
+  EXPECT_TRUE(at_replacement.stays_empty());
+  EXPECT_THAT(receive(nodes[0], 1, 0, 0).wait(), Succeeded());
+  EXPECT_THAT(send(nodes[0], 1, 0, {}).wait(), Succeeded());
+}
+
+TEST(LateBuffer, IsTakenAlongByACancelOnItsTag) {
+  Nodes nodes(2);
+  for (const bool is_send : {false, true}) {
+    const auto post = [&](const Completions& callback, PostOptions options) {
+      return is_send ? nodes[0].send(1, 0, {}, callback, options)
+                     : nodes[0].receive(1, 0, {}, callback, options);
+    };
+    const Completions taken;
+    const Completions spared;
+    const OperationId first = post(taken, {});
+    EXPECT_TRUE(taken.stays_empty());  // A send is written, and its receiver decides the cancel.
+    post(taken, {.buffer_follows = true});
+    nodes[0].cancel(first);
+    post(spared, {});
+    for (int i = 0; i < 2; ++i) EXPECT_THAT(taken.next(), UndeliveredWith(ErrorCode::cancelled));
+    const Transfer other = is_send ? receive(nodes[1], 0, 0, 0) : send(nodes[1], 0, 0, {});
+    EXPECT_THAT(other.wait(), Succeeded());
+    EXPECT_THAT(spared.next(), Succeeded());
+  }
+}
+
 TEST(LateBuffer, ThatIsNotValidLetsNoLaterPostTakeItsPlace) {
   Nodes nodes(2);
   const auto held = send(nodes[0], 1, tag, pattern(100), late);

@@ -4,6 +4,10 @@
 namespace landfall::test {
 namespace {
 
+void keep(void* inbox, const landfall_completion* done) {
+  (*static_cast<Inbox<landfall_code>*>(inbox))(done->code);
+}
+
 TEST(CHandles, LendANodeAndAQueueToC) {
   Inbox<landfall_code> codes;
   ThreadPool pool(1, WorkerClass::normal);
@@ -15,12 +19,22 @@ TEST(CHandles, LendANodeAndAQueueToC) {
   alone.ignore_environment = true;
   landfall_node* joined = nullptr;
   ASSERT_EQ(landfall_join(&alone, c_queue(pool), &joined), landfall_ok);
-  const auto keep = [](void* inbox, const landfall_completion* done) {
-    (*static_cast<Inbox<landfall_code>*>(inbox))(done->code);
-  };
   EXPECT_EQ(landfall_drain(joined, keep, &codes), landfall_ok);
   EXPECT_EQ(codes.next(), landfall_ok);
   landfall_node_free(joined);
+}
+
+TEST(CHandles, HoldADrainUntilTheyAreReleased) {
+  Inbox<landfall_code> codes;
+  ThreadPool pool;
+  const Node node = Node::join({}, pool);
+  landfall_drain_hold* hold = nullptr;
+  EXPECT_EQ(landfall_hold_drains(nullptr, &hold), landfall_invalid_argument);
+  ASSERT_EQ(landfall_hold_drains(c_channel(node), &hold), landfall_ok);
+  EXPECT_EQ(landfall_drain(c_node(node), keep, &codes), landfall_ok);
+  EXPECT_TRUE(codes.stays_empty());
+  landfall_drain_hold_release(hold);
+  EXPECT_EQ(codes.next(), landfall_ok);
 }
 
 TEST(CHandles, LetIdleWorkersSleepOnTheSockets) {

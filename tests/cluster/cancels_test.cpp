@@ -7,9 +7,10 @@
 namespace landfall::test {
 namespace {
 
-TEST(Cancels, KeepNoMemoryBehindADeferredPostThatIsMade) {
+TEST(Cancels, KeepNoMemoryBehindAHoldOrAnOlderPost) {
   Nodes nodes(1);
-  nodes[0].receive(0, 0, {}, nodes[0].defer_post({}));
+  const DrainHold hold = nodes[0].hold_drains();
+  nodes[0].receive(0, 0, {}, {}, {.buffer_follows = true});
   const std::size_t before = heap_bytes();
   for (Tag each = 1; each <= 100'000; ++each) {
     nodes[0].cancel(nodes[0].receive(0, each, {}, {}));

@@ -28,7 +28,8 @@ void trade(const Node& node, Tag tag) {
       ended.count_down();
     };
     node.receive(peer, tag, in, then);
-    node.send(peer, tag, out, node.defer_post(then));
+    node.send(peer, tag, out,
+              [then, hold = node.hold_drains()](const Completion& done) { then(done); });
     node.send(peer, subscribed, out, then);
     node.send(peer, offered, {}, then);
     if (node.send_copy(peer, subscribed, {out.data(), sizeof(int)}, then) != ErrorCode::ok)

@@ -71,16 +71,14 @@ void Ledger::complete(Operation& operation) {
   if (was_oldest) complete_drains();
 }
 
-void Ledger::open(Deferral& deferral) {
-  deferral.order = ++opened_;
-  (deferral.has_begun ? begun_deferrals_ : deferrals_).push_back(deferral);
-  if (!deferral.has_begun) unposted_.push_back(deferral);
+void Ledger::open(Hold& hold) {
+  hold.order = ++opened_;
+  (hold.borrows_buffer ? holds_with_buffers_ : holds_).push_back(hold);
 }
 
-void Ledger::complete(Deferral& deferral, const CauseRef& unheard) {
-  deferral.by_age.unlink();
-  deferral.unposted.unlink();
-  if (CauseRef& error = error_of_drain_after(deferral.order); !error) error = unheard;
+void Ledger::complete(Hold& hold, const CauseRef& unheard) {
+  hold.by_age.unlink();
+  if (CauseRef& error = error_of_drain_after(hold.order); !error) error = unheard;
 }
 
 void Ledger::note_refusal(const CauseRef& cause) {
@@ -126,16 +124,16 @@ void Ledger::queue(Operation& operation) {
 
 bool Ledger::has_due_drains() const {
   if (drains_.empty() || has_any_before(pending_, *drains_.front())) return false;
-  if (has_any_before(begun_deferrals_, *drains_.front())) return false;
-  // A deferred post that has been made since is pending too, and its callback must be queued first.
-  return !has_any_before(deferrals_, *drains_.front()) || (deferrals_end_ && pending_.empty());
+  if (has_any_before(holds_with_buffers_, *drains_.front())) return false;
+  // A post that was made under a hold may still be pending, and its callback must be queued first.
+  return !has_any_before(holds_, *drains_.front()) || (holds_end_ && pending_.empty());
 }
 
 void Ledger::complete_drains() {
   for (int n = 0; n < max_drains_at_once && has_due_drains(); ++n) {
     Operation& drain = *drains_.front();
     drains_.pop_front();
-    if (!drain.failure && has_any_before(deferrals_, drain)) drain.failure = deferrals_end_;
+    if (!drain.failure && has_any_before(holds_, drain)) drain.failure = holds_end_;
     queue(drain);
   }
 }

@@ -10,13 +10,11 @@
 
 namespace landfall::protocol {
 
-/// A send or receive that was accepted now and will be posted later, or work that is made of many.
-struct Deferral {
-  std::uint64_t order = 0;        ///< As an operation's.
-  std::uint64_t post_number = 0;  ///< Its place in `Messaging::posts_run`.
-  bool has_begun = false;         ///< It may be using a buffer, so not even closing gives it up.
+/// Work that later drains wait for although it is no single operation, such as a collective.
+struct Hold {
+  std::uint64_t order = 0;      ///< As an operation's.
+  bool borrows_buffer = false;  ///< Then not even closing gives it up.
   ListHook by_age;
-  ListHook unposted;
 };
 
 /// Every operation enters and leaves through here, which is why each completes exactly once.
@@ -34,13 +32,13 @@ class Ledger {
   /// Ends an operation that has no callback and that the application has never seen.
   void discard(Operation& operation);
   /// Drains that come later wait for it.
-  void open(Deferral& deferral);
+  void open(Hold& hold);
   /// `unheard` is its failure, if it has one that no callback was told of.
-  void complete(Deferral& deferral, const CauseRef& unheard);
+  void complete(Hold& hold, const CauseRef& unheard);
   /// For a post that was refused before it became an operation, and had no callback.
   void note_refusal(const CauseRef& cause);
-  /// No deferred post can succeed any more, so drains fail with `cause` rather than wait for one.
-  void give_up_deferrals(const CauseRef& cause) { deferrals_end_ = cause; }
+  /// No post can succeed any more, so drains fail with `cause` rather than wait for a hold.
+  void give_up_holds(const CauseRef& cause) { holds_end_ = cause; }
   /// Completes some of the drains that have nothing left to wait for.
   void complete_drains();
   [[nodiscard]] bool has_due_drains() const;
@@ -64,10 +62,6 @@ class Ledger {
   Operation* take_next_on(ChannelId channel);
   /// The `order` of the newest operation.
   [[nodiscard]] std::uint64_t last_order() const { return opened_; }
-  /// Of those that have yet to be posted. Beyond every order if there is none.
-  [[nodiscard]] std::uint64_t order_of_oldest_deferral() const {
-    return unposted_.empty() ? UINT64_MAX : unposted_.front().order;
-  }
   [[nodiscard]] std::uint64_t open_count() const { return open_count_; }
   [[nodiscard]] std::vector<ChannelId> channels_to_revoke_on_close() const;
 
@@ -88,11 +82,10 @@ class Ledger {
   const Engine& engine_;
   AgeList pending_;
   AgeList::iterator not_taken_ = pending_.end();  ///< For `take_next_posted_by`.
-  List<Deferral, &Deferral::by_age> deferrals_;
-  List<Deferral, &Deferral::by_age> begun_deferrals_;
-  List<Deferral, &Deferral::unposted> unposted_;
+  List<Hold, &Hold::by_age> holds_;
+  List<Hold, &Hold::by_age> holds_with_buffers_;
   std::deque<Operation*> drains_;  ///< Oldest first.
-  CauseRef deferrals_end_;
+  CauseRef holds_end_;
   Table<OnChannel> by_channel_;
   OnChannel* last_used_ = &by_channel_.find_or_add({});    ///< The only one that may be empty.
   std::map<ChannelId, std::uint32_t> to_revoke_on_close_;  ///< With a count of operations.

@@ -32,13 +32,13 @@ CauseRef Messaging::obstacle_on(ChannelId channel) const {
 
 Obstacle Messaging::obstacle_to(const Operation& operation) const {
   if (CauseRef cause = obstacle_on(operation.channel)) return {std::move(cause)};
-  if (Obstacle late = earlier_session_of(operation, posts_done_ + 1); late.cause) return late;
+  if (Obstacle late = earlier_session_of(operation); late.cause) return late;
   return {operation.names_one_peer() ? engine_.peer(operation.peer()).cause : nullptr};
 }
 
-Obstacle Messaging::earlier_session_of(const Operation& operation,
-                                       std::uint64_t post_number) const {
+Obstacle Messaging::earlier_session_of(const Operation& operation) const {
   const bool is_transfer = operation.kind == Kind::send || operation.kind == Kind::receive;
+  const std::uint64_t post_number = posts_done_ + 1;
   if (post_number > posts_before_newest_session_ || !is_transfer) return {};
   for (const auto& [rank, posts] : posts_before_session_) {
     if (post_number > posts || !operation.sources.contains(rank)) continue;

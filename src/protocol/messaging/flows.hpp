@@ -24,10 +24,6 @@ struct SendQueue : TableEntry {
   Operation* next = nullptr;    ///< The first that is not written.
   std::uint64_t allowance = 0;  ///< Messages that a refusing receiver has asked for.
   std::uint64_t probe_sequence = 0;
-  /// The `order` of the last post before the latest cancel, and of the last deferred send that was
-  /// accepted by then and posted while a cancel was unfinished.
-  std::uint64_t cancelled_at = 0;
-  std::uint64_t last_deferred = 0;
   std::uint32_t cancels = 0;
   std::int32_t priority = 0;
   bool completing = false;  ///< A task is completing its decided sends.

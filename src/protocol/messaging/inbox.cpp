@@ -92,7 +92,6 @@ void Inbox::cancel(Operation& receive) {
 void Inbox::cancel_from(Operation& receive) {
   ReceiveQueue& queue = *receive.posted_in;
   const bool has_task = queue.cancelled != nullptr;
-  engine_.messaging().past_cancels().add(receive, engine_.ledger().last_order());
   matcher_.cancel_from(receive, engine_.ledger().last_order());
   if (has_task) return;
   backlog_.run([this, &queue] {

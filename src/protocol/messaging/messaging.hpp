@@ -11,7 +11,6 @@
 #include "protocol/inspections.hpp"
 #include "protocol/messaging/inbox.hpp"
 #include "protocol/messaging/outbox.hpp"
-#include "protocol/messaging/past_cancels.hpp"
 #include "protocol/messaging/revocations.hpp"
 #include "protocol/messaging/standing.hpp"
 
@@ -47,10 +46,6 @@ class Messaging {
 
   // Inputs from the application.
   void post(Operation& operation);
-  void defer(Deferral& deferral);
-  /// Posts what `deferral` stood for. It belongs to the sessions of that moment, and a cancel since
-  /// then takes it along.
-  void post(Operation& operation, Deferral& deferral);
   /// Moves the buffer of `carrier` to the operation, if that still awaits one.
   void supply_buffer(std::uint64_t id, Operation& carrier);
   void cancel(std::uint64_t id);
@@ -115,14 +110,12 @@ class Messaging {
   Inbox& inbox() { return inbox_; }
   StandingReceives& standing() { return standing_; }
   Inspections& inspections() { return inspections_; }
-  PastCancels& past_cancels() { return past_cancels_; }
   Revocations& revocations() { return revocations_; }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
 
  private:
-  /// Why a post with this number is too old for the present session with one of its peers.
-  [[nodiscard]] Obstacle earlier_session_of(const Operation& operation,
-                                            std::uint64_t post_number) const;
+  /// Why the post that is being run is too old for the present session with one of its peers.
+  [[nodiscard]] Obstacle earlier_session_of(const Operation& operation) const;
   [[nodiscard]] bool is_ending_sessions() const { return endings_ > 0 || is_reviewing_; }
   void take_back(Operation& operation);
   bool fail_one_from(Peer& peer, const CauseRef& cause);
@@ -133,7 +126,6 @@ class Messaging {
 
   Engine& engine_;
   Backlog backlog_;
-  PastCancels past_cancels_;
   std::uint64_t posts_seen_ = 0;
   std::uint64_t posts_run_ = 0;
   std::uint64_t posts_done_ = 0;  ///< Unlike `posts_run_`, without the one that is running.

@@ -321,7 +321,7 @@ void Outbox::handle_want(Peer& peer, const wire::Frame& frame) {
 void Outbox::cancel(Operation& send) {
   SendQueue& queue = *send.queue;
   if (send.cancels_through != 0) return;
-  send.cancels_through = queue.cancelled_at = engine_.ledger().last_order();
+  send.cancels_through = engine_.ledger().last_order();
   Peer& peer = engine_.peer(send.peer());
   ++queue.cancels;
   ++peer.out.cancels;
@@ -333,15 +333,8 @@ void Outbox::cancel(Operation& send) {
   engine_.links().send(peer, frame);
 }
 
-void Outbox::note_deferred(const Operation& send, std::uint64_t order) {
-  if (send.stage != Stage::waiting) return;
-  SendQueue& queue = *send.queue;
-  if (queue.cancels > 0 && order <= queue.cancelled_at) queue.last_deferred = send.order;
-}
-
 void Outbox::cancel_from(Operation& first) {
   if (std::exchange(first.cancel_won, true)) return;
-  engine_.messaging().past_cancels().add(first, first.cancels_through);
   backlog_.run([this, id = first.id]() mutable {
     Operation* const send = engine_.ledger().find(id);
     // Whatever failed it in the meantime fails the later ones too.
@@ -359,7 +352,7 @@ Operation* Outbox::cancel_next(Operation& send) {
   Outflow& out = engine_.peer(send.peer()).out;
   Operation* later = successor(send);
   if (queue.next == &send) queue.next = later;
-  if (later != nullptr && later->order <= std::max(send.cancels_through, queue.last_deferred)) {
+  if (later != nullptr && later->order <= send.cancels_through) {
     if (later->cancels_through == 0) {
       ++queue.cancels;
       ++out.cancels;

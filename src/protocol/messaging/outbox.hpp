@@ -21,8 +21,6 @@ class Outbox {
   /// Takes over a send that its posting thread has written.
   void adopt(Operation& send);
   void cancel(Operation& send);
-  /// The send that was just posted had been deferred with that `order`.
-  void note_deferred(const Operation& send, std::uint64_t order);
   /// The later sends on its tag must be failed too. `certain` says that the receiver is known not
   /// to have completed it. A send whose result is known keeps it.
   void fail(Operation& send, const CauseRef& cause, bool certain);

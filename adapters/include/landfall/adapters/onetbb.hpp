@@ -3,7 +3,6 @@
 #include <oneapi/tbb/task_arena.h>
 #include <oneapi/tbb/task_scheduler_observer.h>
 
-#include <cstdint>
 #include <memory>
 #include <utility>
 
@@ -12,14 +11,11 @@
 
 namespace landfall::onetbb {
 
-/// It has no effect: a relay thread always wakes the arena.
-enum class Waker : std::uint8_t { relay_thread, network_thread };
-
 /// Runs each callback as a task of a oneTBB arena, in no particular order.
 class ArenaQueue final : public ReadyQueue {
  public:
   /// `arena` must outlive the queue, and needs a slot that is not reserved for application threads.
-  explicit ArenaQueue(tbb::task_arena& arena, Waker /*unused*/ = Waker::relay_thread)
+  explicit ArenaQueue(tbb::task_arena& arena)
       : tasks_(std::make_shared<detail::ArenaTasks>(arena)) {}
   ArenaQueue(const ArenaQueue&) = delete;
   ArenaQueue& operator=(const ArenaQueue&) = delete;

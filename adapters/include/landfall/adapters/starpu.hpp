@@ -56,10 +56,6 @@ inline Callback or_throw(Callback callback) {
   };
 }
 
-struct Inside : Channel {
-  using Channel::intercept;
-};
-
 /// An operation that is posted at once, and so keeps its place on its tag, and that gets its buffer
 /// when StarPU hands over the handle. It may fail before that, so it ends once both have happened.
 template <typename Buffer>
@@ -74,15 +70,14 @@ class Transfer final : Job {
       throw Exception(ErrorCode::invalid_argument,
                       "only StarPU variables, vectors and matrices can be transferred");
     }
-    std::unique_ptr<Transfer> transfer(new Transfer(channel, handle));
+    std::unique_ptr<Transfer> transfer(
+        new Transfer(channel, handle, or_throw(std::move(callback))));
     // Posts and acquires must have one order, or two threads' transfers could wait for each other.
     const std::lock_guard lock(submitting());
-    transfer->operation_ = post(Inside::intercept(
-        or_throw(std::move(callback)), [self = transfer.get()](Completion done, Callback held) {
-          self->done_ = std::move(done);
-          self->callback_ = std::move(held);
-          if (--self->awaited_ == 0) self->run();
-        }));
+    transfer->operation_ = post([self = transfer.get()](Completion done) {
+      self->done_ = std::move(done);
+      if (--self->awaited_ == 0) self->run();
+    });
     // It names main memory, since a plain acquire brings the data to its home, which may be a disk.
     starpu_data_acquire_on_node_cb(
         handle, STARPU_MAIN_RAM, std::is_same_v<Buffer, ConstBuffer> ? STARPU_R : STARPU_W,
@@ -90,8 +85,8 @@ class Transfer final : Job {
   }
 
  private:
-  Transfer(const Channel& channel, starpu_data_handle_t handle)
-      : channel_(channel), handle_(handle) {}
+  Transfer(const Channel& channel, starpu_data_handle_t handle, Callback callback)
+      : channel_(channel), handle_(handle), callback_(std::move(callback)) {}
 
   void supply_buffer() noexcept {
     channel_.supply_buffer(operation_, pieces_of<Buffer>(handle_));
@@ -102,7 +97,7 @@ class Transfer final : Job {
 
   void run() noexcept override {
     const std::unique_ptr<Transfer> self(this);
-    unfinished_ = {};  // First, since the callback may wait for a drain.
+    unfinished_.release();  // First, since the callback may wait for a drain.
     callback_(std::move(done_));
     starpu_data_release_on_node(handle_, STARPU_MAIN_RAM);
   }
@@ -112,7 +107,7 @@ class Transfer final : Job {
   starpu_data_handle_t handle_;
   Callback callback_;
   /// A drain waits for it, even if the operation has failed.
-  Callback unfinished_ = channel_.defer_post({});
+  DrainHold unfinished_ = channel_.hold_drains();
   OperationId operation_{};
   Completion done_;
   std::atomic<int> awaited_ = 2;

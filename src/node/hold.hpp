@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "landfall/error.hpp"
+
+namespace landfall::detail {
+
+class Core;
+
+/// Keeps later drains waiting until it ends. Any thread may make or end one.
+class Hold {
+ public:
+  /// If `borrows_buffer` is set, drains wait for it even after the node has closed.
+  Hold(std::shared_ptr<Core> core, bool borrows_buffer);
+  Hold(Hold&& other) noexcept;
+  Hold& operator=(Hold&&) = delete;
+  ~Hold() { end({}); }
+
+  /// `unheard` is a failure that no callback was told of. The first drain after the hold began
+  /// reports it. Only the first call counts.
+  void end(Error unheard);
+
+ private:
+  struct Entry;
+
+  std::shared_ptr<Core> core_;
+  Entry* entry_ = nullptr;  ///< The engine frees it, after `end`.
+};
+
+}  // namespace landfall::detail
