@@ -72,7 +72,7 @@ TEST(FlowFault, ATileThatCannotBePulledFailsItsSendAlthoughTheReceiverStops) {
     job.linger("checked");
   });
   job.await("warm", 2);
-  job.inject([&] { filter_input(job, sender, std::string(calls) + "reject with tcp reset"); });
+  job.inject([&] { filter_input(job, sender, fmt::format("{}reject with tcp reset", calls)); });
   job.await("posted");
   std::this_thread::sleep_for(5s);
   job.stop(receiver);
@@ -106,7 +106,7 @@ TEST(FlowFault, ALossReachesAPeerThatOnlyRecordsReach) {
   job.mark("listed");
   job.await("warm", 2);
   job.inject([&] {
-    const std::string refusal = std::string(calls) + "reject with tcp reset";
+    const std::string refusal = fmt::format("{}reject with tcp reset", calls);
     filter_input(job, sender, heartbeats + refusal);
     filter_input(job, receiver, refusal);
   });
@@ -128,7 +128,7 @@ TEST(FlowFault, ARankWithFewSocketsThatTakesNoCallsIsLostByNobodyWhoWaitsForIt) 
     job.meet("checked", ranks);
   });
   job.await("ready", ranks);
-  job.inject([&] { filter_input(job, 0, std::string(calls) + "drop"); });
+  job.inject([&] { filter_input(job, 0, fmt::format("{}drop", calls)); });
   std::this_thread::sleep_for(11s);
   job.run_on(0, {"/usr/sbin/nft", "flush ruleset"});
   job.mark("enough");

@@ -1,3 +1,8 @@
+# The models use nothing that a preset builds, so the release preset alone checks them.
+if(LANDFALL_SANITIZE)
+  return()
+endif()
+
 find_program(SPIN spin)
 if(NOT SPIN)
   message(STATUS "spin is not installed, so the models in tests/model are not checked")
