@@ -8,6 +8,18 @@
 
 namespace landfall::timing {
 
+/// For a host whose adapter is a ready queue, and so needs nothing of a post.
+struct PlainPosts {
+  static void send(const Channel& channel, Rank destination, Tag tag, ConstBuffer block,
+                   std::int32_t priority, Callback callback) {
+    channel.send(destination, tag, block, std::move(callback), {.priority = priority});
+  }
+  static void receive(const Channel& channel, Rank source, Tag tag, MutableBuffer buffer,
+                      std::int32_t priority, Callback callback) {
+    channel.receive(source, tag, buffer, std::move(callback), {.priority = priority});
+  }
+};
+
 /// A messenger whose callbacks run as tasks of a host runtime. `Host` gives the node its queue,
 /// and posts each operation in the way that its adapter is meant to be used.
 template <typename Host>

@@ -4,20 +4,11 @@
 namespace landfall::timing {
 namespace {
 
-class OneTbb {
+class OneTbb : public PlainPosts {
  public:
   explicit OneTbb(int workers) : arena_(workers + 1), queue_(arena_) {}
 
   ReadyQueue& queue() { return queue_; }
-
-  static void send(const Channel& channel, Rank destination, Tag tag, ConstBuffer block,
-                   std::int32_t priority, Callback callback) {
-    channel.send(destination, tag, block, std::move(callback), {.priority = priority});
-  }
-  static void receive(const Channel& channel, Rank source, Tag tag, MutableBuffer buffer,
-                      std::int32_t priority, Callback callback) {
-    channel.receive(source, tag, buffer, std::move(callback), {.priority = priority});
-  }
 
  private:
   tbb::task_arena arena_;

@@ -7,8 +7,6 @@
 #include <ctime>
 #include <iostream>
 
-#include "landfall/adapters/openmp.hpp"
-
 namespace {
 
 constexpr int operations = 100'000;
@@ -29,18 +27,11 @@ void onetbb_tasks() {
 }
 
 void openmp_tasks() {
-  [[maybe_unused]] std::array<char, 64> blocks{};
 #pragma omp parallel num_threads(1)
-  {
-    landfall::openmp::Throttle throttle;
-    for (int i = 0; i < operations; ++i) {
-      throttle.admit(2);
-      omp_event_handle_t event{};
-#pragma omp task detach(event) depend(out : blocks.data()[i % 64])
-      omp_fulfill_event(event);
-#pragma omp task depend(in : blocks.data()[i % 64])
-      asm volatile("");  // Or the compiler drops the task.
-    }
+  for (int i = 0; i < operations; ++i) {
+#pragma omp task
+    asm volatile("");  // Or the compiler drops the task.
+#pragma omp taskwait
   }
 }
 

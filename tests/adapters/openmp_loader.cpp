@@ -1,4 +1,4 @@
-// An OpenMP program that loads openmp_uses.cpp as a plug-in, and runs it.
+// An OpenMP program that loads a test program as a plug-in, and runs it.
 
 #include <dlfcn.h>
 #include <omp.h>

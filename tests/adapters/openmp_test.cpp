@@ -1,495 +1,430 @@
+// Run with OMP_CANCELLATION=true, or the tests of cancels are skipped.
+
 #include "landfall/adapters/openmp.hpp"
 
-#include <functional>
-#include <thread>
+#include <future>
+#include <random>
 
 #include "two_ranks.hpp"
 
 namespace landfall::test {
 namespace {
 
-using openmp::Throttle;
-using openmp::Transfer;
+using namespace std::chrono_literals;
+using openmp::Finish;
+using Work = std::function<void()>;
 
-static_assert(!std::is_default_constructible_v<openmp::Admission>, "only a throttle admits");
+void submit(ReadyQueue& queue, Function<void()> function) {
+  queue.push(Batch(Job::from(std::move(function))));
+}
+
+void make_a_task(Function<void()> work, bool is_deferred = true) {
+  Job* const job = Job::from(std::move(work));
+#pragma omp task firstprivate(job) if (is_deferred)
+  job->run();
+}
+
+void in_a_group(const Work& work) {
+#pragma omp taskgroup
+  work();
+}
+
+/// Returns whether a task that follows the cancel was dropped.
+bool cancel_a_group() {
+  bool has_run = false;
+#pragma omp taskgroup
+  {
+#pragma omp task depend(out : has_run)
+    {
+#pragma omp cancel taskgroup
+    };
+#pragma omp taskwait
+#pragma omp task depend(out : has_run) shared(has_run)
+    has_run = true;
+  }
+  return !has_run;
+}
 
 class OpenMp : public TwoRanks {
+ public:
+  static inline openmp::TeamQueue* queue = nullptr;
+
  protected:
-  /// Creates a detached task for the receive, and one that depends on it.
-  // NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
-  void check_when_received(Tag tag, openmp::Admission admitted, bool deferred = true) {
-    Transfer* const transfer = &receives[tag];
-    omp_event_handle_t event{};
-#pragma omp task detach(event) depend(out : *transfer)
-    transfer->fulfil_when_done(event, admitted);
-    check_after(tag, deferred);
-  }
+  void send_block(Tag tag) { channel.send(peer, tag, outbox[tag] = block_for(tag), {}); }
 
-  void check_after(Tag tag, bool deferred = true) {
-    Transfer* const transfer = &receives[tag];
-#pragma omp task depend(in : *transfer) if (deferred)
-    if (transfer->completion().ok() && inbox[tag] == block_for(tag)) ++intact;
-  }
-
-  /// Creates a detached task that posts the send.
-  // NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
-  void send_in_a_task(Tag tag, openmp::Admission admitted) {
-    omp_event_handle_t event{};
-#pragma omp task detach(event)
-    {
-      channel.send(peer, tag, outbox[tag] = block_for(tag), sends[tag].callback());
-      sends[tag].fulfil_when_done(event, admitted);
-    }
-  }
-
-  /// Tasks that no throttle is told of.
-  void create_other_tasks(int count) {
-    for (int task = 0; task < count; ++task) {
-#pragma omp task
-      ++other_tasks_run;
-    }
-  }
-
-  /// Sends the blocks one by one, so that their tasks exist first.
-  std::jthread send_slowly(Tag count) {
-    return std::jthread([this, count] {
-      for (Tag tag = 0; tag < count; ++tag) {
-        std::this_thread::sleep_for(std::chrono::microseconds(200));
-        EXPECT_EQ(channel.send_copy(peer, tag, outbox[tag] = block_for(tag)), ErrorCode::ok);
-      }
+  /// `then` runs in the callback.
+  void receive_block(Tag tag, Work then) {
+    channel.receive(peer, tag, inbox[tag], [then = std::move(then)](const Completion& done) {
+      ASSERT_TRUE(done.ok()) << done.error.message;
+      then();
     });
   }
 
-  void post_receives(Tag count) {
-    for (Tag tag = 0; tag < count; ++tag) {
-      channel.receive(peer, tag, inbox[tag], receives[tag].callback());
-    }
+  Work check_of(Tag tag) {
+    return [this, tag] { intact += inbox[tag] == block_for(tag) ? 1 : 0; };
   }
-
-  std::atomic<int> other_tasks_run = 0;
-  std::vector<Transfer> receives{many};
-  std::vector<Transfer> sends{many};
 };
 
 class OpenMpTeam : public OpenMp, public testing::WithParamInterface<int> {
  protected:
-  // NOLINTNEXTLINE(performance-unnecessary-value-param): the task copies it
-  void await_first_receive(openmp::Admission admitted) {
-    omp_event_handle_t event{};
-#pragma omp task detach(event)
-    receives[0].fulfil_when_done(event, admitted);
+  static void run(Function<void(const Finish&)> start) {
+    EXPECT_EQ(queue->run(std::move(start), GetParam()).error.message, "");
   }
 
-  static void under_a_throttle(const std::function<void(Throttle&)>& create_tasks) {
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-    {
-      Throttle throttle;
-      create_tasks(throttle);
-    }
-  }
-
-  /// Expects each of the blocks, which come slowly, to pass the check that its tasks make.
-  void expect_slow_blocks(Tag count, const std::function<void(Throttle&, Tag)>& create_tasks) {
-    post_receives(count);
-    const std::jthread sender = send_slowly(count);
-    under_a_throttle([&](Throttle& throttle) {
-      for (Tag tag = 0; tag < count; ++tag) create_tasks(throttle, tag);
-    });
-    EXPECT_EQ(intact, count);
-  }
-
-  void expect_blocks_in_tasks_of_tasks(Tag count, bool deferred) {
-    expect_slow_blocks(count, [this, deferred](Throttle& throttle, Tag tag) {
-      const auto admitted = throttle.admit(3);
-#pragma omp task
-      check_when_received(tag, admitted, deferred);
+  /// Ends when all that `post` and its tasks have posted is complete.
+  static void run_and_drain(const Work& post) {
+    run([&](const Finish& finish) {
+      in_a_group(post);
+      node->drain(finish);
     });
   }
 
-  /// The first receive fails when the team has nothing else left to do.
-  void expect_a_late_failure(const std::function<void(Throttle&)>& create_tasks) {
-    post_receives(1);
-    const std::jthread revoker([&] {
-      std::this_thread::sleep_for(std::chrono::milliseconds(100));
-      channel.revoke("no block will come");
+  /// Each step begins in the callback of the block that the peer's last step sent.
+  void run_in_steps(Tag steps, const std::function<void(Tag)>& send_from_tasks) {
+    std::function<void(Tag)> step;
+    run([&](const Finish& finish) {
+      step = [&](Tag tag) {
+        if (tag == steps) return node->drain(finish);
+        in_a_group([&] { send_from_tasks(tag); });
+        receive_block(tag, [&, tag] {
+          check_of(tag)();
+          step(tag + 1);
+        });
+      };
+      step(0);
     });
-    under_a_throttle(create_tasks);
-    EXPECT_EQ(receives[0].completion().error.code, ErrorCode::revoked);
+    EXPECT_EQ(intact, steps);
   }
 };
 
-TEST_P(OpenMpTeam, ManyPendingReceivesReleaseTheirTasks) {
-  post_receives(many);
-  expect_many_pending();
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  {
-    Throttle throttle;
+TEST_P(OpenMpTeam, ManyPendingReceivesCompleteAsTasksOfTheTeam) {
+  std::atomic<Tag> in_the_team = 0;
+  std::jthread sender;
+  run([&](const Finish& finish) {
     for (Tag tag = 0; tag < many; ++tag) {
-      const auto admitted = throttle.admit(3);
-      send_in_a_task(tag, admitted);
-      check_when_received(tag, admitted);
+      receive_block(tag, [&, tag] {
+        if (omp_get_level() == 1 && omp_get_num_threads() == GetParam()) ++in_the_team;
+        make_a_task(check_of(tag));
+      });
     }
-  }
-  EXPECT_EQ(intact, many);
-  EXPECT_TRUE(std::ranges::all_of(sends, [](const Transfer& t) { return t.completion().ok(); }));
-}
-
-// Without the throttle, libgomp runs these consumers before their blocks are there.
-TEST_P(OpenMpTeam, NoTaskRunsBeforeItsLateBlock) {
-  constexpr Tag count = 1000;
-  post_receives(count);
-  const std::jthread sender = send_slowly(count);
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  {
-    Throttle throttle;
-    for (Tag tag = 0; tag < count; ++tag) {
-      check_when_received(tag, throttle.admit(2));
-    }
-  }
-  EXPECT_EQ(intact, count);
-}
-
-// Without the throttle, libgomp's closing barrier sleeps through this event.
-TEST_P(OpenMpTeam, RegionEndsWhenItsLastOperationFailsLate) {
-  expect_a_late_failure([this](Throttle& throttle) { await_first_receive(throttle.admit()); });
-}
-
-TEST_P(OpenMpTeam, OneTransferServesEveryStepOfALoop) {
-  constexpr Tag steps = 50;
-  const std::jthread sender = send_slowly(steps);
-  Transfer& transfer = receives[0];
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  for (Tag step = 0; step < steps; ++step) {
-    channel.receive(peer, step, inbox[0], transfer.callback());
-    Throttle throttle;
-    const auto admitted = throttle.admit(2);
-    omp_event_handle_t event{};
-#pragma omp task detach(event) depend(out : transfer)
-    transfer.fulfil_when_done(event, admitted);
-#pragma omp task depend(in : transfer)
-    if (transfer.completion().ok() && inbox[0] == block_for(step)) ++intact;
-  }
-  EXPECT_EQ(intact, steps);
-}
-
-// In the tests below, the number of other tasks sweeps past libgomp's limit of 64 a thread, so that
-// the limit falls before, inside and after each group of tasks.
-
-TEST_P(OpenMpTeam, OtherTasksAmongTheAdmittedOnesReleaseNoConsumerEarly) {
-  constexpr Tag count = 10;
-  post_receives(count);
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  for (Tag tag = 0; tag < count; ++tag) {
-    barrier();
-    const std::jthread sender([this, tag] {
-      std::this_thread::sleep_for(std::chrono::milliseconds(20));
-      EXPECT_EQ(channel.send_copy(peer, tag, outbox[tag] = block_for(tag)), ErrorCode::ok);
+    sender = std::jthread([&] {
+      expect_many_pending();
+      for (Tag tag = many; tag-- > 0;) send_block(tag);
+      node->drain(finish);
     });
-    Throttle throttle;
-    const auto admitted = throttle.admit(2);
-    create_other_tasks(64 * GetParam() - 5 + static_cast<int>(tag));
-    check_when_received(tag, admitted);
-  }
-  EXPECT_EQ(intact, count);
+  });
+  EXPECT_EQ(in_the_team, many);
+  EXPECT_EQ(intact, many);
 }
 
-TEST_P(OpenMpTeam, RanksExchangeBlocksAmongOtherTasks) {
-  constexpr Tag count = 150;
-  post_receives(count);
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  for (Tag tag = 0; tag < count; ++tag) {
-    Throttle throttle;
-    create_other_tasks(static_cast<int>(tag));
-    const auto admitted = throttle.admit(3);
-    send_in_a_task(tag, admitted);
-    check_when_received(tag, admitted);
-  }
+/// Consumers are deferred or not, tasks of tasks or not, and among more tasks than a runtime
+/// queues.
+TEST_P(OpenMpTeam, NoConsumerRunsBeforeItsLateBlock) {
+  constexpr Tag count = 200;
+  std::atomic<Tag> others = 0;
+  std::jthread sender;
+  run([&](const Finish& finish) {
+    in_a_group([&] {
+      for (Tag tag = 0; tag < count; ++tag) {
+        const Work consume = [&, tag] { make_a_task(check_of(tag), (tag & 1) != 0); };
+        const Work nest = [consume, tag] { make_a_task(consume, (tag & 2) != 0); };
+        make_a_task([&, nest, tag] { receive_block(tag, nest); }, (tag & 4) != 0);
+        for (int other = 0; other < 10; ++other) make_a_task([&] { ++others; });
+      }
+    });
+    sender = std::jthread([&] {
+      for (Tag tag = 0; tag < count; ++tag) {
+        std::this_thread::sleep_for(500us);
+        send_block(tag);
+      }
+      node->drain(finish);
+    });
+  });
   EXPECT_EQ(intact, count);
+  EXPECT_EQ(others, 10 * count);
 }
 
-// No taskwait of the throttle's runs these other tasks, since they are not its children.
-TEST_P(OpenMpTeam, RanksExchangeBlocksAmongTasksLeftByEarlierTasks) {
-  constexpr Tag count = 150;
-  post_receives(count);
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  for (Tag tag = 0; tag < count; ++tag) {
-    Throttle throttle;
-    const auto admitted = throttle.admit(4);
-#pragma omp task
-    create_other_tasks(1);
-    send_in_a_task(tag, admitted);
-    check_when_received(tag, admitted);
-  }
-  EXPECT_EQ(intact, count);
-  EXPECT_EQ(other_tasks_run, count);
+TEST_P(OpenMpTeam, StartsASendThatATaskCreated) {
+  run([&](const Finish& finish) {
+    receive_block(0, [&] {
+      check_of(0)();
+      finish({});
+    });
+    make_a_task([&] { make_a_task([&] { send_block(0); }); });
+  });
+  block_on_success([](Callback done) { node->drain(std::move(done)); });
+  EXPECT_EQ(intact, 1);
 }
 
-TEST_P(OpenMpTeam, OneAdmissionCoversMoreTasksThanTheRuntimeQueues) {
-  constexpr Tag count = 500;
-  post_receives(count);
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  {
-    Throttle throttle;
-    const auto admitted = throttle.admit(3 * count);
-    for (Tag tag = 0; tag < count; ++tag) {
-      send_in_a_task(tag, admitted);
-      check_when_received(tag, admitted);
+void fill_then_send(const Channel* channel, Tag tag, Block* block) {
+#pragma omp task depend(out : *block)
+  *block = block_for(tag);
+#pragma omp task depend(inout : *block)
+  channel->send(1 - channel->rank(), tag, *block, {});
+}
+
+TEST_P(OpenMpTeam, StartsASendThatBecomesReadyDuringAWait) {
+  run_in_steps(200, [&](Tag tag) { fill_then_send(&channel, tag, &outbox[tag]); });
+}
+
+void consume_then_wait_in_a_group(const Block* block, std::uint64_t* sum) {
+#pragma omp task depend(out : *sum)
+  *sum = block->back();
+#pragma omp taskgroup
+#pragma omp task depend(inout : *sum)
+  ++*sum;
+}
+
+TEST_P(OpenMpTeam, EndsAGroupThatWaitsForAnEarlierConsumer) {
+  std::uint64_t sum = 0;
+  run_and_drain([&] {
+    receive_block(0, [&] {
+      consume_then_wait_in_a_group(inbox.data(), &sum);
+      intact += sum == block_for(0).back() + 1 ? 1 : 0;
+    });
+    send_block(0);
+  });
+  EXPECT_EQ(intact, 1);
+}
+
+TEST_P(OpenMpTeam, FollowsARandomProgramWhoseReceivesAreNotAllDeferred) {
+  Tag receives = 0;
+  run_and_drain([&] {
+    std::minstd_rand random(1);  // Both ranks draw the same.
+    for (Tag tag = 0; tag < 5000; ++tag) {
+      const bool is_deferred = random() % 2 == 0;
+      if (random() % 2 == peer) {
+        make_a_task([&, tag] { receive_block(tag, check_of(tag)); }, is_deferred);
+        ++receives;
+      } else {
+        make_a_task([&, tag] { send_block(tag); });
+      }
     }
-  }
-  EXPECT_EQ(intact, count);
+  });
+  EXPECT_EQ(intact, receives);
 }
 
-// A taskwait starts the newest task first. If that one waited for its block, no send would start.
-TEST_P(OpenMpTeam, TheProgramsOwnTaskwaitRunsEveryTransfersTask) {
-  post_receives(1);
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  {
-    Throttle throttle;
-    const auto admitted = throttle.admit(3);
-    send_in_a_task(0, admitted);
-    check_when_received(0, admitted);
+TEST_P(OpenMpTeam, RunsAThousandSubtasksForEachBlockWhileOthersArrive) {
+  constexpr Tag count = 640;
+  run_and_drain([&] {
+    for (Tag tag = 0; tag < count; ++tag) {
+      receive_block(tag, [&, tag] {
+        std::atomic<int> parts = 0;
+        for (int part = 0; part < 1000; ++part) make_a_task([&] { ++parts; });
 #pragma omp taskwait
-    EXPECT_EQ(intact, 1);
-  }
-}
-
-TEST_P(OpenMpTeam, AnUndeferredConsumerWaitsForItsBlock) {
-  constexpr Tag count = 50;
-  post_receives(count);
-  const std::jthread sender = send_slowly(count);
-#pragma omp parallel num_threads(GetParam())
-#pragma omp single
-  {
-    for (Tag tag = 0; tag < count; ++tag) {
-      Throttle throttle;
-      check_when_received(tag, throttle.admit(2), false);
+        if (parts == 1000) check_of(tag)();
+      });
+      make_a_task([&, tag] { send_block(tag); });
     }
-  }
+  });
   EXPECT_EQ(intact, count);
 }
 
-// The blocks are late, on time and early in turn.
-TEST_P(OpenMpTeam, AConsumerWaitsForTheBlockOfAnUndeferredTask) {
-  expect_slow_blocks(200, [this](Throttle& throttle, Tag tag) {
-    Transfer* const transfer = &receives[tag];
-    const auto admitted = throttle.admit(2);
-    omp_event_handle_t event{};
-#pragma omp task detach(event) depend(out : *transfer) if (tag % 3 == 2)
-    transfer->fulfil_when_done(event, admitted);
-    check_after(tag);
-    if (tag == 100) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+std::uint64_t sum_in_tasks(const Block* block) {
+  std::uint64_t sum = 0;
+#pragma omp taskgroup task_reduction(+ : sum)
+  for (const std::uint64_t value : *block) {
+#pragma omp task in_reduction(+ : sum) firstprivate(value)
+    sum += value;
+  }
+  return sum;
+}
+
+TEST_P(OpenMpTeam, ACallbackMayReduceOverTasks) {
+  std::uint64_t sum = 0;
+  run_and_drain([&] {
+    receive_block(0, [&] { sum = sum_in_tasks(inbox.data()); });
+    send_block(0);
+  });
+  EXPECT_EQ(sum, 31 * 32 / 2);
+}
+
+TEST_P(OpenMpTeam, ACancelDropsTheProgramsTasksButNoCallbackAndNoSuccess) {
+  if (omp_get_cancellation() == 0) GTEST_SKIP() << "needs OMP_CANCELLATION=true";
+  run_in_steps(100, [&](Tag tag) {
+    EXPECT_TRUE(cancel_a_group());
+    make_a_task([&, tag] { send_block(tag); });
   });
 }
 
-// Not for libgomp, where the task holds its thread and a team of one cannot run the child.
-#ifdef KMP_VERSION_MAJOR
-TEST_P(OpenMpTeam, AConsumerWaitsForAnUndeferredTaskWhoseChildHasItsEvent) {
-  expect_slow_blocks(50, [this](Throttle& throttle, Tag tag) {
-    omp_event_handle_t event{};
-    Transfer* const transfer = &receives[tag];
-    const auto admitted = throttle.admit(3);
-#pragma omp task detach(event) depend(out : *transfer) if (false)
-#pragma omp task
-    transfer->fulfil_when_done(event, admitted);
-    check_after(tag);
+TEST_P(OpenMpTeam, ReturnsALateFailure) {
+  std::jthread revoker;
+  const Completion outcome = queue->run(
+      [&](const Finish& finish) {
+        make_a_task([&] { make_a_task([&] { channel.receive(peer, 0, inbox[0], finish); }); });
+        revoker = std::jthread([&] {
+          std::this_thread::sleep_for(50ms);
+          channel.revoke("no block will come");
+        });
+      },
+      GetParam());
+  EXPECT_EQ(outcome.error.code, ErrorCode::revoked);
+}
+
+TEST_P(OpenMpTeam, IsNotEndedByTheFinishOfAnEarlierRun) {
+  Finish earlier;
+  run([&](const Finish& finish) { (earlier = finish)({}); });
+  run([&](const Finish& finish) {
+    earlier({.error = {ErrorCode::cancelled, "too late"}});
+    receive_block(0, [&] { intact += omp_get_level(); });
+    send_block(0);
+    node->drain(finish);
   });
-}
-#endif
-
-TEST_P(OpenMpTeam, AnUndeferredConsumerThatATaskCreatesWaitsForItsBlock) {
-  expect_blocks_in_tasks_of_tasks(50, false);
+  EXPECT_EQ(intact, 1);
 }
 
-// The tasks that tasks create pile up beyond libgomp's limit.
-TEST_P(OpenMpTeam, NoConsumerThatATaskCreatesRunsBeforeItsLateBlock) {
-  expect_blocks_in_tasks_of_tasks(1000, true);
-}
-
-TEST_P(OpenMpTeam, RegionEndsWhenAnOperationOfATasksTaskFailsLate) {
-  expect_a_late_failure([this](Throttle& throttle) {
-    const auto admitted = throttle.admit(2);
-#pragma omp task
-    await_first_receive(admitted);
+/// Each job comes just as the workers fall asleep.
+TEST_P(OpenMpTeam, MissesNoWakeUp) {
+  std::jthread pusher;
+  run([&](const Finish& finish) {
+    pusher = std::jthread([&] {
+      for (int round = 0; round < 5000; ++round) {
+        intact += block_on<int>([](auto answer) {
+          submit(*queue, [answer = std::move(answer)]() mutable { answer(omp_get_level()); });
+        });
+      }
+      finish({});
+    });
   });
+  EXPECT_EQ(intact, 5000);
+}
+
+TEST_P(OpenMpTeam, EndsUnderASteadyStreamOfCallbacks) {
+  std::atomic<bool> has_ended = false;
+  std::promise<void> stream_ended;
+  const Work next = [&] { has_ended ? stream_ended.set_value() : submit(*queue, next); };
+  run([&](const Finish& finish) {
+    next();
+    node->drain(finish);
+  });
+  has_ended = true;
+  EXPECT_EQ(stream_ended.get_future().wait_for(1min), std::future_status::ready);
 }
 
 INSTANTIATE_TEST_SUITE_P(Threads, OpenMpTeam, testing::Values(1, 2, 4));
 
-TEST_F(OpenMp, TasksThatTheThrottleDoesNotCountReleaseNoConsumerEarly) {
-  constexpr Tag count = 20;
-  post_receives(count);
-  const std::jthread sender = send_slowly(count);
-#pragma omp parallel num_threads(2)
-#pragma omp single
+/// Returns whether the task that would send the block ran although the block was never filled.
+bool cancel_what_fills(Block* block) {
+  bool is_stale = false;
+  std::atomic<bool> are_queued = false;
+#pragma omp taskgroup
   {
-    Throttle throttle;
-    for (Tag tag = 0; tag < count; ++tag) {
-      // Each time, the team's limit falls between the detached task and its consumer.
-      std::atomic<bool> consumer_exists = false;
-      for (int other = 0; other < 64 * 2; ++other) {
-#pragma omp task shared(consumer_exists)
-        while (other == 0 && !consumer_exists) std::this_thread::yield();
-      }
-      check_when_received(tag, throttle.admit(2));
-      consumer_exists = true;
-#pragma omp taskwait
-    }
-  }
-  EXPECT_EQ(intact, count);
-}
-
-TEST_F(OpenMp, ATeamOfOneRunsEveryTaskOnItsOwnThread) {
-  constexpr Tag count = 100;
-  post_receives(count);
-  const std::jthread sender = send_slowly(count);
-  const auto own_thread = std::this_thread::get_id();
-  const int max_active_levels = omp_get_max_active_levels();
-#pragma omp parallel num_threads(1)
-#pragma omp single
-  {
+#pragma omp task depend(out : *block) shared(are_queued)
     {
-      Throttle throttle;
-      for (Tag tag = 0; tag < count; ++tag) {
-        check_when_received(tag, throttle.admit(3));
-#pragma omp task
-        EXPECT_TRUE(std::this_thread::get_id() == own_thread && omp_get_thread_num() == 0);
-      }
+      while (!are_queued) std::this_thread::yield();
+#pragma omp cancel taskgroup
     }
-    EXPECT_EQ(omp_get_num_threads(), 1);
-    EXPECT_EQ(omp_get_max_active_levels(), max_active_levels);
+#pragma omp task depend(out : *block)
+    *block = block_for(1);
+#pragma omp task depend(in : *block) shared(is_stale)
+    is_stale = *block != block_for(1);
+    are_queued = true;
   }
-  EXPECT_EQ(intact, count);
+  return is_stale;
 }
 
-// Not for libgomp, whose taskwait runs no task's task.
-#ifdef KMP_VERSION_MAJOR
-TEST_F(OpenMp, ATeamOfOneFinishesSubtasksThatWereQueuedWhenABlockCame) {
-  Transfer& transfer = receives[0];
-  std::atomic<int> subtasks_run = 0;
-#pragma omp parallel num_threads(1)
-#pragma omp single
-  {
-    Throttle throttle;
-    const auto admitted = throttle.admit(3);
-    omp_event_handle_t event{};
-#pragma omp task detach(event) shared(transfer, subtasks_run)
-    {
-      transfer.fulfil_when_done(event, admitted);
-#pragma omp task shared(transfer, subtasks_run)
-      {
-#pragma omp task shared(subtasks_run)
-        ++subtasks_run;
-        std::jthread(transfer.callback(), Completion{}).join();
-#pragma omp taskwait
-      }
-    }
-  }
-  EXPECT_EQ(subtasks_run, 1);
-}
-
-// Thread 1's queue gets an event, a subtask and another event, while both threads wait for
-// subtasks.
-TEST_F(OpenMp, ATeamOfTwoFinishesSubtasksThatWereQueuedBetweenTwoBlocks) {
-  std::atomic<int> step = 0;
-  const auto await_step = [&](int awaited) {
-    while (step < awaited) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+TEST_F(OpenMp, DropsASendWhoseBlockACancelHasLeftUnfilled) {
+  if (omp_get_cancellation() == 0) GTEST_SKIP() << "needs OMP_CANCELLATION=true";
+  const auto start = [&](const Finish& finish) {
+    EXPECT_FALSE(cancel_what_fills(outbox.data()));
+    finish({});
   };
-#pragma omp parallel num_threads(2)
-#pragma omp master
-  {
-    Throttle throttle;
-    const auto admitted = throttle.admit(5);
-    for (int tag = 0; tag < 2; ++tag) {
-      omp_event_handle_t event{};
-#pragma omp task detach(event) shared(step)
-      {
-#pragma omp task  // It gives the thread a queue.
-        ++other_tasks_run;
-        receives[tag].fulfil_when_done(event, admitted);
-        ++step;
-      }
-    }
-    await_step(2);
-#pragma omp task if (false) shared(step)
+  queue->run(start, 3);
+  EXPECT_EQ(outbox[0], Block{});
+}
+
+/// Returns whether the search ended soon after `must_stop` was set.
+bool search_until(const std::atomic<bool>* must_stop) {
+  bool has_stopped = true;
+  std::atomic<bool> has_cancelled = false;
+#pragma omp taskgroup
+  for (int part = 0; part < 2; ++part) {
+#pragma omp task shared(has_stopped, has_cancelled)
     {
-#pragma omp task shared(step)
-      {
-        std::jthread(receives[0].callback(), Completion{}).join();
-#pragma omp task
-        ++other_tasks_run;
-        std::jthread(receives[1].callback(), Completion{}).join();
-        ++step;
-#pragma omp taskwait
+      for (int steps_too_many = 0; steps_too_many < 10'000; steps_too_many += *must_stop ? 1 : 0) {
+        std::this_thread::sleep_for(1ms);
+#pragma omp cancel taskgroup if (*must_stop && !has_cancelled.exchange(true))
+#pragma omp cancellation point taskgroup
       }
-      await_step(3);
-#pragma omp taskwait
+      has_stopped = false;
     }
   }
-  EXPECT_EQ(other_tasks_run, 3);
+  return has_stopped;
 }
-#endif
+
+TEST_F(OpenMp, ABlockCanCancelAGroupThatIsRunning) {
+  if (omp_get_cancellation() == 0) GTEST_SKIP() << "needs OMP_CANCELLATION=true";
+  std::atomic<bool> must_stop = false;
+  const auto start = [&](const Finish& finish) {
+    receive_block(0, [&] { must_stop = true; });
+    send_block(0);
+    EXPECT_TRUE(search_until(&must_stop));
+    node->drain(finish);
+  };
+  EXPECT_TRUE(queue->run(start, 5).ok());
+}
+
+TEST_F(OpenMp, ABlockedCallbackHoldsUpNoOtherOfItsBatch) {
+  std::promise<void> second_ran;
+  const auto start = [&](const Finish& finish) {
+    Batch batch(Job::from([&] {
+      EXPECT_EQ(second_ran.get_future().wait_for(1min), std::future_status::ready);
+      finish({});
+    }));
+    batch.push(Job::from([&] { second_ran.set_value(); }));
+    queue->push(std::move(batch));
+  };
+  queue->run(start, 3);
+}
 
 TEST_F(OpenMp, ATeamOfOneWorksInsideALargerTeam) {
-  constexpr Tag count = 100;
-  post_receives(count);
-  const std::jthread sender = send_slowly(count);
-#pragma omp parallel num_threads(2)
-#pragma omp master
-#pragma omp parallel num_threads(1)
-#pragma omp single
-  {
-    Throttle throttle;
-    for (Tag tag = 0; tag < count; ++tag) check_when_received(tag, throttle.admit(2));
-  }
-  EXPECT_EQ(intact, count);
-}
-
-TEST_F(OpenMp, AnUnfinishedTransferDoesNotReportSuccess) {
-  post_receives(1);
-  std::atomic<bool> task_has_run = false;
+  const auto start = [&](const Finish& finish) {
+    receive_block(0, [&] { make_a_task(check_of(0)); });
+    send_block(0);
+    node->drain(finish);
+  };
 #pragma omp parallel num_threads(2)
 #pragma omp single
-  {
-    Throttle throttle;
-    const auto admitted = throttle.admit();
-    omp_event_handle_t event{};
-#pragma omp task detach(event) shared(task_has_run)
-    {
-      receives[0].fulfil_when_done(event, admitted);
-      task_has_run = true;
-    }
-    while (!task_has_run) std::this_thread::yield();
-    EXPECT_FALSE(receives[0].completion().ok());
-    barrier();
-    EXPECT_EQ(channel.send_copy(peer, 0, outbox[0]), ErrorCode::ok);
-  }
-  EXPECT_TRUE(receives[0].completion().ok());
+  EXPECT_TRUE(queue->run(start, 4).ok());
+  EXPECT_EQ(intact, 1);
 }
 
-// As when its task is cancelled.
-TEST_F(OpenMp, ATransferWhoseOperationHasNotEndedShowsNoEarlierSuccess) {
-  Transfer transfer;
-  EXPECT_FALSE(transfer.completion().ok());
-  EXPECT_NE(transfer.completion().delivery, Delivery::delivered);
-  transfer.callback()({});
-  EXPECT_TRUE(transfer.completion().ok());
-  const Callback next = transfer.callback();
-  EXPECT_FALSE(transfer.completion().ok());
+TEST_F(OpenMp, CallbacksAndTheirTasksRunOutsideAnyRegion) {
+  receive_block(0, [&] { make_a_task(check_of(0)); });
+  send_block(0);
+  block_on_success([](Callback done) { node->drain(std::move(done)); });
+  EXPECT_EQ(intact, 1);
+}
+
+TEST_F(OpenMp, DestructorRunsWhatCallbacksQueueMeanwhile) {
+  int left = 50;
+  Work step;
+  {
+    openmp::TeamQueue own;
+    step = [&] {
+      if (--left > 0) submit(own, step);
+    };
+    submit(own, step);
+  }
+  EXPECT_EQ(left, 0);
+}
+
+TEST_F(OpenMp, RefusesASecondRunAndATeamWithNothingToDo) {
+  const auto end = [](const Finish& finish) { finish({}); };
+  EXPECT_THROW(queue->run({}), Exception);
+  EXPECT_THROW(queue->run(end, 0), Exception);
+  const auto start = [&](const Finish& finish) {
+    EXPECT_THROW(queue->run(end), Exception);
+    finish({});
+  };
+  EXPECT_TRUE(queue->run(start, 2).ok());
 }
 
 }  // namespace
 }  // namespace landfall::test
 
 int main(int argc, char** argv) {
-  landfall::ThreadPool pool(1, landfall::WorkerClass::normal);
-  return landfall::test::TwoRanks::run_all(argc, argv, pool);
+  landfall::openmp::TeamQueue queue;
+  landfall::test::OpenMp::queue = &queue;
+  return landfall::test::TwoRanks::run_all(argc, argv, queue);
 }

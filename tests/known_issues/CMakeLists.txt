@@ -11,12 +11,10 @@ target_sources(known_issues_tests PRIVATE
   ../cluster/resources.cpp ../cluster/traffic.cpp
   ../sim/scripts/script.cpp)
 
-# tests/adapters builds these. A test whose program cannot be built on this machine is skipped.
-foreach(program libgomp_uses libomp_uses plugin_uses static_uses)
-  if(TARGET ${program})
-    add_dependencies(known_issues_tests ${program})
-  endif()
-endforeach()
+# tests/adapters builds this where OpenMP is installed. Elsewhere its test is skipped.
+if(TARGET plugin_cores)
+  add_dependencies(known_issues_tests plugin_cores)
+endif()
 target_compile_definitions(known_issues_tests PRIVATE
   LANDFALL_COMMAND="$<TARGET_FILE:landfall_cli>" PROGRAMS_FOLDER="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
 add_dependencies(known_issues_tests landfall_cli)

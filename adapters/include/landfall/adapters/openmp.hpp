@@ -3,142 +3,64 @@
 #include <omp.h>
 
 #include <atomic>
-#include <cstdint>
+#include <functional>
+#include <memory>
 #include <utility>
 
-#include "landfall/adapters/detail/task_group.hpp"
+#include "landfall/adapters/detail/openmp_team.hpp"
 #include "landfall/completion.hpp"
 #include "landfall/thread_pool.hpp"
 
-#ifdef KMP_VERSION_MAJOR
-#include "landfall/adapters/detail/libomp.hpp"
-#else
-#include "landfall/adapters/detail/libgomp.hpp"
-#endif
-
 namespace landfall::openmp {
 
-/// Shows that a detached task was created under a `Throttle`, without which the runtimes give wrong
-/// answers, hang or abort.
-class Admission {
-  friend class Throttle;
-  friend class Transfer;
-  explicit Admission(detail::Fulfiller fulfil, std::uint64_t cancels)
-      : fulfil_(fulfil), cancels_(cancels) {}
+/// Ends one `TeamQueue::run`, which returns the argument. Any thread may call it or a copy of it,
+/// and only the first call counts. It can be an operation's callback: `node.drain(finish)`.
+using Finish = std::function<void(Completion)>;
 
-  detail::Fulfiller fulfil_;
-  std::uint64_t cancels_;
-  detail::Witness witness_;
-};
-
-/// Ties one operation to one detached task. Either may come first, so receives can be posted long
-/// before their tasks exist, and in any number. Once the dependent tasks have run, it can be
-/// reused.
+/// Runs each callback as an OpenMP task, which may create further tasks.
 ///
-/// Fulfilling an event takes the team's task lock, so give the node a thread of its own to do it
-/// on: `ThreadPool pool(1, WorkerClass::normal)`.
-class Transfer {
+/// Outside `run`, a thread of the queue's own runs the callbacks one at a time, and so do any tasks
+/// that they create.
+class TeamQueue final : public ReadyQueue {
  public:
-  /// For the operation. The transfer must stay where it is until its task has completed.
-  [[nodiscard]] Callback callback() {
-    has_result_ = false;
-    harmless_cancels_ = 0;
-    // If the last operation's task was cancelled, that one must not release this one's task.
-    Party stale = Party::operation;
-    first_.compare_exchange_strong(stale, Party::nobody);
-    return [this](Completion done) {
-      completion_ = std::move(done);
-      has_result_ = true;
-      meet(Party::operation);
-    };
-  }
+  /// Runs what is queued, and what that queues in turn.
+  ~TeamQueue() override { stand_in_.reset(); }
 
-  /// For the body of the detached task, which then completes when the operation has.
-  void fulfil_when_done(omp_event_handle_t event, const Admission& admitted) {
-    admitted.witness_.note_use();
-    cancels_before_throttle_ = admitted.cancels_;
-    event_ = event;
-    fulfil_ = admitted.fulfil_;
-    if (first_ == Party::nobody && fulfil_.must_wait(event)) first_.wait(Party::nobody);
-    meet(Party::task);
-  }
-
-  /// For the dependent tasks. They run after a failure too, so they have to look. It is an error
-  /// until the operation that was last given `callback()` has ended, and if there was none. A
-  /// success also becomes an error after a cancel, which may have dropped the transfer's next use.
-  [[nodiscard]] const Completion& completion() const {
-    static const Completion too_soon{
-        .error = {ErrorCode::invalid_argument, "the transfer has not ended, or was never started"},
-        .delivery = Delivery::unknown};
-    static const Completion in_doubt{
-        .error = {ErrorCode::cancelled,
-                  "a cancel may have dropped a task that was to reuse this transfer, so its result "
-                  "may be that of an earlier operation. The block may well have arrived"},
-        .delivery = Delivery::unknown};
-    if (!has_result_ || first_ == Party::task) return too_soon;
-    return completion_.ok() && detail::cancels > harmless_cancels_ ? in_doubt : completion_;
-  }
-
- private:
-  enum class Party { nobody, operation, task };
-
-  void meet(Party arriving) {
-    if (first_.exchange(arriving) == Party::nobody) return first_.notify_one();
-    harmless_cancels_ = cancels_before_throttle_;
-    first_ = Party::nobody;
-    fulfil_(event_);
-  }
-
-  Completion completion_;
-  omp_event_handle_t event_{};
-  detail::Fulfiller fulfil_;
-  std::atomic<bool> has_result_{false};
-  std::uint64_t cancels_before_throttle_ = 0;
-  /// A throttle has a task group of its own, so no earlier cancel drops its tasks.
-  std::atomic<std::uint64_t> harmless_cancels_{0};
-  std::atomic<Party> first_{Party::nobody};
-};
-
-/// Keeps the task that creates detached tasks clear of faults in the runtimes. Beyond 64 live tasks
-/// a thread, GCC's libgomp stops queueing tasks, and its barrier can miss an event that is
-/// fulfilled from outside the team. LLVM's libomp aborts after a detached task in a team of one.
-///
-/// Use one for a team, as a local variable inside its `single` construct.
-class Throttle {
- public:
-  /// The default leaves half of libgomp's limit to tasks that are created elsewhere.
-  explicit Throttle(int tasks_per_thread = 32) : limit_(tasks_per_thread * omp_get_num_threads()) {
-    detail::require_sight_of_cancels();
-  }
-  Throttle(const Throttle&) = delete;
-  Throttle& operator=(const Throttle&) = delete;
-  ~Throttle() { wait(); }
-
-  /// Call before creating `tasks` tasks of any kind. At the limit, it first helps to run the
-  /// earlier ones and waits for them all.
-  Admission admit(int tasks = 1) {
-    if (admitted_ + tasks > limit_ || !team_.try_reserve(tasks)) {
-      wait();
-      team_.try_reserve(tasks);  // With no earlier task left, either outcome is safe.
+  /// Opens a parallel region whose first task is `start`. Returns once that task's argument has
+  /// been called and all tasks have ended. Throws `Exception` if another `run` has not returned.
+  ///
+  /// In a team of two or more, the calling thread sleeps until callbacks come, and runs none
+  /// itself.
+  Completion run(Function<void(const Finish&)> start, int threads = omp_get_max_threads()) {
+    if (!start || threads < 1) {
+      throw Exception(ErrorCode::invalid_argument,
+                      "a team needs a first task, and at least one thread");
     }
-    admitted_ += tasks;
-    return Admission(team_.fulfiller(), cancels_);
+    struct Outcome {
+      std::atomic<bool> is_set{false};
+      Completion completion;
+    };
+    const std::shared_ptr<detail::Team> team = team_;  // A callback may destroy this queue.
+    const auto outcome = std::make_shared<Outcome>();
+    const Finish finish = [team, outcome](Completion done) {
+      if (outcome->is_set.exchange(true)) return;
+      outcome->completion = std::move(done);
+      const std::shared_ptr<detail::Team> kept = team;  // Closing lets `run` destroy this function.
+      kept->close();
+    };
+    team->open([&] { start(finish); }, threads);
+    return std::move(outcome->completion);
   }
+
+  void push(Batch batch) noexcept override {
+    shared_state()->push(std::move(batch));  // A job may destroy this queue before the push ends.
+  }
+  [[nodiscard]] unsigned worker_count() const noexcept override { return team_->worker_count(); }
+  [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override { return team_; }
 
  private:
-  void wait() {
-    detail::Team::await_children();
-    detail::look_for_a_cancel();
-    admitted_ = 0;
-  }
-
-  int limit_;
-  int admitted_ = 0;
-  std::uint64_t cancels_ = detail::cancels;
-  detail::Team team_;  // After `limit_`, since it may add a thread that runs no task.
-  // No task is left to the barrier. libgomp's can sleep through an event, and libomp's does not
-  // wait for the event of a task that a task created.
-  detail::TaskGroup all_tasks_;
+  std::unique_ptr<ThreadPool> stand_in_ = std::make_unique<ThreadPool>();
+  std::shared_ptr<detail::Team> team_ = std::make_shared<detail::Team>(stand_in_->shared_state());
 };
 
 /// Moves the team's threads to `WorkerClass::background`, for good. Call it outside any parallel
