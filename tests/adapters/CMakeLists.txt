@@ -61,6 +61,12 @@ if(TARGET landfall::starpu)
     CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
   target_link_libraries(starpu_tests PRIVATE starpu_library)
 
+  add_executable(starpu_failure starpu_failure.cpp)
+  target_link_libraries(starpu_failure PRIVATE landfall::starpu GTest::gtest_main)
+  add_test(NAME adapter.starpu.failure COMMAND starpu_failure)
+  set_tests_properties(adapter.starpu.failure PROPERTIES LABELS adapters TIMEOUT 120
+    ENVIRONMENT "${environment};${starpu_environment};STARPU_HOSTNAME=failure;STARPU_NCPU=1")
+
   add_executable(starpu_restart starpu_restart.cpp)
   target_link_libraries(starpu_restart PRIVATE landfall::starpu GTest::gtest_main)
   add_test(NAME adapter.starpu.restart

@@ -37,7 +37,9 @@ TEST(StarPuRestart, AReceiveSubmittedBeforeACrashFails) {
                                 reinterpret_cast<std::uintptr_t>(block.data()), sizeof(block));
   ASSERT_EQ(starpu_data_acquire(handle, STARPU_R), 0);
   ErrorCode outcome = ErrorCode::ok;
-  starpu::receive(node, 0, 0, handle, [&](const Completion& done) { outcome = done.error.code; });
+  starpu::receive(
+      node, 0, 0, handle, [&](const Completion& done) { outcome = done.error.code; }, 0,
+      starpu::AfterFailure::run_tasks);
   EXPECT_EQ(node.send_copy(0, 1, block), ErrorCode::ok);
   readmitted.wait();
   starpu_data_release(handle);

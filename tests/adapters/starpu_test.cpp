@@ -273,7 +273,9 @@ TEST_F(StarPu, AShortMessageFailsBeforeTheWaitingTaskRuns) {
   Error senders;
   starpu::send(channel, peer, 0, vector_of(std::span(outbox[0] = block_for(1)).first(2)),
                [&](const Completion& done) { senders = done.error; });
-  starpu::receive(channel, peer, 0, in, [&](const Completion& done) { error = done.error; });
+  starpu::receive(
+      channel, peer, 0, in, [&](const Completion& done) { error = done.error; }, 0,
+      starpu::AfterFailure::run_tasks);
   submit(in, STARPU_R, [&] { seen_by_task = error; });
   unregister_all();
   for (const Error& seen : {seen_by_task, senders}) {
@@ -306,8 +308,9 @@ TEST_F(StarPu, DrainWaitsForTransfersWhoseHandlesAreNotReadyYet) {
 TEST_F(StarPu, ATransferIsTakenAlongByACancelOnItsTag) {
   ErrorCode code = ErrorCode::ok;
   const OperationId first = channel.receive(peer, 0, {}, [](const Completion&) {});
-  starpu::receive(channel, peer, 0, vector_of(inbox[0]),
-                  [&](const Completion& done) { code = done.error.code; });
+  starpu::receive(
+      channel, peer, 0, vector_of(inbox[0]),
+      [&](const Completion& done) { code = done.error.code; }, 0, starpu::AfterFailure::run_tasks);
   channel.cancel(first);
   barrier();
   starpu::receive(channel, peer, 0, vector_of(inbox[1]));

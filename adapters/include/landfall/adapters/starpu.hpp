@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <exception>
 #include <memory>
 #include <mutex>
 #include <type_traits>
@@ -21,6 +22,15 @@
 /// Releasing a handle takes the scheduler's locks, so give the node a thread of its own to do it
 /// on: `ThreadPool pool(1, WorkerClass::normal)`.
 namespace landfall::starpu {
+
+/// What happens once the callback of a failed receive has run. StarPU cannot fail or skip the tasks
+/// that wait for the block, and the block's contents are unspecified.
+enum class AfterFailure : std::uint8_t {
+  end_process,  ///< Through std::terminate, with the error's message, before any of those tasks
+                ///< runs.
+  run_tasks,    ///< For a callback that has told those tasks to ignore the block, or has filled it.
+};
+
 namespace detail {
 
 /// Where the handle's data lies in main memory, which is known only once it is acquired.
@@ -49,11 +59,13 @@ std::vector<Buffer> pieces_of(starpu_data_handle_t handle) {
   return *mutex;
 }
 
-inline Callback or_throw(Callback callback) {
-  if (callback) return callback;
-  return [](const Completion& done) {
-    if (!done.ok()) throw Exception(done.error.code, done.error.message);
-  };
+/// Terminates with an active exception, so that its message is printed.
+[[noreturn]] inline void end_process(const Error& error) {
+  try {
+    throw Exception(error.code, error.message);
+  } catch (...) {
+    std::terminate();
+  }
 }
 
 /// An operation that is posted at once, and so keeps its place on its tag, and that gets its buffer
@@ -63,15 +75,15 @@ class Transfer final : Job {
  public:
   /// `post` makes the operation, with `buffer_follows` and the callback that it is given.
   static void submit(const Channel& channel, starpu_data_handle_t handle, Callback callback,
-                     auto post) {
+                     AfterFailure after_failure, auto post) {
     const auto layout = starpu_data_get_interface_id(handle);
     if (layout != STARPU_VARIABLE_INTERFACE_ID && layout != STARPU_VECTOR_INTERFACE_ID &&
         layout != STARPU_MATRIX_INTERFACE_ID) {
       throw Exception(ErrorCode::invalid_argument,
                       "only StarPU variables, vectors and matrices can be transferred");
     }
-    std::unique_ptr<Transfer> transfer(
-        new Transfer(channel, handle, or_throw(std::move(callback))));
+    std::unique_ptr<Transfer> transfer(new Transfer(channel, handle, std::move(callback)));
+    transfer->survives_failure_ = transfer->callback_ && after_failure == AfterFailure::run_tasks;
     // Posts and acquires must have one order, or two threads' transfers could wait for each other.
     const std::lock_guard lock(submitting());
     transfer->operation_ = post([self = transfer.get()](Completion done) {
@@ -98,7 +110,8 @@ class Transfer final : Job {
   void run() noexcept override {
     const std::unique_ptr<Transfer> self(this);
     unfinished_.release();  // First, since the callback may wait for a drain.
-    callback_(std::move(done_));
+    if (callback_) callback_(done_);
+    if (!done_.ok() && !survives_failure_) end_process(done_.error);
     starpu_data_release_on_node(handle_, STARPU_MAIN_RAM);
   }
 
@@ -106,6 +119,7 @@ class Transfer final : Job {
   std::shared_ptr<ReadyQueue> queue_ = channel_.ready_queue().shared_state();
   starpu_data_handle_t handle_;
   Callback callback_;
+  bool survives_failure_ = false;
   /// A drain waits for it, even if the operation has failed.
   DrainHold unfinished_ = channel_.hold_drains();
   OperationId operation_{};
@@ -117,25 +131,28 @@ class Transfer final : Job {
 
 /// Writes `handle` with a message of exactly its size. Tasks submitted later wait for it.
 ///
-/// `callback` runs before they are released, which they are after a failure too. Without a
-/// callback, a failure ends the process rather than let them compute on a block that never came.
+/// `callback` runs before they are released. A failure then ends the process, unless there is a
+/// callback and `after_failure` says to run the tasks all the same.
 inline void receive(const Channel& channel, const Sources& sources, Tag tag,
-                    starpu_data_handle_t handle, Callback callback = {},
-                    std::int32_t priority = 0) {
-  detail::Transfer<MutableBuffer>::submit(channel, handle, std::move(callback), [&](Callback done) {
-    return channel.receive_scatter(
-        sources, tag, {}, std::move(done),
-        {.priority = priority, .exact_size = true, .buffer_follows = true});
-  });
+                    starpu_data_handle_t handle, Callback callback = {}, std::int32_t priority = 0,
+                    AfterFailure after_failure = AfterFailure::end_process) {
+  detail::Transfer<MutableBuffer>::submit(
+      channel, handle, std::move(callback), after_failure, [&](Callback done) {
+        return channel.receive_scatter(
+            sources, tag, {}, std::move(done),
+            {.priority = priority, .exact_size = true, .buffer_follows = true});
+      });
 }
 
 /// Sends what the tasks submitted so far leave in `handle`. Later writers wait for delivery.
+/// A failure leaves the block intact. It ends the process only if there is no callback to hear it.
 inline void send(const Channel& channel, Rank destination, Tag tag, starpu_data_handle_t handle,
                  Callback callback = {}, std::int32_t priority = 0) {
-  detail::Transfer<ConstBuffer>::submit(channel, handle, std::move(callback), [&](Callback done) {
-    return channel.send_gather(destination, tag, {}, std::move(done),
-                               {.priority = priority, .buffer_follows = true});
-  });
+  detail::Transfer<ConstBuffer>::submit(
+      channel, handle, std::move(callback), AfterFailure::run_tasks, [&](Callback done) {
+        return channel.send_gather(destination, tag, {}, std::move(done),
+                                   {.priority = priority, .buffer_follows = true});
+      });
 }
 
 /// Moves StarPU's CPU workers to `WorkerClass::background`, for good. Call it after `starpu_init`.
