@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <string_view>
 #include <type_traits>
 #include <typeinfo>
 #include <utility>
@@ -22,8 +23,8 @@ struct LANDFALL_API Combiner {
   /// Sets `lower[i]` to the combination of `lower[i]` and `higher[i]`. It runs on a worker.
   Function<void(void* lower, const void* higher, std::size_t count)> combine;
   std::size_t element_bytes = 1;
-  /// Members compare this, to catch those that differ in type or operation. 0: a user's function
-  /// of unknown type.
+  /// Members compare this, to catch those that differ in type or operation. A reduction refuses 0,
+  /// so set it with `identity_named` unless `of` has made the combiner.
   std::uint32_t identity = 0;
 
   template <typename T, std::invocable<const T&, const T&> F>
@@ -61,9 +62,9 @@ struct LANDFALL_API Combiner {
     }
   }
 
-  static constexpr bool is_users_function(std::uint64_t identity) {
-    return static_cast<std::uint8_t>(identity) == users_function;
-  }
+  /// For a function whose type Landfall cannot see. The name should tell both the type and the
+  /// operation, as "sum of complex floats" does.
+  static std::uint32_t identity_named(std::string_view name);
 
  private:
   static constexpr std::uint8_t users_function = 0xff;
@@ -79,8 +80,6 @@ struct LANDFALL_API Combiner {
   static Combiner of_floating_point(Reduce how);
   static bool is_nan_in_library(long double value);
 
-  static std::uint32_t family_of(const std::type_info& type);
-
   /// Numbers of one family and size are the same type here, as `long` and `long long` are.
   template <typename T>
   static std::uint32_t identity_of(std::uint8_t operation) {
@@ -90,9 +89,10 @@ struct LANDFALL_API Combiner {
       return (std::floating_point<T> ? 3U : 1U + std::is_signed_v<T>) << 8U | operation;
     } else {
 #ifdef __cpp_rtti
-      return family_of(typeid(T)) << 8U | operation;
+      // The mangled name is the same in every process and with every compiler for Linux.
+      return identity_named(typeid(T).name());
 #else
-      return 0;
+      return identity_named(__PRETTY_FUNCTION__);  // It names `T`, as this compiler spells it.
 #endif
     }
   }

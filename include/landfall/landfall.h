@@ -355,10 +355,11 @@ LANDFALL_API landfall_code landfall_barrier(landfall_collectives* collectives,
 LANDFALL_API landfall_code landfall_allreduce(landfall_collectives* collectives, void* values,
                                               size_t count, landfall_type type, landfall_reduce how,
                                               landfall_callback callback, void* context);
-/// `combine` and `callback` share `context`.
+/// `name` tells the elements' type and the operation, as "sum of complex floats" does. Members
+/// whose names differ fail. `combine` and `callback` share `context`.
 LANDFALL_API landfall_code landfall_allreduce_with(landfall_collectives* collectives, void* values,
                                                    size_t count, size_t element_bytes,
-                                                   landfall_combine combine,
+                                                   const char* name, landfall_combine combine,
                                                    landfall_callback callback, void* context);
 LANDFALL_API landfall_code landfall_multicast(landfall_collectives* collectives,
                                               landfall_ranks receivers, landfall_tag tag,

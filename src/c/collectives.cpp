@@ -68,12 +68,15 @@ landfall_code landfall_allreduce(landfall_collectives* collectives, void* values
 }
 
 landfall_code landfall_allreduce_with(landfall_collectives* collectives, void* values, size_t count,
-                                      size_t element_bytes, landfall_combine combine,
-                                      landfall_callback callback, void* context) {
+                                      size_t element_bytes, const char* name,
+                                      landfall_combine combine, landfall_callback callback,
+                                      void* context) {
   return guarded([&] {
     required(combine, "the combining function");
+    if (*required(name, "the reduction's name") == '\0') refuse("the reduction's name is empty");
     allreduce(unwrap(collectives), values, count,
-              {std::bind_front(combine, context), element_bytes}, to_callback(callback, context));
+              {std::bind_front(combine, context), element_bytes, Combiner::identity_named(name)},
+              to_callback(callback, context));
   });
 }
 

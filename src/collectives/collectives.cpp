@@ -91,6 +91,10 @@ struct Collectives::State {
       refuse(std::move(setting), fmt::format("rank {} is not a member", channel.rank()));
     } else if (!combiner.combine) {
       refuse(std::move(setting), "there is no function to combine values with");
+    } else if (combiner.identity == 0 && !values.empty()) {  // A barrier has none.
+      refuse(std::move(setting),
+             "the combiner has no identity for the members to compare; set it with "
+             "Combiner::identity_named");
     } else if (combiner.element_bytes == 0 || values.size() % combiner.element_bytes != 0) {
       refuse(std::move(setting), fmt::format("{} bytes are not a whole number of {}-byte elements",
                                              values.size(), combiner.element_bytes));

@@ -28,10 +28,8 @@ template Combiner Combiner::of_floating_point<long double>(Reduce how);
 
 bool Combiner::is_nan_in_library(long double value) { return __builtin_isnan(value); }
 
-/// The mangled name is the same in every process and with every compiler for Linux.
-std::uint32_t Combiner::family_of(const std::type_info& type) {
-  const std::string_view name = type.name();
-  return wire::checksum(std::as_bytes(std::span(name)));
+std::uint32_t Combiner::identity_named(std::string_view name) {
+  return wire::checksum(std::as_bytes(std::span(name))) << 8U | users_function;
 }
 
 }  // namespace landfall

@@ -27,12 +27,7 @@ struct Signature {
   std::uint64_t element_bytes = 0;
   std::uint64_t combiner = 0;
 
-  /// A function of unknown type, as from C, goes with any other function of the same element size.
-  [[nodiscard]] bool agrees_with(const Signature& other) const {
-    const auto [least, most] = std::minmax(combiner, other.combiner);
-    return size_bytes == other.size_bytes && element_bytes == other.element_bytes &&
-           (least == most || (least == 0 && Combiner::is_users_function(most)));
-  }
+  bool operator==(const Signature&) const = default;
 };
 
 class Contribution {
@@ -131,7 +126,7 @@ class Reduction final : public Operation {
 
   void handle_contribution(Sweep& sweep, std::size_t child) {
     const Signature& theirs = sweep.from_children[child].signature;
-    if (!theirs.agrees_with(signature_)) {
+    if (theirs != signature_) {
       report_mismatch(sweep.place->children[child], theirs);
       return;
     }

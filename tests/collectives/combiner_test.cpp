@@ -42,16 +42,27 @@ TEST(AFunction, IsRefusedOnAnotherMembersTypeOfTheSameSize) {
   EXPECT_THAT(reduce(3, 1L, 1LL), Succeeded());
 }
 
-TEST(AFunction, OfUnknownTypeGoesWithAnyOther) {
+TEST(AFunction, OfUnknownTypeGoesOnlyWithOneOfTheSameName) {
   Nodes nodes(2);
-  Mass mass{};
-  const Completions untyped;
-  nodes[1].collectives().allreduce_bytes(
-      {&mass, sizeof mass}, {[](void*, const void*, std::size_t) {}, sizeof mass}, untyped);
   const auto first_of = [](Mass lower, Mass) { return lower; };
-  EXPECT_THAT(allreduce(nodes[0].collectives(), std::vector{Mass{2}}, first_of).wait(),
-              Succeeded());
-  EXPECT_THAT(untyped.next(), Succeeded());
+  Mass mass{};
+  const auto reduce = [&](ChannelId channel, Combiner typed, std::uint32_t identity) {
+    Collectives first(nodes[0].channel(channel));
+    Collectives second(nodes[1].channel(channel));
+    Mass two{2};
+    const Completions both;
+    second.allreduce_bytes({&mass, sizeof mass},
+                           {[](void*, const void*, std::size_t) {}, sizeof mass, identity}, both);
+    first.allreduce_bytes({&two, sizeof two}, std::move(typed), both);
+    const bool is_one_ok = both.next().ok();
+    EXPECT_EQ(both.next().ok(), is_one_ok);
+    return is_one_ok;
+  };
+  const std::uint32_t masses = Combiner::identity_named("first mass");
+  EXPECT_FALSE(reduce(1, Combiner::of<Mass>(first_of), 0));
+  EXPECT_FALSE(reduce(2, Combiner::of<Mass>(first_of, 0), 0));
+  EXPECT_FALSE(reduce(3, Combiner::of<Mass>(first_of, masses), Combiner::identity_named("count")));
+  EXPECT_TRUE(reduce(4, Combiner::of<Mass>(first_of, masses), masses));
   EXPECT_EQ(mass.value, 2);
 }
 
@@ -66,7 +77,8 @@ TEST(AFunction, GetsElementsAlignedAsTheirSizeAllows) {
   std::vector<Bytes> values(size, Bytes(3 * element_bytes));
   const Completions completions;
   for (Rank rank = 0; rank < size; ++rank) {
-    nodes[rank].collectives().allreduce_bytes(values[rank], {note, element_bytes}, completions);
+    nodes[rank].collectives().allreduce_bytes(
+        values[rank], {note, element_bytes, Combiner::identity_named("note")}, completions);
   }
   for (Rank rank = 0; rank < size; ++rank) EXPECT_THAT(completions.next(), Succeeded());
   EXPECT_EQ(low_bits, 0);

@@ -88,7 +88,7 @@ static int gather(void* context, const void* mine, void* all, size_t each_bytes)
   memcpy((char*)all + self->rank * each_bytes, mine, each_bytes);
   Outcome merged;
   OK(landfall_allreduce_with(landfall_node_collectives(self->node), all, 3 * each_bytes, 1,
-                             merge_bytes, INTO(merged)));
+                             "merged bytes", merge_bytes, INTO(merged)));
   return (int)await(&merged);
 }
 

@@ -191,7 +191,8 @@ void collectives(void) {
   OK(landfall_allreduce(group, halves, 2, landfall_double, landfall_sum, INTO(outcomes[0])));
   OK(landfall_allreduce(group, &least, 1, landfall_int32, landfall_min, INTO(outcomes[1])));
   OK(landfall_allreduce(group, &most, 1, landfall_uint64, landfall_max, INTO(outcomes[2])));
-  OK(landfall_allreduce_with(group, digits, 1, sizeof digits, append_digits, INTO(outcomes[3])));
+  OK(landfall_allreduce_with(group, digits, 1, sizeof digits, "appended digits", append_digits,
+                             INTO(outcomes[3])));
   for (int i = 0; i < 4; ++i) OK(await(&outcomes[i]));
   CHECK(halves[0] == 1.5 && halves[1] == 3 && least == -2 && most == UINT64_C(1) << 63);
   CHECK(strcmp(digits, "012") == 0);
@@ -206,5 +207,21 @@ void collectives(void) {
   }
   CHECK(await(&relayed) == landfall_ok && relayed.done.size == tile_bytes);
   CHECK(tile[0] == 'x' && memcmp(tile, tile + 1, tile_bytes - 1) == 0);
+
+  // The sizes agree, but rank 2 means something else by them.
+  landfall_channel* spare = NULL;
+  OK(landfall_channel_create(self.channel, 1, &spare));
+  OK(landfall_collectives_create(spare, landfall_any(), &group));
+  CHECK(landfall_allreduce_with(group, digits, 1, sizeof digits, NULL, append_digits, NULL, NULL) ==
+        landfall_invalid_argument);
+  digits[1] = 0;
+  OK(landfall_allreduce_with(group, digits, 1, sizeof digits,
+                             self.rank == 2 ? "sum of floats" : "appended digits", append_digits,
+                             INTO(outcomes[3])));
+  CHECK(await(&outcomes[3]) == landfall_invalid_argument ||
+        outcomes[3].done.code == landfall_revoked);
+  landfall_collectives_free(group);
+  landfall_channel_free(spare);
+  meet(&self);
   leave(&self);
 }
