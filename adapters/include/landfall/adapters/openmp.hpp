@@ -45,8 +45,7 @@ class TeamQueue final : public ReadyQueue {
     const Finish finish = [team, outcome](Completion done) {
       if (outcome->is_set.exchange(true)) return;
       outcome->completion = std::move(done);
-      const std::shared_ptr<detail::Team> kept = team;  // Closing lets `run` destroy this function.
-      kept->close();
+      team->shared_from_this()->close();  // Closing lets `run` destroy this function.
     };
     team->open([&] { start(finish); }, threads);
     return std::move(outcome->completion);
