@@ -69,8 +69,11 @@ void Engine::handle_tick() {
 }
 
 void Engine::sweep_peers() {
-  auto changes =
-      watchlist_.continue_sweep([this](Rank rank) { return sessions_.review(peers_[rank]); });
+  auto changes = watchlist_.continue_sweep([this](Rank rank) {
+    using enum Watchlist::Need;
+    if (!sessions_.review(peers_[rank])) return nothing;
+    return sessions_.is_closing() || messaging_.has_operations_with(peers_[rank]) ? path : process;
+  });
   if (changes.empty()) return;
   host_.tell_health([changes = std::move(changes), since = watchlist_.changed_since()](
                         Health& health) { health.set_awaited(changes, since); },

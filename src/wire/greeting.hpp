@@ -14,7 +14,7 @@
 // Greeting signed over the challenge's nonce, and the acceptor one signed over the dialler's.
 namespace landfall::wire {
 
-inline constexpr std::uint32_t version = 5;
+inline constexpr std::uint32_t version = 6;
 
 /// How long a proof that a process runs lets its messages be delivered. A replacement counts on
 /// it for ranks that refuse its calls, so it is the same on all, whatever their options.

@@ -267,12 +267,14 @@ TEST_F(Checker, OperationSitsOutALongOneWayCut) {
   breaks("error_deadline");
 }
 
-TEST_F(Checker, ReceiveFromASetWaitsOutACutOnlyIfThatSourceHasLeft) {
+TEST_F(Checker, ReceiveFromASetWaitsOutACutOnlyIfOthersHearThatSourceOrItHasLeft) {
   fault(Kind::cut, 1, 10, 22, only(0));
   Operation& receive = transfer(2, 0, 29, 30).receive;
   receive.posted_us = at(1);
   receive.peers |= only(1);
   receive.style = standing;
+  passes();
+  fault(Kind::cut, 1, 10, 22);
   breaks("error_deadline");
   close(1, 5);
   note(0, Happening::left, 1, 5.1);
@@ -291,6 +293,7 @@ TEST_F(Checker, ReceiveFromASetSurvivesTheLossOfASourceOnlyIfItMayHaveMatched) {
 
 TEST_F(Checker, FailedReceiveFromASetOutlastsASourceOnlyIfItMatchedAnothersMessage) {
   long_cut();
+  fault(Kind::cut, 1, 10, 22);
   fault(Kind::cut, 2, 15, 30, only(0));
   apart(0, 2, 21.5, 31);
   apart(2, 0, 21.5, 31);

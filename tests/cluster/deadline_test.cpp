@@ -25,6 +25,13 @@ void cut_one_quiet_link(Rank ranks) {
     const auto received = receive(node, Sources::any(), never_sent, 0);
     job.mark("posted");
     if (node.rank() == near_end || node.rank() == far_end) {
+      job.await("fault");
+      EXPECT_TRUE(received.stays_pending(10s)) << received.wait();
+      job.mark("waited");
+      job.await("fault", 2);
+      if (node.rank() == near_end) {
+        EXPECT_TRUE(job.fails_in_time(send(node, far_end, tag, pattern(kib))));
+      }
       EXPECT_TRUE(job.fails_in_time(received));
       EXPECT_EQ(received.wait().peer, near_end + far_end - node.rank());
       job.mark("noticed");
@@ -38,9 +45,11 @@ void cut_one_quiet_link(Rank ranks) {
   job.await("posted", ranks);
   std::this_thread::sleep_for(settling_time);
   job.cut_both_ways({near_end}, {far_end});
+  job.await("waited", 2);
+  job.inject([] {});  // The clock starts at the send.
 }
 
-TEST(QuietLink, ThatIsCutFailsBothEndsInTimeAndNobodyElse) { cut_one_quiet_link(36); }
+TEST(QuietLink, ThatIsCutFailsNothingUntilASendAndThenOnlyItsEnds) { cut_one_quiet_link(36); }
 
 TEST(HeavyQuietLink, ThatIsCutAmongHundredsOfRanks) {
   SKIP_UNLESS_MACHINE_HAS(8, 8);

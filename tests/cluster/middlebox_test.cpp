@@ -108,6 +108,7 @@ TEST(SynLimit, BelowTheRateOfProbesLosesNobodyAndRaisesNoRate) {
   Scenario job({.ranks = ranks, .own_networks = true});
   job.start([&](Node& node) {
     const auto received = receive(node, Sources::any(), never_sent, 0);
+    const auto by_name = receive(node, limited, never_sent, 0);
     job.mark("posted");
     job.await("counted");
     EXPECT_TRUE(has_lost_nobody(node));

@@ -20,12 +20,17 @@ constexpr Duration longest_lapse = 7700ms;
 FailureDetector::FailureDetector(const Config& config, const AwakeClock& clock, Rank size)
     : config_(config), clock_(clock), peers_(size, {.running_at = clock.awake()}) {}
 
-void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since) {
-  peers_[rank].epoch = epoch;
+void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since, bool needs_path) {
+  Peer& peer = peers_[rank];
   // A pause of this process since then would put it further back than it was.
-  peers_[rank].awaited_since = std::max(
-      clock_.to_awake(since), clock_.awake() - std::clamp(clock_.since_last_pause(),
+  const Time began = std::max(clock_.to_awake(since),
+                              clock_.awake() - std::clamp(clock_.since_last_pause(),
                                                           3 * config_.tick(), 20 * config_.tick()));
+  if (std::exchange(peer.epoch, epoch) != epoch) {
+    peer.awaited_since = began;
+    peer.path_needed_since = never;
+  }
+  peer.path_needed_since = needs_path ? std::min(peer.path_needed_since, began) : never;
 }
 
 void FailureDetector::note_running(Rank rank, Time at) {
@@ -120,8 +125,8 @@ FailureDetector::Findings FailureDetector::poll() {
       findings.suspicion_changed.push_back(rank);
     if (is_suspected(rank) && !std::exchange(peer.was_suspected, true))
       findings.suspicion_changed.push_back(rank);
-    const Time oldest = std::max(std::min(peer.running_at, std::max(peer.path_at, peer.flowing_at)),
-                                 peer.awaited_since);
+    const Time oldest = std::min(std::max(peer.running_at, peer.awaited_since),
+                                 std::max({peer.path_at, peer.flowing_at, peer.path_needed_since}));
     if (is_awaited(rank) && clock_.awake() - grace - oldest >= config_.lose_after()) {
       findings.losses.push_back({rank, std::exchange(peer.epoch, not_awaited), case_against(peer)});
     } else if (is_awaited(rank) && gets_no_lease(peer)) {

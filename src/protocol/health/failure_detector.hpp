@@ -12,7 +12,8 @@ namespace landfall::protocol {
 ///
 /// It keeps two proofs for each peer: that the process was running, and that the path to it worked.
 /// Each is dated from the question that it answers, so it predates any fault. An awaited peer is
-/// lost when either is `lose_after` old, counted from no earlier than the start of the wait.
+/// lost when either is `lose_after` old, counted from no earlier than the start of the wait. The
+/// path counts only while an operation names that one peer.
 class FailureDetector {
  public:
   /// Names one wait for a peer, so that a late verdict cannot end a later session.
@@ -35,7 +36,7 @@ class FailureDetector {
   FailureDetector(const Config& config, const AwakeClock& clock, Rank size);
 
   // Evidence. Times are on the host's clock.
-  void set_awaited(Rank rank, Epoch epoch, Time since);
+  void set_awaited(Rank rank, Epoch epoch, Time since, bool needs_path = true);
   void note_running(Rank rank, Time at);
   void note_path(Rank rank, Time at);
   /// Bytes have moved to or from it. That keeps a peer alive on a link whose queue holds up the
@@ -60,6 +61,12 @@ class FailureDetector {
   /// that old when it arrives, so verdicts wait that much longer.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] bool is_awaited(Rank rank) const { return peers_[rank].epoch != not_awaited; }
+  /// Probes also tell a steady flow on a full link from one that a stopped peer's kernel sends.
+  [[nodiscard]] bool is_worth_probing(Rank rank) const {
+    const Peer& peer = peers_[rank];
+    const bool is_flowing = clock_.wall() - peer.moved_at < 15 * config_.tick();
+    return is_awaited(rank) && (peer.path_needed_since != never || is_flowing);
+  }
   [[nodiscard]] Duration awaited_for(Rank rank) const {
     return is_awaited(rank) ? clock_.awake() - peers_[rank].awaited_since : Duration::zero();
   }
@@ -89,6 +96,7 @@ class FailureDetector {
     Time path_at{};
     Time flowing_at{};  ///< What moving bytes were last worth as a proof of the path.
     Time awaited_since{};
+    Time path_needed_since = never;
     Time held_back_since = never;
 
     // On the host's clock.

@@ -166,7 +166,8 @@ void Health::note_refused(Rank rank, const std::string& why, bool is_certain) {
 }
 
 void Health::set_awaited(std::span<const Interest> changes, Time since) {
-  for (const auto& [rank, epoch] : changes) detector_.set_awaited(rank, epoch, since);
+  for (const auto& [rank, epoch, needs_path] : changes)
+    detector_.set_awaited(rank, epoch, since, needs_path);
 }
 
 void Health::note_sign(const Sign& sign) {

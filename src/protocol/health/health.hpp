@@ -25,6 +25,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   struct Interest {
     Rank rank;
     FailureDetector::Epoch epoch;
+    bool needs_path;  ///< An operation names this one peer.
   };
 
   /// A sign of life from the data path.

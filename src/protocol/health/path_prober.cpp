@@ -28,7 +28,8 @@ void PathProber::regroup() {
 }
 
 bool PathProber::is_awaited(const Path& path) const {
-  return std::ranges::any_of(path.ranks, [this](Rank rank) { return detector_.is_awaited(rank); });
+  return std::ranges::any_of(path.ranks,
+                             [this](Rank rank) { return detector_.is_worth_probing(rank); });
 }
 
 bool PathProber::needs_last_probe(const Path& path) const {

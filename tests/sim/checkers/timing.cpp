@@ -2,6 +2,7 @@
 
 #include "tests/sim/checkers/checkers.hpp"
 #include "tests/sim/checkers/faults.hpp"
+#include "tests/sim/checkers/reach.hpp"
 
 namespace landfall::sim {
 namespace {
@@ -51,8 +52,8 @@ Time blocks_since(const FaultIndex::Faults& of_pair, const Fault& fault, const R
   return since;
 }
 
-void check_deadline(const History& history, const FaultIndex& faults, const Record& record,
-                    Rank rank, Verdict& verdict) {
+void check_deadline(const History& history, const FaultIndex& faults, Reach& reach,
+                    const Record& record, Rank rank, Verdict& verdict) {
   const Life& life = *record.life;
   const auto require_by = [&](Time since, Duration allowed, Time fault_end, const char* rule) {
     if (since == never) return;
@@ -90,6 +91,11 @@ void check_deadline(const History& history, const FaultIndex& faults, const Reco
                never, "error_deadline");
     const FaultIndex::Faults of_pair = faults.between(life, peer);
     for (const Fault* fault : of_pair) {
+      if (fault->kind == Kind::cut && !record.peers.is_single()) {
+        for (const auto& [start, end] : reach.partitions_during(*fault))
+          require_by(start, error_deadline, end, "error_deadline");
+        continue;
+      }
       const Time since = blocks_since(of_pair, *fault, record, peer);
       require_by(fault->kind == Kind::pause ? std::max(since, known_since) : since, error_deadline,
                  fault->end, "error_deadline");
@@ -186,11 +192,12 @@ void check_timing(const History& history, Verdict& verdict) {
                 seconds(stall->record->done.time - stall->since));
   }
   const FaultIndex faults(history);
+  Reach reach(history);
   for (const Record& record : history.records) {
     check_readmission(history, faults, record, verdict);
     if (record.done.time - record.posted.time <= at_once) continue;
     for (const Rank rank : history.involved_in(record)) {
-      check_deadline(history, faults, record, rank, verdict);
+      check_deadline(history, faults, reach, record, rank, verdict);
     }
   }
   for (const Life& life : history.lives) {

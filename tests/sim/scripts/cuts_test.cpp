@@ -134,19 +134,34 @@ TEST(Cuts, ARankThatIsPausedBehindACutGainsOnlyItsPause) {
   });
 }
 
-TEST(Cuts, OneCutLinkBetweenQuietRanksIsReportedInTime) {
+TEST(Cuts, OneCutLinkBetweenQuietRanksFailsNothingUntilOneOfThemSends) {
   constexpr Rank size = 256;
   sweep(0ms, 1400ms, 700ms, [](Duration offset) {
     Script script({.size = size});
     const std::array across{&script.await(0, Sources::any()), &script.await(100, Sources::any())};
     const Record& beside = script.await(1, Sources::any());
-    script.run_for(3s + offset);
-    script.cut(100, 0, 10s);
+    script.run_for(offset);
+    script.cut(100, 0, 2 * error_deadline);
+    script.run_for(error_deadline);
+    EXPECT_THAT(across, Each(Pointee(IsPending())));
+    script.send(100, 0);
     script.run_for(error_deadline);
     EXPECT_THAT(across, Each(Pointee(LostItsPeer())));
     script.run_for(3s);
     EXPECT_THAT(beside, IsPending());
   });
+}
+
+TEST(Cuts, AreNotLookedForByRanksThatWaitForAnySource) {
+  constexpr Rank size = 40;
+  Script script({.size = size});
+  const std::uint64_t dials = script.dials();
+  for (const Rank rank : ranks(0, size)) {
+    script.process(rank).watch(Sources::any());
+    script.await(rank, Sources::any());
+  }
+  script.run_for(outage);
+  EXPECT_EQ(script.dials(), dials);
 }
 
 TEST(Cuts, ALossIsMutualAlthoughTheCutHasHealed) {

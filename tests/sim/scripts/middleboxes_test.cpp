@@ -349,13 +349,17 @@ TEST(Proxies, DoNotMakeAHiccupFatal) {
   });
 }
 
-/// Each rank waits for all others, so each host is probed up to 31.5 times a second.
+/// Each rank waits for all others, and names rank 7, whose host is probed up to 31.5 times a
+/// second.
 class SynLimit : public testing::Test {
  protected:
   static constexpr Rank size = 64;
 
   SynLimit() {
-    for (const Rank rank : ranks(0, size)) script.await(rank, Sources::any());
+    for (const Rank rank : ranks(0, size)) {
+      script.await(rank, Sources::any());
+      script.await(rank, 7);
+    }
     script.run_for(10s);
   }
 

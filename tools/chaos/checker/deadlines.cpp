@@ -145,6 +145,7 @@ class DeadlineCheck {
           continue;
         if (names_the_replacement(posted, peer, outage) || (outage.clean && has_other_sources))
           continue;
+        if (outage.is_of_a_link && has_other_sources) continue;
         // A readmit that is pending when the replacement comes goes on to meet it.
         const Micros over_us =
             posted->kind == Call::readmit ? outage.replaced_us : involves_until_us(posted, peer);

@@ -135,7 +135,12 @@ std::vector<Span> Timeline::disturbances(const Life& observer, Rank peer) const 
 std::vector<Outage> Timeline::cuts(Rank a, Rank b) const {
   std::vector<Outage> cuts;
   for (const Fault& fault : history_.faults) {
-    if (fault.is_cut() && fault.lies_between(a, b)) cuts.push_back({fault.start_us, fault.end_us});
+    if (!fault.is_cut() || !fault.lies_between(a, b)) continue;
+    const bool spares_a_rank = std::ranges::any_of(history_.lives, [&](const Life& life) {
+      return !has(fault.ranks | fault.others, life.rank);
+    });
+    cuts.push_back(
+        {.start_us = fault.start_us, .end_us = fault.end_us, .is_of_a_link = spares_a_rank});
   }
   return cuts;
 }

@@ -23,6 +23,7 @@ struct Outage {
   Micros replaced_us = never;  ///< Operations posted later may have been for the next process.
   bool clean = false;          ///< The peer closed its node.
   bool gave_up = false;        ///< The peer ran, but had lost the observer.
+  bool is_of_a_link = false;   ///< Other ranks could still show that the peer ran.
 };
 
 /// What the faults meant for each process and each pair, worked out from the faults and from the
