@@ -156,6 +156,7 @@ typedef struct landfall_options {
   const char* job_id;
   bool evict;
   bool restarted;
+  const char* stage;
 } landfall_options;
 
 LANDFALL_API landfall_code landfall_join(const landfall_options* options, landfall_queue* queue,

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -32,7 +33,7 @@ struct LANDFALL_API Options {
   std::string hosts_file{};
   std::string host_list{};  ///< The text of a hosts file, in place of one.
   std::string secret_file{};
-  std::string job_id{};          ///< Any text. Tells apart jobs in one folder or on the same hosts.
+  std::string job_id{};          ///< Any text that is new for each run. Hosts need one.
   std::string interface {};      ///< A name, address or subnet. Empty: one that reaches the peers.
   std::uint16_t first_port = 0;  ///< With `last_port`, the range to listen in. 0: no constraint.
   std::uint16_t last_port = 0;
@@ -69,8 +70,14 @@ struct LANDFALL_API Options {
 
   /// Take the rank even from a process that still answers. Otherwise `join` refuses to.
   bool evict = false;
-  /// This process replaces an earlier one, so the ranks must not all start afresh as a new job.
+  /// If the job of this name has started, replace this rank's process in it. Without this, `join`
+  /// refuses a name that has been used.
   bool restarted = false;
+
+  /// Any text. With the id or folder it makes the job's name, so each program and round of a script
+  /// needs its own. `from_environment` gives none to a process that a launcher did not start
+  /// itself, unless LANDFALL_STAGE is set, and `join` then refuses.
+  std::optional<std::string> stage = std::string();
 };
 
 }  // namespace landfall

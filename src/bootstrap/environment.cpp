@@ -13,6 +13,7 @@
 #include "bootstrap/check_options.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/hosts/node_list.hpp"
+#include "bootstrap/launched.hpp"
 #include "bootstrap/text.hpp"
 #include "landfall/hosts.hpp"
 #include "landfall/options.hpp"
@@ -161,19 +162,6 @@ bool is_pmix_slurms() {
   return job && job->value.starts_with("slurm.") && find({"SLURM_PROCID"});
 }
 
-/// Inside an allocation, another launcher's ranks inherit Slurm's variables from the batch script
-/// or from that launcher's daemons. They then say nothing about this process.
-bool is_under_another_launcher() {
-  if (find({"OMPI_COMM_WORLD_RANK"})) return true;
-  const auto rank = is_pmix_slurms() ? find({"PMI_RANK"}) : find({"PMI_RANK", "PMIX_RANK"});
-  if (!rank) return false;
-  // srun may set these variables too.
-  const auto task = find({"SLURM_PROCID"});
-  const auto job = find({"PMIX_NAMESPACE"});
-  return !find({"SLURM_STEP_ID"}) || !task || task->value != rank->value ||
-         (job && !job->value.starts_with("slurm."));
-}
-
 /// A launcher's id is the same on all ranks only if that launcher itself started them.
 std::string own_step() {
   if (find({"LANDFALL_RANK"})) return {};
@@ -185,15 +173,20 @@ std::string own_step() {
     read({"PMIX_NAMESPACE"}, id);
   } else if (job && step) {
     id = fmt::format("{}.{}", job->value, step->value);
+    // A job that is requeued keeps its number, and may count its steps from 0 again.
+    if (const auto count = find({"SLURM_RESTART_COUNT"}); count && count->value != "0")
+      id += fmt::format(".{}", count->value);
   }
   return id;
 }
 
-std::string id_of_own_step() { return find({"LANDFALL_JOB_ID"}) ? "" : own_step(); }
-
-void read_job_id(Options& options) {
-  read({"LANDFALL_JOB_ID"}, options.job_id);
-  if (std::string id = id_of_own_step(); !id.empty()) options.job_id = std::move(id);
+void read_name(Options& options) {
+  if (!read({"LANDFALL_JOB_ID"}, options.job_id)) options.job_id = own_step();
+  if (const auto stage = find({"LANDFALL_STAGE"})) {
+    options.stage = stage->value;
+  } else if (is_child_of_a_rank()) {
+    options.stage.reset();
+  }
 }
 
 /// sbatch makes its script task 0 of the whole allocation, although it starts no other task.
@@ -224,6 +217,8 @@ void read_rank_and_size(Options& options) {
     options.size = static_cast<Rank>(parse_hosts(options.host_list, "the host list").size());
   } else if (const auto rank = find({"LANDFALL_RANK", "PMI_RANK", "PMIX_RANK"})) {
     refuse("{} is set, but LANDFALL_SIZE is not", rank->name);
+  } else if (!find({"SLURM_JOB_ID"})) {
+    refuse_cleared_environment();
   }
 }
 
@@ -240,11 +235,17 @@ bool is_on_by_launcher(const char* variable_name) {
   return variable && variable->value == on_by_launcher;
 }
 
-bool is_id_of_own_step(const std::string& id) { return !id.empty() && id == id_of_own_step(); }
-
-std::string step_of_whole_job(Rank size) {
-  const auto tasks = find({"OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"});
-  return tasks && parse_number<Rank>(tasks->value) == size ? own_step() : "";
+/// Inside an allocation, another launcher's ranks inherit Slurm's variables from the batch script
+/// or from that launcher's daemons. They then say nothing about this process.
+bool is_under_another_launcher() {
+  if (find({"OMPI_COMM_WORLD_RANK"})) return true;
+  const auto rank = is_pmix_slurms() ? find({"PMI_RANK"}) : find({"PMI_RANK", "PMIX_RANK"});
+  if (!rank) return false;
+  // srun may set these variables too.
+  const auto task = find({"SLURM_PROCID"});
+  const auto job = find({"PMIX_NAMESPACE"});
+  return !find({"SLURM_STEP_ID"}) || !task || task->value != rank->value ||
+         (job && !job->value.starts_with("slurm."));
 }
 
 std::string launchers_variable(const char* name) {
@@ -257,7 +258,7 @@ Options read_environment(Options options, bool has_place) {
   // A lone program needs none of the ports that the node list would give it.
   if (has_place ? options.size > 1 : !is_alone_in_batch_script(options)) read_slurm_hosts(options);
   if (!has_place) read_rank_and_size(options);
-  read_job_id(options);
+  read_name(options);
   read({"LANDFALL_EVICT"}, options.evict);
   read({"LANDFALL_RESTARTED"}, options.restarted);
   read({"LANDFALL_INTERFACE"}, options.interface);
@@ -282,6 +283,7 @@ Options job_from_environment() {
   bootstrap::read_rendezvous(options);
   bootstrap::read_slurm_hosts(options);
   bootstrap::read({"LANDFALL_SIZE"}, options.size);
+  options.stage = bootstrap::launchers_variable("LANDFALL_STAGE");
   return options;
 }
 

@@ -10,11 +10,13 @@ namespace landfall::bootstrap {
 /// with `has_place`, the rank and size, since what the variables must say depends on those.
 Options read_environment(Options options, bool has_place);
 
-/// Whether it is the id that `srun` or `mpirun` gave when it started this process.
-bool is_id_of_own_step(const std::string& id);
+/// A launcher sets it to the id of the process that it starts. Only that one has a default stage.
+inline constexpr const char* pid_variable = "LANDFALL_PID";
+/// From `run --hosts`: the addresses at which it calls rank 0's host, with commas between them.
+inline constexpr const char* called_at_variable = "LANDFALL_CALLED_AT";
 
-/// That id, whatever the job's own, if this many ranks were started together. Otherwise empty.
-std::string step_of_whole_job(Rank size);
+/// Whether a launcher other than srun, such as mpirun, has started this rank.
+bool is_under_another_launcher();
 /// For one that no option stands for. Empty if it is not set.
 std::string launchers_variable(const char* name);
 

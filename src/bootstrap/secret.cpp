@@ -18,7 +18,7 @@ void hash_into(std::span<std::uint8_t> hash, std::string_view text) {
 }  // namespace
 
 std::string make_secret_text() {
-  return fmt::format("{:02x}", fmt::join(random_value<wire::Secret>().key, ""));
+  return fmt::format("{:02x}", fmt::join(random_value<decltype(wire::Secret::key)>(), ""));
 }
 
 bool is_secret_text(std::string_view text) {
@@ -32,9 +32,16 @@ wire::Secret secret_from_text(std::string_view text) {
   return secret;
 }
 
-wire::Secret with_job_id(wire::Secret secret, std::string_view job_id) {
+wire::Secret with_name(wire::Secret secret, std::string_view job_id, std::string_view stage) {
   if (!job_id.empty()) hash_into(secret.job, job_id);
+  secret.stage = hash_of_stage(stage);
   return secret;
+}
+
+std::uint64_t hash_of_stage(std::string_view stage) {
+  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
+  if (!stage.empty()) hash_into(hash, stage);
+  return wire::load<std::uint64_t>(wire::bytes_of(hash));
 }
 
 std::string read_secret_text(const std::string& path) {

@@ -25,7 +25,10 @@ wire::Secret secret_from_text(std::string_view text);
 /// Refuses a file that is short, or open to every user.
 std::string read_secret_text(const std::string& path);
 wire::Secret read_secret_file(const std::string& path);
-/// Ranks with different ids refuse each other, as if their secrets differed.
-wire::Secret with_job_id(wire::Secret secret, std::string_view job_id);
+/// Ranks with different ids refuse each other, as if their secrets differed. Those in different
+/// stages wait for each other.
+wire::Secret with_name(wire::Secret secret, std::string_view job_id, std::string_view stage);
+/// 0 for the default stage, whose text is empty.
+std::uint64_t hash_of_stage(std::string_view stage);
 
 }  // namespace landfall::bootstrap

@@ -57,6 +57,7 @@ Options to_options(const landfall_options& given) {
   override_if_set(options.secret_file, given.secret_file);
   if (!given.ignore_environment) options = bootstrap::read_environment(options, given.size != 0);
   override_if_set(options.job_id, given.job_id);
+  override_if_set(options.stage, given.stage);
   override_if_set(options.evict, given.evict);
   override_if_set(options.restarted, given.restarted);
   override_if_set(options.interface, given.interface_name);

@@ -53,6 +53,7 @@ std::string fault_in(const Challenge& challenge) {
 }
 
 void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce) {
+  greeting.stage = secret.stage;
   greeting.signature = signature_of(greeting, secret, their_nonce);
 }
 

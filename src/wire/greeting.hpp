@@ -27,6 +27,7 @@ Nonce random_nonce();
 struct Secret {
   std::array<std::uint8_t, 32> key{};
   std::array<std::uint8_t, 16> job{};  ///< Tells apart the jobs that share a key.
+  std::uint64_t stage = 0;             ///< Tells apart those that share an id too. It is a hash.
   Run run{};                           ///< Once set, processes of another run are strangers.
 
   bool operator==(const Secret&) const = default;
@@ -88,6 +89,7 @@ enum class Verdict : std::uint8_t {
   unattended,  ///< Like `not_yet`, but its application has no handler to hear of the dialler.
 };
 
+/// In a gathering rank's answer to `join`, `is_retry` says that it has been restarted.
 /// For `bulk`, `is_retry` says in these units how long the last connection was silent.
 inline constexpr std::chrono::milliseconds retry_unit{100};
 
@@ -95,6 +97,7 @@ struct Greeting {
   Member sender{};
   std::uint64_t target_life = 0;  ///< For `control`, `bulk` and `health`.
   std::uint64_t session = 0;
+  std::uint64_t stage = 0;  ///< That of the sender's `Secret`. `sign` sets it.
   Rank target_rank = 0;
   Rank job_size = 0;
   std::uint32_t known_generation = 0;  ///< In an answer: of the dialler's rank.
@@ -125,6 +128,6 @@ bool is_signed(const Greeting& greeting, const Secret& secret, const Nonce& my_n
 
 static_assert(Packed<Challenge> && sizeof(Challenge) == 32);
 static_assert(Packed<Standing> && sizeof(Standing) == 48);
-static_assert(Packed<Greeting> && sizeof(Greeting) == 128);
+static_assert(Packed<Greeting> && sizeof(Greeting) == 136);
 
 }  // namespace landfall::wire

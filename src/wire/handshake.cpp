@@ -89,12 +89,18 @@ void Handshake::handle_greeting() {
   if (!is_signed(theirs, secret_, nonce_) || (theirs.is_answer != 0) != is_dialler) {
     return fail("it does not have this job's secret");
   }
+  // Observers are answered in any stage. A joining process gets an empty answer, by which it knows
+  // that it must wait, and not that its secret is wrong.
+  const bool is_other_stage = theirs.stage != secret_.stage && theirs.purpose < Purpose::status;
+  if (is_other_stage && (is_dialler || theirs.purpose != Purpose::join))
+    return fail(in_another_stage);
   if (secret_.run != Run{} && theirs.sender.run != Run{} && theirs.sender.run != secret_.run) {
     return fail("it belongs to another run of this job");
   }
   if (theirs.report_bytes > largest_report_bytes) return fail("its report is too long");
   if (!is_dialler) {
-    mine_ = answerer_(theirs);
+    mine_ = is_other_stage ? Letter{{.purpose = Purpose::join, .verdict = Verdict::wrong_peer}}
+                           : answerer_(theirs);
     send_greeting(theirs.nonce);
     send(bytes_in(mine_.report));
   }

@@ -29,6 +29,9 @@ struct Letter {
   }
 };
 
+/// The problem of a dialler that has reached an earlier or later program of its own script.
+inline constexpr const char* in_another_stage = "it is in another stage (see LANDFALL_STAGE)";
+
 using Answerer = std::function<Letter(const Greeting&)>;
 
 /// One side of a connection that carries a letter each way, without the socket.

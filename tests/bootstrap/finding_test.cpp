@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "bootstrap/directory/directory.hpp"
-#include "bootstrap/join/succession.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "landfall/status.hpp"
@@ -44,7 +43,7 @@ TEST(Finding, RanksThatStillGatherAfterTheRootDiedWithTheRoster) {
   joinings[1] = start_joining(files.by_folder(1, 2));
   await_card(files.by_folder(1, 2));
   files.write("job/started", "");
-  joinings[0] = start_joining(files.by_folder(0, 2));
+  joinings[0] = start_joining(replacing(files.by_folder(0, 2)));
   expect_one_job(joinings);
 }
 
@@ -196,11 +195,11 @@ TEST(Finding, AnyOneSurvivorOfALargeJob) {
   std::vector<wire::Member> roster(size);
   const auto directory = open_directory(files.by_folder(0, size), Role::member);
   for (Rank rank = 0; rank < size; ++rank) {
-    roster[rank] = {.life = make_life(), .rank = rank, .endpoint = {loopback_address, 7000}};
+    roster[rank] = {.life = rank + 1, .rank = rank, .endpoint = {loopback_address, 7000}};
     roster[rank].endpoint.port += rank;
     directory->publish(rank, {roster[rank].endpoint});
   }
-  directory->mark_started();
+  directory->mark_founded();
   const auto listener = try_listen(roster[last].endpoint);
   RpcLoop survivor(directory->secret());
   const auto answer = [&](const wire::Greeting& greeting) {
@@ -211,7 +210,7 @@ TEST(Finding, AnyOneSurvivorOfALargeJob) {
     return letter;
   };
   survivor.serve(listener, answer, [](Outcome&) {});
-  Joining joining = start_joining(files.by_folder(0, size));
+  Joining joining = start_joining(replacing(files.by_folder(0, size)));
   while (joining.wait_for(0s) != std::future_status::ready) survivor.wait_for(1ms);
   EXPECT_EQ(joining.get().roster[0].generation, 1);
 }

@@ -25,11 +25,17 @@ struct HostsJob {
   explicit HostsJob(Rank size) : nodes(size) {
     files.write_hosts(fmt::format("localhost slots={}\n", size));
     std::vector<std::future<Node>> joinings;
-    for (Rank rank = 0; rank < size; ++rank) joinings.push_back(start(files.by_hosts(rank, size)));
+    for (Rank rank = 0; rank < size; ++rank)
+      joinings.push_back(start_anew(files.by_hosts(rank, size)));
     for (Rank rank = 0; rank < size; ++rank) nodes[rank].emplace(joinings[rank].get());
   }
 
-  std::future<Node> start(Options options, const char* job_id = "12.0") {
+  /// As a replacement.
+  std::future<Node> start(const Options& options, const char* job_id = "12.0") {
+    return start_anew(replacing(options), job_id);
+  }
+
+  std::future<Node> start_anew(Options options, const char* job_id = "12.0") {
     options.job_id = job_id;
     return std::async(std::launch::async, [this, options] { return Node::join(options, pool); });
   }

@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "bootstrap/directory/directory.hpp"
-#include "bootstrap/join/succession.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "launch/command.hpp"
@@ -61,7 +60,7 @@ TEST(JobFolder, IsRejectedOnceItsJobHasEnded) {
   const JobFiles files;
   join_by_folder(files, 3);
   for (Joining& joining : start_all(3, [&](Rank rank) { return files.by_folder(rank, 3); })) {
-    EXPECT_THAT(error_of(joining), Says("is stale", files.path("job")));
+    EXPECT_THAT(error_of(joining), Says("has been used already", files.path("job")));
   }
   EXPECT_THAT([&] { join(files.by_folder(0, 4)); }, FailsSaying("job of 3 ranks, not 4"));
 }
@@ -244,24 +243,21 @@ TEST(HostsFile, ANewJobDoesNotJoinTheEndOfTheLastOne) {
   {
     const std::vector<wire::Member> old{
         {.life = 1, .rank = 0, .endpoint = {loopback_address, 7000}},
-        {.life = make_life(), .rank = 1, .endpoint = {loopback_address, 7001}}};
+        {.life = 7, .rank = 1, .endpoint = {loopback_address, 7001}}};
     const auto listener = try_listen(old[0].endpoint);
     RpcLoop closing_root(open_directory(files.by_hosts(0, 2), Role::observer)->secret());
-    bool was_fenced = false;
     const auto answer = [&](const wire::Greeting& greeting) {
       const bool is_join = greeting.purpose == wire::Purpose::join;
       Letter letter{{.sender = old[0],
                      .job_size = 2,
                      .verdict = is_join ? wire::Verdict::running : wire::Verdict::left}};
       if (is_join) letter.enclose(old);
-      was_fenced |= !is_join;
       return letter;
     };
     closing_root.serve(listener, answer, [](Outcome&) {});
-    while (!was_fenced) closing_root.wait_for(1ms);
+    while (joinings[1].wait_for(0s) != std::future_status::ready) closing_root.wait_for(1ms);
   }
-  joinings[0] = start_joining(files.by_hosts(0, 2));
-  EXPECT_EQ(expect_one_job(joinings).front().roster[1].generation, 0);
+  EXPECT_THAT(error_of(joinings[1]), Says("has been used already"));
 }
 
 TEST(HostsFile, RefusesWhatCannotWork) {

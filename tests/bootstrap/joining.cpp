@@ -32,13 +32,20 @@ Options JobFiles::by_hosts(Rank rank, Rank size) const {
           .size = size,
           .hosts_file = path("hosts"),
           .secret_file = path("secret"),
+          .job_id = "12.0",
           .join_timeout = 60s};
 }
 
 void JobFiles::write_hosts(const std::string& hosts) const {
   write("hosts", hosts);
-  write("secret", "the secret of a test job\n");
+  // Each test has a secret of its own, so that its job's name is new on this host.
+  write("secret", "the secret of " + path("") + '\n');
 }
+
+// NOLINTBEGIN(concurrency-mt-unsafe): only `join` reads it, and none is under way
+FreshHost::FreshHost() { ::setenv("TMPDIR", folder_.path().c_str(), 1); }
+FreshHost::~FreshHost() { ::setenv("TMPDIR", folder_.path().parent_path().c_str(), 1); }
+// NOLINTEND(concurrency-mt-unsafe)
 
 Joining start_joining(const Options& options) {
   return std::async(std::launch::async, bootstrap::join, options);

@@ -45,6 +45,21 @@ class JobFiles {
   TemporaryFolder folder_;
 };
 
+/// While it exists, this process sees none of the marks that earlier jobs have left on this host.
+class FreshHost {
+ public:
+  FreshHost();
+  ~FreshHost();
+
+ private:
+  TemporaryFolder folder_;
+};
+
+inline Options replacing(Options options) {
+  options.restarted = true;
+  return options;
+}
+
 Joining start_joining(const Options& options);
 /// Waits for the join to end. Empty if it succeeded.
 std::string error_of(Joining& joining);

@@ -79,7 +79,7 @@ TEST(Interfaces, AReplacementFindsTheWorkingAddressOnEitherHost) {
   hosts.use_ipv4();
   ThreadPool pool(1, WorkerClass::normal);
   const auto start_on = [&](const Host& host, Rank rank) {
-    Options options = hosts.files.by_folder(rank, 2);
+    Options options = replacing(hosts.files.by_folder(rank, 2));
     options.interface.clear();
     return host.start([&pool, options] { return Node::join(options, pool); });
   };
@@ -314,7 +314,7 @@ TEST(Interfaces, RanksTakeADetourWhereAnAdvertisedNetworkDoesNotReach) {
 
   // A replacement must reach every rank too, and be reached by each.
   nodes.pop_back();
-  Options options = hosts.files.by_folder(2, 3);
+  Options options = replacing(hosts.files.by_folder(2, 3));
   options.interface.clear();
   options.join_timeout = 30s;
   nodes.push_back(hosts.c.start([&] { return Node::join(options, pool); }).get());

@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include "bootstrap/directory/directory.hpp"
-#include "bootstrap/join/succession.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "landfall/status.hpp"
 #include "tests/bootstrap/host.hpp"
@@ -75,7 +74,7 @@ TEST(JobFolder, MayBeRemovedOnceTheRosterIsOut) {
   const JobFiles files;
   const auto directory = open_directory(files.by_folder(1, 2), Role::member);
   std::filesystem::remove_all(files.path("job"));
-  EXPECT_NO_THROW(directory->mark_started());
+  EXPECT_NO_THROW(directory->mark_founded());
 }
 
 TEST(JobFolder, IsPrivateWhateverTheUmask) {
@@ -116,8 +115,8 @@ TEST(Jobs, ASecondOneWithTheSameHostsAndIdEvictsNobody) {
   if (!isolate()) return;
   HostsJob job(3);
   for (const Rank rank : {0, 1, 2}) {
-    EXPECT_THAT([&] { job.start(job.files.by_hosts(rank, 3)).get(); },
-                FailsSaying("is still running", "LANDFALL_JOB_ID", "LANDFALL_EVICT"));
+    EXPECT_THAT([&] { job.start_anew(job.files.by_hosts(rank, 3)).get(); },
+                FailsSaying("has been used already", "LANDFALL_JOB_ID", "LANDFALL_RESTARTED"));
   }
   for (const auto& node : job.nodes) {
     EXPECT_THAT(inspect(*node).peers, testing::Each(testing::Field(&PeerSnapshot::generation, 0)));
@@ -132,79 +131,9 @@ TEST(Jobs, ASecondOneInTheSameFolderNeitherEvictsNorHidesARank) {
   const Node node = Node::join(files.by_folder(0, 2), pool);
   const Node peer = other.get();
   const wire::Endpoint listed = await_card(files.by_folder(1, 2));
-  EXPECT_THAT([&] { join(files.by_folder(1, 2)); }, FailsSaying("rank 1 is still running"));
+  EXPECT_THAT([&] { join(files.by_folder(1, 2)); }, FailsSaying("has been used already"));
   EXPECT_EQ(await_card(files.by_folder(1, 2)), listed);
   EXPECT_EQ(inspect(node).peers[1].generation, 0);
-}
-
-/// Rank 1 has ended, and starts the next program while rank 0 is still in the first.
-void expect_next_program_to_wait(HostsJob& job) {
-  job.nodes[1].reset();
-  Options hasty = job.files.by_hosts(1, 2);
-  hasty.join_timeout = 2s;
-  EXPECT_THAT([&] { job.start(hasty).get(); }, FailsSaying("earlier job", "LANDFALL_RESTARTED"));
-  auto next = job.start(job.files.by_hosts(1, 2));
-  ASSERT_EQ(next.wait_for(300ms), std::future_status::timeout);
-  job.nodes[0].reset();
-  const Node root = job.start(job.files.by_hosts(0, 2)).get();
-  EXPECT_EQ(next.get().generation(), 0);
-
-  Options replacement = job.files.by_hosts(1, 2);
-  replacement.restarted = true;
-  EXPECT_EQ(job.start(replacement).get().generation(), 1);
-}
-
-TEST(NextProgram, InOneSlurmStepWaitsForTheOneBefore) {
-  if (!isolate()) return;
-  // NOLINTBEGIN(concurrency-mt-unsafe): no other thread runs yet
-  ::setenv("SLURM_JOB_ID", "12", 1);
-  ::setenv("SLURM_STEP_ID", "0", 1);
-  // NOLINTEND(concurrency-mt-unsafe)
-  HostsJob job(2);
-  expect_next_program_to_wait(job);
-}
-
-TEST(NextRun, InAnotherSlurmStepWithTheUsersIdDoesNotJoinTheOneBefore) {
-  if (!isolate()) return;
-  // NOLINTBEGIN(concurrency-mt-unsafe): only `join` reads these
-  ::setenv("LANDFALL_JOB_ID", "12.0", 1);
-  ::setenv("SLURM_JOB_ID", "7", 1);
-  ::setenv("SLURM_STEP_ID", "0", 1);
-  ::setenv("SLURM_STEP_NUM_TASKS", "2", 1);
-  HostsJob job(2);
-  const auto replace = [&] {
-    job.nodes[1].reset();
-    job.nodes[1].emplace(job.start(job.files.by_hosts(1, 2)).get());
-    return job.nodes[1]->generation();
-  };
-  EXPECT_EQ(replace(), 1) << "a restart within the step";
-  ::setenv("SLURM_STEP_ID", "1", 1);
-  ::setenv("SLURM_STEP_NUM_TASKS", "1", 1);
-  EXPECT_EQ(replace(), 2) << "a step for this rank alone";
-  ::setenv("SLURM_STEP_ID", "2", 1);
-  ::setenv("SLURM_STEP_NUM_TASKS", "2", 1);
-  // NOLINTEND(concurrency-mt-unsafe)
-  expect_next_program_to_wait(job);
-}
-
-TEST(NextProgram, OfAnotherNameWaitsForTheOneBefore) {
-  if (!isolate()) return;
-  HostsJob job(2);
-  static std::string name = "postprocess";
-  program_invocation_short_name = name.data();
-  expect_next_program_to_wait(job);
-}
-
-TEST(NextProgram, OfAnotherNameIsRefusedInTheSameFolder) {
-  if (!isolate()) return;
-  const JobFiles files;
-  ThreadPool pool(1, WorkerClass::normal);
-  auto other = std::async(std::launch::async, [&] { Node::join(files.by_folder(1, 2), pool); });
-  const Node node = Node::join(files.by_folder(0, 2), pool);
-  other.get();
-  static std::string name = "postprocess";
-  program_invocation_short_name = name.data();
-  EXPECT_THAT([&] { join(files.by_folder(1, 2)); }, FailsSaying("runs another program"));
 }
 
 TEST(Runs, ALeftoverOfAnEarlierOneIsAStranger) {
@@ -220,11 +149,13 @@ TEST(Runs, ALeftoverOfAnEarlierOneIsAStranger) {
   const Membership leftover = std::move(expect_one_job(joinings).back());
 
   const HostsJob next(2);
+  wire::Secret same_name = secret_of(next.files.by_hosts(1, 2));
+  same_name.run = leftover.secret.run;
   wire::Member sender = leftover.roster[1];
   sender.generation = 1;
   for (const Purpose purpose : {Purpose::health, Purpose::control, Purpose::fence}) {
     const wire::Greeting greeting{.sender = sender, .job_size = 2, .purpose = purpose};
-    EXPECT_EQ(ask({loopback_address, 24'600}, leftover.secret, greeting).result, Result::foreign);
+    EXPECT_EQ(ask({loopback_address, 24'600}, same_name, greeting).result, Result::foreign);
   }
   EXPECT_EQ(inspect(*next.nodes[0]).peers[1].generation, 0);
 }
@@ -244,6 +175,7 @@ TEST(Runs, ALeftoverThatCallsDoesNotCaptureTheNextOne) {
   ASSERT_EQ(sender.generation, 1);
   old.nodes[0].reset();
 
+  const FreshHost without_marks;
   std::vector<Joining> joinings;
   joinings.push_back(start_joining(options));
   // As the leftover does by itself if rank 0 has crashed.
@@ -280,6 +212,9 @@ TEST(Runs, RanksThatHaveAllRestartedDoNotStartANewOne) {
   const JobFiles files;
   files.write_hosts("localhost slots=2\n");
   std::vector<Joining> joinings;
+  for (const Rank rank : {0, 1}) joinings.push_back(start_joining(files.by_hosts(rank, 2)));
+  expect_one_job(joinings);
+  joinings.clear();
   for (const Rank rank : {0, 1}) {
     Options options = restarted(files.by_hosts(rank, 2));
     options.join_timeout = 3s;
@@ -308,7 +243,7 @@ TEST(Rejoin, IsNotUndoneByAProcessThatDiedInTheMiddleOfItsFence) {
   wire::Greeting fence{.target_rank = 1, .job_size = 3, .purpose = Purpose::join};
   const wire::Endpoint rank_1{loopback_address, 24'601};
   fence.sender = ask(rank_1, secret_of(options), fence).message.enclosed<wire::Member>().at(2);
-  fence.sender.life = bootstrap::make_life();
+  fence.sender.life = 7;
   ++fence.sender.generation;
   fence.purpose = Purpose::fence;
   ASSERT_TRUE(ask(rank_1, secret_of(options), fence).is(Verdict::accepted));

@@ -6,7 +6,6 @@
 #include <csignal>
 #include <thread>
 
-#include "bootstrap/join/launcher_notes.hpp"
 #include "tests/cluster/partitions.hpp"
 #include "tests/cluster/stopping_queue.hpp"
 #include "tests/cluster/traffic.hpp"
@@ -34,6 +33,7 @@ class Fencing : public testing::Test {
   static constexpr Rank spare = 3;
 
   static Options as(Rank rank, Options options) {
+    options.restarted |= options.rank == spare;
     options.rank = rank;
     options.size = spare;
     return options;
@@ -185,11 +185,11 @@ TEST(JobFolders, ShowThatARankLivesBehindAFirewallThatRefuses) {
   EXPECT_FALSE(partitions::replace_beside_a_firewall(partitions::by_folder));
 }
 
-/// With the notes that `landfall run --hosts` gives a restart.
+/// With the variable that `landfall run --hosts` gives a restart.
 Options by_launcher(Rank process, const Options& given) {
   Options options = partitions::by_hosts(process, given);
-  if (!std::filesystem::create_directory(options.hosts_file + ".used"))
-    std::ofstream(options.hosts_file + bootstrap::launcher_notes::again).close();
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): only `join` reads it
+  if (options.restarted) ::setenv("LANDFALL_RESTARTED", "launcher", 1);
   return options;
 }
 
@@ -213,14 +213,6 @@ void expect_replacement_beside_a_dead_rank(const partitions::Meeting& meet) {
 
 TEST(JobFolders, DoNotHoldUpAReplacementForARankThatHasDied) {
   expect_replacement_beside_a_dead_rank(partitions::by_folder);
-}
-
-TEST(LaunchersRestart, DoesNotWaitForARankThatHasFinished) {
-  expect_replacement_beside_a_dead_rank([](Rank process, const Options& given) {
-    Options options = by_launcher(process, given);
-    std::ofstream(options.hosts_file + bootstrap::launcher_notes::finished + "2").close();
-    return options;
-  });
 }
 
 TEST(Sleeper, IsToldOfItsReplacementAlthoughAllThatKnewOfItHaveRestarted) {
@@ -289,6 +281,7 @@ TEST(Replacements, OfRanksWhoseHostsDiedTogetherFindEachOtherOnNewOnes) {
     const bool is_spare = options.rank >= ranks;
     if (is_spare) job.await("vacant");
     if (is_spare) options.rank -= 2;
+    options.restarted = is_spare;
     options.size = ranks;
     const Node node = Node::join(options, queue);
     if (!is_spare) job.linger("joined");

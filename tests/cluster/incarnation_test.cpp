@@ -71,6 +71,7 @@ TEST(Restart, AnOldProcessThatWakesBesideItsReplacementIsToldAndGetsNothingIn) {
   job.start_unjoined([&](Options options, ReadyQueue& queue) {
     const Rank process = options.rank;
     if (process == 2) job.await("fault");
+    options.restarted = process == 2;
     options.rank = std::min<Rank>(process, 1);
     options.size = 2;
     const Node node = Node::join(options, queue);

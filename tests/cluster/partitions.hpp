@@ -56,6 +56,7 @@ inline bool replace_each_side_from_the_other(const Meeting& meet) {
   job.start_unjoined([&](Options options, ReadyQueue& queue) {
     const Rank process = options.rank;
     if (process >= 2) job.await("fault");
+    options.restarted = process >= 2;
     options.rank %= 2;
     options.size = 2;
     const auto node = join_within(15s, meet(process, options), queue);

@@ -98,6 +98,7 @@ class AbsentRank : public testing::TestWithParam<std::tuple<Absence, int, OldByt
   void play(Options options, ReadyQueue& queue) {
     const Rank process = options.rank;
     if (process == spare) job_.await("vacant");
+    options.restarted |= process == spare;
     options.rank = process % spare;
     options.size = spare;
     InlineQueue at_once;

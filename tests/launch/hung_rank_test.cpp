@@ -26,9 +26,10 @@ void be_a_rank() {
 TEST_F(RunCommand, ReplacesAStoppedRankThatTheJobHasLost) {
   if (current_environment().contains("LANDFALL_RANK")) return be_a_rank();
   // The launcher's own child is a shell, which does not stop.
-  EXPECT_EQ(run({"-n", "2", "--restart", "--", "sh", "-c", R"("$@"; exit)", "sh", this_program(),
-                 "--gtest_filter=RunCommand.ReplacesAStoppedRankThatTheJobHasLost"}),
-            0);
+  EXPECT_EQ(
+      run({"-n", "2", "--restart", "--stage=only", "--", "sh", "-c", R"("$@"; exit)", "sh",
+           this_program(), "--gtest_filter=RunCommand.ReplacesAStoppedRankThatTheJobHasLost"}),
+      0);
   EXPECT_THAT(errors(), HasSubstr("rank 1 does not answer, and the job has lost it"));
   EXPECT_THAT(errors(), Not(HasSubstr("landfall: rank 0")));
 }
@@ -77,8 +78,8 @@ TEST_F(RunCommand, ReplacesARestartThatStopsUnderItsScriptBeforeItJoins) {
       std::raise(SIGKILL);
     std::_Exit(eventually([&] { return exists(work / "1.1"); }) ? 0 : 1);
   }
-  EXPECT_EQ(run({"-n", "2", "--restart", "--max-restarts=2", "--", "sh", "-c", R"("$@"; exit)",
-                 "sh", this_program(),
+  EXPECT_EQ(run({"-n", "2", "--restart", "--max-restarts=2", "--stage=only", "--", "sh", "-c",
+                 R"("$@"; exit)", "sh", this_program(),
                  "--gtest_filter=RunCommand.ReplacesARestartThatStopsUnderItsScriptBeforeItJoins"}),
             0);
   EXPECT_THAT(errors(), HasSubstr("rank 1 does not answer"));

@@ -53,11 +53,13 @@ class NextRun : public RunOnHosts {
 TEST_F(NextRun, InARanksScriptDoesNotJoinTheOneBeforeAlthoughARestartDoes) {
   if (is_rank()) play([](const Node& node) { return node.generation() == 0 ? 1 : 0; });
   const char* script = R"([ $LANDFALL_RANK = 0 ] && exec "$@"; "$@" || exit
-      "$@"; touch "$WORK/over")";
-  EXPECT_EQ(run(wrapped({"-n", "2", "--restart", "--", "sh", "-c", script, "sh"}, this_test())), 0)
+      LANDFALL_STAGE=next "$@"; touch "$WORK/over")";
+  EXPECT_EQ(run(wrapped({"-n", "2", "--stage=first", "--restart", "--", "sh", "-c", script, "sh"},
+                        this_test())),
+            0)
       << errors();
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1"));
-  EXPECT_THAT(errors(), HasSubstr("was not started as a replacement"));
+  EXPECT_THAT(errors(), HasSubstr("missing: rank 0"));
 }
 
 /// The second launcher's restarts find the first job, whose rank 1 has finished.
@@ -72,27 +74,12 @@ TEST_F(NextRun, OfASecondLauncherWithTheSameIdAndSecretDoesNotJoinTheOneBefore) 
   // The second launcher's rank 0 would be refused, and use up the restarts.
   const char* script = R"([ $LANDFALL_RANK$LANDFALL_LOG_LEVEL = 0error ] && exit
       "$@" && touch "$WORK/done")";
-  run(on_hosts(wrapped({"-n", "2", "--restart", "--max-restarts=1", "--", "sh", "-c", script, "sh"},
+  run(on_hosts(wrapped({"-n", "2", "--restart", "--max-restarts=1", "--stage=only", "--", "sh",
+                        "-c", script, "sh"},
                        this_test())),
       twice + isolate);
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0")) << errors();
-  EXPECT_THAT(errors(), HasSubstr("was not started as a replacement"));
-}
-
-TEST_F(RunOnHosts, ARestartIsToldWhichRanksHaveFinished) {
-  const char* script = R"(case $LANDFALL_RANK in
-      0) until [ -e "$WORK/over" ]; do sleep 0.05; done;;
-      1) ls "$LANDFALL_HOSTS".landfall-finished-* || { sleep 0.2; exit 1; }; touch "$WORK/over";; esac)";
-  EXPECT_EQ(run(on_hosts({"--restart", "--max-restarts=100", "--", "sh", "-c", script})), 0);
-  EXPECT_THAT(output(), testing::ElementsAre(testing::EndsWith("finished-2")));
-}
-
-TEST_F(RunOnHosts, ARestartIsToldOfARankThatFinishesLater) {
-  const char* script = R"(await() { until [ -e "$1" ]; do sleep 0.05; done; }
-      [ $LANDFALL_RANK = 0 ] && { await "$WORK/restarted"; exit; }
-      mkdir "$WORK/first" && exit 1
-      touch "$WORK/restarted"; await "$LANDFALL_HOSTS.landfall-finished-0")";
-  EXPECT_EQ(run(on_hosts({"-n", "2", "--restart", "--", "sh", "-c", script})), 0) << errors();
+  EXPECT_THAT(errors(), HasSubstr("another secret or job id"));
 }
 
 }  // namespace

@@ -95,7 +95,9 @@ TEST_F(RemoteRank, ThatRunsIsSparedWhenTheLauncherSuspectsIt) {
   const Guardian guardian({});
   RankSet ranks(2, Output::captured, guardian);
   const auto start = [&](Rank rank, const char* script) {
-    ranks.start(rank, {.command = keeper::around({"sh", "-c", script}, {}, ""),
+    ranks.start(rank, {.command = keeper::around({"sh", "-c", script}),
+                       .environment = {{"LANDFALL_RANK", std::to_string(rank)},
+                                       {"TMPDIR", guardian.scratch()}},
                        .remote_input = keeper::input("secret", "hosts")});
     return eventually([&] { return contents_of(ranks.output_file(rank)) == "up\n"; });
   };
@@ -110,11 +112,11 @@ TEST_F(RemoteRank, ThatRunsIsSparedWhenTheLauncherSuspectsIt) {
 }
 
 /// The first keeper's input stays open, as when its host has not seen the connection fail.
-TEST_F(RemoteRank, ThatOutlivesItsConnectionEndsOnceItsRestartHasJoined) {
+TEST_F(RemoteRank, ThatOutlivesItsConnectionEndsWhenItIsRestarted) {
   const Guardian guardian({});
   RankSet ranks(3, Output::captured, guardian);
   const auto start = [&](Rank slot, const char* rank, const char* script) {
-    ranks.start(slot, {.command = keeper::around({"sh", "-c", script}, {}, "cue"),
+    ranks.start(slot, {.command = keeper::around({"sh", "-c", script}),
                        .environment = {{"LANDFALL_LAUNCH", "7"},
                                        {"LANDFALL_RANK", rank},
                                        {"TMPDIR", guardian.scratch()}},
@@ -124,11 +126,7 @@ TEST_F(RemoteRank, ThatOutlivesItsConnectionEndsOnceItsRestartHasJoined) {
   };
   const pid_t old = start(0, "1", "echo $$; kill -s STOP 0");
   const pid_t other = start(1, "11", "echo $$; sleep 300");
-  const pid_t restart =
-      start(2, "1", R"(trap 'echo r0000000 >"$LANDFALL_HOSTS.landfall-joined"' USR1
-      echo $$; while :; do sleep 0.05; done)");
-  EXPECT_FALSE(is_gone(old)) << "it may be the job's last survivor";
-  ::kill(restart, SIGUSR1);
+  const pid_t restart = start(2, "1", "echo $$; sleep 300");
   EXPECT_TRUE(eventually([&] { return is_gone(old); }));
   EXPECT_FALSE(is_gone(other));
   EXPECT_FALSE(is_gone(restart));
@@ -148,21 +146,19 @@ TEST_F(RemoteRank, LeavesNothingBehindThatWaitsForItsConnectionToEnd) {
     }
     return false;
   };
-  for (const char* cue : {"", "cue"}) {
-    for (const char* ending : {"exit 3", "kill -s KILL $PPID; sleep 300"}) {
-      RankSet ranks(1, Output::captured, guardian);
-      const std::string script =
-          std::string("trap '") + ending + "' USR1; echo $$; while :; do sleep 0.05; done";
-      std::filesystem::remove(ranks.output_file(0));
-      ranks.start(0, {.command = keeper::around({"sh", "-c", script}, {}, cue),
-                      .environment = {{"TMPDIR", guardian.scratch()}},
-                      .remote_input = keeper::input("secret", "hosts")});
-      ASSERT_TRUE(eventually([&] { return contents_of(ranks.output_file(0)).ends_with('\n'); }));
-      const pid_t rank = std::stoi(contents_of(ranks.output_file(0)));
-      ASSERT_TRUE(has_a_process_left());
-      ::kill(rank, SIGUSR1);
-      ASSERT_TRUE(eventually([&] { return !has_a_process_left() && is_gone(rank); })) << ending;
-    }
+  for (const char* ending : {"exit 3", "kill -s KILL $PPID; sleep 300"}) {
+    RankSet ranks(1, Output::captured, guardian);
+    const std::string script =
+        std::string("trap '") + ending + "' USR1; echo $$; while :; do sleep 0.05; done";
+    std::filesystem::remove(ranks.output_file(0));
+    ranks.start(0, {.command = keeper::around({"sh", "-c", script}),
+                    .environment = {{"TMPDIR", guardian.scratch()}},
+                    .remote_input = keeper::input("secret", "hosts")});
+    ASSERT_TRUE(eventually([&] { return contents_of(ranks.output_file(0)).ends_with('\n'); }));
+    const pid_t rank = std::stoi(contents_of(ranks.output_file(0)));
+    ASSERT_TRUE(has_a_process_left());
+    ::kill(rank, SIGUSR1);
+    ASSERT_TRUE(eventually([&] { return !has_a_process_left() && is_gone(rank); })) << ending;
   }
 }
 
@@ -203,6 +199,8 @@ TEST_F(RemoteRank, ThatFailsBesideAnotherAfterTheJobHasClosedWaitsForNoTimeout) 
   EXPECT_THAT(errors(), HasSubstr("its job has ended"));
 }
 
+constexpr const char* two_stages = R"(LANDFALL_STAGE=1 "$@" && LANDFALL_STAGE=2 "$@")";
+
 TEST_F(RemoteRank, OfTheNextProgramWaitsForTheOneBeforeToEnd) {
   const auto body = [](const Options& options, ReadyQueue& queue, bool is_first) {
     if (!is_first) create_directory(shared("next"));
@@ -213,7 +211,7 @@ TEST_F(RemoteRank, OfTheNextProgramWaitsForTheOneBeforeToEnd) {
     std::this_thread::sleep_for(500ms);
     return 0;
   };
-  EXPECT_EQ(run_ranks({"-n", "2", "--", "sh", "-c", R"("$@" && "$@")", "sh"}, body), 0) << errors();
+  EXPECT_EQ(run_ranks({"-n", "2", "--", "sh", "-c", two_stages, "sh"}, body), 0) << errors();
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "0.0", "1.0"));
 }
 
@@ -232,7 +230,7 @@ TEST_F(RemoteRank, OfTheNextProgramWaitsAfterARestartToo) {
     std::this_thread::sleep_for(500ms);
     return 0;
   };
-  EXPECT_EQ(run_ranks({"-n", "2", "--restart", "--", "sh", "-c", R"("$@" && "$@")", "sh"}, body), 0)
+  EXPECT_EQ(run_ranks({"-n", "2", "--restart", "--", "sh", "-c", two_stages, "sh"}, body), 0)
       << errors();
   EXPECT_THAT(joins(), UnorderedElementsAre("0.0", "1.0", "1.1", "0.0", "1.0"));
 }
@@ -245,7 +243,8 @@ TEST_F(RemoteRank, ThatHasBeenRestartedComesBackWhenItsScriptSaysSo) {
     if (node.rank() == 0) eventually([] { return exists(shared("back")); });
     return node.rank() == 1 && is_first ? 1 : 0;
   };
-  const char* script = R"("$@" && { [ $LANDFALL_RANK = 0 ] || LANDFALL_RESTARTED=1 "$@"; })";
+  const char* script = R"(export LANDFALL_STAGE=only
+      "$@" && { [ $LANDFALL_RANK = 0 ] || LANDFALL_RESTARTED=1 "$@"; })";
   EXPECT_EQ(
       run_ranks({"-n", "2", "--restart", "--max-restarts=1", "--", "sh", "-c", script, "sh"}, body),
       0)
@@ -259,8 +258,9 @@ TEST_F(RemoteRank, ThatFailsBetweenTwoProgramsJoinsTheSecond) {
     return 0;
   };
   const char* script =
-      R"(if mkdir "$WORK/ran$LANDFALL_RANK"; then "$@" one; touch "$WORK/$LANDFALL_RANK"
-      until [ -e "$WORK/0" ]; do sleep 0.05; done; [ $LANDFALL_RANK = 0 ] || exit; fi; "$@" two)";
+      R"(if mkdir "$WORK/ran$LANDFALL_RANK"; then LANDFALL_STAGE=one "$@"; touch "$WORK/$LANDFALL_RANK"
+      until [ -e "$WORK/0" ]; do sleep 0.05; done; [ $LANDFALL_RANK = 0 ] || exit; fi
+      LANDFALL_STAGE=two "$@")";
   EXPECT_EQ(
       run_ranks({"-n", "2", "--restart", "--max-restarts=1", "--", "sh", "-c", script, "sh"}, body),
       0)
@@ -277,11 +277,12 @@ TEST_F(RemoteRank, ThatFailsInItsSecondProgramDoesNotBringTheFirstIntoThatJob) {
     eventually([] { return exists(shared("over")); });
     return 0;
   };
-  const char* script = R"("$@" one || { touch "$WORK/over"; exit 7; }; "$@" two)";
+  const char* script =
+      R"(LANDFALL_STAGE=one "$@" || { touch "$WORK/over"; exit 7; }; LANDFALL_STAGE=two "$@")";
   EXPECT_EQ(
       run_ranks({"-n", "2", "--restart", "--max-restarts=1", "--", "sh", "-c", script, "sh"}, body),
       7);
-  EXPECT_THAT(errors(), HasSubstr("in a program that it had finished"));
+  EXPECT_THAT(errors(), HasSubstr("its job has ended"));
 }
 
 TEST_F(RemoteRank, ThatJoinsInTheMiddleOfALineLeavesNoTraceInIt) {

@@ -1,6 +1,5 @@
 #include <csignal>
 
-#include "bootstrap/join/launcher_notes.hpp"
 #include "landfall/landfall.hpp"
 #include "tests/launch/run_on_hosts.hpp"
 
@@ -118,27 +117,7 @@ TEST_F(RunOnHosts, ARestartEvictsUnderTheLaunchersOwnId) {
   const Command twice = on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c",
                                   R"(echo "<$LANDFALL_RESTARTED,$LANDFALL_EVICT>"; kill -9 $$)"});
   EXPECT_EQ(run(twice), 128 + SIGKILL);
-  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <,launcher>"));
-  EXPECT_EQ(run(twice, "export LANDFALL_JOB_ID=mine"), 128 + SIGKILL);
-  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <,>"));
-}
-
-TEST_F(RunOnHosts, ARestartEvictsUnderTheUsersIdOnceItHasJoinedAndItsConnectionHasFailed) {
-  std::ofstream(file("graph.csv")) << "task,rank,work_us,bytes,inputs\n0,0,0,0,\n";
-  const std::string connect = contents_of(file("remote"));
-  const auto evictions = [&](const char* ssh_end, const char* program) {
-    std::ofstream(file("remote")) << '(' << connect << "); " << ssh_end;
-    run(on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c",
-                  R"(echo "<$LANDFALL_EVICT>"; [ "$LANDFALL_RESTARTED" ] || "$@" >&2; exit 3)",
-                  "sh", program, "replay", file("graph.csv")}),
-        std::string("export LANDFALL_JOB_ID=mine; ") + isolate);
-    return output();
-  };
-  EXPECT_THAT(evictions("exit 255", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <launcher>"));
-  EXPECT_THAT(evictions("kill -9 $$", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <launcher>"));
-  EXPECT_THAT(evictions("exit", LANDFALL_COMMAND), ElementsAre("[0] <>", "[0] <>"));
-  // As a second job does whose program returns -1 when `join` refuses.
-  EXPECT_THAT(evictions("exit 255", "false"), ElementsAre("[0] <>", "[0] <>"));
+  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <launcher,1>"));
 }
 
 TEST_F(RunOnHosts, RanksThatAllFailBeforeJoiningStillStartTheJob) {
@@ -148,25 +127,6 @@ TEST_F(RunOnHosts, RanksThatAllFailBeforeJoiningStillStartTheJob) {
                                 exit $((LANDFALL_RANK == 0 ? 255 : 1)))";
   EXPECT_EQ(run(on_hosts({"-n", "2", "--restart", "--max-restarts", "2", "--", "sh", "-c", script,
                           "sh", LANDFALL_COMMAND, "replay", file("graph.csv")}),
-                isolate),
-            0)
-      << errors();
-}
-
-TEST_F(RunOnHosts, ARestartIsToldSoOnceTheJobHasBeenSeenToRun) {
-  const Environment environment = current_environment();
-  if (environment.contains("LANDFALL_RESTARTED")) return;
-  if (environment.contains("LANDFALL_RANK")) {
-    // The rank runs and fails until it is told, which it cannot be before a survey has met it.
-    // As in a container that has only the hosts file, it cannot say that it has joined.
-    std::filesystem::remove(environment.at("LANDFALL_HOSTS") + bootstrap::launcher_notes::joined);
-    ThreadPool pool(1, WorkerClass::normal);
-    const Node node = Node::join(Options::from_environment(), pool);
-    std::this_thread::sleep_for(2s);
-    FAIL() << "not told yet";
-  }
-  EXPECT_EQ(run(on_hosts({"-n", "1", "--restart", "--max-restarts", "25", "--", this_program(),
-                          "--gtest_filter=RunOnHosts.ARestartIsToldSoOnceTheJobHasBeenSeenToRun"}),
                 isolate),
             0)
       << errors();

@@ -7,9 +7,9 @@
 
 namespace landfall::launch {
 
-/// The scripts run "$@" with arguments that only tell commands apart. Such a program joins, records
-/// that as $STAGE, and stays until the file $UNTIL exists. Then it closes its node and exits
-/// with $CODE, or dies if $DIE is set. With $ABRUPTLY it runs no exit handlers.
+/// The scripts run "$@". That program joins, records its stage, rank and generation, and stays
+/// until the file $UNTIL exists. Then it closes its node and exits with $CODE, or dies if $DIE is
+/// set. With $ABRUPTLY it runs no exit handlers.
 class RestartedScript : public RunOnHosts {
  protected:
   int run_script(const std::string& script, bool is_local = false, int ranks = 2) {
@@ -34,21 +34,21 @@ class RestartedScript : public RunOnHosts {
 
   /// Rank 1's restart skips the first stage, in which rank 0 still is. `ending` is for that stage.
   static std::string skipping_a_stage(const std::string& ending) {
-    return R"(if [ $r = 0 ]; then STAGE=one UNTIL=over exec "$@" one; fi
+    return R"(if [ $r = 0 ]; then LANDFALL_STAGE=one UNTIL=over exec "$@" one; fi
         [ $again ] || { )" +
-           ending + R"( STAGE=one UNTIL=one0 "$@" one; exit 1; }
-        LANDFALL_JOIN_TIMEOUT=5s STAGE=two "$@" two; touch over)";
+           ending + R"( LANDFALL_STAGE=one UNTIL=one0 "$@" one; exit 1; }
+        LANDFALL_JOIN_TIMEOUT=5s LANDFALL_STAGE=two "$@" two; touch over)";
   }
 
   /// Rank 2 has reported, and is stopped until the two others have been through their first stage.
   static constexpr const char* sleeping_through_a_stage = R"(
       if [ $r = 2 ]; then
-        STAGE=one "$@" one & await joining0; await joining2; sleep 5; kill -s STOP $!; touch stopped
+        LANDFALL_STAGE=one "$@" one & await joining0; await joining2; sleep 5; kill -s STOP $!; touch stopped
         await past0; await past1; kill -s CONT $!; await over0; await over1; kill $!; exit 0
       fi
       [ $r = 0 ] || await stopped
-      STAGE=one DIE=1 "$@" one; touch past$r; await past0; await past1
-      LANDFALL_JOIN_TIMEOUT=3s STAGE=two DIE=1 "$@" two; touch over$r)";
+      LANDFALL_STAGE=one DIE=1 "$@" one; touch past$r; await past0; await past1
+      LANDFALL_JOIN_TIMEOUT=3s LANDFALL_STAGE=two DIE=1 "$@" two; touch over$r)";
 
   [[nodiscard]] std::vector<std::string> joins() const {
     return lines_of(contents_of(file("joins")));
@@ -62,7 +62,7 @@ class RestartedScript : public RunOnHosts {
       ThreadPool pool(1, WorkerClass::normal);
       std::filesystem::create_directory("joining" + variables["LANDFALL_RANK"]);
       const Node node = Node::join(Options::from_environment(), pool);
-      const std::string& stage = variables["STAGE"];
+      const std::string& stage = variables["LANDFALL_STAGE"];
       std::ofstream("joins", std::ios::app)
           << stage << ' ' << node.rank() << '.' << node.generation() << '\n';
       std::filesystem::create_directory(stage + std::to_string(node.rank()));

@@ -180,8 +180,8 @@ TEST_F(Commands, WaitsAreMeasuredAcrossClocksThatDisagree) {
   const launch::Command command = replay(small_graph());
   shifted.insert(shifted.end(), command.begin(), command.end());
   launch::LocalJob job({.ranks = 2, .output = launch::Output::captured});
-  job.start(0, command);
-  job.start(1, shifted);
+  job.start(0, command, {{"LANDFALL_STAGE", "replay"}});
+  job.start(1, shifted, {{"LANDFALL_STAGE", "replay"}});
   ASSERT_EQ(job.supervise(), 0) << job.errors(0) << job.errors(1);
 
   const json report = json::parse(job.output(0));

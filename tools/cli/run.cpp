@@ -21,6 +21,7 @@ struct RunArguments {
   bool short_slice = true;
   unsigned cores = 0;
   std::string job_dir;
+  std::string stage;
   bool restart = false;
   unsigned max_restarts = 10;
   std::optional<std::string> hosts_file;
@@ -29,6 +30,8 @@ struct RunArguments {
 
 int run(const RunArguments& arguments) {
   const unsigned restarts = arguments.restart ? arguments.max_restarts : 0;
+  launch::Environment environment;
+  if (!arguments.stage.empty()) environment["LANDFALL_STAGE"] = arguments.stage;
   if (arguments.hosts_file) {
     const launch::Command remote_start =
         arguments.remote_start
@@ -38,12 +41,14 @@ int run(const RunArguments& arguments) {
     return launch::run_remote_job({.hosts_file = *arguments.hosts_file,
                                    .ranks = arguments.ranks,
                                    .command = arguments.program,
-                                   .remote_start = remote_start},
+                                   .remote_start = remote_start,
+                                   .environment = environment},
                                   restarts);
   }
   if (arguments.ranks == 0) throw CLI::RequiredError("-n");
   launch::LocalJob job({
       .ranks = arguments.ranks,
+      .environment = environment,
       .link_bits_per_second = arguments.link ? launch::parse_link_rate(*arguments.link) : 0,
       .paths = arguments.paths,
       .cores_per_rank = arguments.cores,
@@ -65,6 +70,9 @@ void add_options(CLI::App& command, RunArguments& arguments) {
   auto* job_dir =
       command.add_option("--job-dir", arguments.job_dir, "The job folder, for `landfall status`")
           ->type_name("DIR");
+  command
+      .add_option("--stage", arguments.stage, "Names the job, for a wrapper that runs one program")
+      ->type_name("NAME");
   auto* restart =
       command.add_flag("--restart", arguments.restart, "Replace a rank that fails or hangs");
   command.add_option("--max-restarts", arguments.max_restarts, "How often, over the whole job")

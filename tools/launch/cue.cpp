@@ -6,14 +6,13 @@
 #include <algorithm>
 #include <array>
 
-#include "bootstrap/join/script_marks.hpp"
 #include "launch/system.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::launch {
 namespace {
 
-using bootstrap::script_marks::mark_digits;
+constexpr std::size_t mark_digits = 8;
 
 /// Leaves the bytes in the pipe.
 std::string peek_into(const std::filesystem::path& path) {

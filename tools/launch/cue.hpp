@@ -12,7 +12,7 @@
 namespace landfall::launch {
 
 /// A line in a rank's output that is meant for the launcher, since ssh has no other way back.
-/// It is a fixed text and a command's mark.
+/// It is a fixed text and a mark of eight digits.
 class Cue {
  public:
   /// With an empty text there is no such line.

@@ -2,12 +2,9 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
-#include <absl/strings/str_join.h>
 #include <fmt/format.h>
 
 #include <filesystem>
-
-#include "bootstrap/join/launcher_notes.hpp"
 
 namespace landfall::launch::keeper {
 namespace {
@@ -39,36 +36,30 @@ constexpr const char* servant =
     // A restart opens this pipe, to end a process whose host has not seen its connection fail.
     R"sh(true <"$folder/end" 3<&- && { pass_on KILL; rm -r "$folder"; kill -s KILL 0; } 3<&- & )sh"
     R"sh({ while read -r order; do )sh"
-    R"sh(case $order in end_if_stopped) end_if_stopped;; .*) touch "$folder/hosts$order";; )sh"
+    R"sh(case $order in end_if_stopped) end_if_stopped;; )sh"
     R"sh(*) pass_on "$order";; esac; done; )sh"
     R"sh(rm -r "$folder"; pass_on KILL; kill -s KILL 0; } <&3 &)sh";
 
 constexpr const char* script =
     R"sh(tag=.$LANDFALL_LAUNCH.$LANDFALL_RANK; cd "$1" && folder=$(mktemp -d --suffix="$tag") || exit; )sh"
-    R"sh(servant=$2 notes=$3 pipe=$4 cue=$5; shift 5; )sh"
+    R"sh(servant=$2; shift 2; )sh"
     R"sh(export LANDFALL_SECRET_FILE="$folder/secret" LANDFALL_HOSTS="$folder/hosts"; )sh"
     R"sh(for file in "$LANDFALL_SECRET_FILE" "$LANDFALL_HOSTS"; do )sh"
     R"sh(read -r text && (umask 077; echo "$text" | base64 -d >"$file") || )sh"
     R"sh({ rm -r "$folder"; exit 1; }; done; )sh"
-    R"sh(read -r more || { rm -r "$folder"; exit 1; }; )sh"
-    R"sh(for note in $notes $more; do : >"$LANDFALL_HOSTS$note"; done; pipe=$LANDFALL_HOSTS$pipe; )sh"
-    // An earlier process that lived on could later be taken for the job's last survivor. Until this
-    // one has joined, it may really be that.
+    // An earlier process of this rank may have outlived its connection, and would hold its port.
     R"sh(end_earlier() { for end in "${folder%/*}"/*"$tag/end"; do for _ in $(seq 40); do )sh"
     R"sh([ "$end" = "$folder/end" ] && break; [ -O "${end%/*}" ] && [ -p "$end" ] || break; )sh"
-    R"sh(true <>"$end"; sleep 0.05; done; done; }; [ -z "$cue" ] || mkfifo "$folder/end"; )sh"
-    R"sh(caught="HUP INT QUIT TERM USR1 USR2"; trap "" $caught; exec 3<&0 </dev/null 4>&-; )sh"
-    R"sh([ -z "$cue" ] || { mkfifo "$pipe" && exec 4<>"$pipe" && )sh"
-    R"sh({ while read -r line <&4 && [ "$line" ]; do )sh"
-    R"sh(case $line in r*) end_earlier 2>/dev/null;; esac; echo "$cue$line" >&2; done 3<&- & }; }; )sh"
+    R"sh(true <>"$end"; sleep 0.05; done; done; }; end_earlier 2>/dev/null; mkfifo "$folder/end"; )sh"
+    R"sh(caught="HUP INT QUIT TERM USR1 USR2"; trap "" $caught; exec 3<&0 </dev/null; )sh"
     R"sh(mkfifo "$folder/alive"; exec 5<>"$folder/alive" 6<"$folder/alive"; trap : $caught; )sh"
     // The rank's own process starts the servant, so that it is there to get a waiting signal.
     R"sh((exec 5>&-; read -r rank _ _ parent _ </proc/self/stat; [ "$parent" = $$ ] || rank=; )sh"
     R"sh((trap "" $caught; )sh"
-    R"sh(setsid /bin/sh -c "$servant" landfall $$ "$rank" "$folder" >/dev/null 2>&1 4>&-); )sh"
-    R"sh(exec "$@" 3<&- 4>&- 6<&-); code=$?; trap "" $caught; )sh"
-    // The launcher must have the cue before it has the exit code.
-    R"sh({ echo >&4; } 2>/dev/null; kill -s CONT 0; wait; )sh"
+    R"sh(setsid /bin/sh -c "$servant" landfall $$ "$rank" "$folder" >/dev/null 2>&1); )sh"
+    R"sh(exec /bin/sh -c 'export LANDFALL_PID=$$; exec "$@"' landfall "$@" 3<&- 6<&-); )sh"
+    R"sh(code=$?; trap "" $caught; )sh"
+    R"sh(kill -s CONT 0; )sh"
     R"sh(test -e "$folder/stopped" && echo "landfall: ended this rank, which was stopped" >&2; )sh"
     R"sh(rm -r "$folder"; kill -s TERM 0; exit $code)sh";
 
@@ -91,12 +82,10 @@ std::string digits_of(unsigned restarts) { return fmt::format("{:05}", restarts 
 
 }  // namespace
 
-Command around(const Command& program, const std::vector<std::string>& notes,
-               const std::string& cue) {
-  return wrapped(
-      {"setsid", "--wait", "/bin/sh", "-c", script, "landfall", std::filesystem::current_path(),
-       servant, absl::StrJoin(notes, " "), bootstrap::launcher_notes::joined, cue},
-      program);
+Command around(const Command& program) {
+  return wrapped({"setsid", "--wait", "/bin/sh", "-c", script, "landfall",
+                  std::filesystem::current_path(), servant},
+                 program);
 }
 
 Command with_farewell(const Command& command, const std::string& launch, unsigned restarts) {
@@ -119,10 +108,8 @@ Command await_end(const std::string& launch, Rank rank) {
           has_ended};
 }
 
-std::string input(const std::string& secret, const std::string& hosts,
-                  const std::vector<std::string>& notes) {
-  return fmt::format("{}\n{}\n{}\n", absl::Base64Escape(secret), absl::Base64Escape(hosts),
-                     absl::StrJoin(notes, " "));
+std::string input(const std::string& secret, const std::string& hosts) {
+  return fmt::format("{}\n{}\n", absl::Base64Escape(secret), absl::Base64Escape(hosts));
 }
 
 }  // namespace landfall::launch::keeper

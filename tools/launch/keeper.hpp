@@ -9,17 +9,15 @@
 
 // The shell script that stands between ssh and a rank on another host. The secret and the hosts
 // file come on its standard input, so no command line shows them. Then come orders, one a line: a
-// signal's name, a note to add, or `end_if_stopped`. It ends the rank when the input ends, which it
-// does however the launcher goes, or when a restart of the rank has joined.
+// signal's name, or `end_if_stopped`. It ends the rank when the input ends, which it
+// does however the launcher goes, or when the rank is restarted.
 namespace landfall::launch::keeper {
 
 inline constexpr const char* end_if_stopped = "end_if_stopped";
 inline constexpr const char* has_ended = "landfall-has-ended";
 
-/// `program` under a keeper, in this process's working folder, with these `launcher_notes`. Unless
-/// `cue` is empty, it is printed among the errors, with the command's mark, after each `join`.
-Command around(const Command& program, const std::vector<std::string>& notes,
-               const std::string& cue);
+/// `program` under a keeper, in this process's working folder.
+Command around(const Command& program);
 
 /// `command`, after which each stream gets a line of `farewell(launch)` and a mark.
 Command with_farewell(const Command& command, const std::string& launch, unsigned restarts);
@@ -30,8 +28,6 @@ std::optional<Exit> exit_in(const std::string& mark, unsigned restarts);
 /// Prints `has_ended` once that rank of that launch has no process on this host.
 Command await_end(const std::string& launch, Rank rank);
 
-/// It has room for any number of further `notes`, which a command line has not.
-std::string input(const std::string& secret, const std::string& hosts,
-                  const std::vector<std::string>& notes = {});
+std::string input(const std::string& secret, const std::string& hosts);
 
 }  // namespace landfall::launch::keeper

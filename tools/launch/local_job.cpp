@@ -3,10 +3,9 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
-#include <fstream>
 #include <numeric>
 
-#include "bootstrap/join/launcher_notes.hpp"
+#include "bootstrap/environment.hpp"
 #include "launch/cores.hpp"
 #include "launch/job_id.hpp"
 #include "launch/rank_set.hpp"
@@ -71,15 +70,9 @@ void LocalJob::start(Rank rank, const Command& command, const Environment& envir
   if (!state_->cores.empty() && !current_environment().contains(starpu_reads_mask)) {
     variables.emplace(starpu_reads_mask, "1");
   }
-  RankSpec spec{.command = on_rank(rank, command), .environment = variables};
-  if (const auto note = variables.find(bootstrap::launcher_notes::restart_variable);
-      note != variables.end()) {
-    spec.restart_command = [path = note->second, again = spec.command] {
-      const std::ofstream created(path);
-      return again;
-    };
-  }
-  state_->ranks.start(rank, std::move(spec));
+  state_->ranks.start(rank, {.command = on_rank(rank, command),
+                             .environment = variables,
+                             .pid_variable = bootstrap::pid_variable});
 }
 
 void LocalJob::restart(Rank rank) { state_->ranks.restart(rank); }
@@ -101,14 +94,8 @@ int LocalJob::supervise() {
 }
 
 int LocalJob::run(const Command& command, unsigned restarts) {
-  namespace notes = bootstrap::launcher_notes;
-  const auto start_rank = [&](Rank rank) {
-    start(rank, command,
-          {{notes::restart_variable, notes::restart_note(job_dir(), rank)},
-           {notes::may_restart_variable, restarts > 0 ? "1" : ""}});
-  };
   return launch::supervise(state_->ranks,
-                           {.start = start_rank,
+                           {.start = [&](Rank rank) { start(rank, command); },
                             .restarts = restarts,
                             .location = {{"LANDFALL_JOB_DIR", job_dir()}, {"LANDFALL_HOSTS", ""}}});
 }

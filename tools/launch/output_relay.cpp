@@ -45,9 +45,7 @@ std::size_t unread_bytes_in(const os::Descriptor& pipe) {
 }
 
 ssize_t read_watched(const LabelledPipe& pipe, int fd, std::span<char> bytes) {
-  return pipe.cue->watch(bytes, [&] {
-    return pipe.farewell->watch(bytes, [&] { return ::read(fd, bytes.data(), bytes.size()); });
-  });
+  return pipe.farewell->watch(bytes, [&] { return ::read(fd, bytes.data(), bytes.size()); });
 }
 
 class LineReader {
@@ -90,7 +88,7 @@ class LineReader {
     for (std::size_t end = 0; (end = text.find('\n')) != std::string_view::npos;) {
       unfinished_.append(text.substr(0, end));
       text.remove_prefix(end + 1);
-      if (pipe_.cue->strip(unfinished_) || pipe_.farewell->strip(unfinished_)) continue;
+      if (pipe_.farewell->strip(unfinished_)) continue;
       lines.append(pipe_.label).append(unfinished_).push_back('\n');
       unfinished_.clear();
     }

@@ -51,7 +51,6 @@ struct LabelledPipe {
   std::filesystem::path path;
   std::string label;
   std::FILE* destination = nullptr;
-  std::shared_ptr<Cue> cue = std::make_shared<Cue>("");
   std::shared_ptr<Cue> farewell = std::make_shared<Cue>("");
   std::shared_ptr<Seams> seams = std::make_shared<Seams>();
 };

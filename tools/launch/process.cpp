@@ -33,10 +33,17 @@ class StringTable {
   std::vector<char*> pointers_;
 };
 
-std::vector<std::string> assignments(Environment overrides) {
-  overrides.merge(current_environment());
+constexpr std::size_t pid_digits = 10;
+
+/// Any `pid_variable` comes first, with room for the child to write its value.
+std::vector<std::string> assignments(const ProcessSpec& spec) {
+  Environment variables = spec.environment;
+  variables.merge(current_environment());
+  variables.erase(spec.pid_variable);
   std::vector<std::string> all;
-  for (const auto& [name, value] : overrides) all.push_back(std::string(name) + '=' + value);
+  if (!spec.pid_variable.empty())
+    all.push_back(spec.pid_variable + '=' + std::string(pid_digits, '\0'));
+  for (const auto& [name, value] : variables) all.push_back(std::string(name) + '=' + value);
   return all;
 }
 
@@ -61,6 +68,10 @@ bool redirect(int stream, const std::filesystem::path& file) {
                          const StringTable& variables, int failure_pipe) {
   ::setpgid(0, 0);
   report(spec.registry, '+', ::getpid());
+  if (!spec.pid_variable.empty()) {
+    char* value = variables.data()[0] + spec.pid_variable.size() + 1;
+    std::to_chars(value, value + pid_digits, ::getpid());
+  }
 
   struct sigaction standard {};
   standard.sa_handler = SIG_DFL;
@@ -83,7 +94,7 @@ bool redirect(int stream, const std::filesystem::path& file) {
 /// behind by a parent that is killed while starting it.
 [[gnu::noinline]] pid_t spawn(const ProcessSpec& spec, int failure_pipe) {
   const StringTable arguments(spec.command);
-  const StringTable variables(assignments(spec.environment));
+  const StringTable variables(assignments(spec));
   sigset_t all;
   sigset_t before;
   ::sigfillset(&all);

@@ -17,6 +17,7 @@ struct ProcessSpec {
   std::filesystem::path output{};  ///< Appended to. Empty: this process's stream.
   std::filesystem::path errors{};
   int registry = -1;  ///< `Guardian::registry()`, for a process that must not outlive this one.
+  std::string pid_variable{};  ///< If given, the process gets its own id in this variable.
 };
 
 /// A child that leads a process group. The group is killed when the child is found to have ended,

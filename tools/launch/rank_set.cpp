@@ -6,13 +6,11 @@
 #include <csignal>
 #include <cstring>
 
-#include "bootstrap/join/launcher_notes.hpp"
 #include "launch/keeper.hpp"
 
 namespace landfall::launch {
 
-RankSet::RankSet(Rank size, Output output, const Guardian& guardian, const std::string& cue,
-                 const std::string& farewell)
+RankSet::RankSet(Rank size, Output output, const Guardian& guardian, const std::string& farewell)
     : output_(output), guardian_(guardian) {
   if (size < 1 || size > max_ranks) {
     throw std::invalid_argument(fmt::format("a job has 1 to {} ranks, not {}", max_ranks, size));
@@ -26,7 +24,6 @@ RankSet::RankSet(Rank size, Output output, const Guardian& guardian, const std::
     slots_[rank].pipes = {{output_file(rank), label, output == Output::labelled ? stdout : stderr},
                           {errors_file(rank), label, stderr}};
     for (LabelledPipe& pipe : slots_[rank].pipes) {
-      pipe.cue = std::make_shared<Cue>(cue);
       pipe.farewell = std::make_shared<Cue>(farewell);
     }
     pipes.insert(pipes.end(), slots_[rank].pipes.begin(), slots_[rank].pipes.end());
@@ -56,13 +53,15 @@ void RankSet::launch(Rank rank, const Command& command) {
     slot.process.reset();
     for (const LabelledPipe& pipe : slot.pipes) pipe.seams->add(pipe.path);
   }
+  if (std::exchange(slot.has_run, true)) slot.spec.environment.emplace("LANDFALL_RESTARTED", "1");
   InputSocket input = slot.spec.remote_input ? InputSocket::open() : InputSocket{};
   slot.process = std::make_unique<Process>(ProcessSpec{.command = command,
                                                        .environment = slot.spec.environment,
                                                        .input = input.childs.get(),
                                                        .output = output_file(rank),
                                                        .errors = errors_file(rank),
-                                                       .registry = guardian_.registry()});
+                                                       .registry = guardian_.registry(),
+                                                       .pid_variable = slot.spec.pid_variable});
   input.childs = {};
   slot.remote_input = InputQueue(std::move(input.ours));
   if (slot.spec.remote_input) slot.remote_input.write(*slot.spec.remote_input);
@@ -94,13 +93,6 @@ bool RankSet::have_others_finished(Rank rank) const {
   return size() > 1;
 }
 
-std::vector<std::string> RankSet::cues_of(Rank rank) const {
-  for (const LabelledPipe& pipe : slots_.at(rank).pipes) {
-    if (auto marks = pipe.cue->marks(pipe.path); !marks.empty()) return marks;
-  }
-  return {};
-}
-
 std::optional<Exit> RankSet::farewell_of(Rank rank) const {
   const Slot& slot = slots_.at(rank);
   // One closes each stream, but the way from the host may have merged them.
@@ -123,13 +115,6 @@ std::size_t RankSet::held_bytes() const {
 
 void RankSet::end_if_stopped(Rank rank) {
   slots_.at(rank).remote_input.write(fmt::format("{}\n", keeper::end_if_stopped));
-}
-
-void RankSet::tell_of_finish(Rank rank) {
-  for (Slot& slot : slots_) {
-    if (slot.spec.remote_input && slot.restarts > 0)
-      slot.remote_input.write(fmt::format("{}{}\n", bootstrap::launcher_notes::finished, rank));
-  }
 }
 
 void RankSet::pass_on(int signal_number) {

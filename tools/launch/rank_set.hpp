@@ -25,15 +25,14 @@ struct RankSpec {
   std::optional<std::string> remote_input{};
   /// Gives the `command` of a restart. Empty: the same again.
   std::function<Command()> restart_command{};
+  std::string pid_variable{};  ///< See `ProcessSpec`.
 };
 
 /// The present process of each rank, and where its output goes.
 class RankSet {
  public:
-  /// `guardian` must outlive this object. A `cue` and a `farewell` are kept out of the output that
-  /// is relayed.
-  RankSet(Rank size, Output output, const Guardian& guardian, const std::string& cue = {},
-          const std::string& farewell = {});
+  /// `guardian` must outlive this object. A `farewell` is kept out of the output that is relayed.
+  RankSet(Rank size, Output output, const Guardian& guardian, const std::string& farewell = {});
   ~RankSet();
 
   [[nodiscard]] Rank size() const { return static_cast<Rank>(slots_.size()); }
@@ -42,10 +41,6 @@ class RankSet {
 
   void start(Rank rank, RankSpec spec);
   void restart(Rank rank);
-  /// For the rank's processes from now on. `restart_command` may call it.
-  void set_remote_input(Rank rank, std::string text) {
-    slots_.at(rank).spec.remote_input = std::move(text);
-  }
   Process& set_aside(Rank rank);
   [[nodiscard]] bool started(Rank rank) const { return slots_.at(rank).process != nullptr; }
   [[nodiscard]] unsigned restarts_of(Rank rank) const { return slots_.at(rank).restarts; }
@@ -59,8 +54,6 @@ class RankSet {
   [[nodiscard]] bool has_earlier_proxies() const;
   /// Whether there are other ranks, and each has exited with 0.
   [[nodiscard]] bool have_others_finished(Rank rank) const;
-  /// The mark after each cue that the rank's processes have printed.
-  [[nodiscard]] std::vector<std::string> cues_of(Rank rank) const;
   /// What the present process has told of its end, once all of its output has come.
   [[nodiscard]] std::optional<Exit> farewell_of(Rank rank) const;
   [[nodiscard]] const std::vector<LabelledPipe>& pipes_of(Rank rank) const {
@@ -71,8 +64,6 @@ class RankSet {
 
   /// Has a remote rank killed if its own host finds it stopped.
   void end_if_stopped(Rank rank);
-  /// Tells the remote ranks that have been restarted, which may be waiting for this one in `join`.
-  void tell_of_finish(Rank rank);
   /// Has the keeper of a remote rank that has ended clean up, as it does when ssh exits.
   void hang_up(Rank rank) { slots_.at(rank).remote_input = {}; }
   /// Sends a signal that programs can catch to every rank, wherever it runs.
@@ -93,6 +84,7 @@ class RankSet {
     InputQueue remote_input;
     std::unique_ptr<Process> process;
     unsigned restarts = 0;
+    bool has_run = false;
   };
 
   void launch(Rank rank, const Command& command);

@@ -10,13 +10,11 @@
 
 #include "bootstrap/directory/resolver.hpp"
 #include "bootstrap/environment.hpp"
-#include "bootstrap/join/launcher_notes.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
 #include "landfall/hosts.hpp"
 #include "launch/job_id.hpp"
 #include "launch/keeper.hpp"
 #include "launch/rank_set.hpp"
-#include "launch/restart_notes.hpp"
 #include "launch/supervisor.hpp"
 
 namespace landfall::launch {
@@ -77,18 +75,17 @@ void check_loopback(std::span<const HostSlot> slots, const std::string& source) 
 }
 
 /// Tells the ranks where the surveys will call `host`, whose name may give another address there.
-std::vector<std::string> address_notes(const std::string& host) {
+std::string addresses_of(const std::string& host) {
   using namespace std::chrono_literals;
   bootstrap::Resolver resolver;
   const auto deadline = Clock::now() + 2s;
   bootstrap::Listing listing;
   while ((listing = resolver.look_up(host)).is_pending && Clock::now() < deadline)
     std::this_thread::sleep_for(2ms);
-  std::vector<std::string> notes;
-  notes.reserve(listing.endpoints.size());
+  std::string text;
   for (const wire::Endpoint& at : listing.endpoints)
-    notes.push_back(bootstrap::launcher_notes::called_at(at.address));
-  return notes;
+    text += to_string(wire::Endpoint{at.address, /*port=*/1}) + ',';
+  return text;
 }
 
 /// A file that goes when the job does. The folder is private from the start.
@@ -101,22 +98,19 @@ std::string private_copy(const Guardian& guardian, const char* name, const std::
 
 /// NAME=value for each option that the user has set, and for the job's id.
 Command option_assignments(Environment environment, const std::string& launch) {
-  for (const char* ours : {"RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
+  environment.merge(current_environment());
+  for (const char* ours : {"PID", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
     environment.erase(std::string("LANDFALL_") + ours);
   }
-  environment["LANDFALL_JOB_ID"] = choose_job_id();
-  environment[bootstrap::launcher_notes::launch_variable] = launch;
+  // The id is new even if the user gives one, or a second launch's restarts could enter this job.
+  const std::string given = variable("LANDFALL_JOB_ID");
+  environment["LANDFALL_JOB_ID"] = given.empty() ? launch : given + '.' + launch;
+  environment["LANDFALL_LAUNCH"] = launch;
   Command assignments;
   for (const auto& [name, value] : environment) {
     if (name.starts_with("LANDFALL_")) assignments.push_back(fmt::format("{}={}", name, value));
   }
   return assignments;
-}
-
-constexpr int ssh_failed = 255;
-
-bool tells_of_a_lost_connection(const Exit& exit) {
-  return exit.signal != 0 || exit.code == ssh_failed;
 }
 
 /// The launcher holds a socket for each remote rank.
@@ -153,51 +147,37 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   const Rank size = size_of(spec, slots.size());
   check_loopback(std::span(slots).first(size), spec.hosts_file);
   const std::string secret = secret_text();
-  const std::vector<std::string> addresses = address_notes(slots.front().host);
-  const std::string cue = restarts > 0 ? "landfall-" + bootstrap::make_secret_text() : "";
   const std::string launch = bootstrap::make_secret_text().substr(0, 16);
-  const Command with_options = wrapped({"env"}, option_assignments(current_environment(), launch));
+  Environment environment = spec.environment;
+  environment[bootstrap::called_at_variable] = addresses_of(slots.front().host);
+  const Command with_options = wrapped({"env"}, option_assignments(environment, launch));
 
   raise_descriptor_limit();
   const Guardian guardian({});
-  RankSet ranks(size, Output::labelled, guardian, cue, keeper::farewell(launch));
+  RankSet ranks(size, Output::labelled, guardian, keeper::farewell(launch));
   const auto from_afar = [&](Rank rank, const Command& command) {
     const HostSlot& slot = slots[rank];
     return wrapped(spec.remote_start,
                    {slot.login.empty() ? slot.host : slot.login, shell_line(command)});
   };
-  const auto on_host = [&](Rank rank, const Command& variables, std::vector<std::string> notes) {
-    notes.insert(notes.end(), addresses.begin(), addresses.end());
+  const auto on_host = [&](Rank rank, const Command& variables) {
     const Command place{fmt::format("LANDFALL_RANK={}", rank),
                         fmt::format("LANDFALL_SIZE={}", size)};
-    const Command kept = keeper::with_farewell(keeper::around(spec.command, notes, cue), launch,
-                                               ranks.restarts_of(rank));
+    const Command kept =
+        keeper::with_farewell(keeper::around(spec.command), launch, ranks.restarts_of(rank));
     return from_afar(rank, wrapped(wrapped(variables, place), kept));
   };
-  // Until the job has run, restarts must be free to start it. A rank that cannot give the cue, as
-  // in a container, is seen by the surveys.
-  bool was_seen_running = false;
-  RestartNotes restart_notes(ranks);
-  std::vector<bool> has_lost_connection(size);
   const auto again_on_host = [&](Rank rank) {
-    const auto exit = ranks.process(rank).wait_for({});
-    if (exit && tells_of_a_lost_connection(*exit)) has_lost_connection[rank] = true;
-    ranks.set_remote_input(rank, keeper::input(secret, hosts, restart_notes.make_for(rank)));
-    const bool has_joined = restart_notes.has_any_joined();
-    const bool has_run = has_joined || was_seen_running;
     Command variables = with_options;
-    // The old process may have outlived its connection. With the user's id, what holds the rank may
-    // be another job's, which a survey cannot tell from this one.
-    if (variable("LANDFALL_JOB_ID").empty() || (has_joined && has_lost_connection[rank]))
-      variables.push_back(fmt::format("LANDFALL_EVICT={}", bootstrap::on_by_launcher));
-    if (has_run)
-      variables.push_back(fmt::format("LANDFALL_RESTARTED={}", bootstrap::on_by_launcher));
+    // The old process may have outlived its connection.
+    variables.emplace_back("LANDFALL_EVICT=1");
+    variables.push_back(fmt::format("LANDFALL_RESTARTED={}", bootstrap::on_by_launcher));
     // `join` cannot tell ranks that have finished from a firewall that refuses for a while.
     if (ranks.have_others_finished(rank)) variables.emplace_back("LANDFALL_JOIN_TIMEOUT=1s");
-    return on_host(rank, variables, {});
+    return on_host(rank, variables);
   };
   const auto start = [&](Rank rank) {
-    ranks.start(rank, {.command = on_host(rank, with_options, {bootstrap::launcher_notes::first}),
+    ranks.start(rank, {.command = on_host(rank, with_options),
                        .remote_input = keeper::input(secret, hosts),
                        .restart_command = [&, rank] { return again_on_host(rank); }});
   };
@@ -209,11 +189,9 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   }
   return supervise(
       ranks,
-      {.start = start,
-       .restarts = restarts,
-       .location = location,
-       .on_running = [&] { was_seen_running = true; },
-       .await_end = [&](Rank rank) { return from_afar(rank, keeper::await_end(launch, rank)); }});
+      {.start = start, .restarts = restarts, .location = location, .await_end = [&](Rank rank) {
+         return from_afar(rank, keeper::await_end(launch, rank));
+       }});
 }
 
 }  // namespace landfall::launch

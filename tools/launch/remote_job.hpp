@@ -13,6 +13,7 @@ struct RemoteJobSpec {
   Command command;
   /// Called as ssh is: with a host and one line for that host's shell as two more arguments.
   Command remote_start;
+  Environment environment{};  ///< LANDFALL_* variables that override those of this process.
 };
 
 /// ssh, told to ask for no password and to notice a host that has died.

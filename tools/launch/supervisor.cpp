@@ -27,7 +27,7 @@ class Supervisor {
  public:
   Supervisor(RankSet& ranks, const Supervision& supervision)
       : ranks_(ranks), start_(supervision.start), restarts_(supervision.restarts) {
-    if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location, supervision.on_running);
+    if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location);
     if (supervision.await_end) end_watch_.emplace(ranks, supervision.await_end);
   }
 
@@ -160,7 +160,7 @@ class Supervisor {
     if (!exit.ok() && phase_ == Phase::running && restarts_ > 0 && restart(rank, exit)) return;
     live_.erase(rank);
     ranks_.hang_up(rank);
-    if (exit.ok()) return ranks_.tell_of_finish(rank);
+    if (exit.ok()) return;
     if (exit_code_ == 0) exit_code_ = exit.code;
     const bool our_doing = interrupted_by_ != 0 || phase_ > Phase::reporting;
     if (!our_doing && ++failures_ <= failures_named) {

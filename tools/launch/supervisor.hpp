@@ -13,8 +13,6 @@ struct Supervision {
   unsigned restarts = 0;
   /// With these variables, this program's `status` command finds the job. Needed for restarts.
   Environment location{};
-  /// Called whenever `status` finds a rank that is through `join`.
-  std::function<void()> on_running{};
   /// For ranks on other hosts: see `EndWatch`.
   std::function<Command(Rank)> await_end{};
 };

@@ -72,9 +72,8 @@ std::set<pid_t> groups_with_a_stopped_process() {
 
 }  // namespace
 
-Surveyor::Surveyor(const RankSet& ranks, Environment location, std::function<void()> on_running)
+Surveyor::Surveyor(const RankSet& ranks, Environment location)
     : ranks_(ranks),
-      on_running_(std::move(on_running)),
       // This path stays good if the command is upgraded during the job.
       status_{.command = {"/proc/self/exe", "status", "--json"},
               .environment = std::move(location),
@@ -152,7 +151,6 @@ std::vector<Rank> Surveyor::judge(const std::string& report) {
   std::vector<Rank> hung;
   for (Rank rank = 0; rank < ranks_.size(); ++rank) {
     const std::string problem = reports.at(rank).value("problem", "");
-    if (on_running_ && reports.at(rank).value("state", "") == "running") on_running_();
     // So many may have called a stopped process that its kernel takes no more. Or it has no port
     // yet.
     const bool is_silent = problem.find(bootstrap::process_is_silent) != std::string::npos ||

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <set>
@@ -19,9 +18,8 @@ namespace landfall::launch {
 /// host, that is only a suspicion.
 class Surveyor {
  public:
-  /// `location` has the variables with which `status` finds the job. `on_running`, if given, is
-  /// called for each rank that a survey finds running.
-  Surveyor(const RankSet& ranks, Environment location, std::function<void()> on_running);
+  /// `location` has the variables with which `status` finds the job.
+  Surveyor(const RankSet& ranks, Environment location);
 
   /// Empty while a survey is under way. Its end raises SIGCHLD.
   [[nodiscard]] std::optional<Clock::time_point> next_due() const;
@@ -40,7 +38,6 @@ class Surveyor {
   std::vector<Rank> judge(const std::string& report);
 
   const RankSet& ranks_;
-  std::function<void()> on_running_;
   ProcessSpec status_;
   Clock::duration period_;
   Clock::time_point due_;

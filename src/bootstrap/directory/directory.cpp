@@ -8,7 +8,7 @@
 
 namespace landfall::bootstrap {
 
-wire::Secret Directory::secret() const { return with_job_id(key(), identity()); }
+wire::Secret Directory::secret() const { return with_name(key(), identity(), stage_name_); }
 
 Listing Directory::await_listing(Rank rank, Clock::time_point deadline) {
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(2))) {

@@ -33,6 +33,7 @@ struct Assignment {
 /// How the ranks of a job first find each other. Once they have, the roster takes its place.
 class Directory {
  public:
+  explicit Directory(const Options& options) : stage_name_(options.stage.value_or("")) {}
   virtual ~Directory() = default;
 
   /// Empty if ranks pick their own endpoints and publish them.
@@ -47,9 +48,11 @@ class Directory {
   [[nodiscard]] wire::Secret secret() const;
   [[nodiscard]] virtual Rank size() const = 0;
 
-  virtual void mark_started() {}
-  /// Set if the job is known to have started: the error to give if none of its ranks answers.
-  [[nodiscard]] virtual std::optional<std::string> error_if_started() const { return {}; }
+  /// Call it on getting a roster, before acting on it or passing it on. The name is then used up.
+  virtual void mark_founded() {}
+  /// Whether a job of this name is known to have started. With hosts, each rank knows only whether
+  /// it has been in that job itself, on this host.
+  [[nodiscard]] virtual bool is_founded() const { return false; }
 
   // What a shared directory can tell across a partition.
 
@@ -68,6 +71,8 @@ class Directory {
   [[nodiscard]] virtual wire::Secret key() const = 0;
   /// The same text in all ranks of this job, and another in each job that may share its key.
   [[nodiscard]] virtual std::string identity() const = 0;
+
+  std::string stage_name_;
 };
 
 /// An observer creates nothing, and takes the job's size from the directory.

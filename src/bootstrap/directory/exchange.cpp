@@ -12,7 +12,10 @@ namespace {
 class ExchangeDirectory final : public Directory {
  public:
   explicit ExchangeDirectory(const Options& options)
-      : exchange_(options.exchange), secret_file_(options.secret_file), size_(options.size) {}
+      : Directory(options),
+        exchange_(options.exchange),
+        secret_file_(options.secret_file),
+        size_(options.size) {}
 
   void publish(Rank rank, const Endpoints& endpoints) override {
     const std::string mine = make_secret_text() + '\n' + format_endpoints(endpoints);

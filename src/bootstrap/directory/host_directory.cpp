@@ -2,6 +2,7 @@
 #include <map>
 
 #include "bootstrap/directory/directory.hpp"
+#include "bootstrap/directory/host_mark.hpp"
 #include "bootstrap/directory/resolver.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/secret.hpp"
@@ -44,7 +45,7 @@ std::map<Rank, std::uint16_t> assign_ports(std::vector<HostSlot>& slots, NumberR
 
 class HostDirectory final : public Directory {
  public:
-  HostDirectory(const Options& options, Role role) : job_id_(options.job_id) {
+  HostDirectory(const Options& options, Role role) : Directory(options), job_id_(options.job_id) {
     const bool has_file = !options.hosts_file.empty();
     const std::string source = has_file ? options.hosts_file : "the host list";
     slots_ = has_file ? read_hosts_file(source) : parse_hosts(options.host_list, source);
@@ -62,6 +63,14 @@ class HostDirectory final : public Directory {
              source);
     }
     key_ = read_secret_file(options.secret_file);
+    // A lone rank has nobody to be confused about.
+    if (role == Role::observer || options.size == 1) return;
+    if (job_id_.empty()) {
+      refuse(
+          "{} needs LANDFALL_JOB_ID: any text that all ranks share, and that is new for each run",
+          source);
+    }
+    mark_.emplace(secret(), options.rank);
   }
 
   [[nodiscard]] std::optional<Assignment> assignment(Rank rank) const override {
@@ -83,6 +92,12 @@ class HostDirectory final : public Directory {
 
   [[nodiscard]] Rank size() const override { return static_cast<Rank>(slots_.size()); }
 
+  void mark_founded() override {
+    if (mark_) mark_->leave();
+  }
+
+  [[nodiscard]] bool is_founded() const override { return mark_ && mark_->exists(); }
+
  private:
   [[nodiscard]] wire::Secret key() const override { return key_; }
   [[nodiscard]] std::string identity() const override { return job_id_; }
@@ -99,6 +114,7 @@ class HostDirectory final : public Directory {
   wire::Secret key_{};
   std::map<Rank, std::uint16_t> ports_after_;
   Resolver resolver_;
+  std::optional<HostMark> mark_;
 };
 
 }  // namespace

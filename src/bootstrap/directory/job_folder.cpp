@@ -9,12 +9,24 @@
 namespace landfall::bootstrap {
 namespace {
 
-/// Holds `secret`, a random `token`, `size`, any `id`, each rank's endpoints in `rank-N` and, once
-/// all have joined, `started`. Each replacement adds a `replacement-RANK-GENERATION-LIFE`.
+/// The default stage uses the job folder itself. Any text can name another, so that has a hash.
+std::string folder_of_stage(const std::string& job_dir, const std::string& stage) {
+  return stage.empty() ? job_dir : fmt::format("{}/stage-{:016x}", job_dir, hash_of_stage(stage));
+}
+
+/// Holds `secret`, a random `token`, `size`, any `id`, and for observers the name of each rank's
+/// latest stage in `stage-of-N`. A stage's folder holds each rank's endpoints in `rank-N` and, once
+/// all have come, `started`. Each replacement adds a `replacement-RANK-GENERATION-LIFE` there.
 class JobFolder final : public Directory {
  public:
   JobFolder(const Options& options, Role role)
-      : folder_(options.job_dir), secret_file_(options.secret_file) {
+      : Directory(options),
+        stage_name_(options.stage.value_or("")),
+        follows_stages_(role == Role::observer && stage_name_.empty()),
+        is_root_(options.rank == 0),
+        folder_(options.job_dir),
+        stage_(folder_of_stage(options.job_dir, stage_name_)),
+        secret_file_(options.secret_file) {
     if (role == Role::member) create(options.size);
     if (role == Role::observer && !folder_.has("size")) {
       refuse("no job has used the folder {}", folder_.path());
@@ -34,29 +46,26 @@ class JobFolder final : public Directory {
   }
 
   void publish(Rank rank, const Endpoints& endpoints) override {
-    folder_.write(endpoints_file(rank), format_endpoints(endpoints));
+    stage_.write(endpoints_file(rank), format_endpoints(endpoints));
+    if (!stage_name_.empty() || folder_.has(stage_file(rank)))
+      folder_.write(stage_file(rank), stage_name_);
   }
 
   Listing look_up(Rank rank) override {
-    const auto text = folder_.read(endpoints_file(rank));
-    if (!text) return {.problem = "it has not appeared in " + folder_.path()};
-    return parse_endpoints(*text);
+    const auto text = (follows_stages_ ? latest_stage_of(rank) : stage_).read(endpoints_file(rank));
+    if (text) return parse_endpoints(*text);
+    const std::string stage = stage_name_.empty() ? "" : "stage " + quote(stage_name_) + " of ";
+    return {.problem = "it has not appeared in " + stage + folder_.path()};
   }
 
   [[nodiscard]] Rank size() const override { return size_; }
 
-  void mark_started() override {
-    try {
-      folder_.write_once("started", "");
-    } catch (const Exception&) {  // NOLINT(bugprone-empty-catch)
-      // The job runs by now, and a rank that has joined may already have removed the folder.
-    }
+  /// Every roster comes from the root, so its mark stands for all ranks.
+  void mark_founded() override {
+    if (is_root_) stage_.write_once("started", "");
   }
 
-  [[nodiscard]] std::optional<std::string> error_if_started() const override {
-    if (!folder_.has("started")) return std::nullopt;
-    return fmt::format("the job folder {} is stale (give each job a new one)", folder_.path());
-  }
+  [[nodiscard]] bool is_founded() const override { return stage_.has("started"); }
 
   std::shared_ptr<void> show_life(std::uint64_t life) override {
     lock_ = std::make_shared<LifeLock>(folder_.path() + "/token", life);
@@ -69,14 +78,14 @@ class JobFolder final : public Directory {
 
   /// Each has a name of its own, so one that was stopped cannot hide a later one.
   void record_replacement(const wire::Member& member) override {
-    folder_.write(fmt::format("replacement-{}-{}-{}", member.rank, member.generation, member.life),
-                  std::string(reinterpret_cast<const char*>(&member), sizeof member));
+    stage_.write(fmt::format("replacement-{}-{}-{}", member.rank, member.generation, member.life),
+                 std::string(reinterpret_cast<const char*>(&member), sizeof member));
   }
 
   [[nodiscard]] std::vector<wire::Member> replacements_beyond(
       const std::vector<wire::Member>& roster) const override {
     std::vector<wire::Member> members;
-    for (const std::string& name : folder_.names()) {
+    for (const std::string& name : stage_.names()) {
       const std::vector<std::string_view> parts = split(name, '-');
       if (parts.size() != 4 || parts[0] != "replacement") continue;
       const Rank rank = parse_number<Rank>(parts[1]).value_or(size_);
@@ -84,9 +93,9 @@ class JobFolder final : public Directory {
           parse_number<std::uint64_t>(parts[3]) == roster[rank].life) {
         continue;
       }
-      const std::string bytes = read(name);
+      const std::string bytes = stage_.read(name).value_or("");
       if (bytes.size() != sizeof(wire::Member))
-        refuse("the job file {}/{} is damaged", folder_.path(), name);
+        refuse("the job file {}/{} is damaged", stage_.path(), name);
       members.push_back(wire::load<wire::Member>(std::as_bytes(std::span(bytes))));
     }
     return members;
@@ -107,6 +116,12 @@ class JobFolder final : public Directory {
   [[nodiscard]] std::string identity() const override { return token_; }
 
   static std::string endpoints_file(Rank rank) { return fmt::format("rank-{}", rank); }
+  static std::string stage_file(Rank rank) { return fmt::format("stage-of-{}", rank); }
+
+  [[nodiscard]] PrivateFolder latest_stage_of(Rank rank) const {
+    return PrivateFolder(
+        folder_of_stage(folder_.path(), folder_.read(stage_file(rank)).value_or("")));
+  }
 
   [[nodiscard]] std::string read(const std::string& name) const {
     auto text = folder_.read(name);
@@ -116,6 +131,7 @@ class JobFolder final : public Directory {
 
   void create(Rank size) {
     folder_.claim();
+    stage_.claim();
     if (secret_file_.empty()) folder_.write_once("secret", make_secret_text() + '\n');
     folder_.write_once("token", make_secret_text() + '\n');
     folder_.write_once("size", fmt::format("{}\n", size));
@@ -130,7 +146,11 @@ class JobFolder final : public Directory {
     }
   }
 
+  std::string stage_name_;
+  bool follows_stages_;
+  bool is_root_;
   PrivateFolder folder_;
+  PrivateFolder stage_;
   std::string secret_file_;
   std::string token_;
   Rank size_ = 0;

@@ -22,6 +22,11 @@ void Attendance::note_outcome(Rank rank, const Outcome& outcome) {
       std::ranges::transform(signs_, theirs, signs_.begin(), std::bit_or{});
   }
   Contact& contact = contacts_[rank];
+  // Its script may come to this stage yet, so it is like a rank that has not started.
+  if (outcome.problem.find(wire::in_another_stage) != std::string::npos) {
+    contact = {.problem = outcome.problem};
+    return;
+  }
   // Keep a report of a mismatched job. Once that rank exits, later calls show only a refusal.
   if (outcome.result == Result::answered || contact.result != Result::foreign) {
     contact.result = outcome.result;
@@ -59,11 +64,6 @@ void Attendance::note_call_back(Rank rank, const Outcome& outcome) {
   if (!has_answered) failed_call_backs_[rank] = outcome.problem;
 }
 
-void Attendance::note_earlier_job(std::string why) {
-  earlier_job_ = std::move(why);
-  earlier_job_seen_at_ = Clock::now();
-}
-
 std::size_t Attendance::count() const {
   return std::ranges::count_if(signs_, [](std::uint8_t signs) { return (signs & came) != 0; });
 }
@@ -98,8 +98,6 @@ void Attendance::time_out() const {
   const std::string start =
       fmt::format("rank {} of {} waited {:g} s to join{}", joiner_.self.rank, signs_.size(),
                   std::chrono::duration<double>(joiner_.options.join_timeout).count(), went);
-  if (!earlier_job_.empty() && Clock::now() < earlier_job_seen_at_ + joiner_.options.peer_timeout)
-    give_up("{}: {}", start, earlier_job_);
   std::vector<Rank> missing;
   for (Rank rank = 0; rank < signs_.size(); ++rank) {
     if (!has_come(rank)) missing.push_back(rank);

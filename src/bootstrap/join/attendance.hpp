@@ -24,8 +24,6 @@ class Attendance {
   void note_outcome(Rank rank, const Outcome& outcome);
   /// Of a rank that has called this one, and was called back at the address that it will advertise.
   void note_call_back(Rank rank, const Outcome& outcome);
-  /// A running job has answered, which this process must not join for that reason.
-  void note_earlier_job(std::string why);
 
   [[nodiscard]] bool has_come(Rank rank) const { return (signs_[rank] & came) != 0; }
   [[nodiscard]] std::size_t count() const;
@@ -53,8 +51,6 @@ class Attendance {
   std::vector<std::uint8_t> signs_;
   std::map<Rank, Contact> contacts_;
   std::map<Rank, std::string> failed_call_backs_;
-  std::string earlier_job_;
-  Clock::time_point earlier_job_seen_at_{};
 };
 
 }  // namespace landfall::bootstrap

@@ -1,17 +1,14 @@
 #include "bootstrap/join/gather.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
 #include <utility>
 
 #include "bootstrap/join/attendance.hpp"
-#include "bootstrap/join/launcher_notes.hpp"
 #include "bootstrap/join/member_table.hpp"
-#include "bootstrap/join/succession.hpp"
 #include "bootstrap/join/tree.hpp"
+#include "bootstrap/secret.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -24,11 +21,11 @@ constexpr std::size_t probes_each_round = 16;
 /// It outlasts a hiccup. A child that misses the roster can ask only while some rank still runs.
 constexpr auto roster_offer = 5500ms;
 
-/// They tell a restart which program this rank is in. See `Search`.
-std::uint64_t checksums_for_searches(const Options& options) {
-  const std::uint64_t launch =
-      launcher_notes::is_in_first_join(options) ? launcher_notes::launch_checksum(options) : 0;
-  return launch << 32 | launcher_notes::command_checksum();
+/// Never all zeros.
+wire::Run make_run() {
+  auto run = random_value<wire::Run>();
+  run.front() |= 1;
+  return run;
 }
 
 /// Arrivals travel up the tree and the roster comes down, each in a short call. Every round
@@ -45,9 +42,7 @@ class Gathering {
         attendance_(joiner) {
     members_.add({.member = joiner.self,
                   .host_key = host_key_,
-                  .is_verified = static_cast<std::uint8_t>(joiner.is_verified),
-                  .is_retry = static_cast<std::uint8_t>(past_.is_retry),
-                  .last_run = past_.last_run});
+                  .is_verified = static_cast<std::uint8_t>(joiner.is_verified)});
     attendance_.note(rank_, Attendance::came);
     joiner.rpc.serve(
         joiner.listeners, [this](const wire::Greeting& greeting) { return answer(greeting); },
@@ -60,7 +55,7 @@ class Gathering {
     // Children that came first have backed off by now.
     Clock::time_point wake_children_at = started_at_ + 20ms;
     while (!roster_) {
-      if (rank_ == 0 && may_begin()) return members_.roster(make_run(joiner_.options));
+      if (rank_ == 0 && members_.is_whole()) return members_.roster(make_run());
       const auto now = Clock::now();
       if (now >= joiner_.deadline()) attendance_.time_out();
       if (now >= next_report()) report_to_parent();
@@ -78,17 +73,6 @@ class Gathering {
   }
 
  private:
-  bool may_begin() {
-    if (!members_.is_whole()) return false;
-    const std::optional<Rank> behind = members_.one_left_behind();
-    if (behind) {
-      attendance_.note_earlier_job(fmt::format(
-          "rank {} was restarted too late for a program that the others have been through",
-          *behind));
-    }
-    return !behind;
-  }
-
   Letter answer(const wire::Greeting& greeting) {
     Letter message = joiner_.answer_joining(greeting);
     if (greeting.purpose != Purpose::join || greeting.job_size != size_ ||
@@ -98,7 +82,7 @@ class Gathering {
     attendance_.note_caller(greeting.sender.rank);
     if (is_parent(greeting.sender.rank) && !parent_listens_) report_due_ = {};
     if (greeting.report_bytes > 0) message.greeting.verdict = Verdict::accepted;
-    message.greeting.session = checksums_;
+    message.greeting.is_retry = static_cast<std::uint8_t>(joiner_.options.restarted);
     message.enclose(attendance_.signs());
     return message;
   }
@@ -129,11 +113,6 @@ class Gathering {
   }
 
   void add(const Arrival& arrival) {
-    if (past_.lives.contains(arrival.member.life)) {
-      return attendance_.note_earlier_job(
-          fmt::format("rank {} has missed the job before this one, and still waits to join that",
-                      arrival.member.rank));
-    }
     if (arrival.member.rank != rank_) has_news_ |= members_.add(arrival);
   }
 
@@ -163,14 +142,8 @@ class Gathering {
 
   void take_roster(const Outcome& outcome) {
     if (roster_) return;
-    std::optional<Roster> roster = joiner_.roster_in(outcome.message);
-    if (!roster) return;
-    // The ranks of the program before may have yet to end, and to make way for this one's.
-    std::string why = why_no_replacement(joiner_.options, (*roster)[rank_]);
-    if (!joiner_.is_founder_in(*roster) && !why.empty())
-      return attendance_.note_earlier_job(std::move(why));
-    roster_ = std::move(roster);
-    joiner_.learn_own_address(outcome);
+    roster_ = joiner_.roster_in(outcome.message);
+    if (roster_) joiner_.learn_own_address(outcome);
   }
 
   [[nodiscard]] bool is_parent(Rank rank) const {
@@ -252,8 +225,6 @@ class Gathering {
   const Clock::duration round_;
   const Clock::time_point started_at_ = Clock::now();
   const std::uint64_t host_key_ = joiner_.interfaces.host_key();
-  const std::uint64_t checksums_ = checksums_for_searches(joiner_.options);
-  const launcher_notes::Past past_ = launcher_notes::read_past(joiner_.options);
 
   MemberTable members_;
   Attendance attendance_;

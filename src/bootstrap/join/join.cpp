@@ -4,15 +4,16 @@
 #include <utility>
 
 #include "bootstrap/check_options.hpp"
+#include "bootstrap/environment.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/detours.hpp"
 #include "bootstrap/join/gather.hpp"
-#include "bootstrap/join/launcher_notes.hpp"
 #include "bootstrap/join/rejoin.hpp"
 #include "bootstrap/join/search.hpp"
-#include "bootstrap/join/succession.hpp"
 #include "bootstrap/join/tree.hpp"
 #include "bootstrap/rpc/listener.hpp"
+#include "bootstrap/secret.hpp"
+#include "bootstrap/text.hpp"
 #include "os/elapsed_clock.hpp"
 
 namespace landfall::bootstrap {
@@ -55,8 +56,10 @@ std::vector<Address> addresses_to_listen_on(const Address& chosen, const Options
   }
   if (assignment->address || is_loopback(chosen)) return addresses;
   // A job on one host has no other line to tell the network, if its own name gives loopback there.
-  for (const Address& address : interfaces.candidates()) {
-    if (launcher_notes::has(options, launcher_notes::called_at(address))) add(address);
+  const std::string called_at = launchers_variable(called_at_variable);
+  for (const std::string_view text : split(called_at, ',')) {
+    const auto at = parse_endpoint(text);
+    if (at && std::ranges::count(interfaces.candidates(), at->address) > 0) add(at->address);
   }
   return addresses;
 }
@@ -101,50 +104,49 @@ Listener open_listener(const Options& options, Directory& directory, const Inter
   return listener;
 }
 
-std::string has_finished(Rank rank) {
-  return fmt::format(
-      "rank {} was restarted in a program that it had finished: have its script skip that", rank);
+bool may_replace(const Options& options) { return options.restarted || options.evict; }
+
+/// A script may run several programs, and only the user can say which of them belong together.
+void require_stage(const Options& options) {
+  if (options.stage || options.size == 1 || options.exchange) return;
+  refuse(
+      "rank {} was started by a script or wrapper, and not by the launcher itself, so its job "
+      "needs "
+      "a stage. Start the program with `exec`, or set LANDFALL_STAGE to a different name for each "
+      "program and round, or use `landfall run --stage NAME` if the wrapper runs only one program",
+      options.rank);
 }
 
-/// Under `run --hosts` a whole script starts again, and the others may be in any of its programs.
-Search search_after_restart(const Options& options) {
-  namespace notes = launcher_notes;
-  Search search{.otherwise =
-                    fmt::format("rank {} was restarted, but its job has ended", options.rank)};
-  const bool is_between = notes::has(options, notes::between);
-  if (notes::has_for_command(options, notes::passed)) {
-    // A script that loops comes to the same command again.
-    search.otherwise = has_finished(options.rank);
-    search.command = notes::command_checksum();
-    search.others_may_be_between = true;
-  } else if (notes::has_for_command(options, notes::started)) {
-    // The ranks that had the roster may all have died before they could pass it on.
-    search.launch = notes::launch_checksum(options);
-    search.may_gather = search.launch != 0U;
-  } else if (is_between || !notes::has(options, notes::again)) {
-    search.others_may_be_late = true;
-  } else {
-    // Its last program may have failed, and then this is that one with other arguments.
-    search.command = notes::command_checksum();
-    search.others_may_be_between = true;
-  }
-  return search;
+std::string describe_name(const Options& options, const Directory& directory) {
+  const std::string stage = options.stage.value_or("");
+  return (stage.empty() ? "" : fmt::format("stage {} of ", quote(stage))) +
+         (directory.assignment(options.rank) ? "the job id " + quote(options.job_id)
+                                             : "the job folder " + options.job_dir);
+}
+
+[[noreturn]] void refuse_used_name(const Options& options, const Directory& directory) {
+  give_up(
+      "{} has been used already: give each job a new {} or LANDFALL_STAGE. To replace rank {} of a "
+      "job that is still running, set LANDFALL_RESTARTED=1",
+      describe_name(options, directory),
+      directory.assignment(options.rank) ? "LANDFALL_JOB_ID" : "folder", options.rank);
 }
 
 /// Why this process must not start a new job, if it must not.
 std::optional<Search> search_for(const Options& options, const Directory& directory,
                                  const Listener& listener) {
+  const bool is_founded = directory.is_founded();
+  if (is_founded && !may_replace(options)) refuse_used_name(options, directory);
   if (listener.port_conflict)
     return Search{.otherwise = *listener.port_conflict, .may_gather = false};
-  if (auto error = directory.error_if_started()) return Search{.otherwise = std::move(*error)};
-  // A job folder knows better whether there has been a job.
-  if (!options.restarted || !directory.assignment(options.rank)) return std::nullopt;
-  return search_after_restart(options);
+  if (!is_founded) return std::nullopt;
+  return Search{.otherwise =
+                    fmt::format("rank {} was restarted, but its job has ended and {} is stale",
+                                options.rank, describe_name(options, directory))};
 }
 
 /// Joins a job that may or may not have started.
 Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<Search> search) {
-  constexpr std::chrono::milliseconds pause{250};
   const Rank rank = joiner.self.rank;
   for (;;) {
     std::optional<Roster> roster = search ? find_running_job(joiner, *search) : std::nullopt;
@@ -152,29 +154,14 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<S
       if (search) joiner.directory.publish(rank, listener.endpoints);
       roster = gather(joiner);
     }
+    joiner.directory.mark_founded();
     if (joiner.is_founder_in(*roster)) {
       joiner.self = (*roster)[rank];
       send_roster_to_children(joiner, *roster);
-      // The root's children do it too, in case the root dies now.
-      if (rank <= tree::fan_out) joiner.directory.mark_started();
       take_detours(joiner, *roster);
       return std::move(*roster);
     }
-    if (const std::string why = why_no_replacement(joiner.options, (*roster)[rank]); !why.empty()) {
-      // A restarted script may have skipped a program that the other ranks have yet to finish.
-      const bool may_wait = search && (search->others_may_be_late || search->command);
-      if (!may_wait || Clock::now() + 2 * pause >= joiner.deadline())
-        give_up("rank {} cannot join: {}", rank, why);
-      // That job may end only because it has waited for a replacement in vain.
-      if (search->otherwise.find(why) == std::string::npos)
-        search->otherwise += fmt::format(" (earlier, it could not join: {})", why);
-      if (search->others_may_be_late) {
-        search.reset();
-      } else {
-        joiner.rpc.wait_for(pause);
-      }
-      continue;
-    }
+    if (!may_replace(joiner.options)) refuse_used_name(joiner.options, joiner.directory);
     // The others know a way to the old process's address, if only by a detour.
     const Address& known = (*roster)[rank].endpoint.address;
     if (!joiner.is_verified && joiner.interfaces.owns(known)) joiner.self.endpoint.address = known;
@@ -185,7 +172,6 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<S
       if (!joiner.options.exchange) joiner.directory.publish(rank, listener.endpoints);
     };
     if (take_over(joiner, *roster, publish)) {
-      joiner.directory.mark_started();
       return std::move(*roster);
     }
     if (Clock::now() >= joiner.deadline()) {
@@ -200,14 +186,9 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<S
 
 }  // namespace
 
-Membership join(const Options& given) {
-  const Options options = launcher_notes::without_spent_marks(given);
+Membership join(const Options& options) {
   check_options(options);
-  if (launcher_notes::has_for_command(options, launcher_notes::passed) &&
-      !launcher_notes::has(options, launcher_notes::between)) {
-    give_up("{}", has_finished(options.rank));
-  }
-  launcher_notes::tell_of_next_program(options);
+  require_stage(options);
   const Clock::time_point began = os::ElapsedClock::look_for_gaps();
   const auto directory = open_directory(options, Role::member);
   const Interfaces interfaces;
@@ -217,22 +198,21 @@ Membership join(const Options& given) {
 
   wire::Secret secret = directory->secret();
   RpcLoop rpc(secret);
-  Joiner joiner{
-      .options = options,
-      .directory = *directory,
-      .interfaces = interfaces,
-      .listeners = listener.sockets,
-      .rpc = rpc,
-      .began_at = Clock::now(),
-      .self = {.life = make_life(), .rank = options.rank, .endpoint = listener.advertised},
-      .is_verified = listener.is_verified};
+  Joiner joiner{.options = options,
+                .directory = *directory,
+                .interfaces = interfaces,
+                .listeners = listener.sockets,
+                .rpc = rpc,
+                .began_at = Clock::now(),
+                .self = {.life = random_value<std::uint64_t>() | 1,
+                         .rank = options.rank,
+                         .endpoint = listener.advertised},
+                .is_verified = listener.is_verified};
   std::shared_ptr<void> sign_of_life = directory->show_life(joiner.self.life);
-  launcher_notes::tell_of_attempt(options, joiner.self.life);
   joiner.serve_as_joining();
 
   Roster roster = join_or_replace(joiner, listener, search);
   joiner.listen_for_another_host(roster);
-  launcher_notes::tell_of_join(options, joiner.self.run, roster);
   rpc.stop_serving();
   joiner.apply_replacements(roster);
   secret.run = joiner.self.run;

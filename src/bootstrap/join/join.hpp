@@ -26,6 +26,6 @@ struct Membership {
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.
 /// Throws `Exception`.
-Membership join(const Options& given);
+Membership join(const Options& options);
 
 }  // namespace landfall::bootstrap

@@ -1,7 +1,5 @@
 #include "bootstrap/join/member_table.hpp"
 
-#include <set>
-
 namespace landfall::bootstrap {
 
 bool MemberTable::add(const Arrival& arrival) {
@@ -18,17 +16,6 @@ void MemberTable::verify_address(Rank rank, const Address& address) {
   if (known == arrivals_.end() || known->second.is_verified != 0) return;
   known->second.member.endpoint.address = address;
   known->second.is_verified = 1;
-}
-
-std::optional<Rank> MemberTable::one_left_behind() const {
-  std::set<std::uint32_t> runs;
-  for (const auto& [rank, arrival] : arrivals_) {
-    if (arrival.last_run != 0) runs.insert(arrival.last_run);
-  }
-  for (const auto& [rank, arrival] : arrivals_) {
-    if (arrival.is_retry != 0 && runs.size() > runs.count(arrival.last_run)) return rank;
-  }
-  return std::nullopt;
 }
 
 std::vector<Arrival> MemberTable::arrivals() const {

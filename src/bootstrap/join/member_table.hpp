@@ -3,7 +3,6 @@
 #include <array>
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <vector>
 
 #include "bootstrap/address.hpp"
@@ -16,9 +15,7 @@ struct Arrival {
   wire::Member member{};
   std::uint64_t host_key = 0;
   std::uint8_t is_verified = 0;  ///< The user chose its address, or it reached another host.
-  std::uint8_t is_retry = 0;     ///< This and `last_run` are those of `launcher_notes::Past`.
-  std::array<std::uint8_t, 2> unused{};
-  std::uint32_t last_run = 0;
+  std::array<std::uint8_t, 7> unused{};
 };
 
 static_assert(wire::Packed<Arrival>);
@@ -35,8 +32,6 @@ class MemberTable {
 
   [[nodiscard]] bool has(Rank rank) const { return arrivals_.contains(rank); }
   [[nodiscard]] bool is_whole() const { return arrivals_.size() == size_; }
-  /// A restart whose rank died in a `join` that others then finished. They are in a later program.
-  [[nodiscard]] std::optional<Rank> one_left_behind() const;
   [[nodiscard]] std::vector<Arrival> arrivals() const;
 
   /// A process that has only connected within its host takes the verified address of another

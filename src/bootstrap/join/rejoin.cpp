@@ -4,9 +4,9 @@
 #include <set>
 #include <utility>
 
+#include "bootstrap/environment.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/call_backs.hpp"
-#include "bootstrap/join/launcher_notes.hpp"
 #include "bootstrap/join/roll_call.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
@@ -36,7 +36,7 @@ class Takeover {
             awake_time(),
             [&joiner](const wire::Member& member) {
               return joiner.directory.shows_life(member.life) ||
-                     launcher_notes::would_restart(joiner.options, member.rank);
+                     is_on_by_launcher("LANDFALL_RESTARTED");
             }) {}
 
   bool run() {

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "bootstrap/failure.hpp"
-#include "bootstrap/join/launcher_notes.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -91,11 +90,8 @@ class Searching {
     }
     // What has this rank's own port may be a running rank. If not, it tells nothing about the job.
     if (rank == joiner_.self.rank) return;
-    const std::uint64_t checksums = outcome.message.greeting.session;
-    sweep_.has_gatherer |=
-        outcome.is(Verdict::joining) && !outcome.message.report.empty() &&
-        (!search_.command || static_cast<std::uint32_t>(checksums) == search_.command) &&
-        (!search_.launch || checksums >> 32 == search_.launch);
+    sweep_.has_gatherer |= outcome.is(Verdict::joining) && !outcome.message.report.empty() &&
+                           outcome.message.greeting.is_retry == 0;
     sweep_.is_local &= outcome.result == Result::refused && !joiner_.directory.assignment(rank) &&
                        std::ranges::all_of(outcome.refusals, [this](const wire::Endpoint& at) {
                          return joiner_.interfaces.owns(at.address);
@@ -104,14 +100,11 @@ class Searching {
         fmt::format("rank {}: {}", rank,
                     outcome.result == Result::answered ? "it is starting, closing or replaced"
                                                        : outcome.problem);
-    if (may_be_running(rank, outcome)) sweep_.doubt = problem_;
+    if (may_be_running(outcome)) sweep_.doubt = problem_;
   }
 
-  [[nodiscard]] bool may_be_running(Rank rank, const Outcome& outcome) const {
-    if (outcome.result == Result::refused) {
-      return search_.others_may_be_late || (search_.others_may_be_between &&
-                                            launcher_notes::would_restart(joiner_.options, rank));
-    }
+  static bool may_be_running(const Outcome& outcome) {
+    if (outcome.result == Result::refused) return false;
     // A joining process that has a roster is about to run.
     if (outcome.is(Verdict::joining)) return outcome.message.greeting.sender.run != wire::Run{};
     return outcome.result != Result::foreign && outcome.result != Result::answered;

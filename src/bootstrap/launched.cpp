@@ -1,0 +1,91 @@
+#include "bootstrap/launched.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <fstream>
+#include <map>
+#include <utility>
+
+#include "bootstrap/environment.hpp"
+#include "bootstrap/failure.hpp"
+#include "bootstrap/text.hpp"
+
+namespace landfall::bootstrap {
+namespace {
+
+/// The parents of ranks under `landfall run`, Open MPI and MPICH. They have no rank of their own.
+constexpr std::array launchers{"landfall", "mpirun",  "mpiexec", "orterun",        "orted",
+                               "prte",     "prterun", "prted",   "hydra_pmi_proxy"};
+
+/// As /proc shows it. Whatever this user may not read is left empty.
+struct Process {
+  explicit Process(std::string process_id) : id(std::move(process_id)) {
+    std::ifstream status("/proc/" + id + "/status");
+    for (std::string key, value; status >> key && std::getline(status, value);) {
+      if (key == "Name:") name = trim(value);
+      if (key == "PPid:") parent = trim(value);
+    }
+    std::getline(std::ifstream("/proc/" + id + "/cmdline"), title, '\0');
+    std::ifstream environment("/proc/" + id + "/environ");
+    for (std::string key; std::getline(environment, key, '=');)
+      std::getline(environment, variables[key], '\0');
+  }
+
+  /// Slurm's daemon has the title "slurmstepd: [JOB.STEP]", with a number only for srun's steps.
+  [[nodiscard]] bool is_launcher() const {
+    if (name != "slurmstepd") return std::ranges::count(launchers, split(name, '.').front()) > 0;
+    return parse_number<std::uint32_t>(trim(split(title, '.').back(), "] ")).has_value();
+  }
+
+  std::string id;
+  std::string name;
+  std::string parent = "0";
+  std::string title;
+  std::map<std::string, std::string> variables;
+};
+
+bool is_set(const char* name) { return !launchers_variable(name).empty(); }
+
+bool names_another_process(const char* name) {
+  return is_set(name) && launchers_variable(name) != std::to_string(::getpid());
+}
+
+/// mpirun tells no process id, but makes each rank the leader of a process group. A script can do
+/// that for its child too, and is then known by a variable that mpirun gives only to ranks.
+bool is_child_of_an_mpi_rank() {
+  const Process parent(Process("self").parent);
+  return ::getpgrp() != ::getpid() || parent.variables.contains("OMPI_COMM_WORLD_RANK") ||
+         parent.variables.contains("MPI_LOCALRANKID");
+}
+
+}  // namespace
+
+bool is_child_of_a_rank() {
+  if (is_set(pid_variable)) return names_another_process(pid_variable);
+  if (is_under_another_launcher()) return is_child_of_an_mpi_rank();
+  return is_set("SLURM_STEP_NUM_TASKS") && launchers_variable("SLURM_STEP_NUM_TASKS") != "1" &&
+         names_another_process("SLURM_TASK_PID");
+}
+
+void refuse_cleared_environment() {
+  for (Process process("self"); process.parent != "0";) {
+    process = Process(process.parent);
+    std::string size;
+    for (const char* name :
+         {"LANDFALL_SIZE", "OMPI_COMM_WORLD_SIZE", "PMI_SIZE", "SLURM_STEP_NUM_TASKS"}) {
+      if (size.empty()) size = trim(process.variables[name]);
+    }
+    if (process.is_launcher() || (!size.empty() && size != "1")) {
+      refuse(
+          "this process runs under a launcher or one of its ranks ({}, process {}), but has no "
+          "rank or size: a wrapper has cleared its environment. Have the wrapper pass the "
+          "variables on, or set LANDFALL_SIZE=1 to run this program by itself",
+          quote(process.name), process.id);
+    }
+    if (!size.empty()) return;
+  }
+}
+
+}  // namespace landfall::bootstrap

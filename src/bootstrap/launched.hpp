@@ -1,0 +1,14 @@
+#pragma once
+
+// What a process can find out about the launcher that started it.
+namespace landfall::bootstrap {
+
+/// Whether a launcher started some other process as this rank, such as a script, which then started
+/// this one. False for ranks that are started by hand.
+bool is_child_of_a_rank();
+
+/// For a process whose environment gives no size. Throws if it descends from a launcher, since a
+/// wrapper has then cleared the environment, and each rank would run as a job of its own.
+void refuse_cleared_environment();
+
+}  // namespace landfall::bootstrap
