@@ -25,9 +25,7 @@ Engine::Engine(Config config, EngineHost& host, SharedState& shared,
       peers_(peers_of(roster)) {}
 
 void Engine::begin_turn() {
-  const Time last_turn = wall_time();
   clock_.advance(host_.clock());
-  revocations().relay().note_gap(wall_time() - last_turn);
   links_.begin_turn();
   shared_.turn_began.store(wall_time(), std::memory_order_relaxed);
 }

@@ -100,6 +100,7 @@ class Engine final : public BulkClient, public HealthClient {
 
   // For the parts.
   [[nodiscard]] const Config& config() const { return config_; }
+  [[nodiscard]] const Presence& presence() const { return shared_.presence; }
   EngineHost& host() { return host_; }
   Copies& copies() { return copies_; }
   Ledger& ledger() { return ledger_; }

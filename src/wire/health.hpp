@@ -16,6 +16,7 @@ struct Heartbeat {
   std::uint64_t held_ns = 0;   ///< From reading that stamp until writing this one.
   Rank first_rank = 0;
   std::uint32_t wants_reply = 0;
+  std::uint64_t shortest_timeout_ns = 0;  ///< The least `peer_timeout` that it has heard of.
 };
 
 /// The age of the newest proof that a rank was running, and in the top bit whether it has begun to
@@ -58,7 +59,7 @@ struct TileTrouble {
 };
 
 static_assert(Packed<TileTrouble> && sizeof(TileTrouble) == 8);
-static_assert(Packed<Heartbeat> && sizeof(Heartbeat) == 32);
+static_assert(Packed<Heartbeat> && sizeof(Heartbeat) == 40);
 static_assert(Packed<Notice> && sizeof(Notice) == 40);
 
 }  // namespace landfall::wire

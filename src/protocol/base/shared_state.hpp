@@ -5,6 +5,7 @@
 
 #include "protocol/base/copy_watch.hpp"
 #include "protocol/base/host.hpp"
+#include "protocol/base/presence.hpp"
 
 namespace landfall::protocol {
 
@@ -60,6 +61,7 @@ struct SharedState {
   CopyWatch copy_watch;
   LeaseTable leases;
   SocketBudget data_sockets;
+  Presence presence;
   std::vector<std::atomic<bool>> has_health_link;
   /// Something has accepted a connection in a peer's place, so a TCP handshake proves nothing.
   std::atomic<bool> is_proxied{false};

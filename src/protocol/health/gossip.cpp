@@ -60,11 +60,11 @@ void Gossip::write_heartbeat(Conversation& conversation, Time now,
   const Rank self = roster_.self().rank;
   const bool is_closing = roster_.has_left(self);
   if (is_closing) conversation.departure_told_at = std::min(conversation.departure_told_at, stamp);
-  wire::Heartbeat heartbeat{
-      .stamp_ns = in_ns(stamp.time_since_epoch()),
-      .echo_ns = conversation.their_stamp,
-      .held_ns = in_ns(now - conversation.their_stamp_read_at),
-      .wants_reply = std::exchange(conversation.wants_reply, false) ? 1U : 0U};
+  wire::Heartbeat heartbeat{.stamp_ns = in_ns(stamp.time_since_epoch()),
+                            .echo_ns = conversation.their_stamp,
+                            .held_ns = in_ns(now - conversation.their_stamp_read_at),
+                            .wants_reply = std::exchange(conversation.wants_reply, false) ? 1U : 0U,
+                            .shortest_timeout_ns = in_ns(shortest_timeout_)};
   std::array<Age, ages_in_a_frame> ages;
   for (; heartbeat.first_rank < roster_.size(); heartbeat.first_rank += ages_in_a_frame) {
     const Rank count = std::min(roster_.size() - heartbeat.first_rank, ages_in_a_frame);
@@ -138,6 +138,7 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
   }
   if (end < roster_.size()) return true;
 
+  shortest_timeout_ = 1ns * std::min(heartbeat.shortest_timeout_ns, in_ns(shortest_timeout_));
   conversation.their_stamp = heartbeat.stamp_ns;
   conversation.their_stamp_read_at = now;
   conversation.echoed = echoed;

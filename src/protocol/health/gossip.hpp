@@ -54,12 +54,14 @@ class Gossip {
     ~Listener() = default;
   };
 
-  Gossip(const Roster& roster, const RevocationLog& revocations, Listener& listener)
+  Gossip(const Roster& roster, const RevocationLog& revocations, Listener& listener,
+         Duration peer_timeout = Config{}.peer_timeout)
       : roster_(roster),
         revocations_(revocations),
         listener_(listener),
         proofs_(roster.size()),
-        next_hops_(roster.size()) {}
+        next_hops_(roster.size()),
+        shortest_timeout_(peer_timeout) {}
 
   /// The roster or the revocations have changed.
   void note_news() { ++version_; }
@@ -77,6 +79,8 @@ class Gossip {
 
   /// Up to when this node has heard all that every rank knew, but for those that have left.
   [[nodiscard]] Time informed_at(Time now) const;
+  /// Among all ranks, as far as heartbeats have told.
+  [[nodiscard]] Duration shortest_timeout() const { return shortest_timeout_; }
   /// When `rank` was last running, by the heartbeats.
   [[nodiscard]] Time proof_of(Rank rank) const { return proofs_[rank]; }
   /// The neighbour that brought the newest proof of `rank`, and so leads to it.
@@ -96,6 +100,7 @@ class Gossip {
   Listener& listener_;
   std::vector<Time> proofs_;  ///< Only those that came by heartbeat, since others bring no news.
   std::vector<Rank> next_hops_;
+  Duration shortest_timeout_;
   std::uint64_t version_ = 1;
   Time running_until_ = never;
 };

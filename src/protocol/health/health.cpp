@@ -13,7 +13,9 @@ Health::Health(Config config, HealthHost& host, SharedState& shared,
       roster_(config_.rank, members),
       leases_(shared.leases, members, joined_since),
       // Ranks start together. If they also beat together, each hop would take a whole period.
-      next_tick_(clock_.awake() + config_.pace() * host.random_nonce().front() / 256) {}
+      next_tick_(clock_.awake() + config_.pace() * host.random_nonce().front() / 256) {
+  shared_.presence.begin(clock_.wall());
+}
 
 // The turn.
 
@@ -37,7 +39,10 @@ void Health::end_turn() {
   if (!questions_.empty()) pass_on_questions();
   prober_.handle_turn();
   if (!is_engine_stuck()) dial();
-  gossip_.set_running_until(engine_running_until());
+  const Time running_until = engine_running_until();
+  gossip_.set_running_until(running_until);
+  if (running_until < clock_.wall() - gossip_.shortest_timeout() / 3)
+    engine_late_at_ = clock_.wall();
   spread_news();
   overlay_.flush();
   const bool settles = leases_.advance(clock_.wall());
@@ -184,6 +189,8 @@ void Health::note_sign(const Sign& sign) {
 void Health::handle_round_trip(Rank rank, Time asked_at, Duration took) {
   detector_.note_path(rank, asked_at);
   detector_.note_round_trip(took);
+  if (asked_at > engine_late_at_)
+    shared_.presence.note_proof_held(asked_at, clock_.wall(), gossip_.shortest_timeout() * 14 / 15);
   prober_.note_round_trip(rank, asked_at);
   has_heard_ = true;
 }

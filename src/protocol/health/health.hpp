@@ -149,7 +149,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   Leases leases_;
   PathProber prober_{config_, clock_, host_, shared_, roster_, detector_};
   Topology topology_{config_, clock_, roster_, detector_};
-  Gossip gossip_{roster_, revocations_, *this};
+  Gossip gossip_{roster_, revocations_, *this, config_.peer_timeout};
   LossNotices notices_{roster_, detector_};
   Predecessors predecessors_{config_};
   Handshakes handshakes_{config_, clock_, shared_, health_loop, *this};
@@ -170,6 +170,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   std::uint32_t engine_ticks_ = 0;
   Time engine_ticked_at_ = clock_.wall();
   Duration engine_silence_{};  ///< Counted in ticks, which a pause of the whole process stops too.
+  Time engine_late_at_{};  ///< Heartbeats up to then may have carried an old proof of this process.
   Time next_tick_;
   Time next_news_{};
   Time next_notices_{};

@@ -19,9 +19,17 @@ void RevocationRelay::note_flooded() {
   if (flooded_ + 1 == log_.size()) ++flooded_;
 }
 
-/// A run of pauses does not prolong the doubt, or a large job would never hear.
-void RevocationRelay::note_gap(Duration gap) {
-  if (gap >= long_absence(engine_.config()) && engine_.now() >= in_doubt_until_) doubt();
+/// A run of absences does not prolong the doubt, or a large job would never hear.
+void RevocationRelay::review_absences() {
+  const std::uint32_t absences = engine_.presence().absences();
+  if (std::exchange(absences_, absences) != absences && engine_.now() >= in_doubt_until_) doubt();
+}
+
+bool RevocationRelay::is_in_doubt() {
+  // The process may have been stopped since this turn began.
+  const bool is_absent = engine_.presence().is_absent(engine_.host().clock());
+  review_absences();
+  return is_absent || engine_.now() < in_doubt_until_;
 }
 
 /// That is time for a heartbeat to cross the job, and for the notices that it prompts to come back.
@@ -63,6 +71,7 @@ void RevocationRelay::review_isolation() {
 }
 
 void RevocationRelay::take_turn(bool is_tick) {
+  if (is_tick) review_absences();
   if (flooded_ < log_.size() && (is_tick || considered_ < log_.size())) pass_on(most_for_health);
 }
 
@@ -77,7 +86,7 @@ void RevocationRelay::pass_on(std::size_t most_on_their_way) {
   // A closing rank cannot wait for a silence or its own doubt to end.
   const bool is_closing = engine_.sessions().is_closing();
   const bool are_few = census.in_touch + (is_closing ? census.silent : 0) <= most_told_singly;
-  if (engine_.now() >= in_doubt_until_ || (is_closing && !are_few)) return flood(most_on_their_way);
+  if (!is_in_doubt() || (is_closing && !are_few)) return flood(most_on_their_way);
   if (!are_few) return;
   for (Peer& peer : engine_.peers()) {
     if (engine_.is_self(peer) || peer.has_left || (is_silent(peer) && !is_closing)) continue;

@@ -20,8 +20,6 @@ class RevocationRelay {
 
   /// The log's newest entry is being flooded already.
   void note_flooded();
-  /// Between two turns.
-  void note_gap(Duration gap);
   /// Call it before any suspicion ends, since a long silence is then forgotten.
   void review_isolation();
   [[nodiscard]] bool is_isolated() const { return take_census().shows_isolation(); }
@@ -44,6 +42,8 @@ class RevocationRelay {
   [[nodiscard]] bool is_in_session_with(const Peer& peer) const;
   [[nodiscard]] Census take_census() const;
   void doubt();
+  void review_absences();
+  bool is_in_doubt();
   void pass_on(std::size_t most_on_their_way);
   void flood(std::size_t most_on_their_way);
 
@@ -52,6 +52,7 @@ class RevocationRelay {
   std::size_t flooded_ = 0;
   std::size_t considered_ = 0;  ///< The log's size at the last `pass_on`.
   Time in_doubt_until_{};
+  std::uint32_t absences_ = 0;
   std::shared_ptr<std::atomic<std::size_t>> on_their_way_ =
       std::make_shared<std::atomic<std::size_t>>(0);
 };

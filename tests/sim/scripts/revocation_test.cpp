@@ -86,6 +86,22 @@ TEST(Revocation, OfRanksThatTheOthersHaveLostStaysAmongThemUntilOneIsReadmitted)
   }
 }
 
+/// Nothing that it sends between its two pauses gets out.
+TEST(Revocation, OfARankThatWasLostOverTwoShortPausesStaysWithIt) {
+  Script script({.size = 5});
+  for (const Rank rank : ranks(1, 5)) script.await(rank, 0);
+  const Record& outside = receive_on(script, 1, 4);
+  script.pause(0, hiccup);
+  script.run_for(hiccup - 1ms);
+  script.cut_off({0}, hiccup);
+  script.run_for(2ms);
+  script.pause(0, hiccup);
+  script.run_for(hiccup - 1ms);
+  revoke(script, 0, 1);
+  script.run_for(error_deadline);
+  EXPECT_THAT(outside, IsPending());
+}
+
 TEST(Revocation, OfARankThatPausedAndWasNotLostReachesEveryRank) {
   for (const Rank size : {5, 80}) {
     for (const bool closes : {true, false}) {
