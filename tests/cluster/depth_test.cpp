@@ -9,6 +9,7 @@
 #include "tests/cluster/resources.hpp"
 #include "tests/cluster/traffic.hpp"
 #include "tests/cluster/turn_meter.hpp"
+#include "tests/support/nodes.hpp"
 
 namespace landfall::test {
 namespace {
@@ -120,10 +121,12 @@ class Depth : public testing::TestWithParam<Size> {
       if (node.rank() == 0) {
         measured(bench);
         std::fflush(stdout);
-        return job.mark("over");
+        job.mark("over");
+      } else if (others) {
+        others(bench);
       }
-      if (others) others(bench);
       job.await("over");
+      node.close();  // Some sends without a callback are never received.
     });
     if (direct) direct();
     job.await("over");
@@ -418,6 +421,38 @@ TEST_P(Depth, CompletingAllThatWaitedBehindOneMessage) {
   });
 }
 
+/// All sets include rank 1, so the cancel takes every one. A message that rank 1 sends meanwhile
+/// must pass them all, and reach the receive that was posted after the cancel.
+TEST(ManySets, OnOneTagLetNoCancelHoldUpARecord) {
+  constexpr Rank size = 18;
+  constexpr std::size_t sets = sanitized ? 5'000 : 50'000;
+  constexpr Tag crowded = 1;
+  constexpr Tag other = 2;
+  TurnMeter meter;
+  Nodes nodes(size, {}, 1, {{0, &meter}});
+  const Transfer oldest = receive(nodes[0], 1, crowded, 0);
+  const Outcomes outcomes;
+  for (unsigned set = 1; set <= sets; ++set) {
+    std::vector<Rank> ranks{1};
+    for (Rank rank = 2; rank < size; ++rank) {
+      if (((set >> (rank - 2)) & 1U) != 0) ranks.push_back(rank);
+    }
+    nodes[0].receive(Sources::of(ranks), crowded, {}, outcomes);
+  }
+  const Transfer record = receive(nodes[0], 2, other, 0);
+  inspect(nodes[0]);
+
+  meter.start(nodes[0]);
+  nodes[0].cancel(oldest.id());
+  const Transfer spared = receive(nodes[0], Sources::of({1, 2}), crowded, 100);
+  const Transfer sent = send(nodes[1], 0, crowded, pattern(100));
+  EXPECT_THAT(send(nodes[2], 0, other, {}).wait(), Succeeded());
+  EXPECT_THAT(oldest.wait(), FailedWith(ErrorCode::cancelled));
+  EXPECT_TRUE(outcomes.reach(sets, ErrorCode::cancelled));
+  EXPECT_TRUE(spared.holds(100));
+  EXPECT_LT(meter.stop().count(), sanitized ? 500 : 20);
+}
+
 /// The new session begins while most of the sends still wait to be run.
 TEST(DeepMailbox, CarriesNoSendToALostPeerIntoItsNextSession) {
   constexpr std::size_t sends = sanitized ? 50'000 : 200'000;
@@ -462,7 +497,9 @@ TEST(Turns, TakeOnlyAPartOfAFullWindowOfSmallFrames) {
       inspect(node);
       job.mark("sent");
       catch_up(node, 0);
-      return job.await("over");
+      job.await("over");
+      node.close();  // Its sends are never received.
+      return;
     }
     // Each look asks for the next, so at most two turns lie between them.
     std::vector<std::uint64_t> early_bytes;

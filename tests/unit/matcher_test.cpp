@@ -8,6 +8,9 @@
 #include <deque>
 #include <list>
 #include <random>
+#include <set>
+
+#include "protocol/messaging/cancellation.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -72,9 +75,19 @@ class Matching : public testing::TestWithParam<unsigned> {
   void cancel() {
     if (posted_.empty()) return;
     Operation& first = **std::next(posted_.begin(), below(posted_.size()));
-    matcher_.cancel_from(first, receives_.size());
+    const std::uint64_t last_order = receives_.size();
+    for (Cancellation spreading(matcher_, first, last_order); !spreading.is_done();) {
+      if (Operation* const next = spreading.step()) matcher_.cancel_from(*next, last_order);
+      if (below(8) == 0) post();
+    }
+    std::set<Rank> reached;
     posted_.remove_if([&](const Operation* later) {
-      const bool goes = later->order >= first.order && later->posted_in == first.posted_in;
+      const auto is_source = [&](Rank rank) { return later->sources.contains(rank); };
+      const bool goes = later == &first || (later->tag == first.tag && later->order <= last_order &&
+                                            std::ranges::any_of(reached, is_source));
+      for (Rank rank = 0; goes && rank < ranks; ++rank) {
+        if (is_source(rank)) reached.insert(rank);
+      }
       EXPECT_EQ(Matcher::is_cancelled(*later), goes);
       return goes;
     });
@@ -115,16 +128,12 @@ TEST(Withdrawn, ArrivalsMatchNothingWhileTheyWaitToBeDropped) {
   EXPECT_EQ(matcher.find(key), nullptr);
 }
 
-/// Receives from one peer, whose `order` rises in steps of two, and one from any rank among them.
+/// Receives from one peer, whose `order` rises in steps of two.
 class DeepQueue : public testing::Test {
  protected:
-  DeepQueue() {
-    matcher_.add(cancelled_, matcher_.queue_for(cancelled_));
-    post(10'000);
-  }
+  DeepQueue() { post(10'000); }
   ~DeepQueue() override {
     for (Operation& receive : receives_) matcher_.remove(receive);
-    matcher_.remove(cancelled_);
   }
 
   void post(std::size_t count) {
@@ -138,13 +147,11 @@ class DeepQueue : public testing::Test {
 
   /// What goes first with a receive that was posted just before the one at `index`.
   const Operation* first_taken_from(std::size_t index) {
-    cancelled_.order = 2 * index + 1;
-    return matcher_.first_to_cancel_with(cancelled_).back();
+    return matcher_.first_after({}, {ReceiveQueue::Kind::one_source, 1}, 2 * index + 1);
   }
 
   std::vector<Peer> peers_{2};
   Matcher matcher_{peers_, 0};
-  Operation cancelled_;
   std::deque<Operation> receives_;
 };
 

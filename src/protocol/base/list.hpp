@@ -14,9 +14,10 @@ template <typename T, ListHook T::*hook>
 using List = boost::intrusive::list<T, boost::intrusive::member_hook<T, ListHook, hook>,
                                     boost::intrusive::constant_time_size<false>>;
 
-/// Sorted by operator<. Equal members stay in the order in which they joined.
-template <typename T, SetHook T::*hook>
+/// Equal members stay in the order in which they joined.
+template <typename T, SetHook T::*hook, typename Less = std::less<T>>
 using SortedSet = boost::intrusive::multiset<T, boost::intrusive::member_hook<T, SetHook, hook>,
+                                             boost::intrusive::compare<Less>,
                                              boost::intrusive::constant_time_size<false>>;
 
 }  // namespace landfall::protocol

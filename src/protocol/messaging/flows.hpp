@@ -178,7 +178,7 @@ struct ReceiveQueue {
 
   explicit ReceiveQueue(Kind own_kind) : kind(own_kind) {}
 
-  /// Receives leave only at the ends, so their places tell how many there are.
+  /// It is too high if a cancel has taken receives out of the middle.
   [[nodiscard]] std::uint64_t count() const {
     return posted.empty() ? 0 : posted.back().sequence - posted.front().sequence + 1;
   }

@@ -8,6 +8,8 @@ namespace {
 using Stage = Operation::Stage;
 using wire::FrameType;
 
+constexpr std::size_t ranks_per_step = 8;
+
 std::unique_ptr<std::byte[]> copy_of(std::span<const std::byte> payload) {
   if (payload.empty()) return nullptr;
   auto copy = std::make_unique_for_overwrite<std::byte[]>(payload.size());
@@ -86,13 +88,33 @@ void Inbox::add_posted(Operation& receive, ReceiveQueue& queue) {
 
 void Inbox::cancel(Operation& receive) {
   if (receive.stage != Stage::waiting || Matcher::is_cancelled(receive)) return;
-  for (Operation* const first : matcher_.first_to_cancel_with(receive)) cancel_from(*first);
+  const Key tag{receive.tag, receive.channel};
+  const std::uint64_t last_order = engine_.ledger().last_order();
+  if (!matcher_.has_wildcards_on(tag) && !is_cancelling_on(tag))
+    return cancel_from(receive, last_order);
+
+  std::list<Cancellation>& line = cancellations_[tag];
+  line.emplace_back(matcher_, receive, last_order);
+  if (line.size() > 1) return;
+  backlog_.run([this, tag, &line] {
+    Cancellation& oldest = line.front();
+    if (Operation* const first = oldest.step()) cancel_from(*first, oldest.last_order());
+    backlog_.charge(oldest.last_work() / ranks_per_step);
+    if (oldest.is_done()) line.pop_front();
+    if (!line.empty()) return true;
+    cancellations_.erase(tag);
+    return false;
+  });
 }
 
-void Inbox::cancel_from(Operation& receive) {
+bool Inbox::is_cancelling_on(const Key& key) const {
+  return is_cancelling() && cancellations_.contains(Key{key.tag, key.channel});
+}
+
+void Inbox::cancel_from(Operation& receive, std::uint64_t last_order) {
   ReceiveQueue& queue = *receive.posted_in;
   const bool has_task = queue.cancelled != nullptr;
-  matcher_.cancel_from(receive, engine_.ledger().last_order());
+  matcher_.cancel_from(receive, last_order);
   if (has_task) return;
   backlog_.run([this, &queue] {
     TagList& receives = queue.cancelled->receives;
@@ -154,6 +176,8 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
 void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload) {
   // The sender learns of a revocation or a close from a frame of its own.
   if (peer.in.discarding || engine_.messaging().obstacle_on(envelope.key.channel)) return;
+  // It is not known yet which receive it should get. Only a very large cancel lasts this long.
+  if (is_cancelling_on(envelope.key)) return backpressure_.refuse(peer, 0);
 
   ReceiveQueue* const queue = matcher_.receives_for(envelope.key);
   if (queue != nullptr && !queue->posted.front().awaits_buffer) {

@@ -1,7 +1,12 @@
 #pragma once
 
+#include <absl/container/node_hash_map.h>
+
+#include <list>
+
 #include "landfall/message.hpp"
 #include "protocol/messaging/backpressure.hpp"
+#include "protocol/messaging/cancellation.hpp"
 #include "protocol/messaging/deliveries.hpp"
 #include "protocol/messaging/fetches.hpp"
 
@@ -17,6 +22,8 @@ class Inbox {
   /// The buffer that it awaited is there.
   void handle_buffer(Operation& receive);
   void cancel(Operation& receive);
+  /// Whether a cancel is still spreading. The messages on its tag are refused meanwhile.
+  [[nodiscard]] bool is_cancelling() const { return !cancellations_.empty(); }
   /// The later receives on its tag must be failed too. Its sender hears nothing from this.
   void fail(Operation& receive, const Obstacle& obstacle);
   void handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
@@ -45,7 +52,8 @@ class Inbox {
   /// that, when such a receive gets its buffer or leaves its queue.
   void ask_again_for(const Operation& receive);
   /// Cancels it and the rest of its queue.
-  void cancel_from(Operation& receive);
+  [[nodiscard]] bool is_cancelling_on(const Key& key) const;
+  void cancel_from(Operation& receive, std::uint64_t last_order);
   void handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload);
   /// Null unless the envelope has a head. One that `is_held` gets memory of its own.
   std::unique_ptr<Head> open_head(Peer& peer, const Envelope& envelope, bool is_held);
@@ -58,6 +66,7 @@ class Inbox {
   Backpressure backpressure_;
   Deliveries deliveries_;
   Fetches fetches_{engine_};
+  absl::node_hash_map<Key, std::list<Cancellation>> cancellations_;  ///< By tag, oldest first.
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
 };
 

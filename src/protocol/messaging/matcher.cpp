@@ -1,10 +1,6 @@
 #include "protocol/messaging/matcher.hpp"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <cassert>
-#include <map>
-#include <numeric>
 
 namespace landfall::protocol {
 namespace {
@@ -68,6 +64,7 @@ void Matcher::add(Operation& receive, ReceiveQueue& queue) {
     set->receives.push_back(receive);
     ++wildcards_;
     if (is_first) note_new_front(queue);
+    note_new_back(queue);
   } else {
     receive.bucket = &static_cast<SourceBucket&>(queue);
   }
@@ -91,11 +88,21 @@ void Matcher::note_new_front(ReceiveQueue& queue) {
   TagBucket& tag = by_tag_.find_or_add(tag_of(bucket.key));
   bucket.by_age.unlink();
   if (queue.posted.empty()) {
+    bucket.by_newest.unlink();
     if (tag.sets.empty()) tag.searched.reset();
     return erase_if_unused(tag);
   }
   bucket.first_order = queue.posted.front().order;
   tag.sets.insert(bucket);
+}
+
+void Matcher::note_new_back(ReceiveQueue& queue) {
+  if (queue.kind != Kind::set_of_sources || queue.posted.empty()) return;
+  auto& bucket = static_cast<SetBucket&>(queue);
+  bucket.by_newest.unlink();
+  bucket.last_order = queue.posted.back().order;
+  auto& sets = by_tag_.find(tag_of(bucket.key))->sets_by_newest;
+  sets.insert(sets.end(), bucket);
 }
 
 ReceiveQueue* Matcher::receives_for(const Key& key) {
@@ -123,27 +130,52 @@ SetBucket* Matcher::first_set_with(Rank rank, TagBucket& tag) {
   return nullptr;
 }
 
-std::vector<ReceiveQueue*> Matcher::queues_for(const Key& tag, std::span<const Rank> ranks) {
+std::vector<ReceiveQueue*> Matcher::queues_beside(const Operation& receive) {
+  const Sources& sources = receive.sources;
   std::vector<ReceiveQueue*> queues;
-  for (const Rank rank : ranks) {
-    if (SourceBucket* const own = find({tag.tag, tag.channel, rank})) queues.push_back(own);
+  for (Rank i = 0; i < (sources.is_any() ? peers_.size() : sources.ranks().size()); ++i) {
+    const Rank rank = sources.is_any() ? i : sources.ranks()[i];
+    if (SourceBucket* const own = find({receive.tag, receive.channel, rank})) queues.push_back(own);
   }
-  TagBucket* const wildcards = ranks.empty() ? nullptr : by_tag_.find(tag);
+  TagBucket* const wildcards = by_tag_.find({receive.tag, receive.channel});
   if (wildcards == nullptr) return queues;
   queues.push_back(wildcards);
-  const auto is_asked = [ranks](Rank rank) { return std::ranges::binary_search(ranks, rank); };
+  const auto is_shared = [&sources](Rank rank) { return sources.contains(rank); };
   for (SetBucket& bucket : wildcards->sets) {
-    if (std::ranges::any_of(bucket.set->sources.ranks(), is_asked)) queues.push_back(&bucket);
+    if (std::ranges::any_of(bucket.set->sources.ranks(), is_shared)) queues.push_back(&bucket);
   }
   return queues;
 }
 
-std::vector<ReceiveQueue*> Matcher::queues_beside(const Operation& receive) {
-  const Key tag{receive.tag, receive.channel};
-  if (!receive.sources.is_any()) return queues_for(tag, receive.sources.ranks());
-  std::vector<Rank> all(peers_.size());
-  std::iota(all.begin(), all.end(), 0);
-  return queues_for(tag, all);
+Matcher::QueueName Matcher::name_of(const ReceiveQueue& queue) {
+  if (queue.kind == Kind::any_source) return {queue.kind};
+  return {queue.kind, queue.kind == Kind::one_source
+                          ? static_cast<const SourceBucket&>(queue).key.peer
+                          : static_cast<const SetBucket&>(queue).key.peer};
+}
+
+bool Matcher::has_wildcards_on(const Key& tag) {
+  const TagBucket* const bucket = wildcards_ == 0 ? nullptr : by_tag_.find(tag);
+  return bucket != nullptr && (!bucket->posted.empty() || !bucket->sets.empty());
+}
+
+const SetBucket* Matcher::next_set_by_newest(const Key& tag, std::uint64_t order) {
+  TagBucket* const bucket = by_tag_.find(tag);
+  if (bucket == nullptr) return nullptr;
+  const auto is_older = [](const SetBucket& set, std::uint64_t than) {
+    return set.last_order <= than;
+  };
+  const auto next = bucket->sets_by_newest.lower_bound(order, is_older);
+  return next == bucket->sets_by_newest.end() ? nullptr : &*next;
+}
+
+Operation* Matcher::first_after(const Key& tag, QueueName queue, std::uint64_t order) {
+  const Key key{tag.tag, tag.channel, queue.number};
+  ReceiveQueue* found = nullptr;
+  if (queue.kind == Kind::one_source) found = by_source_.find(key);
+  if (queue.kind == Kind::any_source) found = by_tag_.find(key);
+  if (queue.kind == Kind::set_of_sources) found = by_set_.find(key);
+  return found == nullptr ? nullptr : first_after(*found, order);
 }
 
 Operation* Matcher::first_after(ReceiveQueue& queue, std::uint64_t order) {
@@ -157,51 +189,20 @@ Operation* Matcher::first_after(ReceiveQueue& queue, std::uint64_t order) {
   return &*first;
 }
 
-/// Each receive that goes leaves its own sources' messages to later ones, so the cancel spreads. It
-/// reaches a rank once, by the oldest receive that names it. It loses to an obstacle, since
-/// messages may have passed the receives that wait to fail.
-std::vector<Operation*> Matcher::first_to_cancel_with(Operation& receive) {
-  if (wildcards_ == 0) return {&receive};
-  const auto is_failing = [this](ReceiveQueue& queue) {
-    SourceSet* const set = set_of(queue);
-    return set != nullptr && sets_.obstacle_to(*set).cause;
-  };
-  // No message passes a collective's guard, and one that lingers would make `close` revoke.
-  if (!receive.is_guard && is_failing(*receive.posted_in)) return {};
-  std::vector<Operation*> firsts;
-  std::map<std::uint64_t, Operation*> waiting{{receive.order, &receive}};
-  absl::flat_hash_set<const ReceiveQueue*> reached_queues{receive.posted_in};
-  std::vector<bool> reached_ranks(peers_.size());
-  while (!waiting.empty()) {
-    Operation& first = *firsts.emplace_back(waiting.extract(waiting.begin()).mapped());
-    std::vector<Rank> ranks;
-    const std::size_t count = first.sources.is_any() ? peers_.size() : first.sources.ranks().size();
-    for (Rank i = 0; i < count; ++i) {
-      const Rank rank = first.sources.is_any() ? i : first.sources.ranks()[i];
-      if (!reached_ranks[rank]) ranks.push_back(rank);
-      reached_ranks[rank] = true;
-    }
-    for (ReceiveQueue* const queue : queues_for({receive.tag, receive.channel}, ranks)) {
-      if (!reached_queues.insert(queue).second || is_failing(*queue)) continue;
-      if (Operation* const later = first_after(*queue, first.order))
-        waiting.emplace(later->order, later);
-    }
-  }
-  return firsts;
-}
-
 void Matcher::cancel_from(Operation& first, std::uint64_t last_order) {
   assert(!is_cancelled(first));
   ReceiveQueue& queue = *first.posted_in;
   if (!queue.cancelled) queue.cancelled = std::make_unique<ReceiveQueue::Cancelled>();
   auto& [receives, ranges] = *queue.cancelled;
+  Operation* const spared = first_after(queue, last_order);
   receives.splice(receives.end(), queue.posted, queue.posted.iterator_to(first),
-                  queue.posted.end());
+                  spared == nullptr ? queue.posted.end() : queue.posted.iterator_to(*spared));
   landmarks_.erase(landmarks_.lower_bound({&queue, first.order}),
-                   landmarks_.upper_bound({&queue, UINT64_MAX}));
+                   landmarks_.upper_bound({&queue, last_order}));
   while (!ranges.empty() && ranges.back().first > first.order) ranges.pop_back();
   ranges.emplace_back(first.order, last_order);
   note_new_front(queue);
+  note_new_back(queue);
 }
 
 bool Matcher::is_cancelled(const Operation& receive) {

@@ -16,9 +16,16 @@ struct SetBucket : TableEntry, ReceiveQueue {
 
   SourceSet* set = nullptr;
   std::uint64_t first_order = 0;  ///< Of its oldest receive.
+  std::uint64_t last_order = 0;   ///< Of its newest.
   SetHook by_age;
+  SetHook by_newest;
 
   bool operator<(const SetBucket& other) const { return first_order < other.first_order; }
+  struct ByNewest {
+    bool operator()(const SetBucket& one, const SetBucket& other) const {
+      return one.last_order < other.last_order;
+    }
+  };
 };
 
 /// One tag from all peers. Its own queue has the receives from any source.
@@ -26,6 +33,7 @@ struct TagBucket : TableEntry, ReceiveQueue {
   TagBucket() : ReceiveQueue(Kind::any_source) {}
 
   SortedSet<SetBucket, &SetBucket::by_age> sets;
+  SortedSet<SetBucket, &SetBucket::by_newest, SetBucket::ByNewest> sets_by_newest;
   /// For each rank, an `order` below which no set takes from it. Only a long search makes this.
   std::unique_ptr<std::uint64_t[]> searched;
   List<Arrival, &Arrival::by_tag> early;
@@ -37,16 +45,22 @@ struct TagBucket : TableEntry, ReceiveQueue {
 };
 
 /// Holds the unmatched receives and the early arrivals, and finds the oldest of one kind that fits
-/// one of the other. No call takes longer for there being more of either, but for
-/// two cases: a sender passes each distinct set of sources on its tag that leaves it out, once, and
-/// a cancel looks at the other queues on its tag.
+/// one of the other. No call takes longer for there being more of either, except that a sender
+/// passes each distinct set of sources on its tag that leaves it out, once.
 ///
 /// It never offers what is about to fail: a cancelled receive, one from a set that has an obstacle,
 /// or an arrival that its sender has withdrawn or whose session is over.
 class Matcher {
  public:
+  /// One of a tag's queues. Unlike a pointer, it stays safe to use after the queue is gone.
+  struct QueueName {
+    ReceiveQueue::Kind kind;
+    std::uint32_t number = 0;  ///< The source's rank, or the set's id.
+  };
+
   Matcher(std::span<Peer> peers, Rank self) : peers_(peers), sets_(peers, self) {}
 
+  [[nodiscard]] std::size_t job_size() const { return peers_.size(); }
   SourceSets& sets() { return sets_; }
   [[nodiscard]] const SourceSets& sets() const { return sets_; }
   SourceBucket* find(const Key& key) { return by_source_.find(key); }
@@ -65,10 +79,17 @@ class Matcher {
   ReceiveQueue* receives_for(const Key& key);
   /// The queues on its tag that share a source with `receive`. Some may be empty.
   std::vector<ReceiveQueue*> queues_beside(const Operation& receive);
-  /// For cancelling `receive`: it, and in each other queue on its tag the first later receive that
-  /// could take a message which was meant for one of these. Oldest first. None is about to fail.
-  std::vector<Operation*> first_to_cancel_with(Operation& receive);
-  /// Moves `first` and all behind it to their queue's `cancelled`. `last_order` is the newest post.
+
+  // Cancelling.
+
+  [[nodiscard]] static QueueName name_of(const ReceiveQueue& queue);
+  /// Whether any receive on the tag takes from several sources.
+  bool has_wildcards_on(const Key& tag);
+  /// The oldest receive in the queue that is newer than `order`, or null.
+  Operation* first_after(const Key& tag, QueueName queue, std::uint64_t order);
+  /// Of the tag's sets whose newest receive is newer than `order`, the one where that is oldest.
+  const SetBucket* next_set_by_newest(const Key& tag, std::uint64_t order);
+  /// Moves `first`, and those behind it up to `last_order`, to their queue's `cancelled`.
   void cancel_from(Operation& first, std::uint64_t last_order);
   [[nodiscard]] static bool is_cancelled(const Operation& receive);
 
@@ -88,11 +109,10 @@ class Matcher {
   using Place = std::pair<const ReceiveQueue*, std::uint64_t>;  ///< With a receive's `order`.
 
   Operation* first_after(ReceiveQueue& queue, std::uint64_t order);
-  /// The queues on the tag that take from any of `ranks`, which are sorted. Some may be empty.
-  std::vector<ReceiveQueue*> queues_for(const Key& tag, std::span<const Rank> ranks);
   SetBucket* first_set_with(Rank rank, TagBucket& tag);
   Arrival* first_arrival_in(SourceBucket* bucket) const;
   void note_new_front(ReceiveQueue& queue);
+  void note_new_back(ReceiveQueue& queue);
 
   std::span<Peer> peers_;
   SourceSets sets_;
