@@ -164,8 +164,11 @@ LANDFALL_API landfall_code landfall_join(const landfall_options* options, landfa
 LANDFALL_API uint32_t landfall_generation(const landfall_node* node);
 LANDFALL_API landfall_code landfall_drain(const landfall_node* node, landfall_callback callback,
                                           void* context);
+/// Closes the node, whatever it returns. An error is the first failure among the sends that had no
+/// callback, unless a drain or an earlier close has reported it.
 LANDFALL_API landfall_code landfall_close(const landfall_node* node);
 /// Closes the node if it is open. Callbacks that are still queued must not use it afterwards.
+/// It ends the process if `landfall_close` would return an error now.
 LANDFALL_API void landfall_node_free(landfall_node* node);
 
 // Idle workers ----------------------------------------------------------------------------------

@@ -30,6 +30,9 @@ class LANDFALL_API Node : public Channel {
   Node& operator=(Node&&) = delete;
   /// Closes the node. It waits up to 5 s for a peer-event handler that runs on another thread, and
   /// none starts afterwards, so the handler may use the node.
+  ///
+  /// If `close` would return an error now, this ends the process with that error and the status
+  /// `LANDFALL_EXIT_UNHEARD_FAILURE`. So does `exit(0)` while the node exists.
   ~Node();
 
   /// 0 in the rank's first process, and higher in each replacement.
@@ -62,7 +65,10 @@ class LANDFALL_API Node : public Channel {
 
   /// Ends pending operations with `closed`, tells the peers, and returns when every completion is
   /// in the ready queue. It waits for no callback, so a callback may call it.
-  void close() const;
+  ///
+  /// Returns the first failure among the sends that had no callback, unless a drain or an earlier
+  /// `close` has reported it.
+  Error close() const;  // NOLINT(modernize-use-nodiscard): sends with callbacks leave it nothing
 
  private:
   explicit Node(std::shared_ptr<detail::Core> core);

@@ -40,7 +40,9 @@ landfall_code landfall_drain(const landfall_node* node, landfall_callback callba
 }
 
 landfall_code landfall_close(const landfall_node* node) {
-  return guarded([&] { unwrap(node).close(); });
+  return guarded([&] {
+    if (const Error error = unwrap(node).close()) throw Exception(error.code, error.message);
+  });
 }
 
 landfall_code landfall_on_peer_event(const landfall_node* node, landfall_event_handler handler,

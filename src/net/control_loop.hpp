@@ -47,6 +47,13 @@ class ControlLoop final : public protocol::EngineHost {
   void post(protocol::Operation& operation, protocol::Operation::Action action);
   void post(Function<void(protocol::Engine&)> command);
   void post(Command& command);
+  /// For a callback inside a turn that will never go on, as after `exit`. Runs `work`, and then
+  /// all that has been posted.
+  void run_in_last_turn(absl::FunctionRef<void(protocol::Engine&)> work) {
+    work(engine_);
+    mailbox_.run_all();
+  }
+  protocol::UnheardFailures& unheard_failures() { return engine_.ledger().unheard(); }
   /// A place for one idle worker to sleep and take turns. It may outlive the loop.
   std::unique_ptr<IdleWait> make_idle_wait();
 

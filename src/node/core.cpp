@@ -6,6 +6,7 @@
 #include "bootstrap/check_options.hpp"
 #include "landfall/report.hpp"
 #include "net/progress_thread.hpp"
+#include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
 #include "os/affinity.hpp"
 #include "os/elapsed_clock.hpp"
@@ -116,6 +117,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
     std::shared_ptr<void> sign_of_life = std::move(membership.sign_of_life);
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
     core->sign_of_life_ = std::move(sign_of_life);
+    check_at_exit(core);
     core->thread_ = net::start_progress_thread(
         protocol::control_loop, options.progress_cores,
         [core, open = std::make_unique<scheduling::OpenNode>()]() mutable {
@@ -140,6 +142,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
       loop(setup_for(options, std::move(membership)), *this->queue) {}
 
 Core::~Core() {
+  insist_on_no_unheard_failure();  // A channel may have outlived its node, and been sent on.
   if (thread_.joinable())
     thread_.detach();  // It was closed from its own thread, which is this one.
 }
@@ -161,10 +164,15 @@ void Core::close() {
   });
 }
 
-void Core::refuse(Callback callback, Completion result, ErrorCode code, std::string message) {
+void Core::insist_on_no_unheard_failure() {
+  end_process_over(loop.unheard_failures().take(), rank);
+}
+
+void Core::refuse(Callback callback, Completion result, ErrorCode code, std::string message,
+                  bool is_send) {
   if (!callback) {
-    return command([cause = protocol::make_cause(code, "a post was refused: " + message)](
-                       protocol::Engine& engine) { engine.ledger().note_refusal(cause); });
+    return command([cause = protocol::make_cause(code, "a post was refused: " + message), is_send](
+                       protocol::Engine& engine) { engine.ledger().note_refusal(cause, is_send); });
   }
   const auto alive = shared_from_this();
   result.error = {code, std::move(message)};
@@ -181,7 +189,8 @@ Draft Core::allocate(Operation::Kind kind, Callback& callback) {
   if (operation == nullptr) {
     refuse(std::move(callback), {}, ErrorCode::no_room,
            fmt::format("this process has reached its limit of {} pending operations",
-                       max_pending_operations));
+                       max_pending_operations),
+           kind == Operation::Kind::send);
   } else {
     operation->callback = std::move(callback);
     operation->on_completion = &call_back_with_one_exit;

@@ -30,9 +30,12 @@ class Core : public std::enable_shared_from_this<Core> {
 
   /// It allocates nothing, since a node may be destroyed by the unwinding from a std::bad_alloc.
   void close();
+  /// Ends the process if a send has failed and the program has not been told.
+  void insist_on_no_unheard_failure();
 
   /// Completes a post that the engine never sees. Without a callback, the next drain is told.
-  void refuse(Callback callback, Completion result, ErrorCode code, std::string message);
+  void refuse(Callback callback, Completion result, ErrorCode code, std::string message,
+              bool is_send = false);
   /// Null if the process has too many pending, and then the post has been refused.
   Draft allocate(protocol::Operation::Kind kind, Callback& callback);
   /// Posts it, or refuses it if its ranks or its buffers are not valid.

@@ -1,5 +1,7 @@
 #include "landfall/node.hpp"
 
+#include <fmt/format.h>
+
 #include <limits>
 #include <system_error>
 
@@ -36,8 +38,9 @@ Node::Node(Node&& other) noexcept = default;
 
 Node::~Node() {
   if (!core_) return;
-  close();
+  core_->close();
   core_->handler_gate->shut();
+  core_->insist_on_no_unheard_failure();
 }
 
 std::uint32_t Node::generation() const { return core_->generation; }
@@ -97,6 +100,18 @@ std::unique_ptr<IdleWait> Node::make_idle_wait() const {
   }
 }
 
-void Node::close() const { core_->close(); }
+Error Node::close() const {
+  const auto core = core_;  // One of the last callbacks may destroy this node.
+  core->close();
+  const auto [sends, first] = core->loop.unheard_failures().take();
+  if (sends == 0) return {};
+  Error error{first->code, first->text};
+  if (sends > 1) error.message += fmt::format(" (the first of {} sends that failed)", sends);
+  // A program that was written before `close` had a result ignores it.
+  core->command([text = "close returns an error: " + error.message](Engine& engine) {
+    engine.log(LogLevel::warning, text);
+  });
+  return error;
+}
 
 }  // namespace landfall

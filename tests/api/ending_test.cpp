@@ -227,7 +227,11 @@ TEST(InterruptedTile, IsNeverTouchedAfterItsCompletion) {
     const auto sent = reused_at_once(nodes[0], 1, true, size);
     const auto received = reused_at_once(nodes[1], 0, false, size);
     std::this_thread::sleep_for(std::chrono::microseconds(400 * round));
-    round % 4 < 2 ? nodes[round % 2].revoke("mid-tile") : nodes[round % 2].close();
+    if (round % 4 < 2) {
+      nodes[round % 2].revoke("mid-tile");
+    } else {
+      nodes[round % 2].close();
+    }
     EXPECT_TRUE(received.wait().ok() || !sent.wait().ok());
     sent.wait();
     nodes[0].close();

@@ -31,7 +31,7 @@ class LastHandle : public testing::Test {
     const Node node = Node::join({}, queue_);
     const Inbox<Offer> offers;
     node.on_offer({}, offers);
-    node.send(0, 1, {}, {});
+    node.send(0, 1, {}, [](const Completion&) {});
     offer_.emplace(offers.next());
     channel_.emplace(node.channel(0));
   }

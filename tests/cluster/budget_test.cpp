@@ -153,7 +153,8 @@ TEST(FullBudgets, StayBoundedWhileWorkersAreStuck) {
       for (std::size_t i = 0; i < messages; ++i) node.send(0, tag, record, done);
       job.mark("posted");
       EXPECT_TRUE(done.all_succeed());
-      return node.close();
+      node.close();
+      return;
     }
     node.subscribe(tag, {.bytes = mib}, [&job, done](const Message& message) {
       job.await("checked");

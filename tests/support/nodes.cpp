@@ -17,8 +17,16 @@ Nodes::Nodes(Rank size, Configure configure, unsigned workers, std::map<Rank, Re
   for (auto& joined : joins) joined.get();
 }
 
+Nodes::~Nodes() {
+  for (std::optional<Node>& node : nodes_) {
+    if (node) node->close();
+    node.reset();
+  }
+}
+
 std::optional<Node> Nodes::replace(Rank rank) {
   std::optional<Node> old = std::move(nodes_.at(rank));
+  nodes_[rank].reset();
   join(rank);
   return old;
 }

@@ -25,6 +25,8 @@ class Nodes {
   /// use those in place of their pools.
   explicit Nodes(Rank size, Configure configure = {}, unsigned workers = 1,
                  std::map<Rank, ReadyQueue*> queues = {});
+  /// A test may leave sends without a callback pending.
+  ~Nodes();
 
   Node& operator[](Rank rank) { return nodes_.at(rank).value(); }
   ThreadPool& pool(Rank rank) { return *pools_.at(rank); }

@@ -18,6 +18,10 @@ bool has_any_before(const auto& oldest_first, const Operation& drain) {
   return !oldest_first.empty() && oldest_first.front().order < drain.order;
 }
 
+CauseRef failure_of(const Operation& operation, const Cause& cause) {
+  return make_cause(cause.code, fmt::format("{} failed: {}", operation.describe(), cause.text));
+}
+
 }  // namespace
 
 [[gnu::noinline]] void Ledger::switch_to(ChannelId channel) {
@@ -61,11 +65,11 @@ void Ledger::open(Operation& operation) {
 
 void Ledger::complete(Operation& operation) {
   if (operation.failure && !operation.callback && operation.by_age.is_linked()) {
-    if (CauseRef& error = error_of_drain_after(operation.order); !error) {
-      error = make_cause(operation.failure->code, fmt::format("{} failed: {}", operation.describe(),
-                                                              operation.failure->text));
-    }
+    if (CauseRef& error = error_of_drain_after(operation.order); !error)
+      error = failure_of(operation, *operation.failure);
   }
+  if (operation.failure && operation.kind == Kind::send && !(operation.callback && is_reporting_))
+    note_unheard(operation, *operation.failure);
   const bool was_oldest = !pending_.empty() && &pending_.front() == &operation;
   queue(operation);
   if (was_oldest) complete_drains();
@@ -81,13 +85,31 @@ void Ledger::complete(Hold& hold, const CauseRef& unheard) {
   if (CauseRef& error = error_of_drain_after(hold.order); !error) error = unheard;
 }
 
-void Ledger::note_refusal(const CauseRef& cause) {
+void Ledger::note_refusal(const CauseRef& cause, bool is_send) {
   if (!unreported_) unreported_ = cause;
+  if (is_send) unheard_.add(drains_completed_ + drains_.size(), [&] { return cause; });
+}
+
+void Ledger::note_unheard(const Operation& send, const Cause& cause) {
+  unheard_.add(drains_completed_ + drains_before(send.order),
+               [&] { return failure_of(send, cause); });
+}
+
+void Ledger::give_up_sends() {
+  const Cause exited{ErrorCode::closed, "the process exited while it was pending"};
+  for (const Operation& operation : pending_) {
+    const bool has_succeeded = operation.stage == Operation::Stage::decided && !operation.failure;
+    if (operation.kind == Kind::send && !has_succeeded) note_unheard(operation, exited);
+  }
+}
+
+std::size_t Ledger::drains_before(std::uint64_t order) const {
+  return std::ranges::upper_bound(drains_, order, {}, &Operation::order) - drains_.begin();
 }
 
 CauseRef& Ledger::error_of_drain_after(std::uint64_t order) {
-  const auto drain = std::ranges::upper_bound(drains_, order, {}, &Operation::order);
-  return drain == drains_.end() ? unreported_ : (*drain)->failure;
+  const std::size_t place = drains_before(order);
+  return place == drains_.size() ? unreported_ : drains_[place]->failure;
 }
 
 void Ledger::discard(Operation& operation) {
@@ -134,6 +156,8 @@ void Ledger::complete_drains() {
     Operation& drain = *drains_.front();
     drains_.pop_front();
     if (!drain.failure && has_any_before(holds_, drain)) drain.failure = holds_end_;
+    if (is_reporting_) unheard_.note_reported_by(drains_completed_);
+    ++drains_completed_;
     queue(drain);
   }
 }
@@ -160,7 +184,7 @@ void Ledger::stamp(Time now) {
 }
 
 void Ledger::deliver(EngineHost& host) {
-  if (ready_.empty()) return;
+  if (ready_.empty() || !is_reporting_) return;
   if (!unstamped_.empty()) stamp(host.clocks().application);
   host.deliver(std::move(ready_));
 }

@@ -7,6 +7,7 @@
 #include "protocol/base/host.hpp"
 #include "protocol/base/operation.hpp"
 #include "protocol/base/table.hpp"
+#include "protocol/base/unheard_failures.hpp"
 
 namespace landfall::protocol {
 
@@ -20,6 +21,7 @@ struct Hold {
 /// Every operation enters and leaves through here, which is why each completes exactly once.
 ///
 /// A failure that no callback hears belongs to the first drain after the call that accepted it.
+/// Until that drain completes, a send's failure is also among the `unheard`.
 class Ledger {
  public:
   using AgeList = List<Operation, &Operation::by_age>;
@@ -36,7 +38,14 @@ class Ledger {
   /// `unheard` is its failure, if it has one that no callback was told of.
   void complete(Hold& hold, const CauseRef& unheard);
   /// For a post that was refused before it became an operation, and had no callback.
-  void note_refusal(const CauseRef& cause);
+  void note_refusal(const CauseRef& cause, bool is_send = false);
+  /// Any thread may use these.
+  UnheardFailures& unheard() { return unheard_; }
+  /// The process is exiting, so no callback can be relied on. None is queued from now on, and every
+  /// send that fails is unheard.
+  void stop_reporting() { is_reporting_ = false; }
+  /// Adds to the `unheard` each pending send that is not known to have succeeded.
+  void give_up_sends();
   /// No post can succeed any more, so drains fail with `cause` rather than wait for a hold.
   void give_up_holds(const CauseRef& cause) { holds_end_ = cause; }
   /// Completes some of the drains that have nothing left to wait for.
@@ -77,6 +86,9 @@ class Ledger {
   void switch_to(ChannelId channel);
   void close(Operation& operation);
   void queue(Operation& operation);
+  /// Of the pending drains.
+  [[nodiscard]] std::size_t drains_before(std::uint64_t order) const;
+  void note_unheard(const Operation& send, const Cause& cause);
   CauseRef& error_of_drain_after(std::uint64_t order);
 
   const Engine& engine_;
@@ -89,6 +101,9 @@ class Ledger {
   Table<OnChannel> by_channel_;
   OnChannel* last_used_ = &by_channel_.find_or_add({});    ///< The only one that may be empty.
   std::map<ChannelId, std::uint32_t> to_revoke_on_close_;  ///< With a count of operations.
+  UnheardFailures unheard_;
+  std::uint64_t drains_completed_ = 0;
+  bool is_reporting_ = true;
   std::uint64_t opened_ = 0;
   std::uint64_t open_count_ = 0;
   CauseRef unreported_;                                        ///< For the next drain to be posted.

@@ -195,5 +195,6 @@ void misuse(void) {
   CHECK(await(&sent) == landfall_invalid_argument);
   CHECK(strcmp(landfall_code_name(sent.done.code), "invalid_argument") == 0);
   meet(&self);
+  CHECK(landfall_close(self.node) == landfall_closed);  // Two sends were never received.
   leave(&self);
 }

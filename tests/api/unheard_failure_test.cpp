@@ -1,0 +1,208 @@
+// A send that fails without a callback is reported by a drain, by close, or by the exit status.
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <thread>
+
+#include "landfall/landfall.h"
+#include "tests/support/nodes.hpp"
+#include "tests/support/transfer.hpp"
+
+namespace landfall::test {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+constexpr Tag tag = 7;
+
+void send_records(const Channel& channel, Rank to, int count = 3) {
+  const Bytes record = pattern(4 * kib);
+  for (int i = 0; i < count; ++i) ASSERT_EQ(channel.send_copy(to, tag, record), ErrorCode::ok);
+}
+
+TEST(UnheardFailure, IsReturnedByCloseOnce) {
+  Nodes nodes(2);
+  send_records(nodes[0], 1);
+  const Error error = nodes[0].close();
+  EXPECT_TRUE(error);
+  EXPECT_THAT(error.message, AllOf(HasSubstr("send to rank 1"), HasSubstr("first of 3 sends")));
+  EXPECT_FALSE(nodes[0].close());
+  send_records(nodes[0], 1);
+  EXPECT_EQ(nodes[0].close().code, ErrorCode::closed);
+}
+
+TEST(UnheardFailure, KeepsItsCauseUntilClose) {
+  Nodes nodes(2);
+  send_records(nodes[0], 1, 1);
+  EXPECT_THAT(receive(nodes[1], 0, tag, 1).wait(), FailedWith(ErrorCode::too_large));
+  EXPECT_EQ(nodes[0].close().code, ErrorCode::too_large);
+}
+
+TEST(UnheardFailure, IsNoneThatACallbackOrADrainHasOrThatOfAReceive) {
+  Nodes nodes(2);
+  nodes[0].send(99, tag, {}, {});
+  EXPECT_THAT(drain(nodes[0]), FailedWith(ErrorCode::invalid_argument));
+  send_records(nodes[0], 1);
+  const Completions drained;
+  nodes[0].drain(drained);
+  const Transfer sent = send(nodes[0], 1, tag, {});
+  nodes[0].receive(1, tag, {}, {});
+  EXPECT_FALSE(nodes[0].close());
+  EXPECT_FALSE(drained.next().ok() || sent.wait().ok());
+}
+
+TEST(UnheardFailure, IsNotTakenByADrainThatWasPostedBeforeItsSend) {
+  Nodes nodes(1);
+  const Transfer received = receive(nodes[0], 0, tag, 0);
+  const Completions drained;
+  nodes[0].drain(drained);
+  nodes[0].send(99, tag, {}, {});
+  nodes[0].cancel(received.id());
+  EXPECT_THAT(drained.next(), Succeeded());
+  EXPECT_EQ(nodes[0].close().code, ErrorCode::invalid_argument);
+}
+
+TEST(UnheardFailure, IsReturnedInC) {
+  landfall_queue* pool = nullptr;
+  landfall_node* node = nullptr;
+  ASSERT_EQ(landfall_pool_create(1, landfall_normal, &pool), landfall_ok);
+  ASSERT_EQ(landfall_join(nullptr, pool, &node), landfall_ok);
+  EXPECT_EQ(
+      landfall_send_copy(landfall_node_channel(node), 0, tag, "x", 1, nullptr, nullptr, nullptr),
+      landfall_ok);
+  EXPECT_EQ(landfall_close(node), landfall_closed);
+  EXPECT_THAT(landfall_last_error(), HasSubstr("tag 7"));
+  EXPECT_EQ(landfall_close(node), landfall_ok);
+  landfall_node_free(node);
+  landfall_queue_free(pool);
+}
+
+// NOLINTNEXTLINE(concurrency-mt-unsafe): it is what is tested
+[[noreturn]] void call_exit(int status) { std::exit(status); }
+
+class UnheardFailureDeathTest : public testing::Test {
+ protected:
+  UnheardFailureDeathTest() { GTEST_FLAG_SET(death_test_style, "threadsafe"); }
+
+  /// As a `main` that joins, runs `body` and returns 0.
+  static void run(const std::function<void(Node&)>& body) {
+    try {
+      ThreadPool pool(1, WorkerClass::normal);
+      Node node = Node::join({}, pool);
+      body(node);
+    } catch (const std::runtime_error& error) {
+      std::fputs(error.what(), stderr);
+    }
+    call_exit(0);
+  }
+
+  static void expect_end(int status, const char* message, const std::function<void(Node&)>& body) {
+    EXPECT_EXIT(run(body), testing::ExitedWithCode(status), message);
+  }
+
+  static constexpr int failed = LANDFALL_EXIT_UNHEARD_FAILURE;
+};
+
+TEST_F(UnheardFailureDeathTest, EndsTheProcessWhenTheNodeIsDestroyed) {
+  expect_end(failed, "3 of its sends.*tag 7", [](Node& node) {
+    send_records(Node(std::move(node)), 0);
+    std::_Exit(0);
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, EndsTheProcessWhenAChannelThatOutlivedItsNodeIsDestroyed) {
+  expect_end(failed, "closed", [](Node& node) {
+    const Channel channel = Node(std::move(node)).channel(1);
+    send_records(channel, 0);
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, LetsAnExceptionBeReportedFirst) {
+  expect_end(failed, "tag 7.*the program's own error", [](Node& node) {
+    send_records(node, 0);
+    throw std::runtime_error("the program's own error");
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, FailsAnExitWithZero) {
+  expect_end(failed, "3 of its sends", [](Node& node) {
+    send_records(node, 0);
+    call_exit(0);
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, FailsAnExitThatACallbackOrADrainWouldComeTooLateFor) {
+  expect_end(failed, "exited while it was pending", [](Node& node) {
+    const Transfer sent = send(node, 0, tag, pattern(mib));
+    call_exit(0);
+  });
+  expect_end(failed, "no rank 99", [](Node& node) {
+    node.receive(0, tag, {}, {});
+    node.send(99, tag, {}, {});
+    node.drain([](const Completion&) {});
+    call_exit(0);
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, FailsAnExitFromInsideATurn) {
+  expect_end(failed, "3 of its sends", [](Node&) {
+    struct : ReadyQueue {
+      void push(Batch batch) noexcept override { batch.run_all(); }
+    } run_at_once;
+    const Node node = Node::join({}, run_at_once);
+    node.drain([&](const Completion&) {
+      send_records(node, 0);
+      call_exit(0);
+    });
+    std::this_thread::sleep_for(patience);
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, LeavesAnExitWithAnErrorItsOwnStatus) {
+  expect_end(7, "", [](Node& node) {
+    send_records(node, 0);
+    call_exit(7);
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, IsNoneIfOnlyTheConfirmationsWereMissingAtExit) {
+  expect_end(0, "^$", [](Node&) {
+    Nodes nodes(2);
+    Bytes buffer(4 * kib);
+    for (int i = 0; i < 100; ++i) nodes[1].receive(0, tag, buffer, {});
+    const Transfer last = receive(nodes[1], 0, tag, 4 * kib);
+    send_records(nodes[0], 1, 101);
+    call_exit(last.wait().ok() ? 0 : 1);
+  });
+}
+
+TEST_F(UnheardFailureDeathTest, MayStillBeTakenByAnExitHandlerFromBeforeTheJoin) {
+  const auto program = [] {
+    static const Node* joined = nullptr;
+    std::atexit([] { std::fputs(joined->close() ? "taken" : "none", stderr); });
+    run([](Node& node) {
+      joined = &node;
+      send_records(node, 0);
+      call_exit(0);
+    });
+  };
+  EXPECT_EXIT(program(), testing::ExitedWithCode(0), "taken");
+}
+
+TEST_F(UnheardFailureDeathTest, IsNotThatOfAForkedChild) {
+  expect_end(5, "", [](Node& node) {
+    send_records(node, 0);
+    inspect(node);
+    const pid_t child = fork();
+    if (child == 0) call_exit(0);
+    int status = 0;
+    waitpid(child, &status, 0);
+    std::_Exit(WEXITSTATUS(status) == failed ? 1 : 5);
+  });
+}
+
+}  // namespace
+}  // namespace landfall::test
