@@ -38,21 +38,6 @@ TEST(LateError, NotWithLastingNoiseOnASlowLink) {
   });
 }
 
-/// After each repair an urgent record goes ahead of the damaged one, and that is progress.
-TEST(LateError, NotWhenARecordIsAlwaysDamagedWhileUrgentOnesPassIt) {
-  const KnownIssue issue(late);
-  Script script({.size = 3});
-  script.add_noise(0, 1, 30s, 1000);
-  const Record& send = script.transfer(0, 1, 8000).send;
-  for (int record = 0; record < 5; ++record) {
-    script.receive(1, 0, 8, 1);
-    script.process(0).post({.kind = Record::Kind::send, .peers = 1, .tags = {1, 1}, .bytes = 8},
-                           /*priority=*/1);
-    script.run_for(2s);
-  }
-  EXPECT_TRUE(send.done) << "it is pending after 10 s";
-}
-
 TEST(LateError, NotWhenAPeerOnANoisyPathPausesTwice) {
   sweep(2ms, 16ms, 2ms, [](Duration between) {
     const KnownIssue issue(late);

@@ -24,8 +24,8 @@ struct SendQueue : TableEntry {
   Operation* next = nullptr;    ///< The first that is not written.
   std::uint64_t allowance = 0;  ///< Messages that a refusing receiver has asked for.
   std::uint64_t probe_sequence = 0;
+  std::int64_t priority = 0;  ///< Wider than a send's, so that a repair can outrank them all.
   std::uint32_t cancels = 0;
-  std::int32_t priority = 0;
   bool completing = false;  ///< A task is completing its decided sends.
   bool is_parked = false;
   SetHook by_priority;
@@ -40,7 +40,8 @@ class ReadyQueues {
   [[nodiscard]] bool empty() const { return ordinary_.empty() && ranked_.empty(); }
 
   void add(SendQueue& queue) {
-    queue.priority = queue.next->priority;
+    queue.priority =
+        queue.next->goes_first ? std::numeric_limits<std::int64_t>::max() : queue.next->priority;
     if (queue.priority == 0) return ordinary_.push_back(queue);
     ranked_.push_back(queue);
     by_priority_.insert(by_priority_.end(), queue);

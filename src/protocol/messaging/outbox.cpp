@@ -227,7 +227,21 @@ void Outbox::end_flight(Operation& send) {
     peer.out.allowance.count(send.size, is_unscheduled(send), -1);
 }
 
+/// The oldest lost message is sent again first, whatever its priority. If the path damages it every
+/// time, nothing then gets through, and the repair fails in time. Urgent messages that passed it
+/// would count as progress, and it would wait for as long as they kept coming.
 void Outbox::rewind(Peer& peer, std::uint64_t sequence) {
+  auto& sends = peer.out.in_flight;
+  const auto has_arrived = [sequence](const Operation& send) { return send.sequence < sequence; };
+  const auto oldest_lost = std::find_if(sends.rbegin(), sends.rend(), has_arrived).base();
+  if (oldest_lost != sends.end()) {
+    oldest_lost->goes_first = true;
+    peer.out.picks = 0;
+  }
+  take_back(peer, sequence);
+}
+
+void Outbox::take_back(Peer& peer, std::uint64_t sequence) {
   Outflow& out = peer.out;
   if (out.failing) return;
   out.window.acknowledge(peer.stream.acknowledged, peer.stream.sent);
@@ -261,7 +275,7 @@ void Outbox::handle_frame(Peer& peer, const wire::Frame& frame) {
       return handle_want(peer, frame);
     case FrameType::refuse:
       peer.out.refused = true;
-      rewind(peer, frame.id);
+      take_back(peer, frame.id);
       return engine_.links().send(peer, {.type = FrameType::rewound});
     case FrameType::resume:
       peer.out.refused = false;

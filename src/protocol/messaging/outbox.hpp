@@ -33,7 +33,7 @@ class Outbox {
 
   /// Writes messages and probes, mostly the most urgent first, while there is room.
   void write(Peer& peer, wire::FrameWriter& writer);
-  /// Takes back every message and probe from `sequence` on.
+  /// A connection has lost every frame from `sequence` on.
   void rewind(Peer& peer, std::uint64_t sequence);
   void handle_frame(Peer& peer, const wire::Frame& frame);
   Pusher& pusher() { return pusher_; }
@@ -51,6 +51,8 @@ class Outbox {
   bool write_message(Peer& peer, Operation& send, wire::FrameWriter& writer);
   void mark_written(Peer& peer, Operation& send);
   void end_flight(Operation& send);
+  /// Takes back every message and probe from `sequence` on.
+  void take_back(Peer& peer, std::uint64_t sequence);
   void handle_confirm(Peer& peer, const wire::Frame& frame);
   void handle_want(Peer& peer, const wire::Frame& frame);
   void cancel_from(Operation& first);

@@ -160,6 +160,19 @@ TEST(Noise, ThatHidesBehindAShortCutIsReportedInTime) {
   });
 }
 
+TEST(Noise, UrgentRecordsExcuseNothingWhileAnotherIsAlwaysDamaged) {
+  Script script({.size = 3});
+  script.add_noise(0, 1, 30s, 1000);
+  const Record& send = script.transfer(0, 1, 8000).send;
+  for (int record = 0; record < 5; ++record) {
+    script.receive(1, 0, 8, 1);
+    script.process(0).post({.kind = Record::Kind::send, .peers = 1, .tags = {1, 1}, .bytes = 8},
+                           /*priority=*/1);
+    script.run_for(2s);
+  }
+  EXPECT_TRUE(send.done) << "it is pending after 10 s";
+}
+
 TEST(Noise, StartsNoStormOfDials) {
   for_each_noise([](std::size_t spared) {
     for (const Rank peer : {1, 6}) {
