@@ -21,7 +21,8 @@ inline constexpr std::uint64_t max_message_bytes = std::uint64_t{1} << 40;
 /// In one gather or scatter list.
 /// No longer a limit: a list may have any number of pieces.
 inline constexpr std::uint32_t max_pieces = 16'384;
-/// Counted over the whole process, from each post until its callback starts.
-inline constexpr std::uint32_t max_pending_operations = 1U << 24;
+/// Counted over the whole process, from each post until its callback starts. A lost peer may
+/// fail them all, and this many take about a second, which the promised 10 s have room for.
+inline constexpr std::uint32_t max_pending_operations = 1U << 20;
 
 }  // namespace landfall

@@ -171,8 +171,32 @@ TEST(FullBudgets, StayBoundedWhileWorkersAreStuck) {
   });
 }
 
-TEST(HeavyLimit, OnPendingOperationsIsRefusedByName) {
-  SKIP_UNLESS_MACHINE_HAS(2, 16);
+TEST(SerialLimit, OnPendingOperationsLetsAllOfThemFailInTime) {
+  if (sanitized) GTEST_SKIP() << "a sanitizer makes each failure many times as slow";
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    if (node.rank() == 1) job.linger("ready");
+    constexpr Tag surplus = 1000;
+    Tag lost = 0;
+    const Completions refused;
+    const Completions last;
+    for (Tag each = 0; each < max_pending_operations + surplus; ++each) {
+      node.receive(1, each, {}, [&](Completion done) {
+        if (done.error.code == ErrorCode::no_room) return refused(std::move(done));
+        if (++lost == max_pending_operations) last(std::move(done));
+      });
+    }
+    inspect(node);
+    job.mark("ready");
+    EXPECT_TRUE(job.fails_in_time(last.next()));
+    EXPECT_EQ(refused.size(), surplus);
+  });
+  job.await("ready", 2);
+  job.stop(1);
+}
+
+TEST(Limit, OnPendingOperationsIsRefusedByName) {
+  if (sanitized) GTEST_SKIP() << "a sanitizer would need several GiB";
   Scenario job({.ranks = 1, .patience = 250s});
   job.start([](Node& node) {
     const OperationId first = node.receive(0, tag, {}, {});

@@ -104,28 +104,5 @@ TEST(LateError, NotWhenRecordsComeInWhileLargePacketsAreDropped) {
   job.kill({0, 1});
 }
 
-TEST(HeavyLateError, NotWithTenMillionPendingReceives) {
-  SKIP_UNLESS_MACHINE_HAS(2, 10);
-  Scenario job({.ranks = 2});
-  job.start([&](Node& node) {
-    if (node.rank() == 1) job.linger("ready");
-    constexpr Tag count = 10'000'000;
-    Tag failed = 0;
-    const Completions last;
-    for (Tag each = 0; each < count; ++each) {
-      node.receive(1, each, {}, [&](Completion done) {
-        if (++failed == count) last(std::move(done));
-      });
-    }
-    inspect(node);
-    job.mark("ready");
-    const Completion done = last.next();
-    const KnownIssue issue("s after the fault");
-    EXPECT_TRUE(job.fails_in_time(done));
-  });
-  job.await("ready", 2);
-  job.stop(1);
-}
-
 }  // namespace
 }  // namespace landfall::test

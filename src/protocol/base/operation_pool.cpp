@@ -21,7 +21,8 @@ struct alignas(64) Slot {
 constexpr std::uint32_t slots_per_block = 256;
 using Block = std::array<Slot, slots_per_block>;
 
-constexpr std::uint32_t max_slots = 4 * max_pending_operations;
+/// Beyond the limit on posts, for the messages that subscriptions hold.
+constexpr std::uint32_t max_slots = 64 * max_pending_operations;
 constexpr std::uint32_t no_slot = max_slots;
 
 std::array<std::atomic<Block*>, max_slots / slots_per_block> blocks;
