@@ -111,11 +111,9 @@ void Messaging::fail_operations_of(Peer& peer, const CauseRef& cause, bool certa
   inbox_.matcher().sets().note_change(peer.rank());
   // If an earlier ending is still at work, its cause is the right one.
   if (!std::exchange(peer.out.failing, true)) {
-    ++endings_;
     backlog_.run([this, &peer, step] {
       if (step()) return true;
       peer.out.failing = false;
-      --endings_;
       return false;
     });
   }

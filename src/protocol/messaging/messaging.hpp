@@ -116,7 +116,9 @@ class Messaging {
  private:
   /// Why the post that is being run is too old for the present session with one of its peers.
   [[nodiscard]] Obstacle earlier_session_of(const Operation& operation) const;
-  [[nodiscard]] bool is_ending_sessions() const { return endings_ > 0 || is_reviewing_; }
+  /// Whether an ended session still has operations to fail, or buffers to get back from the movers.
+  [[nodiscard]] bool has_leftovers(Rank rank) const;
+  void release_readmits();
   void take_back(Operation& operation);
   bool fail_one_from(Peer& peer, const CauseRef& cause);
   void await_verdicts_on(const Sources& members);
@@ -130,9 +132,8 @@ class Messaging {
   std::uint64_t posts_run_ = 0;
   std::uint64_t posts_done_ = 0;  ///< Unlike `posts_run_`, without the one that is running.
   std::uint64_t posts_this_turn_ = 0;
-  Rank endings_ = 0;  ///< Sessions that are over, and still have operations to fail.
   bool is_reviewing_ = false;
-  PeerList held_readmits_;  ///< A new session must find nothing left of the last.
+  std::map<Rank, PeerList> held_readmits_;  ///< A new session must find nothing left of the last.
   std::map<Rank, std::vector<Operation*>> readmits_;
   /// For each readmitted peer, how many posts had been made when its session began.
   std::map<Rank, std::uint64_t> posts_before_session_;
