@@ -6,6 +6,7 @@
 #include <numeric>
 #include <thread>
 
+#include "node/core.hpp"
 #include "tests/cluster/resources.hpp"
 #include "tests/cluster/traffic.hpp"
 #include "tests/cluster/turn_meter.hpp"
@@ -482,6 +483,32 @@ TEST(DeepMailbox, CarriesNoSendToALostPeerIntoItsNextSession) {
   job.await("joined", 2);
   job.kill(1);
   job.restart(1);
+}
+
+/// The queue makes every turn as long as one on a crowded core. Posts must then get more than their
+/// usual millisecond, or they pile up.
+TEST(DeepMailbox, IsNotStarvedByLongTurns) {
+  struct : ReadyQueue {
+    void push(Batch batch) noexcept override {
+      std::this_thread::sleep_for(100ms);
+      ++turns;
+      batch.run_all();
+    }
+    std::atomic<int> turns = 0;
+  } slow;
+  struct Inside : Channel {
+    using Channel::core_;
+  };
+  const Node node = Node::join({}, slow);
+  const Inbox<int> turns;
+  node.drain([&](const Completion&) {
+    for (int post = 0; post < 400; ++post) {
+      (node.*&Inside::core_)->command([](auto&) { std::this_thread::sleep_for(500us); });
+      TurnMeter::mark_turn(node);
+    }
+    node.drain([&](const Completion&) { turns(slow.turns); });
+  });
+  EXPECT_LT(turns.next(), 40);
 }
 
 /// The movers hold each of these buffers, and give them back a turn's worth at a time.

@@ -132,6 +132,7 @@ class Messaging {
   std::uint64_t posts_run_ = 0;
   std::uint64_t posts_done_ = 0;  ///< Unlike `posts_run_`, without the one that is running.
   std::uint64_t posts_this_turn_ = 0;
+  Time posts_left_at_ = never;  ///< When the last run of posts ended, if it left some waiting.
   bool is_reviewing_ = false;
   std::map<Rank, PeerList> held_readmits_;  ///< A new session must find nothing left of the last.
   std::map<Rank, std::vector<Operation*>> readmits_;
