@@ -37,6 +37,9 @@ if(LANDFALL_BUILD_TOOLS)
   add_subdirectory(tools/chaos)
   add_subdirectory(tools/cli)
   add_subdirectory(bench/layers)
+  if(PROJECT_IS_TOP_LEVEL)  # bench/any_version adds its own copy.
+    add_subdirectory(bench/programs)
+  endif()
   add_subdirectory(examples)
 endif()
 

@@ -1,13 +1,13 @@
-# The benchmarks, on the public interface alone: harness <- scenarios <- driver <- peers.
+# The benchmarks, on the public interface alone: harness <- floors <- scenarios <- driver <- peers.
 find_package(Boost 1.74 REQUIRED)
 find_package(CLI11 REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS harness/*.cpp scenarios/*.cpp driver/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS harness/*.cpp floors/*.cpp scenarios/*.cpp driver/*.cpp)
 add_library(landfall_bench STATIC ${sources})
 target_include_directories(landfall_bench PUBLIC ..)
 target_link_libraries(landfall_bench
   PUBLIC landfall_replay landfall_launch CLI11::CLI11
-  PRIVATE Boost::headers)
+  PRIVATE Boost::headers PkgConfig::isal)
 
 # The peers are linked into one program of their own, which only bench/build-peers asks for.
 set(LANDFALL_PEERS "" CACHE PATH "Where Open MPI, UCX and ZeroMQ are installed, for bench/compare")

@@ -3,7 +3,9 @@
 import math
 import statistics
 import sys
+from collections.abc import Iterator
 from fnmatch import fnmatchcase
+from typing import TypeVar
 
 from comparison import runner
 from comparison.plan import LANDFALL, PLAIN_MPI, SYSTEMS, Scenario
@@ -14,6 +16,8 @@ from comparison.runner import Figures
 CONTENDS_WITHIN = 1.15
 # Records wait less on a link that is left partly idle, so such a set-up does not count.
 MUST_KEEP_SHARE = 0.9
+
+Entrant = TypeVar("Entrant")
 
 
 def run_once(scenario: Scenario, case: str, setup: str) -> Figures:
@@ -92,21 +96,25 @@ def is_hopeless(errors: list[str]) -> bool:
     return len(errors) >= 2 or any("time limit" in error for error in errors)
 
 
+def in_turn(entrants: list[Entrant], rounds: int) -> Iterator[Entrant]:
+    """Each round starts with another entrant, so that none always follows the same one."""
+    for number in range(rounds):
+        first = number % len(entrants)
+        yield from entrants[first:] + entrants[:first]
+
+
 def alternate(scenario: Scenario, case: str, peers: list[str], rounds: int) -> CaseResult:
     setups = [LANDFALL, *peers] if scenario.has_peers(case) else [LANDFALL]
     good: dict[str, list[Figures]] = {setup: [] for setup in setups}
     errors: dict[str, list[str]] = {}
-    for number in range(rounds):
-        # Each round starts with another system, so that none always follows the same one.
-        first = number % len(setups)
-        for setup in setups[first:] + setups[:first]:
-            if not good[setup] and is_hopeless(errors.get(setup, [])):
-                continue
-            figures = run_once(scenario, case, setup)
-            if "error" in figures:
-                errors.setdefault(setup, []).append(figures["error"])
-            else:
-                good[setup].append(figures)
+    for setup in in_turn(setups, rounds):
+        if not good[setup] and is_hopeless(errors.get(setup, [])):
+            continue
+        figures = run_once(scenario, case, setup)
+        if "error" in figures:
+            errors.setdefault(setup, []).append(figures["error"])
+        else:
+            good[setup].append(figures)
 
     if len({figures.get("digest") for runs in good.values() for figures in runs}) > 1:
         errors.setdefault(LANDFALL, []).append("the runs' digests differ")

@@ -32,8 +32,11 @@ def others_cpu_seconds() -> float:
     return (user + nice + system) / os.sysconf("SC_CLK_TCK") - sum(os.times()[:4])
 
 
-def run(command: list[str], case: str, job_limit_seconds: float) -> Figures:
-    """The case's figures, or {"error": why}. Nothing that the command started outlives this."""
+def run(command: list[str], case: str | None, job_limit_seconds: float) -> Figures:
+    """The case's figures, or {"error": why}. Nothing that the command started outlives this.
+
+    Without a case, the command prints the figures alone, perhaps after the launcher's label.
+    """
     began, others_before = time.monotonic(), others_cpu_seconds()
     with subprocess.Popen(
         ["env", *command],
@@ -52,10 +55,14 @@ def run(command: list[str], case: str, job_limit_seconds: float) -> Figures:
             if process.returncode is None:
                 os.killpg(process.pid, signal.SIGKILL)
 
+    failure = {"error": f"exit code {process.returncode}"}
     try:
-        figures = flatten(json.loads(output)["cases"][case])
+        printed = json.loads(output[output.index("{") :])
+        figures = flatten(printed["cases"][case] if case else printed)
     except (ValueError, KeyError):
-        figures = {"error": f"exit code {process.returncode}"}
+        figures = failure
+    if process.returncode != 0:
+        figures = failure | figures
     if "error" in figures:
         words = f"{errors.strip().rpartition(chr(10))[2]} {figures['error']}".split()
         figures["error"] = " ".join(word for word in words if word.strip("-"))[-240:]

@@ -55,7 +55,8 @@ void add_options(CLI::App& app, Parameters& p) {
       ->check(CLI::Range(0, 8'000'000));
   add("--tags", p.tags, "A tag for each operation, or one for all")
       ->check(CLI::IsMember({"many", "one"}));
-  add("--baseline-seconds", p.baseline_seconds, "tiles: time for the idle link and plain TCP each")
+  add("--baseline-seconds", p.baseline_seconds,
+      "tiles, rate, bulk: time for each baseline, such as plain TCP (0: none)")
       ->check(CLI::Range(0.0, 60.0));
   add("--settle-seconds", p.settle_seconds, "idle: time for the work of joining to die down")
       ->check(CLI::Range(0.0, 600.0));
@@ -80,6 +81,8 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--receives", p.receives, "graph, fine: post all receives early, in a window, or late")
       ->check(CLI::IsMember({"early", "window", "late"}));
   add("--bulk-sends", p.bulk_sends, "graph: cap on large sends in flight (0: none)");
+  add("--floor", p.floor, "graph: measure this floor, and no messaging system")
+      ->check(CLI::IsMember({"shared-memory", "hub"}));
 }
 
 }  // namespace landfall::bench

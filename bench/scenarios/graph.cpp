@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 
+#include "bench/floors/hub.hpp"
+#include "bench/floors/shared_memory.hpp"
 #include "bench/harness/graph_run.hpp"
 #include "bench/scenarios/scenario.hpp"
 #include "replay/graph/benchmarks.hpp"
@@ -52,21 +54,39 @@ replay::Graph graph_of(const Parameters& p) {
                                                 .seed = p.seed});
 }
 
-Figures run_rank(const System& system, const Parameters& p) {
-  const auto report = run_graph(system, p, graph_of(p), p.baseline_seconds > 0);
-  if (!report) return {};
-  const double bound_seconds = report->totals.lower_bound_seconds();
+Figures figures_of(const replay::Report& report, const Parameters& p) {
+  const double bound_seconds = report.totals.lower_bound_seconds();
   if (bound_seconds == 0) throw std::invalid_argument(p.graph + " has no work to measure");
-  Figures figures{{"times_bound", report->seconds / bound_seconds}};
+  Figures figures{{"times_bound", report.seconds / bound_seconds}};
   if (p.baseline_seconds > 0) {
-    figures["ideal_times_bound"] = report->totals.ideal_seconds / bound_seconds;
+    figures["ideal_times_bound"] = report.totals.ideal_seconds / bound_seconds;
   }
-  figures.update(replay::to_json(*report));
+  figures.update(replay::to_json(report));
   return figures;
+}
+
+Figures hub_floor(Session& session) {
+  return {{"floor_seconds", run_hub_alone(session, graph_of(session.parameters()))}};
+}
+
+/// Shared memory ignores the link's rate, so the simulation with ideal links may be the longer.
+Figures shared_memory_floor(const Parameters& p) {
+  const replay::Report report = run_over_shared_memory(p, graph_of(p));
+  Figures figures = figures_of(report, p);
+  figures["floor_seconds"] = std::max(report.seconds, report.totals.ideal_seconds);
+  return figures;
+}
+
+Figures run_rank(const System& system, const Parameters& p) {
+  if (p.floor == "hub") return in_session(hub_floor)(system, p);
+  if (!p.floor.empty()) throw std::invalid_argument("the ranks of a job share no memory");
+  const auto report = run_graph(system, p, graph_of(p), p.baseline_seconds > 0);
+  return report ? figures_of(*report, p) : Figures{};
 }
 
 /// A faulty file is reported once, and not by every rank.
 Figures check_and_run(const Parameters& p, const RunJob& run_job) {
+  if (p.floor == "shared-memory") return shared_memory_floor(p);
   if (recipe_of(p) || names_a_pattern(p)) return run_job({});
   const Rank highest = read_file(p).highest_rank();
   Figures figures = run_job({});

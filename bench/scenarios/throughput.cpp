@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/floors/plain_tcp.hpp"
 #include "bench/harness/flow.hpp"
 #include "bench/scenarios/scenario.hpp"
 
@@ -12,6 +13,12 @@ namespace {
 /// From the common start to the arrival of the last message, with the CPU of both ends.
 Figures measure(Session& session, const FlowShape& shape) {
   const Parameters& p = session.parameters();
+  constexpr unsigned plain_flows = 4;
+  const double plain_gb_per_s = p.baseline_seconds > 0
+                                    ? measure_plain_tcp(session, p.baseline_seconds, plain_flows,
+                                                        shape.bytes * shape.in_flight) /
+                                          8
+                                    : 0;
   Flows flows(session, p.senders, shape);
   if (p.busy) session.occupy_workers();
 
@@ -28,12 +35,18 @@ Figures measure(Session& session, const FlowShape& shape) {
   const double gigabytes = bytes / 1e9;
   const Usage all = std::accumulate(usage.begin(), usage.end(), Usage{});
   const double cpu_seconds = all.total - all.verifying;
-  return {{"messages_per_s", messages / seconds},
-          {"gb_per_s", gigabytes / seconds},
-          {"cpu_us_per_message", cpu_seconds * 1e6 / messages},
-          {"cpu_s_per_gb", cpu_seconds / gigabytes},
-          {"verifying_cpu_s_per_gb", all.verifying / gigabytes},
-          {"cores", cores_used(usage, seconds)}};
+  Figures figures{{"messages_per_s", messages / seconds},
+                  {"gb_per_s", gigabytes / seconds},
+                  {"cpu_us_per_message", cpu_seconds * 1e6 / messages},
+                  {"cpu_s_per_gb", cpu_seconds / gigabytes},
+                  {"verifying_cpu_s_per_gb", all.verifying / gigabytes},
+                  {"cores", cores_used(usage, seconds)}};
+  if (p.baseline_seconds > 0) {
+    figures["plain_tcp"] = {
+        {"messages_per_s", plain_gb_per_s * 1e9 / static_cast<double>(shape.bytes)},
+        {"gb_per_s", plain_gb_per_s}};
+  }
+  return figures;
 }
 
 Figures measure_rate(Session& session) {
@@ -61,7 +74,7 @@ Scenario rate_scenario() {
       .description = "Small messages a second between two ranks",
       .metric = "messages_per_s",
       .higher_is_better = true,
-      .options = "--cores 12 --seconds 1 --depth 1000",
+      .options = "--cores 12 --seconds 1 --depth 1000 --baseline-seconds 0",
       .cases = {{"1k", ""},
                 {"50k", "--depth 50000"},
                 {"1k-8-threads", "--workers 8"},
@@ -87,7 +100,7 @@ Scenario bulk_scenario() {
       .description = "Bytes a second between two ranks, by message size",
       .metric = "gb_per_s",
       .higher_is_better = true,
-      .options = "--cores 12 --workers 4 --seconds 0.6",
+      .options = "--cores 12 --workers 4 --seconds 0.6 --baseline-seconds 0",
       .cases = std::move(cases),
       .run_rank = in_session(measure_bulk),
   };

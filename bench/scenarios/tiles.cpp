@@ -1,8 +1,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "bench/floors/plain_tcp.hpp"
 #include "bench/harness/flow.hpp"
-#include "bench/harness/plain_tcp.hpp"
 #include "bench/harness/records.hpp"
 #include "bench/scenarios/scenario.hpp"
 
@@ -32,7 +32,7 @@ Figures measure_baselines(Session& session) {
 Figures measure(Session& session) {
   const Parameters& p = session.parameters();
   warm_up(session, p.senders);
-  const Figures baselines = measure_baselines(session);
+  Figures baselines = measure_baselines(session);
 
   // A lone sender needs a second tile in flight to keep the link full between two.
   Flows tiles(session, p.senders,
@@ -48,6 +48,11 @@ Figures measure(Session& session) {
   const double usage_seconds = to_seconds(session.now_ns() - start_ns);
   const double task_seconds = session.task_seconds();
   const double clock_error_us = session.clock_error_us();
+  // This comes last, so that the bare thread competes with the same busy workers.
+  if (p.baseline_seconds > 0) {
+    baselines["bare_record_us"] =
+        measure_bare_records(session, p.baseline_seconds, p.records_per_second);
+  }
   if (session.rank() != 0) return {};
 
   Figures figures = records.waits();

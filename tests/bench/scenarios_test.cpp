@@ -53,6 +53,10 @@ INSTANTIATE_TEST_SUITE_P(
         Smoke{"fine", "fine --senders 1 --workers 1 --work-us 500", "/efficiency"},
         Smoke{"fft", "fine --senders 2 --workers 1 --work-us 500 --pattern fft", "/transfers"},
         Smoke{"pattern", "graph --senders 2 --workers 1 --graph halo --steps 3", "/times_bound"},
+        Smoke{"floor", "graph --senders 2 --workers 2 --graph halo --steps 3 --floor shared-memory",
+              "/floor_seconds"},
+        Smoke{"hub", "graph --senders 2 --workers 2 --graph halo --steps 3 --floor hub",
+              "/floor_seconds"},
         Smoke{"tiles", "tiles --senders 2 --depth 500 --busy yes --workers 1", "/fairness/jain"},
         Smoke{"notice", "notice --depth 0 --ranks 4 --tags one", "/record_us/p99"},
         Smoke{"rate", "rate --depth 100 --workers 2", "/messages_per_s"},
@@ -73,6 +77,7 @@ TEST(BenchCommand, RunsAsOneRankOfAJobWithItsBaselines) {
   EXPECT_TRUE(figures.contains("fairness")) << "both other ranks should send";
   EXPECT_GT(figures.at("goodput_gbit_s"), 0);
   EXPECT_GT(figures.at("idle_link_us").at("p50"), 0);
+  EXPECT_GT(figures.at("bare_record_us").at("p50"), 0);
   EXPECT_GT(figures.at("plain_tcp_gbit_s"), 0);
   EXPECT_EQ(figures.at("clock_error_us"), 0);
 }

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "member.hpp"
+
+namespace landfall::programs {
+
+using Figures = std::map<std::string, double>;
+using Bytes = std::vector<std::byte>;
+
+// Every rank runs an experiment, and rank 0 has its figures. main.cpp says what each one measures.
+Figures urgent_record(const Node& node);
+Figures shared_link(const Node& node);
+Figures size_step(const Node& node);
+Figures after_pause(const Node& node);
+Figures shallow_port(const Node& node);
+
+inline constexpr std::size_t largest_payload_bytes = 4 << 20;
+
+/// The contents of message `number`, which both ends can work out. They stay valid.
+std::span<const std::byte> payload(std::uint64_t number, std::size_t bytes);
+/// Ends the process unless this is message `number`. It then spoils the buffer, so that stale
+/// contents cannot pass for the next message.
+void verify(std::uint64_t number, Bytes& received);
+
+/// Returns once every rank has called it.
+void meet(const Node& node);
+
+inline double microseconds(Clock::duration time) {
+  return std::chrono::duration<double, std::micro>(time).count();
+}
+
+inline double percentile(std::vector<double> samples, std::size_t percent) {
+  std::ranges::sort(samples);
+  return samples.at(samples.size() * percent / 100);
+}
+
+}  // namespace landfall::programs
