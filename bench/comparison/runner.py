@@ -12,6 +12,8 @@ Figures = dict[str, Any]
 
 # The cores that other programs used during a run.
 OTHERS_CORES = "others_cores"
+# The cores' worth of time that a hypervisor gave to other machines.
+STOLEN_CORES = "stolen_cores"
 # A case may take several jobs, each with the scenario's limit. This limit is the last resort.
 JOBS_AT_MOST = 4
 
@@ -26,10 +28,11 @@ def flatten(figures: Figures, prefix: str = "") -> Figures:
     return flat
 
 
-def others_cpu_seconds() -> float:
-    """The CPU time of the whole host, less that of this script and the runs that have ended."""
-    user, nice, system = map(int, Path("/proc/stat").read_text().split()[1:4])
-    return (user + nice + system) / os.sysconf("SC_CLK_TCK") - sum(os.times()[:4])
+def lost_cpu_seconds() -> dict[str, float]:
+    """Others' time is that of the whole host, less this script's and that of the ended runs."""
+    ticks = Path("/proc/stat").read_text().split()[1:9]
+    user, nice, system, *_, stolen = (int(each) / os.sysconf("SC_CLK_TCK") for each in ticks)
+    return {OTHERS_CORES: user + nice + system - sum(os.times()[:4]), STOLEN_CORES: stolen}
 
 
 def run(command: list[str], case: str | None, job_limit_seconds: float) -> Figures:
@@ -37,7 +40,7 @@ def run(command: list[str], case: str | None, job_limit_seconds: float) -> Figur
 
     Without a case, the command prints the figures alone, perhaps after the launcher's label.
     """
-    began, others_before = time.monotonic(), others_cpu_seconds()
+    began, lost_before = time.monotonic(), lost_cpu_seconds()
     with subprocess.Popen(
         ["env", *command],
         stdin=subprocess.DEVNULL,
@@ -67,6 +70,7 @@ def run(command: list[str], case: str | None, job_limit_seconds: float) -> Figur
         words = f"{errors.strip().rpartition(chr(10))[2]} {figures['error']}".split()
         figures["error"] = " ".join(word for word in words if word.strip("-"))[-240:]
     else:
-        others = (others_cpu_seconds() - others_before) / (time.monotonic() - began)
-        figures[OTHERS_CORES] = round(max(others, 0), 1)
+        for key, seconds in lost_cpu_seconds().items():
+            cores = (seconds - lost_before[key]) / (time.monotonic() - began)
+            figures[key] = round(max(cores, 0), 1)
     return figures

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from comparison import text
 from comparison.rows import Figure, Row
-from comparison.runner import Figures
+from comparison.runner import OTHERS_CORES, STOLEN_CORES, Figures
 
 LOSS, GAIN = "LOSS", "gain"
 FEWEST_RUNS = 3
@@ -95,8 +95,14 @@ def cells(record: Record, row: Row, figure: Figure) -> list[str]:
     return [label, *map(median_and_worst, sides), text.median(floor), change.strip()]
 
 
+def disturbance(record: Record, rows: list[Row]) -> str:
+    runs = [run for row in rows for side in record.sides(row) for run in side]
+    others, stolen = (sum(values(runs, key)) / len(runs) for key in (OTHERS_CORES, STOLEN_CORES))
+    return f"Cores lost: {others:.1f} to other programs, {stolen:.1f} to the hypervisor"
+
+
 def report(record: Record, rows: list[Row]) -> str:
     heads = ["Median, worst", *(Path(version).name for version in record.runs), "Floor", "Change"]
     table = text.table(heads, [cells(record, row, each) for row in rows for each in row.figures])
     faults = [f"FAILED {row.name}: {fault}" for row in rows if (fault := record.fault(row))]
-    return "\n".join([table, *faults])
+    return "\n".join([table, disturbance(record, rows), *faults])

@@ -1,5 +1,6 @@
 """A version of Landfall that bench/gate measures: a folder, or a commit of this repository."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -28,8 +29,10 @@ class Version:
         configure += ["-DCMAKE_BUILD_TYPE=Release", "-DCMAKE_CXX_FLAGS_RELEASE=-O2 -g1"]
         configure += ["-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"]
         packages = [str(self.source / "scripts/install-packages"), "build"]
+        # With relative paths, versions share the objects of the sources that they have in common.
+        environment = os.environ | {"CCACHE_BASEDIR": str(self.source), "CCACHE_NOHASHDIR": "1"}
         for command in (packages, configure, ["ninja", "--quiet", "-C", str(self.build_folder)]):
-            subprocess.run(command, stdout=sys.stderr, check=True)
+            subprocess.run(command, stdout=sys.stderr, env=environment, check=True)
 
 
 def find(name: str) -> Version:

@@ -54,7 +54,8 @@ class CommandTest(unittest.TestCase):
         command = [sys.executable, "-B", str(BENCH / "gate"), "--no-build", "--no-floors"]
         command += ["--rows", row, *arguments]
         ended = subprocess.run(command, capture_output=True, text=True, check=False)
-        return ended.returncode, (ended.stdout or ended.stderr).splitlines()[-1]
+        lines = (ended.stdout or ended.stderr).splitlines()
+        return ended.returncode, [line for line in lines if "Cores lost" not in line][-1]
 
     def test_a_loss_fails_and_a_gain_passes(self) -> None:
         quick, slow = self.version("a", {"seconds": 1}), self.version("b", {"seconds": 2})
