@@ -1,0 +1,1 @@
+"""Cases from public reports on other messaging layers. Most of them judge speed."""

@@ -1,0 +1,1 @@
+"""What all scenarios share: networks, processes, jobs and verdicts."""

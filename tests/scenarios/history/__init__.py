@@ -1,0 +1,1 @@
+"""A random mix of every request under random faults, whose whole record is checked."""

@@ -1,0 +1,1 @@
+"""Replacing ranks, and telling a hiccup from a loss."""

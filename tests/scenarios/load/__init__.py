@@ -1,0 +1,1 @@
+"""Errors come in time under the job's own heavy and uneven load."""

@@ -1,0 +1,1 @@
+"""Faults under heavy traffic. Every operation is recorded, and checked at the end."""
