@@ -5,8 +5,10 @@
 #include <exception>
 #include <memory>
 #include <utility>
+#include <vector>
 
 #include "landfall/channel.hpp"
+#include "landfall/store.hpp"
 
 namespace landfall {
 
@@ -103,6 +105,57 @@ inline Pending async_receive(const Channel& channel, Sources sources, Tag tag, M
                              PostOptions options = {}) {
   return Pending([&](Callback done) {
     return channel.receive(std::move(sources), tag, buffer, std::move(done), options);
+  });
+}
+
+/// A get that is already posted, for one `co_await` that yields its `Completion` and its blocks:
+///
+///     auto [done, tile] = co_await async_get(store, owner, key);
+template <typename Blocks>
+class [[nodiscard]] PendingGet {
+ public:
+  /// Calls `post` with the callback to get with.
+  template <std::invocable<Function<void(Completion, Blocks)>> Post>
+  explicit PendingGet(Post post)
+      : pending_([&](Callback resume) {
+          id_ = post([place = blocks_, resume = std::move(resume)](Completion done,
+                                                                   Blocks blocks) mutable {
+            *place = std::move(blocks);
+            resume(std::move(done));
+          });
+        }) {}
+
+  /// For `Store::cancel`.
+  [[nodiscard]] GetId id() const { return id_; }
+
+  auto operator co_await() const {
+    using Base = decltype(pending_.operator co_await());
+    struct Awaiter : Base {
+      std::pair<Completion, Blocks> await_resume() const {
+        return {Base::await_resume(), std::move(*blocks)};
+      }
+      Blocks* blocks;
+    };
+    return Awaiter{pending_.operator co_await(), blocks_.get()};
+  }
+
+ private:
+  std::shared_ptr<Blocks> blocks_ = std::make_shared<Blocks>();
+  GetId id_ = GetId::none;
+  Pending pending_;
+};
+
+inline PendingGet<Pinned> async_get(const Store& store, Rank owner, BlockKey key,
+                                    GetOptions options = {}) {
+  return PendingGet<Pinned>(
+      [&](Store::GetCallback done) { return store.get(owner, key, std::move(done), options); });
+}
+
+inline PendingGet<std::vector<Pinned>> async_get_all(const Store& store,
+                                                     std::vector<BlockName> blocks,
+                                                     GetOptions options = {}) {
+  return PendingGet<std::vector<Pinned>>([&](Store::GetAllCallback done) {
+    return store.get_all(std::move(blocks), std::move(done), options);
   });
 }
 

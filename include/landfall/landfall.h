@@ -31,6 +31,7 @@ typedef struct landfall_node landfall_node;
 typedef struct landfall_channel landfall_channel;
 typedef struct landfall_set landfall_set;
 typedef struct landfall_collectives landfall_collectives;
+typedef struct landfall_store landfall_store;
 
 // Errors and completions ------------------------------------------------------------------------
 
@@ -375,6 +376,59 @@ LANDFALL_API landfall_code landfall_receive_multicast(landfall_collectives* coll
                                                       landfall_tag tag, void* data, size_t size,
                                                       landfall_callback callback, void* context,
                                                       const landfall_post_options* options);
+
+// The store -------------------------------------------------------------------------------------
+
+typedef uint64_t landfall_block_key;
+typedef uint64_t landfall_get_id;
+
+typedef struct landfall_store_options {
+  size_t struct_size;
+  uint64_t cache_bytes;
+  uint32_t waiting_gets;
+} landfall_store_options;
+
+typedef struct landfall_get_options {
+  size_t struct_size;
+  int32_t priority;
+  landfall_get_id* id;  ///< Out, before the callback: its name for `landfall_store_cancel`.
+} landfall_get_options;
+
+typedef struct landfall_block_name {
+  landfall_rank owner;
+  landfall_block_key key;
+} landfall_block_name;
+
+/// The callback owns this value. It may copy it anywhere, and must unpin exactly one copy.
+typedef struct landfall_pinned {
+  const void* data;
+  size_t size;
+  uint64_t opaque[5];
+} landfall_pinned;
+
+/// `blocks` are in the order of their names. If the get failed, `count` is 0.
+typedef void (*landfall_get_callback)(void* context, const landfall_completion* done,
+                                      landfall_pinned* blocks, size_t count);
+
+LANDFALL_API landfall_code landfall_store_create(const landfall_channel* channel,
+                                                 const landfall_store_options* options,
+                                                 landfall_store** store);
+/// Cancels the pending gets and withdraws every block. Pinned blocks stay.
+LANDFALL_API void landfall_store_free(landfall_store* store);
+
+LANDFALL_API landfall_code landfall_store_publish(const landfall_store* store,
+                                                  landfall_block_key key, const void* data,
+                                                  size_t size, landfall_callback released,
+                                                  void* context);
+LANDFALL_API landfall_code landfall_store_withdraw(const landfall_store* store,
+                                                   landfall_block_key key);
+/// As `Store::get_all`.
+LANDFALL_API landfall_code landfall_store_get(const landfall_store* store,
+                                              const landfall_block_name* blocks, size_t count,
+                                              landfall_get_callback callback, void* context,
+                                              const landfall_get_options* options);
+LANDFALL_API landfall_code landfall_store_cancel(const landfall_store* store, landfall_get_id get);
+LANDFALL_API void landfall_unpin(landfall_pinned* block);
 
 // Looking inside --------------------------------------------------------------------------------
 

@@ -4,4 +4,5 @@
 #include "landfall/collectives.hpp"
 #include "landfall/node.hpp"
 #include "landfall/ordered_queue.hpp"
+#include "landfall/store.hpp"
 #include "landfall/thread_pool.hpp"

@@ -47,16 +47,20 @@ Sources to_sources(landfall_ranks ranks) {
   refuse("the ranks were not made by landfall_only, landfall_any or landfall_among");
 }
 
+landfall_completion view_of(const Completion& done) {
+  return {.code = static_cast<landfall_code>(done.error.code),
+          .delivery = static_cast<landfall_delivery>(done.delivery),
+          .peer = done.peer,
+          .tag = done.tag,
+          .size = done.size,
+          .ready_at_ns = to_nanoseconds(done.ready_at),
+          .message = done.error.message.c_str()};
+}
+
 Callback to_callback(landfall_callback callback, void* context) {
   if (callback == nullptr) return {};
   return [callback, context](const Completion& done) {
-    const landfall_completion view{.code = static_cast<landfall_code>(done.error.code),
-                                   .delivery = static_cast<landfall_delivery>(done.delivery),
-                                   .peer = done.peer,
-                                   .tag = done.tag,
-                                   .size = done.size,
-                                   .ready_at_ns = to_nanoseconds(done.ready_at),
-                                   .message = done.error.message.c_str()};
+    const landfall_completion view = view_of(done);
     callback(context, &view);
   };
 }

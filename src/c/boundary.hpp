@@ -110,6 +110,8 @@ std::span<const T> to_span(const T* items, std::size_t count) {
 }
 
 Sources to_sources(landfall_ranks ranks);
+/// It points into `done`.
+landfall_completion view_of(const Completion& done);
 Callback to_callback(landfall_callback callback, void* context);
 
 inline std::int64_t to_nanoseconds(Clock::time_point time) {

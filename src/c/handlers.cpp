@@ -1,40 +1,10 @@
-#include <memory>
-#include <new>
-
 #include "c/boundary.hpp"
+#include "c/opaque.hpp"
 
 using namespace landfall;
 using namespace landfall::c;
 
 namespace {
-
-// A `Message` or `Offer` lives inside the C struct, so that handing one over allocates nothing. C
-// moves it by copying its bytes, which suits both: neither holds a pointer into itself.
-
-/// The struct's last word says whether it holds an object, so that giving it up twice is harmless.
-template <typename View>
-std::uint64_t& occupied(View& view) {
-  return std::span(view.opaque).back();
-}
-
-template <typename View, typename Object>
-View holding(View view, Object& object) {
-  static_assert(sizeof(Object) < sizeof(view.opaque) && alignof(Object) <= alignof(std::uint64_t));
-  ::new (view.opaque) Object(std::move(object));
-  occupied(view) = 1;
-  return view;
-}
-
-template <typename Object, typename View>
-Object take_from(View* view) {
-  if (view == nullptr || std::exchange(occupied(*view), 0) == 0) {
-    refuse("the message or offer is null, or has been given up already");
-  }
-  Object* const held = std::launder(reinterpret_cast<Object*>(view->opaque));
-  Object object = std::move(*held);
-  std::destroy_at(held);
-  return object;
-}
 
 SubscriptionLimits to_limits(const landfall_subscription_limits& given) {
   SubscriptionLimits limits;

@@ -6,6 +6,7 @@
 #include "node/exit_turn.hpp"
 #include "node/hold.hpp"
 #include "node/inner_posts.hpp"
+#include "wire/checksum.hpp"
 
 namespace landfall {
 namespace {
@@ -36,6 +37,9 @@ OperationId post(detail::Core& core, detail::Draft operation, detail::Extras ext
   operation->alarm = extras.alarm;
   operation->is_guard = extras.is_guard;
   operation->needs_all = extras.needs_all;
+  operation->is_inner = extras.is_inner;
+  // The control thread must not be held while another thread exits, as the program's callbacks are.
+  if (extras.is_inner) operation->on_completion = &Operation::call_back;
   return core.post(std::move(operation));
 }
 
@@ -135,6 +139,19 @@ bool write_buffer(const Channel& channel, std::span<std::byte> buffer, std::span
 void push(const Channel& channel, Job& job) {
   const std::shared_ptr<ReadyQueue> queue = Inside::core_of(channel)->queue;
   queue->push(Batch(&job));
+}
+
+void run_inner(const Channel& channel, Function<void()> work) {
+  Inside::core_of(channel)->command(
+      [work = std::move(work)](protocol::Engine&) mutable { work(); });
+}
+
+std::uint64_t host_of(const Channel& channel) {
+  return wire::checksum(std::as_bytes(std::span(Inside::core_of(channel)->endpoint.address)));
+}
+
+std::shared_ptr<void>& store_state_of(const Channel& channel) {
+  return Inside::core_of(channel)->store_state;
 }
 
 std::uint32_t generation_of(const Channel& channel) { return Inside::core_of(channel)->generation; }

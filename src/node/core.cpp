@@ -136,6 +136,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
     : rank(membership.rank),
       size(static_cast<Rank>(membership.roster.size())),
       generation(membership.roster[rank].generation),
+      endpoint(membership.roster[rank].endpoint),
       users_queue(queue),
       queue(queue.shared_state()),
       copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, this->queue)),

@@ -50,12 +50,14 @@ class Core : public std::enable_shared_from_this<Core> {
   const Rank rank;
   const Rank size;
   const std::uint32_t generation;
+  const wire::Endpoint endpoint;
   ReadyQueue& users_queue;
   const std::shared_ptr<ReadyQueue> queue;
   const std::shared_ptr<CopyBudget> copy_budget;
   /// Callbacks of `inspect` pile up behind long tasks, and usually write to the same place.
   const std::shared_ptr<ReadyQueue> inspections = OrderedQueue(*queue).shared_state();
   std::shared_ptr<void> collectives_state;
+  std::shared_ptr<void> store_state;
   const std::shared_ptr<HandlerGate> handler_gate = std::make_shared<HandlerGate>();
   net::Guards guards;
   net::ControlLoop loop;

@@ -20,6 +20,9 @@ struct Extras {
   bool is_guard = false;
   /// A guard that also fails when any one member leaves. That alone raises no alarm.
   bool needs_all = false;
+  /// Its callback or handler runs on the control thread, so it must be short and must not block.
+  /// Drains do not wait for it.
+  bool is_inner = false;
 };
 
 OperationId send(const Channel& channel, Rank destination, Tag tag,
@@ -40,6 +43,13 @@ bool read_buffer(const Channel& channel, std::span<std::byte> buffer, std::span<
 bool write_buffer(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own);
 /// Hands a job to the node's workers, even if the program's queue object has been destroyed.
 void push(const Channel& channel, Job& job);
+/// Runs `work` on the control thread, in order with this thread's posts. Once the node is closed,
+/// it runs inside the call.
+void run_inner(const Channel& channel, Function<void()> work);
+/// The same for the ranks that listen on one address.
+std::uint64_t host_of(const Channel& channel);
+/// What all the stores of one node share.
+std::shared_ptr<void>& store_state_of(const Channel& channel);
 std::uint32_t generation_of(const Channel& channel);
 /// What all the collectives of one node share. The first of them, made while joining, sets it.
 std::shared_ptr<void>& collectives_state_of(const Channel& channel);

@@ -22,7 +22,7 @@ class CProgram : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(, CProgram,
                          testing::Values("transfers", "copies", "subscriptions", "offers",
                                          "endings", "collectives", "own_queue", "exchange",
-                                         "diagnostics", "misuse"),
+                                         "diagnostics", "misuse", "store"),
                          [](auto scenario) { return scenario.param; });
 
 TEST_P(CProgram, Passes) {

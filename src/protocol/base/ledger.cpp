@@ -49,7 +49,7 @@ void Ledger::open(Operation& operation) {
     use_channel(operation.channel).operations.push_back(operation);
   }
   if (operation.revoke_on_close) ++to_revoke_on_close_[operation.channel];
-  if (operation.unannounced || operation.kind == Kind::standing ||
+  if (operation.unannounced || operation.is_inner || operation.kind == Kind::standing ||
       operation.kind == Kind::readmit) {
     return;
   }
@@ -140,6 +140,7 @@ void Ledger::queue(Operation& operation) {
     operation.delivery = Delivery::not_delivered;
   }
   operation.action = operation.on_completion;
+  if (operation.is_inner) return inner_.push(&operation);
   ready_.push(&operation);
   unstamped_.push_back(&operation);
 }
@@ -184,6 +185,7 @@ void Ledger::stamp(Time now) {
 }
 
 void Ledger::deliver(EngineHost& host) {
+  if (!inner_.empty()) Batch(std::move(inner_)).run_all();
   if (ready_.empty() || !is_reporting_) return;
   if (!unstamped_.empty()) stamp(host.clocks().application);
   host.deliver(std::move(ready_));

@@ -110,6 +110,7 @@ class Ledger {
   std::shared_ptr<void> log_jobs_ = std::make_shared<char>();  ///< Each holds a reference.
   std::uint64_t dropped_log_jobs_ = 0;
   Batch ready_;
+  Batch inner_;  ///< They only post, which does not enter the engine before its next turn.
   std::vector<Operation*> unstamped_;
 };
 

@@ -178,6 +178,7 @@ void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[
   standing.reservation.note_taken();
   Operation& receive = *Operation::allocate_beyond_limit(Operation::Kind::receive);
   receive.unannounced = true;
+  receive.is_inner = standing.operation->is_inner;
   receive.channel = envelope.key.channel;
   receive.tag = envelope.key.tag;
   receive.account = standing.operation->account;

@@ -15,6 +15,12 @@ TEST(Hello, GreetsTheNextRank) {
   EXPECT_THAT(output, HasSubstr("[2] hello from rank 1\n"));
 }
 
+TEST(Rays, TakeTheSameTimeOnAnyNumberOfRanks) {
+  const std::string alone = launch::run_command({program("rays")});
+  EXPECT_THAT(alone, HasSubstr("travel time "));
+  EXPECT_THAT(run_job({"-n", "5"}, {program("rays")}), HasSubstr(alone));
+}
+
 TEST(Hello, RunsAlone) {
   EXPECT_EQ(launch::run_command({program("hello")}), "hello from rank 0\n");
 }

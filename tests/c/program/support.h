@@ -46,6 +46,7 @@ void subscriptions(void);
 void offers(void);
 void endings(void);
 void collectives(void);
+void store(void);
 void own_queue(void);
 void exchange(void);
 void diagnostics(void);

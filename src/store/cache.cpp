@@ -1,0 +1,82 @@
+#include "store/cache.hpp"
+
+#include <cassert>
+
+namespace landfall::store {
+
+struct Cache::Memory {
+  Memory(Cache& own_cache, std::uint64_t size)
+      : cache(own_cache), pool(cache.pool_), block(pool->allocate(size)) {
+    cache.used_bytes_ += charge_for(size);
+  }
+  Memory(const Memory&) = delete;
+  ~Memory() {
+    cache.used_bytes_ -= charge_for(block.size());
+    cache.on_room_();
+  }
+
+  Cache& cache;
+  std::shared_ptr<BlockPool> pool;
+  Block block;
+};
+
+void Cache::set_capacity(std::uint64_t bytes) {
+  capacity_ = bytes;
+  pool_ = std::make_shared<BlockPool>();
+  make_room(0);
+}
+
+Cache::Entry* Cache::find(const Edition& edition) {
+  const auto found = entries_.find(edition);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+bool Cache::make_room(std::uint64_t bytes, std::span<const Edition> spared) {
+  for (auto next = unpinned_.begin(); next != unpinned_.end() && used_bytes_ + bytes > capacity_;) {
+    if (std::ranges::binary_search(spared, *next)) {
+      ++next;
+    } else {
+      evict(*next);
+      next = unpinned_.erase(next);
+    }
+  }
+  return used_bytes_ + bytes <= capacity_;
+}
+
+Cache::Entry& Cache::add(const Edition& edition, std::uint64_t size) {
+  assert(used_bytes_ + charge_for(size) <= capacity_ && !entries_.contains(edition));
+  const auto memory = std::make_shared<Memory>(*this, size);
+  Entry& entry = entries_[edition] = {.memory = {memory, &memory->block}, .pins = 1};
+  pinned_bytes_ += charge_for(size);
+  return entry;
+}
+
+void Cache::pin(Entry& entry) {
+  if (entry.pins++ > 0) return;
+  unpinned_.erase(entry.in_unpinned);
+  pinned_bytes_ += charge_for(entry.memory->size());
+}
+
+void Cache::unpin(const Edition& edition) {
+  Entry& entry = entries_.at(edition);
+  if (--entry.pins > 0) return;
+  pinned_bytes_ -= charge_for(entry.memory->size());
+  if (entry.is_whole && used_bytes_ <= capacity_) {
+    entry.in_unpinned = unpinned_.insert(unpinned_.end(), edition);
+  } else {
+    evict(edition);
+  }
+  on_room_();
+}
+
+void Cache::evict(Edition edition) {
+  on_eviction_(edition);
+  entries_.erase(edition);
+}
+
+void Cache::add_to(StoreSnapshot& snapshot) const {
+  snapshot.cached_bytes = used_bytes_;
+  snapshot.pinned_bytes = pinned_bytes_;
+}
+
+}  // namespace landfall::store

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <algorithm>
+#include <list>
+#include <map>
+
+#include "landfall/block_pool.hpp"
+#include "store/messages.hpp"
+
+namespace landfall::store {
+
+/// This rank's copies of other ranks' editions, within a cap. The one that has been unpinned for
+/// longest makes room first.
+class Cache {
+ public:
+  struct Entry {
+    /// It counts against the cap until its last holder lets go, which a transfer may do late.
+    std::shared_ptr<Block> memory;
+    bool is_whole = false;
+    std::size_t pins = 0;
+    std::list<Edition>::iterator in_unpinned{};
+  };
+
+  /// Neither function may call the cache.
+  Cache(Function<void(const Edition&)> on_eviction, Function<void()> on_room)
+      : on_eviction_(std::move(on_eviction)), on_room_(std::move(on_room)) {}
+
+  /// A small block counts for more than its size, which covers what it takes to keep track of it.
+  static std::uint64_t charge_for(std::uint64_t size) {
+    return std::max<std::uint64_t>(size, 4 << 10);
+  }
+
+  /// Evicts whatever is over the new cap, now or when it is unpinned.
+  void set_capacity(std::uint64_t bytes);
+  [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
+  [[nodiscard]] std::uint64_t unpinned_capacity() const {
+    return capacity_ - std::min(capacity_, pinned_bytes_);
+  }
+
+  [[nodiscard]] Entry* find(const Edition& edition);
+  /// Evicts until `bytes` more would fit. False if they still do not. `spared` is sorted.
+  bool make_room(std::uint64_t bytes, std::span<const Edition> spared = {});
+  /// Adds an entry with one pin, for which there must be room. Throws `std::bad_alloc`.
+  Entry& add(const Edition& edition, std::uint64_t size);
+  void pin(Entry& entry);
+  /// An entry that is not whole goes with its last pin.
+  void unpin(const Edition& edition);
+
+  void add_to(StoreSnapshot& snapshot) const;
+
+ private:
+  struct Memory;
+
+  void evict(Edition edition);
+
+  Function<void(const Edition&)> on_eviction_;
+  Function<void()> on_room_;
+  std::uint64_t capacity_ = 0;
+  std::uint64_t used_bytes_ = 0;
+  std::uint64_t pinned_bytes_ = 0;
+  /// A pool keeps its free pages, so each capacity has a new one. Its blocks hold the old one.
+  std::shared_ptr<BlockPool> pool_;
+  std::map<Edition, Entry> entries_;
+  std::list<Edition> unpinned_;  ///< Oldest first.
+};
+
+}  // namespace landfall::store

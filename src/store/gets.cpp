@@ -1,0 +1,181 @@
+// The first and last stages of a get: asking the owners, and completing.
+
+#include "store/gets.hpp"
+
+#include <fmt/format.h>
+
+namespace landfall::store {
+
+Completion failure_of_get(BlockName block, const Error& cause) {
+  // The program knows nothing of the store's own receives, so only their cause is kept.
+  constexpr std::string_view separator = " failed: ";
+  std::string_view text = cause.message.empty() ? meaning_of(cause.code) : cause.message;
+  if (const auto at = text.find(separator); at != std::string_view::npos)
+    text.remove_prefix(at + separator.size());
+  return {.error = {cause.code, fmt::format("get of key {} from rank {} failed: {}", block.key,
+                                            block.owner, text)},
+          .peer = block.owner,
+          .tag = block.key,
+          .delivery = Delivery::not_delivered};
+}
+
+Gets::Gets(Host& host, Peers& peers, const Uploads& uploads, Downloads& downloads)
+    : host_(host),
+      peers_(peers),
+      uploads_(uploads),
+      downloads_(downloads),
+      cache_([this](const Edition& edition) { downloads_.drop(edition); },
+             [this] { review_line_later(); }) {}
+
+void Gets::start(GetId id, std::span<const BlockName> blocks, std::int32_t priority,
+                 Store::GetAllCallback done) {
+  Get& get = gets_.emplace(id, Get{id, priority, std::move(done)}).first->second;
+  for (const BlockName& name : blocks) get.parts.push_back({name});
+  blocks.empty() ? succeed(get) : ask(get);
+}
+
+void Gets::ask(Get& get) {
+  get.ungranted = get.parts.size();
+  for (std::size_t index = 0; Part & part : get.parts) {
+    part.watch = peers_.watch(part.name.owner);
+    part.ask = peers_.next_id();
+    asks_.emplace(ask_of(part), std::pair(get.id, index++));
+    peers_.tell(part.name.owner, Ask{part.ask, part.name.key});
+  }
+}
+
+void Gets::handle(Rank source, const AskAgain& again) {
+  const auto end = asks_.lower_bound({source, again.bucket + 1, 0});
+  for (auto next = asks_.lower_bound({source, again.bucket, 0}); next != end; ++next) {
+    const Part& part = gets_.at(next->second.first).parts[next->second.second];
+    peers_.tell(source, Ask{part.ask, part.name.key});
+  }
+}
+
+void Gets::handle(Rank source, const Grant& grant, std::span<const std::byte> payload) {
+  const auto answered = asks_.extract({source, bucket_of(grant.key), grant.id});
+  if (!answered) return;
+  Get& get = gets_.at(answered.mapped().first);
+  Part& part = get.parts[answered.mapped().second];
+  part.edition = grant.edition;
+  part.size = grant.size;
+  if (source == peers_.self().rank) {
+    part.own = uploads_.find(grant.edition.version);
+    if (!part.own) {  // It has been withdrawn since.
+      reset(get);
+      return ask(get);
+    }
+  } else if (payload.size() == grant.size) {
+    keep_small_block(grant.edition, payload);
+  }
+  if (--get.ungranted > 0) return;
+  for (const Part& each : get.parts) by_edition_.emplace(each.edition, get.id);
+  admit(get, /*has_heard_owner=*/true);
+}
+
+/// If there is no room for it now, it is fetched like any other block when there is.
+void Gets::keep_small_block(const Edition& edition, std::span<const std::byte> bytes) {
+  if (cache_.find(edition) != nullptr || !cache_.make_room(Cache::charge_for(bytes.size()))) return;
+  try {
+    Cache::Entry& entry = cache_.add(edition, bytes.size());
+    std::copy_n(bytes.data(), bytes.size(), entry.memory->data());
+    entry.is_whole = true;
+  } catch (const std::bad_alloc&) {
+    return;  // The get fails when it tries the same allocation.
+  }
+  cache_.unpin(edition);
+}
+
+void Gets::handle_download(const Edition& edition, const Error& error) {
+  if (!error) cache_.find(edition)->is_whole = true;
+  for (const GetId id : gets_of(edition)) {
+    Get& get = gets_.at(id);
+    if (get.need) continue;
+    if (error.code == ErrorCode::rejected) {
+      reset(get);
+      ask(get);
+    } else if (error) {
+      fail(get, std::ranges::find(get.parts, edition, &Part::edition)->name, error);
+    } else {
+      for (Part& part : get.parts) {
+        if (part.edition != edition) continue;
+        part.watch = nullptr;
+        --get.missing;
+      }
+      if (get.missing == 0) succeed(get);
+    }
+  }
+}
+
+std::vector<GetId> Gets::gets_of(const Edition& edition) const {
+  std::vector<GetId> ids;
+  for (auto next = by_edition_.lower_bound({edition, GetId::none});
+       next != by_edition_.end() && next->first == edition; ++next) {
+    ids.push_back(next->second);
+  }
+  return ids;
+}
+
+void Gets::handle_loss(Rank rank, const Error& error) {
+  for (auto next = gets_.begin(); next != gets_.end();) {
+    Get& get = (next++)->second;
+    const auto part = std::ranges::find_if(
+        get.parts, [&](const Part& each) { return each.name.owner == rank && each.watch; });
+    if (part != get.parts.end()) fail(get, part->name, error);
+  }
+}
+
+void Gets::cancel(GetId id) {
+  if (const auto found = gets_.find(id); found != gets_.end())
+    fail(found->second, found->second.parts.front().name, {ErrorCode::cancelled});
+}
+
+void Gets::fail_all(const Error& error) {
+  while (!gets_.empty()) {
+    Get& get = gets_.begin()->second;
+    fail(get, get.parts.front().name, error);
+  }
+}
+
+void Gets::reset(Get& get) {
+  leave_line(get);
+  unpin(get);
+  for (Part& part : get.parts) {
+    if (asks_.erase(ask_of(part)) > 0)
+      peers_.tell(part.name.owner, Forget{part.ask, part.name.key});
+    by_edition_.erase({part.edition, get.id});
+    part.own = {};
+  }
+}
+
+void Gets::succeed(Get& get) {
+  Completion result;
+  std::vector<Pinned> blocks;
+  for (Part& part : get.parts) {
+    result.peer = part.name.owner;
+    result.tag = part.name.key;
+    result.size += part.size;
+    if (!std::exchange(part.is_pinned, false)) {
+      blocks.push_back(part.own);
+      continue;
+    }
+    blocks.emplace_back(
+        *cache_.find(part.edition)->memory,
+        host_.on_release([this, edition = part.edition] { cache_.unpin(edition); }));
+  }
+  reset(get);
+  gets_.extract(get.id).mapped().done(std::move(result), std::move(blocks));
+}
+
+void Gets::fail(Get& get, BlockName culprit, const Error& error) {
+  reset(get);
+  gets_.extract(get.id).mapped().done(failure_of_get(culprit, error), {});
+}
+
+void Gets::add_to(StoreSnapshot& snapshot) const {
+  snapshot.pending_gets = gets_.size();
+  snapshot.gets_without_room = line_.size();
+  cache_.add_to(snapshot);
+}
+
+}  // namespace landfall::store

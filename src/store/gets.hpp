@@ -1,0 +1,113 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <tuple>
+#include <vector>
+
+#include "store/cache.hpp"
+#include "store/relay/downloads.hpp"
+#include "store/relay/uploads.hpp"
+
+namespace landfall::store {
+
+/// This rank's gets. Each names one block or several, and goes through three stages:
+///
+///   1. It asks each block's owner, and waits for all the grants. They give editions and sizes.
+///   2. It waits in line until the cache can pin all of its blocks at once.
+///   3. It waits for those that are not whole yet, whose transfers it shares with other gets.
+///
+/// It succeeds only in a step that received a message from an owner. The transport delivers none
+/// from a process that has been replaced, and so no cache or relay can deliver its blocks either.
+class Gets {
+ public:
+  Gets(Host& host, Peers& peers, const Uploads& uploads, Downloads& downloads);
+
+  void set_capacity(std::uint64_t bytes) { cache_.set_capacity(bytes); }
+
+  /// `done` runs inside a step, and must not call the store.
+  void start(GetId id, std::span<const BlockName> blocks, std::int32_t priority,
+             Store::GetAllCallback done);
+  void cancel(GetId id);
+  void fail_all(const Error& error);
+
+  void handle(Rank source, const Grant& grant, std::span<const std::byte> payload);
+  void handle(Rank source, const AskAgain& again);
+  void handle_loss(Rank rank, const Error& error);
+
+  void add_to(StoreSnapshot& snapshot) const;
+
+ private:
+  struct Part {
+    BlockName name;
+    std::uint64_t ask = 0;
+    Peers::Watch watch{};  ///< On the owner, until the block is whole and pinned.
+    Edition edition{};
+    std::uint64_t size = 0;
+    Pinned own{};  ///< The block, if this rank is its owner.
+    bool is_pinned = false;
+  };
+  struct Get {
+    GetId id;
+    std::int32_t priority = 0;
+    Store::GetAllCallback done;
+    std::vector<Part> parts{};
+    std::size_t ungranted = 0;
+    std::size_t missing = 0;  ///< The parts that are pinned, and not whole yet.
+    /// While it is in line: how many more bytes it would pin, at its last try.
+    std::optional<std::multiset<std::uint64_t>::iterator> need{};
+  };
+  /// The owner, the bucket of the key, and the ask's id.
+  using AskName = std::tuple<Rank, std::uint64_t, std::uint64_t>;
+  struct Demand {
+    std::uint64_t total = 0;
+    std::uint64_t unpinned = 0;
+    std::uint64_t absent = 0;
+  };
+
+  static AskName ask_of(const Part& part) {
+    return {part.name.owner, bucket_of(part.name.key), part.ask};
+  }
+  static std::pair<std::int64_t, GetId> place_of(const Get& get) {
+    return {-std::int64_t{get.priority}, get.id};
+  }
+
+  void ask(Get& get);
+  void keep_small_block(const Edition& edition, std::span<const std::byte> bytes);
+
+  [[nodiscard]] Demand demand_of(const Get& get);
+  void admit(Get& get, bool has_heard_owner);
+  bool reserve(Get& get, const Demand& demand);
+  void fetch(Get& get, Part& part);
+  void leave_line(Get& get);
+  void review_line_later();
+  void review_line();
+  [[nodiscard]] std::vector<GetId> gets_of(const Edition& edition) const;
+
+  void handle_download(const Edition& edition, const Error& error);
+  void unpin(Get& get);
+  /// Takes back all that the get holds or waits for.
+  void reset(Get& get);
+  void succeed(Get& get);
+  void fail(Get& get, BlockName culprit, const Error& error);
+
+  Host& host_;
+  Peers& peers_;
+  const Uploads& uploads_;
+  Downloads& downloads_;
+  std::map<GetId, Get> gets_;
+  /// With the get and the index of its part.
+  std::map<AskName, std::pair<GetId, std::size_t>> asks_;
+  /// The editions of the gets that have all their grants.
+  std::set<std::pair<Edition, GetId>> by_edition_;
+  std::set<std::pair<std::int64_t, GetId>> line_;
+  std::multiset<std::uint64_t> needs_;
+  bool is_review_due_ = false;
+  Cache cache_;
+};
+
+/// The result of a get that failed because of `cause`, which may be the error of a send or receive.
+Completion failure_of_get(BlockName block, const Error& cause);
+
+}  // namespace landfall::store

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "landfall/buffer.hpp"
+#include "landfall/completion.hpp"
+
+namespace landfall::store {
+
+/// A relay that has not begun to send by then is left. A receiver that has reported nothing for as
+/// long no longer holds up the others.
+inline constexpr std::chrono::milliseconds relay_timeout{500};
+
+/// This process.
+struct Identity {
+  Rank rank = 0;
+  std::uint32_t generation = 0;
+  std::uint64_t host = 0;  ///< The same for the ranks that share an address.
+};
+
+/// All that the store's logic needs from the world, so that tests can simulate it.
+///
+/// The logic runs in steps, one at a time, and takes no lock. Every function that it passes to the
+/// host runs as a later step, never inside the call.
+class Host {
+ public:
+  // As on a `Channel`.
+  virtual void send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, std::int32_t priority,
+                    Callback done) = 0;
+  virtual OperationId receive(Rank rank, Tag tag, MutableBuffer buffer, std::int32_t priority,
+                              Callback done) = 0;
+  /// A receive that nothing is sent to. It ends when it is cancelled, or with the peer's session.
+  virtual OperationId guard(Rank rank, Tag tag, Callback ended) = 0;
+  virtual void cancel(OperationId operation) = 0;
+  virtual void revoke(std::string_view reason) = 0;
+
+  /// Takes it on another thread. The result is empty if the memory is the program's, and is bad.
+  virtual void checksum(std::span<const std::byte> bytes, bool is_programs,
+                        Function<void(std::optional<std::uint32_t>)> done) = 0;
+  virtual void defer(Function<void()> step) = 0;
+  /// Runs `step` after `relay_timeout`, or never if the store has ended by then.
+  virtual void after_timeout(Function<void()> step) = 0;
+  /// Runs `step` once the last copy of the result has been destroyed, on whichever thread.
+  virtual std::shared_ptr<const void> on_release(Function<void()> step) = 0;
+
+ protected:
+  ~Host() = default;
+};
+
+}  // namespace landfall::store

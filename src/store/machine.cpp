@@ -1,0 +1,65 @@
+#include "store/machine.hpp"
+
+#include <fmt/format.h>
+
+namespace landfall::store {
+
+Machine::Machine(Host& host, Identity self)
+    : host_(host),
+      peers_(host, self,
+             [this](Rank rank, const Error& error) {
+               gets_.handle_loss(rank, error);
+               downloads_.handle_loss(rank, error);
+               uploads_.handle_loss(rank);
+             }),
+      uploads_(host, peers_),
+      downloads_(host, peers_),
+      directory_(peers_, uploads_),
+      gets_(host, peers_, uploads_, downloads_) {}
+
+void Machine::handle_message(Rank source, std::span<const std::byte> message) {
+  const std::optional<Control> control = decode(message);
+  if (!control)
+    return host_.revoke(fmt::format("rank {} sent a message that the store cannot read", source));
+  const auto handle = [&](const auto& each) {
+    if constexpr (requires { directory_.handle(source, each); }) {
+      directory_.handle(source, each);
+    } else if constexpr (requires { uploads_.handle(source, each); }) {
+      uploads_.handle(source, each);
+    } else if constexpr (requires { downloads_.handle(source, each); }) {
+      downloads_.handle(source, each);
+    } else if constexpr (requires { gets_.handle(source, each); }) {
+      gets_.handle(source, each);
+    } else {
+      gets_.handle(source, each, message.subspan(sizeof(Header)));
+    }
+  };
+  std::visit(handle, *control);
+}
+
+void Machine::handle_end(const Error& error) {
+  end_ = error;
+  close(error);
+  uploads_.clear();
+}
+
+void Machine::open(const StoreOptions& options) {
+  gets_.set_capacity(options.cache_bytes);
+  directory_.set_limit(options.waiting_gets);
+}
+
+void Machine::close(const Error& error) {
+  gets_.fail_all(error);
+  gets_.set_capacity(0);
+  directory_.withdraw_all();
+}
+
+StoreSnapshot Machine::snapshot() const {
+  StoreSnapshot snapshot;
+  directory_.add_to(snapshot);
+  gets_.add_to(snapshot);
+  downloads_.add_to(snapshot);
+  return snapshot;
+}
+
+}  // namespace landfall::store

@@ -1,0 +1,49 @@
+#include "store/peers.hpp"
+
+#include <limits>
+
+namespace landfall::store {
+
+struct Peers::Guard {
+  explicit Guard(Host& own_host) : host(own_host) {}
+  Guard(const Guard&) = delete;
+  ~Guard() { host.cancel(operation); }
+
+  Host& host;
+  OperationId operation = OperationId::none;
+};
+
+Peers::Peers(Host& host, Identity self, LossHandler on_loss)
+    : host_(host),
+      self_(self),
+      on_loss_(std::move(on_loss)),
+      last_id_(std::uint64_t{self.generation} << 40U) {}
+
+void Peers::tell(Rank rank, const Control& control, ConstBuffer payload, Callback sent) {
+  auto header = std::make_unique<Header>(encode(control));
+  const std::array pieces{ConstBuffer(header.get(), sizeof(Header)), payload};
+  host_.send(rank, control_tag, std::span(pieces).first(payload.bytes().empty() ? 1 : 2),
+             std::numeric_limits<std::int32_t>::max(),
+             [this, header = std::move(header), sent = std::move(sent)](Completion done) mutable {
+               // The session goes on without this message, so the peer would wait for ever.
+               if (done.error.code == ErrorCode::no_room) host_.revoke(done.error.message);
+               if (sent) sent(std::move(done));
+             });
+}
+
+Peers::Watch Peers::watch(Rank rank) {
+  if (rank == self_.rank) return nullptr;
+  std::weak_ptr<Guard>& current = guards_[rank];
+  if (!current.expired()) return current.lock();
+  auto guard = std::make_shared<Guard>(host_);
+  current = guard;
+  guard->operation =
+      host_.guard(rank, tag_of(next_id(), 0), [this, rank, own = current](const Completion& ended) {
+        if (own.expired()) return;
+        guards_.erase(rank);
+        on_loss_(rank, ended.error);
+      });
+  return guard;
+}
+
+}  // namespace landfall::store

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "store/host.hpp"
+#include "store/messages.hpp"
+
+namespace landfall::store {
+
+/// Sends control messages, and notices the loss of the ranks that this store is waiting for.
+class Peers {
+ public:
+  /// The rank is watched while any copy of this exists.
+  using Watch = std::shared_ptr<const void>;
+  using LossHandler = Function<void(Rank, const Error&)>;
+
+  Peers(Host& host, Identity self, LossHandler on_loss);
+
+  [[nodiscard]] const Identity& self() const { return self_; }
+  /// An earlier process of this rank had other ids, so no answer to it can be taken for one's own.
+  std::uint64_t next_id() { return ++last_id_; }
+
+  /// Messages to one rank arrive in order, unless its session ends.
+  void tell(Rank rank, const Control& control, ConstBuffer payload = {}, Callback sent = {});
+  [[nodiscard]] Watch watch(Rank rank);
+
+ private:
+  struct Guard;
+
+  Host& host_;
+  Identity self_;
+  LossHandler on_loss_;
+  std::uint64_t last_id_;
+  std::map<Rank, std::weak_ptr<Guard>> guards_;
+};
+
+}  // namespace landfall::store

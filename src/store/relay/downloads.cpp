@@ -1,0 +1,137 @@
+#include "store/relay/downloads.hpp"
+
+#include <cassert>
+
+namespace landfall::store {
+namespace {
+
+bool is_relayed(const Pull& pull) { return pull.feeder != pull.fetch.edition.owner; }
+
+}  // namespace
+
+void Downloads::start(Request request) {
+  const FetchName fetch{request.edition, peers_.next_id()};
+  const Rank owner = fetch.edition.owner;
+  assert(!downloads_.contains(fetch.edition));
+  Peers::Watch watch = peers_.watch(owner);
+  peers_.tell(owner,
+              Join{fetch, peers_.self().host, request.priority, request.is_cached ? 1U : 0U});
+  downloads_.emplace(fetch.edition, Download{std::move(request), fetch.id, std::move(watch)});
+}
+
+void Downloads::raise_priority(const Edition& edition, std::int32_t priority) {
+  Download& download = downloads_.at(edition);
+  download.priority = std::max(download.priority, priority);
+}
+
+void Downloads::drop(const Edition& edition) {
+  const auto dropped = downloads_.extract(edition);
+  if (dropped && dropped.mapped().done)
+    peers_.tell(edition.owner, Leave{{edition, dropped.mapped().id}});
+}
+
+Downloads::Download* Downloads::find(const FetchName& fetch) {
+  const auto found = downloads_.find(fetch.edition);
+  const bool is_under_way =
+      found != downloads_.end() && found->second.id == fetch.id && found->second.done;
+  return is_under_way ? &found->second : nullptr;
+}
+
+void Downloads::handle(Rank /*source*/, const Pull& pull) {
+  const Download* const download = find(pull.fetch);
+  if (download == nullptr || pull.chunk >= chunk_count(download->buffer.size())) {
+    if (!is_relayed(pull)) discard_chunk(pull);
+    return;
+  }
+  auto pending = std::make_shared<const Pull>(pull);
+  const OperationId receive = host_.receive(
+      pull.feeder, tag_of(pull.fetch.id, pull.chunk), chunk_of(download->buffer, pull.chunk),
+      download->priority, [this, pending, memory = download->memory](const Completion& done) {
+        handle_chunk(*pending, done);
+      });
+  if (!is_relayed(pull)) return;
+  peers_.tell(pull.feeder,
+              Feed{pull.fetch, static_cast<std::uint32_t>(pull.chunk), download->priority});
+  // Cancelling loses once the relay has begun to send, so this leaves only one that is silent.
+  host_.after_timeout([this, receive, pending = std::weak_ptr(pending)] {
+    if (!pending.expired()) host_.cancel(receive);
+  });
+}
+
+void Downloads::handle_chunk(const Pull& pull, const Completion& done) {
+  if (done.error.code == ErrorCode::cancelled) discard_chunk(pull);
+  Download* const download = find(pull.fetch);
+  if (download == nullptr) return;
+  if (!is_relayed(pull)) return done.ok() ? report(pull, true) : finish(*download, done.error);
+
+  const std::span chunk = chunk_of(download->buffer, pull.chunk);
+  if (!done.ok() || done.size != chunk.size()) return report(pull, false);
+  // The transport has checked only the last hop, and not the time in the relay's memory.
+  host_.checksum(chunk, !download->is_cached,
+                 [this, pull, memory = download->memory](std::optional<std::uint32_t> checksum) {
+                   report(pull, checksum == pull.checksum);
+                 });
+}
+
+void Downloads::report(const Pull& pull, bool has_arrived) {
+  Download* const download = find(pull.fetch);
+  if (download == nullptr) return;
+  peers_.tell(pull.fetch.edition.owner, Report{pull.fetch, static_cast<std::uint16_t>(pull.chunk),
+                                               has_arrived, download->priority});
+  if (!has_arrived) {
+    ++failed_relays_;
+    return;
+  }
+  (is_relayed(pull) ? bytes_from_relays_ : bytes_from_owners_) +=
+      chunk_of(download->buffer, pull.chunk).size();
+  download->held |= only(pull.chunk);
+  if (download->held == all_chunks(download->buffer.size()) && !is_relayed(pull))
+    finish(*download, {});
+}
+
+void Downloads::handle(Rank /*source*/, const Verdict& verdict) {
+  Download* const download = find(verdict.fetch);
+  if (download == nullptr) return;
+  const bool is_whole =
+      verdict.is_complete != 0 && download->held == all_chunks(download->buffer.size());
+  finish(*download, is_whole ? Error{} : Error{ErrorCode::rejected, "the block was withdrawn"});
+}
+
+void Downloads::handle(Rank source, const Feed& feed) {
+  const auto found = downloads_.find(feed.fetch.edition);
+  const bool is_held = found != downloads_.end() && feed.chunk < max_chunks &&
+                       (found->second.held & only(feed.chunk)) != 0;
+  const ConstBuffer chunk = is_held ? chunk_of(found->second.buffer, feed.chunk) : ConstBuffer();
+  host_.send(source, tag_of(feed.fetch.id, feed.chunk), {&chunk, 1}, feed.priority,
+             [memory = is_held ? found->second.memory : nullptr](const Completion&) {});
+}
+
+void Downloads::handle_loss(Rank rank, const Error& error) {
+  std::vector<FetchName> fetches;
+  for (const auto& [edition, download] : downloads_) {
+    if (edition.owner == rank && download.done) fetches.push_back({edition, download.id});
+  }
+  // The failure of one may drop the others.
+  for (const FetchName& fetch : fetches) {
+    if (Download* const download = find(fetch)) finish(*download, error);
+  }
+}
+
+void Downloads::finish(Download& download, const Error& error) {
+  if (error) peers_.tell(download.edition.owner, Leave{{download.edition, download.id}});
+  download.watch = nullptr;
+  std::exchange(download.done, {})(error);
+}
+
+/// A receive with no room fails the send that it matches, which frees the feeder's buffer.
+void Downloads::discard_chunk(const Pull& pull) {
+  host_.receive(pull.feeder, tag_of(pull.fetch.id, pull.chunk), {}, 0, [](const Completion&) {});
+}
+
+void Downloads::add_to(StoreSnapshot& snapshot) const {
+  snapshot.bytes_from_owners = bytes_from_owners_;
+  snapshot.bytes_from_relays = bytes_from_relays_;
+  snapshot.failed_relays = failed_relays_;
+}
+
+}  // namespace landfall::store

@@ -1,0 +1,208 @@
+#include "store/relay/swarm.hpp"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+namespace landfall::store {
+namespace {
+
+/// Chunks that one rank sends, or takes from relays, at a time. They cover the round trip to the
+/// owner that lies between the end of one transfer and the start of the next.
+constexpr unsigned window = 3;
+
+}  // namespace
+
+void Swarm::add(Rank rank, std::uint64_t host) {
+  remove(rank);
+  const auto place = std::ranges::lower_bound(
+      members_, std::pair(host, rank), {},
+      [](const Member& member) { return std::pair(member.host, member.rank); });
+  members_.insert(place, {.host = host, .rank = rank});
+  has_all_changed_ = true;
+}
+
+void Swarm::remove(Rank rank) {
+  Member* const member = find(rank);
+  if (member == nullptr) return;
+  for (Transfer& transfer : member->incoming) write_off(transfer);
+  member->feeds = false;
+  recount_supply(*member);
+  members_.erase(members_.begin() + (member - members_.data()));
+  has_all_changed_ = true;
+}
+
+void Swarm::note_checksum(unsigned chunk) {
+  checksummed_ |= only(chunk);
+  has_all_changed_ = true;
+}
+
+std::optional<Rank> Swarm::end_transfer(Rank receiver, unsigned chunk, bool has_arrived) {
+  Member& member = *find(receiver);
+  const auto transfer = std::ranges::find(member.incoming, chunk, &Transfer::chunk);
+  if (transfer == member.incoming.end()) return std::nullopt;
+  const Rank feeder = transfer->feeder;
+  write_off(*transfer);
+  member.incoming.erase(transfer);
+  if (has_arrived) member.held |= only(chunk);
+  recount_supply(member);
+  changed_.insert(changed_.end(), {receiver, feeder});
+  if (has_arrived) return feeder;
+
+  has_all_changed_ = true;
+  if (Member* const relay = find(feeder)) {
+    relay->feeds = false;
+    recount_supply(*relay);
+    if (relay->held == all_) remove(feeder);
+  }
+  return feeder;
+}
+
+void Swarm::write_off_transfers() {
+  for (Member& member : members_) {
+    for (Transfer& transfer : member.incoming) write_off(transfer);
+    recount_supply(member);
+  }
+  has_all_changed_ = true;
+}
+
+std::vector<Swarm::Transfer> Swarm::plan(bool owner_has_other_work) {
+  std::vector<Member*> changed;
+  for (Member& member : members_) {
+    if (has_all_changed_ || std::ranges::count(changed_, member.rank) > 0)
+      changed.push_back(&member);
+  }
+  changed_.clear();
+  has_all_changed_ = false;
+  // They take turns, so that the first does not use up the windows of all its neighbours.
+  while (!changed.empty())
+    std::erase_if(changed, [this](Member* member) { return !plan_one_with(*member); });
+
+  const bool may_repeat = !owner_has_other_work || transfers_ == 0;
+  while (owners_uploads_ < window && plan_one_from_owner(may_repeat)) ++owners_uploads_;
+  return std::exchange(planned_, {});
+}
+
+/// Begins one transfer between `member` and a neighbour, in either direction.
+bool Swarm::plan_one_with(Member& member) {
+  struct Choice {
+    std::tuple<bool, unsigned, unsigned> cost;
+    Member* feeder;
+    Member* receiver;
+    ChunkSet chunks;
+  };
+  std::optional<Choice> best;
+  const auto consider = [&](Member& feeder, Member& receiver) {
+    const unsigned downloads = receiver.incoming.size() - count_from_owner(receiver);
+    if (!feeder.feeds || feeder.uploads >= window || downloads >= window) return;
+    ChunkSet chunks = feeder.held & checksummed_ & wanted_by(receiver);
+    const bool is_remote = feeder.host != receiver.host;
+    if (chunks != 0 && is_remote) chunks &= ~supply_on_host_of(receiver);
+    if (chunks == 0) return;
+    const std::tuple cost(is_remote, feeder.uploads + downloads, copies_[rarest_of(chunks)]);
+    if (!best || cost < best->cost) best = {cost, &feeder, &receiver, chunks};
+  };
+  for (Member* const neighbour : neighbours_of(member)) {
+    consider(member, *neighbour);
+    consider(*neighbour, member);
+  }
+  if (!best) return false;
+  ++best->feeder->uploads;
+  begin_transfer(best->feeder->rank, *best->receiver, best->chunks);
+  return true;
+}
+
+/// The owner prefers the members that have got furthest, since those have shown that they are fast.
+bool Swarm::plan_one_from_owner(bool may_repeat) {
+  ChunkSet unsent = 0;
+  for_each_chunk(all_, [&](unsigned chunk) { unsent |= copies_[chunk] == 0 ? only(chunk) : 0; });
+  struct Choice {
+    std::tuple<bool, unsigned, int> cost;
+    Member* receiver;
+    ChunkSet chunks;
+  };
+  std::optional<Choice> best;
+  for (Member& member : members_) {
+    const ChunkSet wanted = wanted_by(member);
+    const bool repeats = (wanted & unsent) == 0;
+    const unsigned load = repeats ? member.incoming.size() : count_from_owner(member);
+    if (wanted == 0 || load >= window || (repeats && !may_repeat)) continue;
+    const ChunkSet chunks = wanted & (repeats ? checksummed_ & ~supply_on_host_of(member) : unsent);
+    const std::tuple cost(repeats, load, -std::popcount(member.held));
+    if (chunks != 0 && (!best || cost < best->cost)) best = {cost, &member, chunks};
+  }
+  if (best) begin_transfer(owner_, *best->receiver, best->chunks);
+  return best.has_value();
+}
+
+void Swarm::begin_transfer(Rank feeder, Member& receiver, ChunkSet choices) {
+  planned_.push_back({feeder, receiver.rank, rarest_of(choices)});
+  receiver.incoming.push_back(planned_.back());
+  recount_supply(receiver);
+  ++transfers_;
+}
+
+void Swarm::write_off(Transfer& transfer) {
+  if (std::exchange(transfer.is_written_off, true)) return;
+  --transfers_;
+  if (transfer.feeder == owner_) --owners_uploads_;
+  // The feeder may have left since, or have joined afresh.
+  Member* const feeder = find(transfer.feeder);
+  if (feeder != nullptr && feeder->uploads > 0) --feeder->uploads;
+}
+
+void Swarm::recount_supply(Member& member) {
+  ChunkSet supply = member.held;
+  for (const Transfer& transfer : member.incoming) {
+    if (!transfer.is_written_off) supply |= only(transfer.chunk);
+  }
+  if (!member.feeds) supply = 0;
+  for_each_chunk(supply & ~member.supply, [this](unsigned chunk) { ++copies_[chunk]; });
+  for_each_chunk(member.supply & ~supply, [this](unsigned chunk) { --copies_[chunk]; });
+  member.supply = supply;
+}
+
+Swarm::Member* Swarm::find(Rank rank) {
+  const auto found = std::ranges::find(members_, rank, &Member::rank);
+  return found == members_.end() ? nullptr : &*found;
+}
+
+Swarm::Neighbours Swarm::neighbours_of(const Member& member) {
+  const std::size_t place = &member - members_.data();
+  const std::size_t count = members_.size();
+  Neighbours neighbours;
+  for (std::size_t distance = 1; distance <= count / 2; distance *= 3) {
+    neighbours.push_back(&members_[(place + distance) % count]);
+    if (2 * distance < count) neighbours.push_back(&members_[(place + count - distance) % count]);
+  }
+  return neighbours;
+}
+
+unsigned Swarm::count_from_owner(const Member& member) const {
+  return std::ranges::count(member.incoming, owner_, &Transfer::feeder);
+}
+
+ChunkSet Swarm::wanted_by(const Member& member) const {
+  ChunkSet wanted = all_ & ~member.held;
+  for (const Transfer& transfer : member.incoming) wanted &= ~only(transfer.chunk);
+  return wanted;
+}
+
+/// A chunk that a neighbour on the same host can pass on need not cross the host's link again.
+ChunkSet Swarm::supply_on_host_of(const Member& member) {
+  ChunkSet supply = 0;
+  for (const Member* const neighbour : neighbours_of(member)) {
+    if (neighbour->host == member.host) supply |= neighbour->supply;
+  }
+  return supply;
+}
+
+unsigned Swarm::rarest_of(ChunkSet chunks) const {
+  unsigned rarest = std::countr_zero(chunks);
+  for_each_chunk(chunks, [&](unsigned chunk) {
+    if (copies_[chunk] < copies_[rarest]) rarest = chunk;
+  });
+  return rarest;
+}
+
+}  // namespace landfall::store

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "store/relay/chunking.hpp"
+
+namespace landfall::store {
+
+/// The owner's plan for spreading one block: which rank sends which chunk to which, next.
+///
+/// Members stand in a ring, ordered by host and rank, and trade with those 1, 3, 9, ... places
+/// away. Each has a few chunks on their way in and a few on their way out, and gets the next only
+/// when one has arrived. So a slow member is given little to do, and no rate has to be measured.
+/// The rarest chunk goes first. The owner sends each chunk once, and more only if it has nothing
+/// else to send.
+///
+/// After each change, call `plan` for the transfers that should begin.
+class Swarm {
+ public:
+  struct Transfer {
+    Rank feeder;
+    Rank receiver;
+    unsigned chunk;
+    bool is_written_off = false;
+  };
+
+  Swarm(Rank owner, std::size_t block_bytes) : owner_(owner), all_(all_chunks(block_bytes)) {}
+
+  /// The rank starts with nothing, even if it was a member before.
+  void add(Rank rank, std::uint64_t host);
+  void remove(Rank rank);
+  /// Only the owner sends a chunk until its checksum is known.
+  void note_checksum(unsigned chunk);
+  /// Ends a transfer, and returns its feeder. A relay whose chunk did not arrive feeds no more.
+  std::optional<Rank> end_transfer(Rank receiver, unsigned chunk, bool has_arrived);
+  /// Stops counting on the transfers under way, whose receivers may be paused. They may still end.
+  void write_off_transfers();
+
+  [[nodiscard]] std::vector<Transfer> plan(bool owner_has_other_work);
+
+  [[nodiscard]] std::size_t size() const { return members_.size(); }
+  [[nodiscard]] bool is_whole(Rank rank) { return find(rank)->held == all_; }
+
+ private:
+  struct Member {
+    std::uint64_t host = 0;
+    Rank rank = 0;
+    bool feeds = true;
+    unsigned uploads = 0;
+    ChunkSet held = 0;
+    ChunkSet supply = 0;  ///< What it holds or is about to, as far as others can count on that.
+    std::vector<Transfer> incoming{};
+  };
+  using Neighbours = absl::InlinedVector<Member*, 12>;
+
+  Member* find(Rank rank);
+  Neighbours neighbours_of(const Member& member);
+  [[nodiscard]] unsigned count_from_owner(const Member& member) const;
+  [[nodiscard]] ChunkSet wanted_by(const Member& member) const;
+  ChunkSet supply_on_host_of(const Member& member);
+  [[nodiscard]] unsigned rarest_of(ChunkSet chunks) const;
+
+  void recount_supply(Member& member);
+  void write_off(Transfer& transfer);
+  void begin_transfer(Rank feeder, Member& receiver, ChunkSet choices);
+  bool plan_one_with(Member& member);
+  bool plan_one_from_owner(bool may_repeat);
+
+  Rank owner_;
+  ChunkSet all_;
+  ChunkSet checksummed_ = 0;
+  std::vector<Member> members_;
+  std::array<unsigned, max_chunks> copies_{};  ///< Among the members' supplies.
+  unsigned owners_uploads_ = 0;
+  unsigned transfers_ = 0;  ///< Under way, and not written off.
+  /// Only pairs that include one of these can have become possible since the last plan.
+  std::vector<Rank> changed_;
+  bool has_all_changed_ = false;
+  std::vector<Transfer> planned_;
+};
+
+}  // namespace landfall::store

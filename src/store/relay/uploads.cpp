@@ -1,0 +1,143 @@
+#include "store/relay/uploads.hpp"
+
+namespace landfall::store {
+
+void Uploads::withdraw(std::uint64_t version) {
+  offered_.erase(version);
+  if (!active_.contains(version)) uploads_.erase(version);
+}
+
+Pinned Uploads::find(std::uint64_t version) const {
+  const auto found = offered_.find(version);
+  return found == offered_.end() ? Pinned() : found->second;
+}
+
+void Uploads::clear() {
+  offered_.clear();
+  uploads_.clear();
+  active_.clear();
+}
+
+void Uploads::handle(Rank source, const Join& join) {
+  const Edition& edition = join.fetch.edition;
+  const Pinned block = find(edition.version);
+  if (!block || edition != edition_of(edition.version))
+    return peers_.tell(source, Verdict{.fetch = join.fetch, .is_complete = 0});
+
+  Upload& upload =
+      uploads_.try_emplace(edition.version, Upload{edition, block, {edition.owner, block.size()}})
+          .first->second;
+  upload.fetchers[source] = {join.fetch.id, join.priority, join.is_cached != 0,
+                             peers_.watch(source)};
+  upload.swarm.add(source, join.host);
+  upload.has_moved = true;
+  active_.insert(edition.version);
+  if (upload.swarm.size() > 1 && upload.checksums.empty()) take_checksums(upload);
+  advance(upload);
+  watch_for_stalls();
+}
+
+void Uploads::handle(Rank source, const Report& report) {
+  Upload* const upload = upload_for(source, report.fetch);
+  if (upload == nullptr) return;
+  const auto feeder = upload->swarm.end_transfer(source, report.chunk, report.has_arrived != 0);
+  Fetcher& fetcher = upload->fetchers.at(source);
+  fetcher.priority = report.priority;
+  upload->has_moved = true;
+  if (upload->swarm.is_whole(source)) {
+    // A fetch completes only on a message from the owner, which shows that it still holds its rank.
+    // The block stays pinned until that has arrived, since its release may let the program close.
+    if (feeder != peers_.self().rank) {
+      peers_.tell(source, Verdict{.fetch = report.fetch, .is_complete = 1}, {},
+                  [block = upload->block](const Completion&) {});
+    }
+    if (!fetcher.is_cached) upload->swarm.remove(source);
+    upload->fetchers.erase(source);
+  }
+  advance(*upload);
+}
+
+void Uploads::handle(Rank source, const Leave& leave) {
+  if (Upload* const upload = upload_for(source, leave.fetch)) remove_member(*upload, source);
+}
+
+void Uploads::handle_loss(Rank rank) {
+  for (const std::uint64_t version : std::set(active_)) remove_member(uploads_.at(version), rank);
+}
+
+Uploads::Upload* Uploads::upload_for(Rank rank, const FetchName& fetch) {
+  const auto upload = uploads_.find(fetch.edition.version);
+  if (upload == uploads_.end()) return nullptr;
+  const auto fetcher = upload->second.fetchers.find(rank);
+  const bool is_current =
+      fetcher != upload->second.fetchers.end() && fetcher->second.id == fetch.id;
+  return is_current ? &upload->second : nullptr;
+}
+
+/// A chunk that cannot be read gets a checksum that no relay will match. It is then asked of the
+/// owner, whose send fails at both ends with the cause.
+void Uploads::take_checksums(Upload& upload) {
+  upload.checksums.resize(chunk_count(upload.block.size()));
+  for (unsigned chunk = 0; chunk < upload.checksums.size(); ++chunk) {
+    host_.checksum(chunk_of(upload.block.as<std::byte>(), chunk), /*is_programs=*/true,
+                   [this, chunk, version = upload.edition.version,
+                    block = upload.block](std::optional<std::uint32_t> checksum) {
+                     const auto found = uploads_.find(version);
+                     if (found == uploads_.end()) return;
+                     found->second.checksums[chunk] = checksum.value_or(0);
+                     found->second.swarm.note_checksum(chunk);
+                     advance(found->second);
+                   });
+  }
+}
+
+void Uploads::remove_member(Upload& upload, Rank rank) {
+  upload.fetchers.erase(rank);
+  upload.swarm.remove(rank);
+  advance(upload);
+}
+
+void Uploads::advance(Upload& upload) {
+  const std::uint64_t version = upload.edition.version;
+  const bool has_other_work = sending_.size() > sending_.count(version);
+  for (const Swarm::Transfer& transfer : upload.swarm.plan(has_other_work)) begin(upload, transfer);
+  if (!upload.fetchers.empty()) return;
+  active_.erase(version);
+  if (!offered_.contains(version)) uploads_.erase(version);
+}
+
+void Uploads::begin(Upload& upload, const Swarm::Transfer& transfer) {
+  const Fetcher& fetcher = upload.fetchers.at(transfer.receiver);
+  const bool is_relayed = transfer.feeder != peers_.self().rank;
+  peers_.tell(transfer.receiver,
+              Pull{.fetch = {upload.edition, fetcher.id},
+                   .chunk = transfer.chunk,
+                   .feeder = transfer.feeder,
+                   .checksum = is_relayed ? upload.checksums[transfer.chunk] : 0});
+  if (is_relayed) return;
+  const ConstBuffer chunk = chunk_of(upload.block.as<std::byte>(), transfer.chunk);
+  ++sending_[upload.edition.version];
+  host_.send(transfer.receiver, tag_of(fetcher.id, transfer.chunk), {&chunk, 1}, fetcher.priority,
+             [this, version = upload.edition.version, block = upload.block](const Completion&) {
+               has_sent_a_chunk_ = true;
+               if (--sending_[version] == 0) sending_.erase(version);
+             });
+}
+
+/// A block that stands still while this rank's link is busy is only waiting for its turn.
+void Uploads::watch_for_stalls() {
+  if (active_.empty() || std::exchange(is_timer_set_, true)) return;
+  host_.after_timeout([this] {
+    const bool was_busy = std::exchange(has_sent_a_chunk_, false);
+    for (const std::uint64_t version : active_) {
+      Upload& upload = uploads_.at(version);
+      if (std::exchange(upload.has_moved, false) || was_busy) continue;
+      upload.swarm.write_off_transfers();
+      advance(upload);
+    }
+    is_timer_set_ = false;
+    watch_for_stalls();
+  });
+}
+
+}  // namespace landfall::store

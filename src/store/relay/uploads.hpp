@@ -1,0 +1,73 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <set>
+
+#include "store/peers.hpp"
+#include "store/relay/swarm.hpp"
+
+namespace landfall::store {
+
+/// The owner's half of the relays. It sends chunks of this rank's editions, takes their checksums,
+/// and tells each rank that fetches one where to get its next chunk.
+class Uploads {
+ public:
+  Uploads(Host& host, Peers& peers) : host_(host), peers_(peers) {}
+
+  /// Each send and each checksum holds a copy of `block`, so its pin tells when the memory is free.
+  void offer(std::uint64_t version, Pinned block) { offered_[version] = std::move(block); }
+  /// The ranks that have joined may finish.
+  void withdraw(std::uint64_t version);
+  /// Empty if it has been withdrawn.
+  [[nodiscard]] Pinned find(std::uint64_t version) const;
+  [[nodiscard]] Edition edition_of(std::uint64_t version) const {
+    return {version, peers_.self().rank, peers_.self().generation};
+  }
+
+  void handle(Rank source, const Join& join);
+  void handle(Rank source, const Report& report);
+  void handle(Rank source, const Leave& leave);
+  void handle_loss(Rank rank);
+  /// The channel has ended.
+  void clear();
+
+ private:
+  struct Fetcher {
+    std::uint64_t id = 0;
+    std::int32_t priority = 0;
+    bool is_cached = false;
+    Peers::Watch watch;
+  };
+  /// An edition that some rank has joined.
+  struct Upload {
+    Edition edition;
+    Pinned block;
+    Swarm swarm;
+    std::map<Rank, Fetcher> fetchers{};      ///< The members that are not whole yet.
+    std::vector<std::uint32_t> checksums{};  ///< Empty until there is somebody to relay to.
+    bool has_moved = true;                   ///< Since the last look for stalls.
+  };
+
+  /// Null unless that very fetch is under way.
+  Upload* upload_for(Rank rank, const FetchName& fetch);
+  void take_checksums(Upload& upload);
+  void remove_member(Upload& upload, Rank rank);
+  /// Begins the transfers that have become possible. It may destroy `upload`.
+  void advance(Upload& upload);
+  void begin(Upload& upload, const Swarm::Transfer& transfer);
+  void watch_for_stalls();
+
+  Host& host_;
+  Peers& peers_;
+  absl::flat_hash_map<std::uint64_t, Pinned> offered_;
+  std::map<std::uint64_t, Upload> uploads_;
+  std::set<std::uint64_t> active_;  ///< The versions that have fetchers.
+  /// How many chunks of each version this rank is sending. None has an entry of 0.
+  absl::flat_hash_map<std::uint64_t, unsigned> sending_;
+  bool has_sent_a_chunk_ = false;  ///< Since the last look for stalls.
+  bool is_timer_set_ = false;
+};
+
+}  // namespace landfall::store

@@ -1,0 +1,178 @@
+#include "store/service.hpp"
+
+#include <fmt/format.h>
+
+#include <system_error>
+
+#include "landfall/ordered_queue.hpp"
+#include "net/progress_thread.hpp"
+#include "node/exit_turn.hpp"
+#include "node/inner_posts.hpp"
+#include "wire/checksum.hpp"
+
+namespace landfall::store {
+namespace {
+
+constexpr std::string_view label = "store";
+
+/// What the services of one node share.
+struct Services {
+  std::map<ChannelId, std::weak_ptr<Service>> by_channel;
+  std::weak_ptr<SideThread> side_thread;
+};
+
+class RunAtOnce final : public ReadyQueue, public std::enable_shared_from_this<RunAtOnce> {
+ public:
+  void push(Batch batch) noexcept override {
+    net::abort_on_exception([&] { batch.run_all(); });
+  }
+  std::shared_ptr<ReadyQueue> shared_state() override { return shared_from_this(); }
+};
+
+/// The program's memory may be bad, so it is read through a guarded copy.
+std::optional<std::uint32_t> guarded_checksum(const Channel& channel,
+                                              std::span<const std::byte> bytes) {
+  thread_local std::vector<std::byte> scratch(256 << 10);
+  std::uint32_t checksum = 0;
+  while (!bytes.empty()) {
+    const auto copy = std::span(scratch).first(std::min(scratch.size(), bytes.size()));
+    if (!detail::read_buffer(channel, {const_cast<std::byte*>(bytes.data()), copy.size()}, copy))
+      return std::nullopt;
+    checksum = wire::checksum(copy, checksum);
+    bytes = bytes.subspan(copy.size());
+  }
+  return checksum;
+}
+
+}  // namespace
+
+std::shared_ptr<Service> Service::of(const Channel& channel) {
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  std::shared_ptr<void>& state = detail::store_state_of(channel);
+  if (!state) state = std::make_shared<Services>();
+  auto& services = *static_cast<Services*>(state.get());
+  if (auto service = services.by_channel[channel.id()].lock()) return service;
+
+  std::shared_ptr<SideThread> side_thread = services.side_thread.lock();
+  try {
+    if (!side_thread) services.side_thread = side_thread = std::make_shared<SideThread>();
+  } catch (const std::system_error& error) {
+    throw Exception(ErrorCode::no_room,
+                    fmt::format("cannot start the store's thread: {}", error.what()));
+  }
+  auto service = std::make_shared<Service>(channel, std::move(side_thread));
+  service->subscribe();
+  services.by_channel[channel.id()] = service;
+  return service;
+}
+
+Service::Service(const Channel& channel, std::shared_ptr<SideThread> side_thread)
+    : channel_(channel),
+      side_thread_(std::move(side_thread)),
+      steps_(OrderedQueue(*std::make_shared<RunAtOnce>()).shared_state()),
+      machine_(*this, {channel.rank(), detail::generation_of(channel), detail::host_of(channel)}) {}
+
+void Service::subscribe() {
+  const auto self = shared_from_this();
+  const auto on_message = [self](Message message) {
+    self->defer([&machine = self->machine_, message = std::move(message)] {
+      machine.handle_message(message.source(), message.bytes());
+    });
+  };
+  detail::subscribe(channel_, control_tag, {}, on_message,
+                    as_step([this](const Completion& ended) { handle_end(ended.error); }),
+                    {.is_inner = true});
+}
+
+void Service::handle_end(const Error& error) {
+  has_ended_ = true;
+  machine_.handle_end(error);
+  // The program may free its buffers once `close` has returned.
+  if (error.code != ErrorCode::closed) return;
+  while (const std::uint32_t due = checksums_due_) checksums_due_.wait(due);
+}
+
+void Service::defer(Function<void()> step) {
+  const std::shared_ptr<ReadyQueue> steps = steps_;  // The last step destroys the service.
+  steps->push(Batch(Job::from([self = shared_from_this(), step = std::move(step)]() mutable {
+    std::exchange(step, {})();  // What it has captured must go before the service can.
+  })));
+}
+
+Callback Service::as_step(Callback callback) {
+  return [self = shared_from_this(), callback = std::move(callback)](Completion done) mutable {
+    self->defer([callback = std::move(callback), done = std::move(done)]() mutable {
+      callback(std::move(done));
+    });
+  };
+}
+
+void Service::post(Function<void(Machine&)> step) {
+  detail::run_inner(channel_, [self = shared_from_this(), step = std::move(step)]() mutable {
+    self->defer([&machine = self->machine_, step = std::move(step)]() mutable { step(machine); });
+  });
+}
+
+void Service::deliver(Function<void()> callback, bool reports_failure) {
+  if (reports_failure) {
+    callback = [inner = std::move(callback)]() mutable { detail::with_one_exit([&] { inner(); }); };
+  }
+  detail::push(channel_, *Job::from(std::move(callback)));
+}
+
+std::shared_ptr<const void> Service::on_release(Function<void()> step) {
+  struct Token {
+    ~Token() {
+      net::abort_on_exception(
+          [this] { service->post([step = std::move(step)](Machine&) mutable { step(); }); });
+    }
+    std::shared_ptr<Service> service;
+    Function<void()> step;
+  };
+  auto token = std::make_shared<Token>();
+  token->service = shared_from_this();
+  token->step = std::move(step);
+  return token;
+}
+
+void Service::send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, std::int32_t priority,
+                   Callback done) {
+  detail::send(channel_, rank, tag, pieces, as_step(std::move(done)), {priority, label},
+               {.is_inner = true});
+}
+
+OperationId Service::receive(Rank rank, Tag tag, MutableBuffer buffer, std::int32_t priority,
+                             Callback done) {
+  return detail::receive(channel_, rank, tag, {&buffer, 1}, as_step(std::move(done)),
+                         {priority, label}, {.is_inner = true});
+}
+
+OperationId Service::guard(Rank rank, Tag tag, Callback ended) {
+  return detail::receive(channel_, rank, tag, {}, as_step(std::move(ended)), {.label = label},
+                         {.is_guard = true, .is_inner = true});
+}
+
+void Service::checksum(std::span<const std::byte> bytes, bool is_programs,
+                       Function<void(std::optional<std::uint32_t>)> done) {
+  ++checksums_due_;
+  side_thread_->run_at(Clock::now(), [self = shared_from_this(), bytes, is_programs,
+                                      done = std::move(done)]() mutable {
+    std::optional<std::uint32_t> result;
+    if (!self->has_ended_)
+      result = is_programs ? guarded_checksum(self->channel_, bytes) : wire::checksum(bytes);
+    self->post([done = std::move(done), result](Machine&) mutable { done(result); });
+    if (--self->checksums_due_ == 0) self->checksums_due_.notify_all();
+  });
+}
+
+void Service::after_timeout(Function<void()> step) {
+  side_thread_->run_at(Clock::now() + relay_timeout,
+                       [weak = weak_from_this(), step = std::move(step)]() mutable {
+                         const auto self = weak.lock();
+                         if (!self || self->has_ended_) return;
+                         self->post([step = std::move(step)](Machine&) mutable { step(); });
+                       });
+}
+
+}  // namespace landfall::store

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "landfall/channel.hpp"
+#include "store/machine.hpp"
+#include "store/side_thread.hpp"
+
+namespace landfall::store {
+
+/// Runs a `Machine` on a real channel. Its steps run on the node's control thread, so they need no
+/// worker. It answers other ranks from its first use until the channel ends, so that none is left
+/// waiting for a relay whose `Store` or multicast is over.
+class Service final : public std::enable_shared_from_this<Service>, Host {
+ public:
+  /// The channel's service, which the first call starts. Throws `Exception` if it gets no thread.
+  static std::shared_ptr<Service> of(const Channel& channel);
+
+  Service(const Channel& channel, std::shared_ptr<SideThread> side_thread);
+
+  // Any thread may call these.
+
+  /// Runs `step` on the machine. It takes effect in order with the calling thread's other posts.
+  void post(Function<void(Machine&)> step);
+  /// Hands `callback` to the ready queue.
+  void deliver(Function<void()> callback, bool reports_failure);
+  std::shared_ptr<const void> on_release(Function<void()> step) override;
+  /// For versions and gets. It never repeats in this process.
+  std::uint64_t next_number() { return ++last_number_; }
+  [[nodiscard]] const Channel& channel() const { return channel_; }
+
+  std::atomic<bool> has_store = false;
+
+ private:
+  void send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, std::int32_t priority,
+            Callback done) override;
+  OperationId receive(Rank rank, Tag tag, MutableBuffer buffer, std::int32_t priority,
+                      Callback done) override;
+  OperationId guard(Rank rank, Tag tag, Callback ended) override;
+  void cancel(OperationId operation) override { channel_.cancel(operation); }
+  void revoke(std::string_view reason) override { channel_.revoke(reason); }
+  void checksum(std::span<const std::byte> bytes, bool is_programs,
+                Function<void(std::optional<std::uint32_t>)> done) override;
+  void defer(Function<void()> step) override;
+  void after_timeout(Function<void()> step) override;
+
+  void subscribe();
+  void handle_end(const Error& error);
+  Callback as_step(Callback callback);
+
+  Channel channel_;
+  std::shared_ptr<SideThread> side_thread_;
+  /// Keeps a step from starting inside another, as a post on a closed node would make it.
+  std::shared_ptr<ReadyQueue> steps_;
+  std::atomic<std::uint64_t> last_number_ = 0;
+  std::atomic<std::uint32_t> checksums_due_ = 0;
+  std::atomic<bool> has_ended_ = false;
+  Machine machine_;
+};
+
+}  // namespace landfall::store

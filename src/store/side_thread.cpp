@@ -1,0 +1,48 @@
+#include "store/side_thread.hpp"
+
+#include <pthread.h>
+
+#include "net/progress_thread.hpp"
+
+namespace landfall::store {
+
+SideThread::SideThread()
+    : thread_(net::start_spare_thread([state = state_] {
+        pthread_setname_np(pthread_self(), "lf-store");
+        state->serve();
+      })) {}
+
+SideThread::~SideThread() {
+  {
+    const std::scoped_lock lock(state_->mutex);
+    state_->is_stopping = true;
+  }
+  state_->has_changed.notify_one();
+  thread_.is_this_thread() ? thread_.detach() : thread_.join();
+}
+
+void SideThread::run_at(Clock::time_point time, Function<void()> work) {
+  std::unique_lock lock(state_->mutex);
+  const auto added = state_->agenda.emplace(time, std::move(work));
+  if (added != state_->agenda.begin()) return;
+  lock.unlock();
+  state_->has_changed.notify_one();
+}
+
+void SideThread::State::serve() {
+  std::unique_lock lock(mutex);
+  while (!is_stopping) {
+    if (agenda.empty()) {
+      has_changed.wait(lock);
+    } else if (const Clock::time_point due = agenda.begin()->first; due > Clock::now()) {
+      has_changed.wait_until(lock, due);
+    } else {
+      auto next = agenda.extract(agenda.begin());
+      lock.unlock();
+      std::exchange(next.mapped(), {})();
+      lock.lock();
+    }
+  }
+}
+
+}  // namespace landfall::store

@@ -1,0 +1,141 @@
+// The store on real processes, which are killed, stopped and restarted.
+
+#include "tests/store/stores.hpp"
+#include "tests/support/scenario.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr BlockKey key = 7;
+constexpr std::size_t size = 4 * mib;
+/// The block takes a third of a second, so a fault can strike in the middle of it.
+constexpr std::uint64_t slow_link = 100'000'000;
+
+enum class Fault { kill, stop };
+
+class StoreUnder : public testing::TestWithParam<Fault> {
+ protected:
+  static void strike(Scenario& job, Rank rank) {
+    GetParam() == Fault::kill ? job.kill(rank) : job.stop(rank);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Faults, StoreUnder, testing::Values(Fault::kill, Fault::stop));
+
+bool gets_a_chunk(const Store& store) {
+  return eventually([&] {
+    const StoreSnapshot snapshot = inspect(store);
+    return snapshot.bytes_from_owners + snapshot.bytes_from_relays > 0;
+  });
+}
+
+TEST_P(StoreUnder, ALostOwnerFailsEveryGetInTime) {
+  Scenario job({.ranks = 3, .own_networks = true, .link_bits_per_second = slow_link});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    if (node.rank() == 0) {
+      publish(store, key, pattern(32 * size));
+      job.linger("published");
+    }
+    Get midway(store, 0, key);
+    Get unpublished(store, 0, key + 1);
+    EXPECT_TRUE(gets_a_chunk(store));
+    job.mark("fetching");
+    EXPECT_TRUE(job.fails_in_time(midway.wait()));
+    EXPECT_TRUE(job.fails_in_time(unpublished.wait()));
+    EXPECT_TRUE(eventually([&] { return inspect(store).cached_bytes == 0; }));
+  });
+  job.await("fetching", 2);
+  strike(job, 0);
+}
+
+TEST_P(StoreUnder, ARelayThatIsLostMidwayFailsNoGet) {
+  constexpr Rank ranks = 6;
+  constexpr Rank relay = 2;
+  Scenario job({.ranks = ranks, .own_networks = true, .link_bits_per_second = slow_link});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    if (node.rank() == 0) {
+      EXPECT_TRUE(eventually([&] { return inspect(store).waiting_gets == ranks - 1; }));
+      const Transfer block = publish(store, key, pattern(2 * size));
+      job.await("done", ranks - 2);
+      store.withdraw(key);
+      EXPECT_THAT(block.wait(), Succeeded());
+      return;
+    }
+    Get get(store, 0, key);
+    EXPECT_TRUE(gets_a_chunk(store));
+    if (node.rank() == relay) job.linger("relaying");
+    EXPECT_TRUE(get.holds(2 * size));
+    job.meet("done", ranks - 2);
+  });
+  job.await("relaying");
+  strike(job, relay);
+}
+
+TEST_P(StoreUnder, ALostHolderIsLeftWithoutWaitingForItsTimeout) {
+  Scenario job({.ranks = 3, .configure = [](Options& options) { options.peer_timeout = 100s; }});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    if (node.rank() == 0) {
+      publish(store, key, pattern(size));
+      job.linger("published");
+    }
+    if (node.rank() == 2) job.await("fault");
+    EXPECT_TRUE(Get(store, 0, key).holds(size));
+    EXPECT_EQ(inspect(store).failed_relays > 0, node.rank() == 2);
+    job.linger("held");
+  });
+  job.await("held");
+  strike(job, 1);
+  job.await("held", 2);
+  job.kill({0, 2});
+}
+
+TEST(StoreOfARestartedOwner, NeverGivesTheBytesOfTheOldProcess) {
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    if (node.rank() == 0) {
+      // Both processes give this block the same key, size and version.
+      publish(store, key, pattern(size, node.generation() > 0 ? 1 : 0));
+      if (node.generation() == 0) job.linger("published");
+      return job.await("done", 2);
+    }
+    const Inbox<PeerEvent> events;
+    node.on_peer_event(events);
+    Get old(store, 0, key);
+    EXPECT_TRUE(old.holds(size, 0));
+    job.mark("cached");
+    await_event(events, PeerEvent::Kind::ready, 0);
+    EXPECT_THAT(Get(store, 0, key).wait(), FailedWith(ErrorCode::peer_lost));
+    node.readmit(0);
+    await_event(events, PeerEvent::Kind::readmitted, 0);
+    EXPECT_TRUE(Get(store, 0, key).holds(size, 1));
+    EXPECT_TRUE(old.holds(size, 0));
+    job.meet("done", 2);
+  });
+  job.await("cached", 2);
+  job.kill(0);
+  job.restart(0);
+}
+
+TEST(StoreOnBrokenConnections, LosesOnlyTime) {
+  constexpr Rank ranks = 4;
+  Scenario job({.ranks = ranks, .own_networks = true, .link_bits_per_second = slow_link});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    if (node.rank() == 0) publish(store, key, pattern(2 * size));
+    Get get(store, 0, key);
+    if (node.rank() != 0 && gets_a_chunk(store)) job.mark("fetching");
+    EXPECT_TRUE(get.holds(2 * size));
+    job.meet("done", ranks + 1);
+  });
+  job.await("fetching", ranks - 1);
+  for (Rank rank = 0; rank < ranks; ++rank) job.reset_connections(rank);
+  job.mark("done");
+}
+
+}  // namespace
+}  // namespace landfall::test

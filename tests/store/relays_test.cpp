@@ -1,0 +1,80 @@
+#include <numeric>
+
+#include "store/relay/swarm.hpp"
+#include "tests/store/stores.hpp"
+
+namespace landfall::test {
+namespace {
+
+constexpr BlockKey key = 7;
+
+TEST(Relays, CarryMostOfAPopularBlock) {
+  constexpr Rank size = 12;
+  constexpr std::size_t bytes = 16 * mib;
+  Stores stores(size);
+  std::deque<Get> gets;
+  for (Rank rank = 1; rank < size; ++rank) gets.emplace_back(stores[rank], 0, key);
+  EXPECT_TRUE(eventually([&] { return inspect(stores[0]).waiting_gets == size - 1; }));
+  publish(stores[0], key, pattern(bytes));
+  for (Get& get : gets) EXPECT_TRUE(get.holds(bytes));
+  std::uint64_t relayed = 0;
+  for (Rank rank = 1; rank < size; ++rank) relayed += inspect(stores[rank]).bytes_from_relays;
+  EXPECT_GT(relayed, (size - 1) * bytes / 2);
+}
+
+TEST(Relays, PassOnNoDamageFromTheirOwnMemory) {
+  Stores stores(3);
+  publish(stores[0], key, pattern(4 * mib));
+  Get damaged(stores[1], 0, key);
+  ASSERT_TRUE(damaged.holds(4 * mib));
+  for (std::size_t at = 0; at < 4 * mib; at += 64 * kib)
+    const_cast<std::byte&>(damaged.block().data()[at]) ^= std::byte{1};
+  EXPECT_TRUE(Get(stores[2], 0, key).holds(4 * mib));
+  EXPECT_GT(inspect(stores[2]).failed_relays, 0);
+}
+
+TEST(Relays, ThatHaveDroppedTheBlockFailNoGet) {
+  Stores stores(4);
+  publish(stores[0], key, pattern(4 * mib));
+  for (const Rank rank : {1, 2}) EXPECT_TRUE(Get(stores[rank], 0, key).holds(4 * mib));
+  stores.destroy(1);
+  stores.nodes[2].close();
+  EXPECT_TRUE(Get(stores[3], 0, key).holds(4 * mib));
+  EXPECT_EQ(inspect(stores[3]).bytes_from_owners, 4 * mib);
+}
+
+/// Spreads a block of 64 chunks from rank 0, and counts the chunks that each rank sends. Transfers
+/// end in the order in which they began. A chunk that stays within a host is not counted.
+std::vector<unsigned> chunks_sent_by(Rank size, Rank ranks_on_a_host) {
+  const auto host_of = [&](Rank rank) { return (rank + ranks_on_a_host - 1) / ranks_on_a_host; };
+  store::Swarm swarm(0, 64 * mib);
+  for (Rank rank = 1; rank < size; ++rank) swarm.add(rank, host_of(rank));
+  for (unsigned chunk = 0; chunk < 64; ++chunk) swarm.note_checksum(chunk);
+  std::vector<unsigned> sent(size);
+  for (std::deque<store::Swarm::Transfer> under_way;; under_way.pop_front()) {
+    std::ranges::copy(swarm.plan(/*owner_has_other_work=*/true), std::back_inserter(under_way));
+    if (under_way.empty()) break;
+    const store::Swarm::Transfer& next = under_way.front();
+    swarm.end_transfer(next.receiver, next.chunk, /*has_arrived=*/true);
+    if (host_of(next.feeder) != host_of(next.receiver)) ++sent[next.feeder];
+  }
+  for (Rank rank = 1; rank < size; ++rank) EXPECT_TRUE(swarm.is_whole(rank));
+  return sent;
+}
+
+TEST(Swarm, HasABusyOwnerSendOneCopyAndNoRelayMuchMore) {
+  for (const Rank size : {2, 3, 8, 16, 64, 512}) {
+    const std::vector<unsigned> sent = chunks_sent_by(size, 1);
+    EXPECT_EQ(sent[0], 64) << size;
+    EXPECT_LE(std::ranges::max(sent), 64 * 3 / 2) << size;
+  }
+}
+
+TEST(Swarm, BringsABlockToEachHostAboutOnce) {
+  constexpr unsigned hosts = 8;
+  const std::vector<unsigned> sent = chunks_sent_by(1 + 4 * hosts, 4);
+  EXPECT_LE(std::accumulate(sent.begin(), sent.end(), 0U), hosts * 64 * 3 / 2);
+}
+
+}  // namespace
+}  // namespace landfall::test
