@@ -71,6 +71,9 @@ of what a quiet host shows. It now prints how many cores it lost.
 |after-pause, ms|17.1 17.5|17.8 18.2|6.23|+4%|
 |shallow-port, ms|3.22 3.67|4.14 4.90|2.94|+28%|
 
-Three of the new rows are milder than the model-made trials that they stand for. `urgent-record` has one sender and waits
-3 to 11 ms, where all-to-all traffic on saturated cores gave 77 to 250. `size-step` times only round trips, and does
-not show the factor of 1.9 from a trial that also timed streams and allreduces. `shallow-port` gives 1.1 to 1.4 times its floor, against 1.8 to 3.7.
+Two rows were too mild in that run to show the faults that they stand for, and have changed since:
+
+| Row | First form | Now |
+|---|---|---|
+| `urgent-record` | One sender, on two cores: a p99 of 3 to 11 ms | All to all among four ranks of one core: 62 ms in one run |
+| `size-step` | Only round trips: no step above 1.2 | Also 32 messages at once, which finds the step at 8 KiB |

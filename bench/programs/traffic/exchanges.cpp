@@ -76,20 +76,27 @@ void make_own_port_shallow() {
   if (std::system(command) != 0) fail("this needs the switch of `landfall run --link 10gbit`");
 }
 
+/// How many times as long `count` messages take if each has eight more than `bytes`.
+double step_ratio(const Node& node, std::size_t bytes, std::size_t count) {
+  Exchange at(node, 8, bytes, count);
+  Exchange above(node, 8, bytes + 8, count);
+  std::vector<double> ratios(9);
+  for (double& ratio : ratios) {
+    const double base_us = at.median_us(5);
+    ratio = above.median_us(5) / base_us;
+  }
+  return percentile(std::move(ratios), 50);
+}
+
 }  // namespace
 
 Figures size_step(const Node& node) {
   Figures worst{{"step_ratio", 0}};
-  for (std::size_t bytes = 4 << 10; bytes <= 1 << 20; bytes *= 2) {
-    Exchange at(node, bytes, bytes);
-    Exchange above(node, bytes + 8, bytes + 8);
-    std::vector<double> ratios(9);
-    for (double& ratio : ratios) {
-      const double base_us = at.median_us(9);
-      ratio = above.median_us(9) / base_us;
-    }
-    if (const double ratio = percentile(ratios, 50); ratio > worst["step_ratio"]) {
-      worst = {{"step_ratio", ratio}, {"step_at_bytes", bytes}};
+  for (const std::size_t count : {1, 32}) {
+    for (std::size_t bytes = 4 << 10; bytes * count <= 2 << 20; bytes *= 2) {
+      if (const double ratio = step_ratio(node, bytes, count); ratio > worst["step_ratio"]) {
+        worst = {{"step_ratio", ratio}, {"bytes", bytes}, {"messages", count}};
+      }
     }
   }
   return worst;

@@ -68,7 +68,7 @@ Figures shared_link(const Node& node) {
   if (node.size() < 3) fail("shared-link needs three ranks");
   const PlainStream rival(node, 2);
   const double socket_gbit_s = settled_gbit_s(PlainStream(node, 1).bytes());
-  const Stream tiles(node, std::vector<std::size_t>(32, 1 << 20));
+  const Stream tiles(node, 1, 0, std::vector<std::size_t>(32, 1 << 20));
   return {{"goodput_gbit_s", settled_gbit_s(tiles.bytes())}, {"plain_tcp_gbit_s", socket_gbit_s}};
 }
 

@@ -8,16 +8,18 @@
 
 namespace landfall::programs {
 
-/// Keeps one transfer of each of `sizes` in flight from rank 1 to rank 0. Every rank makes one, and
-/// the transfers end when rank 0 destroys its own.
+/// Keeps one transfer of each of `sizes` in flight between two ranks. Every rank makes one, and the
+/// transfers end when the receiver destroys its own.
 class Stream {
  public:
-  Stream(const Node& node, std::vector<std::size_t> sizes)
-      : channel_(node.channel(1)), receives_(node.rank() == 0), sizes_(std::move(sizes)) {
-    if (node.rank() > 1) sizes_.clear();
+  Stream(const Node& node, Rank from, Rank to, std::vector<std::size_t> sizes)
+      : channel_(node.channel(1 + from * node.size() + to)),
+        receives_(node.rank() == to),
+        peer_(receives_ ? from : to),
+        sizes_(std::move(sizes)) {
+    if (node.rank() != from && !receives_) sizes_.clear();
     if (receives_) inboxes_ = std::vector<Bytes>(sizes_.begin(), sizes_.end());
     open_slots_ = std::make_shared<std::latch>(sizes_.size());
-    meet(node);
     for (std::size_t slot = 0; slot < sizes_.size(); ++slot) post(slot);
   }
 
@@ -39,14 +41,15 @@ class Stream {
       post(slot);
     };
     if (receives_) {
-      channel_.receive(1, slot, inboxes_[slot], std::move(again));
+      channel_.receive(peer_, slot, inboxes_[slot], std::move(again));
     } else {
-      channel_.send(0, slot, payload(slot, sizes_[slot]), std::move(again));
+      channel_.send(peer_, slot, payload(slot, sizes_[slot]), std::move(again));
     }
   }
 
   Channel channel_;
   bool receives_;
+  Rank peer_;
   std::vector<std::size_t> sizes_;
   std::vector<Bytes> inboxes_;
   std::shared_ptr<std::latch> open_slots_;

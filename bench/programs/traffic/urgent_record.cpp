@@ -1,5 +1,6 @@
 #include <cmath>
 #include <limits>
+#include <list>
 #include <thread>
 
 #include "common/random.hpp"
@@ -11,8 +12,8 @@ namespace {
 using namespace std::chrono_literals;
 
 /// Nine in ten are records. Of the rest, nine in ten are up to 128 KiB, and the others up to 4 MiB.
-std::vector<std::size_t> mixed_sizes() {
-  std::vector<std::size_t> sizes(50'000, 4096);
+std::vector<std::size_t> mixed_sizes(std::size_t count) {
+  std::vector<std::size_t> sizes(count, 4096);
   for (std::size_t i = 0; i < sizes.size(); i += 10) {
     const double octaves = static_cast<double>(common::mix(i) % 500) / 100 + (i % 100 == 0 ? 5 : 0);
     sizes[i] = static_cast<std::size_t>(4096 * std::exp2(octaves));
@@ -42,7 +43,13 @@ Figures urgent_record(const Node& node) {
     node.receive(1, i, {&records[i], sizeof(Record)}, note, {.priority = top});
   }
 
-  const Stream load(node, mixed_sizes());
+  // Each rank has 50,000 transfers in flight, half of them sends.
+  std::list<Stream> load;
+  for (Rank from = 0; from < node.size(); ++from) {
+    for (Rank to = 0; to < node.size(); ++to) {
+      if (from != to) load.emplace_back(node, from, to, mixed_sizes(25'000 / (node.size() - 1)));
+    }
+  }
   meet(node);
   std::this_thread::sleep_for(300ms);
   for (std::size_t i = 0; node.rank() == 1 && i < records.size(); ++i) {
