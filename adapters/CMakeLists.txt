@@ -20,6 +20,8 @@ landfall_adapter(onetbb TBB::tbb)
 landfall_adapter(openmp OpenMP::OpenMP_CXX)
 landfall_adapter(starpu PkgConfig::starpu)
 
+add_subdirectory(starpu_mpi)
+
 if(TBB_FOUND AND LANDFALL_SANITIZE MATCHES "undefined")
   # oneTBB 2021.8's flow graph header downcasts each task after destroying it, to free it.
   target_compile_options(landfall_onetbb INTERFACE -fno-sanitize=vptr)

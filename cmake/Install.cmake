@@ -32,6 +32,17 @@ if(LANDFALL_BUILD_TOOLS)
   install(TARGETS landfall_cli)
 endif()
 
+# What `cmake --install` needs.
+add_custom_target(landfall_installed)
+foreach(target landfall_shared landfall_cli landfall-starpu-mpi)
+  if(TARGET ${target})
+    add_dependencies(landfall_installed ${target})
+  endif()
+endforeach()
+if(TARGET landfall-starpu-mpi)
+  install(TARGETS landfall-starpu-mpi COMPONENT starpu-mpi OPTIONAL)
+endif()
+
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/landfall)
 # A project that asks for an earlier version still compiles.
 write_basic_package_version_file(landfall-config-version.cmake COMPATIBILITY SameMajorVersion)
@@ -51,12 +62,16 @@ install(FILES ${PROJECT_BINARY_DIR}/landfall.pc DESTINATION ${CMAKE_INSTALL_LIBD
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The Landfall project")
-set(CPACK_PACKAGE_DESCRIPTION "The library, its C++ and C headers, and the landfall command.")
+set(CPACK_DEBIAN_UNSPECIFIED_DESCRIPTION "The library, its C++ and C headers, and the landfall command.")
 set(CPACK_PRE_BUILD_SCRIPTS ${CMAKE_CURRENT_LIST_DIR}/OpenPackage.cmake)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION libdevel)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS iproute2)
+# The library for StarPU-MPI programs is a package of its own, so that Landfall's needs no MPI.
+set(CPACK_DEB_COMPONENT_INSTALL ON)
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_NAME landfall)
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_DEPENDS iproute2)
+set(CPACK_DEBIAN_STARPU-MPI_DESCRIPTION "Moves an unchanged StarPU-MPI program's data over Landfall.")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 include(CPack)

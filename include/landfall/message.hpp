@@ -60,6 +60,7 @@ class LANDFALL_API Offer {
 
   /// Receives the message. `callback` runs exactly once, with an error if the sender has gone.
   void accept(MutableBuffer buffer, Callback callback);
+  void accept_scatter(std::span<const MutableBuffer> pieces, Callback callback);
   /// Fails the send with `rejected`.
   void reject();
 

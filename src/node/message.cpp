@@ -45,6 +45,10 @@ Offer& Offer::operator=(Offer&& other) noexcept {
 Offer::~Offer() { reject(); }
 
 void Offer::accept(MutableBuffer buffer, Callback callback) {
+  accept_scatter({&buffer, 1}, std::move(callback));
+}
+
+void Offer::accept_scatter(std::span<const MutableBuffer> pieces, Callback callback) {
   if (id_ == OperationId::none) {
     return core_->refuse(std::move(callback), {.peer = source_, .tag = tag_},
                          ErrorCode::invalid_argument, "the offer has been decided already");
@@ -59,7 +63,7 @@ void Offer::accept(MutableBuffer buffer, Callback callback) {
   receive->sources = source_;
   receive->tag = tag_;
   receive->posted_at = os::ElapsedClock::now();
-  detail::set_buffer(*receive, std::span<const MutableBuffer>(&buffer, 1), taken.core_->guards);
+  detail::set_buffer(*receive, pieces, taken.core_->guards);
   if (!taken.core_->validate(receive)) return;
   receive->message_id = static_cast<std::uint64_t>(std::exchange(taken.id_, OperationId::none));
   taken.core_->loop.post(*receive.release(), [](Operation& accepted) {

@@ -331,11 +331,25 @@ TEST_F(StarPu, AnEmptyStdFunctionIsNoCallback) {
   EXPECT_EQ(inbox[0], block_for(1));
 }
 
+TEST_F(StarPu, ABlockTravelsWithoutItsPadding) {
+  // Two planes of three lines of two values, in lines of four and planes of sixteen.
+  outbox[0] = block_for(1);
+  std::array<starpu_data_handle_t, 2> blocks{};
+  starpu_block_data_register(blocks.data(), STARPU_MAIN_RAM, address_of(outbox[0]), 4, 16, 2, 3, 2,
+                             8);
+  starpu_block_data_register(&blocks[1], STARPU_MAIN_RAM, address_of(inbox[0]), 4, 16, 2, 3, 2, 8);
+  starpu::send(channel, peer, 0, blocks[0]);
+  starpu::receive(channel, peer, 0, blocks[1]);
+  std::ranges::for_each(blocks, starpu_data_unregister);
+  for (std::size_t i = 0; i < inbox[0].size(); ++i)
+    EXPECT_EQ(inbox[0][i], i % 4 < 2 && i % 16 < 12 ? outbox[0][i] : 0) << i;
+}
+
 TEST_F(StarPu, OtherLayoutsAreRefused) {
-  starpu_data_handle_t nothing = nullptr;
-  starpu_void_data_register(&nothing);
-  EXPECT_THROW(starpu::send(channel, peer, 0, nothing), Exception);
-  starpu_data_unregister(nothing);
+  starpu_data_handle_t sparse = nullptr;
+  starpu_csr_data_register(&sparse, -1, 3, 2, 0, nullptr, nullptr, 0, sizeof(double));
+  EXPECT_THROW(starpu::send(channel, peer, 0, sparse), Exception);
+  starpu_data_unregister(sparse);
 }
 
 // Last, since it cannot be undone.

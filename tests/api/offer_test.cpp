@@ -29,6 +29,19 @@ TEST_P(Offers, DescribeTheMessageAndMayBeAcceptedLaterFromAnyThread) {
   EXPECT_THAT(sent.wait(), Succeeded());
 }
 
+TEST_P(Offers, MayBeScattered) {
+  listen();
+  const auto sent = send_one();
+  Bytes back(size_ - size_ / 3);
+  Bytes front(size_ / 3);
+  const Completions received;
+  offers_.next().accept_scatter(std::array<MutableBuffer, 2>{front, back}, received);
+  EXPECT_THAT(received.next(), Succeeded());
+  front.insert(front.end(), back.begin(), back.end());
+  EXPECT_TRUE(front == pattern(size_));
+  EXPECT_THAT(sent.wait(), Succeeded());
+}
+
 TEST_P(Offers, IncludeMessagesThatCameBeforeTheHandlerInOrder) {
   std::vector<Transfer> sends;
   for (std::size_t i = 0; i < 30; ++i) sends.push_back(send_one(i));

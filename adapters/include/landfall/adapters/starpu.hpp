@@ -3,15 +3,14 @@
 #include <starpu.h>
 
 #include <atomic>
-#include <cstddef>
 #include <cstdint>
 #include <exception>
 #include <memory>
 #include <mutex>
 #include <type_traits>
 #include <utility>
-#include <vector>
 
+#include "landfall/adapters/detail/starpu_layout.hpp"
 #include "landfall/channel.hpp"
 #include "landfall/thread_pool.hpp"
 
@@ -32,25 +31,6 @@ enum class AfterFailure : std::uint8_t {
 };
 
 namespace detail {
-
-/// Where the handle's data lies in main memory, which is known only once it is acquired.
-template <typename Buffer>
-std::vector<Buffer> pieces_of(starpu_data_handle_t handle) {
-  auto* const first =
-      static_cast<std::byte*>(starpu_data_handle_to_pointer(handle, STARPU_MAIN_RAM));
-  if (starpu_data_get_interface_id(handle) == STARPU_MATRIX_INTERFACE_ID) {
-    const auto& matrix = *static_cast<const starpu_matrix_interface*>(
-        starpu_data_get_interface_on_node(handle, STARPU_MAIN_RAM));
-    if (matrix.ld != matrix.nx) {
-      std::vector<Buffer> lines;
-      for (std::size_t line = 0; line < matrix.ny; ++line) {
-        lines.emplace_back(first + line * matrix.ld * matrix.elemsize, matrix.nx * matrix.elemsize);
-      }
-      return lines;
-    }
-  }
-  return {Buffer(first, starpu_data_get_size(handle))};
-}
 
 /// Never destroyed, since StarPU's workers still run while exit() destroys statics. Visible, so
 /// that libraries which hide their symbols share it. An acquire may run callbacks of the program.
@@ -76,11 +56,10 @@ class Transfer final : Job {
   /// `post` makes the operation, with `buffer_follows` and the callback that it is given.
   static void submit(const Channel& channel, starpu_data_handle_t handle, Callback callback,
                      AfterFailure after_failure, auto post) {
-    const auto layout = starpu_data_get_interface_id(handle);
-    if (layout != STARPU_VARIABLE_INTERFACE_ID && layout != STARPU_VECTOR_INTERFACE_ID &&
-        layout != STARPU_MATRIX_INTERFACE_ID) {
-      throw Exception(ErrorCode::invalid_argument,
-                      "only StarPU variables, vectors and matrices can be transferred");
+    if (!moves_in_place(handle)) {
+      throw Exception(
+          ErrorCode::invalid_argument,
+          "only StarPU variables, vectors, matrices, blocks and void data can be transferred");
     }
     std::unique_ptr<Transfer> transfer(new Transfer(channel, handle, std::move(callback)));
     transfer->survives_failure_ = transfer->callback_ && after_failure == AfterFailure::run_tasks;

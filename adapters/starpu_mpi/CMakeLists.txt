@@ -1,0 +1,17 @@
+# A library that a StarPU-MPI program links or preloads. It stands in for functions of one version.
+pkg_search_module(starpu_mpi QUIET IMPORTED_TARGET GLOBAL starpumpi-1.4 starpumpi-1.3)
+find_package(MPI QUIET COMPONENTS C)
+if(NOT starpu_mpi_FOUND OR NOT MPI_C_FOUND OR NOT PROJECT_IS_TOP_LEVEL)
+  message(STATUS "No library for StarPU-MPI programs: it needs StarPU-MPI 1.3 or 1.4")
+  return()
+endif()
+
+set(exports ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+add_library(landfall-starpu-mpi SHARED
+  calls.cpp communicators.cpp datatypes.cpp receiver.cpp sender.cpp statistics.cpp transfers.cpp)
+target_include_directories(landfall-starpu-mpi PRIVATE ../include)
+target_compile_definitions(landfall-starpu-mpi PRIVATE OMPI_SKIP_MPICXX MPICH_SKIP_MPICXX)
+target_link_libraries(landfall-starpu-mpi PRIVATE
+  landfall PkgConfig::starpu_mpi MPI::MPI_C fmt::fmt ${CMAKE_DL_LIBS})
+target_link_options(landfall-starpu-mpi PRIVATE LINKER:--version-script=${exports})
+set_target_properties(landfall-starpu-mpi PROPERTIES SOVERSION 0 LINK_DEPENDS ${exports})

@@ -1,0 +1,326 @@
+// The calls of StarPU-MPI that move data. The rest of it, such as task insertion and the cache,
+// stays StarPU's own and reaches these through the dynamic linker.
+
+#include <dlfcn.h>
+#include <starpu_mpi.h>
+
+#include <atomic>
+#include <future>
+
+#include "communicators.hpp"
+#include "fail.hpp"
+#include "landfall/block_on.hpp"
+#include "landfall/thread_pool.hpp"
+#include "receiver.hpp"
+#include "sender.hpp"
+#include "statistics.hpp"
+
+#if STARPU_MAJOR_VERSION != 1 || (STARPU_MINOR_VERSION != 3 && STARPU_MINOR_VERSION != 4)
+#error "This library knows only StarPU 1.3 and 1.4"
+#endif
+
+#define STARPU_OWN(function) reinterpret_cast<decltype(&(function))>(dlsym(RTLD_NEXT, #function))
+
+namespace landfall::starpu_mpi {
+namespace {
+
+Datatypes datatypes;
+
+/// From the start of StarPU-MPI to its shutdown.
+struct Runtime {
+  Runtime(MPI_Comm comm, const Options& options)
+      : job(comm),
+        receiver(*transfers, options.early_budget_bytes),
+        node(Node::join(options, *queue)),
+        communicators(node, job, [this](const Channel& channel) { receiver.serve(channel); }) {
+    node.on_peer_event([this](const PeerEvent& event) {
+      if (event.kind == PeerEvent::Kind::lost && !is_ending)
+        fail("rank {} gives up on rank {}: {}", node.rank(), event.peer, event.cause);
+    });
+    // Landfall knows nothing of a receive that waits for an offer, and would not look for a loss.
+    node.watch(Sources::any());
+  }
+
+  /// Jobs that are still queued or running use the other members, so their threads end first.
+  ~Runtime() {
+    is_ending = true;
+    node.close();
+    queue.reset();
+    transfers.reset();
+  }
+
+  std::atomic<bool> is_ending{false};
+  MPI_Comm job;
+  std::optional<ThreadPool> queue{std::in_place, 1};
+  std::optional<Transfers> transfers{std::in_place, datatypes};
+  Sender sender{*transfers};
+  Receiver receiver;
+  Node node;
+  Communicators communicators;
+};
+
+/// What a `starpu_mpi_req` points to.
+struct Pending {
+  std::future<void> done;
+  int peer;
+  starpu_mpi_tag_t tag;
+};
+
+// Not destroyed at exit, when StarPU's workers may still be running.
+Runtime* runtime = nullptr;
+bool has_started_starpu = false;
+bool is_probing = false;
+
+Request request_for(starpu_data_handle_t handle, int peer, starpu_mpi_tag_t tag, MPI_Comm comm,
+                    Function<void()> then) {
+  if (runtime == nullptr) fail("a transfer came before starpu_mpi_init, or after the shutdown");
+  const Communicator& communicator = runtime->communicators.for_transfers(comm);
+  return {handle, communicator.channel, communicator.rank_of(peer), static_cast<Tag>(tag),
+          std::move(then)};
+}
+
+Function<void()> calling(void (*callback)(void*), void* argument) {
+  if (callback == nullptr) return {};
+  return [=] { callback(argument); };
+}
+
+Function<void()> completing(starpu_mpi_req* request, int peer, starpu_mpi_tag_t tag) {
+  std::promise<void> done;
+  *request = new Pending{done.get_future(), peer, tag};
+  return [done = std::move(done)]() mutable { done.set_value(); };
+}
+
+int send(starpu_data_handle_t handle, int peer, starpu_mpi_tag_t tag, int priority, MPI_Comm comm,
+         bool is_synchronous, Function<void()> then) {
+  Request request = request_for(handle, peer, tag, comm, std::move(then));
+  count_send(comm, peer, starpu_data_get_size(handle));
+  runtime->sender.send(std::move(request), priority, is_synchronous);
+  return 0;
+}
+
+int receive(starpu_data_handle_t handle, int peer, starpu_mpi_tag_t tag, MPI_Comm comm,
+            bool keeps_task_order, Function<void()> then) {
+  Request request = request_for(handle, peer, tag, comm, std::move(then));
+  runtime->receiver.receive(std::move(request), keeps_task_order);
+  return 0;
+}
+
+/// Otherwise some transfers would go through MPI and wait for ones that come through Landfall.
+void check_interposition(MPI_Comm job) {
+  starpu_data_handle_t nothing = nullptr;
+  starpu_void_data_register(&nothing);
+  is_probing = true;
+  STARPU_OWN(starpu_mpi_isend_detached)(nothing, runtime->node.rank(), 0, job, nullptr, nullptr);
+  if (is_probing)
+    fail(
+        "this StarPU-MPI calls its own functions directly, as with -Bsymbolic, so they cannot be "
+        "replaced");
+  starpu_data_unregister(nothing);
+}
+
+/// Each minor version of StarPU has a binary interface of its own.
+void check_version() {
+  int major = 0;
+  int minor = 0;
+  int release = 0;
+  starpu_get_version(&major, &minor, &release);
+  if (major == STARPU_MAJOR_VERSION && minor == STARPU_MINOR_VERSION) return;
+  fail("this program uses StarPU {}.{}, and this library was built for {}.{}", major, minor,
+       STARPU_MAJOR_VERSION, STARPU_MINOR_VERSION);
+}
+
+int barrier(MPI_Comm comm) {
+  Communicator* const communicator = runtime->communicators.with_members_of(comm);
+  if (communicator == nullptr) return MPI_Barrier(comm);
+  check(block_on([&](auto then) { communicator->collectives.barrier(std::move(then)); }));
+  return 0;
+}
+
+/// `own_shutdown` is StarPU's.
+int shut_down(const auto& own_shutdown) {
+  if (runtime != nullptr) {
+    starpu_mpi_wait_for_all(runtime->job);
+    barrier(runtime->job);
+    delete std::exchange(runtime, nullptr);
+  }
+  const int result = own_shutdown();
+  if (std::exchange(has_started_starpu, false)) starpu_shutdown();
+  return result;
+}
+
+}  // namespace
+}  // namespace landfall::starpu_mpi
+
+using namespace landfall::starpu_mpi;  // NOLINT(google-build-using-namespace)
+
+extern "C" {
+
+int starpu_mpi_init_comm(int* argc, char*** argv, int initialize_mpi, MPI_Comm comm) {
+  check_version();
+  setenv("STARPU_MPI_NOBIND", "1", 0);  // StarPU's MPI thread only sleeps, and needs no core.
+  if (const int error = STARPU_OWN(starpu_mpi_init_comm)(argc, argv, initialize_mpi, comm))
+    return error;
+  try {
+    runtime = new Runtime(comm, options_for(comm));
+  } catch (const std::exception& error) {
+    fail("{}", error.what());
+  }
+  check_interposition(comm);
+  start_counting(comm);
+  return 0;
+}
+
+/// StarPU's own would keep a core from the workers.
+int starpu_mpi_init_conf(int* argc, char*** argv, int initialize_mpi, MPI_Comm comm,
+                         starpu_conf* conf) {
+  check_version();
+  starpu_conf defaults{};
+  if (conf == nullptr) starpu_conf_init(conf = &defaults);
+  conf->will_use_mpi = 1;
+  if (const int error = starpu_init(conf); error < 0) return error;
+  has_started_starpu = true;
+  return starpu_mpi_init_comm(argc, argv, initialize_mpi, comm);
+}
+
+int starpu_mpi_init(int* argc, char*** argv, int initialize_mpi) {
+  return starpu_mpi_init_comm(argc, argv, initialize_mpi, MPI_COMM_WORLD);
+}
+
+int starpu_mpi_initialize() { return starpu_mpi_init(nullptr, nullptr, 0); }
+
+int starpu_mpi_initialize_extended(int* rank, int* world_size) {
+  if (const int error = starpu_mpi_init(nullptr, nullptr, 1)) return error;
+  MPI_Comm_rank(MPI_COMM_WORLD, rank);
+  return MPI_Comm_size(MPI_COMM_WORLD, world_size);
+}
+
+int starpu_mpi_isend_prio(starpu_data_handle_t data_handle, starpu_mpi_req* req, int dest,
+                          starpu_mpi_tag_t data_tag, int prio, MPI_Comm comm) {
+  return send(data_handle, dest, data_tag, prio, comm, false, completing(req, dest, data_tag));
+}
+
+int starpu_mpi_issend_prio(starpu_data_handle_t data_handle, starpu_mpi_req* req, int dest,
+                           starpu_mpi_tag_t data_tag, int prio, MPI_Comm comm) {
+  return send(data_handle, dest, data_tag, prio, comm, true, completing(req, dest, data_tag));
+}
+
+int starpu_mpi_isend_detached_prio(starpu_data_handle_t data_handle, int dest,
+                                   starpu_mpi_tag_t data_tag, int prio, MPI_Comm comm,
+                                   void (*callback)(void*), void* arg) {
+  if (is_probing && std::exchange(is_probing, false)) return 0;
+  return send(data_handle, dest, data_tag, prio, comm, false, calling(callback, arg));
+}
+
+int starpu_mpi_issend_detached_prio(starpu_data_handle_t data_handle, int dest,
+                                    starpu_mpi_tag_t data_tag, int prio, MPI_Comm comm,
+                                    void (*callback)(void*), void* arg) {
+  return send(data_handle, dest, data_tag, prio, comm, true, calling(callback, arg));
+}
+
+int starpu_mpi_irecv(starpu_data_handle_t data_handle, starpu_mpi_req* req, int source,
+                     starpu_mpi_tag_t data_tag, MPI_Comm comm) {
+  return receive(data_handle, source, data_tag, comm, true, completing(req, source, data_tag));
+}
+
+int starpu_mpi_irecv_detached(starpu_data_handle_t data_handle, int source,
+                              starpu_mpi_tag_t data_tag, MPI_Comm comm, void (*callback)(void*),
+                              void* arg) {
+  return receive(data_handle, source, data_tag, comm, true, calling(callback, arg));
+}
+
+int starpu_mpi_irecv_detached_sequential_consistency(starpu_data_handle_t data_handle, int source,
+                                                     starpu_mpi_tag_t data_tag, MPI_Comm comm,
+                                                     void (*callback)(void*), void* arg,
+                                                     int sequential_consistency) {
+  return receive(data_handle, source, data_tag, comm, sequential_consistency != 0,
+                 calling(callback, arg));
+}
+
+int starpu_mpi_wait(starpu_mpi_req* req, MPI_Status* status) {
+  const std::unique_ptr<Pending> pending(static_cast<Pending*>(std::exchange(*req, nullptr)));
+  pending->done.wait();
+  if (status != MPI_STATUS_IGNORE) {
+    *status = {};
+    status->MPI_SOURCE = pending->peer;
+    status->MPI_TAG = static_cast<int>(pending->tag);
+  }
+  return 0;
+}
+
+int starpu_mpi_test(starpu_mpi_req* req, int* flag, MPI_Status* status) {
+  const std::future<void>& done = static_cast<Pending*>(*req)->done;
+  *flag = done.wait_for(std::chrono::seconds(0)) == std::future_status::ready ? 1 : 0;
+  return *flag != 0 ? starpu_mpi_wait(req, status) : 0;
+}
+
+int starpu_mpi_interface_datatype_register(
+    starpu_data_interface_id id, starpu_mpi_datatype_allocate_func_t allocate_datatype_func,
+    starpu_mpi_datatype_free_func_t free_datatype_func) {
+  datatypes.add(id, {allocate_datatype_func, free_datatype_func});
+  return 0;
+}
+
+int starpu_mpi_interface_datatype_unregister(starpu_data_interface_id id) {
+  datatypes.remove(id);
+  return 0;
+}
+
+#if STARPU_MINOR_VERSION == 3
+
+int starpu_mpi_shutdown() { return shut_down(STARPU_OWN(starpu_mpi_shutdown)); }
+
+/// In this version it waits for all work first, and `starpu_mpi_wait_for_all` calls it.
+int starpu_mpi_barrier(MPI_Comm comm) {
+  if (runtime == nullptr) return 0;  // StarPU's own shutdown.
+  runtime->transfers->wait_for_all();
+  return barrier(comm);
+}
+
+#else
+
+int starpu_mpi_shutdown() { return starpu_mpi_shutdown_comm(MPI_COMM_WORLD); }
+
+int starpu_mpi_shutdown_comm(MPI_Comm comm) {
+  return shut_down([&] { return STARPU_OWN(starpu_mpi_shutdown_comm)(comm); });
+}
+
+int starpu_mpi_barrier(MPI_Comm comm) { return runtime != nullptr ? barrier(comm) : 0; }
+
+int starpu_mpi_wait_for_all(MPI_Comm comm) {
+  STARPU_OWN(starpu_mpi_wait_for_all)(comm);  // It starts the reductions that are still open.
+  if (runtime != nullptr) runtime->transfers->wait_for_all();
+  return 0;
+}
+
+// A message travels with its sender's priority.
+int starpu_mpi_irecv_detached_prio(starpu_data_handle_t data_handle, int source,
+                                   starpu_mpi_tag_t data_tag, int /*prio*/, MPI_Comm comm,
+                                   void (*callback)(void*), void* arg) {
+  return starpu_mpi_irecv_detached(data_handle, source, data_tag, comm, callback, arg);
+}
+
+int starpu_mpi_recv_prio(starpu_data_handle_t data_handle, int source, starpu_mpi_tag_t data_tag,
+                         int /*prio*/, MPI_Comm comm, MPI_Status* status) {
+  return starpu_mpi_recv(data_handle, source, data_tag, comm, status);
+}
+
+int starpu_mpi_recv(starpu_data_handle_t data_handle, int source, starpu_mpi_tag_t data_tag,
+                    MPI_Comm comm, MPI_Status* status) {
+  starpu_mpi_req request = nullptr;
+  starpu_mpi_irecv(data_handle, &request, source, data_tag, comm);
+  return starpu_mpi_wait(&request, status);
+}
+
+int starpu_mpi_interface_datatype_node_register(
+    starpu_data_interface_id id, starpu_mpi_datatype_node_allocate_func_t allocate_datatype_func,
+    starpu_mpi_datatype_free_func_t free_datatype_func) {
+  const auto in_main_memory = [=](starpu_data_handle_t handle, MPI_Datatype* type) {
+    return allocate_datatype_func(handle, STARPU_MAIN_RAM, type);
+  };
+  datatypes.add(id, {in_main_memory, free_datatype_func});
+  return 0;
+}
+
+#endif
+
+}  // extern "C"

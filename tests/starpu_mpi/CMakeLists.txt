@@ -1,0 +1,52 @@
+# A sanitizer's runtime must come first in a process, so it rules out preloading.
+if(NOT TARGET landfall-starpu-mpi OR LANDFALL_SANITIZE)
+  return()
+endif()
+
+function(starpu_mpi_test name)
+  add_test(NAME StarPuMpi.${name}
+           COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/run $<TARGET_FILE:landfall-starpu-mpi> ${ARGN})
+  # The idle workers of its four ranks spin.
+  set_tests_properties(StarPuMpi.${name} PROPERTIES LABELS starpu_mpi PROCESSORS 4 TIMEOUT 120)
+endfunction()
+
+find_package(MPI REQUIRED COMPONENTS C)
+add_executable(starpu_mpi_program program.cpp)
+target_compile_definitions(starpu_mpi_program PRIVATE OMPI_SKIP_MPICXX)
+target_link_libraries(starpu_mpi_program PRIVATE PkgConfig::starpu_mpi MPI::MPI_C)
+set_target_properties(starpu_mpi_program PROPERTIES ENABLE_EXPORTS ON)
+set(program $<TARGET_FILE:starpu_mpi_program>)
+foreach(case swap order synchronous strided early many_early order_over_budget)
+  starpu_mpi_test(${case} ${program} ${case})
+endforeach()
+set_tests_properties(StarPuMpi.many_early PROPERTIES LABELS heavy RUN_SERIAL ON TIMEOUT 900)
+set_tests_properties(StarPuMpi.swap PROPERTIES ENVIRONMENT STARPU_COMM_STATS=1)
+
+function(starpu_mpi_failure case message)
+  starpu_mpi_test(${case} ${program} ${case})
+  set_tests_properties(StarPuMpi.${case} PROPERTIES PASS_REGULAR_EXPRESSION "${message}")
+endfunction()
+starpu_mpi_failure(wrong_size "sent 400 bytes on tag 1 for a handle of 800")
+starpu_mpi_failure(duplicate "as from MPI_Comm_dup, are not supported")
+starpu_mpi_failure(any_source "MPI_ANY_SOURCE is not supported")
+starpu_mpi_failure(stopped "landfall-starpu-mpi: [^\n]*rank 1")
+set_tests_properties(StarPuMpi.stopped PROPERTIES FAIL_REGULAR_EXPRESSION "no error in 10 s")
+starpu_mpi_failure(version "uses StarPU 1.9, and this library was built for")
+starpu_mpi_failure(stall "early budget is full")
+set_tests_properties(StarPuMpi.stall StarPuMpi.order_over_budget PROPERTIES
+  ENVIRONMENT "LANDFALL_EARLY_BUDGET=2MiB;LANDFALL_WARN_AFTER=1s")
+
+# Debian's builds of StarPU's own examples, but for those that do not pass on Open MPI either.
+file(GLOB examples ${starpu_mpi_LIBDIR}/starpu/mpi/*)
+list(FILTER examples EXCLUDE REGEX "stencil5_lb|plu_example")
+foreach(example IN LISTS examples)
+  cmake_path(GET example FILENAME name)
+  set(arguments "")
+  if(name MATCHES "^plu_")
+    set(arguments -size 256 -nblocks 8 -p 2 -q 2)
+  endif()
+  if(name MATCHES "^plu_implicit")
+    list(APPEND arguments -check)
+  endif()
+  starpu_mpi_test(${name} ${example} ${arguments})
+endforeach()
