@@ -22,7 +22,8 @@ Only sends count. A receive without a callback that is still posted at the end l
   was made earlier, and that destructor may drain and close properly. So the check is an ELF destructor.
 - **It needs the status.** `exit(1)` after a lost peer must keep its status, or `--restart` would not restart it.
   `on_exit` gives the status but cannot be withdrawn when a plug-in is unloaded. glibc also passes it to
-  `__cxa_atexit` handlers, which can.
+  `__cxa_atexit` handlers, which can, but ThreadSanitizer's wrapper drops it. So the handler given to `on_exit` is
+  libc's own `fputc`, on a stream in memory.
 - **It must not simply fail on a pending send.** The usual last send has been received, and its confirmation is up
   to 1 ms away. So the node closes, which collects those.
 - **It must not simply wait either.** That was the first plan. By then the program's static buffers are freed, and

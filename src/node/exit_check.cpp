@@ -1,6 +1,5 @@
 #include "node/exit_check.hpp"
 
-#include <cxxabi.h>
 #include <unistd.h>
 
 #include <cinttypes>
@@ -11,9 +10,6 @@
 #include <vector>
 
 #include "node/core.hpp"
-
-// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming): the ABI's name
-extern "C" void* __dso_handle;
 
 namespace landfall::detail {
 namespace {
@@ -27,10 +23,10 @@ struct Cores {
   const pid_t process = getpid();  ///< A forked child has the list, but none of the threads.
   std::mutex mutex;
   std::vector<std::weak_ptr<Core>> all;
+  std::array<char, 2> exit_status{};  ///< One byte, and the null that its stream adds.
 };
 
 std::atomic<Cores*> cores = nullptr;  ///< It must outlast every static object.
-std::atomic<int> exit_status = 0;
 std::atomic<pid_t> process_that_must_fail = 0;
 
 [[noreturn]] void end_process() {
@@ -39,12 +35,19 @@ std::atomic<pid_t> process_that_must_fail = 0;
   std::_Exit(LANDFALL_EXIT_UNHEARD_FAILURE);
 }
 
-/// glibc passes the status to these handlers as a second argument. `on_exit` does so by contract,
-/// but its handler would stay behind when the library is unloaded.
-void ask_for_exit_status() {
-  const auto note = +[](void*, int status) { exit_status = status; };
-  const auto handler = reinterpret_cast<void (*)(void*)>(reinterpret_cast<void (*)()>(note));
-  if (abi::__cxa_atexit(handler, nullptr, &__dso_handle) != 0) throw std::bad_alloc();
+/// A handler of `on_exit` cannot be withdrawn, and this library may be unloaded before it runs. So
+/// the handler is libc's own `fputc`, which writes the status to memory that is never freed.
+void ask_for_exit_status(Cores& list) {
+  FILE* const stream = fmemopen(list.exit_status.data(), list.exit_status.size(), "w");
+  const auto handler = reinterpret_cast<void (*)(int, void*)>(reinterpret_cast<void (*)()>(fputc));
+  if (stream == nullptr || setvbuf(stream, nullptr, _IONBF, 0) != 0 ||
+      on_exit(handler, stream) != 0)
+    throw std::bad_alloc();
+}
+
+bool is_exiting_with_an_error() {
+  const Cores* const list = cores;
+  return list != nullptr && list->exit_status.front() != 0;
 }
 
 bool is_send(const Operation& operation) { return operation.kind == Operation::Kind::send; }
@@ -92,7 +95,7 @@ protocol::UnheardFailures::Tally settle(Core& core) {
 /// This runs after the program's exit handlers and static destructors, any of which may still drain
 /// and close a node. A process that exits with an error of its own keeps that status.
 [[gnu::destructor(101)]] void check_cores() {
-  if (exit_status != 0) return;
+  if (is_exiting_with_an_error()) return;
   if (process_that_must_fail == getpid()) end_process();
   Cores* const list = cores;
   if (list == nullptr || list->process != getpid()) return;
@@ -107,9 +110,11 @@ protocol::UnheardFailures::Tally settle(Core& core) {
 void check_at_exit(const std::shared_ptr<Core>& core) {
   Cores* list = cores;
   if (list == nullptr || list->process != getpid()) {
-    ask_for_exit_status();
     auto fresh = std::make_unique<Cores>();
-    if (cores.compare_exchange_strong(list, fresh.get())) list = fresh.release();
+    if (cores.compare_exchange_strong(list, fresh.get())) {
+      list = fresh.release();
+      ask_for_exit_status(*list);
+    }
   }
   const std::lock_guard lock(list->mutex);
   std::erase_if(list->all, [](const auto& each) { return each.expired(); });
@@ -123,7 +128,7 @@ void end_process_over(const protocol::UnheardFailures::Tally& failures, Rank ran
                " of its sends did. The first: %s. Wait for a drain before the node ends, or take "
                "the error that close returns\n",
                rank, failures.sends, failures.first->text.c_str());
-  if (exit_status != 0) return;
+  if (is_exiting_with_an_error()) return;
   if (std::uncaught_exceptions() == 0) end_process();
   process_that_must_fail = getpid();
 }
