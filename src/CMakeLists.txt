@@ -27,7 +27,7 @@ landfall_layer(protocol landfall_wire Boost::headers absl::flat_hash_map absl::n
 landfall_layer(net landfall_protocol landfall_os)
 landfall_layer(node landfall_net landfall_bootstrap landfall_scheduling)
 landfall_layer(store landfall_node)
-landfall_layer(collectives landfall_node)
+landfall_layer(collectives landfall_store)
 landfall_layer(c landfall_node)
 # A project that embeds this one may build with -ffast-math, and a reduction must keep its NaNs.
 target_compile_options(landfall_collectives PRIVATE -fno-fast-math)

@@ -2,24 +2,18 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <array>
-#include <bitset>
 #include <map>
 
-#include "collectives/relay_plan.hpp"
+#include "store/service.hpp"
 
 namespace landfall::collectives {
 namespace {
 
-// Indices into the `TagBlock` of whoever receives.
-constexpr std::uint64_t control_index = guard_index + 1;
+using store::Machine;
+using store::Service;
 
-/// Each chunk has a tag of its own, so none can take the place of another that failed.
-constexpr std::uint64_t index_of_chunk(std::size_t stripe, std::size_t index) {
-  return control_index + 1 + index * stripe_count + stripe;
-}
-static_assert(index_of_chunk(0, max_chunks_in_stripe) <= 1U << TagBlock::local_index_bits);
+/// An index into the `TagBlock` of whoever receives.
+constexpr std::uint64_t control_index = guard_index + 1;
 
 struct Ready {
   TagBlock tags;
@@ -29,122 +23,107 @@ struct Ready {
 struct Start {
   TagBlock root_tags;
   std::uint64_t tile_bytes = 0;
-  Feeders feeders{};
+  store::Edition edition;
 };
 
-constexpr Rank nobody = max_ranks;
+bool is_relayed(std::uint64_t tile_bytes) { return tile_bytes > store::max_inline_bytes; }
 
-struct Feed {
-  TagBlock tags;
-  Rank newcomer = nobody;
-  std::uint32_t stripe = 0;
-};
-
-/// What the root and the receivers have in common: passing on the chunks that they hold.
-class Relay : public Operation {
+/// What the root and the receivers have in common: lending the tile to the channel's relays.
+/// A failure revokes the channel, which makes the relays let go of it.
+class Participant : public Operation {
  protected:
   using Operation::Operation;
 
-  void set_tile(std::span<const std::byte> tile) {
-    tile_ = tile;
-    result_.size = tile.size();
-  }
-  [[nodiscard]] Chunking chunking() const { return Chunking(tile_.size()); }
-
-  void feed(const Feed& feed) {
-    feeds_.push_back(feed);
-    for (std::size_t index = 0; index < max_chunks_in_stripe; ++index) {
-      if (chunks_held_[feed.stripe][index]) send_chunk(feed, index);
+  /// Fails the operation if it returns false.
+  bool find_relays() {
+    try {
+      service_ = Service::of(channel());
+    } catch (const Exception& error) {
+      fail(error.code(), channel().rank(), error.what());
     }
+    return service_ && may_post();
   }
 
-  void hold(std::size_t stripe, std::size_t index) {
-    chunks_held_[stripe].set(index);
-    for (const Feed& feed : feeds_) {
-      if (feed.stripe == stripe) send_chunk(feed, index);
-    }
+  /// For the relays to call. It makes `next` a step, and the operation does not end before that.
+  Function<void(const Error&)> from_relays(auto next) {
+    return [service = service_, name = name(), peer = result_.peer,
+            step = then(std::move(next))](const Error& error) mutable {
+      Completion done{.peer = peer, .ready_at = Clock::now()};
+      if (error) done.error = store::restated_for(name, error);
+      service->deliver([step = std::move(step), done]() mutable { step(done); }, !done.ok());
+    };
   }
 
- private:
-  void send_chunk(const Feed& feed, std::size_t index) {
-    send(feed.newcomer, feed.tags[index_of_chunk(feed.stripe, index)],
-         chunking().chunk(tile_, feed.stripe, index));
+  /// The operation does not end while any copy of this exists.
+  std::shared_ptr<const void> lend() {
+    return service_->on_release([returned = from_relays([] {})]() mutable { returned({}); });
   }
 
-  std::span<const std::byte> tile_;
-  std::array<std::bitset<max_chunks_in_stripe>, stripe_count> chunks_held_{};
-  std::vector<Feed> feeds_;
+  std::shared_ptr<Service> service_;
 };
 
-class Root final : public Relay {
+class Root final : public Participant {
  public:
   Root(Setting setting, const std::vector<Rank>& receivers, Tag tag,
        std::span<const std::byte> tile)
-      : Relay(std::move(setting)), plan_(channel().rank()) {
-    set_tile(tile);
+      : Participant(std::move(setting)),
+        tile_(tile),
+        start_{.root_tags = tags(), .tile_bytes = tile.size(), .edition = {}},
+        receivers_missing_(receivers.size()) {
+    result_.size = tile.size();
     result_.peer = channel().rank();
     result_.tag = tag;
     for (const Rank rank : receivers) receivers_[rank] = {};
   }
 
  private:
-  /// What passes between the root and one receiver, kept here while the posts borrow it.
-  struct Dialogue {
-    Ready ready;
-    Start start;
-    std::array<Feed, stripe_count> feeds;  ///< The orders to this receiver's feeders.
-  };
-
   void begin() override {
-    for (std::size_t stripe = 0; stripe < stripe_count; ++stripe) {
-      for (std::size_t index = 0; index < chunking().chunks_in(stripe); ++index)
-        hold(stripe, index);
+    if (is_relayed(tile_.size()) && !receivers_.empty()) {
+      if (!find_relays()) return;
+      start_.edition = {service_->next_number(), channel().rank(),
+                        detail::generation_of(channel())};
+      service_->post(
+          [version = start_.edition.version, tile = Pinned(tile_, lend())](Machine& machine) {
+            if (!machine.end()) machine.uploads().offer(version, tile);
+          });
     }
-    for (auto& [rank, dialogue] : receivers_) {
-      receive(rank, result_.tag, {bytes_of(dialogue.ready)}, [this, rank = rank] { admit(rank); });
-    }
+    for (auto& [rank, ready] : receivers_)
+      receive(rank, result_.tag, {bytes_of(ready)}, [this, rank = rank] { admit(rank); });
   }
 
   void admit(Rank rank) {
-    auto& [ready, start, feeds] = receivers_[rank];
-    if (ready.buffer_bytes < result_.size) {
-      fail(ErrorCode::too_large, rank,
-           fmt::format("the tile has {} bytes, but rank {} has room for {}", result_.size, rank,
-                       ready.buffer_bytes));
+    const Ready& ready = receivers_[rank];
+    if (ready.buffer_bytes < tile_.size()) {
+      return fail(ErrorCode::too_large, rank,
+                  fmt::format("the tile has {} bytes, but rank {} has room for {}", tile_.size(),
+                              rank, ready.buffer_bytes));
+    }
+    if (!is_relayed(tile_.size())) {
+      send(rank, ready.tags[control_index], {bytes_of(start_).bytes(), tile_}, [] {});
       return;
     }
-    start = {tags(), result_.size, plan_.add(rank)};
-    tell(rank, bytes_of(start).bytes());
-    for (std::uint32_t stripe = 0; stripe < stripe_count; ++stripe) {
-      if (chunking().chunks_in(stripe) == 0) continue;
-      feeds[stripe] = {ready.tags, rank, stripe};
-      if (start.feeders[stripe] == channel().rank()) {
-        feed(feeds[stripe]);
-      } else {
-        tell(start.feeders[stripe], bytes_of(feeds[stripe]).bytes());
-      }
-    }
-    receive(rank, tags()[control_index], {}, [this, rank] { release(rank); });
+    send(rank, ready.tags[control_index], bytes_of(start_).bytes());
+    receive(rank, tags()[control_index], {}, [this] {
+      if (--receivers_missing_ > 0 || !may_post()) return;
+      service_->post([version = start_.edition.version](Machine& machine) {
+        machine.uploads().withdraw(version);
+      });
+    });
   }
 
-  void release(Rank rank) {
-    plan_.retire(rank);
-    tell(rank, bytes_of(no_more_feeds_).bytes());
-  }
-
-  void tell(Rank rank, ConstBuffer order) {
-    send(rank, receivers_[rank].ready.tags[control_index], order);
-  }
-
-  RelayPlan plan_;
-  std::map<Rank, Dialogue> receivers_;
-  Feed no_more_feeds_;
+  std::span<const std::byte> tile_;
+  Start start_;
+  std::map<Rank, Ready> receivers_;
+  std::size_t receivers_missing_;
 };
 
-class Receiver final : public Relay {
+class Receiver final : public Participant {
  public:
   Receiver(Setting setting, Rank root, Tag tag, std::span<std::byte> buffer)
-      : Relay(std::move(setting)), root_(root), buffer_(buffer), ready_{tags(), buffer.size()} {
+      : Participant(std::move(setting)),
+        root_(root),
+        buffer_(buffer),
+        ready_{tags(), buffer.size()} {
     result_.peer = root;
     result_.tag = tag;
   }
@@ -154,49 +133,36 @@ class Receiver final : public Relay {
 
   void begin() override {
     send(root_, result_.tag, bytes_of(ready_).bytes());
-    receive(root_, tags()[control_index], {bytes_of(start_)}, [this] { receive_tile(); });
+    receive(root_, tags()[control_index], {bytes_of(start_), buffer_}, [this] { fetch_tile(); });
   }
 
-  void receive_tile() {
-    set_tile(buffer_.first(start_.tile_bytes));
-    await_feed();
-    for (std::size_t stripe = 0; stripe < stripe_count; ++stripe) {
-      for (std::size_t index = 0; index < chunking().chunks_in(stripe); ++index) {
-        ++chunks_missing_;
-        receive(start_.feeders[stripe], tags()[index_of_chunk(stripe, index)],
-                {chunking().chunk(buffer_, stripe, index)},
-                [this, stripe, index] { handle_chunk(stripe, index); });
-      }
-    }
-    report_if_whole();
+  void fetch_tile() {
+    result_.size = start_.tile_bytes;
+    if (!is_relayed(start_.tile_bytes) || !find_relays()) return;
+    store::Downloads::Request request{.edition = start_.edition,
+                                      .buffer = buffer_.first(start_.tile_bytes),
+                                      .memory = lend(),
+                                      .priority = options().priority,
+                                      .done = from_relays([this] { report_to_root(); })};
+    service_->post([request = std::move(request)](Machine& machine) mutable {
+      if (machine.end()) return request.done(machine.end());
+      machine.downloads().start(std::move(request));
+    });
   }
 
-  void handle_chunk(std::size_t stripe, std::size_t index) {
-    hold(stripe, index);
-    --chunks_missing_;
-    report_if_whole();
-  }
-
-  void report_if_whole() {
-    if (chunks_missing_ > 0) return;
-    send(root_, start_.root_tags[control_index], {});
-  }
-
-  void await_feed() {
-    auto obey = [this] {
-      if (next_feed_.newcomer == nobody) return;
-      feed(next_feed_);
-      await_feed();
-    };
-    receive(root_, tags()[control_index], {bytes_of(next_feed_)}, obey);
+  /// During this round trip, it still feeds the ranks that the root had already sent to it.
+  void report_to_root() {
+    send(root_, start_.root_tags[control_index], {}, [this] {
+      if (!may_post()) return;
+      service_->post(
+          [edition = start_.edition](Machine& machine) { machine.downloads().drop(edition); });
+    });
   }
 
   Rank root_;
   std::span<std::byte> buffer_;
   Ready ready_;
   Start start_;
-  Feed next_feed_;
-  std::size_t chunks_missing_ = 0;
 };
 
 }  // namespace

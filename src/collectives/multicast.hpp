@@ -6,14 +6,11 @@
 
 #include "collectives/operation.hpp"
 
-// The root directs, and the receivers carry most of the bytes:
+// A multicast finds its partners here, and the store's relays move the tile:
 //
 //   receiver -> root      Ready    its buffer is posted
-//   root -> receiver      Start    the size, and whom each stripe will come from
-//   root -> receiver      Feed     relay a stripe to this newcomer (none or several)
-//   feeder -> receiver    chunks
-//   receiver -> root      (empty)  it holds the tile
-//   root -> receiver      Feed     with no newcomer: no more will follow
+//   root -> receiver      Start    the size, and the edition to fetch. A small tile comes along
+//   receiver -> root      (empty)  it has fetched the tile
 
 namespace landfall::collectives {
 

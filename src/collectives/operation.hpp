@@ -68,6 +68,17 @@ class Operation : public std::enable_shared_from_this<Operation> {
                     {.alarm = &alarm_});
   }
 
+  /// For a post by other means. The operation does not end before the result has been called.
+  Callback then(auto next) {
+    return [claim = Claim(*this), next = std::move(next)](const Completion& done) mutable {
+      claim.redeem()->take_step(done, next);
+    };
+  }
+
+  [[nodiscard]] PostOptions options() const { return {setting_.priority, setting_.name}; }
+  bool may_post();
+  [[nodiscard]] const std::string& name() const { return setting_.name; }
+
   /// Runs code, such as the program's, from within a step. Other steps may run meanwhile, even on
   /// this thread, since a scheduler may run jobs while that code waits.
   void call_unlocked(Function<void()> code);
@@ -103,12 +114,6 @@ class Operation : public std::enable_shared_from_this<Operation> {
     std::optional<Claim> claim;
   };
 
-  Callback then(auto next) {
-    return [claim = Claim(*this), next = std::move(next)](const Completion& done) mutable {
-      claim.redeem()->take_step(done, next);
-    };
-  }
-
   void take_step(const Completion& done, auto&& next) {
     std::unique_lock lock(mutex_);
     result_.ready_at = std::max(result_.ready_at, done.ready_at);
@@ -127,8 +132,6 @@ class Operation : public std::enable_shared_from_this<Operation> {
     }
   }
 
-  [[nodiscard]] PostOptions options() const { return {setting_.priority, setting_.name}; }
-  bool may_post();
   void post_guard(bool needs_all);
   void handle_guard(const Completion& done, bool needs_all);
   void finish_if_due(std::unique_lock<std::mutex> lock);

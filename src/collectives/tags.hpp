@@ -16,7 +16,7 @@ class TagBlock {
   /// The same on all members, since they number their barriers and reductions alike.
   static TagBlock shared(std::uint64_t number) {
     constexpr unsigned index_bits = 24;
-    return TagBlock((number << index_bits) % local_bit);
+    return TagBlock((number << index_bits) % store_bit);
   }
   /// Known only to this process and to those that it tells. An earlier process of the rank had
   /// other tags, so nothing that was meant for it can match here.
@@ -30,6 +30,8 @@ class TagBlock {
 
  private:
   static constexpr Tag local_bit = Tag{1} << 62U;
+  static constexpr Tag store_bit = Tag{1}
+                                   << 61U;  ///< Without `local_bit`, it marks the relays' tags.
 
   explicit TagBlock(Tag first) : first_(~max_multicast_tag | first) {}
 

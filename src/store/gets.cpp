@@ -7,13 +7,8 @@
 namespace landfall::store {
 
 Completion failure_of_get(BlockName block, const Error& cause) {
-  // The program knows nothing of the store's own receives, so only their cause is kept.
-  constexpr std::string_view separator = " failed: ";
-  std::string_view text = cause.message.empty() ? meaning_of(cause.code) : cause.message;
-  if (const auto at = text.find(separator); at != std::string_view::npos)
-    text.remove_prefix(at + separator.size());
-  return {.error = {cause.code, fmt::format("get of key {} from rank {} failed: {}", block.key,
-                                            block.owner, text)},
+  const std::string get = fmt::format("get of key {} from rank {}", block.key, block.owner);
+  return {.error = restated_for(get, cause),
           .peer = block.owner,
           .tag = block.key,
           .delivery = Delivery::not_delivered};

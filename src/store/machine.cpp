@@ -41,6 +41,7 @@ void Machine::handle_end(const Error& error) {
   end_ = error;
   close(error);
   uploads_.clear();
+  downloads_.clear(error);
 }
 
 void Machine::open(const StoreOptions& options) {

@@ -1,8 +1,18 @@
 #include "store/peers.hpp"
 
+#include <fmt/format.h>
+
 #include <limits>
 
 namespace landfall::store {
+
+Error restated_for(std::string_view operation, const Error& error) {
+  constexpr std::string_view separator = " failed: ";
+  std::string_view cause = error.message.empty() ? meaning_of(error.code) : error.message;
+  if (const auto at = cause.find(separator); at != std::string_view::npos)
+    cause.remove_prefix(at + separator.size());
+  return {error.code, fmt::format("{}{}{}", operation, separator, cause)};
+}
 
 struct Peers::Guard {
   explicit Guard(Host& own_host) : host(own_host) {}

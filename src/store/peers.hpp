@@ -8,6 +8,10 @@
 
 namespace landfall::store {
 
+/// The program knows nothing of the store's own sends and receives. So this gives the cause of
+/// one's failure as that of the program's `operation`.
+Error restated_for(std::string_view operation, const Error& error);
+
 /// Sends control messages, and notices the loss of the ranks that this store is waiting for.
 class Peers {
  public:

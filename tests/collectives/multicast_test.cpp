@@ -1,7 +1,8 @@
 #include <sys/mman.h>
 
+#include "tests/collectives/gate.hpp"
 #include "tests/collectives/posts.hpp"
-#include "tests/support/nodes.hpp"
+#include "tests/support/scenario.hpp"
 
 namespace landfall::test {
 namespace {
@@ -45,22 +46,38 @@ TEST(Multicast, ToAnyRankMeansTheMembersOfItsGroup) {
 }
 
 TEST(Multicast, SparesTheRootsLink) {
-  constexpr Rank size = 12;
-  Nodes nodes(size);
-  // The root's worker is held until all have posted, so that none counts as late.
-  const Inbox<bool> all_posted;
-  nodes.pool(0).submit([all_posted] { all_posted.next(); });
-  const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, pattern(4 * mib));
-  for (Rank rank = 1; rank < size; ++rank) {
-    receive_multicast(nodes[rank].collectives(), 0, everyone, tag, 4 * mib);
-    EXPECT_TRUE(
-        eventually([&] { return inspect(nodes[rank]).peers[0].counters.messages_sent > 0; }));
-  }
-  all_posted(true);
-  ASSERT_THAT(sent.wait(), Succeeded());
-  std::uint64_t bytes_sent = 0;
-  for (const auto& peer : inspect(nodes[0]).peers) bytes_sent += peer.counters.bytes_sent;
-  EXPECT_NEAR(bytes_sent, 6 * mib, 16 * kib);
+  constexpr Rank size = 8;
+  // The links are slow, so that no receiver is done before the last has begun.
+  Scenario job({.ranks = size, .own_networks = true, .link_bits_per_second = 50'000'000});
+  job.start([&](Node& node) {
+    job.meet("joined", size);
+    if (node.rank() != 0) {
+      EXPECT_TRUE(receive_multicast(node.collectives(), 0, everyone, tag, 8 * mib).holds(8 * mib));
+      return;
+    }
+    ASSERT_THAT(multicast(node.collectives(), everyone, tag, pattern(8 * mib)).wait(), Succeeded());
+    std::uint64_t bytes_sent = 0;
+    for (const auto& peer : inspect(node).peers) bytes_sent += peer.counters.bytes_sent;
+    EXPECT_LT(bytes_sent, 16 * mib);
+  });
+}
+
+TEST(Multicast, NeedsNoWorkerAtARelayOnceItHasBegun) {
+  constexpr std::size_t size = 16 * mib;
+  Gate gate;
+  Nodes nodes(5, {}, 1, {{1, &gate}});
+  gate.shut();
+  const Transfer busy = receive_multicast(nodes[1].collectives(), 0, everyone, tag, size);
+  const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, pattern(size));
+  ASSERT_TRUE(gate.comes_to_hold(2));
+  Gate::run(gate.take());
+  std::vector<Transfer> others;
+  for (Rank rank = 2; rank < 5; ++rank)
+    others.push_back(receive_multicast(nodes[rank].collectives(), 0, everyone, tag, size));
+  for (const Transfer& tile : others) EXPECT_TRUE(tile.holds(size));
+  Gate::run(gate.open());
+  EXPECT_TRUE(busy.holds(size));
+  EXPECT_THAT(sent.wait(), Succeeded());
 }
 
 TEST(Multicast, GoesAroundALateReceiverAndOnlyTheRootWaitsForIt) {

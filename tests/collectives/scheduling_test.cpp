@@ -43,25 +43,16 @@ TEST(StepsOutOfOrder, RelayNoChunkThatFailedToArrive) {
   nodes[1].collectives().receive_multicast(0, everyone, tag, {tile, size}, relay);
   const Transfer sent = multicast(nodes[0].collectives(), everyone, tag, pattern(size));
   ASSERT_TRUE(gate.comes_to_hold(2));
-  const Transfer fed = receive_multicast(nodes[2].collectives(), 0, everyone, tag, size);
-  ASSERT_TRUE(
-      eventually([&] { return inspect(nodes[2]).peers[0].counters.bytes_received > mib / 2; }));
-  // The root's own news of the bad page must not end the multicast first.
-  const Inbox<bool> resume;
-  nodes.pool(0).submit([resume] { resume.next(); });
+  // The relay fetches, but the step that would revoke the channel for its bad page is held back.
   Gate::run(gate.take());
-  ASSERT_TRUE(gate.comes_to_hold(3));
-  std::this_thread::sleep_for(a_while);
+  const Transfer fed = receive_multicast(nodes[2].collectives(), 0, everyone, tag, size);
+  EXPECT_TRUE(fed.holds(size));
+  EXPECT_NE(fed.buffer()[320 * kib], marker) << "the hole was relayed";
+  ASSERT_TRUE(gate.comes_to_hold(1));
 
-  // The oldest is the order to feed rank 2, which was already waiting.
-  std::vector<Job*> jobs = gate.open();
-  std::rotate(jobs.begin(), jobs.begin() + 1, jobs.end());
-  run_newest_first(std::move(jobs));
-  resume(true);
+  run_newest_first(gate.open());
   EXPECT_FALSE(relay.next().ok());
   EXPECT_FALSE(sent.wait().ok());
-  EXPECT_FALSE(fed.wait().ok());
-  EXPECT_NE(fed.buffer()[320 * kib], marker) << "the hole was relayed";
   munmap(tile, size);
 }
 

@@ -43,6 +43,19 @@ TEST(Relays, ThatHaveDroppedTheBlockFailNoGet) {
   EXPECT_EQ(inspect(stores[3]).bytes_from_owners, 4 * mib);
 }
 
+TEST(Chunking, CoversEachByteOnceInEqualParts) {
+  for (const std::size_t size : {0 * kib, 1 * kib, 512 * kib - 1, 3 * mib + 5, 40 * mib + 1}) {
+    const Bytes block(size);
+    const std::byte* next = block.data();
+    store::for_each_chunk(store::all_chunks(size), [&](unsigned index) {
+      const std::span chunk = store::chunk_of(std::span(block), index);
+      EXPECT_EQ(std::exchange(next, chunk.data() + chunk.size()), chunk.data());
+      EXPECT_LE(chunk.size(), size / store::chunk_count(size) + 1);
+    });
+    EXPECT_EQ(next, block.data() + size);
+  }
+}
+
 /// Spreads a block of 64 chunks from rank 0, and counts the chunks that each rank sends. Transfers
 /// end in the order in which they began. A chunk that stays within a host is not counted.
 std::vector<unsigned> chunks_sent_by(Rank size, Rank ranks_on_a_host) {

@@ -117,6 +117,12 @@ void Downloads::handle_loss(Rank rank, const Error& error) {
   }
 }
 
+void Downloads::clear(const Error& error) {
+  for (auto& [edition, download] : std::exchange(downloads_, {})) {
+    if (download.done) download.done(error);
+  }
+}
+
 void Downloads::finish(Download& download, const Error& error) {
   if (error) peers_.tell(download.edition.owner, Leave{{download.edition, download.id}});
   download.watch = nullptr;

@@ -37,6 +37,8 @@ class Downloads {
   void handle(Rank source, const Feed& feed);
   void handle(Rank source, const Verdict& verdict);
   void handle_loss(Rank rank, const Error& error);
+  /// The channel has ended. Fails and drops every edition.
+  void clear(const Error& error);
 
   void add_to(StoreSnapshot& snapshot) const;
 
