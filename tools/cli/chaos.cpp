@@ -69,6 +69,7 @@ void run(Arguments arguments) {
   chaos::Random random(load.seed);
   if (arguments.ranks == 0)
     arguments.ranks = load.seed % 2 == 0 ? random.between(10, 20) : random.between(3, 9);
+  chaos::share_clock_with_children();
   load.until_us = chaos::now_us() + micros(arguments.seconds);
   const auto bad_endings = run_with_faults(
       arguments.ranks, load, fault_mixes.at(arguments.soak ? "restarts" : arguments.faults),

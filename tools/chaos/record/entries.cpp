@@ -1,6 +1,8 @@
 #include "chaos/record/entries.hpp"
 
 #include <chrono>
+#include <cstdlib>
+#include <string>
 
 namespace landfall::chaos {
 
@@ -22,11 +24,23 @@ Clock::duration find_epoch() {
   return epoch;
 }
 
+constexpr const char* epoch_variable = "CHAOS_CLOCK_EPOCH";
+
+Clock::duration epoch() {
+  static const char* const inherited = std::getenv(epoch_variable);
+  static const auto value =
+      inherited != nullptr ? Clock::duration(std::stoll(inherited)) : find_epoch();
+  return value;
+}
+
 }  // namespace
 
+void share_clock_with_children() {
+  ::setenv(epoch_variable, std::to_string(epoch().count()).c_str(), 1);
+}
+
 Micros now_us() {
-  static const Clock::duration epoch = find_epoch();
-  return (epoch + Clock::now().time_since_epoch()) / std::chrono::microseconds(1);
+  return (epoch() + Clock::now().time_since_epoch()) / std::chrono::microseconds(1);
 }
 
 }  // namespace landfall::chaos

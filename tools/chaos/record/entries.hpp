@@ -17,6 +17,9 @@ inline constexpr Micros never = std::numeric_limits<Micros>::max() / 2;
 
 /// The wall clock as it stood when this process began, advanced by the steady clock.
 Micros now_us();
+/// Gives the processes that this one starts the very same `now_us`. Otherwise a step of the wall
+/// clock between two starts would make receives seem to precede their sends.
+void share_clock_with_children();
 
 inline double in_seconds(Micros time_us) { return static_cast<double>(time_us) / second; }
 
