@@ -9,7 +9,7 @@ mapfile -t cores < <(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status |
   awk -F- '{ for (core = $1; core <= $NF; core++) print core }')
 memory_gib=$(awk '/^MemTotal/ { print int($2 / 2^20) }' /proc/meminfo)
 
-machine_is_large() { ((${#cores[@]} >= 24 && memory_gib >= 2 * ${#cores[@]})); }
+machine_is_large() { ((${#cores[@]} >= 24 && memory_gib >= 3 * ${#cores[@]})); }
 
 # share_of_cores FROM_PERCENT TO_PERCENT prints that part of our cores, as a list for taskset.
 # On a small machine one lane runs at a time, so it gets them all.

@@ -5,8 +5,10 @@ target_sources(cluster_tests PRIVATE ../bootstrap/host.cpp)
 target_link_options(cluster_tests PRIVATE
   "LINKER:--wrap=recv,--wrap=recvmsg,--wrap=send,--wrap=sendmsg,--wrap=listen")
 
-# Hundreds of busy processes on two cores would starve any test beside them.
+# Hundreds of busy processes on two cores would starve any test beside them. Each round of
+# ManyAtOnce waits for many threads in turn, so under a sanitizer it needs free cores to be in time.
 set(serial ${CMAKE_CURRENT_BINARY_DIR}/serial_tests.cmake)
 file(WRITE ${serial}
-  "set_tests_properties(DenseStart.OnTwoCoresLosesNobody PROPERTIES RUN_SERIAL ON)\n")
+  "set_tests_properties(DenseStart.OnTwoCoresLosesNobody At/SlowRecords.ManyAtOnce/Sender
+     At/SlowRecords.ManyAtOnce/Receiver PROPERTIES RUN_SERIAL ON)\n")
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES ${serial})

@@ -145,7 +145,8 @@ std::string name_of_size(const testing::TestParamInfo<Size>& info) {
   return fmt::format("{}On{}Ranks", info.param.depth, info.param.ranks);
 }
 
-INSTANTIATE_TEST_SUITE_P(, Depth, testing::Values(Size{8, sanitized ? 5'000U : 200'000U}),
+// Side by side, these slow each other enough to multiply the CPU time of a turn.
+INSTANTIATE_TEST_SUITE_P(Serial, Depth, testing::Values(Size{8, sanitized ? 5'000U : 200'000U}),
                          name_of_size);
 INSTANTIATE_TEST_SUITE_P(Heavy, Depth, testing::Values(Size{512, 50'000}, Size{512, 500'000}),
                          name_of_size);
