@@ -39,6 +39,14 @@ void await_ranks(launch::LocalJob& job, Rank ranks, Clock::time_point deadline) 
   }
 }
 
+/// Announces the victim's crash when it comes, as `landfall run` would.
+void await_crash(launch::LocalJob& job, Rank victim, Clock::time_point deadline) {
+  job.start_keeper(std::filesystem::path(launch::this_program()).replace_filename("landfall"));
+  while (Clock::now() < deadline && !job.wait(0)) {
+    if (job.wait(victim, 200ms)) return job.retire({victim});
+  }
+}
+
 void run_launcher(const launch::Command& command, Clock::time_point deadline) {
   try {
     launch::run_command(command);
@@ -71,6 +79,7 @@ Figures run_local_job(const System& system, const Scenario& scenario, const Para
     run_launcher(system.launcher(job, command, time_limit), began + time_limit);
   } else {
     for (Rank rank = 0; rank < ranks; ++rank) job.start(rank, command);
+    if (scenario.loses_a_rank) await_crash(job, parameters.senders, began + time_limit);
     await_ranks(job, scenario.loses_a_rank ? parameters.senders : ranks, began + time_limit);
   }
   const std::chrono::duration<double> lasted = Clock::now() - began;

@@ -5,7 +5,7 @@
   X(ok, "success")                                                   \
   X(peer_lost, "the peer crashed, stopped, restarted or is cut off") \
   X(peer_left, "the peer closed its node")                           \
-  X(replaced, "a newer process has taken this rank")                 \
+  X(replaced, "this process has been replaced or retired")           \
   X(too_large, "the message is larger than its buffer")              \
   X(rejected, "the receiver rejected the message")                   \
   X(cancelled, "the operation was cancelled")                        \

@@ -155,7 +155,6 @@ typedef struct landfall_options {
   landfall_log_sink log_sink;
   void* log_context;
   const char* job_id;
-  bool evict;
   bool restarted;
   const char* stage;
 } landfall_options;

@@ -22,7 +22,7 @@ class Collectives;
 /// One rank of a job, and its channel 0.
 class LANDFALL_API Node : public Channel {
  public:
-  /// Blocks until every rank has joined or, in a restarted process, until every reachable rank has
+  /// Blocks until every rank has joined or, in a restarted process, until every other rank has
   /// fenced off the old one. Throws `Exception`. `queue` must outlive the node and its channels.
   LANDFALL_CONTAINER_ABI static Node join(const Options& options, ReadyQueue& queue);
 

@@ -68,8 +68,8 @@ struct LANDFALL_API Options {
   /// TCP's, such as "dctcp". Empty: the host's own, but Reno in place of CUBIC or BBR.
   std::string congestion_control{};
 
-  /// Take the rank even from a process that still answers. Otherwise `join` refuses to.
-  bool evict = false;
+  /// With hosts: where the keeper of the job's log listens, as HOST:PORT. Several are tried.
+  std::string keeper{};
   /// If the job of this name has started, replace this rank's process in it. Without this, `join`
   /// refuses a name that has been used.
   bool restarted = false;

@@ -14,7 +14,7 @@ struct PeerEvent {
     left,        ///< The peer closed its node.
     ready,       ///< A replacement has joined, or the lost peer asks to resume: `readmit` it.
     readmitted,  ///< A fresh session has begun.
-    replaced,    ///< A newer process holds this node's own rank. Every operation fails.
+    replaced,    ///< This process has been replaced or retired. Every operation fails.
   };
 
   Kind kind;

@@ -57,7 +57,7 @@ std::optional<std::uint64_t> parse_quantity(std::string_view text, const Units& 
 void parse(const Variable& variable, std::string& text) { text = variable.value; }
 
 void parse(const Variable& variable, bool& is_on) {
-  is_on = variable.value == "1" || variable.value == on_by_launcher;
+  is_on = variable.value == "1";
   if (!is_on && variable.value != "0") variable.expected("0 or 1");
 }
 
@@ -153,6 +153,7 @@ void read_rendezvous(Options& options) {
     read({"LANDFALL_HOST_LIST"}, options.host_list);
   }
   if (options.secret_file.empty()) read({"LANDFALL_SECRET_FILE"}, options.secret_file);
+  read({"LANDFALL_KEEPER"}, options.keeper);
   read_ports(options);
 }
 
@@ -230,11 +231,6 @@ std::chrono::milliseconds peer_timeout_from_environment() {
   return timeout;
 }
 
-bool is_on_by_launcher(const char* variable_name) {
-  const auto variable = find({variable_name});
-  return variable && variable->value == on_by_launcher;
-}
-
 /// Inside an allocation, another launcher's ranks inherit Slurm's variables from the batch script
 /// or from that launcher's daemons. They then say nothing about this process.
 bool is_under_another_launcher() {
@@ -259,7 +255,6 @@ Options read_environment(Options options, bool has_place) {
   if (has_place ? options.size > 1 : !is_alone_in_batch_script(options)) read_slurm_hosts(options);
   if (!has_place) read_rank_and_size(options);
   read_name(options);
-  read({"LANDFALL_EVICT"}, options.evict);
   read({"LANDFALL_RESTARTED"}, options.restarted);
   read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_CONGESTION_CONTROL"}, options.congestion_control);
@@ -282,6 +277,7 @@ Options job_from_environment() {
   Options options;
   bootstrap::read_rendezvous(options);
   bootstrap::read_slurm_hosts(options);
+  bootstrap::read({"LANDFALL_JOB_ID"}, options.job_id);
   bootstrap::read({"LANDFALL_SIZE"}, options.size);
   options.stage = bootstrap::launchers_variable("LANDFALL_STAGE");
   return options;

@@ -20,10 +20,6 @@ bool is_under_another_launcher();
 /// For one that no option stands for. Empty if it is not set.
 std::string launchers_variable(const char* name);
 
-/// The value that `run --hosts` gives a restart's switches, so that they differ from the user's 1.
-inline constexpr const char* on_by_launcher = "launcher";
-bool is_on_by_launcher(const char* variable_name);
-
 /// For a launcher, whose other variables may be valid only on the ranks' hosts.
 std::chrono::milliseconds peer_timeout_from_environment();
 

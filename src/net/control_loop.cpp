@@ -81,7 +81,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
                  post_notice([&copied](Engine& engine) { engine.handle_copied(copied); });
                }),
       watchdog_(setup.config, shared_, setup.cores, [this](Operation& held) { stand_in(held); }),
-      health_(setup.config, network_, shared_, setup.roster, setup.joined_since, watchdog_,
+      health_(setup.config, network_, shared_, setup.roster, watchdog_,
               [this](HealthLoop::EngineNotice notice) { post_notice(std::move(notice)); }),
       nice_(getpriority(PRIO_PROCESS, 0)) {
   memory_shortage::prepare();

@@ -26,7 +26,6 @@ class ControlLoop final : public protocol::EngineHost {
     protocol::Config config;
     std::vector<os::Descriptor> listeners;
     std::vector<wire::Member> roster;
-    protocol::Time joined_since;
     std::vector<unsigned> cores;
     std::function<std::string(const Snapshot&)> status_report;
     std::string congestion_control{};

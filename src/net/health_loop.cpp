@@ -14,12 +14,11 @@ using protocol::health_loop;
 
 HealthLoop::HealthLoop(const protocol::Config& config, Network& network,
                        protocol::SharedState& shared, std::span<const wire::Member> roster,
-                       protocol::Time joined_since, Watchdog& watchdog,
-                       Function<void(EngineNotice)> tell_engine)
+                       Watchdog& watchdog, Function<void(EngineNotice)> tell_engine)
     : network_(network),
       watchdog_(watchdog),
       tell_engine_(std::move(tell_engine)),
-      health_(config, *this, shared, roster, joined_since) {
+      health_(config, *this, shared, roster) {
   refill_reserve();
 }
 

@@ -20,7 +20,7 @@ class HealthLoop final : public protocol::HealthHost {
   using EngineNotice = Function<void(protocol::HealthClient&)>;
 
   HealthLoop(const protocol::Config& config, Network& network, protocol::SharedState& shared,
-             std::span<const wire::Member> roster, protocol::Time joined_since, Watchdog& watchdog,
+             std::span<const wire::Member> roster, Watchdog& watchdog,
              Function<void(EngineNotice)> tell_engine);
   ~HealthLoop() { stop(); }
 

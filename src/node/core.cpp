@@ -5,6 +5,7 @@
 
 #include "bootstrap/check_options.hpp"
 #include "landfall/report.hpp"
+#include "membership/join.hpp"
 #include "net/progress_thread.hpp"
 #include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
@@ -72,13 +73,11 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
 net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership membership) {
   protocol::Config config = config_for(options, membership.roster);
   config.secret = membership.secret;
-  config.former_members = std::move(membership.former_members);
   config.revoked_before_joining =
       membership.revoked_channels & ~protocol::Revocations::are_all_flooded;
   return {.config = std::move(config),
           .listeners = std::move(membership.listeners),
           .roster = std::move(membership.roster),
-          .joined_since = membership.joined_since,
           .cores = options.progress_cores,
           .status_report =
               [timeout = options.peer_timeout](const Snapshot& snapshot) {
@@ -112,11 +111,9 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   // Otherwise a dial would do it later, and hold up every record meanwhile.
   constexpr std::size_t sockets_per_peer = 10;
   os::grow_descriptor_table(sockets_per_peer * (options.size + 2));
-  bootstrap::Membership membership = bootstrap::join(options);
+  bootstrap::Membership membership = membership::join(options);
   try {
-    std::shared_ptr<void> sign_of_life = std::move(membership.sign_of_life);
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
-    core->sign_of_life_ = std::move(sign_of_life);
     check_at_exit(core);
     core->thread_ = net::start_progress_thread(
         protocol::control_loop, options.progress_cores,
@@ -159,10 +156,7 @@ void Core::close() {
   }
   // A ready queue that runs callbacks inside `push` gets here on the control thread.
   if (loop.is_own_thread()) return;
-  std::call_once(joined_, [this] {
-    thread_.join();
-    sign_of_life_.reset();
-  });
+  std::call_once(joined_, [this] { thread_.join(); });
 }
 
 void Core::insist_on_no_unheard_failure() {

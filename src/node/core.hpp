@@ -63,7 +63,6 @@ class Core : public std::enable_shared_from_this<Core> {
   net::ControlLoop loop;
 
  private:
-  std::shared_ptr<void> sign_of_life_;
   os::Thread thread_;
   std::once_flag joined_;
   std::atomic<bool> closing_ = false;

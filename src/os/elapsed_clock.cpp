@@ -14,7 +14,8 @@ using Duration = Clock::duration;
 
 /// Smaller gaps add up until they pass this.
 constexpr Duration least_gap = 1ms;
-/// Outlasts every lease, and keeps a wall clock that is set to absurd dates from overflowing ours.
+/// Counts as a long pause, and keeps a wall clock that is set to absurd dates from overflowing
+/// ours.
 constexpr Duration greatest_gap = 24h;
 
 Duration read(clockid_t clock) {

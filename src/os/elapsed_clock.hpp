@@ -4,7 +4,8 @@
 
 namespace landfall::os {
 
-/// The clock that leases run on: the steady clock, plus every gap that another clock has shown.
+/// The clock that dates proofs of life: the steady clock, plus every gap that another clock has
+/// shown.
 ///
 /// The steady clock stands still while a host is suspended, and on some hypervisors while it is
 /// paused. The boot clock or the wall clock then jumps ahead of it. A wall clock that is merely set

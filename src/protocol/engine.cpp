@@ -22,7 +22,9 @@ Engine::Engine(Config config, EngineHost& host, SharedState& shared,
       shared_(shared),
       clock_(host.clock(), config_.longest_turn()),
       next_tick_(now() + config_.pace()),
-      peers_(peers_of(roster)) {}
+      peers_(peers_of(roster)) {
+  sessions_.start();
+}
 
 void Engine::begin_turn() {
   clock_.advance(host_.clock());
@@ -104,10 +106,6 @@ bool Engine::handle_frame(Peer& peer, const wire::Frame& frame,
   return true;
 }
 
-bool Engine::holds_lease(const Peer& peer, Time now) const {
-  return is_self(peer) || shared_.leases.holds(peer.member, now);
-}
-
 bool Engine::is_undisturbed(const Peer& peer) const {
   return peer.is_live() && !sessions_.end_cause() && messaging_.revocations().are_known_to(peer) &&
          !messaging_.outbox().holds_sends();
@@ -183,8 +181,8 @@ void Engine::handle_session_ended(const wire::Member& member, std::uint64_t sess
   if (peer != nullptr && peer->session == session) sessions_.lose(*peer, why);
 }
 
-void Engine::handle_member(const wire::Member& member, Acquaintance acquaintance) {
-  if (!closed_) sessions_.learn(member, acquaintance);
+void Engine::handle_member(const wire::Member& member) {
+  if (!closed_) sessions_.learn(member);
 }
 
 void Engine::handle_departure(const wire::Member& member) {

@@ -85,8 +85,8 @@ class Engine final : public BulkClient, public HealthClient {
   void handle_crash(const wire::Member& member, const std::string& why) override;
   void handle_session_ended(const wire::Member& member, std::uint64_t session,
                             const std::string& why) override;
-  void handle_member(const wire::Member& member, Acquaintance acquaintance) override;
-  void handle_replaced(std::uint32_t generation) override { sessions_.be_replaced(generation); }
+  void handle_member(const wire::Member& member) override;
+  void handle_replaced() override { sessions_.be_replaced(); }
   void handle_departure(const wire::Member& member) override;
   void handle_revocation(const Revocation& revocation) override {
     revocations().handle_flooded(revocation);
@@ -95,7 +95,6 @@ class Engine final : public BulkClient, public HealthClient {
                            const wire::TileTrouble& trouble, const std::string& why) override;
   void handle_loss_notice(const wire::Member& member, std::uint64_t session,
                           const std::string& why) override;
-  void handle_leases_renewed() override { messaging_.handle_leases_renewed(); }
   void handle_health_finished() override { health_finished_ = true; }
 
   // For the parts.
@@ -129,8 +128,6 @@ class Engine final : public BulkClient, public HealthClient {
   bool handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
   /// Whether the session is live, with nothing that must reach the peer ahead of a record.
   [[nodiscard]] bool is_undisturbed(const Peer& peer) const;
-  /// Whether receives from this incarnation of the peer may complete at `now`, on the host's clock.
-  [[nodiscard]] bool holds_lease(const Peer& peer, Time now) const;
   void tell_bulk(Function<void(Bulk&)> command) { host_.tell_bulk(std::move(command)); }
   void tell_health(Function<void(Health&)> command) { host_.tell_health(std::move(command), true); }
   /// Passes it on to Health. `at` is on the host's clock.

@@ -73,7 +73,6 @@ struct Peer : Flows {
   bool had_fresh_start = false;  ///< Its stall has been excused, with no acknowledgement since.
   bool has_synced = false;  ///< On some connection. An answer that it never got is no admission.
   bool awaits_farewell = false;  ///< From this closing node, even with nothing else to say.
-  Acquaintance acquaintance = Acquaintance::heard_of;
   std::uint32_t revocations_told = 0;
   std::uint64_t session = 1;
   std::uint64_t session_offered = 0;

@@ -16,10 +16,6 @@ namespace landfall::wire {
 
 inline constexpr std::uint32_t version = 6;
 
-/// How long a proof that a process runs lets its messages be delivered. A replacement counts on
-/// it for ranks that refuse its calls, so it is the same on all, whatever their options.
-inline constexpr std::chrono::seconds lease{4};
-
 using Nonce = std::array<std::uint8_t, 16>;
 
 Nonce random_nonce();
@@ -51,8 +47,9 @@ enum class Purpose : std::uint8_t {
   control,  ///< Carries a session's frames.
   bulk,     ///< Carries grants from the dialler, and chunks back.
   join,     ///< A running node answers `running`, and a report of every Member.
-  fence,    ///< Announces a replacement, or at generation 0 a claim. It brings `Standing`s.
+  fence,    ///< Its report lists the log's vacancies, and the answer's lists `Standing`s.
   health,   ///< Carries heartbeats and news, whatever the state of the session.
+  log,      ///< Reads the job's log from its keeper, and may offer an entry.
   // These come from observers, who need the key but not the job's id.
   status,  ///< `accepted` brings a report in JSON.
   roster,  ///< Answered as `join` is.
@@ -84,12 +81,19 @@ enum class Verdict : std::uint8_t {
   not_yet,     ///< The acceptor's application has not readmitted the dialler.
   lost,        ///< The dialler's session is over. `session` is the last one that is.
   left,        ///< The acceptor is closing.
-  replaced,    ///< The acceptor knows a newer process of the dialler's rank: `known_generation`.
+  replaced,    ///< The acceptor knows that the dialler has been replaced or retired.
   wrong_peer,  ///< The acceptor is not the process that the dialler meant.
   unattended,  ///< Like `not_yet`, but its application has no handler to hear of the dialler.
 };
 
-/// In a gathering rank's answer to `join`, `is_retry` says that it has been restarted.
+/// What else a fence asks for, in `is_retry`. In a joining replacement's answer, that field says
+/// whether a running rank has acknowledged it.
+enum class FenceRequest : std::uint8_t {
+  nothing,
+  call_back,
+  introduction,  ///< Every rank has acknowledged the sender, which now holds its rank.
+};
+
 /// For `bulk`, `is_retry` says in these units how long the last connection was silent.
 inline constexpr std::chrono::milliseconds retry_unit{100};
 
@@ -100,8 +104,8 @@ struct Greeting {
   std::uint64_t stage = 0;  ///< That of the sender's `Secret`. `sign` sets it.
   Rank target_rank = 0;
   Rank job_size = 0;
-  std::uint32_t known_generation = 0;  ///< In an answer: of the dialler's rank.
-  std::uint32_t report_bytes = 0;      ///< In an answer: the length of what follows it.
+  std::uint32_t unused = 0;
+  std::uint32_t report_bytes = 0;  ///< In an answer: the length of what follows it.
   std::uint32_t report_checksum = 0;
   Purpose purpose = Purpose::control;
   Verdict verdict = Verdict::accepted;  ///< In an answer.
@@ -111,13 +115,10 @@ struct Greeting {
   std::array<std::uint8_t, 32> signature{};
 };
 
-/// In the answer to a fence: a process that has restarted, left or fallen silent, or a claimant.
+/// In the answer to a fence: a rank that the acceptor knows to have changed or closed.
 struct Standing {
   Member member{};
-  std::uint16_t has_left = 0;
-  std::uint16_t is_unheard = 0;   ///< The acceptor has no recent proof of it, even by relay.
-  std::uint16_t is_claimant = 0;  ///< It is waiting to fence.
-  std::uint16_t is_former = 0;    ///< It has been replaced, and may not know.
+  std::uint64_t has_left = 0;
 };
 
 /// Of the first frame that follows a greeting with this nonce.

@@ -91,7 +91,9 @@ void Handshake::handle_greeting() {
   }
   // Observers are answered in any stage. A joining process gets an empty answer, by which it knows
   // that it must wait, and not that its secret is wrong.
-  const bool is_other_stage = theirs.stage != secret_.stage && theirs.purpose < Purpose::status;
+  // A log serves all stages of a launch, and a fence names its job by the run.
+  const bool is_other_stage = theirs.stage != secret_.stage && theirs.purpose < Purpose::log &&
+                              theirs.purpose != Purpose::fence;
   if (is_other_stage && (is_dialler || theirs.purpose != Purpose::join))
     return fail(in_another_stage);
   if (secret_.run != Run{} && theirs.sender.run != Run{} && theirs.sender.run != secret_.run) {

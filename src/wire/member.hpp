@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <string>
+#include <utility>
 
 #include "landfall/types.hpp"
 
@@ -26,12 +27,35 @@ std::string to_string(const Endpoint& endpoint);
 using Run = std::array<std::uint8_t, 6>;
 
 /// One process that holds, or held, a rank.
+///
+/// With a `life` of 0 it is a *vacancy*: the job's log has ended every process of the rank up to
+/// this generation.
 struct Member {
-  std::uint64_t life = 0;        ///< Random: tells two processes of one generation apart.
-  std::uint32_t generation = 0;  ///< Orders the processes of one rank.
+  std::uint64_t life = 0;        ///< Random, and new in each process.
+  std::uint32_t generation = 0;  ///< Orders the processes of one rank. The log assigns it.
   Rank rank = 0;
   Endpoint endpoint{};
   Run run{};  ///< Tells apart the runs that share hosts, secret and id.
+
+  [[nodiscard]] bool is_vacancy() const { return life == 0; }
+  /// Whether the rank is no longer held by the process that founded the job.
+  [[nodiscard]] bool is_changed() const { return generation > 0 || is_vacancy(); }
+  /// Whether this is a later state of the same rank than `other`.
+  [[nodiscard]] bool supersedes(const Member& other) const {
+    return std::pair(generation, is_vacancy()) > std::pair(other.generation, other.is_vacancy());
+  }
 };
+
+/// What is left when this process is retired.
+inline Member vacancy_after(Member member) {
+  member.life = 0;
+  return member;
+}
+
+/// The vacancy that a changed member implies: itself, or the one that a replacement has filled.
+inline Member vacancy_behind(Member member) {
+  if (!member.is_vacancy()) --member.generation;
+  return vacancy_after(member);
+}
 
 }  // namespace landfall::wire

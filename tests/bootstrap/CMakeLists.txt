@@ -1,2 +1,3 @@
 find_library(rapidcheck_library rapidcheck REQUIRED)
 landfall_test_suite(landfall_test_support ${rapidcheck_library})
+add_dependencies(bootstrap_tests landfall_cli)

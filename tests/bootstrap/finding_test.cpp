@@ -1,17 +1,16 @@
 // A replacement finds its job, wherever the survivors are and whatever happens meanwhile.
 
 #include <csignal>
-#include <fstream>
 #include <thread>
 
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "landfall/status.hpp"
-#include "launch/system.hpp"
+#include "membership/storage.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/hosts_job.hpp"
-#include "tests/support/scenario.hpp"
+#include "tests/support/by_hosts.hpp"
 
 namespace landfall::test {
 namespace {
@@ -19,32 +18,23 @@ namespace {
 using namespace std::chrono_literals;
 using namespace bootstrap;
 
-/// For a scenario whose ranks have networks of their own.
-Options by_host_list(Options options, const std::string& hosts) {
-  options.secret_file = options.job_dir + "/key";
-  options.job_dir.clear();
-  options.host_list = hosts;
-  return options;
-}
-
-void write_key(Scenario& job) {
-  job.prepare([&] {
-    const auto key = job.processes().job_dir() / "key";
-    std::ofstream(key) << "the secret of a test job";
-    std::filesystem::permissions(key, std::filesystem::perms::owner_read);
-  });
-}
-
 constexpr const char* three_hosts = "198.18.0.1\n198.18.0.2\n198.18.0.3\n";
 
 TEST(Finding, RanksThatStillGatherAfterTheRootDiedWithTheRoster) {
+  if (!isolate()) return;
   const JobFiles files;
-  std::vector<Joining> joinings(2);
-  joinings[1] = start_joining(files.by_folder(1, 2));
-  await_card(files.by_folder(1, 2));
-  files.write("job/started", "");
-  joinings[0] = start_joining(replacing(files.by_folder(0, 2)));
-  expect_one_job(joinings);
+  ThreadPool pool(1, WorkerClass::normal);
+  auto gatherer =
+      std::async(std::launch::async, [&] { return Node::join(files.by_folder(1, 2), pool); });
+  const wire::Secret secret = open_directory(files.by_folder(1, 2), Role::member)->secret();
+  Roster roster{{.life = 1, .endpoint = {loopback_address, 1}},
+                ask(await_card(files.by_folder(1, 2)), secret, {.target_rank = 1, .job_size = 2})
+                    .message.greeting.sender};
+  for (wire::Member& member : roster) member.run = {1};
+  membership::storage_in_folder(files.path("job"))
+      ->offer(0, {membership::Entry::Kind::found, roster, secret.stage});
+  EXPECT_EQ(Node::join(replacing(files.by_folder(0, 2)), pool).generation(), 1);
+  EXPECT_EQ(gatherer.get().generation(), 0);
 }
 
 TEST(Finding, AJobAcrossACutThatOutlastsACall) {
@@ -63,9 +53,8 @@ TEST(Finding, AJobAcrossACutThatOutlastsACall) {
 
 TEST(Finding, ASurvivorThatHasMoved) {
   Scenario job({.ranks = 2, .own_networks = true});
-  write_key(job);
-  job.start_unjoined([&](Options options, ReadyQueue& queue) {
-    if (job.count("joined") == 3) options.join_timeout = 16s;
+  const HostsKeeper keeper(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
     const bool moves = options.rank == 1 && job.count("fault") > 0;
     const Node node = Node::join(
         by_host_list(options, moves ? "198.18.0.1\n198.18.0.2:7000" : "198.18.0.1\n198.18.0.2"),
@@ -82,44 +71,32 @@ TEST(Finding, ASurvivorThatHasMoved) {
   job.restart(0);
 }
 
-/// Rank 2 has a claimant that does not answer, which holds up a replacement once it is accepted.
+/// Rank 2 is dead and the log does not say so, which holds up a replacement that rank 0 has heard.
 class WaitingReplacement : public testing::Test {
  protected:
   void replace_rank_1() {
-    job_.start_unjoined([&](Options options, ReadyQueue& queue) {
-      options.evict = true;
-      const Node node = Node::join(options, queue);
-      node.on_peer_event([&](const PeerEvent& event) {
-        if (event.kind == PeerEvent::Kind::ready) job_.mark("accepted");
-      });
-      job_.mark(fmt::format("rank {} generation {}", node.rank(), node.generation()));
-      job_.mark("joined");
-      job_.await("over");
+    job_.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+      try {
+        const Node node = Node::join(options, queue);
+        node.on_peer_event([&](const PeerEvent& event) {
+          if (event.kind == PeerEvent::Kind::replaced) job_.mark("old one told");
+        });
+        job_.mark(fmt::format("rank {} generation {}", node.rank(), node.generation()));
+        job_.mark("joined");
+        job_.await("over");
+      } catch (const Exception& error) {
+        EXPECT_THAT(error.what(), Says("given to a newer process"));
+        job_.mark("gave way");
+      }
     });
     job_.await("joined", 3);
-    job_.kill({1, 2});
-    claim_rank_2();
-    const std::string before = card();
+    job_.kill(2);
+    job_.processes().set_aside(1);
     job_.restart(1);
-    job_.await("accepted");
-    eventually([&] { return card() != before; }, 2s);
+    job_.await("old one told");
+    std::this_thread::sleep_for(200ms);  // For rank 0's answer to leave.
   }
 
-  void claim_rank_2() {
-    const Options options{.size = 3, .job_dir = job_.processes().job_dir()};
-    const wire::Endpoint rank_0 = await_card(options);
-    const wire::Secret secret = open_directory(options, Role::member)->secret();
-    wire::Greeting claim{.job_size = 3, .purpose = wire::Purpose::join};
-    claim.sender = ask(rank_0, secret, claim).message.enclosed<wire::Member>().at(2);
-    ++claim.sender.life;
-    claim.sender.endpoint = local_endpoint(claimant_);
-    claim.purpose = wire::Purpose::fence;
-    EXPECT_TRUE(ask(rank_0, secret, claim).is(wire::Verdict::accepted));
-  }
-
-  std::string card() { return launch::contents_of(job_.processes().job_dir() / "rank-1"); }
-
-  const os::Descriptor claimant_ = try_listen({loopback_address, 0});
   Scenario job_{{.ranks = 3}};
 };
 
@@ -127,7 +104,9 @@ TEST_F(WaitingReplacement, IsFoundByTheNextOneWhenNoOtherRankIsLeft) {
   replace_rank_1();
   job_.kill(0);
   job_.restart(0);
+  job_.restart(2);
   job_.await("rank 0 generation 1");
+  job_.await("joined", 6);
   job_.mark("over");
 }
 
@@ -135,14 +114,13 @@ TEST_F(WaitingReplacement, DoesNotHideItsSuccessorAfterAPause) {
   replace_rank_1();
   job_.stop(1);
   const launch::Process& sleeper = job_.processes().set_aside(1);
+  job_.processes().retire({2});
   job_.restart(1);
   job_.await("rank 1 generation 2");
-  const std::string successors = card();
   sleeper.signal(SIGCONT);
-  // It may also be told in time, and then give up or claim the rank again.
-  if (eventually([&] { return job_.count("rank 1 generation 1") > 0; }, 5s)) {
-    EXPECT_EQ(card(), successors);
-  }
+  job_.await("gave way");
+  EXPECT_THAT(ask_status({.job_dir = job_.processes().job_dir()}, patience).at(1).report,
+              Says(R"("generation":2,)"));
   job_.mark("over");
 }
 
@@ -178,7 +156,7 @@ TEST(Finding, SurvivorsWhosePortsTheReplacementsOwnLineHasShifted) {
 TEST(Finding, ASurvivorWhosePredecessorHeldItsPort) {
   if (!isolate()) return;
   HostsJob job(2);
-  const Node survivor = job.start(evicting(job.files.by_hosts(1, 2))).get();
+  const Node survivor = job.start(job.files.by_hosts(1, 2)).get();
   for (auto& node : job.nodes) node.reset();
   Options options = job.files.by_hosts(0, 2);
   EXPECT_EQ(ask_status(options, patience).at(1).state, RankStatus::State::running);
@@ -199,14 +177,17 @@ TEST(Finding, AnyOneSurvivorOfALargeJob) {
     roster[rank].endpoint.port += rank;
     directory->publish(rank, {roster[rank].endpoint});
   }
-  directory->mark_founded();
+  membership::Log log(membership::storage_in_folder(files.path("job")));
+  membership::storage_in_folder(files.path("job"))
+      ->offer(0, {membership::Entry::Kind::found, roster, directory->secret().stage});
+  for (Rank rank = 0; rank < size; ++rank) {
+    if (rank != last) log.end_ranks(membership::Entry::Kind::finish, {&rank, 1});
+  }
   const auto listener = try_listen(roster[last].endpoint);
   RpcLoop survivor(directory->secret());
   const auto answer = [&](const wire::Greeting& greeting) {
     Letter letter{{.sender = roster[last], .job_size = size}};
-    if (greeting.purpose != wire::Purpose::join) return letter;
-    letter.greeting.verdict = wire::Verdict::running;
-    letter.enclose(roster);
+    letter.enclose(std::vector<wire::Standing>{{wire::vacancy_behind(greeting.sender)}});
     return letter;
   };
   survivor.serve(listener, answer, [](Outcome&) {});
@@ -217,7 +198,7 @@ TEST(Finding, AnyOneSurvivorOfALargeJob) {
 
 TEST(Finding, ASurvivorThatTheParentCannotReach) {
   Scenario job({.ranks = 3, .own_networks = true});
-  write_key(job);
+  const HostsKeeper keeper(job);
   job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
     const Node node = Node::join(by_host_list(options, three_hosts), queue);
     job.meet("joined", 5);
@@ -231,14 +212,11 @@ TEST(Finding, ASurvivorThatTheParentCannotReach) {
   job.processes().heal();
 }
 
-/// Rank 1's parent has closed or died, so its replacement listens for a second before it finds the
-/// job.
+/// Rank 0 has closed, or it has died and is retired only after a while.
 void expect_readmission_to_wait(bool does_parent_close) {
   Scenario job({.ranks = 3, .own_networks = true});
-  write_key(job);
-  job.start_unjoined([&](Options options, ReadyQueue& queue) {
-    // Beside a dead rank the `join` takes 7 s, which leaves the default under a second to spare.
-    if (!does_parent_close) options.peer_timeout = 9s;
+  const HostsKeeper keeper(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
     Node node = Node::join(by_host_list(options, three_hosts), queue);
     if (node.generation() > 0) return job.await("readmitted");
     job.meet("joined", 3);
@@ -261,6 +239,9 @@ void expect_readmission_to_wait(bool does_parent_close) {
   does_parent_close ? job.kill(1) : job.kill({0, 1});
   job.await("readmitting");
   job.restart(1);
+  if (does_parent_close) return;
+  std::this_thread::sleep_for(4s);
+  retire_at_keeper(job, 0);
 }
 
 TEST(Rejoin, AReadmissionWaitsForAReplacementThatIsStillJoining) {
@@ -281,9 +262,6 @@ TEST(Rejoin, NamesTheRanksThatCannotCallItAndJoinsOnceTheyCan) {
       job.mark("refused");
     }
     const Node node = Node::join(options, queue);
-    if (job.count("fault") > 0) {
-      EXPECT_EQ(node.generation(), 1) << "the first attempt took a generation";
-    }
     job.meet("joined", 4);
   });
   job.await("joined", 3);
@@ -316,6 +294,7 @@ TEST(Rejoin, IsNotHeldUpByAnotherRankThatKeepsRestarting) {
   });
   job.await("joined", 4);
   job.kill({1, 2, 3});
+  job.processes().retire({3});
   job.restart(1);
   for (int restarts = 0; restarts < 12 && job.count("rank 1 generation 1") == 0; ++restarts) {
     job.restart(2);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "launch/launch_log.hpp"
 #include "tests/bootstrap/joining.hpp"
 #include "tests/support/transfer.hpp"
 
@@ -14,16 +15,11 @@ inline bool learns(const Node& node, const std::vector<std::uint32_t>& generatio
   });
 }
 
-inline Options evicting(Options options) {
-  options.evict = true;
-  return options;
-}
-
-/// Nodes in this process that join by a hosts file, so that no job folder tells a replacement that
-/// the job has started.
+/// Nodes in this process that join by a hosts file, and their keeper.
 struct HostsJob {
   explicit HostsJob(Rank size) : nodes(size) {
     files.write_hosts(fmt::format("localhost slots={}\n", size));
+    log.emplace(files.by_hosts(0, size));
     std::vector<std::future<Node>> joinings;
     for (Rank rank = 0; rank < size; ++rank)
       joinings.push_back(start_anew(files.by_hosts(rank, size)));
@@ -37,10 +33,12 @@ struct HostsJob {
 
   std::future<Node> start_anew(Options options, const char* job_id = "12.0") {
     options.job_id = job_id;
+    if (log) options.keeper = log->address();
     return std::async(std::launch::async, [this, options] { return Node::join(options, pool); });
   }
 
   JobFiles files;
+  std::optional<launch::LaunchLog> log;
   ThreadPool pool{1, WorkerClass::normal};
   std::vector<std::optional<Node>> nodes;
 };

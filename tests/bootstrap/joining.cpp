@@ -8,6 +8,7 @@
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
+#include "membership/join.hpp"
 #include "os/socket.hpp"
 
 namespace landfall::test {
@@ -48,7 +49,7 @@ FreshHost::~FreshHost() { ::setenv("TMPDIR", folder_.path().parent_path().c_str(
 // NOLINTEND(concurrency-mt-unsafe)
 
 Joining start_joining(const Options& options) {
-  return std::async(std::launch::async, bootstrap::join, options);
+  return std::async(std::launch::async, membership::join, options);
 }
 
 std::string error_of(Joining& joining) {

@@ -54,7 +54,7 @@ TEST(Rejoin, NamesTheStoppedRanksThatItWaitedForAndJoinsOnceTheyWake) {
     }
     const Node node = Node::join(options, queue);
     if (job.count("fault") == 0) job.linger("joined");
-    EXPECT_EQ(node.generation(), 1);
+    EXPECT_EQ(node.generation(), 2) << "each attempt has an entry in the log";
     EXPECT_LT(job.since_fault(), 8s);
     job.mark("joined");
   });
@@ -109,6 +109,7 @@ TEST(Rejoin, ByHostsFileAtANewAddressThatStatusFollows) {
   Options moved = job.files.by_hosts(1, 2);
   moved.hosts_file = job.files.write("moved", "localhost\n127.0.0.9:7000\n");
   const Node replacement = job.start(moved).get();
+  ASSERT_TRUE(learns(*job.nodes[0], {0, 1}));
   EXPECT_EQ(inspect(*job.nodes[0]).peers[1].address, "127.0.0.9:7000");
   const RankStatus status = ask_status(job.files.by_hosts(0, 1), patience).at(1);
   EXPECT_EQ(status.state, RankStatus::State::running);
@@ -118,7 +119,7 @@ TEST(Rejoin, ByHostsFileAtANewAddressThatStatusFollows) {
 TEST(Rejoin, ByHostsFileBesideTheOldProcessThatHoldsThePort) {
   if (!isolate()) return;
   HostsJob job(2);
-  const Node replacement = job.start(evicting(job.files.by_hosts(0, 2))).get();
+  const Node replacement = job.start(job.files.by_hosts(0, 2)).get();
   EXPECT_EQ(replacement.generation(), 1);
   EXPECT_TRUE(learns(*job.nodes[1], {1, 0}));
 }
@@ -126,8 +127,10 @@ TEST(Rejoin, ByHostsFileBesideTheOldProcessThatHoldsThePort) {
 TEST(Rejoin, ARankOfTheNextJobReplacesNobody) {
   if (!isolate()) return;
   HostsJob job(2);
-  auto next = job.start(job.files.by_hosts(1, 2), "12.1");
-  EXPECT_THAT([&] { next.get(); }, FailsSaying("port", "in use", "another secret or job id"));
+  Options next = job.files.by_hosts(1, 2);
+  next.join_timeout = 1s;
+  EXPECT_THAT([&] { job.start_anew(next, "12.1").get(); }, FailsSaying("port", "in use"));
+  EXPECT_THAT([&] { job.start(next, "12.1").get(); }, FailsSaying("another secret or job id"));
   EXPECT_EQ(inspect(*job.nodes[0]).peers[1].generation, 0);
 }
 
@@ -135,11 +138,18 @@ TEST(Rejoin, RivalsForOneRankEndUpInOneOrderEverywhere) {
   if (!isolate()) return;
   HostsJob job(4);
   std::vector<std::future<Node>> rivals(3);
-  for (auto& rival : rivals) rival = job.start(evicting(job.files.by_hosts(3, 4)));
+  for (auto& rival : rivals) rival = job.start(job.files.by_hosts(3, 4));
   std::vector<Node> nodes;
   std::set<std::uint32_t> generations;
-  for (auto& rival : rivals) generations.insert(nodes.emplace_back(rival.get()).generation());
-  EXPECT_EQ(generations.size(), rivals.size());
+  for (auto& rival : rivals) {
+    try {
+      generations.insert(nodes.emplace_back(rival.get()).generation());
+    } catch (const Exception& error) {
+      EXPECT_THAT(error.what(), Says("given to a newer process"));
+    }
+  }
+  EXPECT_EQ(generations.size(), nodes.size());
+  ASSERT_TRUE(generations.contains(rivals.size())) << "the last in the log keeps the rank";
   for (const Rank rank : {0, 1, 2}) {
     EXPECT_TRUE(learns(*job.nodes[rank], {0, 0, 0, *generations.rbegin()}));
   }

@@ -6,6 +6,7 @@
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "landfall/status.hpp"
+#include "membership/log.hpp"
 #include "tests/bootstrap/host.hpp"
 #include "tests/bootstrap/hosts_job.hpp"
 
@@ -209,18 +210,17 @@ Options restarted(Options options) {
 
 TEST(Runs, RanksThatHaveAllRestartedDoNotStartANewOne) {
   if (!isolate()) return;
-  const JobFiles files;
-  files.write_hosts("localhost slots=2\n");
-  std::vector<Joining> joinings;
-  for (const Rank rank : {0, 1}) joinings.push_back(start_joining(files.by_hosts(rank, 2)));
-  expect_one_job(joinings);
-  joinings.clear();
-  for (const Rank rank : {0, 1}) {
-    Options options = restarted(files.by_hosts(rank, 2));
-    options.join_timeout = 3s;
-    joinings.push_back(start_joining(options));
+  HostsJob job(2);
+  for (auto& node : job.nodes) node.reset();
+  std::array restarts{job.start(job.files.by_hosts(0, 2)), job.start(job.files.by_hosts(1, 2))};
+  // The first to find that out ends, and its parent retires it.
+  for (Rank rank = 0;; rank = 1 - rank) {
+    if (restarts.at(rank).wait_for(10ms) != std::future_status::ready) continue;
+    job.log->retire({&rank, 1});
+    break;
   }
-  for (Joining& joining : joinings) EXPECT_THAT(error_of(joining), Says("its job has ended"));
+  for (auto& restart : restarts)
+    EXPECT_THAT([&] { restart.get(); }, FailsSaying("its job has ended"));
 }
 
 TEST(Runs, ARankThatRestartedBeforeTheOthersCameWaitsForThem) {
@@ -246,6 +246,12 @@ TEST(Rejoin, IsNotUndoneByAProcessThatDiedInTheMiddleOfItsFence) {
   fence.sender.life = 7;
   ++fence.sender.generation;
   fence.purpose = Purpose::fence;
+  options.keeper = job.log->address();
+  membership::Log log(membership::storage_of(options));
+  log.append([&]() -> std::optional<membership::Entry> {
+    if (log.jobs().front().has_named(fence.sender.life)) return std::nullopt;
+    return membership::Entry{membership::Entry::Kind::replace, {fence.sender}};
+  });
   ASSERT_TRUE(ask(rank_1, secret_of(options), fence).is(Verdict::accepted));
 
   const Node replacement = job.start(job.files.by_hosts(2, 3)).get();
@@ -258,7 +264,7 @@ TEST(Rejoin, AReplacedProcessGivesNoRosterAndAcknowledgesNoFence) {
   HostsJob job(2);
   const Inbox<PeerEvent> events;
   job.nodes[1]->on_peer_event(events);
-  const Node replacement = job.start(evicting(job.files.by_hosts(1, 2))).get();
+  const Node replacement = job.start(job.files.by_hosts(1, 2)).get();
   await_event(events, PeerEvent::Kind::replaced, 1);
 
   Options options = job.files.by_hosts(0, 2);

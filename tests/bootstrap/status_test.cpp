@@ -10,7 +10,10 @@ TEST(StatusByHosts, ShowsTheReplacementAndNotTheOldProcessThatHoldsThePort) {
   if (!isolate()) return;
   for (const Rank rank : {0, 2}) {
     HostsJob job(3);
-    const Node replacement = job.start(evicting(job.files.by_hosts(rank, 3))).get();
+    const Node replacement = job.start(job.files.by_hosts(rank, 3)).get();
+    std::vector<std::uint32_t> generations(3);
+    generations[rank] = 1;
+    ASSERT_TRUE(learns(*job.nodes[1], generations));
     const RankStatus status = ask_status(job.files.by_hosts(0, 1), patience).at(rank);
     EXPECT_THAT(status.report, testing::HasSubstr(R"("generation":1,)")) << status.problem;
   }

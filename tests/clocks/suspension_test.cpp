@@ -26,26 +26,6 @@ INSTANTIATE_TEST_SUITE_P(, Suspension, testing::Values(CLOCK_BOOTTIME, CLOCK_REA
                            return info.param == CLOCK_BOOTTIME ? "boot_clock" : "wall_clock";
                          });
 
-/// The sender may have been replaced meanwhile, and the cut keeps that news away.
-TEST_P(Suspension, EndsEveryLease) {
-  Scenario job({.ranks = 2, .own_networks = true});
-  job.start([&](Node& node) {
-    if (node.rank() == 0) {
-      const auto held = send(node, 1, held_tag, pattern(size));
-      EXPECT_TRUE(send(node, 1, later_tag, pattern(size)).wait().ok());
-      job.mark("ready");
-      EXPECT_FALSE(held.wait().ok());
-    } else {
-      EXPECT_TRUE(receive(node, 0, later_tag, size).wait().ok());
-      job.await("fault");
-      move_clock(1min);
-      EXPECT_TRUE(job.fails_in_time(receive(node, 0, held_tag, size)));
-    }
-  });
-  job.await("ready");
-  job.cut_both_ways({0}, {1});
-}
-
 TEST_P(Suspension, CostsAHealthyJobOnlyTime) {
   Scenario job({.ranks = 2});
   job.start([&](Node& node) {

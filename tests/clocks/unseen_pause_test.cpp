@@ -1,4 +1,4 @@
-// Some hypervisors pause a host so that none of its clocks shows it, and every lease seems to hold.
+// Some hypervisors pause a host so that none of its clocks shows it.
 
 #include <thread>
 

@@ -1,4 +1,5 @@
 landfall_test_suite(landfall_test_support)
+add_dependencies(cluster_tests landfall_cli)
 target_sources(cluster_tests PRIVATE ../bootstrap/host.cpp)
 
 # tap.cpp stands between the library and these calls.

@@ -1,5 +1,4 @@
-// A replacement's `join` returns only once no rank can complete a receive from the old process, and
-// evicts nobody before it knows that it can finish.
+// A replacement's `join` returns only once no rank can complete a receive from the old process.
 
 #include <fmt/format.h>
 
@@ -135,7 +134,7 @@ class TwoSides : public Fencing {
         if (node.generation() > 0) job_.mark("replaced");
         pass_and_linger(job_, "join ended");
       } catch (const Exception& error) {
-        EXPECT_THAT(error.what(), HasSubstr("still running"));
+        EXPECT_THAT(error.what(), HasSubstr("given to a newer process"));
         pass_and_linger(job_, "join ended");
       }
     });
@@ -185,38 +184,37 @@ TEST(JobFolders, ShowThatARankLivesBehindAFirewallThatRefuses) {
   EXPECT_FALSE(partitions::replace_beside_a_firewall(partitions::by_folder));
 }
 
-/// With the variable that `landfall run --hosts` gives a restart.
-Options by_launcher(Rank process, const Options& given) {
-  Options options = partitions::by_hosts(process, given);
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): only `join` reads it
-  if (options.restarted) ::setenv("LANDFALL_RESTARTED", "launcher", 1);
-  return options;
+TEST(OldIncarnation, IsRejectedWhenEachSideOfAPartitionReplacesTheOther) {
+  EXPECT_FALSE(partitions::replace_each_side_from_the_other(partitions::by_hosts));
 }
 
-TEST(LaunchersRestart, WaitsForARankBehindAFirewallThatRefuses) {
-  EXPECT_FALSE(partitions::replace_beside_a_firewall(by_launcher));
+TEST(OldIncarnation, IsRejectedByARankThatStoppedInACompletionBehindAFirewallThatRefuses) {
+  EXPECT_FALSE(partitions::replace_beside_a_firewall(partitions::by_hosts));
 }
 
 /// Rank 2 ends without closing, alone on its host, and nobody restarts it.
-void expect_replacement_beside_a_dead_rank(const partitions::Meeting& meet) {
+TEST(JobFolders, HoldUpAReplacementForADeadRankUntilItIsRetired) {
   Scenario job({.ranks = 3, .own_networks = true});
   job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
-    const Node node = Node::join(meet(options.rank, options), queue);
+    const Node node = Node::join(options, queue);
     job.linger(node.generation() == 0 ? "joined" : "replaced");
   });
   job.await("joined", 3);
   job.kill({1, 2});
   job.restart(1);
+  std::this_thread::sleep_for(7s);
+  EXPECT_EQ(job.count("replaced"), 0U) << "it took refusals for a death";
+  launch::run_command({landfall_command(), "retire", job.processes().job_dir(), "--ranks=2"});
   job.await("replaced");
   job.kill({0, 1});
 }
 
-TEST(JobFolders, DoNotHoldUpAReplacementForARankThatHasDied) {
-  expect_replacement_beside_a_dead_rank(partitions::by_folder);
-}
-
-TEST(Sleeper, IsToldOfItsReplacementAlthoughAllThatKnewOfItHaveRestarted) {
-  Scenario job({.ranks = 2});
+/// Rank 0 comes back at the port that the sleeper knows.
+TEST(Sleeper, IsToldOfItsReplacementByARankThatNeverMetIt) {
+  Scenario job({.ranks = 2, .own_networks = true, .configure = [](Options& options) {
+                  options.first_port = 7000;
+                  options.last_port = 7009;
+                }});
   job.start([&](Node& node) {
     node.on_peer_event([&job](const PeerEvent& event) {
       if (event.kind == PeerEvent::Kind::replaced) job.mark("old told");
@@ -252,7 +250,8 @@ TEST(Sleeper, InItsFirstJoinEvictsNobodyWhenItWakesBesideItsReplacement) {
         node.on_peer_event(events);
         await_event(events, PeerEvent::Kind::replaced, 2);
       } catch (const Exception& error) {
-        EXPECT_THAT(error.what(), HasSubstr("still running"));
+        EXPECT_THAT(error.what(), testing::AnyOf(HasSubstr("given to a newer process"),
+                                                 HasSubstr("has been used already")));
       }
       pass_and_linger(job, "gave way");
     }
@@ -297,23 +296,25 @@ TEST(Replacements, OfRanksWhoseHostsDiedTogetherFindEachOtherOnNewOnes) {
   job.kill({0, 3, 4});
 }
 
-TEST(Replacements, OfAllRanksBesideTheirLiveOldProcessesKnowEachOther) {
-  Scenario job({.ranks = 4});
+TEST(Replacements, OfAllButOneRankBesideTheirLiveOldProcessesKnowEachOther) {
+  Scenario job({.ranks = 5});
   job.start_unjoined([&](Options options, ReadyQueue& queue) {
-    const bool is_new = options.rank >= 2;
-    options.rank %= 2;
-    options.size = 2;
-    options.evict = true;
-    if (is_new) job.await("joined", 2);
-    if (is_new) job.meet("starting", 2);
+    options.restarted = options.rank >= 3;
+    options.rank %= 3;
+    options.size = 3;
+    if (options.restarted) job.await("joined", 3);
+    if (options.restarted) job.meet("starting", 2);
     const Node node = Node::join(options, queue);
-    if (!is_new) job.linger("joined");
+    if (!options.restarted) job.linger("joined");
     job.meet("replaced", 2);
-    EXPECT_EQ(inspect(node).peers[1 - node.rank()].generation, 1U);
+    // The later of the two knows the other from the log. The earlier one has had its fence.
+    const PeerSnapshot other = inspect(node).peers[1 - node.rank()];
+    EXPECT_TRUE(other.generation == 1 || other.state == PeerState::lost);
+    EXPECT_TRUE(eventually([&] { return inspect(node).peers[1 - node.rank()].generation == 1; }));
     pass_and_linger(job, "checked");
   });
   job.await("checked", 2);
-  job.kill({0, 1, 2, 3});
+  job.kill({0, 1, 2, 3, 4});
 }
 
 }  // namespace

@@ -162,7 +162,7 @@ TEST(Readmission, AfterACutTakesBothApplicationsAndStartsAfresh) {
   job.mark("healed");
 }
 
-TEST(Restart, BesideADeadRankJoinsAndFailsWhatNamesItOrAStoppedOne) {
+TEST(Restart, BesideARetiredRankJoinsAndFailsWhatNamesItOrAStoppedOne) {
   constexpr Rank ranks = 14;
   Scenario job({.ranks = ranks});
   job.start([&](Node& node) {
@@ -178,6 +178,7 @@ TEST(Restart, BesideADeadRankJoinsAndFailsWhatNamesItOrAStoppedOne) {
   });
   job.await("ready", ranks);
   job.kill({1, 6});
+  job.processes().retire({6});
   job.restart(1);
   job.await("replaced");
   job.stop(7);

@@ -4,13 +4,13 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
 #include <functional>
 #include <optional>
 #include <stdexcept>
 
 #include "tests/cluster/stopping_queue.hpp"
 #include "tests/cluster/traffic.hpp"
+#include "tests/support/by_hosts.hpp"
 
 namespace landfall::test::partitions {
 
@@ -35,17 +35,10 @@ inline Options by_folder(Rank /*process*/, Options options) { return options; }
 
 /// Process N has the address 198.18.0.N+1, and lists itself there.
 inline Options by_hosts(Rank process, Options options) {
-  namespace fs = std::filesystem;
-  fs::create_directories(options.job_dir);
-  options.secret_file = fmt::format("{}/key-{}", options.job_dir, process);
-  options.hosts_file = fmt::format("{}/hosts-{}", options.job_dir, process);
-  options.job_dir.clear();
-  std::ofstream(options.secret_file) << "the secret of a test job";
-  fs::permissions(options.secret_file, fs::perms::owner_read | fs::perms::owner_write);
-  std::ofstream hosts(options.hosts_file);
+  std::string hosts;
   for (Rank rank = 0; rank < options.size; ++rank)
-    hosts << "198.18.0." << 1 + (rank == options.rank ? process : rank) << '\n';
-  return options;
+    hosts += fmt::format("198.18.0.{}\n", 1 + (rank == options.rank ? process : rank));
+  return by_host_list(std::move(options), hosts);
 }
 
 // Each returns whether a rank took the old process's message.
@@ -53,6 +46,7 @@ inline Options by_hosts(Rank process, Options options) {
 /// Processes 2 and 3 replace ranks 0 and 1. Each reaches only the other rank's old process.
 inline bool replace_each_side_from_the_other(const Meeting& meet) {
   Scenario job({.ranks = 4, .own_networks = true});
+  const HostsKeeper keeper(job);
   job.start_unjoined([&](Options options, ReadyQueue& queue) {
     const Rank process = options.rank;
     if (process >= 2) job.await("fault");
@@ -90,6 +84,7 @@ inline bool replace_beside_a_firewall(const Meeting& meet) {
   constexpr Rank sender = 1;
   constexpr Rank receiver = 2;
   Scenario job({.ranks = 3, .own_networks = true});
+  const HostsKeeper keeper(job);
   job.start_unjoined([&](const Options& given, ReadyQueue& pool) {
     const Options options = meet(given.rank, given);
     StoppingQueue queue(pool, [&] {

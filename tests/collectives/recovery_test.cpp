@@ -169,6 +169,7 @@ TEST(UnadmittedReplacement, DoesNotHideTheLoneSurvivorsRevocationFromTheNext) {
   job.await("ready", 3);
   job.kill({1, 2});
   job.await("alone");
+  job.processes().retire({2});
   job.restart(1);
   job.await("revoked");
   job.restart(2);
@@ -245,6 +246,7 @@ TEST(LoneSurvivor, ThatIsAReplacementItselfHoldsUpNoRankThatItReadmits) {
   job.await("admitted", 3);
   job.kill({0, 2, 3});
   job.await("revoked");
+  job.processes().retire({2, 3});
   job.restart(0);
 }
 

@@ -113,11 +113,11 @@ TEST_F(RunOnHosts, ALargeHostsFileArrivesWholeAndHoldsUpNoOtherRank) {
             0);
 }
 
-TEST_F(RunOnHosts, ARestartEvictsUnderTheLaunchersOwnId) {
+TEST_F(RunOnHosts, ARestartIsToldThatItIsOne) {
   const Command twice = on_hosts({"-n", "1", "--restart", "--max-restarts", "1", "--", "sh", "-c",
-                                  R"(echo "<$LANDFALL_RESTARTED,$LANDFALL_EVICT>"; kill -9 $$)"});
+                                  R"(echo "<$LANDFALL_RESTARTED>"; kill -9 $$)"});
   EXPECT_EQ(run(twice), 128 + SIGKILL);
-  EXPECT_THAT(output(), ElementsAre("[0] <,>", "[0] <launcher,1>"));
+  EXPECT_THAT(output(), ElementsAre("[0] <>", "[0] <1>"));
 }
 
 TEST_F(RunOnHosts, RanksThatAllFailBeforeJoiningStillStartTheJob) {
@@ -130,16 +130,6 @@ TEST_F(RunOnHosts, RanksThatAllFailBeforeJoiningStillStartTheJob) {
                 isolate),
             0)
       << errors();
-}
-
-TEST_F(RunOnHosts, ARestartDoesNotWaitForRanksThatHaveFinished) {
-  // Rank 1 fails until it is told, which it cannot be before rank 0 has ended.
-  const std::string script = R"([ $LANDFALL_RANK = 0 ] && exit 0
-                                [ "$LANDFALL_JOIN_TIMEOUT" = 1s ] || { sleep 0.5; exit 3; })";
-  EXPECT_EQ(
-      run(on_hosts({"-n", "2", "--restart", "--max-restarts", "60", "--", "sh", "-c", script}),
-          "export LANDFALL_JOIN_TIMEOUT=1h"),
-      0);
 }
 
 TEST_F(RunOnHosts, RanksShareAJobIdThatTheNextJobLacks) {

@@ -37,7 +37,7 @@ class Duel {
  public:
   Duel(std::span<const std::byte> script, std::string* trace) : script_(script), world_(1, trace) {
     for (Rank rank = 0; rank < job_size; ++rank) {
-      roster_.push_back({.life = rank, .rank = rank, .endpoint = endpoint_of(rank, 0)});
+      roster_.push_back({.life = rank + 1U, .rank = rank, .endpoint = endpoint_of(rank, 0)});
     }
     Station& station = stage_.network.add_station(victim, "victim");
     stage_.network.listen(station, roster_[victim].endpoint);
@@ -90,9 +90,9 @@ class Duel {
                                   .target_rank = victim,
                                   .job_size = job_size,
                                   .purpose = purpose};
-    lines_[static_cast<std::size_t>(purpose)] =
-        &callers_.emplace_back(stage_.network, rogue_station_, roster_[victim].endpoint, greeting,
-                               wire::Secret{}, [](const wire::Greeting&) {});
+    lines_[static_cast<std::size_t>(purpose)] = &callers_.emplace_back(
+        stage_.network, rogue_station_, roster_[victim].endpoint, wire::Letter{greeting},
+        wire::Secret{}, [](const wire::Greeting&) {});
     world_.run_for(1ms);
     if (purpose == Purpose::control) send(purpose, {.type = FrameType::sync, .size = value()});
   }

@@ -38,7 +38,7 @@ void Nodes::join(Rank rank) {
   options.job_dir = folder_.path();
   options.interface = "lo";
   options.join_timeout = patience;
-  options.evict = true;
+  options.restarted = true;  // It changes nothing until the job has started.
   if (configure_) configure_(options);
   ReadyQueue& queue = queues_.contains(rank) ? *queues_.at(rank) : *pools_[rank];
   nodes_[rank].emplace(Node::join(options, queue));

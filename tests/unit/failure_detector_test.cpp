@@ -121,20 +121,6 @@ TEST_F(FailureDetectorTest, ReportsEachChangeOfSuspicionOnce) {
   EXPECT_FALSE(detector.is_suspected(peer));
 }
 
-TEST_F(FailureDetectorTest, WaitsForALeaseForAsLongAsBytesFlow) {
-  await();
-  const auto hold_back = [this] {
-    detector.note_running(peer, now() - 4500ms);
-    detector.note_path(peer, now() - 4500ms);
-    detector.set_held_back(peer, true);
-  };
-  run_for(30s, [&] {
-    detector.note_progress(peer, now());
-    hold_back();
-  });
-  expect_loss_after(config.lose_after(), hold_back);
-}
-
 TEST_F(FailureDetectorTest, BeginsASuspicionAnewWithEachProofThatComesLate) {
   run_for(5s);
   detector.note_running(peer, now() - 3s);

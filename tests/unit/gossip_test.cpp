@@ -61,7 +61,7 @@ class Talker final : public Gossip::Listener {
   }
 
   void handle_member(const wire::Member& member) override {
-    if (roster.learn(member, Acquaintance::heard_of) == Precedence::newer) {
+    if (roster.learn(member) == Precedence::newer) {
       gossip.note_replaced(member.rank);
     }
   }
@@ -156,15 +156,6 @@ TEST_F(GossipTest, AProofBringsTheNewsThatItsWriterHad) {
   reader.ask(neighbour, 1s);
   EXPECT_TRUE(reader.has_proof_of(1));
   EXPECT_TRUE(reader.roster.is_current(2, replacement.life));
-}
-
-TEST_F(GossipTest, ARankIsInformedUpToItsOldestProofOfThoseThatStay) {
-  neighbour.ask(distant, 1s);
-  reader.ask(neighbour, 2s);
-  EXPECT_EQ(reader.gossip.informed_at(reader.clock(3s)), reader.gossip.proof_of(2));
-  neighbour.handle_departure(2);
-  reader.ask(neighbour, 3s);
-  EXPECT_EQ(reader.gossip.informed_at(reader.clock(4s)), reader.clock(3s - unit));
 }
 
 }  // namespace

@@ -26,6 +26,7 @@ struct RunArguments {
   unsigned max_restarts = 10;
   std::optional<std::string> hosts_file;
   std::optional<std::string> remote_start;
+  std::uint16_t keeper_port = 0;
 };
 
 int run(const RunArguments& arguments) {
@@ -42,6 +43,7 @@ int run(const RunArguments& arguments) {
                                    .ranks = arguments.ranks,
                                    .command = arguments.program,
                                    .remote_start = remote_start,
+                                   .keeper_port = arguments.keeper_port,
                                    .environment = environment},
                                   restarts);
   }
@@ -88,6 +90,8 @@ void add_options(CLI::App& command, RunArguments& arguments) {
   hosts->excludes(launch::add_short_slice_option(command, arguments.short_slice));
   command.add_option("--remote-start", arguments.remote_start, "A command that works as ssh does")
       ->type_name("CMD")
+      ->needs(hosts);
+  command.add_option("--keeper-port", arguments.keeper_port, "Where the ranks call this launcher")
       ->needs(hosts);
 }
 

@@ -5,8 +5,8 @@
 #include <stdexcept>
 
 #include "cli/commands.hpp"
+#include "cli/job_argument.hpp"
 #include "cli/status/render.hpp"
-#include "launch/local_job.hpp"
 
 namespace landfall::cli {
 namespace {
@@ -21,12 +21,7 @@ struct Request {
 
 void show_status(const Request& request) {
   constexpr std::size_t rows_on_a_screen = 16;
-  Options job = job_from_environment();
-  if (!request.job_dir.empty()) {
-    job.job_dir = request.job_dir;
-    job.hosts_file.clear();
-  }
-  if (job.hosts_file.empty() && !job.job_dir.empty()) launch::move_to_network_of(job.job_dir);
+  const Options job = reach_job(request.job_dir);
   const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
       std::chrono::duration<double>(request.timeout_s));
   const status::WaitGraph graph(ask_status(job, timeout));
@@ -56,8 +51,7 @@ void show_status(const Request& request) {
 void add_status_command(CLI::App& app) {
   const auto request = std::make_shared<Request>();
   CLI::App* command = app.add_subcommand("status", "Show what each rank of a job is waiting for");
-  command->add_option("JOB_DIR", request->job_dir,
-                      "The job's folder (default: LANDFALL_HOSTS, or LANDFALL_JOB_DIR)");
+  add_job_argument(*command, request->job_dir);
   auto* json = command->add_flag("--json", request->json, "Print one JSON object");
   command->add_flag("--all", request->all, "List every rank");
   command->add_option("--rank", request->rank, "Show one rank in full")->excludes(json);

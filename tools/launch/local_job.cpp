@@ -42,6 +42,7 @@ struct LocalJob::State {
   // Ranks drop the blanks around a variable, such as a script's carriage return.
   Guardian guardian{bootstrap::trim(spec.job_dir.native())};
   std::unique_ptr<Star> star = star_for(spec, guardian);
+  std::optional<LaunchLog> log;
   RankSet ranks{spec.ranks, spec.output, guardian};
 };
 
@@ -85,6 +86,26 @@ void LocalJob::signal(Rank rank, int signal_number) {
   state_->ranks.process(rank).signal(signal_number);
 }
 
+void LocalJob::start_keeper(const std::string& landfall_command) {
+  if (!state_->star) {
+    state_->log.emplace(Options{.job_dir = job_dir(),
+                                .secret_file = variable("LANDFALL_SECRET_FILE"),
+                                .interface = interface()});
+    return;
+  }
+  state_->log.emplace(job_dir(),
+                      ProcessSpec{.command = on_switch({landfall_command, "keeper", job_dir()}),
+                                  .environment = {{"LANDFALL_INTERFACE", interface()}},
+                                  .output = "/dev/null",
+                                  .errors = "/dev/null",
+                                  .registry = state_->guardian.registry()});
+}
+
+void LocalJob::retire(const std::vector<Rank>& ranks) {
+  membership::Log(membership::storage_in_folder(job_dir()))
+      .end_ranks(membership::Entry::Kind::retire, ranks);
+}
+
 std::optional<Exit> LocalJob::wait(Rank rank, std::chrono::milliseconds timeout) {
   return state_->ranks.process(rank).wait_for(timeout);
 }
@@ -94,10 +115,12 @@ int LocalJob::supervise() {
 }
 
 int LocalJob::run(const Command& command, unsigned restarts) {
+  start_keeper(this_program());
   return launch::supervise(state_->ranks,
                            {.start = [&](Rank rank) { start(rank, command); },
                             .restarts = restarts,
-                            .location = {{"LANDFALL_JOB_DIR", job_dir()}, {"LANDFALL_HOSTS", ""}}});
+                            .location = {{"LANDFALL_JOB_DIR", job_dir()}, {"LANDFALL_HOSTS", ""}},
+                            .log = &*state_->log});
 }
 
 std::string LocalJob::output(Rank rank) const {

@@ -59,6 +59,12 @@ class LocalJob {
   /// Signals the rank's process group. Does nothing once the rank has ended.
   void signal(Rank rank, int signal_number);
 
+  /// Runs a keeper for the job from now on, as `run` does. Ranks with networks of their own need
+  /// the `landfall` command for that.
+  void start_keeper(const std::string& landfall_command);
+  /// Enters in the job's log that these ranks' processes are gone. A keeper tells the others.
+  void retire(const std::vector<Rank>& ranks);
+
   /// Empty if the rank is still there, running or stopped, after `timeout`.
   std::optional<Exit> wait(Rank rank, std::chrono::milliseconds timeout = {});
   /// Starts `command` as every rank and waits for them as `landfall run` does, and returns its exit

@@ -84,15 +84,6 @@ bool RankSet::has_earlier_proxies() const {
   });
 }
 
-bool RankSet::have_others_finished(Rank rank) const {
-  for (Rank other = 0; other < size(); ++other) {
-    if (other == rank) continue;
-    const auto exit = started(other) ? process(other).wait_for({}) : std::nullopt;
-    if (!exit || !exit->ok()) return false;
-  }
-  return size() > 1;
-}
-
 std::optional<Exit> RankSet::farewell_of(Rank rank) const {
   const Slot& slot = slots_.at(rank);
   // One closes each stream, but the way from the host may have merged them.

@@ -52,8 +52,6 @@ class RankSet {
 
   /// Whether the proxy of a process that has been replaced still runs.
   [[nodiscard]] bool has_earlier_proxies() const;
-  /// Whether there are other ranks, and each has exited with 0.
-  [[nodiscard]] bool have_others_finished(Rank rank) const;
   /// What the present process has told of its end, once all of its output has come.
   [[nodiscard]] std::optional<Exit> farewell_of(Rank rank) const;
   [[nodiscard]] const std::vector<LabelledPipe>& pipes_of(Rank rank) const {

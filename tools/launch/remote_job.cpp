@@ -16,6 +16,7 @@
 #include "launch/keeper.hpp"
 #include "launch/rank_set.hpp"
 #include "launch/supervisor.hpp"
+#include "membership/keeper_line.hpp"
 
 namespace landfall::launch {
 namespace {
@@ -96,15 +97,19 @@ std::string private_copy(const Guardian& guardian, const char* name, const std::
   return path;
 }
 
+/// It is new even if the user gives one, or a second launch's restarts could enter this job.
+std::string id_of(const std::string& launch) {
+  const std::string given = variable("LANDFALL_JOB_ID");
+  return given.empty() ? launch : given + '.' + launch;
+}
+
 /// NAME=value for each option that the user has set, and for the job's id.
 Command option_assignments(Environment environment, const std::string& launch) {
   environment.merge(current_environment());
   for (const char* ours : {"PID", "RANK", "SIZE", "JOB_DIR", "HOSTS", "HOST_LIST", "SECRET_FILE"}) {
     environment.erase(std::string("LANDFALL_") + ours);
   }
-  // The id is new even if the user gives one, or a second launch's restarts could enter this job.
-  const std::string given = variable("LANDFALL_JOB_ID");
-  environment["LANDFALL_JOB_ID"] = given.empty() ? launch : given + '.' + launch;
+  environment["LANDFALL_JOB_ID"] = id_of(launch);
   environment["LANDFALL_LAUNCH"] = launch;
   Command assignments;
   for (const auto& [name, value] : environment) {
@@ -148,12 +153,18 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   check_loopback(std::span(slots).first(size), spec.hosts_file);
   const std::string secret = secret_text();
   const std::string launch = bootstrap::make_secret_text().substr(0, 16);
+  raise_descriptor_limit();
+  const Guardian guardian({});
+  const std::string secret_file = private_copy(guardian, "secret", secret);
+  LaunchLog log({.secret_file = secret_file, .job_id = id_of(launch)}, spec.keeper_port);
+
   Environment environment = spec.environment;
+  // Without restarts the log only makes errors prompt, so ranks need not be able to call here.
+  environment["LANDFALL_KEEPER"] =
+      log.address() + std::string(restarts > 0 ? "" : membership::or_no_keeper);
   environment[bootstrap::called_at_variable] = addresses_of(slots.front().host);
   const Command with_options = wrapped({"env"}, option_assignments(environment, launch));
 
-  raise_descriptor_limit();
-  const Guardian guardian({});
   RankSet ranks(size, Output::labelled, guardian, keeper::farewell(launch));
   const auto from_afar = [&](Rank rank, const Command& command) {
     const HostSlot& slot = slots[rank];
@@ -168,13 +179,7 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
     return from_afar(rank, wrapped(wrapped(variables, place), kept));
   };
   const auto again_on_host = [&](Rank rank) {
-    Command variables = with_options;
-    // The old process may have outlived its connection.
-    variables.emplace_back("LANDFALL_EVICT=1");
-    variables.push_back(fmt::format("LANDFALL_RESTARTED={}", bootstrap::on_by_launcher));
-    // `join` cannot tell ranks that have finished from a firewall that refuses for a while.
-    if (ranks.have_others_finished(rank)) variables.emplace_back("LANDFALL_JOIN_TIMEOUT=1s");
-    return on_host(rank, variables);
+    return on_host(rank, wrapped(with_options, {"LANDFALL_RESTARTED=1"}));
   };
   const auto start = [&](Rank rank) {
     ranks.start(rank, {.command = on_host(rank, with_options),
@@ -184,14 +189,16 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
   Environment location;
   if (restarts > 0) {
     location = {{"LANDFALL_HOSTS", private_copy(guardian, "hosts", hosts)},
-                {"LANDFALL_SECRET_FILE", private_copy(guardian, "secret", secret)},
+                {"LANDFALL_SECRET_FILE", secret_file},
                 {"LANDFALL_SIZE", std::to_string(size)}};
   }
-  return supervise(
-      ranks,
-      {.start = start, .restarts = restarts, .location = location, .await_end = [&](Rank rank) {
-         return from_afar(rank, keeper::await_end(launch, rank));
-       }});
+  return supervise(ranks, {.start = start,
+                           .restarts = restarts,
+                           .location = location,
+                           .log = &log,
+                           .await_end = [&](Rank rank) {
+                             return from_afar(rank, keeper::await_end(launch, rank));
+                           }});
 }
 
 }  // namespace landfall::launch

@@ -13,7 +13,8 @@ struct RemoteJobSpec {
   Command command;
   /// Called as ssh is: with a host and one line for that host's shell as two more arguments.
   Command remote_start;
-  Environment environment{};  ///< LANDFALL_* variables that override those of this process.
+  std::uint16_t keeper_port = 0;  ///< Where the ranks call this process. 0: any.
+  Environment environment{};      ///< LANDFALL_* variables that override those of this process.
 };
 
 /// ssh, told to ask for no password and to notice a host that has died.

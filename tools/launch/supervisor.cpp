@@ -26,7 +26,11 @@ constexpr unsigned failures_named = 8;
 class Supervisor {
  public:
   Supervisor(RankSet& ranks, const Supervision& supervision)
-      : ranks_(ranks), start_(supervision.start), restarts_(supervision.restarts) {
+      : ranks_(ranks),
+        start_(supervision.start),
+        log_(supervision.log),
+        may_restart_(supervision.restarts > 0),
+        restarts_(supervision.restarts) {
     if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location);
     if (supervision.await_end) end_watch_.emplace(ranks, supervision.await_end);
   }
@@ -137,7 +141,18 @@ class Supervisor {
     // Of ranks found dead together, one that a signal ended is the likelier cause.
     std::stable_partition(ended.begin(), ended.end(),
                           [](const auto& end) { return end.second.signal != 0; });
+    if (log_ != nullptr) enter_in_log(ended);
     for (const auto& [rank, exit] : ended) handle_exit(rank, exit);
+  }
+
+  /// Ranks that end together get one entry, so that their replacements need only one roll call.
+  void enter_in_log(const std::vector<std::pair<Rank, Exit>>& ended) {
+    std::vector<Rank> finished;
+    std::vector<Rank> failed;
+    for (const auto& [rank, exit] : ended) (exit.ok() ? finished : failed).push_back(rank);
+    log_->retire(failed);
+    // Only a replacement has to know of these.
+    if (may_restart_) log_->finish(finished);
   }
 
   /// False if the new process cannot start.
@@ -157,7 +172,8 @@ class Supervisor {
   }
 
   void handle_exit(Rank rank, const Exit& exit) {
-    if (!exit.ok() && phase_ == Phase::running && restarts_ > 0 && restart(rank, exit)) return;
+    const bool could_help = !exit.ok() && exit.code != LANDFALL_EXIT_UNHEARD_FAILURE;
+    if (could_help && phase_ == Phase::running && restarts_ > 0 && restart(rank, exit)) return;
     live_.erase(rank);
     ranks_.hang_up(rank);
     if (exit.ok()) return;
@@ -222,6 +238,8 @@ class Supervisor {
   SignalQueue signals_{{SIGCHLD, SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGTSTP, SIGUSR1, SIGUSR2}};
   RankSet& ranks_;
   std::function<void(Rank)> start_;
+  LaunchLog* log_;
+  bool may_restart_;
   unsigned restarts_;
   std::optional<Surveyor> surveyor_;  // Only while a rank can be replaced.
   std::optional<EndWatch> end_watch_;

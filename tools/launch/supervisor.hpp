@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "launch/launch_log.hpp"
 #include "launch/rank_set.hpp"
 
 namespace landfall::launch {
@@ -13,6 +14,8 @@ struct Supervision {
   unsigned restarts = 0;
   /// With these variables, this program's `status` command finds the job. Needed for restarts.
   Environment location{};
+  /// Where the ends of ranks are entered, if anywhere.
+  LaunchLog* log = nullptr;
   /// For ranks on other hosts: see `EndWatch`.
   std::function<Command(Rank)> await_end{};
 };

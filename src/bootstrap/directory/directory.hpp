@@ -17,8 +17,6 @@ struct Listing {
   Endpoints endpoints{};
   std::string problem{};    ///< Why there are none.
   bool is_pending = false;  ///< Its host's name is still being looked up.
-  /// Where the rank is if this process has moved away from its host, which shifts the ports there.
-  Endpoints if_shifted{};
   /// Where the rank is if its predecessor still held the port when it started.
   Endpoints if_displaced{};
 };
@@ -53,19 +51,6 @@ class Directory {
   /// Whether a job of this name is known to have started. With hosts, each rank knows only whether
   /// it has been in that job itself, on this host.
   [[nodiscard]] virtual bool is_founded() const { return false; }
-
-  // What a shared directory can tell across a partition.
-
-  /// Shows that the process with this life runs, for as long as the result is kept.
-  virtual std::shared_ptr<void> show_life(std::uint64_t /*life*/) { return {}; }
-  /// False proves nothing. Call `show_life` first.
-  [[nodiscard]] virtual bool shows_life(std::uint64_t /*life*/) const { return false; }
-  virtual void record_replacement(const wire::Member& /*member*/) {}
-  /// The recorded replacements that `roster` may lack.
-  [[nodiscard]] virtual std::vector<wire::Member> replacements_beyond(
-      const std::vector<wire::Member>& /*roster*/) const {
-    return {};
-  }
 
  private:
   [[nodiscard]] virtual wire::Secret key() const = 0;

@@ -15,19 +15,15 @@ namespace {
 // Below the kernel's ephemeral range, where an outgoing connection could take a rank's port.
 constexpr NumberRange default_ports{24'600, 32'767};
 
-/// Ranks without a port of their own take their host's free ports in turn. Returns, for the last
-/// such rank of each host, the port that comes after its own.
-std::map<Rank, std::uint16_t> assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
-  std::map<std::string, Rank> last_rank;
+/// Ranks without a port of their own take their host's free ports in turn.
+void assign_ports(std::vector<HostSlot>& slots, NumberRange ports) {
   std::map<std::string, std::uint32_t> next_port;
   std::map<std::string, std::vector<std::uint16_t>> listed;
   for (const HostSlot& slot : slots) {
     if (slot.port != 0) listed[slot.host].push_back(slot.port);
   }
-  for (Rank rank = 0; rank < slots.size(); ++rank) {
-    HostSlot& slot = slots[rank];
+  for (HostSlot& slot : slots) {
     if (slot.port != 0) continue;
-    last_rank[slot.host] = rank;
     std::uint32_t& port = next_port.emplace(slot.host, ports.first).first->second;
     while (std::ranges::count(listed[slot.host], port) > 0) ++port;
     if (port > ports.last) {
@@ -36,11 +32,6 @@ std::map<Rank, std::uint16_t> assign_ports(std::vector<HostSlot>& slots, NumberR
     }
     slot.port = static_cast<std::uint16_t>(port++);
   }
-  std::map<Rank, std::uint16_t> ports_after;
-  for (const auto& [host, port] : next_port) {
-    if (port <= ports.last) ports_after[last_rank[host]] = static_cast<std::uint16_t>(port);
-  }
-  return ports_after;
 }
 
 class HostDirectory final : public Directory {
@@ -55,9 +46,7 @@ class HostDirectory final : public Directory {
     }
     if (role == Role::member || options.size > 1) slots_.resize(options.size);
     if (options.first_port != 0) ports_ = {options.first_port, options.last_port};
-    ports_after_ = assign_ports(slots_, ports_);
-    // Moving this rank's line shifts only the ports of later ones.
-    ports_after_.erase(ports_after_.begin(), ports_after_.upper_bound(options.rank));
+    assign_ports(slots_, ports_);
     if (options.secret_file.empty()) {
       refuse("{} needs LANDFALL_SECRET_FILE: a private file with the same text on every host",
              source);
@@ -83,10 +72,6 @@ class HostDirectory final : public Directory {
     for (wire::Endpoint& endpoint : listing.endpoints) endpoint.port = slot.port;
     listing.if_displaced = listing.endpoints;
     for (wire::Endpoint& endpoint : listing.if_displaced) endpoint.port = spare_port(rank);
-    if (const auto after = ports_after_.find(rank); after != ports_after_.end()) {
-      listing.if_shifted = listing.endpoints;
-      for (wire::Endpoint& endpoint : listing.if_shifted) endpoint.port = after->second;
-    }
     return listing;
   }
 
@@ -112,7 +97,6 @@ class HostDirectory final : public Directory {
   std::string job_id_;
   std::vector<HostSlot> slots_;
   wire::Secret key_{};
-  std::map<Rank, std::uint16_t> ports_after_;
   Resolver resolver_;
   std::optional<HostMark> mark_;
 };

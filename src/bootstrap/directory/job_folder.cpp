@@ -1,10 +1,8 @@
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
-#include "bootstrap/join/life_lock.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
-#include "wire/layout.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -16,7 +14,7 @@ std::string folder_of_stage(const std::string& job_dir, const std::string& stage
 
 /// Holds `secret`, a random `token`, `size`, any `id`, and for observers the name of each rank's
 /// latest stage in `stage-of-N`. A stage's folder holds each rank's endpoints in `rank-N` and, once
-/// all have come, `started`. Each replacement adds a `replacement-RANK-GENERATION-LIFE` there.
+/// all have come, `started`. The job's log is in the top folder too.
 class JobFolder final : public Directory {
  public:
   JobFolder(const Options& options, Role role)
@@ -66,40 +64,6 @@ class JobFolder final : public Directory {
   }
 
   [[nodiscard]] bool is_founded() const override { return stage_.has("started"); }
-
-  std::shared_ptr<void> show_life(std::uint64_t life) override {
-    lock_ = std::make_shared<LifeLock>(folder_.path() + "/token", life);
-    return lock_;
-  }
-
-  [[nodiscard]] bool shows_life(std::uint64_t life) const override {
-    return lock_->is_held_by(life);
-  }
-
-  /// Each has a name of its own, so one that was stopped cannot hide a later one.
-  void record_replacement(const wire::Member& member) override {
-    stage_.write(fmt::format("replacement-{}-{}-{}", member.rank, member.generation, member.life),
-                 std::string(reinterpret_cast<const char*>(&member), sizeof member));
-  }
-
-  [[nodiscard]] std::vector<wire::Member> replacements_beyond(
-      const std::vector<wire::Member>& roster) const override {
-    std::vector<wire::Member> members;
-    for (const std::string& name : stage_.names()) {
-      const std::vector<std::string_view> parts = split(name, '-');
-      if (parts.size() != 4 || parts[0] != "replacement") continue;
-      const Rank rank = parse_number<Rank>(parts[1]).value_or(size_);
-      if (rank >= size_ || parse_number<std::uint32_t>(parts[2]) < roster[rank].generation ||
-          parse_number<std::uint64_t>(parts[3]) == roster[rank].life) {
-        continue;
-      }
-      const std::string bytes = stage_.read(name).value_or("");
-      if (bytes.size() != sizeof(wire::Member))
-        refuse("the job file {}/{} is damaged", stage_.path(), name);
-      members.push_back(wire::load<wire::Member>(std::as_bytes(std::span(bytes))));
-    }
-    return members;
-  }
 
  private:
   [[nodiscard]] wire::Secret key() const override {
@@ -154,7 +118,6 @@ class JobFolder final : public Directory {
   std::string secret_file_;
   std::string token_;
   Rank size_ = 0;
-  std::shared_ptr<LifeLock> lock_;
 };
 
 }  // namespace

@@ -17,7 +17,7 @@
 namespace landfall::bootstrap {
 namespace {
 
-constexpr off_t largest_file_bytes = 1 << 20;
+constexpr off_t largest_file_bytes = 16 << 20;
 
 bool write_all(int file, std::string_view text) {
   while (!text.empty()) {
@@ -56,17 +56,6 @@ void PrivateFolder::claim() {
 
 bool PrivateFolder::has(const std::string& name) const {
   return ::faccessat(open_folder(path_).get(), name.c_str(), F_OK, 0) == 0;
-}
-
-std::vector<std::string> PrivateFolder::names() const {
-  std::vector<std::string> names;
-  try {
-    for (const auto& entry : std::filesystem::directory_iterator(path_))
-      names.push_back(entry.path().filename());
-  } catch (const std::filesystem::filesystem_error& error) {
-    refuse("cannot list the job folder {}: {}", path_, error.code().message());
-  }
-  return names;
 }
 
 std::optional<std::string> PrivateFolder::read(const std::string& name) const {

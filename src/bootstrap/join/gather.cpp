@@ -55,7 +55,7 @@ class Gathering {
     // Children that came first have backed off by now.
     Clock::time_point wake_children_at = started_at_ + 20ms;
     while (!roster_) {
-      if (rank_ == 0 && members_.is_whole()) return members_.roster(make_run());
+      if (rank_ == 0 && members_.is_whole()) return found();
       const auto now = Clock::now();
       if (now >= joiner_.deadline()) attendance_.time_out();
       if (now >= next_report()) report_to_parent();
@@ -65,6 +65,7 @@ class Gathering {
       }
       if (now >= next_round) {
         probe();
+        if (roster_) break;
         next_round = Clock::now() + round_;
       }
       joiner_.rpc.wait(std::min({joiner_.deadline(), next_round, wake_children_at, next_report()}));
@@ -73,8 +74,16 @@ class Gathering {
   }
 
  private:
+  /// The log has the roster before any rank does, so a replacement never has to search for it.
+  Roster found() {
+    Roster roster = members_.roster(make_run());
+    if (joiner_.registry == nullptr) return roster;
+    return joiner_.registry->found(joiner_, std::move(roster));
+  }
+
   Letter answer(const wire::Greeting& greeting) {
     Letter message = joiner_.answer_joining(greeting);
+    was_fenced_ = was_fenced_ || greeting.purpose == Purpose::fence;
     if (greeting.purpose != Purpose::join || greeting.job_size != size_ ||
         greeting.target_rank != rank_ || greeting.sender.rank >= size_) {
       return message;
@@ -82,7 +91,6 @@ class Gathering {
     attendance_.note_caller(greeting.sender.rank);
     if (is_parent(greeting.sender.rank) && !parent_listens_) report_due_ = {};
     if (greeting.report_bytes > 0) message.greeting.verdict = Verdict::accepted;
-    message.greeting.is_retry = static_cast<std::uint8_t>(joiner_.options.restarted);
     message.enclose(attendance_.signs());
     return message;
   }
@@ -141,9 +149,7 @@ class Gathering {
   }
 
   void take_roster(const Outcome& outcome) {
-    if (roster_) return;
-    roster_ = joiner_.roster_in(outcome.message);
-    if (roster_) joiner_.learn_own_address(outcome);
+    if (!roster_) roster_ = joiner_.roster_in(outcome.message);
   }
 
   [[nodiscard]] bool is_parent(Rank rank) const {
@@ -173,6 +179,10 @@ class Gathering {
   /// Detects a job that is running already, and ranks that have started but cannot reach this one.
   void probe() {
     ++rounds_;
+    // The ranks that had the roster may all have died before they could pass it on.
+    if (joiner_.registry != nullptr && (was_fenced_ || joiner_.options.restarted))
+      roster_ = joiner_.registry->founders(joiner_, /*must_know=*/false);
+    if (roster_) return;
     if (rank_ != 0 && !parent_listens_) {
       // Reporting to the ancestors of a missing parent lets the error name exactly who is missing.
       for (Rank rank = tree::parent_of(rank_); rank != 0;) {
@@ -181,8 +191,6 @@ class Gathering {
       }
     }
     call_missing_children();
-    if (joiner_.is_nearly_out_of_time())
-      joiner_.call_callers([this](const Outcome& outcome) { take_roster(outcome); });
     // Those who have come share the work, so that a late host causes no storm.
     const std::size_t share = parent_listens_ ? 0 : probes_each_round / attendance_.count();
     std::size_t probes = rank_ == 0 ? probes_each_round : std::max<std::size_t>(share, 1);
@@ -234,6 +242,7 @@ class Gathering {
   std::optional<Roster> roster_;
   Clock::time_point report_due_{};
   bool has_news_ = false;
+  bool was_fenced_ = false;  // A replacement has called, so the job has been founded.
   bool parent_listens_ = false;
   unsigned rounds_ = 0;
   Rank next_absent_ = rank_;

@@ -8,13 +8,10 @@
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/detours.hpp"
 #include "bootstrap/join/gather.hpp"
-#include "bootstrap/join/rejoin.hpp"
-#include "bootstrap/join/search.hpp"
 #include "bootstrap/join/tree.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"
-#include "os/elapsed_clock.hpp"
 
 namespace landfall::bootstrap {
 namespace {
@@ -104,8 +101,6 @@ Listener open_listener(const Options& options, Directory& directory, const Inter
   return listener;
 }
 
-bool may_replace(const Options& options) { return options.restarted || options.evict; }
-
 /// A script may run several programs, and only the user can say which of them belong together.
 void require_stage(const Options& options) {
   if (options.stage || options.size == 1 || options.exchange) return;
@@ -132,69 +127,50 @@ std::string describe_name(const Options& options, const Directory& directory) {
       directory.assignment(options.rank) ? "LANDFALL_JOB_ID" : "folder", options.rank);
 }
 
-/// Why this process must not start a new job, if it must not.
-std::optional<Search> search_for(const Options& options, const Directory& directory,
-                                 const Listener& listener) {
-  const bool is_founded = directory.is_founded();
-  if (is_founded && !may_replace(options)) refuse_used_name(options, directory);
-  if (listener.port_conflict)
-    return Search{.otherwise = *listener.port_conflict, .may_gather = false};
-  if (!is_founded) return std::nullopt;
-  return Search{.otherwise =
-                    fmt::format("rank {} was restarted, but its job has ended and {} is stale",
-                                options.rank, describe_name(options, directory))};
+/// The roster with which the name was founded, perhaps just now. Empty if only a mark tells of it.
+std::optional<Roster> find_founders(Joiner& joiner, const Listener& listener, bool is_used) {
+  if (joiner.options.restarted && joiner.registry != nullptr) {
+    if (auto founders = joiner.registry->founders(joiner, /*must_know=*/true)) return founders;
+  }
+  if (is_used) return std::nullopt;
+  // Founders find each other only at the ports that the hosts file gives them.
+  if (listener.port_conflict) give_up("{}", *listener.port_conflict);
+  return gather(joiner);
 }
 
 /// Joins a job that may or may not have started.
-Roster join_or_replace(Joiner& joiner, const Listener& listener, std::optional<Search> search) {
+Roster join_or_replace(Joiner& joiner, const Listener& listener, bool is_used) {
   const Rank rank = joiner.self.rank;
-  for (;;) {
-    std::optional<Roster> roster = search ? find_running_job(joiner, *search) : std::nullopt;
-    if (!roster) {
-      if (search) joiner.directory.publish(rank, listener.endpoints);
-      roster = gather(joiner);
-    }
-    joiner.directory.mark_founded();
-    if (joiner.is_founder_in(*roster)) {
-      joiner.self = (*roster)[rank];
-      send_roster_to_children(joiner, *roster);
-      take_detours(joiner, *roster);
-      return std::move(*roster);
-    }
-    if (!may_replace(joiner.options)) refuse_used_name(joiner.options, joiner.directory);
-    // The others know a way to the old process's address, if only by a detour.
-    const Address& known = (*roster)[rank].endpoint.address;
-    if (!joiner.is_verified && joiner.interfaces.owns(known)) joiner.self.endpoint.address = known;
+  std::optional<Roster> roster = find_founders(joiner, listener, is_used);
+  joiner.directory.mark_founded();
+  if (roster && joiner.is_founder_in(*roster)) {
+    joiner.self = (*roster)[rank];
+    send_roster_to_children(joiner, *roster);
     take_detours(joiner, *roster);
-    // Any sooner, a process that is refused would hide the one that keeps the rank. Any later, the
-    // next replacement could not find this one, or this one could hide its own successor.
-    const auto publish = [&] {
-      if (!joiner.options.exchange) joiner.directory.publish(rank, listener.endpoints);
-    };
-    if (take_over(joiner, *roster, publish)) {
-      return std::move(*roster);
-    }
-    if (Clock::now() >= joiner.deadline()) {
-      give_up("rank {} found its job, but the other ranks are closing, gone or cut off", rank);
-    }
-    // The job is out of reach for a moment, or it is an earlier one, which is ending.
-    joiner.self.generation = 0;
-    joiner.self.run = {};
-    joiner.rpc.wait_for(std::chrono::milliseconds(50));
+    return std::move(*roster);
   }
+  if (!joiner.options.restarted) refuse_used_name(joiner.options, joiner.directory);
+  if (joiner.registry == nullptr) {
+    give_up(
+        "rank {} cannot be replaced, since its job has no log. Start the job with `landfall run`, "
+        "or with a job folder, or with `landfall keeper` and LANDFALL_KEEPER",
+        rank);
+  }
+  joiner.directory.publish(rank, listener.endpoints);
+  return joiner.registry->replace(joiner);
 }
 
 }  // namespace
 
-Membership join(const Options& options) {
+Membership join_with(const Options& options, Registry* registry) {
   check_options(options);
   require_stage(options);
-  const Clock::time_point began = os::ElapsedClock::look_for_gaps();
   const auto directory = open_directory(options, Role::member);
   const Interfaces interfaces;
   Listener listener = open_listener(options, *directory, interfaces);
-  const std::optional<Search> search = search_for(options, *directory, listener);
-  if (!search) directory->publish(options.rank, listener.endpoints);
+  const bool is_used = directory->is_founded();
+  if (is_used && !options.restarted) refuse_used_name(options, *directory);
+  if (!is_used) directory->publish(options.rank, listener.endpoints);
 
   wire::Secret secret = directory->secret();
   RpcLoop rpc(secret);
@@ -203,28 +179,21 @@ Membership join(const Options& options) {
                 .interfaces = interfaces,
                 .listeners = listener.sockets,
                 .rpc = rpc,
+                .registry = registry,
                 .began_at = Clock::now(),
                 .self = {.life = random_value<std::uint64_t>() | 1,
                          .rank = options.rank,
                          .endpoint = listener.advertised},
                 .is_verified = listener.is_verified};
-  std::shared_ptr<void> sign_of_life = directory->show_life(joiner.self.life);
   joiner.serve_as_joining();
 
-  Roster roster = join_or_replace(joiner, listener, search);
+  Roster roster = join_or_replace(joiner, listener, is_used);
   joiner.listen_for_another_host(roster);
   rpc.stop_serving();
-  joiner.apply_replacements(roster);
   secret.run = joiner.self.run;
-  return {options.rank,
-          secret,
-          std::move(listener.sockets),
-          std::move(roster),
-          began,
-          joiner.revoked_channels,
-          std::move(joiner.former_members),
-          std::move(sign_of_life),
-          rpc.detours()};
+  return {
+      options.rank, secret, std::move(listener.sockets), std::move(roster), joiner.revoked_channels,
+      rpc.detours()};
 }
 
 }  // namespace landfall::bootstrap

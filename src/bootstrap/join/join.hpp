@@ -1,8 +1,8 @@
 #pragma once
 
-#include <memory>
 #include <vector>
 
+#include "bootstrap/join/registry.hpp"
 #include "landfall/options.hpp"
 #include "os/descriptor.hpp"
 #include "wire/detours.hpp"
@@ -16,16 +16,15 @@ struct Membership {
   wire::Secret secret{};
   /// Non-blocking. The first is for the address in the roster.
   std::vector<os::Descriptor> listeners;
-  std::vector<wire::Member> roster;            ///< Indexed by rank.
-  Clock::time_point joined_since;              ///< The roster is no older, by `os::ElapsedClock`.
-  std::uint64_t revoked_channels = 0;          ///< How many a replacement has yet to hear of.
-  std::vector<wire::Member> former_members{};  ///< Replaced processes that may not know it.
-  std::shared_ptr<void> sign_of_life{};        ///< To be kept until the node has closed.
+  std::vector<wire::Member> roster;    ///< Indexed by rank.
+  std::uint64_t revoked_channels = 0;  ///< How many a replacement has yet to hear of.
   wire::Detours detours{};
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.
 /// Throws `Exception`.
-Membership join(const Options& options);
+Membership join_with(const Options& options, Registry* registry);
+/// The same for a job without a log, whose ranks cannot be replaced.
+inline Membership join(const Options& options) { return join_with(options, nullptr); }
 
 }  // namespace landfall::bootstrap

@@ -11,10 +11,6 @@
 namespace landfall::bootstrap {
 namespace {
 
-constexpr std::size_t most_callers = 16;
-constexpr std::chrono::seconds last_stretch{10};
-/// Until then, a rank that refuses a call is most likely still starting.
-constexpr std::chrono::milliseconds look_aside_after{500};
 constexpr std::chrono::milliseconds wait_for_a_name{500};
 
 }  // namespace
@@ -24,17 +20,7 @@ Letter Joiner::make_message(wire::Purpose purpose, Rank target) const {
 }
 
 Letter Joiner::answer_joining(const wire::Greeting& greeting) {
-  if (greeting.purpose == wire::Purpose::fence && greeting.job_size == options.size) {
-    note_replacement(greeting.sender);
-  }
   const wire::Member& sender = greeting.sender;
-  if (greeting.purpose == wire::Purpose::health && greeting.target_life == 0)
-    called_back_by.insert(sender.rank);
-  if (sender.run != wire::Run{} && sender.generation > 0 && greeting.job_size == options.size &&
-      sender.rank < options.size && sender.rank != self.rank) {
-    if (callers.size() >= most_callers) callers.erase(callers.begin());
-    callers[sender.rank] = sender.endpoint;
-  }
   // A process that has a run may be a leftover of an earlier one, which must capture nobody.
   if (!options.interface.empty() && greeting.purpose == wire::Purpose::join &&
       greeting.job_size == options.size && sender.run == wire::Run{} && self.rank != 0 &&
@@ -50,20 +36,6 @@ void Joiner::serve_as_joining() {
   rpc.serve(
       listeners, [this](const wire::Greeting& greeting) { return answer_joining(greeting); },
       [](Outcome&) {});
-}
-
-void Joiner::note_replacement(const wire::Member& member) {
-  if (member.generation == 0 || member.rank >= options.size || member.rank == self.rank) return;
-  recent_fences[member.rank] = member;
-  wire::Member& known = replacements[{member.run, member.rank}];
-  if (member.generation > known.generation) known = member;
-}
-
-void Joiner::apply_replacements(Roster& roster) const {
-  for (const auto& [key, member] : replacements) {
-    wire::Member& listed = roster[member.rank];
-    if (member.run == listed.run && member.generation > listed.generation) listed = member;
-  }
 }
 
 bool Joiner::follows_names() const {
@@ -122,11 +94,6 @@ void Joiner::call(Letter message, const CallHandler& handler) {
     Outcome unlisted{Result::unlisted, listing.problem};
     return handler(unlisted);
   }
-  std::vector<Endpoints> elsewhere;
-  elsewhere.push_back(std::move(listing.if_shifted));
-  // A displaced rank may be a leftover of an earlier run, which must not capture a new one.
-  if (options.restarted || options.evict || is_nearly_out_of_time())
-    elsewhere.push_back(std::move(listing.if_displaced));
   const auto take = [=, this](Outcome& outcome) {
     // What this host does says nothing about another that has the same address, as on a bridge.
     if (outcome.result == Result::foreign && !is_here(endpoints.front()) &&
@@ -136,34 +103,9 @@ void Joiner::call(Letter message, const CallHandler& handler) {
     const bool is_refused = outcome.refusals.size() == endpoints.size() ||
                             !std::ranges::all_of(outcome.refusals, is_here);
     if (outcome.result == Result::unreachable && is_refused) outcome.result = Result::refused;
-    const bool may_have_moved = outcome.result == Result::refused ||
-                                outcome.result == Result::silent ||
-                                outcome.is(wire::Verdict::wrong_peer);
-    const bool looks_aside = may_have_moved && Clock::now() > began_at + look_aside_after;
-    for (const Endpoints& place : elsewhere) {
-      if (!looks_aside || place.empty()) continue;
-      rpc.call(place, make_message(wire::Purpose::join, rank), call_timeout,
-               [handler](Outcome& aside) {
-                 if (aside.is(wire::Verdict::running)) handler(aside);
-               });
-    }
     handler(outcome);
   };
   rpc.call(endpoints, std::move(message), call_timeout, take);
-}
-
-bool Joiner::is_nearly_out_of_time() const {
-  return Clock::now() >=
-         deadline() - std::min<Clock::duration>(options.join_timeout / 4, last_stretch);
-}
-
-void Joiner::call_callers(const CallHandler& on_running) {
-  for (const auto& [rank, endpoint] : std::exchange(callers, {})) {
-    rpc.call({endpoint}, make_message(wire::Purpose::join, rank), call_timeout,
-             [on_running](Outcome& outcome) {
-               if (outcome.is(wire::Verdict::running)) on_running(outcome);
-             });
-  }
 }
 
 std::optional<Roster> Joiner::roster_in(const Letter& message) const {
@@ -174,17 +116,6 @@ std::optional<Roster> Joiner::roster_in(const Letter& message) const {
 
 bool Joiner::is_founder_in(const Roster& roster) const {
   return roster[self.rank].life == self.life && roster[self.rank].generation == 0;
-}
-
-void Joiner::learn_own_address(const Outcome& outcome) {
-  if (is_verified) return;
-  // A connection within this host verifies no address, but the other rank's is verified already.
-  const Address& theirs = outcome.message.greeting.sender.endpoint.address;
-  if (!interfaces.owns(outcome.remote.address)) {
-    self.endpoint.address = outcome.local.address;
-  } else if (interfaces.owns(theirs)) {
-    self.endpoint.address = theirs;
-  }
 }
 
 }  // namespace landfall::bootstrap

@@ -40,8 +40,6 @@ struct Config {
   std::uint32_t max_revoked_channels = 1 << 22;
   /// In a replacement: how many channels the job had revoked when it joined.
   std::uint64_t revoked_before_joining = 0;
-  /// In a replacement: the replaced processes, of any rank, that may not know it.
-  std::vector<wire::Member> former_members{};
   /// Only so many of the latest revocations keep their reasons.
   std::uint32_t kept_reasons = 1024;
 
@@ -61,7 +59,7 @@ struct Config {
   [[nodiscard]] Duration lose_after() const { return 77 * tick(); }
   [[nodiscard]] Duration longest_close() const { return 68 * tick(); }
 
-  // These never exceed their defaults. The lease does not grow, and neither may a peer's timeout.
+  // These never exceed their defaults, since a peer's timeout may be shorter.
   /// How often each loop looks at its timers.
   [[nodiscard]] Duration pace() const { return std::min<Duration>(tick(), 100ms); }
   [[nodiscard]] Duration suspect_after() const { return 25 * pace(); }

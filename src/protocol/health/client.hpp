@@ -26,8 +26,8 @@ class HealthClient {
                                     const std::string& why) = 0;
 
   // News from other ranks.
-  virtual void handle_member(const wire::Member& member, Acquaintance acquaintance) = 0;
-  virtual void handle_replaced(std::uint32_t generation) = 0;
+  virtual void handle_member(const wire::Member& member) = 0;
+  virtual void handle_replaced() = 0;
   virtual void handle_departure(const wire::Member& member) = 0;
   virtual void handle_revocation(const Revocation& revocation) = 0;
   virtual void handle_tile_trouble(const wire::Member& member, std::uint64_t session,
@@ -35,7 +35,6 @@ class HealthClient {
   virtual void handle_loss_notice(const wire::Member& member, std::uint64_t session,
                                   const std::string& why) = 0;
 
-  virtual void handle_leases_renewed() = 0;
   virtual void note_corruption(Rank rank) = 0;
   /// The last notice of all.
   virtual void handle_health_finished() = 0;

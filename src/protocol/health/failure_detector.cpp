@@ -12,8 +12,6 @@ namespace {
 constexpr std::uint8_t refusals_that_prove_a_crash = 4;
 /// A long timeout is for a process that is stopped, and must not hide one that has been killed.
 constexpr Duration longest_refusal = 5600ms;
-/// Outlasts a hiccup, and the renewal of a lease after it.
-constexpr Duration longest_lapse = 7700ms;
 
 }  // namespace
 
@@ -57,8 +55,6 @@ void FailureDetector::note_progress(Rank rank, Time at) {
   if (gap > steady) peer.flowed_for = {};
   if (gap > 6 * config_.tick()) return;
   peer.flowed_for += gap;
-  // The flow may be what fills the queue, and then leases come back when it ends.
-  if (peer.flowed_for >= steady) peer.held_back_since = never;
   const Time worth = at - steady;
   // If probes are answered, heartbeats would get through too, and their absence means what it says.
   const bool is_all_held_up = clock_.to_awake(at) - peer.path_at > 25 * config_.tick();
@@ -103,17 +99,6 @@ bool FailureDetector::note_refused(Rank rank, bool is_certain) {
 
 void FailureDetector::note_replaced(Rank rank) { peers_[rank].broken_at = never; }
 
-void FailureDetector::set_held_back(Rank rank, bool is_held_back) {
-  Time& since = peers_[rank].held_back_since;
-  since = is_held_back ? std::min(since, clock_.awake()) : never;
-}
-
-/// A lease is as long whatever the timeout, so a shorter one does not shorten this.
-bool FailureDetector::gets_no_lease(const Peer& peer) const {
-  return std::max(peer.held_back_since, peer.awaited_since) <=
-         clock_.awake() - std::max(config_.lose_after(), longest_lapse);
-}
-
 FailureDetector::Findings FailureDetector::poll() {
   // There is time to spare for less, and a busy peer adds that much too.
   const Duration grace = round_trip_ > 10 * config_.tick() ? round_trip_ : Duration::zero();
@@ -129,12 +114,6 @@ FailureDetector::Findings FailureDetector::poll() {
                                  std::max({peer.path_at, peer.flowing_at, peer.path_needed_since}));
     if (is_awaited(rank) && clock_.awake() - grace - oldest >= config_.lose_after()) {
       findings.losses.push_back({rank, std::exchange(peer.epoch, not_awaited), case_against(peer)});
-    } else if (is_awaited(rank) && gets_no_lease(peer)) {
-      findings.losses.push_back(
-          {rank, std::exchange(peer.epoch, not_awaited),
-           fmt::format("its answers are too slow to show that it has not been replaced; a round "
-                       "trip must stay well under {} s, whatever the timeout",
-                       wire::lease.count())});
     }
   }
   return findings;

@@ -50,8 +50,6 @@ class FailureDetector {
   /// Returns true if that proves a crash. A firewall refuses too, so that takes longer than a
   /// hiccup, unless it `is_certain` that the process no longer listens.
   bool note_refused(Rank rank, bool is_certain);
-  /// Whether a receive from it waits for a lease. That must not go on for ever.
-  void set_held_back(Rank rank, bool is_held_back);
   void note_replaced(Rank rank);
 
   /// What has changed since the last call. Each wait gets one verdict at most.
@@ -97,7 +95,6 @@ class FailureDetector {
     Time flowing_at{};  ///< What moving bytes were last worth as a proof of the path.
     Time awaited_since{};
     Time path_needed_since = never;
-    Time held_back_since = never;
 
     // On the host's clock.
     Duration flowed_for{};  ///< Not counting the gaps in the flow.
@@ -110,7 +107,6 @@ class FailureDetector {
     bool was_heard = false;  ///< Since the last `poll`.
   };
 
-  [[nodiscard]] bool gets_no_lease(const Peer& peer) const;
   [[nodiscard]] std::string case_against(const Peer& peer) const;
 
   const Config& config_;

@@ -150,11 +150,4 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
   return true;
 }
 
-Time Gossip::informed_at(Time now) const {
-  for (Rank rank = 0; rank < roster_.size(); ++rank) {
-    if (rank != roster_.self().rank && !roster_.has_left(rank)) now = std::min(now, proofs_[rank]);
-  }
-  return now;
-}
-
 }  // namespace landfall::protocol

@@ -77,8 +77,6 @@ class Gossip {
   bool read(Conversation& conversation, const wire::Frame& frame,
             std::span<const std::byte> payload, Time now);
 
-  /// Up to when this node has heard all that every rank knew, but for those that have left.
-  [[nodiscard]] Time informed_at(Time now) const;
   /// Among all ranks, as far as heartbeats have told.
   [[nodiscard]] Duration shortest_timeout() const { return shortest_timeout_; }
   /// When `rank` was last running, by the heartbeats.

@@ -5,13 +5,12 @@
 namespace landfall::protocol {
 
 Health::Health(Config config, HealthHost& host, SharedState& shared,
-               std::span<const wire::Member> members, Time joined_since)
+               std::span<const wire::Member> members)
     : config_(std::move(config)),
       host_(host),
       shared_(shared),
       clock_(host.clock(), 10 * config_.pace()),
       roster_(config_.rank, members),
-      leases_(shared.leases, members, joined_since),
       // Ranks start together. If they also beat together, each hop would take a whole period.
       next_tick_(clock_.awake() + config_.pace() * host.random_nonce().front() / 256) {
   shared_.presence.begin(clock_.wall());
@@ -45,29 +44,9 @@ void Health::end_turn() {
     engine_late_at_ = clock_.wall();
   spread_news();
   overlay_.flush();
-  const bool settles = leases_.advance(clock_.wall());
-  if ((std::exchange(has_heard_, false) && shared_.leases.was_missed()) || settles)
-    take_in_proofs(settles);
-}
-
-/// It visits every rank, so it waits for a tick unless a receive is being held back.
-void Health::take_in_proofs(bool settles) {
-  for (Rank rank = 0; rank < roster_.size(); ++rank) {
-    detector_.note_running(rank, gossip_.proof_of(rank));
-    leases_.note_running(rank, gossip_.proof_of(rank));
-  }
-  // A replacement that every rank slept through is known only to itself, and its call is waiting.
-  // That handshake gets as long as a proof takes to settle.
-  if (clock_.since_last_pause() >= 2 * leases_.step())
-    leases_.renew(gossip_.informed_at(clock_.wall()));
-  if (settles) leases_.settle();
-  if (!shared_.leases.was_missed()) return;
-  shared_.leases.clear_miss();
-  host_.tell_engine(std::mem_fn(&HealthClient::handle_leases_renewed));
 }
 
 void Health::handle_tick() {
-  const bool is_starved = clock_.awake() - next_tick_ > 500ms;
   // It keeps its phase, so that the period of the probes does not stretch.
   next_tick_ = std::max(next_tick_ + config_.pace(), clock_.awake() + config_.pace() / 2);
   cpu_time_ = host_.cpu_time();
@@ -79,10 +58,8 @@ void Health::handle_tick() {
   }
   handle_listener();
   if (is_replaced_) return;
-  take_in_proofs(false);
-  // Proofs that are late for want of a core say nothing about the path.
   for (Rank rank = 0; rank < roster_.size(); ++rank)
-    detector_.set_held_back(rank, shared_.leases.holds_back(rank, clock_.wall()) && !is_starved);
+    detector_.note_running(rank, gossip_.proof_of(rank));
   prober_.handle_tick(
       [this](Rank rank, Duration unanswered_for) { ask_for_call(rank, unanswered_for); });
   if (auto findings = detector_.poll();
@@ -112,7 +89,6 @@ void Health::handle_tick() {
             attempt.age > 4 * config_.pace() + 2 * detector_.round_trip());
   });
   handshakes_.handle_tick();
-  call_predecessors();
   // A rank that is closing looks for an heir instead of substitutes.
   const std::size_t substitutes =
       stage_ == Stage::running ? overlay_.substitutes() : roster_.size();
@@ -130,7 +106,7 @@ Time Health::deadline() const {
   // Whatever is due already is waiting for a socket.
   const Time dial = topology_.deadline();
   deadline = std::min(deadline, dial > clock_.awake() ? dial : clock_.awake() + shortest_dial / 2);
-  return std::min(clock_.to_wall(std::min(deadline, prober_.deadline())), leases_.deadline());
+  return clock_.to_wall(std::min(deadline, prober_.deadline()));
 }
 
 /// `never` while the Engine takes its turns.
@@ -181,7 +157,6 @@ void Health::note_sign(const Sign& sign) {
     if (!prober_.is_deaf(sign.rank)) detector_.note_progress(sign.rank, sign.at);
     return;
   }
-  leases_.note_running(sign.rank, sign.at);
   detector_.note_running(sign.rank, sign.at);
   detector_.note_path(sign.rank, sign.at);
 }
@@ -192,7 +167,6 @@ void Health::handle_round_trip(Rank rank, Time asked_at, Duration took) {
   if (asked_at > engine_late_at_)
     shared_.presence.note_proof_held(asked_at, clock_.wall(), gossip_.shortest_timeout() * 14 / 15);
   prober_.note_round_trip(rank, asked_at);
-  has_heard_ = true;
 }
 
 /// A higher rank that is closing takes this node's echo as leave to go.
@@ -216,28 +190,27 @@ void Health::handle_corruption(Rank rank) {
 
 // News.
 
-Precedence Health::learn(const wire::Member& member, Acquaintance acquaintance) {
+Precedence Health::learn(const wire::Member& member) {
   if (member.rank == config_.rank) {
-    if (member.generation > roster_.self().generation) be_replaced(member.generation);
+    if (member.supersedes(roster_.self())) be_replaced();
     return Precedence::same;
   }
-  const Precedence precedence = roster_.learn(member, acquaintance);
+  const Precedence precedence = roster_.learn(member);
   if (precedence != Precedence::newer) return precedence;
   handshakes_.abandon([&](const Handshakes::Attempt& attempt) {
     return attempt.was_dialled && attempt.rank == member.rank;
   });
-  leases_.note_replaced(member);
   detector_.note_replaced(member.rank);
   topology_.note_replaced(member.rank);
   gossip_.note_replaced(member.rank);
   gossip_.note_news();
-  host_.tell_engine([=](HealthClient& engine) { engine.handle_member(member, acquaintance); });
+  host_.tell_engine([=](HealthClient& engine) { engine.handle_member(member); });
   return precedence;
 }
 
-void Health::be_replaced(std::uint32_t generation) {
+void Health::be_replaced() {
   fall_silent();
-  host_.tell_engine([generation](HealthClient& engine) { engine.handle_replaced(generation); });
+  host_.tell_engine(std::mem_fn(&HealthClient::handle_replaced));
 }
 
 void Health::note_departure(const wire::Member& member) {

@@ -6,11 +6,9 @@
 
 #include "protocol/base/handshakes.hpp"
 #include "protocol/health/client.hpp"
-#include "protocol/health/leases.hpp"
 #include "protocol/health/loss_notices.hpp"
 #include "protocol/health/overlay.hpp"
 #include "protocol/health/path_prober.hpp"
-#include "protocol/health/predecessors.hpp"
 
 namespace landfall::protocol {
 
@@ -41,9 +39,8 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
     Time at;
   };
 
-  /// Nobody in `members` had been replaced at `joined_since`.
   Health(Config config, HealthHost& host, SharedState& shared,
-         std::span<const wire::Member> members, Time joined_since);
+         std::span<const wire::Member> members);
 
   void begin_turn();
   void end_turn();
@@ -63,10 +60,10 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void note_sign(const Sign& sign);
   void note_broken(const wire::Member& member, bool was_unprovoked);
   void note_departure(const wire::Member& member);
-  Precedence learn(const wire::Member& member, Acquaintance acquaintance);
+  Precedence learn(const wire::Member& member);
   void revoke(const Revocation& revocation);
-  /// For a process that holds no rank: a predecessor or, with a `life` of 0, a claimant.
-  void call_outsider(const wire::Endpoint& endpoint, std::uint64_t life);
+  /// Shows a replacement that is still joining that this host can reach it.
+  void call_joiner(const wire::Endpoint& endpoint);
   /// Tells the peer until it acknowledges.
   void send_loss_notice(const wire::Member& member, std::uint64_t session, std::string why);
   /// Tells the peer first and the Engine next, since a program may exit at its first error.
@@ -101,7 +98,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void dial_rival(const wire::Greeting& mine, Token first, bool is_connected) override;
 
   // Gossip::Listener.
-  void handle_member(const wire::Member& member) override { learn(member, Acquaintance::heard_of); }
+  void handle_member(const wire::Member& member) override { learn(member); }
   void handle_departure(Rank rank) override;
   void handle_revocation(const Revocation& revocation) override;
   void handle_heartbeat(Rank rank) override;
@@ -120,16 +117,14 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void pass_on_questions();
   void ask_for_call(Rank rank, Duration unanswered_for);
   void answer_call_back(const wire::Notice& request, std::string_view stamp);
-  void take_in_proofs(bool settles);
   void watch_listener();
   [[nodiscard]] bool has_room() const;
   bool make_room(bool is_pressing);
   void dial();
-  void call_predecessors();
   void note_refused(Rank rank, const std::string& why, bool is_certain);
   void send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session,
                    std::string_view why = {});
-  void be_replaced(std::uint32_t generation);
+  void be_replaced();
   [[nodiscard]] Time engine_running_until() const;
   [[nodiscard]] bool is_engine_stuck() const;
   void spread_news();
@@ -146,12 +141,10 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   std::shared_ptr<void> revocation_notices_ =
       std::make_shared<char>();  ///< Each holds a reference.
   FailureDetector detector_{config_, clock_, roster_.size()};
-  Leases leases_;
   PathProber prober_{config_, clock_, host_, shared_, roster_, detector_};
   Topology topology_{config_, clock_, roster_, detector_};
   Gossip gossip_{roster_, revocations_, *this, config_.peer_timeout};
   LossNotices notices_{roster_, detector_};
-  Predecessors predecessors_{config_};
   Handshakes handshakes_{config_, clock_, shared_, health_loop, *this};
   Overlay overlay_{config_, clock_, host_, roster_, topology_, gossip_, *this};
 
@@ -162,7 +155,6 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   bool is_accepting_ = false;
   bool has_backlog_ = false;
   bool cannot_accept_ = false;
-  bool has_heard_ = false;  ///< A heartbeat, in this turn.
   std::uint64_t version_spread_ = 1;
   std::uint64_t version_owed_ = 0;  ///< The news that this closing node must hand over.
   std::uint64_t version_handed_over_ = 0;

@@ -79,21 +79,11 @@ void Health::dial() {
   }
 }
 
-void Health::call_predecessors() {
-  const std::vector<wire::Member> due = predecessors_.due(clock_.awake());
-  if (due.empty()) return;
-  handshakes_.abandon([this](const Handshakes::Attempt& attempt) {
-    return attempt.was_dialled && attempt.rank == config_.rank;
-  });
-  for (const wire::Member& old : due) call_outsider(old.endpoint, old.life);
-}
-
 /// It bears this rank's own number, so that it is evidence about no peer.
-void Health::call_outsider(const wire::Endpoint& endpoint, std::uint64_t life) {
+void Health::call_joiner(const wire::Endpoint& endpoint) {
   if (is_replaced_ || is_finished() || !make_room(false)) return;
   handshakes_.dial(host_.dial(endpoint),
                    {.sender = roster_.self(),
-                    .target_life = life,
                     .target_rank = config_.rank,
                     .job_size = roster_.size(),
                     .purpose = Purpose::health},
@@ -118,11 +108,10 @@ wire::Letter Health::answer(const wire::Greeting& greeting) {
       greeting.sender.rank >= roster_.size()) {
     return {answer};
   }
-  const Precedence precedence = learn(greeting.sender, Acquaintance::met);
+  const Precedence precedence = learn(greeting.sender);
   if (greeting.sender.rank == config_.rank) return {answer};
   if (precedence == Precedence::older) {
     answer.verdict = Verdict::replaced;
-    answer.known_generation = roster_[greeting.sender.rank].generation;
   } else if (greeting.target_life == roster_.self().life) {
     answer.verdict = Verdict::accepted;
     answer = notices_.enclose(answer, clock_.awake());
@@ -133,13 +122,12 @@ wire::Letter Health::answer(const wire::Greeting& greeting) {
 void Health::handle_greeted(Greeted greeted) {
   const wire::Greeting& theirs = greeted.theirs;
   const Rank rank = greeted.mine.target_rank;
-  if (rank == config_.rank) return predecessors_.note_answer(greeted.mine.target_life);
+  if (rank == config_.rank) return;
   if (greeted.was_dialled()) {
     topology_.note_dial_ended(rank, false);
-    if (theirs.verdict == Verdict::replaced) return be_replaced(theirs.known_generation);
-    // A process that is still joining does not know its generation yet.
-    if (theirs.verdict != Verdict::joining && theirs.sender.rank == rank)
-      learn(theirs.sender, Acquaintance::met);
+    if (theirs.verdict == Verdict::replaced) return be_replaced();
+    // A process that is still joining is no news yet.
+    if (theirs.verdict != Verdict::joining && theirs.sender.rank == rank) learn(theirs.sender);
     if (theirs.sender.life != greeted.mine.target_life) {
       if (!roster_.is_current(rank, greeted.mine.target_life)) return;
       detector_.note_broken_connection(rank);
@@ -165,10 +153,7 @@ void Health::handle_greeted(Greeted greeted) {
 
 void Health::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
   const Rank rank = mine.target_rank;
-  if (rank == config_.rank) {
-    if (failure.kind == DialFailure::Kind::refused) predecessors_.note_refusal(mine.target_life);
-    return;
-  }
+  if (rank == config_.rank) return;
   if (failure.has_ended()) topology_.note_dial_ended(rank, false);
   if (failure.kind == DialFailure::Kind::refused && roster_.is_current(rank, mine.target_life)) {
     // On this host, the kernel can say whether it was a firewall that refused.

@@ -13,11 +13,12 @@ class Roster {
   Roster(Rank self, std::span<const wire::Member> members) : self_(self), marks_(members.size()) {
     entries_.reserve(members.size());
     for (const wire::Member& member : members) {
-      // A rank that missed a fence may have no other way to hear of that replacement.
-      entries_.push_back({.member = member, .change = member.generation > 0 ? ++changes_ : 0});
-      marks_[entries_.size() - 1].was_replaced = member.generation > 0;
+      marks_[entries_.size()] = marks_of(member);
+      entries_.push_back({.member = member});
+      // Another replacement may still be joining, and nobody may hear of it until it runs.
+      if (member.is_vacancy()) announce(size() - 1);
     }
-    entries_[self].acquaintance = Acquaintance::met;
+    announce(self);
   }
 
   [[nodiscard]] Rank size() const { return static_cast<Rank>(entries_.size()); }
@@ -27,17 +28,14 @@ class Roster {
     return rank < size() && (*this)[rank].life == life;
   }
 
-  /// Keeps `member` unless it is older than the one known.
-  Precedence learn(const wire::Member& member, Acquaintance acquaintance) {
-    Entry& entry = entries_[member.rank];
-    const Precedence precedence =
-        precedence_of(member, acquaintance, entry.member, entry.acquaintance);
+  /// Keeps `member`, which is a vacancy or has joined, unless it is older than the one known.
+  Precedence learn(const wire::Member& member) {
+    const Precedence precedence = precedence_of(member, (*this)[member.rank]);
     if (precedence == Precedence::newer) {
-      entry = {.member = member, .change = ++changes_};
-      marks_[member.rank] = {.was_replaced = true};
+      entries_[member.rank] = {.member = member};
+      marks_[member.rank] = marks_of(member);
     }
-    if (precedence != Precedence::older && acquaintance == Acquaintance::met)
-      entry.acquaintance = acquaintance;
+    if (precedence != Precedence::older) announce(member.rank);
     return precedence;
   }
   /// Counts the replacements that have become known.
@@ -46,14 +44,17 @@ class Roster {
   [[nodiscard]] std::uint64_t changed_at(Rank rank) const { return entries_[rank].change; }
 
   [[nodiscard]] bool was_replaced(Rank rank) const { return marks_[rank].was_replaced; }
+  /// Also true of a vacant rank, which is as little worth a call.
   [[nodiscard]] bool has_left(Rank rank) const { return marks_[rank].has_left; }
-  void note_departure(Rank rank) { marks_[rank].has_left = true; }
+  void note_departure(Rank rank) {
+    marks_[rank].has_left = true;
+    announce(rank);
+  }
 
  private:
   struct Entry {
     wire::Member member;
     std::uint32_t change = 0;
-    Acquaintance acquaintance = Acquaintance::heard_of;
   };
 
   /// Every heartbeat reads all of these, so they are kept small and apart.
@@ -61,6 +62,16 @@ class Roster {
     bool was_replaced = false;
     bool has_left = false;
   };
+
+  static Marks marks_of(const wire::Member& member) {
+    return {.was_replaced = member.is_changed(), .has_left = member.is_vacancy()};
+  }
+
+  /// Makes a changed rank news for the other ranks, once.
+  void announce(Rank rank) {
+    Entry& entry = entries_[rank];
+    if (entry.member.is_changed() && entry.change == 0) entry.change = ++changes_;
+  }
 
   Rank self_;
   std::vector<Marks> marks_;

@@ -148,17 +148,15 @@ void Deliveries::advance(SourceBucket& bucket) {
 
 void Deliveries::settle() {
   if (!to_settle_.empty()) {
-    const auto [ready_at, now] = engine_.host().clocks();
+    const auto ready_at = engine_.host().clocks().application;
     while (!to_settle_.empty() && settles_left_ > 0) {
       Inflow& from = to_settle_.front();
-      const Peer& peer = engine_.peer(from.rank);
-      const bool may_succeed = from.due.empty() || (engine_.revocations().are_caught_up() &&
-                                                    engine_.holds_lease(peer, now));
+      const bool may_succeed = from.due.empty() || engine_.revocations().are_caught_up();
       const std::uint64_t stop_at =
           settles_left_ - std::min<std::uint64_t>(settles_left_, Backlog::steps_in_a_row);
       while (may_succeed && !from.due.empty() && settles_left_ > stop_at) settle(from.due.front());
       to_settle_.pop_front();
-      if (!from.due.empty()) (may_succeed ? to_settle_ : without_lease_).push_back(from);
+      if (!from.due.empty()) (may_succeed ? to_settle_ : held_back_).push_back(from);
     }
     engine_.ledger().stamp(ready_at);
   }

@@ -32,12 +32,12 @@ class Deliveries {
   /// Its buffer holds all that it ever will.
   void handle_filled(Operation& receive);
 
-  /// The only place where a receive succeeds: it needs a lease on its sender's incarnation.
+  /// The only place where a receive succeeds. A replacement first catches up on revocations.
   void settle();
   /// Gives `settle` time for this turn's share of its backlog.
   void take_turn() { settles_left_ += backlog_.steps_per_turn(); }
-  /// Has `settle` look again at the peers that had no lease.
-  void retry_leases() { to_settle_.splice(to_settle_.end(), without_lease_); }
+  /// Has `settle` look again at the receives that it has held back.
+  void retry_held_back() { to_settle_.splice(to_settle_.end(), held_back_); }
   [[nodiscard]] bool has_receives_to_settle() const { return !to_settle_.empty(); }
 
  private:
@@ -50,7 +50,7 @@ class Deliveries {
   Matcher& matcher_;
   Backlog& backlog_;
   List<Inflow, &Inflow::awaits_settling> to_settle_;
-  List<Inflow, &Inflow::awaits_settling> without_lease_;
+  List<Inflow, &Inflow::awaits_settling> held_back_;
   std::uint64_t settles_left_ = 0;
   Operation* unfilled_ = nullptr;
 };

@@ -34,7 +34,7 @@ class Messaging {
   /// Does a bounded part of the deferred work. Returns `has_deferred_work()`.
   bool take_turn(bool is_tick);
   [[nodiscard]] bool has_deferred_work() const;
-  /// Completes the receives that hold their whole message, if `Engine::holds_lease` says so. It
+  /// Completes the receives that hold their whole message. It
   /// must precede whatever would fail them: a `leave`, a revocation, or closing.
   void settle_receives();
   /// Settles receives, and pushes all completions into the ready queue.
@@ -61,8 +61,6 @@ class Messaging {
   void handle_copied(Operation& operation);
   /// Heads do not outlive their connection.
   void handle_link_dropped(Peer& peer);
-  /// `Engine::holds_lease` may have become true for some peer.
-  void handle_leases_renewed();
   /// `Peer::is_suspected` may have changed.
   void handle_suspicion(const Peer& peer);
 

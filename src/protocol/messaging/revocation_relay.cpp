@@ -47,7 +47,7 @@ bool RevocationRelay::is_in_session_with(const Peer& peer) const {
 RevocationRelay::Census RevocationRelay::take_census() const {
   Census census;
   for (const Peer& peer : engine_.peers()) {
-    if (engine_.is_self(peer) || peer.has_left) continue;
+    if (engine_.is_self(peer) || peer.has_left || peer.member.is_vacancy()) continue;
     if (peer.session == 0) {
       census.has_newcomer = census.has_newcomer || !peer.is_suspected();
     } else if (is_in_session_with(peer)) {

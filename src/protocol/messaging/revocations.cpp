@@ -45,7 +45,7 @@ bool Revocations::take(const Revocation& revocation, bool counts) {
   unsure_entries_ = log_.size();
   if (counts) uncounted_.erase(revocation.channel);
   if (!counts && is_news) uncounted_.insert(revocation.channel);
-  if (are_caught_up()) engine_.inbox().deliveries().retry_leases();
+  if (are_caught_up()) engine_.inbox().deliveries().retry_held_back();
   return is_news;
 }
 
@@ -90,7 +90,7 @@ bool Revocations::handle_frame(const wire::Frame& frame, std::span<const std::by
   if (!RevocationLog::parse(frame, payload, take_one)) return false;
   if (!are_caught_up() && frame.id >= engine_.config().revoked_before_joining) {
     catch_up_by_ = engine_.now();
-    engine_.inbox().deliveries().retry_leases();
+    engine_.inbox().deliveries().retry_held_back();
   }
   return true;
 }

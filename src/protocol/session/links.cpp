@@ -471,7 +471,7 @@ void Links::after_write(Peer& peer) {
 
 bool Links::is_wanted(const Peer& peer) const {
   if (engine_.sessions().is_closing() && peer.unadmitted) return false;
-  if (peer.state == PeerState::readmitting) return true;
+  if (peer.state == PeerState::readmitting) return !peer.member.is_vacancy();
   if (peer.state == PeerState::left)
     return engine_.sessions().is_closing() && peer.stream.unsettled();
   return peer.is_live() && engine_.sessions().has_business_with(peer);

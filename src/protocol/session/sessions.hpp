@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <string>
 #include <vector>
 
@@ -13,13 +12,15 @@ namespace landfall::protocol {
 /// Decides whom this node talks to: which process holds each rank, and when a session with it
 /// begins and ends.
 ///
-///   live -> lost          this node's own evidence, the peer's word, or a newer process
+///   live -> lost          this node's own evidence, the peer's word, or an entry in the job's log
 ///   lost -> readmitting   the application asks
 ///   readmitting -> live   both ends have asked, and agree on a new session number
 ///   live -> left          the two have exchanged `leave`, or news of its departure came
 class Sessions final : public Connector::Client {
  public:
   explicit Sessions(Engine& engine);
+  /// Once the engine is whole: marks the ranks that are vacant from the start as lost.
+  void start();
 
   // Connector::Client.
   std::optional<Connector::Call> prepare_dial(Rank rank, wire::Purpose purpose) override;
@@ -28,9 +29,10 @@ class Sessions final : public Connector::Client {
   void handle_greeted(Greeted greeted) override;
   void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
 
-  /// Fences off the rank's old process if `member` is newer. False if it is an old one itself.
-  bool learn(const wire::Member& member, Acquaintance acquaintance);
-  void be_replaced(std::uint32_t generation);
+  /// Takes in a vacancy, or a process that has joined, and rejects the rank's earlier processes
+  /// from now on. False if `member` is outdated itself.
+  bool learn(const wire::Member& member);
+  void be_replaced();
 
   /// Once a tick, for each peer. Returns whether this node waits for it.
   bool review(Peer& peer);
@@ -67,10 +69,10 @@ class Sessions final : public Connector::Client {
   static constexpr std::string_view lost_prefix = "the peer is lost: ";
 
   wire::Verdict judge(const wire::Greeting& greeting, wire::Greeting& answer);
+  wire::Verdict judge_fence(const wire::Greeting& greeting);
   wire::Verdict judge_session(Peer& peer, const wire::Greeting& greeting, wire::Greeting& answer);
   std::string members();
   std::vector<wire::Standing> standings();
-  void note_predecessors(const Greeted& fence);
   /// True if the connection may be used.
   bool take_answer(Peer& peer, const Greeted& greeted);
   void take_control_answer(Peer& peer, wire::Verdict verdict);
@@ -80,6 +82,7 @@ class Sessions final : public Connector::Client {
   [[nodiscard]] std::string with_shortage(const std::string& why) const;
   [[nodiscard]] std::string describe_stall(const Peer& peer) const;
   void review_supply(Peer& peer);
+  void vacate(Peer& peer, const wire::Member& vacancy);
   void replace(Peer& peer, const wire::Member& member);
   void begin(Peer& peer);
   void end(Peer& peer, PeerState state, const CauseRef& cause, bool certain);
@@ -91,10 +94,6 @@ class Sessions final : public Connector::Client {
   TileTroubles tile_troubles_;
   std::shared_ptr<const PeerEventHandler> handler_;
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.
-  /// Of each rank, the last process that has said that it is waiting to fence.
-  std::map<Rank, wire::Member> claimants_;
-  /// Replaced processes that may not know it, for the next replacement of their rank to call.
-  std::vector<wire::Member> former_members_;
   CauseRef end_cause_;
   Time closing_since_ = never;
   std::string shortage_;  ///< Why a connection could last not be opened or accepted.

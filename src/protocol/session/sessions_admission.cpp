@@ -11,10 +11,18 @@ namespace landfall::protocol {
 using wire::Purpose;
 using wire::Verdict;
 
-Sessions::Sessions(Engine& engine)
-    : engine_(engine),
-      tile_troubles_(engine.config()),
-      former_members_(engine.config().former_members) {}
+constexpr const char* is_retired = "its process has ended or is being replaced, says the job's log";
+
+Sessions::Sessions(Engine& engine) : engine_(engine), tile_troubles_(engine.config()) {}
+
+void Sessions::start() {
+  for (Peer& peer : engine_.peers()) {
+    if (!peer.member.is_vacancy()) continue;
+    set_state(peer, PeerState::lost);
+    peer.cause = make_cause(ErrorCode::peer_lost, std::string(lost_prefix) + is_retired);
+    engine_.inbox().matcher().sets().note_change(peer.rank());
+  }
+}
 
 std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose) {
   const Peer& peer = engine_.peer(rank);
@@ -70,23 +78,10 @@ std::string Sessions::members() {
 std::vector<wire::Standing> Sessions::standings() {
   std::vector<wire::Standing> standings;
   for (const Peer& peer : engine_.peers()) {
-    if (peer.member.generation > 0 || peer.has_left || peer.is_suspected())
-      standings.push_back({peer.member, peer.has_left, peer.is_suspected()});
+    if (peer.member.is_changed() || peer.has_left)
+      standings.push_back({peer.member, peer.has_left ? 1U : 0U});
   }
-  for (const auto& [rank, claimant] : claimants_)
-    standings.push_back({.member = claimant, .is_claimant = 1});
-  for (const wire::Member& member : former_members_)
-    standings.push_back({.member = member, .is_former = 1});
   return standings;
-}
-
-void Sessions::note_predecessors(const Greeted& fence) {
-  const wire::Member& sender = fence.theirs.sender;
-  if (sender.generation == 0) return;
-  std::erase_if(former_members_, [&](const wire::Member& old) { return old.rank == sender.rank; });
-  for (const wire::Member& old : wire::Letter{{}, fence.report}.enclosed<wire::Member>()) {
-    if (old.rank == sender.rank) former_members_.push_back(old);
-  }
 }
 
 Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) {
@@ -101,23 +96,24 @@ Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) 
       greeting.target_rank != self.rank || greeting.purpose > Purpose::fence) {
     return Verdict::wrong_peer;
   }
-  if (greeting.purpose == Purpose::fence && greeting.sender.generation == 0) {
-    claimants_[greeting.sender.rank] = greeting.sender;
-    if (greeting.is_retry != 0) {
-      engine_.tell_health(
-          [at = greeting.sender.endpoint](Health& health) { health.call_outsider(at, 0); });
-    }
-    return is_closing() ? Verdict::left : Verdict::accepted;
-  }
-  Peer& peer = engine_.peer(greeting.sender.rank);
-  const bool is_current =
-      learn(greeting.sender,
-            greeting.purpose == Purpose::fence ? Acquaintance::heard_of : Acquaintance::met);
-  answer.known_generation = peer.member.generation;
-  if (!is_current) return Verdict::replaced;
-  if (greeting.purpose == Purpose::fence) return is_closing() ? Verdict::left : Verdict::accepted;
+  if (greeting.purpose == Purpose::fence) return judge_fence(greeting);
+  if (!learn(greeting.sender)) return Verdict::replaced;
   if (greeting.target_life != self.life) return Verdict::wrong_peer;
-  return judge_session(peer, greeting, answer);
+  return judge_session(engine_.peer(greeting.sender.rank), greeting, answer);
+}
+
+/// A fence ends old processes. The replacement becomes known only when its roll call is over, so
+/// that no readmission waits for that, or crowds it out.
+Verdict Sessions::judge_fence(const wire::Greeting& greeting) {
+  const wire::Member& sender = greeting.sender;
+  if (!sender.is_changed()) return Verdict::wrong_peer;
+  // The report comes only after the answer. With this, one call is enough for a lone replacement.
+  learn(wire::vacancy_behind(sender));
+  const wire::FenceRequest request{greeting.is_retry};
+  if (request == wire::FenceRequest::introduction) learn(sender);
+  if (request == wire::FenceRequest::call_back)
+    engine_.tell_health([at = sender.endpoint](Health& health) { health.call_joiner(at); });
+  return is_closing() ? Verdict::left : Verdict::accepted;
 }
 
 Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
@@ -159,7 +155,12 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
 
 void Sessions::handle_greeted(Greeted greeted) {
   const Purpose purpose = greeted.mine.purpose;
-  if (purpose > Purpose::fence || purpose == Purpose::join) return;
+  if (purpose == Purpose::fence) {
+    for (const wire::Member& vacancy : wire::Letter{{}, greeted.report}.enclosed<wire::Member>()) {
+      if (vacancy.is_vacancy() && vacancy.rank < engine_.size()) learn(vacancy);
+    }
+  }
+  if (purpose > Purpose::bulk) return;
   Peer& peer = engine_.peer(greeted.mine.target_rank);
   const auto refuse = [&](const std::string& why) {
     if (purpose == Purpose::control)
@@ -179,7 +180,6 @@ void Sessions::handle_greeted(Greeted greeted) {
   if (greeted.theirs.sender.life == peer.member.life) {
     engine_.note_sign(peer, Health::Sign::Kind::round_trip, greeted.began.wall);
   }
-  if (purpose == Purpose::fence) return note_predecessors(greeted);
   if (purpose == Purpose::bulk) {
     if (is_usable) return hand_to_bulk(std::move(greeted));
     return handle_dial_failed(greeted.mine, {DialFailure::Kind::busy, {}, {}});
@@ -241,8 +241,8 @@ void Sessions::handle_dial_failed(const wire::Greeting& mine, const DialFailure&
 bool Sessions::take_answer(Peer& peer, const Greeted& greeted) {
   const wire::Greeting& answer = greeted.theirs;
   const bool is_as_dialled = answer.sender.life == peer.member.life;
-  // A process that is still joining does not know its generation yet.
-  if (answer.verdict != Verdict::joining) learn(answer.sender, Acquaintance::met);
+  // A process that is still joining is no news yet.
+  if (answer.verdict != Verdict::joining) learn(answer.sender);
   if (!is_as_dialled) {
     // A readmission waits for just such a process, which will announce itself.
     const bool is_expected =
@@ -255,7 +255,7 @@ bool Sessions::take_answer(Peer& peer, const Greeted& greeted) {
 
   switch (answer.verdict) {
     case Verdict::replaced:
-      be_replaced(answer.known_generation);
+      be_replaced();
       return false;
     case Verdict::left:
       peer.has_left = true;
@@ -289,27 +289,32 @@ void Sessions::take_control_answer(Peer& peer, Verdict verdict) {
   if (peer.unadmitted || verdict == Verdict::joining) peer.stall.clear();
 }
 
-bool Sessions::learn(const wire::Member& member, Acquaintance acquaintance) {
+bool Sessions::learn(const wire::Member& member) {
   Peer& peer = engine_.peer(member.rank);
-  const Acquaintance known = engine_.is_self(peer) ? Acquaintance::met : peer.acquaintance;
-  const Precedence precedence = precedence_of(member, acquaintance, peer.member, known);
-  if (precedence == Precedence::older) return false;
+  const Precedence precedence = precedence_of(member, peer.member);
+  if (precedence != Precedence::newer) return precedence == Precedence::same;
   if (engine_.is_self(peer)) {
-    if (precedence == Precedence::newer) be_replaced(member.generation);
+    be_replaced();
     return true;
   }
-  if (precedence == Precedence::newer) replace(peer, member);
-  if (precedence == Precedence::newer || (acquaintance > known && member.generation > 0)) {
-    peer.acquaintance = acquaintance;
-    engine_.tell_health([=](Health& health) { health.learn(member, acquaintance); });
-  }
+  member.is_vacancy() ? vacate(peer, member) : replace(peer, member);
+  engine_.tell_health([=](Health& health) { health.learn(member); });
   return true;
+}
+
+/// A readmission that is under way goes on, and waits for the rank's next process.
+void Sessions::vacate(Peer& peer, const wire::Member& vacancy) {
+  // The old process must hear that it is retired. A loss notice could overtake that news.
+  if (peer.is_live()) lose(peer, is_retired, /*send_notice=*/false);
+  disconnect(peer);
+  peer.member.life = vacancy.life;
+  peer.member.generation = vacancy.generation;
+  peer.session_offered = 0;
 }
 
 void Sessions::replace(Peer& peer, const wire::Member& member) {
   const bool was_readmitting = peer.state == PeerState::readmitting;
   peer.has_left = false;
-  claimants_.erase(peer.rank());
   // The old process must hear that it is replaced. A loss notice could overtake that news.
   if (peer.is_live()) lose(peer, "it was restarted", /*send_notice=*/false);
   disconnect(peer);

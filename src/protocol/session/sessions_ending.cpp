@@ -150,7 +150,7 @@ void Sessions::lose(Peer& peer, const std::string& evidence, bool send_notice) {
     }
     end(peer, PeerState::lost, make_cause(ErrorCode::peer_lost, std::string(lost_prefix) + why),
         false);
-    if (send_notice && peer.session > 0 && !end_cause_) {
+    if (send_notice && peer.session > 0 && !end_cause_ && !peer.member.is_vacancy()) {
       engine_.links().tell_of_loss(peer, why);
       engine_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
         health.send_loss_notice(member, session, why);
@@ -191,14 +191,14 @@ void Sessions::disconnect(Peer& peer) {
   tile_troubles_.forget(peer.rank());
 }
 
-void Sessions::be_replaced(std::uint32_t generation) {
+void Sessions::be_replaced() {
   if (std::exchange(is_replaced_, true)) return;
   engine_.tell_health(std::mem_fn(&Health::fall_silent));
   engine_.links().mark_all_dirty();
   if (!is_closing()) {
     const std::string why =
-        fmt::format("this process has been replaced: rank {} is now at generation {}",
-                    engine_.self().rank(), generation);
+        fmt::format("this process has been replaced or retired, and is no longer rank {}",
+                    engine_.self().rank());
     engine_.log(LogLevel::error, why);
     announce(PeerEvent::Kind::replaced, engine_.self(), why);
     end_cause_ = make_cause(ErrorCode::replaced, why);

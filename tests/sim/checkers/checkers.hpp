@@ -8,7 +8,6 @@ namespace landfall::sim {
 inline constexpr Duration error_deadline = 8s;
 
 /// How long a rank may go on taking messages from a process that it has no news of.
-inline constexpr Duration lease = 4s;
 
 /// Right bytes, once, to the right receive, and every outcome explained.
 void check_delivery(const History& history, Verdict& verdict);

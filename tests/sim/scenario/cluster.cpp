@@ -9,6 +9,13 @@ int& count_of(Fault::Kind kind, Path& path) {
   return kind == Fault::Kind::bulk_cut ? path.bulk_cuts : path.noises;
 }
 
+membership::Roster draw_founders(World& world, Rank size) {
+  membership::Roster roster;
+  for (Rank rank = 0; rank < size; ++rank)
+    roster.push_back({.life = world.random.next(), .rank = rank, .endpoint = endpoint_of(rank, 0)});
+  return roster;
+}
+
 }  // namespace
 
 Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits,
@@ -18,39 +25,33 @@ Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits
       habits_(habits),
       peer_timeouts_(std::move(peer_timeouts)),
       stage_(world, size),
+      job_(draw_founders(world, size)),
       latest_(size) {
   world_.max_events = std::max<std::uint64_t>(world_.max_events, 4000ULL * size * size);
   stage_.history.max_revoked_channels = config_.max_revoked_channels;
   for (Rank rank = 0; rank < size; ++rank) {
-    roster_.push_back(
-        {.life = world_.random.next(), .rank = rank, .endpoint = endpoint_of(rank, 0)});
-  }
-  for (Rank rank = 0; rank < size; ++rank) {
     Life& life = add_life(rank);
     Station& station = stage_.network.add_station(rank, life.name());
-    stage_.network.listen(station, roster_[rank].endpoint);
+    stage_.network.listen(station, job_.roster()[rank].endpoint);
     start(life, station);
   }
 }
 
 Life& Cluster::add_life(Rank rank) {
   return stage_.history.lives.emplace_back(Life{.rank = rank,
-                                                .generation = roster_[rank].generation,
+                                                .generation = job_.roster()[rank].generation,
                                                 .roster = std::vector<std::uint32_t>(size()),
                                                 .born = stage_.moment()});
 }
 
 void Cluster::start(Life& life, Station& station) {
-  for (const wire::Member& member : roster_) life.roster[member.rank] = member.generation;
+  for (const wire::Member& member : job_.roster()) life.roster[member.rank] = member.generation;
   life.joined = stage_.moment();
   protocol::Config config = config_;
   config.rank = life.rank;
-  for (const wire::Member& old : former_members_) {
-    if (old.rank == life.rank && old.generation + 1 == life.generation)
-      config.former_members.push_back(old);
-  }
   if (peer_timeouts_.contains(life.rank)) config.peer_timeout = peer_timeouts_.at(life.rank);
-  latest_[life.rank] = &applications_.emplace_back(stage_, life, station, config, roster_, habits_);
+  latest_[life.rank] =
+      &applications_.emplace_back(stage_, life, station, config, job_.roster(), habits_);
 }
 
 void Cluster::pause(Application& application, Duration duration) {
@@ -203,42 +204,52 @@ void Cluster::limit_syns(Rank rank, unsigned per_second, Duration duration) {
 void Cluster::restart(Rank rank) {
   if (!joining_.insert(rank).second) return;
   const Life& old = latest(rank).life();
-  const std::uint32_t generation = roster_[rank].generation + 1;
-  wire::Member claimant{
-      .life = world_.random.next(), .rank = rank, .endpoint = roster_[rank].endpoint};
+  const std::uint32_t generation = job_.roster()[rank].generation + 1;
+  wire::Member successor{.life = world_.random.next(),
+                         .generation = generation,
+                         .rank = rank,
+                         .endpoint = job_.roster()[rank].endpoint};
   if (!(old.crashed || old.closed) || world_.random.one_in(2)) {
-    claimant.endpoint = endpoint_of(rank, generation);
+    successor.endpoint = endpoint_of(rank, generation);
   }
   Station& station = stage_.network.add_station(rank, fmt::format("{}.{}", rank, generation));
-  world_.trace("{} starts at port {}", station.name, claimant.endpoint.port);
-  stage_.network.listen(station, claimant.endpoint);
+  world_.trace("{} starts at port {}", station.name, successor.endpoint.port);
+  stage_.network.listen(station, successor.endpoint);
 
   ++disturbances_;
-  const auto life = std::make_shared<Life*>();
-  const auto take_generation = [=, this]() -> const Life& {
-    former_members_.push_back(std::exchange(roster_[rank], claimant));
-    roster_[rank].generation = generation;
-    return *(*life = &add_life(rank));
-  };
+  job_.apply(membership::Entry::Kind::replace, successor);
+  Life* const life = &add_life(rank);
   const auto on_end = [=, this, &station](bool has_joined) {
     world_.trace("{} {}", station.name, has_joined ? "has joined" : "gives up joining");
     --disturbances_;
     joining_.erase(rank);
-    if (has_joined) return start(**life, station);
-    if (*life != nullptr) (*life)->crashed = stage_.moment();
+    if (has_joined) return start(*life, station);
+    life->crashed = stage_.moment();
     stage_.network.end(station, Station::State::gone);
   };
-  joiners_.emplace_back(stage_, station, claimant, roster_, config_.secret,
-                        Joiner::Hooks{take_generation, on_end});
+  joiners_.emplace_back(stage_, station, *life, job_, config_.secret,
+                        Joiner::Hooks{[this] { log_ended_processes(); }, on_end});
+}
+
+/// As their parents would. It waits until a replacement needs it, so that the other ranks must
+/// mostly notice a crash by themselves.
+void Cluster::log_ended_processes() {
+  using Kind = membership::Entry::Kind;
+  for (const Life& life : stage_.history.lives) {
+    const wire::Member member = job_.roster()[life.rank];
+    if (member.generation != life.generation) continue;
+    if (life.closed || life.crashed) job_.apply(life.closed ? Kind::finish : Kind::retire, member);
+  }
 }
 
 void Cluster::intrude(Rank claimed, Rank target) {
-  wire::Member member = roster_[claimed];
+  wire::Member member = job_.roster()[claimed];
   ++member.generation;
   wire::Secret guess = config_.secret;
   guess.key.back() ^= 1;
   callers_.emplace_back(stage_.network, stage_.network.add_station(claimed, "stranger"),
-                        roster_[target].endpoint, fence_from(member, target, size()), guess,
+                        job_.roster()[target].endpoint,
+                        membership::make_fence(member, target, size(), {}), guess,
                         [](const wire::Greeting&) {});
 }
 

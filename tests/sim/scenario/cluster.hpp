@@ -56,6 +56,7 @@ class Cluster {
   void resume(Application& application);
   void withhold_core(Application& application, const Fault& starved);
   void note_healing();
+  void log_ended_processes();
   Life& add_life(Rank rank);
   void start(Life& life, Station& station);
 
@@ -64,8 +65,7 @@ class Cluster {
   Habits habits_;
   std::map<Rank, Duration> peer_timeouts_;
   Stage stage_;
-  std::vector<wire::Member> roster_;
-  std::vector<wire::Member> former_members_;
+  membership::Job job_;  ///< What the log says.
   std::deque<Application> applications_;
   std::vector<Application*> latest_;
   std::deque<Joiner> joiners_;

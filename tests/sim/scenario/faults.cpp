@@ -183,8 +183,6 @@ class FaultPlanner {
     if (trouble != Trouble::replace && random_.one_in(3)) return;
     moments_.push_back(time + random_.spread(100us, 8s));
     at(moments_.back(), [rank, &cluster = cluster_] { cluster.restart(rank); });
-    // The leases on the old process end about now.
-    if (random_.one_in(2)) moments_.push_back(moments_.back() + lease);
   }
 
   Cluster& cluster_;

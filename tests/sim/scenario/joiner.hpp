@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "bootstrap/join/roll_call.hpp"
+#include "membership/roll_call.hpp"
 #include "tests/sim/scenario/stage.hpp"
 #include "tests/sim/world/answerer.hpp"
 #include "tests/sim/world/caller.hpp"
@@ -12,21 +12,18 @@ namespace landfall::sim {
 /// It outlasts two of the longest faults that a schedule has.
 inline constexpr Duration join_timeout = 40s;
 
-/// The call with which `sender` announces that it has replaced the older processes of its rank.
-wire::Greeting fence_from(const wire::Member& sender, Rank target, Rank job_size);
-
-/// A replacement's `join`, once it has a roster. The library's own `RollCall` decides its course.
+/// A replacement's `join`, once it has its entry. The library's own `RollCall` decides its course.
 class Joiner {
  public:
   struct Hooks {
-    /// Gives the process its generation in the roster, as it begins to fence.
-    std::function<const Life&()> take_generation;
+    /// Comes before each look at the log.
+    std::function<void()> update_log;
     std::function<void(bool has_joined)> on_end;
   };
 
-  /// `roster` has the newest process of each rank, and may change meanwhile.
-  Joiner(Stage& stage, Station& station, const wire::Member& claimant,
-         const std::vector<wire::Member>& roster, const wire::Secret& secret, Hooks hooks);
+  /// `job` names this process, and may change meanwhile.
+  Joiner(Stage& stage, Station& station, const Life& life, const membership::Job& job,
+         const wire::Secret& secret, Hooks hooks);
 
  private:
   struct Call {
@@ -35,25 +32,18 @@ class Joiner {
     Time deadline;
   };
 
-  void begin();
-  void begin_fencing();
-  void hang_up();
   void tick();
   void take_turn();
   void take(const Call& call);
   void finish(bool has_joined);
 
   Stage& stage_;
-  const Life* life_ = nullptr;  ///< Once it fences.
+  const Life& life_;
   Station& station_;
-  wire::Member self_;
-  const wire::Member old_;
-  const std::vector<wire::Member>& roster_;
   wire::Secret secret_;
   Hooks hooks_;
+  membership::RollCall roll_;
   Answerer answerer_;
-  std::vector<wire::Member> known_;
-  std::optional<bootstrap::RollCall> roll_;
   std::deque<Caller> callers_;
   std::list<Call> calls_;
   bool has_finished_ = false;

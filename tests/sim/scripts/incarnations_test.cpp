@@ -48,8 +48,8 @@ TEST(Incarnations, ARankThatWasCutOffRejectsTheDeadProcess) {
   expect_rejection([](Script& script, Duration away) { script.cut_off({1}, away); });
 }
 
-/// Its firewall refuses calls, so it passes for dead, and only its lease protects it.
-TEST(Incarnations, ARankThatIsStillCutOffRejectsAnEarlyArrival) {
+/// Its firewall refuses calls, as the host of a dead rank does.
+TEST(Incarnations, ARankBehindRefusalsIsWaitedForAndRejectsAnEarlyArrival) {
   sweep(0ms, 3s, 500ms, [](Duration delay) {
     Script script({.size = 3});
     script.send(0, 1);
@@ -58,7 +58,7 @@ TEST(Incarnations, ARankThatIsStillCutOffRejectsAnEarlyArrival) {
     script.kill(0);
     const Time cut_at = script.now();
     script.replace(0);
-    EXPECT_LT(script.now() - cut_at, 10s);
+    EXPECT_GE(script.now() - cut_at, 30s);
     script.run_for(delay);
     const Record& receive = script.receive(1, 0);
     script.run_for(error_deadline);
@@ -66,7 +66,7 @@ TEST(Incarnations, ARankThatIsStillCutOffRejectsAnEarlyArrival) {
   });
 }
 
-TEST(Incarnations, AnOldProcessThatWakesWithItsReaderConvincesItOfNothing) {
+TEST(Incarnations, AnOldProcessThatWakesWithItsReaderGetsNothingInAfterTheJoin) {
   for (const Rank size : {2, 3, 40}) {
     std::uint64_t seed = 0;
     sweep(4100ms, 16s, 1s, [&](Duration pause) {
@@ -79,8 +79,9 @@ TEST(Incarnations, AnOldProcessThatWakesWithItsReaderConvincesItOfNothing) {
       script.run_for(10ms);
       script.pause(0, pause - 20ms);
       script.replace(0);
+      const Moment joined = script.process(0).life().joined;
       script.run_for(pause + error_deadline);
-      EXPECT_THAT(receive, LostItsPeer());
+      EXPECT_TRUE(receive.succeeded() ? receive.done < joined : bool(receive.done)) << receive;
     });
   }
 }
@@ -119,10 +120,10 @@ TEST(Incarnations, JoinWaitsOnlyForRanksThatDoNotAcknowledge) {
   script.kill(1);
   script.pause(2, 20s);
   EXPECT_NEAR(time_to_replace(1), 20, 0.5);
-  // Its host's refusals must outlast a hiccup.
+  // The log has retired the other dead rank.
   script.kill(1);
   script.kill(2);
-  EXPECT_NEAR(time_to_replace(1), 5.8, 0.2);
+  EXPECT_LT(time_to_replace(1), 0.1);
 }
 
 TEST(Incarnations, RanksWhoseHostsDiedTogetherDoNotWaitForEachOther) {

@@ -431,7 +431,7 @@ TEST(DeepQueues, OnlySlowFirstContactAndRepair) {
   }
 }
 
-TEST(DeepQueues, ThatOutlastEveryLeaseFailATransferInTime) {
+TEST(DeepQueues, OfOverFourSecondsCostOnlyTimeUnderALongTimeout) {
   Script script({.config = {.peer_timeout = 30s}});
   script.run_until_done(script.transfer(0, 1).send);
   script.network().machine(0).delay = 4400ms;
@@ -440,8 +440,7 @@ TEST(DeepQueues, ThatOutlastEveryLeaseFailATransferInTime) {
   script.add_noise(1, 0, 50s, std::numeric_limits<std::size_t>::max());
   const Transfer transfer = script.transfer(0, 1);
   script.run_for(50s);
-  EXPECT_THAT(transfer.send, LostItsPeer());
-  EXPECT_THAT(transfer.receive.result.error.message, HasSubstr("round trip"));
+  EXPECT_THAT(transfer, Arrived());
   script.network().machine(0).delay = {};
 }
 

@@ -93,11 +93,7 @@ TEST(Readmission, OneThatWaitsOnADeadProcessGoesOnToItsReplacement) {
     script.run_until_done(script.await(0, 1));
     const Record& readmit = script.readmit(0, 1);
     script.run_for(delay);
-    script.restart(1);
-    // With this rank away, the replacement is still fencing when the dead process's time is up.
-    script.run_until([&] { return script.history().lives.size() > 3; });
-    script.pause(2, 9s);
-    script.run_for(10ms);
+    script.replace(1);
     const bool was_waiting = !readmit.done;
     script.run_for(10s);
     EXPECT_TRUE(was_waiting || delay > hiccup) << readmit;

@@ -12,12 +12,11 @@ void append(std::vector<std::byte>& bytes, std::span<const std::byte> more) {
 
 }  // namespace
 
-Answerer::Answerer(Network& network, Station& station, const wire::Member& self, Rank job_size,
-                   const wire::Secret& secret)
+Answerer::Answerer(Network& network, Station& station, const wire::Secret& secret,
+                   wire::Answerer answerer)
     : world_(network.world),
       station_(station),
-      answer_{
-          .sender = self, .job_size = job_size, .verdict = wire::Verdict::joining, .is_answer = 1},
+      answerer_(std::move(answerer)),
       secret_(secret),
       loop_(world_, [this](const Loop::Events&) { take_turn(); }) {
   station_.on_call = [this] { loop_.wake(); };
@@ -58,12 +57,14 @@ bool Answerer::answer(Call& call) const {
   const auto greeting =
       wire::load<wire::Greeting>(std::span(call.input).subspan(1));  // After the knock.
   if (!wire::is_signed(greeting, secret_, call.nonce)) return false;
-  wire::Greeting answer = answer_;
-  answer.purpose = greeting.purpose;
-  answer.target_rank = greeting.sender.rank;
-  answer.report_checksum = wire::checksum({});
+  auto [answer, text] = answerer_(greeting);
+  const auto report = std::as_bytes(std::span(text));
+  answer.is_answer = 1;
+  answer.report_bytes = static_cast<std::uint32_t>(report.size());
+  answer.report_checksum = wire::checksum(report);
   wire::sign(answer, secret_, greeting.nonce);
   append(call.output, wire::bytes_of(answer));
+  append(call.output, report);
   call.is_answered = true;
   return true;
 }

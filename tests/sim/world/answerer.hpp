@@ -7,15 +7,13 @@
 
 namespace landfall::sim {
 
-/// Serves the listener of a process that is still inside `join`: each call is told `joining`.
+/// Serves the listener of a process that is still inside `join`.
 class Answerer {
  public:
-  Answerer(Network& network, Station& station, const wire::Member& self, Rank job_size,
-           const wire::Secret& secret);
+  Answerer(Network& network, Station& station, const wire::Secret& secret, wire::Answerer answerer);
 
   /// Hangs up on all, and leaves the listener to the process.
   void stop();
-  void speak_for(const wire::Member& self) { answer_.sender = self; }
 
  private:
   struct Call {
@@ -33,7 +31,7 @@ class Answerer {
 
   World& world_;
   Station& station_;
-  wire::Greeting answer_;
+  wire::Answerer answerer_;
   wire::Secret secret_;
   Loop loop_;
   const std::array<Loop*, 1> loops_{&loop_};

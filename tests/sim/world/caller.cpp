@@ -5,15 +5,17 @@
 
 namespace landfall::sim {
 
-Caller::Caller(Network& network, Station& from, const wire::Endpoint& to,
-               const wire::Greeting& greeting, const wire::Secret& secret,
-               Function<void(const wire::Greeting&)> on_answer)
+Caller::Caller(Network& network, Station& from, const wire::Endpoint& to, wire::Letter letter,
+               const wire::Secret& secret, Function<void(const wire::Greeting&)> on_answer)
     : loop_(network.world, [this](const Loop::Events&) { take_turn(); }),
       socket_(network.dial(from, loops_, to).socket),
-      greeting_(greeting),
+      greeting_(letter.greeting),
+      report_(std::move(letter.report)),
       secret_(secret),
       on_answer_(std::move(on_answer)) {
-  send(std::array{wire::knock_for(greeting.purpose)});
+  greeting_.report_bytes = static_cast<std::uint32_t>(report_.size());
+  greeting_.report_checksum = wire::checksum(std::as_bytes(std::span(report_)));
+  send(std::array{wire::knock_for(greeting_.purpose)});
 }
 
 void Caller::send_frame(std::span<const std::byte> frame) {
@@ -62,6 +64,7 @@ void Caller::take(std::span<const std::byte> bytes) {
   if (!is_signed || wire::checksum(report.first(answer.report_bytes)) != answer.report_checksum)
     return;
   answer_ = {answer, {reinterpret_cast<const char*>(report.data()), answer.report_bytes}};
+  if (answer.verdict == wire::Verdict::accepted) send(std::as_bytes(std::span(report_)));
   on_answer_(answer);
 }
 

@@ -10,7 +10,7 @@ namespace landfall::sim {
 /// A handshake made from outside any engine, as a replacement's fence or a stranger's call is.
 class Caller {
  public:
-  Caller(Network& network, Station& from, const wire::Endpoint& to, const wire::Greeting& greeting,
+  Caller(Network& network, Station& from, const wire::Endpoint& to, wire::Letter letter,
          const wire::Secret& secret, Function<void(const wire::Greeting&)> on_answer);
 
   [[nodiscard]] bool is_waiting() const { return socket_ && !answered_; }
@@ -30,6 +30,7 @@ class Caller {
   const std::array<Loop*, 1> loops_{&loop_};
   std::unique_ptr<protocol::Socket> socket_;
   wire::Greeting greeting_;
+  std::string report_;
   wire::Position position_ = wire::first_position(greeting_.nonce);
   wire::Secret secret_;
   Function<void(const wire::Greeting&)> on_answer_;

@@ -4,14 +4,14 @@ namespace landfall::sim {
 
 HealthLoop::HealthLoop(Network& network, Station& station, const std::vector<Loop*>& loops,
                        const protocol::Config& config, protocol::SharedState& shared,
-                       std::span<const wire::Member> roster, Time joined_since,
+                       std::span<const wire::Member> roster,
                        Function<void(EngineNotice)> tell_engine)
     : network_(network),
       station_(station),
       loops_(loops),
       tell_engine_(std::move(tell_engine)),
       loop_(network.world, [this](const Loop::Events& events) { take_turn(events); }),
-      health_(config, *this, shared, roster, joined_since) {
+      health_(config, *this, shared, roster) {
   loop_.wake();
 }
 

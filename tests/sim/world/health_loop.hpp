@@ -13,8 +13,7 @@ class HealthLoop final : public protocol::HealthHost {
   /// `loops` are all of the process's, and are to end with this one's.
   HealthLoop(Network& network, Station& station, const std::vector<Loop*>& loops,
              const protocol::Config& config, protocol::SharedState& shared,
-             std::span<const wire::Member> roster, Time joined_since,
-             Function<void(EngineNotice)> tell_engine);
+             std::span<const wire::Member> roster, Function<void(EngineNotice)> tell_engine);
 
   Loop& loop() { return loop_; }
   void handle_call() {

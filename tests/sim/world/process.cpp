@@ -17,9 +17,7 @@ Process::Process(Network& network, Station& station, const protocol::Config& con
       engine_(protocol::divide_sockets(config, roster), *this, shared_, roster),
       movers_(world_, engine_.config(),
               [this](Movers::EngineNotice notice) { post(std::move(notice)); }),
-      // Half are slow to join, and start with leases that have run out.
       health_(network, station, loops_, engine_.config(), shared_, roster,
-              world_.now() - (roster[config.rank].life % 2) * wire::lease,
               [this](HealthLoop::EngineNotice notice) { post(std::move(notice)); }) {
   for (Loop& loop : movers_.loops()) loops_.push_back(&loop);
   loops_.push_back(&health_.loop());

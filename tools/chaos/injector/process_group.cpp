@@ -39,7 +39,7 @@ void ProcessGroup::start(Rank rank, Place place) {
               fmt::format("--largest={}", load_.largest_bytes)},
              {{"LANDFALL_RANK", std::to_string(rank)},
               {"LANDFALL_SIZE", std::to_string(members_.size())},
-              {"LANDFALL_EVICT", "1"},  // The old process may wake while this one joins.
+              {"LANDFALL_RESTARTED", member.incarnations > 1 ? "1" : "0"},
               {"LANDFALL_PORTS", fmt::format("{0}-{0}", member.port)}});
 }
 

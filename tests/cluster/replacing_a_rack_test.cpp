@@ -1,4 +1,4 @@
-// A replacement that the whole job calls at once needs a share of a core to answer in time.
+// Survivors hear of a replacement only once it runs, so their calls cannot crowd out its `join`.
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -7,7 +7,7 @@
 
 #include "os/affinity.hpp"
 #include "tests/cluster/resources.hpp"
-#include "tests/known_issues/steps.hpp"
+#include "tests/cluster/traffic.hpp"
 
 namespace landfall::test {
 namespace {
@@ -45,8 +45,8 @@ TEST(HeavyCrowdedCore, ReadmitsEveryReplacementOfARack) {
     std::this_thread::sleep_for(100ms);
   const std::uint32_t failed = job.count("failed");
   EXPECT_EQ(job.count("failed otherwise"), 0U);
+  EXPECT_EQ(job.count("readmitted"), survivors * rack);
   job.kill(ranks_between(0, survivors + rack));
-  const KnownIssue issue("readmissions failed");
   EXPECT_EQ(failed, 0U) << "readmissions failed";
 }
 

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "wire/member.hpp"
+
+namespace landfall::bootstrap {
+
+struct Joiner;
+using Roster = std::vector<wire::Member>;
+
+/// What `join` needs of the job's log, which src/membership keeps.
+class Registry {
+ public:
+  virtual ~Registry() = default;
+
+  /// The roster with which this name was founded, if it has been. With `must_know`, it waits for a
+  /// keeper that does not answer. Otherwise it then returns nothing.
+  virtual std::optional<Roster> founders(Joiner& joiner, bool must_know) = 0;
+  /// Founds the name with `roster`, unless another root has been first. Returns the one that won.
+  virtual Roster found(Joiner& joiner, Roster roster) = 0;
+  /// Makes this process its rank's replacement in a founded job, and returns the present roster.
+  virtual Roster replace(Joiner& joiner) = 0;
+};
+
+}  // namespace landfall::bootstrap

@@ -1,0 +1,85 @@
+#include "membership/entry.hpp"
+
+#include <array>
+#include <span>
+
+#include "bootstrap/failure.hpp"
+#include "wire/checksum.hpp"
+#include "wire/layout.hpp"
+
+namespace landfall::membership {
+namespace {
+
+constexpr std::array<char, 4> magic{'L', 'F', 'L', 'G'};
+constexpr std::uint16_t format_version = 1;
+constexpr Entry::Kind last_kind = Entry::Kind::finish;
+
+/// The members, the text and a checksum of all three follow it.
+struct Header {
+  std::array<char, 4> magic{};
+  std::uint16_t version = 0;
+  Entry::Kind kind = Entry::Kind::found;
+  std::uint32_t member_count = 0;
+  std::uint32_t text_bytes = 0;
+  std::uint64_t number = 0;
+};
+static_assert(wire::Packed<Header> && sizeof(Header) == 24);
+
+std::span<const std::byte> bytes_in(std::string_view text) {
+  return std::as_bytes(std::span(text));
+}
+
+void append(std::string& text, std::span<const std::byte> bytes) {
+  text.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+}
+
+/// Takes one entry off the front of `bytes`.
+Entry take_entry(std::string_view& bytes, std::string_view source) {
+  const auto require = [source](bool is_sound) {
+    if (!is_sound) bootstrap::give_up("the job's log is damaged, in {}", source);
+  };
+  require(bytes.size() >= sizeof(Header));
+  const auto header = wire::load<Header>(bytes_in(bytes));
+  require(header.magic == magic);
+  if (header.version != format_version || header.kind > last_kind) {
+    bootstrap::give_up("{} was written by another release (log format {}, and this one reads {})",
+                       source, header.version, format_version);
+  }
+  const std::size_t member_bytes = header.member_count * sizeof(wire::Member);
+  const std::size_t end = sizeof header + member_bytes + header.text_bytes;
+  require(bytes.size() >= end + sizeof(std::uint32_t));
+  require(wire::load<std::uint32_t>(bytes_in(bytes.substr(end))) ==
+          wire::checksum(bytes_in(bytes.substr(0, end))));
+
+  Entry entry{header.kind, std::vector<wire::Member>(header.member_count), header.number,
+              std::string(bytes.substr(sizeof header + member_bytes, header.text_bytes))};
+  bytes.copy(reinterpret_cast<char*>(entry.members.data()), member_bytes, sizeof header);
+  bytes.remove_prefix(end + sizeof(std::uint32_t));
+  return entry;
+}
+
+}  // namespace
+
+std::string encode(const Entry& entry) {
+  const Header header{magic,
+                      format_version,
+                      entry.kind,
+                      static_cast<std::uint32_t>(entry.members.size()),
+                      static_cast<std::uint32_t>(entry.text.size()),
+                      entry.number};
+  std::string bytes;
+  append(bytes, wire::bytes_of(header));
+  append(bytes, std::as_bytes(std::span(entry.members)));
+  bytes += entry.text;
+  const std::uint32_t checksum = wire::checksum(bytes_in(bytes));
+  append(bytes, wire::bytes_of(checksum));
+  return bytes;
+}
+
+std::vector<Entry> decode(std::string_view bytes, std::string_view source) {
+  std::vector<Entry> entries;
+  while (!bytes.empty()) entries.push_back(take_entry(bytes, source));
+  return entries;
+}
+
+}  // namespace landfall::membership

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "wire/member.hpp"
+
+namespace landfall::membership {
+
+/// One step in the history of a launch. docs/design/log.md gives the format.
+struct Entry {
+  /// The numbers are stored, so only append.
+  enum class Kind : std::uint16_t {
+    found = 1,  ///< A job begins. `members` is its roster, and `number` the hash of its stage.
+    replace,    ///< The member takes its rank from all earlier processes.
+    retire,     ///< The members are ranks no longer, whether or not they still run.
+    finish,     ///< The members have exited with 0, as their parent has seen.
+  };
+
+  Kind kind = Kind::found;
+  std::vector<wire::Member> members{};  ///< Their `run` says which job each belongs to.
+  std::uint64_t number = 0;
+  std::string text{};
+};
+
+std::string encode(const Entry& entry);
+/// Reads entries that follow each other. Throws, and names `source`, if one is damaged or is of a
+/// format that this release does not know.
+std::vector<Entry> decode(std::string_view bytes, std::string_view source);
+
+}  // namespace landfall::membership

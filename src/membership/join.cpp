@@ -1,0 +1,80 @@
+#include "membership/join.hpp"
+
+#include "bootstrap/failure.hpp"
+#include "bootstrap/secret.hpp"
+#include "membership/keeper_line.hpp"
+#include "membership/replacement.hpp"
+
+namespace landfall::membership {
+namespace {
+
+using bootstrap::Joiner;
+
+class LogRegistry final : public bootstrap::Registry {
+ public:
+  explicit LogRegistry(const Options& options)
+      : options_(options),
+        stage_(bootstrap::hash_of_stage(options.stage.value_or(""))),
+        is_optional_(!uses_folder(options) && !options.restarted &&
+                     options.keeper.ends_with(or_no_keeper)) {}
+
+  std::optional<Roster> founders(Joiner& joiner, bool must_know) override {
+    if (is_optional_) return std::nullopt;
+    try {
+      must_know ? insist(joiner, [this] { log().refresh(); }) : void(log().refresh());
+    } catch (const KeeperUnreachable&) {
+      if (must_know) throw;
+    }
+    const Job* const job = log().job_of(stage_);
+    if (job == nullptr) return std::nullopt;
+    if (job->size() != options_.size) {
+      bootstrap::give_up("the job of this name has {} ranks, not {}", job->size(), options_.size);
+    }
+    if (joiner.is_founder_in(job->founders()) && !joiner.is_founder_in(job->roster()))
+      report_superseded(options_.rank);
+    return job->founders();
+  }
+
+  Roster found(Joiner& joiner, Roster roster) override {
+    const auto append = [&] {
+      log().append([&]() -> std::optional<Entry> {
+        if (log().job_of(stage_) != nullptr) return std::nullopt;
+        return Entry{Entry::Kind::found, roster, stage_};
+      });
+    };
+    try {
+      is_optional_ ? append() : insist(joiner, append);
+    } catch (const KeeperUnreachable&) {
+      if (!is_optional_) throw;
+    }
+    return founders(joiner, false).value_or(roster);
+  }
+
+  Roster replace(Joiner& joiner) override {
+    if (!founders(joiner, true)) {
+      bootstrap::give_up(
+          "rank {} cannot be replaced: its job is running, but the keeper has no log of it, as "
+          "after a restart of the keeper",
+          options_.rank);
+    }
+    return membership::replace(joiner, log(), *log().job_of(stage_));
+  }
+
+ private:
+  /// It is opened late, so that bad options and folders get the errors of `bootstrap::join`.
+  Log& log() { return log_ ? *log_ : log_.emplace(storage_of(options_)); }
+
+  const Options& options_;
+  std::uint64_t stage_;
+  bool is_optional_;
+  std::optional<Log> log_;
+};
+
+}  // namespace
+
+bootstrap::Membership join(const Options& options) {
+  LogRegistry registry(options);
+  return bootstrap::join_with(options, has_log(options) ? &registry : nullptr);
+}
+
+}  // namespace landfall::membership

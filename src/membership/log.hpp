@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "membership/job.hpp"
+#include "membership/storage.hpp"
+
+namespace landfall::membership {
+
+/// One reader's copy of a launch's log: the jobs that it has founded, and who holds their ranks.
+///
+/// Nothing else decides that. Writers need no lock, since the storage gives each index to one of
+/// them, and the others read what it wrote and decide again. Calls throw what the storage throws.
+class Log {
+ public:
+  explicit Log(std::shared_ptr<Storage> storage) : storage_(std::move(storage)) {}
+
+  /// Catches up with the storage. Returns whether there was anything new.
+  bool refresh();
+  /// Appends what `decide` returns for the log as it then is, until that returns nothing. So it
+  /// must recognise its own entry's effect.
+  void append(const std::function<std::optional<Entry>()>& decide);
+  /// Makes one entry of that kind, `retire` or `finish`, for the processes that hold these ranks
+  /// now, in every job. Returns false if there are none.
+  bool end_ranks(Entry::Kind kind, std::span<const Rank> ranks);
+
+  [[nodiscard]] std::uint64_t length() const { return length_; }
+  /// Oldest first. They stay where they are as the log grows.
+  [[nodiscard]] const std::deque<Job>& jobs() const { return jobs_; }
+  /// Null if that stage has not been founded.
+  [[nodiscard]] const Job* job_of(std::uint64_t stage) const;
+
+ private:
+  void apply(const Entry& entry);
+  [[nodiscard]] Job* find(const wire::Run& run);
+
+  std::shared_ptr<Storage> storage_;
+  std::uint64_t length_ = 0;
+  std::deque<Job> jobs_;
+};
+
+}  // namespace landfall::membership

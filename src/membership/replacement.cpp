@@ -1,0 +1,175 @@
+#include "membership/replacement.hpp"
+
+#include <algorithm>
+
+#include "bootstrap/failure.hpp"
+#include "bootstrap/join/detours.hpp"
+#include "bootstrap/text.hpp"
+#include "membership/call_backs.hpp"
+#include "membership/roll_call.hpp"
+
+namespace landfall::membership {
+namespace {
+
+using namespace std::chrono_literals;
+using bootstrap::give_up;
+using bootstrap::Joiner;
+
+constexpr auto log_period = 100ms;
+
+[[noreturn]] void report_end(Rank rank) {
+  give_up("rank {} was restarted, but its job has ended: no other rank is still running", rank);
+}
+
+/// The address that this process is to advertise, if the user has named none.
+bootstrap::Address choose_address(Joiner& joiner, const Job& job) {
+  // The others know a way to an address that the job has used, if only by a detour.
+  const bootstrap::Address& old = job.roster()[joiner.self.rank].endpoint.address;
+  if (joiner.interfaces.owns(old)) return old;
+  for (const wire::Member& member : job.roster()) {
+    if (joiner.interfaces.owns(member.endpoint.address)) return member.endpoint.address;
+  }
+  for (const wire::Member& member : job.holders()) {
+    if (member.rank == joiner.self.rank) continue;
+    if (const auto address = joiner.interfaces.facing(joiner.rpc.detours().to(member.endpoint)))
+      return *address;
+  }
+  return joiner.self.endpoint.address;
+}
+
+/// From this entry on, the rank's earlier processes are no longer part of the job.
+void enter(Joiner& joiner, Log& log, const Job& job) {
+  wire::Member& self = joiner.self;
+  insist(joiner, [&] {
+    log.append([&]() -> std::optional<Entry> {
+      if (job.has_named(self.life)) return std::nullopt;
+      if (job.holders().size() <= (job.is_held(self.rank) ? 1 : 0)) report_end(self.rank);
+      self.run = job.run();
+      self.generation = job.roster()[self.rank].generation + 1;
+      return Entry{Entry::Kind::replace, {self}};
+    });
+  });
+}
+
+/// Makes the calls of a `RollCall`, and keeps it up with the log.
+class Takeover {
+ public:
+  Takeover(Joiner& joiner, Log& log, const Job& job)
+      : joiner_(joiner), log_(log), job_(job), roll_(job, joiner.self) {
+    joiner.rpc.serve(
+        joiner.listeners,
+        [this](const wire::Greeting& greeting) {
+          call_backs_.note(greeting);
+          return roll_.answer(greeting);
+        },
+        [](bootstrap::Outcome&) {});
+  }
+  Takeover(const Takeover&) = delete;
+  Takeover& operator=(const Takeover&) = delete;
+  ~Takeover() {
+    joiner_.rpc.abandon_calls();
+    joiner_.serve_as_joining();
+  }
+
+  void run() {
+    call_the_roll();
+    if (!roll_.has_found_job()) report_end(joiner_.self.rank);
+    joiner_.revoked_channels = roll_.revoked_channels();
+    joiner_.rpc.abandon_calls();
+    call_backs_.await(joiner_, roll_.running());
+    // A keeper that has been restarted may give this generation to another process.
+    insist(joiner_, [this] { follow_log(); });
+    introduce_self();
+  }
+
+ private:
+  void call_the_roll() {
+    // The calls get their answers, however late they begin.
+    const Clock::time_point earliest_end = Clock::now() + 1s;
+    Clock::time_point next_look = Clock::now() + log_period;
+    Clock::time_point hopeful_at = Clock::now();
+    while (!roll_.missing().empty()) {
+      // Giving up is always safe, so refusals may count for that, once they outlast a hiccup.
+      const Clock::time_point awake = Clock::now() - joiner_.rpc.time_paused();
+      if (!roll_.seems_to_have_ended()) hopeful_at = awake;
+      if (awake - hopeful_at > joiner_.options.peer_timeout) report_end(joiner_.self.rank);
+      if (Clock::now() >= std::max(joiner_.deadline(), earliest_end)) time_out();
+      for (const wire::Member& member : roll_.next_calls(Clock::now())) call(member);
+      joiner_.rpc.wait(Clock::now() + 5ms);
+      if (Clock::now() < next_look) continue;
+      try {
+        follow_log();
+      } catch (const KeeperUnreachable&) {  // NOLINT(bugprone-empty-catch): `run` insists later.
+      }
+      next_look = Clock::now() + log_period;
+    }
+  }
+
+  /// The heartbeats tell any rank that misses this, so it is not worth a long wait.
+  void introduce_self() {
+    joiner_.rpc.abandon_calls();
+    for (const wire::Member& member : roll_.running()) {
+      wire::Letter letter = joiner_.make_message(wire::Purpose::fence, member.rank);
+      letter.greeting.is_retry = static_cast<std::uint8_t>(wire::FenceRequest::introduction);
+      joiner_.rpc.call({member.endpoint}, std::move(letter), bootstrap::call_timeout,
+                       [](bootstrap::Outcome&) {});
+    }
+    const Clock::time_point end = Clock::now() + 1s;
+    while (joiner_.rpc.has_calls() && Clock::now() < end) joiner_.rpc.wait(end);
+  }
+
+  void call(const wire::Member& member) {
+    joiner_.rpc.call({member.endpoint}, roll_.fence_for(member.rank), bootstrap::call_timeout,
+                     [this, member](const bootstrap::Outcome& outcome) {
+                       roll_.take(member, outcome, Clock::now());
+                     });
+  }
+
+  void follow_log() {
+    if (log_.refresh()) roll_.follow_log();
+    if (job_.roster()[joiner_.self.rank].life != joiner_.self.life)
+      report_superseded(joiner_.self.rank);
+  }
+
+  [[noreturn]] void time_out() const {
+    const std::vector<Rank> missing(roll_.missing().begin(), roll_.missing().end());
+    give_up(
+        "this replacement for rank {} waited {:g} s for {}, which could still take messages from "
+        "the old process (rank {}: {}). Each rank must answer, or be replaced too, or be retired "
+        "with `landfall retire`",
+        joiner_.self.rank, std::chrono::duration<double>(joiner_.options.join_timeout).count(),
+        bootstrap::name_ranks(missing), missing.front(), roll_.explain(missing.front()));
+  }
+
+  Joiner& joiner_;
+  Log& log_;
+  const Job& job_;
+  RollCall roll_;
+  CallBacks call_backs_;
+};
+
+}  // namespace
+
+void report_superseded(Rank rank) {
+  give_up("rank {} was given to a newer process, or retired, while this one was joining", rank);
+}
+
+void insist(Joiner& joiner, const std::function<void()>& step) {
+  for (;; joiner.rpc.wait_for(250ms)) {
+    try {
+      return step();
+    } catch (const KeeperUnreachable&) {
+      if (Clock::now() >= joiner.deadline()) throw;
+    }
+  }
+}
+
+Roster replace(Joiner& joiner, Log& log, const Job& job) {
+  take_detours(joiner, job.roster());
+  if (!joiner.is_verified) joiner.self.endpoint.address = choose_address(joiner, job);
+  enter(joiner, log, job);
+  Takeover(joiner, log, job).run();
+  return job.roster();
+}
+
+}  // namespace landfall::membership

@@ -1,0 +1,163 @@
+#include "membership/roll_call.hpp"
+
+#include <algorithm>
+
+namespace landfall::membership {
+namespace {
+
+using namespace std::chrono_literals;
+using wire::Standing;
+using wire::Verdict;
+
+/// Whether a process with these standings rejects all that `vacancies` end. Both are by rank.
+bool knows_of(const std::vector<wire::Member>& vacancies, const std::vector<Standing>& standings) {
+  auto known = standings.begin();
+  return std::ranges::all_of(vacancies, [&](const wire::Member& vacancy) {
+    while (known != standings.end() && known->member.rank < vacancy.rank) ++known;
+    return known != standings.end() && known->member.rank == vacancy.rank &&
+           !vacancy.supersedes(known->member);
+  });
+}
+
+}  // namespace
+
+wire::Letter make_fence(const wire::Member& sender, Rank target, Rank job_size,
+                        const std::vector<wire::Member>& vacancies) {
+  wire::Letter fence{{.sender = sender,
+                      .target_rank = target,
+                      .job_size = job_size,
+                      .purpose = wire::Purpose::fence}};
+  fence.enclose(vacancies);
+  return fence;
+}
+
+RollCall::RollCall(const Job& job, const wire::Member& self)
+    : job_(job), self_(self), holders_(job.size()), informant_(self.rank) {
+  follow_log();
+}
+
+void RollCall::follow_log() {
+  const bool have_more_ended = std::exchange(endings_, job_.endings()) != job_.endings();
+  if (have_more_ended) vacancies_ = job_.vacancies();
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    Holder& holder = holders_[rank];
+    const bool is_new = holder.life != job_.roster()[rank].life;
+    if (is_new) holder = {.life = job_.roster()[rank].life};
+    if (rank == self_.rank || !job_.is_held(rank) || holder.has_closed) {
+      missing_.erase(rank);
+    } else if (is_new || have_more_ended) {
+      missing_.insert(rank);
+      // Each replacement begins after its own rank, so that a rack's do not all call one at once.
+      const Rank distance = (rank + job_.size() - self_.rank) % job_.size();
+      schedule(rank, Clock::time_point::min() + Clock::duration(distance));
+    }
+  }
+}
+
+void RollCall::schedule(Rank rank, Clock::time_point at) {
+  if (!std::exchange(holders_[rank].is_scheduled, true)) due_.emplace(at, rank);
+}
+
+/// Many may be waiting for many, so a longer list is called less often.
+Clock::duration RollCall::longest_pause() const {
+  return std::max<Clock::duration>(250ms, missing_.size() * 4ms);
+}
+
+std::vector<wire::Member> RollCall::next_calls(Clock::time_point now) {
+  // A missing rank may close meanwhile, which only those that have answered already can tell.
+  if (!missing_.empty() && now >= next_question_) {
+    next_question_ = now + longest_pause();
+    for (Rank step = 0; step < job_.size(); ++step) {
+      informant_ = (informant_ + 1) % job_.size();
+      if (holders_[informant_].is_running) break;
+    }
+    if (holders_[informant_].is_running) schedule(informant_, now);
+  }
+  std::vector<wire::Member> calls;
+  while (!due_.empty() && due_.begin()->first <= now) {
+    const Rank rank = due_.extract(due_.begin()).value().second;
+    if (job_.is_held(rank) && !holders_[rank].has_closed) calls.push_back(job_.roster()[rank]);
+  }
+  return calls;
+}
+
+void RollCall::take(const wire::Member& called, const bootstrap::Outcome& outcome,
+                    Clock::time_point now) {
+  Holder& holder = holders_[called.rank];
+  if (holder.life != called.life) return;
+  holder.is_scheduled = holder.is_running = false;
+  holder.is_absent = !outcome.refusals.empty() || !outcome.strangers.empty();
+  if (outcome.result != bootstrap::Result::answered) {
+    holder.problem = outcome.problem;
+  } else if (outcome.message.greeting.sender.life != called.life) {
+    holder.problem = "another process has its address";
+    holder.is_absent = true;
+  } else {
+    take_answer(called.rank, outcome.message);
+  }
+  if (!missing_.contains(called.rank)) {
+    holder.pause = {};
+    return;
+  }
+  holder.pause = std::clamp<Clock::duration>(2 * holder.pause, 2ms, longest_pause());
+  schedule(called.rank, now + holder.pause);
+}
+
+void RollCall::take_answer(Rank rank, const wire::Letter& answer) {
+  const wire::Greeting& greeting = answer.greeting;
+  const std::vector<Standing> standings = answer.enclosed<Standing>();
+  for (const Standing& standing : standings) {
+    if (standing.has_left != 0) note_closed(standing.member);
+  }
+  if (greeting.verdict == Verdict::left) return note_closed(greeting.sender);
+  if (greeting.verdict != Verdict::accepted && greeting.verdict != Verdict::joining) {
+    holders_[rank].problem = "it says that it has been replaced";
+    return;
+  }
+  holders_[rank].is_running = greeting.verdict == Verdict::accepted;
+  if (holders_[rank].is_running || greeting.is_retry != 0) has_found_job_ = true;
+  revoked_channels_ = std::max(revoked_channels_, greeting.session);
+  // A rank reads the vacancies only after it has answered, so it may take a second call.
+  if (knows_of(vacancies_, standings)) missing_.erase(rank);
+  holders_[rank].problem = holders_[rank].is_running ? "" : "it is still joining";
+}
+
+void RollCall::note_closed(const wire::Member& member) {
+  if (member.rank >= job_.size() || holders_[member.rank].life != member.life) return;
+  holders_[member.rank].has_closed = true;
+  holders_[member.rank].is_running = false;
+  missing_.erase(member.rank);
+}
+
+wire::Letter RollCall::answer(const wire::Greeting& greeting) const {
+  wire::Letter answer{{.sender = self_,
+                       .target_rank = greeting.sender.rank,
+                       .job_size = job_.size(),
+                       .purpose = greeting.purpose,
+                       .verdict = Verdict::joining}};
+  if (greeting.purpose != wire::Purpose::fence) return answer;
+  answer.greeting.session = revoked_channels_;
+  answer.greeting.is_retry = has_found_job_ ? 1 : 0;
+  std::vector<Standing> standings;
+  standings.reserve(vacancies_.size());
+  for (const wire::Member& vacancy : vacancies_) standings.push_back({vacancy});
+  answer.enclose(standings);
+  return answer;
+}
+
+bool RollCall::seems_to_have_ended() const {
+  return !has_found_job_ &&
+         std::ranges::all_of(missing_, [this](Rank rank) { return holders_[rank].is_absent; });
+}
+
+std::vector<wire::Member> RollCall::running() const {
+  std::vector<wire::Member> members = job_.holders();
+  std::erase_if(members, [this](const auto& member) { return !holders_[member.rank].is_running; });
+  return members;
+}
+
+std::string RollCall::explain(Rank rank) const {
+  return holders_[rank].problem.empty() ? "it has not answered yet" : holders_[rank].problem;
+}
+
+}  // namespace landfall::membership

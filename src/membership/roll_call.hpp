@@ -1,0 +1,81 @@
+#pragma once
+
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "bootstrap/rpc/connection.hpp"
+#include "membership/job.hpp"
+
+namespace landfall::membership {
+
+/// The call that gives a rank the log's vacancies. `sender` is a replacement, or any of them.
+wire::Letter make_fence(const wire::Member& sender, Rank target, Rank job_size,
+                        const std::vector<wire::Member>& vacancies);
+
+/// Decides when a replacement's `join` may return: once every other process that holds a rank has
+/// acknowledged the same log. It makes no calls and reads no clock. tests/model/log.pml checks it.
+///
+/// A silent process may be stopped just before it completes a receive from the old one, and a
+/// refusal may be a firewall's. So only one that has closed, or that the log has ended, is excused.
+class RollCall {
+ public:
+  /// `job` names `self`, and must outlive this object.
+  RollCall(const Job& job, const wire::Member& self);
+
+  /// Call it whenever the job has changed. If more processes have ended, all must answer again.
+  void follow_log();
+
+  /// The processes to call now, each with `fence_for`. Every call must end in `take`.
+  std::vector<wire::Member> next_calls(Clock::time_point now);
+  [[nodiscard]] wire::Letter fence_for(Rank rank) const {
+    return make_fence(self_, rank, job_.size(), vacancies_);
+  }
+  void take(const wire::Member& called, const bootstrap::Outcome& outcome, Clock::time_point now);
+  /// What this process says to any caller meanwhile.
+  [[nodiscard]] wire::Letter answer(const wire::Greeting& greeting) const;
+
+  /// The ranks that have yet to acknowledge.
+  [[nodiscard]] const std::set<Rank>& missing() const { return missing_; }
+  [[nodiscard]] std::string explain(Rank rank) const;
+  /// Whether a running rank has acknowledged, or another replacement that one had. Without that,
+  /// nothing of the job may be left to join.
+  [[nodiscard]] bool has_found_job() const { return has_found_job_; }
+  /// Whether the job has not been found, and no missing process is at its address any more.
+  [[nodiscard]] bool seems_to_have_ended() const;
+  /// The processes whose last answer was that of a running rank.
+  [[nodiscard]] std::vector<wire::Member> running() const;
+  /// The most revoked channels that any rank knew of.
+  [[nodiscard]] std::uint64_t revoked_channels() const { return revoked_channels_; }
+
+ private:
+  struct Holder {
+    std::uint64_t life = 0;
+    bool has_closed = false;
+    bool is_running = false;
+    bool is_absent = false;     ///< Its last call was refused, or taken by another process.
+    bool is_scheduled = false;  ///< A call to it is in `due_`, or under way.
+    Clock::duration pause{};    ///< Before the next call.
+    std::string problem{};
+  };
+
+  void take_answer(Rank rank, const wire::Letter& answer);
+  void note_closed(const wire::Member& member);
+  void schedule(Rank rank, Clock::time_point at);
+  [[nodiscard]] Clock::duration longest_pause() const;
+
+  const Job& job_;
+  wire::Member self_;
+  std::vector<wire::Member> vacancies_;
+  std::uint64_t endings_ = 0;
+  std::vector<Holder> holders_;
+  std::set<Rank> missing_;
+  std::set<std::pair<Clock::time_point, Rank>> due_;
+  Clock::time_point next_question_{};
+  Rank informant_;
+  bool has_found_job_ = false;
+  std::uint64_t revoked_channels_ = 0;
+};
+
+}  // namespace landfall::membership

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "landfall/error.hpp"
+#include "landfall/options.hpp"
+#include "membership/entry.hpp"
+
+namespace landfall::membership {
+
+/// Where the entries of a log are. It gives each index to one entry, for good.
+class Storage {
+ public:
+  virtual ~Storage() = default;
+
+  /// Some or all of the entries from that index on. Empty only if there are none.
+  virtual std::vector<Entry> read(std::uint64_t from) = 0;
+  /// Stores `entry`, unless the index is taken. Only `read` shows whether it was.
+  virtual void offer(std::uint64_t index, const Entry& entry) = 0;
+};
+
+/// The keeper has not answered. Unlike a storage's other failures, this one may pass.
+class KeeperUnreachable : public Exception {
+ public:
+  explicit KeeperUnreachable(const std::string& message)
+      : Exception(ErrorCode::join_failed, message) {}
+};
+
+/// A file for each entry, in a job folder. Threads may share it.
+std::shared_ptr<Storage> storage_in_folder(const std::string& path);
+/// The job folder if there is one, and otherwise this process's memory. Threads may share it.
+std::shared_ptr<Storage> storage_for_keeper(const Options& options);
+
+/// Whether the ranks meet in a job folder, which then holds their log too.
+bool uses_folder(const Options& options);
+/// Whether they have a folder or a keeper.
+bool has_log(const Options& options);
+/// That of the job which `options` name. Throws if the job has no log.
+std::shared_ptr<Storage> storage_of(const Options& options);
+
+}  // namespace landfall::membership

@@ -1,0 +1,108 @@
+// A keeper that runs by itself, and `landfall retire`.
+
+#include "tests/support/by_hosts.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr const char* three_hosts = "198.18.0.1\n198.18.0.2\n198.18.0.3\n";
+
+TEST(Retire, EndsALiveRankEverywhereAndLetsAReplacementIn) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  const HostsKeeper keeper(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const Node node = Node::join(by_host_list(options, three_hosts), queue);
+    if (node.generation() > 0) return job.meet("checked", 3);
+    const Inbox<PeerEvent> events;
+    node.on_peer_event(events);
+    const auto pending = receive(node, node.rank() == 1 ? 0 : 1, 1, 8);
+    job.mark("posted");
+    if (node.rank() == 1) {
+      EXPECT_TRUE(job.fails_in_time(pending.wait(), ErrorCode::replaced));
+      job.linger("told");
+    }
+    EXPECT_TRUE(job.fails_in_time(pending));
+    job.mark("told");
+    EXPECT_EQ(await_event(events, PeerEvent::Kind::ready, 1).generation, 1U);
+    job.meet("checked", 3);
+  });
+  job.await("posted", 3);
+  job.inject([&] { retire_at_keeper(job, 1); });
+  job.await("told", 3);
+  job.restart(1);
+}
+
+TEST(Replacement, IsReportedReadyOnlyOnceItsJoinCanReturn) {
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    node.on_peer_event([&](const PeerEvent& event) {
+      if (event.kind == PeerEvent::Kind::lost && event.peer == 1) job.mark("lost");
+      if (event.kind == PeerEvent::Kind::ready) job.mark("ready");
+    });
+    job.linger("joined");
+  });
+  job.await("joined", 3);
+  job.stop({1, 2});
+  job.processes().set_aside(1);
+  job.restart(1);
+  job.await("lost");
+  EXPECT_FALSE(eventually([&] { return job.count("ready") > 0; }, 1s));
+  job.resume(2);
+  job.await("ready", 2);
+  job.kill({0, 1, 2});
+}
+
+TEST(Replacement, StartsWithARetiredRankLost) {
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    if (node.generation() == 0) job.linger("joined");
+    for (const Sources& sources : {Sources(2), Sources::any()})
+      EXPECT_THAT(receive(node, sources, 1, 8).wait().error.message, HasSubstr("the job's log"));
+    job.linger("checked");
+  });
+  job.await("joined", 3);
+  job.kill({1, 2});
+  job.processes().retire({2});
+  job.restart(1);
+  job.await("checked");
+  job.kill({0, 1});
+}
+
+/// Rank 1's old process is hidden behind a cut, and has not heard that process 2 replaced it. It is
+/// all that rank 0's restart, on host 3, can find once the keeper has lost its log.
+TEST(RestartedKeeper, LetsNobodyJoinAReplacedProcess) {
+  Scenario job({.ranks = 4, .own_networks = true});
+  HostsKeeper keeper(job);
+  job.start_unjoined([&](Options options, ReadyQueue& queue) {
+    constexpr std::array hosts{"198.18.0.1\n198.18.0.2", "198.18.0.1\n198.18.0.2",
+                               "198.18.0.1\n198.18.0.3", "198.18.0.4\n198.18.0.2"};
+    const Rank process = options.rank;
+    options = by_host_list(options, hosts.at(process));
+    options.rank = process == 1 || process == 2 ? 1 : 0;
+    options.size = 2;
+    options.restarted = process >= 2;
+    if (process >= 2) job.await("fault", process - 1);
+    if (process == 3) {
+      options.join_timeout = 8s;
+      EXPECT_THAT([&] { Node::join(options, queue); },
+                  ThrowsMessage<Exception>(HasSubstr("restart of the keeper")));
+      job.linger("refused");
+    }
+    const Node node = Node::join(options, queue);
+    job.linger("joined");
+  });
+  job.await("joined", 2);
+  job.run_on(1, {"/sbin/ip", "route", "add", "blackhole", "198.18.255.254"});
+  job.cut_both_ways({0, 2}, {1, 3});
+  job.await("joined", 3);
+  job.inject([&] { keeper.restart(); });
+  job.await("refused");
+  job.kill({0, 1, 2, 3});
+}
+
+}  // namespace
+}  // namespace landfall::test

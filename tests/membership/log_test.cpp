@@ -1,0 +1,151 @@
+// The log's format, its one order, and what a replacement makes of the answers that it gets.
+
+#include "membership/log.hpp"
+
+#include <absl/strings/escaping.h>
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "membership/roll_call.hpp"
+#include "tests/support/temporary_folder.hpp"
+
+namespace landfall::membership {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+using wire::Verdict;
+using Kind = Entry::Kind;
+
+wire::Member process(Rank rank, std::uint32_t generation = 0) {
+  return {.life = 1 + rank + 1000 * generation, .generation = generation, .rank = rank, .run = {1}};
+}
+
+Roster founders() { return {process(0), process(1), process(2), process(3)}; }
+
+TEST(LogFormat, Version1StaysAsItIs) {
+  const std::string stored = absl::HexStringToBytes(
+      "4c464c470100020001000000030000000700000000000000"
+      "eb030000000000000100000002000000000000000000000000000000000000000000010000000000"
+      "776879a43e24c9");
+  const Entry entry{Kind::replace, {process(2, 1)}, 7, "why"};
+  EXPECT_EQ(absl::BytesToHexString(encode(entry)), absl::BytesToHexString(stored));
+  EXPECT_EQ(encode(decode(stored + stored, "here").at(1)), stored);
+}
+
+TEST(LogFormat, RefusesAnyDamageAndNamesAnotherVersion) {
+  const std::string sound = encode({Kind::found, founders()});
+  for (std::size_t at = 1; at < sound.size(); ++at) {
+    std::string flipped = sound;
+    flipped[at] ^= 0x10;
+    const bool is_in_version_or_kind = at >= 4 && at < 8;
+    EXPECT_THAT(
+        [&] { decode(flipped, "here"); },
+        ThrowsMessage<Exception>(HasSubstr(is_in_version_or_kind ? "another release" : "damaged")));
+    EXPECT_THROW(decode(sound.substr(0, at), "here"), Exception);
+  }
+}
+
+TEST(LogInAFolder, GivesEachOfManyWritersAGenerationOfItsOwn) {
+  const test::TemporaryFolder folder;
+  storage_in_folder(folder.path())->offer(0, {Kind::found, founders()});
+  std::vector<wire::Member> rivals(16, process(1));
+  {
+    std::vector<std::jthread> writers;
+    writers.reserve(rivals.size());
+    for (wire::Member& rival : rivals) {
+      rival.life = 100 + writers.size();
+      writers.emplace_back([&folder, &rival] {
+        Log log(storage_in_folder(folder.path()));
+        log.append([&]() -> std::optional<Entry> {
+          const Job& job = log.jobs().front();
+          if (job.has_named(rival.life)) return std::nullopt;
+          rival.generation = job.roster()[1].generation + 1;
+          return Entry{Kind::replace, {rival}};
+        });
+      });
+    }
+  }
+  std::set<std::uint32_t> generations;
+  for (const wire::Member& rival : rivals) generations.insert(rival.generation);
+  EXPECT_EQ(generations.size(), rivals.size());
+  EXPECT_EQ(*generations.rbegin(), rivals.size());
+}
+
+/// Rank 0 has been replaced.
+class RollCallTest : public testing::Test {
+ protected:
+  static Job replaced() {
+    Job job(founders());
+    job.apply(Kind::replace, process(0, 1));
+    return job;
+  }
+
+  void answer(const wire::Member& sender, Verdict verdict, std::vector<wire::Standing> more = {}) {
+    more.insert(more.begin(), {wire::vacancy_after(process(0))});
+    bootstrap::Outcome outcome{.result = bootstrap::Result::answered,
+                               .message = {{.sender = sender, .verdict = verdict}}};
+    outcome.message.enclose(more);
+    roll.take(job.roster()[sender.rank], outcome, {});
+  }
+
+  void enter(Kind kind, const wire::Member& member) {
+    job.apply(kind, member);
+    roll.follow_log();
+  }
+
+  Job job = replaced();
+  RollCall roll{job, process(0, 1)};
+};
+
+TEST_F(RollCallTest, TakesNoRefusalSilenceOrStrangerForADeath) {
+  for (Clock::time_point now; now < Clock::time_point(1h); now += 1min) {
+    EXPECT_EQ(roll.next_calls(now).size(), 3U);
+    roll.take(process(1), bootstrap::failed_dial({}, ECONNREFUSED), now);
+    roll.take(process(2), {bootstrap::Result::silent}, now);
+    answer(process(3, 1), Verdict::accepted);
+  }
+  EXPECT_THAT(roll.missing(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(RollCallTest, ExcusesThoseThatHaveClosedOrThatTheLogHasEnded) {
+  answer(process(1), Verdict::left, {{process(2), 1}});
+  EXPECT_THAT(roll.missing(), ElementsAre(3));
+  enter(Kind::retire, process(3));
+  EXPECT_THAT(roll.missing(), IsEmpty());
+  EXPECT_FALSE(roll.has_found_job());
+}
+
+TEST_F(RollCallTest, AsksAllAgainWhenAnotherProcessHasEndedButNotWhenItsPlaceIsFilled) {
+  answer(process(1), Verdict::accepted);
+  enter(Kind::retire, process(3));
+  EXPECT_THAT(roll.missing(), ElementsAre(1, 2));
+  answer(process(1), Verdict::accepted);
+  answer(process(2), Verdict::accepted, {{wire::vacancy_after(process(3))}});
+  EXPECT_THAT(roll.missing(), ElementsAre(1)) << "only one knew of the retirement";
+  enter(Kind::replace, process(3, 1));
+  EXPECT_THAT(roll.missing(), ElementsAre(1, 3));
+}
+
+TEST(RollCall, CallsEachRankOfTheLargestJobOnce) {
+  Roster roster;
+  for (Rank rank = 0; rank < max_ranks; ++rank) roster.push_back(process(rank));
+  Job job(roster);
+  job.apply(Kind::replace, process(0, 1));
+  RollCall roll(job, process(0, 1));
+  bootstrap::Outcome outcome{bootstrap::Result::answered};
+  outcome.message.enclose(std::vector<wire::Standing>{{wire::vacancy_after(process(0))}});
+  for (const wire::Member& called : roll.next_calls({})) {
+    outcome.message.greeting.sender = called;
+    roll.take(called, outcome, {});
+    ASSERT_THAT(roll.next_calls({}), IsEmpty());
+  }
+  EXPECT_THAT(roll.missing(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace landfall::membership

@@ -1,0 +1,35 @@
+// For a scenario whose ranks have networks of their own, and meet by hosts and a keeper. The job
+// folder then only holds their secret.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "tests/support/scenario.hpp"
+
+namespace landfall::test {
+
+/// The `landfall` command of this build.
+std::string landfall_command();
+
+/// Writes the secret and runs `landfall keeper` on the switch. In a rank it does nothing.
+class HostsKeeper {
+ public:
+  explicit HostsKeeper(Scenario& job);
+  /// The ranks may need it until they have finished.
+  ~HostsKeeper() { job_.finish(); }
+
+  void restart();
+
+ private:
+  Scenario& job_;
+  std::optional<launch::Process> process_;
+};
+
+/// Runs `landfall retire`.
+void retire_at_keeper(Scenario& job, Rank rank);
+
+/// A rank's options, with these lines of a hosts file in place of the job folder.
+Options by_host_list(Options options, const std::string& hosts);
+
+}  // namespace landfall::test
