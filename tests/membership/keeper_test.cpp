@@ -1,5 +1,14 @@
 // A keeper that runs by itself, and `landfall retire`.
 
+#include "membership/keeper.hpp"
+
+#include <sched.h>
+
+#include <fstream>
+#include <future>
+#include <thread>
+
+#include "os/affinity.hpp"
 #include "tests/support/by_hosts.hpp"
 
 namespace landfall::test {
@@ -10,6 +19,32 @@ using testing::HasSubstr;
 using testing::ThrowsMessage;
 
 constexpr const char* three_hosts = "198.18.0.1\n198.18.0.2\n198.18.0.3\n";
+
+/// Each answer then hands the core straight to the caller, whose next call is always waiting.
+TEST(Keeper, TakesOffersFromACallerThatAlwaysWinsItsCore) {
+  const TemporaryFolder folder;
+  Options launch{.secret_file = folder.path() / "key", .job_id = "id", .interface = "lo"};
+  std::ofstream(launch.secret_file) << "a secret that is long enough";
+  std::filesystem::permissions(launch.secret_file, std::filesystem::perms::owner_read);
+  membership::Keeper keeper(launch, membership::storage_for_keeper(launch));
+  launch.keeper = keeper.address();
+  const unsigned core = os::allowed_cores().front();
+  const std::jthread server([&](const std::stop_token& stop) {
+    const sched_param no_priority{};
+    os::pin_this_thread(core);
+    sched_setscheduler(0, SCHED_IDLE, &no_priority);
+    while (!stop.stop_requested()) keeper.take_turn();
+  });
+  std::async(std::launch::async, [&] {
+    os::pin_this_thread(core);
+    const auto storage = membership::storage_of(launch);
+    storage->read(0);
+    storage->offer(0, {});
+    // The first read may be answered while the offer is still on its way.
+    storage->read(0);
+    EXPECT_EQ(storage->read(0).size(), 1U);
+  }).get();
+}
 
 TEST(Retire, EndsALiveRankEverywhereAndLetsAReplacementIn) {
   Scenario job({.ranks = 3, .own_networks = true});

@@ -202,6 +202,8 @@ void RpcLoop::accept_inbound(int listener) {
     inbound_.emplace_back(std::move(socket), os::endpoint_of(address),
                           Handshake(secret_, random_value<wire::Nonce>(), std::cref(answerer_)));
     inbound_.back().advance();
+    // A caller on this core may have finished already, and its next call must see what this did.
+    if (inbound_.back().state() == Connection::State::finished) update_inbound();
   }
 }
 
