@@ -384,6 +384,7 @@ typedef uint64_t landfall_get_id;
 typedef struct landfall_store_options {
   size_t struct_size;
   uint64_t cache_bytes;
+  uint64_t unpinned_bytes;  ///< 1 keeps no unpinned block.
   uint32_t waiting_gets;
 } landfall_store_options;
 

@@ -58,6 +58,8 @@ struct StoreOptions {
   /// The most that this rank holds of other ranks' blocks, pinned or not. A block counts as at
   /// least 4 KiB. Memory is taken only as the cache fills.
   std::uint64_t cache_bytes = std::uint64_t{1} << 30;
+  /// The most of that which is kept with no pin, for later gets and to relay to other ranks.
+  std::uint64_t unpinned_bytes = UINT64_MAX;
   /// How many gets of unpublished keys this rank remembers as their owner, at 64 bytes each. Any
   /// more wait at the ranks that asked, and take one more round trip once their key is published.
   std::uint32_t waiting_gets = 1U << 18;

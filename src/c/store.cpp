@@ -32,6 +32,7 @@ landfall_code landfall_store_create(const landfall_channel* channel,
     const landfall_store_options given = read_versioned(options);
     StoreOptions chosen;
     override_if_set(chosen.cache_bytes, given.cache_bytes);
+    override_if_set(chosen.unpinned_bytes, given.unpinned_bytes);
     override_if_set(chosen.waiting_gets, given.waiting_gets);
     return new Store(unwrap(channel), chosen);
   });

@@ -20,8 +20,9 @@ struct Cache::Memory {
   Block block;
 };
 
-void Cache::set_capacity(std::uint64_t bytes) {
+void Cache::set_limits(std::uint64_t bytes, std::uint64_t unpinned_bytes) {
   capacity_ = bytes;
+  max_unpinned_bytes_ = unpinned_bytes;
   pool_ = std::make_shared<BlockPool>();
   make_room(0);
 }
@@ -66,6 +67,9 @@ void Cache::unpin(const Edition& edition) {
   } else {
     evict(edition);
   }
+  for (; used_bytes_ - pinned_bytes_ > max_unpinned_bytes_ && !unpinned_.empty();
+       unpinned_.pop_front())
+    evict(unpinned_.front());
   on_room_();
 }
 

@@ -31,7 +31,7 @@ class Cache {
   }
 
   /// Evicts whatever is over the new cap, now or when it is unpinned.
-  void set_capacity(std::uint64_t bytes);
+  void set_limits(std::uint64_t bytes, std::uint64_t unpinned_bytes);
   [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
   [[nodiscard]] std::uint64_t unpinned_capacity() const {
     return capacity_ - std::min(capacity_, pinned_bytes_);
@@ -56,6 +56,7 @@ class Cache {
   Function<void(const Edition&)> on_eviction_;
   Function<void()> on_room_;
   std::uint64_t capacity_ = 0;
+  std::uint64_t max_unpinned_bytes_ = 0;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t pinned_bytes_ = 0;
   /// A pool keeps its free pages, so each capacity has a new one. Its blocks hold the old one.

@@ -24,7 +24,9 @@ class Gets {
  public:
   Gets(Host& host, Peers& peers, const Uploads& uploads, Downloads& downloads);
 
-  void set_capacity(std::uint64_t bytes) { cache_.set_capacity(bytes); }
+  void set_limits(const StoreOptions& options) {
+    cache_.set_limits(options.cache_bytes, options.unpinned_bytes);
+  }
 
   /// `done` runs inside a step, and must not call the store.
   void start(GetId id, std::span<const BlockName> blocks, std::int32_t priority,

@@ -45,13 +45,13 @@ void Machine::handle_end(const Error& error) {
 }
 
 void Machine::open(const StoreOptions& options) {
-  gets_.set_capacity(options.cache_bytes);
+  gets_.set_limits(options);
   directory_.set_limit(options.waiting_gets);
 }
 
 void Machine::close(const Error& error) {
   gets_.fail_all(error);
-  gets_.set_capacity(0);
+  gets_.set_limits({.cache_bytes = 0});
   directory_.withdraw_all();
 }
 

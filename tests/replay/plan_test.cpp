@@ -37,6 +37,20 @@ TEST(Plan, BoundTakesEachTermFromItsBusiestRank) {
   EXPECT_DOUBLE_EQ(unshaped.lower_bound_seconds(), (100 + 10 + 200 + 10 + 400) / 1e6);
 }
 
+TEST(Plan, RelaysOnlyAHubsLargeBlocksAndCountsThemOnce) {
+  const std::string hub = "0,0,1,2000000,\n1,0,1,999999,\n2,1,1,0,0 1\n3,2,1,0,0 1\n";
+  const Graph graph = graph_of(hub);
+  const Plan plan(graph, {3, 1, byte_a_microsecond});
+  EXPECT_DOUBLE_EQ(plan.totals().link_out_seconds, (2'000'000 + 2 * 999'999) / 1e6);
+  for (Rank rank = 0; rank < 3; ++rank) {
+    for (const Part::Block& block : plan.part(rank).blocks)
+      EXPECT_EQ(block.is_relayed != 0, block.task_id == 0);
+  }
+
+  const Graph bound_by_work = graph_of(hub + "4,1,20000000,0,\n");
+  EXPECT_EQ(Plan(bound_by_work, {3, 1, byte_a_microsecond}).part(0).blocks[0].is_relayed, 0);
+}
+
 TEST(Plan, ABurstIsFreeOnEachHopAndOnceOnEachLink) {
   const Graph graph = graph_of("0,0,100,1000,\n1,1,200,50,0\n2,2,400,0,0 1\n");
   const Totals totals = Plan(graph, {3, 1, byte_a_microsecond}).totals_with_burst(300);

@@ -5,6 +5,8 @@
 #include <future>
 #include <numeric>
 
+#include "landfall/block_on.hpp"
+#include "replay/graph/patterns.hpp"
 #include "replay/graph/shapes.hpp"
 #include "replay/messaging/landfall_messenger.hpp"
 #include "replay/messaging/team.hpp"
@@ -48,11 +50,30 @@ Report run(const Graph& graph, Rank ranks, unsigned workers, const Window& windo
 TEST(Replay, DigestIgnoresRanksWorkersAndWindow) {
   for (const ShapeInfo& shape : shapes()) {
     SCOPED_TRACE(shape.name);
-    const Graph graph = generate({std::string(shape.name), 5, 400, 1, 0.02, 0.01});
+    const Graph graph = generate(Recipe{std::string(shape.name), 5, 400, 1, 0.02, 0.01});
     const std::uint64_t digest = run(graph, 1, 1).digest;
     EXPECT_EQ(run(graph, 5, 2).digest, digest);
     EXPECT_EQ(run(graph, 3, 2, {.memory_bytes = 1, .receives = 1, .bulk_sends = 1}).digest, digest);
   }
+}
+
+TEST(Replay, PopularTilesAreRelayedAndGiveTheSameDigest) {
+  const Graph graph =
+      generate(PatternRecipe{.name = "popular-tiles", .ranks = 6, .bytes = 16 << 20});
+  const std::uint64_t digest = run(graph, 1, 1).digest;
+  EXPECT_EQ(run(graph, 6, 2, {.memory_bytes = 1, .receives = 1, .bulk_sends = 1}).digest, digest);
+
+  const Plan plan(graph, {.ranks = 6});
+  auto sent = on_ranks(6, 1, [&](Messenger& messenger, Scheduler& scheduler) {
+    EXPECT_EQ(run_part(plan.part(messenger.rank()), messenger, scheduler, {}).digest, digest);
+    const Node& node = dynamic_cast<LandfallMessenger&>(messenger).node();
+    std::uint64_t bytes = 0;
+    for (const auto& peer :
+         block_on<Snapshot>([&](auto then) { node.inspect(std::move(then)); }).peers)
+      bytes += peer.counters.bytes_sent;
+    return bytes;
+  });
+  EXPECT_LT(sent.front().get(), plan.totals().bytes);
 }
 
 TEST(Replay, DigestDependsOnEveryTaskAndEdge) {
@@ -119,7 +140,7 @@ TEST(Replay, AWrongByteFailsEveryRank) {
 
 TEST(Replay, RanksWithDifferentGraphsRefuseToRun) {
   for (auto& rank : on_ranks(2, 1, [&](Messenger&messenger, Scheduler&scheduler) {
-         const Graph graph = generate({.ranks = 2, .tasks = 10U + messenger.rank()});
+         const Graph graph = generate(Recipe{.ranks = 2, .tasks = 10U + messenger.rank()});
          run_part(Plan(graph, {.ranks = 2}).part(messenger.rank()), messenger, scheduler,
                   {.window{.memory_bytes = 1}});
        })) {

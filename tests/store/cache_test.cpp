@@ -83,5 +83,12 @@ TEST_P(CacheOfTwo, GivesTheNextBlockToAGetWhoseBlockWasWithdrawnWhileItWaited) {
   EXPECT_TRUE(waiting.holds(size, 99));
 }
 
+TEST(Cache, KeepsNoMoreUnpinnedThanItIsAllowed) {
+  Stores stores(2, {.unpinned_bytes = mib});
+  for (BlockKey key = 0; key < 3; ++key) publish(stores[0], key, pattern(mib));
+  EXPECT_TRUE(Get(stores[1], {{0, 0}, {0, 1}, {0, 2}}).holds(mib));
+  EXPECT_TRUE(eventually([&] { return inspect(stores[1]).cached_bytes == mib; }));
+}
+
 }  // namespace
 }  // namespace landfall::test

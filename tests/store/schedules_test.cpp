@@ -171,6 +171,7 @@ class Schedule {
   const Rank size_ = random_.between(2, 9);
   const bool has_faults_ = random_.one_in(2);
   const StoreOptions options_{.cache_bytes = random_.pick({2, 3, 100}) * largest_block,
+                              .unpinned_bytes = random_.pick({0, 1, 100}) * largest_block,
                               .waiting_gets = random_.pick({0U, 2U, 1000U})};
   std::uint64_t clock_ = 0;
   std::map<Rank, std::uint64_t> last_version_;

@@ -14,6 +14,10 @@
 #include "landfall/idle_wait.hpp"
 #include "landfall/ready_queue.hpp"
 
+namespace landfall {
+class Channel;
+}
+
 namespace landfall::replay {
 
 /// The little that the graph runner and the benchmarks need from a messaging system, so that the
@@ -44,6 +48,9 @@ class Messenger {
   }
   /// Where one idle worker may sleep on the system's sockets, or null if it has no such place.
   [[nodiscard]] virtual std::unique_ptr<IdleWait> make_idle_wait() { return nullptr; }
+  /// A channel for a store that relays popular blocks, or null if they must be sent to each
+  /// consumer.
+  [[nodiscard]] virtual const Channel* store_channel() { return nullptr; }
   /// The most sockets held at once, or 0 if the system does not count them. It may block.
   [[nodiscard]] virtual std::uint32_t peak_sockets() { return 0; }
   /// This rank's numeric address as the others reach it, or nothing. It may block.

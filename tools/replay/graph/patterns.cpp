@@ -93,6 +93,25 @@ void draw_busy_sink(Sketch& sketch) {
   draw_incast(sketch);
 }
 
+/// Rank 0 owns a model's tiles, of eight octaves of size. Each other rank's tasks pick tiles by
+/// Zipf's law, so a few tiles are wanted everywhere and most by a few ranks.
+void draw_popular_tiles(Sketch& sketch) {
+  Rows tiles(sketch.steps);
+  std::vector<std::uint64_t> weight_through;
+  std::uint64_t total_weight = 0;
+  for (Row& tile : tiles) {
+    tile = sketch.add(0, brief_us, sketch.dice.log_uniform(sketch.bytes >> 8U, sketch.bytes, 8));
+    total_weight += 1'000'000 / (weight_through.size() + 1);
+    weight_through.push_back(total_weight);
+  }
+  for (std::uint32_t pick = 0; pick < 2 * sketch.steps; ++pick) {
+    for (Rank rank = 1; rank < sketch.ranks; ++rank) {
+      const auto picked = std::ranges::upper_bound(weight_through, sketch.dice.below(total_weight));
+      sketch.add(rank, sketch.about(2'000), 0, {tiles[picked - weight_through.begin()]});
+    }
+  }
+}
+
 struct Pattern {
   std::string_view name;
   void (*draw)(Sketch&);
@@ -107,6 +126,7 @@ constexpr std::array patterns{
     Pattern{"all-pairs", draw_all_pairs, 300'000, 150},
     Pattern{"transpose", draw_transpose, 2 << 20, 1},
     Pattern{"ranked-fan-out", draw_ranked_fan_out, 96 << 20, 1},
+    Pattern{"popular-tiles", draw_popular_tiles, 256 << 20, 24},
     Pattern{"incast", draw_incast, 256 << 10, 20'000},
     Pattern{"busy-sink", draw_busy_sink, 256 << 10, 35'000},
     Pattern{"halo", draw_halo, 128 << 10, 400},

@@ -30,6 +30,7 @@ class LandfallMessenger final : public Messenger {
   [[nodiscard]] std::unique_ptr<IdleWait> make_idle_wait() override {
     return node_.make_idle_wait();
   }
+  [[nodiscard]] const Channel* store_channel() override { return &store_channel_; }
   [[nodiscard]] std::uint32_t peak_sockets() override { return snapshot().sockets_peak; }
   [[nodiscard]] std::string host() override;
 
@@ -37,6 +38,7 @@ class LandfallMessenger final : public Messenger {
   [[nodiscard]] Snapshot snapshot() const;
 
   Node node_;
+  Channel store_channel_ = node_.channel(1);
 };
 
 }  // namespace landfall::replay

@@ -35,7 +35,7 @@ struct Totals {
   std::uint64_t bytes = 0;  ///< Of the transfers.
   double critical_path_seconds = 0;
   double compute_seconds = 0;   ///< The busiest rank's work over its cores.
-  double link_out_seconds = 0;  ///< The busiest outgoing link.
+  double link_out_seconds = 0;  ///< The busiest outgoing link. A relayed block counts once.
   double link_in_seconds = 0;   ///< The busiest incoming link.
   double ideal_seconds = 0;     ///< The same scheduler over ideal links. 0: not simulated.
 
@@ -73,8 +73,8 @@ struct Part {
     std::uint64_t bytes;
     Position position;  ///< Of its producer. It is also the tag that the block travels under.
     Rank source;
-    std::int32_t priority;  ///< Of its producer or, if that is remote, of its transfer.
-    std::uint32_t unused = 0;
+    std::int32_t priority;         ///< Of its producer or, if that is remote, of its transfer.
+    std::uint32_t is_relayed = 0;  ///< 1 if its consumers may pass it on to each other.
   };
   struct Task {
     std::uint64_t work_us;
@@ -89,6 +89,7 @@ struct Part {
 
   Totals totals{};
   Rank rank = 0;
+  bool knows_relays = true;     ///< False for a part of version 1, in which no block is relayed.
   std::vector<Task> tasks{};    ///< By position.
   std::vector<Block> blocks{};  ///< The tasks' own, then incoming ones in order of first use.
   std::vector<BlockIndex> inputs{};

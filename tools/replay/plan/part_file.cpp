@@ -18,7 +18,8 @@ static_assert(std::endian::native == std::endian::little,
 
 using Magic = std::array<char, 8>;
 constexpr Magic part_magic{'L', 'F', 'P', 'A', 'R', 'T', '\r', '\n'};
-constexpr std::uint32_t part_version = 1;
+/// Version 1 had the same layout, with 0 in the place of each block's `is_relayed`.
+constexpr std::uint32_t part_version = 2;
 
 /// The file is this, the four arrays, and a CRC-64 of all that.
 struct Header {
@@ -66,7 +67,7 @@ std::filesystem::path part_path(const std::filesystem::path& folder, Rank rank) 
 }
 
 void write_part(const std::filesystem::path& folder, const Part& part) {
-  Header header{part_magic, part_version, part.rank, part.totals, {}};
+  Header header{part_magic, part.knows_relays ? part_version : 1, part.rank, part.totals, {}};
   for_each_array(part, [&](int i, const auto& array) { header.counts[i] = array.size(); });
   const std::uint64_t crc = checksum(header, part);
 
@@ -94,8 +95,9 @@ Part read_part(const std::filesystem::path& folder, Rank rank) {
   Header header{};
   get(file, &header);
   require(header.magic == part_magic, "is not a part of a graph");
-  require(header.version == part_version, "was written by another version of Landfall");
-  Part part{.totals = header.totals, .rank = header.rank};
+  require(header.version >= 1 && header.version <= part_version,
+          "was written by another version of Landfall");
+  Part part{.totals = header.totals, .rank = header.rank, .knows_relays = header.version >= 2};
   const std::uint64_t file_bytes = std::filesystem::file_size(path);
   for_each_array(part, [&](int i, auto& array) {
     require(header.counts[i] <= file_bytes / sizeof(array[0]), "is cut short or damaged");

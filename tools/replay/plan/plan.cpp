@@ -92,11 +92,11 @@ Totals Plan::totals_with_burst(std::uint64_t burst_bytes) const {
 void Plan::measure_loads() {
   struct Load {
     double work_us = 0;
-    double out_us = 0;
     double in_us = 0;
     Row last_received = unplaced;
   };
   std::vector<Load> loads(totals_.machine.ranks);
+  std::vector<std::uint64_t> bytes_out(totals_.machine.ranks);
   for (Row row = 0; row < graph_.size(); ++row) {
     const Task& task = graph_.task(row);
     Load& source = loads[rank_[row]];
@@ -107,7 +107,7 @@ void Plan::measure_loads() {
       ++totals_.crossing_edges;
       if (destination.last_received == row) continue;
       destination.last_received = row;
-      source.out_us += totals_.machine.link_us(task.bytes);
+      bytes_out[rank_[row]] += task.bytes;
       destination.in_us += totals_.machine.link_us(task.bytes);
       ++totals_.transfers;
       totals_.bytes += task.bytes;
@@ -117,8 +117,34 @@ void Plan::measure_loads() {
     return std::ranges::max(loads, {}, us).*us / us_per_second;
   };
   totals_.compute_seconds = busiest_seconds(&Load::work_us) / totals_.machine.cores;
-  totals_.link_out_seconds = busiest_seconds(&Load::out_us);
   totals_.link_in_seconds = busiest_seconds(&Load::in_us);
+  choose_relayed_blocks(bytes_out);
+}
+
+/// Relays move load from the owner's link to its consumers', and cost each block a few round trips.
+/// So they pay only for the large blocks of a hub: a rank that sends well over the mean, and enough
+/// to matter beside the graph's other limits.
+void Plan::choose_relayed_blocks(const std::vector<std::uint64_t>& bytes_out) {
+  constexpr std::uint64_t least_relayed_bytes = 1'000'000;
+  const Machine& machine = totals_.machine;
+  const double other_limits_us = totals_.lower_bound_seconds() * us_per_second;
+  const auto is_hub = [&](Rank rank) {
+    return bytes_out[rank] > totals_.bytes / machine.ranks * 3 / 2 &&
+           (machine.link_bits_per_second == 0 ||
+            machine.link_us(bytes_out[rank]) > other_limits_us / 2);
+  };
+  is_relayed_.resize(graph_.size());
+  std::vector<std::uint64_t> relieved = bytes_out;
+  std::vector<Part::Send> sends;
+  for (Row row = 0; row < graph_.size(); ++row) {
+    const std::uint64_t bytes = graph_.task(row).bytes;
+    if (bytes < least_relayed_bytes || !is_hub(rank_[row])) continue;
+    sends.clear();
+    append_sends(row, sends);
+    is_relayed_[row] = sends.size() > 1;
+    if (is_relayed_[row]) relieved[rank_[row]] -= (sends.size() - 1) * bytes;
+  }
+  totals_.link_out_seconds = machine.link_us(std::ranges::max(relieved)) / us_per_second;
 }
 
 std::int32_t Plan::priority(Row row) const {
@@ -154,7 +180,10 @@ Part Plan::part(Rank rank) const {
   const auto add_block = [&](Row row, std::int32_t priority) {
     const Task& task = graph_.task(row);
     const auto [entry, is_new] = block_of.try_emplace(row, part.blocks.size());
-    if (is_new) part.blocks.push_back({task.id, task.bytes, position_[row], rank_[row], priority});
+    if (is_new) {
+      part.blocks.push_back(
+          {task.id, task.bytes, position_[row], rank_[row], priority, is_relayed_[row] ? 1U : 0U});
+    }
     return entry->second;
   };
 

@@ -30,6 +30,7 @@ class Plan {
   void order_tasks();
   void measure_paths();
   void measure_loads();
+  void choose_relayed_blocks(const std::vector<std::uint64_t>& bytes_out);
 
   const Graph& graph_;
   Totals totals_;
@@ -38,6 +39,7 @@ class Plan {
   std::vector<Position> position_;
   std::vector<std::vector<Row>> rows_of_rank_;  ///< By position.
   std::vector<double> tail_us_;
+  std::vector<bool> is_relayed_;
   double priority_per_us_ = 1;
 };
 

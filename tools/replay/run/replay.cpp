@@ -119,6 +119,12 @@ class Replay {
     if (team_.broadcast(mine.fingerprint) != mine.fingerprint) {
       throw std::invalid_argument(fmt::format("ranks 0 and {} have different graphs", part_.rank));
     }
+    if (team_.broadcast(part_.knows_relays) != part_.knows_relays) {
+      throw std::invalid_argument(
+          fmt::format("ranks 0 and {} have parts from different versions of Landfall: run "
+                      "`landfall prepare` again",
+                      part_.rank));
+    }
     const double link = mine.machine.link_bits_per_second;
     if (const double first = team_.broadcast(link); first != link) {
       throw std::invalid_argument(

@@ -22,7 +22,7 @@ struct Stamp {
 /// Smaller blocks are padded to this, to hold a stamp and enough pattern to verify it.
 constexpr std::uint64_t least_block_bytes = 32;
 
-Stamp stamp_of(const Block& block) {
+Stamp stamp_of(std::span<const std::byte> block) {
   Stamp stamp{};
   std::memcpy(&stamp, block.data(), sizeof(stamp));
   return stamp;
@@ -30,7 +30,7 @@ Stamp stamp_of(const Block& block) {
 
 /// Calls `step(piece, key)` for each piece of the block's pattern. Pieces are small, so that the
 /// task's clock can tell filling or checking one from being pre-empted.
-void for_each_piece(const Block& block, std::uint64_t key, TaskClock& clock, const auto& step) {
+void for_each_piece(const auto& block, std::uint64_t key, TaskClock& clock, const auto& step) {
   constexpr std::size_t piece_bytes = 16 << 10;
   constexpr std::chrono::microseconds longest_piece{8};
   for (std::size_t at = sizeof(Stamp); at < block.size(); at += piece_bytes) {
@@ -41,7 +41,7 @@ void for_each_piece(const Block& block, std::uint64_t key, TaskClock& clock, con
 
 /// What transfers may pin at once, and a little for the rest. Warming the whole budget would make
 /// a long graph of small blocks look as if it needed all that.
-std::uint64_t bytes_to_warm(const Part& part, const Window& window) {
+std::uint64_t bytes_to_warm(const Part& part, const Window& window, bool has_store) {
   constexpr std::uint64_t spare_bytes = 16 << 20;
   std::uint64_t pinned = 0;
   std::uint64_t others = 0;
@@ -50,6 +50,7 @@ std::uint64_t bytes_to_warm(const Part& part, const Window& window) {
   for (BlockIndex block = 0; block < part.blocks.size(); ++block) {
     const std::uint64_t bytes = part.blocks[block].bytes;
     const bool is_record = bytes <= max_record_bytes;
+    if (has_store && part.is_incoming(block) && part.blocks[block].is_relayed != 0) continue;
     if (part.is_incoming(block)
             ? !is_record || ++records_posted <= window.receives
             : !is_record && part.tasks[block].sends_end > part.sends_begin(block)) {
@@ -75,9 +76,16 @@ Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Sch
       scheduler_(scheduler),
       failure_(failure),
       dataflow_(part, window),
-      pool_(bytes_to_warm(part, window)),
+      pool_(bytes_to_warm(part, window, messenger.store_channel() != nullptr)),
       memory_(part.blocks.size()),
-      checked_(part.blocks.size()) {}
+      checked_(part.blocks.size()) {
+  const Channel* const channel = messenger.store_channel();
+  if (channel == nullptr || std::ranges::count(part.blocks, 1U, &Part::Block::is_relayed) == 0)
+    return;
+  // The window limits what is pinned, and no block is asked for twice.
+  relays_.emplace(messenger, Store(*channel, {.cache_bytes = UINT64_MAX, .unpinned_bytes = 0}));
+  pins_.resize(part.blocks.size());
+}
 
 void Runner::post_receives(const JobClock& clock) {
   clock_ = clock;
@@ -138,6 +146,10 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
   std::memcpy(memory_[task].data(), &stamp, sizeof(stamp));
   scheduler_.note_task(worker, nanoseconds(stamp.due_ns - begin_ns), cpu);
   if (!spans_.empty()) spans_[task] = {begin_ns, stamp.due_ns, worker};
+  if (is_relayed(task)) {
+    relays_->publish(block.position, memory_[task],
+                     part_.tasks[task].sends_end - part_.sends_begin(task));
+  }
   advance([&](Actions& actions) {
     tally_.digest += common::mix(value);
     tally_.last_task_ns = std::max(tally_.last_task_ns, stamp.due_ns);
@@ -153,12 +165,12 @@ std::uint64_t Runner::read_inputs(BlockIndex task, TaskClock& task_clock) {
   std::uint64_t sum = 0;
   for (const BlockIndex input : part_.inputs_of(task)) {
     const Part::Block& block = part_.blocks[input];
-    const auto [value, due_ns, due_hash] = stamp_of(memory_[input]);
+    const auto [value, due_ns, due_hash] = stamp_of(bytes_of(input));
     sum += common::mix(value);
     if (checked_[input].exchange(true, std::memory_order_relaxed)) continue;
     bool intact = due_hash == common::mix(due_ns);
     for_each_piece(
-        memory_[input], value + common::mix(block.task_id), task_clock,
+        bytes_of(input), value + common::mix(block.task_id), task_clock,
         [&](auto piece, std::uint64_t key) { intact &= common::is_pattern(piece, key); });
     if (!intact) {
       fail({ErrorCode::rejected,
@@ -174,7 +186,7 @@ void Runner::handle_received(BlockIndex block, const Completion& done) {
   const std::int64_t called_ns = clock_.ns(Clock::now());
   const std::int64_t ready_ns = clock_.ns(done.ready_at);
   // The stamp is not verified yet, and a corrupt one must not cause an overflow.
-  const std::int64_t due_ns = std::max<std::int64_t>(stamp_of(memory_[block]).due_ns, 0);
+  const std::int64_t due_ns = std::max<std::int64_t>(stamp_of(bytes_of(block)).due_ns, 0);
   if (!spans_.empty()) spans_[block] = {due_ns, ready_ns};
   advance([&](Actions& actions) {
     if (part_.blocks[block].bytes <= max_record_bytes) {
@@ -198,7 +210,7 @@ void Runner::advance(Step step) {
   try {
     std::unique_lock lock(mutex_);
     step(actions);
-    for (const BlockIndex block : actions.releases) memory_[block] = {};
+    for (const BlockIndex block : actions.releases) release(block);
     for (const BlockIndex block : actions.receives) allocate(block);
     const bool finished = dataflow_.finished();
     lock.unlock();
@@ -213,12 +225,26 @@ void Runner::post(const Actions& actions) {
   scheduler_.add_tasks(*this, actions.ready_tasks);
   for (const Actions::Send send : actions.sends) {
     const Part::Send& route = part_.sends[send.index];
-    messenger_.send(route.destination, part_.blocks[send.block].position, memory_[send.block],
-                    route.priority,
-                    [this, send](const Completion& done) { handle_sent(send, done); });
+    const Position tag = part_.blocks[send.block].position;
+    const auto sent = [this, send](const Completion& done) { handle_sent(send, done); };
+    if (is_relayed(send.block)) {
+      relays_->await_consumer(route.destination, tag, sent);
+    } else {
+      messenger_.send(route.destination, tag, memory_[send.block], route.priority, sent);
+    }
   }
-  for (const BlockIndex incoming : actions.receives) {
-    const Part::Block& block = part_.blocks[incoming];
+  for (const BlockIndex incoming : actions.receives) post_receive(incoming);
+}
+
+void Runner::post_receive(BlockIndex incoming) {
+  const Part::Block& block = part_.blocks[incoming];
+  if (is_relayed(incoming)) {
+    relays_->get(block.source, block.position, block.priority,
+                 [this, incoming](const Completion& done, Pinned pinned) {
+                   pins_[incoming] = std::move(pinned);
+                   handle_received(incoming, done);
+                 });
+  } else {
     messenger_.receive(
         block.source, block.position, memory_[incoming], block.priority,
         [this, incoming](const Completion& done) { handle_received(incoming, done); });
@@ -226,7 +252,17 @@ void Runner::post(const Actions& actions) {
 }
 
 void Runner::allocate(BlockIndex block) {
+  if (is_pinned(block)) return;
   memory_[block] = pool_.allocate(std::max(part_.blocks[block].bytes, least_block_bytes));
+}
+
+void Runner::release(BlockIndex block) {
+  if (is_pinned(block)) pins_[block] = {};
+  memory_[block] = {};
+}
+
+std::span<const std::byte> Runner::bytes_of(BlockIndex block) const {
+  return is_pinned(block) ? pins_[block].as<std::byte>() : memory_[block];
 }
 
 void Runner::fail(const Error& error) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "landfall/block_pool.hpp"
@@ -10,6 +11,7 @@
 #include "replay/plan/dataflow.hpp"
 #include "replay/run/adaptive_mutex.hpp"
 #include "replay/run/failure.hpp"
+#include "replay/run/relayed_blocks.hpp"
 #include "replay/run/scheduler.hpp"
 #include "replay/run/task_clock.hpp"
 #include "replay/run/trace.hpp"
@@ -60,13 +62,24 @@ class Runner final : private TaskSource {
   template <typename Step>
   void advance(Step step);
   void post(const Actions& actions);
+  void post_receive(BlockIndex incoming);
   void allocate(BlockIndex block);
+  void release(BlockIndex block);
+  [[nodiscard]] bool is_relayed(BlockIndex block) const {
+    return relays_ && part_.blocks[block].is_relayed != 0;
+  }
+  /// Whether its memory is the store's, and not the pool's.
+  [[nodiscard]] bool is_pinned(BlockIndex block) const {
+    return is_relayed(block) && part_.is_incoming(block);
+  }
+  [[nodiscard]] std::span<const std::byte> bytes_of(BlockIndex block) const;
   void fail(const Error& error);
 
   const Part& part_;
   Messenger& messenger_;
   Scheduler& scheduler_;
   Failure& failure_;
+  std::optional<RelayedBlocks> relays_;
   JobClock clock_;
   std::uint32_t first_ready_tasks_ = 0;
 
@@ -77,6 +90,7 @@ class Runner final : private TaskSource {
 
   // Each entry is handed from thread to thread by the dataflow, and needs no lock.
   std::vector<Block> memory_;
+  std::vector<Pinned> pins_;  ///< Empty unless some block is relayed.
   std::vector<std::atomic<bool>> checked_;
   std::vector<Span> spans_;
 };
