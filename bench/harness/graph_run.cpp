@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bench/harness/broadcast_trees.hpp"
 #include "launch/star.hpp"
 #include "replay/plan/simulation.hpp"
 #include "replay/run/replay.hpp"
@@ -16,7 +17,8 @@ constexpr std::uint32_t late_receives = 256;
 
 Window window_of(const Parameters& p) {
   Window window = replay::default_window(cores_of(p), p.one_host ? p.active_ranks() : 1);
-  if (p.receives == "early") window = {.memory_bytes = UINT64_MAX, .receives = Window::unlimited};
+  if (p.receives == "early" || !p.broadcast.empty())
+    window = {.memory_bytes = UINT64_MAX, .receives = Window::unlimited};
   if (p.receives == "late") window.receives = late_receives;
   if (p.bulk_sends > 0) window.bulk_sends = p.bulk_sends;
   return window;
@@ -34,7 +36,11 @@ std::optional<replay::Report> run_graph(const System& system, const Parameters& 
       replay::worker_options(std::max(p.workers, 1U), p.scheduling_class(), p.pin);
   options.prompt_callbacks = p.bulk_sends > 0 || p.receives == "late";
   replay::Scheduler scheduler(options);
-  const auto messenger = system.join(scheduler);
+  auto messenger = system.join(scheduler);
+  if (!p.broadcast.empty()) {
+    messenger =
+        std::make_unique<BroadcastTrees>(std::move(messenger), scheduler, plan, p.broadcast);
+  }
   if (p.queue == "cooperating") scheduler.cooperate([&] { return messenger->make_idle_wait(); });
   replay::Report report = replay::run_part(plan.part(messenger->rank()), *messenger, scheduler,
                                            {.window = window_of(p)});

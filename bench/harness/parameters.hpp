@@ -54,6 +54,7 @@ struct Parameters {
   std::uint64_t work_us = 0;
   std::string receives = "window";
   std::uint32_t bulk_sends = 0;
+  std::string broadcast{};
   std::string floor{};
 
   /// Not an option: false in a job that someone else started, which may span hosts.

@@ -106,6 +106,13 @@ TEST(BenchGraph, RunsAFileOrNamesItsFault) {
 }
 
 // Noise only ever slows a run, so these limits hold on any host.
+TEST(BenchGraph, HasOneDigestHoweverPopularTilesAreSpread) {
+  const std::string graph = "graph --senders 5 --graph popular-tiles --block-bytes 8m";
+  const Figures relayed = only_case(bench(graph));
+  for (const char* shape : {"direct", "binomial", "chain"})
+    EXPECT_EQ(only_case(bench(graph + " --broadcast " + shape)).at("digest"), relayed.at("digest"));
+}
+
 TEST(BenchPaths, AreNoFasterThanTheirCapsAndDelay) {
   for (const std::string cap : {"--path-rate", "--link 10gbit --flow-rate"}) {
     const Figures figures = only_case(bench("rate --depth 20 --seconds 1 " + cap + " 20mbit"));
