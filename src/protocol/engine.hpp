@@ -12,15 +12,16 @@
 #include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
 #include "protocol/session/watchlist.hpp"
+#include "protocol/session_bridge.hpp"
 
 namespace landfall::protocol {
 
 /// One node's protocol, apart from health and the moving of large payloads. It routes each input to
-/// the part that it concerns, and is how the parts reach each other.
+/// the part that it concerns, and is how the parts of the session layer reach the others.
 ///
 /// One thread drives it, in turns: `begin_turn`, any inputs, `end_turn`. Only `claim_express_lane`
 /// may be called from elsewhere.
-class Engine final : public BulkClient, public HealthClient {
+class Engine final : public BulkClient, public HealthClient, public Reporter {
  public:
   Engine(Config config, EngineHost& host, SharedState& shared,
          std::span<const wire::Member> roster);
@@ -47,7 +48,7 @@ class Engine final : public BulkClient, public HealthClient {
   void post(Operation& operation) { messaging_.post(operation); }
   void cancel(std::uint64_t id) { messaging_.cancel(id); }
   void watch(const Sources& peers);
-  Snapshot snapshot();
+  Snapshot snapshot() override;
   /// Lays `send` out in `space` and claims its peer's lane. Returns the frames, which the caller
   /// must pass to that lane's `write`, or nothing if the send has to be posted. Call it only while
   /// no earlier post waits for a turn, or the send would overtake it.
@@ -101,7 +102,6 @@ class Engine final : public BulkClient, public HealthClient {
   [[nodiscard]] const Config& config() const { return config_; }
   [[nodiscard]] const Presence& presence() const { return shared_.presence; }
   EngineHost& host() { return host_; }
-  Copies& copies() { return copies_; }
   Ledger& ledger() { return ledger_; }
   Links& links() { return links_; }
   Connector& connector() { return connector_; }
@@ -134,7 +134,7 @@ class Engine final : public BulkClient, public HealthClient {
   void note_sign(const Peer& peer, Health::Sign::Kind kind, Time at) {
     if (!is_self(peer)) signs_.push_back({kind, peer.rank(), peer.member.life, at});
   }
-  void log(LogLevel level, std::string text);
+  void log(LogLevel level, std::string text) override;
   void warn_rarely(std::string text);
 
  private:
@@ -170,7 +170,16 @@ class Engine final : public BulkClient, public HealthClient {
   Sessions sessions_{*this};
   Connector connector_{config_, clock_, host_, shared_, size(), sessions_};
   Watchlist watchlist_{size(), clock_.wall()};
-  Messaging messaging_{*this};
+  SessionBridge session_bridge_{links_, sessions_};
+  Messaging messaging_{{.config = config_,
+                        .host = host_,
+                        .clock = clock_,
+                        .presence = shared_.presence,
+                        .peers = peers_,
+                        .ledger = ledger_,
+                        .copies = copies_,
+                        .sessions = session_bridge_,
+                        .reporter = *this}};
 };
 
 }  // namespace landfall::protocol

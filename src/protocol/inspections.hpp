@@ -8,7 +8,7 @@
 
 namespace landfall::protocol {
 
-class Engine;
+class Reporter;
 
 /// Answers `inspect` calls. A snapshot takes as long as hundreds of other posts, so a flood of
 /// calls must share them, or a post behind it would wait past the deadline of its error.
@@ -16,7 +16,7 @@ class Inspections {
  public:
   using Answer = Function<void(std::shared_ptr<const Snapshot>)>;
 
-  explicit Inspections(Engine& engine) : engine_(engine) {}
+  explicit Inspections(Reporter& reporter) : reporter_(reporter) {}
 
   /// From within a post. The first few in a backlog of posts see exactly the earlier ones.
   void ask(Answer answer);
@@ -24,7 +24,7 @@ class Inspections {
   void finish_run(bool has_backlog);
 
  private:
-  Engine& engine_;
+  Reporter& reporter_;
   std::vector<Answer> waiting_;
   unsigned answered_singly_ = 0;
 };

@@ -1,7 +1,5 @@
 #include "protocol/messaging/backpressure.hpp"
 
-#include "protocol/session/links.hpp"
-
 namespace landfall::protocol {
 namespace {
 
@@ -14,9 +12,13 @@ constexpr std::uint32_t steps_for_a_write = 32;
 
 }  // namespace
 
-Backpressure::Backpressure(Rank job_size, Links& links, Matcher& matcher, const EarlyBudget& budget,
-                           Backlog& backlog)
-    : links_(links), matcher_(matcher), budget_(budget), backlog_(backlog), senders_(job_size) {}
+Backpressure::Backpressure(Rank job_size, SessionLayer& sessions, Matcher& matcher,
+                           const EarlyBudget& budget, Backlog& backlog)
+    : sessions_(sessions),
+      matcher_(matcher),
+      budget_(budget),
+      backlog_(backlog),
+      senders_(job_size) {}
 
 Backpressure::Sender& Backpressure::sender_of(Peer& peer) {
   std::unique_ptr<Sender>& sender = senders_[peer.rank()];
@@ -32,7 +34,7 @@ void Backpressure::refuse(Peer& peer, std::uint64_t charge) {
   sender.refused_bytes = charge;
   sender.held_bytes = peer.in.held_bytes;
   if (!sender.awaits_resume.is_linked()) awaiting_resume_.push_back(sender);
-  links_.send(peer, {.type = FrameType::refuse, .id = peer.stream.received - 1});
+  sessions_.send(peer, {.type = FrameType::refuse, .id = peer.stream.received - 1});
 }
 
 void Backpressure::handle_probe(Peer& peer, const wire::Frame& probe, std::uint64_t spare_room) {
@@ -115,7 +117,7 @@ void Backpressure::tell(Sender& sender) {
   Peer& peer = *sender.peer;
   if (sender.told_up_to < probes_asked_at_ ||
       serial_ - sender.told_up_to > sender.tags + std::uint64_t{wants_in_a_row}) {
-    links_.send(peer, {.type = FrameType::probe_again, .id = peer.stream.received});
+    sessions_.send(peer, {.type = FrameType::probe_again, .id = peer.stream.received});
     sender.window.add();
     sender.told_up_to = serial_;
   }
@@ -151,11 +153,11 @@ bool Backpressure::send_want(Peer& peer, const Key& tag, std::uint64_t spare_roo
   if (queue != nullptr && queue->posted.front().awaits_buffer) return false;
   const std::uint64_t count = spare_room + (queue == nullptr ? 0 : queue->count());
   if (count == 0) return false;
-  links_.send(peer, {.type = FrameType::want,
-                     .channel = tag.channel,
-                     .tag = tag.tag,
-                     .id = peer.stream.received,
-                     .size = count});
+  sessions_.send(peer, {.type = FrameType::want,
+                        .channel = tag.channel,
+                        .tag = tag.tag,
+                        .id = peer.stream.received,
+                        .size = count});
   return true;
 }
 
@@ -173,7 +175,7 @@ void Backpressure::resume_a_sender(bool is_tick) {
   const auto end = is_tick ? awaiting_resume_.end() : std::next(first);
   const auto found = std::find_if(first, end, may_resume);
   if (found == end) return awaiting_resume_.splice(awaiting_resume_.end(), awaiting_resume_, first);
-  links_.send(*found->peer, {.type = FrameType::resume});
+  sessions_.send(*found->peer, {.type = FrameType::resume});
   awaiting_resume_.erase(found);
 }
 

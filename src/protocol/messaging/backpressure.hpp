@@ -4,12 +4,11 @@
 #include <vector>
 
 #include "protocol/messaging/backlog.hpp"
+#include "protocol/messaging/context.hpp"
 #include "protocol/messaging/early_budget.hpp"
 #include "protocol/messaging/matcher.hpp"
 
 namespace landfall::protocol {
-
-class Links;
 
 /// The receiver's side of a refusal: it turns a sender away, asks it for the tags that have
 /// receives, and lets it stream again. Outbox has the sender's side.
@@ -19,7 +18,7 @@ class Links;
 /// is asked to probe those again instead.
 class Backpressure {
  public:
-  Backpressure(Rank job_size, Links& links, Matcher& matcher, const EarlyBudget& budget,
+  Backpressure(Rank job_size, SessionLayer& sessions, Matcher& matcher, const EarlyBudget& budget,
                Backlog& backlog);
 
   /// Refuses the message that has just come from `peer`, and all behind it.
@@ -68,7 +67,7 @@ class Backpressure {
   void tell(Sender& sender, const Want& want);
   bool send_want(Peer& peer, const Key& tag, std::uint64_t spare_room);
 
-  Links& links_;
+  SessionLayer& sessions_;
   Matcher& matcher_;
   const EarlyBudget& budget_;
   Backlog& backlog_;

@@ -2,7 +2,8 @@
 
 #include <cassert>
 
-#include "protocol/engine.hpp"
+#include "protocol/messaging/revocations.hpp"
+#include "protocol/messaging/standing.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -24,7 +25,7 @@ Operation* failed_in(SourceBucket& bucket) {
 }  // namespace
 
 void Deliveries::enrol(Operation& receive) {
-  Inflow& from = engine_.peer(receive.peer()).in;
+  Inflow& from = context_.peer(receive.peer()).in;
   from.receives.push_back(receive);
   ++from.pending;
 }
@@ -45,13 +46,13 @@ void Deliveries::match(Operation& receive, const Envelope& envelope) {
 
 void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_payload) {
   if (!receive.fits()) {
-    engine_.messaging().set_failure(receive, wrong_size(receive.size, receive.capacity));
+    failures_.set_failure(receive, wrong_size(receive.size, receive.capacity));
     receive.head.reset();
   } else if (receive.eager) {
-    Peer& peer = engine_.peer(receive.peer());
-    if (!eager_payload.empty() && !engine_.copies().scatter(peer, receive, eager_payload)) return;
+    Peer& peer = context_.peer(receive.peer());
+    if (!eager_payload.empty() && !context_.copies.scatter(peer, receive, eager_payload)) return;
   } else {
-    return engine_.inbox().fetches().begin(receive);
+    return fetches_.begin(receive);
   }
   handle_filled(receive);
 }
@@ -91,29 +92,29 @@ void Deliveries::reject(Operation& offer) {
 void Deliveries::fail(Operation& receive, const CauseRef& cause) {
   const Stage stage = std::exchange(receive.stage, Stage::decided);
   receive.owes_confirm = false;
-  engine_.messaging().set_failure(receive, cause);
-  if (receive.bucket == nullptr) return engine_.ledger().complete(receive);
+  failures_.set_failure(receive, cause);
+  if (receive.bucket == nullptr) return context_.ledger.complete(receive);
   if (stage == Stage::waiting) receive.bucket->matched.push_back(receive);
-  if (receive.in_copy) engine_.host().withdraw_copy(receive);
-  if (stage == Stage::pulling) engine_.inbox().fetches().abort(receive);
+  if (receive.in_copy) context_.host.withdraw_copy(receive);
+  if (stage == Stage::pulling) fetches_.abort(receive);
   advance(*receive.bucket);
 }
 
 void Deliveries::fail_out_of_turn(Operation& receive, const CauseRef& cause) {
-  engine_.messaging().set_failure(receive, cause);
-  if (receive.bucket == nullptr) return engine_.ledger().complete(receive);
+  failures_.set_failure(receive, cause);
+  if (receive.bucket == nullptr) return context_.ledger.complete(receive);
   complete(receive);
 }
 
 void Deliveries::give_up_pulling(Operation& receive, const CauseRef& cause) {
   receive.stage = Stage::decided;
-  engine_.messaging().set_failure(receive, cause);
-  engine_.inbox().fetches().abort(receive);
+  failures_.set_failure(receive, cause);
+  fetches_.abort(receive);
 }
 
 void Deliveries::handle_filled(Operation& receive) {
   if (receive.bad_buffer != BadBuffer::none) {
-    engine_.messaging().set_failure(receive, bad_buffer(receive, receive.bad_buffer));
+    failures_.set_failure(receive, bad_buffer(receive, receive.bad_buffer));
   }
   decide(receive);
 }
@@ -138,7 +139,7 @@ void Deliveries::advance(SourceBucket& bucket) {
       bucket.due.unlink();
       matcher_.erase_if_unused(bucket);
     } else if (!bucket.due.is_linked()) {
-      Inflow& from = engine_.peer(bucket.key.peer).in;
+      Inflow& from = context_.peer(bucket.key.peer).in;
       from.due.push_back(bucket);
       if (!from.awaits_settling.is_linked()) to_settle_.push_back(from);
     }
@@ -148,17 +149,17 @@ void Deliveries::advance(SourceBucket& bucket) {
 
 void Deliveries::settle() {
   if (!to_settle_.empty()) {
-    const auto ready_at = engine_.host().clocks().application;
+    const auto ready_at = context_.host.clocks().application;
     while (!to_settle_.empty() && settles_left_ > 0) {
       Inflow& from = to_settle_.front();
-      const bool may_succeed = from.due.empty() || engine_.revocations().are_caught_up();
+      const bool may_succeed = from.due.empty() || revocations_.are_caught_up();
       const std::uint64_t stop_at =
           settles_left_ - std::min<std::uint64_t>(settles_left_, Backlog::steps_in_a_row);
       while (may_succeed && !from.due.empty() && settles_left_ > stop_at) settle(from.due.front());
       to_settle_.pop_front();
       if (!from.due.empty()) (may_succeed ? to_settle_ : held_back_).push_back(from);
     }
-    engine_.ledger().stamp(ready_at);
+    context_.ledger.stamp(ready_at);
   }
   settles_left_ = 0;
 }
@@ -167,8 +168,7 @@ void Deliveries::settle(SourceBucket& bucket) {
   bucket.due.unlink();
   --settles_left_;
   // Then a task is on its way to fail these receives.
-  if (!engine_.peer(bucket.key.peer).is_live() ||
-      engine_.messaging().obstacle_on(bucket.key.channel)) {
+  if (!context_.peer(bucket.key.peer).is_live() || failures_.obstacle_on(bucket.key.channel)) {
     return;
   }
   if (Operation* const first = finished_in(bucket)) complete(*first);
@@ -177,25 +177,25 @@ void Deliveries::settle(SourceBucket& bucket) {
 
 /// Completions are delivered before frames are written, so a confirmation never runs ahead.
 void Deliveries::complete(Operation& receive) {
-  Peer& peer = engine_.peer(receive.peer());
+  Peer& peer = context_.peer(receive.peer());
   assert(peer.in.pending > 0);
   --peer.in.pending;
-  engine_.inbox().fetches().drop_head(receive);
-  if (receive.awaits_buffer) engine_.inbox().budget().refund(peer.in, receive.early_charge);
+  fetches_.drop_head(receive);
+  if (receive.awaits_buffer) budget_.refund(peer.in, receive.early_charge);
   if (receive.owes_confirm && peer.is_live() && !peer.leave_sent) {
-    engine_.links().send(peer, {.type = wire::FrameType::confirm,
-                                .code = receive.failure ? receive.failure->code : ErrorCode::ok,
-                                .patient = receive.patient,
-                                .id = receive.message_id,
-                                .size = receive.capacity,
-                                .extra = static_cast<std::uint32_t>(receive.bad_buffer)});
+    context_.sessions.send(peer, {.type = wire::FrameType::confirm,
+                                  .code = receive.failure ? receive.failure->code : ErrorCode::ok,
+                                  .patient = receive.patient,
+                                  .id = receive.message_id,
+                                  .size = receive.capacity,
+                                  .extra = static_cast<std::uint32_t>(receive.bad_buffer)});
   }
   if (receive.owes_confirm && !receive.failure) {
     ++peer.counters().messages_received;
     peer.counters().bytes_received += receive.size;
   }
-  if (receive.unannounced) return engine_.standing().complete(receive);
-  engine_.ledger().complete(receive);
+  if (receive.unannounced) return standing_.complete(receive);
+  context_.ledger.complete(receive);
 }
 
 }  // namespace landfall::protocol

@@ -1,15 +1,26 @@
 #pragma once
 
 #include "protocol/messaging/backlog.hpp"
+#include "protocol/messaging/fetches.hpp"
 #include "protocol/messaging/matcher.hpp"
 
 namespace landfall::protocol {
 
+class Revocations;
+class StandingReceives;
+
 /// Takes each receive from its match to its completion, in the order of its tag.
 class Deliveries {
  public:
-  Deliveries(Engine& engine, Matcher& matcher, Backlog& backlog)
-      : engine_(engine), matcher_(matcher), backlog_(backlog) {}
+  Deliveries(const Context& context, Failures& failures, const Revocations& revocations,
+             StandingReceives& standing, EarlyBudget& budget, Matcher& matcher, Backlog& backlog)
+      : context_(context),
+        failures_(failures),
+        revocations_(revocations),
+        standing_(standing),
+        budget_(budget),
+        matcher_(matcher),
+        backlog_(backlog) {}
 
   /// Counts `receive` among those of the one peer that it names.
   void enrol(Operation& receive);
@@ -40,15 +51,22 @@ class Deliveries {
   void retry_held_back() { to_settle_.splice(to_settle_.end(), held_back_); }
   [[nodiscard]] bool has_receives_to_settle() const { return !to_settle_.empty(); }
 
+  Fetches& fetches() { return fetches_; }
+
  private:
   void settle(SourceBucket& bucket);
   void decide(Operation& receive);
   void advance(SourceBucket& bucket);
   void complete(Operation& receive);
 
-  Engine& engine_;
+  const Context& context_;
+  Failures& failures_;
+  const Revocations& revocations_;
+  StandingReceives& standing_;
+  EarlyBudget& budget_;
   Matcher& matcher_;
   Backlog& backlog_;
+  Fetches fetches_{context_, budget_, *this};
   List<Inflow, &Inflow::awaits_settling> to_settle_;
   List<Inflow, &Inflow::awaits_settling> held_back_;
   std::uint64_t settles_left_ = 0;

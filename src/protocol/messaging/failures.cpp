@@ -7,7 +7,7 @@
 
 #include <cassert>
 
-#include "protocol/engine.hpp"
+#include "protocol/messaging/messaging.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -26,14 +26,14 @@ Operation* take_first(PeerList& operations) {
 }  // namespace
 
 CauseRef Messaging::obstacle_on(ChannelId channel) const {
-  const CauseRef& end_cause = engine_.sessions().end_cause();
+  const CauseRef& end_cause = context_.sessions.end_cause();
   return end_cause || revocations_.empty() ? end_cause : revocations_.cause_for(channel);
 }
 
 Obstacle Messaging::obstacle_to(const Operation& operation) const {
   if (CauseRef cause = obstacle_on(operation.channel)) return {std::move(cause)};
   if (Obstacle late = earlier_session_of(operation); late.cause) return late;
-  return {operation.names_one_peer() ? engine_.peer(operation.peer()).cause : nullptr};
+  return {operation.names_one_peer() ? context_.peer(operation.peer()).cause : nullptr};
 }
 
 Obstacle Messaging::earlier_session_of(const Operation& operation) const {
@@ -53,7 +53,7 @@ void Messaging::set_failure(Operation& operation, CauseRef cause) {
   if (operation.failure) return;
   operation.failure = std::move(cause);
   if (operation.names_one_peer()) {
-    Peer& peer = engine_.peer(operation.peer());
+    Peer& peer = context_.peer(operation.peer());
     operation.address = peer.member.endpoint;
     // The program has posted neither a guard nor what a standing receive takes.
     if (!operation.is_guard && !operation.unannounced) ++peer.counters().failures;
@@ -73,9 +73,9 @@ void Messaging::set_failure(Operation& operation, CauseRef cause) {
 /// channel.
 void Messaging::await_verdicts_on(const Sources& members) {
   // Suspicion takes 25 paces, so this spares a silence that may still be a hiccup.
-  const Time long_ago = engine_.now() - 30 * engine_.config().pace();
+  const Time long_ago = context_.now() - 30 * context_.config.pace();
   for (const auto& [rank, since] : suspects_) {
-    if (since <= long_ago && members.contains(rank) && engine_.peer(rank).is_live())
+    if (since <= long_ago && members.contains(rank) && context_.peer(rank).is_live())
       silent_members_.insert(rank);
   }
   backlog_.charge(suspects_.size() / ranks_per_step);
@@ -83,7 +83,7 @@ void Messaging::await_verdicts_on(const Sources& members) {
 
 void Messaging::handle_suspicion(const Peer& peer) {
   if (peer.is_suspected()) {
-    suspects_.emplace(peer.rank(), engine_.now());
+    suspects_.emplace(peer.rank(), context_.now());
   } else {
     suspects_.erase(peer.rank());
     silent_members_.erase(peer.rank());
@@ -122,11 +122,10 @@ void Messaging::fail_operations_of(Peer& peer, const CauseRef& cause, bool certa
 }
 
 void Messaging::fail_tiles_to_self(const CauseRef& cause) {
-  for (Operation& receive : engine_.peer(engine_.self().rank()).in.receives) {
+  for (Operation& receive : context_.peer(context_.self().rank()).in.receives) {
     if (receive.stage != Operation::Stage::pulling || !receive.with_movers) continue;
     // The confirmation that ends the send has room only for the code.
-    if (Operation* const send = engine_.ledger().find(receive.message_id))
-      set_failure(*send, cause);
+    if (Operation* const send = context_.ledger.find(receive.message_id)) set_failure(*send, cause);
     inbox_.deliveries().give_up_pulling(receive, cause);
   }
 }
@@ -167,24 +166,24 @@ void Messaging::review_sets() {
 void Messaging::fail_local_operations(const CauseRef& cause) {
   local_ending_ = cause;
   backlog_.run([this, cause, rank = Rank{0}]() mutable {
-    if (rank == engine_.size()) return standing_.end_one(cause);
-    if (!fail_one_from(engine_.peer(rank), cause)) ++rank;
+    if (rank == context_.size()) return standing_.end_one(cause);
+    if (!fail_one_from(context_.peer(rank), cause)) ++rank;
     return true;
   });
   review_sets();
 }
 
 void Messaging::handle_memory_shortage() {
-  const std::string why = fmt::format("rank {} ran out of memory", engine_.self().rank());
-  for (Peer& peer : engine_.peers()) {
-    engine_.links().recall(peer);
-    if (peer.is_live() && awaits(peer)) engine_.sessions().lose(peer, why);
+  const std::string why = fmt::format("rank {} ran out of memory", context_.self().rank());
+  for (Peer& peer : context_.peers) {
+    context_.sessions.recall(peer);
+    if (peer.is_live() && awaits(peer)) context_.sessions.lose(peer, why);
   }
 }
 
 void Messaging::fail_operations_on(ChannelId channel, const CauseRef& cause) {
   backlog_.run([this, channel, cause] {
-    if (Operation* const operation = engine_.ledger().take_next_on(channel)) {
+    if (Operation* const operation = context_.ledger.take_next_on(channel)) {
       fail_revoked(*operation, cause);
       return true;
     }
@@ -197,10 +196,10 @@ void Messaging::fail_operations_on(ChannelId channel, const CauseRef& cause) {
 void Messaging::fail_operations_on_every_channel(const CauseRef& cause) {
   fail_local_operations(cause);
   backlog_.run([this, cause, rank = Rank{0}]() mutable {
-    Peer& peer = engine_.peer(rank);
+    Peer& peer = context_.peer(rank);
     Operation* const send = take_first(peer.out.sends);
     if (send != nullptr) fail_revoked(*send, cause);
-    return send != nullptr || ++rank < engine_.size();
+    return send != nullptr || ++rank < context_.size();
   });
 }
 
@@ -210,7 +209,7 @@ void Messaging::fail_revoked(Operation& operation, const CauseRef& cause) {
   assert(operation.kind == Kind::send);
   if (operation.stage == Operation::Stage::decided) return;
   // Its receiver may have no connection to hear of it on.
-  revocations_.tell(engine_.peer(operation.peer()));
+  revocations_.tell(context_.peer(operation.peer()));
   outbox_.fail(operation, cause, false);
 }
 

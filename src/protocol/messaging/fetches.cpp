@@ -1,7 +1,7 @@
 #include "protocol/messaging/fetches.hpp"
 
 #include "protocol/bulk/bulk.hpp"
-#include "protocol/engine.hpp"
+#include "protocol/messaging/deliveries.hpp"
 
 namespace landfall::protocol {
 
@@ -9,7 +9,7 @@ namespace landfall::protocol {
 /// for their receives.
 wire::Invitation Fetches::invitation_for(const Peer& peer) {
   if (peer.in.pulls > 0 || peer.in.early_pushes > 0) return wire::Invitation::none;
-  return invitations_.invitation_for(peer.rank(), engine_.wall_time());
+  return invitations_.invitation_for(peer.rank(), context_.wall_time());
 }
 
 void Fetches::open(Peer& peer, Head* head) {
@@ -27,7 +27,7 @@ void Fetches::close_head(Peer& peer) {
 void Fetches::handle_push(Peer& peer, const wire::Frame& frame,
                           std::span<const std::byte> payload) {
   // The sender waits to hear that the head is off the network.
-  if (frame.extra != 0) engine_.links().acknowledge(peer);
+  if (frame.extra != 0) context_.sessions.acknowledge(peer);
   if (peer.in.open_head.empty()) return;
   Head& head = peer.in.open_head.front();
   if (frame.id != head.message_id) return;
@@ -41,12 +41,12 @@ void Fetches::handle_push(Peer& peer, const wire::Frame& frame,
 }
 
 void Fetches::begin(Operation& receive) {
-  Peer& peer = engine_.peer(receive.peer());
+  Peer& peer = context_.peer(receive.peer());
   receive.stage = Operation::Stage::pulling;
-  if (peer.in.pulls++ == 0 && !engine_.is_self(peer)) {
-    const auto evicted = invitations_.note_busy(peer.rank(), engine_.wall_time());
-    if (evicted && engine_.peer(*evicted).in.invitation != wire::Invitation::none)
-      engine_.links().acknowledge(engine_.peer(*evicted));
+  if (peer.in.pulls++ == 0 && !context_.is_self(peer)) {
+    const auto evicted = invitations_.note_busy(peer.rank(), context_.wall_time());
+    if (evicted && context_.peer(*evicted).in.invitation != wire::Invitation::none)
+      context_.sessions.acknowledge(context_.peer(*evicted));
   }
 
   if (receive.runs && receive.runs->reserve_packing(receive.size)) {
@@ -66,31 +66,31 @@ void Fetches::begin(Operation& receive) {
 
 bool Fetches::land_or_hold(Operation& receive, std::span<const std::byte> bytes) {
   Head& head = *receive.head;
-  if (engine_.copies().try_to_land(receive, head.landed, bytes)) {
+  if (context_.copies.try_to_land(receive, head.landed, bytes)) {
     head.landed += bytes.size();
     return true;
   }
-  Inflow& from = engine_.peer(receive.peer()).in;
-  EarlyBudget& budget = engine_.inbox().budget();
-  if (!budget.admits(from, head.size)) return false;
-  budget.charge(from, head.charge = head.size);
+  Inflow& from = context_.peer(receive.peer()).in;
+  if (!budget_.admits(from, head.size)) return false;
+  budget_.charge(from, head.charge = head.size);
   if (!head.held) head.held = std::make_unique_for_overwrite<std::byte[]>(head.size);
   return true;
 }
 
 void Fetches::drop_head(Operation& receive) {
   if (const auto head = std::move(receive.head))
-    engine_.inbox().budget().refund(engine_.peer(receive.peer()).in, head->charge);
+    budget_.refund(context_.peer(receive.peer()).in, head->charge);
 }
 
 void Fetches::pull(Operation& receive, std::uint64_t from, std::uint64_t to) {
   receive.with_movers = true;
-  ++engine_.peer(receive.peer()).transfers;
+  ++context_.peer(receive.peer()).transfers;
   const Transfer transfer{.operation = &receive,
                           .message_id = receive.message_id,
                           .peer = receive.peer(),
                           .priority = receive.priority};
-  engine_.tell_bulk([transfer, from, to](Bulk& bulk) { bulk.puller().pull(transfer, from, to); });
+  context_.host.tell_bulk(
+      [transfer, from, to](Bulk& bulk) { bulk.puller().pull(transfer, from, to); });
 }
 
 void Fetches::advance(Operation& receive) {
@@ -99,7 +99,7 @@ void Fetches::advance(Operation& receive) {
     Head& head = *receive.head;
     if (head.open.is_linked()) return;
     if (head.held && !std::exchange(head.went_to_copier, true))
-      return engine_.copies().land_aside(engine_.peer(receive.peer()), receive);
+      return context_.copies.land_aside(context_.peer(receive.peer()), receive);
     if (head.landed < head.size) {
       if (receive.with_movers) return;
       pull(receive, head.landed, head.size);
@@ -109,20 +109,20 @@ void Fetches::advance(Operation& receive) {
   if (receive.with_movers) return;
   end(receive);
   if (receive.runs && receive.storage && receive.bad_buffer == BadBuffer::none)
-    return engine_.copies().land_aside(engine_.peer(receive.peer()), receive);
-  engine_.inbox().deliveries().handle_filled(receive);
+    return context_.copies.land_aside(context_.peer(receive.peer()), receive);
+  deliveries_.handle_filled(receive);
 }
 
 void Fetches::abort(Operation& receive) {
   end(receive);
   if (receive.with_movers)
-    engine_.tell_bulk([&receive](Bulk& bulk) { bulk.puller().abort(receive); });
+    context_.host.tell_bulk([&receive](Bulk& bulk) { bulk.puller().abort(receive); });
 }
 
 void Fetches::end(Operation& receive) {
   if (receive.head) receive.head->open.unlink();
-  if (--engine_.peer(receive.peer()).in.pulls == 0)
-    invitations_.note_idle(receive.peer(), engine_.wall_time());
+  if (--context_.peer(receive.peer()).in.pulls == 0)
+    invitations_.note_idle(receive.peer(), context_.wall_time());
 }
 
 }  // namespace landfall::protocol

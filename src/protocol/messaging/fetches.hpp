@@ -1,9 +1,13 @@
 #pragma once
 
+#include "protocol/messaging/context.hpp"
+#include "protocol/messaging/early_budget.hpp"
 #include "protocol/messaging/invitations.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
+
+class Deliveries;
 
 /// Gets each announced message's bytes into its receive: the head as its sender pushes it, and the
 /// rest through the movers.
@@ -12,7 +16,8 @@ namespace landfall::protocol {
 /// copier takes the page faults. Whatever is still missing then is pulled last.
 class Fetches {
  public:
-  explicit Fetches(Engine& engine) : engine_(engine) {}
+  Fetches(const Context& context, EarlyBudget& budget, Deliveries& deliveries)
+      : context_(context), budget_(budget), deliveries_(deliveries) {}
 
   wire::Invitation invitation_for(const Peer& peer);
 
@@ -36,7 +41,9 @@ class Fetches {
   bool land_or_hold(Operation& receive, std::span<const std::byte> bytes);
   void end(Operation& receive);
 
-  Engine& engine_;
+  const Context& context_;
+  EarlyBudget& budget_;
+  Deliveries& deliveries_;
   Invitations invitations_;
 };
 

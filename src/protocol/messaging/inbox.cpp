@@ -1,6 +1,6 @@
 #include "protocol/messaging/inbox.hpp"
 
-#include "protocol/engine.hpp"
+#include "protocol/messaging/standing.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -19,17 +19,23 @@ std::unique_ptr<std::byte[]> copy_of(std::span<const std::byte> payload) {
 
 }  // namespace
 
-Inbox::Inbox(Engine& engine, Backlog& backlog)
-    : engine_(engine),
+Inbox::Inbox(const Context& context, Failures& failures, const Revocations& revocations,
+             StandingReceives& standing, Patience& patience, const PostCounts& posts,
+             Backlog& backlog)
+    : context_(context),
+      failures_(failures),
+      standing_(standing),
+      patience_(patience),
+      posts_(posts),
       backlog_(backlog),
-      budget_(engine.config().early_budget_bytes),
-      matcher_(engine.peers(), engine.config().rank),
-      backpressure_(engine.size(), engine.links(), matcher_, budget_, backlog),
-      deliveries_(engine, matcher_, backlog) {}
+      budget_(context.config.early_budget_bytes),
+      matcher_(context.peers, context.config.rank),
+      backpressure_(context.size(), context.sessions, matcher_, budget_, backlog),
+      deliveries_(context, failures, revocations, standing, budget_, matcher_, backlog) {}
 
 void Inbox::post(Operation& receive) {
   ReceiveQueue& queue = matcher_.queue_for(receive);
-  Obstacle obstacle = engine_.messaging().obstacle_to(receive);
+  Obstacle obstacle = failures_.obstacle_to(receive);
   if (SourceSet* const set = matcher_.set_of(queue); set != nullptr && !obstacle.cause) {
     obstacle = matcher_.sets().obstacle_to(*set);
   }
@@ -61,20 +67,20 @@ void Inbox::hold(Operation& receive, const Envelope& envelope,
   receive.stage = Stage::offered;
   receive.storage = std::move(payload);
   receive.early_charge = EarlyBudget::charge_for(envelope);
-  budget_.charge(engine_.peer(receive.peer()).in, receive.early_charge);
+  budget_.charge(context_.peer(receive.peer()).in, receive.early_charge);
 }
 
 void Inbox::handle_buffer(Operation& receive) {
   receive.awaits_buffer = false;
   if (receive.stage == Stage::waiting) return ask_again_for(receive);
   receive.stage = Stage::waiting;
-  budget_.refund(engine_.peer(receive.peer()).in, std::exchange(receive.early_charge, 0));
+  budget_.refund(context_.peer(receive.peer()).in, std::exchange(receive.early_charge, 0));
   deliveries_.fill_after_post(receive, std::move(receive.storage));
 }
 
 void Inbox::ask_again_for(const Operation& receive) {
   if (!backpressure_.has_probers()) return;
-  engine_.standing().ask_again_for({receive.tag, receive.channel});
+  standing_.ask_again_for({receive.tag, receive.channel});
   for (ReceiveQueue* const queue : matcher_.queues_beside(receive)) {
     if (queue->posted.empty()) continue;
     backpressure_.ask(queue->want, {receive.tag, receive.channel}, queue->posted.front().sources);
@@ -89,7 +95,7 @@ void Inbox::add_posted(Operation& receive, ReceiveQueue& queue) {
 void Inbox::cancel(Operation& receive) {
   if (receive.stage != Stage::waiting || Matcher::is_cancelled(receive)) return;
   const Key tag{receive.tag, receive.channel};
-  const std::uint64_t last_order = engine_.ledger().last_order();
+  const std::uint64_t last_order = context_.ledger.last_order();
   if (!matcher_.has_wildcards_on(tag) && !is_cancelling_on(tag))
     return cancel_from(receive, last_order);
 
@@ -157,14 +163,14 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
         envelope.head_bytes = frame.extra;
       return handle_message(peer, envelope, payload);
     case FrameType::push:
-      return fetches_.handle_push(peer, frame, payload);
+      return fetches().handle_push(peer, frame, payload);
     case FrameType::cancel:
       return handle_cancel(peer, frame);
     case FrameType::probe:
       // The operations that would take it are about to fail.
-      if (engine_.messaging().obstacle_on(frame.channel)) return;
+      if (failures_.obstacle_on(frame.channel)) return;
       envelope.eager = frame.size <= wire::max_eager_bytes;
-      return backpressure_.handle_probe(peer, frame, engine_.standing().room_for(envelope, true));
+      return backpressure_.handle_probe(peer, frame, standing_.room_for(envelope, true));
     case FrameType::rewound:
       peer.in.discarding = false;
       return;
@@ -175,7 +181,7 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
 
 void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload) {
   // The sender learns of a revocation or a close from a frame of its own.
-  if (peer.in.discarding || engine_.messaging().obstacle_on(envelope.key.channel)) return;
+  if (peer.in.discarding || failures_.obstacle_on(envelope.key.channel)) return;
   // It is not known yet which receive it should get. Only a very large cancel lasts this long.
   if (is_cancelling_on(envelope.key)) return backpressure_.refuse(peer, 0);
 
@@ -183,7 +189,7 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
   if (queue != nullptr && !queue->posted.front().awaits_buffer) {
     Operation& receive = queue->posted.front();
     matcher_.remove(receive);
-    engine_.outbox().patience().note_arrival(engine_.wall_time());
+    patience_.note_arrival(context_.wall_time());
     deliveries_.match(receive, envelope);
     receive.head = open_head(peer, envelope, false);
     return deliveries_.fill(receive, payload);
@@ -200,15 +206,14 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
     deliveries_.match(receive, envelope);
     receive.head = open_head(peer, envelope, true);
     hold(receive, envelope, copy_of(payload));
-  } else if (engine_.standing().room_for(envelope) > 0) {
-    engine_.standing().take(envelope, copy_of(payload), open_head(peer, envelope, true));
+  } else if (standing_.room_for(envelope) > 0) {
+    standing_.take(envelope, copy_of(payload), open_head(peer, envelope, true));
   } else if (budget_.admits(peer.in, charge)) {
     budget_.charge(peer.in, charge);
-    matcher_.add(
-        std::make_unique<Arrival>(Arrival{.envelope = envelope,
-                                          .payload = copy_of(payload),
-                                          .head = open_head(peer, envelope, true),
-                                          .posts_ahead = engine_.messaging().posts_seen()}));
+    matcher_.add(std::make_unique<Arrival>(Arrival{.envelope = envelope,
+                                                   .payload = copy_of(payload),
+                                                   .head = open_head(peer, envelope, true),
+                                                   .posts_ahead = posts_.seen}));
     peer.in.early_pushes += envelope.is_pushed;
   } else {
     backpressure_.refuse(peer, charge);
@@ -222,16 +227,16 @@ std::unique_ptr<Head> Inbox::open_head(Peer& peer, const Envelope& envelope, boo
     head = std::make_unique<Head>(Head{.message_id = envelope.id, .size = envelope.head_bytes});
     if (is_held) head->held = std::make_unique_for_overwrite<std::byte[]>(head->size);
   }
-  fetches_.open(peer, head.get());
+  fetches().open(peer, head.get());
   return head;
 }
 
 std::unique_ptr<Arrival> Inbox::take_out(Arrival& arrival) {
   const Envelope& envelope = arrival.envelope;
-  Inflow& from = engine_.peer(envelope.key.peer).in;
+  Inflow& from = context_.peer(envelope.key.peer).in;
   budget_.refund(from, EarlyBudget::charge_for(envelope));
   from.early_pushes -= envelope.is_pushed;
-  engine_.standing().handle_arrival_gone(envelope.key);
+  standing_.handle_arrival_gone(envelope.key);
   return matcher_.remove(arrival);
 }
 
@@ -245,10 +250,10 @@ void Inbox::handle_cancel(Peer& peer, const wire::Frame& frame) {
   // A tag's messages match in order.
   if (!peer.leave_sent && !bucket->matched.empty() && sequence <= bucket->matched.back().sequence) {
     // Its confirmation may be far off, as behind an open offer.
-    return engine_.links().send(peer, {.type = FrameType::confirm,
-                                       .code = ErrorCode::cancelled,
-                                       .id = frame.id,
-                                       .extra = cancel_has_lost});
+    return context_.sessions.send(peer, {.type = FrameType::confirm,
+                                         .code = ErrorCode::cancelled,
+                                         .id = frame.id,
+                                         .extra = cancel_has_lost});
   }
   if (bucket->early.empty() || sequence < bucket->early.front().envelope.sequence ||
       sequence > bucket->early.back().envelope.sequence || sequence >= bucket->withdrawn_from) {
@@ -265,8 +270,8 @@ void Inbox::handle_cancel(Peer& peer, const wire::Frame& frame) {
     if (Arrival* const last = withdrawn()) take_out(*last);
     if (withdrawn() != nullptr) return true;
     if (peer.leave_sent) return false;
-    engine_.links().send(peer,
-                         {.type = FrameType::confirm, .code = ErrorCode::cancelled, .id = id});
+    context_.sessions.send(peer,
+                           {.type = FrameType::confirm, .code = ErrorCode::cancelled, .id = id});
     return false;
   });
 }

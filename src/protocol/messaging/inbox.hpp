@@ -9,6 +9,7 @@
 #include "protocol/messaging/cancellation.hpp"
 #include "protocol/messaging/deliveries.hpp"
 #include "protocol/messaging/fetches.hpp"
+#include "protocol/messaging/patience.hpp"
 
 namespace landfall::protocol {
 
@@ -16,7 +17,8 @@ namespace landfall::protocol {
 /// Deliveries takes a receive from there to its completion.
 class Inbox {
  public:
-  Inbox(Engine& engine, Backlog& backlog);
+  Inbox(const Context& context, Failures& failures, const Revocations& revocations,
+        StandingReceives& standing, Patience& patience, const PostCounts& posts, Backlog& backlog);
 
   void post(Operation& receive);
   /// The buffer that it awaited is there.
@@ -42,7 +44,7 @@ class Inbox {
   [[nodiscard]] const Backpressure& backpressure() const { return backpressure_; }
   Deliveries& deliveries() { return deliveries_; }
   [[nodiscard]] const Deliveries& deliveries() const { return deliveries_; }
-  Fetches& fetches() { return fetches_; }
+  Fetches& fetches() { return deliveries_.fetches(); }
 
  private:
   void add_posted(Operation& receive, ReceiveQueue& queue);
@@ -51,21 +53,24 @@ class Inbox {
   /// No refused sender is asked for a tag whose oldest receive awaits its buffer. This makes up for
   /// that, when such a receive gets its buffer or leaves its queue.
   void ask_again_for(const Operation& receive);
-  /// Cancels it and the rest of its queue.
   [[nodiscard]] bool is_cancelling_on(const Key& key) const;
+  /// Cancels it and those behind it in its queue, up to `last_order`.
   void cancel_from(Operation& receive, std::uint64_t last_order);
   void handle_message(Peer& peer, Envelope envelope, std::span<const std::byte> payload);
   /// Null unless the envelope has a head. One that `is_held` gets memory of its own.
   std::unique_ptr<Head> open_head(Peer& peer, const Envelope& envelope, bool is_held);
   void handle_cancel(Peer& peer, const wire::Frame& frame);
 
-  Engine& engine_;
+  const Context& context_;
+  Failures& failures_;
+  StandingReceives& standing_;
+  Patience& patience_;
+  const PostCounts& posts_;
   Backlog& backlog_;
   EarlyBudget budget_;
   Matcher matcher_;
   Backpressure backpressure_;
   Deliveries deliveries_;
-  Fetches fetches_{engine_};
   absl::node_hash_map<Key, std::list<Cancellation>> cancellations_;  ///< By tag, oldest first.
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
 };

@@ -20,17 +20,14 @@ namespace landfall::protocol {
 ///
 /// Each turn calls `run_posts` and the inputs in any order, then `take_turn` once, then `deliver`.
 /// An input takes effect at once, but the completions that it causes may take several turns.
-class Messaging {
+class Messaging final : public Failures {
  public:
-  explicit Messaging(Engine& engine);
+  explicit Messaging(const Context& context);
 
   // The turn.
 
   /// Calls `run_next` for as many of the `waiting` posts as this turn has time for.
   void run_posts(std::size_t waiting, absl::FunctionRef<void()> run_next);
-  /// Counts of all posts so far. A post that has been seen and not run may be a receive.
-  [[nodiscard]] std::uint64_t posts_seen() const { return posts_seen_; }
-  [[nodiscard]] std::uint64_t posts_run() const { return posts_run_; }
   /// Does a bounded part of the deferred work. Returns `has_deferred_work()`.
   bool take_turn(bool is_tick);
   [[nodiscard]] bool has_deferred_work() const;
@@ -80,8 +77,8 @@ class Messaging {
   void fail_local_operations(const CauseRef& cause);
   /// Ends each session that has anything pending, since nothing else frees memory.
   void handle_memory_shortage();
-  void fail_operations_on(ChannelId channel, const CauseRef& cause);
-  void fail_operations_on_every_channel(const CauseRef& cause);
+  void fail_operations_on(ChannelId channel, const CauseRef& cause) override;
+  void fail_operations_on_every_channel(const CauseRef& cause) override;
 
   // Questions. Each takes constant time.
 
@@ -97,11 +94,9 @@ class Messaging {
   /// False while posting a receive need not start a turn, since it could do nothing but wait.
   [[nodiscard]] bool could_use_a_receive() const;
 
-  /// Why nothing can be done on the channel, or null.
-  [[nodiscard]] CauseRef obstacle_on(ChannelId channel) const;
-  /// The same for the operation's channel, or for the one peer that it names.
-  [[nodiscard]] Obstacle obstacle_to(const Operation& operation) const;
-  void set_failure(Operation& operation, CauseRef cause);
+  [[nodiscard]] CauseRef obstacle_on(ChannelId channel) const override;
+  [[nodiscard]] Obstacle obstacle_to(const Operation& operation) const override;
+  void set_failure(Operation& operation, CauseRef cause) override;
 
   Outbox& outbox() { return outbox_; }
   [[nodiscard]] const Outbox& outbox() const { return outbox_; }
@@ -124,11 +119,10 @@ class Messaging {
   void complete_readmits(Rank rank, const CauseRef& failure);
   void fail_revoked(Operation& operation, const CauseRef& cause);
 
-  Engine& engine_;
+  const Context context_;
   Backlog backlog_;
-  std::uint64_t posts_seen_ = 0;
-  std::uint64_t posts_run_ = 0;
-  std::uint64_t posts_done_ = 0;  ///< Unlike `posts_run_`, without the one that is running.
+  PostCounts posts_;
+  std::uint64_t posts_done_ = 0;  ///< Unlike `posts_.run`, without the one that is running.
   std::uint64_t posts_this_turn_ = 0;
   Time posts_left_at_ = never;  ///< When the last run of posts ended, if it left some waiting.
   bool is_reviewing_ = false;
@@ -140,11 +134,12 @@ class Messaging {
   std::map<Rank, Time> suspects_;  ///< With the start of an unbroken suspicion.
   std::set<Rank> silent_members_;  ///< Since before their collective was revoked.
   CauseRef local_ending_;
-  Outbox outbox_{engine_, backlog_};
-  Inbox inbox_{engine_, backlog_};
-  StandingReceives standing_{engine_, backlog_};
-  Revocations revocations_{engine_};
-  Inspections inspections_{engine_};
+  // The parts only keep these references while they are made, so some may be to later ones.
+  Outbox outbox_{context_, *this, revocations_, backlog_};
+  Inbox inbox_{context_, *this, revocations_, standing_, outbox_.patience(), posts_, backlog_};
+  StandingReceives standing_{context_, *this, inbox_, posts_, backlog_};
+  Revocations revocations_{context_, *this, inbox_.deliveries()};
+  Inspections inspections_{context_.reporter};
 };
 
 }  // namespace landfall::protocol

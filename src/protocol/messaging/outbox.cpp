@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "protocol/bulk/bulk.hpp"
-#include "protocol/engine.hpp"
+#include "protocol/messaging/revocations.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -76,8 +76,13 @@ wire::Frame header_of(const Operation& send, FrameType type) {
 
 }  // namespace
 
-Outbox::Outbox(Engine& engine, Backlog& backlog)
-    : engine_(engine), backlog_(backlog), pusher_(engine, engine.config()) {}
+Outbox::Outbox(const Context& context, Failures& failures, const Revocations& revocations,
+               Backlog& backlog)
+    : context_(context),
+      failures_(failures),
+      revocations_(revocations),
+      backlog_(backlog),
+      pusher_(context) {}
 
 bool Outbox::lay_out_express(const Operation& send, wire::FrameWriter& writer) {
   return Copies::add_copy(send, header_of(send, FrameType::eager), 0, writer);
@@ -85,13 +90,13 @@ bool Outbox::lay_out_express(const Operation& send, wire::FrameWriter& writer) {
 
 void Outbox::expose(Operation& send) {
   const Transfer transfer{.operation = &send, .message_id = send.id, .peer = send.peer()};
-  engine_.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
+  context_.host.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
   send.with_movers = true;
 }
 
 SendQueue& Outbox::enqueue(Operation& send) {
   SendQueue& queue = queues_.find_or_add({send.tag, send.channel, send.peer()});
-  Outflow& out = engine_.peer(send.peer()).out;
+  Outflow& out = context_.peer(send.peer()).out;
   if (queue.sends.empty() && !queue.completing) ++out.tags;
   queue.sends.push_back(send);
   send.queue = &queue;
@@ -103,7 +108,7 @@ SendQueue& Outbox::enqueue(Operation& send) {
 
 void Outbox::post(Operation& send) {
   SendQueue& queue = enqueue(send);
-  if (CauseRef obstacle = engine_.messaging().obstacle_to(send).cause) {
+  if (CauseRef obstacle = failures_.obstacle_to(send).cause) {
     decide(send, std::move(obstacle));
     return settle(queue);
   }
@@ -113,11 +118,11 @@ void Outbox::post(Operation& send) {
 
 void Outbox::adopt(Operation& send) {
   SendQueue& queue = enqueue(send);
-  Peer& peer = engine_.peer(send.peer());
+  Peer& peer = context_.peer(send.peer());
   send.eager = true;
   mark_written(peer, send);
   // A revocation goes ahead of any record on the connection, so the receiver will drop this one.
-  if (CauseRef obstacle = engine_.messaging().obstacle_to(send).cause) {
+  if (CauseRef obstacle = failures_.obstacle_to(send).cause) {
     decide(send, std::move(obstacle));
     settle(queue);
   }
@@ -129,14 +134,14 @@ void Outbox::schedule(SendQueue& queue) {
       queue.next->awaits_buffer)
     return unschedule(queue);
   if (queue.in_line.is_linked()) return;
-  if (!engine_.revocations().are_caught_up()) return held_.push_back(queue);
-  Peer& peer = engine_.peer(queue.key.peer);
+  if (!revocations_.are_caught_up()) return held_.push_back(queue);
+  Peer& peer = context_.peer(queue.key.peer);
   peer.out.ready.add(queue);
-  engine_.links().mark_dirty(peer);
+  context_.sessions.mark_dirty(peer);
 }
 
 void Outbox::take_turn() {
-  if (held_.empty() || !engine_.revocations().are_caught_up()) return;
+  if (held_.empty() || !revocations_.are_caught_up()) return;
   backlog_.run([this] {
     if (held_.empty()) return false;
     SendQueue& queue = held_.front();
@@ -146,9 +151,7 @@ void Outbox::take_turn() {
   });
 }
 
-bool Outbox::holds_sends() const {
-  return !held_.empty() || !engine_.revocations().are_caught_up();
-}
+bool Outbox::holds_sends() const { return !held_.empty() || !revocations_.are_caught_up(); }
 
 void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
   Outflow& out = peer.out;
@@ -180,17 +183,17 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
   }
   if (out.is_clear() && (out.refused || out.probed)) {
     out.refused = out.probed = false;
-    engine_.links().send(peer, {.type = FrameType::caught_up});
+    context_.sessions.send(peer, {.type = FrameType::caught_up});
   }
 }
 
 bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& writer) {
   // A record whose buffer is bad is announced, and then fails at both ends as a tile does.
   send.eager = !send.with_movers && send.bad_buffer == BadBuffer::none &&
-               send.size <= engine_.config().eager_bytes && peer.out.allowance.allows(send.size) &&
+               send.size <= context_.config.eager_bytes && peer.out.allowance.allows(send.size) &&
                (!peer.out.pulls_large || send.size <= most_eager_bytes_on_a_slow_link);
   if (send.eager)
-    send.eager = engine_.copies().gather(peer, send, header_of(send, FrameType::eager), writer);
+    send.eager = context_.copies.gather(peer, send, header_of(send, FrameType::eager), writer);
   if (send.in_copy) return false;
   if (!send.eager) {
     // Whatever made this a second attempt would meet a head again.
@@ -213,7 +216,7 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
   peer.out.window.add();
   peer.out.in_flight.push_back(send);
   ++in_flight_;
-  if (send.size <= engine_.config().eager_bytes)
+  if (send.size <= context_.config.eager_bytes)
     peer.out.allowance.count(send.size, is_unscheduled(send), +1);
 }
 
@@ -221,9 +224,9 @@ void Outbox::end_flight(Operation& send) {
   if (!send.in_flight.is_linked()) return;
   send.in_flight.unlink();
   --in_flight_;
-  Peer& peer = engine_.peer(send.peer());
+  Peer& peer = context_.peer(send.peer());
   if (peer.out.push.send == &send) pusher_.end(peer);
-  if (send.size <= engine_.config().eager_bytes)
+  if (send.size <= context_.config.eager_bytes)
     peer.out.allowance.count(send.size, is_unscheduled(send), -1);
 }
 
@@ -276,7 +279,7 @@ void Outbox::handle_frame(Peer& peer, const wire::Frame& frame) {
     case FrameType::refuse:
       peer.out.refused = true;
       take_back(peer, frame.id);
-      return engine_.links().send(peer, {.type = FrameType::rewound});
+      return context_.sessions.send(peer, {.type = FrameType::rewound});
     case FrameType::resume:
       peer.out.refused = false;
       return;
@@ -287,11 +290,11 @@ void Outbox::handle_frame(Peer& peer, const wire::Frame& frame) {
 }
 
 void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
-  Operation* const send = engine_.ledger().find(frame.id);
+  Operation* const send = context_.ledger.find(frame.id);
   // It is gone if its channel was revoked in the meantime.
   if (send == nullptr || send->stage != Stage::written || send->peer() != peer.rank()) return;
-  if (const Revocations& revocations = engine_.revocations(); !revocations.empty()) {
-    if (const CauseRef cause = revocations.cause_for(send->channel))
+  if (!revocations_.empty()) {
+    if (const CauseRef cause = revocations_.cause_for(send->channel))
       return fail(*send, cause, false);
   }
   if (frame.code == ErrorCode::cancelled) {
@@ -302,9 +305,9 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
   }
   SendQueue& queue = *send->queue;
   if (frame.code == ErrorCode::ok) {
-    if (frame.patient != 0) patience_.note_delayed_confirm(send->posted_at, engine_.wall_time());
+    if (frame.patient != 0) patience_.note_delayed_confirm(send->posted_at, context_.wall_time());
     patience_.note_confirm(in_flight_ == 1);
-    count_success(peer.counters(), *send, engine_.wall_time());
+    count_success(peer.counters(), *send, context_.wall_time());
     decide(*send, nullptr);
   } else if (frame.code == ErrorCode::too_large ||
              (frame.code == ErrorCode::invalid_argument &&
@@ -314,9 +317,9 @@ void Outbox::handle_confirm(Peer& peer, const wire::Frame& frame) {
     decide(*send, bad_buffer(*send, static_cast<BadBuffer>(frame.extra)));
   } else if (frame.code == ErrorCode::no_room) {
     decide(*send, make_cause(frame.code, "the receiver is out of memory for the message"));
-  } else if (frame.code != ErrorCode::rejected && !engine_.is_self(peer)) {
+  } else if (frame.code != ErrorCode::rejected && !context_.is_self(peer)) {
     send->delivery = Delivery::unknown;
-    return engine_.sessions().give_up(peer, "it sent a confirmation that makes no sense");
+    return context_.sessions.give_up(peer, "it sent a confirmation that makes no sense");
   } else {
     decide(*send, make_cause(frame.code));
   }
@@ -335,8 +338,8 @@ void Outbox::handle_want(Peer& peer, const wire::Frame& frame) {
 void Outbox::cancel(Operation& send) {
   SendQueue& queue = *send.queue;
   if (send.cancels_through != 0) return;
-  send.cancels_through = engine_.ledger().last_order();
-  Peer& peer = engine_.peer(send.peer());
+  send.cancels_through = context_.ledger.last_order();
+  Peer& peer = context_.peer(send.peer());
   ++queue.cancels;
   ++peer.out.cancels;
   if (send.stage == Stage::waiting) return cancel_from(send);
@@ -344,13 +347,13 @@ void Outbox::cancel(Operation& send) {
   schedule(queue);
   wire::Frame frame = header_of(send, FrameType::cancel);
   frame.size = send.sequence;
-  engine_.links().send(peer, frame);
+  context_.sessions.send(peer, frame);
 }
 
 void Outbox::cancel_from(Operation& first) {
   if (std::exchange(first.cancel_won, true)) return;
   backlog_.run([this, id = first.id]() mutable {
-    Operation* const send = engine_.ledger().find(id);
+    Operation* const send = context_.ledger.find(id);
     // Whatever failed it in the meantime fails the later ones too.
     if (send == nullptr || send->stage == Stage::decided) return false;
     const Operation* const later = cancel_next(*send);
@@ -363,7 +366,7 @@ void Outbox::cancel_from(Operation& first) {
 /// last has failed. Returns that send, unless it is spared or another task has it.
 Operation* Outbox::cancel_next(Operation& send) {
   SendQueue& queue = *send.queue;
-  Outflow& out = engine_.peer(send.peer()).out;
+  Outflow& out = context_.peer(send.peer()).out;
   Operation* later = successor(send);
   if (queue.next == &send) queue.next = later;
   if (later != nullptr && later->order <= send.cancels_through) {
@@ -388,7 +391,7 @@ Operation* Outbox::cancel_next(Operation& send) {
 void Outbox::end_cancel(Operation& send) {
   if (std::exchange(send.cancels_through, 0) == 0) return;
   --send.queue->cancels;
-  --engine_.peer(send.peer()).out.cancels;
+  --context_.peer(send.peer()).out.cancels;
 }
 
 void Outbox::fail(Operation& send, const CauseRef& cause, bool certain) {
@@ -403,17 +406,17 @@ void Outbox::fail(Operation& send, const CauseRef& cause, bool certain) {
 void Outbox::decide(Operation& send, CauseRef failure) {
   send.stage = Stage::decided;
   end_flight(send);
-  if (failure) engine_.messaging().set_failure(send, std::move(failure));
+  if (failure) failures_.set_failure(send, std::move(failure));
   end_cancel(send);
-  if (send.in_copy) engine_.host().withdraw_copy(send);
+  if (send.in_copy) context_.host.withdraw_copy(send);
   if (send.with_movers) {
-    engine_.tell_bulk([id = send.id](Bulk& bulk) { bulk.supplier().withdraw(id); });
+    context_.host.tell_bulk([id = send.id](Bulk& bulk) { bulk.supplier().withdraw(id); });
   }
 }
 
 void Outbox::handle_buffer(Operation& send) {
   send.awaits_buffer = false;
-  --engine_.peer(send.peer()).out.without_buffer;
+  --context_.peer(send.peer()).out.without_buffer;
   schedule(*send.queue);
 }
 
@@ -423,10 +426,10 @@ void Outbox::handle_released(Operation& send) {
 }
 
 void Outbox::complete(Operation& send) {
-  Outflow& out = engine_.peer(send.peer()).out;
+  Outflow& out = context_.peer(send.peer()).out;
   --out.pending;
   if (send.awaits_buffer) --out.without_buffer;
-  engine_.ledger().complete(send);
+  context_.ledger.complete(send);
 }
 
 void Outbox::settle(SendQueue& queue) {
@@ -444,7 +447,7 @@ void Outbox::complete_in_order(SendQueue& queue) {
     }
     queue.completing = false;
     if (queue.sends.empty()) {
-      --engine_.peer(queue.key.peer).out.tags;
+      --context_.peer(queue.key.peer).out.tags;
       queues_.erase(queue);
     }
     return false;

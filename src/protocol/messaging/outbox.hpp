@@ -1,11 +1,14 @@
 #pragma once
 
 #include "protocol/messaging/backlog.hpp"
+#include "protocol/messaging/failures.hpp"
 #include "protocol/messaging/patience.hpp"
 #include "protocol/messaging/pusher.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
+
+class Revocations;
 
 /// The sending side of messaging.
 ///
@@ -15,7 +18,8 @@ namespace landfall::protocol {
 /// receive for it, and for everything with `resume` when it has room again.
 class Outbox {
  public:
-  Outbox(Engine& engine, Backlog& backlog);
+  Outbox(const Context& context, Failures& failures, const Revocations& revocations,
+         Backlog& backlog);
 
   void post(Operation& send);
   /// Takes over a send that its posting thread has written.
@@ -63,7 +67,9 @@ class Outbox {
   void complete(Operation& send);
   void complete_in_order(SendQueue& queue);
 
-  Engine& engine_;
+  const Context& context_;
+  Failures& failures_;
+  const Revocations& revocations_;
   Backlog& backlog_;
   Table<SendQueue> queues_;
   List<SendQueue, &SendQueue::in_line> held_;  ///< While a replacement catches up.

@@ -1,7 +1,5 @@
 #include "protocol/messaging/pusher.hpp"
 
-#include "protocol/engine.hpp"
-
 namespace landfall::protocol {
 namespace {
 
@@ -38,7 +36,7 @@ std::uint32_t Pusher::reserve(const Peer& peer, const Operation& send) {
 bool Pusher::lay_out(const Operation& send, std::uint32_t offset, std::uint32_t end,
                      wire::FrameWriter& writer) const {
   const Slices memory = slices_of(send, offset, end - offset);
-  if (!send.storage && !engine_.host().is_ready_to_read(memory)) return false;
+  if (!send.storage && !context_.host.is_ready_to_read(memory)) return false;
   wire::FrameWriter extended = writer;
   for (; offset < end; offset += frame_bytes()) {
     const std::uint32_t size = std::min(frame_bytes(), end - offset);
@@ -58,7 +56,7 @@ void Pusher::begin(Peer& peer, Operation& send) {
   push.send = &send;
   push.size = send.head_bytes;
   push.written = 0;
-  push.began = engine_.wall_time();
+  push.began = context_.wall_time();
   note_written(peer, 0);
 }
 
@@ -75,8 +73,8 @@ void Pusher::write(Peer& peer, wire::FrameWriter& writer) {
   Operation& send = *push.send;
   // No more at once, so that records can pass.
   const std::uint32_t until = std::min(push.size, push.written + 2 * frame_bytes());
-  if (engine_.copies().try_in_place(send,
-                                    [&] { return lay_out(send, push.written, until, writer); }))
+  if (context_.copies.try_in_place(send,
+                                   [&] { return lay_out(send, push.written, until, writer); }))
     return note_written(peer, until);
   writer.add({.type = wire::FrameType::push, .id = send.id});
   ++peer.stream.sent;
@@ -100,7 +98,7 @@ void Pusher::adapt_limit(Peer& peer) {
   const Seconds round_trip = peer.link->socket().round_trip();
   const Seconds allowed =
       std::clamp<Seconds>(round_trips_in_a_head * round_trip, shortest_head, longest_head);
-  const Seconds sending = engine_.wall_time() - push.began - round_trip;
+  const Seconds sending = context_.wall_time() - push.began - round_trip;
   const double growth = sending * most_growth <= allowed ? most_growth : allowed / sending;
   // A short head that was quick says nothing against the limit.
   if (growth >= 1 && push.size * growth <= limit) return;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/messaging/context.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
@@ -11,7 +12,7 @@ namespace landfall::protocol {
 /// invited them, it gets one head at a time, and only a few are on their way from one node.
 class Pusher {
  public:
-  Pusher(Engine& engine, const Config& config) : engine_(engine), config_(config) {}
+  explicit Pusher(const Context& context) : context_(context) {}
 
   /// The size of the head that `send` should have, or 0. It counts as on its way until it has been
   /// given to `begin` and acknowledged.
@@ -24,11 +25,13 @@ class Pusher {
   /// Forgets the head, written or not.
   void end(Peer& peer);
 
-  [[nodiscard]] std::uint32_t least_head_bytes() const { return 2 * config_.eager_bytes; }
+  [[nodiscard]] std::uint32_t least_head_bytes() const { return 2 * context_.config.eager_bytes; }
 
  private:
   /// With its header, the largest fills one of the kernel's packets of 64 KiB.
-  [[nodiscard]] std::uint32_t frame_bytes() const { return config_.eager_bytes * 15 / 32 + 1; }
+  [[nodiscard]] std::uint32_t frame_bytes() const {
+    return context_.config.eager_bytes * 15 / 32 + 1;
+  }
   /// Lays out the head's frames from `offset` up to `end`. False, with nothing added, if that part
   /// of the buffer is bad or would have to be paged in.
   bool lay_out(const Operation& send, std::uint32_t offset, std::uint32_t end,
@@ -36,8 +39,7 @@ class Pusher {
   void note_written(Peer& peer, std::uint32_t end);
   void adapt_limit(Peer& peer);
 
-  Engine& engine_;
-  const Config& config_;
+  const Context& context_;
   std::uint32_t on_their_way_ = 0;
 };
 

@@ -1,6 +1,7 @@
 #include "protocol/messaging/revocation_relay.hpp"
 
-#include "protocol/engine.hpp"
+#include "protocol/health/health.hpp"
+#include "protocol/messaging/revocations.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -21,33 +22,33 @@ void RevocationRelay::note_flooded() {
 
 /// A run of absences does not prolong the doubt, or a large job would never hear.
 void RevocationRelay::review_absences() {
-  const std::uint32_t absences = engine_.presence().absences();
-  if (std::exchange(absences_, absences) != absences && engine_.now() >= in_doubt_until_) doubt();
+  const std::uint32_t absences = context_.presence.absences();
+  if (std::exchange(absences_, absences) != absences && context_.now() >= in_doubt_until_) doubt();
 }
 
 bool RevocationRelay::is_in_doubt() {
   // The process may have been stopped since this turn began.
-  const bool is_absent = engine_.presence().is_absent(engine_.host().clock());
+  const bool is_absent = context_.presence.is_absent(context_.host.clock());
   review_absences();
-  return is_absent || engine_.now() < in_doubt_until_;
+  return is_absent || context_.now() < in_doubt_until_;
 }
 
 /// That is time for a heartbeat to cross the job, and for the notices that it prompts to come back.
-void RevocationRelay::doubt() { in_doubt_until_ = engine_.now() + 30 * engine_.config().pace(); }
+void RevocationRelay::doubt() { in_doubt_until_ = context_.now() + 30 * context_.config.pace(); }
 
 bool RevocationRelay::is_silent(const Peer& peer) const {
-  return peer.suspected_since <= engine_.now() - long_absence(engine_.config());
+  return peer.suspected_since <= context_.now() - long_absence(context_.config);
 }
 
 /// A replacement starts with every peer live, while each of them holds it as lost.
 bool RevocationRelay::is_in_session_with(const Peer& peer) const {
-  return peer.is_live() && (peer.has_synced || engine_.self().member.generation == 0);
+  return peer.is_live() && (peer.has_synced || context_.self().member.generation == 0);
 }
 
 RevocationRelay::Census RevocationRelay::take_census() const {
   Census census;
-  for (const Peer& peer : engine_.peers()) {
-    if (engine_.is_self(peer) || peer.has_left || peer.member.is_vacancy()) continue;
+  for (const Peer& peer : context_.peers) {
+    if (context_.is_self(peer) || peer.has_left || peer.member.is_vacancy()) continue;
     if (peer.session == 0) {
       census.has_newcomer = census.has_newcomer || !peer.is_suspected();
     } else if (is_in_session_with(peer)) {
@@ -84,14 +85,14 @@ void RevocationRelay::pass_on(std::size_t most_on_their_way) {
   const Census census = take_census();
   if (census.shows_isolation()) doubt();
   // A closing rank cannot wait for a silence or its own doubt to end.
-  const bool is_closing = engine_.sessions().is_closing();
+  const bool is_closing = context_.sessions.is_closing();
   const bool are_few = census.in_touch + (is_closing ? census.silent : 0) <= most_told_singly;
   if (!is_in_doubt() || (is_closing && !are_few)) return flood(most_on_their_way);
   if (!are_few) return;
-  for (Peer& peer : engine_.peers()) {
-    if (engine_.is_self(peer) || peer.has_left || (is_silent(peer) && !is_closing)) continue;
+  for (Peer& peer : context_.peers) {
+    if (context_.is_self(peer) || peer.has_left || (is_silent(peer) && !is_closing)) continue;
     // Two replacements that joined together need no readmission, and only a call shows that.
-    if (is_in_session_with(peer) || peer.member.generation > 0) engine_.revocations().tell(peer);
+    if (is_in_session_with(peer) || peer.member.generation > 0) revocations_.tell(peer);
   }
 }
 
@@ -103,10 +104,11 @@ void RevocationRelay::flood(std::size_t most_on_their_way) {
   batch.reserve(count);
   while (batch.size() < count) batch.push_back(log_.at(flooded_++));
   *on_their_way_ += count;
-  engine_.tell_health([batch = std::move(batch), on_their_way = on_their_way_](Health& health) {
+  auto revoke_all = [batch = std::move(batch), on_their_way = on_their_way_](Health& health) {
     for (const Revocation& revocation : batch) health.revoke(revocation);
     *on_their_way -= batch.size();
-  });
+  };
+  context_.host.tell_health(std::move(revoke_all), /*is_urgent=*/true);
 }
 
 }  // namespace landfall::protocol

@@ -4,9 +4,12 @@
 #include <memory>
 
 #include "protocol/base/revocation_log.hpp"
+#include "protocol/messaging/context.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
+
+class Revocations;
 
 /// Passes on the revocations that did not come from Health.
 ///
@@ -16,7 +19,8 @@ namespace landfall::protocol {
 /// does a rank that has been away for long enough to be lost, until the loss notices have come.
 class RevocationRelay {
  public:
-  RevocationRelay(Engine& engine, const RevocationLog& log) : engine_(engine), log_(log) {}
+  RevocationRelay(const Context& context, Revocations& revocations, const RevocationLog& log)
+      : context_(context), revocations_(revocations), log_(log) {}
 
   /// The log's newest entry is being flooded already.
   void note_flooded();
@@ -47,7 +51,8 @@ class RevocationRelay {
   void pass_on(std::size_t most_on_their_way);
   void flood(std::size_t most_on_their_way);
 
-  Engine& engine_;
+  const Context& context_;
+  Revocations& revocations_;
   const RevocationLog& log_;
   std::size_t flooded_ = 0;
   std::size_t considered_ = 0;  ///< The log's size at the last `pass_on`.

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "protocol/engine.hpp"
+#include "protocol/messaging/deliveries.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -13,20 +13,22 @@ Revocation revocation_of(ChannelId channel, Rank origin, std::string_view reason
 
 }  // namespace
 
-Revocations::Revocations(Engine& engine)
-    : engine_(engine),
-      log_(engine.config()),
-      catch_up_by_(engine.now() + engine.config().lose_after()) {}
+Revocations::Revocations(const Context& context, Failures& failures, Deliveries& deliveries)
+    : context_(context),
+      failures_(failures),
+      deliveries_(deliveries),
+      log_(context.config),
+      catch_up_by_(context.now() + context.config.lose_after()) {}
 
 std::uint64_t Revocations::count() const {
   const std::uint64_t known =
-      are_caught_up() ? log_.size() : engine_.config().revoked_before_joining;
+      are_caught_up() ? log_.size() : context_.config.revoked_before_joining;
   return known | (relay_.is_isolated() ? 0 : are_all_flooded);
 }
 
 bool Revocations::are_caught_up() const {
-  return log_.size() - uncounted_.size() >= engine_.config().revoked_before_joining ||
-         engine_.now() >= catch_up_by_;
+  return log_.size() - uncounted_.size() >= context_.config.revoked_before_joining ||
+         context_.now() >= catch_up_by_;
 }
 
 void Revocations::revoke(ChannelId channel, Rank origin, std::string_view reason) {
@@ -39,13 +41,13 @@ void Revocations::handle_flooded(const Revocation& revocation) {
 
 bool Revocations::take(const Revocation& revocation, bool counts) {
   const bool was_caught_up = are_caught_up();
-  const bool is_news = !engine_.messaging().obstacle_on(revocation.channel);
+  const bool is_news = !failures_.obstacle_on(revocation.channel);
   if (is_news) add(revocation);
   if (was_caught_up) return is_news;
   unsure_entries_ = log_.size();
   if (counts) uncounted_.erase(revocation.channel);
   if (!counts && is_news) uncounted_.insert(revocation.channel);
-  if (are_caught_up()) engine_.inbox().deliveries().retry_held_back();
+  if (are_caught_up()) deliveries_.retry_held_back();
   return is_news;
 }
 
@@ -70,17 +72,17 @@ bool Revocations::handle_failed_step(const Operation& step) {
 
 void Revocations::revoke_for_failed_steps() {
   for (const auto& [channel, reason] : std::exchange(failed_steps_, {})) {
-    revoke(channel, engine_.self().rank(), reason);
+    revoke(channel, context_.self().rank(), reason);
   }
 }
 
 void Revocations::handle_closing() {
   for (const auto& [channel, reason] : std::exchange(failed_steps_, {})) {
-    if (!cause_for(channel)) add(revocation_of(channel, engine_.self().rank(), reason));
+    if (!cause_for(channel)) add(revocation_of(channel, context_.self().rank(), reason));
   }
-  for (const ChannelId channel : engine_.ledger().channels_to_revoke_on_close()) {
+  for (const ChannelId channel : context_.ledger.channels_to_revoke_on_close()) {
     if (cause_for(channel)) continue;
-    add({channel, {{engine_.self().rank(), "it closed its node before doing its part"}}});
+    add({channel, {{context_.self().rank(), "it closed its node before doing its part"}}});
   }
   relay_.handle_closing();
 }
@@ -88,27 +90,26 @@ void Revocations::handle_closing() {
 bool Revocations::handle_frame(const wire::Frame& frame, std::span<const std::byte> payload) {
   const auto take_one = [&](const Revocation& revocation) { take(revocation, false); };
   if (!RevocationLog::parse(frame, payload, take_one)) return false;
-  if (!are_caught_up() && frame.id >= engine_.config().revoked_before_joining) {
-    catch_up_by_ = engine_.now();
-    engine_.inbox().deliveries().retry_held_back();
+  if (!are_caught_up() && frame.id >= context_.config.revoked_before_joining) {
+    catch_up_by_ = context_.now();
+    deliveries_.retry_held_back();
   }
   return true;
 }
 
 void Revocations::add(const Revocation& revocation) {
-  Messaging& messaging = engine_.messaging();
-  messaging.settle_receives();
-  engine_.links().mark_all_dirty();
+  deliveries_.settle();
+  context_.sessions.mark_all_dirty();
   log_.add(revocation);
-  messaging.fail_operations_on(revocation.channel, messaging.obstacle_on(revocation.channel));
+  failures_.fail_operations_on(revocation.channel, failures_.obstacle_on(revocation.channel));
   if (!log_.is_full()) return;
 
   exhausted_ = make_cause(
       ErrorCode::revoked,
       fmt::format("the job has reached its limit of {} revoked channels, which revokes them all",
                   log_.size()));
-  engine_.log(LogLevel::error, exhausted_->text);
-  messaging.fail_operations_on_every_channel(exhausted_);
+  context_.reporter.log(LogLevel::error, exhausted_->text);
+  failures_.fail_operations_on_every_channel(exhausted_);
 }
 
 void Revocations::revoke_on_restart(ChannelId channel, const Sources& peers) {
@@ -119,7 +120,7 @@ void Revocations::revoke_on_restart(ChannelId channel, const Sources& peers) {
 void Revocations::handle_restart(Rank rank) {
   for (const auto& [channel, peers] : ended_by_restart_of_) {
     if (!peers.contains(rank)) continue;
-    revoke(channel, engine_.self().rank(),
+    revoke(channel, context_.self().rank(),
            fmt::format("rank {} was restarted, and knows nothing of what was done on it", rank));
   }
 }
@@ -138,7 +139,7 @@ CauseRef Revocations::cause_for(ChannelId channel) const {
 
 void Revocations::tell(Peer& peer) {
   if (!peer.is_live() || peer.leave_sent) return;
-  while (!are_known_to(peer)) engine_.links().send(peer, log_.next_frame(peer.revocations_told));
+  while (!are_known_to(peer)) context_.sessions.send(peer, log_.next_frame(peer.revocations_told));
 }
 
 void Revocations::write(const wire::Frame& frame, wire::FrameWriter& writer) const {

@@ -4,10 +4,13 @@
 #include <string_view>
 
 #include "protocol/base/revocation_log.hpp"
+#include "protocol/messaging/failures.hpp"
 #include "protocol/messaging/revocation_relay.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
+
+class Deliveries;
 
 /// The revoked channels. The relay spreads them over the job. Each session also hears of all of
 /// them ahead of any later message, so a straggler can be dropped without a reply.
@@ -15,7 +18,7 @@ class Revocations {
  public:
   static constexpr std::uint64_t are_all_flooded = std::uint64_t{1} << 63;
 
-  explicit Revocations(Engine& engine);
+  Revocations(const Context& context, Failures& failures, Deliveries& deliveries);
 
   void revoke(ChannelId channel, Rank origin, std::string_view reason);
   /// For one that Health has heard of.
@@ -55,14 +58,16 @@ class Revocations {
   bool take(const Revocation& revocation, bool counts);
   void add(const Revocation& revocation);
 
-  Engine& engine_;
+  const Context& context_;
+  Failures& failures_;
+  Deliveries& deliveries_;
   RevocationLog log_;
   /// A replacement counts to tell when it has heard all the old revocations. So it counts only what
   /// comes by the flood, which begins with those. To keep the flood so, it adds nothing to it
   /// meanwhile. A session's frames carry their sender's count.
   absl::flat_hash_set<ChannelId> uncounted_;
   std::size_t unsure_entries_ = 0;  ///< Fewer of the log than this may lack an old one.
-  RevocationRelay relay_{engine_, log_};
+  RevocationRelay relay_{context_, *this, log_};
   /// By then, the ranks that knew of the missing ones are out of reach.
   Time catch_up_by_;
   /// Operations fail in runs on one channel, and share its cause.

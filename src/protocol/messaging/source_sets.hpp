@@ -1,19 +1,13 @@
 #pragma once
 
 #include <list>
-#include <optional>
 #include <span>
 #include <vector>
 
+#include "protocol/messaging/failures.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
-
-/// Why a receive cannot succeed, and which of its sources is the reason.
-struct Obstacle {
-  CauseRef cause{};
-  std::optional<Rank> culprit{};
-};
 
 /// What all unmatched receives from the same several sources share.
 struct SourceSet {

@@ -3,7 +3,7 @@
 #include <atomic>
 
 #include "protocol/base/allocation.hpp"
-#include "protocol/engine.hpp"
+#include "protocol/messaging/inbox.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -56,7 +56,7 @@ void StandingReceives::post(Operation& operation) {
   standing.call_back = std::exchange(operation.on_completion,
                                      [](Operation& ended) { finish_job(standing_of(ended)); });
   all_.push_back(operation);
-  if (const CauseRef obstacle = engine_.messaging().obstacle_on(operation.channel)) {
+  if (const CauseRef obstacle = failures_.obstacle_on(operation.channel)) {
     return end(operation, obstacle);
   }
   if (!standing.takes_offers ? subscriptions_.find(key_of(standing)) != nullptr
@@ -64,7 +64,7 @@ void StandingReceives::post(Operation& operation) {
     const CauseRef cause = make_cause(ErrorCode::invalid_argument, "the tag already has a handler");
     // A drain hears of no other ending of a handler, since each one ends some time.
     if (!operation.callback) {
-      engine_.ledger().note_refusal(
+      context_.ledger.note_refusal(
           make_cause(cause->code, operation.describe() + " failed: " + cause->text));
     }
     return end(operation, cause);
@@ -115,7 +115,7 @@ bool StandingReceives::end_one(const CauseRef& cause) {
 void StandingReceives::complete_if_ended(Standing& standing) {
   if (standing.arriving > 0 || standing.operation == nullptr) return;
   if (standing.operation->stage != Stage::decided) return;
-  engine_.ledger().complete(*std::exchange(standing.operation, nullptr));
+  context_.ledger.complete(*std::exchange(standing.operation, nullptr));
 }
 
 Standing* StandingReceives::offer_handler_in(ChannelId channel, TagRange tags) {
@@ -131,9 +131,8 @@ Standing* StandingReceives::find(const Key& key) {
 
 std::uint64_t StandingReceives::room_in(const Standing& standing, const Envelope& envelope) {
   if (standing.takes_offers) {
-    const Inflow& from = engine_.peer(envelope.key.peer).in;
-    const bool in_budget =
-        engine_.inbox().budget().admits(from, EarlyBudget::charge_for_offer(envelope));
+    const Inflow& from = context_.peer(envelope.key.peer).in;
+    const bool in_budget = inbox_.budget().admits(from, EarlyBudget::charge_for_offer(envelope));
     return offers_outside_budget - (in_budget ? 0 : standing.held_messages);
   }
   // It is taken in order to fail it.
@@ -146,14 +145,13 @@ std::uint64_t StandingReceives::room_in(const Standing& standing, const Envelope
 std::uint64_t StandingReceives::room_for(const Envelope& envelope, bool is_probe) {
   Standing* const standing = all_.empty() ? nullptr : find(envelope.key);
   if (standing == nullptr) return 0;
-  const Messaging& messaging = engine_.messaging();
-  if (messaging.posts_run() < messaging.posts_seen()) {
+  if (posts_.run < posts_.seen) {
     if (is_probe) standing->reservation.note_probe_turned_away(envelope.key);
     await_posts(*standing);
     return 0;
   }
   Reservation& reservation = standing->reservation;
-  Matcher& matcher = engine_.inbox().matcher();
+  Matcher& matcher = inbox_.matcher();
   if (reservation.holder() == envelope.key) {
     const SourceBucket* const own = matcher.find(envelope.key);
     // Its earlier messages are in line, and it may not pass those.
@@ -184,7 +182,7 @@ void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[
   receive.account = standing.operation->account;
   receive.storage = std::move(payload);
   receive.head = std::move(head);
-  engine_.ledger().open(receive);
+  context_.ledger.open(receive);
   if (!standing.takes_offers) {
     take_message(standing, receive, envelope);
   } else {
@@ -208,17 +206,17 @@ void StandingReceives::take_message(Standing& standing, Operation& receive,
     receive.storage.reset();
     ++standing.oversized;
   }
-  engine_.inbox().deliveries().match(receive, envelope);
-  if (!fits || has_memory) return engine_.inbox().deliveries().fill(receive, {});
+  inbox_.deliveries().match(receive, envelope);
+  if (!fits || has_memory) return inbox_.deliveries().fill(receive, {});
   receive.head.reset();
-  engine_.messaging().set_failure(receive, make_cause(ErrorCode::no_room));
-  engine_.inbox().deliveries().handle_filled(receive);
+  failures_.set_failure(receive, make_cause(ErrorCode::no_room));
+  inbox_.deliveries().handle_filled(receive);
 }
 
 void StandingReceives::take_offer(Standing& standing, Operation& receive,
                                   const Envelope& envelope) {
-  Inflow& from = engine_.peer(envelope.key.peer).in;
-  EarlyBudget& budget = engine_.inbox().budget();
+  Inflow& from = context_.peer(envelope.key.peer).in;
+  EarlyBudget& budget = inbox_.budget();
   const std::uint64_t charge = EarlyBudget::charge_for_offer(envelope);
   if (budget.admits(from, charge)) {
     budget.charge(from, receive.early_charge = charge);
@@ -226,10 +224,10 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
     receive.head.reset();
     ++standing.held_messages;
   }
-  engine_.inbox().deliveries().match(receive, envelope);
+  inbox_.deliveries().match(receive, envelope);
   receive.stage = Stage::offered;
   begin_job(standing);
-  engine_.ledger().add_job([&standing, id = receive.id, envelope] {
+  context_.ledger.add_job([&standing, id = receive.id, envelope] {
     standing.on_offer(id, envelope);
     finish_job(standing);
   });
@@ -238,14 +236,14 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
 void StandingReceives::complete(Operation& receive) {
   Standing& standing = standing_of(receive);
   if (standing.takes_offers) {
-    engine_.inbox().budget().refund(engine_.peer(receive.peer()).in, receive.early_charge);
+    inbox_.budget().refund(context_.peer(receive.peer()).in, receive.early_charge);
     if (receive.early_charge == 0) --standing.held_messages;
     // Waking it has refused senders probe all their tags, so it waits for the offers that will end.
     if (standing.held_messages <= standing.kept_offers) {
       standing.kept_offers = standing.held_messages;
       if (standing.turned_away.is_linked()) wake(standing);
     }
-    return engine_.ledger().discard(receive);
+    return context_.ledger.discard(receive);
   }
   if (receive.failure) {
     if (receive.pieces.empty()) {
@@ -256,10 +254,10 @@ void StandingReceives::complete(Operation& receive) {
     }
     if (standing.turned_away.is_linked()) wake(standing);
     // No worker need see it, and a busy one would let such messages pile up.
-    engine_.ledger().discard(receive);
+    context_.ledger.discard(receive);
   } else {
     begin_job(standing);
-    engine_.ledger().complete(receive);
+    context_.ledger.complete(receive);
   }
   --standing.arriving;
   complete_if_ended(standing);
@@ -335,15 +333,15 @@ void StandingReceives::retry(Standing& standing) {
 /// whether there is more to do now.
 bool StandingReceives::feed(Standing& standing) {
   // Then a task is on its way to end it.
-  if (engine_.messaging().obstacle_on(standing.operation->channel)) return false;
+  if (failures_.obstacle_on(standing.operation->channel)) return false;
   if (const std::optional<Key>& holder = standing.reservation.holder()) {
     if (!is_full(standing) && standing.reservation.begin_asking()) {
-      engine_.inbox().backpressure().ask(standing.want, *holder, holder->peer, true);
+      inbox_.backpressure().ask(standing.want, *holder, holder->peer, true);
     }
     return false;
   }
   if (standing.takes_offers) return feed_offer_handler(standing);
-  Arrival* const arrival = engine_.inbox().matcher().first_arrival_on(key_of(standing));
+  Arrival* const arrival = inbox_.matcher().first_arrival_on(key_of(standing));
   if (arrival != nullptr) return give(standing, *arrival);
   finish_feeding(standing);
   return false;
@@ -351,8 +349,8 @@ bool StandingReceives::feed(Standing& standing) {
 
 /// It goes round its tags, until a whole round has found nothing.
 bool StandingReceives::feed_offer_handler(Standing& standing) {
-  Arrival* const arrival = engine_.inbox().matcher().first_arrival_from(
-      {standing.next_tag, standing.operation->channel});
+  Arrival* const arrival =
+      inbox_.matcher().first_arrival_from({standing.next_tag, standing.operation->channel});
   if (arrival != nullptr && arrival->envelope.key.tag <= standing.tags.last) {
     const Key key = arrival->envelope.key;
     if (find(key) == &standing) {
@@ -372,33 +370,31 @@ bool StandingReceives::feed_offer_handler(Standing& standing) {
 
 /// False if the arrival has to stay.
 bool StandingReceives::give(Standing& standing, Arrival& arrival) {
-  Inbox& inbox = engine_.inbox();
-  if (inbox.matcher().is_void(arrival)) {
-    inbox.take_out(arrival);
+  if (inbox_.matcher().is_void(arrival)) {
+    inbox_.take_out(arrival);
     return true;
   }
-  if (arrival.posts_ahead > engine_.messaging().posts_run()) {
+  if (arrival.posts_ahead > posts_.run) {
     await_posts(standing);
     return false;
   }
   // Its own charge must not count against it.
-  Inflow& from = engine_.peer(arrival.envelope.key.peer).in;
+  Inflow& from = context_.peer(arrival.envelope.key.peer).in;
   const std::uint64_t charge = EarlyBudget::charge_for(arrival.envelope);
-  inbox.budget().refund(from, charge);
+  inbox_.budget().refund(from, charge);
   const bool has_room = room_in(standing, arrival.envelope) > 0;
-  inbox.budget().charge(from, charge);
+  inbox_.budget().charge(from, charge);
   if (!has_room) {
     turn_away(standing);
     return false;
   }
-  const auto taken = inbox.take_out(arrival);
+  const auto taken = inbox_.take_out(arrival);
   take(taken->envelope, std::move(taken->payload), std::move(taken->head));
   return true;
 }
 
 void StandingReceives::finish_feeding(Standing& standing) {
-  const Messaging& messaging = engine_.messaging();
-  if (messaging.posts_run() < messaging.posts_seen()) return await_posts(standing);
+  if (posts_.run < posts_.seen) return await_posts(standing);
   if (is_full(standing)) return turn_away(standing);
   standing.turned_away.unlink();
   ask_refused_senders(standing);
@@ -406,28 +402,27 @@ void StandingReceives::finish_feeding(Standing& standing) {
 
 void StandingReceives::ask_refused_senders(Standing& standing) {
   standing.reservation.note_all_asked();
-  Backpressure& backpressure = engine_.inbox().backpressure();
+  Backpressure& backpressure = inbox_.backpressure();
   if (standing.takes_offers) return backpressure.ask_for_probes();
   backpressure.ask(standing.want, key_of(standing), Sources::any(), true);
 }
 
 void StandingReceives::accept(std::uint64_t offer_id, Operation& receive) {
-  engine_.ledger().open(receive);
-  Operation* const offer = engine_.ledger().find(offer_id);
-  const CauseRef obstacle = engine_.messaging().obstacle_to(receive).cause;
+  context_.ledger.open(receive);
+  Operation* const offer = context_.ledger.find(offer_id);
+  const CauseRef obstacle = failures_.obstacle_to(receive).cause;
   if (offer == nullptr || offer->stage != Stage::offered || obstacle) {
-    engine_.messaging().set_failure(
+    failures_.set_failure(
         receive,
         obstacle ? obstacle : make_cause(ErrorCode::peer_lost, "the offer ended with its session"));
-    return engine_.ledger().complete(receive);
+    return context_.ledger.complete(receive);
   }
-  engine_.inbox().deliveries().replace(*offer, receive);
+  inbox_.deliveries().replace(*offer, receive);
 }
 
 void StandingReceives::reject(std::uint64_t offer_id) {
-  Operation* const offer = engine_.ledger().find(offer_id);
-  if (offer != nullptr && offer->stage == Stage::offered)
-    engine_.inbox().deliveries().reject(*offer);
+  Operation* const offer = context_.ledger.find(offer_id);
+  if (offer != nullptr && offer->stage == Stage::offered) inbox_.deliveries().reject(*offer);
 }
 
 }  // namespace landfall::protocol

@@ -6,10 +6,14 @@
 
 #include "landfall/message.hpp"
 #include "protocol/messaging/backlog.hpp"
+#include "protocol/messaging/context.hpp"
+#include "protocol/messaging/failures.hpp"
 #include "protocol/messaging/reservation.hpp"
 #include "protocol/peer.hpp"
 
 namespace landfall::protocol {
+
+class Inbox;
 
 /// A subscription or an offer handler: the `account` of its own operation and of each that it
 /// makes.
@@ -46,7 +50,9 @@ struct Standing {
 /// Takes the messages that no posted receive matches, by making a receive for each.
 class StandingReceives {
  public:
-  StandingReceives(Engine& engine, Backlog& backlog) : engine_(engine), backlog_(backlog) {}
+  StandingReceives(const Context& context, Failures& failures, Inbox& inbox,
+                   const PostCounts& posts, Backlog& backlog)
+      : context_(context), failures_(failures), inbox_(inbox), posts_(posts), backlog_(backlog) {}
 
   void post(Operation& operation);
   void end(Operation& operation, const CauseRef& cause);
@@ -95,7 +101,10 @@ class StandingReceives {
   void take_offer(Standing& standing, Operation& receive, const Envelope& envelope);
   void complete_if_ended(Standing& standing);
 
-  Engine& engine_;
+  const Context& context_;
+  Failures& failures_;
+  Inbox& inbox_;
+  const PostCounts& posts_;
   Backlog& backlog_;
   PeerList all_;
   Table<Subscription> subscriptions_;
