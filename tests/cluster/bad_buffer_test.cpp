@@ -13,6 +13,7 @@
 #include "tests/cluster/slow_page.hpp"
 #include "tests/cluster/tap.hpp"
 #include "tests/cluster/traffic.hpp"
+#include "tests/support/nodes.hpp"
 
 namespace landfall::test {
 namespace {
@@ -158,6 +159,25 @@ TEST(SlowPage, InALargeChunkAtTheReceiver) { move_with_a_slow_page(receiver, 2, 
 TEST(SlowPage, AtASenderWithOneMover) { move_with_a_slow_page(sender, 2); }
 TEST(SlowPage, AtAReceiverWithThreeMovers) { move_with_a_slow_page(receiver, 4); }
 TEST(SlowPage, AtASenderWithThreeMovers) { move_with_a_slow_page(sender, 4); }
+
+/// A mover holds the buffer, so the old session's error must not come after the new has begun.
+TEST(SlowPage, OfAnOldSessionIsGivenBackBeforeThePeerIsReadmitted) {
+  if (!open_userfaultfd()) GTEST_SKIP() << "userfaultfd is refused: " << std::strerror(errno);
+  const Mapping mapping;
+  Nodes nodes(2);
+  const SlowPage page(mapping.inner_page());
+  const Transfer slow = mapping.post(nodes[sender]);
+  const Transfer other_half = receive(nodes[receiver], sender, special, tile_bytes);
+  page.await_touch();
+  const std::optional<Node> old = nodes.replace(receiver);
+  const Completions readmitted;
+  nodes[sender].readmit(receiver, readmitted);
+  EXPECT_TRUE(readmitted.stays_empty(1s));
+  page.page_in();
+  EXPECT_THAT(readmitted.next(), Succeeded());
+  EXPECT_FALSE(slow.stays_pending({}));
+  EXPECT_THAT(slow.wait(), FailedWith(ErrorCode::peer_lost));
+}
 
 /// Whose buffer has the fault in its head, the message's size, and whether the receive is late.
 class HeadBuffer : public testing::TestWithParam<std::tuple<Rank, std::size_t, bool>> {

@@ -512,35 +512,6 @@ TEST(DeepMailbox, IsNotStarvedByLongTurns) {
   EXPECT_LT(turns.next(), 40);
 }
 
-/// The movers hold each of these buffers, and give them back a turn's worth at a time.
-TEST(ManyTiles, OfAnOldSessionAllFailBeforeThePeerIsReadmitted) {
-  constexpr std::size_t sends = sanitized ? 20'000 : 100'000;
-  Scenario job({.ranks = 2});
-  job.start([&](Node& node) {
-    if (node.rank() == 1) {
-      if (node.generation() == 0) job.linger("ready");
-      return job.await("over");
-    }
-    static const Bytes block(mib);
-    std::size_t failed = 0;
-    const Inbox<std::size_t> failed_before_readmission;
-    node.on_peer_event([&](const PeerEvent& event) {
-      if (event.kind == PeerEvent::Kind::ready) node.readmit(1);
-      if (event.kind == PeerEvent::Kind::readmitted) failed_before_readmission(failed);
-    });
-    for (Tag tag = 0; tag < sends; ++tag)
-      node.send(1, tag, block, [&](const Completion&) { ++failed; });
-    std::this_thread::sleep_for(1s);
-    job.mark("ready");
-    EXPECT_EQ(failed_before_readmission.next(), sends);
-    drain(node);
-    job.mark("over");
-  });
-  job.await("ready", 2);
-  job.kill(1);
-  job.restart(1);
-}
-
 TEST(Turns, TakeOnlyAPartOfAFullWindowOfSmallFrames) {
   static constexpr std::uint64_t sends = 4096;
   Scenario job({.ranks = 2});
