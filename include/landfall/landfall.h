@@ -157,6 +157,8 @@ typedef struct landfall_options {
   const char* job_id;
   bool restarted;
   const char* stage;
+  bool trace;
+  const char* metrics;
 } landfall_options;
 
 LANDFALL_API landfall_code landfall_join(const landfall_options* options, landfall_queue* queue,

@@ -78,6 +78,12 @@ struct LANDFALL_API Options {
   /// needs its own. `from_environment` gives none to a process that a launcher did not start
   /// itself, unless LANDFALL_STAGE is set, and `join` then refuses.
   std::optional<std::string> stage = std::string();
+
+  /// Serves Prometheus at "PORT" on loopback, or at "ADDRESS:PORT". A rank takes the first free
+  /// port from that one up. Empty: off.
+  std::string metrics{};
+  /// Always keep the latest transfers, so that `landfall trace` can show the past.
+  bool trace = false;
 };
 
 }  // namespace landfall

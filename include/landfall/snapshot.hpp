@@ -3,6 +3,7 @@
 #include <array>
 #include <chrono>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,7 @@ struct PendingOperation {
   std::string label{};
   std::string stage{};  ///< What it waits for, in words.
   std::chrono::milliseconds age{};
+  bool is_collective = false;  ///< It is a step of one, so its tag is not the program's.
 };
 
 /// What the control thread and the movers have had since the node joined, summed over them.
@@ -76,6 +78,8 @@ struct Snapshot {
   std::vector<PeerSnapshot> peers{};       ///< Indexed by rank.
   std::vector<PendingOperation> oldest{};  ///< At most 64, oldest first.
   ProgressUsage progress{};
+  /// Since an operation last completed. Empty if none has.
+  std::optional<std::chrono::milliseconds> quiet_for{};
 };
 
 }  // namespace landfall

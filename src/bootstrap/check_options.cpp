@@ -2,7 +2,9 @@
 
 #include <chrono>
 
+#include "bootstrap/address.hpp"
 #include "bootstrap/failure.hpp"
+#include "bootstrap/text.hpp"
 #include "os/affinity.hpp"
 #include "os/socket.hpp"
 #include "wire/frame.hpp"
@@ -30,6 +32,18 @@ void check_duration(std::string_view name, std::chrono::milliseconds value,
 
 }  // namespace
 
+wire::Endpoint metrics_endpoint(const Options& options) {
+  const bool has_address = options.metrics.find(':') != std::string::npos;
+  const auto endpoint = parse_endpoint((has_address ? "" : "127.0.0.1:") + options.metrics);
+  if (!endpoint || endpoint->port == 0) {
+    refuse(
+        "metrics (LANDFALL_METRICS) is {}, but must be a port such as 9300, or a numeric address "
+        "and a port such as 0.0.0.0:9300",
+        quote(options.metrics));
+  }
+  return *endpoint;
+}
+
 void check_options(const Options& options) {
   constexpr std::uint64_t largest_budget_bytes = std::uint64_t{1} << 48;
   check_number("size (LANDFALL_SIZE)", options.size, 1, max_ranks);
@@ -47,6 +61,7 @@ void check_options(const Options& options) {
   check_number("copy_budget_bytes (LANDFALL_COPY_BUDGET)", options.copy_budget_bytes, 0,
                largest_budget_bytes);
   check_number("eager_bytes (LANDFALL_EAGER_BYTES)", options.eager_bytes, 0, wire::max_eager_bytes);
+  if (!options.metrics.empty()) metrics_endpoint(options);
   if (options.max_sockets != 0) {
     check_number("max_sockets (LANDFALL_MAX_SOCKETS)", options.max_sockets, 32, 1 << 30);
   }

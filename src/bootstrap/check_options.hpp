@@ -1,10 +1,14 @@
 #pragma once
 
 #include "landfall/options.hpp"
+#include "wire/member.hpp"
 
 namespace landfall::bootstrap {
 
 /// Throws `Exception`, naming the field and its variable, unless every value is within its limits.
 void check_options(const Options& options);
+
+/// Reads `Options::metrics`, which must be set. Throws if it is not valid.
+wire::Endpoint metrics_endpoint(const Options& options);
 
 }  // namespace landfall::bootstrap

@@ -267,6 +267,8 @@ Options read_environment(Options options, bool has_place) {
   read({"LANDFALL_MAX_SOCKETS"}, options.max_sockets);
   read({"LANDFALL_PROGRESS_THREADS"}, options.progress_threads);
   read({"LANDFALL_PROGRESS_CORES"}, options.progress_cores);
+  read({"LANDFALL_METRICS"}, options.metrics);
+  read({"LANDFALL_TRACE"}, options.trace);
   read({"LANDFALL_LOG_LEVEL"}, options.log_level);
   return options;
 }

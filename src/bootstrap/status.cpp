@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "bootstrap/ask_ranks.hpp"
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
@@ -19,8 +20,9 @@ constexpr unsigned rosters_wanted = 3;
 
 class StatusQuery {
  public:
-  StatusQuery(const Options& job, std::chrono::milliseconds timeout)
-      : directory_(open_directory(job, Role::observer)),
+  StatusQuery(const Options& job, std::chrono::milliseconds timeout, Questions questions)
+      : questions_(std::move(questions)),
+        directory_(open_directory(job, Role::observer)),
         rpc_(directory_->secret()),
         timeout_(timeout),
         may_be_job_of_one_(job.size == 1),
@@ -67,8 +69,10 @@ class StatusQuery {
   }
 
   [[nodiscard]] Letter make_message(Purpose purpose, Rank target) const {
-    return {
-        {.target_rank = target, .job_size = static_cast<Rank>(ranks_.size()), .purpose = purpose}};
+    return {{.session = static_cast<std::uint64_t>(questions_(target)),
+             .target_rank = target,
+             .job_size = static_cast<Rank>(ranks_.size()),
+             .purpose = purpose}};
   }
 
   void ask(Rank rank, const Endpoints& endpoints) {
@@ -129,6 +133,7 @@ class StatusQuery {
     });
   }
 
+  Questions questions_;
   std::unique_ptr<Directory> directory_;
   Interfaces interfaces_;
   RpcLoop rpc_;
@@ -143,10 +148,16 @@ class StatusQuery {
 };
 
 }  // namespace
+
+std::vector<RankStatus> ask_ranks(const Options& job, std::chrono::milliseconds timeout,
+                                  Questions questions) {
+  return StatusQuery(job, timeout, std::move(questions)).run();
+}
+
 }  // namespace bootstrap
 
 std::vector<RankStatus> ask_status(const Options& job, std::chrono::milliseconds timeout) {
-  return bootstrap::StatusQuery(job, timeout).run();
+  return bootstrap::ask_ranks(job, timeout, [](Rank) { return wire::Question::status; });
 }
 
 }  // namespace landfall

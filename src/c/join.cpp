@@ -58,6 +58,8 @@ Options to_options(const landfall_options& given) {
   if (!given.ignore_environment) options = bootstrap::read_environment(options, given.size != 0);
   override_if_set(options.job_id, given.job_id);
   override_if_set(options.stage, given.stage);
+  override_if_set(options.metrics, given.metrics);
+  override_if_set(options.trace, given.trace);
   override_if_set(options.restarted, given.restarted);
   override_if_set(options.interface, given.interface_name);
   override_if_set(options.first_port, given.first_port);

@@ -34,6 +34,11 @@ class ControlLoop final : public protocol::EngineHost {
 
   ControlLoop(Setup setup, ReadyQueue& queue);
 
+  using ObserverAnswers = std::function<std::string(protocol::Engine&, wire::Question)>;
+  /// Call it before `run`.
+  void answer_observers_with(ObserverAnswers answers) { observer_answers_ = std::move(answers); }
+  LinkMeter& link_meter() { return network_.link_meter(); }
+
   /// Serves until the engine has closed. Work posted after that runs on the posting thread.
   void run();
 
@@ -88,6 +93,9 @@ class ControlLoop final : public protocol::EngineHost {
   void withdraw_copy(protocol::Operation& operation) override { copiers_.withdraw(operation); }
   wire::Nonce random_nonce() override { return wire::random_nonce(); }
   std::string status_report(const Snapshot& snapshot) override { return status_report_(snapshot); }
+  std::string answer_observer(wire::Question question) override {
+    return observer_answers_(engine_, question);
+  }
 
  private:
   void serve();
@@ -114,6 +122,7 @@ class ControlLoop final : public protocol::EngineHost {
 
   ReadyQueue& queue_;
   std::function<std::string(const Snapshot&)> status_report_;
+  ObserverAnswers observer_answers_;
   protocol::SharedState shared_;
   Network network_;
   Poller& poller_ = network_.poller(protocol::control_loop);

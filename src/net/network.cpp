@@ -41,7 +41,13 @@ class Network::TcpSocket final : public protocol::Socket {
 
   Moved write(std::span<const iovec> from) override {
     const msghdr message = message_of(from);
-    return moved(sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL));
+    const Moved result = moved(sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL));
+    metered_.note_write();
+    return result;
+  }
+
+  void count_for(Rank peer) override {
+    metered_.enter(network_.link_meter_, descriptor_.get(), peer);
   }
 
   void watch(protocol::LoopIndex loop, protocol::Token token, bool writable) override {
@@ -155,12 +161,7 @@ class Network::TcpSocket final : public protocol::Socket {
     return poll(&watched, 1, 0) > 0;
   }
 
-  [[nodiscard]] tcp_info statistics() const {
-    tcp_info info{};
-    socklen_t length = sizeof info;
-    getsockopt(descriptor_.get(), IPPROTO_TCP, TCP_INFO, &info, &length);
-    return info;
-  }
+  [[nodiscard]] tcp_info statistics() const { return statistics_of(descriptor_.get()); }
 
   void set(int level, int option, std::size_t value) const {
     const int number = static_cast<int>(value);
@@ -181,6 +182,7 @@ class Network::TcpSocket final : public protocol::Socket {
 
   Network& network_;
   os::Descriptor descriptor_;
+  LinkMeter::Entry metered_;
   bool has_read_end_ = false;
   Poller* poller_ = nullptr;
   std::size_t segment_bytes_ = 0;

@@ -4,6 +4,7 @@
 #include <limits>
 #include <vector>
 
+#include "net/link_meter.hpp"
 #include "net/poller.hpp"
 #include "os/socket.hpp"
 #include "wire/detours.hpp"
@@ -31,6 +32,7 @@ class Network {
     return open_sockets_.load(std::memory_order_relaxed);
   }
   [[nodiscard]] std::uint32_t peak_sockets() const { return peak_sockets_; }
+  LinkMeter& link_meter() { return link_meter_; }
 
  private:
   class TcpSocket;
@@ -38,6 +40,7 @@ class Network {
   protocol::Opened accept_from(const os::Descriptor& listener);
   protocol::Opened wrap(os::Descriptor descriptor);
 
+  LinkMeter link_meter_;
   std::vector<Poller> pollers_;
   std::vector<os::Descriptor> listeners_;
   std::atomic<std::size_t> next_listener_{0};  // They take turns, so that none starves another.

@@ -111,14 +111,17 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   // Otherwise a dial would do it later, and hold up every record meanwhile.
   constexpr std::size_t sockets_per_peer = 10;
   os::grow_descriptor_table(sockets_per_peer * (options.size + 2));
+  const os::Descriptor metrics_listener = listen_for_scrapes(options);
   bootstrap::Membership membership = membership::join(options);
   try {
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
+    core->observers_.start(options, metrics_listener);
     check_at_exit(core);
     core->thread_ = net::start_progress_thread(
         protocol::control_loop, options.progress_cores,
         [core, open = std::make_unique<scheduling::OpenNode>()]() mutable {
           core->loop.run();
+          core->observers_.stop();
           open.reset();
         });
     core->loop.await_threads();

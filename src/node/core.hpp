@@ -10,6 +10,7 @@
 #include "node/buffers.hpp"
 #include "node/copy_budget.hpp"
 #include "node/handler_gate.hpp"
+#include "node/observing/observers.hpp"
 #include "os/thread.hpp"
 
 namespace landfall::detail {
@@ -63,6 +64,7 @@ class Core : public std::enable_shared_from_this<Core> {
   net::ControlLoop loop;
 
  private:
+  Observers observers_{loop};
   os::Thread thread_;
   std::once_flag joined_;
   std::atomic<bool> closing_ = false;

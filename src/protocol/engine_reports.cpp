@@ -68,8 +68,11 @@ Snapshot Engine::snapshot() {
          .size = operation.stage == Stage::waiting ? operation.capacity : operation.size,
          .label = operation.label.data(),
          .stage = stage_of(operation),
-         .age = in_ms(wall_time() - operation.posted_at)});
+         .age = in_ms(wall_time() - operation.posted_at),
+         .is_collective = operation.is_in_collective()});
   }
+  if (const Time last = ledger_.last_ready_at(); last != Time{})
+    snapshot.quiet_for = in_ms(host_.clocks().application - last);
   return snapshot;
 }
 

@@ -39,6 +39,21 @@ bool has_history(const PeerSnapshot& peer) {
                              [&](const Counter& c) { return peer.counters.*c.field > 0; });
 }
 
+PeerSnapshot sum_of(const std::vector<PeerSnapshot>& peers) {
+  PeerSnapshot sum;
+  Histogram& latency = sum.counters.send_latency;
+  for (const PeerSnapshot& peer : peers) {
+    sum.unanswered_for = std::max(sum.unanswered_for, peer.unanswered_for);
+    sum.pending_sends += peer.pending_sends;
+    for (const Counter& counter : counters)
+      sum.counters.*counter.field += peer.counters.*counter.field;
+    std::ranges::transform(latency.buckets, peer.counters.send_latency.buckets,
+                           latency.buckets.begin(), std::plus{});
+    latency.sum += peer.counters.send_latency.sum;
+  }
+  return sum;
+}
+
 class Exposition {
  public:
   explicit Exposition(const Snapshot& snapshot) : rank_(snapshot.rank) {
@@ -46,6 +61,9 @@ class Exposition {
       if (has_history(peer)) peers_.push_back(&peer);
     }
   }
+
+  /// Its series have no label `peer`.
+  Exposition(Rank rank, const PeerSnapshot& sum) : rank_(rank), peers_{&sum}, names_peers_(false) {}
 
   void node_gauge(std::string_view name, std::uint64_t value, std::string_view help) {
     node_value(name, "gauge", value, help);
@@ -68,10 +86,23 @@ class Exposition {
     }
   }
 
-  void latencies() {
+  void state_counts(const std::vector<PeerSnapshot>& peers) {
+    begin("peers", "gauge", "How many ranks are in each state, this one included.");
+    for (std::size_t i = 0; i < report::state_names.size(); ++i) {
+      sample("peers", {}, fmt::format(",state=\"{}\"", report::state_names[i]),
+             std::ranges::count(peers, static_cast<PeerState>(i), &PeerSnapshot::state));
+    }
+  }
+
+  void traffic() {
+    for (const Counter& counter : counters) {
+      for_peers(
+          counter.name, "counter",
+          [&](const PeerSnapshot& peer) { return peer.counters.*counter.field; }, counter.help);
+    }
     begin("send_latency_seconds", "histogram", "From posting a send to its confirmation.");
     for (const PeerSnapshot* peer : peers_) {
-      if (peer->counters.messages_sent > 0) latency(*peer);
+      if (peer->counters.messages_sent > 0 || !names_peers_) latency(*peer);
     }
   }
 
@@ -104,7 +135,8 @@ class Exposition {
   template <typename Number>
   void sample(std::string_view name, const PeerSnapshot& peer, std::string_view more_labels,
               Number value) {
-    fmt::format_to(out(), "landfall_{}{{rank=\"{}\",peer=\"{}\"{}}} {}\n", name, rank_, peer.rank,
+    const std::string peer_label = names_peers_ ? fmt::format(",peer=\"{}\"", peer.rank) : "";
+    fmt::format_to(out(), "landfall_{}{{rank=\"{}\"{}{}}} {}\n", name, rank_, peer_label,
                    more_labels, value);
   }
 
@@ -112,14 +144,11 @@ class Exposition {
 
   Rank rank_;
   std::vector<const PeerSnapshot*> peers_;
+  bool names_peers_ = true;
   std::string text_;
 };
 
-}  // namespace
-
-std::string to_prometheus(const Snapshot& snapshot) {
-  using Peer = const PeerSnapshot&;
-  Exposition page(snapshot);
+void describe_node(const Snapshot& snapshot, Exposition& page) {
   page.node_gauge("generation", snapshot.generation, "0 at first, higher after each restart.");
   page.node_gauge("pending_operations", snapshot.pending_operations, "Posted and not complete.");
   page.node_gauge("early_bytes", snapshot.early_bytes, "Held for messages without a receive.");
@@ -131,6 +160,14 @@ std::string to_prometheus(const Snapshot& snapshot) {
                     "CPU time of the control thread and the movers.");
   page.node_seconds("progress_wait_seconds_total", snapshot.progress.waiting,
                     "Time that they waited for a core.");
+}
+
+}  // namespace
+
+std::string to_prometheus(const Snapshot& snapshot) {
+  using Peer = const PeerSnapshot&;
+  Exposition page(snapshot);
+  describe_node(snapshot, page);
   page.states();
   page.for_peers(
       "peer_connected", "gauge", [](Peer peer) { return peer.connected ? 1 : 0; },
@@ -144,12 +181,21 @@ std::string to_prometheus(const Snapshot& snapshot) {
                  "Receives that wait.");
   page.for_peers("peer_early_bytes", "gauge", &PeerSnapshot::early_bytes,
                  "The peer's share of the early bytes.");
-  for (const Counter& counter : counters) {
-    page.for_peers(
-        counter.name, "counter", [&](Peer peer) { return peer.counters.*counter.field; },
-        counter.help);
-  }
-  page.latencies();
+  page.traffic();
+  return page.take();
+}
+
+std::string to_prometheus_totals(const Snapshot& snapshot) {
+  const PeerSnapshot sum = sum_of(snapshot.peers);
+  Exposition page(snapshot.rank, sum);
+  describe_node(snapshot, page);
+  page.state_counts(snapshot.peers);
+  page.node_gauge("pending_sends", sum.pending_sends, "Sends that wait.");
+  page.for_peers(
+      "unanswered_seconds", "gauge",
+      [](const PeerSnapshot& all) { return Seconds(all.unanswered_for).count(); },
+      "The longest that any live peer has been silent or stalled.");
+  page.traffic();
   return page.take();
 }
 

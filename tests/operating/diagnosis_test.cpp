@@ -163,6 +163,23 @@ TEST(Diagnosis, SendsThatNobodyReceivesAreCalledOne) {
   EXPECT_THAT(scene.text(), HasSubstr("deadlock"));
 }
 
+TEST(Diagnosis, ACircleOfRanksThatAreMovingIsNoFindingUnlessASendHasLongWaited) {
+  Scene scene(2);
+  for (const Rank rank : {0, 1}) scene.send(rank, 1 - rank, "waiting for the peer to receive it");
+  scene.snapshots[0].quiet_for = 20ms;
+  EXPECT_THAT(scene.findings(), testing::IsEmpty());
+  scene.snapshots[1].oldest[0].age = 60s;
+  EXPECT_THAT(scene.text(), HasSubstr("deadlock"));
+}
+
+TEST(Diagnosis, BlamesARankThatLeavesAMessageWhileItsOwnReceiveWaits) {
+  Scene scene(3);
+  scene.send(0, 2, "waiting for the peer to receive it");
+  scene.receive(1, {0});
+  scene.receive(2, {1});
+  EXPECT_THAT(scene.findings(), ElementsAre(blames(Kind::late, {2}, {0, 1})));
+}
+
 TEST(Diagnosis, NamesThoseMissingFromTheStartUp) {
   Scene scene(3);
   scene.states = {State::joining, State::silent, State::joining};

@@ -65,6 +65,17 @@ TEST(Prometheus, EverySeriesStandsOnceUnderItsFamily) {
   EXPECT_TRUE(seen.contains(R"(landfall_peer_state{rank="2",peer="3",state="lost"})"));
 }
 
+TEST(Prometheus, TotalsAreFewSeriesInAJobOfAnySize) {
+  Snapshot snapshot = snapshot_of(1000);
+  for (PeerSnapshot& peer : snapshot.peers) peer.counters = snapshot.peers[1].counters;
+  snapshot.peers[3].state = PeerState::lost;
+  const std::string text = to_prometheus_totals(snapshot);
+  EXPECT_LT(std::ranges::count(text, '{'), 100);
+  EXPECT_THAT(text, HasSubstr("landfall_messages_sent_total{rank=\"2\"} 6000\n"));
+  EXPECT_THAT(text, HasSubstr(R"(_bucket{rank="2",le="8e-06"} 2000)"));
+  EXPECT_THAT(text, HasSubstr(R"(landfall_peers{rank="2",state="lost"} 1)"));
+}
+
 TEST(LatencySum, HoldsAYearOfFiftyThousandSendsInFlight) {
   using Seconds = std::chrono::duration<double>;
   EXPECT_GT(Seconds(decltype(Histogram::sum)::max()), 50'000 * Seconds(std::chrono::years(1)));

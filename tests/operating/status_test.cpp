@@ -91,6 +91,29 @@ TEST(Status, ShowsBothTagsOfAPairThatDisagrees) {
   job.mark("seen");
 }
 
+TEST(Status, BlamesTheRankThatIsLateForABarrierAlthoughItHasAReceivePending) {
+  Scenario job({.ranks = 4});
+  job.start([&](Node& node) {
+    Collectives group(node.channel(7));
+    std::optional<Transfer> rare;
+    const Completions passed;
+    if (node.rank() == 2) rare = receive(node, 1, 5, 8);
+    if (node.rank() != 2) group.barrier(passed);
+    EXPECT_TRUE(eventually([&] { return !inspect(node).oldest.empty(); }));
+    job.mark("posted");
+    job.await("seen");
+    if (node.rank() == 2) group.barrier(passed);
+    EXPECT_THAT(passed.next(), Succeeded());
+  });
+  job.await("posted", 4);
+  EXPECT_EQ(json::parse(status(job, {"--json", "--timeout", "30"}))["holding_up"],
+            json::array({2}));
+  const std::string text = status(job, {"--timeout", "30"});
+  EXPECT_THAT(text, HasSubstr("channel 7, collective"));
+  EXPECT_THAT(text, testing::Not(testing::ContainsRegex("circle|tag [0-9]{2}")));
+  job.mark("seen");
+}
+
 TEST(Status, FailsWhenThereIsNoJob) {
   const auto fails_saying = [](const char* text) {
     return testing::ThrowsMessage<std::exception>(HasSubstr(text));

@@ -15,6 +15,8 @@ inline void exit_with(int code) {
 void add_run_command(CLI::App& app, std::span<char*> words);
 void add_bench_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_top_command(CLI::App& app);
+void add_trace_command(CLI::App& app);
 void add_keeper_command(CLI::App& app);
 void add_retire_command(CLI::App& app);
 void add_generate_command(CLI::App& app);

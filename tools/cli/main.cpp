@@ -47,6 +47,8 @@ int dispatch(int argc, char** argv) {
   add_run_command(app, std::span(argv, argc));
   add_bench_command(app);
   add_status_command(app);
+  add_top_command(app);
+  add_trace_command(app);
   add_keeper_command(app);
   add_retire_command(app);
   add_generate_command(app);

@@ -5,26 +5,22 @@
 #include <stdexcept>
 
 #include "cli/commands.hpp"
-#include "cli/job_argument.hpp"
 #include "cli/status/render.hpp"
+#include "cli/target.hpp"
 
 namespace landfall::cli {
 namespace {
 
 struct Request {
-  std::string job_dir;
+  Target target;
   std::optional<Rank> rank;
-  double timeout_s = 2;
   bool all = false;
   bool json = false;
 };
 
 void show_status(const Request& request) {
   constexpr std::size_t rows_on_a_screen = 16;
-  const Options job = reach_job(request.job_dir);
-  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(
-      std::chrono::duration<double>(request.timeout_s));
-  const status::WaitGraph graph(ask_status(job, timeout));
+  const status::WaitGraph graph(ask_status(request.target.locate(), request.target.timeout()));
   if (request.rank >= graph.size()) {
     throw std::invalid_argument(fmt::format("--rank must be under {}", graph.size()));
   }
@@ -39,11 +35,7 @@ void show_status(const Request& request) {
                                   : summarize(graph, findings,
                                               request.all ? graph.size() : rows_on_a_screen));
   }
-  if (!is_there) {
-    throw std::runtime_error(
-        fmt::format("no rank answers: the job has ended, or is out of reach from here (rank 0: {})",
-                    graph.answer(0).problem));
-  }
+  if (!is_there) fail_for_no_answer(graph.answer(0));
 }
 
 }  // namespace
@@ -51,13 +43,10 @@ void show_status(const Request& request) {
 void add_status_command(CLI::App& app) {
   const auto request = std::make_shared<Request>();
   CLI::App* command = app.add_subcommand("status", "Show what each rank of a job is waiting for");
-  add_job_argument(*command, request->job_dir);
+  request->target.add_options(*command);
   auto* json = command->add_flag("--json", request->json, "Print one JSON object");
   command->add_flag("--all", request->all, "List every rank");
   command->add_option("--rank", request->rank, "Show one rank in full")->excludes(json);
-  command->add_option("--timeout", request->timeout_s, "Seconds to wait for a rank")
-      ->check(CLI::Range(0.01, 3600.0))
-      ->capture_default_str();
   command->callback([request] { show_status(*request); });
 }
 

@@ -178,6 +178,8 @@ void Handshakes::finish(Pending& pending) {
   Pending done = remove(pending);
   const wire::Greeting& mine = done.handshake.sent().greeting;
   if (!done.was_dialled && mine.verdict != wire::Verdict::accepted) return;
+  if (mine.purpose == wire::Purpose::control || mine.purpose == wire::Purpose::bulk)
+    done.connection.socket().count_for(mine.target_rank);
   done.connection.read_from(wire::first_position(done.handshake.received().greeting.nonce));
   owner_.handle_greeted({std::move(done.connection), mine, done.handshake.received().greeting,
                          std::move(done.handshake.received().report), done.began});

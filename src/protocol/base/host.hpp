@@ -16,6 +16,7 @@
 #include "protocol/base/socket_budget.hpp"
 #include "wire/greeting.hpp"
 #include "wire/health.hpp"
+#include "wire/observation.hpp"
 
 // Everything that the protocol needs from outside. Real sockets and threads implement these
 // interfaces, and so does the simulator.
@@ -83,6 +84,8 @@ class Socket {
   virtual void limit_held_bytes(std::size_t bytes) = 0;
   /// If packets are being lost, stops taking that as a sign to slow down.
   virtual void adapt_to_loss() = 0;
+  /// Counts its traffic as that of the link to `peer`, for `landfall top`.
+  virtual void count_for(Rank /*peer*/) {}
 
   SocketBudget::Ticket ticket;  ///< Given back after the socket has closed.
 };
@@ -133,6 +136,8 @@ class EngineHost {
   virtual void withdraw_copy(Operation& operation) = 0;
   virtual wire::Nonce random_nonce() = 0;
   virtual std::string status_report(const Snapshot& snapshot) = 0;
+  /// For any question but `status`.
+  virtual std::string answer_observer(wire::Question /*question*/) { return {}; }
 
  protected:
   ~EngineHost() = default;

@@ -180,6 +180,8 @@ void Ledger::add_log_job(Function<void(std::uint64_t dropped)> write) {
 }
 
 void Ledger::stamp(Time now) {
+  if (observer_ != nullptr) observer_->note_completions(unstamped_);
+  last_ready_at_ = now;
   for (Operation* operation : unstamped_) operation->ready_at = now;
   unstamped_.clear();
 }

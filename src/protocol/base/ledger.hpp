@@ -7,6 +7,7 @@
 #include "protocol/base/host.hpp"
 #include "protocol/base/operation.hpp"
 #include "protocol/base/table.hpp"
+#include "protocol/base/transfer_observer.hpp"
 #include "protocol/base/unheard_failures.hpp"
 
 namespace landfall::protocol {
@@ -60,6 +61,10 @@ class Ledger {
   void add_log_job(Function<void(std::uint64_t dropped)> write);
   /// Gives `now` as their `ready_at` to the completions that have none yet.
   void stamp(Time now);
+  [[nodiscard]] Time last_ready_at() const { return last_ready_at_; }
+  /// Null unless the node is being traced.
+  [[nodiscard]] TransferObserver* observer() const { return observer_; }
+  void set_observer(TransferObserver* observer) { observer_ = observer; }
   void deliver(EngineHost& host);
 
   /// The application's sends and receives, oldest first.
@@ -112,6 +117,8 @@ class Ledger {
   Batch ready_;
   Batch inner_;  ///< They only post, which does not enter the engine before its next turn.
   std::vector<Operation*> unstamped_;
+  Time last_ready_at_{};
+  TransferObserver* observer_ = nullptr;
 };
 
 }  // namespace landfall::protocol

@@ -31,6 +31,7 @@ void Deliveries::enrol(Operation& receive) {
 }
 
 void Deliveries::match(Operation& receive, const Envelope& envelope) {
+  if (TransferObserver* const observer = context_.ledger.observer()) observer->note_match(receive);
   receive.sources = envelope.key.peer;
   receive.size = envelope.size;
   receive.message_id = envelope.id;

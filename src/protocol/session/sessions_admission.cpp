@@ -48,6 +48,9 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
                         .job_size = engine_.size(),
                         .purpose = greeting.purpose};
   if (greeting.purpose == Purpose::status && !is_replaced_) {
+    const auto question = static_cast<wire::Question>(greeting.session);
+    if (question != wire::Question::status)
+      return {answer, engine_.host().answer_observer(question)};
     return {answer, engine_.host().status_report(engine_.snapshot())};
   }
   answer.verdict = judge(greeting, answer);

@@ -56,6 +56,7 @@ std::vector<StraySend> find_stray_sends(const WaitGraph& graph, const RankSet& r
   for (const Rank sender : members_of(ranks)) {
     for (const Json* send : graph.unreceived_sends(sender)) {
       const Rank receiver = send->at("peers").at(0).at(0);
+      if (send->at("collective") == true) continue;  // Its tag is not the program's choice.
       if (!ranks.test(receiver) || graph.unmet_receives(receiver, sender).empty()) continue;
       strays.push_back({sender, receiver, *send});
       break;
@@ -65,6 +66,40 @@ std::vector<StraySend> find_stray_sends(const WaitGraph& graph, const RankSet& r
     return stray.operation.at("age_ms").get<long>();
   });
   return strays;
+}
+
+/// A rank that computes may have receives pending, which makes it look as if it waited. But only
+/// its program can keep it out of a collective, or leave a message that has come.
+RankSet find_late_ranks(const WaitGraph& graph, const RankSet& ranks) {
+  RankSet late(graph.size());
+  RankSet blocked(graph.size());
+  for (const Rank rank : members_of(ranks)) {
+    for (const Json& operation : graph.report(rank).at("oldest")) {
+      if (operation.at("collective") == false) continue;
+      blocked.set(rank);
+      for (const Rank peer :
+           members_of((graph.ranks_in(operation.at("peers")) & ranks) - blocked - late))
+        late[peer] = graph.is_outside_collectives(peer, operation.at("channel"));
+    }
+    for (const Json* send : graph.unreceived_sends(rank)) {
+      blocked.set(rank);
+      const Rank receiver = send->at("peers").at(0).at(0);
+      if (send->at("collective") == false && ranks.test(receiver) &&
+          graph.unmet_receives(receiver, rank).empty())
+        late.set(receiver);
+    }
+  }
+  return late - blocked;
+}
+
+/// Whether the circle has stood for a while. At any one moment, a healthy job has many.
+bool is_lasting(const WaitGraph& graph, const Finding& circle) {
+  const auto has_old_send = [&](Rank rank) {
+    const std::vector<const Json*> sends = graph.unreceived_sends(rank);
+    return !sends.empty() && sends.front()->at("age_ms") >= 10'000;
+  };
+  return std::ranges::any_of(circle.ranks, has_old_send) ||
+         std::ranges::none_of(circle.ranks, [&](Rank rank) { return graph.is_moving(rank); });
 }
 
 /// Receives that are posted early make circles too. So those with a stray send come first, and a
@@ -87,6 +122,7 @@ std::vector<Finding> find_circles(const WaitGraph& graph, RankSet unexplained) {
     add(std::move(circle));
   }
   while (unexplained.any()) add(find_circle(graph, static_cast<Rank>(unexplained.find_first())));
+  std::erase_if(circles, [&](const Finding& circle) { return !is_lasting(graph, circle); });
   return circles;
 }
 
@@ -122,6 +158,8 @@ std::vector<Finding> diagnose(const WaitGraph& graph) {
   if (const RankSet suspects = named & graph.wildcard_waiters(); suspects.any()) {
     unexplained -= suspects | findings.emplace_back(blame(graph, Kind::idle, suspects)).held_up;
   }
+  if (const RankSet late = find_late_ranks(graph, unexplained); late.any())
+    unexplained -= late | findings.emplace_back(blame(graph, Kind::late, late)).held_up;
   std::ranges::move(find_circles(graph, std::move(unexplained)), std::back_inserter(findings));
   return findings;
 }

@@ -22,6 +22,7 @@ struct Finding {
     absent,   ///< They have not come, and the others are still joining.
     joining,  ///< They are inside `join`, while the job runs.
     idle,     ///< They are awaited, and wait for no rank by name: they have yet to post.
+    late,     ///< They have receives of their own, but not the half that others wait for.
     circle,   ///< Each waits for the next, and the last for the first.
   };
 

@@ -11,45 +11,13 @@
 #include <tuple>
 
 #include "bootstrap/escaped.hpp"
+#include "cli/status/text.hpp"
 
 namespace landfall::cli::status {
 namespace {
 
 using Kind = Finding::Kind;
 using State = RankStatus::State;
-
-std::string list_ranks(const RankSet& ranks, std::size_t most_ranges = 8) {
-  std::vector<std::string> ranges;
-  std::size_t unlisted = ranks.count();
-  for (auto first = ranks.find_first(); first != RankSet::npos && ranges.size() < most_ranges;) {
-    auto last = first;
-    while (ranks.find_next(last) == last + 1) ++last;
-    ranges.push_back(first == last ? fmt::to_string(first) : fmt::format("{}-{}", first, last));
-    unlisted -= last - first + 1;
-    first = ranks.find_next(last);
-  }
-  if (ranges.empty()) return "-";
-  return fmt::format("{}{}", fmt::join(ranges, ","),
-                     unlisted > 0 ? fmt::format(" and {} more", unlisted) : "");
-}
-
-std::string name_ranks(const RankSet& ranks) {
-  return (ranks.count() == 1 ? "rank " : "ranks ") + list_ranks(ranks);
-}
-
-std::string size_text(double bytes) {
-  constexpr std::array units{"B", "KiB", "MiB", "GiB", "TiB"};
-  std::size_t unit = 0;
-  for (; bytes >= 1000 && unit + 1 < units.size(); ++unit) bytes /= 1024;
-  return fmt::format("{:.3g} {}", bytes, units[unit]);
-}
-
-std::string age_text(double milliseconds) {
-  const double seconds = milliseconds / 1000;
-  if (seconds < 120) return fmt::format("{:.1f} s", seconds);
-  if (seconds < 7200) return fmt::format("{:.0f} min", seconds / 60);
-  return fmt::format("{:.1f} h", seconds / 3600);
-}
 
 std::string describe_operation(const WaitGraph& graph, const Json& operation) {
   const RankSet peers = graph.ranks_in(operation.at("peers"));
@@ -58,12 +26,9 @@ std::string describe_operation(const WaitGraph& graph, const Json& operation) {
   std::string text = fmt::format("{} {} {}, ", age_text(operation.at("age_ms")),
                                  operation.at("kind") == "send" ? "send to" : "receive from",
                                  peers.none() ? "any" : list_ranks(peers, 2));
-  if (channel == std::numeric_limits<ChannelId>::max()) {
-    text += "collective";
-  } else {
-    if (channel != 0) text += fmt::format("channel {}, ", channel);
-    text += "tag " + operation.at("tag").dump();
-  }
+  if (channel != 0 && channel != std::numeric_limits<ChannelId>::max())
+    text += fmt::format("channel {}, ", channel);
+  text += operation.at("collective") == true ? "collective" : "tag " + operation.at("tag").dump();
   if (!label.empty()) text += ' ' + bootstrap::escaped(label);  // It may hold anything.
   return fmt::format("{}, {}: {}", text, size_text(operation.at("bytes")),
                      operation.at("stage").get<std::string>());
@@ -112,14 +77,15 @@ std::string explain_circle(const WaitGraph& graph, const Finding& finding) {
 std::string explain(const WaitGraph& graph, const Finding& finding) {
   if (finding.kind == Kind::circle) return explain_circle(graph, finding);
   constexpr std::array labels{"Not answering", "Missing from the start-up", "Still joining",
-                              "Awaited, but waiting for no particular rank"};
+                              "Awaited, but waiting for no particular rank",
+                              "Awaited, with only receives pending"};
   RankSet ranks(graph.size());
   for (const Rank rank : finding.ranks) ranks.set(rank);
   const Rank first = finding.ranks.front();
   std::string text =
       fmt::format("{}: {}", labels.at(static_cast<std::size_t>(finding.kind)), name_ranks(ranks));
   if (finding.held_up.any()) text += ", holding up " + name_ranks(finding.held_up);
-  if (finding.kind == Kind::idle) {
+  if (finding.kind == Kind::idle || finding.kind == Kind::late) {
     text += fmt::format(".\n  Rank {} has yet to post what {} for: look at its program", first,
                         name_ranks(graph.waiters_for(first)) +
                             (graph.waiters_for(first).count() == 1 ? " waits" : " wait"));
@@ -176,8 +142,6 @@ std::vector<Rank> choose_rows(const WaitGraph& graph, const std::vector<Finding>
   return ranks;
 }
 
-using Row = std::array<std::string, 6>;
-
 Row make_row(const WaitGraph& graph, Rank rank) {
   const Json& report = graph.report(rank);
   if (report.is_null()) return {fmt::to_string(rank), graph.state_name(rank), "-", "-", "-", "-"};
@@ -191,26 +155,15 @@ Row make_row(const WaitGraph& graph, Rank rank) {
           oldest == nullptr ? "-" : describe_operation(graph, *oldest)};
 }
 
-std::string tabulate(const std::vector<Row>& rows) {
-  std::array<std::size_t, std::tuple_size_v<Row> - 1> widths{};
-  for (const Row& row : rows) {
-    for (std::size_t i = 0; i < widths.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
-  }
-  std::string text;
-  for (const Row& row : rows) {
-    for (std::size_t i = 0; i < widths.size(); ++i)
-      text += fmt::format("{:{}}  ", row[i], widths[i]);
-    text += row.back() + '\n';
-  }
-  return text;
-}
-
 }  // namespace
 
 std::string summarize(const WaitGraph& graph, const std::vector<Finding>& findings,
                       std::size_t most_rows) {
   constexpr std::size_t most_findings = 5;
   std::string text = headline(graph);
+  if (std::ranges::any_of(members_of(graph.in_state(State::running)),
+                          [&](Rank rank) { return graph.is_moving(rank); }))
+    text += "Messages are moving, so waits may be brief. `landfall top` shows what is slow.\n";
   for (std::size_t i = 0; i < std::min(findings.size(), most_findings); ++i) {
     text += explain(graph, findings[i]);
   }
@@ -264,7 +217,7 @@ std::string describe_rank(const WaitGraph& graph, Rank rank) {
 }
 
 Json as_json(const WaitGraph& graph, const std::vector<Finding>& findings) {
-  constexpr std::array kinds{"silent", "absent", "joining", "idle", "circle"};
+  constexpr std::array kinds{"silent", "absent", "joining", "idle", "late", "circle"};
   Json json{{"ranks", graph.size()},
             {"silent_ranks", members_of(graph.in_state(State::silent))},
             {"holding_up", findings.empty() ? std::vector<Rank>{} : findings.front().ranks},

@@ -1,5 +1,6 @@
 #include "cli/status/wait_graph.hpp"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -66,6 +67,20 @@ const Json* WaitGraph::blocking_operation(Rank rank) const {
 std::chrono::milliseconds WaitGraph::longest_wait(Rank rank) const {
   const Json* operation = blocking_operation(rank);
   return std::chrono::milliseconds(operation != nullptr ? operation->at("age_ms").get<long>() : 0);
+}
+
+bool WaitGraph::is_moving(Rank rank) const {
+  if (reports_[rank].is_null()) return false;
+  const Json& quiet_ms = reports_[rank].at("quiet_ms");
+  return !quiet_ms.is_null() && quiet_ms < 1000;
+}
+
+bool WaitGraph::is_outside_collectives(Rank rank, const Json& channel) const {
+  constexpr std::size_t most_listed = 64;
+  const Json& oldest = reports_[rank].at("oldest");
+  return oldest.size() < most_listed && std::ranges::none_of(oldest, [&](const Json& operation) {
+           return operation.at("collective") == true && operation.at("channel") == channel;
+         });
 }
 
 std::vector<const Json*> WaitGraph::unreceived_sends(Rank rank) const {

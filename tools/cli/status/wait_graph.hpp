@@ -36,6 +36,11 @@ class WaitGraph {
   /// The age of that operation, or zero.
   [[nodiscard]] std::chrono::milliseconds longest_wait(Rank rank) const;
 
+  /// Whether an operation of that rank has completed within the last second.
+  [[nodiscard]] bool is_moving(Rank rank) const;
+  /// Whether it is certain that the rank is in no collective on that channel.
+  [[nodiscard]] bool is_outside_collectives(Rank rank, const Json& channel) const;
+
   /// The rank's sends that wait for nothing but their receives, oldest first.
   [[nodiscard]] std::vector<const Json*> unreceived_sends(Rank rank) const;
   /// Its receives that name `source` and wait for a message, oldest first.

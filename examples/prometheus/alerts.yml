@@ -1,0 +1,40 @@
+# Alert rules for the page /metrics, which each rank serves when LANDFALL_METRICS is set.
+# Many ranks see the same fault, so most rules give one alert for the whole job.
+groups:
+  - name: landfall
+    rules:
+      - alert: LandfallRankLost
+        expr: max by (job) (landfall_peers{state="lost"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A rank has been lost and not readmitted. Run landfall status.
+
+      - alert: LandfallJobStuck
+        expr: >
+          sum by (job) (landfall_pending_operations) > 0
+          and sum by (job) (increase(landfall_messages_received_total[10m])) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Operations are pending, but no message arrives. Run landfall status.
+
+      - alert: LandfallCorruptFrames
+        expr: sum by (job, rank) (increase(landfall_corrupt_frames_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Rank {{ $labels.rank }} repairs corrupt frames, which points to faulty hardware.
+
+      - alert: LandfallEarlyBudgetFull
+        expr: sum by (job, rank) (increase(landfall_refusals_total[2m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Rank {{ $labels.rank }} keeps refusing messages that come before their receives.
+
+      - alert: LandfallProgressStarved
+        expr: sum by (job, rank) (rate(landfall_progress_wait_seconds_total[2m])) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The progress threads of rank {{ $labels.rank }} often wait for a core.

@@ -1,0 +1,134 @@
+#include "node/observing/sampler.hpp"
+
+#include <unistd.h>
+
+#include <fstream>
+#include <random>
+#include <set>
+
+#include "net/progress_thread.hpp"
+
+namespace landfall::detail {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Engine;
+using protocol::Operation;
+
+/// A worker that sleeps takes a callback sooner than this.
+constexpr auto prompt_callback = 1ms;
+constexpr std::size_t most_operations_looked_at = 256;
+
+/// Programs post receives for rare events and leave them. Those are no sign of waiting, and are
+/// known by the many later operations that have come and gone.
+bool is_left_standing(const Operation& operation, Engine& engine) {
+  constexpr std::uint64_t many = 64;
+  const protocol::Ledger& ledger = engine.ledger();
+  return engine.wall_time() - operation.posted_at > 1s &&
+         ledger.last_order() - operation.order > ledger.open_count() + many;
+}
+
+/// A worker with short tasks runs callbacks promptly however much work it has, but it never sleeps.
+bool is_awake(pid_t thread) {
+  std::string line;
+  std::getline(std::ifstream("/proc/self/task/" + std::to_string(thread) + "/stat"), line);
+  return line.substr(line.rfind(')') + 1).starts_with(" R");
+}
+
+template <wire::Packed T>
+void append(std::string& text, const T& value) {
+  text.append(reinterpret_cast<const char*>(&value), sizeof value);
+}
+
+}  // namespace
+
+std::string Sampler::report(Engine& engine) {
+  keep_sampling();
+  wire::Activity activity = activity_;
+  activity.time_us = Clock::now().time_since_epoch() / 1us;
+  activity.incarnation = engine.self().member.life;
+  activity.pending_operations = engine.ledger().open_count();
+  for (const protocol::Peer& peer : engine.peers())
+    activity.messages += peer.counters().messages_sent + peer.counters().messages_received;
+  std::string text;
+  append(text, activity);
+
+  std::map<Rank, wire::LinkActivity> links = loop_.link_meter().read();
+  for (const auto& [peer, samples] : awaited_) links[peer].awaited = samples;
+  for (auto& [peer, link] : links) {
+    link.peer = peer;
+    append(text, link);
+  }
+  return text;
+}
+
+void Sampler::keep_sampling() {
+  const std::scoped_lock lock(mutex_);
+  until_ = Clock::now() + wire::observation_span;
+  if (is_running_) return;
+  if (thread_.joinable()) thread_.join();
+  try {
+    thread_ = net::start_spare_thread([this] { run(); });
+    is_running_ = true;
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+    // Being watched must not end a job that is short of threads. The observer sees no samples.
+  }
+}
+
+void Sampler::stop() {
+  {
+    const std::scoped_lock lock(mutex_);
+    until_ = {};
+  }
+  wake_.notify_one();
+  if (thread_.joinable()) thread_.join();
+}
+
+void Sampler::run() {
+  pthread_setname_np(pthread_self(), "lf-sampler");
+  // A fixed period could fall into step with the program's.
+  std::minstd_rand random(Clock::now().time_since_epoch().count());
+  std::uniform_int_distribution pause_us(5'000, 15'000);
+  std::unique_lock lock(mutex_);
+  while (!wake_.wait_for(lock, pause_us(random) * 1us, [this] { return Clock::now() >= until_; })) {
+    if (is_sample_posted_.exchange(true)) continue;
+    lock.unlock();
+    loop_.link_meter().sample();
+    loop_.post([this, awake = is_awake(worker_)](Engine& engine) { sample(engine, awake); });
+    lock.lock();
+  }
+  is_running_ = false;
+}
+
+void Sampler::sample(Engine& engine, bool is_worker_awake) {
+  is_sample_posted_ = false;
+  ++activity_.samples;
+  if (is_worker_awake) ++activity_.awake;
+  std::set<Rank> awaited;
+  std::size_t count = 0;
+  const auto& pending = engine.ledger().pending();
+  for (auto newest = pending.rbegin();
+       newest != pending.rend() && count < most_operations_looked_at &&
+       !is_left_standing(*newest, engine);
+       ++newest, ++count) {
+    if (newest->names_one_peer()) awaited.insert(newest->peer());
+  }
+  if (count > 0) ++activity_.waiting;
+  for (const Rank peer : awaited) ++awaited_[peer];
+  if (!engine.sessions().is_closing()) sample_workers(engine.ledger());
+}
+
+/// At most one probe is in the queue, however long the workers stay away.
+void Sampler::sample_workers(protocol::Ledger& ledger) {
+  const Clock::duration waited = probe_ ? probe_->waited.load() : Clock::duration{};
+  if (waited > prompt_callback) ++activity_.busy;
+  if (waited == Clock::duration::max()) return;
+  if (probe_) worker_ = probe_->worker.load();
+  probe_ = std::make_shared<Probe>();
+  ledger.add_job([probe = probe_] {
+    probe->worker = ::gettid();
+    probe->waited = Clock::now() - probe->queued_at;
+  });
+}
+
+}  // namespace landfall::detail

@@ -1,0 +1,102 @@
+#include "node/observing/tracer.hpp"
+
+#include <atomic>
+
+#include "os/elapsed_clock.hpp"
+
+namespace landfall::detail {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Operation;
+
+constexpr std::size_t ring_size = wire::traced_transfers;
+
+/// The wall clock may be stepped during a trace, so times are converted only in the report.
+std::int64_t now_ns() { return Clock::now().time_since_epoch() / 1ns; }
+
+/// Workers note here when each traced callback began. A callback may outlive its node, so this
+/// belongs to the process. It takes memory only once something is traced.
+struct CallbackTime {
+  std::atomic<std::uint64_t> ticket;
+  std::atomic<std::int64_t> began_ns;
+};
+constinit std::array<CallbackTime, ring_size> callback_times{};
+constinit std::atomic<std::uint64_t> last_ticket = 0;
+
+/// A completed operation has no more use for its `sequence`, so that carries the ticket.
+void call_back_traced(Operation& operation) {
+  CallbackTime& time = callback_times[operation.sequence % callback_times.size()];
+  time.began_ns.store(now_ns(), std::memory_order_relaxed);
+  time.ticket.store(operation.sequence, std::memory_order_release);
+  operation.on_completion(operation);
+}
+
+}  // namespace
+
+void Tracer::record_until(Clock::time_point end, protocol::Ledger& ledger) {
+  if (Clock::now() >= until_) {
+    ring_.clear();
+    count_ = 0;
+  }
+  ring_.reserve(ring_size);
+  until_ = std::max(until_, end);
+  ledger_ = &ledger;
+  ledger.set_observer(this);
+}
+
+void Tracer::note_match(Operation& receive) { receive.ready_at = os::ElapsedClock::now(); }
+
+void Tracer::note_completions(std::span<Operation* const> operations) {
+  const Clock::time_point now = os::ElapsedClock::now();
+  if (os::ElapsedClock::to_steady(now) >= until_) return ledger_->set_observer(nullptr);
+  const std::int64_t completed_ns = now_ns();
+  const auto in_ns = [&](Clock::time_point time) {
+    return time == Clock::time_point{} ? 0 : completed_ns - (now - time) / 1ns;
+  };
+  std::uint64_t ticket = last_ticket.fetch_add(operations.size(), std::memory_order_relaxed);
+  for (Operation* const operation : operations) {
+    const bool is_send = operation->kind == Operation::Kind::send;
+    if ((!is_send && operation->kind != Operation::Kind::receive) || !operation->names_one_peer())
+      continue;
+    if (ring_.size() < ring_size) ring_.emplace_back();
+    ring_[count_++ % ring_size] = {
+        {.message_id = is_send ? operation->id : operation->message_id,
+         .tag = operation->tag,
+         .bytes = operation->size,
+         .posted_ns = in_ns(operation->posted_at),
+         .matched_ns = in_ns(operation->ready_at),
+         .completed_ns = completed_ns,
+         .peer = operation->peer(),
+         .channel = operation->channel,
+         .label = operation->label,
+         .is_send = static_cast<std::uint16_t>(is_send),
+         .is_collective = static_cast<std::uint16_t>(operation->is_in_collective()),
+         .error_code = operation->failure ? static_cast<unsigned>(operation->failure->code) : 0},
+        ++ticket};
+    operation->sequence = ticket;
+    operation->action = &call_back_traced;
+  }
+}
+
+std::string Tracer::report() {
+  if (until_ != Clock::time_point::max()) until_ = {};
+  const std::int64_t to_wall_ns =
+      std::chrono::system_clock::now().time_since_epoch() / 1ns - now_ns();
+  std::string text;
+  text.reserve(ring_.size() * sizeof(wire::TracedTransfer));
+  for (std::uint64_t i = count_ - ring_.size(); i < count_; ++i) {
+    auto [transfer, ticket] = ring_[i % ring_size];
+    const CallbackTime& time = callback_times[ticket % callback_times.size()];
+    if (time.ticket.load(std::memory_order_acquire) == ticket)
+      transfer.called_back_ns = time.began_ns.load(std::memory_order_relaxed);
+    for (std::int64_t* step : {&transfer.posted_ns, &transfer.matched_ns, &transfer.completed_ns,
+                               &transfer.called_back_ns}) {
+      if (*step != 0) *step += to_wall_ns;
+    }
+    text.append(reinterpret_cast<const char*>(&transfer), sizeof transfer);
+  }
+  return text;
+}
+
+}  // namespace landfall::detail

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "protocol/base/ledger.hpp"
+#include "wire/observation.hpp"
+
+namespace landfall::detail {
+
+/// Keeps a node's latest transfers in a ring, for `landfall trace`. Use it within turns.
+class Tracer final : protocol::TransferObserver {
+ public:
+  void record_until(Clock::time_point end, protocol::Ledger& ledger);
+  /// The answer to `Question::trace`. It ends the recording, unless that was to last for ever.
+  std::string report();
+
+ private:
+  struct Entry {
+    wire::TracedTransfer transfer;
+    std::uint64_t ticket;  ///< Finds the time of its callback.
+  };
+
+  void note_match(protocol::Operation& receive) override;
+  void note_completions(std::span<protocol::Operation* const> operations) override;
+
+  protocol::Ledger* ledger_ = nullptr;
+  Clock::time_point until_{};
+  std::vector<Entry> ring_;
+  std::uint64_t count_ = 0;
+};
+
+}  // namespace landfall::detail

@@ -1,0 +1,60 @@
+# For `promtool test rules`.
+rule_files: [../../examples/prometheus/alerts.yml]
+
+tests:
+  - name: A healthy job raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'landfall_peers{state="lost",job="j",rank="3"}', values: 0+0x20}
+      - {series: 'landfall_pending_operations{job="j",rank="3"}', values: 9+0x20}
+      - {series: 'landfall_messages_received_total{job="j",rank="3"}', values: 0+100x20}
+      - {series: 'landfall_corrupt_frames_total{job="j",rank="3"}', values: 2+0x20}
+      - {series: 'landfall_refusals_total{job="j",rank="3"}', values: 5+0x20}
+      - {series: 'landfall_progress_wait_seconds_total{job="j",rank="3"}', values: 0+1x20}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: LandfallRankLost}
+      - {eval_time: 20m, alertname: LandfallJobStuck}
+      - {eval_time: 20m, alertname: LandfallCorruptFrames}
+      - {eval_time: 20m, alertname: LandfallEarlyBudgetFull}
+      - {eval_time: 20m, alertname: LandfallProgressStarved}
+
+  - name: Each fault raises its alert
+    interval: 1m
+    input_series:
+      - {series: 'landfall_peers{state="lost",job="j",rank="3"}', values: 1+0x20}
+      - {series: 'landfall_pending_operations{job="j",rank="3"}', values: 9+0x20}
+      - {series: 'landfall_messages_received_total{job="j",rank="3"}', values: 100+0x20}
+      - {series: 'landfall_corrupt_frames_total{job="j",rank="3"}', values: 0+1x20}
+      - {series: 'landfall_refusals_total{job="j",rank="3"}', values: 0+50x20}
+      - {series: 'landfall_progress_wait_seconds_total{job="j",rank="3"}', values: 0+30x20}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LandfallRankLost
+        exp_alerts:
+          - exp_labels: {job: j, severity: critical}
+            exp_annotations:
+              summary: A rank has been lost and not readmitted. Run landfall status.
+      - eval_time: 20m
+        alertname: LandfallJobStuck
+        exp_alerts:
+          - exp_labels: {job: j, severity: critical}
+            exp_annotations:
+              summary: Operations are pending, but no message arrives. Run landfall status.
+      - eval_time: 20m
+        alertname: LandfallCorruptFrames
+        exp_alerts:
+          - exp_labels: {job: j, rank: 3, severity: warning}
+            exp_annotations:
+              summary: Rank 3 repairs corrupt frames, which points to faulty hardware.
+      - eval_time: 20m
+        alertname: LandfallEarlyBudgetFull
+        exp_alerts:
+          - exp_labels: {job: j, rank: 3, severity: warning}
+            exp_annotations:
+              summary: Rank 3 keeps refusing messages that come before their receives.
+      - eval_time: 20m
+        alertname: LandfallProgressStarved
+        exp_alerts:
+          - exp_labels: {job: j, rank: 3, severity: warning}
+            exp_annotations:
+              summary: The progress threads of rank 3 often wait for a core.

@@ -1,0 +1,2 @@
+add_executable(stepper stepper.cpp)
+target_link_libraries(stepper PRIVATE landfall)

@@ -1,0 +1,72 @@
+#include "cli/status/activity.hpp"
+
+#include <algorithm>
+
+#include "wire/handshake.hpp"
+
+namespace landfall::cli::status {
+namespace {
+
+using wire::Activity;
+using wire::LinkActivity;
+
+template <typename Counts>
+double growth(const Counts& before, const Counts& after, auto Counts::*count) {
+  return static_cast<double>(after.*count - before.*count);
+}
+
+void add_rank(Rank rank, const Reading& before, const Reading& after, JobLoad& job) {
+  const auto of_rank = [&](auto count) { return growth(before.activity, after.activity, count); };
+  const double samples = of_rank(&Activity::samples);
+  const double seconds = of_rank(&Activity::time_us) / 1e6;
+  job.seconds = std::max(job.seconds, seconds);
+  job.ranks.push_back({.rank = rank,
+                       .waiting = of_rank(&Activity::waiting) / samples,
+                       .busy = of_rank(&Activity::busy) / samples,
+                       .awake = of_rank(&Activity::awake) / samples,
+                       .messages_per_second = of_rank(&Activity::messages) / seconds,
+                       .pending_operations = after.activity.pending_operations});
+  for (const LinkActivity& link : after.links) {
+    const auto found = std::ranges::lower_bound(before.links, link.peer, {}, &LinkActivity::peer);
+    const LinkActivity earlier =
+        found != before.links.end() && found->peer == link.peer ? *found : LinkActivity{};
+    const auto of_link = [&](auto count) { return growth(earlier, link, count); };
+    if (link.peer >= job.size || link.peer == rank) continue;
+    job.links.push_back({.from = rank,
+                         .to = link.peer,
+                         .awaited = of_link(&LinkActivity::awaited) / samples,
+                         .congested = std::min(of_link(&LinkActivity::congested) / samples, 1.0),
+                         .bytes_per_second = of_link(&LinkActivity::bytes) / seconds,
+                         .round_trip_s = link.round_trip_us / 1e6,
+                         .retransmitted = of_link(&LinkActivity::retransmissions) /
+                                          std::max(of_link(&LinkActivity::segments), 1.0)});
+  }
+}
+
+}  // namespace
+
+std::vector<Reading> read_activity(const std::vector<RankStatus>& answers) {
+  std::vector<Reading> readings;
+  for (const RankStatus& answer : answers) {
+    Reading& reading = readings.emplace_back(Reading{answer.state});
+    if (answer.report.size() < sizeof(Activity)) continue;
+    reading.activity = wire::load<Activity>(std::as_bytes(std::span(answer.report)));
+    reading.links =
+        wire::Letter{.report = answer.report.substr(sizeof(Activity))}.enclosed<LinkActivity>();
+  }
+  return readings;
+}
+
+JobLoad load_between(const std::vector<Reading>& before, const std::vector<Reading>& after) {
+  JobLoad job{.size = static_cast<Rank>(std::min(before.size(), after.size()))};
+  for (Rank rank = 0; rank < job.size; ++rank) {
+    const Activity& first = before[rank].activity;
+    const Activity& last = after[rank].activity;
+    if (after[rank].state == RankStatus::State::silent) job.silent_ranks.push_back(rank);
+    if (last.incarnation == first.incarnation && last.samples > first.samples)
+      add_rank(rank, before[rank], after[rank], job);
+  }
+  return job;
+}
+
+}  // namespace landfall::cli::status
