@@ -3,8 +3,11 @@
 groups:
   - name: landfall
     rules:
+      # A retired rank stays lost for good, so the alert is for a rise, and ends by itself.
       - alert: LandfallRankLost
-        expr: max by (job) (landfall_peers{state="lost"}) > 0
+        expr: >
+          max by (job) (landfall_peers{state="lost"}
+          - min_over_time(landfall_peers{state="lost"}[15m])) > 0
         for: 1m
         labels: {severity: critical}
         annotations:

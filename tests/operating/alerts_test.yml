@@ -21,7 +21,7 @@ tests:
   - name: Each fault raises its alert
     interval: 1m
     input_series:
-      - {series: 'landfall_peers{state="lost",job="j",rank="3"}', values: 1+0x20}
+      - {series: 'landfall_peers{state="lost",job="j",rank="3"}', values: 0+0x10 1+0x40}
       - {series: 'landfall_pending_operations{job="j",rank="3"}', values: 9+0x20}
       - {series: 'landfall_messages_received_total{job="j",rank="3"}', values: 100+0x20}
       - {series: 'landfall_corrupt_frames_total{job="j",rank="3"}', values: 0+1x20}
@@ -34,6 +34,7 @@ tests:
           - exp_labels: {job: j, severity: critical}
             exp_annotations:
               summary: A rank has been lost and not readmitted. Run landfall status.
+      - {eval_time: 40m, alertname: LandfallRankLost}
       - eval_time: 20m
         alertname: LandfallJobStuck
         exp_alerts:

@@ -63,9 +63,12 @@ std::vector<json> events_with(const json& events, const char* key, const std::st
 TEST(Trace, NeedsNoSettingExceptToShowThePast) {
   Scenario job({.ranks = 2});
   start_stream(job);
+  const json events = trace_of(job, {"--ranks=1"});
+  // What an earlier trace recorded must not pass for the last seconds.
   EXPECT_THAT([&] { trace_of(job, {"--past"}); },
               testing::ThrowsMessage<std::exception>(HasSubstr("LANDFALL_TRACE=1")));
-  const json events = trace_of(job, {"--ranks=1"});
+  EXPECT_THAT([&] { trace_of(job, {"--ranks=1-2"}); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("--ranks must be under 2")));
   job.mark("seen");
   EXPECT_FALSE(events_with(events, "name", "receive from 0").empty());
   EXPECT_TRUE(events_with(events, "name", "send to 1").empty());

@@ -35,6 +35,12 @@ std::vector<bool> chosen_ranks(const std::string& list) {
   return is_chosen;
 }
 
+void check_ranks_exist(const std::vector<bool>& is_chosen, std::size_t size) {
+  for (std::size_t rank = size; rank < is_chosen.size(); ++rank) {
+    if (is_chosen[rank]) throw std::invalid_argument(fmt::format("--ranks must be under {}", size));
+  }
+}
+
 /// Of what the ranks have kept, the transfers that ended within `seconds` of the very last.
 status::Traces latest_transfers(std::vector<RankStatus> answers, double seconds) {
   status::Traces traces;
@@ -55,9 +61,11 @@ void take_trace(const Request& request) {
   const std::vector<bool> is_chosen = chosen_ranks(request.ranks);
   const Options job = request.target.locate();
   const auto ask = [&](Question question) {
-    return require_an_answer(bootstrap::ask_ranks(job, request.target.timeout(), [&](Rank rank) {
+    auto answers = bootstrap::ask_ranks(job, request.target.timeout(), [&](Rank rank) {
       return is_chosen[rank] ? question : Question::nothing;
-    }));
+    });
+    if (!request.ranks.empty()) check_ranks_exist(is_chosen, answers.size());
+    return require_an_answer(std::move(answers));
   };
   if (!request.past) {
     ask(Question::start_trace);

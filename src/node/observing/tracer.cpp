@@ -35,14 +35,18 @@ void call_back_traced(Operation& operation) {
 }  // namespace
 
 void Tracer::record_until(Clock::time_point end, protocol::Ledger& ledger) {
-  if (Clock::now() >= until_) {
-    ring_.clear();
-    count_ = 0;
-  }
+  if (Clock::now() >= until_) forget();
+  ++readers_;
   ring_.reserve(ring_size);
   until_ = std::max(until_, end);
   ledger_ = &ledger;
   ledger.set_observer(this);
+}
+
+void Tracer::forget() {
+  ring_ = std::vector<Entry>();
+  count_ = readers_ = 0;
+  until_ = {};
 }
 
 void Tracer::note_match(Operation& receive) { receive.ready_at = os::ElapsedClock::now(); }
@@ -80,7 +84,7 @@ void Tracer::note_completions(std::span<Operation* const> operations) {
 }
 
 std::string Tracer::report() {
-  if (until_ != Clock::time_point::max()) until_ = {};
+  if (Clock::now() >= until_) forget();
   const std::int64_t to_wall_ns =
       std::chrono::system_clock::now().time_since_epoch() / 1ns - now_ns();
   std::string text;
@@ -96,6 +100,7 @@ std::string Tracer::report() {
     }
     text.append(reinterpret_cast<const char*>(&transfer), sizeof transfer);
   }
+  if (readers_ > 0 && until_ != Clock::time_point::max() && --readers_ == 0) forget();
   return text;
 }
 

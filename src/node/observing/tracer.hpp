@@ -12,7 +12,8 @@ namespace landfall::detail {
 class Tracer final : protocol::TransferObserver {
  public:
   void record_until(Clock::time_point end, protocol::Ledger& ledger);
-  /// The answer to `Question::trace`. It ends the recording, unless that was to last for ever.
+  /// The answer to `Question::trace`. Once all who began a recording have had theirs, it ends the
+  /// recording and frees the ring, unless that was to last for ever.
   std::string report();
 
  private:
@@ -21,6 +22,7 @@ class Tracer final : protocol::TransferObserver {
     std::uint64_t ticket;  ///< Finds the time of its callback.
   };
 
+  void forget();
   void note_match(protocol::Operation& receive) override;
   void note_completions(std::span<protocol::Operation* const> operations) override;
 
@@ -28,6 +30,7 @@ class Tracer final : protocol::TransferObserver {
   Clock::time_point until_{};
   std::vector<Entry> ring_;
   std::uint64_t count_ = 0;
+  unsigned readers_ = 0;
 };
 
 }  // namespace landfall::detail
