@@ -61,7 +61,7 @@ struct TracedTransfer {
   std::uint32_t channel = 0;
   std::array<char, 24> label{};
   std::uint16_t is_send = 0;
-  std::uint16_t is_collective = 0;
+  std::uint16_t is_internal = 0;  ///< A step of a collective or the store, which chose its tag.
   std::uint32_t error_code = 0;
 };
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "launch/system.hpp"
+#include "tests/store/stores.hpp"
 #include "tests/support/scenario.hpp"
 
 namespace landfall::test {
@@ -96,6 +97,27 @@ TEST(Trace, HasEachStepOfATransferAndAnArrowBetweenItsEnds) {
   EXPECT_EQ(tail["id"], head["id"]);
   EXPECT_NE(tail["pid"], head["pid"]);
   EXPECT_LT(tail["ts"], head["ts"]);
+}
+
+TEST(Trace, HasTheChunksThatTheStoreMoves) {
+  constexpr std::size_t size = 1 << 20;
+  Scenario job({.ranks = 2, .configure = [](Options& options) { options.trace = true; }});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    if (node.rank() == 0) publish(store, 7, pattern(size));
+    EXPECT_TRUE(Get(store, 0, 7).holds(size));
+    job.mark("done");
+    job.await("seen");
+  });
+  job.await("done", 2);
+  const json events = trace_of(job, {"--past", "--seconds=10"});
+  job.mark("seen");
+  std::size_t bytes = 0;
+  for (const json& event : events_with(events, "name", "receive from 0: store")) {
+    bytes += event["args"]["bytes"].get<std::size_t>();
+    EXPECT_EQ(event["args"]["tag"], "internal");
+  }
+  EXPECT_GE(bytes, size);
 }
 
 }  // namespace

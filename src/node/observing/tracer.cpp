@@ -61,8 +61,8 @@ void Tracer::note_completions(std::span<Operation* const> operations) {
   std::uint64_t ticket = last_ticket.fetch_add(operations.size(), std::memory_order_relaxed);
   for (Operation* const operation : operations) {
     const bool is_send = operation->kind == Operation::Kind::send;
-    if ((!is_send && operation->kind != Operation::Kind::receive) || !operation->names_one_peer())
-      continue;
+    const bool is_receive = operation->kind == Operation::Kind::receive && !operation->is_guard;
+    if ((!is_send && !is_receive) || !operation->names_one_peer()) continue;
     if (ring_.size() < ring_size) ring_.emplace_back();
     ring_[count_++ % ring_size] = {
         {.message_id = is_send ? operation->id : operation->message_id,
@@ -75,7 +75,8 @@ void Tracer::note_completions(std::span<Operation* const> operations) {
          .channel = operation->channel,
          .label = operation->label,
          .is_send = static_cast<std::uint16_t>(is_send),
-         .is_collective = static_cast<std::uint16_t>(operation->is_in_collective()),
+         .is_internal =
+             static_cast<std::uint16_t>(operation->is_in_collective() || operation->is_inner),
          .error_code = operation->failure ? static_cast<unsigned>(operation->failure->code) : 0},
         ++ticket};
     operation->sequence = ticket;

@@ -140,9 +140,8 @@ void Ledger::queue(Operation& operation) {
     operation.delivery = Delivery::not_delivered;
   }
   operation.action = operation.on_completion;
-  if (operation.is_inner) return inner_.push(&operation);
-  ready_.push(&operation);
-  unstamped_.push_back(&operation);
+  (operation.is_inner ? inner_ : ready_).push(&operation);
+  if (!operation.is_inner || observer_ != nullptr) unstamped_.push_back(&operation);
 }
 
 bool Ledger::has_due_drains() const {
@@ -187,7 +186,10 @@ void Ledger::stamp(Time now) {
 }
 
 void Ledger::deliver(EngineHost& host) {
-  if (!inner_.empty()) Batch(std::move(inner_)).run_all();
+  if (!inner_.empty()) {
+    if (observer_ != nullptr) stamp(host.clocks().application);
+    Batch(std::move(inner_)).run_all();
+  }
   if (ready_.empty() || !is_reporting_) return;
   if (!unstamped_.empty()) stamp(host.clocks().application);
   host.deliver(std::move(ready_));

@@ -88,10 +88,9 @@ class TraceWriter {
     const std::int64_t start = start_of(transfer);
     const std::string label(transfer.label.data(),
                             ::strnlen(transfer.label.data(), transfer.label.size()));
-    Json details{
-        {"bytes", transfer.bytes},
-        {"channel", transfer.channel},
-        {"tag", transfer.is_collective != 0 ? "collective" : std::to_string(transfer.tag)}};
+    Json details{{"bytes", transfer.bytes},
+                 {"channel", transfer.channel},
+                 {"tag", transfer.is_internal != 0 ? "internal" : std::to_string(transfer.tag)}};
     if (transfer.error_code != 0)
       details["error"] = meaning_of(static_cast<ErrorCode>(transfer.error_code));
     write_slice(fmt::format("{} {}{}{}", is_send ? "send to" : "receive from", transfer.peer,
