@@ -1,7 +1,8 @@
 // A job for `landfall top` to look at. Each step computes, and trades blocks with four neighbours.
-// Usage: stepper steps|tasks [SLOW_RANK]
+// Usage: stepper steps|tasks|stuck [SLOW_RANK]
 //   steps  The main thread computes, and then posts its transfers and waits for them.
 //   tasks  A worker computes when a step's blocks have come. Receives are posted eight steps ahead.
+//   stuck  The same, but the only worker never returns from its first task.
 // Computing is a sleep, so that many ranks fit on a few cores. The slow rank takes twice as long.
 
 #include <array>
@@ -94,5 +95,6 @@ int main(int argc, char** argv) {
   ThreadPool pool(1, WorkerClass::normal);
   const Node node = Node::join(Options::from_environment(), pool);
   Stepper stepper(node, words.size() > 1 && words[1] == std::to_string(node.rank()));
-  words.at(0) == "tasks" ? stepper.run_tasks() : stepper.run_steps();
+  if (words.at(0) == "stuck") pool.submit([] { std::this_thread::sleep_for(24h); });
+  words.at(0) == "steps" ? stepper.run_steps() : stepper.run_tasks();
 }
