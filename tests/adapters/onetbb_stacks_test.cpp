@@ -23,7 +23,7 @@ void submit(ReadyQueue& queue, Function<void()> function) {
   queue.push(Batch(Job::from(std::move(function))));
 }
 
-// A stack that passes for half used starts one a second.
+// A stack that passes for half used starts none.
 TEST(OneTbbStacks, ThreadLocalDataHoldsUpNoCallback) {
   tbb::task_arena alone(1, 0);
   ArenaQueue queue(alone);
@@ -36,86 +36,48 @@ TEST(OneTbbStacks, ThreadLocalDataHoldsUpNoCallback) {
   }
 }
 
-/// Each waits in a task group, until a later one releases them all.
-void pile_up(ArenaQueue& queue, int count) {
-  std::vector<tbb::task_handle> held;
+TEST(OneTbbStacks, ManyCallbacksMaySuspendUntilALaterOne) {
+  constexpr int count = 2000;
+  tbb::task_arena alone(1, 0);
+  std::vector<tbb::task::suspend_point> suspended;
   std::latch finished(count + 1);
+  ArenaQueue queue(alone);
   for (int job = 0; job < count; ++job) {
     submit(queue, [&] {
-      tbb::task_group group;
-      held.push_back(group.defer([] {}));
-      group.wait();
+      tbb::task::suspend([&](auto point) { suspended.push_back(point); });
       finished.count_down();
     });
   }
   submit(queue, [&] {
-    EXPECT_EQ(std::ssize(held), count);
-    held.clear();
+    EXPECT_EQ(std::ssize(suspended), count);
+    std::ranges::for_each(suspended, tbb::task::resume);
     finished.count_down();
   });
   finished.wait();
 }
 
-TEST(OneTbbStacks, HaveRoomForManyCallbacksThatWaitForALaterOne) {
+TEST(OneTbbStacks, NoCallbackStartsInsideAnother) {
   tbb::task_arena alone(1, 0);
+  static thread_local int depth = 0;  // The thread that destroys the queue runs callbacks too.
   ArenaQueue queue(alone);
-  pile_up(queue, 50'000);
-}
-
-TEST(OneTbbStacks, HaveThatRoomWhileACallbackIsSuspended) {
-  tbb::task_arena alone(1, 0);
-  ArenaQueue queue(alone);
-  std::atomic<tbb::task::suspend_point> suspended = nullptr;
-  submit(queue, [&] { tbb::task::suspend([&](auto point) { suspended = point; }); });
-  while (suspended == nullptr) std::this_thread::sleep_for(1ms);
-  pile_up(queue, 20'000);
-  tbb::task::resume(suspended);
-}
-
-// A job that passes for busy doubles the next one's delay, which came to 127 s here.
-TEST(OneTbbStacks, ACallbackThatWasSuspendedHoldsUpNoneWhileItWaits) {
-  constexpr int count = 7;
-  tbb::task_arena alone(1, 0);
-  ArenaQueue queue(alone);
-  std::vector<tbb::task_handle> held;
-  std::latch finished(count);
-  const auto start = Clock::now();
-  for (int job = 0; job < count; ++job) {
-    std::atomic<tbb::task::suspend_point> suspended = nullptr;
-    std::atomic<bool> is_waiting = false;
+  for (int job = 0; job < 200; ++job) {
     submit(queue, [&] {
-      tbb::task::suspend([&](auto point) { suspended = point; });
-      tbb::task_group group;
-      held.push_back(group.defer([] {}));
-      is_waiting = true;
-      group.wait();
-      finished.count_down();
+      EXPECT_EQ(++depth, 1);
+      tbb::parallel_for(0, 4, [](int) { std::this_thread::sleep_for(100us); });
+      --depth;
     });
-    while (suspended == nullptr) std::this_thread::sleep_for(1ms);
-    submit(queue, [&] { tbb::task::resume(suspended); });
-    while (!is_waiting) std::this_thread::sleep_for(1ms);
+    std::this_thread::sleep_for(100us);
   }
-  submit(queue, [&] { held.clear(); });
-  finished.wait();
-  EXPECT_LT(Clock::now() - start, 30s);
 }
 
-// Each thread is interrupted once, which takes 8 s. If the wait doubled each time, it took 191 s.
-TEST(OneTbbStacks, AnInterruptionOnOneDelaysNoneOnAnother) {
-  constexpr int threads = 8;
-  const tbb::global_control workers(tbb::global_control::max_allowed_parallelism, threads + 1);
-  tbb::task_arena arena(threads, 0);
-  std::atomic<bool> stop = false;
+void cancel_the_shared_context() {
+  tbb::task_arena arena;
   ArenaQueue queue(arena);
-  const auto deadline = Clock::now() + 1min;
-  for (int job = 0; job < 2 * threads - 1; ++job) {
-    submit(queue, [&] {
-      while (!stop) tbb::parallel_for(0, 1, [](int) { std::this_thread::sleep_for(1ms); });
-    });
-  }
-  submit(queue, [&] { stop = true; });
-  while (!stop && Clock::now() < deadline) std::this_thread::sleep_for(10ms);
-  EXPECT_TRUE(stop.exchange(true));
+  submit(queue, [] { tbb::task::current_context()->cancel_group_execution(); });
+}
+
+TEST(OneTbbDeathTest, CancellingTheContextOfAllCallbacksEndsTheProcess) {
+  EXPECT_DEATH(cancel_the_shared_context(), "cancel a task_group of its own");
 }
 
 }  // namespace

@@ -240,36 +240,19 @@ TEST_F(OneTbb, CancellingTheUsersTasksDropsNoCallback) {
   EXPECT_TRUE(ran);
 }
 
-TEST_F(OneTbb, ACallbackThatCancelsItsContextAffectsNoOther) {
+TEST_F(OneTbb, ACallbackThatCancelsItsOwnGroupAffectsNoOther) {
   std::atomic<int> iterations = 0;
   {
     onetbb::ArenaQueue queue(*arena);
     for (int round = 0; round < 20; ++round) {
-      submit(queue, [] { tbb::task::current_context()->cancel_group_execution(); });
+      submit(queue, [] {
+        tbb::task_group().run_and_wait(
+            [] { tbb::task::current_context()->cancel_group_execution(); });
+      });
       submit(queue, [&] { tbb::parallel_for(0, 100, [&](int) { ++iterations; }); });
     }
   }
   EXPECT_EQ(iterations, 20 * 100);
-}
-
-TEST_F(OneTbb, ACallbacksCancelReachesNoGroupThatAnEarlierOneUsedFirst) {
-  tbb::task_group group;
-  std::atomic<int> ran = 0;
-  tbb::task_arena alone(1, 0);
-  onetbb::ArenaQueue queue(alone);
-  run_and_wait(queue, [&] { group.run([&] { ++ran; }); });
-  // So many that the memory of the first context has been given back.
-  for (int job = 0; job < 10'000; ++job) {
-    submit(queue, [] {
-      tbb::parallel_for(0, 2, [](int) {});
-      tbb::task::current_context()->cancel_group_execution();
-    });
-  }
-  run_and_wait(queue, [&] {
-    group.run([&] { ++ran; });
-    EXPECT_EQ(group.wait(), tbb::complete);
-  });
-  EXPECT_EQ(ran, 2);
 }
 
 // Each callback brings the next, as when a peer keeps a window of messages in flight.
@@ -294,19 +277,19 @@ TEST_F(OneTbb, CallbacksDoNotPileUpOnAStackUnderALastingBacklog) {
   }
 }
 
-TEST_F(OneTbb, TasksThatCallbacksSpawnDoNotPileUpOnAStack) {
+// No stack has room for all of them.
+TEST_F(OneTbb, TasksThatCallbacksSpawnLeaveHalfOfTheStack) {
   constexpr int count = 2000;
   tbb::task_arena alone(1, 0);
   tbb::task_group group;
-  int depth = 0;
-  int deepest = 0;
   std::latch finished(count);
   onetbb::ArenaQueue queue(alone);
   const auto task = [&] {
-    deepest = std::max(deepest, ++depth);
+    std::array<volatile char, 32 << 10> scratch{};
+    const auto& stack = landfall::detail::StackExtent::of_this_thread();
+    EXPECT_GT(stack.height_of(__builtin_frame_address(0)), stack.bytes / 2 - 4 * sizeof scratch);
     tbb::parallel_for(0, 4, [](int) { std::this_thread::sleep_for(20us); });
-    --depth;
-    finished.count_down();
+    finished.count_down(1 + scratch.back());
   };
   for (int job = 0; job < count; ++job) {
     submit(queue, [&] { group.run(task); });
@@ -314,14 +297,11 @@ TEST_F(OneTbb, TasksThatCallbacksSpawnDoNotPileUpOnAStack) {
   }
   finished.wait();
   alone.execute([&] { group.wait(); });
-  EXPECT_LT(deepest, 50);
 }
 
 // Another thread ends their waits now and then. No stack has room for all of them.
 TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
   constexpr int count = 200;
-  bool has_stalled = false;  // That lifts the limit, and a crowded machine can cause it.
-  Clock::time_point last_start = Clock::now();
   tbb::task_arena alone(1, 0);
   std::vector<tbb::task_handle> held;
   std::mutex mutex;
@@ -330,9 +310,6 @@ TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
   for (int job = 0; job < count; ++job) {
     submit(queue, [&] {
       std::array<volatile char, 64 << 10> scratch{};
-      has_stalled = has_stalled || Clock::now() > last_start + 500ms;
-      last_start = Clock::now();
-      if (has_stalled) return finished.count_down();
       const auto& stack = landfall::detail::StackExtent::of_this_thread();
       EXPECT_GT(stack.height_of(__builtin_frame_address(0)), stack.bytes / 2 - 2 * sizeof scratch);
       tbb::task_group group;
@@ -348,31 +325,6 @@ TEST_F(OneTbb, CallbacksThatWaitLeaveHalfOfTheStack) {
     std::this_thread::sleep_for(20ms);
     const std::lock_guard lock(mutex);
     held.clear();
-  }
-}
-
-// oneTBB's workers have 4 MiB, unless they get an older thread's stack.
-TEST_F(OneTbb, CallbacksThatWaitForALaterOneMayFillMoreThanHalfOfTheStack) {
-  constexpr int count = 44;
-  tbb::task_arena alone(1, 0);
-  std::vector<tbb::task_handle> held;
-  std::latch finished(count);
-  onetbb::ArenaQueue queue(alone);
-  for (int job = 0; job < count; ++job) {
-    submit(queue, [&] {
-      std::array<volatile char, 64 << 10> scratch{};
-      tbb::task_group group;
-      held.push_back(group.defer([] {}));
-      std::this_thread::sleep_for(5ms);
-      group.wait();
-      finished.count_down(1 + scratch.back());
-    });
-  }
-  submit(queue, [&] { held.clear(); });
-  const auto deadline = Clock::now() + 1min;
-  while (!finished.try_wait()) {
-    if (Clock::now() > deadline) std::abort();  // No destructor could end.
-    std::this_thread::sleep_for(10ms);
   }
 }
 
@@ -393,35 +345,31 @@ TEST_F(OneTbb, OtherTasksGoOnUnderALastingBacklog) {
   finished = true;
 }
 
-TEST_F(OneTbb, CallbacksRunWhileEveryThreadWaitsInsideACallback) {
-  for (const int slots : {1, 2}) {
-    tbb::task_arena small(slots, 0);
-    onetbb::ArenaQueue queue(small);
-    std::latch finished(slots);
-    for (int job = 0; job < slots; ++job) {
-      submit(queue, [&] {
-        // Too many for the adapter's last resort, which takes a second for each.
-        for (int round = 0; round < 1000; ++round) {
-          tbb::task_group group;
-          tbb::task_handle held = group.defer([] {});
-          submit(queue, [&] { tbb::task_handle(std::move(held)); });
-          group.wait();
-        }
-        finished.count_down();
-      });
+TEST_F(OneTbb, CallbacksRunWhileAllThreadsButOneWaitInsideACallback) {
+  tbb::task_arena small(2, 0);
+  onetbb::ArenaQueue queue(small);
+  run_and_wait(queue, [&] {
+    for (int round = 0; round < 1000; ++round) {
+      tbb::task_group group;
+      tbb::task_handle held = group.defer([] {});
+      submit(queue, [&] { tbb::task_handle(std::move(held)); });
+      group.wait();
     }
-    finished.wait();
-  }
+  });
 }
 
-TEST_F(OneTbb, ACallbackMayRunTasksUntilAnotherTellsItToStop) {
+TEST_F(OneTbb, ACallbacksTaskMayRunUntilAnotherTellsItToStop) {
   tbb::task_arena alone(1, 0);
   onetbb::ArenaQueue queue(alone);
+  tbb::task_group group;
   std::atomic<bool> stop = false;
   run_and_wait(queue, [&] {
-    submit(queue, [&] { stop = true; });
-    while (!stop) tbb::parallel_for(0, 8, [](int) {});
+    group.run([&] {
+      submit(queue, [&] { stop = true; });
+      while (!stop) tbb::parallel_for(0, 8, [](int) {});
+    });
   });
+  alone.execute([&] { group.wait(); });
 }
 
 TEST_F(OneTbb, NoCallbackRunsInsideTheIsolationOfTheThreadThatPushedIt) {

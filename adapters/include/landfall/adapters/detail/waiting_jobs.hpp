@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <cstdint>
 #include <mutex>
 #include <utility>
 
@@ -14,28 +15,42 @@ namespace landfall::detail {
 class WaitingJobs {
  public:
   void push(Batch batch) {
-    size_ += batch.size();
+    pushed_ += batch.size();
     incoming_.push(std::move(batch));
   }
 
-  /// The oldest job, or null.
-  Job* pop() {
-    if (size_ == 0) return nullptr;
+  /// The oldest job, or null. `number` gets its place among all, from 1, before `popped` counts it.
+  Job* pop(std::atomic<std::uint64_t>* number = nullptr) {
+    if (size() == 0) return nullptr;
     const std::lock_guard lock(mutex_);
     if (taken_.empty()) taken_.append(incoming_.take());
-    Job* const job = taken_.pop();
-    if (job != nullptr) --size_;
-    return job;
+    if (taken_.empty() || is_halted_) return nullptr;
+    if (number != nullptr) number->store(popped_ + 1, std::memory_order_release);
+    popped_.store(popped_ + 1, std::memory_order_release);
+    return taken_.pop();
+  }
+
+  /// From now on `pop` returns null.
+  void halt() {
+    const std::lock_guard lock(mutex_);
+    is_halted_ = true;
   }
 
   /// It may include jobs whose push has not finished, which `pop` cannot return yet.
-  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t size() const {
+    const std::uint64_t popped = popped_;  // First, so that it cannot exceed the other.
+    return pushed_ - popped;
+  }
+  [[nodiscard]] std::uint64_t pushed() const { return pushed_; }
+  [[nodiscard]] std::uint64_t popped() const { return popped_; }
 
  private:
   JobStack incoming_;
-  std::atomic<std::size_t> size_{0};
-  std::mutex mutex_;
+  std::atomic<std::uint64_t> pushed_{0};
+  alignas(64) std::mutex mutex_;
   Batch taken_;
+  std::atomic<std::uint64_t> popped_{0};
+  bool is_halted_ = false;
 };
 
 }  // namespace landfall::detail
