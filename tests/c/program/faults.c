@@ -22,6 +22,11 @@ static int64_t now_ns(void) {
   return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
 }
 
+/// The victim may stop before it has confirmed the send that tells it to.
+static void accept_any_outcome(void* context, const landfall_completion* done) {
+  (void)context, (void)done;
+}
+
 /// The victim raises the signal once both others are waiting for it.
 static void lose_victim(const Player* self, int signal_number) {
   Outcome outcome;
@@ -38,7 +43,7 @@ static void lose_victim(const Player* self, int signal_number) {
   Outcome met;
   OK(landfall_barrier(landfall_node_collectives(self->node), INTO(met)));
   OK(landfall_receive(self->channel, landfall_only(victim), 0, NULL, 0, INTO(outcome), NULL));
-  OK(landfall_send(self->channel, victim, 0, NULL, 0, NULL, NULL, NULL));
+  OK(landfall_send(self->channel, victim, 0, NULL, 0, accept_any_outcome, NULL, NULL));
   const int64_t deadline_ns = now_ns() + INT64_C(10000000000);
 
   CHECK(await(&outcome) == landfall_peer_lost && outcome.done.peer == victim);
