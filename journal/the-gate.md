@@ -27,49 +27,57 @@ The shared-memory floor comes from [the unshipped work](unshipped/the-floor.md),
 graph. That graph is bound by its hub's cores, so its floor is the hub's work plus plain TCP for its bytes.
 LSQR comes from the same work, without its MPI and oneTBB versions.
 
-## The first run: 78584e8 against 0238eb5
+## The baseline of 0238eb5
 
-A virtual machine of 32 EPYC cores that ran nothing else, in three alternating passes of about 80 s. **Its hypervisor
-was busy:** the cores waited for it for 1.3 to 2.2 s in every second, and 3.3 during the first pass, which also took the floors.
-So run times are 1.3 to 1.6 times those of a quiet host, and the floor of `cg-8x4` is even above its run time. The gate
-found the loss in record rate, and rightly gave no verdict on the graphs' 5 to 9%. Its two gains on `tiles` are the opposite
-of what a quiet host shows. It now prints how many cores it lost.
+A quiet virtual machine of 32 EPYC cores, in three alternating passes of 62 s, and 38 s for the floors. 3e7d17c has
+the first fixes after 0238eb5 and no work on speed, so its column also shows the noise. No figure got a verdict, and every
+digest agreed.
 
-|Median, worst|78584e8|0238eb5|Floor|Change|
-|---|---|---|---|---|
-|seismic-8x4-long, s|8.13 12.6|8.55 8.91|5.98|+5%|
-|its p99 ms|5.18 9.70|5.64 6.03|-|+9%|
-|seismic-2x16-long, s|9.95 14.0|9.71 10.5|6.16|-2%|
-|its p99 ms|5.57 8.13|5.90 6.23|-|+6%|
-|cg-8x4, s|3.62 7.57|3.66 3.74|4.27|+1%|
-|cg-2x16, s|3.59 4.90|3.58 3.71|3.55|-0%|
-|multigrid-8x4, s|3.44 4.28|3.28 3.50|2.40|-5%|
-|halo-8x4, s|2.37 2.77|2.52 2.75|1.47|+6%|
-|sweep-8x4, s|2.33 2.73|2.43 2.52|1.79|+5%|
-|chain-record, s|1.56 1.86|1.54 1.56|0.750|-1%|
-|chain-70k, s|0.860 1.12|0.918 1.15|0.266|+7%|
-|chain-200k, s|1.08 1.19|0.989 0.999|0.367|-9%|
-|chain-1700k, s|1.03 1.03|1.13 1.14|0.551|+11% LOSS|
-|tiles-10g, p99 ms|21.2 28.8|6.35 7.91|0.928|-70% gain|
-|its Gbit/s|4.93 4.79|5.20 4.54|9.81|+6%|
-|tiles-25g, p99 ms|9.02 11.2|6.72 20.4|0.286|-25%|
-|its Gbit/s|5.74 5.43|7.01 6.80|5.82|+22% gain|
-|rate-1k, M/s|0.279 0.271|0.189 0.188|1.41|-32% LOSS|
-|rate-50k, M/s|0.242 0.236|0.189 0.179|1.43|-22% LOSS|
-|bulk-64k, GB/s|2.83 2.45|2.30 1.68|5.41|-19%|
-|bulk-4m, GB/s|3.97 2.72|3.22 2.54|5.85|-19%|
-|incast, s|1.46 1.58|1.53 1.59|1.22|+5%|
-|capped-flows, s|0.806 0.877|0.801 0.834|0.584|-1%|
-|path-2ms, s|1.43 1.53|1.47 1.48|-|+3%|
-|early, MiB|25.8 25.8|27.1 27.1|-|+5%|
-|start-512, s|1.10 1.58|1.02 1.09|-|-7%|
-|lsqr-large, ms|22.0 25.4|22.3 22.8|-|+2%|
-|lsqr-small, ms|2.52 2.72|2.30 2.69|-|-9%|
-|urgent-record, p99 ms|7.52 9.96|3.45 10.9|-|-54%|
-|shared-link, Gbit/s|0.277 0.201|0.344 0.293|1.12|+24%|
-|size-step, times|1.07 1.19|1.07 1.10|-|-0%|
-|after-pause, ms|17.1 17.5|17.8 18.2|6.23|+4%|
-|shallow-port, ms|3.22 3.67|4.14 4.90|2.94|+28%|
+|Median, worst|0238eb5|3e7d17c|Floor|
+|---|---|---|---|
+|seismic-8x4-long, s|6.52 6.71|6.63 6.66|5.54|
+|its p99 ms|3.77 4.06|3.90 3.90|-|
+|seismic-2x16-long, s|6.24 6.42|6.38 6.43|5.62|
+|its p99 ms|3.70 3.74|3.74 4.26|-|
+|cg-8x4, s|2.59 2.65|2.73 2.97|1.31|
+|cg-2x16, s|2.90 2.93|2.73 2.92|1.54|
+|multigrid-8x4, s|2.31 2.34|2.29 2.41|1.20|
+|halo-8x4, s|1.60 1.68|1.58 1.66|1.04|
+|sweep-8x4, s|1.54 1.61|1.59 1.62|1.12|
+|chain-record, s|1.01 1.03|0.976 1.17|0.477|
+|chain-70k, s|0.652 0.653|0.607 0.680|0.228|
+|chain-200k, s|0.615 0.674|0.619 0.689|0.367|
+|chain-1700k, s|0.800 0.804|0.778 0.820|0.551|
+|tiles-10g, p99 ms|3.20 3.79|3.12 3.88|2.34|
+|its Gbit/s|6.89 6.63|6.89 6.14|9.88|
+|tiles-25g, p99 ms|2.29 3.50|3.52 3.59|0.394|
+|its Gbit/s|8.27 8.27|9.00 8.83|9.13|
+|rate-1k, M/s|0.284 0.283|0.262 0.254|1.77|
+|rate-50k, M/s|0.258 0.248|0.258 0.235|2.33|
+|bulk-64k, GB/s|2.85 2.43|2.52 2.39|7.86|
+|bulk-4m, GB/s|5.29 5.21|5.73 5.04|10.0|
+|incast, s|1.36 1.38|1.34 1.46|1.22|
+|capped-flows, s|0.767 0.778|0.714 0.834|0.584|
+|path-2ms, s|1.14 1.16|1.13 1.14|-|
+|early, MiB|27.1 27.1|28.6 28.6|-|
+|start-512, s|0.700 0.711|0.686 0.751|-|
+|lsqr-large, ms|11.0 11.4|11.4 11.5|-|
+|lsqr-small, ms|1.72 2.56|1.71 1.94|-|
+|urgent-record, p99 ms|62.4 72.6|68.5 78.1|-|
+|shared-link, Gbit/s|0.277 0.252|0.637 0.310|0.865|
+|size-step, times|1.56 1.56|1.54 1.59|-|
+|after-pause, ms|16.5 16.8|16.9 17.0|4.75|
+|shallow-port, ms|3.02 3.22|3.05 3.29|2.27|
+
+The floor of 9.13 Gbit/s on the 25 Gbit/s link is too low, and would flatter: one plain connection is bound by its one
+thread there. That floor now uses four.
+
+## What failed
+
+The very first run, of 78584e8 against 0238eb5, landed on a busy hypervisor. The cores together waited for it for 1.3 to 3.3 s
+in every second. `seismic-8x4-long` took from 7.6 to 12.6 s, and the floor of `cg-8x4` came out above its run time. The gate found the
+loss in record rate and gave no verdict on the seismic graphs, but it also reported two gains on `tiles` that are the opposite of what a quiet
+host shows. So it now prints how many cores it lost.
 
 Two rows were too mild in that run to show the faults that they stand for, and have changed since:
 

@@ -23,7 +23,9 @@ Figures fairness(const std::vector<double>& bytes) {
 Figures measure_baselines(Session& session) {
   const Parameters& p = session.parameters();
   if (p.baseline_seconds == 0) return Figures::object();
-  const double plain_tcp_gbit_s = measure_plain_tcp(session, p.baseline_seconds);
+  // One connection's thread cannot fill a fast link.
+  const unsigned flows = std::max(4 / p.senders, 1U);
+  const double plain_tcp_gbit_s = measure_plain_tcp(session, p.baseline_seconds, flows);
   auto& records = session.keep<Records>(session, p.senders, p.baseline_seconds);
   records.run(session.start_together());
   return {{"idle_link_us", records.waits()["record_us"]}, {"plain_tcp_gbit_s", plain_tcp_gbit_s}};
