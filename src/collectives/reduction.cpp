@@ -9,6 +9,8 @@
 #include <optional>
 #include <vector>
 
+#include "memory/guarded.hpp"
+
 namespace landfall::collectives {
 namespace {
 
@@ -148,17 +150,17 @@ class Reduction final : public Operation {
     }
   }
 
-  /// False if the program's buffer is bad, which only a copy by the kernel can survive.
+  /// False if the program's buffer is bad.
   bool combine(const Sweep& sweep) {
     combined_.make_room(sweep.values.size(), combiner_.element_bytes);
     const std::span<std::byte> own = combined_.values();
-    if (!detail::read_buffer(channel(), sweep.values, own)) return false;
+    if (!memory::read_guarded(sweep.values, own)) return false;
     // Combining in the order of arrival would round differently from run to run.
     for (const Contribution& contribution : sweep.from_children) {
       combiner_.combine(own.data(), contribution.values().data(),
                         own.size() / combiner_.element_bytes);
     }
-    return detail::write_buffer(channel(), sweep.values, own);
+    return memory::write_guarded(sweep.values, own);
   }
 
   void report_mismatch(Rank child, const Signature& theirs) {

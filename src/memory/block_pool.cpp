@@ -24,8 +24,9 @@ constexpr std::size_t alignment = 64;
 constexpr std::size_t page_bytes = 4 << 10;
 constexpr std::size_t max_small_bytes = 8 << 10;
 constexpr std::size_t slab_bytes = 256 << 10;
-/// These two bound the work of one call, however many blocks are free.
-constexpr std::size_t max_spares = 1024;
+/// These two bound the work of one call, however many blocks are free. A large block may have as
+/// many spares merged as it has pages, since fresh ones would cost it more.
+constexpr std::size_t max_spares_merged = 1024;
 constexpr std::size_t max_holes_tried = 16;
 constexpr std::size_t least_growth_bytes = 64 << 20;
 
@@ -37,7 +38,7 @@ constexpr std::size_t round_up(std::size_t value, std::size_t unit) {
 
 /// Small blocks come from a stack for each size, so the next one is likely still in cache. Large
 /// ones take the best fit and merge when freed, so that one size's memory can serve another.
-/// Spare small blocks are merged too, when they are many and before the pool takes more memory.
+/// Spare small blocks are merged too, but only before the pool takes more memory.
 class BlockPool::Heap {
  public:
   explicit Heap(std::size_t warm_bytes) {
@@ -102,7 +103,6 @@ class BlockPool::Heap {
   }
 
   void add_spare(std::byte* data, std::size_t bytes) {
-    if (spare_count_ >= max_spares) merge_spares();
     Spare*& spare = spares_[bytes / alignment];
     spare = ::new (data) Spare{spare};
     ++spare_count_;
@@ -114,15 +114,10 @@ class BlockPool::Heap {
     return reinterpret_cast<std::byte*>(std::exchange(spare, spare->next));
   }
 
-  /// Freeing calls this and cannot fail, so those that there is no memory to list stay spares.
-  void merge_spares() noexcept {
+  void merge_spares(std::size_t most) {
     for (std::size_t bytes = alignment; bytes <= max_small_bytes; bytes += alignment) {
-      while (spares_[bytes / alignment] != nullptr) {
-        try {
-          make_nodes_for_one_more();
-        } catch (const std::bad_alloc&) {
-          return;
-        }
+      for (; most > 0 && spares_[bytes / alignment] != nullptr; --most) {
+        make_nodes_for_one_more();
         give_range(take_spare(bytes), bytes);
       }
     }
@@ -149,7 +144,7 @@ class BlockPool::Heap {
   std::span<std::byte> take_range(std::size_t least, std::size_t most) {
     std::span<std::byte> range = resident_fit(least, most);
     if (range.empty() && spare_count_ > 0) {
-      merge_spares();
+      merge_spares(std::max(max_spares_merged, least / page_bytes));
       range = resident_fit(least, most);
     }
     if (range.empty()) range = best_fit(least, most);

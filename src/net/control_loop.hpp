@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "landfall/idle_wait.hpp"
+#include "memory/pages.hpp"
 #include "net/copiers.hpp"
 #include "net/express_slots.hpp"
 #include "net/health_loop.hpp"
@@ -13,7 +14,6 @@
 #include "net/moderator.hpp"
 #include "net/movers.hpp"
 #include "net/network.hpp"
-#include "net/page_touch.hpp"
 #include "os/elapsed_clock.hpp"
 #include "protocol/engine.hpp"
 
@@ -82,12 +82,9 @@ class ControlLoop final : public protocol::EngineHost {
   void tell_health(Function<void(protocol::Health&)> command, bool is_urgent) override {
     health_.submit(std::move(command), is_urgent);
   }
-  bool is_ready_to_read(std::span<const iovec> memory) override {
+  bool is_resident(std::span<const iovec> memory) override {
     // A fault that lasts may hold the address space, which the check needs.
-    return !has_slow_fault_.load(std::memory_order_relaxed) && is_resident(memory);
-  }
-  bool copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) override {
-    return net::copy_if_ready(memory, from);
+    return !has_slow_fault_.load(std::memory_order_relaxed) && memory::is_resident(memory);
   }
   void copy_aside(protocol::Operation& operation) override { copiers_.submit(operation); }
   void withdraw_copy(protocol::Operation& operation) override { copiers_.withdraw(operation); }

@@ -1,6 +1,5 @@
 #include "net/copiers.hpp"
 
-#include "net/page_touch.hpp"
 #include "net/progress_thread.hpp"
 #include "protocol/messaging/copies.hpp"
 
@@ -42,8 +41,7 @@ void Copiers::run() {
     Operation& operation = *waiting_.extract(waiting_.begin()).mapped();
     ask_for_a_thread();
     lock.unlock();
-    protocol::Copies::run(operation,
-                          [](auto memory) { return touch_pages(memory, protocol::Access::write); });
+    protocol::Copies::run(operation);
     release_(operation);
     lock.lock();
   }

@@ -1,6 +1,6 @@
 #include "net/movers.hpp"
 
-#include "net/page_touch.hpp"
+#include "memory/pages.hpp"
 #include "net/progress_thread.hpp"
 
 namespace landfall::net {
@@ -127,7 +127,7 @@ void Movers::unlocked(absl::FunctionRef<void()> work) {
 }
 
 bool Movers::touch_pages(std::span<const iovec> memory, protocol::Access access) {
-  return net::touch_pages(memory, access);
+  return memory::touch_pages(memory, access);
 }
 
 }  // namespace landfall::net

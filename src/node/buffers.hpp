@@ -3,17 +3,14 @@
 #include <span>
 
 #include "landfall/buffer.hpp"
-#include "net/guards.hpp"
 #include "protocol/base/operation.hpp"
 
 namespace landfall::detail {
 
 /// Makes `pieces` the buffer. Many short ones are packed at once.
-void set_buffer(protocol::Operation& send, std::span<const ConstBuffer> pieces,
-                net::Guards& guards);
-void set_buffer(protocol::Operation& receive, std::span<const MutableBuffer> pieces,
-                net::Guards& guards);
+void set_buffer(protocol::Operation& send, std::span<const ConstBuffer> pieces);
+void set_buffer(protocol::Operation& receive, std::span<const MutableBuffer> pieces);
 /// Makes a copy of `record` the buffer. If it cannot be read, the send gets its `failure`.
-void set_copy(protocol::Operation& send, ConstBuffer record, net::Guards& guards);
+void set_copy(protocol::Operation& send, ConstBuffer record);
 
 }  // namespace landfall::detail

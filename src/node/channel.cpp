@@ -58,13 +58,6 @@ OperationId post_standing(const Channel& channel, protocol::Standing standing, b
   return post(core, std::move(operation), extras);
 }
 
-bool copy_guarded(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own,
-                  protocol::Access access) {
-  const iovec memory = protocol::iovec_of(buffer);
-  return Inside::core_of(channel)->guards.usual().copy({&memory, 1}, own, access,
-                                                       own.size() > wire::max_eager_bytes);
-}
-
 }  // namespace
 
 namespace detail {
@@ -77,7 +70,7 @@ OperationId send(const Channel& channel, Rank destination, Tag tag,
   if (send == nullptr) return OperationId::none;
   address(*send, channel.id(), destination, tag, options);
   send->awaits_buffer = options.buffer_follows;
-  if (!send->awaits_buffer) set_buffer(*send, pieces, core.guards);
+  if (!send->awaits_buffer) set_buffer(*send, pieces);
   return post(core, std::move(send), extras);
 }
 
@@ -89,7 +82,7 @@ OperationId receive(const Channel& channel, Sources sources, Tag tag,
   if (receive == nullptr) return OperationId::none;
   address(*receive, channel.id(), std::move(sources), tag, options);
   receive->awaits_buffer = options.buffer_follows;
-  if (!receive->awaits_buffer) set_buffer(*receive, pieces, core.guards);
+  if (!receive->awaits_buffer) set_buffer(*receive, pieces);
   return post(core, std::move(receive), extras);
 }
 
@@ -126,14 +119,6 @@ Callback begin_work(const Channel& channel, Callback callback) {
     // A collective's failure can come with the success of its last step.
     with_one_exit([&] { callback(std::move(done)); });
   };
-}
-
-bool read_buffer(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own) {
-  return copy_guarded(channel, buffer, own, protocol::Access::read);
-}
-
-bool write_buffer(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own) {
-  return copy_guarded(channel, buffer, own, protocol::Access::write);
 }
 
 void push(const Channel& channel, Job& job) {
@@ -186,7 +171,7 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
   detail::Draft send(Operation::allocate(Kind::send));
   if (send == nullptr) return ErrorCode::no_room;
   address(*send, id_, destination, tag, options);
-  detail::set_copy(*send, record, alive->guards);
+  detail::set_copy(*send, record);
   send->callback = std::move(callback);
   send->account = core_->copy_budget;
   send->on_completion = [](Operation& done) {
@@ -230,13 +215,13 @@ DrainHold Channel::hold_drains() const {
 
 void Channel::supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const {
   detail::Draft carrier(Operation::allocate_beyond_limit(Kind::send));
-  detail::set_buffer(*carrier, pieces, core_->guards);
+  detail::set_buffer(*carrier, pieces);
   core_->supply_buffer(send, std::move(carrier));
 }
 
 void Channel::supply_buffer(OperationId receive, std::span<const MutableBuffer> pieces) const {
   detail::Draft carrier(Operation::allocate_beyond_limit(Kind::receive));
-  detail::set_buffer(*carrier, pieces, core_->guards);
+  detail::set_buffer(*carrier, pieces);
   core_->supply_buffer(receive, std::move(carrier));
 }
 

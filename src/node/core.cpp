@@ -6,6 +6,7 @@
 #include "bootstrap/check_options.hpp"
 #include "landfall/report.hpp"
 #include "membership/join.hpp"
+#include "memory/guarded.hpp"
 #include "net/progress_thread.hpp"
 #include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
@@ -140,7 +141,9 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
       users_queue(queue),
       queue(queue.shared_state()),
       copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, this->queue)),
-      loop(setup_for(options, std::move(membership)), *this->queue) {}
+      loop(setup_for(options, std::move(membership)), *this->queue) {
+  memory::catch_faults();
+}
 
 Core::~Core() {
   insist_on_no_unheard_failure();  // A channel may have outlived its node, and been sent on.

@@ -60,7 +60,6 @@ class Core : public std::enable_shared_from_this<Core> {
   std::shared_ptr<void> collectives_state;
   std::shared_ptr<void> store_state;
   const std::shared_ptr<HandlerGate> handler_gate = std::make_shared<HandlerGate>();
-  net::Guards guards;
   net::ControlLoop loop;
 
  private:

@@ -38,9 +38,6 @@ OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler
 
 /// Holds drains until the callback returned is called, for work that borrows a buffer from now on.
 Callback begin_work(const Channel& channel, Callback callback);
-/// Copy between a program's buffer and Landfall's `own` memory of its size. False if it is bad.
-bool read_buffer(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own);
-bool write_buffer(const Channel& channel, std::span<std::byte> buffer, std::span<std::byte> own);
 /// Hands a job to the node's workers, even if the program's queue object has been destroyed.
 void push(const Channel& channel, Job& job);
 /// Runs `work` on the control thread, in order with this thread's posts. Once the node is closed,

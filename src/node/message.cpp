@@ -63,7 +63,7 @@ void Offer::accept_scatter(std::span<const MutableBuffer> pieces, Callback callb
   receive->sources = source_;
   receive->tag = tag_;
   receive->posted_at = os::ElapsedClock::now();
-  detail::set_buffer(*receive, pieces, taken.core_->guards);
+  detail::set_buffer(*receive, pieces);
   if (!taken.core_->validate(receive)) return;
   receive->message_id = static_cast<std::uint64_t>(std::exchange(taken.id_, OperationId::none));
   taken.core_->loop.post(*receive.release(), [](Operation& accepted) {

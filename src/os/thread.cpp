@@ -11,7 +11,7 @@
 namespace landfall::os {
 namespace {
 
-/// A mover keeps a whole chunk on its stack.
+/// A mover may keep a whole chunk on its stack.
 constexpr std::size_t least_stack_bytes = 2 << 20;
 
 std::size_t count_thread_local_bytes() {

@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include "landfall/ordered_queue.hpp"
+#include "memory/guarded.hpp"
 #include "net/progress_thread.hpp"
 #include "node/exit_turn.hpp"
 #include "node/inner_posts.hpp"
@@ -29,19 +30,14 @@ class RunAtOnce final : public ReadyQueue, public std::enable_shared_from_this<R
   std::shared_ptr<ReadyQueue> shared_state() override { return shared_from_this(); }
 };
 
-/// The program's memory may be bad, so it is read through a guarded copy.
-std::optional<std::uint32_t> guarded_checksum(const Channel& channel,
-                                              std::span<const std::byte> bytes) {
-  thread_local std::vector<std::byte> scratch(256 << 10);
+/// Empty if the program's memory is bad.
+std::optional<std::uint32_t> guarded_checksum(std::span<const std::byte> bytes) {
   std::uint32_t checksum = 0;
-  while (!bytes.empty()) {
-    const auto copy = std::span(scratch).first(std::min(scratch.size(), bytes.size()));
-    if (!detail::read_buffer(channel, {const_cast<std::byte*>(bytes.data()), copy.size()}, copy))
-      return std::nullopt;
-    checksum = wire::checksum(copy, checksum);
-    bytes = bytes.subspan(copy.size());
-  }
-  return checksum;
+  const bool is_good = memory::guarded([&](memory::Guard& guard) {
+    guard.cover(bytes);
+    checksum = wire::checksum(bytes);
+  });
+  return is_good ? std::optional(checksum) : std::nullopt;
 }
 
 }  // namespace
@@ -159,8 +155,7 @@ void Service::checksum(std::span<const std::byte> bytes, bool is_programs,
   side_thread_->run_at(Clock::now(), [self = shared_from_this(), bytes, is_programs,
                                       done = std::move(done)]() mutable {
     std::optional<std::uint32_t> result;
-    if (!self->has_ended_)
-      result = is_programs ? guarded_checksum(self->channel_, bytes) : wire::checksum(bytes);
+    if (!self->has_ended_) result = is_programs ? guarded_checksum(bytes) : wire::checksum(bytes);
     self->post([done = std::move(done), result](Machine&) mutable { done(result); });
     if (--self->checksums_due_ == 0) self->checksums_due_.notify_all();
   });

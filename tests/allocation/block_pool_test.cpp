@@ -39,10 +39,11 @@ TEST(BlockPoolOutOfMemory, SmallBlocksFreedWithoutMemoryToListThemAreNotLost) {
   std::vector<Block> blocks(16 * large_bytes / 4096);
   for (Block& block : blocks) block = pool.allocate(4096);
   const std::byte* const first = blocks[0].data();
-  EXPECT_TRUE(fail_allocation(0, [&] {
+  EXPECT_FALSE(fail_allocation(0, [&] {
     for (std::size_t i = 0; i < blocks.size(); i += 2) blocks[i] = {};
     blocks.clear();
   }));
+  EXPECT_TRUE(fail_allocation(0, [&] { (void)pool.allocate(64 * large_bytes); }));
   EXPECT_EQ(pool.allocate(64 * large_bytes).data(), first);
 }
 

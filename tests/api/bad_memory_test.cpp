@@ -12,6 +12,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstring>
 #include <thread>
 
@@ -101,6 +102,43 @@ TEST_P(BadMemory, PastTheEndOfItsFileFailsARecord) {
     mapped.resize(size);
     EXPECT_EQ(move(mapped.bytes), ErrorCode::ok);
   }
+}
+
+TEST_P(BadMemory, AmongManyRecordsFailsOnlyItsOwn) {
+  constexpr std::size_t count = 500;
+  const std::size_t size = getpagesize();
+  const MappedFile from(count * size);
+  const MappedFile to(count * size);
+  const auto is_bad = [](Tag each) { return each % 97 == 50; };
+  const Completions done;
+  for (Tag each = 0; each < count; ++each) {
+    const auto sent = from.bytes.subspan(each * size, size);
+    const auto received = to.bytes.subspan(each * size, size);
+    std::ranges::copy(pattern(size, each), sent.begin());
+    if (is_bad(each)) mprotect((GetParam() ? sent : received).data(), size, PROT_NONE);
+    nodes_[1].receive(0, each, received, done);
+    nodes_[0].send(1, each, sent, done);
+  }
+  for (std::size_t left = 2 * count; left > 0; --left) {
+    const Completion next = done.next();
+    ASSERT_EQ(next.error.code, is_bad(next.tag) ? ErrorCode::invalid_argument : ErrorCode::ok);
+    ASSERT_TRUE(is_bad(next.tag) || std::ranges::equal(to.bytes.subspan(next.tag * size, size),
+                                                       pattern(size, next.tag)));
+  }
+}
+
+TEST_P(BadMemory, FailsOnAThreadThatBlocksEverySignal) {
+  const MappedFile mapped(mib);
+  mapped.resize(0);
+  std::jthread([&] {
+    sigset_t all;
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    for (const std::size_t size : {4 * kib, 64 * kib, mib}) {
+      EXPECT_EQ(move(mapped.bytes.first(size)), ErrorCode::invalid_argument);
+      EXPECT_EQ(move(mapped.bytes.first(size), 16), ErrorCode::invalid_argument);
+    }
+  }).join();
 }
 
 TEST_P(BadMemory, ThatIsProtectedFailsARecord) {
@@ -207,6 +245,23 @@ TEST_P(BadMemory, IsNotMemoryThatAnUnprivilegedHandlerSuppliesOnDemand) {
     ioctl(faults.get(), UFFDIO_ZEROPAGE, &zeros);
   });
   EXPECT_EQ(move(mapped.bytes.first(4 * kib)), ErrorCode::ok);
+}
+
+/// Its parts are one memory, so a checksum of the buffer fails although the path is good.
+TEST(AliasedBuffer, LosesNoPeer) {
+  constexpr std::size_t size = 16 * mib;
+  constexpr std::size_t step = 64 * kib;
+  const MappedFile mapped(size);
+  for (std::size_t at = 0; at < size; at += step) {
+    ASSERT_NE(mmap(&mapped.bytes[at], step, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+                   mapped.file.get(), 0),
+              MAP_FAILED);
+  }
+  Nodes nodes(2);
+  const Completions done;
+  nodes[0].receive(1, tag, mapped.bytes, done);
+  EXPECT_THAT(send(nodes[1], 0, tag, pattern(size)).wait(), Succeeded());
+  EXPECT_THAT(done.next(), Succeeded());
 }
 
 TEST_P(BadMemory, IsNotMemoryThatTheKernelCannotPin) {

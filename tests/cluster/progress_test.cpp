@@ -230,9 +230,11 @@ TEST(Busy, CallbackIsNotMistakenForDeath) { block_a_callback(11s); }
 
 TEST(HeavyBusy, CallbackOfThirtySeconds) { block_a_callback(30s); }
 
+/// But for those of faults, whose handler `FaultHandlerDeathTest` shows to pass them on.
 std::vector<sighandler_t> signal_dispositions() {
   std::vector<sighandler_t> handlers;
   for (int number = 1; number < SIGSYS; ++number) {
+    if (number == SIGSEGV || number == SIGBUS) continue;
     struct sigaction action {};
     sigaction(number, nullptr, &action);
     handlers.push_back(action.sa_handler);

@@ -127,9 +127,7 @@ class EngineHost {
   /// Likewise on the health loop. Unless it `is_urgent`, it may wait for that loop's next tick.
   virtual void tell_health(Function<void(Health&)> command, bool is_urgent) = 0;
   /// Whether all of `memory` seems resident. Any thread may ask.
-  virtual bool is_ready_to_read(std::span<const iovec> memory) = 0;
-  /// False if any of `memory` is not resident, or may not be written. Some may have been, even so.
-  virtual bool copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) = 0;
+  virtual bool is_resident(std::span<const iovec> memory) = 0;
   /// Has another thread call `Copies::run`. A later turn then calls `Engine::handle_copied`.
   virtual void copy_aside(Operation& operation) = 0;
   /// The operation has failed, so its release should not wait for a copy that has not begun.

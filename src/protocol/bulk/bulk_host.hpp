@@ -2,10 +2,13 @@
 
 #include <absl/functional/function_ref.h>
 
+#include "memory/pages.hpp"
 #include "protocol/base/host.hpp"
 #include "protocol/base/operation.hpp"
 
 namespace landfall::protocol {
+
+using memory::Access;
 
 /// What Bulk needs from the threads that run it.
 class BulkHost {

@@ -23,8 +23,8 @@ struct PageCheck {
 /// Touches chunks' pages before any socket or checksum does.
 ///
 /// A page fault within a read or write would hold the socket's lock, and the buffers of the other
-/// chunks in that call. A bad page under the checksum would kill the process. Here the first holds
-/// one transfer and a thread that can be replaced, and the second is a return value.
+/// chunks in that call, and a bad page would cost the stream. Here the first holds one transfer and
+/// a thread that can be replaced, and the second fails one transfer.
 class PageChecker {
  public:
   using Visit = absl::FunctionRef<void(Transfer&)>;

@@ -158,8 +158,10 @@ void Puller::read_chunks(PullStream& stream) {
   const ChunkRun run(stream.chunks, 0, is_large ? 1 : stream.chunks.size());
   if (!pages_.check(stream, run, [this](Transfer& pull) { settle(static_cast<Pull&>(pull)); }))
     return;
-  const Moved moved = move_unlocked(host_, stream, run.chunks().size(),
-                                    [&] { return run.read(stream.connection->socket()); });
+  const bool trusts_buffers = stream.source->trusts_buffers;
+  const Moved moved = move_unlocked(host_, stream, run.chunks().size(), [&] {
+    return run.read(stream.connection->socket(), trusts_buffers);
+  });
   if (moved.error == EFAULT) trusts_pages_ = false;
   if (stream.doomed || is_local_error(moved.error)) return close(stream);
   if (moved.error != 0) {
@@ -177,6 +179,7 @@ void Puller::read_chunks(PullStream& stream) {
   while (!stream.chunks.empty() && stream.chunks.front().bytes_to_move() == 0) {
     if (!is_as_granted(stream.chunks.front(), *stream.connection)) {
       host_.tell_engine([peer = stream.peer](BulkClient& engine) { engine.note_corruption(peer); });
+      stream.source->trusts_buffers = false;
       return fail(stream, "corrupt data");
     }
     take_chunk(stream, now);

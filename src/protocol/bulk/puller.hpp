@@ -108,6 +108,8 @@ class Puller {
     std::uint64_t wanting_since = 0;      ///< Breaks ties. 0 while it has nothing to grant.
     StallTimer stall;
     RepairLimit repair;
+    /// Until a checksum fails. The cause may be receives that overlap, and would then recur.
+    bool trusts_buffers = true;
     bool has_moved = false;    ///< Since the last tick.
     Time dialled_at = never;   ///< When the dial under way was asked for.
     unsigned dial_ticks = 0;   ///< Since then.

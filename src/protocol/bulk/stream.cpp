@@ -5,19 +5,14 @@
 #include <cassert>
 #include <cerrno>
 
+#include "memory/overlapping_writes.hpp"
 #include "wire/checksum.hpp"
 
 namespace landfall::protocol {
 
 bool Chunk::take_checksum() {
-  if (payload != Payload::buffer) return true;
-  std::array<std::byte, 128 << 10> space;
-  for (std::uint64_t done = 0; done < size; done += space.size()) {
-    const auto part = std::span(space).first(std::min<std::uint64_t>(size - done, space.size()));
-    if (!copy_from(*transfer->operation, part, offset + done)) return false;
-    checksum = wire::checksum(part, checksum);
-  }
-  return true;
+  return payload != Payload::buffer ||
+         add_to_checksum(*transfer->operation, offset, size, checksum);
 }
 
 bool Stream::carries(const Transfer& transfer) const {
@@ -56,7 +51,31 @@ ChunkRun::ChunkRun(std::deque<Chunk>& chunks, std::size_t first, std::size_t las
   }
 }
 
-Moved ChunkRun::read(Socket& socket) const {
+Moved ChunkRun::read(Socket& socket, bool trusts_buffers) const {
+  // The pieces of a list may overlap, and the kernel is slow over short ones.
+  const auto is_one_piece = [](const Chunk* chunk) {
+    return chunk->payload == Chunk::Payload::buffer &&
+           chunk->transfer->operation->pieces.size() == 1;
+  };
+  return trusts_buffers && std::ranges::all_of(chunks_, is_one_piece) ? read_in_place(socket)
+                                                                      : read_aside(socket);
+}
+
+Moved ChunkRun::read_in_place(Socket& socket) const {
+  const Moved moved = socket.read(unmoved_memory({}));
+  std::uint64_t left = moved.bytes;
+  for (Chunk* chunk : chunks_) {
+    const std::uint64_t from = chunk->moved_payload_bytes();
+    left -= chunk->advance(left);
+    if (!add_to_checksum(*chunk->transfer->operation, chunk->offset + from,
+                         chunk->moved_payload_bytes() - from, chunk->checksum)) {
+      return {.error = EFAULT};
+    }
+  }
+  return moved;
+}
+
+Moved ChunkRun::read_aside(Socket& socket) const {
   std::array<std::byte, sizeof(wire::Frame) + wire::max_chunk_bytes> space;
   std::uint64_t wanted = 0;
   for (const Chunk* chunk : chunks_) wanted += chunk->bytes_to_move();
@@ -66,9 +85,8 @@ Moved ChunkRun::read(Socket& socket) const {
   auto left = std::span(space).first(moved.bytes);
   for (Chunk* chunk : chunks_) {
     const auto take = [&](std::uint64_t most) {
-      const auto taken = left.first(std::min<std::uint64_t>(left.size(), most));
+      const auto taken = left.first(chunk->advance(std::min<std::uint64_t>(left.size(), most)));
       left = left.subspan(taken.size());
-      chunk->moved_bytes += taken.size();
       return taken;
     };
     if (chunk->moved_bytes < sizeof(wire::Frame)) {
@@ -76,10 +94,11 @@ Moved ChunkRun::read(Socket& socket) const {
       std::ranges::copy(take(missing.size()), missing.begin());
     }
     if (left.empty()) break;
-    const std::uint64_t offset = chunk->offset + chunk->moved_bytes - sizeof(wire::Frame);
+    const std::uint64_t offset = chunk->offset + chunk->moved_payload_bytes();
     const auto payload = take(chunk->bytes_to_move());
     if (chunk->payload != Chunk::Payload::buffer) continue;
     chunk->checksum = wire::checksum(payload, chunk->checksum);
+    const memory::OverlappingWrites allowed;
     if (!copy_into(*chunk->transfer->operation, payload, offset)) return {.error = EFAULT};
   }
   return moved;
@@ -89,9 +108,8 @@ absl::InlinedVector<iovec, 64> ChunkRun::unmoved_memory(std::span<const std::byt
   constexpr std::size_t max_parts = 1024;  // IOV_MAX
   absl::InlinedVector<iovec, 64> parts;
   for (Chunk* chunk : chunks_) {
-    const std::uint64_t of_header =
-        std::min<std::uint64_t>(chunk->moved_bytes, sizeof(wire::Frame));
-    const std::uint64_t of_payload = chunk->moved_bytes - of_header;
+    const std::uint64_t of_payload = chunk->moved_payload_bytes();
+    const std::uint64_t of_header = chunk->moved_bytes - of_payload;
     if (of_header < sizeof(wire::Frame)) {
       parts.push_back(iovec_of(wire::bytes_of(chunk->header).subspan(of_header)));
     }

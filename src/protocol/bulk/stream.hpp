@@ -57,6 +57,15 @@ struct Chunk {
   std::uint32_t checksum = 0;
 
   [[nodiscard]] std::uint64_t bytes_to_move() const { return sizeof header + size - moved_bytes; }
+  [[nodiscard]] std::uint64_t moved_payload_bytes() const {
+    return moved_bytes - std::min<std::uint64_t>(moved_bytes, sizeof header);
+  }
+  /// Counts up to `bytes` more as moved, and returns how many.
+  std::uint64_t advance(std::uint64_t bytes) {
+    bytes = std::min(bytes, bytes_to_move());
+    moved_bytes += bytes;
+    return bytes;
+  }
   /// Sets `checksum` from the send's buffer. False if that has gone bad.
   [[nodiscard]] bool take_checksum();
 };
@@ -97,11 +106,14 @@ class ChunkRun {
   /// `filler` is repeated as often as needed.
   [[nodiscard]] absl::InlinedVector<iovec, 64> unmoved_memory(
       std::span<const std::byte> filler) const;
-  /// Reads what has come, checksums it, and only then copies it to the receives' buffers. So the
-  /// checksum does not depend on those, which may overlap or go bad. The latter gives EFAULT.
-  [[nodiscard]] Moved read(Socket& socket) const;
+  /// Reads what has come into the receives' buffers, and checksums it. A bad one gives EFAULT.
+  [[nodiscard]] Moved read(Socket& socket, bool trusts_buffers) const;
 
  private:
+  [[nodiscard]] Moved read_in_place(Socket& socket) const;
+  /// It costs a further copy, but the checksum does not depend on what the buffers do.
+  [[nodiscard]] Moved read_aside(Socket& socket) const;
+
   absl::InlinedVector<Chunk*, 16> chunks_;
 };
 

@@ -41,11 +41,7 @@ Moved write_run(Connection& connection, const ChunkRun& run, const Report& repor
   }
   const Moved moved = connection.socket().write(run.unmoved_memory(zeros));
   std::uint64_t left = moved.bytes;
-  for (Chunk* chunk : run.chunks()) {
-    const std::uint64_t taken = std::min(left, chunk->bytes_to_move());
-    chunk->moved_bytes += taken;
-    left -= taken;
-  }
+  for (Chunk* chunk : run.chunks()) left -= chunk->advance(left);
   return moved;
 }
 

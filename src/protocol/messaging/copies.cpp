@@ -20,7 +20,8 @@ bool Copies::try_to_land(Operation& receive, std::uint64_t offset,
                          std::span<const std::byte> bytes) {
   if (receive.storage) return copy_into(receive, bytes, offset);
   const Slices memory = slices_of(receive, offset, bytes.size());
-  return try_in_place(receive, [&] { return host_.copy_if_ready(memory, bytes); });
+  return try_in_place(
+      receive, [&] { return host_.is_resident(memory) && copy_into(receive, bytes, offset); });
 }
 
 void Copies::copy_aside(Peer& peer, Operation& operation, std::span<const std::byte> payload) {
@@ -32,13 +33,10 @@ void Copies::copy_aside(Peer& peer, Operation& operation, std::span<const std::b
   host_.copy_aside(operation);
 }
 
-void Copies::run(Operation& operation,
-                 absl::FunctionRef<bool(std::span<const iovec>)> is_writable) {
+void Copies::run(Operation& operation) {
   if (Head* const head = operation.head.get()) {
     const std::span bytes(head->held.get() + head->landed, head->arrived - head->landed);
-    if (is_writable(slices_of(operation, head->landed, bytes.size())) &&
-        copy_into(operation, bytes, head->landed))
-      head->landed = head->arrived;
+    if (copy_into(operation, bytes, head->landed)) head->landed = head->arrived;
     return;
   }
   const std::span stored(operation.storage.get(), operation.size);
@@ -70,7 +68,6 @@ void Copies::end(Peer& peer, Operation& operation) {
   if (operation.bad_buffer != BadBuffer::none) operation.storage.reset();
   if (!operation.storage) return;
   operation.pieces = {{operation.storage.get(), operation.size}};
-  operation.guard = nullptr;
 }
 
 }  // namespace landfall::protocol

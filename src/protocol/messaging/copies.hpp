@@ -64,9 +64,8 @@ class Copies {
   static void begin(Peer& peer, Operation& operation);
   static void end(Peer& peer, Operation& operation);
   /// A copier's work. It touches nothing that the Engine does meanwhile.
-  /// A head is left where it is unless `is_writable` accepts its part of the buffer.
-  static void run(Operation& operation,
-                  absl::FunctionRef<bool(std::span<const iovec>)> is_writable);
+  /// A head is left where it is if its part of the buffer is bad.
+  static void run(Operation& operation);
 
  private:
   static void fill(Operation& receive, std::span<const std::byte> payload) {

@@ -36,7 +36,7 @@ std::uint32_t Pusher::reserve(const Peer& peer, const Operation& send) {
 bool Pusher::lay_out(const Operation& send, std::uint32_t offset, std::uint32_t end,
                      wire::FrameWriter& writer) const {
   const Slices memory = slices_of(send, offset, end - offset);
-  if (!send.storage && !context_.host.is_ready_to_read(memory)) return false;
+  if (!send.storage && !context_.host.is_resident(memory)) return false;
   wire::FrameWriter extended = writer;
   for (; offset < end; offset += frame_bytes()) {
     const std::uint32_t size = std::min(frame_bytes(), end - offset);

@@ -76,26 +76,18 @@ void Process::post(Function<void(Engine&)> command) {
   loop_.wake();
 }
 
-bool Process::is_ready_to_read(std::span<const iovec> memory) {
+bool Process::is_resident(std::span<const iovec> memory) {
   for (const iovec& part : memory) network_.on_touch(part);
   return !world_.random.one_in(world_.physics.mover_stall_odds);
 }
 
-/// Memory that is not ready may be damaged, as by a copy that meets a bad page half way.
-bool Process::copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) {
-  const bool is_ready = is_ready_to_read(memory);
-  for (const iovec& part : memory) {
-    auto* const to = static_cast<std::byte*>(part.iov_base);
-    is_ready ? std::copy_n(from.data(), part.iov_len, to)
-             : std::fill_n(to, part.iov_len, std::byte{1});
-    from = from.subspan(part.iov_len);
-  }
-  return is_ready;
-}
-
 void Process::copy_aside(Operation& operation) {
   post([this, &operation](Engine& engine) {
-    protocol::Copies::run(operation, [this](auto memory) { return is_ready_to_read(memory); });
+    // A head may fail to land, as in a buffer with a bad page.
+    const protocol::Head* const head = operation.head.get();
+    if (head == nullptr ||
+        is_resident(slices_of(operation, head->landed, head->arrived - head->landed)))
+      protocol::Copies::run(operation);
     engine.handle_copied(operation);
   });
 }

@@ -48,8 +48,7 @@ class Process final : public protocol::EngineHost {
   void tell_health(Function<void(protocol::Health&)> command, bool is_urgent) override {
     health_.submit(std::move(command), is_urgent);
   }
-  bool is_ready_to_read(std::span<const iovec> memory) override;
-  bool copy_if_ready(std::span<const iovec> memory, std::span<const std::byte> from) override;
+  bool is_resident(std::span<const iovec> memory) override;
   void copy_aside(protocol::Operation& operation) override;
   void withdraw_copy(protocol::Operation& /*operation*/) override {}
   wire::Nonce random_nonce() override { return HealthLoop::nonce_from(world_.random); }

@@ -1,0 +1,191 @@
+#include "memory/guarded.hpp"
+
+#include <pthread.h>
+#include <sys/syscall.h>
+#include <ucontext.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csetjmp>
+#include <csignal>
+#include <mutex>
+#include <utility>
+
+namespace landfall::memory {
+namespace {
+
+struct Attempt {
+  Guard guard;
+  sigjmp_buf landing;
+};
+
+struct ThreadState {
+  enum class Mask : std::uint8_t { unknown, lets_faults_in, blocks_faults };
+
+  std::atomic<Attempt*> attempt{nullptr};
+  Mask mask = Mask::unknown;
+};
+
+/// In a shared library, a thread's first use of this may allocate. So the handler, which runs on
+/// threads that have never used it, goes by `state_key`.
+thread_local ThreadState this_thread;
+
+struct Fault {
+  int signal;
+  struct sigaction previous {};
+  bool was_caught = false;
+};
+
+std::array<Fault, 2> faults{{{SIGSEGV}, {SIGBUS}}};
+std::mutex installing;
+pthread_key_t state_key;
+std::atomic<bool> has_state_key{false};
+
+[[noreturn]] void abandon_attempt() {
+  // NOLINTNEXTLINE(cert-err52-cpp): no exception can leave `memcpy`.
+  siglongjmp(this_thread.attempt.load(std::memory_order_relaxed)->landing, 1);
+}
+
+/// A jump out of the handler would leave the thread with a handler's signal mask, rounding mode and
+/// protection keys. So the handler returns, which restores them, but to another place.
+void resume_in_abandon_attempt(ucontext_t& context) {
+  [[maybe_unused]] const auto place = reinterpret_cast<std::uintptr_t>(&abandon_attempt);
+#if defined(__x86_64__)
+  greg_t* const registers = context.uc_mcontext.gregs;
+  registers[REG_RSP] = (registers[REG_RSP] & ~greg_t{15}) - 8;  // As after a call.
+  registers[REG_RIP] = static_cast<greg_t>(place);
+#elif defined(__aarch64__)
+  context.uc_mcontext.pc = place;
+#else
+  pthread_sigmask(SIG_SETMASK, &context.uc_sigmask, nullptr);
+  abandon_attempt();
+#endif
+}
+
+bool is_function(const struct sigaction& action) {
+  return action.sa_handler != SIG_DFL && action.sa_handler != SIG_IGN;
+}
+
+/// Does what the kernel would have done without this handler, which has the same mask and flags as
+/// the previous one.
+void pass_on(Fault& fault, siginfo_t* info, void* context) {
+  const struct sigaction previous = fault.previous;
+  if (is_function(previous)) {
+    if ((previous.sa_flags & SA_RESETHAND) != 0) fault.previous.sa_handler = SIG_DFL;
+    return (previous.sa_flags & SA_SIGINFO) != 0
+               ? previous.sa_sigaction(fault.signal, info, context)
+               : previous.sa_handler(fault.signal);
+  }
+  const bool is_fault =
+      info->si_code > 0 && !(fault.signal == SIGBUS && info->si_code == BUS_MCEERR_AO);
+  if (previous.sa_handler == SIG_IGN && !is_fault) return;
+  // It comes again as the handler returns, so a core dump shows the first place and cause.
+  std::signal(fault.signal, SIG_DFL);
+  if (syscall(SYS_rt_tgsigqueueinfo, getpid(), gettid(), fault.signal, info) != 0)
+    std::raise(fault.signal);
+}
+
+void handle_fault(int signal, siginfo_t* info, void* context) {
+  const auto* const state = static_cast<const ThreadState*>(pthread_getspecific(state_key));
+  const Attempt* const attempt = state != nullptr ? state->attempt.load() : nullptr;
+  // A signal that was sent has no address, and nor has the fault of one that no page could have.
+  if (attempt != nullptr && info->si_code > 0 &&
+      (info->si_code == SI_KERNEL || attempt->guard.covers(info->si_addr))) {
+    return resume_in_abandon_attempt(*static_cast<ucontext_t*>(context));
+  }
+  pass_on(*std::ranges::find(faults, signal, &Fault::signal), info, context);
+}
+
+/// Landfall may be part of a library that the program unloads.
+[[gnu::destructor]] void stop_catching_faults() {
+  for (const Fault& fault : faults) {
+    struct sigaction current {};
+    sigaction(fault.signal, nullptr, &current);
+    if (current.sa_sigaction == handle_fault) sigaction(fault.signal, &fault.previous, nullptr);
+  }
+}
+
+bool attempt(ThreadState& state, absl::FunctionRef<void(Guard&)> work) {
+  Attempt attempt;
+  // NOLINTNEXTLINE(cert-err52-cpp)
+  if (sigsetjmp(attempt.landing, 0) != 0) {
+    state.attempt.store(nullptr, std::memory_order_relaxed);
+    return false;
+  }
+  state.attempt.store(&attempt, std::memory_order_relaxed);
+  work(attempt.guard);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  state.attempt.store(nullptr, std::memory_order_relaxed);
+  return true;
+}
+
+/// The kernel kills a process whose thread faults with the signal blocked.
+bool attempt_unblocked(ThreadState& state, absl::FunctionRef<void(Guard&)> work) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const Fault& fault : faults) sigaddset(&signals, fault.signal);
+  sigset_t before;
+  pthread_sigmask(SIG_UNBLOCK, &signals, &before);
+  if (has_state_key) {
+    pthread_setspecific(state_key, &state);
+    const bool blocks = std::ranges::any_of(
+        faults, [&](const Fault& fault) { return sigismember(&before, fault.signal) == 1; });
+    state.mask = blocks ? ThreadState::Mask::blocks_faults : ThreadState::Mask::lets_faults_in;
+  }
+  const bool is_good = attempt(state, work);
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return is_good;
+}
+
+}  // namespace
+
+void catch_faults() {
+  const std::lock_guard lock(installing);
+  if (!has_state_key && pthread_key_create(&state_key, nullptr) != 0) return;
+  has_state_key = true;
+  for (Fault& fault : faults) {
+    struct sigaction current {};
+    sigaction(fault.signal, nullptr, &current);
+    // A later handler may pass signals on to this one, which would pass them back for ever.
+    if (std::exchange(fault.was_caught, true) && is_function(current)) continue;
+    fault.previous = current;
+    struct sigaction own = current;
+    own.sa_sigaction = handle_fault;
+    // Go's runtime insists on SA_ONSTACK, and a stack overflow leaves no other stack.
+    own.sa_flags = is_function(current) ? (current.sa_flags & ~SA_RESETHAND) | SA_SIGINFO
+                                        : SA_SIGINFO | SA_ONSTACK | SA_RESTART;
+    sigaction(fault.signal, &own, nullptr);
+  }
+}
+
+/// A vector instruction may name the start of the cache line that it was to read part of.
+bool Guard::covers(const void* address) const {
+  constexpr std::uintptr_t line_bytes = 64;
+  const std::uintptr_t start = start_.load(std::memory_order_relaxed);
+  return reinterpret_cast<std::uintptr_t>(address) - (start - start % line_bytes) <
+         size_.load(std::memory_order_relaxed) + start % line_bytes;
+}
+
+/// Asking for the mask is a system call, so a thread that once let faults in is trusted to go on.
+bool guarded(absl::FunctionRef<void(Guard&)> work) {
+  ThreadState& state = this_thread;
+  return state.mask == ThreadState::Mask::lets_faults_in ? attempt(state, work)
+                                                         : attempt_unblocked(state, work);
+}
+
+bool read_guarded(std::span<const std::byte> buffer, std::span<std::byte> own) {
+  return guarded([&](Guard& guard) {
+    guard.cover(buffer);
+    std::copy_n(buffer.data(), buffer.size(), own.data());
+  });
+}
+
+bool write_guarded(std::span<std::byte> buffer, std::span<const std::byte> own) {
+  return guarded([&](Guard& guard) {
+    guard.cover(buffer);
+    std::copy_n(own.data(), buffer.size(), buffer.data());
+  });
+}
+
+}  // namespace landfall::memory
