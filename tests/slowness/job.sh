@@ -8,8 +8,10 @@ trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 start_job() {
   "$bin/landfall" run --job-dir job -n "$@" >/dev/null 2>&1 &
   launcher=$!
+  local deadline=$((SECONDS + 60))
   until [[ $("$bin/landfall" status job 2>&1) == *": $1 running"* ]]; do
     kill -0 $launcher
+    ((SECONDS < deadline)) || fail "the job's $1 ranks do not all answer: it needs more cores"
     sleep 0.5
   done
 }

@@ -19,7 +19,6 @@ namespace {
 using namespace landfall;
 using namespace std::chrono_literals;
 
-constexpr std::size_t block_bytes = 256 << 10;
 constexpr std::size_t steps_ahead = 8;
 
 class Stepper {
@@ -57,10 +56,10 @@ class Stepper {
     });
   }
 
-  /// A large job steps less often, so that its traffic fits on one host.
+  /// A large job steps less often and with smaller blocks, so that its traffic fits on one host.
   void compute() {
     const int milliseconds = std::uniform_int_distribution(45, 55)(random_);
-    std::this_thread::sleep_for(milliseconds * slowdown_ * (1 + node_.size() / 128) * 1ms);
+    std::this_thread::sleep_for(milliseconds * slowdown_ * (1 + node_.size() / 128 * 8) * 1ms);
   }
 
   static Callback checked(const auto& then) {
@@ -75,7 +74,7 @@ class Stepper {
   void receive_blocks(Tag step, const auto& then) {
     for (std::size_t i = 0; i < neighbours_.size(); ++i) {
       std::vector<char>& inbox = inboxes_.at(step % steps_ahead).at(i);
-      inbox.resize(block_bytes);
+      inbox.resize(block_.size());
       node_.receive(neighbours_[i], step, inbox, checked(then), {.label = "halo"});
     }
   }
@@ -84,7 +83,7 @@ class Stepper {
   int slowdown_;
   std::minstd_rand random_;
   std::vector<Rank> neighbours_;
-  std::vector<char> block_ = std::vector<char>(block_bytes);
+  std::vector<char> block_ = std::vector<char>(node_.size() > 128 ? 4 << 10 : 256 << 10);
   std::array<std::array<std::vector<char>, 4>, steps_ahead> inboxes_;
 };
 
