@@ -46,6 +46,12 @@ TEST_F(Load, BlamesTheRankThatDoesNotWait) {
   EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow: it waits for others 5%"));
 }
 
+TEST_F(Load, SparesARankWhoseFewSamplesProveNothing) {
+  job.ranks[3].waiting = 0.25;
+  job.ranks[3].noise = 0.4;
+  EXPECT_THAT(screen(), HasSubstr(nothing_is_slow));
+}
+
 TEST_F(Load, BlamesTheRankWithoutAFreeWorker) {
   job.ranks[3].busy = 1;
   EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow: it has no free worker"));

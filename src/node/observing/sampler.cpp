@@ -35,6 +35,16 @@ bool is_awake(pid_t thread) {
   return line.substr(line.rfind(')') + 1).starts_with(" R");
 }
 
+/// The ranks of one host take 6,400 samples a second at most, so that being watched cannot swamp
+/// it.
+int crowding_of(Engine& engine) {
+  constexpr int ranks_at_full_rate = 64;
+  int ranks = 0;
+  for (const protocol::Peer& peer : engine.peers())
+    ranks += peer.member.endpoint.address == engine.self().member.endpoint.address ? 1 : 0;
+  return (ranks + ranks_at_full_rate - 1) / ranks_at_full_rate;
+}
+
 template <wire::Packed T>
 void append(std::string& text, const T& value) {
   text.append(reinterpret_cast<const char*>(&value), sizeof value);
@@ -43,7 +53,7 @@ void append(std::string& text, const T& value) {
 }  // namespace
 
 std::string Sampler::report(Engine& engine) {
-  keep_sampling();
+  keep_sampling(crowding_of(engine));
   wire::Activity activity = activity_;
   activity.time_us = Clock::now().time_since_epoch() / 1us;
   activity.incarnation = engine.self().member.life;
@@ -62,13 +72,13 @@ std::string Sampler::report(Engine& engine) {
   return text;
 }
 
-void Sampler::keep_sampling() {
+void Sampler::keep_sampling(int crowding) {
   const std::scoped_lock lock(mutex_);
   until_ = Clock::now() + wire::observation_span;
   if (is_running_) return;
   if (thread_.joinable()) thread_.join();
   try {
-    thread_ = net::start_spare_thread([this] { run(); });
+    thread_ = net::start_spare_thread([this, crowding] { run(crowding); });
     is_running_ = true;
   } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
     // Being watched must not end a job that is short of threads. The observer sees no samples.
@@ -84,11 +94,11 @@ void Sampler::stop() {
   if (thread_.joinable()) thread_.join();
 }
 
-void Sampler::run() {
+void Sampler::run(int crowding) {
   pthread_setname_np(pthread_self(), "lf-sampler");
   // A fixed period could fall into step with the program's.
   std::minstd_rand random(Clock::now().time_since_epoch().count());
-  std::uniform_int_distribution pause_us(5'000, 15'000);
+  std::uniform_int_distribution pause_us(5'000 * crowding, 15'000 * crowding);
   std::unique_lock lock(mutex_);
   while (!wake_.wait_for(lock, pause_us(random) * 1us, [this] { return Clock::now() >= until_; })) {
     if (is_sample_posted_.exchange(true)) continue;

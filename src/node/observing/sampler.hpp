@@ -31,8 +31,8 @@ class Sampler {
     std::atomic<pid_t> worker = 0;
   };
 
-  void keep_sampling();
-  void run();
+  void keep_sampling(int crowding);
+  void run(int crowding);
   void sample(protocol::Engine& engine, bool is_worker_awake);
   void sample_workers(protocol::Ledger& ledger);
 

@@ -1,6 +1,7 @@
 #include "cli/status/activity.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "wire/handshake.hpp"
 
@@ -25,7 +26,9 @@ void add_rank(Rank rank, const Reading& before, const Reading& after, JobLoad& j
                        .busy = of_rank(&Activity::busy) / samples,
                        .awake = of_rank(&Activity::awake) / samples,
                        .messages_per_second = of_rank(&Activity::messages) / seconds,
-                       .pending_operations = after.activity.pending_operations});
+                       .pending_operations = after.activity.pending_operations,
+                       // Four standard deviations, at the worst.
+                       .noise = 2 / std::sqrt(samples)});
   for (const LinkActivity& link : after.links) {
     const auto found = std::ranges::lower_bound(before.links, link.peer, {}, &LinkActivity::peer);
     const LinkActivity earlier =

@@ -35,6 +35,7 @@ struct RankLoad {
   double awake = 0;
   double messages_per_second = 0;
   std::uint64_t pending_operations = 0;
+  double noise = 0;  ///< The most that chance is likely to add to a share.
 };
 
 /// What a job did between two readings.

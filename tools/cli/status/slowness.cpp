@@ -102,7 +102,7 @@ Slowness find_slowness(const JobLoad& job) {
     const auto by = [&](double RankLoad::*sign) { return SlowRank{load, sign, typical.*sign}; };
     const std::array signs{by(&RankLoad::waiting), by(&RankLoad::busy), by(&RankLoad::awake)};
     const SlowRank& rank = *std::ranges::max_element(signs, {}, excess);
-    if (awaited[load.rank] >= telling_share && excess(rank) >= telling_share)
+    if (awaited[load.rank] >= telling_share && excess(rank) >= std::max(telling_share, load.noise))
       found.ranks.push_back(rank);
   }
   std::ranges::stable_sort(found.ranks, std::greater{}, excess);
