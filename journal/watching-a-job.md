@@ -1,0 +1,62 @@
+# Watching a job
+
+## The problem
+
+In a model-made trial, `landfall status` put a slow rank first in 1 sample of 20 and a slow link in none.
+It reported a circle of waits in 17 of 20 samples of a healthy job. There was no endpoint to scrape, and
+no history. [docs/slow-jobs.md](../docs/slow-jobs.md) and [docs/metrics.md](../docs/metrics.md) describe the result.
+
+## How to find what is slow
+
+| Option | Verdict |
+|---|---|
+| One snapshot of who waits for whom | The figures above. At any moment of a healthy job, somebody waits |
+| Each peer's send latency | It includes the wait for a late receive. In the trial a slow rank looked like a slow link |
+| Time every wait, always | Not built: it would tax every message for a rare question |
+| **Sample each rank while an observer asks** | Chosen. Right in 160 of 160 samples on 64 ranks, 40 of them healthy |
+
+Waiting spreads from a slow rank to all others, so the culprit is the rank that does not wait. A runtime
+that posts receives far ahead always waits, so a rank also samples whether a worker is free. Links are
+judged by the kernel's queues, which a late receiver does not fill.
+
+The test program sleeps instead of computing, and its load is even. Ranks that really compute, and uneven
+graphs, have not been counted. `status` now reports a circle in 0 of 20 samples of that program.
+
+## Watching swamped a crowded host
+
+At first every rank took 100 samples a second. A host's ranks now share 6,400. Fewer samples are
+noisier, so a rank must also differ by four standard deviations to be blamed. On 4 cores:
+
+| Ranks | 100 samples a second each | 6,400 in all |
+|---|---|---|
+| 256 | A screen every 1.2 s at most. One of 11 also blamed a healthy rank | Not run |
+| 512 | No screen in 12 s, and later 11 ranks answered | A screen every 1.1 s at most, with all ranks |
+| 1,000 | No screen | No screen |
+
+The last row says little about `top`: 1,000 nearly idle ranks took 3.8 of the 4 cores unwatched, mostly
+in `lf-health` and `lf-control`. At 512 ranks `top` itself uses 70 ms of CPU for a screen. The slow rank
+was not named there, but a step took 1.7 s and the run was short, so its delay had little time to spread.
+
+## What it costs
+
+Five alternating runs on 32 idle cores: the median, then the worst. The parent commit ran twice in each
+round, so its two columns show the noise. The trace was on through `LANDFALL_TRACE=1`.
+
+| Row of the gate | Parent | Parent again | By default | Tracing | Tracing against default |
+|---|---|---|---|---|---|
+| cg-8x4, s | 2.65 2.70 | 2.68 2.74 | 2.70 2.72 | 2.70 2.76 | 0% |
+| chain-record, s | 1.18 1.28 | 1.11 1.20 | 1.12 1.32 | 1.21 1.35 | +8% |
+| chain-200k, s | 0.660 0.690 | 0.689 0.717 | 0.666 0.719 | 0.650 0.730 | -2% |
+| rate-1k, M/s | 0.291 0.252 | 0.288 0.252 | 0.276 0.269 | 0.286 0.262 | +4% |
+| rate-50k, M/s | 0.234 0.225 | 0.239 0.233 | 0.229 0.223 | 0.230 0.220 | 0% |
+| bulk-4m, GB/s | 4.81 3.97 | 5.57 4.87 | 5.20 4.46 | 5.00 4.66 | -4% |
+
+The gate finds no loss in either case. The aim of under 5% while tracing is missed on chain-record, where
+the parent's own two columns differ by 6%. The cause was not looked for. These runs predate the copying
+of buffers in place, and a faster message makes the trace's share larger.
+
+## Mistakes found in review
+
+- The store's transfers complete on the control thread, so traces had none of them.
+- The ring outlived a trace, and `--past` then showed it as the last seconds.
+- The alert for a lost rank would have fired for ever in a job that retired the rank and went on.
