@@ -30,6 +30,9 @@ class HealthLoop final : public protocol::HealthHost {
   void stop();
 
   protocol::Opened dial(const wire::Endpoint& endpoint) override;
+  protocol::Opened dial_for_data(const wire::Endpoint& endpoint) override {
+    return network_.dial(endpoint);
+  }
   protocol::Opened accept() override;
   void set_accepting(bool accepting) override {
     network_.set_accepting(protocol::health_loop, accepting);
@@ -47,7 +50,7 @@ class HealthLoop final : public protocol::HealthHost {
     return opened;
   }
 
-  /// These are held open, so that an application that uses up the rest cannot stop the probes.
+  /// These are held open, so that an application that uses up the rest cannot jam the listener.
   static constexpr std::size_t reserved_descriptors = 2;
 
  private:

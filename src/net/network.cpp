@@ -57,7 +57,7 @@ class Network::TcpSocket final : public protocol::Socket {
           loop == protocol::control_loop ? most_unsent_record_bytes : most_unsent_chunk_bytes);
     }
     poller_ = &network_.poller(loop);
-    const std::uint32_t events = writable ? EPOLLIN | EPOLLOUT : EPOLLIN;
+    const std::uint32_t events = (ignores_input_ ? 0U : EPOLLIN) | (writable ? EPOLLOUT : 0U);
     // The protocol's timers replace a connection that has gone quiet, as after any other fault.
     if (!poller_->try_to_watch(descriptor_.get(), token, events, is_new)) shut_down();
   }
@@ -65,6 +65,8 @@ class Network::TcpSocket final : public protocol::Socket {
   void unwatch() override {
     if (poller_ != nullptr) std::exchange(poller_, nullptr)->unwatch(descriptor_.get());
   }
+
+  void ignore_input(bool ignores) override { ignores_input_ = ignores; }
 
   void shut_down() override {
     unwatch();
@@ -77,14 +79,6 @@ class Network::TcpSocket final : public protocol::Socket {
   }
 
   [[nodiscard]] bool is_connected() const override { return os::is_connected(descriptor_); }
-
-  [[nodiscard]] protocol::Ports ports() const override {
-    return {port_by(getsockname), port_by(getpeername)};
-  }
-
-  [[nodiscard]] bool has_large_packets() const override {
-    return !os::has_small_packets(descriptor_);
-  }
 
   [[nodiscard]] protocol::Duration round_trip() const override {
     const tcp_info info = statistics();
@@ -142,13 +136,6 @@ class Network::TcpSocket final : public protocol::Socket {
     return fewest_segments * segment_bytes_;
   }
 
-  std::uint16_t port_by(decltype(getsockname) ask) const {
-    sockaddr_storage storage{};
-    socklen_t length = sizeof storage;
-    auto& address = reinterpret_cast<sockaddr&>(storage);
-    return ask(descriptor_.get(), &address, &length) == 0 ? os::endpoint_of(address).port : 0;
-  }
-
   [[nodiscard]] bool is_half_full() const {
     std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
     socklen_t length = sizeof memory;
@@ -187,6 +174,7 @@ class Network::TcpSocket final : public protocol::Socket {
   Poller* poller_ = nullptr;
   std::size_t segment_bytes_ = 0;
   bool resets_ = false;
+  bool ignores_input_ = false;
 };
 
 Network::Network(std::vector<os::Descriptor> listeners, unsigned movers,

@@ -89,13 +89,6 @@ Descriptor start_connecting(const wire::Endpoint& endpoint, Packets packets,
   return socket;
 }
 
-bool has_small_packets(const Descriptor& socket) {
-  int bytes = 0;
-  socklen_t length = sizeof bytes;
-  getsockopt(socket.get(), IPPROTO_TCP, TCP_MAXSEG, &bytes, &length);
-  return bytes <= small_segment_bytes;
-}
-
 bool is_vacant(const wire::Endpoint& endpoint) {
   constexpr int on = 1;
   const SocketAddress address(endpoint);

@@ -42,7 +42,5 @@ Descriptor start_connecting(const wire::Endpoint& endpoint, Packets packets = Pa
 /// Whether nothing listens at an endpoint of this host. It does not keep anybody from the port.
 bool is_vacant(const wire::Endpoint& endpoint);
 bool is_connected(const Descriptor& socket);
-/// Also true of the end that accepted a connection which was started so.
-bool has_small_packets(const Descriptor& socket);
 
 }  // namespace landfall::os

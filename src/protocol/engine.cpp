@@ -69,11 +69,8 @@ void Engine::handle_tick() {
 }
 
 void Engine::sweep_peers() {
-  auto changes = watchlist_.continue_sweep([this](Rank rank) {
-    using enum Watchlist::Need;
-    if (!sessions_.review(peers_[rank])) return nothing;
-    return sessions_.is_closing() || messaging_.has_operations_with(peers_[rank]) ? path : process;
-  });
+  auto changes =
+      watchlist_.continue_sweep([this](Rank rank) { return sessions_.review(peers_[rank]); });
   if (changes.empty()) return;
   host_.tell_health([changes = std::move(changes), since = watchlist_.changed_since()](
                         Health& health) { health.set_awaited(changes, since); },
@@ -122,6 +119,7 @@ void Engine::report_tile_trouble(Rank rank, const wire::TileTrouble& trouble,
                                  const std::string& why) {
   const Peer& peer = peers_[rank];
   if (!peer.is_live()) return;
+  connector_.note_trouble(rank);
   tell_health([member = peer.member, session = peer.session, trouble, why](Health& health) {
     health.report_tile_trouble(member, session, trouble, why);
   });
@@ -152,6 +150,10 @@ void Engine::handle_caller(Caller caller) {
 void Engine::handle_question_about_call(Rank asker, Token call) {
   if (connector_.has_challenged_all())
     tell_health([=](Health& health) { health.deny_call(asker, call); });
+}
+
+void Engine::handle_route(const wire::Member& member, const Route& route, bool is_news) {
+  if (Peer* const peer = find(member)) sessions_.reroute(*peer, route, is_news);
 }
 
 void Engine::handle_findings(const FailureDetector::Findings& findings) {

@@ -82,6 +82,10 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   void handle_challenge_lost(Rank rank, Token call) override {
     connector_.handle_challenge_lost(rank, call);
   }
+  void handle_route(const wire::Member& member, const Route& route, bool is_news) override;
+  void handle_call_back(Rank peer, Token dial, std::unique_ptr<Socket> socket) override {
+    connector_.handle_call_back(peer, dial, std::move(socket));
+  }
   void handle_findings(const FailureDetector::Findings& findings) override;
   void handle_crash(const wire::Member& member, const std::string& why) override;
   void handle_session_ended(const wire::Member& member, std::uint64_t session,

@@ -50,27 +50,28 @@ enum class Purpose : std::uint8_t {
   fence,    ///< Its report lists the log's vacancies, and the answer's lists `Standing`s.
   health,   ///< Carries heartbeats and news, whatever the state of the session.
   log,      ///< Reads the job's log from its keeper, and may offer an entry.
+  // These concern routes.
+  trial,      ///< Tests a route. `session` says which: 0 direct, 1 a call back, or 2 + the relay.
+  call_back,  ///< The acceptor asked for it, for its dial `session`. The two then swap roles.
+  relay,      ///< The acceptor is to dial rank `session`, and pass on all that follows.
   // These come from observers, who need the key but not the job's id.
   status,  ///< `accepted` brings a report in JSON.
   roster,  ///< Answered as `join` is.
 };
 
-/// The dialler's first byte. It proves nothing, and only says which thread is to take the call.
+constexpr bool is_about_routes(Purpose purpose) {
+  return purpose >= Purpose::trial && purpose <= Purpose::relay;
+}
+
+/// The dialler's first byte. It proves nothing, and only says which part is to take the call.
 constexpr std::byte knock_for(Purpose purpose) {
+  if (is_about_routes(purpose)) return std::byte{0xA5};
   return purpose == Purpose::health ? std::byte{0xC7} : std::byte{0xF8};
 }
 constexpr bool is_knock(std::byte byte) {
-  return byte == knock_for(Purpose::health) || byte == knock_for(Purpose::control);
+  return byte == knock_for(Purpose::health) || byte == knock_for(Purpose::control) ||
+         byte == knock_for(Purpose::trial);
 }
-
-/// A path probe's knock. Either thread answers it, and hangs up.
-inline constexpr std::byte probe_knock{0xA5};
-struct ProbeAnswer {
-  std::byte knock = probe_knock;
-  /// A probe asks for small ones. A proxy's own connection does not, even if it keeps the port.
-  std::uint8_t has_large_packets = 0;
-  std::uint16_t port = 0;  ///< That the probe came from. Most proxies change it.
-};
 
 enum class Verdict : std::uint8_t {
   accepted,

@@ -31,20 +31,17 @@ struct Notice {
   enum class Kind : std::uint32_t {
     loss,             ///< Its peer has ended their session. The reason follows as text.
     acknowledgement,  ///< Of a loss.
-    call_back,     ///< Its peer's probes go unanswered, so it is to try the path from its end. The
-                   ///< asker's clock follows.
-    stall,         ///< Its peer's frames do not get through. That is a loss if it waits for any.
+    call_back,        ///< Its peer's calls do not get through, so it is to call for it.
+    stall,            ///< Its peer's frames do not get through. That is a loss if it waits for any.
     any_caller,    ///< Its peer's call has had no challenge. Is any caller still waiting for one?
     no_caller,     ///< The answer, which is sent only if none is.
     tile_trouble,  ///< Its peer keeps failing to pull from it. A `TileTrouble` and a reason follow.
-    path_proof,    ///< The other answer to `call_back`: its peer's own probes have got through.
   };
 
   std::uint64_t from_life = 0;
   std::uint64_t to_life = 0;
-  /// 0 if a replacement's first session has yet to begin. In a `call_back` it is the milliseconds
-  /// for which probes have gone unanswered. In a question or answer about callers it names the
-  /// call. In a `path_proof` it is a time on its reader's clock, by which the proof is dated.
+  /// 0 if a replacement's first session has yet to begin. In a `call_back`, and in a question
+  /// or answer about callers, it names the call.
   std::uint64_t session = 0;
   Rank from = 0;
   Rank to = 0;

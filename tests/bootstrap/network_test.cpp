@@ -264,11 +264,13 @@ TEST(Firewalls, ARootBehindATranslatedNameAdvertisesTheAddressThatWasDialled) {
   EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.77.0.1", "10.9.0.2"));
 }
 
-std::vector<Node> join_one_on_each(const ThreeHosts& hosts, ThreadPool& pool) {
+std::vector<Node> join_one_on_each(const ThreeHosts& hosts, ThreadPool& pool,
+                                   std::uint32_t max_sockets = 0) {
   std::vector<std::future<Node>> joinings;
   for (const Host* host : {&hosts.a, &hosts.b, &hosts.c}) {
     Options options = hosts.files.by_folder(joinings.size(), 3);
     options.interface.clear();
+    options.max_sockets = max_sockets;
     joinings.push_back(host->start([&pool, options] { return Node::join(options, pool); }));
   }
   std::vector<Node> nodes;
@@ -277,16 +279,26 @@ std::vector<Node> join_one_on_each(const ThreeHosts& hosts, ThreadPool& pool) {
   return nodes;
 }
 
-TEST(Firewalls, HostsThatReachOnlyTheRootAreToldSoWhenTheyLoseEachOther) {
+TEST(Firewalls, HostsThatReachOnlyTheRootTradeThroughIt) {
   if (!isolate()) return;
   const ThreeHosts hosts;
   ThreadPool pool(1, WorkerClass::normal);
   const std::vector<Node> nodes = join_one_on_each(hosts, pool);
+  constexpr std::size_t tile_bytes = 8 << 20;
+  const std::array transfers{
+      receive(nodes[1], 2, 0, tile_bytes), receive(nodes[2], 1, 0, tile_bytes),
+      send(nodes[1], 2, 0, pattern(tile_bytes)), send(nodes[2], 1, 0, pattern(tile_bytes))};
+  for (const Transfer& transfer : transfers) EXPECT_THAT(transfer.wait(), Succeeded());
+}
+
+TEST(Firewalls, HostsThatReachOnlyTheRootAreToldSoWhenTheyLoseEachOther) {
+  if (!isolate()) return;
+  const ThreeHosts hosts;
+  ThreadPool pool(1, WorkerClass::normal);
+  const std::vector<Node> nodes = join_one_on_each(hosts, pool, 32);  // Too few to relay.
   const Transfer received = receive(nodes[2], 1, 0, 100);
   const Transfer sent = send(nodes[1], 2, 0, pattern(100));
-  // The second is the probes' verdict, which comes a second later.
-  const auto blames_the_path =
-      testing::AnyOf(Says("every host must reach every other"), Says("on the path", "is running"));
+  const auto blames_the_path = Says("have yet to connect, directly or through another rank");
   EXPECT_THAT(sent.wait().error.message, blames_the_path);
   EXPECT_THAT(received.wait().error.message, blames_the_path);
 }

@@ -431,6 +431,13 @@ TEST_F(Checker, CutUnderFiveSecondsLosesAPeer) {
   breaks("healthy_pair");
 }
 
+TEST_F(Checker, DeadLinkWithADetourLosesAPeer) {
+  fault(Kind::dead_link, 0, 10, 22, only(1));
+  apart(0, 1, 16, 23);
+  apart(1, 0, 16, 23);
+  breaks("healthy_pair");
+}
+
 TEST_F(Checker, PauseUnderFiveSecondsLosesAPeer) {
   fault(Kind::stop, 1, 10, 14.9);
   apart(0, 1, 15, 16);

@@ -30,5 +30,14 @@ TEST(Chaos, FaultsOfSingleConnectionsHitPacketsAndKeepThePromises) {
               testing::ContainsRegex("; [1-9][0-9]* packets hit"));
 }
 
+TEST(Chaos, DeadLinksFailNothing) {
+  const auto report = nlohmann::json::parse(
+      launch::run_command({LANDFALL_COMMAND, "chaos", "--faults=links", "--seed=1", "--seconds=20",
+                           "--ranks=4", "--messages=2000", "--bytes=10000000", "--json"}));
+  EXPECT_EQ(report["violations"], 0) << report.dump(2);
+  EXPECT_GT(report["operations"], 1000);
+  EXPECT_GT(report["faults"], 1);
+}
+
 }  // namespace
 }  // namespace landfall::chaos

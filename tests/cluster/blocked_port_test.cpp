@@ -9,7 +9,7 @@
 namespace landfall::test {
 namespace {
 
-TEST(BlockedPort, OfATileSenderFailsBothEndsInTime) {
+void block_the_senders_port(bool may_call_back) {
   constexpr Rank sender = 0;
   constexpr Rank receiver = 1;
   constexpr std::size_t size = 8 * mib;
@@ -34,12 +34,17 @@ TEST(BlockedPort, OfATileSenderFailsBothEndsInTime) {
     job.await("fault");
 
     const Transfer tile = move_tile();
-    EXPECT_TRUE(job.fails_in_time(tile));
-    EXPECT_THAT(tile.wait().error.message, testing::HasSubstr("a large message"));
+    if (may_call_back) {
+      EXPECT_THAT(tile.wait(), Succeeded());
+    } else {
+      EXPECT_TRUE(job.fails_in_time(tile));
+      EXPECT_THAT(tile.wait().error.message, testing::HasSubstr("a large message"));
+    }
     job.meet("noticed", 2);
   });
   job.await("warm", 2);
   job.inject([&] {
+    if (!may_call_back) filter_input(job, receiver, "tcp flags syn / syn,ack drop");
     job.run_on(sender,
                {"/usr/sbin/nft", fmt::format("table inet wall {{ "
                                              "chain in {{ type filter hook input priority 0; "
@@ -48,6 +53,12 @@ TEST(BlockedPort, OfATileSenderFailsBothEndsInTime) {
                                              "tcp sport {0} drop; }}; }}",
                                              job.count("port"))});
   });
+}
+
+TEST(BlockedPort, OfATileSenderThatCanCallBackFailsNothing) { block_the_senders_port(true); }
+
+TEST(BlockedPort, OfATileSenderThatCannotCallBackFailsBothEndsInTime) {
+  block_the_senders_port(false);
 }
 
 }  // namespace

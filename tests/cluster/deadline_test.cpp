@@ -16,11 +16,12 @@ using testing::ContainsRegex;
 /// Lets the connections that joining made close, so that they prove nothing about a path.
 constexpr auto settling_time = 3s;
 
-/// Every rank waits for any other. The two ends of the link have never exchanged a message.
+/// Every rank waits for any other. The two ends of the link have never exchanged a message, and
+/// there is no detour.
 void cut_one_quiet_link(Rank ranks) {
   const Rank near_end = 3;
   const Rank far_end = 2 + ranks / 2;
-  Scenario job({.ranks = ranks, .own_networks = true});
+  Scenario job({.ranks = ranks, .own_networks = true, .configure = without_relays});
   job.start([&](Node& node) {
     const auto received = receive(node, Sources::any(), never_sent, 0);
     job.mark("posted");
@@ -171,6 +172,8 @@ class MutualLoss : public testing::TestWithParam<Rank> {
       if (node.rank() == 0) {
         const auto received = receive(node, GetParam(), never_sent, 0);
         job_.mark("ready");
+        job_.await("fault");
+        EXPECT_TRUE(job_.fails_in_time(send(node, GetParam(), never_received, {})));
         EXPECT_TRUE(job_.fails_in_time(received));
         job_.mark("lost");
       }
@@ -181,7 +184,7 @@ class MutualLoss : public testing::TestWithParam<Rank> {
     std::this_thread::sleep_for(settling_time);
   }
 
-  Scenario job_{{.ranks = ranks, .own_networks = true}};
+  Scenario job_{{.ranks = ranks, .own_networks = true, .configure = without_relays}};
 };
 
 INSTANTIATE_TEST_SUITE_P(, MutualLoss, testing::Values(1, 5), [](const auto& info) {

@@ -251,12 +251,14 @@ TEST(Failure, OfAProcessOnTheSameHostIsNoticedAtOnce) {
 
 TEST(Failure, OfOneLinkEvictsNeitherEndElsewhere) {
   constexpr Rank ranks = 14;
-  Scenario job({.ranks = ranks, .own_networks = true});
+  Scenario job({.ranks = ranks, .own_networks = true, .configure = without_relays});
   job.start([&](Node& node) {
     node.watch(Sources::any());
     if (node.rank() < 2) {
       const auto sent = send(node, 1 - node.rank(), never_received, {});
       job.mark("ready");
+      job.await("fault");
+      EXPECT_TRUE(job.fails_in_time(send(node, 1 - node.rank(), never_received, {})));
       EXPECT_TRUE(job.fails_in_time(sent));
       job.mark("noticed");
       for (Rank other = 2; other < ranks; ++other) trade(node, other, records);

@@ -24,7 +24,7 @@ std::string present_connections(Scenario& job, Rank rank, std::string_view verdi
   return rules;
 }
 
-TEST(FlowFault, SilentConnectionsToASenderThatTakesNoCallsEndInTime) {
+TEST(FlowFault, SilentConnectionsBetweenRanksThatTakeNoCallsEndInTime) {
   constexpr std::size_t size = 8 * mib;
   Scenario job({.ranks = 2, .own_networks = true});
   const auto post = [](const Node& node) {
@@ -45,7 +45,7 @@ TEST(FlowFault, SilentConnectionsToASenderThatTakesNoCallsEndInTime) {
     const std::string at_receiver = present_connections(job, receiver, "drop");
     filter_input(job, sender,
                  present_connections(job, sender, "drop") + "tcp flags syn / syn,ack drop");
-    filter_input(job, receiver, at_receiver + "accept");
+    filter_input(job, receiver, at_receiver + "tcp flags syn / syn,ack drop");
   });
   job.await("checked", 2);
   job.kill({sender, receiver});
@@ -72,7 +72,10 @@ TEST(FlowFault, ATileThatCannotBePulledFailsItsSendAlthoughTheReceiverStops) {
     job.linger("checked");
   });
   job.await("warm", 2);
-  job.inject([&] { filter_input(job, sender, fmt::format("{}reject with tcp reset", calls)); });
+  job.inject([&] {
+    for (const Rank rank : {sender, receiver})
+      filter_input(job, rank, fmt::format("{}reject with tcp reset", calls));
+  });
   job.await("posted");
   std::this_thread::sleep_for(5s);
   job.stop(receiver);
@@ -114,7 +117,6 @@ TEST(FlowFault, ALossReachesAPeerThatOnlyRecordsReach) {
   job.kill({sender, receiver});
 }
 
-/// It has too few sockets to call all who wait for it back in time.
 TEST(FlowFault, ARankWithFewSocketsThatTakesNoCallsIsLostByNobodyWhoWaitsForIt) {
   constexpr Rank ranks = 56;
   Scenario job({.ranks = ranks, .own_networks = true, .configure = [](Options& options) {
@@ -150,6 +152,7 @@ TEST(FlowFault, CallsWhoseCallerIsNeverHeardFailATileInTime) {
   job.await("warm", 2);
   job.inject([&] {
     filter_input(job, sender, present_connections(job, sender, "accept") + "tcp flags psh drop");
+    filter_input(job, receiver, fmt::format("{}drop", calls));  // So that no call back helps.
   });
   job.await("checked", 2);
   job.kill({sender, receiver});

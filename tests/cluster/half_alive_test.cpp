@@ -89,7 +89,7 @@ TEST(HalfAlive, ASenderWithoutDescriptorsFailsBothEndsAndNamesTheLimit) {
 
 TEST(HalfAlive, AReceiverWithoutDescriptorsFailsBothEnds) { send_without_descriptors(1); }
 
-/// Rank 5 is no neighbour of rank 0, so only probes can show whether the path between them works.
+/// Rank 5 is no neighbour of rank 0, so only other ranks can show whether it runs.
 TEST(HalfAlive, ARankWithoutDescriptorsLosesTheQuietPeerThatIsCutOffAndNoOther) {
   if (!may_run_out_of_descriptors) GTEST_SKIP() << "the sanitizer needs spare descriptors";
   constexpr Rank ranks = 12;
@@ -114,13 +114,13 @@ TEST(HalfAlive, ARankWithoutDescriptorsLosesTheQuietPeerThatIsCutOffAndNoOther) 
   });
   job.await("exhausted");
   std::this_thread::sleep_for(1s);
-  job.cut_both_ways({0}, {1, 5});
+  job.cut_both_ways({0, 2, 3, 4, 6, 7, 8, 9, 10, 11}, {1, 5});
 }
 
 /// At this rate the stopped sender's kernel goes on sending for seconds.
 void stop_a_sender_on_a_very_slow_link(std::size_t bytes, std::size_t count) {
   Scenario job({.ranks = 2, .own_networks = true});
-  // The queue is short, so that heartbeats and probes get through while the data drains.
+  // The queue is short, so that heartbeats and calls get through while the data drains.
   job.prepare([&] {
     job.run_on(0,
                {"sh", "-c",

@@ -52,7 +52,7 @@ INSTANTIATE_TEST_SUITE_P(, ProxiedLink, testing::Values(3, 12), testing::PrintTo
 TEST_P(ProxiedLink, ThatIsCutFailsBothEndsInTimeAndNobodyElse) {
   const Rank ranks = GetParam();
   const Rank far_end = std::min<Rank>(ranks - 1, 5);
-  Scenario job({.ranks = ranks, .own_networks = true});
+  Scenario job({.ranks = ranks, .own_networks = true, .configure = without_relays});
   start_behind_proxies(job, [&](const Node& node) {
     const auto received = receive(node, Sources::any(), never_sent, 0);
     job.mark("posted");
@@ -74,9 +74,9 @@ TEST_P(ProxiedLink, ThatIsCutFailsBothEndsInTimeAndNobodyElse) {
   job.cut_both_ways({0}, {far_end});
 }
 
-TEST(ProxyThatKeepsTheCallersPort, HidesNoCutBetweenQuietRanks) {
+TEST(ProxyThatKeepsTheCallersPort, HidesNoCutFromASend) {
   const auto proxy_address = [](Rank rank) { return fmt::format("198.18.1.{}", rank + 1); };
-  Scenario job({.ranks = 3, .own_networks = true});
+  Scenario job({.ranks = 3, .own_networks = true, .configure = without_relays});
   job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
     launch::run_command({"/sbin/ip", "address", "add", proxy_address(options.rank), "dev", "lo"});
     Proxy::start().keep_ports_on(proxy_address(options.rank));
@@ -85,6 +85,7 @@ TEST(ProxyThatKeepsTheCallersPort, HidesNoCutBetweenQuietRanks) {
     const auto received = receive(node, 1, never_sent, 0);
     job.mark("ready");
     job.await("fault");
+    EXPECT_TRUE(job.fails_in_time(send(node, 1, never_received, {})));
     EXPECT_TRUE(job.fails_in_time(received));
     job.mark("checked");
   });
@@ -101,8 +102,7 @@ TEST(ProxyThatKeepsTheCallersPort, HidesNoCutBetweenQuietRanks) {
   job.kill({1, 2});
 }
 
-/// Each of the other 63 hosts may probe it once in 2 s.
-TEST(SynLimit, BelowTheRateOfProbesLosesNobodyAndRaisesNoRate) {
+TEST(SynLimit, OnAHostThatAllCallLosesNobodyAndRaisesNoRate) {
   constexpr Rank ranks = sanitized ? 32 : 64;
   constexpr Rank limited = 7;
   Scenario job({.ranks = ranks, .own_networks = true});
@@ -110,6 +110,13 @@ TEST(SynLimit, BelowTheRateOfProbesLosesNobodyAndRaisesNoRate) {
     const auto received = receive(node, Sources::any(), never_sent, 0);
     const auto by_name = receive(node, limited, never_sent, 0);
     job.mark("posted");
+    job.await("limited");
+    if (node.rank() == limited) {
+      for (Rank count = 1; count < ranks; ++count)
+        EXPECT_THAT(receive(node, Sources::any(), tag, 8).wait(), Succeeded());
+    } else {
+      EXPECT_THAT(send(node, limited, tag, pattern(8)).wait(), Succeeded());
+    }
     job.await("counted");
     EXPECT_TRUE(has_lost_nobody(node));
     job.meet("checked", ranks);
@@ -125,6 +132,7 @@ TEST(SynLimit, BelowTheRateOfProbesLosesNobodyAndRaisesNoRate) {
            "0; "
            "tcp flags syn / syn,ack counter name calls limit rate over {}/second drop; }}; }}",
            ranks / 3)});
+  job.mark("limited");
   std::this_thread::sleep_for(24s);
   const std::string text = job.run_on(limited, {"/usr/sbin/nft", "list counter inet wall calls"});
   const int syns = std::stoi(text.substr(text.find("packets") + std::size("packets")));

@@ -21,27 +21,41 @@ INSTANTIATE_TEST_SUITE_P(, StalledDial, testing::Values(std::pair(1, 8 * mib), s
                          });
 
 /// As behind a stateful firewall on an asymmetric route.
-TEST_P(StalledDial, ThatPassesOnlyTheSynFailsBothEndsInTime) {
-  const Rank dialler = GetParam().first;
-  const std::size_t size = GetParam().second;
+void pass_only_the_syn(Rank dialler, std::size_t size, bool may_call_back) {
   Scenario job({.ranks = 2, .own_networks = true});
   job.start([&](Node& node) {
     if (dialler == 1) catch_up(node, 1 - node.rank());
     std::this_thread::sleep_for(1s);
     job.mark("connected");
     job.await("fault");
-    EXPECT_TRUE(job.fails_in_time(node.rank() == 0 ? send(node, 1, tag, pattern(size))
-                                                   : receive(node, 0, tag, size)));
-    job.meet("failed", 2);
+    const Transfer transfer =
+        node.rank() == 0 ? send(node, 1, tag, pattern(size)) : receive(node, 0, tag, size);
+    if (may_call_back) {
+      EXPECT_THAT(transfer.wait(), Succeeded());
+    } else {
+      EXPECT_TRUE(job.fails_in_time(transfer));
+    }
+    job.meet("ended", 2);
   });
   job.await("connected", 2);
   job.inject([&] {
-    job.run_on(dialler, {"/usr/sbin/nft",
-                         "table inet wall { set dials { type inet_service; flags dynamic; }; "
-                         "chain out { type filter hook output priority 0; "
-                         "tcp flags syn / syn,ack add @dials { tcp sport } accept; "
-                         "tcp sport @dials drop; }; }"});
+    for (const Rank rank : {0, 1}) {
+      if (may_call_back && rank != dialler) continue;
+      job.run_on(rank, {"/usr/sbin/nft",
+                        "table inet wall { set dials { type inet_service; flags dynamic; }; "
+                        "chain out { type filter hook output priority 0; "
+                        "tcp flags syn / syn,ack add @dials { tcp sport } accept; "
+                        "tcp sport @dials drop; }; }"});
+    }
   });
+}
+
+TEST_P(StalledDial, ThatPassesOnlyTheSynFailsNothingIfThePeerCanCallBack) {
+  pass_only_the_syn(GetParam().first, GetParam().second, true);
+}
+
+TEST_P(StalledDial, ThatPassesOnlyTheSynFailsBothEndsInTime) {
+  pass_only_the_syn(GetParam().first, GetParam().second, false);
 }
 
 /// The rank's own ports, of its listener and its present connections, as a set for nft.

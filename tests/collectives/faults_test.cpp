@@ -91,8 +91,22 @@ TEST_P(CollectiveFault, InMidFlightFailsEveryoneAndSurvivorsCarryOn) {
   strike();
 }
 
-TEST(CollectiveFaults, OneBadLinkFailsMembersThatLostNobody) {
+TEST(CollectiveFaults, OneBadLinkWithADetourFailsNothing) {
   Scenario job({.ranks = 4, .own_networks = true});
+  job.start([&](Node& node) {
+    job.mark("joined");
+    job.await("fault");
+    EXPECT_THAT(barrier(node), Succeeded());
+    job.meet("done", 4);
+  });
+  job.await("joined", 4);
+  job.cut_both_ways({0}, {3});
+}
+
+TEST(CollectiveFaults, OneBadLinkWithNoDetourFailsMembersThatLostNobody) {
+  Scenario job({.ranks = 4, .own_networks = true, .configure = [](Options& options) {
+                  options.max_sockets = 32;  // Too few to relay.
+                }});
   job.start([&](Node& node) {
     job.mark("joined");
     job.await("fault");

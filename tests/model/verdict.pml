@@ -3,19 +3,20 @@
  * Four ranks have health connections in a ring. Ranks 0 and 2 await each other, and 1 and 3 relay.
  * A tick is one heartbeat period, 0.4 s. dating.pml shows that proofs are true, so here a heartbeat
  * is just a row of ages. The network is as slow as the design allows: a proof moves one hop a tick,
- * a cut connection stays down until a dial replaces it, and probes are never retried early.
+ * a cut connection stays down until a dial replaces it.
  *
  * Scenarios, of which exactly one must be defined:
  *   HICCUP       Any ranks pause, or any links are cut, for up to 5.2 s. Nobody is lost.
  *   SILENT       Relays stop for good, at any times. Nobody is lost.
  *   BOTH         A hiccup of up to 4.8 s while relays stop. Nobody is lost.
  *   SUSPENSION   All ranks pause for any time, with up to 5.2 s of skew. Nobody is lost.
- *   FAILURE      Rank 2 stops or is cut from rank 0 for good, and others pause. It is lost in 8 s.
+ *   FAILURE      Rank 2 stops or is partitioned from rank 0 for good, and others pause. It is lost
+ *                in 8 s.
  *   OUTAGE       A pause or cut of any length. If one end loses the other, both do within 10 s.
  * With HALVES as well, the only fault is a cut between ranks {0, 3} and {1, 2}.
  *
  * Switches that remove a rule:
- *   NO_RING_DIALS, NO_PROBES, NO_LAST_RETRY, NO_NOTICE
+ *   NO_RING_DIALS, NO_NOTICE
  *   HANDSHAKE_ONLY       A dial to a suspect proves that rank, and does nothing else.
  *   COUNT_OWN_PAUSES     The verdict's clock runs while this rank is paused.
  *   RELAY_FIRST_PROOFS   A replacement dates its first proofs from its start, and relays them.
@@ -29,8 +30,6 @@
 
 #define SUSPECT_AGE 6     /* 2.4 s */
 #define LOST_AGE 19       /* 7.6 s */
-#define PROBE_PERIOD 5    /* 2.0 s */
-#define LAST_RETRY 13     /* 5.2 s */
 #define LOSS_BOUND 20     /* 8.0 s */
 #define MUTUAL_BOUND 25   /* 10.0 s */
 #ifdef BOTH
@@ -64,9 +63,7 @@
 
 typedef End {
   bool waits, lost, notice_due;
-  byte process_age, path_age;  /* Counted from the start of the wait at the earliest. */
-  byte probe_phase;
-  byte unanswered;             /* Ticks since the first unanswered probe, plus one. */
+  byte process_age;            /* Counted from the start of the wait at the earliest. */
   byte delay                   /* The checker's: ticks run since the fault and the wait began. */
 }
 
@@ -163,37 +160,16 @@ inline dial_suspects() {
   fi
 }
 
-/* The peer's kernel answers a probe, whether the peer runs or not. */
-inline probe_path(end) {
-  end.probe_phase = (end.probe_phase + 1) % PROBE_PERIOD;
-  end.unanswered = (end.unanswered > 0 -> end.unanswered + 1 : 0);
-  if
-#ifdef NO_LAST_RETRY
-  :: end.probe_phase == 0 ->
-#else
-  :: end.probe_phase == 0 || end.unanswered == LAST_RETRY + 1 ->
-#endif
-     if
-     :: has(cut, link(0, 2)) -> end.unanswered = max(end.unanswered, 1)
-     :: else -> end.unanswered = 0; end.path_age = 0
-     fi
-  :: else
-  fi
-}
-
 inline judge(end) {
   if
 #ifdef COUNT_OWN_PAUSES
   :: end.waits && !end.lost ->
+     end.process_age = min(end.process_age + 1, age[at(r, peer_of(r))]);
 #else
   :: end.waits && !end.lost && runs(r) ->
-#endif
      end.process_age = min(end.process_age + 1, running_age[at(r, peer_of(r))]);
-#ifndef NO_PROBES
-     end.path_age++;
-     if :: runs(r) -> probe_path(end) :: else fi;
 #endif
-     end.lost = max(end.process_age, end.path_age) >= LOST_AGE;
+     end.lost = end.process_age >= LOST_AGE;
 #ifndef NO_NOTICE
      end.notice_due = NOTICES && end.lost
 #endif
@@ -287,7 +263,11 @@ inline choose_faults() {
   :: stage == suspended || stage == resuming -> heal()
 #elif defined(FAILURE)
   :: stage == before -> stopped = only(2); stage = during
-  :: stage == before -> select(cut : 0 .. 63); cut = cut | only(link(0, 2)); stage = during
+  :: stage == before ->
+     select(cut : 0 .. 63);
+     /* The four ways to put the relays on the side of rank 0 or of rank 2. */
+     if :: cut = cut | 7 :: cut = cut | 30 :: cut = cut | 42 :: cut = cut | BETWEEN_HALVES fi;
+     stage = during
   :: stage == during -> if :: paused = only(0) :: paused = only(1) fi; stage = suspended
   :: stage == suspended -> paused = 0; stage = after
 #endif
@@ -306,12 +286,8 @@ active proctype job() {
   ends[0].waits = true;
 #endif
 #ifdef OUTAGE
-  byte phase;
   /* Elsewhere one end is enough, since the ring is symmetric. */
   ends[1].waits = true;
-  select(phase : 0 .. 4);
-  ends[1].probe_phase = phase;
-  phase = 0;
 #endif
 end:
   do

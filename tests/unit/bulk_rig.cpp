@@ -53,7 +53,6 @@ class BulkRig::End final : public Socket {
   void shut_down() override { note_call(); }
   void abort() override { note_call(); }
   [[nodiscard]] bool is_connected() const override { return true; }
-  [[nodiscard]] Ports ports() const override { return {}; }
   [[nodiscard]] Duration round_trip() const override { return 2 * step_time; }
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     note_call();

@@ -166,7 +166,6 @@ class BulkStar::End final : public Socket {
   void shut_down() override {}
   void abort() override {}
   [[nodiscard]] bool is_connected() const override { return true; }
-  [[nodiscard]] Ports ports() const override { return {}; }
   [[nodiscard]] Duration round_trip() const override { return star_.physics.round_trip; }
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override { return out_.acknowledged; }
   void wake_at(std::size_t bytes) override { wake_at_bytes_ = bytes; }

@@ -58,27 +58,21 @@ TEST_F(FailureDetectorTest, LosesNobodyWhoIsNotAwaitedAndCountsFromTheStartOfThe
   expect_loss_after(config.lose_after());
 }
 
-TEST_F(FailureDetectorTest, KeepsAPeerWithBothProofsAndDatesThemFromTheQuestion) {
+TEST_F(FailureDetectorTest, KeepsAPeerWithProofsAndDatesThemFromTheQuestion) {
   await();
-  run_for(20s, [&] {
-    detector.note_running(peer, now() - 2s);
-    detector.note_path(peer, now() - 2s);
-  });
+  run_for(20s, [&] { detector.note_running(peer, now() - 2s); });
   expect_loss_after(config.lose_after() - 2s);
 }
 
-TEST_F(FailureDetectorTest, LosesARunningPeerThatItCannotReach) {
+TEST_F(FailureDetectorTest, HasAPeerCalledBeforeItsFlowCountsAndForAsLongAsItDoes) {
   await();
-  expect_loss_after(config.lose_after(), [&] { detector.note_running(peer, now()); });
-  EXPECT_THAT(losses.at(0).why, HasSubstr("although it is running"));
-}
-
-TEST_F(FailureDetectorTest, LosesAStoppedPeerWhoseKernelStillAnswersAndSends) {
-  await();
-  expect_loss_after(config.lose_after(), [&] {
-    detector.note_path(peer, now());
-    detector.note_progress(peer, now());
-  });
+  const auto flow = [&] { detector.note_progress(peer, now()); };
+  run_for(config.suspect_after(), flow);
+  EXPECT_TRUE(detector.is_worth_asking(peer));
+  EXPECT_EQ(detector.silence_of(peer), config.suspect_after());
+  run_for(10s, flow);
+  EXPECT_FALSE(detector.is_suspected(peer));
+  EXPECT_TRUE(detector.is_worth_asking(peer));
 }
 
 TEST_F(FailureDetectorTest, KeepsAPeerWhoseSteadyBytesHoldUpAllElse) {

@@ -33,11 +33,9 @@ struct Arguments {
 };
 
 const std::map<std::string, chaos::FaultMix> fault_mixes{
-    {"everything", chaos::FaultMix::everything},
-    {"connections", chaos::FaultMix::connections},
-    {"hiccups", chaos::FaultMix::hiccups},
-    {"restarts", chaos::FaultMix::restarts},
-    {"none", chaos::FaultMix::none}};
+    {"everything", chaos::FaultMix::everything}, {"connections", chaos::FaultMix::connections},
+    {"links", chaos::FaultMix::links},           {"hiccups", chaos::FaultMix::hiccups},
+    {"restarts", chaos::FaultMix::restarts},     {"none", chaos::FaultMix::none}};
 
 Micros micros(double seconds) { return static_cast<Micros>(seconds * chaos::second); }
 

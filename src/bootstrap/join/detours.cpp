@@ -62,7 +62,12 @@ void take_detours(Joiner& joiner, const Roster& roster) {
   };
   for (std::size_t i = 0; i < std::min(networks.size(), most_trials); ++i) {
     const wire::Member& sample = roster[networks[i].front()];
-    if (other_endpoints(joiner, sample).empty()) continue;
+    const auto has_others = [&](Rank rank) {
+      return !other_endpoints(joiner, roster[rank]).empty();
+    };
+    if (std::ranges::none_of(
+            std::span(networks[i]).first(std::min(networks[i].size(), most_trials)), has_others))
+      continue;
     joiner.rpc.call({sample.endpoint}, trial(joiner, sample.rank), call_timeout,
                     [&, i](const Outcome& outcome) {
                       if (outcome.result != Result::unreachable) return;

@@ -29,7 +29,7 @@ os::Descriptor try_listen(const wire::Endpoint& endpoint) {
   if (!socket) give_up("cannot open a socket for {}: {}", to_string(endpoint), errno_text());
   os::turn_off_pacing(socket);
   setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  // The kernel holds back a connection without data for a second, so a path probe wakes no thread.
+  // The kernel holds back a connection without data for a second, so its knock is there to read.
   setsockopt(socket.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &on, sizeof on);
   if (!endpoint.is_ipv4()) setsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &off, sizeof off);
   if (::bind(socket.get(), address.get(), address.length) == 0 &&

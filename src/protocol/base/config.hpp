@@ -13,7 +13,7 @@ using namespace std::chrono_literals;
 
 /// How `max_sockets` is divided, so that neither health nor data can starve the other.
 struct SocketShares {
-  std::uint32_t probes = 0;
+  std::uint32_t routes = 0;
   std::uint32_t overlay = 0;
   std::uint32_t data = 0;
 
@@ -33,6 +33,9 @@ struct Config {
   std::uint32_t eager_bytes = 128 << 10;
   std::uint32_t max_sockets = 768;
   SocketShares sockets{};  ///< See `divide_sockets`.
+  /// For passing on the connections of ranks that cannot reach each other. It is lowered to half of
+  /// the sockets for data.
+  std::uint32_t max_relayed_sockets = 128;
   unsigned movers = 1;
   std::uint64_t min_window_bytes = 128 << 10;
   /// Each rank exchanges heartbeats with this many others on either side of it.
@@ -55,7 +58,7 @@ struct Config {
   /// A path that fails for less than this never costs a session.
   [[nodiscard]] Duration longest_hiccup() const { return peer_timeout * 14 / 15; }
   [[nodiscard]] Duration retire_after() const { return 50 * tick(); }
-  /// An awaited peer is lost when one of its two proofs is this old.
+  /// An awaited peer is lost when its newest proof is this old.
   [[nodiscard]] Duration lose_after() const { return 77 * tick(); }
   [[nodiscard]] Duration longest_close() const { return 68 * tick(); }
 

@@ -23,6 +23,16 @@ std::unique_ptr<Connection> Connection::hand_over() {
   return std::make_unique<Connection>(std::move(*this));
 }
 
+std::unique_ptr<Socket> Connection::release() {
+  socket_->unwatch();
+  return std::move(socket_);
+}
+
+void Connection::replace_socket(std::unique_ptr<Socket> socket) {
+  socket_ = std::move(socket);
+  move_to(loop_);
+}
+
 void Connection::move_to(LoopIndex loop) {
   loop_ = loop;
   socket_->watch(loop_, token_, awaits_writable_);

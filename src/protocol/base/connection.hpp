@@ -24,6 +24,10 @@ class Connection {
   [[nodiscard]] LoopIndex loop() const { return loop_; }
   /// Leaves the control loop, on the way to a mover's.
   std::unique_ptr<Connection> hand_over();
+  /// Gives up the socket, which then reports to no loop. No bytes may be held.
+  std::unique_ptr<Socket> release();
+  /// Before any byte has moved.
+  void replace_socket(std::unique_ptr<Socket> socket);
   void move_to(LoopIndex loop);
   void await_writable(bool wanted);
 

@@ -1,5 +1,7 @@
 #include "protocol/base/handshakes.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <system_error>
@@ -12,6 +14,13 @@ using Stage = wire::Handshake::Stage;
 
 /// A member's thread may wait long for a core, so only a shortage of sockets ends its call sooner.
 constexpr Duration patience_with_callers = 15s;
+
+/// A relay's refusal must not pass for the peer's, which would show that its process is gone.
+DialFailure failure_of_relay(const wire::Greeting& passage, DialFailure failure) {
+  if (failure.kind == Kind::local) return failure;
+  return {Kind::broken, fmt::format("rank {} does not relay: {}", passage.target_rank, failure.why),
+          failure.fault};
+}
 
 }  // namespace
 
@@ -27,19 +36,44 @@ DialFailure DialFailure::of(int error, Fault fault) {
   return failure;
 }
 
-void Handshakes::dial(Opened opened, const wire::Greeting& greeting, const wire::Nonce& nonce,
-                      Token first) {
-  if (opened.socket) {
-    add(std::move(opened.socket), {config_.secret, nonce, wire::Letter{greeting}}, true, first);
-  } else if (first == 0) {
-    owner_.handle_dial_failed(greeting, DialFailure::of(opened.error, Fault::at(clock_.awake())));
+Token Handshakes::dial(Way way, wire::Letter letter, const wire::Nonce& nonce, Token first) {
+  if (!way.opened.socket) {
+    DialFailure failure = DialFailure::of(way.opened.error, Fault::at(clock_.awake()));
+    if (way.passage) failure = failure_of_relay(*way.passage, failure);
+    if (first == 0) owner_.handle_dial_failed(letter.greeting, failure);
+    return 0;
   }
+  Pending& added =
+      add(std::move(way.opened.socket), {config_.secret, nonce, std::move(letter)}, true, first);
+  if (way.passage) {
+    // With the same nonce, the relay's answer would be signed as the peer's has to be.
+    wire::Nonce other = nonce;
+    other.back() ^= 1;
+    added.passage =
+        std::make_unique<wire::Handshake>(config_.secret, other, wire::Letter{*way.passage});
+  }
+  const Token token = added.connection.token();
+  advance(added, false);
+  return token;
+}
+
+void Handshakes::supply(Rank peer, Token dial, std::unique_ptr<Socket> socket) {
+  Pending* const pending = find(dial);
+  if (pending == nullptr || !pending->was_dialled || pending->is_connected ||
+      pending->handshake.sent().greeting.target_rank != peer) {
+    return;
+  }
+  pending->connection.replace_socket(std::move(socket));
+  advance(*pending, false);
 }
 
 void Handshakes::accept(std::unique_ptr<Socket> socket, bool has_knocked,
                         const wire::Nonce& nonce) {
   const auto answer = [this](const wire::Greeting& greeting) { return owner_.answer(greeting); };
-  add(std::move(socket), {config_.secret, nonce, answer, has_knocked}, false, 0);
+  Pending& added = add(std::move(socket), {config_.secret, nonce, answer, has_knocked}, false, 0);
+  // A loop serves its sockets in the order in which they became ready, but the listener's turn is
+  // that of its oldest caller. So a challenge goes to the back, or it could overtake an answer.
+  has_slow_caller() ? added.connection.await_writable(true) : advance(added, false);
 }
 
 void Handshakes::turn_away(Socket& socket) {
@@ -48,19 +82,15 @@ void Handshakes::turn_away(Socket& socket) {
   socket.write({&part, 1});
 }
 
-void Handshakes::add(std::unique_ptr<Socket> socket, wire::Handshake handshake, bool was_dialled,
-                     Token first) {
+Handshakes::Pending& Handshakes::add(std::unique_ptr<Socket> socket, wire::Handshake handshake,
+                                     bool was_dialled, Token first) {
   if (was_dialled) ++dials_;
   const Token token = ++last_token_;
   if (first != 0) find(first)->rival = token;
   Pending pending{Connection(std::move(socket), token, loop_), std::move(handshake), clock_.now(),
                   was_dialled, first};
   pending.connection.write_from(wire::first_position(pending.handshake.nonce()));
-  // A loop serves its sockets in the order in which they became ready, but the listener's turn is
-  // that of its oldest caller. So a challenge goes to the back, or it could overtake an answer.
-  const bool queues = !was_dialled && has_slow_caller();
-  Pending& added = pending_.emplace(token, std::move(pending)).first->second;
-  queues ? added.connection.await_writable(true) : advance(added, false);
+  return pending_.emplace(token, std::move(pending)).first->second;
 }
 
 /// Whether a caller has had its challenge for so long that it may have dialled a rival.
@@ -123,10 +153,36 @@ void Handshakes::drop_rival(Pending& pending) {
 }
 
 void Handshakes::advance(Pending& pending, bool readable) {
+  pending.passage ? advance_passage(pending, readable) : advance_handshake(pending, readable);
+}
+
+void Handshakes::advance_passage(Pending& pending, bool readable) {
+  wire::Handshake& passage = *pending.passage;
+  Connection& connection = pending.connection;
+  const auto give_up = [&](std::string why) {
+    fail(pending,
+         failure_of_relay(passage.sent().greeting,
+                          {Kind::broken, std::move(why), {clock_.awake(), pending.began.awake}}));
+  };
+  int error = readable ? read(connection, passage) : 0;
+  if (passage.stage() == Stage::failed) return give_up(passage.problem());
+  if (passage.finished() && passage.received().greeting.verdict == wire::Verdict::accepted) {
+    pending.passage.reset();
+    return advance_handshake(pending, false);
+  }
+  if (passage.stage() >= Stage::done) return give_up("it has no room");
+  connection.hold(passage.output());
+  passage.wrote(passage.output().size());
+  if (error == 0) error = connection.write();
+  if (error != 0) return give_up(std::generic_category().message(error));
+  connection.await_writable(connection.holds_output());
+}
+
+void Handshakes::advance_handshake(Pending& pending, bool readable) {
   wire::Handshake& handshake = pending.handshake;
   Connection& connection = pending.connection;
   const Stage stage = handshake.stage();
-  int error = readable ? read(pending) : 0;
+  int error = readable ? read(connection, handshake) : 0;
   const bool has_read_error = error != 0;
   if (handshake.stage() == Stage::busy) return fail(pending, Kind::busy, "it is busy");
   if (handshake.stage() == Stage::failed) return fail(pending, Kind::broken, handshake.problem());
@@ -166,11 +222,11 @@ void Handshakes::advance(Pending& pending, bool readable) {
 }
 
 /// It reads no further than the handshake, since what follows belongs to the next owner.
-int Handshakes::read(Pending& pending) {
-  const iovec wanted = iovec_of(pending.handshake.input());
+int Handshakes::read(const Connection& connection, wire::Handshake& handshake) {
+  const iovec wanted = iovec_of(handshake.input());
   if (wanted.iov_len == 0) return EPROTO;
-  const Moved moved = pending.connection.socket().read({&wanted, 1});
-  pending.handshake.read(moved.bytes);
+  const Moved moved = connection.socket().read({&wanted, 1});
+  handshake.read(moved.bytes);
   return moved.error;
 }
 
@@ -212,7 +268,9 @@ void Handshakes::check(Pending& pending) {
   const Pending& judged = pending.is_connected ? newest : pending;
   if (!judged.is_connected && now - judged.began.awake >= 22 * config_.pace()) {
     // TCP has repeated the call after a second, so this counts as two attempts.
-    const Fault fault{pending.began.awake, judged.began.awake + 10 * config_.tick(), 2};
+    const Time last_attempt = std::max(judged.began.awake + 10 * config_.tick(),
+                                       pending.rival_began - shared_.round_trip.load());
+    const Fault fault{pending.began.awake, last_attempt, 2};
     if (now - judged.began.awake >= config_.connect_timeout())
       return fail(pending, {Kind::broken, "the connection timed out", fault});
     // A longer timeout keeps the dial, but the peer's may be shorter.
@@ -233,14 +291,15 @@ void Handshakes::check(Pending& pending) {
   // Nothing is judged by a call for heartbeats.
   if (rival == nullptr || !rival->is_connected || mine.purpose == wire::Purpose::health)
     return replace_rival(pending);
-  if (shared_.is_proxied || rival->connection.socket().acknowledged_bytes() == 0)
-    return fail_rival(pending, *rival);
-  // The peer's own kernel has taken the call, so the peer may be merely slow.
+  if (rival->connection.socket().acknowledged_bytes() == 0) return fail_rival(pending, *rival);
+  // That may be the peer's own kernel, and the peer merely slow.
   rival->asked_at = now;
   owner_.ask_about_call(wire::Greeting(mine), rival->connection.token());
 }
 
 void Handshakes::replace_rival(Pending& pending) {
+  if (const Pending* const rival = find(pending.rival); rival != nullptr && !rival->is_connected)
+    pending.rival_began = rival->began.awake;
   drop_rival(pending);
   owner_.dial_rival(wire::Greeting(pending.handshake.sent().greeting), pending.connection.token(),
                     pending.is_connected);
@@ -314,6 +373,23 @@ bool Handshakes::time_out_early() {
 void Handshakes::abandon(Choice choice) {
   while (evict(choice)) {
   }
+}
+
+void Handshakes::give_way(Rank rank) {
+  for (auto next = pending_.begin(); next != pending_.end();) {
+    const Token token = next->first;
+    const Attempt attempt = attempt_of(next->second);
+    // It counts as no attempt. But if the new route fails too, the trouble began with it.
+    if (const Time began = next->second.began.awake; attempt.was_dialled && attempt.rank == rank) {
+      say_goodbye(next->second);
+      fail(next->second, {Kind::broken, "a call was not answered", {began, began, 0}});
+    }
+    next = pending_.upper_bound(token);
+  }
+}
+
+void Handshakes::cancel(Token token) {
+  if (Pending* const pending = find(token)) remove(*pending);
 }
 
 /// The other end would take a bare hang-up for a fault.

@@ -87,13 +87,27 @@ class Handshakes {
   };
   using Choice = absl::FunctionRef<bool(const Attempt&)>;
 
+  /// A socket that has just been opened for a dial.
+  struct Way {
+    Opened opened;
+    /// If it leads to a relay: the greeting that asks to be put through, which comes first.
+    std::optional<wire::Greeting> passage{};
+  };
+
+  /// Its sockets get the tokens after `last_token`.
   Handshakes(const Config& config, const AwakeClock& clock, const SharedState& shared,
-             LoopIndex loop, Owner& owner)
-      : config_(config), clock_(clock), shared_(shared), loop_(loop), owner_(owner) {}
+             LoopIndex loop, Owner& owner, Token last_token = 0)
+      : config_(config),
+        clock_(clock),
+        shared_(shared),
+        loop_(loop),
+        owner_(owner),
+        last_token_(last_token) {}
 
   /// The owner hears of one ending for a dial and its rivals, and may hear of a failure at once.
-  void dial(Opened opened, const wire::Greeting& greeting, const wire::Nonce& nonce,
-            Token first = 0);
+  Token dial(Way way, wire::Letter letter, const wire::Nonce& nonce, Token first = 0);
+  /// The peer has called back, so that dial has its connection.
+  void supply(Rank peer, Token dial, std::unique_ptr<Socket> socket);
   void accept(std::unique_ptr<Socket> socket, bool has_knocked, const wire::Nonce& nonce);
   /// Tells a caller to try again later.
   static void turn_away(Socket& socket);
@@ -117,6 +131,11 @@ class Handshakes {
   bool evict(Choice choice);
   /// Likewise all that are chosen.
   void abandon(Choice choice);
+  /// Ends the dials to `rank`, since it now has a better route.
+  void give_way(Rank rank);
+  /// Ends one, and tells nobody.
+  void cancel(Token token);
+  [[nodiscard]] bool contains(Token token) const { return pending_.contains(token); }
   [[nodiscard]] std::size_t count(Choice choice) const;
   /// Ends all, and tells nobody.
   void clear() {
@@ -135,14 +154,17 @@ class Handshakes {
     bool was_dialled;
     Token first = 0;  ///< Of a rival.
     Token rival = 0;
-    Time asked_at{};  ///< When its silence was last asked about or reported.
+    Time asked_at{};     ///< When its silence was last asked about or reported.
+    Time rival_began{};  ///< The last that was replaced before it had connected.
     bool is_connected = false;
     bool is_waiting = false;  ///< With its challenge, to see whether it has overtaken.
+    /// The handshake with a relay. The dial counts as connected only once that is over.
+    std::unique_ptr<wire::Handshake> passage{};
   };
 
   [[nodiscard]] Attempt attempt_of(const Pending& pending) const;
-  void add(std::unique_ptr<Socket> socket, wire::Handshake handshake, bool was_dialled,
-           Token first);
+  Pending& add(std::unique_ptr<Socket> socket, wire::Handshake handshake, bool was_dialled,
+               Token first);
   [[nodiscard]] bool has_slow_caller() const;
   Pending* find(Token token);
   void note_step(Pending& pending);
@@ -150,7 +172,9 @@ class Handshakes {
   [[nodiscard]] bool must_wait(const Pending& pending) const;
   void drop_rival(Pending& pending);
   void advance(Pending& pending, bool readable);
-  static int read(Pending& pending);
+  void advance_passage(Pending& pending, bool readable);
+  void advance_handshake(Pending& pending, bool readable);
+  static int read(const Connection& connection, wire::Handshake& handshake);
   void finish(Pending& pending);
   void check(Pending& pending);
   void replace_rival(Pending& pending);

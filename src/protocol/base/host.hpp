@@ -46,11 +46,6 @@ struct Moved {
   int error = 0;
 };
 
-struct Ports {
-  std::uint16_t local = 0;
-  std::uint16_t remote = 0;
-};
-
 /// A non-blocking byte stream. Destroying it closes it.
 class Socket {
  public:
@@ -61,14 +56,13 @@ class Socket {
   /// Reports to `loop` for as long as the socket is readable or, if asked, writable.
   virtual void watch(LoopIndex loop, Token token, bool writable) = 0;
   virtual void unwatch() = 0;
+  /// Whether later calls of `watch` leave out that bytes wait to be read.
+  virtual void ignore_input(bool /*ignores*/) {}
   /// Ends the stream and its reports, while another thread may still be inside `write`.
   virtual void shut_down() = 0;
   /// Makes closing reset the connection. An orderly end would wait behind bytes that are stuck.
   virtual void abort() = 0;
   [[nodiscard]] virtual bool is_connected() const = 0;
-  [[nodiscard]] virtual Ports ports() const = 0;
-  /// Whether they are known to be larger than any `HealthHost::dial` asks for.
-  [[nodiscard]] virtual bool has_large_packets() const { return false; }
 
   /// The least that the transport has measured.
   [[nodiscard]] virtual Duration round_trip() const = 0;
@@ -145,6 +139,8 @@ class HealthHost {
  public:
   /// The connection's packets stay small enough for any path.
   virtual Opened dial(const wire::Endpoint& endpoint) = 0;
+  /// Its packets are as large as those of the Engine's connections.
+  virtual Opened dial_for_data(const wire::Endpoint& endpoint) = 0;
   virtual Opened accept() = 0;
   /// Whether to call `Health::handle_listener` while connections wait to be accepted.
   virtual void set_accepting(bool accepting) = 0;

@@ -17,8 +17,6 @@ struct SharedState {
   SocketBudget data_sockets;
   Presence presence;
   std::vector<std::atomic<bool>> has_health_link;
-  /// Something has accepted a connection in a peer's place, so a TCP handshake proves nothing.
-  std::atomic<bool> is_proxied{false};
   /// What this host's own link adds to every round trip, as far as heartbeats show.
   std::atomic<Duration> round_trip{};
   /// When the Engine's turn began, or `never` between turns. A process counts as running only up to

@@ -28,6 +28,8 @@ class Puller {
   void pull(const Transfer& transfer, std::uint64_t from = 0, std::uint64_t to = ~std::uint64_t{0});
   void abort(const Operation& operation);
   void forget(Rank peer);
+  /// The peer has a new route. The time that its streams have been stalled still counts.
+  void replace_streams(Rank peer);
 
   void add_stream(Rank peer, std::unique_ptr<Connection> connection);
   /// A dial was refused, reset, garbled or timed out. `reported_at` is on the same clock as

@@ -34,6 +34,16 @@ void Puller::forget(Rank peer) {
   source.repair = {};
 }
 
+void Puller::replace_streams(Rank peer) {
+  if (!sources_.contains(peer)) return;
+  Source& source = source_of(peer);
+  const auto streams = source.streams;
+  for (PullStream* stream : streams) {
+    if (stream->is_stalled) source.stall.note_trouble(failed_at(*stream));
+    close(*stream);
+  }
+}
+
 void Puller::open_streams(Source& source) {
   if (source.is_dialling() || source.by_age.empty() || judge_.now() < source.rests_until) return;
   if (source.streams.empty()) {

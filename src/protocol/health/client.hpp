@@ -6,6 +6,7 @@
 #include "protocol/base/incarnation.hpp"
 #include "protocol/base/revocation_log.hpp"
 #include "protocol/health/failure_detector.hpp"
+#include "protocol/routes/route.hpp"
 
 namespace landfall::protocol {
 
@@ -17,6 +18,10 @@ class HealthClient {
   /// It follows every caller that had knocked before `asker` asked. See `Health::ask_about_call`.
   virtual void handle_question_about_call(Rank asker, Token call) = 0;
   virtual void handle_challenge_lost(Rank rank, Token call) = 0;
+  /// Connections to `member` are to take this route from now on. It `is_news` if a link has died.
+  virtual void handle_route(const wire::Member& member, const Route& route, bool is_news) = 0;
+  /// The connection that `Health::ask_for_call` asked for.
+  virtual void handle_call_back(Rank peer, Token dial, std::unique_ptr<Socket> socket) = 0;
 
   // This node's own evidence.
   virtual void handle_findings(const FailureDetector::Findings& findings) = 0;

@@ -16,33 +16,31 @@ constexpr Duration longest_refusal = 5600ms;
 }  // namespace
 
 FailureDetector::FailureDetector(const Config& config, const AwakeClock& clock, Rank size)
-    : config_(config), clock_(clock), peers_(size, {.running_at = clock.awake()}) {}
+    : config_(config),
+      clock_(clock),
+      peers_(size, {.running_at = clock.awake(), .spoke_at = clock.awake()}) {}
 
-void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since, bool needs_path) {
-  Peer& peer = peers_[rank];
+void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since) {
+  peers_[rank].epoch = epoch;
   // A pause of this process since then would put it further back than it was.
-  const Time began = std::max(clock_.to_awake(since),
-                              clock_.awake() - std::clamp(clock_.since_last_pause(),
+  peers_[rank].awaited_since = std::max(
+      clock_.to_awake(since), clock_.awake() - std::clamp(clock_.since_last_pause(),
                                                           3 * config_.tick(), 20 * config_.tick()));
-  if (std::exchange(peer.epoch, epoch) != epoch) {
-    peer.awaited_since = began;
-    peer.path_needed_since = never;
-  }
-  peer.path_needed_since = needs_path ? std::min(peer.path_needed_since, began) : never;
 }
 
 void FailureDetector::note_running(Rank rank, Time at) {
   Peer& peer = peers_[rank];
+  peer.spoke_at = std::max(peer.spoke_at, clock_.to_awake(at));
+  take_proof(peer, at);
+}
+
+void FailureDetector::take_proof(Peer& peer, Time at) {
   if (clock_.to_awake(at) > peer.running_at) {
     peer.running_at = clock_.to_awake(at);
     peer.heard_at = clock_.awake();
     peer.was_heard = true;
   }
   if (at >= peer.broken_at) peer.broken_at = never;
-}
-
-void FailureDetector::note_path(Rank rank, Time at) {
-  peers_[rank].path_at = std::max(peers_[rank].path_at, clock_.to_awake(at));
 }
 
 void FailureDetector::note_progress(Rank rank, Time at) {
@@ -55,12 +53,10 @@ void FailureDetector::note_progress(Rank rank, Time at) {
   if (gap > steady) peer.flowed_for = {};
   if (gap > 6 * config_.tick()) return;
   peer.flowed_for += gap;
-  const Time worth = at - steady;
-  // If probes are answered, heartbeats would get through too, and their absence means what it says.
-  const bool is_all_held_up = clock_.to_awake(at) - peer.path_at > 25 * config_.tick();
-  if (peer.flowed_for < steady || !is_all_held_up) return;
-  note_running(rank, worth);
-  peer.flowing_at = clock_.to_awake(worth);
+  // A stopped peer's kernel still sends what was queued. A call shows that, so one goes first.
+  const bool was_asked =
+      clock_.to_awake(at) - peer.spoke_at > config_.suspect_after() + 3 * config_.pace();
+  if (peer.flowed_for >= steady && was_asked) take_proof(peer, at - steady);
 }
 
 /// The end of a cut or a pause brings a few slow answers too, but not a steady run of them.
@@ -110,8 +106,7 @@ FailureDetector::Findings FailureDetector::poll() {
       findings.suspicion_changed.push_back(rank);
     if (is_suspected(rank) && !std::exchange(peer.was_suspected, true))
       findings.suspicion_changed.push_back(rank);
-    const Time oldest = std::min(std::max(peer.running_at, peer.awaited_since),
-                                 std::max({peer.path_at, peer.flowing_at, peer.path_needed_since}));
+    const Time oldest = std::max(peer.running_at, peer.awaited_since);
     if (is_awaited(rank) && clock_.awake() - grace - oldest >= config_.lose_after()) {
       findings.losses.push_back({rank, std::exchange(peer.epoch, not_awaited), case_against(peer)});
     }
@@ -120,14 +115,8 @@ FailureDetector::Findings FailureDetector::poll() {
 }
 
 std::string FailureDetector::case_against(const Peer& peer) const {
-  const auto seconds_since = [&](Time proof) {
-    const Time since = std::max(proof, peer.awaited_since);
-    return std::chrono::duration<double>(clock_.awake() - since).count();
-  };
-  if (peer.was_suspected)
-    return fmt::format("no answer for {:.1f} s", seconds_since(peer.running_at));
-  return fmt::format("no answer for {:.1f} s on the path from this rank, although it is running",
-                     seconds_since(peer.path_at));
+  const Duration silence = clock_.awake() - std::max(peer.running_at, peer.awaited_since);
+  return fmt::format("no answer for {:.1f} s", std::chrono::duration<double>(silence).count());
 }
 
 }  // namespace landfall::protocol

@@ -10,10 +10,10 @@ namespace landfall::protocol {
 
 /// Decides who is lost. It takes evidence and returns verdicts, and asks no questions itself.
 ///
-/// It keeps two proofs for each peer: that the process was running, and that the path to it worked.
-/// Each is dated from the question that it answers, so it predates any fault. An awaited peer is
-/// lost when either is `lose_after` old, counted from no earlier than the start of the wait. The
-/// path counts only while an operation names that one peer.
+/// It keeps the newest proof that each peer was running. A proof is dated from the question that it
+/// answers, so it predates any fault. An awaited peer is lost when its proof is `lose_after` old,
+/// counted from no earlier than the start of the wait. Paths are judged only by what is sent on
+/// them.
 class FailureDetector {
  public:
   /// Names one wait for a peer, so that a late verdict cannot end a later session.
@@ -36,9 +36,8 @@ class FailureDetector {
   FailureDetector(const Config& config, const AwakeClock& clock, Rank size);
 
   // Evidence. Times are on the host's clock.
-  void set_awaited(Rank rank, Epoch epoch, Time since, bool needs_path = true);
+  void set_awaited(Rank rank, Epoch epoch, Time since);
   void note_running(Rank rank, Time at);
-  void note_path(Rank rank, Time at);
   /// Bytes have moved to or from it. That keeps a peer alive on a link whose queue holds up the
   /// heartbeats, but its kernel could have done it alone, so it is only worth an older proof.
   void note_progress(Rank rank, Time at);
@@ -59,12 +58,6 @@ class FailureDetector {
   /// that old when it arrives, so verdicts wait that much longer.
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
   [[nodiscard]] bool is_awaited(Rank rank) const { return peers_[rank].epoch != not_awaited; }
-  /// Probes also tell a steady flow on a full link from one that a stopped peer's kernel sends.
-  [[nodiscard]] bool is_worth_probing(Rank rank) const {
-    const Peer& peer = peers_[rank];
-    const bool is_flowing = clock_.wall() - peer.moved_at < 15 * config_.tick();
-    return is_awaited(rank) && (peer.path_needed_since != never || is_flowing);
-  }
   [[nodiscard]] Duration awaited_for(Rank rank) const {
     return is_awaited(rank) ? clock_.awake() - peers_[rank].awaited_since : Duration::zero();
   }
@@ -75,6 +68,10 @@ class FailureDetector {
   /// Suspicion fails nothing. It only makes the peer worth asking directly.
   [[nodiscard]] bool is_suspected(Rank rank) const {
     return silence_of(rank) >= config_.suspect_after();
+  }
+  /// It is suspected, or would be but for bytes that its kernel alone could have sent.
+  [[nodiscard]] bool is_worth_asking(Rank rank) const {
+    return clock_.awake() - peers_[rank].spoke_at >= config_.suspect_after();
   }
   /// A suspect whose proofs are not merely late, as they are among busy hosts, but have stopped.
   [[nodiscard]] bool is_unheard(Rank rank) const {
@@ -91,10 +88,8 @@ class FailureDetector {
     // On the awake clock.
     Time running_at;
     Time heard_at{};  ///< When that proof came.
-    Time path_at{};
-    Time flowing_at{};  ///< What moving bytes were last worth as a proof of the path.
+    Time spoke_at{};  ///< The newest proof that was more than moving bytes.
     Time awaited_since{};
-    Time path_needed_since = never;
 
     // On the host's clock.
     Duration flowed_for{};  ///< Not counting the gaps in the flow.
@@ -107,6 +102,7 @@ class FailureDetector {
     bool was_heard = false;  ///< Since the last `poll`.
   };
 
+  void take_proof(Peer& peer, Time at);
   [[nodiscard]] std::string case_against(const Peer& peer) const;
 
   const Config& config_;

@@ -10,6 +10,7 @@ using wire::FrameType;
 
 constexpr Rank ages_in_a_frame = 4096;
 constexpr std::size_t members_in_a_frame = 256;
+constexpr std::size_t most_unechoed_stamps = 64;
 
 std::uint64_t in_ns(Duration duration) { return std::chrono::nanoseconds(duration).count(); }
 
@@ -52,6 +53,8 @@ void Gossip::write_members(Conversation& conversation, wire::FrameWriter& writer
 void Gossip::write_heartbeat(Conversation& conversation, Time now,
                              wire::FrameWriter& writer) const {
   const Time stamp = conversation.last_stamp = std::max(now, conversation.last_stamp + 1ns);
+  if (conversation.unechoed_stamps.size() < most_unechoed_stamps)
+    conversation.unechoed_stamps.push_back(stamp);
   if (conversation.version_told < version_ &&
       conversation.revocations_told == revocations_.size()) {
     conversation.version_told = version_;
@@ -125,13 +128,17 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
           ? conversation.greeted_at
           : echoed + std::chrono::nanoseconds(
                          std::min(heartbeat.held_ns, in_ns(std::max(now - echoed, Duration{}))));
+  std::vector<Time>& unechoed = conversation.unechoed_stamps;
+  unechoed.erase(unechoed.begin(), std::ranges::upper_bound(unechoed, echoed));
+  // A peer that is heard but hears nothing is cut off too, so its word must not count for long.
+  const Time dated = unechoed.empty() ? written : std::min(written, unechoed.front());
   for (Rank rank = heartbeat.first_rank; rank < end; ++rank) {
     const auto age = wire::load<Age>(payload.subspan((rank - heartbeat.first_rank) * sizeof(Age)));
     if (rank == self || (roster_.was_replaced(rank) && !means_the_same(conversation, rank)))
       continue;
     if ((age & wire::has_left) != 0 && !roster_.has_left(rank)) listener_.handle_departure(rank);
     const Age units = age & wire::no_proof;
-    const Time at = written - units * wire::age_unit;
+    const Time at = dated - units * wire::age_unit;
     if (units == wire::no_proof || at <= proofs_[rank]) continue;
     proofs_[rank] = at;
     next_hops_[rank] = conversation.peer;

@@ -30,6 +30,7 @@ class Gossip {
     Time version_told_at{};
     Time departure_told_at = never;  ///< Of this node.
     Time last_stamp{};
+    std::vector<Time> unechoed_stamps{};  ///< The oldest few that the peer has yet to read.
     bool owes_heartbeat = true;
     bool wants_reply = true;
 

@@ -30,13 +30,13 @@ void Health::end_turn() {
   if (stage_ != Stage::running) continue_closing();
   watch_listener();
   if (is_replaced_ || is_finished()) {
-    prober_.stop();
+    router_.stop();
     handshakes_.clear();
     return overlay_.drop_all();
   }
   pass_on_revocations();
   if (!questions_.empty()) pass_on_questions();
-  prober_.handle_turn();
+  router_.pathfinder().handle_turn();
   if (!is_engine_stuck()) dial();
   const Time running_until = engine_running_until();
   gossip_.set_running_until(running_until);
@@ -47,7 +47,7 @@ void Health::end_turn() {
 }
 
 void Health::handle_tick() {
-  // It keeps its phase, so that the period of the probes does not stretch.
+  // It keeps its phase, so that the period of the heartbeats does not stretch.
   next_tick_ = std::max(next_tick_ + config_.pace(), clock_.awake() + config_.pace() / 2);
   cpu_time_ = host_.cpu_time();
   const std::uint32_t engine_ticks = shared_.ticks.load(std::memory_order_relaxed);
@@ -60,11 +60,10 @@ void Health::handle_tick() {
   if (is_replaced_) return;
   for (Rank rank = 0; rank < roster_.size(); ++rank)
     detector_.note_running(rank, gossip_.proof_of(rank));
-  prober_.handle_tick(
-      [this](Rank rank, Duration unanswered_for) { ask_for_call(rank, unanswered_for); });
+  shared_.round_trip = detector_.round_trip();
+  router_.handle_tick();
   if (auto findings = detector_.poll();
       findings.losses.size() + findings.suspicion_changed.size() > 0) {
-    for (FailureDetector::Loss& loss : findings.losses) loss.why += prober_.shortage();
     host_.tell_engine([findings = std::move(findings)](HealthClient& engine) {
       engine.handle_findings(findings);
     });
@@ -106,7 +105,7 @@ Time Health::deadline() const {
   // Whatever is due already is waiting for a socket.
   const Time dial = topology_.deadline();
   deadline = std::min(deadline, dial > clock_.awake() ? dial : clock_.awake() + shortest_dial / 2);
-  return clock_.to_wall(std::min(deadline, prober_.deadline()));
+  return clock_.to_wall(std::min(deadline, router_.deadline()));
 }
 
 /// `never` while the Engine takes its turns.
@@ -131,7 +130,7 @@ void Health::spread_news() {
 }
 
 void Health::handle_socket(Token token, bool readable) {
-  if (!overlay_.handle_socket(token, readable) && !prober_.handle_socket(token)) {
+  if (!overlay_.handle_socket(token, readable) && !router_.handle_socket(token, readable)) {
     handshakes_.handle_socket(token, readable);
   }
 }
@@ -147,26 +146,31 @@ void Health::note_refused(Rank rank, const std::string& why, bool is_certain) {
 }
 
 void Health::set_awaited(std::span<const Interest> changes, Time since) {
-  for (const auto& [rank, epoch, needs_path] : changes)
-    detector_.set_awaited(rank, epoch, since, needs_path);
+  for (const auto& [rank, epoch] : changes) detector_.set_awaited(rank, epoch, since);
+}
+
+/// Whether its kernel has taken a call that nobody answers, as when the process is stopped.
+bool Health::is_deaf(Rank rank) const {
+  return handshakes_.count([rank](const Handshakes::Attempt& attempt) {
+    return attempt.rank == rank && attempt.is_connected &&
+           attempt.stage == wire::Handshake::Stage::challenge;
+  }) > 0;
 }
 
 void Health::note_sign(const Sign& sign) {
   if (!roster_.is_current(sign.rank, sign.life)) return;
   if (sign.kind == Sign::Kind::progress) {
-    if (!prober_.is_deaf(sign.rank)) detector_.note_progress(sign.rank, sign.at);
+    router_.pathfinder().note_traffic(sign.rank);
+    if (!is_deaf(sign.rank)) detector_.note_progress(sign.rank, sign.at);
     return;
   }
   detector_.note_running(sign.rank, sign.at);
-  detector_.note_path(sign.rank, sign.at);
 }
 
-void Health::handle_round_trip(Rank rank, Time asked_at, Duration took) {
-  detector_.note_path(rank, asked_at);
+void Health::handle_round_trip(Rank /*rank*/, Time asked_at, Duration took) {
   detector_.note_round_trip(took);
   if (asked_at > engine_late_at_)
     shared_.presence.note_proof_held(asked_at, clock_.wall(), gossip_.shortest_timeout() * 14 / 15);
-  prober_.note_round_trip(rank, asked_at);
 }
 
 /// A higher rank that is closing takes this node's echo as leave to go.
@@ -202,6 +206,7 @@ Precedence Health::learn(const wire::Member& member) {
   });
   detector_.note_replaced(member.rank);
   topology_.note_replaced(member.rank);
+  router_.pathfinder().note_replaced(member.rank);
   gossip_.note_replaced(member.rank);
   gossip_.note_news();
   host_.tell_engine([=](HealthClient& engine) { engine.handle_member(member); });
@@ -221,6 +226,7 @@ void Health::note_departure(const wire::Member& member) {
 
 void Health::handle_departure(Rank rank) {
   roster_.note_departure(rank);
+  router_.pathfinder().note_departure(rank);
   gossip_.note_news();
   host_.tell_engine(
       [member = roster_[rank]](HealthClient& engine) { engine.handle_departure(member); });
@@ -265,7 +271,9 @@ void Health::continue_closing() {
     gossip_.note_news();
     version_owed_ = gossip_.version();
   }
-  const bool may_go = is_replaced_ || has_handed_over() || closing_for >= config_.longest_close();
+  // The ranks that it relays for need a moment to find another route, or to close too.
+  const bool is_done = has_handed_over() && !router_.is_relaying();
+  const bool may_go = is_replaced_ || is_done || closing_for >= config_.longest_close();
   if (stage_ != Stage::handing_over || !may_go) return;
   if (!is_replaced_) overlay_.flush();
   stage_ = Stage::finished;

@@ -8,22 +8,21 @@
 #include "protocol/health/client.hpp"
 #include "protocol/health/loss_notices.hpp"
 #include "protocol/health/overlay.hpp"
-#include "protocol/health/path_prober.hpp"
+#include "protocol/routes/router.hpp"
 
 namespace landfall::protocol {
 
 /// Watches the other ranks, on a thread and connections of its own, so that nothing on the data
 /// path can delay it. It also drains the listener's queue when the Engine does not, since a full
-/// one drops probes.
+/// one drops calls for heartbeats. The `Router` shares its thread.
 ///
 /// It knows nothing of messages or sessions. The Engine says whom it waits for, and hears of losses
 /// and news through `HealthClient`. A turn is `begin_turn`, any inputs, then `end_turn`.
-class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
+class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Router::Listener {
  public:
   struct Interest {
     Rank rank;
     FailureDetector::Epoch epoch;
-    bool needs_path;  ///< An operation names this one peer.
   };
 
   /// A sign of life from the data path.
@@ -54,7 +53,12 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
 
   // Inputs from the Engine.
 
-  void take_call(Caller caller);
+  void take_call(Caller caller) override;
+  void ask_for_call(Rank peer, Token dial) override {
+    send_notice(peer, wire::Notice::Kind::call_back, dial);
+  }
+  /// A connection or a dial to the peer is not getting through, so it may need another route.
+  void note_trouble(Rank peer) { router_.pathfinder().note_trouble(peer); }
   /// None of these waits began before `since`.
   void set_awaited(std::span<const Interest> changes, Time since);
   void note_sign(const Sign& sign);
@@ -115,8 +119,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   void handle_tick();
   void pass_on_revocations();
   void pass_on_questions();
-  void ask_for_call(Rank rank, Duration unanswered_for);
-  void answer_call_back(const wire::Notice& request, std::string_view stamp);
+  [[nodiscard]] bool is_deaf(Rank rank) const;
   void watch_listener();
   [[nodiscard]] bool has_room() const;
   bool make_room(bool is_pressing);
@@ -141,12 +144,12 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener {
   std::shared_ptr<void> revocation_notices_ =
       std::make_shared<char>();  ///< Each holds a reference.
   FailureDetector detector_{config_, clock_, roster_.size()};
-  PathProber prober_{config_, clock_, host_, shared_, roster_, detector_};
   Topology topology_{config_, clock_, roster_, detector_};
   Gossip gossip_{roster_, revocations_, *this, config_.peer_timeout};
   LossNotices notices_{roster_, detector_};
   Handshakes handshakes_{config_, clock_, shared_, health_loop, *this};
   Overlay overlay_{config_, clock_, host_, roster_, topology_, gossip_, *this};
+  Router router_{config_, clock_, host_, shared_, roster_, detector_, topology_, *this};
 
   std::deque<std::pair<Time, wire::Notice>> enclosed_notices_;  ///< With when each is due.
   std::set<std::pair<Rank, Token>> questions_;                  ///< About calls, from this turn.

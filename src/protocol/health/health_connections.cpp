@@ -27,7 +27,9 @@ void Health::handle_listener() {
 
 void Health::take_call(Caller caller) {
   Socket& socket = *caller.socket;
-  if (caller.is_for_health) {
+  if (caller.is_for_routes() && !is_replaced_ && !is_finished())
+    return router_.accept(std::move(caller.socket));
+  if (caller.is_for_health()) {
     const bool takes_calls = !is_replaced_ && !is_finished() && !is_engine_stuck();
     if (!takes_calls || !make_room(true)) return Handshakes::turn_away(socket);
     socket.ticket.reset();
@@ -42,7 +44,7 @@ void Health::take_call(Caller caller) {
   });
 }
 
-/// The descriptors in reserve are for probes first.
+/// The descriptors in reserve are for turning callers away, which keeps the listener's queue short.
 bool Health::has_room() const {
   return handshakes_.size() + overlay_.size() < config_.sockets.overlay &&
          !host_.is_out_of_descriptors();
@@ -68,13 +70,13 @@ void Health::dial() {
     }
     if (!make_room(topology_.lacks_link(*rank) && !detector_.is_suspected(*rank))) return;
     topology_.note_dial(*rank);
-    handshakes_.dial(host_.dial(roster_[*rank].endpoint),
-                     notices_.enclose({.sender = roster_.self(),
-                                       .target_life = roster_[*rank].life,
-                                       .target_rank = *rank,
-                                       .job_size = roster_.size(),
-                                       .purpose = Purpose::health},
-                                      clock_.awake()),
+    handshakes_.dial({host_.dial(roster_[*rank].endpoint)},
+                     {notices_.enclose({.sender = roster_.self(),
+                                        .target_life = roster_[*rank].life,
+                                        .target_rank = *rank,
+                                        .job_size = roster_.size(),
+                                        .purpose = Purpose::health},
+                                       clock_.awake())},
                      host_.random_nonce());
   }
 }
@@ -82,11 +84,11 @@ void Health::dial() {
 /// It bears this rank's own number, so that it is evidence about no peer.
 void Health::call_joiner(const wire::Endpoint& endpoint) {
   if (is_replaced_ || is_finished() || !make_room(false)) return;
-  handshakes_.dial(host_.dial(endpoint),
-                   {.sender = roster_.self(),
-                    .target_rank = config_.rank,
-                    .job_size = roster_.size(),
-                    .purpose = Purpose::health},
+  handshakes_.dial({host_.dial(endpoint)},
+                   {{.sender = roster_.self(),
+                     .target_rank = config_.rank,
+                     .job_size = roster_.size(),
+                     .purpose = Purpose::health}},
                    host_.random_nonce());
 }
 
@@ -95,7 +97,7 @@ void Health::dial_rival(const wire::Greeting& mine, Token first, bool is_connect
   // Everybody may be calling a suspect, so only its neighbours call it more often than TCP does.
   const bool is_urgent = topology_.is_neighbour(rank) && !detector_.is_long_gone(rank);
   if (rank == config_.rank || !has_room() || !(is_connected || is_urgent)) return;
-  handshakes_.dial(host_.dial(roster_[rank].endpoint), mine, host_.random_nonce(), first);
+  handshakes_.dial({host_.dial(roster_[rank].endpoint)}, {mine}, host_.random_nonce(), first);
 }
 
 wire::Letter Health::answer(const wire::Greeting& greeting) {
@@ -136,7 +138,6 @@ void Health::handle_greeted(Greeted greeted) {
     }
   }
   note_sign({Sign::Kind::round_trip, rank, theirs.sender.life, greeted.began.wall});
-  prober_.note_round_trip(rank, greeted.began.wall);
   if (theirs.verdict == Verdict::accepted && roster_.is_current(rank, theirs.sender.life)) {
     // Notices follow proofs, so those should wait for an echo unless that is long in coming.
     const bool is_slow = clock_.wall() - greeted.began.wall > config_.pace();

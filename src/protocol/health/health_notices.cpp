@@ -74,34 +74,11 @@ void Health::send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session
       why);
 }
 
-void Health::ask_for_call(Rank rank, Duration unanswered_for) {
-  const std::uint64_t stamp_ns = clock_.wall().time_since_epoch() / 1ns;
-  send_notice(rank, wire::Notice::Kind::call_back, unanswered_for / 1ms, text_of(stamp_ns));
-}
-
-/// Calls take sockets, of which there may be too few for all who ask. So this node also says when
-/// its own probe last got through. That is dated from the question, as any proof is.
-void Health::answer_call_back(const wire::Notice& request, std::string_view stamp) {
-  const std::uint64_t most_ms = config_.lose_after() / 1ms;
-  topology_.note_call_wanted(request.from, 1ms * std::min(request.session, most_ms));
-  const Duration age = clock_.wall() - prober_.note_asked_by(request.from);
-  const std::uint64_t age_ns = age / 1ns;
-  const auto asked_at_ns = value_in<std::uint64_t>(stamp);
-  // An older proof is no news to the asker.
-  if (asked_at_ns > age_ns && age < 1ms * std::min(request.session, most_ms))
-    send_notice(request.from, wire::Notice::Kind::path_proof, *asked_at_ns - age_ns);
-}
-
 void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
   if (notice.to_life != roster_.self().life || !roster_.is_current(notice.from, notice.from_life))
     return;
   using Kind = wire::Notice::Kind;
-  if (notice.kind == Kind::call_back) return answer_call_back(notice, why);
-  if (notice.kind == Kind::path_proof) {
-    const std::uint64_t now_ns = clock_.wall().time_since_epoch() / 1ns;
-    if (notice.session <= now_ns) prober_.note_vouched(notice.from, Time(1ns * notice.session));
-    return;
-  }
+  if (notice.kind == Kind::call_back) return router_.call_back(notice.from, notice.session);
   if (notice.kind == Kind::any_caller) {
     // Accepting now could close the very connection that is being read.
     questions_.emplace(notice.from, notice.session);

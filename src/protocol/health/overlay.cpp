@@ -134,7 +134,7 @@ void Overlay::handle_tick() {
     const bool is_dead_end = !topology_.is_neighbour(link.rank()) && silence > config_.lose_after();
     // The newest stays, since it may be a bridge to other survivors.
     const bool is_surplus = is_substitute(link) && link.was_dialled && !is_new(link) &&
-                            !is_closing && !topology_.wants_call(link.rank(), 100) &&
+                            !is_closing &&
                             (&link != newest_own || topology_.missing_neighbours() == 0) &&
                             substitutes() > topology_.missing_neighbours();
     topology_.set_stalled(link.rank(), is_stalled(link));

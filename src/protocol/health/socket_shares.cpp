@@ -1,9 +1,7 @@
 #include "protocol/health/socket_shares.hpp"
 
 #include <cassert>
-#include <set>
 
-#include "protocol/health/path_prober.hpp"
 #include "protocol/health/topology.hpp"
 
 namespace landfall::protocol {
@@ -13,17 +11,13 @@ namespace {
 constexpr std::uint32_t at_the_door = 2;
 
 SocketShares least_shares(const Config& config, std::span<const wire::Member> members) {
-  std::set<decltype(wire::Endpoint::address)> addresses;
-  for (const wire::Member& member : members) addresses.insert(member.endpoint.address);
   const auto neighbours =
       Topology::neighbours_of(config.rank, members.size(), config.watched_each_way);
-  return {.probes = PathProber::sockets_for(addresses.size()),
-          .overlay = static_cast<std::uint32_t>(neighbours.size() + 4),
-          .data = 6};
+  return {.routes = 2, .overlay = static_cast<std::uint32_t>(neighbours.size() + 4), .data = 6};
 }
 
 std::uint32_t total_of(const SocketShares& shares) {
-  return at_the_door + shares.probes + shares.overlay + shares.data;
+  return at_the_door + shares.routes + shares.overlay + shares.data;
 }
 
 }  // namespace
@@ -38,9 +32,10 @@ Config divide_sockets(Config config, std::span<const wire::Member> members) {
   const std::uint32_t spare = config.max_sockets - total_of(config.sockets);
   // More give slow paths and slow hosts longer to answer.
   const std::uint32_t more = std::min(spare / 24, 48U);
-  config.sockets.probes += more;
+  config.sockets.routes += more;
   config.sockets.overlay += more;
   config.sockets.data += spare - 2 * more;
+  config.max_relayed_sockets = std::min(config.max_relayed_sockets, config.sockets.data / 2);
   return config;
 }
 

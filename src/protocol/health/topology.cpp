@@ -7,8 +7,6 @@ namespace landfall::protocol {
 namespace {
 
 constexpr std::size_t searched_in_a_tick = 20;
-/// A rank that still wants a call has asked again by then.
-constexpr int ticks_of_asking = 6;
 /// A rank that runs has answered by then, unless its host is starved.
 constexpr Duration head_start = 30ms;
 
@@ -63,13 +61,10 @@ void Topology::handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint6
   plan_.clear();
   if (substitutes < missing_neighbours()) plan_substitute(random());
   std::vector<Rank> awaited;
-  std::vector<Rank> asking;
   for (Rank distance = 1; distance < roster_.size(); ++distance) {
     const Rank rank = ahead(distance);
-    if (detector_.is_awaited(rank) && detector_.is_suspected(rank)) awaited.push_back(rank);
-    if (wants_call(rank, ticks_of_asking)) asking.push_back(rank);
+    if (detector_.is_awaited(rank) && detector_.is_worth_asking(rank)) awaited.push_back(rank);
   }
-  plan_longest_undialled(std::move(asking), 1 + roster_.size() / 20);
   plan_longest_undialled(std::move(awaited), 1);
   plan_search();
 }
@@ -192,13 +187,6 @@ void Topology::note_unlinked(Rank rank) {
   contact.is_linked = false;
   if (clock_.awake() - contact.changed_at >= config_.pace()) contact.backoff.reset();
   contact.changed_at = clock_.awake();
-}
-
-/// Those that ask together, as after a cut, are called in the order of their deadlines.
-void Topology::note_call_wanted(Rank rank, Duration unanswered_for) {
-  Contact& contact = contacts_[rank];
-  if (!wants_call(rank, ticks_of_asking)) contact.dialled_at = clock_.awake() - unanswered_for;
-  contact.asked_at = clock_.awake();
 }
 
 void Topology::note_replaced(Rank rank) {

@@ -20,7 +20,6 @@ namespace landfall::protocol {
 /// | A rank whose connection broke | A refusal would prove a crash | Likewise |
 /// | Any running rank | It stands in for a missing neighbour | 1 a tick |
 /// | Awaited suspects | Silent relays must not condemn them | 1 a tick |
-/// | Ranks that ask for a call | Their probes go unanswered | As often as probes go out |
 /// | Suspects just above this rank | It may be cut off from other survivors | 20 a tick |
 /// | Ranks below, when closing | Somebody must take this rank's news | 1 at a time |
 class Topology {
@@ -63,19 +62,13 @@ class Topology {
   void note_unlinked(Rank rank);
   /// Its connection gets no answers, so it may be dialled as if there were none.
   void set_stalled(Rank rank, bool is_stalled) { contacts_[rank].is_stalled = is_stalled; }
-  void note_call_wanted(Rank rank, Duration unanswered_for);
-  /// Whether it has asked for a call within so many ticks.
-  [[nodiscard]] bool wants_call(Rank rank, int ticks) const {
-    return clock_.awake() - ticks * config_.pace() < contacts_[rank].asked_at;
-  }
   void note_replaced(Rank rank);
 
  private:
   struct Contact {
-    Time dialled_at{};  ///< Or when it began to need a call. The earliest goes first.
+    Time dialled_at{};  ///< The earliest goes first.
     Time changed_at{};  ///< When its connection began or ended.
     Time next_dial{};
-    Time asked_at{};  ///< For a call.
     Backoff backoff{};
     bool is_neighbour = false;
     bool is_linked = false;

@@ -84,7 +84,7 @@ void Connector::handle_socket(Token token, bool readable) {
 
 void Connector::accept(Caller caller) {
   note_step();
-  handshakes_.accept(std::move(caller.socket), caller.has_knocked, host_.random_nonce());
+  handshakes_.accept(std::move(caller.socket), caller.knock.has_value(), host_.random_nonce());
 }
 
 void Connector::handle_listener() {
@@ -96,7 +96,7 @@ void Connector::handle_listener() {
     if (!opened.socket) return;
     opened.socket->ticket = std::move(ticket);
     std::optional<Caller> caller = Caller::from(std::move(opened.socket));
-    if (caller && caller->is_for_health) {
+    if (caller && caller->is_for_health()) {
       host_.tell_health([caller = std::move(*caller)](
                             Health& health) mutable { health.take_call(std::move(caller)); },
                         true);
@@ -234,12 +234,14 @@ void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket,
   }
   if (purpose == Purpose::bulk && contact.bulk_dial_failed && is_retry == 0) is_retry = 1;
   if (is_retry != 0) prepared->greeting.is_retry = is_retry;
+  if (prepared->greeting.is_retry != 0) note_trouble(rank);
   call(*prepared, std::move(ticket), 0);
 }
 
 void Connector::dial_rival(const wire::Greeting& mine, Token first, bool /*is_connected*/) {
   const std::optional<Call> prepared = client_.prepare_dial(mine.target_rank, mine.purpose);
   if (!prepared || contacts_[mine.target_rank].is_suspected) return;
+  note_trouble(mine.target_rank);
   if (SocketBudget::Ticket ticket = sockets_.take(config_.sockets.data_for_callers()))
     call({prepared->endpoint, mine}, std::move(ticket), first);
 }
@@ -253,9 +255,32 @@ void Connector::ask_about_call(const wire::Greeting& mine, Token rival) {
 
 void Connector::call(const Call& call, SocketBudget::Ticket ticket, Token first) {
   note_step();
-  Opened opened = host_.dial(call.endpoint);
-  if (opened.socket) opened.socket->ticket = std::move(ticket);
-  handshakes_.dial(std::move(opened), call.greeting, host_.random_nonce(), first);
+  const Rank rank = call.greeting.target_rank;
+  const Route route = route_to(rank, call.greeting.target_life);
+  Handshakes::Way way = open(route, call.endpoint, call.greeting,
+                             [this](const wire::Endpoint& at) { return host_.dial(at); });
+  if (way.opened.socket) way.opened.socket->ticket = std::move(ticket);
+  const Token dial = handshakes_.dial(std::move(way), {call.greeting}, host_.random_nonce(), first);
+  if (route.kind == Route::Kind::call_back)
+    host_.tell_health([=](Health& health) { health.ask_for_call(rank, dial); }, true);
+}
+
+void Connector::set_route(const wire::Member& peer, const Route& route) {
+  routes_.erase(routes_.lower_bound({peer.rank, 0}), routes_.lower_bound({peer.rank + 1, 0}));
+  if (!route.is_direct()) routes_.emplace(std::pair(peer.rank, peer.life), route);
+  handshakes_.give_way(peer.rank);
+  withdraw(peer.rank);
+  contacts_[peer.rank].not_before = {};
+}
+
+Route Connector::route_to(Rank rank, std::uint64_t life) const {
+  const auto found = routes_.find({rank, life});
+  return found == routes_.end() ? Route{} : found->second;
+}
+
+void Connector::note_trouble(Rank rank) {
+  if (rank == config_.rank || contacts_[rank].is_suspected) return;
+  host_.tell_health([rank](Health& health) { health.note_trouble(rank); }, true);
 }
 
 void Connector::handle_greeted(Greeted greeted) {

@@ -8,6 +8,7 @@
 #include "protocol/base/backoff.hpp"
 #include "protocol/base/caller.hpp"
 #include "protocol/base/handshakes.hpp"
+#include "protocol/routes/route.hpp"
 
 namespace landfall::protocol {
 
@@ -56,6 +57,15 @@ class Connector final : Handshakes::Owner {
   /// Whether to refuse the peer's call for a control dial that has sent its greeting, and may be
   /// accepted at any moment. A peer that calls again has not got that greeting, so once is enough.
   bool insist_on_own_dial(Rank rank);
+
+  /// Dials to that process take this route from now on. Those under way end.
+  void set_route(const wire::Member& peer, const Route& route);
+  [[nodiscard]] Route route_to(Rank rank, std::uint64_t life) const;
+  /// Has Health look for a better route.
+  void note_trouble(Rank rank);
+  void handle_call_back(Rank rank, Token dial, std::unique_ptr<Socket> socket) {
+    handshakes_.supply(rank, dial, std::move(socket));
+  }
 
   /// Makes the next control dial wait longer, but no more than `longest`.
   void back_off(Rank rank, Duration longest);
@@ -117,6 +127,7 @@ class Connector final : Handshakes::Owner {
   Handshakes handshakes_;
 
   std::vector<Contact> contacts_;
+  std::map<std::pair<Rank, std::uint64_t>, Route> routes_;  ///< By rank and life, if not direct.
   std::set<std::pair<Time, Rank>> delayed_;
   std::set<Rank> control_queue_;
   std::deque<std::pair<Rank, std::uint8_t>> bulk_queue_;  ///< With its greeting's `is_retry`.

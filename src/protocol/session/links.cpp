@@ -486,8 +486,12 @@ void Links::retire_spare_links() {
     Link& link = *peer.link;
     const bool is_short = connector.excess_sockets() > retiring_;
     if (!is_short && link.last_used > idle_since) return;
-    // These few stay for good, so that a small job never has to dial again.
-    if (!is_short && std::ranges::binary_search(neighbours_, peer.rank())) continue;
+    // These few stay for good, so that a small job never has to dial again. On a detour they
+    // would tie up a relay's sockets.
+    if (!is_short && std::ranges::binary_search(neighbours_, peer.rank()) &&
+        connector.route_to(peer.rank(), peer.member.life).kind != Route::Kind::detour) {
+      continue;
+    }
     if (peer.is_suspected()) {
       if (is_short || !is_wanted(peer)) hang_up(peer);
     } else if (!link.retiring && link.synced &&

@@ -23,6 +23,8 @@ class Links {
   /// calls again before it has answered on that connection, it has really lost it.
   bool insist_on_own_link(Peer& peer);
   void drop(Peer& peer);
+  /// Like `drop`, and tells the peer that this is no fault.
+  void hang_up(Peer& peer);
   /// The last frame of a session. Its connection may be the only one that still reaches the peer.
   void tell_of_loss(Peer& peer, std::string_view why);
   void begin_turn() { bytes_read_ = 0; }
@@ -69,7 +71,6 @@ class Links {
   bool take_link_frame(Peer& peer, const wire::Frame& frame);
   void break_link(Peer& peer, const std::string& why);
 
-  void hang_up(Peer& peer);
   void mark_retiring(Link& link);
   /// Whether an unacknowledged message is in flight, earlier in the stream than `sequence`.
   static bool has_message_before(const Peer& peer, std::uint64_t sequence);

@@ -40,6 +40,7 @@ void Links::break_link(Peer& peer, const std::string& why) {
 
 void Links::note_fault(Peer& peer, const Fault& fault, std::string_view why) {
   if ((peer.link && !peer.link->is_stalled) || !is_wanted(peer)) return;
+  engine_.connector().note_trouble(peer.rank());
   // The path may have been failing the peer's tiles, while this node had no reason to call.
   Fault whole = fault;
   whole.happened_at =

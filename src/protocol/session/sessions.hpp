@@ -34,6 +34,9 @@ class Sessions final : public Connector::Client {
   bool learn(const wire::Member& member);
   void be_replaced();
 
+  /// Replaces the peer's connections by ones on that route. Any trouble keeps its deadline.
+  void reroute(Peer& peer, const Route& route, bool is_news);
+
   /// Once a tick, for each peer. Returns whether this node waits for it.
   bool review(Peer& peer);
   /// Whether a live peer is worth a connection.
@@ -78,6 +81,7 @@ class Sessions final : public Connector::Client {
   void take_control_answer(Peer& peer, wire::Verdict verdict);
   void hand_to_bulk(Greeted greeted);
   [[nodiscard]] bool is_awaited(const Peer& peer) const;
+  [[nodiscard]] bool is_farewell_needless(const Peer& peer) const;
   [[nodiscard]] bool is_short_of_sockets() const;
   [[nodiscard]] std::string with_shortage(const std::string& why) const;
   [[nodiscard]] std::string describe_stall(const Peer& peer) const;

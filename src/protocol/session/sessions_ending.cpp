@@ -70,8 +70,12 @@ bool Sessions::review(Peer& peer) {
     return false;
   }
   if (!engine_.links().is_wanted(peer)) {
-    if (!engine_.links().is_between_attempts(peer)) peer.stall.clear();
+    engine_.links().is_between_attempts(peer) ? peer.stall.rest() : peer.stall.clear();
     return is_awaited;
+  }
+  if (is_farewell_needless(peer)) {
+    lose(peer, "it is closing");
+    return false;
   }
   if (!peer.link) engine_.links().mark_dirty(peer);
   const bool is_due = peer.stall.review(engine_.now(), peer.suspected_since, config);
@@ -97,7 +101,7 @@ std::string Sessions::describe_stall(const Peer& peer) const {
   std::string why = peer.stall.describe(engine_.now());
   if (peer.has_synced || peer.is_suspected() || is_short_of_sockets()) return why;
   return fmt::format(
-      "{}; it is alive, but ranks {} and {} have yet to connect: every host must reach every other",
+      "{}; it is alive, but ranks {} and {} have yet to connect, directly or through another rank",
       why, engine_.self().rank(), peer.rank());
 }
 
@@ -236,6 +240,18 @@ bool Sessions::owes_farewell(const Peer& peer) const {
   if (!peer.is_live()) return peer.link || peer.stream.unsettled();
   return peer.link || peer.stream.unsettled() || peer.awaits_farewell ||
          engine_.messaging().has_operations_with(peer);
+}
+
+/// When a whole job closes, nobody is left to relay for a dead link. Two closing ranks that have
+/// settled every message need not wait for it.
+bool Sessions::is_farewell_needless(const Peer& peer) const {
+  const auto is_confirm = [](const wire::Frame& frame) {
+    return frame.type == wire::FrameType::confirm;
+  };
+  return is_closing() && peer.has_left && !peer.out.has_unconfirmed() &&
+         peer.stall.started_at() <= engine_.now() - engine_.config().redial_after() &&
+         std::ranges::none_of(peer.stream.unsent, is_confirm) &&
+         std::ranges::none_of(peer.stream.unacknowledged, is_confirm, &Sequencer::Numbered::frame);
 }
 
 /// `leave` follows every confirmation and every message that can go, so it settles both directions.

@@ -38,6 +38,7 @@ void StreamStall::note_fault(const Fault& fault, std::string_view why, Time now,
                     decides ? StallTimer::fewest_faults : fault.attempts},
                    now);
   trouble_->overdue.reset();
+  trouble_->has_rested = false;
 }
 
 void StreamStall::set_overdue(std::optional<Fault> fault) {
@@ -61,7 +62,8 @@ bool StreamStall::review(Time now, Time silent_since, const Config& config) {
   note_owed(now);
   if (silent_since != never)
     trouble().timer.note_trouble(std::max(owed_since_, now - 10 * config.pace()));
-  return trouble_ && trouble_->timer.review(now, silent_since, config, owed_since_);
+  return trouble_ && trouble_->timer.review(now, silent_since, config, owed_since_) &&
+         (!trouble_->has_rested || silent_since != never);
 }
 
 void StreamStall::note_awaited(bool is_awaited, bool is_due, Time now) {

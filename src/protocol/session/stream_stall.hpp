@@ -20,6 +20,10 @@ class StreamStall {
     owed_since_ = never;
     trouble_.reset();
   }
+  /// Nothing is being tried. The faults so far still count, but only together with a new one.
+  void rest() {
+    if (trouble_) trouble_->has_rested = true;
+  }
   void note_owed(Time now) { owed_since_ = std::min(owed_since_, now); }
   void note_progress(Time now);
   /// A new connection has said where the stream stands, and so whether the old one lost a message.
@@ -76,6 +80,7 @@ class StreamStall {
     std::string last_fault;
     Time unawaited_at = Time::min();
     bool was_tolerated = false;
+    bool has_rested = false;
   };
 
   Trouble& trouble() { return *(trouble_ ? trouble_ : trouble_ = std::make_unique<Trouble>()); }

@@ -16,10 +16,6 @@ class Watchlist {
  public:
   using Epoch = FailureDetector::Epoch;
 
-  /// What this node needs of a peer. A watch, or a receive from several sources, needs only that
-  /// its process runs. Heartbeats show that, so no call to its host is needed.
-  enum class Need : std::uint8_t { nothing, process, path };
-
   Watchlist(Rank size, Time now) : entries_(size), next_(size), began_(now), last_began_(now) {}
 
   /// The next wait for the peer starts afresh, and verdicts on earlier ones no longer count.
@@ -35,18 +31,14 @@ class Watchlist {
   }
   [[nodiscard]] bool is_sweeping() const { return next_ < entries_.size(); }
   /// Returns what has changed among the peers that it looked at.
-  std::vector<Health::Interest> continue_sweep(absl::FunctionRef<Need(Rank)> need_of) {
+  std::vector<Health::Interest> continue_sweep(absl::FunctionRef<bool(Rank)> is_awaited) {
     constexpr std::size_t peers_in_a_turn = 1024;
     std::vector<Health::Interest> changes;
     for (const auto end = std::min(next_ + peers_in_a_turn, entries_.size()); next_ < end;
          ++next_) {
       Entry& entry = entries_[next_];
-      const Need need = need_of(next_);
-      const Epoch epoch = need == Need::nothing ? FailureDetector::not_awaited : entry.epoch;
-      if (entry.told == epoch && entry.need == need) continue;
-      entry.told = epoch;
-      entry.need = need;
-      changes.push_back({next_, epoch, need == Need::path});
+      const Epoch epoch = is_awaited(next_) ? entry.epoch : FailureDetector::not_awaited;
+      if (std::exchange(entry.told, epoch) != epoch) changes.push_back({next_, epoch});
     }
     return changes;
   }
@@ -57,7 +49,6 @@ class Watchlist {
   struct Entry {
     Epoch epoch = 1;
     Epoch told = FailureDetector::not_awaited;
-    Need need = Need::nothing;
   };
 
   std::vector<Entry> entries_;

@@ -58,10 +58,12 @@ def a_stranger_is_cut_off(idle_seconds: float = 20) -> str:
 @scenario("64_ranks_any_source", any_source=True)
 @scenario("256_ranks", cores=8, size=256)
 @scenario("256_ranks_any_source", cores=8, size=256, any_source=True)
-def quiet_links_are_cut(size: int = 64, any_source: bool = False) -> str:
-    """Seven ranks each lose their link to one distant rank, from which a receive is pending."""
+@scenario("64_ranks_no_relays", relays=False)
+@scenario("256_ranks_any_source_no_relays", cores=8, size=256, any_source=True, relays=False)
+def quiet_links_are_cut(size: int = 64, any_source: bool = False, relays: bool = True) -> str:
+    """Seven ranks each lose their link to one distant rank, which sends to them 11 s later."""
     router = Router(size)
-    job = StressJob(size, router).start_all()
+    job = StressJob(size, router, LANDFALL_MAX_SOCKETS=512 if relays else 32).start_all()
     peers = {rank: (rank + size // 8 * rank + size // 16 + 4) % size for rank in range(7)}
     peers = {rank: peer for rank, peer in peers.items() if peer > 7}
     for rank, peer in peers.items():
@@ -69,12 +71,17 @@ def quiet_links_are_cut(size: int = 64, any_source: bool = False) -> str:
         if any_source:
             job[rank].receive("any", 2, RECORD)
     sleep(6)
-    fault = now()
     for rank, peer in peers.items():
         router.cut([rank], [peer])
+    sleep(11)
+    expect(not job.failures(), "a link that carried nothing failed an operation")
+    fault = now()
+    for rank, peer in peers.items():
+        job[peer].send(rank, 1, RECORD)
     until(lambda: all(have_ended([job[rank]], peer) for rank, peer in peers.items()), 120)
     times = [slowest_error([job[rank]], [peer], fault) for rank, peer in peers.items()]
-    return job.end(f"errors after {min(times):.1f} to {max(times):.1f} s")
+    expect(all(job[rank].succeeded == relays for rank in peers), "a receive had the wrong outcome")
+    return job.end(f"outcomes after {min(times):.1f} to {max(times):.1f} s")
 
 
 @scenario()
@@ -96,6 +103,7 @@ def a_link_is_cut_one_way() -> str:
 
     sleep(1)
     usual = gbit_to_the_others(4)
+    router.cut([1], range(2, 8))  # So that it has no detour.
     fault = router.cut([1], [0], both_ways=False)
     during = gbit_to_the_others(6)
     sleep(4.5)
@@ -156,9 +164,10 @@ def a_rack_is_cut_off() -> str:
     return job.end(f"slowest error {slowest:.2f} s")
 
 
-@scenario()
-def only_small_packets_pass(senders: int = 15) -> str:
-    """Large packets from 15 senders of tiles are dropped. Both ends fail in time."""
+@scenario("detour", has_detour=True)
+@scenario("no_detour", has_detour=False)
+def only_small_packets_pass(has_detour: bool, senders: int = 15) -> str:
+    """Large packets from 15 senders of tiles are dropped. They go round, or fail in time."""
     router = Router(senders + 2)
     job = StressJob(senders + 2, router, LARGEST=4 * MIB).start_all()
     peers, healthy = range(1, senders + 1), senders + 1
@@ -166,7 +175,15 @@ def only_small_packets_pass(senders: int = 15) -> str:
     for peer in peers:
         job.stream(peer, 0, [4 * MIB], gap_ms=20)
     sleep(2)
-    fault = router.filter(f"{between(peers, [0])[0]} meta length > 1000 drop")
+    behind_the_fault = [0] if has_detour else [0, healthy]
+    fault = router.filter(f"{between(peers, behind_the_fault)[0]} meta length > 1000 drop")
+    if has_detour:
+        sleep(11)
+        before = [job[peer].succeeded for peer in peers]
+        sleep(2)
+        moved = [job[peer].succeeded - count for peer, count in zip(peers, before, strict=True)]
+        expect(all(moved) and not job.failures(), "a sender is stuck, or has failed")
+        return job.end(f"each sender moved {min(moved)} tiles or more in 2 s")
     until(lambda: have_ended([job[0]], *peers), 120, 0.05)
     sleep(1)
     slowest = max(
@@ -176,20 +193,23 @@ def only_small_packets_pass(senders: int = 15) -> str:
     return job.end(f"slowest error {slowest:.1f} s, {job.bystander_figure(healthy)}")
 
 
-@scenario()
-def a_senders_port_is_blocked(size: int = 8_000_000) -> str:
+@scenario("call_back", blocked=(1,))
+@scenario("no_call_back", blocked=(0, 1))
+def a_senders_port_is_blocked(blocked: tuple[int, ...], size: int = 8_000_000) -> str:
     """Three tiles leave spare connections. Then all that goes to the sender's port is dropped."""
     router = Router(2)
     job = StressJob(2, router, LARGEST=16 * MIB).start_all()
     job[0].receive(1, 1, size, 3, window=1)
     job[1].send(0, 1, size, 3, window=1)
     need(until(lambda: job[1].succeeded == 3, 5), "the job does not work")
-    fault = router.filter(f"ip daddr {address(1)} tcp dport {PORT} drop")
+    addresses = ", ".join(map(address, blocked))
+    fault = router.filter(f"ip daddr {{ {addresses} }} tcp dport {PORT} drop")
     job[0].receive(1, 2, size)
     job[1].send(0, 2, size)
     job.sync()
     until(lambda: not any(rank.pending for rank in job), 60)
-    return job.end(f"slowest error {slowest_error(job, [0, 1], fault):.1f} s")
+    expect(bool(job.failures()) == (0 in blocked), "the tile had the wrong outcome")
+    return job.end(f"outcome after {slowest_error(job, [0, 1], fault):.1f} s")
 
 
 class SelfConnectingJob(StressJob):

@@ -344,7 +344,7 @@ def soak(seed: int = 1, seconds: float = 90) -> str:
             else:
                 fault = router.cut([victim], [one.rank for one in hit], random.random() < 0.5)
             sleep(length)
-            if length > 10:
+            if length > 10 and kind != "link":
                 slowest = max(slowest, slowest_error(hit, [victim], fault))
             job[victim].resume()
             router.heal()

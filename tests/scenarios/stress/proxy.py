@@ -76,8 +76,6 @@ class Proxy:
         callee = socket.create_connection((target, PORT), 1)
         callee.sendall(knock)
         callee.settimeout(None)
-        if knock[0] == wire().probe_knock:
-            return caller.sendall(callee.recv(wire().probe_answer_bytes, socket.MSG_WAITALL))
         there = Way(caller.getpeername()[0], caller, callee, True, opening=bytearray(knock))
         for way in there, Way(target, callee, caller, False):
             way.sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

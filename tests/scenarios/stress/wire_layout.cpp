@@ -12,8 +12,6 @@ int main() {
       {"challenge_bytes", sizeof(Challenge)},
       {"greeting_bytes", sizeof(Greeting)},
       {"header_bytes", sizeof(Frame)},
-      {"probe_knock", probe_knock},
-      {"probe_answer_bytes", sizeof(ProbeAnswer)},
       {"purpose_offset", offsetof(Greeting, purpose)},
       {"report_size_offset", offsetof(Greeting, report_bytes)},
       {"payload_size_offset", offsetof(Frame, size)},

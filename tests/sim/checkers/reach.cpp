@@ -25,6 +25,35 @@ std::vector<Reach::Span> Reach::partitions_during(const Fault& cut) {
   return parts_of(cut, [&](const Era& era) { return era.side[cut.from] != era.side[cut.to]; });
 }
 
+std::vector<Reach::Span> Reach::without_detour_during(const Fault& fault) {
+  return parts_of(fault, [&](const Era& era) { return !has_detour(era, fault.from, fault.to); });
+}
+
+bool Reach::is_only_a_dead_link(Rank one, Rank other, Span span) const {
+  const auto is_something_else = [&](const Fault& fault) {
+    const bool is_of_link = fault.kind == Fault::Kind::cut &&
+                            std::minmax(fault.from, fault.to) == std::minmax(one, other);
+    return !is_of_link && fault.start < span.end && span.start < fault.end;
+  };
+  const auto has_gone = [&](const Life& life) {
+    return std::min(life.crashed.time, life.closing.time) < span.end ||
+           (life.generation > 0 && life.born.time < span.end);
+  };
+  return history_.has_relays && history_.size > 2 &&
+         std::ranges::none_of(history_.faults, is_something_else) &&
+         std::ranges::none_of(history_.lives, has_gone);
+}
+
+bool Reach::has_detour(const Era& era, Rank one, Rank other) const {
+  for (Rank relay = 0; history_.has_relays && relay < history_.size; ++relay) {
+    if (relay != one && relay != other && era.runs[relay] && !era.is_cut[pair(one, relay)] &&
+        !era.is_cut[pair(relay, other)]) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::vector<Reach::Span> Reach::parts_of(const Fault& fault,
                                          absl::FunctionRef<bool(const Era&)> is_chosen) {
   std::vector<Span> parts;

@@ -24,19 +24,26 @@ bool is_first_in_line(const Record& send) {
   });
 }
 
-/// When `fault` began to keep `record` from ever succeeding, or never.
+bool is_one_way_cut(const FaultIndex::Faults& of_pair, const Fault& cut) {
+  return cut.kind == Kind::cut && std::ranges::none_of(of_pair, [&](const Fault* other) {
+           return other->kind == Kind::cut && other->from == cut.to && other->start == cut.start;
+         });
+}
+
+/// When `fault` began to keep `record` from ever succeeding without a detour, or never.
 Time blocks_since(const FaultIndex::Faults& of_pair, const Fault& fault, const Record& record,
                   const Life& peer) {
   const Time posted = record.posted.time;
   if (fault.kind == Kind::pause) return fault.life == &peer ? fault.start : never;
   if (fault.kind == Kind::stalled_writer || fault.kind == Kind::calls) return never;
-  if (fault.kind == Kind::cut) return fault.start;
-  if (fault.kind == Kind::noise || fault.kind == Kind::swallow) {
+  if (fault.kind == Kind::cut && record.kind == Record::Kind::readmit) return fault.start;
+  if (fault.kind != Kind::bulk_cut) {
     const bool is_new_send = record.is_send() && posted >= fault.start && is_first_in_line(record);
     // Handshakes may get through, and one that says "not yet" is reason enough to wait.
     const View view = peer.view_of(record.life->rank, record.posted);
     const bool is_admitted = view.is_live() && view.generation == record.life->generation;
-    return is_new_send && is_admitted && fault.to == peer.rank ? fault.start : never;
+    const bool is_in_the_way = fault.kind == Kind::cut || fault.to == peer.rank;
+    return is_new_send && is_admitted && is_in_the_way ? fault.start : never;
   }
   const Record* const send = record.message;
   const bool is_pulled = send != nullptr && send->bytes > peer.eager_bytes &&
@@ -91,14 +98,18 @@ void check_deadline(const History& history, const FaultIndex& faults, Reach& rea
                never, "error_deadline");
     const FaultIndex::Faults of_pair = faults.between(life, peer);
     for (const Fault* fault : of_pair) {
-      if (fault->kind == Kind::cut && !record.peers.is_single()) {
+      const Duration lag = is_one_way_cut(of_pair, *fault) ? last_proofs : 0s;
+      if (fault->kind == Kind::cut) {
         for (const auto& [start, end] : reach.partitions_during(*fault))
-          require_by(start, error_deadline, end, "error_deadline");
-        continue;
+          require_by(start + lag, error_deadline, end, "error_deadline");
       }
       const Time since = blocks_since(of_pair, *fault, record, peer);
-      require_by(fault->kind == Kind::pause ? std::max(since, known_since) : since, error_deadline,
-                 fault->end, "error_deadline");
+      if (fault->kind == Kind::pause) {
+        require_by(std::max(since, known_since), error_deadline, fault->end, "error_deadline");
+      } else if (since != never) {
+        for (const auto& [start, end] : reach.without_detour_during(*fault))
+          require_by(std::max(since, start + lag), error_deadline, end, "error_deadline");
+      }
     }
   }
 }
@@ -139,8 +150,8 @@ Moment session_start(const Life& life, Rank rank, Moment at) {
   return start;
 }
 
-bool may_lose(const History& history, const FaultIndex& faults, const Life& life, const Life& peer,
-              Moment at) {
+bool may_lose(const History& history, const FaultIndex& faults, const Reach& reach,
+              const Life& life, const Life& peer, Moment at) {
   if (peer.crashed < at || history.is_superseded(peer, at) || history.is_superseded(life, at)) {
     return true;
   }
@@ -157,6 +168,8 @@ bool may_lose(const History& history, const FaultIndex& faults, const Life& life
                start.time - recovery < record->done.time && record->done < at &&
                !record->succeeded();
       });
+  if (reach.is_only_a_dead_link(life.rank, peer.rank, {at.time - 2 * error_deadline, at.time}))
+    return false;
   return peer_gave_up_readmitting || was_long_disturbed(faults, life, peer, at.time);
 }
 
@@ -204,7 +217,7 @@ void check_timing(const History& history, Verdict& verdict) {
     for (const auto& [at, event] : life.notices) {
       if (event.kind != PeerEvent::Kind::lost) continue;
       const Life& peer = history.life_of(event.peer, event.generation);
-      if (may_lose(history, faults, life, peer, at)) continue;
+      if (may_lose(history, faults, reach, life, peer, at)) continue;
       verdict.add("healthy_pair", "{} lost {} at {:.6f}: {}", life.name(), peer.name(),
                   seconds(at.time), event.cause);
     }

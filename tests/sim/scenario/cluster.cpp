@@ -1,5 +1,8 @@
 #include "tests/sim/scenario/cluster.hpp"
 
+#include "protocol/health/socket_shares.hpp"
+#include "protocol/routes/router.hpp"
+
 namespace landfall::sim {
 namespace {
 
@@ -29,6 +32,9 @@ Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits
       latest_(size) {
   world_.max_events = std::max<std::uint64_t>(world_.max_events, 4000ULL * size * size);
   stage_.history.max_revoked_channels = config_.max_revoked_channels;
+  stage_.history.has_relays =
+      protocol::divide_sockets(config_, job_.roster()).max_relayed_sockets >=
+      protocol::Router::sockets_for_a_pair;
   for (Rank rank = 0; rank < size; ++rank) {
     Life& life = add_life(rank);
     Station& station = stage_.network.add_station(rank, life.name());
@@ -49,6 +55,13 @@ void Cluster::start(Life& life, Station& station) {
   life.joined = stage_.moment();
   protocol::Config config = config_;
   config.rank = life.rank;
+  if (world_.is_traced()) {
+    config.log_level = LogLevel::info;
+    config.log_sink = [this, sink = config.log_sink, &life](LogLevel level, std::string_view line) {
+      world_.trace("{} logs: {}", life.name(), line);
+      if (sink) sink(level, line);
+    };
+  }
   if (peer_timeouts_.contains(life.rank)) config.peer_timeout = peer_timeouts_.at(life.rank);
   latest_[life.rank] =
       &applications_.emplace_back(stage_, life, station, config, job_.roster(), habits_);

@@ -3,18 +3,16 @@
 namespace landfall::sim {
 namespace {
 
-/// Just under two periods of the path probes, so that it has at most two for each address.
 constexpr Duration window = 3900ms;
-/// They must not be whole ticks apart, or each could fall on the probes that a tick starts.
+/// They must not be whole ticks apart, or each could fall on the dials that a tick starts.
 constexpr int samples_in_a_window = 11;
-constexpr std::uint64_t dials_for_an_awaited_rank = 2;
 /// Five a second.
 constexpr std::uint64_t dials_for_an_absent_rank = 20;
 
 struct Usage {
   Application* application;
   std::uint64_t dials_before;
-  /// The fewest at any sample, which leaves out the probes that are in flight at the others.
+  /// The fewest at any sample, which leaves out the dials that are in flight at the others.
   std::uint32_t sockets;
 };
 
@@ -38,7 +36,6 @@ std::uint64_t allowed_dials(Cluster& cluster, const Life& life) {
     const bool is_absent = !peer.is_active() || history.is_superseded(life, {}) ||
                            (is_awaited[rank] && !history.are_in_session(life, peer));
     if (is_absent) dials += dials_for_an_absent_rank;
-    if (is_awaited[rank]) dials += dials_for_an_awaited_rank;
   }
   return dials;
 }

@@ -20,7 +20,7 @@ void for_each_harm(Duration duration, absl::FunctionRef<void(Script&, const Tran
           const Harm harm{static_cast<Kind>(kind), spared_bytes, never, {}, is_of_callee};
           SCOPED_TRACE(
               fmt::format("{}, at the callee: {}, {} B", harm.describe(), is_of_callee, bytes));
-          Script script({.size = 3});
+          Script script({.size = 3, .config = no_relays});
           script.harm_calls(0, 1, harm, duration);
           script.harm_calls(1, 0, harm, duration);
           check(script, script.transfer(0, 1, bytes));
@@ -48,7 +48,7 @@ TEST(Calls, ThatFailForAHiccupLoseNobody) {
 /// Small frames cross on each new connection, and the refused sender is asked for its record anew.
 TEST(Calls, OnWhichNoLargeWritePassesFailARefusedSender) {
   for (const bool both_ways : {false, true}) {
-    Script script({.size = 3, .config = {.early_budget_bytes = 0}});
+    Script script({.size = 3, .config = {.early_budget_bytes = 0, .max_relayed_sockets = 0}});
     const Record& send = script.send(0, 1, 4000);
     script.run_for(1s);
     script.swallow(0, 1, 30s, 1500);
@@ -77,7 +77,7 @@ TEST(Calls, EndOnceAlthoughARivalIsChallengedBeforeItKnocks) {
 
 /// Its newest proofs of rank 1 come on the very connection that carries nothing back.
 TEST(Calls, ThatCannotReplaceAHalfDeadConnectionDoNotHideALoss) {
-  Script script({.size = 3});
+  Script script({.size = 3, .config = no_relays});
   script.network().harm(0, 1, {Kind::swallow}, [](const Tcp&) { return true; });
   for (const Rank from : {0, 1}) script.harm_calls(from, 1 - from, {Kind::drop_data, 1}, 30s);
   const Transfer transfer = script.transfer(0, 1);
@@ -95,7 +95,7 @@ TEST(Calls, ThatFailForATileFailItsSendWhateverBecomesOfTheReceiver) {
   for (const auto& [name, fate] : fates) {
     SCOPED_TRACE("the receiver " + name);
     sweep(2600ms, 6600ms, 1s, [&fate = fate](Duration delay) {
-      Script script({.size = 3});
+      Script script({.size = 3, .config = no_relays});
       const Record& send = script.send(0, 1, tile_bytes);
       script.run_for(1s);
       for (const Rank from : {0, 1}) script.harm_calls(from, 1 - from, {Kind::reset}, 20s);
@@ -133,6 +133,7 @@ TEST(Calls, ThatBreakOnlyAtTheCallerDoNotPassForABusySender) {
   for (const Rank peer : ranks(1, 9)) script.transfer(0, peer);
   script.run_for(1s);
   script.harm_calls(1, 0, {Kind::forget, 1}, 20s);
+  script.harm_calls(0, 1, {Kind::refuse}, 20s);
   const Transfer transfer = script.transfer(0, 1, tile_bytes);
   script.run_for(error_deadline);
   EXPECT_THAT(transfer.send, LostItsPeer());
@@ -147,10 +148,10 @@ TEST(Calls, ThatFailForATileEndInTimeAtTheEndWithTheShorterTimeout) {
         const Harm harm{kind, 0, never, {}, is_of_callee};
         SCOPED_TRACE(fmt::format("{}, at the callee: {}, rank {} has the long timeout",
                                  harm.describe(), is_of_callee, patient));
-        Script script({.size = 3, .peer_timeouts = {{patient, 60s}}});
+        Script script({.size = 3, .config = no_relays, .peer_timeouts = {{patient, 60s}}});
         script.scale_deadlines(patient, 60s);
         script.run_until_done(script.transfer(0, 1).send);
-        script.harm_calls(1, 0, harm, 30s);
+        script.harm_all_calls(1, 0, harm, 30s);
         const Transfer transfer = script.transfer(0, 1, tile_bytes);
         script.run_for(error_deadline);
         EXPECT_THAT(patient == 0 ? transfer.receive : transfer.send, LostItsPeer());
@@ -162,7 +163,7 @@ TEST(Calls, ThatFailForATileEndInTimeAtTheEndWithTheShorterTimeout) {
 /// Rank 0's only other neighbour has its own newest proofs of rank 1 from rank 0.
 TEST(Calls, ThatCannotReplaceAHalfDeadConnectionOfARingDoNotHideALoss) {
   for (const Rank size : {5, 8}) {
-    Script script({.size = size, .config = {.watched_each_way = 1}});
+    Script script({.size = size, .config = {.max_relayed_sockets = 0, .watched_each_way = 1}});
     script.await(0, 1);
     script.await(1, 0);
     script.run_for(3s);

@@ -5,16 +5,17 @@
 namespace landfall::sim {
 namespace {
 
-/// Ranks 0 and 6 have no connection until they need one.
-const Job ring{.size = 12, .config = {.watched_each_way = 1}};
+/// Ranks 0 and 6 have no connection until they need one, and no rank relays.
+const Job ring{.size = 12, .config = {.max_relayed_sockets = 0, .watched_each_way = 1}};
 
-TEST(Cuts, AOneWayCutFailsBothEndsAlthoughOthersHearBoth) {
+TEST(Cuts, AOneWayCutWithNoDetourFailsBothEndsAlthoughOthersHearBoth) {
   sweep(0ms, 2s, 250ms, [](Duration offset) {
-    Script script({.size = 3});
+    Script script({.size = 3, .config = no_relays});
     const std::array across{&script.await(0, 1), &script.await(1, 0)};
     const std::array beside{&script.await(2, 0), &script.await(2, 1), &script.await(0, 2)};
     script.run_for(offset);
     script.cut(0, 1, outage);
+    script.send(0, 1);
     script.run_for(error_deadline);
     EXPECT_THAT(across, Each(Pointee(LostItsPeer())));
     script.run_for(outage);
@@ -33,7 +34,7 @@ TEST(Cuts, AOneWayPartitionFailsBothSides) {
       }
       script.run_for(offset);
       script.cut_off(ranks(0, 7), outage, ways);
-      script.run_for(error_deadline);
+      script.run_for(error_deadline + last_proofs);
       EXPECT_THAT(across, Each(Pointee(LostItsPeer())));
     });
   }
@@ -47,7 +48,7 @@ TEST(Cuts, APartitionJustAfterAShortOneIsReportedInTime) {
     script.add_noise(7, 5, between);
     script.run_for(between);
     script.cut_off(ranks(4, 11), outage, Ways::outward);
-    script.run_for(error_deadline);
+    script.run_for(error_deadline + last_proofs);
     EXPECT_THAT(across, Each(Pointee(LostItsPeer())));
   });
 }
@@ -60,7 +61,7 @@ TEST(Cuts, ACutAsAnIdleConnectionClosesIsReportedInTime) {
       const Record& receive = script.await(0, 6);
       script.run_for(idle);
       script.cut_off({deaf}, outage, Ways::inward);
-      script.run_for(error_deadline);
+      script.run_for(error_deadline + last_proofs);
       EXPECT_THAT(receive, LostItsPeer());
     });
   }
@@ -90,7 +91,7 @@ TEST(Cuts, APeerThatWakesBehindACutGainsNoTime) {
       const Record& receive = script.await(0, peer);
       script.run_for(10ms);
       script.cut_off({peer}, outage, Ways::inward);
-      script.run_for(error_deadline);
+      script.run_for(error_deadline + last_proofs);
       EXPECT_THAT(receive, LostItsPeer());
     });
   }
@@ -137,7 +138,7 @@ TEST(Cuts, ARankThatIsPausedBehindACutGainsOnlyItsPause) {
 TEST(Cuts, OneCutLinkBetweenQuietRanksFailsNothingUntilOneOfThemSends) {
   constexpr Rank size = 256;
   sweep(0ms, 1400ms, 700ms, [](Duration offset) {
-    Script script({.size = size});
+    Script script({.size = size, .config = no_relays});
     const std::array across{&script.await(0, Sources::any()), &script.await(100, Sources::any())};
     const Record& beside = script.await(1, Sources::any());
     script.run_for(offset);
@@ -167,9 +168,10 @@ TEST(Cuts, AreNotLookedForByRanksThatWaitForAnySource) {
 TEST(Cuts, ALossIsMutualAlthoughTheCutHasHealed) {
   // Neighbours, and strangers. Only rank 0 waits during the cut, so only it has a reason.
   for (const Rank peer : {1, 20}) {
-    Script script({.size = 40});
+    Script script({.size = 40, .config = no_relays});
     const Record& first = script.await(0, peer);
     script.cut_both_ways(0, peer, error_deadline);
+    script.send(0, peer);
     script.run_for(error_deadline);
     EXPECT_THAT(first, LostItsPeer());
     const Record& second = script.await(peer, 0);
@@ -212,7 +214,7 @@ TEST(Cuts, AStarvedRankLosesOnlyTheDeadAndInTime) {
 TEST(Cuts, JustAfterTheLastMessageLoseNobody) {
   for (const Rank size : {2, 3}) {
     sweep(0ms, 400ms, 100ms, [&](Duration delay) {
-      Script script({.size = size});
+      Script script({.size = size, .config = no_relays});
       script.run_until_done(script.transfer(0, 1).send);
       script.run_for(delay);
       script.cut_both_ways(0, 1, outage);
@@ -228,7 +230,7 @@ TEST(Cuts, JustAfterTheLastMessageLoseNobody) {
 TEST(Cuts, JustAfterTheLastMessageFailNothingThatIsPostedAsTheyHeal) {
   for (const std::uint64_t bytes : {std::uint64_t{8}, tile_bytes}) {
     sweep(5s, 8500ms, 100ms, [&](Duration duration) {
-      Script script({.size = 3});
+      Script script({.size = 3, .config = no_relays});
       script.run_until_done(script.transfer(0, 1, bytes).send);
       script.cut_both_ways(0, 1, duration);
       script.run_for(duration - 200ms);

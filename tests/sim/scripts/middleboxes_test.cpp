@@ -9,8 +9,8 @@ namespace {
 
 using testing::HasSubstr;
 
-/// Ranks 0 and 6 have no connection until they need one.
-const Job ring{.size = 12, .config = {.watched_each_way = 1}};
+/// Ranks 0 and 6 have no connection until they need one, and no rank relays.
+const Job ring{.size = 12, .config = {.max_relayed_sockets = 0, .watched_each_way = 1}};
 
 TEST(Relays, ThatStopForwardingOneDirectionOfAnyConnectionCostOnlyTime) {
   for (const Rank peer : {1, 6}) {
@@ -206,7 +206,7 @@ TEST(Firewalls, ThatAnswerWithResetsForAHiccupLoseNobody) {
 
 /// The receiver owes a confirmation and has nothing pending, so it is the sender that must decide.
 TEST(Relays, ThatSwallowOnlyAConfirmationFailItsSend) {
-  Script script({.size = 3});
+  Script script({.size = 3, .config = no_relays});
   const Record& send = script.send(0, 1);
   script.run_for(1s);
   script.swallow(1, 0, outage, 160);
@@ -261,7 +261,8 @@ TEST(Proxies, HideNoCutLink) {
       sweep(0s, 4s, 800ms, [&](Duration quiet) {
         SCOPED_TRACE(fmt::format("{} ranks, one proxy: {}", size, only_one_host));
         const Rank peer = size / 2;
-        Script script({.size = size, .proxied = ranks(0, only_one_host ? 1 : size)});
+        Script script(
+            {.size = size, .config = no_relays, .proxied = ranks(0, only_one_host ? 1 : size)});
         const std::array across{&script.await(0, Sources::any()), &script.await(peer, 0)};
         const Record& beside = script.await(size - 1, Sources::any());
         script.run_for(quiet);
@@ -276,13 +277,12 @@ TEST(Proxies, HideNoCutLink) {
   }
 }
 
-/// It has fewer sockets for probes than paths, and no answer has shown it the proxy yet.
 TEST(Proxies, HideNoCutThatIsThereFromTheStart) {
   Script script({.size = 8, .config = {.max_sockets = 24}, .proxied = {0}, .warm_up = 10ms});
   script.cut_off({0}, outage, Ways::outward);
   std::vector<const Record*> receives;
   for (const Rank peer : ranks(1, 8)) receives.push_back(&script.await(0, peer));
-  script.run_for(error_deadline);
+  script.run_for(error_deadline + last_proofs);
   EXPECT_THAT(receives, Each(Pointee(LostItsPeer())));
 }
 
@@ -349,8 +349,7 @@ TEST(Proxies, DoNotMakeAHiccupFatal) {
   });
 }
 
-/// Each rank waits for all others, and names rank 7, whose host is probed up to 31.5 times a
-/// second.
+/// Each rank waits for all others, and names rank 7.
 class SynLimit : public testing::Test {
  protected:
   static constexpr Rank size = 64;
@@ -363,7 +362,7 @@ class SynLimit : public testing::Test {
     script.run_for(10s);
   }
 
-  /// The most in any 2 s, which is the period of the probes.
+  /// The most in any 2 s.
   double peak_rate_during(Duration duration) {
     std::uint64_t most = 0;
     for (const Time end = script.now() + duration; script.now() < end;) {
@@ -384,6 +383,15 @@ TEST_F(SynLimit, OnOneHostLosesNobodyAndRaisesNoRate) {
     EXPECT_LE(peak_rate_during(60s), 31.5) << "at a limit of " << limit;
   }
   EXPECT_THAT(script.losses(), IsEmpty());
+  limited.syns_per_second = 0;
+}
+
+TEST_F(SynLimit, OnAHostThatAllSendToLosesNobody) {
+  limited.syns_per_second = 1;
+  std::vector<Transfer> transfers;
+  for (const Rank rank : ranks(0, size)) transfers.push_back(script.transfer(rank, 7));
+  script.run_for(outage);
+  EXPECT_THAT(transfers, Each(Arrived()));
   limited.syns_per_second = 0;
 }
 
@@ -457,7 +465,7 @@ TEST(DeepQueues, LoseNobodyWhileDialsWaitForSockets) {
   }
 }
 
-TEST(DeepQueues, LoseNoPathsWhenAllProbesAreSlow) {
+TEST(DeepQueues, LoseNobodyInALargeJob) {
   Script script({.size = 200});
   script.await(0, Sources::any());
   script.run_for(3s);
@@ -467,7 +475,6 @@ TEST(DeepQueues, LoseNoPathsWhenAllProbesAreSlow) {
   script.network().machine(0).delay = {};
 }
 
-/// It could call only a few of its probers back in time.
 TEST(Firewalls, ThatLimitCallsToARankWithFewSocketsLoseNobodyWhoWaitsForIt) {
   for (const bool waits_too : {false, true}) {
     constexpr Rank size = 130;
@@ -480,6 +487,7 @@ TEST(Firewalls, ThatLimitCallsToARankWithFewSocketsLoseNobodyWhoWaitsForIt) {
     EXPECT_THAT(script.losses(), IsEmpty());
     const Record& cut_off = script.await(size / 2, 0);
     script.cut(size / 2, 0, outage);
+    script.send(size / 2, 0);
     script.run_for(error_deadline);
     EXPECT_THAT(cut_off, LostItsPeer());
     script.network().machine(0).syns_per_second = 0;

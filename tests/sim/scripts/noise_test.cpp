@@ -58,7 +58,8 @@ TEST(Noise, ConfirmationsThatPassARecordExcuseNothing) {
   for (const std::uint64_t budget : {0, 1 << 20}) {
     for (const Duration gap : {50ms, 700ms, 2000ms}) {
       SCOPED_TRACE(fmt::format("budget {}, every {} ms", budget, gap / 1ms));
-      Script script({.size = 3, .config = {.early_budget_bytes = budget}});
+      Script script(
+          {.size = 3, .config = {.early_budget_bytes = budget, .max_relayed_sockets = 0}});
       script.send(0, 1, 8, 2);  // Without a budget, it has the sender refused.
       script.run_for(100ms);
       script.add_noise(0, 1, outage, 2000);
@@ -75,7 +76,7 @@ TEST(Noise, ConfirmationsThatPassARecordExcuseNothing) {
 /// Each connection loses another record first.
 TEST(Noise, ConfirmationsThatPassAStreamOfRecordsExcuseNothing) {
   sweep(100ms, 200ms, 100ms, [](Duration gap) {
-    Script script({.size = 3});
+    Script script({.size = 3, .config = no_relays});
     script.add_noise(0, 1, outage, 2000);
     const Record& send = script.transfer(0, 1, 3000).send;
     for (Tag tag = 1; tag <= static_cast<Tag>(error_deadline / gap); ++tag) {
@@ -176,7 +177,9 @@ TEST(Noise, UrgentRecordsExcuseNothingWhileAnotherIsAlwaysDamaged) {
 TEST(Noise, StartsNoStormOfDials) {
   for_each_noise([](std::size_t spared) {
     for (const Rank peer : {1, 6}) {
-      Script script({.size = 12, .config = {.watched_each_way = 2}, .physics = {.latency = 7us}});
+      Script script({.size = 12,
+                     .config = {.max_relayed_sockets = 0, .watched_each_way = 2},
+                     .physics = {.latency = 7us}});
       const auto dials = [&] { return script.station(0).dials + script.station(peer).dials; };
       const std::uint64_t before = dials();
       script.add_noise(peer, 0, outage, spared);
@@ -193,7 +196,7 @@ TEST(Noise, FailsTheEndThatOnlyWaitsAsWell) {
     // Neighbours, and strangers. With nothing spared, only other ranks can carry the news.
     for (const Rank peer : {1, 20}) {
       for (const bool both_ways : {false, true}) {
-        Script script({.size = 40});
+        Script script({.size = 40, .config = no_relays});
         const std::array beside{&script.await(30, 0), &script.await(30, peer)};
         script.add_noise(0, peer, outage, spared);
         if (both_ways) script.add_noise(peer, 0, outage, spared);

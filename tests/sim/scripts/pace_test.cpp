@@ -24,7 +24,7 @@ struct Throttle {
   }
 };
 
-/// The sender is no neighbour, so only probes show that the path to it works.
+/// The sender is no neighbour, so its proofs come through other ranks.
 TEST(Pace, AThrottledRankKeepsAQuietPeer) {
   for (const Throttle throttle : {Throttle{500ms, 20ms}, {800ms, 1ms}, {1s, 150ms}, {3s, 50ms}}) {
     SCOPED_TRACE(throttle.describe());

@@ -11,6 +11,7 @@ using Event = PeerEvent::Kind;
 void lose_each_other(Script& script) {
   const std::array receives{&script.await(0, 1), &script.await(1, 0)};
   script.cut_both_ways(0, 1, 9s);
+  script.send(0, 1);
   script.run_for(11s);
   EXPECT_THAT(receives, Each(Pointee(LostItsPeer())));
 }
@@ -138,7 +139,7 @@ TEST(Readmission, ATileThatStalledWithADeadProcessDoesNotCountAgainstTheNext) {
 }
 
 TEST(Readmission, AReplacedProcessGetsNone) {
-  Script script({.size = 3});
+  Script script({.size = 3, .config = no_relays});
   lose_each_other(script);
   Application& old = script.process(1);
   script.pause(1, 2s);

@@ -17,7 +17,7 @@ bool wants_trace() {
 }
 
 protocol::Config without_logging(protocol::Config config) {
-  config.log_sink = [](LogLevel, std::string_view) {};
+  if (!config.log_sink) config.log_sink = [](LogLevel, std::string_view) {};
   return config;
 }
 

@@ -20,6 +20,9 @@ inline constexpr Duration outage = 14s;
 /// A record of 10 KB takes 4 s to cross it.
 inline constexpr Physics slow_link{.bytes_per_second = 2500, .socket_bytes = 1000};
 
+/// No rank relays, so a dead link has no detour.
+inline const protocol::Config no_relays{.max_relayed_sockets = 0};
+
 struct Job {
   Rank size = 2;
   protocol::Config config{};
@@ -89,6 +92,11 @@ class Script {
   void swallow_tiles(Rank one, Rank other, Duration duration);
   void harm_calls(Rank from, Rank to, const Harm& harm, Duration duration) {
     cluster_.harm_calls(from, to, harm, duration);
+  }
+  /// Both ways, so that no call back helps.
+  void harm_all_calls(Rank one, Rank other, const Harm& harm, Duration duration) {
+    harm_calls(one, other, harm, duration);
+    harm_calls(other, one, harm, duration);
   }
   void flip_a_bit(Rank from, Rank to) { cluster_.flip_a_bit(from, to); }
   void reset_connections(Rank rank) { cluster_.reset_connections(rank); }

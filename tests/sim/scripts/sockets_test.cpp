@@ -84,7 +84,8 @@ TEST(Sockets, ARankWithoutDescriptorsLosesTheQuietPeerThatIsCutOffAndNoOther) {
     script.run_for(3s);
     script.use_up_descriptors(0);
     script.run_for(10s + offset);
-    for (const Rank peer : ranks(18, 23)) script.cut_both_ways(0, peer, outage);
+    script.cut_off(ranks(18, 23), outage);
+    script.cut_both_ways(0, 25, outage);
     script.run_for(error_deadline);
     for (const Record* receive : receives) {
       const bool is_cut_off = receive->peer() >= 18 && receive->peer() < 23;

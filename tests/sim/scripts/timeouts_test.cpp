@@ -49,13 +49,13 @@ TEST(LongTimeouts, DoNotSlowRepair) {
 /// Only the receiver can see that a tile or a confirmation does not get through.
 TEST(LongTimeouts, OfAReceiverDoNotDelayItsSendersError) {
   for (const Kind kind : {Kind::drop_syn, Kind::refuse, Kind::swallow}) {
-    Script script({.size = 3, .peer_timeouts = {{1, 10min}}});
-    script.harm_calls(1, 0, {kind}, outage);
+    Script script({.size = 3, .config = no_relays, .peer_timeouts = {{1, 10min}}});
+    script.harm_all_calls(1, 0, {kind}, outage);
     const Transfer transfer = script.transfer(0, 1, tile_bytes);
     script.run_for(error_deadline);
     EXPECT_THAT(transfer.send, LostItsPeer());
   }
-  Script script({.size = 3, .peer_timeouts = {{1, 10min}}});
+  Script script({.size = 3, .config = no_relays, .peer_timeouts = {{1, 10min}}});
   const Record& send = script.send(0, 1);
   script.await(1, 0);
   script.run_for(1s);
@@ -66,10 +66,10 @@ TEST(LongTimeouts, OfAReceiverDoNotDelayItsSendersError) {
 }
 
 TEST(LongTimeouts, AtBothEndsOutlastCallsThatFail) {
-  Script script({.size = 3, .config = {.peer_timeout = 30s}});
+  Script script({.size = 3, .config = {.max_relayed_sockets = 0, .peer_timeout = 30s}});
   script.await(0, 1);
   script.run_for(60s);
-  script.harm_calls(1, 0, {Kind::refuse}, 24s);
+  script.harm_all_calls(1, 0, {Kind::refuse}, 24s);
   const Transfer transfer = script.transfer(0, 1, tile_bytes);
   script.run_for(30s);
   EXPECT_THAT(transfer, Arrived());

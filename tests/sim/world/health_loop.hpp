@@ -24,6 +24,9 @@ class HealthLoop final : public protocol::HealthHost {
   protocol::Opened dial(const wire::Endpoint& endpoint) override {
     return network_.dial(station_, loops_, endpoint, reserve);
   }
+  protocol::Opened dial_for_data(const wire::Endpoint& endpoint) override {
+    return network_.dial(station_, loops_, endpoint);
+  }
   protocol::Opened accept() override { return Network::accept(station_, loops_, reserve); }
   void set_accepting(bool accepting) override { accepting_ = accepting; }
   bool is_out_of_descriptors() override { return station_.is_out_of_descriptors(1); }

@@ -27,13 +27,13 @@ class Descriptor final : public protocol::Socket {
     tcp_.watch(is_health ? loops_.back() : loops_[loop], token, writable);
   }
   void unwatch() override { tcp_.watch(nullptr, 0, false); }
+  void ignore_input(bool ignores) override { tcp_.ignore_input(ignores); }
   void shut_down() override {
     Descriptor::unwatch();
     tcp_.close();
   }
   void abort() override { tcp_.reset_on_close(); }
   [[nodiscard]] bool is_connected() const override { return tcp_.is_connected(); }
-  [[nodiscard]] protocol::Ports ports() const override { return tcp_.ports(); }
   [[nodiscard]] protocol::Duration round_trip() const override { return tcp_.round_trip(); }
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     return tcp_.acknowledged_bytes();

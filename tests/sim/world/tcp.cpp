@@ -86,12 +86,6 @@ bool Tcp::suffers(Harm::Kind kind) const {
   return is_harmed_ && harm_.kind == kind && world_.now() < harm_.until;
 }
 
-protocol::Ports Tcp::ports() const {
-  const bool is_proxied = network_.machine(far_->station_.rank).is_proxied;
-  return {static_cast<std::uint16_t>(number_),
-          static_cast<std::uint16_t>(far_->number_ + (is_proxied ? 1 : 0))};
-}
-
 bool Tcp::leads_to(Rank rank) const { return is_connected() && far_->station_.rank == rank; }
 
 /// A listener hears of a caller only when it has spoken, as under TCP_DEFER_ACCEPT.
@@ -306,8 +300,9 @@ void Tcp::wake_at(std::size_t bytes) {
 
 Loop::Event Tcp::event() {
   const bool is_broken = error_ != 0 || closed_;
+  const bool has_input = ended_ || arrived_bytes_ - read_bytes_ >= wake_at_bytes_;
   return {.token = token_,
-          .readable = is_broken || ended_ || arrived_bytes_ - read_bytes_ >= wake_at_bytes_,
+          .readable = is_broken || (has_input && !ignores_input_),
           .writable = wants_writable_ && (is_broken || room() > 0)};
 }
 

@@ -24,6 +24,7 @@ class Tcp {
   void reset_on_close() { resets_on_close_ = true; }
 
   void watch(Loop* loop, protocol::Token token, bool writable);
+  void ignore_input(bool ignores) { ignores_input_ = ignores; }
   void wake_at(std::size_t bytes);
   void mark_as_bulk() { is_bulk_ = true; }
   [[nodiscard]] Loop::Event event();
@@ -37,7 +38,6 @@ class Tcp {
   [[nodiscard]] bool was_break_unprovoked() const {
     return far_ == nullptr || far_->taken_bytes_ >= written_.size();
   }
-  [[nodiscard]] protocol::Ports ports() const;
   [[nodiscard]] bool leads_to(Rank rank) const;
   [[nodiscard]] const Loop* loop() const { return loop_; }
 
@@ -103,6 +103,7 @@ class Tcp {
 
   Loop* loop_ = nullptr;
   protocol::Token token_ = 0;
+  bool ignores_input_ = false;
   bool wants_writable_ = false;
   std::size_t wake_at_bytes_ = 1;
 };

@@ -41,8 +41,7 @@ class StallCheck {
     const Micros until_us = receive->ok() ? end_of(send) : std::min(end_of(send), end_of(receive));
     if (until_us - from_us <= limit_us()) return;
     for (const Fault& fault : inquiry_.history.faults) {
-      if (!fault.harms_some_connections() ||
-          !fault.lies_between(send.life->rank, receive.life->rank)) {
+      if (!fault.may_stall() || !fault.lies_between(send.life->rank, receive.life->rank)) {
         continue;
       }
       Micros quiet_since_us = std::max(from_us, fault.start_us);
@@ -112,7 +111,7 @@ class StallCheck {
 }  // namespace
 
 void check_stalls(Inquiry& inquiry) {
-  if (std::ranges::none_of(inquiry.history.faults, &Fault::harms_some_connections)) return;
+  if (std::ranges::none_of(inquiry.history.faults, &Fault::may_stall)) return;
   StallCheck stalls(inquiry);
   inquiry.for_each_operation([&](Posted receive) {
     // Those may have been busy with other messages, or have been accepted late.

@@ -58,6 +58,7 @@ class FaultInjector {
   [[nodiscard]] Micros time_left_us() const { return until_us_ - now_us() - second; }
 
   void inject() {
+    if (fault_mix_ == FaultMix::links) return kill_a_link();
     if (fault_mix_ == FaultMix::everything) {
       if (random_.one_in(8)) return replace_while_a_rank_is_away();
       if (!quiet_links_.empty() && random_.one_in(6)) return cut_a_quiet_link();
@@ -83,6 +84,8 @@ class FaultInjector {
       case Kind::cut:
       case Kind::mute:
         fault.others = draw_others(all_ & ~cut_off_ & ~victims);
+        return cut(fault, duration_us);
+      case Kind::dead_link:
         return cut(fault, duration_us);
       case Kind::reset:
         return reset(fault);
@@ -139,6 +142,25 @@ class FaultInjector {
     fault.others = link & ~fault.ranks;
     cut(fault, duration_us);
     timers_.after(duration_us, [this, &fault] { release(fault.others); });
+  }
+
+  /// Each rank has one dead link at most, so every third rank can relay.
+  void kill_a_link() {
+    const Micros duration_us = std::min(random_.between(second, 14 * second), time_left_us());
+    const RankSet one = draw_victim(0);
+    const RankSet other = draw_victim(one);
+    if (other == 0 || (one | other) == all_ || duration_us < second) return;
+    busy_ |= one | other;
+    Fault& fault = begin(Kind::dead_link, one);
+    fault.others = other;
+    cut(fault, duration_us);
+    const bool is_both_ways = random_.one_in(2);
+    fault.detail = is_both_ways ? "both ways" : "one way";
+    if (is_both_ways) processes_.cut(other, one);
+    timers_.after(duration_us, [=, this] {
+      processes_.heal(other, one);
+      release(other);
+    });
   }
 
   [[nodiscard]] bool has_room() const { return std::popcount(busy_) < std::popcount(all_) / 2; }

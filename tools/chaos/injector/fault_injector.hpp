@@ -11,6 +11,7 @@ namespace landfall::chaos {
 enum class FaultMix : std::uint8_t {
   everything,
   connections,  ///< Faults of single connections and of new calls, and cuts during `readmit`.
+  links,        ///< Only dead links that have a detour, and so must fail nothing.
   hiccups,      ///< Only faults that must fail nothing.
   restarts,     ///< Kills and clean closes, which spare rank 0.
   none,

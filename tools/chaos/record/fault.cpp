@@ -12,8 +12,9 @@
 namespace landfall::chaos {
 namespace {
 
-constexpr std::array<std::string_view, 10> kind_names{
-    "kill", "stop", "leave", "cut", "mute", "reset", "corrupt", "reject", "sever", "firewall"};
+constexpr std::array<std::string_view, 11> kind_names{"kill",  "stop",     "leave",    "cut",
+                                                      "mute",  "reset",    "corrupt",  "reject",
+                                                      "sever", "firewall", "dead_link"};
 
 RankSet parse_ranks(const nlohmann::json& list) {
   RankSet set = 0;

@@ -13,14 +13,15 @@ struct Fault {
   enum class Kind : std::uint8_t {
     kill,
     stop,
-    leave,     ///< The ranks were asked to close their nodes.
-    cut,       ///< Both ways.
-    mute,      ///< Only what `ranks` send to `others` is lost.
-    reset,     ///< Their connections.
-    corrupt,   ///< What they send.
-    reject,    ///< A cut that answers with resets.
-    sever,     ///< Some of their connections, while the others and new ones pass.
-    firewall,  ///< New connections, while older ones pass.
+    leave,      ///< The ranks were asked to close their nodes.
+    cut,        ///< Both ways.
+    mute,       ///< Only what `ranks` send to `others` is lost.
+    reset,      ///< Their connections.
+    corrupt,    ///< What they send.
+    reject,     ///< A cut that answers with resets.
+    sever,      ///< Some of their connections, while the others and new ones pass.
+    firewall,   ///< New connections, while older ones pass.
+    dead_link,  ///< A cut of one link, with a detour left open. It excuses nothing.
   };
 
   Kind kind{};
@@ -35,6 +36,10 @@ struct Fault {
   }
   [[nodiscard]] bool harms_some_connections() const {
     return kind == Kind::sever || kind == Kind::firewall;
+  }
+  /// Whether messages must keep moving, or fail, although no error can be demanded.
+  [[nodiscard]] bool may_stall() const {
+    return harms_some_connections() || kind == Kind::dead_link;
   }
   [[nodiscard]] bool lies_between(Rank a, Rank b) const {
     return a != b && ((has(ranks, a) && has(others, b)) || (has(ranks, b) && has(others, a)));

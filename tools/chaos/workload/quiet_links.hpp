@@ -6,8 +6,8 @@
 
 namespace landfall::chaos {
 
-/// Pairs of ranks that wait for each other but never exchange a message, so only a path probe can
-/// detect a cut. Their ranks are far apart, so that they are not heartbeat neighbours either.
+/// Pairs of ranks that wait for each other but never exchange a message. They are far apart, so
+/// that they are not heartbeat neighbours either, and only other ranks can show that they run.
 inline std::vector<RankSet> quiet_links(Rank size) {
   constexpr Rank most_ranks_in_a_mesh = 9;
   if (size <= most_ranks_in_a_mesh) return {};

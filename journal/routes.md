@@ -1,0 +1,52 @@
+# Going round a dead link
+
+At 0238eb5 one dead link ended the job. Worse, a rank probed every host that one of its receives named, so a
+link that carried nothing could end it too, and a ring of 96 ranks called every host. The reasoning here is
+model-made, and the figures come from a crowded machine unless they say otherwise.
+
+## Where the detour goes
+
+Only the last of these was built.
+
+| Option | For | Against |
+|---|---|---|
+| Forward messages through other ranks' sessions | Chains of any length | A relay would hold messages, so budgets, order, confirmations and readmission all become three-party problems |
+| Forward frames over the heartbeats' connections | No new sockets | Tiles would queue ahead of heartbeats, and ahead of records |
+| A third rank splices two sockets | The session sees one more repaired connection, and every check stays end to end | One relay only. Each byte is copied twice more |
+
+The relay runs on the health thread, so it needs no worker and delays none of its rank's own records. It reads at
+most 128 KiB for a socket in a turn, which keeps heartbeats on time.
+
+## Who decides
+
+Racing every dial over several routes would have needed no state. But a session cannot tell a dead link from a
+busy peer, and each slow rank would have drawn its whole job's traffic onto relays. So routes are judged apart from
+the data, by handshakes with the peer's health thread, which answers even when the data path is busy. A search
+gives no verdict, so the 10 s have one owner, as before.
+
+## What deleting the probes gave
+
+In a ring of 96 hosts, one host now meets 11 others and opens no connection once the job runs
+(`routes/a_sparse_job_calls_few_hosts`). The prober's 353 lines went, and with them the detection of proxies.
+
+The probes had hidden a hole. Across a cut of one direction, a rank is still heard, so its proofs stayed fresh for
+ever. A proof is now no newer than the first question that is unanswered. The planted fault `believe-a-deaf-peer`
+takes that out.
+
+They also gave a verdict in one case that now has none. Seed 13239 swallows a pair's connections in the middle of
+the handshake, while heartbeats get round in one direction only. No dial fails, and nobody can say that its call
+was lost, so the send waits for 12 s until the path heals. That takes three faults at once.
+
+## What failed on the way
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 63 ranks sent 841 SYNs to a host that admits 21 a second, where the test allows 756 | Linux repeats a SYN every second. Direct trials stayed open after a search had ended, and a relay went on calling for a caller that had left | All trials end with their search, and a relay looks for a caller's hang-up at each tick |
+| In the simulator, at one SYN a second, one of 63 senders lost that host | The host had no socket for its request to call back, and the next request came after 64 relays | Every ninth trial is a call back |
+| Seed 586 lost a healthy peer 1.5 s after noise had ended | A refused sender keeps its stall timer while it has nothing to send, and was given up as soon as it had, without a new fault. Shortening that wait only moved the failure to other seeds | After such a rest, a verdict needs a new fault |
+
+## Random schedules
+
+`simulate --count 20000` breaks a rule in 6 schedules before this change and in 7 after it. None is a wrong answer.
+Errors fall from 819,960 operations to 808,902. Two of the seven are false losses of a rank in short turns, which is
+a known issue. Three are errors after 8.0 to 9.8 s, where the rule allows 8. One holds a socket too many, and one is seed 13239.

@@ -1,0 +1,206 @@
+#include "protocol/routes/pathfinder.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace landfall::protocol {
+namespace {
+
+constexpr int ticks_in_a_round = 2;
+constexpr int trials_in_a_round = 3;
+/// About as many as there is time for before a session gives up.
+constexpr std::size_t most_relays = 64;
+/// Trouble that lasts is reported more often than this.
+constexpr int ticks_of_trouble = 25;
+/// A link that dies again within this time has not really healed.
+constexpr Duration probation = 1min;
+
+}  // namespace
+
+void Pathfinder::note_trouble(Rank peer) {
+  Path& path = paths_[peer];
+  const Time now = clock_.awake();
+  if (path.search) {
+    path.search->troubled_at = now;
+    return;
+  }
+  // It may stem from the connections that the last search has already dealt with.
+  const Duration calm = now - path.settled_at;
+  if (calm < 3 * config_.pace()) return;
+  // Trouble that outlasts a passed trial may be of large packets only. Padding would clog a slow
+  // link, and is of no use without a third rank.
+  if (path.route.is_direct()) path.is_padded = false;
+  if (calm < ticks_of_trouble * config_.pace() && path.trial_took < config_.pace() &&
+      roster_.size() > 2) {
+    path.is_padded = true;
+  }
+  path.search = {.began = now, .troubled_at = now};
+  schedule(path, {});
+}
+
+void Pathfinder::note_detoured_trial(Rank peer, Rank relay, bool is_padded) {
+  Path& path = paths_[peer];
+  if (path.route.is_direct()) note_trouble(peer);
+  if (!path.search) return;
+  path.search->hint = relay;
+  if (is_padded && path.search->rounds == 0) path.is_padded = true;
+}
+
+void Pathfinder::note_traffic(Rank peer) {
+  if (const auto found = paths_.find(peer); found != paths_.end()) found->second.has_traffic = true;
+}
+
+void Pathfinder::note_passed(const Trial& trial, Duration took) {
+  Path& path = paths_[trial.peer];
+  if (path.is_padded && !trial.is_padded) return;
+  if (trial.route.is_direct() || !path.route.is_direct()) {
+    path.trial_took = took;
+    return settle(trial.peer, path, trial.route);
+  }
+  if (!path.search) return;
+  std::optional<Route>& found = path.search->found;
+  if (found) {
+    if (trial.route.kind < found->kind) found = trial.route;
+    return;
+  }
+  // The peer may just have woken, or a cut of all its links have healed.
+  driver_.end_trials(trial.peer, true);
+  if (!start_trial(trial.peer, path, {})) return;
+  found = trial.route;
+  if (trial.route.kind == Route::Kind::detour)
+    start_trial(trial.peer, path, {Route::Kind::call_back});
+  schedule(path, std::clamp(2 * took, config_.pace(), 20 * config_.pace()));
+}
+
+void Pathfinder::note_declined(Rank peer) {
+  Path& path = paths_[peer];
+  if (path.route.is_direct()) settle(peer, path, {});
+}
+
+void Pathfinder::note_departure(Rank rank) {
+  for (const auto& [peer, path] : paths_) {
+    if (path.route == Route::through(roster_[rank])) note_trouble(peer);
+  }
+}
+
+void Pathfinder::note_replaced(Rank rank) {
+  driver_.end_trials(rank, false);
+  paths_.erase(rank);
+}
+
+void Pathfinder::handle_turn() {
+  const Time now = clock_.awake();
+  if (now < deadline_) return;
+  std::erase_if(paths_, [now](const auto& entry) {
+    const Path& path = entry.second;
+    return path.route.is_direct() && !path.search && now - path.settled_at > probation;
+  });
+  deadline_ = paths_.empty() ? never : now + 10 * config_.pace();
+  for (auto& [peer, path] : paths_) {
+    if (path.next_step <= now) take_step(peer, path);
+    if (path.next_step > now) deadline_ = std::min(deadline_, path.next_step);
+  }
+}
+
+void Pathfinder::take_step(Rank peer, Path& path) {
+  if (!path.search) {
+    if (path.route.is_direct() || !std::exchange(path.has_traffic, false)) return;
+    start_trial(peer, path, {});
+    return schedule(path, time_between_direct_trials(path));
+  }
+  const Search& search = *path.search;
+  if (search.found) return settle(peer, path, *search.found);
+  if (clock_.awake() - search.troubled_at > ticks_of_trouble * config_.pace())
+    return settle(peer, path, path.route);
+  schedule(path, ticks_in_a_round * config_.pace() + 2 * detector_.round_trip());
+  search.rounds == 0 ? try_current_routes(peer, path) : try_other_routes(peer, path);
+}
+
+void Pathfinder::try_current_routes(Rank peer, Path& path) {
+  if (!start_trial(peer, path, path.route)) return;
+  if (!path.route.is_direct()) start_trial(peer, path, {});
+  ++path.search->rounds;
+  // A route that is slow but works must not lose every race, and win again afterwards.
+  path.next_step += std::min(2 * path.trial_took, config_.connect_timeout());
+}
+
+void Pathfinder::try_other_routes(Rank peer, Path& path) {
+  Search& search = *path.search;
+  // No route leads to a process that has stopped, and the whole job may be waiting for it.
+  const bool has_run_since = detector_.silence_of(peer) < clock_.awake() - search.began;
+  if (detector_.is_suspected(peer) || (search.rounds > 1 && !has_run_since)) return;
+  if (search.rounds++ % 2 == 1 && search.untried.empty())
+    search.untried = routes_to(peer, search.hint);
+  for (int i = 0; i < trials_in_a_round && !search.untried.empty(); ++i) {
+    if (!start_trial(peer, path, search.untried.front())) return;
+    search.untried.pop_front();
+  }
+}
+
+/// The direct route comes last, since its first trial is still open.
+std::deque<Route> Pathfinder::routes_to(Rank peer, std::optional<Rank> hint) const {
+  std::deque<Route> routes{{Route::Kind::call_back}};
+  for (const Rank relay : relays_to(peer, hint)) {
+    // A peer that the whole job asks at once has no sockets for most of them.
+    if (routes.size() % (3 * trials_in_a_round) == 0) routes.push_back({Route::Kind::call_back});
+    routes.push_back(Route::through(roster_[relay]));
+  }
+  routes.emplace_back();
+  return routes;
+}
+
+/// A rank on the host of either end most likely shares the dead link. One that trades heartbeats
+/// with an end has one working leg already. Otherwise each pair starts elsewhere, to spread the
+/// load.
+std::vector<Rank> Pathfinder::relays_to(Rank peer, std::optional<Rank> hint) const {
+  const Rank size = roster_.size();
+  const std::vector<Rank> near_peer = Topology::neighbours_of(peer, size, config_.watched_each_way);
+  std::vector<Rank> relays;
+  for (Rank step = 0; step < size; ++step) {
+    const Rank rank = (config_.rank + peer + step) % size;
+    if (rank != config_.rank && rank != peer && !roster_.has_left(rank) &&
+        !detector_.is_suspected(rank)) {
+      relays.push_back(rank);
+    }
+  }
+  std::ranges::stable_sort(relays, std::greater(), [&](Rank rank) {
+    const auto& address = roster_[rank].endpoint.address;
+    const bool is_elsewhere =
+        address != roster_.self().endpoint.address && address != roster_[peer].endpoint.address;
+    const bool has_a_leg =
+        topology_.has_working_link(rank) || std::ranges::binary_search(near_peer, rank);
+    return std::tuple(rank == hint, is_elsewhere, has_a_leg);
+  });
+  relays.resize(std::min(relays.size(), most_relays));
+  return relays;
+}
+
+bool Pathfinder::start_trial(Rank peer, const Path& path, const Route& route) {
+  return driver_.start_trial({peer, route, path.is_padded});
+}
+
+void Pathfinder::settle(Rank peer, Path& path, Route route) {
+  const Time now = clock_.awake();
+  path.search.reset();
+  path.settled_at = now;
+  driver_.end_trials(peer, false);
+  const Route old = std::exchange(path.route, route);
+  const bool has_died = old.is_direct() && !route.is_direct();
+  if (has_died) path.relapses = now - path.returned_at < probation ? path.relapses + 1 : 0;
+  schedule(path, time_between_direct_trials(path));
+  if (route == old) return;
+  if (route.is_direct()) path.returned_at = now;
+  driver_.change_route(peer, route, has_died && path.relapses == 0);
+}
+
+void Pathfinder::schedule(Path& path, Duration delay) {
+  path.next_step = clock_.awake() + delay;
+  deadline_ = std::min(deadline_, path.next_step);
+}
+
+/// Each return to a link that then fails again stalls the traffic, so they get rarer.
+Duration Pathfinder::time_between_direct_trials(const Path& path) const {
+  return 20 * config_.pace() * (1 << std::min(path.relapses, 4U));
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,112 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "protocol/health/topology.hpp"
+#include "protocol/routes/route.hpp"
+
+namespace landfall::protocol {
+
+/// Decides which route each peer gets. It gives no verdicts: a session's own deadline runs on while
+/// routes are tried.
+///
+/// A *trial* is a handshake with the peer's health thread over one route. Trouble on the data path
+/// starts a *search*, which first tries the route in use. If that passes, the peer was only slow.
+/// Otherwise a call back and a few relays are tried in each round, and the first to pass is taken
+/// unless a fresh direct trial passes as quickly. While traffic takes another route, the direct one
+/// is tried now and then.
+class Pathfinder {
+ public:
+  struct Trial {
+    Rank peer;
+    Route route;
+    bool is_padded;  ///< It also sends a packet of the largest size each way.
+  };
+
+  class Driver {
+   public:
+    /// False if there is no socket for it. Only a trial that gets through is heard of again.
+    virtual bool start_trial(const Trial& trial) = 0;
+    /// Those that are not direct, or all.
+    virtual void end_trials(Rank peer, bool keeps_direct) = 0;
+    /// It `is_news` unless this link was reported as dead not long ago.
+    virtual void change_route(Rank peer, const Route& route, bool is_news) = 0;
+
+   protected:
+    ~Driver() = default;
+  };
+
+  Pathfinder(const Config& config, const AwakeClock& clock, const Roster& roster,
+             const FailureDetector& detector, const Topology& topology, Driver& driver)
+      : config_(config),
+        clock_(clock),
+        roster_(roster),
+        detector_(detector),
+        topology_(topology),
+        driver_(driver) {}
+
+  /// A connection to the peer has stalled or broken, or a dial is slow or has failed.
+  void note_trouble(Rank peer);
+  /// The peer's own trial has come through `relay`, so the link may be dead from here too.
+  void note_detoured_trial(Rank peer, Rank relay, bool is_padded);
+  void note_traffic(Rank peer);
+  void note_passed(const Trial& trial, Duration took);
+  /// The peer's address has answered a trial with "not now". No other route would do better.
+  void note_declined(Rank peer);
+  /// Moves the traffic that goes through the rank elsewhere.
+  void note_departure(Rank rank);
+  void note_replaced(Rank rank);
+
+  void handle_turn();
+  /// On the awake clock.
+  [[nodiscard]] Time deadline() const { return deadline_; }
+
+ private:
+  static constexpr Time long_ago{-1h};
+
+  struct Search {
+    Time began;
+    Time troubled_at;
+    unsigned rounds = 0;
+    std::optional<Rank> hint{};  ///< A relay that has worked for the peer.
+    std::deque<Route> untried{};
+    std::optional<Route> found{};  ///< It is taken at the next step.
+  };
+
+  struct Path {
+    Route route{};
+    std::optional<Search> search{};
+    Time next_step{};  ///< Of the search, or else the next direct trial.
+    Time settled_at = long_ago;
+    Time returned_at = long_ago;  ///< To the direct route.
+    Duration trial_took{};        ///< The last that passed on the route in use.
+    unsigned relapses = 0;  ///< How often the direct route has failed again soon after a return.
+    bool is_padded = false;
+    bool has_traffic = false;  ///< Since the last direct trial.
+  };
+
+  void take_step(Rank peer, Path& path);
+  void try_current_routes(Rank peer, Path& path);
+  void try_other_routes(Rank peer, Path& path);
+  [[nodiscard]] std::deque<Route> routes_to(Rank peer, std::optional<Rank> hint) const;
+  [[nodiscard]] std::vector<Rank> relays_to(Rank peer, std::optional<Rank> hint) const;
+  bool start_trial(Rank peer, const Path& path, const Route& route);
+  void settle(Rank peer, Path& path, Route route);
+  void schedule(Path& path, Duration delay);
+  [[nodiscard]] Duration time_between_direct_trials(const Path& path) const;
+
+  const Config& config_;
+  const AwakeClock& clock_;
+  const Roster& roster_;
+  const FailureDetector& detector_;
+  const Topology& topology_;
+  Driver& driver_;
+
+  std::map<Rank, Path> paths_;  ///< Only of peers with another route, or with recent trouble.
+  Time deadline_ = never;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "protocol/base/handshakes.hpp"
+
+namespace landfall::protocol {
+
+/// How this rank gets a connection to one peer. The handshake and all that follows it are the same
+/// on every route.
+struct Route {
+  /// Best first.
+  enum class Kind : std::uint8_t {
+    direct,     ///< This rank dials the peer.
+    call_back,  ///< The peer dials this rank when asked, and the two then swap roles.
+    detour,     ///< A third rank dials the peer, and passes the bytes on.
+  };
+
+  Kind kind = Kind::direct;
+  wire::Member relay{};  ///< That third rank.
+
+  static Route through(const wire::Member& relay) { return {Kind::detour, relay}; }
+  [[nodiscard]] bool is_direct() const { return kind == Kind::direct; }
+  bool operator==(const Route& other) const {
+    return kind == other.kind && relay.life == other.relay.life;
+  }
+};
+
+using Dialler = absl::FunctionRef<Opened(const wire::Endpoint&)>;
+
+/// Opens the socket on which `greeting` is to reach the peer at `endpoint`. For a call back it is a
+/// stand-in that never connects: the caller asks the peer, and then calls `Handshakes::supply`.
+Handshakes::Way open(const Route& route, const wire::Endpoint& endpoint,
+                     const wire::Greeting& greeting, Dialler dial);
+
+}  // namespace landfall::protocol

@@ -1,0 +1,248 @@
+#include "protocol/routes/router.hpp"
+
+#include <algorithm>
+
+#include "protocol/health/client.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+using wire::Purpose;
+using wire::Verdict;
+
+/// More than a jumbo frame holds.
+constexpr std::size_t padding_bytes = 9216;
+
+// A trial's `session` says which route it takes. From `first_relay` on, it names the relay.
+constexpr std::uint64_t directly = static_cast<std::uint64_t>(Route::Kind::direct);
+constexpr std::uint64_t first_relay = static_cast<std::uint64_t>(Route::Kind::detour);
+
+std::string padding(bool is_wanted) { return std::string(is_wanted ? padding_bytes : 0, ' '); }
+
+}  // namespace
+
+Router::Router(const Config& config, const AwakeClock& clock, HealthHost& host, SharedState& shared,
+               const Roster& roster, const FailureDetector& detector, const Topology& topology,
+               Listener& listener)
+    : config_(config),
+      clock_(clock),
+      host_(host),
+      data_sockets_(shared.data_sockets),
+      roster_(roster),
+      listener_(listener),
+      handshakes_(config, clock, shared, health_loop, *this, first_token),
+      pathfinder_(config, clock, roster, detector, topology, *this) {}
+
+bool Router::handle_socket(Token token, bool readable) {
+  if (token < Relay::first_token) return false;
+  if (relay_.handle_socket(token, readable) || handshakes_.handle_socket(token, readable))
+    return true;
+  if (const auto own = trials_.find(token); own != trials_.end()) finish_trial(own);
+  return true;
+}
+
+void Router::handle_tick() {
+  relay_.handle_tick();
+  handshakes_.handle_tick();
+  const Duration patience = 44 * config_.pace();
+  handshakes_.abandon([=](const Handshakes::Attempt& attempt) { return attempt.age > patience; });
+  std::erase_if(trials_, [&](const auto& entry) {
+    return entry.second.connection ? clock_.awake() - entry.second.began > 2 * patience
+                                   : !handshakes_.contains(entry.first);
+  });
+}
+
+void Router::stop() {
+  handshakes_.clear();
+  trials_.clear();
+  relay_.clear();
+}
+
+// Sockets.
+
+std::size_t Router::sockets() const {
+  return handshakes_.size() + relay_.sockets() +
+         std::ranges::count_if(trials_, [](auto& entry) { return bool(entry.second.connection); });
+}
+
+/// For one more socket, with so many left over. A call that has waited for long gives way.
+bool Router::make_room(std::size_t sockets_to_spare) {
+  if (host_.is_out_of_descriptors()) return false;
+  // One that has connected may only be waiting for a busy peer, which would then seem unreachable.
+  const auto has_waited = [this](const Handshakes::Attempt& attempt) {
+    const bool is_unconnected = attempt.was_dialled && !attempt.is_connected;
+    return attempt.age > (is_unconnected ? 3 * config_.pace() : config_.redial_after());
+  };
+  while (sockets() + sockets_to_spare >= config_.sockets.routes) {
+    if (!handshakes_.evict(has_waited)) return false;
+  }
+  return true;
+}
+
+// Calls that this rank makes.
+
+wire::Greeting Router::greeting_to(Rank peer, Purpose purpose) const {
+  return {.sender = roster_.self(),
+          .target_life = roster_[peer].life,
+          .target_rank = peer,
+          .job_size = roster_.size(),
+          .purpose = purpose};
+}
+
+bool Router::start_trial(const Pathfinder::Trial& trial) {
+  // One is left for callers, or two ranks could turn each other's trials away.
+  if (!make_room(1)) return false;
+  wire::Greeting greeting = greeting_to(trial.peer, Purpose::trial);
+  greeting.session = static_cast<std::uint64_t>(trial.route.kind) + trial.route.relay.rank;
+  Handshakes::Way way = open(trial.route, roster_[trial.peer].endpoint, greeting,
+                             [this](const wire::Endpoint& at) { return host_.dial_for_data(at); });
+  const Token token =
+      handshakes_.dial(std::move(way), {greeting, padding(trial.is_padded)}, host_.random_nonce());
+  if (!handshakes_.contains(token)) return true;
+  trials_.emplace(token, OwnTrial{trial, clock_.awake()});
+  if (trial.route.kind == Route::Kind::call_back) listener_.ask_for_call(trial.peer, token);
+  return true;
+}
+
+void Router::end_trials(Rank peer, bool keeps_direct) {
+  std::erase_if(trials_, [&](const auto& entry) {
+    const Pathfinder::Trial& trial = entry.second.trial;
+    if (trial.peer != peer || (keeps_direct && trial.route.is_direct())) return false;
+    handshakes_.cancel(entry.first);
+    return true;
+  });
+}
+
+void Router::change_route(Rank peer, const Route& route, bool is_news) {
+  host_.tell_engine([member = roster_[peer], route, is_news](HealthClient& engine) {
+    engine.handle_route(member, route, is_news);
+  });
+}
+
+void Router::call_back(Rank peer, Token dial) {
+  if (!make_room(0)) return;
+  wire::Greeting greeting = greeting_to(peer, Purpose::call_back);
+  greeting.session = dial;
+  handshakes_.dial({host_.dial_for_data(roster_[peer].endpoint)}, {greeting}, host_.random_nonce());
+}
+
+void Router::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
+  const bool is_direct_trial = mine.purpose == Purpose::trial && mine.session == directly;
+  if (is_direct_trial && failure.kind == DialFailure::Kind::busy)
+    pathfinder_.note_declined(mine.target_rank);
+}
+
+// Calls that it takes.
+
+void Router::accept(std::unique_ptr<Socket> socket) {
+  if (!make_room(0)) return Handshakes::turn_away(*socket);
+  socket->ticket.reset();
+  handshakes_.accept(std::move(socket), true, host_.random_nonce());
+}
+
+wire::Letter Router::answer(const wire::Greeting& greeting) {
+  const Verdict verdict = judge(greeting);
+  return {{.sender = roster_.self(),
+           .target_rank = greeting.sender.rank,
+           .job_size = roster_.size(),
+           .purpose = greeting.purpose,
+           .verdict = verdict},
+          padding(verdict == Verdict::accepted && greeting.report_bytes > 0)};
+}
+
+Verdict Router::judge(const wire::Greeting& greeting) const {
+  const wire::Member& sender = greeting.sender;
+  if (!wire::is_about_routes(greeting.purpose) || greeting.job_size != roster_.size() ||
+      sender.rank >= roster_.size() || greeting.target_life != roster_.self().life ||
+      greeting.report_bytes > padding_bytes) {
+    return Verdict::wrong_peer;
+  }
+  const bool is_member = roster_.is_current(sender.rank, sender.life) ||
+                         sender.generation > roster_[sender.rank].generation;
+  if (!is_member) return Verdict::replaced;
+  return greeting.purpose == Purpose::relay ? judge_request_to_relay(greeting) : Verdict::accepted;
+}
+
+/// A pair needs several connections. So a relay that is filling up or closing refuses trials,
+/// which turns new pairs away, and goes on serving those that it has.
+Verdict Router::judge_request_to_relay(const wire::Greeting& greeting) const {
+  if (greeting.session >= roster_.size() || greeting.session == config_.rank)
+    return Verdict::wrong_peer;
+  const bool is_for_trial = greeting.is_retry != 0;
+  if (is_for_trial && roster_.has_left(config_.rank)) return Verdict::left;
+  const std::size_t needed = is_for_trial ? sockets_for_a_pair : 2;
+  const bool has_room = relay_.sockets() + needed <= config_.max_relayed_sockets &&
+                        data_sockets_.used() + needed <= config_.sockets.data_for_callers();
+  return has_room ? Verdict::accepted : Verdict::busy;
+}
+
+// After the handshake.
+
+void Router::handle_greeted(Greeted greeted) {
+  if (greeted.was_dialled() && greeted.theirs.verdict != Verdict::accepted)
+    return handle_dial_failed(greeted.mine, {DialFailure::Kind::busy, {}, {}});
+  if (greeted.mine.purpose == Purpose::trial) return handle_trial(std::move(greeted));
+  if (greeted.mine.purpose == Purpose::call_back) return handle_call_back(std::move(greeted));
+  splice(std::move(greeted));
+}
+
+/// The caller names only a rank, so a relay can be made to dial nothing outside its roster.
+void Router::splice(Greeted greeted) {
+  std::unique_ptr<Socket> caller = greeted.connection.release();
+  caller->ticket = data_sockets_.take(config_.sockets.data_for_callers());
+  SocketBudget::Ticket ticket = data_sockets_.take(config_.sockets.data_for_callers());
+  if (!caller->ticket || !ticket) return;
+  Opened callee = host_.dial_for_data(roster_[static_cast<Rank>(greeted.theirs.session)].endpoint);
+  if (!callee.socket) return;
+  callee.socket->ticket = std::move(ticket);
+  relay_.splice(std::move(caller), std::move(callee.socket));
+}
+
+void Router::handle_trial(Greeted greeted) {
+  if (greeted.was_dialled()) {
+    OwnTrial& own = trials_.at(greeted.connection.token());
+    own.connection = std::move(greeted.connection);
+    return;
+  }
+  greeted.connection.hang_up();
+  const wire::Greeting& theirs = greeted.theirs;
+  if (theirs.session >= first_relay && roster_.is_current(theirs.sender.rank, theirs.sender.life)) {
+    pathfinder_.note_detoured_trial(theirs.sender.rank,
+                                    static_cast<Rank>(theirs.session - first_relay),
+                                    theirs.report_bytes > 0);
+  }
+}
+
+void Router::finish_trial(std::map<Token, OwnTrial>::iterator own) {
+  const auto& [trial, began, connection] = own->second;
+  if (!connection) return;
+  wire::Frame last;
+  const iovec into = iovec_of(wire::writable_bytes_of(last));
+  const Moved moved = connection->socket().read({&into, 1});
+  if (moved.bytes == 0 && moved.error == 0) return;
+  const Pathfinder::Trial ended = trial;
+  const Duration took = clock_.awake() - began;
+  trials_.erase(own);
+  if (moved.bytes > 0) pathfinder_.note_passed(ended, took);
+}
+
+/// The two ends now swap roles. The asker's token says which of its loops wanted the connection.
+void Router::handle_call_back(Greeted greeted) {
+  const Token dial = (greeted.was_dialled() ? greeted.mine : greeted.theirs).session;
+  const bool is_for_trial = dial >= first_token;
+  const Rank peer = greeted.mine.target_rank;
+  std::unique_ptr<Socket> socket = greeted.connection.release();
+  if (greeted.was_dialled()) {
+    if (is_for_trial) return handshakes_.accept(std::move(socket), false, host_.random_nonce());
+    return listener_.take_call({std::move(socket)});
+  }
+  if (is_for_trial) return handshakes_.supply(peer, dial, std::move(socket));
+  // On its way to the Engine it counts as a caller's.
+  socket->ticket = data_sockets_.take(config_.sockets.data);
+  if (!socket->ticket) return;
+  host_.tell_engine([peer, dial, socket = std::move(socket)](HealthClient& engine) mutable {
+    engine.handle_call_back(peer, dial, std::move(socket));
+  });
+}
+
+}  // namespace landfall::protocol

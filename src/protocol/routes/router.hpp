@@ -1,0 +1,95 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/base/caller.hpp"
+#include "protocol/routes/pathfinder.hpp"
+#include "protocol/routes/relay.hpp"
+
+namespace landfall::protocol {
+
+/// Makes and takes all calls that concern routes: trials, calls back and requests to relay.
+///
+/// It runs on the health thread, within its own share of the sockets. So it needs no worker, and
+/// holds up none of this rank's own messages.
+class Router final : Handshakes::Owner, Pathfinder::Driver {
+ public:
+  class Listener {
+   public:
+    /// Has the peer's router hear of it by `call_back`.
+    virtual void ask_for_call(Rank peer, Token dial) = 0;
+    /// A connection that this rank has made for a peer, which is the caller on it from now on.
+    virtual void take_call(Caller caller) = 0;
+
+   protected:
+    ~Listener() = default;
+  };
+
+  /// A relay takes on another pair only with room for its records, a trial, and two streams of
+  /// tiles each way.
+  static constexpr std::uint32_t sockets_for_a_pair = 12;
+
+  Router(const Config& config, const AwakeClock& clock, HealthHost& host, SharedState& shared,
+         const Roster& roster, const FailureDetector& detector, const Topology& topology,
+         Listener& listener);
+
+  Pathfinder& pathfinder() { return pathfinder_; }
+  void accept(std::unique_ptr<Socket> socket);
+  /// The peer cannot reach this rank, and asks for a connection for one of its dials.
+  void call_back(Rank peer, Token dial);
+
+  /// False if the token is not one of its own.
+  bool handle_socket(Token token, bool readable);
+  void handle_tick();
+  void stop();
+
+  /// On the awake clock.
+  [[nodiscard]] Time deadline() const { return pathfinder_.deadline(); }
+  [[nodiscard]] bool is_relaying() const { return relay_.sockets() > 0; }
+
+ private:
+  /// Apart from the tokens of the Engine, the overlay and the relay.
+  static constexpr Token first_token = 2 * Relay::first_token;
+
+  struct OwnTrial {
+    Pathfinder::Trial trial;
+    Time began;
+    /// After the handshake. The peer hangs up on it once it has verified what this rank sent.
+    std::optional<Connection> connection{};
+  };
+
+  // Handshakes::Owner.
+  wire::Letter answer(const wire::Greeting& greeting) override;
+  void handle_greeted(Greeted greeted) override;
+  void handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) override;
+  void dial_rival(const wire::Greeting& /*mine*/, Token /*first*/, bool /*is_connected*/) override {
+  }
+
+  // Pathfinder::Driver.
+  bool start_trial(const Pathfinder::Trial& trial) override;
+  void end_trials(Rank peer, bool keeps_direct) override;
+  void change_route(Rank peer, const Route& route, bool is_news) override;
+
+  [[nodiscard]] wire::Greeting greeting_to(Rank peer, wire::Purpose purpose) const;
+  [[nodiscard]] wire::Verdict judge(const wire::Greeting& greeting) const;
+  [[nodiscard]] wire::Verdict judge_request_to_relay(const wire::Greeting& greeting) const;
+  void splice(Greeted greeted);
+  void handle_trial(Greeted greeted);
+  void handle_call_back(Greeted greeted);
+  void finish_trial(std::map<Token, OwnTrial>::iterator own);
+  [[nodiscard]] std::size_t sockets() const;
+  bool make_room(std::size_t sockets_to_spare);
+
+  const Config& config_;
+  const AwakeClock& clock_;
+  HealthHost& host_;
+  SocketBudget& data_sockets_;
+  const Roster& roster_;
+  Listener& listener_;
+  Handshakes handshakes_;
+  Pathfinder pathfinder_;
+  Relay relay_{config_, clock_};
+  std::map<Token, OwnTrial> trials_;
+};
+
+}  // namespace landfall::protocol

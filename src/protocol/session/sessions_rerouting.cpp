@@ -1,0 +1,30 @@
+// How a session moves to another route.
+
+#include <fmt/format.h>
+
+#include "protocol/bulk/bulk.hpp"
+#include "protocol/engine.hpp"
+#include "protocol/session/sessions.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+std::string describe(const Route& route) {
+  if (route.is_direct()) return "works again";
+  if (route.kind == Route::Kind::call_back)
+    return "passes no calls from here, so that rank calls back";
+  return fmt::format("does not work, so its traffic goes through rank {}", route.relay.rank);
+}
+
+}  // namespace
+
+void Sessions::reroute(Peer& peer, const Route& route, bool is_news) {
+  engine_.log(is_news ? LogLevel::warning : LogLevel::info,
+              fmt::format("the link to rank {} ({}) {}", peer.rank(),
+                          wire::to_string(peer.member.endpoint), describe(route)));
+  engine_.tell_bulk([rank = peer.rank()](Bulk& bulk) { bulk.puller().replace_streams(rank); });
+  engine_.links().hang_up(peer);
+  engine_.connector().set_route(peer.member, route);
+}
+
+}  // namespace landfall::protocol

@@ -1,0 +1,226 @@
+// A dead link costs only time, as long as the peer can call back or a third rank can relay.
+
+#include <functional>
+
+#include "tests/sim/scripts/script.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr Duration longest_delay = 3s;
+constexpr Duration for_good = 60s;
+
+/// A record and a tile, each way.
+std::vector<Transfer> trade(Script& script, Rank one, Rank other) {
+  return {script.transfer(one, other, 4000), script.transfer(one, other, tile_bytes, 1),
+          script.transfer(other, one, 4000), script.transfer(other, one, tile_bytes, 1)};
+}
+
+void expect_trade_within(Duration limit, Script& script, Rank one, Rank other) {
+  const std::vector<Transfer> transfers = trade(script, one, other);
+  script.run_for(limit);
+  EXPECT_THAT(transfers, Each(Arrived()));
+}
+
+/// What all ranks of a job have logged about their links.
+struct LinkLog {
+  protocol::Config config() {
+    return {.log_level = LogLevel::info, .log_sink = [this](LogLevel level, std::string_view line) {
+              if (line.find("the link to") == std::string_view::npos) return;
+              (level == LogLevel::warning ? warnings : notes).emplace_back(line);
+            }};
+  }
+
+  std::vector<std::string> warnings;
+  std::vector<std::string> notes;
+};
+
+/// Ways for the link between rank 0 and a peer to die.
+std::map<std::string, std::function<void(Script&, Rank)>> deaths() {
+  return {
+      {"cut", [](Script& script, Rank peer) { script.cut_both_ways(0, peer, for_good); }},
+      {"cut outward", [](Script& script, Rank peer) { script.cut(0, peer, for_good); }},
+      {"cut inward", [](Script& script, Rank peer) { script.cut(peer, 0, for_good); }},
+      {"resets", [](Script& script, Rank peer) { script.reject(0, peer, for_good); }},
+      {"no calls",
+       [](Script& script, Rank peer) {
+         script.harm_all_calls(0, peer, {Harm::Kind::drop_syn}, for_good);
+         script.network().harm(0, peer, {Harm::Kind::reset}, [](const Tcp&) { return true; });
+       }},
+      {"noise", [](Script& script, Rank peer) { script.add_noise(0, peer, for_good); }},
+      {"late noise", [](Script& script, Rank peer) { script.add_noise(0, peer, for_good, 1000); }},
+      {"swallowed", [](Script& script, Rank peer) { script.swallow(peer, 0, for_good, 0); }},
+      {"small MTU", [](Script& script, Rank peer) { script.swallow(0, peer, for_good, 1500); }}};
+}
+
+TEST(Routes, ADeadLinkCostsUnderThreeSecondsAndFailsNothing) {
+  for (const auto& [name, kill_link] : deaths()) {
+    // A neighbour and a stranger, with connections and without.
+    for (const Rank peer : {1, 6}) {
+      for (const bool have_met : {false, true}) {
+        SCOPED_TRACE(fmt::format("{}, peer {}, they have met: {}", name, peer, have_met));
+        Script script({.size = 12, .config = {.watched_each_way = 1}});
+        const std::array waits{&script.await(0, peer), &script.await(peer, 0)};
+        if (have_met) expect_trade_within(500ms, script, 0, peer);
+        kill_link(script, peer);
+        expect_trade_within(longest_delay, script, 0, peer);
+        script.run_for(outage);
+        expect_trade_within(100ms, script, 0, peer);
+        EXPECT_THAT(waits, Each(Pointee(IsPending())));
+      }
+    }
+  }
+}
+
+TEST(Routes, ALinkThatDiesUnderATileCostsUnderThreeSeconds) {
+  sweep(0ms, 50ms, 5ms, [](Duration offset) {
+    Script script({.size = 3, .physics = {.bytes_per_second = 10'000'000}});
+    const Transfer transfer = script.transfer(0, 1, tile_bytes);
+    script.run_for(offset);
+    script.cut_both_ways(0, 1, outage);
+    script.run_for(longest_delay);
+    EXPECT_THAT(transfer, Arrived());
+  });
+}
+
+TEST(Routes, EachEndWarnsOnceAndTrafficReturnsWhenTheLinkHeals) {
+  LinkLog log;
+  Script script({.size = 3, .config = log.config()});
+  const std::uint32_t idle_sockets = script.station(2).open_sockets;
+  script.cut_both_ways(0, 1, 30s);
+  for (int round = 0; round < 10; ++round) expect_trade_within(longest_delay, script, 0, 1);
+  EXPECT_GT(script.station(2).open_sockets, idle_sockets);
+  for (int round = 0; round < 40; ++round) expect_trade_within(200ms, script, 0, 1);
+  EXPECT_EQ(script.station(2).open_sockets, idle_sockets);
+  EXPECT_THAT(log.warnings, ElementsAre(HasSubstr("through rank 2"), HasSubstr("through rank 2")));
+  EXPECT_THAT(log.notes, ElementsAre(HasSubstr("works again"), HasSubstr("works again")));
+}
+
+TEST(Routes, AreKeptThroughAPauseOrACutOfAllLinks) {
+  for (const bool pauses : {true, false}) {
+    sweep(450ms, hiccup, 300ms, [&](Duration duration) {
+      LinkLog log;
+      Script script({.size = 12, .config = log.config()});
+      pauses ? script.pause(6, duration) : script.cut_off({6}, duration);
+      expect_trade_within(duration + longest_delay, script, 0, 6);
+      EXPECT_THAT(log.warnings, IsEmpty());
+    });
+  }
+}
+
+/// The rank has sockets for only one trial at a time.
+TEST(Routes, AreKeptForAPeerThatIsOnlySlow) {
+  sweep(300ms, 800ms, 50ms, [](Duration gap) {
+    LinkLog log;
+    protocol::Config config = log.config();
+    config.max_sockets = 24;
+    Script script({.config = config, .physics = {.latency = 1ms}});
+    script.starve(0, gap, 30s);
+    script.run_for(2s);
+    const std::vector<Transfer> transfers{script.transfer(1, 0), script.transfer(0, 1)};
+    script.run_for(2 * gap);
+    script.reset_connections(0);
+    script.run_for(30s);
+    EXPECT_THAT(transfers, Each(Arrived()));
+    EXPECT_THAT(log.warnings, IsEmpty());
+  });
+}
+
+TEST(Routes, APeerThatTakesNoCallsCallsBack) {
+  for (const Harm::Kind kind : {Harm::Kind::drop_syn, Harm::Kind::refuse, Harm::Kind::swallow}) {
+    LinkLog log;
+    Script script({.config = log.config()});
+    script.harm_calls(0, 1, {kind}, for_good);
+    expect_trade_within(longest_delay, script, 0, 1);
+    EXPECT_THAT(log.warnings, ElementsAre(HasSubstr("calls back")));
+  }
+}
+
+TEST(Routes, ARelayThatFailsOrLeavesIsReplaced) {
+  const std::map<std::string, std::function<void(Script&)>> fates{
+      {"is killed", [](Script& script) { script.kill(2); }},
+      {"loses power", [](Script& script) { script.power_off(2); }},
+      {"is paused", [](Script& script) { script.pause(2, outage); }},
+      {"loses a leg", [](Script& script) { script.cut(2, 1, outage); }},
+      {"closes", [](Script& script) { script.close(2); }}};
+  for (const auto& [name, fate] : fates) {
+    SCOPED_TRACE("the relay " + name);
+    Script script({.size = 4, .physics = {.bytes_per_second = 10'000'000}});
+    script.cut_both_ways(0, 1, for_good);
+    script.cut_both_ways(0, 3, longest_delay);
+    expect_trade_within(longest_delay, script, 0, 1);
+    const std::vector<Transfer> under_way = trade(script, 0, 1);
+    script.run_for(10ms);
+    fate(script);
+    script.run_for(longest_delay);
+    EXPECT_THAT(under_way, Each(Arrived()));
+  }
+}
+
+TEST(Routes, TheOnlyRelayAmongManyRanksIsFound) {
+  constexpr Rank size = 40;
+  for (const Rank relay : {2, 15, 25, 39}) {
+    Script script({.size = size});
+    script.cut_both_ways(0, 1, outage);
+    for (const Rank rank : ranks(2, size)) {
+      if (rank != relay) script.cut_both_ways(rank % 2, rank, outage);
+    }
+    expect_trade_within(error_deadline, script, 0, 1);
+  }
+}
+
+/// Each end reaches only its own side of a chain, so heartbeats pass and no detour does.
+TEST(Routes, WithNoneBothEndsFailInTimeAndNobodyElse) {
+  for (const std::uint64_t bytes : {std::uint64_t{8}, tile_bytes}) {
+    for (const bool had_a_detour : {false, true}) {
+      Script script({.size = 4});
+      const std::array beside{&script.await(2, 1), &script.await(3, 0)};
+      script.cut_both_ways(0, 1, for_good);
+      if (had_a_detour) expect_trade_within(longest_delay, script, 0, 1);
+      script.cut_both_ways(0, 3, for_good);
+      script.cut_both_ways(1, 2, for_good);
+      const Transfer transfer = script.transfer(0, 1, bytes);
+      script.run_for(error_deadline);
+      EXPECT_THAT(transfer.send, LostItsPeer());
+      EXPECT_THAT(transfer.receive, LostItsPeer());
+      EXPECT_THAT(beside, Each(Pointee(IsPending())));
+    }
+  }
+}
+
+TEST(Routes, ARelayStaysWithinItsSocketsAndGivesThemBack) {
+  constexpr Rank size = 9;
+  constexpr std::uint32_t most = 24;
+  Script script({.size = size, .config = {.max_relayed_sockets = most}});
+  const std::uint32_t idle_sockets = script.station(0).open_sockets;
+  for (const Rank one : ranks(1, size)) {
+    for (const Rank other : ranks(one + 1, size)) {
+      script.cut_both_ways(one, other, for_good);
+      script.transfer(one, other);
+    }
+  }
+  script.run_for(longest_delay);
+  // The rest are trials, which have their own share.
+  EXPECT_GT(script.station(0).open_sockets, idle_sockets);
+  EXPECT_LE(script.station(0).open_sockets, idle_sockets + most);
+  script.run_for(30s);
+  EXPECT_EQ(script.station(0).open_sockets, idle_sockets);
+}
+
+TEST(Routes, AJobWithADeadLinkClosesInUnderThreeSeconds) {
+  for (const bool was_noticed : {false, true}) {
+    Script script({.size = 3});
+    expect_trade_within(1s, script, 0, 1);
+    script.cut_both_ways(0, 1, for_good);
+    if (was_noticed) expect_trade_within(longest_delay, script, 0, 1);
+    for (const Rank rank : {2, 1, 0}) script.close(rank);
+    script.run_for(longest_delay);
+    for (const Rank rank : ranks(0, 3))
+      EXPECT_TRUE(script.process(rank).life().closed) << rank << ", noticed: " << was_noticed;
+  }
+}
+
+}  // namespace
+}  // namespace landfall::sim
