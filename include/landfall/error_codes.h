@@ -13,7 +13,9 @@
   X(closed, "this node is closed")                                   \
   X(no_room, "a local limit is reached")                             \
   X(invalid_argument, "an argument or option is not valid")          \
-  X(join_failed, "the job could not be joined")
+  X(join_failed, "the job could not be joined")                      \
+  X(no_keeper, "the job's keeper is out of reach or lacks the log")  \
+  X(bad_checkpoint, "a checkpoint is lost, damaged or cannot be written")
 
 /// The exit status of a process that Landfall ends because a send failed and the program never
 /// heard of it. A restart would not bring the message back, so a launcher must not try one.

@@ -32,6 +32,7 @@ typedef struct landfall_channel landfall_channel;
 typedef struct landfall_set landfall_set;
 typedef struct landfall_collectives landfall_collectives;
 typedef struct landfall_store landfall_store;
+typedef struct landfall_view landfall_view;
 
 // Errors and completions ------------------------------------------------------------------------
 
@@ -159,6 +160,8 @@ typedef struct landfall_options {
   const char* stage;
   bool trace;
   const char* metrics;
+  const char* keeper;
+  bool spare;
 } landfall_options;
 
 LANDFALL_API landfall_code landfall_join(const landfall_options* options, landfall_queue* queue,
@@ -331,6 +334,42 @@ LANDFALL_API landfall_code landfall_on_peer_event(const landfall_node* node,
 LANDFALL_API landfall_code landfall_watch(const landfall_node* node, landfall_ranks peers);
 LANDFALL_API landfall_code landfall_readmit(const landfall_node* node, landfall_rank peer,
                                             landfall_callback callback, void* context);
+
+// Views -----------------------------------------------------------------------------------------
+
+/// The handler owns `view`, which is null if `done` has an error.
+typedef void (*landfall_view_handler)(void* context, const landfall_completion* done,
+                                      landfall_view* view);
+
+typedef struct landfall_commit {
+  uint64_t number;
+  const void* note;
+  size_t note_size;
+} landfall_commit;
+
+LANDFALL_API landfall_code landfall_next_view(const landfall_node* node,
+                                              landfall_view_handler handler, void* context);
+LANDFALL_API bool landfall_calls_for_next_view(landfall_code code);
+/// It does not end the view. Pending operations carry on.
+LANDFALL_API void landfall_view_free(landfall_view* view);
+
+// What these return belongs to the view. For a null view or a wrong index it is 0 or null.
+LANDFALL_API uint64_t landfall_view_number(const landfall_view* view);
+LANDFALL_API size_t landfall_view_size(const landfall_view* view);
+LANDFALL_API const landfall_rank* landfall_view_members(const landfall_view* view);
+LANDFALL_API uint32_t landfall_view_generation_of(const landfall_view* view, landfall_rank member);
+LANDFALL_API landfall_rank landfall_view_host_of(const landfall_view* view, landfall_rank member);
+LANDFALL_API const landfall_channel* landfall_view_channel(const landfall_view* view,
+                                                           unsigned index);
+LANDFALL_API landfall_collectives* landfall_view_collectives(const landfall_view* view);
+/// Null if nothing was committed before the view began.
+LANDFALL_API const landfall_commit* landfall_view_committed(const landfall_view* view);
+
+LANDFALL_API landfall_code landfall_view_commit(const landfall_view* view, landfall_commit commit,
+                                                landfall_callback callback, void* context);
+
+/// It returns only if `node` is null.
+LANDFALL_API landfall_code landfall_abort(const landfall_node* node, int code, const char* cause);
 
 // Collectives -----------------------------------------------------------------------------------
 

@@ -6,3 +6,4 @@
 #include "landfall/ordered_queue.hpp"
 #include "landfall/store.hpp"
 #include "landfall/thread_pool.hpp"
+#include "landfall/view.hpp"

@@ -18,6 +18,7 @@
 namespace landfall {
 
 class Collectives;
+struct NextView;
 
 /// One rank of a job, and its channel 0.
 class LANDFALL_API Node : public Channel {
@@ -50,6 +51,18 @@ class LANDFALL_API Node : public Channel {
   /// Asks for a fresh session with a lost peer. Completes once the peer has readmitted this rank
   /// too, as a replacement does by joining. Fails if the peer stays unreachable.
   void readmit(Rank peer, Callback callback = {}) const;
+
+  /// Ends this rank's present `View`, if it has one, and completes with the job's next. That begins
+  /// once every process that holds a rank has asked for it and is in session with all the others.
+  /// It readmits them itself, and the keeper retires those that stay out of reach.
+  ///
+  /// Every send and receive on the old view's channels completes first, and their failures count
+  /// as heard. Calls that are pending together get the same view. Fails with `replaced` if this
+  /// process is retired, and with `no_keeper` if the keeper has not answered for `peer_timeout`.
+  void next_view(Function<void(NextView)> callback) const;
+  /// Ends every process of the job at once, with the exit status `code`, from 1 to 255. Nothing is
+  /// restarted, no destructor runs, and `cause` is printed once. It takes a second at most.
+  [[noreturn]] void abort(int code, std::string_view cause) const;
 
   /// Completes after every send and receive posted before it. It carries the first error among
   /// those that were posted since the last drain and had no callback.

@@ -84,6 +84,12 @@ struct LANDFALL_API Options {
   std::string metrics{};
   /// Always keep the latest transfers, so that `landfall trace` can show the past.
   bool trace = false;
+  /// Whether the launcher lets the job go on when a rank fails, so that checkpoints are worth their
+  /// cost. It is for the program to read.
+  bool recovers = false;
+  /// This process has no rank yet, and `rank` is not used. `join` waits until the job's log shows a
+  /// retired rank, and takes it. It throws `Exception` with `closed` if the job ends first.
+  bool spare = false;
 };
 
 }  // namespace landfall

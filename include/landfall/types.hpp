@@ -17,6 +17,8 @@ using Clock = std::chrono::steady_clock;
 enum class OperationId : std::uint64_t { none = 0 };
 
 inline constexpr Rank max_ranks = 65'536;
+/// A job that uses views leaves the channels from this one up to them.
+inline constexpr ChannelId first_view_channel = 0xF000'0000;
 inline constexpr std::uint64_t max_message_bytes = std::uint64_t{1} << 40;
 /// In one gather or scatter list.
 /// No longer a limit: a list may have any number of pieces.

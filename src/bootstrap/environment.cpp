@@ -223,6 +223,18 @@ void read_rank_and_size(Options& options) {
   }
 }
 
+/// The last of the processes that a launcher has started.
+void set_spares_aside(Options& options) {
+  Rank spares = 0;
+  if (!read({"LANDFALL_SPARES"}, spares)) return;
+  if (spares >= options.size)
+    refuse("LANDFALL_SPARES is {}, but the job has only {} processes", spares, options.size);
+  options.spare = options.rank >= options.size - spares && options.rank < options.size;
+  options.size -= spares;
+  options.recovers = options.recovers || spares > 0;
+  if (options.spare) options.rank = 0;
+}
+
 }  // namespace
 
 std::chrono::milliseconds peer_timeout_from_environment() {
@@ -254,8 +266,10 @@ Options read_environment(Options options, bool has_place) {
   // A lone program needs none of the ports that the node list would give it.
   if (has_place ? options.size > 1 : !is_alone_in_batch_script(options)) read_slurm_hosts(options);
   if (!has_place) read_rank_and_size(options);
+  if (!has_place) set_spares_aside(options);
   read_name(options);
   read({"LANDFALL_RESTARTED"}, options.restarted);
+  read({"LANDFALL_RECOVERS"}, options.recovers);
   read({"LANDFALL_INTERFACE"}, options.interface);
   read({"LANDFALL_CONGESTION_CONTROL"}, options.congestion_control);
   read({"LANDFALL_JOIN_TIMEOUT"}, options.join_timeout);

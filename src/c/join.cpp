@@ -60,6 +60,8 @@ Options to_options(const landfall_options& given) {
   override_if_set(options.stage, given.stage);
   override_if_set(options.metrics, given.metrics);
   override_if_set(options.trace, given.trace);
+  override_if_set(options.keeper, given.keeper);
+  override_if_set(options.spare, given.spare);
   override_if_set(options.restarted, given.restarted);
   override_if_set(options.interface, given.interface_name);
   override_if_set(options.first_port, given.first_port);

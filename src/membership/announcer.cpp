@@ -1,8 +1,9 @@
 #include "membership/announcer.hpp"
 
-#include <algorithm>
+#include <utility>
 
 #include "bootstrap/join/joiner.hpp"
+#include "membership/abort.hpp"
 #include "membership/roll_call.hpp"
 
 namespace landfall::membership {
@@ -10,8 +11,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A script may have run thousands of stages, and the earlier ones are long over.
-constexpr std::size_t newest_jobs = 4;
 constexpr std::size_t calls_in_a_round = 16;
 constexpr unsigned most_rounds = 8;
 constexpr auto round_period = 250ms;
@@ -19,13 +18,15 @@ constexpr auto round_period = 250ms;
 }  // namespace
 
 bool Announcer::take_turn() {
-  const std::deque<Job>& jobs = log_.jobs();
+  if (log_.abort()) {
+    if (!std::exchange(has_aborted_, true)) call_to_abort(rpc_, log_);
+    return rpc_.has_calls();
+  }
   bool is_busy = false;
-  for (std::size_t i = jobs.size() - std::min(jobs.size(), newest_jobs); i < jobs.size(); ++i) {
-    Progress& progress = progress_[jobs[i].run()];
-    if (progress.endings != jobs[i].endings())
-      progress = {.endings = jobs[i].endings(), .is_done = false};
-    if (!progress.is_done && Clock::now() >= progress.next_round) call_some(jobs[i], progress);
+  for (const Job& job : log_.newest_jobs()) {
+    Progress& progress = progress_[job.run()];
+    if (progress.endings != job.endings()) progress = {.endings = job.endings(), .is_done = false};
+    if (!progress.is_done && Clock::now() >= progress.next_round) call_some(job, progress);
     is_busy = is_busy || !progress.is_done;
   }
   return is_busy;

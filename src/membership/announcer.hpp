@@ -8,6 +8,7 @@
 namespace landfall::membership {
 
 /// Tells a few ranks of a job which processes the log has ended. Their heartbeats tell the rest.
+/// Of an abort it tells all.
 ///
 /// That only makes errors prompt. Nothing that is promised depends on its getting through.
 class Announcer {
@@ -31,6 +32,7 @@ class Announcer {
   const Log& log_;
   bootstrap::RpcLoop& rpc_;
   std::map<wire::Run, Progress> progress_;
+  bool has_aborted_ = false;
 };
 
 }  // namespace landfall::membership

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::array<char, 4> magic{'L', 'F', 'L', 'G'};
 constexpr std::uint16_t format_version = 1;
-constexpr Entry::Kind last_kind = Entry::Kind::finish;
+constexpr Entry::Kind last_kind = Entry::Kind::abort;
 
 /// The members, the text and a checksum of all three follow it.
 struct Header {
@@ -27,10 +27,6 @@ static_assert(wire::Packed<Header> && sizeof(Header) == 24);
 
 std::span<const std::byte> bytes_in(std::string_view text) {
   return std::as_bytes(std::span(text));
-}
-
-void append(std::string& text, std::span<const std::byte> bytes) {
-  text.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
 }
 
 /// Takes one entry off the front of `bytes`.
@@ -68,11 +64,11 @@ std::string encode(const Entry& entry) {
                       static_cast<std::uint32_t>(entry.text.size()),
                       entry.number};
   std::string bytes;
-  append(bytes, wire::bytes_of(header));
-  append(bytes, std::as_bytes(std::span(entry.members)));
+  wire::append(bytes, wire::bytes_of(header));
+  wire::append(bytes, std::as_bytes(std::span(entry.members)));
   bytes += entry.text;
   const std::uint32_t checksum = wire::checksum(bytes_in(bytes));
-  append(bytes, wire::bytes_of(checksum));
+  wire::append(bytes, wire::bytes_of(checksum));
   return bytes;
 }
 

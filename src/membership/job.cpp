@@ -6,7 +6,9 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
   if (member.rank >= size()) return;
   wire::Member& present = roster_[member.rank];
   if (kind == Entry::Kind::finish) {
-    if (member.life == present.life) has_finished_[member.rank] = true;
+    if (member.life != present.life || member.generation != present.generation) return;
+    if (is_held(member.rank)) changed_at_[member.rank] = ++changes_;
+    has_finished_[member.rank] = true;
     return;
   }
   const wire::Member next = kind == Entry::Kind::retire ? wire::vacancy_after(member) : member;
@@ -14,6 +16,7 @@ void Job::apply(Entry::Kind kind, const wire::Member& member) {
   if (!present.is_vacancy() || wire::vacancy_behind(next).supersedes(present)) ++endings_;
   if (kind == Entry::Kind::replace) replacements_.insert(member.life);
   present = next;
+  changed_at_[member.rank] = ++changes_;
   has_finished_[member.rank] = false;
 }
 
@@ -23,6 +26,21 @@ std::vector<wire::Member> Job::holders() const {
     if (is_held(rank)) holders.push_back(roster_[rank]);
   }
   return holders;
+}
+
+Roster Job::places() const {
+  Roster places = roster_;
+  for (wire::Member& place : places) {
+    if (has_finished_[place.rank]) place = wire::vacancy_after(place);
+  }
+  return places;
+}
+
+bool Job::has_committed(std::uint64_t view, std::uint64_t number) const {
+  const auto covers = [&](const std::optional<Checkpoint>& checkpoint) {
+    return checkpoint && checkpoint->view == view && checkpoint->number >= number;
+  };
+  return covers(checkpoint_) || covers(view_.checkpoint);
 }
 
 std::vector<wire::Member> Job::vacancies() const {

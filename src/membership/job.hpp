@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "membership/entry.hpp"
@@ -10,15 +12,38 @@ namespace landfall::membership {
 
 using Roster = std::vector<wire::Member>;
 
+struct Checkpoint {
+  std::uint64_t view = 0;  ///< In which it was committed.
+  std::uint64_t number = 0;
+  std::string note{};
+};
+
+/// A job as it was when a view began.
+struct ViewStart {
+  std::uint64_t number = 0;  ///< 0 before the first.
+  Roster places{};           ///< As `Job::places` gave them.
+  std::uint64_t endings = 0;
+  std::optional<Checkpoint> checkpoint{};
+};
+
 /// Who holds each rank of one job, according to the entries so far.
 class Job {
  public:
   explicit Job(const Roster& founders, std::uint64_t stage = 0)
-      : stage_(stage), founders_(founders), roster_(founders), has_finished_(founders.size()) {}
+      : stage_(stage),
+        founders_(founders),
+        roster_(founders),
+        has_finished_(founders.size()),
+        changed_at_(founders.size()) {}
 
   /// Takes in what an entry of that kind says about one process. A rank never goes back to an
   /// earlier state, so it does nothing for a process that has been superseded.
   void apply(Entry::Kind kind, const wire::Member& member);
+
+  void begin_view(std::uint64_t number) { view_ = {number, places(), endings_, checkpoint_}; }
+  void commit(std::uint64_t number, const std::string& note) {
+    checkpoint_ = {view_.number, number, note};
+  }
 
   [[nodiscard]] std::uint64_t stage() const { return stage_; }
   [[nodiscard]] const wire::Run& run() const { return founders_.front().run; }
@@ -33,20 +58,42 @@ class Job {
   }
   /// Those processes, by rank.
   [[nodiscard]] std::vector<wire::Member> holders() const;
+  /// The roster, with a vacancy in place of each process that has finished.
+  [[nodiscard]] Roster places() const;
+  /// Whether the rank has been retired, and nothing says that it will stay vacant.
+  [[nodiscard]] bool is_open(Rank rank) const {
+    return roster_[rank].is_vacancy() && !has_finished_[rank];
+  }
   /// Whether an entry has made that process a replacement, whatever has become of it since.
   [[nodiscard]] bool has_named(std::uint64_t life) const { return replacements_.contains(life); }
   /// All that a rank must know in order to reject every replaced or retired process, by rank.
   [[nodiscard]] std::vector<wire::Member> vacancies() const;
   /// Counts the changes to `vacancies`.
   [[nodiscard]] std::uint64_t endings() const { return endings_; }
+  /// Counts the changes to `places`.
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
+  /// The count at that rank's last change.
+  [[nodiscard]] std::uint64_t changed_at(Rank rank) const { return changed_at_[rank]; }
+
+  /// The newest.
+  [[nodiscard]] const ViewStart& view() const { return view_; }
+  /// Whether none of its members has been retired or replaced.
+  [[nodiscard]] bool is_view_whole() const { return view_.endings == endings_; }
+  [[nodiscard]] const std::optional<Checkpoint>& checkpoint() const { return checkpoint_; }
+  /// Whether that view is known to have committed this number or a higher one.
+  [[nodiscard]] bool has_committed(std::uint64_t view, std::uint64_t number) const;
 
  private:
   std::uint64_t stage_;
   Roster founders_;
   Roster roster_;
   std::vector<bool> has_finished_;
+  std::vector<std::uint64_t> changed_at_;
   std::set<std::uint64_t> replacements_;
   std::uint64_t endings_ = 0;
+  std::uint64_t changes_ = 0;
+  ViewStart view_;
+  std::optional<Checkpoint> checkpoint_;
 };
 
 }  // namespace landfall::membership

@@ -2,8 +2,10 @@
 
 #include "bootstrap/failure.hpp"
 #include "bootstrap/secret.hpp"
+#include "membership/abort.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/replacement.hpp"
+#include "membership/spare.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -25,6 +27,7 @@ class LogRegistry final : public bootstrap::Registry {
     } catch (const KeeperUnreachable&) {
       if (must_know) throw;
     }
+    refuse_if_aborted(log());
     const Job* const job = log().job_of(stage_);
     if (job == nullptr) return std::nullopt;
     if (job->size() != options_.size) {
@@ -70,11 +73,23 @@ class LogRegistry final : public bootstrap::Registry {
   std::optional<Log> log_;
 };
 
+bootstrap::Membership join_as_rank(const Options& options) {
+  LogRegistry registry(options);
+  return bootstrap::join_with(options, has_log(options) ? &registry : nullptr);
+}
+
 }  // namespace
 
 bootstrap::Membership join(const Options& options) {
-  LogRegistry registry(options);
-  return bootstrap::join_with(options, has_log(options) ? &registry : nullptr);
+  if (!options.spare) return join_as_rank(options);
+  for (Options as_rank = options;;) {
+    as_rank.rank = await_vacancy(options);
+    as_rank.restarted = true;
+    try {
+      return join_as_rank(as_rank);
+    } catch (const VacancyFilled&) {  // NOLINT(bugprone-empty-catch): it waits for the next.
+    }
+  }
 }
 
 }  // namespace landfall::membership

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/rpc/listener.hpp"
@@ -13,13 +14,16 @@ namespace {
 
 /// Others write to the log too, perhaps on other hosts, and nothing says when they have.
 constexpr std::chrono::milliseconds look_period{40};
+/// A decision looks at every rank, so it is made for several reports at once.
+constexpr std::chrono::milliseconds busy_period{4};
 
 }  // namespace
 
-Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, std::uint16_t port)
+Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSettings& settings)
     : launch_(std::move(launch)),
-      storage_(std::move(storage)),
-      life_(bootstrap::random_value<std::uint64_t>() | 1) {
+      desk_(std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
+            settings.replacement_time) {
+  std::uint16_t port = settings.port;
   const bootstrap::Interfaces interfaces;
   const bool is_named = !launch_.interface.empty();
   const std::vector<bootstrap::Address> addresses =
@@ -32,41 +36,29 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, std::uint16_t p
   port = bootstrap::local_endpoint(listener_).port;
   for (const bootstrap::Address& address : addresses)
     address_ += (address_.empty() ? "" : ",") + to_string(wire::Endpoint{address, port});
-  if (!uses_folder(launch_)) begin_service();
+  if (!uses_folder(launch_) || desk_.log().length() > 0) begin_service();
 }
 
 void Keeper::begin_service() {
-  service_ = std::make_unique<Service>(secret_of(launch_), log_);
+  if (uses_folder(launch_)) bootstrap::PrivateFolder(launch_.job_dir).write(keeper_file, address_);
+  service_ = std::make_unique<Service>(secret_of(launch_), desk_.log());
   service_->rpc.serve(
-      listener_, [this](const wire::Greeting& greeting) { return answer(greeting); },
-      [this](const bootstrap::Outcome& request) { take_report(request.message); });
+      listener_, [this](const wire::Greeting& call) { return desk_.answer(call, Clock::now()); },
+      [this](const bootstrap::Outcome& call) {
+        was_called_ = true;
+        desk_.take(call.message, Clock::now());
+      });
 }
 
 void Keeper::take_turn() {
-  log_.refresh();
-  if (!service_ && log_.length() == 0) return std::this_thread::sleep_for(look_period);
+  desk_.decide(Clock::now());
+  if (!service_ && desk_.log().length() == 0) return std::this_thread::sleep_for(look_period);
   if (!service_) begin_service();
   service_->announcer.take_turn();
-  service_->rpc.wait_for(look_period);
-}
-
-wire::Letter Keeper::answer(const wire::Greeting& greeting) {
-  wire::Letter answer{{.sender = {.life = life_}, .purpose = greeting.purpose}};
-  if (greeting.purpose != wire::Purpose::log) {
-    answer.greeting.verdict = wire::Verdict::wrong_peer;
-  } else if (Request{greeting.is_retry} == Request::read) {
-    for (const Entry& entry : storage_->read(greeting.session)) answer.report += encode(entry);
-  }
-  return answer;
-}
-
-void Keeper::take_report(const wire::Letter& letter) {
-  const wire::Greeting& greeting = letter.greeting;
-  // What was meant for an earlier keeper was decided on that one's log.
-  if (greeting.purpose != wire::Purpose::log || greeting.target_life != life_) return;
-  if (Request{greeting.is_retry} != Request::offer) return;
-  for (const Entry& entry : decode(letter.report, "a rank's call"))
-    storage_->offer(greeting.session, entry);
+  const Clock::time_point began = Clock::now();
+  was_called_ = false;
+  const auto end = [&] { return began + (was_called_ ? busy_period : look_period); };
+  while (Clock::now() < end()) service_->rpc.wait(end());
 }
 
 }  // namespace landfall::membership

@@ -5,19 +5,26 @@
 #include <string>
 
 #include "membership/announcer.hpp"
+#include "membership/desk.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::membership {
 
-/// Looks after the log of one launch. It serves the log to ranks that share no folder, and tells
-/// the ranks of each process that an entry ends. It starts no process and ends none.
+struct KeeperSettings {
+  std::uint16_t port = 0;  ///< 0: any.
+  /// For how long a view waits for the next process of a rank that has been retired.
+  Clock::duration replacement_time{};
+};
+
+/// Looks after the log of one launch. It serves the log to the ranks, decides their views, and
+/// tells them of each process that an entry ends. It starts no process.
 ///
 /// A launcher runs one on a thread, and `landfall keeper` runs one by itself.
 class Keeper {
  public:
-  /// `launch` gives the job folder, or else the secret file and the id. It listens on `port` at
-  /// once, or on any if that is 0, at the address of `launch.interface` or else at all.
-  Keeper(Options launch, std::shared_ptr<Storage> storage, std::uint16_t port = 0);
+  /// `launch` gives the job folder, or else the secret file and the id. It listens at once,
+  /// at the address of `launch.interface` or else at all.
+  Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSettings& settings = {});
 
   /// The value of LANDFALL_KEEPER that leads here.
   [[nodiscard]] const std::string& address() const { return address_; }
@@ -35,13 +42,10 @@ class Keeper {
   };
 
   void begin_service();
-  wire::Letter answer(const wire::Greeting& greeting);
-  void take_report(const wire::Letter& letter);
 
   Options launch_;
-  std::shared_ptr<Storage> storage_;
-  Log log_{storage_};
-  std::uint64_t life_;
+  Desk desk_;
+  bool was_called_ = false;
   os::Descriptor listener_;
   std::string address_;
   std::unique_ptr<Service> service_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/joiner.hpp"
 #include "bootstrap/secret.hpp"
@@ -40,49 +41,69 @@ wire::Secret secret_of(const Options& options) {
   return bootstrap::with_name(bootstrap::read_secret_file(options.secret_file), options.job_id, "");
 }
 
-KeeperLine::KeeperLine(const Options& options)
-    : places_(parse_places(options.keeper)),
-      rpc_(secret_of(options)),
+KeeperLine::KeeperLine(const Options& options, const wire::Secret& secret,
+                       std::function<bool()> is_unwanted)
+    : addresses_(options.keeper),
+      job_dir_(uses_folder(options) ? options.job_dir : ""),
+      is_unwanted_(std::move(is_unwanted)),
+      rpc_(secret),
       // A job that can do without its keeper should not wait long for a firewall.
       timeout_(options.keeper.ends_with(or_no_keeper) ? 1500ms : bootstrap::call_timeout) {}
+
+std::vector<HostSlot> KeeperLine::places() const {
+  if (job_dir_.empty()) return parse_places(addresses_);
+  // It is read each time, since a keeper that is restarted may listen elsewhere.
+  if (const auto text = bootstrap::PrivateFolder(job_dir_).read(keeper_file))
+    return parse_places(*text);
+  throw KeeperUnreachable(fmt::format(
+      "the job has no keeper: start it with `landfall run`, or run `landfall keeper {}` beside it",
+      job_dir_));
+}
 
 bootstrap::Endpoints KeeperLine::resolve() {
   const auto deadline = Clock::now() + timeout_;
   bootstrap::Endpoints endpoints;
   std::string problem;
-  for (const HostSlot& place : places_) {
+  for (const HostSlot& place : places()) {
     bootstrap::Listing listing;
-    while ((listing = resolver_.look_up(place.host)).is_pending && Clock::now() < deadline)
+    while ((listing = resolver_.look_up(place.host)).is_pending && Clock::now() < deadline &&
+           !is_unwanted_())
       std::this_thread::sleep_for(2ms);
     for (const wire::Endpoint& at : listing.endpoints)
       endpoints.push_back({at.address, place.port});
     problem = listing.problem;
   }
   if (endpoints.empty()) throw KeeperUnreachable("cannot find the job's keeper: " + problem);
+  // Each of a host's addresses that leads nowhere would delay every call.
+  if (const auto last = std::ranges::find(endpoints, answered_at_); last != endpoints.end())
+    std::iter_swap(endpoints.begin(), last);
   return endpoints;
 }
 
-wire::Letter KeeperLine::ask(Request request, std::uint64_t index, std::string report) {
-  wire::Letter letter{{.target_life = keepers_life_,
-                       .session = index,
-                       .purpose = wire::Purpose::log,
-                       .is_retry = static_cast<std::uint8_t>(request)},
-                      std::move(report)};
+wire::Letter KeeperLine::call(wire::Letter letter) {
   bootstrap::Outcome outcome;
   rpc_.call(resolve(), std::move(letter), timeout_,
             [&outcome](bootstrap::Outcome& ended) { outcome = std::move(ended); });
-  rpc_.finish_calls();
-  if (!outcome.is(wire::Verdict::accepted)) {
+  while (rpc_.has_calls() && !is_unwanted_()) rpc_.wait(Clock::now() + 50ms);
+  rpc_.abandon_calls();
+  if (!outcome.is(wire::Verdict::accepted) && !outcome.is(wire::Verdict::lost)) {
     throw KeeperUnreachable(fmt::format(
-        "the job's keeper does not answer ({}): check that it runs, that LANDFALL_KEEPER names "
-        "it, and that its host lets calls in",
-        outcome.problem.empty() ? "what listens there is no keeper" : outcome.problem));
+        "the job's keeper does not answer ({}): check that it runs, {}and that its host lets calls "
+        "in",
+        outcome.problem.empty() ? "what listens there is no keeper" : outcome.problem,
+        job_dir_.empty() ? "that LANDFALL_KEEPER names it, " : ""));
   }
-  const std::uint64_t life = outcome.message.greeting.sender.life;
+  answered_at_ = outcome.remote;
+  return std::move(outcome.message);
+}
+
+wire::Letter KeeperLine::ask(Request request, std::uint64_t index, std::string report) {
+  wire::Letter answer = call(make_request(request, index, keepers_life_, std::move(report)));
+  const std::uint64_t life = answer.greeting.sender.life;
   if (keepers_life_ != 0 && life != keepers_life_)
     bootstrap::give_up("the job's keeper was restarted while this process was using its log");
   keepers_life_ = life;
-  return std::move(outcome.message);
+  return answer;
 }
 
 }  // namespace landfall::membership

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -8,15 +9,10 @@
 #include "bootstrap/directory/resolver.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "landfall/hosts.hpp"
+#include "landfall/options.hpp"
+#include "membership/request.hpp"
 
 namespace landfall::membership {
-
-/// What a call to the keeper asks for. It travels in the greeting's `is_retry`, and an index into
-/// the log in its `session`.
-enum class Request : std::uint8_t {
-  read,   ///< The answer's report has entries from that index on.
-  offer,  ///< The caller's report is an entry for that index.
-};
 
 /// As the last of a keeper's addresses, it lets the job start although none of the others answers.
 inline constexpr std::string_view or_no_keeper = ",none";
@@ -24,22 +20,34 @@ inline constexpr std::string_view or_no_keeper = ",none";
 /// What ranks and their keeper sign their calls with.
 wire::Secret secret_of(const Options& options);
 
-/// Makes blocking calls to one keeper.
+/// In a job folder, the keeper's addresses.
+inline constexpr const char* keeper_file = "keeper";
+
+/// Makes blocking calls to a job's keeper.
 class KeeperLine {
  public:
-  explicit KeeperLine(const Options& options);
+  /// A call is given up as soon as `is_unwanted` says so.
+  KeeperLine(
+      const Options& options, const wire::Secret& secret,
+      std::function<bool()> is_unwanted = [] { return false; });
 
-  /// Throws `KeeperUnreachable` if no answer comes. Throws `Exception` if one comes from another
-  /// keeper than before, whose log is another log.
+  /// Throws `KeeperUnreachable` if no keeper answers.
+  wire::Letter call(wire::Letter letter);
+  /// The same, but it throws `Exception` if the answer comes from another keeper than before, whose
+  /// log is another log.
   wire::Letter ask(Request request, std::uint64_t index, std::string report = {});
 
  private:
+  [[nodiscard]] std::vector<HostSlot> places() const;
   bootstrap::Endpoints resolve();
 
-  std::vector<HostSlot> places_;
+  std::string addresses_;
+  std::string job_dir_;  ///< If it is set, the folder has the addresses.
+  std::function<bool()> is_unwanted_;
   bootstrap::Resolver resolver_;
   bootstrap::RpcLoop rpc_;
   Clock::duration timeout_;
+  wire::Endpoint answered_at_{};
   std::uint64_t keepers_life_ = 0;
 };
 

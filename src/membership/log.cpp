@@ -13,19 +13,18 @@ constexpr unsigned most_ignored_offers = 100;
 }  // namespace
 
 bool Log::refresh() {
-  const std::uint64_t before = length_;
-  for (std::vector<Entry> entries; !(entries = storage_->read(length_)).empty();) {
+  const std::uint64_t before = length();
+  for (std::vector<Entry> entries; !(entries = storage_->read(length())).empty();) {
     for (const Entry& entry : entries) apply(entry);
-    length_ += entries.size();
   }
-  return length_ > before;
+  return length() > before;
 }
 
 void Log::append(const std::function<std::optional<Entry>()>& decide) {
   refresh();
   unsigned ignored_offers = 0;
   while (const std::optional<Entry> entry = decide()) {
-    storage_->offer(length_, *entry);
+    storage_->offer(length(), *entry);
     if (!refresh() && ++ignored_offers == most_ignored_offers)
       bootstrap::give_up("the job's log takes no more entries");
   }
@@ -35,7 +34,7 @@ bool Log::end_ranks(Entry::Kind kind, std::span<const Rank> ranks) {
   refresh();
   // They are chosen once, so that a replacement which gets in first is not ended in their place.
   Entry entry{kind};
-  for (const Job& job : jobs_) {
+  for (const Job& job : jobs()) {
     for (const Rank rank : ranks) {
       if (rank < job.size() && job.is_held(rank)) entry.members.push_back(job.roster()[rank]);
     }
@@ -51,24 +50,12 @@ bool Log::end_ranks(Entry::Kind kind, std::span<const Rank> ranks) {
   return true;
 }
 
-const Job* Log::job_of(std::uint64_t stage) const {
-  const auto job = std::ranges::find(jobs_, stage, &Job::stage);
-  return job == jobs_.end() ? nullptr : &*job;
-}
-
-Job* Log::find(const wire::Run& run) {
-  const auto job = std::ranges::find(jobs_.rbegin(), jobs_.rend(), run, &Job::run);
-  return job == jobs_.rend() ? nullptr : &*job;
-}
-
-void Log::apply(const Entry& entry) {
-  if (entry.kind == Entry::Kind::found) {
-    if (!entry.members.empty()) jobs_.emplace_back(entry.members, entry.number);
-    return;
-  }
-  for (const wire::Member& member : entry.members) {
-    if (Job* const job = find(member.run)) job->apply(entry.kind, member);
-  }
+void Log::close_vacancy(Rank rank) {
+  append([&]() -> std::optional<Entry> {
+    if (jobs().empty() || rank >= jobs().back().size() || !jobs().back().is_open(rank))
+      return std::nullopt;
+    return Entry{Entry::Kind::finish, {jobs().back().roster()[rank]}};
+  });
 }
 
 }  // namespace landfall::membership

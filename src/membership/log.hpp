@@ -1,13 +1,11 @@
 #pragma once
 
-#include <cstdint>
-#include <deque>
 #include <functional>
 #include <memory>
 #include <optional>
 #include <span>
 
-#include "membership/job.hpp"
+#include "membership/history.hpp"
 #include "membership/storage.hpp"
 
 namespace landfall::membership {
@@ -16,9 +14,11 @@ namespace landfall::membership {
 ///
 /// Nothing else decides that. Writers need no lock, since the storage gives each index to one of
 /// them, and the others read what it wrote and decide again. Calls throw what the storage throws.
-class Log {
+class Log : public History {
  public:
   explicit Log(std::shared_ptr<Storage> storage) : storage_(std::move(storage)) {}
+
+  [[nodiscard]] Storage& storage() const { return *storage_; }
 
   /// Catches up with the storage. Returns whether there was anything new.
   bool refresh();
@@ -28,20 +28,11 @@ class Log {
   /// Makes one entry of that kind, `retire` or `finish`, for the processes that hold these ranks
   /// now, in every job. Returns false if there are none.
   bool end_ranks(Entry::Kind kind, std::span<const Rank> ranks);
-
-  [[nodiscard]] std::uint64_t length() const { return length_; }
-  /// Oldest first. They stay where they are as the log grows.
-  [[nodiscard]] const std::deque<Job>& jobs() const { return jobs_; }
-  /// Null if that stage has not been founded.
-  [[nodiscard]] const Job* job_of(std::uint64_t stage) const;
+  /// Says that this rank of the newest job, if it is retired, will have no further process.
+  void close_vacancy(Rank rank);
 
  private:
-  void apply(const Entry& entry);
-  [[nodiscard]] Job* find(const wire::Run& run);
-
   std::shared_ptr<Storage> storage_;
-  std::uint64_t length_ = 0;
-  std::deque<Job> jobs_;
 };
 
 }  // namespace landfall::membership

@@ -5,8 +5,10 @@
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/detours.hpp"
 #include "bootstrap/text.hpp"
+#include "membership/abort.hpp"
 #include "membership/call_backs.hpp"
 #include "membership/roll_call.hpp"
+#include "membership/spare.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -43,6 +45,7 @@ void enter(Joiner& joiner, Log& log, const Job& job) {
   insist(joiner, [&] {
     log.append([&]() -> std::optional<Entry> {
       if (job.has_named(self.life)) return std::nullopt;
+      if (joiner.options.spare && !job.is_open(self.rank)) throw VacancyFilled();
       if (job.holders().size() <= (job.is_held(self.rank) ? 1 : 0)) report_end(self.rank);
       self.run = job.run();
       self.generation = job.roster()[self.rank].generation + 1;
@@ -127,6 +130,7 @@ class Takeover {
 
   void follow_log() {
     if (log_.refresh()) roll_.follow_log();
+    refuse_if_aborted(log_);
     if (job_.roster()[joiner_.self.rank].life != joiner_.self.life)
       report_superseded(joiner_.self.rank);
   }

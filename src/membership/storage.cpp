@@ -72,7 +72,7 @@ class MemoryStorage final : public Storage {
 
 class RemoteStorage final : public Storage {
  public:
-  explicit RemoteStorage(const Options& options) : line_(options) {}
+  RemoteStorage(const Options& options, const wire::Secret& secret) : line_(options, secret) {}
 
   std::vector<Entry> read(std::uint64_t from) override {
     return decode(line_.ask(Request::read, from).report, "the keeper's answer");
@@ -105,11 +105,12 @@ bool has_log(const Options& options) {
   return uses_folder(options) || (!options.exchange && !options.keeper.empty());
 }
 
-std::shared_ptr<Storage> storage_of(const Options& options) {
+std::shared_ptr<Storage> storage_of(const Options& options,
+                                    const std::optional<wire::Secret>& secret) {
   if (uses_folder(options)) return storage_in_folder(options.job_dir);
   if (!has_log(options))
     bootstrap::refuse("the job has no log: give its folder, or set LANDFALL_KEEPER");
-  return std::make_shared<RemoteStorage>(options);
+  return std::make_shared<RemoteStorage>(options, secret ? *secret : secret_of(options));
 }
 
 }  // namespace landfall::membership

@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "landfall/error.hpp"
 #include "landfall/options.hpp"
 #include "membership/entry.hpp"
+#include "wire/greeting.hpp"
 
 namespace landfall::membership {
 
@@ -39,6 +41,8 @@ bool uses_folder(const Options& options);
 /// Whether they have a folder or a keeper.
 bool has_log(const Options& options);
 /// That of the job which `options` name. Throws if the job has no log.
-std::shared_ptr<Storage> storage_of(const Options& options);
+/// Without a `secret`, it reads the secret file.
+std::shared_ptr<Storage> storage_of(const Options& options,
+                                    const std::optional<wire::Secret>& secret = {});
 
 }  // namespace landfall::membership

@@ -3,11 +3,15 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
+#include <filesystem>
+
 #include "bootstrap/check_options.hpp"
 #include "landfall/report.hpp"
 #include "membership/join.hpp"
+#include "membership/storage.hpp"
 #include "memory/guarded.hpp"
 #include "net/progress_thread.hpp"
+#include "node/abort.hpp"
 #include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
 #include "os/affinity.hpp"
@@ -73,7 +77,9 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
 
 net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership membership) {
   protocol::Config config = config_for(options, membership.roster);
+  config.rank = membership.rank;
   config.secret = membership.secret;
+  config.on_abort = exit_for_abort;
   config.revoked_before_joining =
       membership.revoked_channels & ~protocol::Revocations::are_all_flooded;
   return {.config = std::move(config),
@@ -88,6 +94,17 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
               },
           .congestion_control = options.congestion_control,
           .detours = std::move(membership.detours)};
+}
+
+/// The rest of the options may hold the program's own objects, which must not be kept.
+Options way_to_keeper(const Options& options) {
+  Options job{.secret_file = options.secret_file,
+              .job_id = options.job_id,
+              .peer_timeout = options.peer_timeout};
+  // The program may change its working folder.
+  if (membership::uses_folder(options)) job.job_dir = std::filesystem::absolute(options.job_dir);
+  if (membership::has_log(options)) job.keeper = options.keeper;
+  return job;
 }
 
 std::string fault_in(const Operation& operation, Rank job_size) {
@@ -141,6 +158,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
       users_queue(queue),
       queue(queue.shared_state()),
       copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, this->queue)),
+      views(*this, way_to_keeper(options), membership.secret, membership.roster[rank]),
       loop(setup_for(options, std::move(membership)), *this->queue) {
   memory::catch_faults();
 }
@@ -156,6 +174,7 @@ Core::~Core() {
 
 void Core::close() {
   const auto alive = shared_from_this();
+  views.stop();
   if (!closing_.exchange(true)) {
     loop.post(close_request_,
               [](Operation& request) { request.engine->sessions().begin_closing(); });

@@ -11,6 +11,7 @@
 #include "node/copy_budget.hpp"
 #include "node/handler_gate.hpp"
 #include "node/observing/observers.hpp"
+#include "node/views/agent.hpp"
 #include "os/thread.hpp"
 
 namespace landfall::detail {
@@ -60,6 +61,7 @@ class Core : public std::enable_shared_from_this<Core> {
   std::shared_ptr<void> collectives_state;
   std::shared_ptr<void> store_state;
   const std::shared_ptr<HandlerGate> handler_gate = std::make_shared<HandlerGate>();
+  ViewAgent views;
   net::ControlLoop loop;
 
  private:

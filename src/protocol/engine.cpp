@@ -35,6 +35,7 @@ void Engine::begin_turn() {
 bool Engine::end_turn() {
   const bool is_tick = now() >= next_tick_ && !closed_;
   if (is_tick) handle_tick();
+  if (views_.has_work()) views_.take_turn();
   messaging_.take_turn(is_tick);
   if (watchlist_.is_sweeping()) sweep_peers();
   if (is_tick || connector_.excess_sockets() > 0) links_.retire_spare_links();
@@ -48,7 +49,7 @@ bool Engine::end_turn() {
   messaging_.deliver();
   shared_.turn_began.store(never, std::memory_order_relaxed);
   return (!closed_ && links_.has_work()) || messaging_.has_deferred_work() ||
-         watchlist_.is_sweeping();
+         watchlist_.is_sweeping() || views_.has_work();
 }
 
 void Engine::take_over(Operation& held) {

@@ -11,6 +11,7 @@
 #include "protocol/session/connector.hpp"
 #include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
+#include "protocol/session/views.hpp"
 #include "protocol/session/watchlist.hpp"
 #include "protocol/session_bridge.hpp"
 
@@ -111,6 +112,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   Connector& connector() { return connector_; }
   Watchlist& watchlist() { return watchlist_; }
   Sessions& sessions() { return sessions_; }
+  Views& views() { return views_; }
   Messaging& messaging() { return messaging_; }
   Outbox& outbox() { return messaging_.outbox(); }
   Inbox& inbox() { return messaging_.inbox(); }
@@ -139,6 +141,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
     if (!is_self(peer)) signs_.push_back({kind, peer.rank(), peer.member.life, at});
   }
   void log(LogLevel level, std::string text) override;
+  void note_revoked(ChannelId channel) override { views_.handle_revocation(channel); }
   void warn_rarely(std::string text);
 
  private:
@@ -184,6 +187,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
                         .copies = copies_,
                         .sessions = session_bridge_,
                         .reporter = *this}};
+  Views views_{*this};
 };
 
 }  // namespace landfall::protocol

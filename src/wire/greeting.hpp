@@ -93,6 +93,7 @@ enum class FenceRequest : std::uint8_t {
   nothing,
   call_back,
   introduction,  ///< Every rank has acknowledged the sender, which now holds its rank.
+  abort,         ///< The job is over. The acceptor exits, with the status in `session`.
 };
 
 /// For `bulk`, `is_retry` says in these units how long the last connection was silent.

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstring>
 #include <span>
+#include <string>
 #include <type_traits>
 
 namespace landfall::wire {
@@ -22,6 +23,10 @@ std::span<const std::byte> bytes_of(const T& value) {
 template <Packed T>
 std::span<std::byte> writable_bytes_of(T& value) {
   return std::as_writable_bytes(std::span(&value, 1));
+}
+
+inline void append(std::string& text, std::span<const std::byte> bytes) {
+  text.append(reinterpret_cast<const char*>(bytes.data()), bytes.size());
 }
 
 /// Reads a `T` from the front of `bytes`, which must be long enough.

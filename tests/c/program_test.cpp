@@ -37,6 +37,13 @@ TEST(CProgramFault, ReadmitsAKilledRank) {
   for (Rank rank = 0; rank < size; ++rank) expect_to_pass(job, rank);
 }
 
+TEST(CProgramFault, GoesOnInTheNextViewAndAborts) {
+  launch::LocalJob job(playing("views"));
+  job.start_keeper({});
+  for (const Rank rank : {0, 2})
+    EXPECT_EQ(job.wait(rank, patience).value_or(launch::Exit{}).code, 33) << job.errors(rank);
+}
+
 TEST(CProgramFault, HearsOfAStoppedRank) {
   launch::LocalJob job(playing("stop"));
   for (const Rank rank : {0, 1}) expect_to_pass(job, rank);

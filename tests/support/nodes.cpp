@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "launch/launch_log.hpp"
 #include "tests/support/inbox.hpp"
 
 namespace landfall::test {
@@ -22,6 +23,12 @@ Nodes::~Nodes() {
     if (node) node->close();
     node.reset();
   }
+}
+
+void Nodes::start_keeper() {
+  stop_keeper();
+  keeper_ = std::make_shared<launch::LaunchLog>(Options{.job_dir = job_dir(), .interface = "lo"},
+                                                membership::KeeperSettings{});
 }
 
 std::optional<Node> Nodes::replace(Rank rank) {

@@ -31,6 +31,11 @@ class Nodes {
   Node& operator[](Rank rank) { return nodes_.at(rank).value(); }
   ThreadPool& pool(Rank rank) { return *pools_.at(rank); }
 
+  /// Views need one. A second call restarts it.
+  void start_keeper();
+  void stop_keeper() { keeper_.reset(); }
+  [[nodiscard]] const std::filesystem::path& job_dir() const { return folder_.path(); }
+
   /// Destroys the rank's node. Its pool stays.
   void destroy(Rank rank) { nodes_.at(rank).reset(); }
   /// Joins a replacement, and hands back the rank's old node if it is still there.
@@ -40,6 +45,7 @@ class Nodes {
   void join(Rank rank);
 
   TemporaryFolder folder_;
+  std::shared_ptr<void> keeper_;
   Configure configure_;
   std::map<Rank, ReadyQueue*> queues_;
   std::vector<std::unique_ptr<ThreadPool>> pools_;

@@ -51,6 +51,7 @@ int dispatch(int argc, char** argv) {
   add_trace_command(app);
   add_keeper_command(app);
   add_retire_command(app);
+  add_abort_command(app);
   add_generate_command(app);
   add_prepare_command(app);
   add_replay_command(app);

@@ -10,6 +10,7 @@
 #include "cli/commands.hpp"
 #include "cli/job_argument.hpp"
 #include "launch/job_id.hpp"
+#include "membership/abort.hpp"
 #include "membership/keeper.hpp"
 #include "membership/keeper_line.hpp"
 
@@ -18,10 +19,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-[[noreturn]] void keep(const std::string& job_dir, std::uint16_t port) {
+[[noreturn]] void keep(const std::string& job_dir, const membership::KeeperSettings& settings) {
   Options launch = reach_job(job_dir);
   launch.interface = launch::variable("LANDFALL_INTERFACE");
-  membership::Keeper keeper(launch, membership::storage_for_keeper(launch), port);
+  membership::Keeper keeper(launch, membership::storage_for_keeper(launch), settings);
   fmt::print("LANDFALL_KEEPER={}\n", keeper.address());
   std::fflush(stdout);
   for (;;) keeper.take_turn();
@@ -42,13 +43,14 @@ std::vector<Rank> parse_ranks(const std::string& text, Rank size) {
   return ranks;
 }
 
-void retire(const std::string& job_dir, const std::string& list) {
+/// Has `write` make an entry in a running job's log, and tells the ranks.
+void enter(const std::string& job_dir, const std::function<void(membership::Log&)>& write) {
   const Options job = reach_job(job_dir);
   bootstrap::RpcLoop rpc(membership::secret_of(job));
   membership::Log log(membership::storage_of(job));
   log.refresh();
   if (log.jobs().empty()) throw std::runtime_error("the job has not started: its log is empty");
-  log.end_ranks(membership::Entry::Kind::retire, parse_ranks(list, log.jobs().back().size()));
+  write(log);
   // The job may have no keeper to do this.
   for (membership::Announcer announcer(log, rpc); announcer.take_turn();) rpc.wait_for(10ms);
 }
@@ -58,11 +60,15 @@ void retire(const std::string& job_dir, const std::string& list) {
 void add_keeper_command(CLI::App& app) {
   const auto job_dir = std::make_shared<std::string>();
   const auto port = std::make_shared<std::uint16_t>();
+  const auto wait = std::make_shared<unsigned>();
   CLI::App* command =
       app.add_subcommand("keeper", "Keep the log of a job that `landfall run` does not start");
   add_job_argument(*command, *job_dir);
   command->add_option("--port", *port, "The port to listen on (default: any)");
-  command->callback([=] { keep(*job_dir, *port); });
+  command
+      ->add_option("--await-restarts", *wait, "How long a view waits for a retired rank's restart")
+      ->type_name("SECONDS");
+  command->callback([=] { keep(*job_dir, {*port, std::chrono::seconds(*wait)}); });
 }
 
 void add_retire_command(CLI::App& app) {
@@ -72,7 +78,26 @@ void add_retire_command(CLI::App& app) {
       app.add_subcommand("retire", "Take ranks out of a job, so that nothing waits for them");
   add_job_argument(*command, *job_dir);
   command->add_option("--ranks", *ranks, "Such as 3,8-11")->type_name("LIST")->required();
-  command->callback([=] { retire(*job_dir, *ranks); });
+  command->callback([=] {
+    enter(*job_dir, [&](membership::Log& log) {
+      log.end_ranks(membership::Entry::Kind::retire, parse_ranks(*ranks, log.jobs().back().size()));
+    });
+  });
+}
+
+void add_abort_command(CLI::App& app) {
+  const auto job_dir = std::make_shared<std::string>();
+  const auto code = std::make_shared<int>(1);
+  const auto cause = std::make_shared<std::string>("`landfall abort` was run");
+  CLI::App* command = app.add_subcommand("abort", "End every rank of a job, and restart none");
+  add_job_argument(*command, *job_dir);
+  command->add_option("--code", *code, "The job's exit status")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 255));
+  command->add_option("--cause", *cause, "What the launcher prints");
+  command->callback([=] {
+    enter(*job_dir, [&](membership::Log& log) { membership::enter_abort(log, {}, *code, *cause); });
+  });
 }
 
 }  // namespace landfall::cli

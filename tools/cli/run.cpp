@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/commands.hpp"
+#include "launch/job_id.hpp"
 #include "launch/link_rate.hpp"
 #include "launch/local_job.hpp"
 #include "launch/path_options.hpp"
@@ -23,15 +24,19 @@ struct RunArguments {
   std::string job_dir;
   std::string stage;
   bool restart = false;
-  unsigned max_restarts = 10;
+  launch::Recovery recovery{.restarts = 10};
   std::optional<std::string> hosts_file;
   std::optional<std::string> remote_start;
   std::uint16_t keeper_port = 0;
 };
 
 int run(const RunArguments& arguments) {
-  const unsigned restarts = arguments.restart ? arguments.max_restarts : 0;
+  if (!launch::variable("LANDFALL_SPARES").empty())
+    throw std::invalid_argument("LANDFALL_SPARES is for other launchers: use --spare-hosts");
+  launch::Recovery recovery = arguments.recovery;
+  if (!arguments.restart) recovery.restarts = 0;
   launch::Environment environment;
+  if (recovery.is_on()) environment["LANDFALL_RECOVERS"] = "1";
   if (!arguments.stage.empty()) environment["LANDFALL_STAGE"] = arguments.stage;
   if (arguments.hosts_file) {
     const launch::Command remote_start =
@@ -45,9 +50,10 @@ int run(const RunArguments& arguments) {
                                    .remote_start = remote_start,
                                    .keeper_port = arguments.keeper_port,
                                    .environment = environment},
-                                  restarts);
+                                  recovery);
   }
   if (arguments.ranks == 0) throw CLI::RequiredError("-n");
+  recovery.check(arguments.ranks);
   launch::LocalJob job({
       .ranks = arguments.ranks,
       .environment = environment,
@@ -57,7 +63,7 @@ int run(const RunArguments& arguments) {
       .job_dir = arguments.job_dir,
   });
   if (!arguments.short_slice) launch::ignore_slice_requests();
-  return job.run(arguments.program, restarts);
+  return job.run(arguments.program, recovery);
 }
 
 void add_options(CLI::App& command, RunArguments& arguments) {
@@ -77,9 +83,14 @@ void add_options(CLI::App& command, RunArguments& arguments) {
       ->type_name("NAME");
   auto* restart =
       command.add_flag("--restart", arguments.restart, "Replace a rank that fails or hangs");
-  command.add_option("--max-restarts", arguments.max_restarts, "How often, over the whole job")
+  command
+      .add_option("--max-restarts", arguments.recovery.restarts, "How often, over the whole job")
       ->capture_default_str()
       ->needs(restart);
+  command
+      .add_option("--min-ranks", arguments.recovery.min_ranks,
+                  "Go on without ranks that fail, down to this many")
+      ->check(CLI::Range(Rank{1}, max_ranks));
   auto* hosts =
       command.add_option("--hosts", arguments.hosts_file, "Start the ranks on these hosts")
           ->type_name("FILE")
@@ -90,6 +101,10 @@ void add_options(CLI::App& command, RunArguments& arguments) {
   hosts->excludes(launch::add_short_slice_option(command, arguments.short_slice));
   command.add_option("--remote-start", arguments.remote_start, "A command that works as ssh does")
       ->type_name("CMD")
+      ->needs(hosts);
+  command
+      .add_option("--spare-hosts", arguments.recovery.spare_hosts,
+                  "Keep the last hosts for the ranks of hosts that are lost")
       ->needs(hosts);
   command.add_option("--keeper-port", arguments.keeper_port, "Where the ranks call this launcher")
       ->needs(hosts);

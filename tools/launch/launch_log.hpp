@@ -1,12 +1,13 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <thread>
 
 #include "launch/process.hpp"
-#include "membership/log.hpp"
+#include "membership/keeper.hpp"
 
 namespace landfall::launch {
 
@@ -14,8 +15,8 @@ namespace landfall::launch {
 /// and runs a keeper, which tells the other ranks.
 class LaunchLog {
  public:
-  /// With a keeper on a thread. `launch` and `port` are as for `membership::Keeper`.
-  explicit LaunchLog(const Options& launch, std::uint16_t port = 0);
+  /// With a keeper on a thread. The arguments are as for `membership::Keeper`.
+  explicit LaunchLog(const Options& launch, const membership::KeeperSettings& settings = {});
   /// With `landfall keeper` as a process, since no thread can enter ranks' own networks.
   LaunchLog(const std::string& job_dir, const ProcessSpec& keeper);
 
@@ -23,15 +24,26 @@ class LaunchLog {
   [[nodiscard]] const std::string& address() const { return address_; }
 
   /// For ranks whose processes have failed, or whose hosts are lost. Call it before a restart.
-  void retire(std::span<const Rank> ranks) { enter(membership::Entry::Kind::retire, ranks); }
+  void retire(std::span<const Rank> ranks);
   /// For ranks that have exited with 0.
-  void finish(std::span<const Rank> ranks) { enter(membership::Entry::Kind::finish, ranks); }
+  void finish(std::span<const Rank> ranks);
+  /// For a retired rank that will not be started again, so that no view waits for that.
+  void give_up(Rank rank);
+
+  /// Reads what others have entered.
+  void refresh();
+  [[nodiscard]] const membership::History& history() const { return log_; }
+  /// The newest, or null.
+  [[nodiscard]] const membership::Job* job() const {
+    return log_.jobs().empty() ? nullptr : &log_.jobs().back();
+  }
+  /// Whether the keeper or the user has retired the rank since `retire` was last called for it.
+  [[nodiscard]] bool is_retired_by_others(Rank rank) const;
 
  private:
-  void enter(membership::Entry::Kind kind, std::span<const Rank> ranks);
-
   std::shared_ptr<membership::Storage> storage_;
   membership::Log log_{storage_};
+  std::map<Rank, std::pair<const membership::Job*, std::uint64_t>> last_retirements_;
   std::string address_;
   std::optional<Process> process_;
   std::jthread thread_;

@@ -86,19 +86,24 @@ void LocalJob::signal(Rank rank, int signal_number) {
   state_->ranks.process(rank).signal(signal_number);
 }
 
-void LocalJob::start_keeper(const std::string& landfall_command) {
+void LocalJob::start_keeper(const std::string& landfall_command, const Recovery& recovery) {
   if (!state_->star) {
-    state_->log.emplace(Options{.job_dir = job_dir(),
-                                .secret_file = variable("LANDFALL_SECRET_FILE"),
-                                .interface = interface()});
+    state_->log.emplace(
+        Options{.job_dir = job_dir(),
+                .secret_file = variable("LANDFALL_SECRET_FILE"),
+                .interface = interface()},
+        membership::KeeperSettings{.replacement_time = recovery.replacement_time()});
     return;
   }
-  state_->log.emplace(job_dir(),
-                      ProcessSpec{.command = on_switch({landfall_command, "keeper", job_dir()}),
-                                  .environment = {{"LANDFALL_INTERFACE", interface()}},
-                                  .output = "/dev/null",
-                                  .errors = "/dev/null",
-                                  .registry = state_->guardian.registry()});
+  state_->log.emplace(
+      job_dir(),
+      ProcessSpec{.command = on_switch(
+                      {landfall_command, "keeper", job_dir(),
+                       fmt::format("--await-restarts={}", recovery.replacement_time().count())}),
+                  .environment = {{"LANDFALL_INTERFACE", interface()}},
+                  .output = "/dev/null",
+                  .errors = "/dev/null",
+                  .registry = state_->guardian.registry()});
 }
 
 void LocalJob::retire(const std::vector<Rank>& ranks) {
@@ -114,11 +119,11 @@ int LocalJob::supervise() {
   return launch::supervise(state_->ranks, {.start = [](Rank) {}});
 }
 
-int LocalJob::run(const Command& command, unsigned restarts) {
-  start_keeper(this_program());
+int LocalJob::run(const Command& command, const Recovery& recovery) {
+  start_keeper(this_program(), recovery);
   return launch::supervise(state_->ranks,
                            {.start = [&](Rank rank) { start(rank, command); },
-                            .restarts = restarts,
+                            .recovery = recovery,
                             .location = {{"LANDFALL_JOB_DIR", job_dir()}, {"LANDFALL_HOSTS", ""}},
                             .log = &*state_->log});
 }

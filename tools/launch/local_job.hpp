@@ -15,6 +15,7 @@
 #include "launch/output.hpp"
 #include "launch/paths.hpp"
 #include "launch/process.hpp"
+#include "launch/recovery.hpp"
 
 namespace landfall::launch {
 
@@ -61,17 +62,17 @@ class LocalJob {
 
   /// Runs a keeper for the job from now on, as `run` does. Ranks with networks of their own need
   /// the `landfall` command for that.
-  void start_keeper(const std::string& landfall_command);
+  void start_keeper(const std::string& landfall_command, const Recovery& recovery = {});
   /// Enters in the job's log that these ranks' processes are gone. A keeper tells the others.
   void retire(const std::vector<Rank>& ranks);
 
   /// Empty if the rank is still there, running or stopped, after `timeout`.
   std::optional<Exit> wait(Rank rank, std::chrono::milliseconds timeout = {});
   /// Starts `command` as every rank and waits for them as `landfall run` does, and returns its exit
-  /// code. Signals to this process are passed on. Ranks that fail or hang are replaced, `restarts`
-  /// times in all, which only the `landfall` command may ask for. After a failure beyond that, the
-  /// others get 10 s to report it and are then ended.
-  int run(const Command& command, unsigned restarts = 0);
+  /// code. Signals to this process are passed on. Ranks that fail or hang are dealt with as
+  /// `recovery` says, which only the `landfall` command may ask for. After a failure beyond that,
+  /// the others get 10 s to report it and are then ended.
+  int run(const Command& command, const Recovery& recovery = {});
   /// The same, for ranks that have all been started.
   int supervise();
 

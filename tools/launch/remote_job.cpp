@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <deque>
 #include <fstream>
 #include <thread>
 
@@ -54,6 +55,21 @@ Rank size_of(const RemoteJobSpec& spec, std::size_t slots) {
   if (spec.ranks <= slots) return spec.ranks != 0 ? spec.ranks : static_cast<Rank>(slots);
   throw std::invalid_argument(fmt::format("{} has room for {} ranks, not {}: add hosts or slots",
                                           spec.hosts_file, slots, spec.ranks));
+}
+
+/// Takes the slots of the last hosts off the end of the list.
+std::deque<HostSlot> take_spares(std::vector<HostSlot>& slots, unsigned hosts,
+                                 const std::string& source) {
+  std::deque<HostSlot> spares;
+  for (unsigned taken = 0; taken < hosts && !slots.empty(); ++taken) {
+    do {
+      spares.push_front(std::move(slots.back()));
+      slots.pop_back();
+    } while (!slots.empty() && slots.back().host == spares.front().host);
+  }
+  if (!slots.empty()) return spares;
+  throw std::invalid_argument(
+      fmt::format("{} has no host left for the ranks, after {} spares", source, hosts));
 }
 
 /// The rank would refuse this too, but the others would then have to be ended.
@@ -145,23 +161,26 @@ Command default_remote_start() {
           fmt::format("ConnectTimeout={}", 5 * seconds)};
 }
 
-int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
+int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
   // Only once, since it may be a pipe.
   const std::string hosts = bootstrap::read_file(spec.hosts_file, "hosts file");
-  const std::vector<HostSlot> slots = parse_hosts(hosts, spec.hosts_file);
+  std::vector<HostSlot> slots = parse_hosts(hosts, spec.hosts_file);
+  std::deque<HostSlot> spares = take_spares(slots, recovery.spare_hosts, spec.hosts_file);
   const Rank size = size_of(spec, slots.size());
+  recovery.check(size);
   check_loopback(std::span(slots).first(size), spec.hosts_file);
   const std::string secret = secret_text();
   const std::string launch = bootstrap::make_secret_text().substr(0, 16);
   raise_descriptor_limit();
   const Guardian guardian({});
   const std::string secret_file = private_copy(guardian, "secret", secret);
-  LaunchLog log({.secret_file = secret_file, .job_id = id_of(launch)}, spec.keeper_port);
+  LaunchLog log({.secret_file = secret_file, .job_id = id_of(launch)},
+                {spec.keeper_port, recovery.replacement_time()});
 
   Environment environment = spec.environment;
-  // Without restarts the log only makes errors prompt, so ranks need not be able to call here.
+  // Without a recovery the log only makes errors prompt, so ranks need not be able to call here.
   environment["LANDFALL_KEEPER"] =
-      log.address() + std::string(restarts > 0 ? "" : membership::or_no_keeper);
+      log.address() + std::string(recovery.is_on() ? "" : membership::or_no_keeper);
   environment[bootstrap::called_at_variable] = addresses_of(slots.front().host);
   const Command with_options = wrapped({"env"}, option_assignments(environment, launch));
 
@@ -186,19 +205,28 @@ int run_remote_job(const RemoteJobSpec& spec, unsigned restarts) {
                        .remote_input = keeper::input(secret, hosts),
                        .restart_command = [&, rank] { return again_on_host(rank); }});
   };
+  const auto move_to_spare = [&](Rank rank) -> std::optional<std::string> {
+    // The rank may be leaving a spare host, which has other slots.
+    std::erase_if(spares, [&](const HostSlot& spare) { return spare.host == slots[rank].host; });
+    if (spares.empty()) return std::nullopt;
+    slots[rank] = std::move(spares.front());
+    spares.pop_front();
+    return slots[rank].host;
+  };
   Environment location;
-  if (restarts > 0) {
+  if (recovery.restarts > 0) {
     location = {{"LANDFALL_HOSTS", private_copy(guardian, "hosts", hosts)},
                 {"LANDFALL_SECRET_FILE", secret_file},
                 {"LANDFALL_SIZE", std::to_string(size)}};
   }
-  return supervise(ranks, {.start = start,
-                           .restarts = restarts,
-                           .location = location,
-                           .log = &log,
-                           .await_end = [&](Rank rank) {
-                             return from_afar(rank, keeper::await_end(launch, rank));
-                           }});
+  return supervise(
+      ranks,
+      {.start = start,
+       .recovery = recovery,
+       .location = location,
+       .log = &log,
+       .await_end = [&](Rank rank) { return from_afar(rank, keeper::await_end(launch, rank)); },
+       .move_to_spare = move_to_spare});
 }
 
 }  // namespace landfall::launch

@@ -4,6 +4,7 @@
 
 #include "landfall/types.hpp"
 #include "launch/command.hpp"
+#include "launch/recovery.hpp"
 
 namespace landfall::launch {
 
@@ -23,6 +24,6 @@ Command default_remote_start();
 /// Starts the ranks on their hosts, which need only a POSIX shell, coreutils and setsid, and
 /// supervises them as `LocalJob::run` does. They get this process's working folder and
 /// LANDFALL_* variables. The secret is that of LANDFALL_SECRET_FILE, or else a new one.
-int run_remote_job(const RemoteJobSpec& spec, unsigned restarts);
+int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery);
 
 }  // namespace landfall::launch

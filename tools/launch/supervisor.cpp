@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <future>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -20,8 +21,25 @@ using namespace std::chrono_literals;
 constexpr auto time_to_report = 10s;
 constexpr auto time_to_terminate = 2s;
 constexpr auto pause_for_input = 10ms;
+/// The rank that aborts the job has this long to give the cause.
+constexpr auto time_to_abort = 1s;
+constexpr auto log_period = 100ms;
+/// What ssh exits with when it has no connection.
+constexpr int no_connection = 255;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
+
+/// Of a rank's process.
+struct End {
+  Rank rank;
+  Exit exit;
+  bool was_retired = false;  ///< By the keeper or the user, while it still ran.
+
+  [[nodiscard]] std::string describe() const {
+    return fmt::format("rank {} {}", rank,
+                       was_retired ? "is out of the job's reach, or was retired" : exit.describe());
+  }
+};
 
 class Supervisor {
  public:
@@ -29,8 +47,9 @@ class Supervisor {
       : ranks_(ranks),
         start_(supervision.start),
         log_(supervision.log),
-        may_restart_(supervision.restarts > 0),
-        restarts_(supervision.restarts) {
+        move_to_spare_(supervision.move_to_spare),
+        recovery_(supervision.recovery),
+        restarts_(recovery_.restarts) {
     if (restarts_ > 0) surveyor_.emplace(ranks, supervision.location);
     if (supervision.await_end) end_watch_.emplace(ranks, supervision.await_end);
   }
@@ -45,10 +64,13 @@ class Supervisor {
         wake_at =
             std::min(end_watch_->look_after(live_), wake_at.value_or(Clock::time_point::max()));
       }
+      if (log_ != nullptr)
+        wake_at = std::min(Clock::now() + log_period, wake_at.value_or(Clock::time_point::max()));
       if (!ranks_.flush_inputs()) wake_at = Clock::now() + pause_for_input;
       for (const int number : signals_.take(wake_at)) handle_signal(number);
       if (deadline_ && Clock::now() >= *deadline_) escalate();
     }
+    judge_the_retired();
     await_proxies();
     if (failures_ > failures_named) {
       say(fmt::format("{} more ranks failed", failures_ - failures_named));
@@ -108,6 +130,7 @@ class Supervisor {
   bool collect_proxies() {
     bool has_present = false;
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
+      if (retired_.contains(rank)) continue;
       if (!ranks_.started(rank) || !ranks_.process(rank).is_regarded_as_ended()) continue;
       const std::optional<Exit> exit = ranks_.process(rank).own_exit();
       has_present = has_present || !exit;
@@ -134,34 +157,62 @@ class Supervisor {
   }
 
   void collect_exits() {
-    std::vector<std::pair<Rank, Exit>> ended;
+    std::vector<End> ended;
     for (const Rank rank : live_) {
-      if (const auto exit = ranks_.process(rank).wait_for(0ms)) ended.emplace_back(rank, *exit);
+      if (const auto exit = ranks_.process(rank).wait_for(0ms)) ended.push_back({rank, *exit});
     }
     // Of ranks found dead together, one that a signal ended is the likelier cause.
     std::stable_partition(ended.begin(), ended.end(),
-                          [](const auto& end) { return end.second.signal != 0; });
-    if (log_ != nullptr) enter_in_log(ended);
-    for (const auto& [rank, exit] : ended) handle_exit(rank, exit);
+                          [](const End& end) { return end.exit.signal != 0; });
+    if (log_ != nullptr) {
+      // Only now, since an abort is entered before any rank exits for it.
+      log_->refresh();
+      if (log_->history().abort() && phase_ < Phase::terminating) handle_abort();
+      if (recovery_.is_on() && phase_ == Phase::running) add_the_cut_off(ended);
+      enter_in_log(ended);
+    }
+    for (const End& end : ended) handle_exit(end);
+  }
+
+  void handle_abort() {
+    const membership::Entry& abort = *log_->history().abort();
+    const wire::Member& caller = abort.members.at(0);
+    // A rank gives the cause itself.
+    say(caller.is_vacancy() ? "the job is aborted: " + abort.text
+                            : fmt::format("rank {} has aborted the job", caller.rank));
+    if (exit_code_ == 0) exit_code_ = static_cast<int>(abort.number);
+    phase_ = Phase::terminating;
+    surveyor_.reset();
+    deadline_ = Clock::now() + time_to_abort;
+  }
+
+  /// The keeper retires a rank long before ssh gives up on its host.
+  void add_the_cut_off(std::vector<End>& ended) {
+    for (const Rank rank : live_) {
+      if (!log_->is_retired_by_others(rank)) continue;
+      // How it ends no longer matters, even if that is with 0 or with an unheard failure.
+      std::erase_if(ended, [&](const End& end) { return end.rank == rank; });
+      const Exit exit{.code = EXIT_FAILURE};
+      ended.push_back({rank, exit, /*was_retired=*/true});
+      // Its ssh may carry other ranks' connections.
+      if (ranks_.is_remote(rank)) ranks_.process(rank).regard_as_ended(exit);
+      ranks_.is_remote(rank) ? ranks_.hang_up(rank) : ranks_.process(rank).signal(SIGKILL);
+    }
   }
 
   /// Ranks that end together get one entry, so that their replacements need only one roll call.
-  void enter_in_log(const std::vector<std::pair<Rank, Exit>>& ended) {
+  void enter_in_log(const std::vector<End>& ended) {
     std::vector<Rank> finished;
     std::vector<Rank> failed;
-    for (const auto& [rank, exit] : ended) (exit.ok() ? finished : failed).push_back(rank);
+    for (const End& end : ended) (end.exit.ok() ? finished : failed).push_back(end.rank);
     log_->retire(failed);
-    // Only a replacement has to know of these.
-    if (may_restart_) log_->finish(finished);
+    // Only a replacement, or a view after a failure, has to know of these.
+    if (recovery_.is_on()) log_->finish(finished);
   }
 
   /// False if the new process cannot start.
-  bool restart(Rank rank, const Exit& exit) {
-    say(fmt::format("rank {} {}; restarting it ({} restarts left)", rank, exit.describe(),
-                    --restarts_));
-    surveyor_->note_restart(rank);
-    // With no restart left, ending a rank would only end the job.
-    if (restarts_ == 0) surveyor_.reset();
+  bool start_again(Rank rank) {
+    if (surveyor_) surveyor_->note_restart(rank);
     try {
       ranks_.restart(rank);
       return true;
@@ -171,16 +222,64 @@ class Supervisor {
     }
   }
 
-  void handle_exit(Rank rank, const Exit& exit) {
+  bool restart(const End& end) {
+    if (restarts_ == 0) return false;
+    say(fmt::format("{}; restarting it ({} restarts left)", end.describe(), --restarts_));
+    // With no restart left, ending a rank would only end the job.
+    if (restarts_ == 0) surveyor_.reset();
+    return start_again(end.rank);
+  }
+
+  bool move(const End& end) {
+    const auto host = move_to_spare_ ? move_to_spare_(end.rank) : std::nullopt;
+    if (!host) return false;
+    say(fmt::format("{}; moving it to the spare host {}", end.describe(), *host));
+    return start_again(end.rank);
+  }
+
+  bool go_on_without(const End& end) {
+    const std::size_t others = ranks_.size() - retired_.size() - 1;
+    if (recovery_.min_ranks == 0 || others < recovery_.min_ranks) return false;
+    say(fmt::format("{}; the job goes on with {} ranks", end.describe(), others));
+    log_->give_up(end.rank);
+    retired_.emplace(end.rank, end.exit);
+    live_.erase(end.rank);
+    ranks_.hang_up(end.rank);
+    return true;
+  }
+
+  /// A restart on a host that is lost would only fail again, so it is the last resort.
+  bool recover_from(const End& end) {
+    // Until the job has started, the others look for every rank where the hosts file has it.
+    if (log_ == nullptr || log_->job() == nullptr) return restart(end);
+    const bool is_host_lost =
+        ranks_.is_remote(end.rank) &&
+        (end.was_retired || (end.exit.code == no_connection && !ranks_.farewell_of(end.rank)));
+    return (!is_host_lost && restart(end)) || move(end) || go_on_without(end) ||
+           (is_host_lost && restart(end));
+  }
+
+  /// A rank may fail so late that the others finish without noticing, and its part is then missing.
+  void judge_the_retired() {
+    for (const auto& [rank, exit] : retired_) {
+      const membership::Roster& places = log_->job()->view().places;
+      if (exit_code_ != 0 || rank >= places.size() || places[rank].is_vacancy()) continue;
+      say(fmt::format("rank {} failed in the job's last view, so its work may be missing", rank));
+      exit_code_ = exit.code;
+    }
+  }
+
+  void handle_exit(const End& end) {
+    const auto& [rank, exit, was_retired] = end;
     const bool could_help = !exit.ok() && exit.code != LANDFALL_EXIT_UNHEARD_FAILURE;
-    if (could_help && phase_ == Phase::running && restarts_ > 0 && restart(rank, exit)) return;
+    if (could_help && phase_ == Phase::running && recover_from(end)) return;
     live_.erase(rank);
     ranks_.hang_up(rank);
     if (exit.ok()) return;
     if (exit_code_ == 0) exit_code_ = exit.code;
     const bool our_doing = interrupted_by_ != 0 || phase_ > Phase::reporting;
     if (!our_doing && ++failures_ <= failures_named) {
-      say(fmt::format("rank {} {}", rank, exit.describe()));
+      say(end.describe());
     }
     if (phase_ == Phase::running) escalate();
   }
@@ -239,11 +338,13 @@ class Supervisor {
   RankSet& ranks_;
   std::function<void(Rank)> start_;
   LaunchLog* log_;
-  bool may_restart_;
+  std::function<std::optional<std::string>(Rank)> move_to_spare_;
+  Recovery recovery_;
   unsigned restarts_;
   std::optional<Surveyor> surveyor_;  // Only while a rank can be replaced.
   std::optional<EndWatch> end_watch_;
   std::set<Rank> live_;
+  std::map<Rank, Exit> retired_;  // The job goes on without these.
   Phase phase_ = Phase::running;
   std::optional<Clock::time_point> deadline_;
   int interrupted_by_ = 0;

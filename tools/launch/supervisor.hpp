@@ -4,20 +4,22 @@
 
 #include "launch/launch_log.hpp"
 #include "launch/rank_set.hpp"
+#include "launch/recovery.hpp"
 
 namespace landfall::launch {
 
 struct Supervision {
   /// Starts a rank. Signals are passed on from before the first.
   std::function<void(Rank)> start;
-  /// How many ranks are replaced, over the whole job.
-  unsigned restarts = 0;
+  Recovery recovery{};
   /// With these variables, this program's `status` command finds the job. Needed for restarts.
   Environment location{};
-  /// Where the ends of ranks are entered, if anywhere.
+  /// Where the ends of ranks are entered, if anywhere. A recovery needs one.
   LaunchLog* log = nullptr;
   /// For ranks on other hosts: see `EndWatch`.
   std::function<Command(Rank)> await_end{};
+  /// Has the rank's next process start on a spare host, and names that. Empty if none is left.
+  std::function<std::optional<std::string>(Rank)> move_to_spare{};
 };
 
 /// Starts the ranks, waits for them, and restarts or ends them: see `LocalJob::run`.

@@ -41,6 +41,7 @@ struct Config {
   /// Each rank exchanges heartbeats with this many others on either side of it.
   unsigned watched_each_way = 4;
   std::uint32_t max_revoked_channels = 1 << 22;
+  void (*on_abort)(int status) = [](int) {};
   /// In a replacement: how many channels the job had revoked when it joined.
   std::uint64_t revoked_before_joining = 0;
   /// Only so many of the latest revocations keep their reasons.

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cassert>
 
+#include "protocol/base/view_channels.hpp"
+
 namespace landfall::protocol {
 
 namespace {
@@ -58,21 +60,34 @@ void Ledger::open(Operation& operation) {
     if (not_taken_ == pending_.end()) --not_taken_;
     return;
   }
-  operation.failure = std::exchange(unreported_, nullptr);
+  operation.failure = unreported_ ? unreported_ : unreported_in_view_;
+  unreported_ = unreported_in_view_ = nullptr;
   drains_.push_back(&operation);
   if (drains_.size() == 1) complete_drains();
 }
 
 void Ledger::complete(Operation& operation) {
-  if (operation.failure && !operation.callback && operation.by_age.is_linked()) {
-    if (CauseRef& error = error_of_drain_after(operation.order); !error)
-      error = failure_of(operation, *operation.failure);
-  }
-  if (operation.failure && operation.kind == Kind::send && !(operation.callback && is_reporting_))
-    note_unheard(operation, *operation.failure);
+  if (operation.failure) note_failure(operation);
   const bool was_oldest = !pending_.empty() && &pending_.front() == &operation;
   queue(operation);
   if (was_oldest) complete_drains();
+}
+
+void Ledger::note_failure(const Operation& operation) {
+  const std::uint64_t view = view_of(operation.channel);
+  if (view != 0 && view < present_view_) return;
+  if (!operation.callback && operation.by_age.is_linked()) {
+    if (CauseRef& error = error_of_drain_after(operation.order, view != 0); !error)
+      error = failure_of(operation, *operation.failure);
+  }
+  if (operation.kind == Kind::send && !(operation.callback && is_reporting_))
+    note_unheard(operation, *operation.failure);
+}
+
+void Ledger::excuse_views_before(std::uint64_t view) {
+  present_view_ = view;
+  unreported_in_view_ = nullptr;
+  unheard_.excuse_views();
 }
 
 void Ledger::open(Hold& hold) {
@@ -87,11 +102,11 @@ void Ledger::complete(Hold& hold, const CauseRef& unheard) {
 
 void Ledger::note_refusal(const CauseRef& cause, bool is_send) {
   if (!unreported_) unreported_ = cause;
-  if (is_send) unheard_.add(drains_completed_ + drains_.size(), [&] { return cause; });
+  if (is_send) unheard_.add(drains_completed_ + drains_.size(), false, [&] { return cause; });
 }
 
 void Ledger::note_unheard(const Operation& send, const Cause& cause) {
-  unheard_.add(drains_completed_ + drains_before(send.order),
+  unheard_.add(drains_completed_ + drains_before(send.order), view_of(send.channel) != 0,
                [&] { return failure_of(send, cause); });
 }
 
@@ -107,9 +122,10 @@ std::size_t Ledger::drains_before(std::uint64_t order) const {
   return std::ranges::upper_bound(drains_, order, {}, &Operation::order) - drains_.begin();
 }
 
-CauseRef& Ledger::error_of_drain_after(std::uint64_t order) {
+CauseRef& Ledger::error_of_drain_after(std::uint64_t order, bool is_in_a_view) {
   const std::size_t place = drains_before(order);
-  return place == drains_.size() ? unreported_ : drains_[place]->failure;
+  if (place < drains_.size()) return drains_[place]->failure;
+  return is_in_a_view ? unreported_in_view_ : unreported_;
 }
 
 void Ledger::discard(Operation& operation) {

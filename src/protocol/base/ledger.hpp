@@ -40,6 +40,8 @@ class Ledger {
   void complete(Hold& hold, const CauseRef& unheard);
   /// For a post that was refused before it became an operation, and had no callback.
   void note_refusal(const CauseRef& cause, bool is_send = false);
+  /// The program has gone on to that view, so it has heard that the earlier ones have failed.
+  void excuse_views_before(std::uint64_t view);
   /// Any thread may use these.
   UnheardFailures& unheard() { return unheard_; }
   /// The process is exiting, so no callback can be relied on. None is queued from now on, and every
@@ -74,6 +76,9 @@ class Ledger {
   const Operation* take_next_posted_by(Time time);
   /// The oldest send, receive or handler on the channel that this has not returned yet, or null.
   Operation* take_next_on(ChannelId channel);
+  [[nodiscard]] bool has_untaken_on(ChannelId channel) {
+    return !use_channel(channel).operations.empty();
+  }
   /// The `order` of the newest operation.
   [[nodiscard]] std::uint64_t last_order() const { return opened_; }
   [[nodiscard]] std::uint64_t open_count() const { return open_count_; }
@@ -94,7 +99,8 @@ class Ledger {
   /// Of the pending drains.
   [[nodiscard]] std::size_t drains_before(std::uint64_t order) const;
   void note_unheard(const Operation& send, const Cause& cause);
-  CauseRef& error_of_drain_after(std::uint64_t order);
+  void note_failure(const Operation& operation);
+  CauseRef& error_of_drain_after(std::uint64_t order, bool is_in_a_view = false);
 
   const Engine& engine_;
   AgeList pending_;
@@ -111,7 +117,9 @@ class Ledger {
   bool is_reporting_ = true;
   std::uint64_t opened_ = 0;
   std::uint64_t open_count_ = 0;
-  CauseRef unreported_;                                        ///< For the next drain to be posted.
+  CauseRef unreported_;  ///< For the next drain to be posted.
+  CauseRef unreported_in_view_;
+  std::uint64_t present_view_ = 0;
   std::shared_ptr<void> log_jobs_ = std::make_shared<char>();  ///< Each holds a reference.
   std::uint64_t dropped_log_jobs_ = 0;
   Batch ready_;

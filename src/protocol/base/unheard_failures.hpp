@@ -20,15 +20,21 @@ class UnheardFailures {
   };
 
   /// `drain` is the number of the drain that will report it, which may never be posted.
-  void add(std::uint64_t drain, auto&& describe) {
+  void add(std::uint64_t drain, bool is_in_a_view, auto&& describe) {
     const std::lock_guard lock(mutex_);
-    Tally& tally = by_drain_[drain];
+    Tally& tally = by_drain_[{drain, is_in_a_view}];
     if (tally.sends++ == 0) tally.first = describe();
   }
 
   void note_reported_by(std::uint64_t drain) {
     const std::lock_guard lock(mutex_);
-    by_drain_.erase(drain);
+    by_drain_.erase({drain, false});
+    by_drain_.erase({drain, true});
+  }
+
+  void excuse_views() {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(by_drain_, [](const auto& entry) { return entry.first.second; });
   }
 
   /// The caller must report them. It allocates nothing.
@@ -45,7 +51,7 @@ class UnheardFailures {
 
  private:
   std::mutex mutex_;
-  std::map<std::uint64_t, Tally> by_drain_;
+  std::map<std::pair<std::uint64_t, bool>, Tally> by_drain_;
 };
 
 }  // namespace landfall::protocol

@@ -37,6 +37,7 @@ class Reporter {
  public:
   virtual void log(LogLevel level, std::string text) = 0;
   virtual Snapshot snapshot() = 0;
+  virtual void note_revoked(ChannelId channel) = 0;
 
  protected:
   ~Reporter() = default;

@@ -102,6 +102,9 @@ class Messaging final : public Failures {
   [[nodiscard]] const Outbox& outbox() const { return outbox_; }
   Inbox& inbox() { return inbox_; }
   StandingReceives& standing() { return standing_; }
+  /// Whether an ended session still has operations to fail, or buffers to get back from the movers.
+  [[nodiscard]] bool has_leftovers(Rank rank) const;
+
   Inspections& inspections() { return inspections_; }
   Revocations& revocations() { return revocations_; }
   [[nodiscard]] const Revocations& revocations() const { return revocations_; }
@@ -109,8 +112,6 @@ class Messaging final : public Failures {
  private:
   /// Why the post that is being run is too old for the present session with one of its peers.
   [[nodiscard]] Obstacle earlier_session_of(const Operation& operation) const;
-  /// Whether an ended session still has operations to fail, or buffers to get back from the movers.
-  [[nodiscard]] bool has_leftovers(Rank rank) const;
   void release_readmits();
   void take_back(Operation& operation);
   bool fail_one_from(Peer& peer, const CauseRef& cause);

@@ -102,6 +102,7 @@ void Revocations::add(const Revocation& revocation) {
   context_.sessions.mark_all_dirty();
   log_.add(revocation);
   failures_.fail_operations_on(revocation.channel, failures_.obstacle_on(revocation.channel));
+  context_.reporter.note_revoked(revocation.channel);
   if (!log_.is_full()) return;
 
   exhausted_ = make_cause(

@@ -60,19 +60,25 @@ void SourceSets::note_change(Rank rank) {
 Obstacle SourceSets::judge(const SourceSet& set) const {
   const Sources& sources = set.sources;
   const bool few_are_gone = sources.is_any() || gone_.size() < sources.ranks().size();
+  std::size_t members = sources.is_any() ? peers_.size() : sources.ranks().size();
   std::size_t left = 0;
   Rank last = 0;
   for (const Rank rank : few_are_gone ? std::span(gone_) : sources.ranks()) {
     const Peer& peer = peers_[rank];
     if (peer.is_live() || rank == self_ || !sources.contains(rank)) continue;
+    if (sources.is_any() && peer.is_out_of_view) {
+      --members;
+      continue;
+    }
     if (peer.state != PeerState::left) return {peer.cause, rank};
     ++left;
     last = rank;
   }
-  const std::size_t members = sources.is_any() ? peers_.size() : sources.ranks().size();
   const bool some_stay = left + (sources.contains(self_) ? 1 : 0) < members;
   if (left == 0 || (some_stay && !set.needs_all)) return {};
-  if (gone_.back() != self_ && sources.contains(gone_.back())) last = gone_.back();
+  if (gone_.back() != self_ && sources.contains(gone_.back()) &&
+      peers_[gone_.back()].state == PeerState::left)
+    last = gone_.back();
   return {peers_[last].cause, last};
 }
 

@@ -49,6 +49,8 @@ class Sessions final : public Connector::Client {
   void report_stall(const Peer& peer, const std::string& why);
   void handle_loss_notice(Peer& peer, std::uint64_t session, const std::string& why);
   void readmit(Operation& operation);
+  /// For a peer that is lost, and of whose last session no operation is left.
+  void begin_readmission(Peer& peer);
   void handle_leave(Peer& peer, const wire::Frame& frame);
   void handle_departure(Peer& peer);
 

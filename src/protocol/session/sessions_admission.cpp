@@ -109,10 +109,13 @@ Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) 
 /// that no readmission waits for that, or crowds it out.
 Verdict Sessions::judge_fence(const wire::Greeting& greeting) {
   const wire::Member& sender = greeting.sender;
+  const wire::FenceRequest request{greeting.is_retry};
+  // A vacancy stands for the keeper or the user here.
+  if (request == wire::FenceRequest::abort)
+    return sender.is_vacancy() || learn(sender) ? Verdict::accepted : Verdict::replaced;
   if (!sender.is_changed()) return Verdict::wrong_peer;
   // The report comes only after the answer. With this, one call is enough for a lone replacement.
   learn(wire::vacancy_behind(sender));
-  const wire::FenceRequest request{greeting.is_retry};
   if (request == wire::FenceRequest::introduction) learn(sender);
   if (request == wire::FenceRequest::call_back)
     engine_.tell_health([at = sender.endpoint](Health& health) { health.call_joiner(at); });
@@ -130,7 +133,7 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
     if (end_cause_) return is_closing() ? Verdict::left : Verdict::wrong_peer;
     if (std::exchange(peer.session_offered, theirs) < theirs)
       announce(PeerEvent::Kind::ready, peer);
-    return handler_ ? Verdict::not_yet : Verdict::unattended;
+    return handler_ || engine_.views().are_used() ? Verdict::not_yet : Verdict::unattended;
   }
   if (peer.state == PeerState::left && theirs != peer.session) {
     return is_closing() ? Verdict::left : Verdict::lost;
@@ -159,6 +162,10 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
 void Sessions::handle_greeted(Greeted greeted) {
   const Purpose purpose = greeted.mine.purpose;
   if (purpose == Purpose::fence) {
+    if (wire::FenceRequest{greeted.theirs.is_retry} == wire::FenceRequest::abort &&
+        greeted.mine.verdict == Verdict::accepted) {
+      engine_.config().on_abort(static_cast<int>(greeted.theirs.session));
+    }
     for (const wire::Member& vacancy : wire::Letter{{}, greeted.report}.enclosed<wire::Member>()) {
       if (vacancy.is_vacancy() && vacancy.rank < engine_.size()) learn(vacancy);
     }
@@ -318,6 +325,7 @@ void Sessions::vacate(Peer& peer, const wire::Member& vacancy) {
 void Sessions::replace(Peer& peer, const wire::Member& member) {
   const bool was_readmitting = peer.state == PeerState::readmitting;
   peer.has_left = false;
+  engine_.views().handle_restart(peer);
   // The old process must hear that it is replaced. A loss notice could overtake that news.
   if (peer.is_live()) lose(peer, "it was restarted", /*send_notice=*/false);
   disconnect(peer);
@@ -343,6 +351,10 @@ void Sessions::readmit(Operation& operation) {
   if (operation.failure || peer.is_live()) return engine_.ledger().complete(operation);
 
   engine_.messaging().await_session(operation);
+  begin_readmission(peer);
+}
+
+void Sessions::begin_readmission(Peer& peer) {
   if (peer.state == PeerState::readmitting) return;
   set_state(peer, PeerState::readmitting);
   peer.session = std::max(peer.session + 1, peer.session_offered);

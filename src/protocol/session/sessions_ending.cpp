@@ -169,6 +169,7 @@ void Sessions::end(Peer& peer, PeerState state, const CauseRef& cause, bool cert
   const bool was_live = peer.is_live();
   set_state(peer, state);
   peer.cause = cause;
+  if (state == PeerState::lost) engine_.views().handle_loss(peer, was_live);
   if (was_live && !end_cause_) {
     announce(state == PeerState::left ? PeerEvent::Kind::left : PeerEvent::Kind::lost, peer,
              cause->text);

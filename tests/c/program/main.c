@@ -67,7 +67,7 @@ int main(int argc, char** argv) {
                    SCENARIO(offers),    SCENARIO(endings),  SCENARIO(collectives),
                    SCENARIO(own_queue), SCENARIO(exchange), SCENARIO(diagnostics),
                    SCENARIO(misuse),    SCENARIO(crash),    SCENARIO(stop),
-                   SCENARIO(store)};
+                   SCENARIO(store),     SCENARIO(views)};
   CHECK(argc == 2);
   for (size_t i = 0; i < sizeof scenarios / sizeof *scenarios; ++i) {
     if (strcmp(argv[1], scenarios[i].name) != 0) continue;

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "landfall/collectives.hpp"
+
+namespace landfall {
+
+namespace detail {
+struct ViewState;
+}
+
+inline constexpr std::size_t max_commit_note_bytes = 4096;
+
+/// What the job's log says about a checkpoint. The data itself is the program's to keep.
+struct Commit {
+  std::uint64_t number = 0;
+  std::string note{};  ///< Any bytes, such as who holds which copy.
+};
+
+/// A numbered list of the processes that work together, which is the same on all of them. Copies
+/// are cheap and name the same view. `Node::next_view` gives one.
+///
+/// It *ends* when a member is lost, retired or replaced, when a new process has joined, when a
+/// member asks for the next view, or when one of its channels is revoked. All its channels are then
+/// revoked on every member, so whatever waits on them fails, and the program asks for the next.
+///
+/// A rank that is no member, or a channel's index that is too high, throws `Exception`.
+class LANDFALL_API View {
+ public:
+  static constexpr unsigned channel_count = 8;
+
+  /// No view, as comes with an error. Only `operator bool` may be called on it.
+  View() = default;
+  explicit View(std::shared_ptr<detail::ViewState> state) : state_(std::move(state)) {}
+  explicit operator bool() const { return state_ != nullptr; }
+
+  /// 1 for the job's first view, and one more for each later one.
+  [[nodiscard]] std::uint64_t number() const;
+  /// In rising order. Ranks keep their numbers, so there may be gaps. This rank is one of them.
+  [[nodiscard]] std::span<const Rank> members() const;
+  /// Of the process that holds a member's rank. It is higher in a replacement, which has none of
+  /// its predecessor's memory.
+  [[nodiscard]] std::uint32_t generation_of(Rank member) const;
+  /// The lowest member that listens on the same address.
+  [[nodiscard]] Rank host_of(Rank member) const;
+
+  /// One of `channel_count` tag spaces, on which nothing from another view can arrive.
+  [[nodiscard]] Channel channel(unsigned index = 0) const;
+  /// Of all members, on a further channel.
+  [[nodiscard]] Collectives& collectives() const;
+
+  /// The last commit before this view began, if there was one.
+  [[nodiscard]] const std::optional<Commit>& committed() const;
+  /// Enters `commit` in the job's log, so that later views start from it. One member calls it, once
+  /// all have saved their data. Within a view, a number that is not above the last one succeeds
+  /// and changes nothing.
+  ///
+  /// Fails with `revoked` if the log has ended this view or one of its members first. After any
+  /// other failure the outcome is unknown, until the next view's `committed` tells.
+  void commit(Commit commit, Callback callback) const;
+
+ private:
+  std::shared_ptr<detail::ViewState> state_;
+};
+
+/// Whether an operation on a view's channel fails with this code because the job has changed, so
+/// that the work can go on in the next view.
+constexpr bool calls_for_next_view(ErrorCode code) {
+  return code == ErrorCode::revoked || code == ErrorCode::peer_lost || code == ErrorCode::peer_left;
+}
+
+/// What `Node::next_view` completes with.
+struct NextView {
+  Error error{};
+  View view{};  ///< Empty if there is an error.
+
+  [[nodiscard]] bool ok() const { return !error; }
+};
+
+}  // namespace landfall

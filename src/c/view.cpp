@@ -1,0 +1,98 @@
+#include "c/view.hpp"
+
+#include <memory>
+
+#include "protocol/base/allocation.hpp"
+
+using namespace landfall;
+using namespace landfall::c;
+
+namespace {
+
+/// For a job, from which an exception would end the process.
+landfall_view* wrap(const View& view) {
+  if (!view) return nullptr;
+  const protocol::AllocationScope scope(true);
+  auto handle = std::make_unique<landfall_view>(landfall_view{view});
+  for (unsigned i = 0; i < View::channel_count; ++i) handle->channels.push_back(view.channel(i));
+  if (const std::optional<Commit>& commit = view.committed())
+    handle->committed = {commit->number, commit->note.data(), commit->note.size()};
+  return handle.release();
+}
+
+/// What `get` returns for the view, or else a zero.
+template <typename Get>
+auto read(const landfall_view* view, Get get) {
+  decltype(get(view->view)) result{};
+  guarded([&] { result = get(unwrap(view)); });
+  return result;
+}
+
+}  // namespace
+
+landfall_code landfall_next_view(const landfall_node* node, landfall_view_handler handler,
+                                 void* context) {
+  return guarded([&] {
+    required(handler, "the handler");
+    unwrap(node).next_view([=](NextView next) {
+      const Completion done{std::move(next.error)};
+      const landfall_completion result = view_of(done);
+      handler(context, &result, wrap(next.view));
+    });
+  });
+}
+
+bool landfall_calls_for_next_view(landfall_code code) {
+  return calls_for_next_view(static_cast<ErrorCode>(code));
+}
+
+void landfall_view_free(landfall_view* view) { delete view; }
+
+uint64_t landfall_view_number(const landfall_view* view) {
+  return read(view, std::mem_fn(&View::number));
+}
+
+size_t landfall_view_size(const landfall_view* view) {
+  return read(view, std::mem_fn(&View::members)).size();
+}
+
+const landfall_rank* landfall_view_members(const landfall_view* view) {
+  return read(view, std::mem_fn(&View::members)).data();
+}
+
+uint32_t landfall_view_generation_of(const landfall_view* view, landfall_rank member) {
+  return read(view, [=](const View& known) { return known.generation_of(member); });
+}
+
+landfall_rank landfall_view_host_of(const landfall_view* view, landfall_rank member) {
+  return read(view, [=](const View& known) { return known.host_of(member); });
+}
+
+const landfall_channel* landfall_view_channel(const landfall_view* view, unsigned index) {
+  return read(view, [=](const View& known) {
+    std::ignore = known.channel(index);  // It names a wrong index.
+    return c_channel(view->channels[index]);
+  });
+}
+
+landfall_collectives* landfall_view_collectives(const landfall_view* view) {
+  return read(view, [](const View& known) { return c_collectives(known.collectives()); });
+}
+
+const landfall_commit* landfall_view_committed(const landfall_view* view) {
+  return read(view,
+              [=](const View& known) { return known.committed() ? &view->committed : nullptr; });
+}
+
+landfall_code landfall_view_commit(const landfall_view* view, landfall_commit commit,
+                                   landfall_callback callback, void* context) {
+  return guarded([&] {
+    const auto note = to_span(static_cast<const char*>(commit.note), commit.note_size);
+    unwrap(view).commit({commit.number, {note.begin(), note.end()}},
+                        to_callback(callback, context));
+  });
+}
+
+landfall_code landfall_abort(const landfall_node* node, int code, const char* cause) {
+  return guarded([&] { unwrap(node).abort(code, cause != nullptr ? cause : ""); });
+}

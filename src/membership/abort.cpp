@@ -1,0 +1,48 @@
+#include "membership/abort.hpp"
+
+#include "bootstrap/failure.hpp"
+#include "bootstrap/join/joiner.hpp"
+#include "membership/roll_call.hpp"
+
+namespace landfall::membership {
+
+constexpr std::size_t max_cause_bytes = 4096;
+
+int abort_status(int code) { return (code & 0xFF) != 0 ? code & 0xFF : 1; }
+
+bool enter_abort(Log& log, const wire::Member& caller, int status, std::string_view cause) {
+  const Entry entry{Entry::Kind::abort,
+                    {caller},
+                    static_cast<std::uint64_t>(status),
+                    std::string(cause.substr(0, max_cause_bytes))};
+  log.append([&]() -> std::optional<Entry> {
+    const Job* const job = log.find(caller.run);
+    const bool is_ended =
+        job != nullptr && !caller.is_vacancy() && job->roster()[caller.rank].life != caller.life;
+    return log.abort() || is_ended ? std::nullopt : std::optional(entry);
+  });
+  return log.abort() && encode(*log.abort()) == encode(entry);
+}
+
+void call_to_abort(bootstrap::RpcLoop& rpc, const wire::Member& caller,
+                   std::span<const wire::Member> roster, int status) {
+  for (const wire::Member& member : roster) {
+    if (member.is_vacancy() || member.life == caller.life) continue;
+    wire::Letter call = make_fence(caller, member.rank, static_cast<Rank>(roster.size()), {});
+    call.greeting.is_retry = static_cast<std::uint8_t>(wire::FenceRequest::abort);
+    call.greeting.session = status;
+    rpc.call({member.endpoint}, std::move(call), bootstrap::call_timeout,
+             [](const bootstrap::Outcome&) {});
+  }
+}
+
+void call_to_abort(bootstrap::RpcLoop& rpc, const History& log) {
+  for (const Job& job : log.newest_jobs())
+    call_to_abort(rpc, {.run = job.run()}, job.places(), static_cast<int>(log.abort()->number));
+}
+
+void refuse_if_aborted(const History& log) {
+  if (log.abort()) bootstrap::give_up("the job has been aborted");
+}
+
+}  // namespace landfall::membership

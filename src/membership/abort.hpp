@@ -1,0 +1,27 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "bootstrap/rpc/rpc_loop.hpp"
+#include "membership/log.hpp"
+
+namespace landfall::membership {
+
+/// What `exit` would make of `code`, but never 0.
+int abort_status(int code);
+
+/// Enters an abort in the log, unless it has one or has ended `caller`. That is a vacancy if the
+/// caller is no rank. Returns whether the log's abort is this one.
+bool enter_abort(Log& log, const wire::Member& caller, int status, std::string_view cause);
+
+/// Begins a call to each of `roster`'s other processes, which makes it exit with `status`.
+void call_to_abort(bootstrap::RpcLoop& rpc, const wire::Member& caller,
+                   std::span<const wire::Member> roster, int status);
+/// The same for the log's abort, to the processes of its newest jobs.
+void call_to_abort(bootstrap::RpcLoop& rpc, const History& log);
+
+/// Throws if the log has an abort, for a process that is still joining.
+void refuse_if_aborted(const History& log);
+
+}  // namespace landfall::membership

@@ -1,0 +1,171 @@
+#include "membership/arbiter.hpp"
+
+#include <algorithm>
+
+namespace landfall::membership {
+
+using namespace std::chrono_literals;
+
+Clock::duration busy_report_period(Rank job_size) {
+  return std::max<Clock::duration>(20ms, job_size * 500us);
+}
+
+Clock::duration idle_report_period(Rank job_size) {
+  return std::max<Clock::duration>(1s, job_size * 5ms);
+}
+
+/// It outlasts a lost SYN, and the spread of the ranks' verdicts on one failure.
+Clock::duration Arbiter::patience() const {
+  return std::max<Clock::duration>(1500ms, 4 * busy_report_period(job_.size()));
+}
+
+const Arbiter::Reporter* Arbiter::reporter_of(Rank rank) const {
+  const Reporter& reporter = reporters_[rank];
+  return job_.is_held(rank) && reporter.life == job_.roster()[rank].life ? &reporter : nullptr;
+}
+
+bool Arbiter::is_heard(Rank rank, Clock::time_point now) const {
+  return reporter_of(rank) != nullptr && now - reporters_[rank].heard_at < patience();
+}
+
+bool Arbiter::still_means(const wire::ViewReport& report, Rank rank) const {
+  return rank < job_.size() && job_.is_held(rank) && job_.changed_at(rank) <= report.changes;
+}
+
+Entry Arbiter::entry_for_job(Entry::Kind kind, std::uint64_t number) const {
+  return {kind, {job_.founders().front()}, number};
+}
+
+void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now) {
+  if (sender.rank >= job_.size() || job_.roster()[sender.rank].life != sender.life) return;
+  Reporter& reporter = reporters_[sender.rank];
+  // After a silence, which may have been the keeper's own, the others must have time to speak too.
+  if (!is_heard(sender.rank, now)) reporter = {};
+  std::map<Rank, Clock::time_point> lost_since;
+  for (const Rank rank : report.unreachable) {
+    const auto earlier = reporter.lost_since.find(rank);
+    const bool goes_on = earlier != reporter.lost_since.end() && still_means(reporter.report, rank);
+    lost_since.emplace_hint(lost_since.end(), rank, goes_on ? earlier->second : now);
+  }
+  if (report.is_over) ended_view_ = std::max(ended_view_, report.view);
+  reporter = {sender.life, now, std::move(report), std::move(lost_since)};
+}
+
+std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration replacement_time) {
+  const auto has_vouched = [this](const wire::Member& holder) {
+    return reporter_of(holder.rank) != nullptr;
+  };
+  is_sure_ = is_sure_ || std::ranges::all_of(job_.holders(), has_vouched);
+  if (!is_sure_) return std::nullopt;
+  if (auto entry = commit()) return entry;
+  if (auto entry = finish_the_closed()) return entry;
+  if (auto entry = retire_for_gaps(now)) return entry;
+  if (expects_a_replacement(now, replacement_time) || !are_all_ready(now)) return std::nullopt;
+  return entry_for_job(Entry::Kind::view, job_.view().number + 1);
+}
+
+std::optional<Entry> Arbiter::commit() const {
+  if (!job_.is_view_whole()) return std::nullopt;
+  for (const Reporter& reporter : reporters_) {
+    const wire::ViewReport& report = reporter.report;
+    if (!report.commit || report.view != job_.view().number) continue;
+    if (job_.has_committed(report.view, *report.commit)) continue;
+    Entry entry = entry_for_job(Entry::Kind::commit, *report.commit);
+    entry.text = report.note;
+    return entry;
+  }
+  return std::nullopt;
+}
+
+std::optional<Entry> Arbiter::finish_the_closed() const {
+  std::vector<bool> has_closed(job_.size());
+  Entry entry{Entry::Kind::finish};
+  for (const Reporter& reporter : reporters_) {
+    for (const Rank rank : reporter.report.closed) {
+      if (!still_means(reporter.report, rank) || has_closed[rank]) continue;
+      has_closed[rank] = true;
+      entry.members.push_back(job_.roster()[rank]);
+    }
+  }
+  return entry.members.empty() ? std::nullopt : std::optional(entry);
+}
+
+std::vector<Arbiter::Gap> Arbiter::gaps(Clock::time_point now) const {
+  // A few that have lost the many may be the ones that are cut off, and only the first to notice.
+  int heard_over_silent = 0;
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    if (job_.is_held(rank)) heard_over_silent += is_heard(rank, now) ? 1 : -1;
+  }
+  const Clock::duration wait = heard_over_silent >= 0 ? patience() : 2 * patience();
+
+  std::vector<Gap> gaps;
+  for (Rank from = 0; from < job_.size(); ++from) {
+    if (!is_heard(from, now)) continue;
+    const Reporter& reporter = reporters_[from];
+    for (const auto& [to, since] : reporter.lost_since) {
+      if (still_means(reporter.report, to))
+        gaps.push_back({from, to, reporter.heard_at - since >= wait});
+    }
+  }
+  return gaps;
+}
+
+/// A process that the keeper does not hear could join no view, so those go first. Of the rest it
+/// is the one with the most gaps, until no gap that has lasted is left.
+std::optional<Entry> Arbiter::retire_for_gaps(Clock::time_point now) const {
+  std::vector<Gap> open = gaps(now);
+  Entry entry{Entry::Kind::retire};
+  std::vector<bool> is_retired(job_.size());
+  const auto retire = [&](Rank rank) {
+    if (!is_retired[rank]) entry.members.push_back(job_.roster()[rank]);
+    is_retired[rank] = true;
+  };
+  for (const Gap& gap : open) {
+    if (gap.has_lasted && !is_heard(gap.to, now)) retire(gap.to);
+  }
+  for (;;) {
+    // A gap to a silent process is none of its reporter's fault, even before it has lasted.
+    std::erase_if(open, [&](const Gap& gap) {
+      return is_retired[gap.from] || is_retired[gap.to] || !is_heard(gap.to, now);
+    });
+    if (std::ranges::none_of(open, &Gap::has_lasted)) break;
+    std::vector<unsigned> counts(job_.size());
+    for (const Gap& gap : open) {
+      ++counts[gap.from];
+      ++counts[gap.to];
+    }
+    std::pair<unsigned, Rank> worst{};
+    for (const Gap& gap : open) {
+      if (gap.has_lasted)
+        worst = std::max({worst, {counts[gap.from], gap.from}, {counts[gap.to], gap.to}});
+    }
+    retire(worst.second);
+  }
+  return entry.members.empty() ? std::nullopt : std::optional(entry);
+}
+
+/// Otherwise the job would shrink, only to grow again a moment later.
+bool Arbiter::expects_a_replacement(Clock::time_point now, Clock::duration replacement_time) {
+  bool is_expected = false;
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    if (!job_.is_open(rank)) continue;
+    Vacancy& vacancy = vacancies_[rank];
+    if (vacancy.change != job_.changed_at(rank)) vacancy = {job_.changed_at(rank), now};
+    is_expected = is_expected || now - vacancy.since < replacement_time;
+  }
+  return is_expected;
+}
+
+bool Arbiter::are_all_ready(Clock::time_point now) const {
+  bool has_a_member = false;
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    if (!job_.is_held(rank)) continue;
+    const wire::ViewReport& report = reporters_[rank].report;
+    if (!is_heard(rank, now) || !report.is_ready) return false;
+    if (report.view != job_.view().number || report.changes != job_.changes()) return false;
+    has_a_member = true;
+  }
+  return has_a_member;
+}
+
+}  // namespace landfall::membership

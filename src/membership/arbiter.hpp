@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "membership/job.hpp"
+#include "wire/view_report.hpp"
+
+namespace landfall::membership {
+
+/// How often a rank reports while it waits for the keeper. A job makes 2,000 calls a second at
+/// most.
+Clock::duration busy_report_period(Rank job_size);
+/// And while its view lasts.
+Clock::duration idle_report_period(Rank job_size);
+
+/// Decides, from the ranks' reports, whom one job retires, what it commits and when its next view
+/// begins. It makes no calls and reads no clock. tests/model/views.pml checks its rules.
+class Arbiter {
+ public:
+  /// `job` must outlive this object. A keeper that did not see it founded cannot tell its log from
+  /// an old copy, and decides nothing until each process in it has reported.
+  Arbiter(const Job& job, bool saw_founding) : job_(job), is_sure_(saw_founding) {}
+
+  /// `sender` has shown that its copy of the log is a beginning of the keeper's.
+  void take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now);
+  /// The entry that is due, for the job as it is now. A view waits for the replacement of a rank
+  /// until `replacement_time` after its retirement.
+  std::optional<Entry> decide(Clock::time_point now, Clock::duration replacement_time);
+
+  [[nodiscard]] bool is_sure() const { return is_sure_; }
+  /// Whether the newest view has ended somewhere, so that it must end everywhere.
+  [[nodiscard]] bool is_view_over() const {
+    return !job_.is_view_whole() || ended_view_ >= job_.view().number;
+  }
+
+ private:
+  struct Reporter {
+    std::uint64_t life = 0;
+    Clock::time_point heard_at{};
+    wire::ViewReport report{};
+    std::map<Rank, Clock::time_point> lost_since{};
+  };
+
+  /// Two processes, of which the first has no route to the second.
+  struct Gap {
+    Rank from;
+    Rank to;
+    bool has_lasted;
+  };
+
+  struct Vacancy {
+    std::uint64_t change = 0;
+    Clock::time_point since{};
+  };
+
+  /// Null unless the process that holds the rank has reported.
+  [[nodiscard]] const Reporter* reporter_of(Rank rank) const;
+  [[nodiscard]] bool is_heard(Rank rank, Clock::time_point now) const;
+  /// Whether `rank` means the same process in that report as it does now.
+  [[nodiscard]] bool still_means(const wire::ViewReport& report, Rank rank) const;
+  [[nodiscard]] Clock::duration patience() const;
+  [[nodiscard]] Entry entry_for_job(Entry::Kind kind, std::uint64_t number) const;
+
+  [[nodiscard]] std::optional<Entry> commit() const;
+  [[nodiscard]] std::optional<Entry> finish_the_closed() const;
+  [[nodiscard]] std::vector<Gap> gaps(Clock::time_point now) const;
+  [[nodiscard]] std::optional<Entry> retire_for_gaps(Clock::time_point now) const;
+  bool expects_a_replacement(Clock::time_point now, Clock::duration replacement_time);
+  [[nodiscard]] bool are_all_ready(Clock::time_point now) const;
+
+  const Job& job_;
+  bool is_sure_;
+  std::uint64_t ended_view_ = 0;
+  std::vector<Reporter> reporters_{job_.size()};
+  std::map<Rank, Vacancy> vacancies_;
+};
+
+}  // namespace landfall::membership

@@ -1,0 +1,83 @@
+#include "membership/desk.hpp"
+
+#include <algorithm>
+
+#include "membership/request.hpp"
+
+namespace landfall::membership {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A waiting spare calls several times in this time, and needs far less to take a rank.
+constexpr auto time_for_a_spare = 1s;
+
+}  // namespace
+
+Desk::Desk(std::shared_ptr<Storage> storage, std::uint64_t identity,
+           Clock::duration replacement_time)
+    : log_(std::move(storage)), identity_(identity), replacement_time_(replacement_time) {
+  log_.refresh();
+  inherited_jobs_ = log_.jobs().size();
+}
+
+Arbiter* Desk::arbiter_for(const wire::Greeting& greeting) {
+  const wire::Run& run = greeting.sender.run;
+  if (greeting.session > log_.length() || log_.find(run) == nullptr) log_.refresh();
+  const Job* const job = log_.find(run);
+  if (job == nullptr || greeting.session > log_.length()) return nullptr;
+  if (log_.digest(greeting.session) != greeting.target_life) return nullptr;
+  if (const auto known = arbiters_.find(run); known != arbiters_.end()) return &known->second;
+  const auto inherited = log_.jobs().begin() + static_cast<std::ptrdiff_t>(inherited_jobs_);
+  const bool saw_founding =
+      std::ranges::find(log_.jobs().begin(), inherited, run, &Job::run) == inherited;
+  return &arbiters_.try_emplace(run, *job, saw_founding).first->second;
+}
+
+wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now) {
+  wire::Letter answer{{.sender = {.life = identity_}, .purpose = greeting.purpose}};
+  const Request request{greeting.is_retry};
+  if (greeting.purpose != wire::Purpose::log) {
+    answer.greeting.verdict = wire::Verdict::wrong_peer;
+    return answer;
+  }
+  if (request == Request::offer) return answer;
+  if (request == Request::wait) has_spares_until_ = now + time_for_a_spare;
+  if (request == Request::report) {
+    const Arbiter* const arbiter = arbiter_for(greeting);
+    if (arbiter == nullptr) {
+      answer.greeting.verdict = wire::Verdict::lost;
+      return answer;
+    }
+    if (arbiter->is_view_over())
+      answer.greeting.session = log_.find(greeting.sender.run)->view().number;
+    answer.greeting.is_retry = arbiter->is_sure() ? 0 : 1;
+    if (greeting.session == log_.length()) return answer;
+  }
+  for (const Entry& entry : log_.storage().read(greeting.session)) answer.report += encode(entry);
+  return answer;
+}
+
+void Desk::take(const wire::Letter& call, Clock::time_point now) {
+  const wire::Greeting& greeting = call.greeting;
+  if (greeting.purpose != wire::Purpose::log) return;
+  const Request request{greeting.is_retry};
+  // What was meant for an earlier keeper was decided on that one's log.
+  if (request == Request::offer && greeting.target_life == identity_) {
+    for (const Entry& entry : decode(call.report, "a rank's call"))
+      log_.storage().offer(greeting.session, entry);
+  } else if (request == Request::report) {
+    Arbiter* const arbiter = arbiter_for(greeting);
+    auto report = wire::decode_view_report(call.report);
+    if (arbiter != nullptr && report) arbiter->take(greeting.sender, std::move(*report), now);
+  }
+}
+
+void Desk::decide(Clock::time_point now) {
+  log_.refresh();
+  const Clock::duration wait =
+      std::max<Clock::duration>(replacement_time_, now < has_spares_until_ ? time_for_a_spare : 0s);
+  for (auto& job : arbiters_) log_.append([&] { return job.second.decide(now, wait); });
+}
+
+}  // namespace landfall::membership

@@ -1,0 +1,44 @@
+#include "membership/follower.hpp"
+
+#include <algorithm>
+
+#include "membership/request.hpp"
+
+namespace landfall::membership {
+
+wire::ViewReport Follower::blank_report() const {
+  const Job* const known = job();
+  if (known == nullptr) return {};
+  return {.changes = known->changes(), .view = known->view().number};
+}
+
+wire::Letter Follower::call_with(const wire::ViewReport& report) const {
+  const std::uint64_t length = history_.length();
+  wire::Letter call =
+      make_request(Request::report, length, history_.digest(length), wire::encode(report));
+  call.greeting.sender = self_;
+  return call;
+}
+
+Follower::Answer Follower::take(const wire::Letter& answer) {
+  if (answer.greeting.verdict != wire::Verdict::accepted) return Answer::refused;
+  for (const Entry& entry : decode(answer.report, "the keeper's answer")) history_.apply(entry);
+  ended_view_ = std::max(ended_view_, answer.greeting.session);
+  return answer.greeting.is_retry == 0 ? Answer::fine : Answer::unsure;
+}
+
+const ViewStart* Follower::take_new_view() {
+  const Job* const known = job();
+  if (known == nullptr || known->view().number <= taken_view_) return nullptr;
+  if (known->view().places[self_.rank].life != self_.life) return nullptr;
+  taken_view_ = known->view().number;
+  return &known->view();
+}
+
+std::optional<bool> Follower::has_committed(std::uint64_t view, std::uint64_t number) const {
+  if (job()->has_committed(view, number)) return true;
+  if (job()->view().number != view || !job()->is_view_whole()) return false;
+  return std::nullopt;
+}
+
+}  // namespace landfall::membership

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+
+#include "membership/history.hpp"
+#include "wire/handshake.hpp"
+#include "wire/view_report.hpp"
+
+namespace landfall::membership {
+
+/// A rank's side of its calls to the keeper, and its copy of the log. It makes no calls itself.
+///
+/// Each call gives the digest of that copy. So a keeper with an older or another log is found out,
+/// and what this process has once been told is never taken back.
+class Follower {
+ public:
+  enum class Answer : std::uint8_t {
+    fine,
+    unsure,   ///< The keeper was restarted, and has yet to hear from some ranks.
+    refused,  ///< Its log is not the one that this process has followed.
+  };
+
+  explicit Follower(const wire::Member& self) : self_(self) {}
+
+  /// One that says only which state of the job it is about.
+  [[nodiscard]] wire::ViewReport blank_report() const;
+  [[nodiscard]] wire::Letter call_with(const wire::ViewReport& report) const;
+  /// Throws `Exception` if the entries in it are damaged.
+  Answer take(const wire::Letter& answer);
+
+  [[nodiscard]] const History& history() const { return history_; }
+  /// Null until the first answer.
+  [[nodiscard]] const Job* job() const { return history_.find(self_.run); }
+  /// The newest view, if this process is a member and has not been given it yet.
+  const ViewStart* take_new_view();
+  /// The newest view that the keeper has called over, or 0.
+  [[nodiscard]] std::uint64_t ended_view() const { return ended_view_; }
+  /// Whether that view has committed that number. Empty while it still may.
+  [[nodiscard]] std::optional<bool> has_committed(std::uint64_t view, std::uint64_t number) const;
+
+ private:
+  wire::Member self_;
+  History history_;
+  std::uint64_t taken_view_ = 0;
+  std::uint64_t ended_view_ = 0;
+};
+
+}  // namespace landfall::membership

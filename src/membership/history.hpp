@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "membership/job.hpp"
+
+namespace landfall::membership {
+
+/// What the first entries of a launch's log say: the jobs that it has founded, and their state.
+class History {
+ public:
+  /// Takes in the next entry.
+  void apply(const Entry& entry);
+
+  [[nodiscard]] std::uint64_t length() const { return digests_.size() - 1; }
+  /// Of so many entries, which is `length` at most. Logs that differ there give different ones.
+  [[nodiscard]] std::uint64_t digest(std::uint64_t length) const { return digests_.at(length); }
+
+  /// Oldest first. They stay where they are as the log grows.
+  [[nodiscard]] const std::deque<Job>& jobs() const { return jobs_; }
+  /// A script may have run thousands of stages, and all but these are long over.
+  [[nodiscard]] std::vector<std::reference_wrapper<const Job>> newest_jobs() const;
+  /// Null if that stage has not been founded.
+  [[nodiscard]] const Job* job_of(std::uint64_t stage) const;
+  /// Null if no job has that run.
+  [[nodiscard]] const Job* find(const wire::Run& run) const;
+  /// The first entry that has aborted the launch.
+  [[nodiscard]] const std::optional<Entry>& abort() const { return abort_; }
+
+ private:
+  std::vector<std::uint64_t> digests_{0};
+  std::deque<Job> jobs_;
+  std::optional<Entry> abort_;
+};
+
+}  // namespace landfall::membership

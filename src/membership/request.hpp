@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+#include "wire/handshake.hpp"
+
+namespace landfall::membership {
+
+/// What a call to the keeper asks for. It travels in the greeting's `is_retry`, and an index into
+/// the log in its `session`.
+enum class Request : std::uint8_t {
+  read,    ///< The answer's report has entries from that index on.
+  offer,   ///< The caller's report is an entry for that index.
+  report,  ///< A read by a rank, which brings a `ViewReport`.
+  wait,    ///< A read by a spare.
+};
+
+/// `proof` is the keeper's identity in an offer, and the digest of the caller's log in a report.
+inline wire::Letter make_request(Request request, std::uint64_t index, std::uint64_t proof = 0,
+                                 std::string report = {}) {
+  return {{.target_life = proof,
+           .session = index,
+           .purpose = wire::Purpose::log,
+           .is_retry = static_cast<std::uint8_t>(request)},
+          std::move(report)};
+}
+
+}  // namespace landfall::membership

@@ -1,0 +1,109 @@
+#include "membership/spare.hpp"
+
+#include <thread>
+
+#include "bootstrap/failure.hpp"
+#include "bootstrap/join/joiner.hpp"
+#include "bootstrap/secret.hpp"
+#include "membership/abort.hpp"
+#include "membership/keeper_line.hpp"
+#include "membership/roll_call.hpp"
+
+namespace landfall::membership {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto look_period = 100ms;
+constexpr auto call_period = 500ms;
+
+/// Tells when a job has ended. Its log need not show that, since nobody may be there to enter it.
+class EndWatch {
+ public:
+  EndWatch(const Options& options, const Job& job)
+      : job_(job), patience_(options.peer_timeout), rpc_(secret_of(options)) {}
+
+  /// It calls the rank that answered last, or else all.
+  void wait_for(Clock::duration duration) {
+    if (!rpc_.has_calls() && Clock::now() >= next_call_) {
+      if (has_called_all_ && !witness_) ++silent_rounds_;
+      has_called_all_ = !witness_;
+      const std::vector<wire::Member> called = witness_ ? std::vector{*witness_} : job_.holders();
+      witness_.reset();
+      for (const wire::Member& member : called) call(member);
+      next_call_ = Clock::now() + call_period;
+    }
+    rpc_.wait_for(duration);
+  }
+
+  [[nodiscard]] bool has_ended() const {
+    return silent_rounds_ >= 2 && Clock::now() - heard_at_ > patience_;
+  }
+
+ private:
+  /// A founder's fence says nothing, and gets an answer all the same.
+  void call(const wire::Member& member) {
+    rpc_.call({member.endpoint}, make_fence(job_.founders().front(), member.rank, job_.size(), {}),
+              bootstrap::call_timeout, [this, member](const bootstrap::Outcome& outcome) {
+                if (outcome.message.greeting.sender.life != member.life) return;
+                witness_ = member;
+                heard_at_ = Clock::now();
+                silent_rounds_ = 0;
+              });
+  }
+
+  const Job& job_;
+  Clock::duration patience_;
+  bootstrap::RpcLoop rpc_;
+  std::optional<wire::Member> witness_;
+  bool has_called_all_ = false;
+  unsigned silent_rounds_ = 0;
+  Clock::time_point heard_at_ = Clock::now();
+  Clock::time_point next_call_{};
+};
+
+/// Spares choose at random, so that few of them lose a race.
+std::optional<Rank> open_rank_of(const Job& job) {
+  std::vector<Rank> open;
+  for (Rank rank = 0; rank < job.size(); ++rank) {
+    if (job.is_open(rank)) open.push_back(rank);
+  }
+  if (open.empty()) return std::nullopt;
+  return open[bootstrap::random_value<std::uint32_t>() % open.size()];
+}
+
+}  // namespace
+
+Rank await_vacancy(const Options& options) {
+  if (!has_log(options)) bootstrap::refuse("a spare needs a job folder, or LANDFALL_KEEPER");
+  const std::uint64_t stage = bootstrap::hash_of_stage(options.stage.value_or(""));
+  const Clock::time_point deadline = Clock::now() + options.join_timeout;
+  std::string problem = "its ranks have not all joined";
+  History log;
+  std::optional<KeeperLine> keeper;
+  std::optional<EndWatch> end_watch;
+  for (;;) {
+    try {
+      // A job folder has no secret until the first rank has come.
+      if (!keeper) keeper.emplace(options, secret_of(options));
+      const wire::Letter answer = keeper->ask(Request::wait, log.length());
+      for (const Entry& entry : decode(answer.report, "the keeper's answer")) log.apply(entry);
+    } catch (const Exception& error) {
+      problem = error.what();
+    }
+    refuse_if_aborted(log);
+    const Job* const job = log.job_of(stage);
+    if (job == nullptr) {
+      if (Clock::now() >= deadline) bootstrap::give_up("this spare found no job: {}", problem);
+      std::this_thread::sleep_for(look_period);
+      continue;
+    }
+    if (!end_watch) end_watch.emplace(options, *job);
+    if (job->holders().empty() || end_watch->has_ended())
+      throw Exception(ErrorCode::closed, "the job has ended, and did not need this spare");
+    if (const auto rank = open_rank_of(*job)) return *rank;
+    end_watch->wait_for(look_period);
+  }
+}
+
+}  // namespace landfall::membership

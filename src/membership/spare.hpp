@@ -1,0 +1,16 @@
+#pragma once
+
+#include <exception>
+
+#include "landfall/options.hpp"
+
+namespace landfall::membership {
+
+/// Another process has filled the vacancy that this spare was about to take.
+struct VacancyFilled : std::exception {};
+
+/// Waits until the log of the job that `options` name shows a retired rank, and returns that.
+/// Throws `Exception`, with `closed` if the job has ended.
+Rank await_vacancy(const Options& options);
+
+}  // namespace landfall::membership

@@ -1,0 +1,91 @@
+#include "node/views/agent.hpp"
+
+#include <pthread.h>
+
+#include <system_error>
+
+#include "net/progress_thread.hpp"
+#include "node/core.hpp"
+#include "node/exit_turn.hpp"
+#include "node/views/reporter.hpp"
+
+namespace landfall::detail {
+
+void ViewAgent::Requests::append(Requests later) {
+  std::ranges::move(later.askers, std::back_inserter(askers));
+  std::ranges::move(later.commits, std::back_inserter(commits));
+}
+
+void ViewAgent::ask_for_view(Function<void(NextView)> callback) {
+  Requests requests;
+  requests.askers.push_back(std::move(callback));
+  submit(std::move(requests));
+}
+
+void ViewAgent::commit(std::uint64_t view, Commit commit, Callback callback) {
+  Requests requests;
+  requests.commits.push_back({view, std::move(commit), std::move(callback)});
+  submit(std::move(requests));
+}
+
+void ViewAgent::submit(Requests requests) {
+  Error error{ErrorCode::closed, std::string(meaning_of(ErrorCode::closed))};
+  try {
+    const std::scoped_lock lock(mutex_);
+    if (!is_stopped_) {
+      if (!thread_.joinable()) {
+        thread_ = net::start_spare_thread([this] {
+          pthread_setname_np(pthread_self(), "lf-views");
+          Reporter(*this).run();
+        });
+      }
+      submitted_.append(std::move(requests));
+      is_woken_ = true;
+      return changed_.notify_all();
+    }
+  } catch (const std::system_error& failure) {
+    error = {ErrorCode::no_room, std::string("cannot start a thread for views: ") + failure.what()};
+  }
+  fail(std::move(requests), error);
+}
+
+void ViewAgent::fail(Requests requests, const Error& error) {
+  for (auto& asker : requests.askers) {
+    if (asker) complete([asker = std::move(asker), error]() mutable { asker({error}); });
+  }
+  for (PendingCommit& pending : requests.commits) {
+    if (!pending.callback) continue;
+    const Delivery delivery =
+        error.code == ErrorCode::revoked ? Delivery::not_delivered : Delivery::unknown;
+    complete(
+        [callback = std::move(pending.callback), error, delivery, now = Clock::now()]() mutable {
+          callback({.error = error, .delivery = delivery, .ready_at = now});
+        });
+  }
+}
+
+void ViewAgent::complete(Function<void()> work) {
+  core_.command([work = std::move(work)](protocol::Engine& engine) mutable {
+    engine.ledger().add_job([work = std::move(work)]() mutable { with_one_exit([&] { work(); }); });
+  });
+}
+
+void ViewAgent::wake() {
+  const std::scoped_lock lock(mutex_);
+  is_woken_ = true;
+  changed_.notify_all();
+}
+
+void ViewAgent::stop() {
+  {
+    const std::scoped_lock lock(mutex_);
+    is_stopped_ = true;
+    changed_.notify_all();
+  }
+  // That thread runs none of the program's code, and now waits for nothing.
+  std::call_once(joined_, [this] {
+    if (thread_.joinable()) thread_.join();
+  });
+}
+
+}  // namespace landfall::detail

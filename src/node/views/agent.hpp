@@ -1,0 +1,69 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "landfall/options.hpp"
+#include "landfall/view.hpp"
+#include "os/thread.hpp"
+#include "wire/greeting.hpp"
+
+namespace landfall::detail {
+
+class Core;
+
+/// A node's dealings with the job's keeper. They take a thread, `lf-views`, which the first request
+/// starts. Any thread may make requests, and each completes once, through the ready queue.
+class ViewAgent {
+ public:
+  /// `job` needs only what names the job and its keeper.
+  ViewAgent(Core& core, Options job, const wire::Secret& secret, const wire::Member& self)
+      : job(std::move(job)), secret(secret), self(self), core_(core) {}
+
+  void ask_for_view(Function<void(NextView)> callback);
+  void commit(std::uint64_t view, Commit commit, Callback callback);
+  /// Fails what is pending, and all later requests, with `closed`.
+  void stop();
+
+  const Options job;
+  const wire::Secret secret;
+  const wire::Member self;
+
+ private:
+  class Reporter;
+
+  struct PendingCommit {
+    std::uint64_t view;
+    Commit commit;
+    Callback callback;
+  };
+
+  struct Requests {
+    std::vector<Function<void(NextView)>> askers{};
+    std::deque<PendingCommit> commits{};
+
+    [[nodiscard]] bool empty() const { return askers.empty() && commits.empty(); }
+    void append(Requests later);
+  };
+
+  void submit(Requests requests);
+  void fail(Requests requests, const Error& error);
+  /// Queues `work` behind every completion that the engine has decided.
+  void complete(Function<void()> work);
+  void wake();
+
+  Core& core_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Requests submitted_;
+  bool is_woken_ = false;
+  std::atomic<bool> is_stopped_ = false;
+  std::once_flag joined_;
+  os::Thread thread_;
+};
+
+}  // namespace landfall::detail

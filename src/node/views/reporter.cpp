@@ -1,0 +1,206 @@
+#include "node/views/reporter.hpp"
+
+#include "node/abort.hpp"
+#include "node/core.hpp"
+#include "node/views/view_state.hpp"
+
+namespace landfall::detail {
+namespace {
+
+using namespace std::chrono_literals;
+using membership::Follower;
+using protocol::Engine;
+
+/// No call takes longer, unless this process has been paused.
+constexpr Clock::duration longest_call = 3500ms;
+
+/// What the engine has made of a report.
+struct Stock {
+  std::optional<wire::ViewReport> report;
+  protocol::CauseRef end_cause;
+};
+
+}  // namespace
+
+ViewAgent::Reporter::Reporter(ViewAgent& agent)
+    : agent_(agent), core_(agent.core_), follower_(agent.self) {
+  if (core_.size == 1 && agent.job.keeper.empty() && agent.job.job_dir.empty()) {
+    const auto storage = membership::storage_for_keeper({});
+    own_desk_.emplace(storage, 1);
+    storage->offer(0, {membership::Entry::Kind::found, {agent.self}});
+  } else if (membership::has_log(agent.job)) {
+    line_.emplace(agent.job, agent.secret, [&agent] { return agent.is_stopped_.load(); });
+  }
+  core_.command([&agent](Engine& engine) { engine.views().start([&agent] { agent.wake(); }); });
+}
+
+void ViewAgent::Reporter::run() {
+  const Clock::duration busy_period = membership::busy_report_period(core_.size);
+  std::optional<wire::ViewReport> sent;
+  Clock::time_point next_call{};
+  Clock::duration pause{};
+  for (Clock::time_point next_look{}; sleep_until(next_look);) {
+    const std::optional<wire::ViewReport> report = take_stock();
+    next_look = Clock::time_point::max();
+    if (!report) continue;
+    const bool is_first_word = !requests_.askers.empty() && !may_regroup_ && trouble_ == 0s;
+    if (report != sent || is_first_word) {
+      // The keeper acts on a report only after it has answered, so the next call comes soon.
+      pause = busy_period / 8;
+      next_call = std::min(next_call, answered_at_ + pause);
+    }
+    if (Clock::now() >= next_call) {
+      send(*(sent = report));
+      const bool is_busy = !requests_.empty() || is_view_over_;
+      next_call = Clock::now() + (is_busy ? pause : membership::idle_report_period(core_.size));
+      pause = std::min(2 * pause, busy_period);
+    }
+    next_look = requests_.askers.empty() ? next_call : std::min(next_call, Clock::now() + 10ms);
+  }
+  fail_requests({ErrorCode::closed, std::string(meaning_of(ErrorCode::closed))});
+}
+
+bool ViewAgent::Reporter::sleep_until(Clock::time_point time) {
+  std::unique_lock lock(agent_.mutex_);
+  agent_.changed_.wait_until(lock, std::min(time, Clock::now() + 1h),
+                             [this] { return agent_.is_woken_ || agent_.is_stopped_; });
+  agent_.is_woken_ = false;
+  if (requests_.empty()) {
+    trouble_ = {};
+    if (!agent_.submitted_.empty()) answered_at_ = Clock::now();
+  }
+  requests_.append(std::exchange(agent_.submitted_, {}));
+  return !agent_.is_stopped_;
+}
+
+std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
+  settle_commits();
+  wire::ViewReport draft = follower_.blank_report();
+  if (!requests_.commits.empty()) {
+    draft.commit = requests_.commits.front().commit.number;
+    draft.note = requests_.commits.front().commit.note;
+  }
+  const auto stock = std::make_shared<Stock>();
+  core_.command([&agent = agent_, stock, draft = std::move(draft),
+                 places = may_regroup_ ? places_ : nullptr](Engine& engine) mutable {
+    const protocol::CauseRef& end_cause = engine.sessions().end_cause();
+    if (places && !end_cause) engine.views().regroup(*places, draft);
+    draft.is_over = engine.views().is_over(draft.view);
+    const std::scoped_lock lock(agent.mutex_);
+    *stock = {std::move(draft), end_cause};
+    agent.changed_.notify_all();
+  });
+  {
+    // A callback on the control thread may close the node, and wait for this thread.
+    std::unique_lock lock(agent_.mutex_);
+    agent_.changed_.wait(lock, [&] { return stock->report || agent_.is_stopped_; });
+    if (agent_.is_stopped_) return std::nullopt;
+  }
+  if (stock->end_cause) {
+    fail_requests({stock->end_cause->code, stock->end_cause->text});
+    return std::nullopt;
+  }
+  if (!line_ && !own_desk_) {
+    fail_requests({ErrorCode::no_keeper,
+                   "the job has no keeper: start it with `landfall run`, or with `landfall keeper` "
+                   "and LANDFALL_KEEPER"});
+    return std::nullopt;
+  }
+  is_view_over_ = stock->report->is_over;
+  return std::move(stock->report);
+}
+
+wire::Letter ViewAgent::Reporter::call_keeper(wire::Letter call) {
+  if (line_) return line_->call(std::move(call));
+  own_desk_->take(call, Clock::now());
+  own_desk_->decide(Clock::now());
+  return own_desk_->answer(call.greeting, Clock::now());
+}
+
+void ViewAgent::Reporter::send(const wire::ViewReport& report) {
+  Follower::Answer answer{};
+  try {
+    answer = follower_.take(call_keeper(follower_.call_with(report)));
+  } catch (const Exception& error) {
+    return note_trouble(error.what());
+  }
+  if (answer == Follower::Answer::refused) {
+    return note_trouble(
+        "the job's keeper does not have the log that this rank has followed, as after a restart "
+        "of the keeper, and so cannot know who belongs to the job");
+  }
+  if (answer == Follower::Answer::unsure && (report.commit || !report.unreachable.empty())) {
+    note_trouble(
+        "the job's keeper was started after the job, and has not heard from every rank since, so "
+        "its log may be an old one. Retire the dead ranks with `landfall retire`");
+  } else {
+    trouble_ = {};
+    answered_at_ = Clock::now();
+  }
+  if (follower_.job() != nullptr) follow_log();
+}
+
+void ViewAgent::Reporter::note_trouble(const std::string& why) {
+  const Clock::time_point now = Clock::now();
+  trouble_ += std::min(now - std::exchange(answered_at_, now), longest_call);
+  if (trouble_ >= agent_.job.peer_timeout && !agent_.is_stopped_)
+    fail_requests({ErrorCode::no_keeper, why});
+}
+
+void ViewAgent::Reporter::follow_log() {
+  if (const auto& abort = follower_.history().abort())
+    exit_for_abort(static_cast<int>(abort->number));
+  const membership::Job& job = *follower_.job();
+  if (!places_ || changes_ != job.changes()) {
+    places_ = std::make_shared<const membership::Roster>(job.places());
+    changes_ = job.changes();
+    core_.command([places = places_](Engine& engine) { engine.views().follow_log(*places); });
+  }
+  core_.command([ended = follower_.ended_view()](Engine& engine) {
+    engine.views().end_up_to(ended, "the keeper has heard of its end");
+  });
+  settle_commits();
+  if (requests_.askers.empty()) return;
+  may_regroup_ = true;
+  if (const membership::ViewStart* const view = follower_.take_new_view()) hand_over(*view);
+}
+
+void ViewAgent::Reporter::settle_commits() {
+  for (auto next = requests_.commits.begin(); next != requests_.commits.end();) {
+    const std::optional<bool> is_in = follower_.has_committed(next->view, next->commit.number);
+    if (!is_in) {
+      ++next;
+      continue;
+    }
+    Requests settled;
+    PendingCommit& pending = settled.commits.emplace_back(std::move(*next));
+    next = requests_.commits.erase(next);
+    if (!*is_in) {
+      const std::string why = fmt::format("view {} ended before it could commit {}", pending.view,
+                                          pending.commit.number);
+      agent_.fail(std::move(settled), {ErrorCode::revoked, why});
+    } else if (pending.callback) {
+      agent_.complete([callback = std::move(pending.callback), now = Clock::now()]() mutable {
+        callback({.ready_at = now});
+      });
+    }
+  }
+}
+
+void ViewAgent::Reporter::hand_over(const membership::ViewStart& start) {
+  core_.command([number = start.number, places = start.places](Engine& engine) {
+    engine.views().enter(number, places);
+  });
+  const View view(std::make_shared<ViewState>(core_.shared_from_this(), start));
+  for (auto& asker : std::exchange(requests_.askers, {})) {
+    if (asker) agent_.complete([asker = std::move(asker), view]() mutable { asker({{}, view}); });
+  }
+  may_regroup_ = is_view_over_ = false;
+}
+
+void ViewAgent::Reporter::fail_requests(const Error& error) {
+  may_regroup_ = false;
+  agent_.fail(std::exchange(requests_, {}), error);
+}
+
+}  // namespace landfall::detail

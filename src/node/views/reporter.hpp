@@ -1,0 +1,52 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "membership/desk.hpp"
+#include "membership/follower.hpp"
+#include "membership/keeper_line.hpp"
+#include "node/views/agent.hpp"
+
+namespace landfall::detail {
+
+/// The work of the thread `lf-views`: it tells the keeper how the engine stands, tells the engine
+/// what the log says, and completes the requests that the log has settled.
+class ViewAgent::Reporter {
+ public:
+  explicit Reporter(ViewAgent& agent);
+
+  /// Returns when the agent is stopped.
+  void run();
+
+ private:
+  /// False once the agent is stopped.
+  bool sleep_until(Clock::time_point time);
+  /// Empty if there is nothing more to report, as after a retirement.
+  std::optional<wire::ViewReport> take_stock();
+  void send(const wire::ViewReport& report);
+  wire::Letter call_keeper(wire::Letter call);
+  void follow_log();
+  void settle_commits();
+  void hand_over(const membership::ViewStart& view);
+  /// Fails the requests once such calls have filled `peer_timeout`.
+  void note_trouble(const std::string& why);
+  void fail_requests(const Error& error);
+
+  ViewAgent& agent_;
+  Core& core_;
+  membership::Follower follower_;
+  std::optional<membership::KeeperLine> line_;
+  std::optional<membership::Desk> own_desk_;  ///< A job of one rank needs no other keeper.
+  Requests requests_;
+  /// The job's `places`, and its `changes` when they were taken.
+  std::shared_ptr<const membership::Roster> places_;
+  std::uint64_t changes_ = 0;
+  /// The keeper has answered since the program asked. Until then the present view goes on.
+  bool may_regroup_ = false;
+  bool is_view_over_ = false;
+  Clock::duration trouble_{};
+  Clock::time_point answered_at_{};  ///< Or last not answered.
+};
+
+}  // namespace landfall::detail

@@ -1,0 +1,84 @@
+#include "landfall/view.hpp"
+
+#include <fmt/format.h>
+
+#include "landfall/node.hpp"
+#include "node/core.hpp"
+#include "node/views/view_state.hpp"
+#include "protocol/base/view_channels.hpp"
+
+namespace landfall {
+namespace {
+
+static_assert(View::channel_count + 1 == protocol::channels_in_a_view);
+
+/// Reaches the protected constructor.
+struct ViewChannel : Channel {
+  ViewChannel(std::shared_ptr<detail::Core> core, std::uint64_t view, unsigned index)
+      : Channel(std::move(core), protocol::first_channel_of_view(view) + index) {}
+};
+
+std::vector<Rank> ranks_held_in(const membership::Roster& places) {
+  std::vector<Rank> ranks;
+  for (const wire::Member& place : places) {
+    if (!place.is_vacancy()) ranks.push_back(place.rank);
+  }
+  return ranks;
+}
+
+const wire::Member& process_of(const detail::ViewState& view, Rank member) {
+  if (member < view.places.size() && !view.places[member].is_vacancy()) return view.places[member];
+  throw Exception(ErrorCode::invalid_argument,
+                  fmt::format("rank {} is not a member of view {}", member, view.number));
+}
+
+}  // namespace
+
+detail::ViewState::ViewState(std::shared_ptr<Core> its_core, const membership::ViewStart& start)
+    : core(std::move(its_core)),
+      number(start.number),
+      places(start.places),
+      members(ranks_held_in(places)),
+      collectives(ViewChannel(core, number, View::channel_count), Sources::of(members)) {
+  if (start.checkpoint) committed = {start.checkpoint->number, start.checkpoint->note};
+}
+
+void Node::next_view(Function<void(NextView)> callback) const {
+  const auto core = core_;
+  core->views.ask_for_view(std::move(callback));
+}
+
+std::uint64_t View::number() const { return state_->number; }
+
+std::span<const Rank> View::members() const { return state_->members; }
+
+std::uint32_t View::generation_of(Rank member) const {
+  return process_of(*state_, member).generation;
+}
+
+Rank View::host_of(Rank member) const {
+  const auto& address = process_of(*state_, member).endpoint.address;
+  return *std::ranges::find(state_->members, address,
+                            [this](Rank rank) { return state_->places[rank].endpoint.address; });
+}
+
+Channel View::channel(unsigned index) const {
+  if (index < channel_count) return ViewChannel(state_->core, state_->number, index);
+  throw Exception(ErrorCode::invalid_argument,
+                  fmt::format("a view has the channels 0 to {}, not {}", channel_count - 1, index));
+}
+
+Collectives& View::collectives() const { return state_->collectives; }
+
+const std::optional<Commit>& View::committed() const { return state_->committed; }
+
+void View::commit(Commit commit, Callback callback) const {
+  const auto core = state_->core;
+  if (commit.note.size() <= max_commit_note_bytes)
+    return core->views.commit(state_->number, std::move(commit), std::move(callback));
+  core->refuse(std::move(callback), {}, ErrorCode::invalid_argument,
+               fmt::format("a commit's note has {} bytes at most, not {}", max_commit_note_bytes,
+                           commit.note.size()));
+}
+
+}  // namespace landfall

@@ -1,0 +1,120 @@
+#include "protocol/session/views.hpp"
+
+#include <fmt/format.h>
+
+#include "protocol/base/view_channels.hpp"
+#include "protocol/engine.hpp"
+
+namespace landfall::protocol {
+
+void Views::start(Function<void()> on_end) {
+  on_end_ = std::move(on_end);
+  engine_.watch(Sources::any());
+}
+
+void Views::follow_log(std::span<const wire::Member> holders) {
+  for (const wire::Member& holder : holders) {
+    // One that has left is as good as gone, and its sends must still be able to settle.
+    if (holder.is_changed() && engine_.peer(holder.rank).state != PeerState::left)
+      engine_.sessions().learn(wire::vacancy_behind(holder));
+  }
+}
+
+void Views::enter(std::uint64_t number, std::span<const wire::Member> holders) {
+  end("a later view has begun");
+  follow_log(holders);
+  engine_.ledger().excuse_views_before(number);
+  number_ = number;
+  is_over_ = false;
+  for (const wire::Member& holder : holders) {
+    Peer& peer = engine_.peer(holder.rank);
+    if (std::exchange(peer.is_out_of_view, holder.is_vacancy()) != holder.is_vacancy())
+      engine_.inbox().matcher().sets().note_change(holder.rank);
+    const bool is_as_logged =
+        holder.is_vacancy() ? !peer.is_live()
+                            : peer.member.life == holder.life && (peer.is_live() || peer.has_left);
+    if (!is_as_logged) end_soon(fmt::format("rank {} changed as it began", holder.rank));
+  }
+  for (ChannelId i = 0; i < channels_in_a_view; ++i)
+    handle_revocation(first_channel_of_view(number) + i);
+  if (has_work()) take_turn();
+}
+
+void Views::end(const std::string& why) {
+  if (std::exchange(is_over_, true)) return;
+  const std::string reason =
+      fmt::format("view {} is over: {}", number_, due_end_.empty() ? why : due_end_);
+  due_end_.clear();
+  for (ChannelId i = 0; i < channels_in_a_view; ++i)
+    engine_.revocations().revoke(first_channel_of_view(number_) + i, engine_.self().rank(), reason);
+  on_end_();
+}
+
+void Views::end_soon(std::string why) {
+  if (!is_over_ && due_end_.empty()) due_end_ = std::move(why);
+}
+
+void Views::handle_loss(const Peer& peer, bool was_live) {
+  lost_lives_[peer.rank()] = peer.member.life;
+  if (was_live) end_soon(fmt::format("rank {}: {}", peer.rank(), peer.cause->text));
+}
+
+void Views::handle_restart(Peer& peer) {
+  peer.is_out_of_view = false;
+  end_soon(fmt::format("rank {} has a new process", peer.rank()));
+}
+
+void Views::handle_revocation(ChannelId channel) {
+  if (is_over_ || view_of(channel) != number_) return;
+  if (const CauseRef cause = engine_.revocations().cause_for(channel)) end_soon(cause->text);
+}
+
+void Views::regroup(std::span<const wire::Member> holders, wire::ViewReport& report) {
+  // First, so that no fresh session can carry a message of a view that has lost others.
+  end("it has asked for the next view");
+  report.is_ready = !has_operations();
+  for (const wire::Member& holder : holders) {
+    if (!holder.is_vacancy() && !reach(holder, report)) report.is_ready = false;
+  }
+}
+
+bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
+  Peer& peer = engine_.peer(holder.rank);
+  if (holder.supersedes(peer.member)) {
+    await_newcomer(holder);
+  } else if (peer.member.life != holder.life) {
+    report.unreachable.push_back(holder.rank);
+  } else if (peer.has_left) {
+    report.closed.push_back(holder.rank);
+  } else if (peer.is_live()) {
+    return true;
+  } else if (peer.state != PeerState::lost || !engine_.messaging().has_leftovers(holder.rank)) {
+    engine_.sessions().begin_readmission(peer);
+    // One that answers "not yet" is only busy, and a new one has yet to be tried in full.
+    const auto lost = lost_lives_.find(holder.rank);
+    if (!peer.unadmitted && lost != lost_lives_.end() && lost->second == holder.life)
+      report.unreachable.push_back(holder.rank);
+  }
+  return false;
+}
+
+/// Calls would only slow its roll call. But if it has died in `join`, only calls can show that.
+void Views::await_newcomer(const wire::Member& holder) {
+  Newcomer& newcomer = newcomers_[holder.rank];
+  if (newcomer.life != holder.life) newcomer = {holder.life, engine_.now()};
+  if (engine_.now() - newcomer.since > engine_.config().peer_timeout)
+    engine_.sessions().learn(holder);
+}
+
+bool Views::has_operations() const {
+  if (number_ == 0) return false;
+  Ledger& ledger = engine_.ledger();
+  for (ChannelId i = 0; i < channels_in_a_view; ++i) {
+    if (ledger.has_untaken_on(first_channel_of_view(number_) + i)) return true;
+  }
+  return std::ranges::any_of(ledger.pending(), [this](const Operation& operation) {
+    return view_of(operation.channel) == number_;
+  });
+}
+
+}  // namespace landfall::protocol

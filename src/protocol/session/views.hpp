@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+#include <string>
+
+#include "protocol/peer.hpp"
+#include "wire/view_report.hpp"
+
+namespace landfall::protocol {
+
+/// A node's own part in the job's views: it ends the present one, and gets back into session with
+/// the processes of the next. The keeper decides who those are. See docs/design/views.md.
+///
+/// Each `holders` below has the process that holds each rank according to the log, or a vacancy.
+class Views {
+ public:
+  explicit Views(Engine& engine) : engine_(engine) {}
+
+  /// From now on every peer is watched. `on_end` is told whenever a view has ended here.
+  void start(Function<void()> on_end);
+  [[nodiscard]] bool are_used() const { return static_cast<bool>(on_end_); }
+
+  /// Rejects the processes that the log has ended.
+  void follow_log(std::span<const wire::Member> holders);
+  /// Makes that view the present one. It ends at once if the job has changed since.
+  void enter(std::uint64_t number, std::span<const wire::Member> holders);
+  /// Revokes the present view's channels, if it has not ended yet.
+  void end(const std::string& why);
+  void end_up_to(std::uint64_t number, const std::string& why) {
+    if (number_ <= number) end(why);
+  }
+  /// Whether the node has entered that view, and it has ended.
+  [[nodiscard]] bool is_over(std::uint64_t number) const { return number == number_ && is_over_; }
+
+  /// For a program that has asked for the next view, again and again until that begins. It ends the
+  /// present one, readmits the lost, and says in `report` how far that has got.
+  void regroup(std::span<const wire::Member> holders, wire::ViewReport& report);
+
+  // These come in the middle of other work, so the view ends in `take_turn`.
+  void handle_loss(const Peer& peer, bool was_live);
+  void handle_restart(Peer& peer);
+  void handle_revocation(ChannelId channel);
+
+  [[nodiscard]] bool has_work() const { return !due_end_.empty(); }
+  void take_turn() { end(std::exchange(due_end_, {})); }
+
+ private:
+  /// A replacement that the log names, and that has not introduced itself yet.
+  struct Newcomer {
+    std::uint64_t life = 0;
+    Time since{};
+  };
+
+  void end_soon(std::string why);
+  /// Returns whether the session with `holder` is all that the next view needs.
+  bool reach(const wire::Member& holder, wire::ViewReport& report);
+  void await_newcomer(const wire::Member& holder);
+  [[nodiscard]] bool has_operations() const;
+
+  Engine& engine_;
+  Function<void()> on_end_;
+  std::uint64_t number_ = 0;
+  bool is_over_ = true;
+  std::string due_end_;
+  /// The last process of each rank with which a session or a readmission has failed.
+  absl::flat_hash_map<Rank, std::uint64_t> lost_lives_;
+  absl::flat_hash_map<Rank, Newcomer> newcomers_;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,61 @@
+#include "wire/view_report.hpp"
+
+#include "wire/layout.hpp"
+
+namespace landfall::wire {
+namespace {
+
+/// The two lists and the note follow it.
+struct Header {
+  std::uint64_t changes = 0;
+  std::uint64_t view = 0;
+  std::uint64_t commit = 0;
+  std::uint32_t unreachable = 0;
+  std::uint32_t closed = 0;
+  std::uint16_t is_over = 0;
+  std::uint16_t is_ready = 0;
+  std::uint32_t has_commit = 0;
+};
+static_assert(sizeof(Header) == 40);
+
+std::vector<Rank> take_ranks(std::string_view& bytes, std::size_t count) {
+  std::vector<Rank> ranks(count);
+  bytes.remove_prefix(bytes.copy(reinterpret_cast<char*>(ranks.data()), count * sizeof(Rank)));
+  return ranks;
+}
+
+}  // namespace
+
+std::string encode(const ViewReport& report) {
+  const Header header{report.changes,
+                      report.view,
+                      report.commit.value_or(0),
+                      static_cast<std::uint32_t>(report.unreachable.size()),
+                      static_cast<std::uint32_t>(report.closed.size()),
+                      report.is_over,
+                      report.is_ready,
+                      report.commit.has_value()};
+  std::string bytes;
+  append(bytes, bytes_of(header));
+  append(bytes, std::as_bytes(std::span(report.unreachable)));
+  append(bytes, std::as_bytes(std::span(report.closed)));
+  return bytes + report.note;
+}
+
+std::optional<ViewReport> decode_view_report(std::string_view bytes) {
+  if (bytes.size() < sizeof(Header)) return std::nullopt;
+  const auto header = load<Header>(std::as_bytes(std::span(bytes)));
+  bytes.remove_prefix(sizeof header);
+  if (bytes.size() / sizeof(Rank) < std::size_t{header.unreachable} + header.closed)
+    return std::nullopt;
+  return ViewReport{header.changes,
+                    header.view,
+                    header.is_over != 0,
+                    header.is_ready != 0,
+                    take_ranks(bytes, header.unreachable),
+                    take_ranks(bytes, header.closed),
+                    header.has_commit != 0 ? std::optional(header.commit) : std::nullopt,
+                    std::string(bytes)};
+}
+
+}  // namespace landfall::wire

@@ -1,0 +1,149 @@
+// Views on real processes, which are killed, stopped and cut off.
+
+#include "tests/views/views.hpp"
+
+namespace landfall::test {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+void start_keeper(Scenario& job) {
+  job.prepare([&] { job.processes().start_keeper(landfall_command()); });
+}
+
+/// Enters the first view, waits for its end, and asks for the next.
+NextView outlive_a_fault(Scenario& job, const Node& node) {
+  const auto waiting = until_its_end(next_view(node));
+  job.mark("working");
+  EXPECT_FALSE(waiting.wait().ok());
+  return ask_for_view(node).next();
+}
+
+TEST(ViewFaults, ACrashCostsUnderTwoSeconds) {
+  Scenario job({.ranks = 4});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    const View view = outlive_a_fault(job, node).view;
+    ASSERT_TRUE(view);
+    EXPECT_LT(job.since_fault(), 2s);
+    EXPECT_EQ(sum_of_ranks(view), 1U + 2 + 3);
+  });
+  job.await("working", 4);
+  job.kill(0);
+  job.processes().retire({0});
+}
+
+TEST(ViewFaults, MostOfTheHostsVanishAndTheRestGoOn) {
+  Scenario job({.ranks = 7});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    const View view = outlive_a_fault(job, node).view;
+    ASSERT_TRUE(view);
+    EXPECT_LT(job.since_fault(), 12s);
+    EXPECT_THAT(members_of(view), ElementsAre(2, 5));
+    EXPECT_EQ(sum_of_ranks(view), 7U);
+  });
+  job.await("working", 7);
+  job.stop({0, 1, 3, 4, 6});
+}
+
+TEST(ViewFaults, OnlyTheLargerSideOfAPartitionGoesOn) {
+  Scenario job({.ranks = 5, .own_networks = true});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    const NextView next = outlive_a_fault(job, node);
+    EXPECT_LT(job.since_fault(), 12s);
+    if (node.rank() < 2) return [&] { EXPECT_EQ(next.error.code, ErrorCode::replaced); }();
+    ASSERT_TRUE(next.ok()) << next.error.message;
+    EXPECT_THAT(members_of(next.view), ElementsAre(2, 3, 4));
+    EXPECT_EQ(sum_of_ranks(next.view), 9U);
+  });
+  job.await("working", 5);
+  job.cut_both_ways({0, 1}, {2, 3, 4});
+}
+
+TEST(ViewFaults, ARankThatWakesSoonAfterItsLossStaysAMember) {
+  Scenario job({.ranks = 3});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    node.on_peer_event([&](const PeerEvent& event) {
+      if (event.kind == PeerEvent::Kind::lost) job.mark("lost");
+    });
+    const View view = outlive_a_fault(job, node).view;
+    ASSERT_TRUE(view);
+    EXPECT_THAT(members_of(view), ElementsAre(0, 1, 2));
+    EXPECT_EQ(sum_of_ranks(view), 3U);
+  });
+  job.await("working", 3);
+  job.stop(1);
+  job.await("lost");
+  job.resume(1);
+}
+
+/// The others cannot readmit it until it asks too, which must not count against anybody.
+TEST(ViewFaults, ARankThatIsOnlyBusyIsWaitedFor) {
+  Scenario job({.ranks = 3});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    const auto waiting = until_its_end(next_view(node));
+    job.mark("working");
+    waiting.wait();
+    job.mark("over");
+    if (node.rank() == 1) std::this_thread::sleep_for(4s);
+    EXPECT_EQ(sum_of_ranks(next_view(node)), 3U);
+  });
+  job.await("working", 3);
+  job.stop(1);
+  job.await("over");
+  job.resume(1);
+}
+
+TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoView) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  HostsKeeper keeper(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const Node node = Node::join(by_host_list(options, "198.18.0.1\n198.18.0.2\n"), queue);
+    const View view = next_view(node);
+    job.mark("working");
+    job.await("fault");
+    const Error error = ask_for_view(node).next().error;
+    EXPECT_TRUE(
+        job.fails_in_time({.error = error, .ready_at = Clock::now()}, ErrorCode::no_keeper));
+    EXPECT_THAT(error.message, HasSubstr("restart of the keeper"));
+    EXPECT_EQ(sum_of_ranks(view), 1U);
+  });
+  job.await("working", 2);
+  job.inject([&] { keeper.restart(); });
+}
+
+/// The last two of five processes are spares, and one of those is needed.
+TEST(Spares, TakeALostRankInOneViewAndEndWithTheJob) {
+  Scenario job({.ranks = 5, .own_networks = true});
+  HostsKeeper keeper(job);
+  job.start_unjoined([&](Options options, ReadyQueue& queue) {
+    options = by_host_list(options, "198.18.0.1\n198.18.0.2\n198.18.0.3\n");
+    options.size = 3;
+    options.spare = options.rank >= 3;
+    if (options.spare) options.rank = 0;
+    options.peer_timeout = 2s;
+    try {
+      const Node node = Node::join(options, queue);
+      const View view = options.spare ? next_view(node) : outlive_a_fault(job, node).view;
+      ASSERT_TRUE(view);
+      EXPECT_EQ(view.number(), 2U);
+      EXPECT_EQ(view.generation_of(1), 1U);
+      EXPECT_EQ(sum_of_ranks(view), 3U);
+    } catch (const Exception& error) {
+      EXPECT_EQ(error.code(), ErrorCode::closed) << error.what();
+      job.mark("not needed");
+    }
+  });
+  job.await("working", 3);
+  job.stop(1);
+  job.await("not needed");
+}
+
+}  // namespace
+}  // namespace landfall::test

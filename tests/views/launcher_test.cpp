@@ -1,0 +1,154 @@
+// What `landfall run` does for a job that outlives its ranks, and for one that is aborted.
+
+#include <fmt/ranges.h>
+
+#include <csignal>
+
+#include "tests/launch/run_on_hosts.hpp"
+#include "tests/views/views.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
+
+class Recovering : public RunOnHosts {
+ protected:
+  static bool is_rank() { return current_environment().contains("LANDFALL_RANK"); }
+
+  static Command with_this_test(const Command& arguments) {
+    const std::string name = testing::UnitTest::GetInstance()->current_test_info()->name();
+    return wrapped(arguments, {"--", this_program(), "--gtest_filter=Recovering." + name});
+  }
+
+  static void note(const std::string& line) {
+    std::ofstream(current_environment().at("WORK") + "/notes", std::ios::app) << line + '\n';
+  }
+  [[nodiscard]] std::vector<std::string> notes() const {
+    return lines_of(contents_of(file("notes")));
+  }
+
+  /// In view K, the rank `victims[K - 1]` gets the signal. The lowest member notes each view.
+  static void lose(const std::vector<Rank>& victims, int signal_number) {
+    ThreadPool pool(1, WorkerClass::normal);
+    const Options options = Options::from_environment();
+    ASSERT_TRUE(options.recovers);
+    const Node node = Node::join(options, pool);
+    if (node.generation() > 0) note("on " + current_environment()["HOST"]);
+    for (;;) {
+      const View view = test::next_view(node);
+      if (node.rank() == view.members().front())
+        note(fmt::format("{}: {}", view.number(), fmt::join(view.members(), " ")));
+      if (test::sum_of_ranks(view) && view.number() > victims.size()) return;
+      if (node.rank() == victims.at(view.number() - 1)) std::raise(signal_number);
+      test::until_its_end(view).wait();
+    }
+  }
+
+  /// Each rank calls `then` once all have joined, and goes on for good.
+  static void join_and(const std::function<void(const Node&)>& then) {
+    ThreadPool pool(1, WorkerClass::normal);
+    const Node node = Node::join(Options::from_environment(), pool);
+    block_on([&](Callback done) { node.barrier(std::move(done)); });
+    then(node);
+    std::this_thread::sleep_for(patience);
+  }
+
+  [[nodiscard]] std::size_t times_printed(const std::string& text) const {
+    return std::ranges::count_if(lines_of(errors()), [&](const std::string& line) {
+      return line.find(text) != std::string::npos;
+    });
+  }
+};
+
+TEST_F(Recovering, ARestartCostsOneView) {
+  if (is_rank()) return lose({0, 2}, SIGKILL);
+  EXPECT_EQ(run(with_this_test({"-n", "3", "--restart"})), 0) << errors();
+  EXPECT_THAT(notes(), ElementsAre("1: 0 1 2", "on ", "2: 0 1 2", "on ", "3: 0 1 2"));
+}
+
+TEST_F(Recovering, ShrinksOnceItsRestartsAreUsedUp) {
+  if (is_rank()) return lose({1, 0}, SIGKILL);
+  EXPECT_EQ(run(with_this_test(
+                {"-n", "3", "--link=10gbit", "--restart", "--max-restarts=1", "--min-ranks=2"})),
+            0)
+      << errors();
+  EXPECT_THAT(notes(), ElementsAre("1: 0 1 2", "on ", "2: 0 1 2", "3: 1 2"));
+}
+
+TEST_F(Recovering, FailsBelowItsLeastNumberOfRanks) {
+  if (is_rank()) return lose({1, 0}, SIGKILL);
+  EXPECT_EQ(run(with_this_test({"-n", "3", "--min-ranks=2"})), 128 + SIGKILL);
+  EXPECT_THAT(notes(), Contains("2: 0 2"));
+}
+
+TEST_F(Recovering, FailsIfARankDiesUnnoticedInTheLastView) {
+  if (is_rank()) {
+    ThreadPool pool(1, WorkerClass::normal);
+    const Node node = Node::join(Options::from_environment(), pool);
+    test::sum_of_ranks(test::next_view(node));
+    if (node.rank() == 1) std::raise(SIGKILL);
+    return;
+  }
+  EXPECT_EQ(run(with_this_test({"-n", "2", "--min-ranks=1"})), 128 + SIGKILL);
+  EXPECT_THAT(errors(), HasSubstr("its work may be missing"));
+}
+
+/// A stopped rank's ssh stays, as that to a lost host does.
+TEST_F(Recovering, MovesASilentRankToASpareHostAndRetiresTheNext) {
+  if (is_rank()) return lose({1, 2}, SIGSTOP);
+  std::ofstream(file("hosts")) << "127.0.0.2\n127.0.0.3\n127.0.0.4\n127.0.0.5\n";
+  const Command options{"--restart", "--spare-hosts=1", "--min-ranks=2"};
+  EXPECT_EQ(run(on_hosts(with_this_test(options)),
+                std::string("export LANDFALL_PEER_TIMEOUT=2s; ") + isolate),
+            0)
+      << errors();
+  EXPECT_THAT(notes(), ElementsAre("1: 0 1 2", "on 127.0.0.5", "2: 0 1 2", "3: 0 1"));
+}
+
+TEST_F(Recovering, RefusesWhatItCannotGive) {
+  EXPECT_NE(run({"-n", "2", "--min-ranks=3", "true"}), 0);
+  EXPECT_THAT(errors(), HasSubstr("--min-ranks"));
+  EXPECT_NE(run(on_hosts({"--spare-hosts=2", "true"})), 0);
+  EXPECT_THAT(errors(), HasSubstr("no host left"));
+}
+
+TEST_F(Recovering, NotFromAnAbortByEveryRankAtOnce) {
+  if (is_rank()) return join_and([](const Node& node) { node.abort(42, "100% wrong"); });
+  EXPECT_EQ(run(on_hosts(with_this_test({"--restart"})), isolate), 42);
+  EXPECT_EQ(times_printed("100% wrong"), 1U) << errors();
+  EXPECT_THAT(errors(), Not(HasSubstr("restarting")));
+}
+
+TEST_F(Recovering, NotFromTheAbortCommand) {
+  if (is_rank()) return join_and([](const Node&) { note("working"); });
+  start(with_this_test({"-n", "3", "--restart", "--job-dir", file("job")}));
+  ASSERT_TRUE(eventually([&] { return notes().size() == 3; }));
+  run_command({LANDFALL_COMMAND, "abort", file("job"), "--code=9", "--cause", "the wrong {input}"});
+  EXPECT_EQ(finish(), 9);
+  EXPECT_THAT(lines_of(errors()), ElementsAre("landfall: the job is aborted: the wrong {input}"));
+}
+
+/// Nothing but the caller can tell the others here.
+TEST(Abort, ReachesEveryRankWithinASecondWithNoLauncher) {
+  if (current_environment().contains("LANDFALL_RANK")) {
+    ThreadPool pool(1, WorkerClass::normal);
+    const Node node = Node::join(Options::from_environment(), pool);
+    block_on([&](Callback done) { node.barrier(std::move(done)); });
+    if (node.rank() == 5) node.abort(256 + 7, "enough");
+    std::this_thread::sleep_for(patience);
+  }
+  LocalJob job({.ranks = 12,
+                .command = {this_program(), "--gtest_filter=Abort.*"},
+                .output = Output::captured});
+  ASSERT_TRUE(eventually([&] { return job.errors(5).find("enough") != std::string::npos; }));
+  const Clock::time_point aborted_at = Clock::now();
+  for (Rank rank = 0; rank < job.size(); ++rank)
+    EXPECT_EQ(job.wait(rank, patience).value_or(Exit{}).code, 7) << job.errors(rank);
+  EXPECT_LT(Clock::now() - aborted_at, 1s);
+}
+
+}  // namespace
+}  // namespace landfall::launch
