@@ -33,6 +33,7 @@ class Follower {
   [[nodiscard]] const Job* job() const { return history_.find(self_.run); }
   /// The newest view, if this process is a member and has not been given it yet.
   const ViewStart* take_new_view();
+  [[nodiscard]] std::uint64_t taken_view() const { return taken_view_; }
   /// The newest view that the keeper has called over, or 0.
   [[nodiscard]] std::uint64_t ended_view() const { return ended_view_; }
   /// Whether that view has committed that number. Empty while it still may.

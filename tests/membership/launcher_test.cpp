@@ -35,6 +35,23 @@ class Launcher : public RunOnHosts {
         << pending.wait().error.message + '\n';
   }
 
+  /// Rank 2 exits with 0 and no farewell, so only the launcher can excuse it. Then rank 1 crashes.
+  static void replace_beside_a_finished_rank() {
+    const std::filesystem::path work = current_environment().at("WORK");
+    if (current_environment().contains("LANDFALL_RESTARTED")) create_directory(work / "restarted");
+    ThreadPool pool(1, WorkerClass::normal);
+    const Node node = Node::join(Options::from_environment(), pool);
+    if (node.generation() > 0) return void(create_directory(work / "replaced"));
+    block_on([&](Callback done) { node.barrier(std::move(done)); });
+    if (node.rank() == 2) {
+      create_directory(work / "finished");
+      std::_Exit(0);
+    }
+    ASSERT_TRUE(
+        eventually([&] { return exists(work / (node.rank() == 1 ? "finished" : "replaced")); }));
+    if (node.rank() == 1) std::raise(SIGKILL);
+  }
+
   /// A rank's own evidence would be named otherwise, and would take over 5 s.
   void expect_announced() const {
     EXPECT_THAT(lines_of(contents_of(file("causes"))),
@@ -69,6 +86,21 @@ TEST_F(Launcher, ThatRanksCannotCallRunsAJobOnlyIfItNeedsNoRestarts) {
                 "export LANDFALL_JOIN_TIMEOUT=2s; " + walled_in),
             1);
   EXPECT_THAT(contents_of(file("out")), HasSubstr("the job's keeper does not answer"));
+}
+
+TEST_F(Launcher, SparesARestartTheWaitForARankThatHasFinished) {
+  if (is_rank()) return replace_beside_a_finished_rank();
+  EXPECT_EQ(run(on_hosts(with_this_test({"--restart", "--max-restarts=1"})), isolate), 0)
+      << errors();
+}
+
+TEST_F(Launcher, SparesARestartTheWaitForARankThatFinishesLater) {
+  if (is_rank()) return replace_beside_a_finished_rank();
+  const char* script = R"("$@" || exit; [ $LANDFALL_RANK = 2 ] || exit 0
+      until [ -e "$WORK/restarted" ]; do sleep 0.05; done; sleep 0.5; [ ! -e "$WORK/replaced" ])";
+  Command arguments = with_this_test({"--restart", "--max-restarts=1", "--stage=only"});
+  arguments.insert(arguments.end() - 2, {"sh", "-c", script, "sh"});
+  EXPECT_EQ(run(on_hosts(arguments), isolate), 0) << errors();
 }
 
 TEST_F(Launcher, DoesNotRestartARankThatHasLostAMessageUnheard) {

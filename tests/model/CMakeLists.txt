@@ -43,6 +43,15 @@ foreach(switch BELIEVE_REFUSALS ANY_ANSWER_COUNTS KEEP_OLD_ANSWERS CLOSE_BEFORE_
   landfall_model_test(log old_life_is_rejected ${switch})
 endforeach()
 
+landfall_model_test(views holds)
+landfall_model_test(views holds RANKS=2 ENTRIES=5)
+landfall_model_test(views no_restarted_keeper_decides SHOW_RESTART)
+foreach(switch NO_DIGEST TRUST_OLD_LOG MAJORITY_VOUCHES)
+  landfall_model_test(views views_agree ${switch})
+endforeach()
+landfall_model_test(views members_have_asked KEEP_OLD_REPORTS)
+landfall_model_test(views commit_is_kept LATE_COMMITS)
+
 landfall_model_test(leaving holds)
 landfall_model_test(leaving holds CONNECTED)
 landfall_model_test(leaving holds ONE_IS_STOPPED)

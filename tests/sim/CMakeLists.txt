@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-file(GLOB sources CONFIGURE_DEPENDS world/*.cpp checkers/*.cpp scenario/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS world/*.cpp checkers/*.cpp scenario/*.cpp views/*.cpp)
 add_library(landfall_sim STATIC ${sources} rogue.cpp run.cpp)
 target_include_directories(landfall_sim PUBLIC ${PROJECT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(landfall_sim PUBLIC landfall landfall_common fmt::fmt)

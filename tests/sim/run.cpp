@@ -1,12 +1,14 @@
 #include "tests/sim/run.hpp"
 
 #include "tests/sim/scenario/schedule.hpp"
+#include "tests/sim/views/schedule.hpp"
 
 namespace landfall::sim {
 
 Outcome run_schedule(std::uint64_t seed, std::string* trace, Scale scale) {
   const bool is_large = scale == Scale::large;
   World world(seed, trace);
+  if (scale == Scale::views) return run_views(world);
   const Settings settings = is_large ? choose_large_settings(world) : choose_settings(world);
   const auto timeouts = scale == Scale::flows ? choose_long_timeouts(world, settings.size)
                                               : std::map<Rank, Duration>{};

@@ -156,6 +156,14 @@ TEST_F(Views, GoOnWhileTheKeeperIsDown) {
   EXPECT_EQ(next_views()[0].number(), 2U);
 }
 
+TEST_F(Views, EndOnALossWhileTheKeeperIsDown) {
+  auto first = next_views();
+  nodes.stop_keeper();
+  const auto waiting = until_its_end(first[0]);
+  retire(1);
+  EXPECT_THAT(waiting.wait().error.message, HasSubstr("view 1 is over: rank 1"));
+}
+
 /// Ranks 1 and 2 know of the second view. With rank 0 alone, the keeper could make another.
 TEST_F(Views, AreNotDecidedByAKeeperWithAnOldLog) {
   next_views();

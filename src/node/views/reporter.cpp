@@ -51,7 +51,7 @@ void ViewAgent::Reporter::run() {
     }
     if (Clock::now() >= next_call) {
       send(*(sent = report));
-      const bool is_busy = !requests_.empty() || is_view_over_;
+      const bool is_busy = !requests_.empty() || (is_view_over_ && trouble_ == 0s);
       next_call = Clock::now() + (is_busy ? pause : membership::idle_report_period(core_.size));
       pause = std::min(2 * pause, busy_period);
     }
@@ -81,11 +81,10 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
     draft.note = requests_.commits.front().commit.note;
   }
   const auto stock = std::make_shared<Stock>();
-  core_.command([&agent = agent_, stock, draft = std::move(draft),
-                 places = may_regroup_ ? places_ : nullptr](Engine& engine) mutable {
+  core_.command([&agent = agent_, stock, draft = std::move(draft), places = places_,
+                 is_asking = may_regroup_](Engine& engine) mutable {
     const protocol::CauseRef& end_cause = engine.sessions().end_cause();
-    if (places && !end_cause) engine.views().regroup(*places, draft);
-    draft.is_over = engine.views().is_over(draft.view);
+    if (places && !end_cause) engine.views().take_stock(*places, is_asking, draft);
     const std::scoped_lock lock(agent.mutex_);
     *stock = {std::move(draft), end_cause};
     agent.changed_.notify_all();

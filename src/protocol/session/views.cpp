@@ -69,13 +69,29 @@ void Views::handle_revocation(ChannelId channel) {
   if (const CauseRef cause = engine_.revocations().cause_for(channel)) end_soon(cause->text);
 }
 
-void Views::regroup(std::span<const wire::Member> holders, wire::ViewReport& report) {
+void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
+                       wire::ViewReport& report) {
   // First, so that no fresh session can carry a message of a view that has lost others.
-  end("it has asked for the next view");
-  report.is_ready = !has_operations();
+  if (is_asking) end("it has asked for the next view");
+  report.is_over = is_over_ && report.view == number_;
+  if (!is_over_) return;
+  report.is_ready = is_asking && !has_operations();
   for (const wire::Member& holder : holders) {
-    if (!holder.is_vacancy() && !reach(holder, report)) report.is_ready = false;
+    if (holder.is_vacancy()) continue;
+    if (is_asking) {
+      report.is_ready = reach(holder, report) && report.is_ready;
+      continue;
+    }
+    // Without the losses of the busy ranks, the first to ask would seem to be the one at fault.
+    const Peer& peer = engine_.peer(holder.rank);
+    if (!peer.is_live() && peer.is_suspected() && has_lost(holder))
+      report.unreachable.push_back(holder.rank);
   }
+}
+
+bool Views::has_lost(const wire::Member& holder) const {
+  const auto lost = lost_lives_.find(holder.rank);
+  return lost != lost_lives_.end() && lost->second == holder.life;
 }
 
 bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
@@ -91,9 +107,7 @@ bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
   } else if (peer.state != PeerState::lost || !engine_.messaging().has_leftovers(holder.rank)) {
     engine_.sessions().begin_readmission(peer);
     // One that answers "not yet" is only busy, and a new one has yet to be tried in full.
-    const auto lost = lost_lives_.find(holder.rank);
-    if (!peer.unadmitted && lost != lost_lives_.end() && lost->second == holder.life)
-      report.unreachable.push_back(holder.rank);
+    if (!peer.unadmitted && has_lost(holder)) report.unreachable.push_back(holder.rank);
   }
   return false;
 }

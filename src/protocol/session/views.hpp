@@ -31,12 +31,10 @@ class Views {
   void end_up_to(std::uint64_t number, const std::string& why) {
     if (number_ <= number) end(why);
   }
-  /// Whether the node has entered that view, and it has ended.
-  [[nodiscard]] bool is_over(std::uint64_t number) const { return number == number_ && is_over_; }
 
-  /// For a program that has asked for the next view, again and again until that begins. It ends the
-  /// present one, readmits the lost, and says in `report` how far that has got.
-  void regroup(std::span<const wire::Member> holders, wire::ViewReport& report);
+  /// Fills in how this node stands. With `is_asking`, for a program that waits for the next view,
+  /// it also ends the present one and readmits the lost, which takes several calls.
+  void take_stock(std::span<const wire::Member> holders, bool is_asking, wire::ViewReport& report);
 
   // These come in the middle of other work, so the view ends in `take_turn`.
   void handle_loss(const Peer& peer, bool was_live);
@@ -56,6 +54,7 @@ class Views {
   void end_soon(std::string why);
   /// Returns whether the session with `holder` is all that the next view needs.
   bool reach(const wire::Member& holder, wire::ViewReport& report);
+  [[nodiscard]] bool has_lost(const wire::Member& holder) const;
   void await_newcomer(const wire::Member& holder);
   [[nodiscard]] bool has_operations() const;
 

@@ -10,7 +10,8 @@ void expect_sound(std::uint64_t seed, Scale scale = Scale::ordinary) {
   if (outcome.violations.empty()) return;
   ADD_FAILURE() << outcome.violations[0].rule << ": " << outcome.violations[0].text
                 << "\nFor the whole story, run: simulate --trace --seed " << seed
-                << (scale == Scale::large ? " --large" : "");
+                << (scale == Scale::large ? " --large" : "")
+                << (scale == Scale::views ? " --views" : "");
 }
 
 class Schedules : public testing::TestWithParam<int> {};
@@ -28,6 +29,10 @@ class LargeSchedules : public testing::TestWithParam<int> {};
 TEST_P(LargeSchedules, KeepEveryPromise) { expect_sound(GetParam(), Scale::large); }
 
 INSTANTIATE_TEST_SUITE_P(Fixed, LargeSchedules, testing::Range(1, 7));
+
+TEST(SchedulesOfViews, KeepEveryPromise) {
+  for (int seed = 1; seed <= 200; ++seed) expect_sound(seed, Scale::views);
+}
 
 TEST(Seeds, ReplayExactlyWhateverRanBefore) {
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {

@@ -1,0 +1,297 @@
+#include "tests/sim/views/schedule.hpp"
+
+#include <fmt/ranges.h>
+
+#include <set>
+
+#include "tests/sim/scenario/joiner.hpp"
+#include "tests/sim/views/program.hpp"
+
+namespace landfall::sim {
+namespace {
+
+using membership::Entry;
+
+constexpr Duration keepers_period = 20ms;
+/// From a host's loss to the next view, with programs that ask at once.
+constexpr Duration time_to_resume = 12s;
+/// It outlasts a replacement that gives up, and the retirement that follows.
+constexpr Duration time_to_settle = join_timeout + 35s;
+
+class ViewJob {
+ public:
+  ViewJob(World& world, Rank size, Duration longest_task)
+      : world_(world), random_(world.random), stage_(world, size), longest_task_(longest_task) {
+    config_.log_sink = [](LogLevel, std::string_view) {};
+    config_.watched_each_way = random_.pick({2, 4});
+    keeper_.desk.emplace(storage_, 1, random_.pick<Duration>({0s, 1s}));
+    keeper_.loss_odds = random_.pick({0, 10});
+    Entry founding;
+    for (Rank rank = 0; rank < size; ++rank)
+      founding.members.push_back({random_.next() | 1, 0, rank, endpoint_of(rank, 0)});
+    storage_->offer(0, founding);
+    log_.refresh();
+    for (const wire::Member& founder : founding.members) start(founder.rank, listen(founder));
+    keep();
+    world_.run_for(random_.between(1s, 4s));
+  }
+
+  /// Some hosts go dark at once. The rest must all be in a new view in time.
+  void lose_hosts() {
+    const Time began = world_.now();
+    const std::uint64_t before = latest_[0]->view().number;
+    for (const Rank rank : some_ranks()) crash(rank, Station::State::dark);
+    world_.run_for(time_to_resume);
+    for (const Program& program : programs_) {
+      if (program.is_running() &&
+          (program.view().number <= before || program.progressed_at() < began + 5s))
+        stage_.verdict.add("resumes_in_time", "rank {} has not resumed", program.self().rank);
+    }
+    expect_no_retirements();
+  }
+
+  /// The smaller side of a partition, or one rank that has lost all others, must be the one to go.
+  void split() {
+    const std::vector<Rank> inside = some_ranks((size() - 1) / 2);
+    partition(inside, 20s);
+    if (random_.one_in(2)) cut_off_keeper(inside, 20s);
+    world_.run_for(20s);
+    expect_no_retirements(inside);
+  }
+
+  /// Only ends and short pauses, none of which is any reason to retire a running process.
+  void disturb_mildly() {
+    for (unsigned left = random_.between(1, 4); left > 0; --left) {
+      random_.one_in(2) ? end_somehow(any_rank()) : pause(any_rank(), 4500ms);
+      if (random_.one_in(4)) keeper_.paused_until = world_.now() + random_.between(0s, 12s);
+      world_.run_for(random_.between(6s, 12s));
+    }
+    world_.run_for(20s);
+    expect_no_retirements();
+  }
+
+  void disturb_wildly() {
+    for (unsigned left = random_.between(2, 8); left > 0; --left) {
+      const Duration duration = random_.between(1s, 15s);
+      switch (random_.below(7)) {
+        case 0:
+          end_somehow(any_rank());
+          break;
+        case 1:
+          pause(any_rank(), duration);
+          break;
+        case 2:
+          partition(some_ranks(), duration);
+          break;
+        case 3:
+          cut_off_keeper(some_ranks(), duration);
+          break;
+        case 4:
+          keeper_.paused_until = world_.now() + duration;
+          break;
+        case 5:
+          cut(any_rank(), any_rank(), duration);
+          break;
+        default:
+          restart(any_rank());
+      }
+      world_.run_for(random_.spread(1ms, 12s));
+    }
+  }
+
+  /// One side goes on without the other, which then finds a keeper that knows nothing of that.
+  void restart_keeper_with_an_old_log() {
+    const std::vector<Rank> inside = some_ranks();
+    const Duration apart = random_.between(8s, 16s);
+    const std::vector<Entry> entries = storage_->read(0);
+    partition(inside, apart + 15s);
+    cut_off_keeper(inside, apart);
+    world_.run_for(apart);
+    const auto copy = membership::storage_for_keeper({});
+    const std::size_t length = random_.one_in(4) ? random_.below(entries.size()) : entries.size();
+    for (std::size_t i = 0; i < length; ++i) copy->offer(i, entries[i]);
+    world_.trace("the keeper restarts with {} entries", length);
+    keeper_.desk.emplace(copy, 2);
+    must_go_on_ = false;
+  }
+
+  Outcome conclude() {
+    for (Duration left = time_to_settle;
+         left > 0s && (left > time_to_settle - 16s || !hangs().empty()); left -= 1s)
+      world_.run_for(1s);
+    if (const std::string hang = hangs(); must_go_on_ && !hang.empty())
+      stage_.verdict.add("views_go_on", "{}", hang);
+    witness_.conclude();
+    is_over_ = true;
+    for (Program& program : programs_) program.crash(Station::State::gone);
+    world_.run_for(joining_.empty() ? 8s : join_timeout + 8s);
+    return {.violations = stage_.verdict.violations,
+            .events = world_.events(),
+            .simulated = world_.now() - World::dawn};
+  }
+
+ private:
+  [[nodiscard]] Rank size() const { return stage_.history.size; }
+  [[nodiscard]] const membership::Job& job() const { return log_.jobs().front(); }
+  Rank any_rank() { return random_.below(size()); }
+
+  /// At least one, and never all.
+  std::vector<Rank> some_ranks(Rank most = max_ranks) {
+    std::set<Rank> ranks;
+    for (auto left = random_.between(1, std::min(most, size() - 1)); left > 0; --left)
+      ranks.insert(any_rank());
+    return {ranks.begin(), ranks.end()};
+  }
+
+  Station& listen(const wire::Member& member) {
+    stage_.history.lives.push_back({.rank = member.rank, .generation = member.generation});
+    Station& station = stage_.network.add_station(
+        member.rank, fmt::format("{}.{}", member.rank, member.generation));
+    stage_.network.listen(station, member.endpoint);
+    return station;
+  }
+
+  void start(Rank rank, Station& station) {
+    config_.rank = rank;
+    latest_[rank] = &programs_.emplace_back(stage_, station, config_, job().roster(), keeper_,
+                                            witness_, longest_task_);
+  }
+
+  void keep() {
+    if (is_over_) return;
+    if (world_.now() >= keeper_.paused_until) keeper_.desk->decide(world_.now());
+    for (const Entry& entry : world_.is_traced() ? storage_->read(traced_) : std::vector<Entry>()) {
+      std::vector<Rank> ranks;
+      for (const wire::Member& member : entry.members) ranks.push_back(member.rank);
+      world_.trace("entry {} is of kind {}: number {}, ranks {}", traced_++,
+                   static_cast<int>(entry.kind), entry.number, fmt::join(ranks, " "));
+    }
+    world_.after(keepers_period, [this] { keep(); });
+  }
+
+  void crash(Rank rank, Station::State state) {
+    world_.trace("rank {} {}", rank, state == Station::State::dark ? "loses power" : "is killed");
+    latest_[rank]->crash(state);
+  }
+
+  void end_somehow(Rank rank) {
+    if (!latest_[rank]->is_running()) return;
+    if (random_.one_in(4)) return latest_[rank]->close();
+    const bool has_a_parent = random_.one_in(2) && !joining_.contains(rank);
+    crash(rank, has_a_parent ? Station::State::gone : Station::State::dark);
+    if (has_a_parent) log_.end_ranks(Entry::Kind::retire, std::array{rank});
+  }
+
+  void pause(Rank rank, Duration duration) {
+    if (!latest_[rank]->is_running()) return;
+    world_.trace("rank {} is paused for {:.3f} s", rank, seconds(duration));
+    Process& process = latest_[rank]->process();
+    process.set_paused(true);
+    world_.after(duration, [&process] { process.set_paused(false); });
+  }
+
+  void cut(Rank from, Rank to, Duration duration) {
+    if (from == to) return;
+    world_.trace("the path from {} to {} is cut for {:.3f} s", from, to, seconds(duration));
+    Path& path = stage_.network.path(from, to);
+    ++path.cuts;
+    world_.after(duration, [this, &path] {
+      --path.cuts;
+      stage_.network.note_healing();
+    });
+  }
+
+  void partition(const std::vector<Rank>& inside, Duration duration) {
+    for (Rank outside = 0; outside < size(); ++outside) {
+      if (std::ranges::count(inside, outside) > 0) continue;
+      for (const Rank rank : inside) {
+        cut(rank, outside, duration);
+        cut(outside, rank, duration);
+      }
+    }
+  }
+
+  void cut_off_keeper(const std::vector<Rank>& ranks, Duration duration) {
+    world_.trace("{} lose the keeper for {:.3f} s", fmt::join(ranks, " "), seconds(duration));
+    for (const Rank rank : ranks) keeper_.cut_until[rank] = world_.now() + duration;
+  }
+
+  /// Whatever state the old process is in. One in five dies before its first call.
+  void restart(Rank rank) {
+    if (joining_.contains(rank)) return;
+    log_.refresh();
+    const std::uint32_t generation = job().roster()[rank].generation + 1;
+    const wire::Member successor{random_.next() | 1, generation, rank,
+                                 endpoint_of(rank, generation)};
+    storage_->offer(log_.length(), {Entry::Kind::replace, {successor}});
+    log_.refresh();
+    if (random_.one_in(5)) return;
+    joining_.insert(rank);
+    Station& station = listen(successor);
+    const auto on_end = [=, this, &station](bool has_joined) {
+      joining_.erase(rank);
+      if (has_joined && !is_over_ && job().roster()[rank].life == successor.life)
+        return start(rank, station);
+      stage_.network.end(station, Station::State::gone);
+    };
+    joiners_.emplace_back(stage_, station, stage_.history.lives.back(), job(), config_.secret,
+                          Joiner::Hooks{[this] { log_.refresh(); }, on_end});
+  }
+
+  void expect_no_retirements(const std::vector<Rank>& excused = {}) {
+    for (const Program& program : programs_) {
+      if (program.was_retired() && std::ranges::count(excused, program.self().rank) == 0)
+        stage_.verdict.add("retires_the_fewest", "rank {} was retired", program.self().rank);
+    }
+  }
+
+  /// Empty if every running process has just finished a round, in a view of exactly those.
+  [[nodiscard]] std::string hangs() const {
+    const auto running = std::ranges::count_if(programs_, &Program::is_running);
+    for (const Program& program : programs_) {
+      if (!program.is_running()) continue;
+      const auto& places = program.view().places;
+      if (std::ssize(places) - std::ranges::count(places, 0U, &wire::Member::life) != running ||
+          program.progressed_at() < std::max(world_.now() - 1s, program.view_began()))
+        return fmt::format("rank {} is stuck in view {}", program.self().rank,
+                           program.view().number);
+    }
+    return {};
+  }
+
+  World& world_;
+  Random& random_;
+  Stage stage_;
+  Duration longest_task_;
+  protocol::Config config_;
+  std::shared_ptr<membership::Storage> storage_ = membership::storage_for_keeper({});
+  membership::Log log_{storage_};  ///< As parents and replacements see it.
+  KeeperHost keeper_;
+  Witness witness_{stage_.verdict};
+  std::deque<Program> programs_;
+  std::map<Rank, Program*> latest_;
+  std::deque<Joiner> joiners_;
+  std::set<Rank> joining_;
+  std::uint64_t traced_ = 0;
+  bool must_go_on_ = true;
+  bool is_over_ = false;
+};
+
+}  // namespace
+
+Outcome run_views(World& world) {
+  Random& random = world.random;
+  world.physics.latency = random.spread(5us, 5ms);
+  world.physics.mover_stall_odds = random.pick({0, 3});
+  const unsigned theme = random.below(8);
+  const Rank size = random.one_in(10) ? random.between(8, 20) : random.between(3, 6);
+  ViewJob job(world, size, theme == 0 ? 0s : random.pick<Duration>({0s, 100ms, 5s}));
+  if (theme == 0) job.lose_hosts();
+  if (theme == 1) job.split();
+  if (theme == 2) job.disturb_mildly();
+  if (theme == 3) job.restart_keeper_with_an_old_log();
+  if (theme > 3) job.disturb_wildly();
+  return job.conclude();
+}
+
+}  // namespace landfall::sim
