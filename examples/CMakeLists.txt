@@ -15,6 +15,7 @@ endfunction()
 
 landfall_example(hello hello.cpp landfall::landfall)
 landfall_example(rays rays.cpp landfall::landfall)
+landfall_example(survivor survivor.cpp landfall::landfall)
 landfall_example(onetbb_example onetbb.cpp landfall::onetbb)
 landfall_example(openmp_example openmp.cpp landfall::openmp)
 landfall_example(starpu_example starpu.cpp landfall::starpu)

@@ -29,6 +29,7 @@ landfall_layer(net landfall_protocol landfall_os)
 landfall_layer(node landfall_net landfall_membership landfall_scheduling)
 landfall_layer(store landfall_node)
 landfall_layer(collectives landfall_store)
+landfall_layer(checkpoint landfall_store)
 landfall_layer(c landfall_node)
 # A project that embeds this one may build with -ffast-math, and a reduction must keep its NaNs.
 target_compile_options(landfall_collectives PRIVATE -fno-fast-math)

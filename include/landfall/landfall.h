@@ -33,6 +33,7 @@ typedef struct landfall_set landfall_set;
 typedef struct landfall_collectives landfall_collectives;
 typedef struct landfall_store landfall_store;
 typedef struct landfall_view landfall_view;
+typedef struct landfall_checkpoints landfall_checkpoints;
 
 // Errors and completions ------------------------------------------------------------------------
 
@@ -470,6 +471,68 @@ LANDFALL_API landfall_code landfall_store_get(const landfall_store* store,
                                               const landfall_get_options* options);
 LANDFALL_API landfall_code landfall_store_cancel(const landfall_store* store, landfall_get_id get);
 LANDFALL_API void landfall_unpin(landfall_pinned* block);
+
+// Checkpoints -----------------------------------------------------------------------------------
+
+typedef uint32_t landfall_part;
+
+typedef struct landfall_checkpoint_options {
+  size_t struct_size;
+  const char* folder;  ///< Null: each part is kept in the memory of two hosts.
+  const char* subject;
+} landfall_checkpoint_options;
+
+typedef struct landfall_saved_block {
+  landfall_part part;
+  landfall_block_key key;
+  const void* data;
+  size_t size;
+} landfall_saved_block;
+
+typedef struct landfall_restored_block {
+  landfall_part part;
+  landfall_block_key key;
+  landfall_pinned bytes;  ///< The callback owns it, and must see that it is unpinned.
+} landfall_restored_block;
+
+typedef enum landfall_restored_state {
+  landfall_restored_fresh,
+  landfall_restored_saved,
+  landfall_restored_finished,
+} landfall_restored_state;
+
+typedef struct landfall_restored {
+  landfall_restored_state state;
+  uint64_t step;
+  landfall_restored_block* blocks;  ///< The list lasts until the callback returns.
+  size_t count;
+} landfall_restored;
+
+typedef void (*landfall_restore_callback)(void* context, const landfall_completion* done,
+                                          const landfall_restored* restored);
+
+LANDFALL_API landfall_code landfall_checkpoints_create(const landfall_channel* node,
+                                                       const landfall_checkpoint_options* options,
+                                                       landfall_checkpoints** checkpoints);
+/// Ends the pending calls, on all members, and waits for them. That needs a free worker.
+LANDFALL_API void landfall_checkpoints_free(landfall_checkpoints* checkpoints);
+
+LANDFALL_API landfall_code landfall_checkpoints_restore(landfall_checkpoints* checkpoints,
+                                                        const landfall_view* view,
+                                                        const landfall_part* parts, size_t count,
+                                                        landfall_restore_callback callback,
+                                                        void* context);
+/// The list is copied. The memory that it names is borrowed until the callback starts.
+LANDFALL_API landfall_code landfall_checkpoints_save(landfall_checkpoints* checkpoints,
+                                                     uint64_t step,
+                                                     const landfall_saved_block* blocks,
+                                                     size_t count, landfall_callback callback,
+                                                     void* context);
+LANDFALL_API landfall_code landfall_checkpoints_finish(landfall_checkpoints* checkpoints,
+                                                       landfall_callback callback, void* context);
+/// Fills `owners` with a member for each of `count` parts.
+LANDFALL_API landfall_code landfall_deal_parts(const landfall_view* view, landfall_rank* owners,
+                                               landfall_part count);
 
 // Looking inside --------------------------------------------------------------------------------
 

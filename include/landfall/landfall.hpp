@@ -1,6 +1,7 @@
 #pragma once
 
 #include "landfall/block_on.hpp"
+#include "landfall/checkpoints.hpp"
 #include "landfall/collectives.hpp"
 #include "landfall/node.hpp"
 #include "landfall/ordered_queue.hpp"

@@ -6,9 +6,9 @@
 
 namespace landfall::store {
 
-SideThread::SideThread()
-    : thread_(net::start_spare_thread([state = state_] {
-        pthread_setname_np(pthread_self(), "lf-store");
+SideThread::SideThread(const char* name)
+    : thread_(net::start_spare_thread([state = state_, name] {
+        pthread_setname_np(pthread_self(), name);
         state->serve();
       })) {}
 

@@ -15,7 +15,7 @@ namespace landfall::store {
 class SideThread {
  public:
   /// Throws `std::system_error` if the system has no thread to give.
-  SideThread();
+  explicit SideThread(const char* name = "lf-store");
   SideThread(const SideThread&) = delete;
   /// Drops the work that has not begun. That work itself may destroy the thread.
   ~SideThread();

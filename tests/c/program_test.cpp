@@ -30,6 +30,12 @@ TEST_P(CProgram, Passes) {
   for (Rank rank = 0; rank < size; ++rank) expect_to_pass(job, rank);
 }
 
+TEST(CProgramFault, RestoresACheckpointOnFewerRanks) {
+  launch::LocalJob job(playing("checkpoints"));
+  job.start_keeper({});
+  for (Rank rank = 0; rank < size; ++rank) expect_to_pass(job, rank);
+}
+
 TEST(CProgramFault, ReadmitsAKilledRank) {
   launch::LocalJob job(playing("crash"));
   ASSERT_TRUE(job.wait(2, patience));

@@ -1,7 +1,7 @@
 landfall_test_suite(landfall_launch)
 target_sources(examples_tests PRIVATE ${PROJECT_SOURCE_DIR}/examples/tomography/writer.cpp)
 target_compile_definitions(examples_tests PRIVATE PROGRAMS="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
-foreach(example hello rays onetbb_example openmp_example starpu_example tomography
+foreach(example hello rays survivor onetbb_example openmp_example starpu_example tomography
                 from_mpi_before from_mpi_mixed from_mpi_after)
   if(TARGET ${example})
     add_dependencies(examples_tests ${example})

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "launch/local_job.hpp"
 #include "programs.hpp"
 
@@ -19,6 +21,22 @@ TEST(Rays, TakeTheSameTimeOnAnyNumberOfRanks) {
   const std::string alone = launch::run_command({program("rays")});
   EXPECT_THAT(alone, HasSubstr("travel time "));
   EXPECT_THAT(run_job({"-n", "5"}, {program("rays")}), HasSubstr(alone));
+}
+
+TEST(Survivor, PrintsTheSameSumAfterLosingARank) {
+  const std::string alone = run_job({"-n", "1"}, {program("survivor")});
+  EXPECT_THAT(alone, HasSubstr("sum "));
+  launch::LocalJob job(
+      {.ranks = 4, .command = {program("survivor")}, .output = launch::Output::captured});
+  job.start_keeper(program("landfall"));
+  // The log's entries are the founding, the first view, and then the checkpoints.
+  while (!exists(job.job_dir() / "log-3"))
+    ASSERT_FALSE(job.wait(0, std::chrono::milliseconds(2))) << job.errors(0);
+  job.signal(0, SIGKILL);
+  job.retire({0});
+  const std::optional exit = job.wait(1, std::chrono::seconds(60));
+  EXPECT_TRUE(exit && exit->ok()) << job.errors(1);
+  EXPECT_EQ("[0] " + job.output(1), alone);
 }
 
 TEST(Hello, RunsAlone) {

@@ -47,6 +47,7 @@ void offers(void);
 void endings(void);
 void collectives(void);
 void store(void);
+void checkpoints(void);
 void views(void);
 void own_queue(void);
 void exchange(void);

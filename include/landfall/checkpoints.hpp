@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "landfall/store.hpp"
+#include "landfall/view.hpp"
+
+namespace landfall {
+
+/// A share of the job's state that one member saves, and that any member can restore. A runtime
+/// chooses how many there are. One for each rank that the job starts with is the usual choice.
+using PartId = std::uint32_t;
+
+inline constexpr PartId max_parts = 1U << 20;
+
+struct SavedBlock {
+  PartId part = 0;
+  BlockKey key = 0;  ///< For the program's own use.
+  ConstBuffer bytes{};
+};
+
+struct RestoredBlock {
+  PartId part = 0;
+  BlockKey key = 0;
+  Pinned bytes{};  ///< Aligned to 64 bytes. It keeps its whole part in memory.
+};
+
+/// What `Checkpoints::restore` completes with. All members of a view get the same `state` and
+/// `step`.
+struct Restored {
+  enum class State : std::uint8_t {
+    fresh,     ///< Nothing has been saved, so the work starts from its beginning.
+    saved,     ///< `step` and `blocks` are those of the last checkpoint.
+    finished,  ///< `Checkpoints::finish` has succeeded, so nothing is left to do.
+  };
+
+  Error error{};
+  State state = State::fresh;
+  std::uint64_t step = 0;
+  std::vector<RestoredBlock> blocks{};  ///< By rising part, then in the order of saving.
+
+  [[nodiscard]] bool ok() const { return !error; }
+};
+
+struct CheckpointOptions {
+  /// A folder that all hosts share. A later job also resumes from it. Empty: each part is kept in
+  /// the memory of two hosts, and lasts as long as the job.
+  std::string folder{};
+  /// Says what the job computes. A checkpoint that was saved with another subject is refused.
+  std::string subject{};
+};
+
+/// Saves the members' blocks where they outlive any one host, and restores them in a later view.
+///
+/// Keep one for the life of the process, since it holds other ranks' copies. In each view, all
+/// members call `restore` first, and then make the same further calls in the same order. No call
+/// blocks, and no worker copies or writes a block.
+///
+/// `bad_checkpoint` and `invalid_argument` reach all members alike. After any other error, ask for
+/// the next view.
+class LANDFALL_API Checkpoints {
+ public:
+  /// No message is sent. It will use the last two of each view's channels.
+  explicit Checkpoints(const Channel& node, const CheckpointOptions& options = {});
+  Checkpoints(Checkpoints&& other) noexcept;
+  Checkpoints& operator=(Checkpoints&&) = delete;
+  /// Ends the pending calls, on all members, and waits for them. That needs a free worker.
+  ~Checkpoints();
+
+  /// Fetches these parts of the last checkpoint that counts. Several members may want one part. By
+  /// the time it succeeds, the checkpoint would outlive the loss of another host.
+  void restore(const View& view, std::vector<PartId> parts, Function<void(Restored)> callback);
+
+  /// Each part from 0 up to the highest needs blocks from exactly one member. They must not change
+  /// until the callback starts. Success means that this checkpoint has taken the last one's place.
+  /// After a failure, a later view restores either that one or this, whole.
+  void save(std::uint64_t step, std::vector<SavedBlock> blocks, Callback callback);
+
+  /// Call it once the job's results are safe, and before any member exits. It drops the
+  /// checkpoints. A member that misses the news gets `finished` in its next view.
+  void finish(Callback callback);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+/// Gives each of `parts` parts to a member, evenly. Part P stays with rank P while that is a
+/// member. The result is indexed by part.
+LANDFALL_API std::vector<Rank> deal_parts(const View& view, PartId parts);
+
+}  // namespace landfall

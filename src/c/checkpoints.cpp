@@ -1,0 +1,86 @@
+#include "landfall/checkpoints.hpp"
+
+#include "c/boundary.hpp"
+#include "c/opaque.hpp"
+#include "c/view.hpp"
+
+using namespace landfall;
+using namespace landfall::c;
+
+namespace {
+
+Checkpoints& checkpoints_of(landfall_checkpoints* checkpoints) {
+  return *reinterpret_cast<Checkpoints*>(required(checkpoints, "the checkpoints"));
+}
+
+void hand_over(landfall_restore_callback callback, void* context, Restored restored) {
+  std::vector<landfall_restored_block> blocks;
+  try {
+    blocks.reserve(restored.blocks.size());
+  } catch (const std::bad_alloc&) {
+    restored = {.error = {ErrorCode::no_room, "out of memory"}};
+  }
+  for (auto& [part, key, bytes] : restored.blocks)
+    blocks.push_back({part, key, holding(landfall_pinned{bytes.data(), bytes.size(), {}}, bytes)});
+  const landfall_restored result{static_cast<landfall_restored_state>(restored.state),
+                                 restored.step, blocks.data(), blocks.size()};
+  const Completion done{.error = std::move(restored.error)};
+  const landfall_completion completion = view_of(done);
+  callback(context, &completion, &result);
+}
+
+}  // namespace
+
+landfall_code landfall_checkpoints_create(const landfall_channel* node,
+                                          const landfall_checkpoint_options* options,
+                                          landfall_checkpoints** checkpoints) {
+  return create<Checkpoints>(checkpoints, [&] {
+    const landfall_checkpoint_options given = read_versioned(options);
+    CheckpointOptions chosen;
+    override_if_set(chosen.folder, given.folder);
+    override_if_set(chosen.subject, given.subject);
+    return new Checkpoints(unwrap(node), chosen);
+  });
+}
+
+void landfall_checkpoints_free(landfall_checkpoints* checkpoints) {
+  delete reinterpret_cast<Checkpoints*>(checkpoints);
+}
+
+landfall_code landfall_checkpoints_restore(landfall_checkpoints* checkpoints,
+                                           const landfall_view* view, const landfall_part* parts,
+                                           size_t count, landfall_restore_callback callback,
+                                           void* context) {
+  return guarded([&] {
+    const std::span wanted = to_span(parts, count);
+    checkpoints_of(checkpoints)
+        .restore(unwrap(view), {wanted.begin(), wanted.end()},
+                 [callback, context](Restored restored) {
+                   if (callback != nullptr) hand_over(callback, context, std::move(restored));
+                 });
+  });
+}
+
+landfall_code landfall_checkpoints_save(landfall_checkpoints* checkpoints, uint64_t step,
+                                        const landfall_saved_block* blocks, size_t count,
+                                        landfall_callback callback, void* context) {
+  return guarded([&] {
+    std::vector<SavedBlock> saved;
+    for (const landfall_saved_block& block : to_span(blocks, count))
+      saved.push_back({block.part, block.key, {block.data, block.size}});
+    checkpoints_of(checkpoints).save(step, std::move(saved), to_callback(callback, context));
+  });
+}
+
+landfall_code landfall_checkpoints_finish(landfall_checkpoints* checkpoints,
+                                          landfall_callback callback, void* context) {
+  return guarded([&] { checkpoints_of(checkpoints).finish(to_callback(callback, context)); });
+}
+
+landfall_code landfall_deal_parts(const landfall_view* view, landfall_rank* owners,
+                                  landfall_part count) {
+  return guarded([&] {
+    const std::vector<Rank> dealt = deal_parts(unwrap(view), count);
+    if (count != 0) std::ranges::copy(dealt, required(owners, "the place for the owners"));
+  });
+}

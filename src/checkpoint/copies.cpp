@@ -1,0 +1,90 @@
+#include "checkpoint/copies.hpp"
+
+#include "checkpoint/failure.hpp"
+
+namespace landfall::checkpoint {
+namespace {
+
+constexpr Seat nobody = UINT32_MAX;
+/// A checkpoint must not hold up the blocks that tasks are waiting for.
+constexpr std::int32_t lowest_priority = INT32_MIN;
+
+/// What a census of the members finds out about one part.
+struct Holders {
+  Seat first = nobody;
+  Seat second = nobody;  ///< On another host than the first.
+};
+
+BlockKey key_of(const Label& label, PartId part) { return label.nonce + part; }
+
+/// Lends the images to the store, and takes them back even if the exchange fails.
+class Published {
+ public:
+  Published(const Store& store, const Label& label, const std::map<PartId, Pinned>& images)
+      : store_(store) {
+    for (const auto& [part, image] : images) {
+      keys_.push_back(key_of(label, part));
+      store.publish(keys_.back(), image, [kept = image](const Completion&) {});
+    }
+  }
+  Published(const Published&) = delete;
+  ~Published() {
+    for (const BlockKey key : keys_) store_.withdraw(key);
+  }
+
+ private:
+  const Store& store_;
+  std::vector<BlockKey> keys_;
+};
+
+std::vector<Pinned> fetch(const Store& store, const std::vector<BlockName>& names) {
+  std::vector<Pinned> fetched;
+  if (names.empty()) return fetched;
+  const Completion done = block_on([&](Callback then) {
+    auto keep = [&, then = std::move(then)](Completion result, std::vector<Pinned> images) mutable {
+      fetched = std::move(images);
+      then(std::move(result));
+    };
+    store.get_all(names, std::move(keep), {.priority = lowest_priority});
+  });
+  if (done.error.code == ErrorCode::no_room) throw std::bad_alloc();
+  if (!done.ok()) throw Exception(done.error.code, done.error.message);
+  return fetched;
+}
+
+}  // namespace
+
+void Copies::spread(Group& group, const Label& label, std::span<const PartId> wanted) {
+  std::map<PartId, Pinned>& held = images_[label.nonce];
+  const Published published(group.store(), label, held);
+
+  std::vector<Holders> census(label.parts);
+  for (const auto& [part, image] : held) census[part].first = group.seat();
+  census = group.reduce(std::move(census), [hosts = group.hosts()](Holders lower, Holders higher) {
+    if (lower.first == nobody) return higher;
+    if (lower.second == nobody && higher.first != nobody)
+      lower.second = hosts.are_apart(lower.first, higher.first) ? higher.first : higher.second;
+    return lower;
+  });
+
+  std::vector<PartId> missing;
+  std::vector<BlockName> names;
+  for (PartId part = 0; part < label.parts; ++part) {
+    const auto [first, second] = census[part];
+    if (first == nobody) {
+      fail(ErrorCode::bad_checkpoint,
+           "the checkpoint of step {} is lost, with both ranks that kept part {}", label.step,
+           part);
+    }
+    const bool must_keep = second == nobody && group.hosts().partner_of(first) == group.seat();
+    if (held.contains(part) || !(must_keep || std::ranges::binary_search(wanted, part))) continue;
+    missing.push_back(part);
+    names.push_back({group.rank_at(first), key_of(label, part)});
+  }
+  group.together([&] {
+    auto part = missing.begin();
+    for (Pinned& image : fetch(group.store(), names)) held[*part++] = std::move(image);
+  });
+}
+
+}  // namespace landfall::checkpoint

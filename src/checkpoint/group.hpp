@@ -1,0 +1,59 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "checkpoint/placement.hpp"
+#include "landfall/block_on.hpp"
+#include "landfall/store.hpp"
+#include "landfall/view.hpp"
+
+namespace landfall::checkpoint {
+
+/// The members of one view. All call these in the same order. Calls block, and throw `Exception`.
+class Group {
+ public:
+  static constexpr unsigned collectives_channel = View::channel_count - 2;
+  static constexpr unsigned store_channel = View::channel_count - 1;
+
+  explicit Group(View view);
+
+  [[nodiscard]] const View& view() const { return view_; }
+  [[nodiscard]] Seat seat() const { return seat_; }
+  [[nodiscard]] Rank rank_at(Seat seat) const { return view_.members()[seat]; }
+  /// The leader acts for all, in the log and in a folder.
+  [[nodiscard]] bool leads() const { return seat_ == 0; }
+  [[nodiscard]] const Hosts& hosts() const { return hosts_; }
+  [[nodiscard]] const Store& store() const { return store_; }
+
+  template <typename T, typename How>
+  std::vector<T> reduce(std::vector<T> values, How how) {
+    block_on_success([&](Callback done) { collectives_.allreduce(values, how, std::move(done)); });
+    return values;
+  }
+  template <typename T>
+  T leaders(const T& value) {
+    return reduce(std::vector{value}, [](const T& lower, const T&) { return lower; }).front();
+  }
+
+  /// Runs `step` here, and waits until every member has run its own. If one throws
+  /// `bad_checkpoint` or `invalid_argument`, or runs out of memory, this throws the same on all.
+  void together(const std::function<void()>& step);
+
+ private:
+  std::vector<Site> gather_sites();
+
+  View view_;
+  Seat seat_;
+  Collectives collectives_;
+  Store store_;
+  Hosts hosts_;
+};
+
+/// Whether all members get an error of this code, and the view goes on.
+inline bool is_agreed(ErrorCode code) {
+  return code == ErrorCode::bad_checkpoint || code == ErrorCode::invalid_argument;
+}
+
+}  // namespace landfall::checkpoint

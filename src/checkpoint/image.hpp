@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "landfall/checkpoints.hpp"
+#include "wire/layout.hpp"
+
+/// An image is one part of one checkpoint as a run of bytes, which is the same in memory and in a
+/// file. docs/design/checkpoints.md gives the format.
+namespace landfall::checkpoint {
+
+/// Names a checkpoint.
+struct Label {
+  std::uint64_t sequence = 0;  ///< One more than that of the checkpoint which it replaces.
+  std::uint64_t nonce = 0;     ///< Tells apart the attempts that share a sequence number.
+  std::uint64_t step = 0;
+  std::uint64_t parts = 0;
+
+  bool operator==(const Label&) const = default;
+};
+static_assert(wire::Packed<Label>);
+
+struct Contents {
+  Label label{};
+  PartId part = 0;
+  std::vector<RestoredBlock> blocks{};
+};
+
+/// Hands the image of `blocks` to `write`, piece by piece.
+void write_image(const Label& label, PartId part, std::span<const SavedBlock> blocks,
+                 const std::function<void(std::span<const std::byte>)>& write);
+Pinned make_image(const Label& label, PartId part, std::span<const SavedBlock> blocks);
+
+/// Checks every byte. Throws `bad_checkpoint`, with `source` in the message, if one is wrong.
+Contents read_image(const Pinned& image, std::string_view source);
+/// Also throws unless it is that part of that checkpoint.
+std::vector<RestoredBlock> read_part(const Pinned& image, const Label& label, PartId part,
+                                     std::string_view source);
+
+/// Has `fill` write `size` bytes into fresh memory that is aligned for an image.
+Pinned fill_memory(std::size_t size, const std::function<void(std::span<std::byte>)>& fill);
+
+std::uint64_t crc64(std::span<const std::byte> bytes, std::uint64_t so_far = 0);
+
+}  // namespace landfall::checkpoint

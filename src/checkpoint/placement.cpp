@@ -1,0 +1,57 @@
+#include "checkpoint/placement.hpp"
+
+#include <algorithm>
+#include <map>
+#include <numeric>
+#include <set>
+#include <tuple>
+
+namespace landfall::checkpoint {
+
+Hosts::Hosts(std::span<const Site> sites) : host_(sites.size()), partner_(sites.size()) {
+  const auto count = static_cast<Seat>(sites.size());
+  std::vector<Seat> order(count);
+  std::iota(order.begin(), order.end(), 0);
+  host_ = order;
+  for (const auto mark : {&Site::kernel, &Site::address}) {
+    if (std::ranges::count(sites, sites.front().*mark, mark) == count) continue;
+    std::map<std::uint64_t, Seat> first_seat;
+    for (const Seat seat : order)
+      host_[seat] = first_seat.try_emplace(sites[seat].*mark, seat).first->second;
+    break;
+  }
+
+  // Neighbouring hosts tend to fail together, so a partner is half the job away.
+  const auto host_of = [this](Seat seat) { return host_[seat]; };
+  std::ranges::stable_sort(order, {}, host_of);
+  for (Seat place = 0; place < count; ++place) {
+    const Seat seat = order[place];
+    partner_[seat] = order[(place + count / 2) % count];
+    if (count == 1 || are_apart(seat, partner_[seat])) continue;
+    // This host has most of the members, which share the others in turn.
+    const auto begin = std::ranges::lower_bound(order, host_[seat], {}, host_of) - order.begin();
+    const auto end = std::ranges::upper_bound(order, host_[seat], {}, host_of) - order.begin();
+    partner_[seat] = order[(end + place % (count - (end - begin))) % count];
+  }
+}
+
+std::vector<Rank> deal(std::span<const Rank> members, PartId parts) {
+  // Among equals the highest rank comes first, since low ranks tend to have other duties.
+  const auto lighter = [](const auto& one, const auto& other) {
+    return std::tie(one.first, other.second) < std::tie(other.first, one.second);
+  };
+  std::set<std::pair<PartId, Rank>, decltype(lighter)> by_load;
+  for (const Rank member : members) by_load.emplace(member < parts ? 1 : 0, member);
+  std::vector<Rank> owners(parts);
+  for (PartId part = 0; part < parts; ++part) {
+    owners[part] = part;
+    if (std::ranges::binary_search(members, part)) continue;
+    auto lightest = by_load.extract(by_load.begin());
+    owners[part] = lightest.value().second;
+    ++lightest.value().first;
+    by_load.insert(std::move(lightest));
+  }
+  return owners;
+}
+
+}  // namespace landfall::checkpoint

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "landfall/checkpoints.hpp"
+
+/// Who keeps and who runs each part. Every member computes the same answers.
+namespace landfall::checkpoint {
+
+/// What tells one member's host from another's.
+struct Site {
+  std::uint64_t kernel = 0;   ///< Containers on one machine share it, and so may cloned machines.
+  std::uint64_t address = 0;  ///< The interfaces of one machine differ in it.
+};
+
+/// A member's place in a view's list.
+using Seat = std::uint32_t;
+
+class Hosts {
+ public:
+  /// `sites` is indexed by seat. Hosts are told apart by their kernels, or if those are all the
+  /// same by their addresses. Where the job has only one host, each process counts as one.
+  explicit Hosts(std::span<const Site> sites);
+
+  [[nodiscard]] bool are_apart(Seat one, Seat other) const { return host_[one] != host_[other]; }
+  /// The member on another host that keeps a copy for `seat`. A lone member is its own.
+  [[nodiscard]] Seat partner_of(Seat seat) const { return partner_[seat]; }
+
+ private:
+  std::vector<Seat> host_;  ///< The first seat on each member's host.
+  std::vector<Seat> partner_;
+};
+
+/// `members` is in rising order.
+std::vector<Rank> deal(std::span<const Rank> members, PartId parts);
+
+}  // namespace landfall::checkpoint

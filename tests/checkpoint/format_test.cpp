@@ -1,0 +1,129 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "checkpoint/folder.hpp"
+#include "tests/support/payload.hpp"
+#include "tests/support/temporary_folder.hpp"
+
+namespace landfall::checkpoint {
+namespace {
+
+namespace fs = std::filesystem;
+using test::Bytes;
+using testing::HasSubstr;
+
+constexpr Label label{.sequence = 3, .nonce = 0xabc, .step = 40, .parts = 2};
+constexpr Label later{.sequence = 4, .nonce = 0xdef, .step = 60, .parts = 2};
+
+auto is_refused_with(const std::string& words) {
+  return testing::Throws<Exception>(
+      testing::AllOf(testing::Property(&Exception::code, ErrorCode::bad_checkpoint),
+                     testing::Property(&Exception::what, HasSubstr(words))));
+}
+
+Pinned pinned(const Bytes& bytes) {
+  return fill_memory(bytes.size(), [&](auto into) { std::ranges::copy(bytes, into.begin()); });
+}
+
+class Format : public testing::Test {
+ protected:
+  void expect_contents(const std::vector<RestoredBlock>& restored) const {
+    ASSERT_EQ(restored.size(), blocks_.size());
+    for (std::size_t i = 0; i < blocks_.size(); ++i) {
+      EXPECT_EQ(restored[i].key, blocks_[i].key);
+      EXPECT_TRUE(std::ranges::equal(restored[i].bytes, blocks_[i].bytes.bytes()));
+      EXPECT_EQ(reinterpret_cast<std::uintptr_t>(restored[i].bytes.data()) % 64, 0);
+    }
+  }
+  [[nodiscard]] Bytes image() const {
+    const Pinned made = make_image(label, 1, blocks_);
+    return {made.begin(), made.end()};
+  }
+  void write_whole(const Label& name) const {
+    for (const PartId part : {0, 1}) folder_.write(name, part, blocks_);
+    folder_.seal(name);
+  }
+  [[nodiscard]] fs::path file(const std::string& name) const {
+    return path_.path() / "checkpoint-3-0000000000000abc" / name;
+  }
+
+  const std::string odd_ = std::string(66, 'a') + 'b';
+  const std::string even_ = std::string(127, 'c') + 'd';
+  const std::vector<SavedBlock> blocks_{{1, 9, odd_}, {1, UINT64_MAX, {}}, {1, 2, even_}};
+  const test::TemporaryFolder path_;
+  const Folder folder_{path_.path(), "survey 7"};
+};
+
+TEST_F(Format, AnImageGivesItsBlocksBack) {
+  expect_contents(read_part(pinned(image()), label, 1, "it"));
+}
+
+TEST_F(Format, EveryFlippedBitAndEveryOtherLengthIsRefused) {
+  const Bytes sound = image();
+  for (std::size_t bit = 0; bit < 8 * sound.size(); ++bit) {
+    Bytes damaged = sound;
+    damaged[bit / 8] ^= std::byte{1} << bit % 8;
+    ASSERT_THAT([&] { read_image(pinned(damaged), "the file"); }, is_refused_with("the file "));
+  }
+  for (std::size_t size = 0; size < sound.size() + 70; ++size) {
+    if (size == sound.size()) continue;
+    Bytes torn = sound;
+    torn.resize(size);
+    ASSERT_THAT([&] { read_image(pinned(torn), "it"); }, is_refused_with("cut short or damaged"));
+  }
+}
+
+TEST_F(Format, ALaterVersionIsNamed) {
+  Bytes bytes = image();
+  bytes[8] = std::byte{2};
+  EXPECT_THAT([&] { read_image(pinned(bytes), "it"); }, is_refused_with("has checkpoint format 2"));
+}
+
+TEST_F(Format, AFolderOfVersionOneStillOpens) {
+  const Folder released(RELEASED_FILES, "survey 7");
+  ASSERT_EQ(released.newest(), label);
+  expect_contents(released.read(label, 1));
+}
+
+TEST_F(Format, OnlyASealedCheckpointIsFound) {
+  EXPECT_EQ(Folder(path_.path() / "absent", "").newest(), std::nullopt);
+  write_whole(label);
+  for (const PartId part : {0, 1}) folder_.write(later, part, blocks_);
+  EXPECT_EQ(folder_.newest(), label);
+  folder_.seal(later);
+  EXPECT_EQ(folder_.newest(), later);
+  expect_contents(folder_.read(later, 0));
+}
+
+TEST_F(Format, AFileFromElsewhereIsRefused) {
+  write_whole(label);
+  write_whole(later);
+  const fs::path newer = path_.path() / "checkpoint-4-0000000000000def";
+  fs::copy(file("part-0"), file("part-1"), fs::copy_options::overwrite_existing);
+  EXPECT_THAT([&] { return folder_.read(label, 1); }, is_refused_with("holds part 0, not part 1"));
+  fs::copy(file("part-0"), newer, fs::copy_options::overwrite_existing);
+  EXPECT_THAT([&] { return folder_.read(later, 0); },
+              is_refused_with("belongs to another checkpoint, of step 40"));
+  fs::copy(file("sealed"), newer, fs::copy_options::overwrite_existing);
+  EXPECT_THAT([&] { return folder_.newest(); }, is_refused_with("is not the seal of"));
+}
+
+TEST_F(Format, AnotherSubjectIsRefused) {
+  write_whole(label);
+  EXPECT_THAT([&] { return Folder(path_.path(), "survey\n8").newest(); },
+              is_refused_with(R"(of "survey 7", and this job is "survey\n8")"));
+}
+
+TEST_F(Format, RemovingSparesNewerCheckpointsAndTheUsersFiles) {
+  write_whole(label);
+  write_whole(later);
+  std::ofstream(path_.path() / "checkpoint-1-notes") << "mine";
+  folder_.remove_before(later.sequence);
+  EXPECT_FALSE(exists(file("")));
+  EXPECT_TRUE(exists(path_.path() / "checkpoint-1-notes"));
+  EXPECT_EQ(folder_.newest(), later);
+}
+
+}  // namespace
+}  // namespace landfall::checkpoint

@@ -1,0 +1,48 @@
+#include "checkpoint/placement.hpp"
+
+#include <gmock/gmock.h>
+
+#include <map>
+
+namespace landfall::checkpoint {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(Placement, APartnerIsOnAnotherHostHoweverRanksAreLaidOut) {
+  constexpr unsigned seats = 7;
+  for (unsigned layout = 0; layout < 1U << 2 * seats; ++layout) {
+    std::vector<Site> sites(seats);
+    for (Seat seat = 0; seat < seats; ++seat) sites[seat].address = layout >> 2 * seat & 3U;
+    const bool is_one_host = std::ranges::count(sites, sites[0].address, &Site::address) == seats;
+    const Hosts hosts(sites);
+    for (Seat seat = 0; seat < seats; ++seat) {
+      const Seat partner = hosts.partner_of(seat);
+      ASSERT_NE(partner, seat);
+      ASSERT_TRUE(is_one_host || sites[partner].address != sites[seat].address) << layout;
+    }
+  }
+}
+
+TEST(Placement, EqualHostsKeepOneCopyForEachRank) {
+  std::vector<Site> sites(48);
+  for (Seat seat = 0; seat < sites.size(); ++seat) sites[seat].kernel = seat % 3;
+  const Hosts hosts(sites);
+  std::map<Seat, unsigned> copies;
+  for (Seat seat = 0; seat < sites.size(); ++seat) EXPECT_EQ(++copies[hosts.partner_of(seat)], 1);
+}
+
+TEST(Placement, TwoInterfacesOfOneMachineAreOneHost) {
+  const Hosts hosts(std::vector<Site>{{1, 10}, {2, 20}, {1, 11}, {2, 21}});
+  EXPECT_FALSE(hosts.are_apart(0, 2));
+  EXPECT_EQ(hosts.partner_of(0), 1);
+}
+
+TEST(Placement, PartsStayWithTheirRanksAndTheRestAreSpread) {
+  EXPECT_THAT(deal(std::vector<Rank>{0, 2, 3}, 5), ElementsAre(0, 3, 2, 3, 2));
+  EXPECT_THAT(deal(std::vector<Rank>{0, 2, 7}, 3), ElementsAre(0, 7, 2));
+  EXPECT_THAT(deal(std::vector<Rank>{4}, 2), ElementsAre(4, 4));
+}
+
+}  // namespace
+}  // namespace landfall::checkpoint
