@@ -23,6 +23,7 @@
 #include "launch/time_slice.hpp"
 #include "replay/messaging/landfall_messenger.hpp"
 #include "replay/plan/part_file.hpp"
+#include "replay/resume/resume.hpp"
 #include "replay/run/trace.hpp"
 #include "replay/run/workers.hpp"
 
@@ -37,6 +38,8 @@ constexpr Rank most_local_ranks_unasked = 2048;
 constexpr double preemption_worth_a_note = 0.3;
 /// A loss takes up to 8 s to notice, and a failed rank must be gone within 10.
 constexpr std::chrono::seconds longest_close{1};
+/// For local ranks that take checkpoints. It is what `landfall run --restart` allows.
+constexpr unsigned local_restarts = 10;
 
 struct ReplayArguments : GraphArguments {
   fs::path trace;
@@ -45,10 +48,15 @@ struct ReplayArguments : GraphArguments {
   std::string queue = "plain";
   bool short_slice = true;
   launch::Paths paths;
+  std::optional<double> checkpoint_seconds;
+  std::string checkpoint_dir;
   /// Set for the ranks that `replay` starts: where they leave their progress and their report.
   fs::path outbox;
 
   [[nodiscard]] bool is_prepared() const { return fs::is_directory(path); }
+  [[nodiscard]] bool takes_checkpoints(bool job_recovers) const {
+    return checkpoint_seconds ? *checkpoint_seconds > 0 : job_recovers || !checkpoint_dir.empty();
+  }
 };
 
 /// "run.json" gives "run.3.json".
@@ -144,6 +152,16 @@ std::jthread exit_soon(const std::string& cause) {
   });
 }
 
+replay::ResumeOptions resume_options(const ReplayArguments& arguments, Rank ranks_on_host) {
+  replay::ResumeOptions options{
+      .folder = arguments.checkpoint_dir,
+      .load_part = [=](Rank part) { return load_part(arguments, part, ranks_on_host); },
+      .on_news = [](const std::string& line) { std::cerr << "replay: " + line + '\n'; }};
+  if (arguments.checkpoint_seconds)
+    options.interval = std::chrono::duration<double>(*arguments.checkpoint_seconds);
+  return options;
+}
+
 void run_part(const ReplayArguments& arguments, const Options& job) {
   std::jthread deadline;
   replay::ReplayOptions options;
@@ -155,7 +173,7 @@ void run_part(const ReplayArguments& arguments, const Options& job) {
     options.trace_path = trace_of_rank(arguments.trace, job.rank);
     require_writable(options.trace_path);
   }
-  const replay::Part part = load_part(arguments, job.rank, ranks_on_host);
+  replay::Part part = load_part(arguments, job.rank, ranks_on_host);
 
   if (!arguments.outbox.empty()) {
     options.on_progress =
@@ -172,11 +190,21 @@ void run_part(const ReplayArguments& arguments, const Options& job) {
   if (arguments.queue == "cooperating") {
     scheduler.cooperate([&] { return messenger.make_idle_wait(); });
   }
-  run_part(part, messenger, scheduler, options);
+  if (arguments.takes_checkpoints(job.recovers)) {
+    run_with_checkpoints(std::move(part), messenger, scheduler, options,
+                         resume_options(arguments, ranks_on_host));
+  } else {
+    run_part(part, messenger, scheduler, options);
+  }
 }
 
 void run_as_rank(ReplayArguments arguments, const Options& job) {
-  if (arguments.ranks != 0 && arguments.ranks != job.size) {
+  // With checkpoints, a rank can run several parts.
+  const bool may_have_more_parts = arguments.takes_checkpoints(job.recovers);
+  if (arguments.ranks == 0 && arguments.is_prepared() && may_have_more_parts)
+    arguments.ranks = std::max(job.size, read_prepared(arguments, job.rank).totals.machine.ranks);
+  if (arguments.ranks == 0) arguments.ranks = job.size;
+  if (arguments.ranks < job.size || (arguments.ranks > job.size && !may_have_more_parts)) {
     throw std::invalid_argument(
         fmt::format("--ranks is {}, but this job has {} ranks", arguments.ranks, job.size));
   }
@@ -184,7 +212,6 @@ void run_as_rank(ReplayArguments arguments, const Options& job) {
     throw std::invalid_argument("a rank cannot shape its job's paths: give that to `landfall run`");
   }
   if (!arguments.short_slice) launch::ignore_slice_requests();
-  arguments.ranks = job.size;
   arguments.on_star = job.interface == launch::Star::interface;
   run_part(arguments, job);
 }
@@ -203,6 +230,8 @@ launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, const
   add("worker-class", arguments.worker_class);
   add("short-slice", arguments.short_slice);
   add("queue", arguments.queue);
+  if (arguments.checkpoint_seconds) add("checkpoint-every", *arguments.checkpoint_seconds);
+  if (!arguments.checkpoint_dir.empty()) add("checkpoint-dir", arguments.checkpoint_dir);
   if (arguments.pin) add("pin", *arguments.pin);
   if (!arguments.trace.empty()) add("trace", (outbox / "trace").string());
   return command;
@@ -234,7 +263,8 @@ void run_local_ranks(const ReplayArguments& arguments) {
   int exit_code = 0;
   {
     const ProgressReader progress(outbox / "progress", totals.tasks);
-    exit_code = job.run(rank_command(arguments, ranks, outbox));
+    exit_code = job.run(rank_command(arguments, ranks, outbox),
+                        {.restarts = arguments.takes_checkpoints(false) ? local_restarts : 0});
   }
   // A rank that fails after the report is out has only failed to write its trace.
   if (std::ifstream report(outbox / "report"); report || exit_code == 0) {
@@ -284,6 +314,12 @@ void add_replay_command(CLI::App& app) {
   command.add_option("--queue", arguments->queue, "Whether idle workers sleep on the sockets")
       ->check(CLI::IsMember({"plain", "cooperating"}));
   command.add_option("--pin", arguments->pin, "Pin each worker to a core (yes or no)");
+  command
+      .add_option("--checkpoint-every", arguments->checkpoint_seconds,
+                  "Seconds between checkpoints, or 0 for none (default: 60 if the job can recover)")
+      ->check(CLI::Range(0.0, 1e9).description(""));
+  command.add_option("--checkpoint-dir", arguments->checkpoint_dir,
+                     "Keep checkpoints in this shared folder, and resume from it");
   launch::add_short_slice_option(command, arguments->short_slice);
   launch::add_path_options(command, arguments->paths);
   command.add_option("--outbox", arguments->outbox)->group("");

@@ -1,4 +1,5 @@
-# The graph runner, on the public interface alone: graph <- plan <- run, and messaging <- run.
+# The graph runner, on the public interface alone: graph <- plan <- run <- resume, and
+# messaging <- run.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_library(landfall_replay STATIC ${sources})
 target_include_directories(landfall_replay PUBLIC .. ${PROJECT_SOURCE_DIR}/src)

@@ -15,13 +15,16 @@ constexpr std::chrono::milliseconds revocation_head_start{250};
 
 }  // namespace
 
-void LandfallMessenger::on_failure(std::function<void(const Error&)> handler) {
-  // A rank with nothing else pending hears of a revocation when this subscription ends.
-  node_.subscribe(
+void on_revocation(const Channel& channel, std::function<void(const Error&)> handler) {
+  channel.subscribe(
       never_sent, {}, [](const Message&) {},
-      [handler](const Completion& ended) {
+      [handler = std::move(handler)](const Completion& ended) {
         if (ended.error.code == ErrorCode::revoked) handler(ended.error);
       });
+}
+
+void LandfallMessenger::on_failure(std::function<void(const Error&)> handler) {
+  on_revocation(node_, handler);
   node_.on_peer_event([handler = std::move(handler)](const PeerEvent& event) {
     if (event.kind != PeerEvent::Kind::lost) return;
     handler({ErrorCode::peer_lost, fmt::format("rank {}: {}", event.peer, event.cause)});

@@ -29,8 +29,13 @@ struct TimeReply {
 
 }  // namespace
 
-Team::Team(Messenger& messenger) : messenger_(messenger), rank_(messenger.rank()) {
-  Subtree tree{0, messenger.size()};
+Team::Team(Messenger& messenger, std::span<const Rank> members)
+    : messenger_(messenger),
+      members_(members.begin(), members.end()),
+      rank_(members.empty() ? messenger.rank()
+                            : std::ranges::find(members, messenger.rank()) - members.begin()),
+      size_(members.empty() ? messenger.size() : members.size()) {
+  Subtree tree{0, size_};
   while (tree.root != rank_) {
     parent_ = tree.root;
     for (const Subtree& child : children_of(tree)) {
@@ -53,13 +58,14 @@ std::vector<Team::Subtree> Team::children_of(Subtree tree) {
 }
 
 void Team::send(Rank destination, std::span<const std::byte> bytes) {
-  block_on_success(
-      [&](Callback done) { messenger_.send(destination, first_tag, bytes, 0, std::move(done)); });
+  block_on_success([&](Callback done) {
+    messenger_.send(member(destination), first_tag, bytes, 0, std::move(done));
+  });
 }
 
 Clock::time_point Team::receive(Rank source, std::span<std::byte> bytes) {
   return block_on_success([&](Callback done) {
-           messenger_.receive(source, first_tag, bytes, 0, std::move(done));
+           messenger_.receive(member(source), first_tag, bytes, 0, std::move(done));
          })
       .ready_at;
 }

@@ -29,7 +29,14 @@ class Team {
  public:
   static constexpr Tag first_tag = Tag{1} << 62;
 
-  explicit Team(Messenger& messenger);
+  /// Of all ranks, or of `members`, which are in rising order. Below, a rank is then a place in
+  /// that list.
+  explicit Team(Messenger& messenger, std::span<const Rank> members = {});
+
+  [[nodiscard]] bool leads() const { return rank_ == 0; }
+  /// The job's number for the rank at that place.
+  [[nodiscard]] Rank member(Rank place) const { return members_.empty() ? place : members_[place]; }
+  [[nodiscard]] Rank size() const { return size_; }
 
   void barrier() {
     broadcast(reduce(std::byte{}, [](std::byte&, std::byte) {}));
@@ -90,7 +97,9 @@ class Team {
   void tell_time(Rank child, const JobClock& clock);
 
   Messenger& messenger_;
+  std::vector<Rank> members_;
   Rank rank_;
+  Rank size_;
   Rank parent_ = 0;
   Rank subtree_size_;
   std::vector<Subtree> children_;

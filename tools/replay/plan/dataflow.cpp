@@ -1,6 +1,7 @@
 #include "replay/plan/dataflow.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace landfall::replay {
 namespace {
@@ -37,6 +38,11 @@ BlockIndex Dataflow::take_ready() {
   const BlockIndex task = ready_.top().index;
   ready_.pop();
   return task;
+}
+
+void Dataflow::hurry(Position position) {
+  hurried_before_ = position;
+  for (auto old = std::exchange(ready_, {}); !old.empty(); old.pop()) push_ready(old.top().index);
 }
 
 void Dataflow::handle_task_done(BlockIndex task, Actions& actions) {
@@ -111,9 +117,15 @@ bool Dataflow::next_fits() const {
          bytes_before_[next_task_ + 1] - bytes_before_[oldest_open_] <= window_.memory_bytes / 4;
 }
 
+void Dataflow::push_ready(BlockIndex task) {
+  const Part::Block& block = part_.blocks[task];
+  const std::int64_t head_start = block.position < hurried_before_ ? std::int64_t{1} << 32 : 0;
+  ready_.push({block.priority + head_start, task, task});
+}
+
 void Dataflow::satisfy(BlockIndex task, Actions& actions) {
   if (--missing_[task] != 0) return;
-  ready_.push({part_.blocks[task].priority, task, task});
+  push_ready(task);
   ++actions.ready_tasks;
 }
 

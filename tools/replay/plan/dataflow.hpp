@@ -56,6 +56,8 @@ class Dataflow {
 
   void start(Actions& actions) { admit(actions); }
   BlockIndex take_ready();
+  /// From now on, ready tasks before `position` run ahead of all others.
+  void hurry(Position position);
   void handle_task_done(BlockIndex task, Actions& actions);
   void handle_received(BlockIndex block, Actions& actions);
   void handle_sent(Actions::Send send, Actions& actions);
@@ -82,6 +84,7 @@ class Dataflow {
 
   void admit(Actions& actions);
   [[nodiscard]] bool next_fits() const;
+  void push_ready(BlockIndex task);
   void satisfy(BlockIndex task, Actions& actions);
   void publish(BlockIndex block, Actions& actions);
   void use(BlockIndex block, Actions& actions);
@@ -101,6 +104,7 @@ class Dataflow {
   std::priority_queue<Entry> sends_by_need_;  ///< Its top is never done.
   std::priority_queue<Entry> capped_sends_;
 
+  Position hurried_before_ = 0;
   BlockIndex oldest_open_ = 0;
   BlockIndex next_task_ = 0;
   BlockIndex next_incoming_;

@@ -7,11 +7,13 @@ void RelayedBlocks::publish(Tag tag, ConstBuffer block, std::uint32_t consumers)
     const std::scoped_lock lock(mutex_);
     published_[tag].consumers_left = consumers;
   }
+  ++pending_;
   store_.publish(tag, block, [this, tag](Completion released) {
     std::unique_lock lock(mutex_);
     Callback last = std::move(published_.extract(tag).mapped().on_release);
     lock.unlock();
     if (last) last(std::move(released));
+    --pending_;
   });
 }
 
@@ -29,11 +31,13 @@ void RelayedBlocks::await_consumer(Rank consumer, Tag tag, Callback callback) {
 }
 
 void RelayedBlocks::get(Rank owner, Tag tag, std::int32_t priority, Store::GetCallback callback) {
+  ++pending_;
   store_.get(owner, tag,
              [this, callback = std::move(callback)](Completion done, Pinned block) mutable {
                // If this send fails, the owner is lost, which the run hears of by itself.
                if (done.ok()) messenger_.send(done.peer, done.tag, {}, 0, [](const Completion&) {});
                callback(std::move(done), std::move(block));
+               --pending_;
              },
              {.priority = priority});
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include <absl/container/flat_hash_map.h>
@@ -22,6 +23,8 @@ class RelayedBlocks {
   /// Completes when `consumer` has the block. The last also waits until the block is free.
   void await_consumer(Rank consumer, Tag tag, Callback callback);
   void get(Rank owner, Tag tag, std::int32_t priority, Store::GetCallback callback);
+  /// Whether the store has run all its callbacks, as it does once its channel is revoked.
+  [[nodiscard]] bool is_idle() const { return pending_ == 0; }
 
  private:
   struct Published {
@@ -31,6 +34,7 @@ class RelayedBlocks {
 
   Messenger& messenger_;
   Store store_;
+  std::atomic<std::uint32_t> pending_{0};
   std::mutex mutex_;
   absl::flat_hash_map<Tag, Published> published_;
 };

@@ -51,6 +51,19 @@ std::string workers_text(const WorkerTime& time) {
       percent(time.overhead, all), percent(time.overrun, all));
 }
 
+std::string checkpoints_text(const Report& report) {
+  std::string text;
+  if (report.checkpoints > 0)
+    text += fmt::format("saved     {}\n", counted(report.checkpoints, "checkpoint"));
+  if (report.recoveries > 0 || report.resumed_tasks > 0) {
+    text +=
+        fmt::format("resumed   {}, last with {} done\n",
+                    report.recoveries > 0 ? counted(report.recoveries, "time") : "from the folder",
+                    counted(report.resumed_tasks, "task"));
+  }
+  return text;
+}
+
 }  // namespace
 
 WorkerTime& WorkerTime::operator+=(const WorkerTime& other) {
@@ -108,7 +121,10 @@ nlohmann::ordered_json to_json(const Report& report) {
                {"page_faults", report.page_faults},
                {"peak_rss_mb", report.peak_rss_mb},
                {"max_sockets", report.max_sockets},
-               {"max_in_flight", report.max_in_flight}});
+               {"max_in_flight", report.max_in_flight},
+               {"checkpoints", report.checkpoints},
+               {"recoveries", report.recoveries},
+               {"resumed_tasks", report.resumed_tasks}});
   return json;
 }
 
@@ -139,13 +155,13 @@ std::string summary(const Report& report) {
              "records   {}\n"
              "workers   {}\n"
              "per rank  at most {:.2f} cores for progress, {:.0f} MiB, {} and {} in flight\n"
-             "digest    {:016x}\n",
+             "{}digest    {:016x}\n",
              seconds_text(report.seconds),
              bound > 0 ? fmt::format(" = {:.2f} x the bound", report.seconds / bound) : "",
              seconds_text(report.startup_seconds), records_text(report),
              workers_text(report.worker_time), report.progress_cores_max, report.peak_rss_mb,
              counted(report.max_sockets, "socket"), counted(report.max_in_flight, "transfer"),
-             report.digest);
+             checkpoints_text(report), report.digest);
 }
 
 }  // namespace landfall::replay

@@ -47,6 +47,13 @@ struct Report {
   double peak_rss_mb = 0;
   std::uint32_t max_sockets = 0;
   std::uint32_t max_in_flight = 0;  ///< Sends and receives posted and not complete.
+  std::uint64_t checkpoints = 0;
+  std::uint64_t recoveries = 0;
+  /// The tasks that the last recovery, or a start from a folder, did not have to run again.
+  std::uint64_t resumed_tasks = 0;
+  /// The part of `seconds` before the last recovery. The figures of records, workers and progress
+  /// threads leave it out.
+  double earlier_seconds = 0;
 };
 
 nlohmann::ordered_json to_json(const Totals& totals);

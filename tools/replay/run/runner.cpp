@@ -70,15 +70,21 @@ Error no_memory() {
 }  // namespace
 
 Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Scheduler& scheduler,
-               Failure& failure)
+               Failure& failure, Resumption resumption)
     : part_(part),
       messenger_(messenger),
       scheduler_(scheduler),
       failure_(failure),
+      resumption_(std::move(resumption)),
       dataflow_(part, window),
-      pool_(bytes_to_warm(part, window, messenger.store_channel() != nullptr)),
+      tally_{.digest = resumption_.digest},
+      pool_(resumption_.warms_memory
+                ? bytes_to_warm(part, window, messenger.store_channel() != nullptr)
+                : 0),
       memory_(part.blocks.size()),
       checked_(part.blocks.size()) {
+  if (resumption_.cut_spacing != 0)
+    cuts_.emplace(part, resumption_.start, resumption_.cut_spacing, window.memory_bytes);
   const Channel* const channel = messenger.store_channel();
   if (channel == nullptr || std::ranges::count(part.blocks, 1U, &Part::Block::is_relayed) == 0)
     return;
@@ -111,10 +117,21 @@ Tally Runner::tally() {
   return tally_;
 }
 
+void Runner::hurry_to(Position cut) {
+  const std::lock_guard lock(mutex_);
+  dataflow_.hurry(cut);
+}
+
+void Runner::pass_cut(Position cut) {
+  const std::lock_guard lock(mutex_);
+  for (const BlockIndex block : cuts_->pass(cut)) release(block);
+}
+
 void Runner::run_most_urgent(unsigned worker) {
   if (failure_.raised()) return;
   try {
-    run_task(take_task(), worker);
+    const BlockIndex task = take_task();
+    task < resumption_.given.size() ? restore_block(task) : run_task(task, worker);
   } catch (const std::bad_alloc&) {
     fail(no_memory());
   }
@@ -146,18 +163,41 @@ void Runner::run_task(BlockIndex task, unsigned worker) {
   std::memcpy(memory_[task].data(), &stamp, sizeof(stamp));
   scheduler_.note_task(worker, nanoseconds(stamp.due_ns - begin_ns), cpu);
   if (!spans_.empty()) spans_[task] = {begin_ns, stamp.due_ns, worker};
-  if (is_relayed(task)) {
-    relays_->publish(block.position, memory_[task],
-                     part_.tasks[task].sends_end - part_.sends_begin(task));
-  }
+  publish_if_relayed(task);
   advance([&](Actions& actions) {
-    tally_.digest += common::mix(value);
+    note_done(task, common::mix(value));
     tally_.last_task_ns = std::max(tally_.last_task_ns, stamp.due_ns);
     tally_.work += work;
     tally_.task_cpu += cpu;
     tally_.task_wall += nanoseconds(stamp.due_ns - begin_ns);
     dataflow_.handle_task_done(task, actions);
   });
+}
+
+void Runner::restore_block(BlockIndex task) {
+  const Pinned saved = std::exchange(resumption_.given[task], {});
+  if (saved.size() != memory_[task].size()) {
+    return fail({ErrorCode::bad_checkpoint,
+                 fmt::format("the checkpoint has {} bytes for the block of task {}, which has {}",
+                             saved.size(), part_.blocks[task].task_id, memory_[task].size())});
+  }
+  std::ranges::copy(saved, memory_[task].begin());
+  publish_if_relayed(task);
+  advance([&](Actions& actions) {
+    note_done(task, 0);
+    dataflow_.handle_task_done(task, actions);
+  });
+}
+
+void Runner::publish_if_relayed(BlockIndex task) {
+  if (!is_relayed(task)) return;
+  relays_->publish(part_.blocks[task].position, memory_[task],
+                   part_.tasks[task].sends_end - part_.sends_begin(task));
+}
+
+void Runner::note_done(BlockIndex task, std::uint64_t digest) {
+  tally_.digest += digest;
+  if (cuts_ && cuts_->handle_task_done(task, digest)) scheduler_.alert();
 }
 
 /// A block's first consumer on this rank checks all of it. Returns a hash of the inputs' values.
@@ -187,9 +227,11 @@ void Runner::handle_received(BlockIndex block, const Completion& done) {
   const std::int64_t ready_ns = clock_.ns(done.ready_at);
   // The stamp is not verified yet, and a corrupt one must not cause an overflow.
   const std::int64_t due_ns = std::max<std::int64_t>(stamp_of(bytes_of(block)).due_ns, 0);
-  if (!spans_.empty()) spans_[block] = {due_ns, ready_ns};
+  // A restored block was stamped by another run's clock.
+  const bool is_timed = part_.blocks[block].position >= resumption_.start;
+  if (!spans_.empty() && is_timed) spans_[block] = {due_ns, ready_ns};
   advance([&](Actions& actions) {
-    if (part_.blocks[block].bytes <= max_record_bytes) {
+    if (is_timed && part_.blocks[block].bytes <= max_record_bytes) {
       tally_.record_waits.add(ready_ns - due_ns);
       tally_.callback_waits.add(called_ns - due_ns);
     }
@@ -210,7 +252,9 @@ void Runner::advance(Step step) {
   try {
     std::unique_lock lock(mutex_);
     step(actions);
-    for (const BlockIndex block : actions.releases) release(block);
+    for (const BlockIndex block : actions.releases) {
+      if (!cuts_ || !cuts_->keeps(block)) release(block);
+    }
     for (const BlockIndex block : actions.receives) allocate(block);
     const bool finished = dataflow_.finished();
     lock.unlock();
@@ -241,7 +285,11 @@ void Runner::post_receive(BlockIndex incoming) {
   if (is_relayed(incoming)) {
     relays_->get(block.source, block.position, block.priority,
                  [this, incoming](const Completion& done, Pinned pinned) {
-                   pins_[incoming] = std::move(pinned);
+                   if (is_pinned(incoming)) {
+                     pins_[incoming] = std::move(pinned);
+                   } else {
+                     std::ranges::copy(pinned, memory_[incoming].begin());
+                   }
                    handle_received(incoming, done);
                  });
   } else {

@@ -10,6 +10,7 @@
 #include "replay/messaging/team.hpp"
 #include "replay/plan/dataflow.hpp"
 #include "replay/run/adaptive_mutex.hpp"
+#include "replay/run/cuts.hpp"
 #include "replay/run/failure.hpp"
 #include "replay/run/relayed_blocks.hpp"
 #include "replay/run/scheduler.hpp"
@@ -31,6 +32,16 @@ struct Tally {
   Waits callback_waits{};
 };
 
+/// What a run that saves or restores checkpoints adds to its part.
+struct Resumption {
+  Position start = 0;  ///< The cut that it starts from.
+  /// The blocks of the part's first tasks, which ran before that cut.
+  std::vector<Pinned> given{};
+  std::uint64_t digest = 0;  ///< This rank's share of the tasks before that cut.
+  Position cut_spacing = 0;  ///< 0: there are no cuts.
+  bool warms_memory = true;
+};
+
 /// Drives one part's `Dataflow` with real workers, memory and messages. Only workers take its lock.
 ///
 /// Call `post_receives`, then `start`, then wait for `finished` or a failure. Before destroying
@@ -38,7 +49,7 @@ struct Tally {
 class Runner final : private TaskSource {
  public:
   Runner(const Part& part, const Window& window, Messenger& messenger, Scheduler& scheduler,
-         Failure& failure);
+         Failure& failure, Resumption resumption);
 
   void record_spans() { spans_.resize(part_.blocks.size()); }
   void post_receives(const JobClock& clock);
@@ -46,6 +57,20 @@ class Runner final : private TaskSource {
 
   [[nodiscard]] bool finished();
   [[nodiscard]] std::uint32_t tasks_done();
+  [[nodiscard]] bool awaits_store() const { return relays_ && !relays_->is_idle(); }
+
+  /// Calls `use(cuts)` under the lock.
+  auto with_cuts(const auto& use) {
+    const std::lock_guard lock(mutex_);
+    return use(cuts_.value());
+  }
+  /// Has the tasks before the cut run first.
+  void hurry_to(Position cut);
+  /// Frees what was kept only for the cuts up to this one.
+  void pass_cut(Position cut);
+  /// Of a block that is in use, or that a cut keeps.
+  [[nodiscard]] std::span<const std::byte> bytes_of(BlockIndex block) const;
+
   // Once finished:
   [[nodiscard]] Tally tally();
   [[nodiscard]] const std::vector<Span>& spans() const { return spans_; }
@@ -54,6 +79,9 @@ class Runner final : private TaskSource {
   void run_most_urgent(unsigned worker) override;
   BlockIndex take_task();
   void run_task(BlockIndex task, unsigned worker);
+  void restore_block(BlockIndex task);
+  void publish_if_relayed(BlockIndex task);
+  void note_done(BlockIndex task, std::uint64_t digest);
   std::uint64_t read_inputs(BlockIndex task, TaskClock& task_clock);
   void handle_received(BlockIndex block, const Completion& done);
   void handle_sent(Actions::Send send, const Completion& done);
@@ -68,23 +96,26 @@ class Runner final : private TaskSource {
   [[nodiscard]] bool is_relayed(BlockIndex block) const {
     return relays_ && part_.blocks[block].is_relayed != 0;
   }
-  /// Whether its memory is the store's, and not the pool's.
+  /// Whether its memory is the store's, and not the pool's. A block from another part on this rank
+  /// is copied, since a pin would keep that part's sends from ending.
   [[nodiscard]] bool is_pinned(BlockIndex block) const {
-    return is_relayed(block) && part_.is_incoming(block);
+    return is_relayed(block) && part_.is_incoming(block) &&
+           part_.blocks[block].source != part_.rank;
   }
-  [[nodiscard]] std::span<const std::byte> bytes_of(BlockIndex block) const;
   void fail(const Error& error);
 
   const Part& part_;
   Messenger& messenger_;
   Scheduler& scheduler_;
   Failure& failure_;
+  Resumption resumption_;
   std::optional<RelayedBlocks> relays_;
   JobClock clock_;
   std::uint32_t first_ready_tasks_ = 0;
 
   AdaptiveMutex mutex_;
   Dataflow dataflow_;
+  std::optional<Cuts> cuts_;
   Tally tally_;
   BlockPool pool_;  ///< Used under `mutex_`, so that no worker ever sleeps on the pool's own lock.
 

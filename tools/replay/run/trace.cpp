@@ -52,6 +52,7 @@ void write_trace(const std::filesystem::path& path, const Part& part,
   for (BlockIndex index = 0; index < spans.size(); ++index) {
     const Part::Block& block = part.blocks[index];
     const Span& span = spans[index];
+    if (span.end_ns == 0) continue;  // It came from a checkpoint.
     const std::string details = fmt::format(
         R"("pid":{},"ts":{:.3f},"args":{{"task":{},"bytes":{},"priority":{}}})", part.rank + 1,
         us(span.begin_ns - start_ns), block.task_id, block.bytes, block.priority);

@@ -1,0 +1,257 @@
+#include "replay/run/cuts.hpp"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <map>
+#include <random>
+#include <set>
+
+#include "replay/plan/dataflow.hpp"
+#include "replay/plan/plan.hpp"
+#include "replay/resume/remainder.hpp"
+#include "tests/bootstrap/property.hpp"
+#include "tests/replay/graphs.hpp"
+
+namespace landfall::replay {
+namespace {
+
+constexpr Rank part_count = 5;
+
+/// A block of a part, by the position of its task.
+using Saved = std::set<std::pair<Rank, Position>>;
+
+struct Checkpoint {
+  Position cut = 0;
+  Saved blocks{};
+  std::uint64_t digest = 0;  ///< The sum of one more than each earlier task's position.
+};
+
+/// One view of a job, without threads. Tasks, transfers and votes happen in a random order.
+class Model {
+ public:
+  Model(const std::vector<Part>& parts, const std::vector<Rank>& owners, const Checkpoint& from,
+        Position spacing, const Window& window, unsigned seed)
+      : first_digest_(from.digest), last_(from), random_(seed) {
+    Saved given;
+    for (const Rank rank : std::set(owners.begin(), owners.end())) {
+      std::vector<const Part*> own;
+      for (const Part& part : parts) {
+        if (owners[part.rank] == rank) own.push_back(&part);
+      }
+      Member& member =
+          members_.emplace_back(remainder_of(own, owners, from.cut), from.cut, spacing, window);
+      for (BlockIndex task = 0; task < member.rest.given; ++task)
+        given.insert(member.name_of(task));
+      Actions actions;
+      member.dataflow.start(actions);
+      act(member, actions);
+    }
+    RC_ASSERT(given == from.blocks);
+  }
+
+  /// Returns false once nothing is left to happen.
+  bool step() {
+    if (events_.empty()) return false;
+    std::swap(events_[random_() % events_.size()], events_.back());
+    const auto event = std::move(events_.back());
+    events_.pop_back();
+    event();
+    if (random_() % 4 == 0) due_ == 0 ? vote() : save();
+    return true;
+  }
+
+  [[nodiscard]] const Checkpoint& last() const { return last_; }
+  [[nodiscard]] std::uint64_t digest() const { return first_digest_ + digest_; }
+  [[nodiscard]] bool finished() const {
+    return std::ranges::all_of(members_, [](const Member& one) { return one.dataflow.finished(); });
+  }
+
+ private:
+  struct Member {
+    Member(Remainder own, Position start, Position spacing, const Window& window)
+        : rest(std::move(own)),
+          dataflow(rest.part, window),
+          cuts(rest.part, start, spacing, window.memory_bytes) {}
+
+    [[nodiscard]] std::pair<Rank, Position> name_of(BlockIndex block) const {
+      return {rest.origins[block], rest.part.blocks[block].position};
+    }
+
+    Remainder rest;
+    Dataflow dataflow;
+    Cuts cuts;
+    std::set<BlockIndex> in_memory;
+  };
+  struct Queues {
+    std::deque<std::function<void()>> sends;
+    std::deque<std::function<void()>> receives;
+  };
+
+  void act(Member& member, const Actions& actions) {
+    const Part& part = member.rest.part;
+    const auto event = [this, &member](auto handle) {
+      return [this, &member, handle] {
+        Actions next;
+        handle(member, next);
+        act(member, next);
+      };
+    };
+    for (const BlockIndex block : actions.releases) {
+      if (!member.cuts.keeps(block)) member.in_memory.erase(block);
+    }
+    events_.insert(events_.end(), actions.ready_tasks,
+                   event([this](Member& self, Actions& next) { run_task(self, next); }));
+    for (const Actions::Send send : actions.sends) {
+      post({part.rank, part.sends[send.index].destination, part.blocks[send.block].position},
+           &Queues::sends,
+           event([send](Member& self, Actions& next) { self.dataflow.handle_sent(send, next); }));
+    }
+    for (const BlockIndex block : actions.receives) {
+      post({part.blocks[block].source, part.rank, part.blocks[block].position}, &Queues::receives,
+           event([block](Member& self, Actions& next) {
+             self.in_memory.insert(block);
+             self.dataflow.handle_received(block, next);
+           }));
+    }
+  }
+
+  void post(std::tuple<Rank, Rank, Position> route, auto side, std::function<void()> on_match) {
+    Queues& queues = routes_[route];
+    (queues.*side).push_back(std::move(on_match));
+    if (queues.sends.empty() || queues.receives.empty()) return;
+    for (auto* queue : {&queues.sends, &queues.receives}) {
+      events_.push_back(std::move(queue->front()));
+      queue->pop_front();
+    }
+  }
+
+  void run_task(Member& member, Actions& actions) {
+    const BlockIndex task = member.dataflow.take_ready();
+    for (const BlockIndex input : member.rest.part.inputs_of(task))
+      RC_ASSERT(member.in_memory.contains(input));
+    member.in_memory.insert(task);
+    const std::uint64_t digest = task < member.rest.given ? 0 : member.name_of(task).second + 1;
+    digest_ += digest;
+    member.cuts.handle_task_done(task, digest);
+    member.dataflow.handle_task_done(task, actions);
+  }
+
+  void vote() {
+    if (!on_all([](const Cuts& cuts) { return cuts.any_left() && cuts.has_reached_next(); }))
+      return;
+    Position cut = UINT32_MAX;
+    bool can_save = random_() % 3 != 0;
+    for (Member& member : members_) {
+      const Cuts::Offer offer = member.cuts.offer();
+      cut = std::min(cut, offer.furthest);
+      can_save &= offer.can_save;
+    }
+    if (!can_save) return pass(cut);
+    due_ = cut;
+    for (Member& member : members_) member.dataflow.hurry(cut);
+  }
+
+  void save() {
+    if (!on_all([this](const Cuts& cuts) { return cuts.has_completed(due_); })) return;
+    last_ = {.cut = due_, .digest = first_digest_};
+    for (const Member& member : members_) {
+      last_.digest += member.cuts.digest_before(due_);
+      for (BlockIndex block = 0; block < member.rest.origins.size(); ++block) {
+        if (!member.cuts.crossings()[block].crosses(due_)) continue;
+        RC_ASSERT(member.in_memory.contains(block));
+        last_.blocks.insert(member.name_of(block));
+      }
+    }
+    pass(std::exchange(due_, 0));
+  }
+
+  void pass(Position cut) {
+    for (Member& member : members_) {
+      for (const BlockIndex block : member.cuts.pass(cut)) member.in_memory.erase(block);
+    }
+  }
+
+  [[nodiscard]] bool on_all(const std::function<bool(const Cuts&)>& holds) const {
+    return std::ranges::all_of(members_, holds, &Member::cuts);
+  }
+
+  Position due_ = 0;
+  std::uint64_t first_digest_;
+  std::uint64_t digest_ = 0;
+  Checkpoint last_;
+  std::mt19937 random_;
+  std::deque<Member> members_;
+  std::vector<std::function<void()>> events_;
+  std::map<std::tuple<Rank, Rank, Position>, Queues> routes_;
+};
+
+template <typename T>
+T any_in(T least, T beyond) {
+  return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<T>(least, beyond));
+}
+
+void run_through_faults() {
+  const Graph graph = arbitrary_graph();
+  const Plan plan(graph, {.ranks = part_count});
+  std::vector<Part> parts;
+  for (Rank rank = 0; rank < part_count; ++rank) parts.push_back(plan.part(rank));
+
+  Checkpoint checkpoint;
+  for (unsigned faults = 12;; --faults) {
+    std::vector<Rank> owners(part_count);
+    for (Rank& owner : owners) owner = any_in<Rank>(0, part_count);
+    for (const Rank owner : std::vector(owners)) owners[owner] = owner;
+    const Window window{.memory_bytes = *rc::gen::element<std::uint64_t>(1, 200'000, 1 << 30),
+                        .receives = *rc::gen::element<std::uint32_t>(1, 1000)};
+    Model model(parts, owners, checkpoint, any_in<Position>(1, 12), window, any_in(0U, 1000U));
+    auto steps = faults == 0 ? UINT32_MAX : any_in<std::uint32_t>(0, 200);
+    while (steps > 0 && model.step()) --steps;
+    checkpoint = model.last();
+    RC_ASSERT(checkpoint.digest == std::uint64_t{checkpoint.cut} * (checkpoint.cut + 1) / 2);
+    if (steps == 0) continue;
+    RC_ASSERT(model.finished());
+    RC_ASSERT(model.digest() == std::uint64_t{graph.size()} * (graph.size() + 1) / 2);
+    if (faults == 0) return;
+  }
+}
+
+TEST(Cuts, EachTaskCountsOnceThroughAnyFaultsAndDealings) {
+  test::expect_property(run_through_faults);
+}
+
+TEST(Cuts, ATaskOfLowPriorityDelaysNoCheckpoint) {
+  // Nothing waits for task 0, so it would run last.
+  const Graph graph = graph_of("0,0,1,0,\n1,0,9,0,\n2,0,9,0,1\n3,0,9,0,2\n4,0,9,0,3\n");
+  const Part part = Plan(graph, {}).part(0);
+  Dataflow dataflow(part, {});
+  Cuts cuts(part, 0, 2, 0);
+  Actions actions;
+  dataflow.start(actions);
+  const auto run_task = [&] {
+    const BlockIndex task = dataflow.take_ready();
+    dataflow.handle_task_done(task, actions);
+    return cuts.handle_task_done(task, 0);
+  };
+  EXPECT_FALSE(run_task());
+  EXPECT_TRUE(run_task() && cuts.has_reached_next());
+  EXPECT_FALSE(cuts.has_completed(2));
+  dataflow.hurry(2);
+  EXPECT_TRUE(run_task() && cuts.has_completed(2));
+}
+
+TEST(Cuts, ARankThatIsFarAheadGivesUpCutsAndNotItsMemory) {
+  const Graph graph = graph_of("0,0,0,100,\n1,0,0,100,0\n2,0,0,100,1\n3,0,0,100,2\n4,0,0,0,3\n");
+  const Part part = Plan(graph, {}).part(0);
+  Cuts cuts(part, 0, 1, 200);
+  for (BlockIndex task = 0; task < 5; ++task) cuts.handle_task_done(task, 0);
+  EXPECT_TRUE(cuts.keeps(0) && cuts.keeps(1));
+  EXPECT_FALSE(cuts.keeps(2) || cuts.keeps(3));
+
+  EXPECT_THAT(cuts.offer(), testing::FieldsAre(2, true));
+  EXPECT_THAT(cuts.pass(2), testing::UnorderedElementsAre(0, 1));
+  EXPECT_THAT(cuts.offer(), testing::FieldsAre(4, false));
+}
+
+}  // namespace
+}  // namespace landfall::replay

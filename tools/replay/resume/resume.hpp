@@ -1,0 +1,31 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <string>
+
+#include "replay/messaging/landfall_messenger.hpp"
+#include "replay/run/replay.hpp"
+
+namespace landfall::replay {
+
+struct ResumeOptions {
+  /// From the end of one checkpoint to the start of the next.
+  std::chrono::duration<double> interval{60};
+  std::string folder{};  ///< Empty: checkpoints are kept in other hosts' memory.
+  /// Gives a part that this rank takes over.
+  std::function<Part(Rank)> load_part{};
+  /// Called on one rank with a line about each checkpoint and each recovery.
+  std::function<void(const std::string&)> on_news{};
+};
+
+/// As `run_part`, but it takes checkpoints, and after a fault it goes on from the last one with the
+/// ranks of the next view. The job may have fewer ranks than the graph has parts. `on_report` runs
+/// on the view's lowest rank, and a second time if that dies at the very end.
+///
+/// It aborts the job if a block is wrong, or if a checkpoint in the folder cannot be used. It
+/// throws `Exception` if this process gets no next view.
+void run_with_checkpoints(Part own, LandfallMessenger& messenger, Scheduler& scheduler,
+                          const ReplayOptions& options, const ResumeOptions& resume);
+
+}  // namespace landfall::replay

@@ -1,0 +1,72 @@
+#include "replay/resume/saver.hpp"
+
+namespace landfall::replay {
+
+void Saver::run(const Remainder& rest, const std::vector<PartId>& parts, std::uint64_t digest,
+                std::chrono::duration<double> interval,
+                const std::function<void(Position, const Error&)>& on_save) {
+  Runner& runner = attempt_.runner();
+  const auto& crossings = *runner.with_cuts([](const Cuts& cuts) { return &cuts.crossings(); });
+  next_incoming_ = rest.part.tasks.size();
+  for (Clock::time_point last_save = Clock::now();
+       runner.with_cuts(std::mem_fn(&Cuts::any_left));) {
+    attempt_.wait_until([&] { return runner.with_cuts(std::mem_fn(&Cuts::has_reached_next)); });
+    const Cuts::Offer offer = runner.with_cuts(std::mem_fn(&Cuts::offer));
+    votes_ = {offer.furthest, offer.can_save, Clock::now() - last_save < interval};
+    await([this](Callback done) {
+      view_.collectives().allreduce(votes_, Reduce::min, std::move(done));
+    });
+
+    const Position cut = votes_[furthest];
+    if (votes_[can_save] != 0 && votes_[is_early] == 0) {
+      runner.hurry_to(cut);
+      attempt_.wait_until([&] {
+        return runner.with_cuts([cut](const Cuts& cuts) { return cuts.has_completed(cut); });
+      });
+      digests_[0] =
+          digest + runner.with_cuts([cut](const Cuts& cuts) { return cuts.digest_before(cut); });
+      std::vector<SavedBlock> blocks;
+      blocks.reserve(parts.size() + crossing_.size());
+      for (const PartId part : parts)
+        blocks.push_back({part, digest_key, std::span(&digests_.at(blocks.empty() ? 0 : 1), 1)});
+      advance_to(cut, rest, crossings);
+      for (const BlockIndex block : crossing_) {
+        blocks.push_back(
+            {rest.origins[block], rest.part.blocks[block].position, runner.bytes_of(block)});
+      }
+      on_save(cut, await([&](Callback done) {
+                checkpoints_.save(cut, std::move(blocks), std::move(done));
+              }));
+      last_save = Clock::now();
+    }
+    runner.pass_cut(cut);
+  }
+}
+
+/// Throws any error but `bad_checkpoint`, which costs only that checkpoint.
+Error Saver::await(const std::function<void(Callback)>& post) {
+  is_waiting_ = true;
+  post([this, &scheduler = scheduler_](Completion done) {
+    error_ = std::move(done.error);
+    is_waiting_ = false;
+    scheduler.alert();
+  });
+  attempt_.wait_until([this] { return !is_waiting_; });
+  if (error_ && error_.code != ErrorCode::bad_checkpoint)
+    throw Exception(error_.code, error_.message);
+  return error_;
+}
+
+void Saver::advance_to(Position cut, const Remainder& rest,
+                       const std::vector<Crossing>& crossings) {
+  const auto take = [&](BlockIndex& next, std::size_t end) {
+    for (; next < end && crossings[next].from < cut; ++next) {
+      if (crossings[next].crosses(cut)) crossing_.push_back(next);
+    }
+  };
+  std::erase_if(crossing_, [&](BlockIndex block) { return !crossings[block].crosses(cut); });
+  take(next_own_, rest.part.tasks.size());
+  take(next_incoming_, rest.part.blocks.size());
+}
+
+}  // namespace landfall::replay

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <chrono>
+#include <vector>
+
+#include "landfall/checkpoints.hpp"
+#include "replay/resume/remainder.hpp"
+#include "replay/run/attempt.hpp"
+
+namespace landfall::replay {
+
+/// Takes the checkpoints of one attempt, from the thread that waits for it. Workers go on
+/// meanwhile.
+///
+/// At each cut the ranks vote, and they save the furthest that all have reached if one is due.
+class Saver {
+ public:
+  /// A block's key is its position. Under this one, a part has a share of the digest so far.
+  static constexpr BlockKey digest_key = UINT64_MAX;
+
+  Saver(Checkpoints& checkpoints, View view, Attempt& attempt, Scheduler& scheduler)
+      : checkpoints_(checkpoints),
+        view_(std::move(view)),
+        attempt_(attempt),
+        scheduler_(scheduler) {}
+
+  /// Returns once the last cut is behind all ranks. `parts` are this rank's, and `digest` is what
+  /// it has restored of theirs. `on_save` hears of each try.
+  void run(const Remainder& rest, const std::vector<PartId>& parts, std::uint64_t digest,
+           std::chrono::duration<double> interval,
+           const std::function<void(Position, const Error&)>& on_save);
+  /// After a failure, neither this nor the attempt may go while it is true.
+  [[nodiscard]] bool is_waiting() const { return is_waiting_; }
+
+ private:
+  /// Merged by taking the least of each.
+  enum Vote : std::uint8_t { furthest, can_save, is_early, vote_count };
+
+  Error await(const std::function<void(Callback)>& post);
+  void advance_to(Position cut, const Remainder& rest, const std::vector<Crossing>& crossings);
+
+  Checkpoints& checkpoints_;
+  View view_;
+  Attempt& attempt_;
+  Scheduler& scheduler_;
+
+  std::vector<BlockIndex> crossing_;  ///< The blocks that cross the last cut saved.
+  BlockIndex next_own_ = 0;
+  BlockIndex next_incoming_ = 0;
+
+  // Lent to the operation that is awaited.
+  std::array<std::uint32_t, vote_count> votes_{};
+  std::array<std::uint64_t, 2> digests_{};  ///< For this rank's first part, and for any others.
+  Error error_;
+  std::atomic<bool> is_waiting_{false};
+};
+
+}  // namespace landfall::replay
