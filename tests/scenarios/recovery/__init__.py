@@ -1,0 +1,1 @@
+"""Jobs that finish although hosts and ranks are lost."""
