@@ -8,25 +8,23 @@
 #include <csignal>
 #include <iostream>
 
-#include "checkpoint.hpp"
 #include "landfall/adapters/onetbb.hpp"
 #include "landfall/landfall.hpp"
 #include "picture.hpp"
-#include "recovery.hpp"
 #include "solver.hpp"
+#include "writer.hpp"
 
 namespace tomography {
 namespace {
 
+using landfall::block_on_success;
+
 constexpr std::uint64_t checkpoint_every = 20;
-constexpr int seconds_to_wait_for_replacement = 30;
 
 struct Settings {
   std::filesystem::path folder;
   int threads = std::min(4, tbb::info::default_concurrency());
   std::vector<std::uint64_t> kills;  // A rank, an iteration, a rank, and so on.
-
-  [[nodiscard]] std::filesystem::path checkpoint() const { return folder / checkpoint_name; }
 };
 
 void say(const std::string& line) { std::cout << line + '\n' << std::flush; }
@@ -37,41 +35,20 @@ double rms_difference(const Field& left, const Field& right) {
   return std::sqrt(sum / cells);
 }
 
-/// The converged checkpoint is written last, so it vouches for the other files.
-void write_results(const Writer& writer, const State& state) {
+/// `meet` waits for the other ranks, none of which meets a process that has been replaced.
+void write_results(const std::filesystem::path& folder, const State& state, const auto& meet) {
+  const Writer writer(folder);
+  writer.take_over(meet);
   const Field velocity = velocity_of(state);
   std::string table;
   for (std::size_t cell = 0; cell < cells; ++cell) {
     table += fmt::format("{}{}", velocity[cell], (cell + 1) % columns == 0 ? '\n' : ',');
   }
-  writer.write("velocity.csv", table);
   writer.write("models.svg", draw(true_velocity(), velocity));
+  writer.write("velocity.csv", table);
   say(fmt::format("converged in {} iterations; rms error {:.1f} m/s, from {:.1f} at the start",
                   state.iteration, 1000 * rms_difference(velocity, true_velocity()),
                   1000 * rms_difference(starting_velocity(), true_velocity())));
-  save_checkpoint(writer, state);
-}
-
-/// If the results were lost, a job starts from the converged checkpoint and writes them again.
-bool finished(const Settings& settings) {
-  const std::optional state = load_checkpoint(settings.checkpoint());
-  return state && converged(*state) && exists(settings.folder / "velocity.csv") &&
-         exists(settings.folder / "models.svg");
-}
-
-/// Only rank 0 reads the checkpoint, since it may write a newer one while others are looking.
-State roll_back(const Settings& settings, const landfall::Node& node, const Solver& solver,
-                landfall::Collectives& ranks) {
-  State state;
-  if (node.rank() == 0) state = load_checkpoint(settings.checkpoint()).value_or(State());
-  const std::span bytes(&state, 1);
-  landfall::block_on_success([&](landfall::Callback callback) {
-    const auto everyone = landfall::Sources::any();
-    if (node.rank() == 0) return ranks.multicast(everyone, 0, bytes, std::move(callback));
-    ranks.receive_multicast(0, everyone, 0, bytes, std::move(callback));
-  });
-  if (node.rank() == 0) say(fmt::format("starting from iteration {}", state.iteration));
-  return state.iteration == 0 ? solver.start(ranks) : state;
 }
 
 /// A rank's first `--kill` ends its first process, its second ends the replacement, and so on.
@@ -83,62 +60,61 @@ void die_if_asked(const Settings& settings, const landfall::Node& node, const St
   }
 }
 
-void attempt(const Settings& settings, const landfall::Node& node, const Solver& solver,
-             const landfall::Channel& channel) {
-  landfall::Collectives ranks(channel);
-  const auto meet = [&] {
-    landfall::block_on_success(
-        [&](landfall::Callback callback) { ranks.barrier(std::move(callback)); });
-  };
-  std::optional<Writer> writer;
-  if (node.rank() == 0) {
-    writer.emplace(settings.folder).take_over(meet);  // No rank meets a replaced process.
-  } else {
-    meet();
+/// Every rank holds the same state. So one saves it, as part 0, and all restore that.
+void attempt(const Settings& settings, const landfall::Node& node, const landfall::View& view,
+             landfall::Checkpoints& checkpoints, tbb::task_arena& arena) {
+  const auto restored = landfall::block_on<landfall::Restored>(
+      [&](auto then) { checkpoints.restore(view, {0}, std::move(then)); });
+  if (!restored.ok()) throw landfall::Exception(restored.error.code, restored.error.message);
+  if (restored.state == landfall::Restored::State::finished) return;
+
+  const std::span members = view.members();
+  const auto place = std::ranges::find(members, node.rank()) - members.begin();
+  if (place == 0)
+    say(fmt::format("{} ranks, starting from iteration {}", members.size(), restored.step));
+  const Solver solver(arena, record_rays(place, members.size()));
+  State state = restored.blocks.empty() ? solver.start(view.collectives())
+                                        : restored.blocks[0].bytes.as<State>()[0];
+  std::vector<landfall::SavedBlock> blocks;
+  if (place == 0) blocks.push_back({.bytes = std::span(&state, 1)});
+
+  for (die_if_asked(settings, node, state); !converged(state);) {
+    solver.iterate(view.collectives(), state);
+    die_if_asked(settings, node, state);
+    if (state.iteration % checkpoint_every != 0) continue;
+    block_on_success(
+        [&](auto done) { checkpoints.save(state.iteration, blocks, std::move(done)); });
+    if (place == 0) say(fmt::format("saved iteration {}", state.iteration));
   }
 
-  State state = roll_back(settings, node, solver, ranks);
-  for (die_if_asked(settings, node, state); !converged(state);) {
-    solver.iterate(ranks, state);
-    die_if_asked(settings, node, state);
-    if (writer && state.iteration % checkpoint_every == 0 && !converged(state)) {
-      save_checkpoint(*writer, state);
-      say(fmt::format("saved iteration {}", state.iteration));
-    }
-  }
-  if (writer) write_results(*writer, state);
-  meet();  // Nobody leaves until the results are safe: rank 0's replacement would need them all.
+  const auto meet = [&] {
+    block_on_success([&](auto done) { view.collectives().barrier(std::move(done)); });
+  };
+  place == 0 ? write_results(settings.folder, state, meet) : meet();
+  block_on_success([&](auto done) { checkpoints.finish(std::move(done)); });
 }
 
 void invert(const Settings& settings) try {
   std::filesystem::create_directories(settings.folder);
-  if (finished(settings)) return say(settings.folder.string() + " already holds the result");
-
   tbb::task_arena arena(settings.threads);
   landfall::onetbb::ArenaQueue queue(arena);
   const auto node = landfall::Node::join(landfall::Options::from_environment(), queue);
-  Recovery recovery(node);
-  const Solver solver(arena, record_rays(node.rank(), node.size()));
-
-  // The replacement of a rank that dies at the very end finds the results and never joins.
-  for (int waited_s = 0; !finished(settings); ++waited_s) {
-    if (waited_s > seconds_to_wait_for_replacement) {
-      throw std::runtime_error("no replacement came; run again to resume from the checkpoint");
-    }
-    const std::optional channel = recovery.next_channel(std::chrono::seconds(1));
-    if (!channel) continue;
+  landfall::Checkpoints checkpoints(node, {settings.folder, "tomography"});
+  for (;;) {
+    const auto [error, view] =
+        landfall::block_on<landfall::NextView>([&](auto then) { node.next_view(std::move(then)); });
+    if (error) throw landfall::Exception(error.code, error.message);
     try {
-      return attempt(settings, node, solver, *channel);
+      return attempt(settings, node, view, checkpoints, arena);
     } catch (const landfall::Exception& failure) {
-      if (failure.code() == landfall::ErrorCode::replaced) throw;
-      channel->revoke(failure.what());
+      if (!landfall::calls_for_next_view(failure.code())) throw;
       say(fmt::format("interrupted: {}", failure.what()));
-      waited_s = 0;
     }
   }
 } catch (const landfall::Exception& failure) {
   // The others may have finished and left while this replacement was joining.
-  if (failure.code() != landfall::ErrorCode::join_failed || !finished(settings)) throw;
+  const bool is_done = exists(settings.folder / "velocity.csv");
+  if (failure.code() != landfall::ErrorCode::join_failed || !is_done) throw;
 }
 
 }  // namespace
@@ -147,7 +123,8 @@ void invert(const Settings& settings) try {
 int main(int argc, char** argv) try {
   tomography::Settings settings;
   CLI::App app("Recovers a velocity model from travel times, on any number of ranks.");
-  app.add_option("folder", settings.folder, "For the checkpoint and results; all ranks must see it")
+  app.add_option("folder", settings.folder,
+                 "For the checkpoints and results; all ranks must see it")
       ->required();
   app.add_option("--threads", settings.threads, "oneTBB threads in each rank")
       ->check(CLI::Range(1, 1024));

@@ -2,14 +2,23 @@
 
 #include <oneapi/tbb/task_arena.h>
 
+#include <array>
+#include <cstdint>
 #include <span>
 #include <vector>
 
-#include "checkpoint.hpp"
 #include "landfall/collectives.hpp"
 #include "survey.hpp"
 
 namespace tomography {
+
+/// All that conjugate gradients carry from one iteration to the next. Every rank holds the same.
+struct State {
+  std::uint64_t iteration = 0;
+  std::array<double, cells> slowness_change{};  ///< From the starting model, in s/km.
+  std::array<double, cells> residual{};
+  std::array<double, cells> direction{};
+};
 
 /// Minimises |A m - d|² + λ |∇m|² by conjugate gradients on the normal equations. A holds the rays'
 /// lengths in each cell and d their delays; each rank has the rows of its own rays.

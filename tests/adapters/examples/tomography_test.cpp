@@ -97,6 +97,7 @@ TEST_F(Tomography, SurvivesKillsFromOutside) {
   invert("undisturbed", 3);
   launch::LocalJob job(
       {.ranks = 3, .command = command("killed"), .output = launch::Output::captured});
+  job.start_keeper(program("landfall"));
   for (const auto& [iteration, victim] : {std::pair(20, 2), {40, 1}, {60, 0}}) {
     const std::string awaited = "saved iteration " + std::to_string(iteration);
     const auto deadline = Clock::now() + 120s;
@@ -122,7 +123,7 @@ TEST_F(Tomography, AnEarlierRankZeroCanWriteNothingOnceAnotherHasStarted) {
               testing::ThrowsMessage<std::exception>(HasSubstr("has taken over")));
   EXPECT_EQ(velocities("result").size(), 72 * 48);
   const std::filesystem::directory_iterator files(folder / "result");
-  EXPECT_EQ(std::distance(begin(files), end(files)), 3) << "no drafts are left";
+  EXPECT_EQ(std::distance(begin(files), end(files)), 2) << "no drafts are left";
 }
 
 TEST_F(Tomography, ARankZeroThatWakesLateDoesNotShutOutItsReplacement) {
@@ -143,23 +144,35 @@ TEST_F(Tomography, ARankThatJoinsWhileTheOthersFinishSucceeds) {
   EXPECT_TRUE(exit && exit->ok()) << job.errors(1);
 }
 
-TEST_F(Tomography, WritesLostResultsAgainFromTheLastCheckpoint) {
+TEST_F(Tomography, GoesOnWithFewerRanks) {
+  invert("undisturbed", 3);
+  launch::Command dying = command("shrunk");
+  dying.insert(dying.end(), {"--kill", "0:50"});
+  EXPECT_THAT(run_job({"-n", "3", "--min-ranks", "2"}, dying),
+              HasSubstr("2 ranks, starting from iteration 40\n"));
+  EXPECT_THAT(velocities("shrunk"),
+              testing::Pointwise(testing::DoubleNear(1e-8), velocities("undisturbed")));
+}
+
+TEST_F(Tomography, WritesLostResultsAgain) {
   invert("first", 2);
-  std::filesystem::create_directory(folder / "restored");
-  std::filesystem::copy(folder / "first/checkpoint", folder / "restored");
-  invert("restored", 2);
-  EXPECT_EQ(velocities("restored"), velocities("first"));
+  const std::vector first = velocities("first");
+  std::filesystem::remove(folder / "first/velocity.csv");
+  invert("first", 2);
+  EXPECT_EQ(velocities("first"), first);
 }
 
 TEST_F(Tomography, ResumesInANewJobAndRefusesADamagedCheckpoint) {
   launch::Command dying = command("result");
   dying.insert(dying.end(), {"--kill", "0:30"});
   EXPECT_ANY_THROW(run_job({"-n", "1"}, dying));
+  copy(folder / "result", folder / "damaged", std::filesystem::copy_options::recursive);
   EXPECT_THAT(invert("result", 2), HasSubstr("starting from iteration 20\n"));
 
-  std::fstream(folder / "result/checkpoint").seekp(1000) << "damage";
-  EXPECT_THAT([&] { invert("result", 2); },
-              testing::ThrowsMessage<std::exception>(HasSubstr("checkpoint is damaged")));
+  const std::filesystem::directory_iterator checkpoint(folder / "damaged");
+  std::fstream(checkpoint->path() / "part-0").seekp(1000) << "damage";
+  EXPECT_THAT([&] { invert("damaged", 2); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("part-0 is cut short or damaged")));
 }
 
 }  // namespace
