@@ -42,6 +42,7 @@ class Resuming : public testing::Test {
     command.insert(command.end(), options.begin(), options.end());
     job_.emplace(launch::JobSpec{.ranks = ranks,
                                  .command = command,
+                                 .environment = environment_,
                                  .output = launch::Output::captured,
                                  .own_networks = own_networks});
     job_->start_keeper(LANDFALL_COMMAND);
@@ -91,6 +92,7 @@ class Resuming : public testing::Test {
 
   test::TemporaryFolder folder_;
   std::string digest_;
+  launch::Environment environment_;
   std::optional<launch::LocalJob> job_;
 };
 
@@ -150,6 +152,20 @@ TEST_F(Resuming, ANewJobOnFewerRanksGoesOnFromTheFolder) {
   start(4, options);
   EXPECT_GT(expect_the_digest({0, 1, 2, 3})["resumed_tasks"], 0);
   EXPECT_TRUE(fs::is_empty(path("saved")));
+}
+
+TEST_F(Resuming, OneSpareProcessTakesOverAndTheOtherLeavesQuietly) {
+  generate_seismic();
+  environment_ = {{"LANDFALL_SPARES", "2"}};
+  start(6, {"--trace", path("trace.json")});
+  await("saved");
+  kill({2});
+  await("view 2: 4 ranks");
+  EXPECT_GT(expect_the_digest({0, 1, 3, 4, 5})["resumed_tasks"], 0);
+  for (const Rank rank : {0, 1, 2, 3}) {
+    EXPECT_EQ(json::parse(std::ifstream(path(fmt::format("trace.{}.json", rank))))[0]["pid"],
+              rank + 1);
+  }
 }
 
 TEST_F(Resuming, LocalRanksSaveOnlyWhenAsked) {

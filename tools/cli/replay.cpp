@@ -152,7 +152,8 @@ std::jthread exit_soon(const std::string& cause) {
   });
 }
 
-replay::ResumeOptions resume_options(const ReplayArguments& arguments, Rank ranks_on_host) {
+replay::ResumeOptions resume_options(ReplayArguments arguments, Rank ranks_on_host) {
+  arguments.simulate = false;
   replay::ResumeOptions options{
       .folder = arguments.checkpoint_dir,
       .load_part = [=](Rank part) { return load_part(arguments, part, ranks_on_host); },
@@ -162,13 +163,27 @@ replay::ResumeOptions resume_options(const ReplayArguments& arguments, Rank rank
   return options;
 }
 
-void run_part(const ReplayArguments& arguments, const Options& job) {
+void run_part(ReplayArguments arguments, Options job) {
   std::jthread deadline;
   replay::ReplayOptions options;
   options.on_failure = [&](const std::string& cause) { deadline = exit_soon(cause); };
   options.on_report = [&](const replay::Report& report) { print_report(arguments, report); };
   const Rank ranks_on_host = ranks_on_this_host(job);
   options.window = arguments.window_among(ranks_on_host);
+  replay::Scheduler scheduler(
+      replay::worker_options(arguments.workers_among(ranks_on_host),
+                             replay::worker_class_named(arguments.worker_class), arguments.pin));
+  // A spare learns its rank by joining. All others read first, so that a bad file starts no job.
+  std::optional<replay::LandfallMessenger> joined;
+  try {
+    if (job.spare) job.rank = joined.emplace(scheduler, job).rank();
+  } catch (const Exception& error) {
+    if (error.code() == ErrorCode::closed) return;  // The job has not needed it.
+    throw;
+  }
+  // The others are waiting for a replacement, and the simulation only adds a figure to the report.
+  if (job.spare || job.restarted) arguments.simulate = false;
+
   if (!arguments.trace.empty()) {
     options.trace_path = trace_of_rank(arguments.trace, job.rank);
     require_writable(options.trace_path);
@@ -183,10 +198,8 @@ void run_part(const ReplayArguments& arguments, const Options& job) {
     options.on_progress =
         std::bind_front(&ProgressLine::show, std::make_shared<ProgressLine>(part.tasks.size()));
   }
-  const unsigned workers = arguments.workers_among(ranks_on_host);
-  replay::Scheduler scheduler(replay::worker_options(
-      workers, replay::worker_class_named(arguments.worker_class), arguments.pin));
-  replay::LandfallMessenger messenger(scheduler, job);
+  if (!joined) joined.emplace(scheduler, job);
+  replay::LandfallMessenger& messenger = *joined;
   if (arguments.queue == "cooperating") {
     scheduler.cooperate([&] { return messenger.make_idle_wait(); });
   }
@@ -213,7 +226,7 @@ void run_as_rank(ReplayArguments arguments, const Options& job) {
   }
   if (!arguments.short_slice) launch::ignore_slice_requests();
   arguments.on_star = job.interface == launch::Star::interface;
-  run_part(arguments, job);
+  run_part(std::move(arguments), job);
 }
 
 launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, const fs::path& outbox) {
