@@ -7,7 +7,7 @@ target_include_directories(landfall_chaos_judge PUBLIC ..)
 target_link_libraries(landfall_chaos_judge
   PUBLIC landfall nlohmann_json::nlohmann_json PRIVATE absl::flat_hash_map fmt::fmt)
 
-file(GLOB sources CONFIGURE_DEPENDS workload/*.cpp injector/*.cpp report/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS workload/*.cpp injector/*.cpp report/*.cpp views/*.cpp)
 add_library(landfall_chaos STATIC ${sources})
 target_link_libraries(landfall_chaos
   PUBLIC landfall_chaos_judge landfall_common

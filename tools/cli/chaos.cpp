@@ -9,6 +9,8 @@
 #include "chaos/injector/fault_injector.hpp"
 #include "chaos/random.hpp"
 #include "chaos/report/report.hpp"
+#include "chaos/views/campaign.hpp"
+#include "chaos/views/member.hpp"
 #include "cli/commands.hpp"
 
 namespace landfall::cli {
@@ -53,10 +55,10 @@ bool judge(const Arguments& arguments, const std::vector<std::string>& bad_endin
   return verdict.violations() == 0;
 }
 
-void run(Arguments arguments) {
+/// Chooses what the user has left open, and makes the folder for the records.
+void prepare(Arguments& arguments) {
   chaos::Load& load = arguments.load;
-  const bool keeps = !arguments.records.empty();
-  if (!keeps) {
+  if (arguments.records.empty()) {
     arguments.records = std::filesystem::temp_directory_path() /
                         fmt::format("landfall-chaos-{}-{}", load.seed, ::getpid());
   }
@@ -69,9 +71,26 @@ void run(Arguments arguments) {
     arguments.ranks = load.seed % 2 == 0 ? random.between(10, 20) : random.between(3, 9);
   chaos::share_clock_with_children();
   load.until_us = chaos::now_us() + micros(arguments.seconds);
+}
+
+void run_views(Arguments arguments) {
+  const bool keeps = !arguments.records.empty();
+  prepare(arguments);
+  auto report = chaos::run_view_campaign(arguments.ranks, arguments.load.seed,
+                                         arguments.load.until_us, arguments.records);
+  const bool is_clean = report["violations"] == 0;
+  if (keeps || !is_clean) report["records"] = arguments.records.string();
+  fmt::print("{}\n", report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
+  exit_with(is_clean ? EXIT_SUCCESS : EXIT_FAILURE);
+  if (!keeps) remove_all(arguments.records);
+}
+
+void run(Arguments arguments) {
+  const bool keeps = !arguments.records.empty();
+  prepare(arguments);
   const auto bad_endings = run_with_faults(
-      arguments.ranks, load, fault_mixes.at(arguments.soak ? "restarts" : arguments.faults),
-      arguments.records);
+      arguments.ranks, arguments.load,
+      fault_mixes.at(arguments.soak ? "restarts" : arguments.faults), arguments.records);
   exit_with(judge(arguments, bad_endings, keeps) ? EXIT_SUCCESS : EXIT_FAILURE);
   if (!keeps) remove_all(arguments.records);
 }
@@ -122,6 +141,29 @@ void add_check_command(CLI::App& chaos, Arguments& arguments) {
   });
 }
 
+void add_run_options(CLI::App& command, Arguments& arguments, Rank fewest_ranks) {
+  command.add_option("--seconds", arguments.seconds, "How long the load lasts")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 86'400));
+  command
+      .add_option("--ranks", arguments.ranks, "By default 3 to 9 for an odd seed, else 10 to 20")
+      ->check(CLI::Range(fewest_ranks, chaos::most_ranks));
+  command.add_option("--records", arguments.records, "Keep the records here, even of a clean run");
+}
+
+void add_views_commands(CLI::App& chaos, Arguments& arguments) {
+  CLI::App& command =
+      *chaos.add_subcommand("views", "Harm a job that works in views, and its keeper");
+  command.add_option("--seed", arguments.load.seed, "Decides the job's size and the faults")
+      ->capture_default_str();
+  add_run_options(command, arguments, /*fewest_ranks=*/3);
+  command.callback([&arguments] { run_views(arguments); });
+
+  CLI::App& member = *chaos.add_subcommand("view-member")->group("");
+  member.add_option("notes", arguments.records)->required();
+  member.callback([&arguments] { chaos::work_in_views(arguments.records); });
+}
+
 /// Hidden: a run starts it inside a rank's network namespace.
 void add_flip_bits_command(CLI::App& chaos, Arguments& arguments) {
   CLI::App& command = *chaos.add_subcommand("flip-bits")->group("");
@@ -142,12 +184,7 @@ void add_chaos_command(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("chaos", "Inject faults under load, and check the promises");
   add_load_options(command, arguments->load);
-  command.add_option("--seconds", arguments->seconds, "How long the load lasts")
-      ->capture_default_str()
-      ->check(CLI::Range(1, 86'400));
-  command
-      .add_option("--ranks", arguments->ranks, "By default 3 to 9 for an odd seed, else 10 to 20")
-      ->check(CLI::Range(Rank{2}, chaos::most_ranks));
+  add_run_options(command, *arguments, /*fewest_ranks=*/2);
   auto* faults = command.add_option("--faults", arguments->faults, "Which faults to inject")
                      ->capture_default_str()
                      ->check(CLI::IsMember(fault_mixes));
@@ -155,11 +192,11 @@ void add_chaos_command(CLI::App& app) {
       .add_flag("--soak", arguments->soak,
                 "Only restart ranks, and show memory, descriptors and latency over time")
       ->excludes(faults);
-  command.add_option("--records", arguments->records, "Keep the records here, even of a clean run");
   command.add_flag("--json", arguments->json, "Print one JSON object");
   command.require_subcommand(0, 1);
   add_rank_command(command, *arguments);
   add_check_command(command, *arguments);
+  add_views_commands(command, *arguments);
   add_flip_bits_command(command, *arguments);
   command.callback([arguments, &command] {
     if (command.get_subcommands().empty()) run(*arguments);

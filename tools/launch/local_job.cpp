@@ -57,6 +57,8 @@ Rank LocalJob::size() const { return state_->ranks.size(); }
 
 const std::filesystem::path& LocalJob::job_dir() const { return state_->guardian.job_dir(); }
 
+int LocalJob::registry() const { return state_->guardian.registry(); }
+
 void LocalJob::start(Rank rank, const Command& command, const Environment& environment) {
   Environment variables = environment;
   variables.insert(state_->spec.environment.begin(), state_->spec.environment.end());

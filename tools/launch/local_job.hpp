@@ -49,6 +49,9 @@ class LocalJob {
   [[nodiscard]] Rank size() const;
   [[nodiscard]] const std::filesystem::path& job_dir() const;
 
+  /// For the `ProcessSpec` of another process that must end with the job.
+  [[nodiscard]] int registry() const;
+
   /// Starts `command` as `rank`, after killing the rank's present process if it has one.
   /// `environment` overrides that of the job, LANDFALL_* included.
   void start(Rank rank, const Command& command, const Environment& environment = {});

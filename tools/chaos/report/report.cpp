@@ -56,6 +56,16 @@ std::string table(const Json& rows) {
 
 }  // namespace
 
+Json broken_rules(const Verdict& verdict) {
+  Json broken = Json::object();
+  for (const auto& [rule, breach] : verdict.breaches) {
+    broken[rule]["count"] = breach.count;
+    for (const auto& [at_us, account] : breach.earliest)
+      broken[rule]["earliest"].push_back(account);
+  }
+  return broken;
+}
+
 Json to_json(const History& history, const Verdict& verdict) {
   std::map<std::string, std::uint64_t> faults;
   for (const Fault& fault : history.faults) ++faults[name_of(fault.kind)];
@@ -64,12 +74,6 @@ Json to_json(const History& history, const Verdict& verdict) {
     for (const Operation& operation : life.operations) {
       if (operation.done()) ++outcomes[name_of(operation.code)];
     }
-  }
-  Json broken = Json::object();
-  for (const auto& [rule, breach] : verdict.breaches) {
-    broken[rule]["count"] = breach.count;
-    for (const auto& [at_us, account] : breach.earliest)
-      broken[rule]["earliest"].push_back(account);
   }
   return {{"operations", verdict.operations},
           {"faults", verdict.faults},
@@ -80,7 +84,7 @@ Json to_json(const History& history, const Verdict& verdict) {
           {"faults_by_kind", faults},
           {"outcomes", outcomes},
           {"coverage", coverage(history)},
-          {"broken_rules", broken}};
+          {"broken_rules", broken_rules(verdict)}};
 }
 
 std::string summary(const Json& report) {

@@ -17,4 +17,7 @@ nlohmann::ordered_json trend(const History& history);
 /// What `to_json` gives, with its "trend" if it has one, for a person to read.
 std::string summary(const nlohmann::ordered_json& report);
 
+/// The count and the earliest accounts of each rule's violations.
+nlohmann::ordered_json broken_rules(const Verdict& verdict);
+
 }  // namespace landfall::chaos

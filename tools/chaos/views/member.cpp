@@ -1,0 +1,111 @@
+#include "chaos/views/member.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "chaos/record/log.hpp"
+#include "chaos/views/notes.hpp"
+#include "common/pattern.hpp"
+#include "common/random.hpp"
+#include "landfall/landfall.hpp"
+
+namespace landfall::chaos {
+namespace {
+
+using Kind = ViewNote::Kind;
+
+constexpr std::array<std::size_t, 4> block_bytes{64, 4 << 10, 100'000, 1 << 20};
+constexpr std::uint64_t rounds_between_commits = 16;
+constexpr std::chrono::milliseconds task_time{2};
+
+/// In each round every member sends blocks to another, and all add up their ranks. Tags begin
+/// again in each view, so a block that outlived its view would be taken, and found wrong.
+class Work {
+ public:
+  Work(View view, Log<ViewNote>& log) : view_(std::move(view)), log_(log) {
+    for (const Rank member : view_.members()) {
+      note_.members |= only(member);
+      note_.generations = common::mix(note_.generations + view_.generation_of(member) + 1);
+      sum_of_ranks_ += member;
+    }
+    record(Kind::began, view_.committed() ? view_.committed()->number : 0);
+  }
+
+  /// False if the view has ended first.
+  bool run_until(const std::filesystem::path& end) {
+    for (std::uint64_t round = 1;; ++round) {
+      std::array<std::uint64_t, 2> sums{channel_.rank(), exists(end) ? 1U : 0U};
+      const auto add_up = [&](Callback done) {
+        view_.collectives().allreduce(sums, Reduce::sum, std::move(done));
+      };
+      if (!trade_blocks(round) || !block_on(add_up).ok()) return false;
+      if (sums[0] != sum_of_ranks_) record(Kind::wrong_answer);
+      if (round == 1) record(Kind::worked);
+      if (sums[1] > 0) return true;
+      if (round % rounds_between_commits == 0 && channel_.rank() == view_.members().front())
+        commit(view_.number() << 32 | round);
+      std::this_thread::sleep_for(task_time);
+    }
+  }
+
+ private:
+  void record(Kind kind, std::uint64_t number = 0) {
+    note_.kind = kind;
+    note_.at_us = now_us();
+    note_.number = number;
+    log_.append(note_);
+  }
+
+  [[nodiscard]] std::uint64_t key_of(Rank sender, Tag tag) const {
+    return common::mix(common::mix(view_.number() << 32 | view_.generation_of(sender)) + sender) +
+           tag;
+  }
+
+  bool trade_blocks(std::uint64_t round) {
+    const auto members = view_.members();
+    const std::size_t place = std::ranges::find(members, channel_.rank()) - members.begin();
+    const Rank to = members[(place + round) % members.size()];
+    const std::size_t bytes = block_bytes[common::mix(round) % block_bytes.size()];
+    std::vector<std::byte> mine(bytes);
+    std::vector<std::byte> theirs(bytes);
+    common::fill_pattern(mine, key_of(channel_.rank(), round));
+    Completion sent;
+    const Completion received = block_on([&](Callback done) {
+      channel_.receive(Sources::any(), round, theirs, std::move(done));
+      sent = block_on([&](Callback then) { channel_.send(to, round, mine, std::move(then)); });
+    });
+    if (received.ok() && !(has(note_.members, received.peer) &&
+                           common::is_pattern(theirs, key_of(received.peer, round))))
+      record(Kind::wrong_answer);
+    return received.ok() && sent.ok();
+  }
+
+  void commit(std::uint64_t number) {
+    const Completion done =
+        block_on([&](Callback then) { view_.commit({number}, std::move(then)); });
+    if (done.ok()) record(Kind::committed, number);
+    if (done.error.code == ErrorCode::revoked) record(Kind::refused, number);
+  }
+
+  View view_;
+  Channel channel_ = view_.channel();
+  Log<ViewNote>& log_;
+  ViewNote note_{.view = view_.number()};
+  std::uint64_t sum_of_ranks_ = 0;
+};
+
+}  // namespace
+
+void work_in_views(const std::filesystem::path& notes) {
+  Log<ViewNote> log(notes);
+  ThreadPool pool(1, WorkerClass::normal);
+  const Node node = Node::join(Options::from_environment(), pool);
+  for (;;) {
+    auto next = block_on<NextView>([&](auto done) { node.next_view(std::move(done)); });
+    if (next.error.code == ErrorCode::no_keeper) continue;
+    if (!next.ok()) throw Exception(next.error.code, next.error.message);
+    if (Work(std::move(next.view), log).run_until(notes.parent_path() / "end")) return;
+  }
+}
+
+}  // namespace landfall::chaos
