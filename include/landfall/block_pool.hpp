@@ -53,6 +53,8 @@ class LANDFALL_API BlockPool {
  public:
   /// Faults in `warm_bytes` now. The pool grows beyond that when it must.
   explicit BlockPool(std::size_t warm_bytes = 0);
+  /// Keeps one spare page in so many, in place of one in eight. Fewer cost more page faults.
+  BlockPool(std::size_t warm_bytes, std::size_t spare_one_in);
   ~BlockPool();
 
   /// Aligned to 64 bytes, with unspecified contents. Throws std::bad_alloc.

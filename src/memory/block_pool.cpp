@@ -41,7 +41,7 @@ constexpr std::size_t round_up(std::size_t value, std::size_t unit) {
 /// Spare small blocks are merged too, but only before the pool takes more memory.
 class BlockPool::Heap {
  public:
-  explicit Heap(std::size_t warm_bytes) {
+  Heap(std::size_t warm_bytes, std::size_t spare_one_in) : resident_(spare_one_in) {
     if (warm_bytes == 0) return;
     const std::span<std::byte> warm = grow(warm_bytes).first(warm_bytes);
     resident_.use(warm);
@@ -222,7 +222,10 @@ class BlockPool::Heap {
   memory::ResidentPages resident_;
 };
 
-BlockPool::BlockPool(std::size_t warm_bytes) : heap_(std::make_unique<Heap>(warm_bytes)) {}
+BlockPool::BlockPool(std::size_t warm_bytes) : BlockPool(warm_bytes, 8) {}
+
+BlockPool::BlockPool(std::size_t warm_bytes, std::size_t spare_one_in)
+    : heap_(std::make_unique<Heap>(warm_bytes, std::max<std::size_t>(spare_one_in, 1))) {}
 
 BlockPool::~BlockPool() = default;
 

@@ -56,7 +56,8 @@ void ResidentPages::stop_using(std::span<std::byte> range) noexcept {
 }
 
 void ResidentPages::release_surplus() noexcept {
-  const std::size_t allowed = most_in_use_ + std::max(most_in_use_ / 8, least_spare_pages);
+  const std::size_t allowed =
+      most_in_use_ + std::max(most_in_use_ / spare_one_in_, least_spare_pages);
   for (Region& region : regions_) {
     for (std::size_t index = region.pages.size(); resident_ > allowed && index-- > 0;) {
       Page& page = region.pages[index];

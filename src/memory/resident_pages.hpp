@@ -11,9 +11,11 @@ inline constexpr std::size_t huge_page_bytes = 2 << 20;
 
 /// Knows which huge pages of a pool take memory. Free pages stay resident for the next block, but
 /// holes that no block fits would add up without limit. So whenever the resident pages exceed the
-/// most that were ever in use at once by an eighth, free ones go back to the kernel.
+/// most that were ever in use at once by a share, free ones go back to the kernel.
 class ResidentPages {
  public:
+  explicit ResidentPages(std::size_t spare_one_in) : spare_one_in_(spare_one_in) {}
+
   /// `region` is whole huge pages, none of them touched. If this throws, nothing has changed.
   void add_region(std::span<std::byte> region);
 
@@ -36,6 +38,7 @@ class ResidentPages {
   void for_each_page(std::span<std::byte> range, const auto& visit);
   void release_surplus() noexcept;
 
+  std::size_t spare_one_in_;
   std::vector<Region> regions_;
   std::size_t resident_ = 0;
   std::size_t in_use_ = 0;

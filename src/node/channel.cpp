@@ -110,6 +110,12 @@ OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler
                        std::move(ended), extras);
 }
 
+void abandon(const Channel& channel, OperationId receive) {
+  Inside::core_of(channel)->command([receive](protocol::Engine& engine) {
+    engine.messaging().abandon(static_cast<std::uint64_t>(receive));
+  });
+}
+
 Callback begin_work(const Channel& channel, Callback callback) {
   return [hold = Hold(Inside::core_of(channel), /*borrows_buffer=*/true),
           callback = std::move(callback)](Completion done) mutable {
@@ -129,6 +135,15 @@ void push(const Channel& channel, Job& job) {
 void run_inner(const Channel& channel, Function<void()> work) {
   Inside::core_of(channel)->command(
       [work = std::move(work)](protocol::Engine&) mutable { work(); });
+}
+
+void log_warning(const Channel& channel, std::string text) {
+  Inside::core_of(channel)->command(
+      [text = std::move(text)](protocol::Engine& engine) { engine.log(LogLevel::warning, text); });
+}
+
+Clock::duration warn_after_of(const Channel& channel) {
+  return Inside::core_of(channel)->warn_after;
 }
 
 std::uint64_t host_of(const Channel& channel) {

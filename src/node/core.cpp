@@ -155,6 +155,7 @@ Core::Core(const Options& options, bootstrap::Membership membership, ReadyQueue&
       size(static_cast<Rank>(membership.roster.size())),
       generation(membership.roster[rank].generation),
       endpoint(membership.roster[rank].endpoint),
+      warn_after(options.warn_after),
       users_queue(queue),
       queue(queue.shared_state()),
       copy_budget(std::make_shared<CopyBudget>(options.copy_budget_bytes, this->queue)),

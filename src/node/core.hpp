@@ -53,6 +53,7 @@ class Core : public std::enable_shared_from_this<Core> {
   const Rank size;
   const std::uint32_t generation;
   const wire::Endpoint endpoint;
+  const Clock::duration warn_after;
   ReadyQueue& users_queue;
   const std::shared_ptr<ReadyQueue> queue;
   const std::shared_ptr<CopyBudget> copy_budget;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string>
 
 #include "landfall/channel.hpp"
 
@@ -21,7 +22,7 @@ struct Extras {
   /// A guard that also fails when any one member leaves. That alone raises no alarm.
   bool needs_all = false;
   /// Its callback or handler runs on the control thread, so it must be short and must not block.
-  /// Drains do not wait for it.
+  /// Drains and status reports leave it out, unless it has an `alarm`.
   bool is_inner = false;
 };
 
@@ -36,6 +37,9 @@ OperationId subscribe(const Channel& channel, Tag tag, SubscriptionLimits limits
 OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler, Callback ended,
                      Extras extras);
 
+/// Fails a receive whose bytes are still on their way with `rejected`, and its send too.
+void abandon(const Channel& channel, OperationId receive);
+
 /// Holds drains until the callback returned is called, for work that borrows a buffer from now on.
 Callback begin_work(const Channel& channel, Callback callback);
 /// Hands a job to the node's workers, even if the program's queue object has been destroyed.
@@ -43,6 +47,8 @@ void push(const Channel& channel, Job& job);
 /// Runs `work` on the control thread, in order with this thread's posts. Once the node is closed,
 /// it runs inside the call.
 void run_inner(const Channel& channel, Function<void()> work);
+void log_warning(const Channel& channel, std::string text);
+Clock::duration warn_after_of(const Channel& channel);
 /// The same for the ranks that listen on one address.
 std::uint64_t host_of(const Channel& channel);
 /// What all the stores of one node share.

@@ -23,7 +23,8 @@ struct Cache::Memory {
 void Cache::set_limits(std::uint64_t bytes, std::uint64_t unpinned_bytes) {
   capacity_ = bytes;
   max_unpinned_bytes_ = unpinned_bytes;
-  pool_ = std::make_shared<BlockPool>();
+  constexpr std::size_t spare_one_in = 64;  // Partly used huge pages add to that.
+  pool_ = std::make_shared<BlockPool>(0, spare_one_in);
   make_room(0);
 }
 

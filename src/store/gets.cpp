@@ -24,9 +24,35 @@ Gets::Gets(Host& host, Peers& peers, const Uploads& uploads, Downloads& download
 
 void Gets::start(GetId id, std::span<const BlockName> blocks, std::int32_t priority,
                  Store::GetAllCallback done) {
-  Get& get = gets_.emplace(id, Get{id, priority, std::move(done)}).first->second;
+  Get& get = gets_.emplace(id, Get{id, priority, std::move(done), host_.now()}).first->second;
   for (const BlockName& name : blocks) get.parts.push_back({name});
   blocks.empty() ? succeed(get) : ask(get);
+  warn_later();
+}
+
+void Gets::warn_later() {
+  if (std::exchange(is_warning_due_, true)) return;
+  host_.after(host_.warn_after(), [this] { warn_of_old_gets(); });
+}
+
+/// Gets are often posted far ahead, so it explains only one in each period.
+void Gets::warn_of_old_gets() {
+  is_warning_due_ = false;
+  const Clock::time_point from = std::exchange(warned_until_, host_.now() - host_.warn_after());
+  bool has_warned = false;
+  for (const auto& [id, get] : gets_) {
+    if (get.posted_at >= warned_until_) return warn_later();
+    if (get.posted_at < from || get.missing > 0 || std::exchange(has_warned, true)) continue;
+    const auto unanswered = std::ranges::find_if(
+        get.parts, [this](const Part& part) { return asks_.contains(ask_of(part)); });
+    const BlockName name = (get.need ? get.parts.front() : *unanswered).name;
+    host_.warn(fmt::format(
+        "get of key {} from rank {} has waited for {:.1f} s, as one of {} pending: {}", name.key,
+        name.owner, std::chrono::duration<double>(host_.now() - get.posted_at).count(),
+        gets_.size(),
+        get.need ? "too much of the cache is pinned; let go of blocks, or raise cache_bytes"
+                 : "its owner has not published that key, or has withdrawn it"));
+  }
 }
 
 void Gets::ask(Get& get) {
@@ -92,11 +118,7 @@ void Gets::handle_download(const Edition& edition, const Error& error) {
     } else if (error) {
       fail(get, std::ranges::find(get.parts, edition, &Part::edition)->name, error);
     } else {
-      for (Part& part : get.parts) {
-        if (part.edition != edition) continue;
-        part.watch = nullptr;
-        --get.missing;
-      }
+      get.missing -= std::ranges::count(get.parts, edition, &Part::edition);
       if (get.missing == 0) succeed(get);
     }
   }
@@ -114,8 +136,8 @@ std::vector<GetId> Gets::gets_of(const Edition& edition) const {
 void Gets::handle_loss(Rank rank, const Error& error) {
   for (auto next = gets_.begin(); next != gets_.end();) {
     Get& get = (next++)->second;
-    const auto part = std::ranges::find_if(
-        get.parts, [&](const Part& each) { return each.name.owner == rank && each.watch; });
+    const auto part =
+        std::ranges::find_if(get.parts, [&](const Part& each) { return each.name.owner == rank; });
     if (part != get.parts.end()) fail(get, part->name, error);
   }
 }

@@ -44,7 +44,7 @@ class Gets {
   struct Part {
     BlockName name;
     std::uint64_t ask = 0;
-    Peers::Watch watch{};  ///< On the owner, until the block is whole and pinned.
+    Peers::Watch watch{};  ///< On the owner.
     Edition edition{};
     std::uint64_t size = 0;
     Pinned own{};  ///< The block, if this rank is its owner.
@@ -54,6 +54,7 @@ class Gets {
     GetId id;
     std::int32_t priority = 0;
     Store::GetAllCallback done;
+    Clock::time_point posted_at;
     std::vector<Part> parts{};
     std::size_t ungranted = 0;
     std::size_t missing = 0;  ///< The parts that are pinned, and not whole yet.
@@ -76,6 +77,8 @@ class Gets {
   }
 
   void ask(Get& get);
+  void warn_later();
+  void warn_of_old_gets();
   void keep_small_block(const Edition& edition, std::span<const std::byte> bytes);
 
   [[nodiscard]] Demand demand_of(const Get& get);
@@ -106,6 +109,8 @@ class Gets {
   std::set<std::pair<std::int64_t, GetId>> line_;
   std::multiset<std::uint64_t> needs_;
   bool is_review_due_ = false;
+  bool is_warning_due_ = false;
+  Clock::time_point warned_until_{};  ///< The gets posted before it have had their warning.
   Cache cache_;
 };
 

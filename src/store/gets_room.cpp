@@ -90,12 +90,9 @@ void Gets::fetch(Get& get, Part& part) {
                       }});
   }
   part.is_pinned = true;
-  if (entry->is_whole) {
-    part.watch = nullptr;
-  } else {
-    downloads_.raise_priority(part.edition, get.priority);
-    ++get.missing;
-  }
+  if (entry->is_whole) return;
+  downloads_.raise_priority(part.edition, get.priority);
+  ++get.missing;
 }
 
 void Gets::unpin(Get& get) {

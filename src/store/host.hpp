@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <string_view>
 
 #include "landfall/buffer.hpp"
@@ -37,14 +38,20 @@ class Host {
   /// A receive that nothing is sent to. It ends when it is cancelled, or with the peer's session.
   virtual OperationId guard(Rank rank, Tag tag, Callback ended) = 0;
   virtual void cancel(OperationId operation) = 0;
+  /// Fails a receive that has matched and is not whole yet with `rejected`, and its send too.
+  virtual void abandon(OperationId receive) = 0;
   virtual void revoke(std::string_view reason) = 0;
 
   /// Takes it on another thread. The result is empty if the memory is the program's, and is bad.
   virtual void checksum(std::span<const std::byte> bytes, bool is_programs,
                         Function<void(std::optional<std::uint32_t>)> done) = 0;
+  [[nodiscard]] virtual Clock::time_point now() const = 0;
   virtual void defer(Function<void()> step) = 0;
-  /// Runs `step` after `relay_timeout`, or never if the store has ended by then.
-  virtual void after_timeout(Function<void()> step) = 0;
+  /// Runs `step` after `delay`, or never if the store has ended by then.
+  virtual void after(Clock::duration delay, Function<void()> step) = 0;
+  virtual void warn(std::string text) = 0;
+  /// For how long a get may wait in silence.
+  [[nodiscard]] virtual Clock::duration warn_after() const = 0;
   /// Runs `step` once the last copy of the result has been destroyed, on whichever thread.
   virtual std::shared_ptr<const void> on_release(Function<void()> step) = 0;
 

@@ -149,6 +149,8 @@ OperationId Service::guard(Rank rank, Tag tag, Callback ended) {
                          {.is_guard = true, .is_inner = true});
 }
 
+void Service::abandon(OperationId receive) { detail::abandon(channel_, receive); }
+
 void Service::checksum(std::span<const std::byte> bytes, bool is_programs,
                        Function<void(std::optional<std::uint32_t>)> done) {
   ++checksums_due_;
@@ -161,8 +163,12 @@ void Service::checksum(std::span<const std::byte> bytes, bool is_programs,
   });
 }
 
-void Service::after_timeout(Function<void()> step) {
-  side_thread_->run_at(Clock::now() + relay_timeout,
+void Service::warn(std::string text) { detail::log_warning(channel_, std::move(text)); }
+
+Clock::duration Service::warn_after() const { return detail::warn_after_of(channel_); }
+
+void Service::after(Clock::duration delay, Function<void()> step) {
+  side_thread_->run_at(Clock::now() + delay,
                        [weak = weak_from_this(), step = std::move(step)]() mutable {
                          const auto self = weak.lock();
                          if (!self || self->has_ended_) return;

@@ -39,11 +39,15 @@ class Service final : public std::enable_shared_from_this<Service>, Host {
                       Callback done) override;
   OperationId guard(Rank rank, Tag tag, Callback ended) override;
   void cancel(OperationId operation) override { channel_.cancel(operation); }
+  void abandon(OperationId receive) override;
   void revoke(std::string_view reason) override { channel_.revoke(reason); }
   void checksum(std::span<const std::byte> bytes, bool is_programs,
                 Function<void(std::optional<std::uint32_t>)> done) override;
+  [[nodiscard]] Clock::time_point now() const override { return Clock::now(); }
   void defer(Function<void()> step) override;
-  void after_timeout(Function<void()> step) override;
+  void after(Clock::duration delay, Function<void()> step) override;
+  void warn(std::string text) override;
+  [[nodiscard]] Clock::duration warn_after() const override;
 
   void subscribe();
   void handle_end(const Error& error);

@@ -50,10 +50,14 @@ TEST_P(StoreUnder, ALostOwnerFailsEveryGetInTime) {
   strike(job, 0);
 }
 
-TEST_P(StoreUnder, ARelayThatIsLostMidwayFailsNoGet) {
+/// Rank 2 is struck once it has a chunk to relay, and the others must still get the block.
+void lose_a_relay_midway(std::chrono::milliseconds peer_timeout, auto strike) {
   constexpr Rank ranks = 6;
   constexpr Rank relay = 2;
-  Scenario job({.ranks = ranks, .own_networks = true, .link_bits_per_second = slow_link});
+  Scenario job({.ranks = ranks,
+                .own_networks = true,
+                .link_bits_per_second = slow_link,
+                .configure = [=](Options& options) { options.peer_timeout = peer_timeout; }});
   job.start([&](Node& node) {
     const Store store(node.channel(store_channel));
     if (node.rank() == 0) {
@@ -72,6 +76,19 @@ TEST_P(StoreUnder, ARelayThatIsLostMidwayFailsNoGet) {
   });
   job.await("relaying");
   strike(job, relay);
+}
+
+TEST_P(StoreUnder, ARelayThatIsLostMidwayFailsNoGet) {
+  lose_a_relay_midway(Options().peer_timeout, strike);
+}
+
+TEST(AStoppedRelay, IsLeftInTheMiddleOfAChunkWithoutWaitingForItsTimeout) {
+  lose_a_relay_midway(1000s, [](Scenario& job, Rank relay) {
+    std::this_thread::sleep_for(300ms);
+    job.stop(relay);
+    job.await("done", 4);
+    job.kill(relay);
+  });
 }
 
 TEST_P(StoreUnder, ALostHolderIsLeftWithoutWaitingForItsTimeout) {
@@ -119,6 +136,27 @@ TEST(StoreOfARestartedOwner, NeverGivesTheBytesOfTheOldProcess) {
   job.await("cached", 2);
   job.kill(0);
   job.restart(0);
+}
+
+// Otherwise it would hand over that block later, when its owner may have been replaced.
+TEST(StoreOfALostOwner, FailsAGetThatHasItsBlockAndStillWaitsForAnother) {
+  Scenario job({.ranks = 3, .own_networks = true, .link_bits_per_second = slow_link});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    if (node.rank() != 2) {
+      publish(store, key, pattern(node.rank() == 0 ? 100 : 48 * size));
+      job.linger("published");
+    }
+    Get both(store, {{0, key}, {1, key}});
+    EXPECT_TRUE(gets_a_chunk(store));
+    job.mark("fetching");
+    EXPECT_TRUE(job.fails_in_time(both.wait()));
+    job.linger("failed");
+  });
+  job.await("fetching");
+  job.kill(0);
+  job.await("failed");
+  job.kill({1, 2});
 }
 
 TEST(StoreOnBrokenConnections, LosesOnlyTime) {

@@ -114,6 +114,23 @@ TEST(Gets, BeyondTheOwnersBudgetHoldUpNoOtherAndStillComplete) {
   }
 }
 
+TEST(Gets, ThatWaitForLongAreExplainedInTheLog) {
+  const Inbox<std::string> lines;
+  Nodes nodes(2, [=](Options& options) {
+    options.warn_after = std::chrono::milliseconds(700);
+    options.log_level = LogLevel::warning;
+    options.log_sink = [=](LogLevel, std::string_view line) { lines(std::string(line)); };
+  });
+  const Store owner(nodes[0].channel(store_channel));
+  const Store store(nodes[1].channel(store_channel), {.cache_bytes = mib});
+  Get first(store, 0, 1);
+  EXPECT_THAT(lines.next(), testing::ContainsRegex("key 1 from rank 0.*has not published"));
+  for (const BlockKey each : {1, 2}) publish(owner, each, pattern(mib));
+  EXPECT_TRUE(first.holds(mib));
+  const Get second(store, 0, 2);
+  EXPECT_THAT(lines.next(), testing::ContainsRegex("key 2 from rank 0.*is pinned"));
+}
+
 TEST(Gets, DoNotHoldUpADrain) {
   Stores stores(2);
   const Get get(stores[1], 0, key);

@@ -118,6 +118,9 @@ class Schedule {
         [this, &request](const Completion& done, std::vector<Pinned> pins) {
           EXPECT_FALSE(std::exchange(request.is_done, true));
           if (!done.ok()) return check_failure(request, done);
+          for (const BlockName& name : request.names)
+            EXPECT_TRUE(name.owner == request.rank || restarted_at_[name.owner] < request.posted_at)
+                << "an owner was replaced";
           // They are checked when they are let go, so they must have stayed in place until then.
           network_.after(random_.spread(1us, 2s), [this, &request, pins = std::move(pins)] {
             for (std::size_t index = 0; index < request.names.size(); ++index)
@@ -144,6 +147,7 @@ class Schedule {
     for (BlockKey key = 0; key < keys; ++key) withdraw({rank, key});
     for (Rank peer = 0; peer < size_; ++peer) losses_.insert(std::minmax(rank, peer));
     network_.restart(rank);
+    restarted_at_[rank] = ++clock_;
     network_.machine(rank).open(options_);
     last_version_.erase(rank);
   }
@@ -175,6 +179,7 @@ class Schedule {
                               .waiting_gets = random_.pick({0U, 2U, 1000U})};
   std::uint64_t clock_ = 0;
   std::map<Rank, std::uint64_t> last_version_;
+  std::map<Rank, std::uint64_t> restarted_at_;
   std::deque<Publication> blocks_;
   std::deque<Request> requests_;
   std::set<std::pair<Rank, Rank>> losses_;

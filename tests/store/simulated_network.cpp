@@ -35,6 +35,14 @@ class SimulatedNetwork::Process final : public store::Host {
         network_.complete(operation, ErrorCode::cancelled);
     });
   }
+  void abandon(OperationId receive) override {
+    defer([this, receive] {
+      const auto found = network_.posts_.find(receive);
+      if (found != network_.posts_.end() && found->second.is_matched)
+        network_.complete(receive, ErrorCode::rejected);
+    });
+  }
+  [[nodiscard]] Clock::time_point now() const override { return Clock::time_point(network_.now_); }
   void revoke(std::string_view reason) override { throw std::logic_error(std::string(reason)); }
   void checksum(std::span<const std::byte> bytes, bool /*is_programs*/,
                 Function<void(std::optional<std::uint32_t>)> done) override {
@@ -42,9 +50,11 @@ class SimulatedNetwork::Process final : public store::Host {
                    [bytes, done = std::move(done)]() mutable { done(wire::checksum(bytes)); });
   }
   void defer(Function<void()> step) override { network_.after({}, std::move(step)); }
-  void after_timeout(Function<void()> step) override {
-    network_.after(store::relay_timeout, std::move(step));
+  void after(Clock::duration delay, Function<void()> step) override {
+    network_.after(delay, std::move(step));
   }
+  void warn(std::string /*text*/) override {}
+  [[nodiscard]] Clock::duration warn_after() const override { return 1s; }
   std::shared_ptr<const void> on_release(Function<void()> step) override {
     return network_.on_release(std::move(step));
   }
@@ -156,6 +166,7 @@ void SimulatedNetwork::deliver_control(OperationId id) {
 
 void SimulatedNetwork::move_chunk(OperationId send_id, OperationId receive_id) {
   if (!posts_.contains(send_id)) return;
+  if (!posts_.contains(receive_id)) return complete(send_id, ErrorCode::rejected);
   const std::span source = posts_.at(send_id).pieces.front().bytes();
   const std::span target = posts_.at(receive_id).buffer.bytes();
   const ErrorCode code = source.size() <= target.size() ? ErrorCode::ok : ErrorCode::too_large;

@@ -46,6 +46,8 @@ class Messaging final : public Failures {
   /// Moves the buffer of `carrier` to the operation, if that still awaits one.
   void supply_buffer(std::uint64_t id, Operation& carrier);
   void cancel(std::uint64_t id);
+  /// Fails a receive whose bytes are still on their way with `rejected`, and its send too.
+  void abandon(std::uint64_t id);
   /// Takes over a send that its posting thread has written.
   void adopt(Operation& send);
 

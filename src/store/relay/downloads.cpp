@@ -16,7 +16,8 @@ void Downloads::start(Request request) {
   Peers::Watch watch = peers_.watch(owner);
   peers_.tell(owner,
               Join{fetch, peers_.self().host, request.priority, request.is_cached ? 1U : 0U});
-  downloads_.emplace(fetch.edition, Download{std::move(request), fetch.id, std::move(watch)});
+  downloads_.emplace(fetch.edition,
+                     Download{std::move(request), fetch.id, std::move(watch), 0, host_.now()});
 }
 
 void Downloads::raise_priority(const Edition& edition, std::int32_t priority) {
@@ -52,10 +53,29 @@ void Downloads::handle(Rank /*source*/, const Pull& pull) {
   if (!is_relayed(pull)) return;
   peers_.tell(pull.feeder,
               Feed{pull.fetch, static_cast<std::uint32_t>(pull.chunk), download->priority});
-  // Cancelling loses once the relay has begun to send, so this leaves only one that is silent.
-  host_.after_timeout([this, receive, pending = std::weak_ptr(pending)] {
-    if (!pending.expired()) host_.cancel(receive);
+  watch_relay(receive, pending);
+}
+
+void Downloads::watch_relay(OperationId receive, std::weak_ptr<const Pull> pending) {
+  host_.after(relay_timeout, [this, receive, pending = std::move(pending)] {
+    const std::shared_ptr<const Pull> pull = pending.lock();
+    if (!pull) return;
+    // Cancelling loses once the relay has begun to send, so this leaves only one that is silent.
+    host_.cancel(receive);
+    const Download* const download = find(pull->fetch);
+    if (download == nullptr || has_stalled(*download)) host_.abandon(receive);
+    watch_relay(receive, pending);
   });
+}
+
+/// Its own pace so far tells a slow relay from a slow network. While chunks of other editions
+/// arrive, it may only be waiting for its turn.
+bool Downloads::has_stalled(const Download& download) const {
+  constexpr int most_missed_chunks = 8;
+  if (download.held == 0) return false;
+  const auto pace = (download.last_chunk_at - download.started_at) / std::popcount(download.held);
+  return host_.now() - last_chunk_at_ >
+         std::max<Clock::duration>(most_missed_chunks * pace, relay_timeout / 2);
 }
 
 void Downloads::handle_chunk(const Pull& pull, const Completion& done) {
@@ -85,6 +105,7 @@ void Downloads::report(const Pull& pull, bool has_arrived) {
   (is_relayed(pull) ? bytes_from_relays_ : bytes_from_owners_) +=
       chunk_of(download->buffer, pull.chunk).size();
   download->held |= only(pull.chunk);
+  download->last_chunk_at = last_chunk_at_ = host_.now();
   if (download->held == all_chunks(download->buffer.size()) && !is_relayed(pull))
     finish(*download, {});
 }

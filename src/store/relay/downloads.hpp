@@ -47,10 +47,14 @@ class Downloads {
     std::uint64_t id = 0;
     Peers::Watch watch{};
     ChunkSet held = 0;
+    Clock::time_point started_at{};
+    Clock::time_point last_chunk_at{};
   };
 
   /// Null unless that very fetch is under way.
   Download* find(const FetchName& fetch);
+  void watch_relay(OperationId receive, std::weak_ptr<const Pull> pending);
+  [[nodiscard]] bool has_stalled(const Download& download) const;
   void handle_chunk(const Pull& pull, const Completion& done);
   void report(const Pull& pull, bool has_arrived);
   void finish(Download& download, const Error& error);
@@ -59,6 +63,7 @@ class Downloads {
   Host& host_;
   Peers& peers_;
   std::map<Edition, Download> downloads_;
+  Clock::time_point last_chunk_at_{};  ///< Of any edition.
   std::uint64_t bytes_from_owners_ = 0;
   std::uint64_t bytes_from_relays_ = 0;
   std::uint64_t failed_relays_ = 0;

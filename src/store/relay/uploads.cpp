@@ -127,7 +127,7 @@ void Uploads::begin(Upload& upload, const Swarm::Transfer& transfer) {
 /// A block that stands still while this rank's link is busy is only waiting for its turn.
 void Uploads::watch_for_stalls() {
   if (active_.empty() || std::exchange(is_timer_set_, true)) return;
-  host_.after_timeout([this] {
+  host_.after(relay_timeout, [this] {
     const bool was_busy = std::exchange(has_sent_a_chunk_, false);
     for (const std::uint64_t version : active_) {
       Upload& upload = uploads_.at(version);
