@@ -1,6 +1,7 @@
-// Times the collectives, and a multicast against one transfer of the same tile:
+// Times the collectives, and those of a tile against one transfer of it:
 //
 //   landfall run -n 64 --link 500mbit -- bench_collectives --mib 16
+//   landfall run -n 4 --link 10gbit -- bench_collectives --mib 0 --rounds 500 --kib 16 64 256
 
 #include "landfall/collectives.hpp"
 
@@ -26,9 +27,19 @@ class Timer {
     measure("allreduce of 8 bytes", [&](Callback done) {
       group_.allreduce(std::span(&value, 1), Reduce::max, std::move(done));
     });
+    meet(node_);
+    const auto start = Clock::now();
+    for (unsigned round = 0; round < rounds_; ++round) value = largest(value);
+    print("the same, one after another: mean {:.3f} ms\n", 1e3 * seconds_since(start) / rounds_);
     std::promise<double> sockets;
     node_.inspect([&](const Snapshot& snapshot) { sockets.set_value(snapshot.sockets_peak); });
     print("most sockets on a rank: {}\n", largest(sockets.get_future().get()));
+  }
+
+  void time_allreduce(std::size_t size_bytes) {
+    std::vector<double> values(size_bytes / sizeof(double));
+    measure(fmt::format("allreduce of {} bytes", size_bytes),
+            [&](Callback done) { group_.allreduce(values, Reduce::sum, std::move(done)); });
   }
 
   void time_tiles() {
@@ -36,8 +47,7 @@ class Timer {
     const double all = measure("multicast", [&](Callback done) { multicast(std::move(done)); });
     print("multicast / one transfer: {:.2f}\n", all / one);
     time_around_late_receiver(std::chrono::duration<double>(4 * one));
-    measure("allreduce of the tile",
-            [&](Callback done) { group_.allreduce(tile_, Reduce::max, std::move(done)); });
+    time_sums();
   }
 
  private:
@@ -65,7 +75,7 @@ class Timer {
       rounds.push_back(largest(counts ? seconds_since(start) : 0));
     }
     const std::vector warm(rounds.begin() + 1, rounds.end());
-    print("{}: median {:.2f} ms, {:.2f} to {:.2f}, first {:.2f}\n", name, 1e3 * quantile(warm, 0.5),
+    print("{}: median {:.3f} ms, {:.3f} to {:.3f}, first {:.2f}\n", name, 1e3 * quantile(warm, 0.5),
           1e3 * quantile(warm, 0), 1e3 * quantile(warm, 1), 1e3 * rounds.front());
     return quantile(warm, 0.5);
   }
@@ -88,6 +98,23 @@ class Timer {
     }
   }
 
+  void time_sums() {
+    const std::vector<std::size_t> counts(node_.size(),
+                                          tile_.size() / sizeof(double) / node_.size());
+    std::vector<double> values(counts.size() * counts.front());
+    measure("allreduce of the tile",
+            [&](Callback done) { group_.allreduce(values, Reduce::sum, std::move(done)); });
+    measure("reduce-scatter", [&](Callback done) {
+      group_.reduce_scatter(values, counts, Reduce::sum, std::move(done));
+    });
+    measure("all-gather",
+            [&](Callback done) { group_.all_gather(values, counts, std::move(done)); });
+    measure("reduce to rank 0", [&](Callback done) {
+      node_.rank() == 0 ? group_.reduce(Sources::any(), 0, values, Reduce::sum, std::move(done))
+                        : group_.contribute(0, 0, values, Reduce::sum, std::move(done));
+    });
+  }
+
   void time_around_late_receiver(std::chrono::duration<double> delay) {
     const auto post = [&](Callback done) {
       if (node_.rank() == 1) std::this_thread::sleep_for(delay);
@@ -108,7 +135,9 @@ class Timer {
 int main(int argc, char** argv) try {
   std::size_t mib = 16;
   unsigned rounds = 5;
-  CLI::App app("Times barrier, allreduce and multicast");
+  std::vector<std::size_t> kibs;
+  CLI::App app("Times the collectives");
+  app.add_option("--kib", kibs, "Further sizes to time an allreduce at");
   app.add_option("--mib", mib, "The tile's size. 0: only the small operations");
   app.add_option("--rounds", rounds)->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
@@ -117,6 +146,7 @@ int main(int argc, char** argv) try {
   const auto node = landfall::Node::join(landfall::Options::from_environment(), pool);
   landfall::bench::Timer timer(node, mib << 20U, rounds);
   timer.time_small_operations();
+  for (const std::size_t kib : kibs) timer.time_allreduce(kib << 10U);
   if (mib > 0) timer.time_tiles();
 } catch (const std::exception& failure) {
   fmt::print(stderr, "{}\n", failure.what());

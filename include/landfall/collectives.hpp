@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <ranges>
+#include <span>
 #include <utility>
 
 #include "landfall/channel.hpp"
@@ -10,15 +11,16 @@
 namespace landfall {
 
 inline constexpr Tag max_multicast_tag = (Tag{1} << 63) - 1;
+inline constexpr Tag max_reduce_tag = (Tag{1} << 60) - 1;
 
 /// Operations that a group of ranks performs together, on a channel that nothing else uses.
 ///
-/// Any thread may post and several operations may be in flight, but all members must post their
-/// barriers and reductions in the same order. Buffers are borrowed until the callback starts.
+/// Any thread may post and several operations may be in flight, but all members must post those
+/// that have no tag in the same order. Buffers are borrowed until the callback starts.
 ///
 /// The first failure (a member is lost, leaves early or passes other arguments) revokes the
-/// channel, so that no member waits for ever. So does a member's restart, after the first barrier
-/// or reduction. To carry on, make new collectives on a fresh channel.
+/// channel, so that no member waits for ever. So does a member's restart, after the first
+/// operation with no tag. To carry on, make new collectives on a fresh channel.
 class LANDFALL_API Collectives {
  public:
   /// Every member passes the same `members`. No message is sent.
@@ -41,6 +43,51 @@ class LANDFALL_API Collectives {
                     std::move(callback));
   }
   void allreduce_bytes(MutableBuffer values, Combiner combiner, Callback callback);
+
+  /// `values` is a block for each member, in rank order, and `counts` has their numbers of
+  /// elements. This member's block becomes the combination of all members' values for it. The other
+  /// blocks are left unspecified.
+  template <LastingRange R, typename How>
+  void reduce_scatter(R&& values, std::span<const std::size_t> counts, How how, Callback callback) {
+    using Element = std::ranges::range_value_t<R>;
+    reduce_scatter_bytes(std::forward<R>(values), counts, Combiner::of<Element>(std::move(how)),
+                         std::move(callback));
+  }
+  void reduce_scatter_bytes(MutableBuffer values, std::span<const std::size_t> counts,
+                            Combiner combiner, Callback callback);
+
+  /// `values` is cut as for `reduce_scatter`. Each block becomes a copy of its own member's.
+  template <LastingRange R>
+  void all_gather(R&& values, std::span<const std::size_t> counts, Callback callback) {
+    all_gather_bytes(std::forward<R>(values), counts, sizeof(std::ranges::range_value_t<R>),
+                     std::move(callback));
+  }
+  void all_gather_bytes(MutableBuffer values, std::span<const std::size_t> counts,
+                        std::size_t element_bytes, Callback callback);
+
+  /// Combines this rank's `tile` with the values of each of `contributors`, in rank order, and
+  /// leaves the result in it. The same contributors and values give the same bits, whenever they
+  /// post. Only they and this rank, the owner, take part. Reductions with one owner and tag match
+  /// in order.
+  template <LastingRange R, typename How>
+  void reduce(const Sources& contributors, Tag tag, R&& tile, How how, Callback callback,
+              PostOptions options = {}) {
+    using Element = std::ranges::range_value_t<R>;
+    reduce_bytes(contributors, tag, std::forward<R>(tile), Combiner::of<Element>(std::move(how)),
+                 std::move(callback), options);
+  }
+  void reduce_bytes(const Sources& contributors, Tag tag, MutableBuffer tile, Combiner combiner,
+                    Callback callback, PostOptions options = {});
+  /// Completes once `values`, which do not change, have been passed on towards the owner.
+  template <LastingRange R, typename How>
+  void contribute(Rank owner, Tag tag, R&& values, How how, Callback callback,
+                  PostOptions options = {}) {
+    using Element = std::ranges::range_value_t<R>;
+    contribute_bytes(owner, tag, std::forward<R>(values), Combiner::of<Element>(std::move(how)),
+                     std::move(callback), options);
+  }
+  void contribute_bytes(Rank owner, Tag tag, ConstBuffer values, Combiner combiner,
+                        Callback callback, PostOptions options = {});
 
   /// Sends `tile` to `receivers`, which relay it to each other. Completes once all of them hold it.
   /// Only they and this rank, the root, take part. Multicasts with one root and tag match in order.

@@ -20,7 +20,8 @@ enum class Reduce : std::uint8_t { sum, min, max };
 
 /// How a reduction merges two arrays, with the element type erased.
 struct LANDFALL_API Combiner {
-  /// Sets `lower[i]` to the combination of `lower[i]` and `higher[i]`. It runs on a worker.
+  /// Sets `lower[i]` to the combination of `lower[i]` and `higher[i]`. A program's own function
+  /// runs on a worker.
   Function<void(void* lower, const void* higher, std::size_t count)> combine;
   std::size_t element_bytes = 1;
   /// Members compare this, to catch those that differ in type or operation. A reduction refuses 0,
@@ -65,6 +66,12 @@ struct LANDFALL_API Combiner {
   /// For a function whose type Landfall cannot see. The name should tell both the type and the
   /// operation, as "sum of complex floats" does.
   static std::uint32_t identity_named(std::string_view name);
+
+  /// Whether it was made from a `Reduce`.
+  [[nodiscard]] bool is_built_in() const {
+    return identity > users_function &&
+           (identity & users_function) <= static_cast<std::uint8_t>(Reduce::max);
+  }
 
  private:
   static constexpr std::uint8_t users_function = 0xff;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "landfall/channel.hpp"
+#include "landfall/collectives.hpp"
 #include "landfall/store.hpp"
 
 namespace landfall {
@@ -105,6 +106,48 @@ inline Pending async_receive(const Channel& channel, Sources sources, Tag tag, M
                              PostOptions options = {}) {
   return Pending([&](Callback done) {
     return channel.receive(std::move(sources), tag, buffer, std::move(done), options);
+  });
+}
+
+inline Pending async_barrier(Collectives& group) {
+  return Pending([&](Callback done) { group.barrier(std::move(done)); });
+}
+
+template <LastingRange R, typename How>
+Pending async_allreduce(Collectives& group, R&& values, How how) {
+  return Pending([&](Callback done) {
+    group.allreduce(std::forward<R>(values), std::move(how), std::move(done));
+  });
+}
+
+template <LastingRange R, typename How>
+Pending async_reduce_scatter(Collectives& group, R&& values, std::span<const std::size_t> counts,
+                             How how) {
+  return Pending([&](Callback done) {
+    group.reduce_scatter(std::forward<R>(values), counts, std::move(how), std::move(done));
+  });
+}
+
+template <LastingRange R>
+Pending async_all_gather(Collectives& group, R&& values, std::span<const std::size_t> counts) {
+  return Pending(
+      [&](Callback done) { group.all_gather(std::forward<R>(values), counts, std::move(done)); });
+}
+
+template <LastingRange R, typename How>
+Pending async_reduce(Collectives& group, const Sources& contributors, Tag tag, R&& tile, How how,
+                     PostOptions options = {}) {
+  return Pending([&](Callback done) {
+    group.reduce(contributors, tag, std::forward<R>(tile), std::move(how), std::move(done),
+                 options);
+  });
+}
+
+template <LastingRange R, typename How>
+Pending async_contribute(Collectives& group, Rank owner, Tag tag, R&& values, How how,
+                         PostOptions options = {}) {
+  return Pending([&](Callback done) {
+    group.contribute(owner, tag, std::forward<R>(values), std::move(how), std::move(done), options);
   });
 }
 

@@ -407,6 +407,40 @@ LANDFALL_API landfall_code landfall_allreduce_with(landfall_collectives* collect
                                                    size_t count, size_t element_bytes,
                                                    const char* name, landfall_combine combine,
                                                    landfall_callback callback, void* context);
+
+/// How the calls below combine values. Set `type` and `how`, or else the other four.
+typedef struct landfall_combiner {
+  landfall_type type;
+  landfall_reduce how;
+  landfall_combine combine;
+  void* context;  ///< For `combine`. It must last until the operation's callback.
+  size_t element_bytes;
+  const char* name;  ///< As for `landfall_allreduce_with`.
+} landfall_combiner;
+
+/// `values` is a block for each of the `members`, and `counts` has their numbers of elements.
+LANDFALL_API landfall_code landfall_reduce_scatter(landfall_collectives* collectives, void* values,
+                                                   const size_t* counts, size_t members,
+                                                   const landfall_combiner* combiner,
+                                                   landfall_callback callback, void* context);
+LANDFALL_API landfall_code landfall_all_gather(landfall_collectives* collectives, void* values,
+                                               const size_t* counts, size_t members,
+                                               size_t element_bytes, landfall_callback callback,
+                                               void* context);
+/// The owner's side of a reduction to one rank.
+LANDFALL_API landfall_code landfall_reduce_tile(landfall_collectives* collectives,
+                                                landfall_ranks contributors, landfall_tag tag,
+                                                void* tile, size_t count,
+                                                const landfall_combiner* combiner,
+                                                landfall_callback callback, void* context,
+                                                const landfall_post_options* options);
+LANDFALL_API landfall_code landfall_contribute(landfall_collectives* collectives,
+                                               landfall_rank owner, landfall_tag tag,
+                                               const void* values, size_t count,
+                                               const landfall_combiner* combiner,
+                                               landfall_callback callback, void* context,
+                                               const landfall_post_options* options);
+
 LANDFALL_API landfall_code landfall_multicast(landfall_collectives* collectives,
                                               landfall_ranks receivers, landfall_tag tag,
                                               const void* data, size_t size,

@@ -31,14 +31,37 @@ Combiner to_combiner(landfall_type type, landfall_reduce reduce) {
   refuse("the type is not a landfall_type");
 }
 
-void allreduce(Collectives& collectives, void* values, std::size_t count, Combiner combiner,
-               Callback callback) {
+Combiner to_combiner(landfall_combine combine, void* context, std::size_t element_bytes,
+                     const char* name) {
+  required(combine, "the combining function");
+  if (*required(name, "the reduction's name") == '\0') refuse("the reduction's name is empty");
+  return {std::bind_front(combine, context), element_bytes, Combiner::identity_named(name)};
+}
+
+Combiner to_combiner(const landfall_combiner* given) {
+  required(given, "the combiner");
+  if (given->combine == nullptr && given->name == nullptr && given->element_bytes == 0)
+    return to_combiner(given->type, given->how);
+  return to_combiner(given->combine, given->context, given->element_bytes, given->name);
+}
+
+/// Of the array that is made of blocks with these numbers of elements.
+std::size_t size_of(std::span<const std::size_t> counts, std::size_t element_bytes) {
   std::size_t size_bytes = 0;
-  if (__builtin_mul_overflow(count, combiner.element_bytes, &size_bytes)) {
-    refuse("the array's size overflows size_t");
+  for (const std::size_t count : counts) {
+    std::size_t block_bytes = 0;
+    if (__builtin_mul_overflow(count, element_bytes, &block_bytes) ||
+        __builtin_add_overflow(size_bytes, block_bytes, &size_bytes)) {
+      refuse("the array's size overflows size_t");
+    }
   }
-  collectives.allreduce_bytes(to_buffer(values, size_bytes), std::move(combiner),
-                              std::move(callback));
+  return size_bytes;
+}
+
+void allreduce(Collectives& collectives, void* values, const std::size_t count, Combiner combiner,
+               Callback callback) {
+  const MutableBuffer array = to_buffer(values, size_of({&count, 1}, combiner.element_bytes));
+  collectives.allreduce_bytes(array, std::move(combiner), std::move(callback));
 }
 
 }  // namespace
@@ -72,11 +95,57 @@ landfall_code landfall_allreduce_with(landfall_collectives* collectives, void* v
                                       landfall_combine combine, landfall_callback callback,
                                       void* context) {
   return guarded([&] {
-    required(combine, "the combining function");
-    if (*required(name, "the reduction's name") == '\0') refuse("the reduction's name is empty");
     allreduce(unwrap(collectives), values, count,
-              {std::bind_front(combine, context), element_bytes, Combiner::identity_named(name)},
-              to_callback(callback, context));
+              to_combiner(combine, context, element_bytes, name), to_callback(callback, context));
+  });
+}
+
+landfall_code landfall_reduce_scatter(landfall_collectives* collectives, void* values,
+                                      const size_t* counts, size_t members,
+                                      const landfall_combiner* combiner, landfall_callback callback,
+                                      void* context) {
+  return guarded([&] {
+    const std::span blocks(required(counts, "the list of counts"), members);
+    Combiner how = to_combiner(combiner);
+    const MutableBuffer array = to_buffer(values, size_of(blocks, how.element_bytes));
+    unwrap(collectives)
+        .reduce_scatter_bytes(array, blocks, std::move(how), to_callback(callback, context));
+  });
+}
+
+landfall_code landfall_all_gather(landfall_collectives* collectives, void* values,
+                                  const size_t* counts, size_t members, size_t element_bytes,
+                                  landfall_callback callback, void* context) {
+  return guarded([&] {
+    const std::span blocks(required(counts, "the list of counts"), members);
+    unwrap(collectives)
+        .all_gather_bytes(to_buffer(values, size_of(blocks, element_bytes)), blocks, element_bytes,
+                          to_callback(callback, context));
+  });
+}
+
+landfall_code landfall_reduce_tile(landfall_collectives* collectives, landfall_ranks contributors,
+                                   landfall_tag tag, void* tile, size_t count,
+                                   const landfall_combiner* combiner, landfall_callback callback,
+                                   void* context, const landfall_post_options* options) {
+  return posted(options, [&](PostOptions post, detail::Extras) {
+    Combiner how = to_combiner(combiner);
+    const MutableBuffer array = to_buffer(tile, size_of({&count, 1}, how.element_bytes));
+    unwrap(collectives)
+        .reduce_bytes(to_sources(contributors), tag, array, std::move(how),
+                      to_callback(callback, context), post);
+  });
+}
+
+landfall_code landfall_contribute(landfall_collectives* collectives, landfall_rank owner,
+                                  landfall_tag tag, const void* values, size_t count,
+                                  const landfall_combiner* combiner, landfall_callback callback,
+                                  void* context, const landfall_post_options* options) {
+  return posted(options, [&](PostOptions post, detail::Extras) {
+    Combiner how = to_combiner(combiner);
+    const ConstBuffer array = to_buffer(values, size_of({&count, 1}, how.element_bytes));
+    unwrap(collectives)
+        .contribute_bytes(owner, tag, array, std::move(how), to_callback(callback, context), post);
   });
 }
 

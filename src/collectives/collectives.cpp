@@ -4,18 +4,20 @@
 
 #include <atomic>
 #include <numeric>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "collectives/multicast.hpp"
-#include "collectives/reduction.hpp"
+#include "collectives/pipeline.hpp"
+#include "collectives/tile_sum.hpp"
 #include "wire/checksum.hpp"
 
 namespace landfall {
 namespace {
 
+using collectives::Kind;
 using collectives::refuse;
+using collectives::Request;
 using collectives::Setting;
 using collectives::TagBlock;
 
@@ -33,15 +35,14 @@ std::uint64_t first_number_of(std::span<const Rank> members) {
 }
 
 /// Empty if there is nothing wrong.
-std::string fault_in(std::span<const std::byte> buffer) {
-  if (buffer.data() == nullptr && !buffer.empty()) return "the buffer is a null pointer";
-  if (buffer.size() <= max_message_bytes) return {};
-  return fmt::format("the largest buffer has {} bytes", max_message_bytes);
+std::string fault_in(Tag tag, std::span<const std::byte> buffer) {
+  if (tag <= max_multicast_tag) return collectives::fault_in(buffer);
+  return fmt::format("the largest tag is {}", max_multicast_tag);
 }
 
-std::string fault_in(Tag tag, std::span<const std::byte> buffer) {
-  if (tag <= max_multicast_tag) return fault_in(buffer);
-  return fmt::format("the largest tag is {}", max_multicast_tag);
+std::string fault_in(Tag tag, const Request& reduction) {
+  if (tag <= max_reduce_tag) return reduction.fault(0);
+  return fmt::format("the largest tag is {}", max_reduce_tag);
 }
 
 Sources with(const Sources& ranks, Rank another) {
@@ -57,51 +58,45 @@ struct Collectives::State {
   State(Channel own_channel, Sources group)
       : channel(std::move(own_channel)), members(std::move(group)) {
     const std::vector<Rank> ranks = listed(members, channel);
-    if (members.contains(channel.rank())) trees.emplace(ranks, channel.rank());
+    if (members.contains(channel.rank()))
+      seat = std::make_shared<const collectives::Seat>(ranks, channel.rank());
     first_number = first_number_of(ranks);
   }
 
   /// Pending operations notice a restart by themselves.
   ~State() { registry->forget(channel, this); }
 
-  void reduce(std::string_view kind, std::span<std::byte> values, Combiner combiner,
-              Callback callback) {
+  void post(Request request, Callback callback) {
     // A replacement would count from zero, and wait for an operation that the others are past.
     if (!watches_restarts) {
       registry->watch_restarts(channel, this, members);
       watches_restarts = true;
     }
     try {
-      reduce(reductions++, kind, values, std::move(combiner), std::move(callback));
+      start(requests++, std::move(request), std::move(callback));
     } catch (const std::bad_alloc&) {
-      --reductions;  // Nothing was posted, so the other members still wait on that number.
+      --requests;  // Nothing was posted, so the other members still wait on that number.
       throw;
     }
   }
 
-  void reduce(std::uint64_t number, std::string_view kind, std::span<std::byte> values,
-              Combiner combiner, Callback callback) {
+  void start(std::uint64_t number, Request request, Callback callback) {
     Setting setting{.channel = channel,
                     .registry = registry,
                     .members = members,
                     .shared_tags = TagBlock::shared(first_number + number),
-                    .name = fmt::format("{} {}", kind, number),
+                    .name = fmt::format("{} {}", name_of(request.kind), number),
                     .callback = std::move(callback)};
-    if (!trees) {
-      refuse(std::move(setting), fmt::format("rank {} is not a member", channel.rank()));
-    } else if (!combiner.combine) {
-      refuse(std::move(setting), "there is no function to combine values with");
-    } else if (combiner.identity == 0 && !values.empty()) {  // A barrier has none.
-      refuse(std::move(setting),
-             "the combiner has no identity for the members to compare; set it with "
-             "Combiner::identity_named");
-    } else if (combiner.element_bytes == 0 || values.size() % combiner.element_bytes != 0) {
-      refuse(std::move(setting), fmt::format("{} bytes are not a whole number of {}-byte elements",
-                                             values.size(), combiner.element_bytes));
-    } else if (std::string fault = fault_in(values); !fault.empty()) {
+    std::string fault = seat ? request.fault(seat->members().size())
+                             : fmt::format("rank {} is not a member", channel.rank());
+    if (!fault.empty()) {
       refuse(std::move(setting), std::move(fault));
+    } else if (is_worth_slicing(request, seat->members().size())) {
+      start_pipeline(std::move(setting), seat, std::move(request));
     } else {
-      start_reduction(std::move(setting), *trees, values, std::move(combiner));
+      setting.needs_no_worker = !request.calls_the_program();
+      std::make_shared<collectives::Exchange>(std::move(setting), seat, std::move(request))
+          ->start();
     }
   }
 
@@ -109,12 +104,21 @@ struct Collectives::State {
     return receivers.is_any() ? members : receivers;
   }
 
-  Setting multicast_setting(const Sources& receivers, Tag tag, Callback callback,
-                            PostOptions options) {
+  /// The ranks that an operation's root deals with, and those that its guard watches.
+  [[nodiscard]] std::pair<std::vector<Rank>, Sources> others_among(const Sources& ranks) const {
+    std::vector<Rank> others = listed(meant_by(ranks), channel);
+    std::erase(others, channel.rank());
+    Sources guarded = others.empty() ? Sources(channel.rank()) : meant_by(ranks);
+    return {std::move(others), std::move(guarded)};
+  }
+
+  /// For an operation that is matched by its root and tag.
+  Setting tagged_setting(std::string_view kind, const Sources& guarded, Tag tag, Callback callback,
+                         PostOptions options) {
     return {.channel = channel,
             .registry = registry,
-            .members = receivers,
-            .name = options.label.empty() ? fmt::format("multicast {}", tag)
+            .members = guarded,
+            .name = options.label.empty() ? fmt::format("{} {}", kind, tag)
                                           : std::string(options.label),
             .priority = options.priority,
             .callback = std::move(callback)};
@@ -124,9 +128,9 @@ struct Collectives::State {
   Sources members;
   std::shared_ptr<collectives::Registry> registry = collectives::Registry::of(channel);
   std::uint64_t first_number = 0;
-  std::optional<collectives::Trees> trees;
+  std::shared_ptr<const collectives::Seat> seat;  ///< Null unless this rank is a member.
   std::atomic<bool> watches_restarts = false;
-  std::atomic<std::uint64_t> reductions = 0;
+  std::atomic<std::uint64_t> requests = 0;
 };
 
 Collectives::Collectives(Channel channel, const Sources& members)
@@ -135,22 +139,59 @@ Collectives::Collectives(Collectives&& other) noexcept = default;
 Collectives& Collectives::operator=(Collectives&& other) noexcept = default;
 Collectives::~Collectives() = default;
 
-void Collectives::barrier(Callback callback) {
-  state_->reduce("barrier", {}, {.combine = [](void*, const void*, std::size_t) {}},
-                 std::move(callback));
-}
+void Collectives::barrier(Callback callback) { state_->post({}, std::move(callback)); }
 
 void Collectives::allreduce_bytes(MutableBuffer values, Combiner combiner, Callback callback) {
-  state_->reduce("allreduce", values.bytes(), std::move(combiner), std::move(callback));
+  state_->post({Kind::allreduce, values.bytes(), {}, std::move(combiner)}, std::move(callback));
+}
+
+void Collectives::reduce_scatter_bytes(MutableBuffer values, std::span<const std::size_t> counts,
+                                       Combiner combiner, Callback callback) {
+  state_->post(
+      {Kind::reduce_scatter, values.bytes(), {counts.begin(), counts.end()}, std::move(combiner)},
+      std::move(callback));
+}
+
+void Collectives::all_gather_bytes(MutableBuffer values, std::span<const std::size_t> counts,
+                                   std::size_t element_bytes, Callback callback) {
+  state_->post({Kind::all_gather,
+                values.bytes(),
+                {counts.begin(), counts.end()},
+                {.combine = {}, .element_bytes = element_bytes}},
+               std::move(callback));
+}
+
+void Collectives::reduce_bytes(const Sources& contributors, Tag tag, MutableBuffer tile,
+                               Combiner combiner, Callback callback, PostOptions options) {
+  auto [others, guarded] = state_->others_among(contributors);
+  Setting setting = state_->tagged_setting("reduce", guarded, tag, std::move(callback), options);
+  Request request{Kind::reduce, tile.bytes(), {}, std::move(combiner)};
+  if (std::string fault = fault_in(tag, request); !fault.empty()) {
+    refuse(std::move(setting), std::move(fault));
+  } else {
+    start_tile_sum(std::move(setting), std::move(others), tag, std::move(request));
+  }
+}
+
+void Collectives::contribute_bytes(Rank owner, Tag tag, ConstBuffer values, Combiner combiner,
+                                   Callback callback, PostOptions options) {
+  Setting setting = state_->tagged_setting("reduce", owner, tag, std::move(callback), options);
+  const std::span bytes(const_cast<std::byte*>(values.bytes().data()), values.bytes().size());
+  Request request{Kind::reduce, bytes, {}, std::move(combiner)};
+  if (std::string fault = fault_in(tag, request); !fault.empty()) {
+    refuse(std::move(setting), std::move(fault));
+  } else if (owner == state_->channel.rank()) {
+    refuse(std::move(setting),
+           fmt::format("rank {} is the owner, whose own values are those in its tile", owner));
+  } else {
+    start_contribution(std::move(setting), owner, tag, std::move(request));
+  }
 }
 
 void Collectives::multicast(const Sources& receivers, Tag tag, ConstBuffer tile, Callback callback,
                             PostOptions options) {
-  const Sources& meant = state_->meant_by(receivers);
-  std::vector<Rank> others = listed(meant, state_->channel);
-  std::erase(others, state_->channel.rank());
-  const Sources guarded = others.empty() ? Sources(state_->channel.rank()) : meant;
-  Setting setting = state_->multicast_setting(guarded, tag, std::move(callback), options);
+  const auto [others, guarded] = state_->others_among(receivers);
+  Setting setting = state_->tagged_setting("multicast", guarded, tag, std::move(callback), options);
   if (std::string fault = fault_in(tag, tile.bytes()); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else {
@@ -162,7 +203,8 @@ void Collectives::receive_multicast(Rank root, const Sources& receivers, Tag tag
                                     MutableBuffer buffer, Callback callback, PostOptions options) {
   const Rank self = state_->channel.rank();
   const Sources& meant = state_->meant_by(receivers);
-  Setting setting = state_->multicast_setting(with(meant, root), tag, std::move(callback), options);
+  Setting setting =
+      state_->tagged_setting("multicast", with(meant, root), tag, std::move(callback), options);
   if (std::string fault = fault_in(tag, buffer.bytes()); !fault.empty()) {
     refuse(std::move(setting), std::move(fault));
   } else if (self == root || !meant.contains(self)) {

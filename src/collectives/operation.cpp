@@ -42,11 +42,34 @@ void Operation::start() {
   // An earlier `Collectives` on this channel may have an operation of this number pending.
   if (turn_ && !setting_.registry->enter(*turn_, resumption_)) return;
   if (result_.ok()) attempt([this] { begin(); });
-  if (outstanding_ > 1) return resumption_.claim.reset();
-  // Nothing was posted, but the callback still belongs on a worker.
   has_begun_ = true;
+  const bool has_posted = outstanding_ > 1;
+  if (has_posted) resumption_.claim.reset();
   lock.unlock();
-  detail::push(channel(), resumption_);
+  // If nothing was posted, the callback still belongs on a worker.
+  has_posted ? run_due_steps() : detail::push(channel(), resumption_);
+}
+
+Callback Operation::in_turn(Callback step) {
+  if (!setting_.needs_no_worker) return step;
+  struct DueStep final : Job {
+    explicit DueStep(Callback own_step) : step(std::move(own_step)) {}
+    void run() noexcept override { std::unique_ptr<DueStep>(this)->step(std::move(done)); }
+
+    Callback step;
+    Completion done;
+  };
+  return [self = shared_from_this(),
+          due = std::make_unique<DueStep>(std::move(step))](Completion done) mutable {
+    due->done = std::move(done);
+    self->due_steps_.push(Batch(due.release()));
+    if (self->entries_++ == 0) self->run_due_steps();
+  };
+}
+
+void Operation::run_due_steps() {
+  for (std::size_t entries = entries_; entries > 0; entries = entries_ -= entries)
+    due_steps_.take().run_all();
 }
 
 /// A receive that nobody answers costs no socket, and fails when any member is lost: that covers
@@ -55,11 +78,15 @@ void Operation::post_guard(bool needs_all) {
   PostOptions guarding = options();
   guarding.revoke_on_close = is_awaited_by_all();
   detail::receive(channel(), setting_.members, own_tags_[guard_index], {},
-                  [self = shared_from_this(), needs_all](const Completion& done) {
+                  in_turn([self = shared_from_this(), needs_all](const Completion& done) {
                     self->handle_guard(done, needs_all);
-                  },
+                  }),
                   guarding,
-                  {.id = &guard_, .alarm = &alarm_, .is_guard = true, .needs_all = needs_all});
+                  {.id = &guard_,
+                   .alarm = &alarm_,
+                   .is_guard = true,
+                   .needs_all = needs_all,
+                   .is_inner = setting_.needs_no_worker});
 }
 
 void Operation::Resumption::run() noexcept {
@@ -69,6 +96,29 @@ void Operation::Resumption::run() noexcept {
     // With no post of its own, only the guard can tell whether the channel is still open.
     self->awaits_guard_ = self->awaits_guard_ || self->outstanding_ == 1;
   });
+  self->run_due_steps();
+}
+
+bool Operation::is_guard_due_for_cancel() {
+  return !guards_end_ && std::exchange(cancelled_guard_, guard_) != guard_;
+}
+
+void Operation::conclude_if_due(std::unique_lock<std::mutex> lock) {
+  if (!setting_.needs_no_worker) return finish_if_due(std::move(lock));
+  if (outstanding_ > 0) return;
+  result_.ready_at = Clock::now();
+  conclusion_.claim.emplace(*this);
+  // Its part is done, so neither a later loss nor this node's closing should fail anyone.
+  if (is_guard_due_for_cancel()) channel().cancel(OperationId{guard_});
+  lock.unlock();
+  detail::push(channel(), conclusion_);
+}
+
+void Operation::Conclusion::run() noexcept {
+  const std::shared_ptr<Operation> self = claim->redeem();
+  std::unique_lock lock(self->mutex_);
+  --self->outstanding_;
+  self->finish_if_due(std::move(lock));
 }
 
 /// A post that is bound to fail would only send the error through the ready queue once more.
@@ -99,7 +149,7 @@ void Operation::handle_guard(const Completion& done, bool needs_all) {
   result_.ready_at = std::max(result_.ready_at, done.ready_at);
   // Members may leave once their part is done. One that leaves sooner fails a real send or receive.
   if (code != ErrorCode::peer_left && code != ErrorCode::cancelled) handle_failure(done);
-  finish_if_due(std::move(lock));
+  conclude_if_due(std::move(lock));
 }
 
 void Operation::fail(ErrorCode code, Rank culprit, std::string_view cause) {
@@ -119,6 +169,7 @@ void Operation::handle_failure(const Completion& done) {
 
 void Operation::finish_if_due(std::unique_lock<std::mutex> lock) {
   if (outstanding_ > 0) return;
+  if (result_.ok() && !std::exchange(has_handed_over_, true)) attempt([this] { hand_over(); });
   const bool needs_verdict = awaits_guard_ && result_.ok();
   if (needs_verdict && guards_end_ && guards_end_->error.code != ErrorCode::cancelled) {
     handle_failure(*guards_end_);
@@ -127,8 +178,9 @@ void Operation::finish_if_due(std::unique_lock<std::mutex> lock) {
   has_finished_ = !needs_verdict || !is_guarded;
   const bool has_finished = has_finished_;
   const OperationId guard{guard_};
+  const bool must_cancel = is_guard_due_for_cancel();
   lock.unlock();
-  if (is_guarded) channel().cancel(guard);
+  if (must_cancel) channel().cancel(guard);
   if (!has_finished) return;
   if (Job* const next = turn_ ? setting_.registry->leave(*turn_) : nullptr) {
     detail::push(channel(), *next);

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "collectives/registry.hpp"
+#include "landfall/job_stack.hpp"
 #include "node/inner_posts.hpp"
 
 namespace landfall::collectives {
@@ -27,6 +28,10 @@ struct Setting {
   std::string name;  ///< For errors and status reports.
   std::int32_t priority = 0;
   Callback callback;
+  /// Its steps run on whichever thread completes their posts, which saves a wake-up for each. They
+  /// must then be short, and touch neither the program's code nor its memory. `begin` and
+  /// `hand_over` still may.
+  bool needs_no_worker = false;
 };
 
 /// One rank's part in a collective: a series of sends and receives whose continuations run one at a
@@ -51,28 +56,34 @@ class Operation : public std::enable_shared_from_this<Operation> {
   [[nodiscard]] virtual bool needs_every_member() const { return false; }
   /// Runs as a step, once, when a member has left. That member may have done its part.
   virtual void handle_departure(const Completion& /*left*/) {}
+  /// Runs on a worker, as the last step of an operation that has not failed.
+  virtual void hand_over() {}
 
   // `next` runs only if its post succeeded, and no other is known to have failed.
 
-  OperationId send(Rank rank, Tag tag, std::initializer_list<ConstBuffer> pieces, auto next) {
+  OperationId send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, auto next) {
     if (!may_post()) return OperationId::none;
-    return detail::send(channel(), rank, tag, pieces, then(std::move(next)), options(),
-                        {.alarm = &alarm_});
+    return detail::send(channel(), rank, tag, pieces, then(std::move(next)), options(), extras());
+  }
+  OperationId send(Rank rank, Tag tag, std::initializer_list<ConstBuffer> pieces, auto next) {
+    return send(rank, tag, std::span(pieces), std::move(next));
   }
   void send(Rank rank, Tag tag, ConstBuffer block) {
     send(rank, tag, {block}, [] {});
   }
-  void receive(Rank rank, Tag tag, std::initializer_list<MutableBuffer> pieces, auto next) {
+  void receive(Rank rank, Tag tag, std::span<const MutableBuffer> pieces, auto next) {
     if (!may_post()) return;
-    detail::receive(channel(), rank, tag, pieces, then(std::move(next)), options(),
-                    {.alarm = &alarm_});
+    detail::receive(channel(), rank, tag, pieces, then(std::move(next)), options(), extras());
+  }
+  void receive(Rank rank, Tag tag, std::initializer_list<MutableBuffer> pieces, auto next) {
+    receive(rank, tag, std::span(pieces), std::move(next));
   }
 
   /// For a post by other means. The operation does not end before the result has been called.
   Callback then(auto next) {
-    return [claim = Claim(*this), next = std::move(next)](const Completion& done) mutable {
+    return in_turn([claim = Claim(*this), next = std::move(next)](const Completion& done) mutable {
       claim.redeem()->take_step(done, next);
-    };
+    });
   }
 
   [[nodiscard]] PostOptions options() const { return {setting_.priority, setting_.name}; }
@@ -114,13 +125,23 @@ class Operation : public std::enable_shared_from_this<Operation> {
     std::optional<Claim> claim;
   };
 
+  /// The last step of an operation whose others needed no worker.
+  struct Conclusion final : Job {
+    void run() noexcept override;
+    std::optional<Claim> claim;
+  };
+
+  detail::Extras extras() { return {.alarm = &alarm_, .is_inner = setting_.needs_no_worker}; }
+  Callback in_turn(Callback step);
+  void run_due_steps();
+
   void take_step(const Completion& done, auto&& next) {
     std::unique_lock lock(mutex_);
     result_.ready_at = std::max(result_.ready_at, done.ready_at);
     if (!done.ok()) handle_failure(done);
     if (result_.ok()) attempt(next);
     --outstanding_;
-    finish_if_due(std::move(lock));
+    conclude_if_due(std::move(lock));
   }
 
   /// Earlier posts may borrow the user's buffer, so a step cannot be left by an exception.
@@ -134,20 +155,30 @@ class Operation : public std::enable_shared_from_this<Operation> {
 
   void post_guard(bool needs_all);
   void handle_guard(const Completion& done, bool needs_all);
+  /// True once for each guard, which the caller must then cancel.
+  bool is_guard_due_for_cancel();
+  void conclude_if_due(std::unique_lock<std::mutex> lock);
   void finish_if_due(std::unique_lock<std::mutex> lock);
 
   Setting setting_;
   const TagBlock own_tags_;
   std::optional<Registry::Turn> turn_;
   Resumption resumption_;
+  Conclusion conclusion_;
   std::mutex mutex_;
+  // A progress thread must not wait for the mutex behind a thread that may be pre-empted. So it
+  // leaves its step here for the thread that is inside. The first entry is that of `begin`.
+  JobStack due_steps_;
+  std::atomic<std::size_t> entries_ = 1;
   std::size_t outstanding_ = 0;
   /// The node sets this as soon as it fails one of the posts, before that one's callback runs.
   std::atomic<bool> alarm_ = false;
   std::uint64_t guard_ = 0;  ///< Its id, which the node writes as it is posted.
+  std::uint64_t cancelled_guard_ = 0;
   std::optional<Completion> guards_end_;
   bool awaits_guard_ = false;  ///< Its posts do not tell how it ended, so the guard must.
   bool has_begun_ = false;
+  bool has_handed_over_ = false;
   bool has_finished_ = false;
 };
 

@@ -16,7 +16,7 @@ class TagBlock {
   /// The same on all members, since they number their barriers and reductions alike.
   static TagBlock shared(std::uint64_t number) {
     constexpr unsigned index_bits = 24;
-    return TagBlock((number << index_bits) % store_bit);
+    return TagBlock((number << index_bits) % offer_bit);
   }
   /// Known only to this process and to those that it tells. An earlier process of the rank had
   /// other tags, so nothing that was meant for it can match here.
@@ -26,12 +26,16 @@ class TagBlock {
     return TagBlock(local_bit | block << local_index_bits);
   }
 
+  /// On which a tile's owner hears from its contributors.
+  static Tag for_offers(Tag users_tag) { return TagBlock(offer_bit)[users_tag]; }
+
   [[nodiscard]] Tag operator[](std::uint64_t index) const { return first_ + index; }
 
  private:
+  // The highest of bits 62 to 60 that is set tells a tag's kind. Bit 61 marks the relays' tags.
   static constexpr Tag local_bit = Tag{1} << 62U;
-  static constexpr Tag store_bit = Tag{1}
-                                   << 61U;  ///< Without `local_bit`, it marks the relays' tags.
+  static constexpr Tag offer_bit = Tag{1} << 60U;
+  static_assert(max_reduce_tag < offer_bit);
 
   explicit TagBlock(Tag first) : first_(~max_multicast_tag | first) {}
 

@@ -3,30 +3,24 @@
 #include <algorithm>
 
 namespace landfall::collectives {
-namespace {
 
-std::vector<std::span<const Rank>> subtrees_of(std::span<const Rank> tree, std::size_t fan_out) {
-  std::vector<std::span<const Rank>> subtrees;
-  auto rest = tree.subspan(1);
-  for (std::size_t left = std::min(fan_out, rest.size()); left > 0; --left) {
-    subtrees.push_back(rest.first(rest.size() / left));
-    rest = rest.subspan(subtrees.back().size());
+std::vector<Group> cut(Group group, std::size_t count) {
+  std::vector<Group> parts;
+  for (std::size_t part = 0, first = group.first; part < count; ++part) {
+    parts.push_back({first, (group.size + count - 1 - part) / count});
+    first = parts.back().end();
   }
-  return subtrees;
+  return parts;
 }
 
-}  // namespace
-
-TreePlace place_in_tree(std::span<const Rank> members, Rank self, std::size_t fan_out) {
+TreePlace place_in_tree(Group tree, std::size_t self, std::size_t fan_out) {
   TreePlace place;
-  auto tree = members;
-  while (tree.front() != self) {
-    place.parent = tree.front();
-    const auto subtrees = subtrees_of(tree, fan_out);
-    tree = *std::ranges::find_if(subtrees, [&](auto subtree) { return subtree.back() >= self; });
+  while (true) {
+    place.children = cut({tree.first + 1, tree.size - 1}, std::min(fan_out, tree.size - 1));
+    if (tree.first == self) return place;
+    place.parent = tree.first;
+    tree = *std::ranges::find_if(place.children, [&](Group each) { return each.contains(self); });
   }
-  for (const auto subtree : subtrees_of(tree, fan_out)) place.children.push_back(subtree.front());
-  return place;
 }
 
 }  // namespace landfall::collectives

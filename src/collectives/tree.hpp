@@ -2,21 +2,29 @@
 
 #include <cstddef>
 #include <optional>
-#include <span>
 #include <vector>
-
-#include "landfall/types.hpp"
 
 namespace landfall::collectives {
 
-/// One member's place in a balanced tree. Each subtree is a run of consecutive members with its
-/// root first, so combining a member's value and then its children's keeps rank order.
-struct TreePlace {
-  std::optional<Rank> parent{};
-  std::vector<Rank> children{};
+/// A run of consecutive members, by their indices.
+struct Group {
+  std::size_t first = 0;
+  std::size_t size = 0;
+
+  [[nodiscard]] std::size_t end() const { return first + size; }
+  [[nodiscard]] bool contains(std::size_t index) const { return first <= index && index < end(); }
 };
 
-/// `members` is sorted and holds `self`.
-TreePlace place_in_tree(std::span<const Rank> members, Rank self, std::size_t fan_out);
+/// `count` runs of near-equal size, the larger ones first.
+std::vector<Group> cut(Group group, std::size_t count);
+
+/// One member's place in a balanced tree. Each subtree is a run of consecutive members with its
+/// root first, so combining a member's value and then its children's keeps their order.
+struct TreePlace {
+  std::optional<std::size_t> parent{};
+  std::vector<Group> children{};  ///< Their subtrees.
+};
+
+TreePlace place_in_tree(Group tree, std::size_t self, std::size_t fan_out);
 
 }  // namespace landfall::collectives

@@ -110,7 +110,9 @@ TEST(CollectiveFaults, OneBadLinkWithNoDetourFailsMembersThatLostNobody) {
   job.start([&](Node& node) {
     job.mark("joined");
     job.await("fault");
-    const Completion done = barrier(node);
+    // Ranks 1 and 2 hear from everyone, and so pass the first barrier.
+    Completion done = barrier(node);
+    if (node.rank() % 3 != 0 && done.ok()) done = barrier(node);
     EXPECT_THAT(done, FailedOrRevokedWith(ErrorCode::peer_lost));
     EXPECT_TRUE(job.fails_in_time(done, done.error.code));
     job.meet("done", 4);
@@ -193,11 +195,15 @@ TEST(CollectiveFaults, AFirstBarrierWaitsForALateMemberToReadmitAReplacement) {
 
 TEST(CollectiveFaults, AMemberThatClosesMidwayFailsTheOthersBeforeTheRootHasEntered) {
   Nodes nodes(3);
-  const Transfer staying = enter_barrier(nodes[1].collectives());
-  const Transfer leaving = enter_barrier(nodes[2].collectives());
+  Collectives first(nodes[1].channel(1));
+  Collectives second(nodes[2].channel(1));
+  const Transfer staying = enter_barrier(first);
+  const Transfer leaving = enter_barrier(second);
   nodes[2].close();
   EXPECT_EQ(leaving.wait().error.code, ErrorCode::closed);
-  EXPECT_EQ(staying.wait().error.code, ErrorCode::revoked);
+  // The news of its leaving may arrive before its revocation.
+  EXPECT_THAT(staying.wait(), FailedOrRevokedWith(ErrorCode::peer_left));
+  EXPECT_THAT(receive(nodes[0].channel(1), 1, tag, 0).wait(), FailedWith(ErrorCode::revoked));
 }
 
 TEST(CollectiveFaults, NoOperationMixesTwoLivesOfAMember) {

@@ -1,7 +1,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <cmath>
+#include <cfenv>
 #include <limits>
 #include <numeric>
 #include <random>
@@ -16,31 +16,8 @@ using testing::Each;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-/// Enough for a second level in the barrier's tree.
+/// Enough for a second level in the butterfly, with parts of unequal size.
 constexpr Rank crowd = 13;
-
-/// Calls `post(rank)` for each rank.
-template <typename Post>
-std::vector<Transfer> on_each(Rank size, Post post) {
-  std::vector<Transfer> posted;
-  for (Rank rank = 0; rank < size; ++rank) posted.push_back(post(rank));
-  return posted;
-}
-
-std::vector<Completion> wait_for(const std::vector<Transfer>& posted) {
-  std::vector<Completion> completions;
-  completions.reserve(posted.size());
-  for (const Transfer& transfer : posted) completions.push_back(transfer.wait());
-  return completions;
-}
-
-/// Of such different magnitudes that their sum depends on the order of adding.
-std::vector<double> ragged(std::size_t count, Rank rank) {
-  std::mt19937 random(rank);
-  std::vector<double> values(count);
-  for (double& value : values) value = std::pow(-1.7, random() % 60);
-  return values;
-}
 
 TEST(Barrier, HoldsEveryoneUntilTheLastEnters) {
   Nodes nodes(crowd);
@@ -121,20 +98,14 @@ TEST(Allreduce, LetsNoNanGoUnnoticed) {
 }
 
 TEST(Allreduce, AppliesAFunctionInRankOrder) {
-  struct Run {
-    Rank first, last, gaps;
-  };
-  const auto join = [](Run lower, Run higher) {
-    return Run{lower.first, higher.last,
-               lower.gaps + higher.gaps + (lower.last + 1 != higher.first)};
-  };
   Nodes nodes(crowd);
   for (const std::size_t count : {1, 100'000}) {
     const auto posted = on_each(crowd, [&](Rank rank) {
-      return allreduce(nodes[rank].collectives(), std::vector(count, Run{rank, rank, 0}), join);
+      return allreduce(nodes[rank].collectives(), std::vector(count, RankRun{rank, rank, 0}),
+                       join_runs);
     });
     for (const Transfer& reduction : posted) {
-      EXPECT_TRUE(std::ranges::all_of(result_of<Run>(reduction), [](Run run) {
+      EXPECT_TRUE(std::ranges::all_of(result_of<RankRun>(reduction), [](RankRun run) {
         return run.first == 0 && run.last == crowd - 1 && run.gaps == 0;
       }));
     }
@@ -155,6 +126,33 @@ TEST(Allreduce, GivesTheSameBitsWhateverTheOrderOfArrival) {
     }
     ASSERT_THAT(wait_for(posted), Each(Succeeded()));
     for (const Transfer& reduction : posted) EXPECT_TRUE(reduction.buffer() == posted[0].buffer());
+  }
+}
+
+TEST(Allreduce, RoundsToNearestWhateverItsThreadsDo) {
+  std::fesetround(FE_UPWARD);  // The job's threads inherit it.
+  Nodes nodes(2);
+  const auto posted = on_each(2, [&](Rank rank) {
+    return allreduce(nodes[rank].collectives(), std::vector{rank == 0 ? 1 : 1e-20}, Reduce::sum);
+  });
+  for (const Transfer& sum : posted) EXPECT_THAT(result_of<double>(sum), ElementsAre(1));
+  std::fesetround(FE_TONEAREST);
+}
+
+TEST(Allreduce, AndAllGatherReachEveryMemberOfALargeGroup) {
+  constexpr Rank size = 67;
+  Nodes nodes(size);
+  const auto runs = on_each(size, [&](Rank rank) {
+    return allreduce(nodes[rank].collectives(), std::vector{RankRun{rank, rank, 0}}, join_runs);
+  });
+  const auto gathered = on_each(size, [&](Rank rank) {
+    return all_gather(nodes[rank].collectives(), std::vector(size, rank), Counts(size, 1));
+  });
+  std::vector<Rank> ranks(size);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  for (Rank rank = 0; rank < size; ++rank) {
+    EXPECT_THAT(result_of<RankRun>(runs[rank]), ElementsAre(RankRun{0, size - 1, 0}));
+    EXPECT_EQ(result_of<Rank>(gathered[rank]), ranks);
   }
 }
 

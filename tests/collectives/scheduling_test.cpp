@@ -154,18 +154,38 @@ TEST(BusyWorkers, DelayNeitherTheRevocationNorTheQueueingOfTheError) {
 }
 
 TEST(BusyWorkers, FindAllThatACollectiveNeedsQueuedOnceCloseHasReturned) {
+  for (const std::size_t count : {std::size_t{1}, mib}) {
+    Gate gate;
+    Nodes nodes(3, {}, 1, {{1, &gate}});
+    gate.shut();
+    std::vector values(count, 1);
+    const Transfer other = allreduce(nodes[0].collectives(), values, Reduce::sum);
+    const Completions own;
+    nodes[1].collectives().allreduce(values, Reduce::sum, own);
+    ASSERT_TRUE(
+        eventually([&] { return inspect(nodes[0]).peers[1].counters.messages_received > 0; }));
+    nodes[1].close();
+    Gate::run(gate.take());
+    ASSERT_EQ(own.size(), 1);
+    EXPECT_THAT(own.next(), FailedWith(ErrorCode::closed));
+    EXPECT_THAT(gate.take(), testing::IsEmpty());
+  }
+}
+
+TEST(BusyWorkers, HoldUpNoOtherMemberOfASmallAllreduce) {
+  constexpr Rank size = 6;
   Gate gate;
-  Nodes nodes(2, {}, 1, {{1, &gate}});
+  Nodes nodes(size, {}, 1, {{0, &gate}});
   gate.shut();
-  const Transfer root = enter_barrier(nodes[0].collectives());
-  const Completions child;
-  nodes[1].barrier(child);
+  const auto sums = on_each(size, [&](Rank rank) {
+    return allreduce(nodes[rank].collectives(), std::vector{1}, Reduce::sum);
+  });
+  for (Rank rank = 1; rank < size; ++rank)
+    EXPECT_THAT(result_of<Rank>(sums[rank]), ElementsAre(size));
   ASSERT_TRUE(gate.comes_to_hold(1));
-  nodes[1].close();
-  Gate::run(gate.take());
-  ASSERT_EQ(child.size(), 1);
-  EXPECT_THAT(child.next(), FailedWith(ErrorCode::closed));
-  EXPECT_THAT(gate.take(), testing::IsEmpty());
+  nodes[0].close();
+  Gate::run(gate.open());
+  EXPECT_THAT(result_of<Rank>(sums[0]), ElementsAre(size));
 }
 
 }  // namespace

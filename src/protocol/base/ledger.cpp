@@ -51,7 +51,9 @@ void Ledger::open(Operation& operation) {
     use_channel(operation.channel).operations.push_back(operation);
   }
   if (operation.revoke_on_close) ++to_revoke_on_close_[operation.channel];
-  if (operation.unannounced || operation.is_inner || operation.kind == Kind::standing ||
+  // The program waits for the steps of its collectives, on whichever thread they run.
+  const bool is_hidden = operation.is_inner && operation.alarm == nullptr;
+  if (operation.unannounced || is_hidden || operation.kind == Kind::standing ||
       operation.kind == Kind::readmit) {
     return;
   }
@@ -202,11 +204,12 @@ void Ledger::stamp(Time now) {
 }
 
 void Ledger::deliver(EngineHost& host) {
+  if (!is_reporting_) return;
   if (!inner_.empty()) {
     if (observer_ != nullptr) stamp(host.clocks().application);
     Batch(std::move(inner_)).run_all();
   }
-  if (ready_.empty() || !is_reporting_) return;
+  if (ready_.empty()) return;
   if (!unstamped_.empty()) stamp(host.clocks().application);
   host.deliver(std::move(ready_));
 }

@@ -197,6 +197,28 @@ void collectives(void) {
   CHECK(halves[0] == 1.5 && halves[1] == 3 && least == -2 && most == UINT64_C(1) << 63);
   CHECK(strcmp(digits, "012") == 0);
 
+  const landfall_combiner sum = {.type = landfall_int32, .how = landfall_sum};
+  const size_t counts[3] = {1, 0, 2};
+  int32_t blocks[3] = {1, 2, 3};
+  OK(landfall_reduce_scatter(group, blocks, counts, 3, &sum, INTO(outcomes[0])));
+  OK(await(&outcomes[0]));
+  OK(landfall_all_gather(group, blocks, counts, 3, sizeof blocks[0], INTO(outcomes[0])));
+  OK(await(&outcomes[0]));
+  CHECK(blocks[0] == 3 && blocks[1] == 6 && blocks[2] == 9);
+
+  const landfall_combiner append = {
+      .combine = append_digits, .element_bytes = sizeof digits, .name = "appended digits"};
+  digits[0] = (char)('0' + self.rank);
+  digits[1] = 0;
+  OK(self.rank == 1
+         ? landfall_reduce_tile(group, landfall_any(), tag, digits, 1, &append, INTO(outcomes[0]),
+                                NULL)
+         : landfall_contribute(group, 1, tag, digits, 1, &append, INTO(outcomes[0]), NULL));
+  OK(await(&outcomes[0]));
+  CHECK(self.rank != 1 || strcmp(digits, "102") == 0);
+  CHECK(landfall_contribute(group, 1, tag, digits, 1, NULL, NULL, NULL, NULL) ==
+        landfall_invalid_argument);
+
   Outcome relayed;
   if (self.rank == 1) {
     memset(tile, 'x', tile_bytes);
