@@ -133,7 +133,7 @@ void add_pattern_cases(std::vector<Case>& cases) {
   add("ranked-fan-out", "-paths", eight + " --path-rate 2.5gbit");
   add("ranked-fan-out", "-flows", eight + " --flow-rate 1gbit");
   add("popular-tiles", "-8x4", eight);
-  add("popular-tiles", "-32", machine(32, 1) + " --link 1gbit --steps 8");
+  add("popular-tiles", "-32", machine(32, 1) + " --link 1gbit --steps 8 --seed 3");
   add("transpose", "-32", machine(32, 1) + " --link 2gbit");
   add("transpose", "-32-warm", machine(32, 1) + " --link 2gbit --steps 5");
   add("all-pairs", "-128", " --senders 127 --cores 0 --workers 1 --link none");

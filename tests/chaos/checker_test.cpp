@@ -538,5 +538,33 @@ TEST_F(Checker, CollectiveEndsEarlyOrFailsForNoReason) {
   breaks("explained_outcome");
 }
 
+TEST_F(Checker, GetHasAnotherBlockOrOneThatWasWithdrawn) {
+  const Operation& old_block = post(1, Call::publish, 1, 1, 5.1);
+  const Operation& new_block = post(1, Call::publish, 1, 5, 9);
+  Operation& get = post(0, Call::get, 1, 4, 6);
+  get.tag = tag_for_get(1, 0);
+  breaks("right_message");
+  get.message = old_block.message;
+  passes();
+  get.posted_us = at(5.5);
+  breaks("fresh_block");
+  get.message = new_block.message;
+  passes();
+  get.tag = tag_for_get(1, 1);
+  breaks("right_message");
+}
+
+TEST_F(Checker, GetHasTheBlockOfAReplacedOwner) {
+  const MessageId block = post(1, Call::publish, 1, 1, 2).message;
+  kill(1, 5);
+  start(1, 6);
+  Operation& get = post(0, Call::get, 1, 4, 5.9);
+  get.tag = tag_for_get(1, 0);
+  get.message = block;
+  passes();
+  get.ready_us = at(6.5);
+  breaks("old_incarnation");
+}
+
 }  // namespace
 }  // namespace landfall::chaos

@@ -22,7 +22,7 @@ Verdict judge(const History& history, Leeway leeway) {
   inquiry.verdict.faults = history.faults.size();
   for (const Life& life : history.lives) inquiry.verdict.operations += life.operations.size();
   for (const auto check : {check_completions, check_delivery, check_order, check_collectives,
-                           check_deadlines, check_stalls, check_losses, check_lives}) {
+                           check_gets, check_deadlines, check_stalls, check_losses, check_lives}) {
     check(inquiry);
   }
   return std::move(inquiry.verdict);

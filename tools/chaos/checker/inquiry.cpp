@@ -11,7 +11,7 @@ namespace {
 std::string_view name_of(Call call) {
   constexpr std::array names{"send",    "receive",    "refused send_copy",
                              "readmit", "collective", "receive_multicast",
-                             "on_room"};
+                             "on_room", "publish",    "get"};
   return names.at(static_cast<std::size_t>(call) - 1);
 }
 

@@ -67,6 +67,8 @@ void check_delivery(Inquiry& inquiry);
 void check_order(Inquiry& inquiry);
 /// A collective waits for all of its members, and fails only for a reason.
 void check_collectives(Inquiry& inquiry);
+/// Each get against the publish of the block that it was given.
+void check_gets(Inquiry& inquiry);
 /// Errors come in time, and nothing hangs.
 void check_deadlines(Inquiry& inquiry);
 /// Messages move or fail while some connections are harmed.

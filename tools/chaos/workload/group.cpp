@@ -1,7 +1,7 @@
 #include "chaos/workload/group.hpp"
 
 #include <algorithm>
-#include <numeric>
+#include <optional>
 
 #include "chaos/workload/payload.hpp"
 #include "landfall/collectives.hpp"
@@ -11,20 +11,23 @@ namespace {
 
 constexpr std::size_t most_values = 1 << 16;
 
-/// Each member adds its own bit, times the position.
-void allreduce(Recorder& recorder, Collectives& group, Operation& operation, Rank rank) {
+/// Each member adds its own bit, times the position. With an owner, only that one gets the sum.
+void add_up(Recorder& recorder, Collectives& group, Operation& operation, Rank rank,
+            std::optional<Rank> owner) {
   std::vector<std::uint64_t> values(std::clamp<std::size_t>(operation.size / 8, 1, most_values));
   for (std::size_t index = 0; index < values.size(); ++index)
     values[index] = only(rank) * (index + 1);
   const std::span view(values);
-  group.allreduce(view, Reduce::sum,
-                  [&recorder, &operation, values = std::move(values)](const Completion& done) {
-                    for (std::size_t index = 0; done.ok() && index < values.size(); ++index) {
-                      if (values[index] != operation.peers * (index + 1))
-                        operation.flaws |= wrong_bytes;
-                    }
-                    recorder.finish(operation, done);
-                  });
+  const RankSet added = owner.value_or(rank) == rank ? operation.peers : only(rank);
+  auto check = [&recorder, &operation, added, values = std::move(values)](const Completion& done) {
+    for (std::size_t index = 0; done.ok() && index < values.size(); ++index) {
+      if (values[index] != added * (index + 1)) operation.flaws |= wrong_bytes;
+    }
+    recorder.finish(operation, done);
+  };
+  if (!owner) return group.allreduce(view, Reduce::sum, std::move(check));
+  if (owner == rank) return group.reduce(Sources::any(), 0, view, Reduce::sum, std::move(check));
+  group.contribute(*owner, 0, view, Reduce::sum, std::move(check));
 }
 
 void multicast(Recorder& recorder, Collectives& group, Operation& operation, Rank root) {
@@ -46,7 +49,7 @@ void multicast(Recorder& recorder, Collectives& group, Operation& operation, Ran
 void take_part(Context& context, const Plan& plan, Rank leader) {
   const Rank rank = context.node.rank();
   const RankSet members = plan.members(leader, context.node.size());
-  const bool only_receives = plan.kind == Plan::Kind::multicast && rank != leader;
+  const bool is_follower = plan.kind >= Plan::Kind::multicast && rank != leader;
   Recorder& recorder = context.recorder;
   Operation& operation =
       recorder.begin({.message = plan.id,
@@ -54,9 +57,10 @@ void take_part(Context& context, const Plan& plan, Rank leader) {
                       .size = plan.items.front().size,
                       .channel = plan.channel,
                       .tolerated = ErrorCode::revoked,
-                      .kind = only_receives ? Call::receive_multicast : Call::collective});
+                      .kind = is_follower ? Call::receive_multicast : Call::collective});
   Collectives group(context.node.channel(plan.channel), Sources::of(ranks_in(members)));
-  if (plan.kind == Plan::Kind::allreduce) return allreduce(recorder, group, operation, rank);
+  if (plan.kind == Plan::Kind::allreduce) return add_up(recorder, group, operation, rank, {});
+  if (plan.kind == Plan::Kind::reduce) return add_up(recorder, group, operation, rank, leader);
   if (plan.kind == Plan::Kind::multicast) return multicast(recorder, group, operation, leader);
   group.barrier(
       [&recorder, &operation](const Completion& done) { recorder.finish(operation, done); });

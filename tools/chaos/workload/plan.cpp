@@ -28,7 +28,8 @@ ChannelId own_channel(MessageId id) {
 
 Kind draw_kind(MessageId id, Random& random) {
   if (has_own_channel(id)) {
-    return random.pick<Kind>({Kind::revoked, Kind::barrier, Kind::allreduce, Kind::multicast});
+    return random.pick<Kind>(
+        {Kind::revoked, Kind::barrier, Kind::allreduce, Kind::multicast, Kind::reduce});
   }
   if (random.one_in(2)) return Kind::reused_tag;
   if (random.one_in(3)) return Kind::fresh_tags;
@@ -133,7 +134,7 @@ Plan::Plan(MessageId plan_id) : id(plan_id) {
   while (std::ssize(items) < count) {
     items.push_back(draw_item(*this, lane, is_flood ? flood_size : draw_size(random), random));
   }
-  if (kind == Kind::multicast && random.one_in(2)) items[0].size = random.spread(64 * kib, 8 * mib);
+  if (kind > Kind::barrier && random.one_in(2)) items[0].size = random.spread(64 * kib, 8 * mib);
 }
 
 ErrorCode Plan::tolerated() const {

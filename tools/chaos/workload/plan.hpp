@@ -39,6 +39,7 @@ struct Plan {
     barrier,
     allreduce,
     multicast,
+    reduce,
   };
 
   struct Item {

@@ -11,6 +11,7 @@
 #include "chaos/workload/initiator.hpp"
 #include "chaos/workload/sampling.hpp"
 #include "chaos/workload/services.hpp"
+#include "chaos/workload/shelf.hpp"
 #include "landfall/ordered_queue.hpp"
 #include "landfall/thread_pool.hpp"
 
@@ -51,14 +52,19 @@ class Workload {
            unsigned incarnation)
       : context_{node, recorder, Random(Plan::first_id(load.seed, node.rank(), incarnation))},
         initiator_(context_, peers_, exchanges_, load, incarnation),
+        shelf_(context_, peers_, load, incarnation),
         until_us_(load.until_us),
         allowed_bytes_(options.early_budget_bytes + options.copy_budget_bytes +
-                       Services::limits.bytes + Exchanges::notice_limits.bytes) {}
+                       Services::limits.bytes + Exchanges::notice_limits.bytes +
+                       Shelf::memory_bytes) {}
 
   /// Returns false when it is time to close.
   bool tick() {
     const Micros time_us = now_us();
-    if (time_us < until_us_) initiator_.start_due_plans();
+    if (time_us < until_us_) {
+      initiator_.start_due_plans();
+      shelf_.start_due_work();
+    }
     context_.timers.run_due();
     services_.keep_receives_posted();
     context_.transfers.inspect_finished(time_us);
@@ -108,6 +114,7 @@ class Workload {
   Exchanges exchanges_{context_, peers_};
   Services services_{context_, peers_};
   Initiator initiator_;
+  Shelf shelf_;
   Micros until_us_;
   std::uint64_t allowed_bytes_;
   Micros next_sample_us_ = 0;
