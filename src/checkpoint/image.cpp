@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <array>
 #include <memory>
-#include <new>
 
 #include "checkpoint/failure.hpp"
+#include "landfall/block_pool.hpp"
 
 namespace landfall::checkpoint {
 namespace {
@@ -128,12 +128,27 @@ std::vector<RestoredBlock> read_part(const Pinned& image, const Label& label, Pa
 }
 
 Pinned fill_memory(std::size_t size, const std::function<void(std::span<std::byte>)>& fill) {
-  const std::shared_ptr<void> memory(
-      ::operator new (size, std::align_val_t{alignment}),
-      [](void* bytes) { ::operator delete (bytes, std::align_val_t{alignment}); });
-  const std::span bytes(static_cast<std::byte*>(memory.get()), size);
-  fill(bytes);
-  return {bytes, memory};
+  // A pool asks for huge pages. Faults on small ones would cost more than filling them does.
+  constexpr std::size_t least_pooled_bytes = 4 << 20;
+  struct Pooled {
+    BlockPool pool;
+    Block block;
+  };
+  struct alignas(alignment) Line {
+    std::array<std::byte, alignment> bytes;
+  };
+  const auto filled = [&](void* data, std::shared_ptr<const void> owner) {
+    const std::span bytes(static_cast<std::byte*>(data), size);
+    fill(bytes);
+    return Pinned(bytes, std::move(owner));
+  };
+  if (size < least_pooled_bytes) {
+    const auto lines = std::make_shared<std::vector<Line>>(size / alignment + 1);
+    return filled(lines->data(), lines);
+  }
+  const auto pooled = std::make_shared<Pooled>();
+  pooled->block = pooled->pool.allocate(size);
+  return filled(pooled->block.data(), pooled);
 }
 
 }  // namespace landfall::checkpoint
