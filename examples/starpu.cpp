@@ -41,8 +41,8 @@ starpu_codelet codelet_of(starpu_cpu_func_t function, starpu_data_access_mode mo
 }  // namespace
 
 int main() {
-  landfall::ThreadPool pool(1, landfall::WorkerClass::normal);
-  auto node = landfall::Node::join(landfall::Options::from_environment(), pool);
+  landfall::starpu::Queue queue;
+  auto node = landfall::Node::join(landfall::Options::from_environment(), queue);
   const landfall::Rank next = (node.rank() + 1) % node.size();
   const landfall::Rank previous = (node.rank() + node.size() - 1) % node.size();
   if (starpu_init(nullptr) != 0) return 1;

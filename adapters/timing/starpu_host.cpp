@@ -68,7 +68,7 @@ class StarPu {
   }
 
   starpu_codelet codelet_{};
-  std::optional<ThreadPool> pool_{std::in_place, 1, WorkerClass::normal};
+  std::optional<starpu::Queue> pool_{std::in_place};
 };
 
 }  // namespace

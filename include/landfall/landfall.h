@@ -75,12 +75,19 @@ typedef enum landfall_worker_class { landfall_background, landfall_normal } land
 
 /// Takes `count` jobs, linked oldest first. It hands them to workers and returns without waiting.
 typedef void (*landfall_push)(void* context, landfall_job* first, size_t count);
+/// How many tasks wait for each busy worker. It is called often, on any thread, and takes no lock.
+typedef size_t (*landfall_backlog)(void* context);
 
 LANDFALL_API landfall_code landfall_pool_create(unsigned workers, landfall_worker_class priority,
                                                 landfall_queue** queue);
 /// The host scheduler's own queue.
 LANDFALL_API landfall_code landfall_queue_create(landfall_push push, void* context,
                                                  landfall_queue** queue);
+/// The same for one that reports its backlog. Under one, records cost less CPU and wait up to 1 ms.
+LANDFALL_API landfall_code landfall_queue_create_with_backlog(landfall_push push,
+                                                              landfall_backlog backlog,
+                                                              unsigned workers, void* context,
+                                                              landfall_queue** queue);
 /// Runs callbacks one at a time and in completion order, on `workers`.
 LANDFALL_API landfall_code landfall_ordered_queue_create(landfall_queue* workers,
                                                          landfall_queue** queue);

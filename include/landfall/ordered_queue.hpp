@@ -12,6 +12,8 @@ class LANDFALL_API OrderedQueue final : public ReadyQueue {
   explicit OrderedQueue(ReadyQueue& workers);
 
   void push(Batch batch) noexcept override;
+  /// That of `workers`.
+  [[nodiscard]] std::size_t backlog() const noexcept override;
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
 
  private:

@@ -28,6 +28,7 @@ class LANDFALL_API ThreadPool final : public ReadyQueue {
   ~ThreadPool() override;
 
   void push(Batch batch) noexcept override;
+  [[nodiscard]] std::size_t backlog() const noexcept override;
   [[nodiscard]] unsigned worker_count() const noexcept override;
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
   void submit(Function<void()> task) { push(Batch(Job::from(std::move(task)))); }

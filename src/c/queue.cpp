@@ -9,7 +9,8 @@ namespace {
 
 class HostQueue final : public ReadyQueue {
  public:
-  HostQueue(landfall_push push, void* context) : push_(push), context_(context) {}
+  HostQueue(landfall_push push, landfall_backlog backlog, unsigned workers, void* context)
+      : push_(push), backlog_(backlog), workers_(workers), context_(context) {}
 
   void push(Batch batch) noexcept override {
     if (batch.empty()) return;
@@ -17,13 +18,20 @@ class HostQueue final : public ReadyQueue {
     push_(context_, reinterpret_cast<landfall_job*>(batch.pop()), count);  // The rest hang on it.
   }
 
+  [[nodiscard]] std::size_t backlog() const noexcept override {
+    return backlog_ != nullptr ? backlog_(context_) : 0;
+  }
+  [[nodiscard]] unsigned worker_count() const noexcept override { return workers_; }
+
   /// Jobs that the scheduler still holds may push others after the handle has been freed.
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override {
-    return std::make_shared<HostQueue>(push_, context_);
+    return std::make_shared<HostQueue>(push_, backlog_, workers_, context_);
   }
 
  private:
   landfall_push push_;
+  landfall_backlog backlog_;
+  unsigned workers_;
   void* context_;
 };
 
@@ -39,8 +47,15 @@ landfall_code landfall_pool_create(unsigned workers, landfall_worker_class prior
 }
 
 landfall_code landfall_queue_create(landfall_push push, void* context, landfall_queue** queue) {
-  return create<ReadyQueue>(
-      queue, [&] { return new HostQueue(required(push, "the push function"), context); });
+  return landfall_queue_create_with_backlog(push, nullptr, 0, context, queue);
+}
+
+landfall_code landfall_queue_create_with_backlog(landfall_push push, landfall_backlog backlog,
+                                                 unsigned workers, void* context,
+                                                 landfall_queue** queue) {
+  return create<ReadyQueue>(queue, [&] {
+    return new HostQueue(required(push, "the push function"), backlog, workers, context);
+  });
 }
 
 landfall_code landfall_ordered_queue_create(landfall_queue* workers, landfall_queue** queue) {

@@ -20,6 +20,8 @@ class OrderedQueue::Strand final : public Job,
     schedule(shared_from_this());
   }
 
+  [[nodiscard]] std::size_t backlog() const noexcept override { return workers_->backlog(); }
+
   void run() noexcept override {
     auto self = std::move(self_);
     const std::size_t seen = pushes_.load();
@@ -45,6 +47,8 @@ OrderedQueue::OrderedQueue(ReadyQueue& workers) : strand_(std::make_shared<Stran
 void OrderedQueue::push(Batch batch) noexcept {
   shared_state()->push(std::move(batch));  // A job may destroy this queue before the push ends.
 }
+
+std::size_t OrderedQueue::backlog() const noexcept { return strand_->backlog(); }
 
 std::shared_ptr<ReadyQueue> OrderedQueue::shared_state() { return strand_; }
 

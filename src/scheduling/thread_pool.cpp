@@ -72,8 +72,15 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
   void push(Batch batch) noexcept override {
+    pushed_.fetch_add(batch.size(), std::memory_order_relaxed);
     incoming_.push(std::move(batch));
     wake_one();
+  }
+
+  [[nodiscard]] std::size_t backlog() const noexcept override {
+    const std::uint64_t started = started_while_busy_.load(std::memory_order_relaxed);
+    const std::uint64_t pushed = pushed_.load(std::memory_order_relaxed);
+    return pushed > started ? (pushed - started) / slots_.size() : 0;
   }
 
   [[nodiscard]] unsigned worker_count() const noexcept override {
@@ -149,6 +156,8 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
       ++running_;
       number = ++started_;
     }
+    started_while_busy_.store(running_ == slots_.size() ? started_ : UINT64_MAX,
+                              std::memory_order_relaxed);
     if (job == nullptr && may_end()) is_over_ = true;
     return job;
   }
@@ -176,6 +185,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
   JobStack incoming_;
+  std::atomic<std::uint64_t> pushed_{0};
   std::atomic<bool> stopping_{false};
   scheduling::IdleSlot idle_;  // One for all, so that a pre-empted sleeper delays no job.
   std::atomic<bool> cooperates_{false};
@@ -186,6 +196,8 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   std::atomic<bool> is_over_{false};
   std::size_t running_ = 0;
   std::uint64_t started_ = 0;
+  /// `started_` while every worker is in a job. Jobs that wait for a wake-up are no backlog.
+  std::atomic<std::uint64_t> started_while_busy_{UINT64_MAX};
   /// Under an open node: how many of the jobs that the destructor found have yet to end.
   std::optional<std::size_t> owed_;
   std::uint64_t last_owed_ = 0;
@@ -205,6 +217,8 @@ ThreadPool::~ThreadPool() { workers_->finish(); }
 void ThreadPool::push(Batch batch) noexcept {
   shared_state()->push(std::move(batch));  // A job may destroy this pool before the push ends.
 }
+
+std::size_t ThreadPool::backlog() const noexcept { return workers_->backlog(); }
 
 unsigned ThreadPool::worker_count() const noexcept { return workers_->worker_count(); }
 

@@ -85,6 +85,25 @@ TEST_F(OneTbb, ReportsItsThreadsOnlyIfAWorkerIsSureToBeLeft) {
   }
 }
 
+TEST_F(OneTbb, HasABacklogWhileNoThreadRunsOutOfItsOwnTasks) {
+  tbb::task_arena alone(1, 0);
+  onetbb::ArenaQueue queue(alone);
+  EXPECT_EQ(queue.backlog(), 0U);
+  std::atomic<bool> stop = false;
+  tbb::task_group chain;
+  const std::function<void()> step = [&] {
+    if (!stop) chain.run(step);
+  };
+  run_and_wait(queue, [&] { chain.run(step); });
+  EXPECT_TRUE(comes_true([&] {
+    run_and_wait(queue, [] {});
+    return queue.shared_state()->backlog() > 10;
+  }));
+  stop = true;
+  alone.execute([&] { chain.wait(); });
+  EXPECT_TRUE(comes_true([&] { return queue.backlog() == 0; }));
+}
+
 TEST_F(OneTbb, FlowGraphWaitsForManyPendingReceives) {
   arena->execute([&] {
     tbb::flow::graph graph;

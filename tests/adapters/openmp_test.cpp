@@ -409,6 +409,20 @@ TEST_F(OpenMp, DestructorRunsWhatCallbacksQueueMeanwhile) {
   EXPECT_EQ(left, 0);
 }
 
+TEST_F(OpenMp, HasABacklogWhileCallbacksFindNoThread) {
+  openmp::TeamQueue own;
+  for (const int threads : {1, 2}) {
+    own.run(
+        [&](const Finish& finish) {
+          EXPECT_EQ(own.backlog(), 0U);
+          submit(own, [finish] { finish({}); });
+          EXPECT_TRUE(comes_true([&] { return own.shared_state()->backlog() > 10; }));
+        },
+        threads);
+    EXPECT_EQ(own.backlog(), 0U);
+  }
+}
+
 TEST_F(OpenMp, RefusesASecondRunAndATeamWithNothingToDo) {
   const auto end = [](const Finish& finish) { finish({}); };
   EXPECT_THROW(queue->run({}), Exception);

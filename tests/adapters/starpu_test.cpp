@@ -106,6 +106,23 @@ TEST_F(StarPu, ManyPendingReceivesReleaseTheirTasks) {
   EXPECT_EQ(intact, many);
 }
 
+TEST_F(StarPu, TheQueueHasTheBacklogOfTheWorkers) {
+  const std::shared_ptr<ReadyQueue> queue = node->ready_queue().shared_state();
+  std::vector<std::promise<void>> releases;
+  for (Tag tag = 2; tag < 10; ++tag) releases.push_back(occupy(vector_of(inbox[tag])));
+  starpu_data_handle_t in = vector_of(inbox[0]);
+  EXPECT_TRUE(comes_true([&] {
+    channel.send(node->rank(), 0, outbox[0], {});
+    block_on(
+        [&](Callback then) { starpu::receive(channel, node->rank(), 0, in, std::move(then)); });
+    return queue->backlog() == 3;
+  }));
+  EXPECT_EQ(queue->worker_count(), 2U);
+  for (std::promise<void>& release : releases) release.set_value();
+  unregister_all();
+  EXPECT_TRUE(comes_true([&] { return queue->backlog() == 0; }));
+}
+
 TEST_F(StarPu, ReusedHandlesCarryEachVersionInTurn) {
   constexpr Tag versions = 100;
   starpu_data_handle_t in = vector_of(inbox[0]);
@@ -379,8 +396,8 @@ int main(int argc, char** argv) {
   configuration.ncpus = 2;
   if (starpu_init(&configuration) != 0) return 1;
   const int result = [&] {
-    landfall::ThreadPool pool(1, landfall::WorkerClass::normal);
-    return landfall::test::TwoRanks::run_all(argc, argv, pool);
+    landfall::starpu::Queue queue;
+    return landfall::test::TwoRanks::run_all(argc, argv, queue);
   }();
   starpu_shutdown();
   std::filesystem::remove_all(landfall::test::disk_folder());

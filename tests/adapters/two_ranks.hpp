@@ -24,6 +24,15 @@ inline Block block_for(Tag tag) {
 
 inline bool in_background() { return sched_getscheduler(0) == SCHED_IDLE; }
 
+/// Waits for up to a minute.
+inline bool comes_true(const auto& condition) {
+  const auto deadline = Clock::now() + std::chrono::minutes(1);
+  for (; Clock::now() < deadline; std::this_thread::sleep_for(std::chrono::milliseconds(1))) {
+    if (condition()) return true;
+  }
+  return false;
+}
+
 /// Both ranks run every test, each test on a channel of its own.
 class TwoRanks : public testing::Test {
  public:

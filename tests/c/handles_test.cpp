@@ -24,6 +24,19 @@ TEST(CHandles, LendANodeAndAQueueToC) {
   landfall_node_free(joined);
 }
 
+TEST(CHandles, AQueueOfTheHostReportsItsBacklog) {
+  std::size_t waiting = 5;
+  landfall_queue* queue = nullptr;
+  ASSERT_EQ(landfall_queue_create_with_backlog(
+                [](void*, landfall_job*, std::size_t) {},
+                [](void* count) { return *static_cast<std::size_t*>(count); }, 3, &waiting, &queue),
+            landfall_ok);
+  const auto as_a_node_sees_it = reinterpret_cast<ReadyQueue*>(queue)->shared_state();
+  EXPECT_EQ(as_a_node_sees_it->backlog(), 5U);
+  EXPECT_EQ(as_a_node_sees_it->worker_count(), 3U);
+  landfall_queue_free(queue);
+}
+
 TEST(CHandles, HoldADrainUntilTheyAreReleased) {
   Inbox<landfall_code> codes;
   ThreadPool pool;

@@ -232,6 +232,30 @@ TEST(OrderedQueue, RunsOneAtATimeInOrderOnManyWorkers) {
   EXPECT_EQ(log, numbers_below(50'000));
 }
 
+TEST(ThreadPool, HasABacklogOnlyWhileEveryWorkerIsBusy) {
+  std::latch started(2);
+  std::latch released(1);
+  ThreadPool pool(2);
+  const OrderedQueue ordered(pool);
+  EXPECT_EQ(pool.backlog(), 0U);
+  for (int worker = 0; worker < 2; ++worker) {
+    pool.submit([&] {
+      started.count_down();
+      released.wait();
+    });
+  }
+  started.wait();
+  for (int job = 0; job < 7; ++job) pool.submit({});
+  EXPECT_EQ(pool.backlog(), 3U);
+  EXPECT_EQ(pool.shared_state()->backlog(), 3U);
+  EXPECT_EQ(ordered.backlog(), 3U);
+  released.count_down();
+  const Inbox<bool> last;
+  pool.submit([&] { last(true); });
+  last.next();
+  EXPECT_EQ(pool.backlog(), 0U);
+}
+
 class ManualQueue final : public ReadyQueue {
  public:
   void push(Batch batch) noexcept override { jobs.append(std::move(batch)); }

@@ -38,6 +38,7 @@ class ArenaQueue final : public ReadyQueue {
   void push(Batch batch) noexcept override {
     shared_state()->push(std::move(batch));  // A job may destroy this queue before the push ends.
   }
+  [[nodiscard]] std::size_t backlog() const noexcept override { return tasks_->backlog(); }
   [[nodiscard]] unsigned worker_count() const noexcept override { return tasks_->worker_count(); }
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override { return tasks_; }
 

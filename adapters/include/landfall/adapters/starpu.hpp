@@ -10,6 +10,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "landfall/adapters/detail/starpu_backlog.hpp"
 #include "landfall/adapters/detail/starpu_layout.hpp"
 #include "landfall/channel.hpp"
 #include "landfall/thread_pool.hpp"
@@ -18,8 +19,7 @@
 /// For drains, and for the order on their tags, they count as posted from the call on, even while
 /// their handles are not ready.
 ///
-/// Releasing a handle takes the scheduler's locks, so give the node a thread of its own to do it
-/// on: `ThreadPool pool(1, WorkerClass::normal)`.
+/// Join the node with a `starpu::Queue`.
 namespace landfall::starpu {
 
 /// What happens once the callback of a failed receive has run. StarPU cannot fail or skip the tasks
@@ -91,6 +91,7 @@ class Transfer final : Job {
     unfinished_.release();  // First, since the callback may wait for a drain.
     if (callback_) callback_(done_);
     if (!done_.ok() && !survives_failure_) end_process(done_.error);
+    ready_tasks.count();
     starpu_data_release_on_node(handle_, STARPU_MAIN_RAM);
   }
 
@@ -107,6 +108,36 @@ class Transfer final : Job {
 };
 
 }  // namespace detail
+
+/// Runs callbacks in order on a thread of its own, since releasing a handle takes the scheduler's
+/// locks. Its backlog is that of StarPU's workers.
+class Queue final : public ReadyQueue {
+ public:
+  void push(Batch batch) noexcept override {
+    shared_state()->push(std::move(batch));  // A job may destroy this queue before the push ends.
+  }
+  [[nodiscard]] std::size_t backlog() const noexcept override { return state_->backlog(); }
+  [[nodiscard]] unsigned worker_count() const noexcept override { return state_->worker_count(); }
+  [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override { return state_; }
+
+ private:
+  struct State final : ReadyQueue {
+    explicit State(std::shared_ptr<ReadyQueue> thread) : thread(std::move(thread)) {}
+
+    void push(Batch batch) noexcept override { thread->push(std::move(batch)); }
+    [[nodiscard]] std::size_t backlog() const noexcept override {
+      return detail::ready_tasks.backlog();
+    }
+    [[nodiscard]] unsigned worker_count() const noexcept override {
+      return detail::ready_tasks.workers();
+    }
+
+    std::shared_ptr<ReadyQueue> thread;
+  };
+
+  ThreadPool thread_;
+  std::shared_ptr<State> state_ = std::make_shared<State>(thread_.shared_state());
+};
 
 /// Writes `handle` with a message of exactly its size. Tasks submitted later wait for it.
 ///

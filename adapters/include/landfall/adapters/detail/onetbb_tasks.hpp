@@ -24,6 +24,7 @@
 #include <thread>
 #include <utility>
 
+#include "landfall/adapters/detail/busy_time.hpp"
 #include "landfall/adapters/detail/onetbb_exit.hpp"
 #include "landfall/adapters/detail/stack.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
@@ -57,6 +58,10 @@ class ArenaTasks final : public ReadyQueue, private Job {
     relay_->push(Batch(this));
   }
 
+  /// A thread takes the enqueued task only when it has none of its own left.
+  [[nodiscard]] std::size_t backlog() const noexcept override {
+    return is_enqueued_ ? enqueued_for_.backlog() : 0;
+  }
   [[nodiscard]] unsigned worker_count() const noexcept override { return worker_count_; }
 
   /// Whether the calling thread is inside one of these tasks.
@@ -149,6 +154,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
   void wake_arena() {
     ask_for_a_runner();
     // Only an enqueued task is sure to wake a worker, or to get one for an arena that has none.
+    if (is_enqueued_) return;
+    enqueued_for_.begin();
     if (is_enqueued_.exchange(true)) return;
     graph_->reserve_wait();
     arena_.enqueue([this] {
@@ -276,6 +283,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   Reminder reminder_{*this};
   std::atomic<bool> is_wake_due_{false};
   std::atomic<bool> is_enqueued_{false};
+  landfall::detail::BusyTime enqueued_for_;
   std::atomic<bool> is_runner_due_{false};
   std::atomic<bool> relaying_{true};
   std::atomic<bool> stopped_{false};

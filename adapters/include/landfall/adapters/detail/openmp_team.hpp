@@ -13,6 +13,7 @@
 #include <mutex>
 #include <utility>
 
+#include "landfall/adapters/detail/busy_time.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
 #include "landfall/adapters/detail/wake_up.hpp"
 #include "landfall/error.hpp"
@@ -26,11 +27,16 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   explicit Team(std::shared_ptr<ReadyQueue> stand_in) : stand_in_(std::move(stand_in)) {}
 
   void push(Batch batch) noexcept override {
+    if (jobs_.size() == 0) waiting_for_.begin();
     jobs_.push(std::move(batch));
     if (!is_open_) return wake_the_stand_in();
     if (unstarted_ < workers_) dispatcher_.wake();
   }
 
+  /// Runners queue behind the program's tasks, so jobs wait whichever kind keeps the team busy.
+  [[nodiscard]] std::size_t backlog() const noexcept override {
+    return jobs_.size() > 0 ? waiting_for_.backlog() : 0;
+  }
   [[nodiscard]] unsigned worker_count() const noexcept override { return workers_; }
 
   /// Runs `first` and all other jobs in a parallel region, until `close` is called.
@@ -43,6 +49,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     }
     must_close_ = false;
     wait_for_the_stand_in();
+    waiting_for_.begin();
     jobs_.push(Batch(Job::from(std::move(first))));
 #pragma omp parallel num_threads(threads)
     if (omp_get_num_threads() == 1) {
@@ -137,6 +144,7 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   }
 
   landfall::detail::WaitingJobs jobs_;
+  landfall::detail::BusyTime waiting_for_;
   landfall::detail::WakeUp dispatcher_;
   std::atomic<bool> is_open_{false};
   std::atomic<bool> must_close_{false};
