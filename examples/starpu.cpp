@@ -41,11 +41,12 @@ starpu_codelet codelet_of(starpu_cpu_func_t function, starpu_data_access_mode mo
 }  // namespace
 
 int main() {
+  const auto options = landfall::Options::from_environment();
   landfall::starpu::Queue queue;
-  auto node = landfall::Node::join(landfall::Options::from_environment(), queue);
+  auto node = landfall::Node::join(options, queue);
   const landfall::Rank next = (node.rank() + 1) % node.size();
   const landfall::Rank previous = (node.rank() + node.size() - 1) % node.size();
-  if (starpu_init(nullptr) != 0) return 1;
+  if (landfall::starpu::init(options) != 0) return 1;
   landfall::starpu::lower_workers();
 
   starpu_codelet filler = codelet_of(fill, STARPU_W);

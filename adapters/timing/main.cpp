@@ -24,7 +24,9 @@ int main(int argc, char** argv) try {
   app.add_option("--host", host, "What runs the callbacks")
       ->required()
       ->check(CLI::IsMember(hosts));
-  bench::define_command(app, [&] { return bench::System{.name = host, .join = hosts.at(host)}; });
+  bench::define_command(app, [&] {
+    return bench::System{.name = host, .join = hosts.at(host), .is_landfall = true};
+  });
   CLI11_PARSE(app, argc, argv);
 } catch (const std::exception& failure) {
   std::cerr << failure.what() << '\n';

@@ -6,8 +6,10 @@
 
 #include <fmt/format.h>
 
+#include "landfall/options.hpp"
 #include "launch/time_slice.hpp"
 #include "os/affinity.hpp"
+#include "replay/run/workers.hpp"
 
 namespace landfall::bench {
 namespace {
@@ -58,6 +60,17 @@ void run_launcher(const launch::Command& command, Clock::time_point deadline) {
   }
 }
 
+void reserve_cores(const Scenario& scenario, Parameters& parameters) {
+  if (!parameters.reserved_cores && scenario.name == "graph") {
+    parameters.reserved_cores = replay::cores_worth_reserving(parameters.cores);
+  }
+  if (parameters.reserved_cores.value_or(0) == 0) return;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): there is no other thread yet
+  setenv("LANDFALL_RESERVED_CORES", std::to_string(*parameters.reserved_cores).c_str(), 1);
+  parameters.workers =
+      std::min<unsigned>(parameters.workers, Options::from_environment().worker_cores().size());
+}
+
 }  // namespace
 
 Figures run_local_job(const System& system, const Scenario& scenario, const Parameters& parameters,
@@ -99,6 +112,7 @@ Figures run_as_rank(const System& system, const Scenario& scenario, Parameters p
     os::confine_this_thread(cores);
     parameters.workers = std::min<unsigned>(parameters.workers, cores.size());
   }
+  if (system.is_landfall) reserve_cores(scenario, parameters);
   return scenario.run_rank(system, parameters);
 }
 

@@ -32,8 +32,8 @@ std::optional<replay::Report> run_graph(const System& system, const Parameters& 
                                         const replay::Graph& graph, bool simulate) {
   const replay::Plan plan(
       graph, {p.active_ranks(), cores_of(p), static_cast<double>(p.link_bits_per_second())});
-  replay::SchedulerOptions options =
-      replay::worker_options(std::max(p.workers, 1U), p.scheduling_class(), p.pin);
+  replay::SchedulerOptions options = replay::worker_options(
+      std::max(p.workers, 1U), p.scheduling_class(), p.pin, p.reserved_cores.value_or(0));
   options.prompt_callbacks = p.bulk_sends > 0 || p.receives == "late";
   replay::Scheduler scheduler(options);
   auto messenger = system.join(scheduler);

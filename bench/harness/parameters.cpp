@@ -39,6 +39,8 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--cores", p.cores, "Cores that each rank has to itself (0: ranks share all)");
   add("--workers", p.workers, "Threads that run callbacks and post from them (0: no pool)")
       ->check(CLI::Range(0, 1024));
+  add("--reserved-cores", p.reserved_cores,
+      "Cores that Landfall's own threads take from the workers (graph: as `landfall replay`)");
   add("--worker-class", p.worker_class, "Scheduling class of the workers")
       ->check(CLI::IsMember({"background", "normal"}));
   add("--pin", p.pin, "Pin each worker to a core (yes or no)");

@@ -26,6 +26,7 @@ struct Parameters {
   bool short_slice = true;
   unsigned cores = 0;
   unsigned workers = 1;
+  std::optional<unsigned> reserved_cores{};
   std::string worker_class = "normal";
   std::optional<bool> pin{};
   std::string queue = "plain";

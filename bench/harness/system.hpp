@@ -15,6 +15,8 @@ struct System {
   replay::MessengerFactory join;
   /// The system keeps this many of each rank's cores, the last ones, from the workers.
   unsigned reserved_cores = 0;
+  /// It is this Landfall, which reserves the cores that a run's parameters ask for.
+  bool is_landfall = false;
   /// For a system with its own launcher: the one command that starts `program` as every rank.
   std::function<launch::Command(const launch::LocalJob&, const launch::Command& program,
                                 std::chrono::seconds time_limit)>

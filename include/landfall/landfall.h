@@ -170,8 +170,13 @@ typedef struct landfall_options {
   const char* metrics;
   const char* keeper;
   bool spare;
+  uint32_t reserved_cores;
 } landfall_options;
 
+/// The calling thread's cores, less the reserved ones: the first `capacity` go to `cores`, and
+/// their number to `count`. Start one worker for each. Joining keeps a pool's workers on them.
+LANDFALL_API landfall_code landfall_worker_cores(const landfall_options* options, unsigned* cores,
+                                                 size_t capacity, size_t* count);
 LANDFALL_API landfall_code landfall_join(const landfall_options* options, landfall_queue* queue,
                                          landfall_node** node);
 LANDFALL_API uint32_t landfall_generation(const landfall_node* node);

@@ -4,6 +4,7 @@
 #include "landfall/checkpoints.hpp"
 #include "landfall/collectives.hpp"
 #include "landfall/node.hpp"
+#include "landfall/on_cores.hpp"
 #include "landfall/ordered_queue.hpp"
 #include "landfall/store.hpp"
 #include "landfall/thread_pool.hpp"

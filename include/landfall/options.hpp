@@ -24,6 +24,9 @@ struct LANDFALL_API Options {
   /// Reads the LANDFALL_* variables, then Slurm's or mpirun's. Throws on a value that is not valid.
   static Options from_environment();
 
+  /// The calling thread's cores, less the reserved ones. Start one worker for each.
+  [[nodiscard]] std::vector<unsigned> worker_cores() const;
+
   Rank rank = 0;
   Rank size = 1;
 
@@ -61,6 +64,10 @@ struct LANDFALL_API Options {
   std::uint32_t progress_threads = 0;
   /// Cores to pin the progress threads to, in turn. Empty: no pinning.
   std::vector<unsigned> progress_cores{};
+  /// How many of the rank's cores, the last ones, the progress threads get to themselves. It is off
+  /// unless asked for, since the program must start fewer workers and the rank must not share its
+  /// cores. Two pay on a rank of 16 or more: see journal/reserved-cores.md.
+  std::uint32_t reserved_cores = 0;
 
   LogLevel log_level = LogLevel::warning;
   LogSink log_sink{};  ///< Empty: standard error.

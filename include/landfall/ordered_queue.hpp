@@ -14,6 +14,7 @@ class LANDFALL_API OrderedQueue final : public ReadyQueue {
   void push(Batch batch) noexcept override;
   /// That of `workers`.
   [[nodiscard]] std::size_t backlog() const noexcept override;
+  void confine_workers(std::span<const unsigned> cores) override;
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
 
  private:

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <utility>
 
 #include "landfall/function.hpp"
@@ -98,6 +99,9 @@ class LANDFALL_API ReadyQueue {
   /// How many workers run this queue's jobs, or 0 if it does not say. Under a backlog, more workers
   /// make the groups shorter.
   [[nodiscard]] virtual unsigned worker_count() const noexcept { return 0; }
+
+  /// `Node::join` calls it if cores are reserved, with those that are left for the workers.
+  virtual void confine_workers(std::span<const unsigned> /*cores*/) {}
 
   /// What a node holds and pushes to. By default that is this queue, not owned. A queue that may be
   /// static can return its inner state, since exit() destroys statics under nodes that still run.

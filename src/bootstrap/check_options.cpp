@@ -77,6 +77,19 @@ void check_options(const Options& options) {
           options.congestion_control);
     }
   }
+  if (options.reserved_cores > 0) {
+    if (!options.progress_cores.empty()) {
+      refuse(
+          "reserved_cores (LANDFALL_RESERVED_CORES) and progress_cores (LANDFALL_PROGRESS_CORES) "
+          "both place the progress threads: set only one");
+    }
+    if (const std::size_t cores = os::rank_cores().size(); options.reserved_cores >= cores) {
+      refuse(
+          "reserved_cores (LANDFALL_RESERVED_CORES) is {}, which leaves the workers none of this "
+          "rank's {}",
+          options.reserved_cores, cores);
+    }
+  }
   for (const unsigned core : options.progress_cores) {
     if (os::can_pin_to(core)) continue;
     refuse(

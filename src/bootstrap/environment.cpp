@@ -18,6 +18,7 @@
 #include "landfall/hosts.hpp"
 #include "landfall/options.hpp"
 #include "landfall/status.hpp"
+#include "os/affinity.hpp"
 
 namespace landfall {
 namespace bootstrap {
@@ -283,6 +284,7 @@ Options read_environment(Options options, bool has_place) {
   read({"LANDFALL_PROGRESS_CORES"}, options.progress_cores);
   read({"LANDFALL_METRICS"}, options.metrics);
   read({"LANDFALL_TRACE"}, options.trace);
+  read({"LANDFALL_RESERVED_CORES"}, options.reserved_cores);
   read({"LANDFALL_LOG_LEVEL"}, options.log_level);
   return options;
 }
@@ -297,6 +299,12 @@ Options job_from_environment() {
   bootstrap::read({"LANDFALL_SIZE"}, options.size);
   options.stage = bootstrap::launchers_variable("LANDFALL_STAGE");
   return options;
+}
+
+std::vector<unsigned> Options::worker_cores() const {
+  std::vector<unsigned> cores = os::rank_cores();
+  if (reserved_cores < cores.size()) cores.resize(cores.size() - reserved_cores);
+  return cores;
 }
 
 Options Options::from_environment() {

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "bootstrap/check_options.hpp"
 #include "bootstrap/environment.hpp"
 #include "c/boundary.hpp"
 
@@ -74,6 +75,7 @@ Options to_options(const landfall_options& given) {
   override_if_set(options.eager_bytes, given.eager_bytes);
   override_if_set(options.max_sockets, given.max_sockets);
   override_if_set(options.progress_threads, given.progress_threads);
+  override_if_set(options.reserved_cores, given.reserved_cores);
   if (const auto cores = to_span(given.progress_cores, given.progress_core_count); !cores.empty()) {
     options.progress_cores.assign(cores.begin(), cores.end());
   }
@@ -89,6 +91,19 @@ Options to_options(const landfall_options& given) {
 }
 
 }  // namespace
+
+landfall_code landfall_worker_cores(const landfall_options* options, unsigned* cores,
+                                    size_t capacity, size_t* count) {
+  return guarded([&] {
+    required(count, "the count");
+    if (capacity > 0) required(cores, "the list");
+    const Options settings = to_options(read_versioned(options));
+    bootstrap::check_options(settings);
+    const std::vector<unsigned> all = settings.worker_cores();
+    std::copy_n(all.begin(), std::min(all.size(), capacity), cores);
+    *count = all.size();
+  });
+}
 
 landfall_code landfall_join(const landfall_options* options, landfall_queue* queue,
                             landfall_node** node) {

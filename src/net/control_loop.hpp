@@ -14,6 +14,7 @@
 #include "net/moderator.hpp"
 #include "net/movers.hpp"
 #include "net/network.hpp"
+#include "net/placement.hpp"
 #include "os/elapsed_clock.hpp"
 #include "protocol/engine.hpp"
 
@@ -26,7 +27,7 @@ class ControlLoop final : public protocol::EngineHost {
     protocol::Config config;
     std::vector<os::Descriptor> listeners;
     std::vector<wire::Member> roster;
-    std::vector<unsigned> cores;
+    Placement cores;
     std::function<std::string(const Snapshot&)> status_report;
     std::string congestion_control{};
     wire::Detours detours{};

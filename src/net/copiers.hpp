@@ -5,6 +5,7 @@
 #include <mutex>
 #include <vector>
 
+#include "net/placement.hpp"
 #include "net/thread_reserve.hpp"
 #include "protocol/base/operation.hpp"
 
@@ -15,10 +16,10 @@ namespace landfall::net {
 class Copiers {
  public:
   /// `release` is called once for each submitted operation, on any thread.
-  Copiers(ThreadReserve& threads, std::span<const unsigned> cores,
+  Copiers(ThreadReserve& threads, const Placement& cores,
           Function<void(protocol::Operation&)> release, std::size_t most_threads = 1024)
       : threads_(threads),
-        cores_(cores.begin(), cores.end()),
+        cores_(cores),
         most_threads_(most_threads),
         release_(std::move(release)) {}
   ~Copiers() { stop(); }
@@ -35,7 +36,7 @@ class Copiers {
   void run();
 
   ThreadReserve& threads_;
-  const std::vector<unsigned> cores_;
+  const Placement cores_;
   const std::size_t most_threads_;
   Function<void(protocol::Operation&)> release_;
 

@@ -22,7 +22,7 @@ HealthLoop::HealthLoop(const protocol::Config& config, Network& network,
   refill_reserve();
 }
 
-void HealthLoop::start(std::span<const unsigned> cores) {
+void HealthLoop::start(const Placement& cores) {
   thread_ = start_progress_thread(health_loop, cores, [this] { run(); });
 }
 

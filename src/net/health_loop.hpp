@@ -6,6 +6,7 @@
 
 #include "landfall/job_stack.hpp"
 #include "net/network.hpp"
+#include "net/placement.hpp"
 #include "net/watchdog.hpp"
 #include "os/elapsed_clock.hpp"
 #include "os/thread.hpp"
@@ -24,7 +25,7 @@ class HealthLoop final : public protocol::HealthHost {
              Function<void(EngineNotice)> tell_engine);
   ~HealthLoop() { stop(); }
 
-  void start(std::span<const unsigned> cores);
+  void start(const Placement& cores);
   /// For the control loop.
   void submit(Function<void(protocol::Health&)> command, bool is_urgent);
   void stop();

@@ -9,10 +9,10 @@ using protocol::LoopIndex;
 
 thread_local Movers::Mover* Movers::this_mover_ = nullptr;
 
-Movers::Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
+Movers::Movers(const protocol::Config& config, Network& network, const Placement& cores,
                ThreadUsage& usage, Function<void(EngineNotice)> tell_engine)
     : network_(network),
-      cores_(cores.begin(), cores.end()),
+      cores_(cores),
       loops_(config.movers),
       tell_engine_(std::move(tell_engine)),
       usage_(usage),

@@ -7,6 +7,7 @@
 
 #include "landfall/job_stack.hpp"
 #include "net/network.hpp"
+#include "net/placement.hpp"
 #include "net/thread_reserve.hpp"
 #include "net/thread_usage.hpp"
 #include "os/elapsed_clock.hpp"
@@ -19,7 +20,7 @@ class Movers final : public protocol::BulkHost {
  public:
   using EngineNotice = Function<void(protocol::BulkClient&)>;
 
-  Movers(const protocol::Config& config, Network& network, std::span<const unsigned> cores,
+  Movers(const protocol::Config& config, Network& network, const Placement& cores,
          ThreadUsage& usage, Function<void(EngineNotice)> tell_engine);
   ~Movers() { stop(); }
 
@@ -55,7 +56,7 @@ class Movers final : public protocol::BulkHost {
   static thread_local Mover* this_mover_;
 
   Network& network_;
-  const std::vector<unsigned> cores_;
+  const Placement cores_;
   const unsigned loops_;
   Function<void(EngineNotice)> tell_engine_;
   ThreadUsage& usage_;

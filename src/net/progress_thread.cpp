@@ -86,13 +86,13 @@ void abort_on_current_exception() noexcept {
   std::abort();
 }
 
-void take_role(protocol::LoopIndex loop, std::span<const unsigned> cores) {
+void take_role(protocol::LoopIndex loop, const Placement& cores) {
   const bool is_health = loop == protocol::health_loop;
   const bool is_mover = !is_health && loop != protocol::control_loop;
   // Records come before tiles, and tiles before tasks.
   ask_for_slice(is_mover ? 300'000 : 100'000);
   // `join` has checked that it can be pinned. Otherwise its cores are left to whoever changes them.
-  is_pinned = !cores.empty() && os::pin_this_thread(cores[is_health ? 0 : loop % cores.size()]);
+  is_pinned = !cores.empty() && os::confine_this_thread(cores[is_health ? 0 : loop % cores.size()]);
   pthread_setname_np(pthread_self(), is_mover    ? "lf-mover"
                                      : is_health ? "lf-health"
                                                  : "lf-control");
@@ -121,13 +121,12 @@ os::Thread start_spare_thread(Function<void()> body) {
   });
 }
 
-os::Thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
+os::Thread start_progress_thread(protocol::LoopIndex loop, const Placement& cores,
                                  Function<void()> body) {
-  return start_spare_thread(
-      [loop, cores = std::vector(cores.begin(), cores.end()), body = std::move(body)]() mutable {
-        take_role(loop, cores);
-        body();
-      });
+  return start_spare_thread([loop, cores, body = std::move(body)]() mutable {
+    take_role(loop, cores);
+    body();
+  });
 }
 
 }  // namespace landfall::net

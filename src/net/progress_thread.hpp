@@ -1,9 +1,9 @@
 #pragma once
 
 #include <csignal>
-#include <span>
 
 #include "landfall/function.hpp"
+#include "net/placement.hpp"
 #include "os/thread.hpp"
 #include "protocol/base/allocation.hpp"
 #include "protocol/base/host.hpp"
@@ -34,11 +34,11 @@ sigset_t block_signals();
 os::Thread start_spare_thread(Function<void()> body);
 /// Makes a spare thread the one for this loop: named, pinned if there are `cores`, and quick to win
 /// a busy core.
-void take_role(protocol::LoopIndex loop, std::span<const unsigned> cores);
+void take_role(protocol::LoopIndex loop, const Placement& cores);
 void leave_role();
 
 /// Starts a spare thread that takes its role at once.
-os::Thread start_progress_thread(protocol::LoopIndex loop, std::span<const unsigned> cores,
+os::Thread start_progress_thread(protocol::LoopIndex loop, const Placement& cores,
                                  Function<void()> body);
 
 }  // namespace landfall::net

@@ -76,8 +76,7 @@ void ThreadUsage::warn_of_long_waits(Time now) {
   watched_since_ += between_warnings;
   warn_(fmt::format(
       "the progress threads waited for a core during {}% of the last {} s, which delays messages. "
-      "Start one worker fewer than the rank has cores, and name the free core in "
-      "LANDFALL_PROGRESS_CORES",
+      "Start one worker fewer than the rank has cores, and set LANDFALL_RESERVED_CORES=1",
       percent, span / 1s));
 }
 

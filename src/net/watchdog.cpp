@@ -12,10 +12,10 @@ constexpr unsigned wary_ticks = 30;
 }  // namespace
 
 Watchdog::Watchdog(const protocol::Config& config, protocol::SharedState& shared,
-                   std::span<const unsigned> cores, Function<void(protocol::Operation&)> stand_in)
+                   const Placement& cores, Function<void(protocol::Operation&)> stand_in)
     : pace_(config.pace()),
       shared_(shared),
-      cores_(cores.begin(), cores.end()),
+      cores_(cores),
       stand_in_(std::move(stand_in)),
       thread_(start_spare_thread([this] { serve(); })) {}
 

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <vector>
 
+#include "net/placement.hpp"
 #include "os/thread.hpp"
 #include "protocol/base/config.hpp"
 #include "protocol/base/shared_state.hpp"
@@ -15,8 +16,8 @@ class Watchdog {
  public:
   /// `stand_in` runs on the stand-in's thread, and has the Engine until it returns. It gets the
   /// operation whose copy holds the control thread.
-  Watchdog(const protocol::Config& config, protocol::SharedState& shared,
-           std::span<const unsigned> cores, Function<void(protocol::Operation&)> stand_in);
+  Watchdog(const protocol::Config& config, protocol::SharedState& shared, const Placement& cores,
+           Function<void(protocol::Operation&)> stand_in);
   ~Watchdog() { join(); }
 
   /// For the health loop, at least once a tick.
@@ -29,7 +30,7 @@ class Watchdog {
 
   const protocol::Duration pace_;
   protocol::SharedState& shared_;
-  const std::vector<unsigned> cores_;
+  const Placement cores_;
   Function<void(protocol::Operation&)> stand_in_;
   protocol::Time troubled_at_{};  ///< The doubt, or the last sight of a stand-in.
   std::atomic<bool> has_stand_in_{false};

@@ -47,11 +47,22 @@ LogSink shared_copy_of(const LogSink& sink) {
   };
 }
 
+unsigned progress_threads_for(const Options& options) {
+  if (options.progress_threads != 0) return options.progress_threads;
+  return std::clamp<unsigned>(os::rank_cores().size(), 2, 4);
+}
+
+net::Placement placement_for(const Options& options) {
+  if (options.reserved_cores == 0) return net::pinned_to(options.progress_cores);
+  const std::vector<unsigned> cores = os::rank_cores();
+  // The process may have lost some since they were checked.
+  if (cores.size() <= options.reserved_cores) return {};
+  return net::reserving(cores, options.reserved_cores, progress_threads_for(options) - 1);
+}
+
 /// Throws if there are too few sockets for a job of these members.
 protocol::Config config_for(const Options& options, std::span<const wire::Member> roster) {
-  const unsigned threads = options.progress_threads != 0
-                               ? options.progress_threads
-                               : std::clamp<unsigned>(os::rank_cores().size(), 2, 4);
+  const unsigned threads = progress_threads_for(options);
   protocol::Config config{.rank = options.rank,
                           .log_level = options.log_level,
                           .log_sink = shared_copy_of(options.log_sink),
@@ -85,7 +96,7 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
   return {.config = std::move(config),
           .listeners = std::move(membership.listeners),
           .roster = std::move(membership.roster),
-          .cores = options.progress_cores,
+          .cores = placement_for(options),
           .status_report =
               [timeout = options.peer_timeout](const Snapshot& snapshot) {
                 // The launcher must know how long a pause the program allows.
@@ -126,6 +137,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   // Checked before joining too, so that the others do not start with a rank that will give up.
   bootstrap::check_options(options);
   config_for(options, std::vector<wire::Member>(options.size));
+  if (options.reserved_cores > 0) queue.confine_workers(options.worker_cores());
   // Otherwise a dial would do it later, and hold up every record meanwhile.
   constexpr std::size_t sockets_per_peer = 10;
   os::grow_descriptor_table(sockets_per_peer * (options.size + 2));
@@ -136,7 +148,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
     core->observers_.start(options, metrics_listener);
     check_at_exit(core);
     core->thread_ = net::start_progress_thread(
-        protocol::control_loop, options.progress_cores,
+        protocol::control_loop, placement_for(options),
         [core, open = std::make_unique<scheduling::OpenNode>()]() mutable {
           core->loop.run();
           core->observers_.stop();

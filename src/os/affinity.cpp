@@ -118,6 +118,12 @@ bool confine_thread(pid_t thread, std::span<const unsigned> cores) {
   return sched_setaffinity(thread, sizeof mask, mask.data()) == 0;
 }
 
+void narrow_thread(pid_t thread, std::span<const unsigned> cores) {
+  std::vector<unsigned> kept = allowed_cores(thread);
+  std::erase_if(kept, [cores](unsigned core) { return std::ranges::count(cores, core) == 0; });
+  confine_thread(thread, kept.empty() ? cores : kept);
+}
+
 bool can_pin_to(unsigned core) {
   bool is_pinned = false;
   Thread([&] { is_pinned = pin_this_thread(core); }).join();

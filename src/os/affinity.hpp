@@ -21,6 +21,9 @@ inline bool confine_this_thread(std::span<const unsigned> cores) {
   return confine_thread(0, cores);
 }
 inline bool pin_this_thread(unsigned core) { return confine_this_thread({&core, 1}); }
+/// Takes from a thread the cores that are not among `cores`. If none would be left, it gets
+/// `cores`.
+void narrow_thread(pid_t thread, std::span<const unsigned> cores);
 
 /// Tries it on a spare thread, since a cpuset may allow more than the affinity mask shows.
 bool can_pin_to(unsigned core);

@@ -21,6 +21,9 @@ class OrderedQueue::Strand final : public Job,
   }
 
   [[nodiscard]] std::size_t backlog() const noexcept override { return workers_->backlog(); }
+  void confine_workers(std::span<const unsigned> cores) override {
+    workers_->confine_workers(cores);
+  }
 
   void run() noexcept override {
     auto self = std::move(self_);
@@ -49,6 +52,10 @@ void OrderedQueue::push(Batch batch) noexcept {
 }
 
 std::size_t OrderedQueue::backlog() const noexcept { return strand_->backlog(); }
+
+void OrderedQueue::confine_workers(std::span<const unsigned> cores) {
+  strand_->confine_workers(cores);
+}
 
 std::shared_ptr<ReadyQueue> OrderedQueue::shared_state() { return strand_; }
 

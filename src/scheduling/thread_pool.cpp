@@ -17,6 +17,7 @@
 #include "os/affinity.hpp"
 #include "os/thread.hpp"
 #include "scheduling/idle_slot.hpp"
+#include "scheduling/worker_cores.hpp"
 #include "scheduling/worker_slot.hpp"
 #include "scheduling/worker_thread.hpp"
 
@@ -37,6 +38,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
       for (scheduling::WorkerSlot& slot : slots_) {
         threads_.emplace_back([self = shared_from_this(), worker_class, cores, &slot] {
           os::confine_this_thread(cores);
+          self->cores_.enrol();
           self->work(worker_class, slot);
           self->note_worker_ended();
         });
@@ -86,6 +88,8 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   [[nodiscard]] unsigned worker_count() const noexcept override {
     return static_cast<unsigned>(slots_.size());
   }
+
+  void confine_workers(std::span<const unsigned> cores) override { cores_.confine(cores); }
 
   void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait) {
     std::vector<std::unique_ptr<IdleWait>> waits(slots_.size());
@@ -204,6 +208,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   std::optional<std::thread::id> destroyer_;  ///< The worker whose present job destroys the pool.
   std::size_t ended_workers_ = 0;
   std::condition_variable worker_ended_;
+  scheduling::WorkerCores cores_;
   std::vector<os::Thread> threads_;
 };
 
@@ -221,6 +226,10 @@ void ThreadPool::push(Batch batch) noexcept {
 std::size_t ThreadPool::backlog() const noexcept { return workers_->backlog(); }
 
 unsigned ThreadPool::worker_count() const noexcept { return workers_->worker_count(); }
+
+void ThreadPool::confine_workers(std::span<const unsigned> cores) {
+  workers_->confine_workers(cores);
+}
 
 void ThreadPool::cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait) {
   workers_->cooperate(make_wait);

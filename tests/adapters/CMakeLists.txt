@@ -67,6 +67,12 @@ if(TARGET landfall::starpu)
   set_tests_properties(adapter.starpu.failure PROPERTIES LABELS adapters TIMEOUT 120
     ENVIRONMENT "${environment};${starpu_environment};STARPU_HOSTNAME=failure;STARPU_NCPU=1")
 
+  add_executable(starpu_cores starpu_cores.cpp)
+  target_link_libraries(starpu_cores PRIVATE landfall::starpu GTest::gmock_main)
+  add_test(NAME adapter.starpu.cores COMMAND starpu_cores)
+  set_tests_properties(adapter.starpu.cores PROPERTIES LABELS adapters TIMEOUT 120
+    ENVIRONMENT "STARPU_HOME=${CMAKE_CURRENT_BINARY_DIR};${starpu_environment};STARPU_HOSTNAME=cores")
+
   add_executable(starpu_restart starpu_restart.cpp)
   target_link_libraries(starpu_restart PRIVATE landfall::starpu GTest::gtest_main)
   add_test(NAME adapter.starpu.restart

@@ -466,7 +466,20 @@ TEST_F(OneTbb, AQueueDestroyedByItsOwnCallbackStillRunsTheOthers) {
   EXPECT_EQ(queue, nullptr);
 }
 
-// Last, since it cannot be undone.
+// These two come last, since they cannot be undone.
+TEST_F(OneTbb, ThreadsInTheArenaKeepOffAReservedCore) {
+  const std::vector<unsigned> all = this_threads_cores();
+  if (all.size() < 2) GTEST_SKIP() << "there is only one core";
+  const Options options{.reserved_cores = 1};
+  tbb::task_arena other(threads);
+  onetbb::ArenaQueue queue(other);
+  const Node alone = Node::join(options, queue);
+  const std::vector<unsigned> left = options.worker_cores();
+  run_and_wait(queue, [&] { EXPECT_EQ(this_threads_cores(), left); });
+  EXPECT_EQ(other.execute(this_threads_cores), left);
+  EXPECT_EQ(this_threads_cores(), all);
+}
+
 TEST_F(OneTbb, WorkersAreLoweredOnlyWhenAsked) {
   const auto callback_is_in_background = [](ReadyQueue& queue) {
     bool is_lowered = false;

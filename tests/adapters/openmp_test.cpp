@@ -423,6 +423,27 @@ TEST_F(OpenMp, HasABacklogWhileCallbacksFindNoThread) {
   }
 }
 
+TEST_F(OpenMp, TheTeamKeepsOffAReservedCoreInsideTheRegion) {
+  const std::vector<unsigned> all = this_threads_cores();
+  if (all.size() < 2) GTEST_SKIP() << "there is only one core";
+  const Options options{.reserved_cores = 1};
+  openmp::TeamQueue own;
+  const Node alone = Node::join(options, own);
+  const std::vector<unsigned> left = options.worker_cores();
+  for (const int threads : {1, 3}) {
+    own.run(
+        [&](const Finish& finish) {
+          for (int task = 0; task < 20; ++task) {
+            make_a_task([&] { intact += this_threads_cores() == left ? 1 : 0; });
+          }
+          finish({});
+        },
+        threads);
+    EXPECT_EQ(this_threads_cores(), all);
+  }
+  EXPECT_EQ(intact, 40);
+}
+
 TEST_F(OpenMp, RefusesASecondRunAndATeamWithNothingToDo) {
   const auto end = [](const Finish& finish) { finish({}); };
   EXPECT_THROW(queue->run({}), Exception);

@@ -24,6 +24,8 @@ inline Block block_for(Tag tag) {
 
 inline bool in_background() { return sched_getscheduler(0) == SCHED_IDLE; }
 
+inline std::vector<unsigned> this_threads_cores() { return Options().worker_cores(); }
+
 /// Waits for up to a minute.
 inline bool comes_true(const auto& condition) {
   const auto deadline = Clock::now() + std::chrono::minutes(1);

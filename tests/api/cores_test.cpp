@@ -5,6 +5,8 @@
 #include <fstream>
 #include <thread>
 
+#include "landfall/on_cores.hpp"
+#include "landfall/ordered_queue.hpp"
 #include "os/affinity.hpp"
 #include "tests/api/routes.hpp"
 
@@ -12,6 +14,7 @@ namespace landfall::test {
 namespace {
 
 using namespace std::chrono_literals;
+using testing::ElementsAre;
 
 /// Its workers compute without end. Callbacks have a thread of their own.
 class BusyQueue final : public ReadyQueue {
@@ -129,6 +132,65 @@ TEST_F(SerialBusyWorkers, LeavePinnedThreadsWhereTheyAre) {
   TileStream stream(queue, options);
   EXPECT_TRUE(eventually([&] { return stream.usage().waiting > 200ms; }));
   EXPECT_THAT(cores_of_threads_named("lf-mover"), testing::Each(options.progress_cores));
+}
+
+using ReservedCores = SerialBusyWorkers;
+
+TEST_F(ReservedCores, OneIsTheControlThreadsAlone) {
+  const Options options{.reserved_cores = 1};
+  const std::vector<unsigned> others(cores_.begin(), cores_.end() - 1);
+  EXPECT_EQ(options.worker_cores(), others);
+  ThreadPool pool(2);
+  OrderedQueue ordered(pool);
+  TileStream stream(ordered, options);
+  ASSERT_TRUE(stream.flows());
+  EXPECT_THAT(cores_of_threads_named("lf-control"), ElementsAre(ElementsAre(cores_.back())));
+  EXPECT_THAT(cores_of_threads_named("lf-mover"), testing::Each(others));
+  EXPECT_THAT(cores_of_threads_named("lf-worker"), testing::Each(others));
+  EXPECT_EQ(os::allowed_cores(), cores_);
+}
+
+TEST_F(ReservedCores, TheSecondIsTheMovers) {
+  if (cores_.size() < 3) GTEST_SKIP() << "there are only two cores";
+  ThreadPool pool(2);
+  TileStream stream(pool, {.reserved_cores = 2});
+  ASSERT_TRUE(stream.flows());
+  EXPECT_THAT(cores_of_threads_named("lf-control"), ElementsAre(ElementsAre(cores_.back())));
+  EXPECT_THAT(cores_of_threads_named("lf-mover"), testing::Each(ElementsAre(cores_.end()[-2])));
+  EXPECT_THAT(cores_of_threads_named("lf-worker"),
+              testing::Each(std::vector(cores_.begin(), cores_.end() - 2)));
+}
+
+TEST_F(ReservedCores, AreRefusedIfTheyLeaveNoneOrMeetPinning) {
+  ThreadPool pool;
+  const auto refusal = [&](const Options& options) -> std::string {
+    try {
+      Node::join(options, pool);
+      return "";
+    } catch (const Exception& error) {
+      return error.what();
+    }
+  };
+  EXPECT_THAT(refusal({.reserved_cores = static_cast<std::uint32_t>(cores_.size())}),
+              testing::HasSubstr("leaves the workers none"));
+  EXPECT_THAT(refusal({.progress_cores = {cores_.back()}, .reserved_cores = 1}),
+              testing::HasSubstr("set only one"));
+}
+
+TEST_F(ReservedCores, AThreadGetsItsCoresBackUnlessTheyWereChanged) {
+  const std::vector first{cores_.front()};
+  {
+    const OnCores confined(first);
+    EXPECT_EQ(os::allowed_cores(), first);
+  }
+  EXPECT_EQ(os::allowed_cores(), cores_);
+  {
+    const OnCores confined(first);
+    os::pin_this_thread(cores_.back());
+  }
+  EXPECT_THAT(os::allowed_cores(), ElementsAre(cores_.back()));
+  const OnCores moved(first);
+  EXPECT_EQ(os::allowed_cores(), first);
 }
 
 /// The flush holds the C library's list of files until the pipe is read.

@@ -37,6 +37,21 @@ TEST(CHandles, AQueueOfTheHostReportsItsBacklog) {
   landfall_queue_free(queue);
 }
 
+TEST(CHandles, TheWorkersCoresLackTheReservedOne) {
+  const std::vector<unsigned> all = Options().worker_cores();
+  if (all.size() < 2) GTEST_SKIP() << "there is only one core";
+  landfall_options options{};
+  options.struct_size = sizeof options;
+  options.reserved_cores = 1;
+  unsigned first = 0;
+  std::size_t count = 0;
+  ASSERT_EQ(landfall_worker_cores(&options, &first, 1, &count), landfall_ok);
+  EXPECT_EQ(first, all.front());
+  EXPECT_EQ(count, all.size() - 1);
+  options.reserved_cores = all.size();
+  EXPECT_EQ(landfall_worker_cores(&options, nullptr, 0, &count), landfall_invalid_argument);
+}
+
 TEST(CHandles, HoldADrainUntilTheyAreReleased) {
   Inbox<landfall_code> codes;
   ThreadPool pool;

@@ -100,6 +100,23 @@ TEST_F(Commands, LocalRanksDivideOnlyTheCoresThatTheLauncherHas) {
   EXPECT_EQ(json::parse(report)["cores"], 1);
 }
 
+TEST_F(Commands, ReservedCoresComeOutOfTheWorkers) {
+  if (os::allowed_cores().size() < 2) GTEST_SKIP() << "there is only one core";
+  const std::string graph = write("task,rank,work_us,bytes,inputs\n0,0,100000,1,\n1,0,100000,1,\n");
+  const auto run = [&](const char* cores) {
+    return json::parse(
+        launch::run_command(landfall({"replay", graph, cores, "--reserved-cores=1", "--json"})));
+  };
+  const json report = run("--cores=2");
+  EXPECT_EQ(report["cores"], 2);
+  EXPECT_GE(report["seconds"], 0.2);
+  EXPECT_LT(report["worker_seconds"]["preempted"].get<double>() +
+                report["worker_seconds"]["work"].get<double>(),
+            1.2 * report["seconds"].get<double>());
+  EXPECT_THAT([&] { run("--workers=2"); },
+              testing::ThrowsMessage<std::exception>(HasSubstr("give --cores")));
+}
+
 TEST_F(Commands, RanksOfAHostsFileShareTheirHost) {
   // With as many ranks as there are cores, each gets one worker however many its mask allows.
   const Rank ranks = std::max(std::thread::hardware_concurrency(), 2U);

@@ -6,9 +6,10 @@ namespace landfall::cli {
 
 void add_bench_command(CLI::App& app) {
   bench::define_command(*app.add_subcommand("bench", "Run one benchmark scenario"), [] {
-    return bench::System{.name = "landfall", .join = [](ReadyQueue& queue) {
-                           return std::make_unique<replay::LandfallMessenger>(queue);
-                         }};
+    const auto join = [](ReadyQueue& queue) {
+      return std::make_unique<replay::LandfallMessenger>(queue);
+    };
+    return bench::System{.name = "landfall", .join = join, .is_landfall = true};
   });
 }
 

@@ -45,6 +45,7 @@ struct ReplayArguments : GraphArguments {
   fs::path trace;
   std::string worker_class = "normal";
   std::optional<bool> pin;
+  std::optional<unsigned> reserved_cores;
   std::string queue = "plain";
   bool short_slice = true;
   launch::Paths paths;
@@ -118,6 +119,34 @@ Rank ranks_on_this_host(const Options& job) {
   return 1;
 }
 
+bool is_set(const char* variable) {
+  const char* const value = std::getenv(variable);
+  return value != nullptr && *value != '\0';
+}
+
+/// How a rank's cores are divided.
+struct Threads {
+  unsigned workers;
+  unsigned reserved_cores;
+};
+
+/// Unasked, cores are reserved only where no other rank uses them, and never against `--workers`.
+Threads threads_for(const ReplayArguments& arguments, const Options& job, Rank ranks_on_host) {
+  const unsigned share = arguments.workers_among(ranks_on_host);
+  const unsigned own = arguments.starts_ranks ? arguments.cores : os::allowed_cores().size();
+  unsigned reserved = arguments.reserved_cores.value_or(job.reserved_cores);
+  if (!arguments.reserved_cores && !is_set("LANDFALL_RESERVED_CORES") &&
+      job.progress_cores.empty() && arguments.workers == 0 && share == own &&
+      std::max(job.size, ranks_on_host) > 1) {
+    reserved = replay::cores_worth_reserving(own);
+  }
+  if (reserved > 0 && own == 0) {
+    throw std::invalid_argument("ranks that share their cores can reserve none: give --cores");
+  }
+  if (arguments.workers != 0 || reserved >= own) return {share, reserved};  // `join` refuses that.
+  return {std::min(share, own - reserved), reserved};
+}
+
 std::string note(const ReplayArguments& arguments, const replay::Report& report) {
   const replay::WorkerTime& time = report.worker_time;
   if (time.preempted <= preemption_worth_a_note * (time.work + time.overrun + time.preempted))
@@ -170,9 +199,11 @@ void run_part(ReplayArguments arguments, Options job) {
   options.on_report = [&](const replay::Report& report) { print_report(arguments, report); };
   const Rank ranks_on_host = ranks_on_this_host(job);
   options.window = arguments.window_among(ranks_on_host);
+  const Threads threads = threads_for(arguments, job, ranks_on_host);
+  job.reserved_cores = threads.reserved_cores;
   replay::Scheduler scheduler(
-      replay::worker_options(arguments.workers_among(ranks_on_host),
-                             replay::worker_class_named(arguments.worker_class), arguments.pin));
+      replay::worker_options(threads.workers, replay::worker_class_named(arguments.worker_class),
+                             arguments.pin, threads.reserved_cores));
   // A spare learns its rank by joining. All others read first, so that a bad file starts no job.
   std::optional<replay::LandfallMessenger> joined;
   try {
@@ -229,14 +260,16 @@ void run_as_rank(ReplayArguments arguments, const Options& job) {
   run_part(std::move(arguments), job);
 }
 
-launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, const fs::path& outbox) {
+launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, Threads threads,
+                             const fs::path& outbox) {
   launch::Command command{launch::this_program(), "replay",
                           arguments.is_prepared() ? fs::absolute(arguments.path) : outbox};
   const auto add = [&](std::string_view option, const auto& value) {
     command.push_back(fmt::format("--{}={}", option, value));
   };
   add("outbox", outbox.string());
-  add("workers", arguments.workers_among(ranks));
+  add("workers", threads.workers);
+  add("reserved-cores", threads.reserved_cores);
   add("cores", arguments.cores_among(ranks));
   add("memory", arguments.window_among(ranks).memory_bytes);
   add("json", arguments.json);
@@ -250,7 +283,7 @@ launch::Command rank_command(const ReplayArguments& arguments, Rank ranks, const
   return command;
 }
 
-void run_local_ranks(const ReplayArguments& arguments) {
+void run_local_ranks(const ReplayArguments& arguments, const Options& settings) {
   std::optional<Preparation> preparation;
   if (!arguments.is_prepared()) preparation.emplace(arguments, std::nullopt).simulate();
   const replay::Totals totals =
@@ -262,6 +295,7 @@ void run_local_ranks(const ReplayArguments& arguments) {
                     arguments.path, ranks));
   }
   if (!arguments.trace.empty()) require_writable(arguments.trace);
+  const Threads threads = threads_for(arguments, settings, ranks);
 
   launch::LocalJob job(
       {.ranks = ranks,
@@ -276,7 +310,7 @@ void run_local_ranks(const ReplayArguments& arguments) {
   int exit_code = 0;
   {
     const ProgressReader progress(outbox / "progress", totals.tasks);
-    exit_code = job.run(rank_command(arguments, ranks, outbox),
+    exit_code = job.run(rank_command(arguments, ranks, threads, outbox),
                         {.restarts = arguments.takes_checkpoints(false) ? local_restarts : 0});
   }
   // A rank that fails after the report is out has only failed to write its trace.
@@ -292,11 +326,6 @@ void run_local_ranks(const ReplayArguments& arguments) {
       traces.push_back(trace_of_rank(outbox / "trace", rank));
     replay::merge_traces(traces, arguments.trace);
   }
-}
-
-bool is_set(const char* variable) {
-  const char* const value = std::getenv(variable);
-  return value != nullptr && *value != '\0';
 }
 
 /// A shell from `srun --pty` is a job of one too, so there `--ranks` still starts local ranks.
@@ -333,6 +362,8 @@ void add_replay_command(CLI::App& app) {
       ->check(CLI::Range(0.0, 1e9).description(""));
   command.add_option("--checkpoint-dir", arguments->checkpoint_dir,
                      "Keep checkpoints in this shared folder, and resume from it");
+  command.add_option("--reserved-cores", arguments->reserved_cores,
+                     "Cores of each rank that only its progress threads use");
   launch::add_short_slice_option(command, arguments->short_slice);
   launch::add_path_options(command, arguments->paths);
   command.add_option("--outbox", arguments->outbox)->group("");
@@ -344,7 +375,7 @@ void add_replay_command(CLI::App& app) {
     } else {
       arguments->starts_ranks = true;
       arguments->on_star = !arguments->link.empty();
-      run_local_ranks(*arguments);
+      run_local_ranks(*arguments, job);
     }
   });
 }

@@ -98,6 +98,7 @@ void Scheduler::work(unsigned worker) {
     const std::vector<unsigned> cores = os::allowed_cores();
     os::pin_this_thread(cores[worker % cores.size()]);
   }
+  cores_.enrol();
   scheduling::become_worker(options_.worker_class);
   this_threads_scheduler = this;
   while (!stopping_) {

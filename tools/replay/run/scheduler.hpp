@@ -11,6 +11,7 @@
 
 #include "landfall/job_stack.hpp"
 #include "landfall/thread_pool.hpp"
+#include "scheduling/worker_cores.hpp"
 #include "scheduling/worker_slot.hpp"
 
 namespace landfall::replay {
@@ -51,6 +52,7 @@ class Scheduler final : public ReadyQueue {
   [[nodiscard]] unsigned worker_count() const noexcept override { return workers(); }
   void push(Batch batch) noexcept override;
   [[nodiscard]] std::size_t backlog() const noexcept override { return tasks_ / workers(); }
+  void confine_workers(std::span<const unsigned> cores) override { cores_.confine(cores); }
   /// From now on each worker sleeps in what `make_wait` makes for it, unless that is null.
   void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait);
   /// Has `source` called `count` more times. Wait until idle before changing to another source.
@@ -87,6 +89,7 @@ class Scheduler final : public ReadyQueue {
   std::atomic<TaskSource*> source_{nullptr};
   std::atomic<bool> stopping_{false};
   sem_t alerts_{};
+  scheduling::WorkerCores cores_;
   std::vector<std::jthread> threads_;
 };
 

@@ -12,11 +12,15 @@ inline WorkerClass worker_class_named(std::string_view name) {
   return name == "background" ? WorkerClass::background : WorkerClass::normal;
 }
 
+/// For a rank that has `cores` to itself. On a smaller one, a core is worth more to the tasks than
+/// prompt messages are. journal/reserved-cores.md has the figures.
+inline unsigned cores_worth_reserving(unsigned cores) { return cores >= 16 ? 2 : 0; }
+
 /// Unless `pin` says otherwise, only background workers that fill the cores are pinned: the kernel
 /// takes their cores for idle, and would put two on one.
 inline SchedulerOptions worker_options(unsigned workers, WorkerClass worker_class,
-                                       std::optional<bool> pin) {
-  const bool fill_cores = workers == os::allowed_cores().size();
+                                       std::optional<bool> pin, unsigned reserved_cores) {
+  const bool fill_cores = workers + reserved_cores == os::allowed_cores().size();
   return {.workers = workers,
           .worker_class = worker_class,
           .pin_workers = pin.value_or(fill_cores && worker_class == WorkerClass::background)};

@@ -40,6 +40,7 @@ class ArenaQueue final : public ReadyQueue {
   }
   [[nodiscard]] std::size_t backlog() const noexcept override { return tasks_->backlog(); }
   [[nodiscard]] unsigned worker_count() const noexcept override { return tasks_->worker_count(); }
+  void confine_workers(std::span<const unsigned> cores) override { tasks_->confine_workers(cores); }
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override { return tasks_; }
 
  private:

@@ -56,6 +56,7 @@ class TeamQueue final : public ReadyQueue {
   }
   [[nodiscard]] std::size_t backlog() const noexcept override { return team_->backlog(); }
   [[nodiscard]] unsigned worker_count() const noexcept override { return team_->worker_count(); }
+  void confine_workers(std::span<const unsigned> cores) override { team_->confine_workers(cores); }
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override { return team_; }
 
  private:

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "landfall/adapters/detail/starpu_backlog.hpp"
+#include "landfall/adapters/detail/starpu_cores.hpp"
 #include "landfall/adapters/detail/starpu_layout.hpp"
 #include "landfall/channel.hpp"
 #include "landfall/thread_pool.hpp"
@@ -118,6 +119,8 @@ class Queue final : public ReadyQueue {
   }
   [[nodiscard]] std::size_t backlog() const noexcept override { return state_->backlog(); }
   [[nodiscard]] unsigned worker_count() const noexcept override { return state_->worker_count(); }
+  /// That is the queue's own thread. StarPU's workers are placed by `init`.
+  void confine_workers(std::span<const unsigned> cores) override { state_->confine_workers(cores); }
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override { return state_; }
 
  private:
@@ -131,6 +134,9 @@ class Queue final : public ReadyQueue {
     [[nodiscard]] unsigned worker_count() const noexcept override {
       return detail::ready_tasks.workers();
     }
+    void confine_workers(std::span<const unsigned> cores) override {
+      thread->confine_workers(cores);
+    }
 
     std::shared_ptr<ReadyQueue> thread;
   };
@@ -138,6 +144,11 @@ class Queue final : public ReadyQueue {
   ThreadPool thread_;
   std::shared_ptr<State> state_ = std::make_shared<State>(thread_.shared_state());
 };
+
+/// `starpu_init`, with no worker on the cores that `options` reserve.
+inline int init(const Options& options, starpu_conf* configuration = nullptr) {
+  return detail::on_worker_cores(options, [=] { return starpu_init(configuration); });
+}
 
 /// Writes `handle` with a message of exactly its size. Tasks submitted later wait for it.
 ///

@@ -25,6 +25,7 @@
 #include <utility>
 
 #include "landfall/adapters/detail/busy_time.hpp"
+#include "landfall/adapters/detail/onetbb_cores.hpp"
 #include "landfall/adapters/detail/onetbb_exit.hpp"
 #include "landfall/adapters/detail/stack.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
@@ -63,6 +64,10 @@ class ArenaTasks final : public ReadyQueue, private Job {
     return is_enqueued_ ? enqueued_for_.backlog() : 0;
   }
   [[nodiscard]] unsigned worker_count() const noexcept override { return worker_count_; }
+
+  void confine_workers(std::span<const unsigned> cores) override {
+    std::call_once(is_confined_, [&] { confinement_.emplace(arena_, cores); });
+  }
 
   /// Whether the calling thread is inside one of these tasks.
   [[nodiscard]] bool is_running_here() {
@@ -260,6 +265,7 @@ class ArenaTasks final : public ReadyQueue, private Job {
   void stop_waking() {
     stopped_ = true;
     while (wakers_ > 0) std::this_thread::yield();
+    confinement_.reset();
   }
 
   static inline thread_local Clock::time_point pause_ends_{};
@@ -275,6 +281,8 @@ class ArenaTasks final : public ReadyQueue, private Job {
   std::optional<tbb::flow::graph> graph_;
   std::optional<tbb::flow::function_node<bool>> runners_;
   landfall::detail::WaitingJobs jobs_;
+  std::once_flag is_confined_;
+  std::optional<ConfineThreads> confinement_;
 
   std::mutex mutex_;  // For this group. No pusher takes it.
   std::list<Runner> running_;

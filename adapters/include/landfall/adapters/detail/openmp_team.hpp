@@ -11,12 +11,15 @@
 #include <chrono>
 #include <memory>
 #include <mutex>
+#include <span>
 #include <utility>
+#include <vector>
 
 #include "landfall/adapters/detail/busy_time.hpp"
 #include "landfall/adapters/detail/waiting_jobs.hpp"
 #include "landfall/adapters/detail/wake_up.hpp"
 #include "landfall/error.hpp"
+#include "landfall/on_cores.hpp"
 
 namespace landfall::openmp::detail {
 
@@ -39,6 +42,13 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   }
   [[nodiscard]] unsigned worker_count() const noexcept override { return workers_; }
 
+  /// It holds from the next region on.
+  void confine_workers(std::span<const unsigned> cores) override {
+    stand_in_->confine_workers(cores);
+    const std::lock_guard lock(cores_mutex_);
+    cores_.assign(cores.begin(), cores.end());
+  }
+
   /// Runs `first` and all other jobs in a parallel region, until `close` is called.
   ///
   /// The region is opened here, and not by the program, so that no `cancel` can drop a runner: the
@@ -51,12 +61,20 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
     wait_for_the_stand_in();
     waiting_for_.begin();
     jobs_.push(Batch(Job::from(std::move(first))));
+    std::unique_lock lock(cores_mutex_);
+    const std::vector<unsigned> cores = cores_;
+    lock.unlock();
 #pragma omp parallel num_threads(threads)
-    if (omp_get_num_threads() == 1) {
-      work_alone();
-    } else if (omp_get_thread_num() == 0) {
-      workers_ = omp_get_num_threads() - 1;
-      dispatch();
+    {
+      const OnCores confined(cores);
+      if (omp_get_num_threads() == 1) {
+        work_alone();
+      } else if (omp_get_thread_num() == 0) {
+        workers_ = omp_get_num_threads() - 1;
+        dispatch();
+      }
+      // The other threads run their tasks here, while they are still confined.
+#pragma omp barrier
     }
     workers_ = 1;
     is_open_ = false;
@@ -150,6 +168,8 @@ class Team final : public ReadyQueue, private Job, public std::enable_shared_fro
   std::atomic<bool> must_close_{false};
   std::atomic<unsigned> workers_{1};
   std::atomic<unsigned> unstarted_{0};  ///< Runners.
+  std::mutex cores_mutex_;
+  std::vector<unsigned> cores_;
 
   std::shared_ptr<ReadyQueue> stand_in_;
   std::recursive_mutex standing_in_;  // Recursive, since the stand-in's job may open a region.
