@@ -8,21 +8,11 @@
 #include "landfall/buffer.hpp"
 #include "landfall/completion.hpp"
 #include "landfall/message.hpp"
+#include "landfall/post_options.hpp"
 #include "landfall/ready_queue.hpp"
 #include "landfall/sources.hpp"
 
 namespace landfall {
-
-struct PostOptions {
-  std::int32_t priority = 0;  ///< Higher goes first. Order within a tag holds regardless.
-  std::string_view label{};   ///< Its first 23 bytes are copied, for errors and status reports.
-  /// Closing the node while this is pending revokes the channel, for ranks that wait on a third.
-  bool revoke_on_close = false;
-  /// For a receive: a message that is smaller than the buffer fails both ends too.
-  bool exact_size = false;
-  /// The post takes its place on its tag now, and gets its buffer from `supply_buffer`.
-  bool buffer_follows = false;
-};
 
 /// Keeps drains waiting until it and all its copies have been released or destroyed.
 class DrainHold {
@@ -77,9 +67,13 @@ class LANDFALL_API Channel {
   /// `cancel`, `revoke` or `close`, and `ended` gets the reason once the handler has returned
   /// for the last time.
   OperationId subscribe(Tag tag, SubscriptionLimits limits, MessageHandler handler,
-                        Callback ended = {}) const;
+                        Callback ended = {}, HandlerOptions options = {}) const;
+  /// The same for every tag in `tags`, under one set of limits.
+  OperationId subscribe_range(TagRange tags, SubscriptionLimits limits, MessageHandler handler,
+                              Callback ended = {}, HandlerOptions options = {}) const;
   /// Offers every message in `tags` that no receive or subscription is there for.
-  OperationId on_offer(TagRange tags, OfferHandler handler, Callback ended = {}) const;
+  OperationId on_offer(TagRange tags, OfferHandler handler, Callback ended = {},
+                       HandlerOptions options = {}) const;
 
   /// Makes the node's later drains wait until the hold is released. It is for a runtime that has
   /// accepted work of which Landfall cannot know. Closing the node fails those drains.

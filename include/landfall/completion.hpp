@@ -23,6 +23,7 @@ struct Completion {
   std::uint64_t size = 0;  ///< Of the message, which may be smaller than the receive's buffer.
   Delivery delivery = Delivery::delivered;
   Clock::time_point ready_at{};  ///< When this completion entered the ready queue.
+  std::uint32_t header = 0;      ///< What the sender gave in its `PostOptions`.
 
   [[nodiscard]] bool ok() const { return !error; }
 };

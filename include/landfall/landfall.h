@@ -63,6 +63,7 @@ typedef struct landfall_completion {
   uint64_t size;
   int64_t ready_at_ns;  ///< On CLOCK_MONOTONIC.
   const char* message;  ///< Empty on success.
+  uint32_t header;      ///< What the sender gave in its options.
 } landfall_completion;
 
 /// May be null wherever it is asked for.
@@ -233,6 +234,10 @@ typedef struct landfall_post_options {
   int32_t priority;
   const char* label;
   landfall_operation* operation;  ///< Out, before the callback: its name for `landfall_cancel`.
+  uint32_t header;                ///< For a send: any value, which its receiver sees.
+  /// After a success, the callback runs on the thread that serves the network. It must be short and
+  /// must not block. It may post, but not close or free the node, nor call `exit`.
+  bool at_once;
 } landfall_post_options;
 
 typedef struct landfall_const_piece {
@@ -283,6 +288,7 @@ typedef struct landfall_message {
   void* data;
   size_t size;
   int64_t ready_at_ns;
+  uint32_t header;
   uint64_t opaque[6];
 } landfall_message;
 
@@ -292,6 +298,7 @@ typedef struct landfall_offer {
   landfall_rank source;
   landfall_tag tag;
   uint64_t size;
+  uint32_t header;
   uint64_t opaque[8];
 } landfall_offer;
 
@@ -310,6 +317,13 @@ LANDFALL_API landfall_code landfall_subscribe(const landfall_channel* channel, l
                                               landfall_message_handler handler,
                                               landfall_callback ended, void* context,
                                               landfall_operation* operation);
+/// The same for a range of tags. Of `options`, only `operation` and `at_once` apply.
+LANDFALL_API landfall_code landfall_subscribe_range(const landfall_channel* channel,
+                                                    landfall_tag first_tag, landfall_tag last_tag,
+                                                    const landfall_subscription_limits* limits,
+                                                    landfall_message_handler handler,
+                                                    landfall_callback ended, void* context,
+                                                    const landfall_post_options* options);
 LANDFALL_API void landfall_message_release(landfall_message* message);
 
 LANDFALL_API landfall_code landfall_on_offer(const landfall_channel* channel,
@@ -317,9 +331,20 @@ LANDFALL_API landfall_code landfall_on_offer(const landfall_channel* channel,
                                              landfall_offer_handler handler,
                                              landfall_callback ended, void* context,
                                              landfall_operation* operation);
-/// If this call fails, the offer is rejected.
+/// The same with `options`, of which only `operation` and `at_once` apply.
+LANDFALL_API landfall_code landfall_on_offer_with(const landfall_channel* channel,
+                                                  landfall_tag first_tag, landfall_tag last_tag,
+                                                  landfall_offer_handler handler,
+                                                  landfall_callback ended, void* context,
+                                                  const landfall_post_options* options);
+/// If one of these two fails, the offer is rejected.
 LANDFALL_API landfall_code landfall_offer_accept(landfall_offer* offer, void* data, size_t size,
                                                  landfall_callback callback, void* context);
+/// An accepted offer cannot be cancelled, so `operation` in the options is set to 0.
+LANDFALL_API landfall_code landfall_offer_accept_scatter(landfall_offer* offer,
+                                                         const landfall_piece* pieces, size_t count,
+                                                         landfall_callback callback, void* context,
+                                                         const landfall_post_options* options);
 LANDFALL_API void landfall_offer_reject(landfall_offer* offer);
 
 // Peers -----------------------------------------------------------------------------------------

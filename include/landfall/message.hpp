@@ -9,6 +9,7 @@
 
 #include "landfall/buffer.hpp"
 #include "landfall/completion.hpp"
+#include "landfall/post_options.hpp"
 
 namespace landfall {
 
@@ -29,6 +30,7 @@ class LANDFALL_API Message {
 
   [[nodiscard]] Rank source() const;
   [[nodiscard]] Tag tag() const;
+  [[nodiscard]] std::uint32_t header() const;
   [[nodiscard]] std::span<std::byte> bytes() const;
   [[nodiscard]] Clock::time_point ready_at() const;
 
@@ -49,7 +51,7 @@ struct SubscriptionLimits {
 class LANDFALL_API Offer {
  public:
   Offer(std::shared_ptr<detail::Core> core, OperationId id, ChannelId channel, Rank source, Tag tag,
-        std::uint64_t size);
+        std::uint64_t size, std::uint32_t header);
   Offer(Offer&& other) noexcept = default;
   Offer& operator=(Offer&& other) noexcept;
   ~Offer();
@@ -57,10 +59,13 @@ class LANDFALL_API Offer {
   [[nodiscard]] Rank source() const { return source_; }
   [[nodiscard]] Tag tag() const { return tag_; }
   [[nodiscard]] std::uint64_t size() const { return size_; }
+  [[nodiscard]] std::uint32_t header() const { return header_; }
 
   /// Receives the message. `callback` runs exactly once, with an error if the sender has gone.
-  void accept(MutableBuffer buffer, Callback callback);
-  void accept_scatter(std::span<const MutableBuffer> pieces, Callback callback);
+  /// `options` are those of a receive, but for `buffer_follows`.
+  void accept(MutableBuffer buffer, Callback callback, PostOptions options = {});
+  void accept_scatter(std::span<const MutableBuffer> pieces, Callback callback,
+                      PostOptions options = {});
   /// Fails the send with `rejected`.
   void reject();
 
@@ -71,6 +76,7 @@ class LANDFALL_API Offer {
   Rank source_;
   Tag tag_;
   std::uint64_t size_;
+  std::uint32_t header_;
 };
 
 /// Both ends are included.

@@ -54,7 +54,8 @@ landfall_completion view_of(const Completion& done) {
           .tag = done.tag,
           .size = done.size,
           .ready_at_ns = to_nanoseconds(done.ready_at),
-          .message = done.error.message.c_str()};
+          .message = done.error.message.c_str(),
+          .header = done.header};
 }
 
 Callback to_callback(landfall_callback callback, void* context) {

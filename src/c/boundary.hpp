@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 #include <cstddef>
 #include <cstring>
@@ -92,7 +94,10 @@ template <typename Post>
 landfall_code posted(const landfall_post_options* options, Post post) noexcept {
   return guarded([&] {
     const landfall_post_options known = read_versioned(options);
-    const PostOptions given{known.priority, known.label != nullptr ? known.label : ""};
+    const PostOptions given{.priority = known.priority,
+                            .label = known.label != nullptr ? known.label : "",
+                            .at_once = known.at_once,
+                            .header = known.header};
     post(given, id_into(known.operation));
   });
 }
@@ -107,6 +112,14 @@ inline MutableBuffer to_buffer(void* data, std::size_t size) {
 template <typename T>
 std::span<const T> to_span(const T* items, std::size_t count) {
   return {count == 0 ? items : required(items, "the list"), count};
+}
+
+template <typename Piece>
+auto to_buffers(const Piece* pieces, std::size_t count) {
+  absl::InlinedVector<decltype(to_buffer(pieces->data, 0)), 16> buffers;
+  for (const Piece& piece : to_span(pieces, count))
+    buffers.push_back(to_buffer(piece.data, piece.size));
+  return buffers;
 }
 
 Sources to_sources(landfall_ranks ranks);

@@ -1,21 +1,7 @@
-#include <absl/container/inlined_vector.h>
-
 #include "c/boundary.hpp"
 
 using namespace landfall;
 using namespace landfall::c;
-
-namespace {
-
-template <typename Piece>
-auto to_buffers(const Piece* pieces, std::size_t count) {
-  absl::InlinedVector<decltype(to_buffer(pieces->data, 0)), 16> buffers;
-  for (const Piece& piece : to_span(pieces, count))
-    buffers.push_back(to_buffer(piece.data, piece.size));
-  return buffers;
-}
-
-}  // namespace
 
 landfall_code landfall_channel_create(const landfall_channel* sibling, uint32_t id,
                                       landfall_channel** channel) {

@@ -1,3 +1,5 @@
+#include <optional>
+
 #include "c/boundary.hpp"
 #include "c/opaque.hpp"
 
@@ -13,12 +15,28 @@ SubscriptionLimits to_limits(const landfall_subscription_limits& given) {
   return limits;
 }
 
+landfall_post_options reporting_to(landfall_operation* operation) {
+  landfall_post_options options{};
+  options.struct_size = sizeof options;
+  options.operation = operation;
+  return options;
+}
+
 }  // namespace
 
 landfall_code landfall_subscribe(const landfall_channel* channel, landfall_tag tag,
                                  const landfall_subscription_limits* limits,
                                  landfall_message_handler handler, landfall_callback ended,
                                  void* context, landfall_operation* operation) {
+  const landfall_post_options options = reporting_to(operation);
+  return landfall_subscribe_range(channel, tag, tag, limits, handler, ended, context, &options);
+}
+
+landfall_code landfall_subscribe_range(const landfall_channel* channel, landfall_tag first_tag,
+                                       landfall_tag last_tag,
+                                       const landfall_subscription_limits* limits,
+                                       landfall_message_handler handler, landfall_callback ended,
+                                       void* context, const landfall_post_options* options) {
   const auto hand_over = [handler, context](Message message) {
     const auto bytes = message.bytes();
     handler(context, holding(landfall_message{message.source(),
@@ -26,13 +44,14 @@ landfall_code landfall_subscribe(const landfall_channel* channel, landfall_tag t
                                               bytes.data(),
                                               bytes.size(),
                                               to_nanoseconds(message.ready_at()),
+                                              message.header(),
                                               {}},
                              message));
   };
-  return guarded([&] {
+  return posted(options, [&](PostOptions post, detail::Extras extras) {
     required(handler, "the handler");
-    detail::subscribe(unwrap(channel), tag, to_limits(read_versioned(limits)), hand_over,
-                      to_callback(ended, context), id_into(operation));
+    detail::subscribe(unwrap(channel), {first_tag, last_tag}, to_limits(read_versioned(limits)),
+                      hand_over, to_callback(ended, context), extras, {.at_once = post.at_once});
   });
 }
 
@@ -44,13 +63,23 @@ landfall_code landfall_on_offer(const landfall_channel* channel, landfall_tag fi
                                 landfall_tag last_tag, landfall_offer_handler handler,
                                 landfall_callback ended, void* context,
                                 landfall_operation* operation) {
+  const landfall_post_options options = reporting_to(operation);
+  return landfall_on_offer_with(channel, first_tag, last_tag, handler, ended, context, &options);
+}
+
+landfall_code landfall_on_offer_with(const landfall_channel* channel, landfall_tag first_tag,
+                                     landfall_tag last_tag, landfall_offer_handler handler,
+                                     landfall_callback ended, void* context,
+                                     const landfall_post_options* options) {
   const auto hand_over = [handler, context](Offer offer) {
-    handler(context, holding(landfall_offer{offer.source(), offer.tag(), offer.size(), {}}, offer));
+    handler(context,
+            holding(landfall_offer{offer.source(), offer.tag(), offer.size(), offer.header(), {}},
+                    offer));
   };
-  return guarded([&] {
+  return posted(options, [&](PostOptions post, detail::Extras extras) {
     required(handler, "the handler");
     detail::on_offer(unwrap(channel), {first_tag, last_tag}, hand_over, to_callback(ended, context),
-                     id_into(operation));
+                     extras, {.at_once = post.at_once});
   });
 }
 
@@ -58,6 +87,16 @@ landfall_code landfall_offer_accept(landfall_offer* offer, void* data, size_t si
                                     landfall_callback callback, void* context) {
   return guarded([&] {
     take_from<Offer>(offer).accept(to_buffer(data, size), to_callback(callback, context));
+  });
+}
+
+landfall_code landfall_offer_accept_scatter(landfall_offer* offer, const landfall_piece* pieces,
+                                            size_t count, landfall_callback callback, void* context,
+                                            const landfall_post_options* options) {
+  std::optional<Offer> taken;  // First, so that options which are not valid reject it too.
+  if (const landfall_code code = guarded([&] { taken = take_from<Offer>(offer); })) return code;
+  return posted(options, [&](PostOptions post, detail::Extras) {
+    taken->accept_scatter(to_buffers(pieces, count), to_callback(callback, context), post);
   });
 }
 

@@ -14,17 +14,6 @@ namespace {
 using protocol::Operation;
 using Kind = Operation::Kind;
 
-void address(Operation& operation, ChannelId channel, Sources peers, Tag tag,
-             const PostOptions& options) {
-  operation.channel = channel;
-  operation.sources = std::move(peers);
-  operation.tag = tag;
-  operation.priority = options.priority;
-  operation.revoke_on_close = options.revoke_on_close;
-  operation.exact_size = options.exact_size;
-  operation.set_label(options.label);
-}
-
 /// Reaches the protected member, which a public header should not offer.
 struct Inside : Channel {
   static const std::shared_ptr<detail::Core>& core_of(const Channel& channel) {
@@ -53,7 +42,7 @@ OperationId post_standing(const Channel& channel, protocol::Standing standing, b
   }
   detail::Draft operation = core.allocate(Kind::standing, ended);
   if (operation == nullptr) return OperationId::none;
-  address(*operation, channel.id(), Sources::any(), standing.tags.first, {});
+  detail::address(*operation, channel.id(), Sources::any(), standing.tags.first, {});
   operation->account = std::make_shared<protocol::Standing>(std::move(standing));
   return post(core, std::move(operation), extras);
 }
@@ -61,6 +50,19 @@ OperationId post_standing(const Channel& channel, protocol::Standing standing, b
 }  // namespace
 
 namespace detail {
+
+void address(Operation& operation, ChannelId channel, Sources peers, Tag tag,
+             const PostOptions& options) {
+  operation.channel = channel;
+  operation.sources = std::move(peers);
+  operation.tag = tag;
+  operation.priority = options.priority;
+  operation.revoke_on_close = options.revoke_on_close;
+  operation.exact_size = options.exact_size;
+  operation.at_once = options.at_once;
+  if (operation.kind == Kind::send) operation.header = options.header;
+  operation.set_label(options.label);
+}
 
 OperationId send(const Channel& channel, Rank destination, Tag tag,
                  std::span<const ConstBuffer> pieces, Callback callback, PostOptions options,
@@ -88,26 +90,32 @@ OperationId receive(const Channel& channel, Sources sources, Tag tag,
 
 // The handlers hold the core, and the core holds them only until they end, at the latest on close.
 
-OperationId subscribe(const Channel& channel, Tag tag, SubscriptionLimits limits,
-                      MessageHandler handler, Callback ended, Extras extras) {
-  const bool is_valid = handler && limits.messages > 0;
+OperationId subscribe(const Channel& channel, TagRange tags, SubscriptionLimits limits,
+                      MessageHandler handler, Callback ended, Extras extras,
+                      HandlerOptions options) {
+  const bool is_valid = handler && tags.first <= tags.last && limits.messages > 0;
   auto on_message = [core = Inside::core_of(channel), handler = std::move(handler)](
                         Operation& message) { handler(Message(core, message)); };
   return post_standing(channel,
-                       {.tags = {tag, tag}, .limits = limits, .on_message = std::move(on_message)},
+                       {.tags = tags,
+                        .limits = limits,
+                        .at_once = options.at_once,
+                        .on_message = std::move(on_message)},
                        is_valid, std::move(ended), extras);
 }
 
 OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler, Callback ended,
-                     Extras extras) {
+                     Extras extras, HandlerOptions options) {
   const bool is_valid = handler && tags.first <= tags.last;
   auto on_offer = [core = Inside::core_of(channel), handler = std::move(handler)](
                       std::uint64_t id, const protocol::Envelope& envelope) {
     const protocol::Key& key = envelope.key;
-    handler(Offer(core, OperationId{id}, key.channel, key.peer, key.tag, envelope.size));
+    handler(Offer(core, OperationId{id}, key.channel, key.peer, key.tag, envelope.size,
+                  envelope.header));
   };
-  return post_standing(channel, {.tags = tags, .on_offer = std::move(on_offer)}, is_valid,
-                       std::move(ended), extras);
+  return post_standing(channel,
+                       {.tags = tags, .at_once = options.at_once, .on_offer = std::move(on_offer)},
+                       is_valid, std::move(ended), extras);
 }
 
 void abandon(const Channel& channel, OperationId receive) {
@@ -185,7 +193,7 @@ ErrorCode Channel::send_copy(Rank destination, Tag tag, ConstBuffer record, Call
   absl::Cleanup refund = [&] { alive->copy_budget->refund(bytes.size()); };
   detail::Draft send(Operation::allocate(Kind::send));
   if (send == nullptr) return ErrorCode::no_room;
-  address(*send, id_, destination, tag, options);
+  detail::address(*send, id_, destination, tag, options);
   detail::set_copy(*send, record);
   send->callback = std::move(callback);
   send->account = core_->copy_budget;
@@ -216,12 +224,19 @@ OperationId Channel::receive_scatter(Sources sources, Tag tag,
 }
 
 OperationId Channel::subscribe(Tag tag, SubscriptionLimits limits, MessageHandler handler,
-                               Callback ended) const {
-  return detail::subscribe(*this, tag, limits, std::move(handler), std::move(ended), {});
+                               Callback ended, HandlerOptions options) const {
+  return subscribe_range({tag, tag}, limits, std::move(handler), std::move(ended), options);
 }
 
-OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ended) const {
-  return detail::on_offer(*this, tags, std::move(handler), std::move(ended), {});
+OperationId Channel::subscribe_range(TagRange tags, SubscriptionLimits limits,
+                                     MessageHandler handler, Callback ended,
+                                     HandlerOptions options) const {
+  return detail::subscribe(*this, tags, limits, std::move(handler), std::move(ended), {}, options);
+}
+
+OperationId Channel::on_offer(TagRange tags, OfferHandler handler, Callback ended,
+                              HandlerOptions options) const {
+  return detail::on_offer(*this, tags, std::move(handler), std::move(ended), {}, options);
 }
 
 DrainHold Channel::hold_drains() const {

@@ -26,16 +26,21 @@ struct Extras {
   bool is_inner = false;
 };
 
+/// Gives an operation all that its post says but for the buffer and the callback.
+void address(protocol::Operation& operation, ChannelId channel, Sources peers, Tag tag,
+             const PostOptions& options);
+
 OperationId send(const Channel& channel, Rank destination, Tag tag,
                  std::span<const ConstBuffer> pieces, Callback callback, PostOptions options,
                  Extras extras);
 OperationId receive(const Channel& channel, Sources sources, Tag tag,
                     std::span<const MutableBuffer> pieces, Callback callback, PostOptions options,
                     Extras extras);
-OperationId subscribe(const Channel& channel, Tag tag, SubscriptionLimits limits,
-                      MessageHandler handler, Callback ended, Extras extras);
+OperationId subscribe(const Channel& channel, TagRange tags, SubscriptionLimits limits,
+                      MessageHandler handler, Callback ended, Extras extras,
+                      HandlerOptions options = {});
 OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler, Callback ended,
-                     Extras extras);
+                     Extras extras, HandlerOptions options = {});
 
 /// Fails a receive whose bytes are still on their way with `rejected`, and its send too.
 void abandon(const Channel& channel, OperationId receive);

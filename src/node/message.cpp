@@ -1,6 +1,7 @@
 #include "landfall/message.hpp"
 
 #include "node/core.hpp"
+#include "node/inner_posts.hpp"
 #include "os/elapsed_clock.hpp"
 
 namespace landfall {
@@ -28,12 +29,19 @@ Message::~Message() {
 
 Rank Message::source() const { return operation_->peer(); }
 Tag Message::tag() const { return operation_->tag; }
+std::uint32_t Message::header() const { return operation_->header; }
 std::span<std::byte> Message::bytes() const { return operation_->pieces.front(); }
 Clock::time_point Message::ready_at() const { return operation_->ready_at; }
 
 Offer::Offer(std::shared_ptr<detail::Core> core, OperationId id, ChannelId channel, Rank source,
-             Tag tag, std::uint64_t size)
-    : core_(std::move(core)), id_(id), channel_(channel), source_(source), tag_(tag), size_(size) {}
+             Tag tag, std::uint64_t size, std::uint32_t header)
+    : core_(std::move(core)),
+      id_(id),
+      channel_(channel),
+      source_(source),
+      tag_(tag),
+      size_(size),
+      header_(header) {}
 
 Offer& Offer::operator=(Offer&& other) noexcept {
   if (this == &other) return *this;
@@ -44,11 +52,12 @@ Offer& Offer::operator=(Offer&& other) noexcept {
 
 Offer::~Offer() { reject(); }
 
-void Offer::accept(MutableBuffer buffer, Callback callback) {
-  accept_scatter({&buffer, 1}, std::move(callback));
+void Offer::accept(MutableBuffer buffer, Callback callback, PostOptions options) {
+  accept_scatter({&buffer, 1}, std::move(callback), options);
 }
 
-void Offer::accept_scatter(std::span<const MutableBuffer> pieces, Callback callback) {
+void Offer::accept_scatter(std::span<const MutableBuffer> pieces, Callback callback,
+                           PostOptions options) {
   if (id_ == OperationId::none) {
     return core_->refuse(std::move(callback), {.peer = source_, .tag = tag_},
                          ErrorCode::invalid_argument, "the offer has been decided already");
@@ -56,14 +65,17 @@ void Offer::accept_scatter(std::span<const MutableBuffer> pieces, Callback callb
   // The callback can destroy this offer and its node before the call returns, so a local offer
   // takes over. Its destructor rejects the message if the receive is refused, or if anything
   // throws.
-  Offer taken(core_, std::exchange(id_, OperationId::none), channel_, source_, tag_, size_);
+  Offer taken(core_, std::exchange(id_, OperationId::none), channel_, source_, tag_, size_,
+              header_);
   detail::Draft receive = taken.core_->allocate(Operation::Kind::receive, callback);
   if (receive == nullptr) return;
-  receive->channel = channel_;
-  receive->sources = source_;
-  receive->tag = tag_;
+  detail::address(*receive, channel_, source_, tag_, options);
   receive->posted_at = os::ElapsedClock::now();
   detail::set_buffer(*receive, pieces);
+  if (options.buffer_follows) {
+    receive->failure =
+        protocol::make_cause(ErrorCode::invalid_argument, "an offer is accepted with its buffer");
+  }
   if (!taken.core_->validate(receive)) return;
   receive->message_id = static_cast<std::uint64_t>(std::exchange(taken.id_, OperationId::none));
   taken.core_->loop.post(*receive.release(), [](Operation& accepted) {

@@ -76,7 +76,7 @@ void Service::subscribe() {
       machine.handle_message(message.source(), message.bytes());
     });
   };
-  detail::subscribe(channel_, control_tag, {}, on_message,
+  detail::subscribe(channel_, {control_tag, control_tag}, {}, on_message,
                     as_step([this](const Completion& ended) { handle_end(ended.error); }),
                     {.is_inner = true});
 }

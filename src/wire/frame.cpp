@@ -47,6 +47,7 @@ Parsed parse(std::span<const std::byte> bytes, Position position) {
   const std::uint64_t payload_bytes = payload_bytes_of(frame);
   if (!is_intact(frame, position) || payload_bytes > max_eager_bytes)
     return {Parsed::Status::corrupt};
+  if (frame.type == FrameType::announce) return {Parsed::Status::whole, frame};
   if (bytes.size() < sizeof frame + payload_bytes) return {};
 
   const auto payload = bytes.subspan(sizeof frame, payload_bytes);
@@ -68,7 +69,8 @@ void FrameWriter::add_gathered(Frame frame, std::span<const std::span<std::byte>
 }
 
 void FrameWriter::finish(Frame frame, std::size_t payload_bytes) {
-  frame.payload_checksum = checksum(space_.subspan(used_ + sizeof frame, payload_bytes));
+  if (frame.type != FrameType::announce)
+    frame.payload_checksum = checksum(space_.subspan(used_ + sizeof frame, payload_bytes));
   std::memcpy(&space_[used_], &frame, sizeof frame);
   used_ += sizeof frame + payload_bytes;
 }

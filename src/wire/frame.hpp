@@ -67,6 +67,11 @@ struct Frame {
 };
 static_assert(Packed<Frame> && sizeof(Frame) == 48);
 
+/// Where a message's frame has the user's header. Each type has one word to spare for it.
+constexpr auto& user_header_in(auto& frame) {
+  return frame.type == FrameType::announce ? frame.payload_checksum : frame.extra;
+}
+
 constexpr bool is_numbered(FrameType type) { return type >= FrameType::eager; }
 
 /// Counts the frames in one direction of a connection, from a start of its own. It is not sent, but

@@ -21,8 +21,8 @@ void expect_to_pass(launch::LocalJob& job, Rank rank) {
 class CProgram : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(, CProgram,
                          testing::Values("transfers", "copies", "subscriptions", "offers",
-                                         "endings", "collectives", "own_queue", "exchange",
-                                         "diagnostics", "misuse", "store"),
+                                         "at_once", "endings", "collectives", "own_queue",
+                                         "exchange", "diagnostics", "misuse", "store"),
                          [](auto scenario) { return scenario.param; });
 
 TEST_P(CProgram, Passes) {

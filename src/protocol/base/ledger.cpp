@@ -159,6 +159,7 @@ void Ledger::queue(Operation& operation) {
   }
   operation.action = operation.on_completion;
   (operation.is_inner ? inner_ : ready_).push(&operation);
+  if (operation.at_once && !operation.failure) at_once_.push_back(&operation);
   if (!operation.is_inner || observer_ != nullptr) unstamped_.push_back(&operation);
 }
 
@@ -211,7 +212,20 @@ void Ledger::deliver(EngineHost& host) {
   }
   if (ready_.empty()) return;
   if (!unstamped_.empty()) stamp(host.clocks().application);
-  host.deliver(std::move(ready_));
+  if (!at_once_.empty()) run_jobs_at_once(host);
+  if (!ready_.empty()) host.deliver(std::move(ready_));
+}
+
+/// Whatever completed before one of them enters the ready queue first, which keeps each tag's
+/// order.
+void Ledger::run_jobs_at_once(EngineHost& host) {
+  for (Job* const job : at_once_) {
+    Batch earlier;
+    for (Job* next = ready_.pop(); next != job; next = ready_.pop()) earlier.push(next);
+    if (!earlier.empty()) host.deliver(std::move(earlier));
+    job->run();
+  }
+  at_once_.clear();
 }
 
 }  // namespace landfall::protocol

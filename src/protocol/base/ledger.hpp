@@ -58,6 +58,10 @@ class Ledger {
   [[nodiscard]] bool has_only_drains() const { return open_count_ == drains_.size(); }
   /// Queues a callback that belongs to no operation, in order with those that do.
   void add_job(Function<void()> function) { ready_.push(Job::from(std::move(function))); }
+  /// The same for one that is to run on the engine's thread.
+  void add_job_at_once(Function<void()> function) {
+    ready_.push(at_once_.emplace_back(Job::from(std::move(function))));
+  }
   /// The same for a log line, which is dropped if the workers are too far behind. `write` is told
   /// how many were dropped just before it.
   void add_log_job(Function<void(std::uint64_t dropped)> write);
@@ -96,6 +100,7 @@ class Ledger {
   void switch_to(ChannelId channel);
   void close(Operation& operation);
   void queue(Operation& operation);
+  void run_jobs_at_once(EngineHost& host);
   /// Of the pending drains.
   [[nodiscard]] std::size_t drains_before(std::uint64_t order) const;
   void note_unheard(const Operation& send, const Cause& cause);
@@ -123,6 +128,7 @@ class Ledger {
   std::shared_ptr<void> log_jobs_ = std::make_shared<char>();  ///< Each holds a reference.
   std::uint64_t dropped_log_jobs_ = 0;
   Batch ready_;
+  std::vector<Job*> at_once_;  ///< Those in `ready_` that run on the engine's thread, in order.
   Batch inner_;  ///< They only post, which does not enter the engine before its next turn.
   std::vector<Operation*> unstamped_;
   Time last_ready_at_{};

@@ -34,6 +34,7 @@ void Deliveries::match(Operation& receive, const Envelope& envelope) {
   if (TransferObserver* const observer = context_.ledger.observer()) observer->note_match(receive);
   receive.sources = envelope.key.peer;
   receive.size = envelope.size;
+  receive.header = envelope.header;
   receive.message_id = envelope.id;
   receive.sequence = envelope.sequence;
   receive.eager = envelope.eager;
@@ -76,6 +77,7 @@ void Deliveries::replace(Operation& offer, Operation& receive) {
   receive.bucket = &bucket;
   match(receive, {bucket.key, offer.message_id, offer.size, offer.priority, offer.eager});
   receive.sequence = offer.sequence;
+  receive.header = offer.header;
   receive.by_tag.unlink();
   bucket.matched.insert(bucket.matched.iterator_to(offer), receive);
   auto payload = std::move(offer.storage);

@@ -137,6 +137,7 @@ struct Envelope {
   bool is_pushed = false;        ///< A head follows it.
   std::uint32_t head_bytes = 0;  ///< Of that head, unless it is dropped.
   std::uint64_t sequence = 0;    ///< Its place in its session's stream.
+  std::uint32_t header = 0;      ///< The user's.
 };
 
 struct TagBucket;

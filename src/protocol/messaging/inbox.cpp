@@ -153,7 +153,8 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
                     .priority = frame.priority,
                     .eager = frame.type == FrameType::eager,
                     .patient = frame.patient != 0,
-                    .sequence = peer.stream.received - 1};
+                    .sequence = peer.stream.received - 1,
+                    .header = user_header_in(frame)};
   switch (frame.type) {
     case FrameType::eager:
       return handle_message(peer, envelope, payload);

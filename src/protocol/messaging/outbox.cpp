@@ -64,14 +64,16 @@ void count_success(PeerCounters& counters, const Operation& send, Time now) {
 }
 
 wire::Frame header_of(const Operation& send, FrameType type) {
-  return {.type = type,
-          .patient = send.patient && type == FrameType::eager,
-          .channel = send.channel,
-          .tag = send.tag,
-          .id = send.id,
-          .size = send.size,
-          .priority = send.priority,
-          .extra = type == FrameType::announce ? send.head_bytes : 0};
+  wire::Frame frame{.type = type,
+                    .patient = send.patient && type == FrameType::eager,
+                    .channel = send.channel,
+                    .tag = send.tag,
+                    .id = send.id,
+                    .size = send.size,
+                    .priority = send.priority,
+                    .extra = type == FrameType::announce ? send.head_bytes : 0};
+  if (type == FrameType::eager || type == FrameType::announce) user_header_in(frame) = send.header;
+  return frame;
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "protocol/messaging/standing.hpp"
 
+#include <fmt/format.h>
+
 #include <atomic>
 
 #include "protocol/base/allocation.hpp"
@@ -53,14 +55,15 @@ void StandingReceives::post(Operation& operation) {
   Standing& standing = standing_of(operation);
   standing.operation = standing.ended = &operation;
   standing.takes_offers = standing.on_offer != nullptr;
+  standing.is_ranged = standing.takes_offers || standing.tags.first != standing.tags.last;
   standing.call_back = std::exchange(operation.on_completion,
                                      [](Operation& ended) { finish_job(standing_of(ended)); });
   all_.push_back(operation);
   if (const CauseRef obstacle = failures_.obstacle_on(operation.channel)) {
     return end(operation, obstacle);
   }
-  if (!standing.takes_offers ? subscriptions_.find(key_of(standing)) != nullptr
-                             : offer_handler_in(operation.channel, standing.tags) != nullptr) {
+  if (!standing.is_ranged ? subscriptions_.find(key_of(standing)) != nullptr
+                          : ranged_in(operation.channel, standing.tags) != nullptr) {
     const CauseRef cause = make_cause(ErrorCode::invalid_argument, "the tag already has a handler");
     // A drain hears of no other ending of a handler, since each one ends some time.
     if (!operation.callback) {
@@ -70,10 +73,10 @@ void StandingReceives::post(Operation& operation) {
     return end(operation, cause);
   }
 
-  if (!standing.takes_offers) {
+  if (!standing.is_ranged) {
     subscriptions_.find_or_add(key_of(standing)).standing = &standing;
   } else {
-    offer_handlers_[{operation.channel, standing.tags.last}] = &standing;
+    ranged_[{operation.channel, standing.tags.last}] = &standing;
   }
   standing.next_tag = standing.tags.first;
   standing.found_nothing = true;
@@ -90,12 +93,12 @@ void StandingReceives::end(Operation& operation, const CauseRef& cause) {
   standing.turned_away.unlink();
   standing.to_feed.unlink();
   standing.want.reset();
-  Standing* const handler = offer_handler_in(operation.channel, standing.tags);
-  if (handler == &standing) offer_handlers_.erase({operation.channel, standing.tags.last});
+  Standing* const handler = ranged_in(operation.channel, standing.tags);
+  if (handler == &standing) ranged_.erase({operation.channel, standing.tags.last});
   Subscription* const subscription = subscriptions_.find(key_of(standing));
   if (subscription != nullptr && subscription->standing == &standing) {
     subscriptions_.erase(*subscription);
-    // An offer handler may cover the tag that is now free.
+    // A range may cover the tag that is now free.
     if (handler != nullptr) {
       handler->reservation.note_unseen_probes();
       turn_away(*handler);
@@ -118,15 +121,15 @@ void StandingReceives::complete_if_ended(Standing& standing) {
   context_.ledger.complete(*std::exchange(standing.operation, nullptr));
 }
 
-Standing* StandingReceives::offer_handler_in(ChannelId channel, TagRange tags) {
-  const auto found = offer_handlers_.lower_bound({channel, tags.first});
-  if (found == offer_handlers_.end() || found->first.first != channel) return nullptr;
+Standing* StandingReceives::ranged_in(ChannelId channel, TagRange tags) {
+  const auto found = ranged_.lower_bound({channel, tags.first});
+  if (found == ranged_.end() || found->first.first != channel) return nullptr;
   return found->second->tags.first <= tags.last ? found->second : nullptr;
 }
 
 Standing* StandingReceives::find(const Key& key) {
   const Subscription* const found = subscriptions_.find({key.tag, key.channel});
-  return found != nullptr ? found->standing : offer_handler_in(key.channel, {key.tag, key.tag});
+  return found != nullptr ? found->standing : ranged_in(key.channel, {key.tag, key.tag});
 }
 
 std::uint64_t StandingReceives::room_in(const Standing& standing, const Envelope& envelope) {
@@ -161,10 +164,12 @@ std::uint64_t StandingReceives::room_for(const Envelope& envelope, bool is_probe
     }
   }
   const bool is_next = reservation.holder() ? reservation.holder() == envelope.key
-                                            : matcher.first_arrival_on(envelope.key) == nullptr;
+                                            : matcher.first_arrival_on(envelope.key) == nullptr &&
+                                                  !(standing->is_ranged && standing->saves_room);
   const std::uint64_t room = is_next ? room_in(*standing, envelope) : 0;
   if (!is_probe) reservation.note_message(envelope.key);
   if (room == 0 && is_probe) reservation.note_probe_turned_away(envelope.key);
+  if (room == 0 && is_next) note_no_room(*standing);
   if (room == 0) turn_away(*standing);
   return room;
 }
@@ -177,6 +182,7 @@ void StandingReceives::take(const Envelope& envelope, std::unique_ptr<std::byte[
   Operation& receive = *Operation::allocate_beyond_limit(Operation::Kind::receive);
   receive.unannounced = true;
   receive.is_inner = standing.operation->is_inner;
+  receive.at_once = standing.at_once;
   receive.channel = envelope.key.channel;
   receive.tag = envelope.key.tag;
   receive.account = standing.operation->account;
@@ -227,10 +233,11 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
   inbox_.deliveries().match(receive, envelope);
   receive.stage = Stage::offered;
   begin_job(standing);
-  context_.ledger.add_job([&standing, id = receive.id, envelope] {
+  const auto offer = [&standing, id = receive.id, envelope] {
     standing.on_offer(id, envelope);
     finish_job(standing);
-  });
+  };
+  standing.at_once ? context_.ledger.add_job_at_once(offer) : context_.ledger.add_job(offer);
 }
 
 void StandingReceives::complete(Operation& receive) {
@@ -238,11 +245,7 @@ void StandingReceives::complete(Operation& receive) {
   if (standing.takes_offers) {
     inbox_.budget().refund(context_.peer(receive.peer()).in, receive.early_charge);
     if (receive.early_charge == 0) --standing.held_messages;
-    // Waking it has refused senders probe all their tags, so it waits for the offers that will end.
-    if (standing.held_messages <= standing.kept_offers) {
-      standing.kept_offers = standing.held_messages;
-      if (standing.turned_away.is_linked()) wake(standing);
-    }
+    handle_room(standing);
     return context_.ledger.discard(receive);
   }
   if (receive.failure) {
@@ -252,7 +255,7 @@ void StandingReceives::complete(Operation& receive) {
       standing.held_bytes -= receive.size;
       --standing.held_messages;
     }
-    if (standing.turned_away.is_linked()) wake(standing);
+    handle_room(standing);
     // No worker need see it, and a busy one would let such messages pile up.
     context_.ledger.discard(receive);
   } else {
@@ -268,8 +271,40 @@ void StandingReceives::release(Operation& message) {
   Standing& standing = *static_cast<Standing*>(account.get());
   standing.held_bytes -= message.size;
   --standing.held_messages;
+  standing.stalled_since = never;
+  standing.has_warned = false;
   message.recycle();
+  handle_room(standing);
+}
+
+/// Waking a ranged one has refused senders probe all their tags, so it waits for the messages that
+/// will soon be released too.
+void StandingReceives::handle_room(Standing& standing) {
+  if (standing.is_ranged && !standing.saves_room && standing.held_messages > standing.fewest_held)
+    return;
+  standing.fewest_held = std::min(standing.fewest_held, standing.held_messages);
   if (standing.turned_away.is_linked()) wake(standing);
+}
+
+void StandingReceives::note_no_room(Standing& standing) {
+  if (standing.takes_offers || standing.held_messages == 0) return;
+  standing.stalled_since = std::min(standing.stalled_since, context_.wall_time());
+}
+
+void StandingReceives::warn_if_stalled(Standing& standing) {
+  if (standing.stalled_since == never || standing.has_warned) return;
+  const Duration lasted = context_.wall_time() - standing.stalled_since;
+  if (lasted < context_.config.warn_after) return;
+  standing.has_warned = true;
+  context_.reporter.log(
+      LogLevel::warning,
+      fmt::format(
+          "the subscription to tags {} to {} on channel {} has had no room for {:.1f} s. It "
+          "holds {} messages of {} bytes in all, and its limits are {} and {}. Senders wait "
+          "until the program destroys some of those messages, or posts their receives",
+          standing.tags.first, standing.tags.last, standing.operation->channel,
+          std::chrono::duration<double>(lasted).count(), standing.held_messages,
+          standing.held_bytes, standing.limits.messages, standing.limits.bytes));
 }
 
 void StandingReceives::handle_arrival_gone(const Key& key) {
@@ -324,7 +359,8 @@ void StandingReceives::start_feeding() {
 void StandingReceives::retry(Standing& standing) {
   standing.turned_away.unlink();
   turned_away_.push_back(standing);
-  standing.kept_offers = standing.held_messages;
+  standing.fewest_held = standing.held_messages;
+  warn_if_stalled(standing);
   if (standing.reservation.handle_tick()) ask_refused_senders(standing);
   wake(standing);
 }
@@ -332,6 +368,7 @@ void StandingReceives::retry(Standing& standing) {
 /// Gives it one early arrival. Once there are none, refused senders are told to try again. Returns
 /// whether there is more to do now.
 bool StandingReceives::feed(Standing& standing) {
+  standing.saves_room = false;
   // Then a task is on its way to end it.
   if (failures_.obstacle_on(standing.operation->channel)) return false;
   if (const std::optional<Key>& holder = standing.reservation.holder()) {
@@ -340,7 +377,7 @@ bool StandingReceives::feed(Standing& standing) {
     }
     return false;
   }
-  if (standing.takes_offers) return feed_offer_handler(standing);
+  if (standing.is_ranged) return feed_ranged(standing);
   Arrival* const arrival = inbox_.matcher().first_arrival_on(key_of(standing));
   if (arrival != nullptr) return give(standing, *arrival);
   finish_feeding(standing);
@@ -348,7 +385,7 @@ bool StandingReceives::feed(Standing& standing) {
 }
 
 /// It goes round its tags, until a whole round has found nothing.
-bool StandingReceives::feed_offer_handler(Standing& standing) {
+bool StandingReceives::feed_ranged(Standing& standing) {
   Arrival* const arrival =
       inbox_.matcher().first_arrival_from({standing.next_tag, standing.operation->channel});
   if (arrival != nullptr && arrival->envelope.key.tag <= standing.tags.last) {
@@ -385,6 +422,8 @@ bool StandingReceives::give(Standing& standing, Arrival& arrival) {
   const bool has_room = room_in(standing, arrival.envelope) > 0;
   inbox_.budget().charge(from, charge);
   if (!has_room) {
+    standing.saves_room = !standing.takes_offers;
+    note_no_room(standing);
     turn_away(standing);
     return false;
   }
@@ -403,7 +442,7 @@ void StandingReceives::finish_feeding(Standing& standing) {
 void StandingReceives::ask_refused_senders(Standing& standing) {
   standing.reservation.note_all_asked();
   Backpressure& backpressure = inbox_.backpressure();
-  if (standing.takes_offers) return backpressure.ask_for_probes();
+  if (standing.is_ranged) return backpressure.ask_for_probes();
   backpressure.ask(standing.want, key_of(standing), Sources::any(), true);
 }
 

@@ -20,7 +20,8 @@ class Inbox;
 struct Standing {
   TagRange tags;
   SubscriptionLimits limits{};
-  /// Exactly one of these is set. They run on workers. A message's operation comes back through
+  bool at_once = false;  ///< The handler runs on the engine's thread, and not on workers.
+  /// Exactly one of these is set. A message's operation comes back through
   /// `StandingReceives::release`, and an offer is answered with `accept` or `reject`.
   std::function<void(Operation& message)> on_message{};
   std::function<void(std::uint64_t offer_id, const Envelope&)> on_offer{};
@@ -33,13 +34,19 @@ struct Standing {
   // The engine's own.
   Operation* operation = nullptr;  ///< Null once it has completed.
   bool takes_offers = false;
+  bool is_ranged = false;  ///< All but a subscription to one tag, which may lie within a range.
   std::uint64_t held_bytes = 0;
   std::uint32_t held_messages = 0;  ///< Unreleased messages, or offers outside the early budget.
-  std::uint32_t kept_offers = UINT32_MAX;  ///< The fewest that it has held of late.
+  std::uint32_t fewest_held = UINT32_MAX;  ///< The fewest that it has held of late.
   std::uint32_t arriving = 0;              ///< Messages that the handler has yet to be given.
   std::uint32_t oversized = 0;             ///< Those of them that wait for their turn to fail.
-  Tag next_tag = 0;            ///< Where an offer handler looks for early arrivals next.
-  bool found_nothing = false;  ///< It has looked at every tag before that one in vain.
+  Tag next_tag = 0;                        ///< Where a ranged one looks for early arrivals next.
+  bool found_nothing = false;              ///< It has looked at every tag before that one in vain.
+  /// An early arrival is too large for the room that is left, so no other tag may take that room.
+  bool saves_room = false;
+  /// Since when a subscription has held messages, kept others waiting, and had none released.
+  Time stalled_since = never;
+  bool has_warned = false;
   std::unique_ptr<Want> want{};
   Reservation reservation{};
   /// Linked while a message or a sender waits for it.
@@ -85,15 +92,18 @@ class StandingReceives {
   };
 
   Standing* find(const Key& key);
-  Standing* offer_handler_in(ChannelId channel, TagRange tags);
+  Standing* ranged_in(ChannelId channel, TagRange tags);
   std::uint64_t room_in(const Standing& standing, const Envelope& envelope);
   void turn_away(Standing& standing);
   void await_posts(Standing& standing);
   void wake(Standing& standing);
+  void handle_room(Standing& standing);
+  void note_no_room(Standing& standing);
+  void warn_if_stalled(Standing& standing);
   void start_feeding();
   void retry(Standing& standing);
   bool feed(Standing& standing);
-  bool feed_offer_handler(Standing& standing);
+  bool feed_ranged(Standing& standing);
   bool give(Standing& standing, Arrival& arrival);
   void finish_feeding(Standing& standing);
   void ask_refused_senders(Standing& standing);
@@ -108,7 +118,7 @@ class StandingReceives {
   Backlog& backlog_;
   PeerList all_;
   Table<Subscription> subscriptions_;
-  std::map<std::pair<ChannelId, Tag>, Standing*> offer_handlers_;  ///< By their last tags.
+  std::map<std::pair<ChannelId, Tag>, Standing*> ranged_;  ///< By their last tags.
   List<Standing, &Standing::turned_away> turned_away_;
   List<Standing, &Standing::turned_away> to_retry_;
   List<Standing, &Standing::to_feed> to_feed_;

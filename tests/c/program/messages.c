@@ -152,6 +152,48 @@ void offers(void) {
   CHECK(await(&desk.ended) == landfall_closed);
 }
 
+static void scatter_offer(void* outcome, landfall_offer offer) {
+  const landfall_piece halves[] = {{tile + 100, 3}, {tile, 4}};
+  const landfall_post_options at_once = {.struct_size = sizeof at_once, .at_once = true};
+  CHECK(offer.header == 42);
+  OK(landfall_offer_accept_scatter(&offer, halves, 2, INTO(*(Outcome*)outcome), &at_once));
+}
+
+static void check_header(void* seen, landfall_message message) {
+  CHECK(message.header == 42 && message.tag == tag + 5 && strcmp(message.data, "wanted") == 0);
+  landfall_message_release(&message);
+  give(seen);
+}
+
+static void wait_for(void* released) { take(released); }
+
+/// The only worker is held throughout.
+void at_once(void) {
+  Player self = join(NULL, NULL);
+  Outcome received;
+  sem_t seen;
+  sem_t released;
+  sem_init(&seen, 0, 0);
+  sem_init(&released, 0, 0);
+  OK(landfall_submit(self.queue, wait_for, &released));
+  const landfall_post_options options = {
+      .struct_size = sizeof options, .header = 42, .at_once = true};
+  OK(landfall_on_offer_with(self.channel, tag, tag, scatter_offer, NULL, &received, &options));
+  OK(landfall_subscribe_range(self.channel, tag + 1, tag + 9, NULL, check_header, NULL, &seen,
+                              &options));
+  for (landfall_tag on = tag; on <= tag + 5; on += 5) {
+    Outcome sent;
+    OK(landfall_send(self.channel, (self.rank + 1) % 3, on, "wanted", 7, INTO(sent), &options));
+    OK(await(&sent));
+  }
+  take(&seen);
+  CHECK(await(&received) == landfall_ok && received.done.header == 42);
+  CHECK(memcmp(tile + 100, "wan", 3) == 0 && strcmp(tile, "ted") == 0);
+  give(&released);
+  meet(&self);
+  leave(&self);
+}
+
 void endings(void) {
   Player self = join(NULL, NULL);
   Outcome outcome;

@@ -44,6 +44,7 @@ void transfers(void);
 void copies(void);
 void subscriptions(void);
 void offers(void);
+void at_once(void);
 void endings(void);
 void collectives(void);
 void store(void);
