@@ -9,8 +9,8 @@
 
 #include "communicators.hpp"
 #include "fail.hpp"
+#include "landfall/adapters/starpu.hpp"
 #include "landfall/block_on.hpp"
-#include "landfall/thread_pool.hpp"
 #include "receiver.hpp"
 #include "sender.hpp"
 #include "statistics.hpp"
@@ -51,7 +51,7 @@ struct Runtime {
 
   std::atomic<bool> is_ending{false};
   MPI_Comm job;
-  std::optional<ThreadPool> queue{std::in_place, 1};
+  std::optional<starpu::Queue> queue{std::in_place};
   std::optional<Transfers> transfers{std::in_place, datatypes};
   Sender sender{*transfers};
   Receiver receiver;
@@ -154,6 +154,14 @@ int shut_down(const auto& own_shutdown) {
 using namespace landfall::starpu_mpi;  // NOLINT(google-build-using-namespace)
 
 extern "C" {
+
+/// Keeps StarPU's workers off any reserved cores.
+int starpu_init(starpu_conf* conf) try {
+  return landfall::starpu::detail::on_worker_cores(landfall::Options::from_environment(),
+                                                   [=] { return STARPU_OWN(starpu_init)(conf); });
+} catch (const std::exception& error) {
+  fail("{}", error.what());
+}
 
 int starpu_mpi_init_comm(int* argc, char*** argv, int initialize_mpi, MPI_Comm comm) {
   check_version();

@@ -2,6 +2,7 @@
 
 #include <starpu.h>
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -18,9 +19,10 @@ class Packed {
   /// Room for one that is yet to arrive.
   explicit Packed(std::size_t size)
       // NOLINTNEXTLINE(performance-no-int-to-ptr): StarPU gives addresses as integers
-      : Packed(reinterpret_cast<void*>(starpu_malloc_on_node_flags(STARPU_MAIN_RAM, size, 0)),
+      : Packed(reinterpret_cast<void*>(
+                   starpu_malloc_on_node_flags(STARPU_MAIN_RAM, std::max<std::size_t>(size, 1), 0)),
                size) {
-    if (!memory_ && size > 0) fail("there is no memory for a message of {} bytes", size);
+    if (!memory_) fail("there is no memory for a message of {} bytes", size);
   }
 
   static Packed of(starpu_data_handle_t handle) {

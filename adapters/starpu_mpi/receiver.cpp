@@ -13,6 +13,8 @@ using starpu::detail::pieces_of;
 
 /// What a kept message costs beyond its bytes.
 constexpr std::uint64_t overhead_bytes = 320;
+/// A longer copy would hold up the network thread.
+constexpr std::uint64_t most_bytes_copied_at_once = 256 << 10;
 
 template <typename Key, typename Value>
 std::optional<Value> take_oldest(std::multimap<Key, Value>& all, const Key& key) {
@@ -43,7 +45,8 @@ struct Receiver::Arrival {
 };
 
 void Receiver::serve(const Channel& channel) {
-  channel.on_offer({}, [this, channel](Offer offer) { handle_offer(channel, std::move(offer)); });
+  channel.on_offer({}, [this, channel](Offer offer) { handle_offer(channel, std::move(offer)); },
+                   {}, {.at_once = true});
 }
 
 void Receiver::receive(Request request, bool keeps_task_order) {
@@ -56,21 +59,20 @@ void Receiver::receive(Request request, bool keeps_task_order) {
 void Receiver::handle_offer(const Channel& channel, Offer offer) {
   const Key key{channel.id(), offer.source(), offer.tag()};
   const std::lock_guard lock(mutex_);
-  if (offer.size() == 0) {
-    next_is_synchronous_.insert(key);
-    return offer.accept({}, check);
-  }
-  const bool is_synchronous = next_is_synchronous_.erase(key) > 0;
+  const bool is_synchronous = offer.header() == synchronous;
   const auto arrival = std::make_shared<Arrival>(
       Arrival{channel, offer.size(), ++arrivals_, take_oldest(receives_, key)});
   if (!arrival->receive) early_.emplace(key, arrival);
   if (arrival->receive || (!is_synchronous && try_to_charge(*arrival))) {
-    return offer.accept_scatter(arrival->make_buffer(), on_bytes_of(arrival));
+    return offer.accept_scatter(arrival->make_buffer(), on_bytes_of(arrival), {.at_once = true});
   }
   // Sends fail in their order, so the sender parks those of a tag in the order of these receives.
-  arrival->parked = parking_for(channel).receive_scatter(
-      offer.source(), offer.tag(), {}, on_bytes_of(arrival),
-      {.label = why_parked(is_synchronous), .exact_size = true, .buffer_follows = true});
+  arrival->parked =
+      parking_for(channel).receive_scatter(offer.source(), offer.tag(), {}, on_bytes_of(arrival),
+                                           {.label = why_parked(is_synchronous),
+                                            .exact_size = true,
+                                            .buffer_follows = true,
+                                            .at_once = true});
   offer.reject();
   if (!is_synchronous) awaiting_budget_.emplace(arrival->number, arrival);
 }
@@ -103,14 +105,24 @@ Callback Receiver::on_bytes_of(ArrivalRef arrival) {
 
 void Receiver::deliver(ArrivalRef arrival) {
   if (!arrival->memory) return transfers_.finish(*std::move(arrival->receive));
-  transfers_.run_aside([this, arrival = std::move(arrival)] {
-    unpack(*arrival);
-    {
-      const std::lock_guard lock(mutex_);
-      refund(*arrival);
-    }
-    transfers_.finish(*std::move(arrival->receive));
-  });
+  // Releasing a handle may deliver the next message into it, and that chain can be of any length.
+  static thread_local bool is_delivering = false;
+  if (moves_in_place(arrival->receive->handle) && arrival->size <= most_bytes_copied_at_once &&
+      !std::exchange(is_delivering, true)) {
+    unpack_and_finish(*arrival);
+    is_delivering = false;
+  } else {
+    transfers_.run_aside([this, arrival = std::move(arrival)] { unpack_and_finish(*arrival); });
+  }
+}
+
+void Receiver::unpack_and_finish(Arrival& arrival) {
+  unpack(arrival);
+  {
+    const std::lock_guard lock(mutex_);
+    refund(arrival);
+  }
+  transfers_.finish(*std::move(arrival.receive));
 }
 
 void Receiver::unpack(Arrival& arrival) {
@@ -119,7 +131,7 @@ void Receiver::unpack(Arrival& arrival) {
   if (!moves_in_place(receive.handle))
     return transfers_.datatypes().unpack(std::move(packed), receive.handle);
   const std::size_t expected = starpu_data_get_size(receive.handle);
-  if (arrival.size != std::max(expected, sizeof filler)) {
+  if (arrival.size != expected) {
     fail("rank {} sent {} bytes on tag {} for a handle of {}", receive.peer, arrival.size,
          receive.tag, expected);
   }

@@ -3,7 +3,6 @@
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <tuple>
 #include <vector>
 
@@ -18,7 +17,7 @@ class Receiver {
   Receiver(Transfers& transfers, std::uint64_t budget_bytes)
       : transfers_(transfers), budget_bytes_(budget_bytes) {}
 
-  /// Takes the channel's messages from now on. Its node's queue must run jobs in order.
+  /// Takes the channel's messages from now on.
   void serve(const Channel& channel);
   void receive(Request request, bool keeps_task_order);
 
@@ -32,6 +31,7 @@ class Receiver {
   Callback on_bytes_of(ArrivalRef arrival);
   /// Once the arrival has both its bytes and its receive.
   void deliver(ArrivalRef arrival);
+  void unpack_and_finish(Arrival& arrival);
   void unpack(Arrival& arrival);
 
   // These need the mutex.
@@ -46,7 +46,6 @@ class Receiver {
   std::multimap<Key, Request> receives_;  ///< Those without a message, oldest first for each key.
   std::multimap<Key, ArrivalRef> early_;  ///< Those without a receive, likewise.
   std::map<std::uint64_t, ArrivalRef> awaiting_budget_;  ///< By their numbers.
-  std::set<Key> next_is_synchronous_;
   std::uint64_t arrivals_ = 0;
   std::uint64_t charged_bytes_ = 0;
 };

@@ -39,13 +39,7 @@ void Sender::offer(std::unique_ptr<Send> send) {
     send->packed = transfers_.datatypes().pack(request.handle);
     send->pieces = {ConstBuffer(send->packed.bytes())};
   }
-  if (send->pieces.empty() || send->pieces.front().bytes().empty()) {
-    send->pieces = {ConstBuffer(&filler, sizeof filler)};
-  }
   const Channel channel = request.channel;  // The send may end before its post returns.
-  const std::lock_guard lock(offering_);
-  if (send->is_synchronous)
-    channel.send(request.peer, request.tag, {}, check, {.priority = send->priority});
   post(channel, std::move(send), {});
 }
 
@@ -62,7 +56,10 @@ void Sender::post(const Channel& channel, std::unique_ptr<Send> send, std::strin
     transfers_.finish(std::move(send->request));
   };
   channel.send_gather(kept.request.peer, kept.request.tag, kept.pieces, std::move(on_end),
-                      {.priority = kept.priority, .label = label});
+                      {.priority = kept.priority,
+                       .label = label,
+                       .at_once = true,
+                       .header = kept.is_synchronous ? synchronous : 0});
 }
 
 }  // namespace landfall::starpu_mpi

@@ -23,7 +23,6 @@ class Sender {
 
   Transfers& transfers_;
   std::atomic<std::size_t> waiting_aside_{0};
-  std::mutex offering_;  ///< Keeps a synchronous send next to the message that marks it.
 };
 
 }  // namespace landfall::starpu_mpi

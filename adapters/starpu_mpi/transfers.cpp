@@ -1,5 +1,7 @@
 #include "transfers.hpp"
 
+#include "landfall/adapters/detail/starpu_backlog.hpp"
+
 namespace landfall::starpu_mpi {
 
 void Transfers::begin(starpu_data_handle_t handle, starpu_data_access_mode mode,
@@ -15,6 +17,7 @@ void Transfers::begin(starpu_data_handle_t handle, starpu_data_access_mode mode,
 }
 
 void Transfers::finish(Request request) {
+  starpu::detail::ready_tasks.count();
   starpu_data_release_on_node(request.handle, STARPU_MAIN_RAM);
   if (!request.then) return count_down();
   run_aside([this, then = std::move(request.then)]() mutable {

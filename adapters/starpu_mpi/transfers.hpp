@@ -16,6 +16,9 @@
 //   it again on a second channel. There it waits, at the sender, until the receiver has a buffer.
 //
 // No offer stays open, so parked messages never keep a wanted one from being offered.
+//
+// Offers are decided and handles released on the network thread, as StarPU-MPI does on its own.
+// Any other thread would first have to win a core from StarPU's workers, which spin.
 namespace landfall::starpu_mpi {
 
 /// One send or receive of a handle.
@@ -37,8 +40,8 @@ inline std::string_view why_parked(bool is_synchronous) {
   return is_synchronous ? "synchronous" : "early budget is full";
 }
 
-/// An empty message says that the next on its tag is synchronous. So data of no size sends this.
-inline constexpr std::byte filler{};
+/// The header of a send that may finish only once its receive is ready.
+inline constexpr std::uint32_t synchronous = 1;
 
 inline void check(const Completion& done) {
   if (!done.ok()) fail("{}", done.error.message);

@@ -168,6 +168,26 @@ void strided() {
   }
 }
 
+/// Each early message is delivered as the one before it releases the handle.
+void long_chain() {
+  constexpr int count = 30'000;
+  const Vector data(1, rank);
+  const Vector signal(1, 0);
+  if (rank == 0) {
+    for (int tag = 0; tag < count; ++tag)
+      starpu_mpi_isend_detached(data.handle, peer, tag, MPI_COMM_WORLD, nullptr, nullptr);
+    starpu_data_acquire(data.handle, STARPU_RW);
+    starpu_data_release(data.handle);
+    return send(signal, count);
+  }
+  receive(signal, count);
+  starpu_data_acquire(data.handle, STARPU_RW);
+  for (int tag = 0; tag < count; ++tag)
+    starpu_mpi_irecv_detached(data.handle, peer, tag, MPI_COMM_WORLD, nullptr, nullptr);
+  starpu_data_release(data.handle);
+  expect(data.holds_only(0), "every message has arrived");
+}
+
 void wrong_size() { rank == 0 ? send(Vector(100, 0), 1) : receive(Vector(200, 0), 1); }
 
 void any_source() {
@@ -215,6 +235,7 @@ int main(int argc, char** argv) {
                                                 {"order_over_budget", order_over_budget},
                                                 {"stall", stall},
                                                 {"strided", strided},
+                                                {"long_chain", long_chain},
                                                 {"stopped", stopped}};
   if (name == "duplicate") {
     MPI_Comm duplicate = MPI_COMM_NULL;
