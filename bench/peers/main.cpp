@@ -5,9 +5,9 @@
 #include <CLI/CLI.hpp>
 
 #include "bench/driver/command.hpp"
+#include "bench/driver/mpirun.hpp"
 #include "bench/peers/congestion.hpp"
 #include "bench/peers/earlier.hpp"
-#include "bench/peers/mpi.hpp"
 #include "bench/peers/peer_messenger.hpp"
 #include "os/affinity.hpp"
 
@@ -52,7 +52,7 @@ System peer_system(const std::string& name, const Setup& setup) {
                       return std::make_unique<PeerMessenger>(join(setup), setup, queue);
                     },
                 .reserved_cores = setup.reserve};
-  if (name == "mpi") system.launcher = mpirun;
+  if (name == "mpi") system.launcher = std::bind_front(mpirun, LANDFALL_MPIRUN);
   return system;
 }
 
