@@ -36,7 +36,9 @@ class StarPu {
   void receive(const Channel& channel, Rank source, Tag tag, MutableBuffer buffer,
                std::int32_t priority, Callback callback) {
     transfer(buffer.bytes(), std::move(callback), [&](starpu_data_handle_t handle, Callback note) {
-      starpu::receive(channel, source, tag, handle, std::move(note), priority);
+      // The benchmark leaves receives pending at its end, and their tasks only report that.
+      starpu::receive(channel, source, tag, handle, std::move(note), priority,
+                      starpu::AfterFailure::run_tasks);
     });
   }
 
