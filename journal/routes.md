@@ -50,3 +50,20 @@ was lost, so the send waits for 12 s until the path heals. That takes three faul
 `simulate --count 20000` breaks a rule in 6 schedules before this change and in 7 after it. None is a wrong answer.
 Errors fall from 819,960 operations to 808,902. Two of the seven are false losses of a rank in short turns, which is
 a known issue. Three are errors after 8.0 to 9.8 s, where the rule allows 8. One holds a socket too many, and one is seed 13239.
+
+## The seismic graph
+
+The target was 256 ranks in 1.2 times the clean time, with 1% of the used links dead and drawn anew every 30 s.
+`landfall replay` cannot show that on a few cores: while some ranks wait, the others take their cores, and a stall
+costs nothing. So the scenario's tasks sleep. One long graph would hide stalls too, since it gives each rank 32 lanes
+and a step would then take a second. The scenario chains short graphs of one lane a rank, whose steps take 60 ms.
+
+With 60 such graphs, it took 175.8 s with 5 of 452 links dead and 174.3 s with none: 1.009 times. Six draws at
+1.5 s each would have been 1.05. The rest probably overlaps with the waits for gradients.
+
+## Joining
+
+A dead link between rank 0 and one of its children kept the job from starting, and one between a replacement and any
+rank kept the replacement out. Nobody relays before the job runs, so a child reports to a sibling, whose report
+already carries every arrival that it knows of. It does not do so when a listed port merely refuses, as for a late
+parent: it would then advertise an address that perhaps only its sibling reaches. A replacement asks running ranks to relay.
