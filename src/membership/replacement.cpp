@@ -18,6 +18,7 @@ using bootstrap::give_up;
 using bootstrap::Joiner;
 
 constexpr auto log_period = 100ms;
+constexpr std::size_t relays_for_a_call = 4;
 
 [[noreturn]] void report_end(Rank rank) {
   give_up("rank {} was restarted, but its job has ended: no other rank is still running", rank);
@@ -79,7 +80,9 @@ class Takeover {
     if (!roll_.has_found_job()) report_end(joiner_.self.rank);
     joiner_.revoked_channels = roll_.revoked_channels();
     joiner_.rpc.abandon_calls();
-    call_backs_.await(joiner_, roll_.running());
+    std::vector<wire::Member> reached = roll_.running();
+    std::erase_if(reached, [this](const auto& member) { return cut_off_.contains(member.rank); });
+    call_backs_.await(joiner_, reached);
     // A keeper that has been restarted may give this generation to another process.
     insist(joiner_, [this] { follow_log(); });
     introduce_self();
@@ -114,18 +117,39 @@ class Takeover {
     for (const wire::Member& member : roll_.running()) {
       wire::Letter letter = joiner_.make_message(wire::Purpose::fence, member.rank);
       letter.greeting.is_retry = static_cast<std::uint8_t>(wire::FenceRequest::introduction);
-      joiner_.rpc.call({member.endpoint}, std::move(letter), bootstrap::call_timeout,
-                       [](bootstrap::Outcome&) {});
+      call_by_any_route(member, std::move(letter), [](bootstrap::Outcome&) {});
     }
     const Clock::time_point end = Clock::now() + 1s;
     while (joiner_.rpc.has_calls() && Clock::now() < end) joiner_.rpc.wait(end);
   }
 
   void call(const wire::Member& member) {
-    joiner_.rpc.call({member.endpoint}, roll_.fence_for(member.rank), bootstrap::call_timeout,
-                     [this, member](const bootstrap::Outcome& outcome) {
-                       roll_.take(member, outcome, Clock::now());
-                     });
+    const auto take = [this, member](const bootstrap::Outcome& outcome) {
+      if (outcome.result == bootstrap::Result::answered &&
+          outcome.remote != joiner_.rpc.detours().to(member.endpoint)) {
+        cut_off_.insert(member.rank);
+      }
+      roll_.take(member, outcome, Clock::now());
+    };
+    call_by_any_route(member, roll_.fence_for(member.rank), take);
+  }
+
+  /// Each call has other relays, so one that works is found sooner or later.
+  void call_by_any_route(const wire::Member& member, wire::Letter letter,
+                         bootstrap::CallHandler handler) {
+    bootstrap::Endpoints endpoints = wire::other_endpoints(member, joiner_.self);
+    endpoints.insert(endpoints.begin(), member.endpoint);
+    std::vector<wire::Member> relays;
+    for (Rank step = 0; step < job_.size() && relays.size() < relays_for_a_call; ++step) {
+      next_relay_ = (next_relay_ + 1) % job_.size();
+      const wire::Member& relay = job_.roster()[next_relay_];
+      if (job_.is_held(next_relay_) && relay.rank != joiner_.self.rank &&
+          relay.endpoint.address != member.endpoint.address) {
+        relays.push_back(relay);
+      }
+    }
+    joiner_.rpc.call(endpoints, std::move(letter), bootstrap::call_timeout, std::move(handler),
+                     std::move(relays));
   }
 
   void follow_log() {
@@ -150,6 +174,8 @@ class Takeover {
   const Job& job_;
   RollCall roll_;
   CallBacks call_backs_;
+  std::set<Rank> cut_off_;  ///< Those that have answered by another route.
+  Rank next_relay_ = 0;
 };
 
 }  // namespace

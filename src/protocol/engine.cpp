@@ -157,6 +157,10 @@ void Engine::handle_route(const wire::Member& member, const Route& route, bool i
   if (Peer* const peer = find(member)) sessions_.reroute(*peer, route, is_news);
 }
 
+void Engine::handle_stripe(const wire::Member& member, const Route& route) {
+  if (Peer* const peer = find(member)) sessions_.add_stripe(*peer, route);
+}
+
 void Engine::handle_findings(const FailureDetector::Findings& findings) {
   revocations().relay().review_isolation();
   for (const Rank rank : findings.suspicion_changed) {

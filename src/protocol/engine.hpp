@@ -84,6 +84,10 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
     connector_.handle_challenge_lost(rank, call);
   }
   void handle_route(const wire::Member& member, const Route& route, bool is_news) override;
+  void handle_stripe(const wire::Member& member, const Route& route) override;
+  void report_stripe(Rank peer, const Route& route, bool works) override {
+    sessions_.report_stripe(peers_[peer], route, works);
+  }
   void handle_call_back(Rank peer, Token dial, std::unique_ptr<Socket> socket) override {
     connector_.handle_call_back(peer, dial, std::move(socket));
   }

@@ -51,7 +51,7 @@ enum class Purpose : std::uint8_t {
   health,   ///< Carries heartbeats and news, whatever the state of the session.
   log,      ///< Reads the job's log from its keeper, and may offer an entry.
   // These concern routes.
-  trial,      ///< Tests a route. `session` says which: 0 direct, 1 a call back, or 2 + the relay.
+  trial,      ///< Tests a route. `session` is its `Route::Kind`, plus the rank of any relay.
   call_back,  ///< The acceptor asked for it, for its dial `session`. The two then swap roles.
   relay,      ///< The acceptor is to dial rank `session`, and pass on all that follows.
   // These come from observers, who need the key but not the job's id.
@@ -106,7 +106,8 @@ struct Greeting {
   std::uint64_t stage = 0;  ///< That of the sender's `Secret`. `sign` sets it.
   Rank target_rank = 0;
   Rank job_size = 0;
-  std::uint32_t unused = 0;
+  /// For `health`: 0 if the acceptor's endpoint was dialled, or else which other one, from 1.
+  std::uint32_t address = 0;
   std::uint32_t report_bytes = 0;  ///< In an answer: the length of what follows it.
   std::uint32_t report_checksum = 0;
   Purpose purpose = Purpose::control;
@@ -116,6 +117,17 @@ struct Greeting {
   Nonce nonce{};
   std::array<std::uint8_t, 32> signature{};
 };
+
+/// Asks `relay` to put the caller through to the rank that `greeting` is for.
+inline Greeting passage_for(const Greeting& greeting, const Member& relay) {
+  return {.sender = greeting.sender,
+          .target_life = relay.life,
+          .session = greeting.target_rank,
+          .target_rank = relay.rank,
+          .job_size = greeting.job_size,
+          .purpose = Purpose::relay,
+          .is_retry = std::uint8_t{greeting.purpose == Purpose::trial}};
+}
 
 /// In the answer to a fence: a rank that the acceptor knows to have changed or closed.
 struct Standing {
@@ -130,7 +142,7 @@ void sign(Greeting& greeting, const Secret& secret, const Nonce& their_nonce);
 bool is_signed(const Greeting& greeting, const Secret& secret, const Nonce& my_nonce);
 
 static_assert(Packed<Challenge> && sizeof(Challenge) == 32);
-static_assert(Packed<Standing> && sizeof(Standing) == 48);
-static_assert(Packed<Greeting> && sizeof(Greeting) == 136);
+static_assert(Packed<Standing> && sizeof(Standing) == 72);
+static_assert(Packed<Greeting> && sizeof(Greeting) == 160);
 
 }  // namespace landfall::wire

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace landfall::wire {
 
@@ -22,6 +23,30 @@ std::string to_string(const Endpoint& endpoint) {
   }
   inet_ntop(AF_INET6, endpoint.address.data(), text.data(), text.size());
   return fmt::format("[{}]:{}", text.data(), endpoint.port);
+}
+
+bool Card::is_in_subnet_of(const Card& other) const {
+  if (prefix_bits == 0 || other.prefix_bits == 0 || other.prefix_bits > 32) return false;
+  const std::uint32_t difference =
+      ntohl(std::bit_cast<std::uint32_t>(address) ^ std::bit_cast<std::uint32_t>(other.address));
+  return std::countl_zero(difference) >= other.prefix_bits;
+}
+
+std::vector<Endpoint> other_endpoints(const Member& member, const Member& caller) {
+  std::vector<Endpoint> endpoints;
+  bool has_advertised_a_card = false;
+  for (const Card& card : member.cards) {
+    Endpoint endpoint{.port = member.endpoint.port};
+    std::ranges::copy(card.address, std::ranges::copy(ipv4_prefix, endpoint.address.begin()).out);
+    if (endpoint == member.endpoint) {
+      has_advertised_a_card = true;
+    } else if (std::ranges::any_of(caller.cards, [&](const Card& own) {
+                 return card.is_in_subnet_of(own) && card.address != own.address;
+               })) {
+      endpoints.push_back(endpoint);
+    }
+  }
+  return has_advertised_a_card ? endpoints : std::vector<Endpoint>{};
 }
 
 }  // namespace landfall::wire

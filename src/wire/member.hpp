@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "landfall/types.hpp"
 
@@ -23,6 +24,17 @@ struct Endpoint {
 /// "192.0.2.1:7000" or "[2001:db8::1]:7000".
 std::string to_string(const Endpoint& endpoint);
 
+/// One of a host's equal network interfaces. All zeros stands for none.
+struct Card {
+  std::array<std::uint8_t, 4> address{};  ///< IPv4.
+  std::uint8_t prefix_bits = 0;
+  std::uint8_t unused = 0;
+
+  [[nodiscard]] bool is_in_subnet_of(const Card& other) const;
+  bool operator==(const Card&) const = default;
+};
+using Cards = std::array<Card, 4>;
+
 /// Drawn at random when a job's ranks gather. All zeros in a process that has no roster yet.
 using Run = std::array<std::uint8_t, 6>;
 
@@ -36,6 +48,8 @@ struct Member {
   Rank rank = 0;
   Endpoint endpoint{};
   Run run{};  ///< Tells apart the runs that share hosts, secret and id.
+  /// If it listens on several. They count only if one of them has the address of `endpoint`.
+  Cards cards{};
 
   [[nodiscard]] bool is_vacancy() const { return life == 0; }
   /// Whether the rank is no longer held by the process that founded the job.
@@ -45,6 +59,9 @@ struct Member {
     return std::pair(generation, is_vacancy()) > std::pair(other.generation, other.is_vacancy());
   }
 };
+
+/// Where `caller` can dial `member` besides its endpoint: in the other subnets that they share.
+std::vector<Endpoint> other_endpoints(const Member& member, const Member& caller);
 
 /// What is left when this process is retired.
 inline Member vacancy_after(Member member) {

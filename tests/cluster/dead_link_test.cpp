@@ -1,5 +1,6 @@
 // A link dies between two ranks that both still reach the others.
 
+#include "bootstrap/join/tree.hpp"
 #include "tests/cluster/traffic.hpp"
 
 namespace landfall::test {
@@ -81,6 +82,51 @@ TEST_F(DeadLink, OutlivesARelayThatIsStopped) {
   take_a_detour();
   job_.stop(2);
   finish();
+}
+
+void trade_with_all(Scenario& job, const Node& node) {
+  for (Rank peer = 0; peer < node.size(); ++peer) {
+    if (peer != node.rank()) trade(node, peer, records);
+  }
+  job.meet("traded", node.size());
+}
+
+class DeadLinkAtTheStart : public testing::TestWithParam<Rank> {};
+
+/// The lowest child has only higher siblings, and the last has a rank other than 0 as its parent.
+INSTANTIATE_TEST_SUITE_P(, DeadLinkAtTheStart, testing::Values(1, 3, 18),
+                         testing::PrintToStringParamName());
+
+TEST_P(DeadLinkAtTheStart, BetweenAChildAndItsParentFailsNoJoin) {
+  const Rank child = GetParam();
+  const Rank ranks = std::max<Rank>(child + 1, 3);
+  Scenario job({.ranks = ranks, .own_networks = true});
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    job.await("fault");
+    trade_with_all(job, Node::join(options, queue));
+  });
+  job.cut_both_ways({child}, {bootstrap::tree::parent_of(child)});
+}
+
+TEST(DeadLinkAtARestart, FailsNoJoin) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  job.start([&](Node& node) {
+    if (node.generation() == 0) {
+      if (node.rank() == 0) job.linger("joined");
+      job.mark("joined");
+      job.await("replaced");
+      const Completions readmitted;
+      node.readmit(0, readmitted);
+      EXPECT_THAT(readmitted.next(), Succeeded());
+    } else {
+      job.mark("replaced");
+    }
+    trade_with_all(job, node);
+  });
+  job.await("joined", 3);
+  job.cut_both_ways({0}, {1});
+  job.kill(0);
+  job.restart(0);
 }
 
 }  // namespace

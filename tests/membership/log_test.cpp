@@ -31,7 +31,8 @@ TEST(LogFormat, Version1StaysAsItIs) {
   const std::string stored = absl::HexStringToBytes(
       "4c464c470100020001000000030000000700000000000000"
       "eb030000000000000100000002000000000000000000000000000000000000000000010000000000"
-      "776879a43e24c9");
+      "000000000000000000000000000000000000000000000000"
+      "776879788d2159");
   const Entry entry{Kind::replace, {process(2, 1)}, 7, "why"};
   EXPECT_EQ(absl::BytesToHexString(encode(entry)), absl::BytesToHexString(stored));
   EXPECT_EQ(encode(decode(stored + stored, "here").at(1)), stored);

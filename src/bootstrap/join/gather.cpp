@@ -98,7 +98,7 @@ class Gathering {
   void handle_request(const Outcome& request) {
     const Letter& message = request.message;
     if (message.report.empty()) return;
-    if (message.greeting.sender.rank < rank_) return take_roster(request);
+    if (message.greeting.sender.run != wire::Run{}) return take_roster(request);
     const std::vector<Arrival> arrivals = message.enclosed<Arrival>();
     const auto sender =
         std::ranges::find(arrivals, message.greeting.sender.rank,
@@ -107,6 +107,7 @@ class Gathering {
     for (const Arrival& arrival : arrivals) {
       if (arrival.member.rank < size_) attendance_.note(arrival.member.rank, Attendance::came);
     }
+    note_reporter(sender->member.rank, arrivals);
     const Address& from = request.remote.address;
     if (from == request.local.address || joiner_.interfaces.owns(from)) {
       // Its key differs from this process's if their host's addresses changed between their starts.
@@ -116,8 +117,21 @@ class Gathering {
       }
       return;
     }
-    members_.verify_address(rank_, dialled_address(message.greeting));
+    // The network that it shares with a sibling may not be one that its parent is in.
+    if (!joiner_.wards.contains(sender->member.rank))
+      members_.verify_address(rank_, dialled_address(message.greeting));
     call_back(*sender, from, arrivals);
+  }
+
+  void note_reporter(Rank reporter, const std::vector<Arrival>& arrivals) {
+    if (rank_ != 0 && reporter != 0 && is_parent(tree::parent_of(reporter)))
+      joiner_.wards.insert(reporter);
+    for (const Arrival& arrival : arrivals) {
+      const Rank rank = arrival.member.rank;
+      if (rank != 0 && tree::parent_of(rank) == rank_ && !members_.has(rank))
+        joiner_.unreached_children.insert(rank);
+    }
+    joiner_.unreached_children.erase(reporter);
   }
 
   void add(const Arrival& arrival) {
@@ -167,7 +181,15 @@ class Gathering {
 
   void report_to_parent() {
     has_news_ = false;
+    reported_at_ = Clock::now();
     call(tree::parent_of(rank_), true);
+  }
+
+  /// That one passes the report up with its own, and the roster down. Each round tries another.
+  void report_to_a_sibling() {
+    std::vector<Rank> siblings = tree::children_of(tree::parent_of(rank_), size_);
+    std::erase(siblings, rank_);
+    if (!siblings.empty()) call(siblings[(rank_ + rounds_) % siblings.size()], true);
   }
 
   void call_missing_children() {
@@ -189,6 +211,9 @@ class Gathering {
         rank = tree::parent_of(rank);
         call(rank, true);
       }
+      const bool is_unanswered = being_called_.contains(tree::parent_of(rank_)) &&
+                                 Clock::now() - reported_at_ > round_ / 2;
+      if (may_have_dead_link_ || is_unanswered) report_to_a_sibling();
     }
     call_missing_children();
     // Those who have come share the work, so that a late host causes no storm.
@@ -221,6 +246,10 @@ class Gathering {
       const auto now = Clock::now();
       const auto pause = std::clamp<Clock::duration>(now - started_at_, 2ms, round_);
       parent_listens_ = outcome.is(Verdict::accepted);
+      // A listed port refuses calls until its rank has started.
+      may_have_dead_link_ =
+          outcome.result == Result::unreachable ||
+          (outcome.result == Result::refused && !joiner_.directory.assignment(rank));
       report_due_ = now + (parent_listens_ ? round_ : pause);
     }
     if (!roster_) attendance_.note_outcome(rank, outcome);
@@ -241,9 +270,11 @@ class Gathering {
   std::set<std::uint64_t> reached_lives_;
   std::optional<Roster> roster_;
   Clock::time_point report_due_{};
+  Clock::time_point reported_at_{};
   bool has_news_ = false;
   bool was_fenced_ = false;  // A replacement has called, so the job has been founded.
   bool parent_listens_ = false;
+  bool may_have_dead_link_ = false;  // To the parent.
   unsigned rounds_ = 0;
   Rank next_absent_ = rank_;
   Rank next_any_ = rank_;
@@ -261,6 +292,7 @@ Roster gather(Joiner& joiner) {
 void send_roster_to_children(Joiner& joiner, const Roster& roster) {
   const auto until = Clock::now() + roster_offer;
   std::vector<Rank> children = tree::children_of(joiner.self.rank, joiner.options.size);
+  children.insert(children.end(), joiner.wards.begin(), joiner.wards.end());
   while (!children.empty() && Clock::now() < until) {
     for (const Rank child : std::exchange(children, {})) {
       Letter message = joiner.make_message(Purpose::join, child);
@@ -268,7 +300,8 @@ void send_roster_to_children(Joiner& joiner, const Roster& roster) {
       // A new call each second or so, since TCP's own retries grow too rare for a cut.
       const auto timeout = std::min<Clock::duration>(until - Clock::now(), call_timeout / 2);
       joiner.rpc.call({roster[child].endpoint}, std::move(message), timeout,
-                      [&children, child](const Outcome& outcome) {
+                      [&, child](const Outcome& outcome) {
+                        if (joiner.unreached_children.contains(child)) return;
                         if (outcome.result == Result::silent ||
                             (outcome.result == Result::unreachable && outcome.refusals.empty()))
                           children.push_back(child);

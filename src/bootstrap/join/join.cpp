@@ -21,6 +21,7 @@ struct Listener {
   std::vector<os::Descriptor> sockets;
   Endpoints endpoints;  ///< Best first.
   wire::Endpoint advertised;
+  wire::Cards cards{};
   bool is_verified = false;
   /// Set if the assigned port is in use, as by a stopped process that this one replaces.
   std::optional<std::string> port_conflict;
@@ -98,6 +99,7 @@ Listener open_listener(const Options& options, Directory& directory, const Inter
     listener.endpoints.push_back({address, port});
   }
   listener.advertised = {chosen ? *chosen : interfaces.best_guess(), port};
+  if (!chosen) listener.cards = interfaces.cards();
   return listener;
 }
 
@@ -183,7 +185,8 @@ Membership join_with(const Options& options, Registry* registry) {
                 .began_at = Clock::now(),
                 .self = {.life = random_value<std::uint64_t>() | 1,
                          .rank = options.rank,
-                         .endpoint = listener.advertised},
+                         .endpoint = listener.advertised,
+                         .cards = listener.cards},
                 .is_verified = listener.is_verified};
   joiner.serve_as_joining();
 

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "bootstrap/directory/directory.hpp"
@@ -31,6 +32,10 @@ struct Joiner {
   std::optional<wire::Endpoint> parent_endpoint{};
   /// The most revoked channels that any rank knew of when it accepted the fence.
   std::uint64_t revoked_channels = 0;
+  /// Siblings that cannot reach their parent, and have reported to this rank instead.
+  std::set<Rank> wards{};
+  /// Children that have come only through such a sibling.
+  std::set<Rank> unreached_children{};
 
   /// It moves by the time for which this process has been stopped.
   [[nodiscard]] Clock::time_point deadline() const {

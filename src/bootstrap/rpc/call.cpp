@@ -43,8 +43,10 @@ Address dialled_address(const wire::Greeting& greeting) {
   return std::bit_cast<Address>(AddressHalves{greeting.target_life, greeting.session});
 }
 
-Call::Call(const Endpoints& endpoints, Letter message, Clock::duration timeout, CallHandler handler)
+Call::Call(const Endpoints& endpoints, Letter message, Clock::duration timeout, CallHandler handler,
+           std::vector<wire::Member> relays)
     : untried_(endpoints.begin(), endpoints.end()),
+      relays_(std::move(relays)),
       request_(std::move(message)),
       timeout_(timeout),
       handler_(std::move(handler)) {}
@@ -72,17 +74,29 @@ bool Call::update(const wire::Secret& secret, Clock::time_point now) {
     next_dial_ =
         now + std::min<Clock::duration>(attempt_delay, timeout_ / 2 / (untried_.size() + 1));
   }
+  while (untried_.empty() && !relays_.empty() && (now >= next_dial_ || connections_.empty())) {
+    ask_a_relay(secret);
+    next_dial_ = now + attempt_delay;
+  }
   return connections_.empty() && untried_.empty();
 }
 
 Clock::time_point Call::next_update() const {
-  return untried_.empty() ? deadline_ : std::min(deadline_, next_dial_);
+  return untried_.empty() && relays_.empty() ? deadline_ : std::min(deadline_, next_dial_);
 }
 
 void Call::take(Connection& connection, Clock::time_point now) {
   Outcome outcome = connection.conclude();
   const wire::Greeting& answer = outcome.message.greeting;
   const wire::Greeting& question = request_.greeting;
+  // How a relay fails says nothing about the rank.
+  if (std::ranges::count(asked_relays_, connection.remote()) > 0) {
+    if (outcome.result == Result::answered && is_from_right_rank(question, answer) &&
+        !outcome.is(wire::Verdict::busy)) {
+      record(std::move(outcome));
+    }
+    return;
+  }
   const bool is_busy =
       outcome.is(wire::Verdict::busy) || connection.state() == Connection::State::busy;
   if (is_busy) outcome = too_busy(outcome.remote);
@@ -135,6 +149,26 @@ void Call::dial(const wire::Secret& secret) {
   }
   connections_.emplace_back(std::move(socket), endpoint,
                             Handshake(secret, random_value<wire::Nonce>(), request_));
+}
+
+void Call::ask_a_relay(const wire::Secret& secret) {
+  // A rank that has taken the call is only slow, and more calls would not help it.
+  const bool is_reached = outcome_.result >= Result::foreign ||
+                          std::ranges::any_of(connections_, [this](const Connection& connection) {
+                            return std::ranges::count(asked_relays_, connection.remote()) == 0 &&
+                                   connection.is_connected();
+                          });
+  if (is_reached) return relays_.clear();
+  const wire::Member relay = relays_.back();
+  relays_.pop_back();
+  os::Descriptor socket = os::start_connecting(relay.endpoint);
+  if (!socket) return;
+  asked_relays_.push_back(relay.endpoint);
+  const Letter passage{wire::passage_for(request_.greeting, relay)};
+  connections_
+      .emplace_back(std::move(socket), relay.endpoint,
+                    Handshake(secret, random_value<wire::Nonce>(), passage))
+      .continue_with(Handshake(secret, random_value<wire::Nonce>(), request_));
 }
 
 }  // namespace landfall::bootstrap

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <list>
+#include <vector>
 
 #include "bootstrap/address.hpp"
 #include "bootstrap/rpc/connection.hpp"
@@ -19,10 +20,12 @@ Address dialled_address(const wire::Greeting& greeting);
 /// One request to one rank, at whichever of its addresses answers first.
 ///
 /// Attempts are staggered as in Happy Eyeballs (RFC 8305), so an unreachable address costs little
-/// and the preferred network still wins.
+/// and the preferred network still wins. While none has connected, relays are asked in the same
+/// way.
 class Call {
  public:
-  Call(const Endpoints& endpoints, Letter message, Clock::duration timeout, CallHandler handler);
+  Call(const Endpoints& endpoints, Letter message, Clock::duration timeout, CallHandler handler,
+       std::vector<wire::Member> relays = {});
 
   /// Collects the connections that have ended, and starts attempts that are due. True once the call
   /// is over.
@@ -33,15 +36,18 @@ class Call {
   std::list<Connection>& connections() { return connections_; }
   /// The most connections that it may still have open at once.
   [[nodiscard]] std::size_t max_connections() const {
-    return connections_.size() + untried_.size();
+    return connections_.size() + untried_.size() + (relays_.empty() ? 0 : 1);
   }
 
  private:
   void take(Connection& connection, Clock::time_point now);
   void record(Outcome outcome);
   void dial(const wire::Secret& secret);
+  void ask_a_relay(const wire::Secret& secret);
 
   std::deque<wire::Endpoint> untried_;
+  std::vector<wire::Member> relays_;  ///< Those that have yet to be asked, best last.
+  Endpoints asked_relays_;
   Letter request_;
   Clock::duration timeout_;
   CallHandler handler_;

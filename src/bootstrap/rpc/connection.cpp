@@ -22,6 +22,10 @@ Connection::Connection(os::Descriptor socket, const wire::Endpoint& remote, Hand
 void Connection::advance() {
   advanced_at_ = Clock::now();
   while (state_ == State::open && transfer()) {
+    if (handshake_.finished() && next_handshake_) {
+      if (handshake_.received().greeting.verdict != wire::Verdict::accepted) state_ = State::busy;
+      handshake_ = *std::exchange(next_handshake_, std::nullopt);
+    }
     if (handshake_.finished()) state_ = State::finished;
     if (stage() == Handshake::Stage::failed) state_ = State::garbled;
     if (stage() == Handshake::Stage::busy) state_ = State::busy;
@@ -43,7 +47,7 @@ bool Connection::transfer() {
   if (moved > 0) {
     const auto bytes = static_cast<std::size_t>(moved);
     output.empty() ? handshake_.read(bytes) : handshake_.wrote(bytes);
-    if (output.empty() && handshake_.finished()) os::reset_on_close(socket_);
+    if (output.empty() && handshake_.finished() && !next_handshake_) os::reset_on_close(socket_);
     return true;
   }
   error_ = moved == 0 ? ECONNRESET : errno;
@@ -54,6 +58,8 @@ bool Connection::transfer() {
   }
   return false;
 }
+
+bool Connection::is_connected() const { return os::is_connected(socket_); }
 
 pollfd Connection::interest() const {
   return {socket_.get(), static_cast<short>(handshake_.output().empty() ? POLLIN : POLLOUT), 0};
@@ -76,8 +82,7 @@ Outcome Connection::conclude() {
       return failure(Result::foreign,
                      "it hung up on the greeting, as one with another secret or job id does");
     default:
-      if (!os::is_connected(socket_))
-        return failure(Result::unreachable, "the connection timed out");
+      if (!is_connected()) return failure(Result::unreachable, "the connection timed out");
       return failure(Result::silent, process_is_silent);
   }
 }

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -54,6 +55,8 @@ class Connection {
   enum class State : std::uint8_t { open, finished, refused, hung_up, garbled, busy };
 
   Connection(os::Descriptor socket, const wire::Endpoint& remote, Handshake handshake);
+  /// The first handshake is with a relay, and this one follows if that accepts.
+  void continue_with(Handshake handshake) { next_handshake_ = std::move(handshake); }
 
   /// Moves as many bytes as the socket allows.
   void advance();
@@ -61,6 +64,8 @@ class Connection {
   void say_busy();
 
   [[nodiscard]] pollfd interest() const;
+  [[nodiscard]] bool is_connected() const;
+  [[nodiscard]] const wire::Endpoint& remote() const { return remote_; }
   [[nodiscard]] State state() const { return state_; }
   [[nodiscard]] Handshake::Stage stage() const { return handshake_.stage(); }
   [[nodiscard]] Clock::time_point opened_at() const { return opened_at_; }
@@ -75,6 +80,7 @@ class Connection {
   os::Descriptor socket_;
   wire::Endpoint remote_;
   Handshake handshake_;
+  std::optional<Handshake> next_handshake_;
   State state_ = State::open;
   int error_ = 0;
   Clock::time_point opened_at_ = Clock::now();

@@ -22,6 +22,9 @@
 namespace landfall::bootstrap {
 namespace {
 
+/// IFF_LOWER_UP, whose header clashes with <net/if.h>.
+constexpr unsigned lower_up = 1 << 16;
+
 /// Asks the kernel, since /sys may show another namespace. Zeros if the driver does not say.
 template <typename Answer>
 Answer ask_driver(const std::string& name, std::uint32_t question) {
@@ -65,7 +68,8 @@ Interfaces::Interfaces() {
     const Address address = os::endpoint_of(*item->ifa_addr).address;
     has_link_local_ = has_link_local_ || is_link_local(address);
     if (is_link_local(address)) continue;
-    entries_.push_back({item->ifa_name, address, (item->ifa_flags & IFF_RUNNING) != 0,
+    // IFF_RUNNING follows the carrier by up to a second.
+    entries_.push_back({item->ifa_name, address, (item->ifa_flags & (IFF_RUNNING | lower_up)) != 0,
                         is_loopback(address) ? 0 : speed_mbit_s_of(item->ifa_name),
                         prefix_bits_of(item->ifa_netmask), (item->ifa_flags & IFF_BROADCAST) != 0});
   }
@@ -85,10 +89,30 @@ std::vector<Address> Interfaces::candidates() const {
 }
 
 Address Interfaces::best_guess() const {
-  const auto card = std::ranges::find_if(entries_, [](const Entry& entry) {
-    return entry.has_carrier && entry.can_broadcast && !is_bridge(entry.name);
-  });
+  const auto card = std::ranges::find_if(entries_, &Entry::is_card);
   return (card != entries_.end() ? *card : entries_.front()).address;
+}
+
+bool Interfaces::Entry::is_card() const { return has_carrier && can_broadcast && !is_bridge(name); }
+
+wire::Cards Interfaces::cards() const {
+  wire::Cards cards{};
+  std::vector<const Entry*> taken;
+  for (const Entry& entry : entries_) {
+    if (taken.size() == cards.size() || !is_ipv4(entry.address) || !entry.is_card()) continue;
+    // An alias has a name such as eth0:1. Two cards in one subnet would share one route.
+    const auto device = [](const Entry& of) { return of.name.substr(0, of.name.find(':')); };
+    const auto rules_it_out = [&](const Entry* other) {
+      return other->speed_mbit_s > entry.speed_mbit_s || device(*other) == device(entry) ||
+             Subnet{other->address, other->prefix_bits}.contains(entry.address);
+    };
+    if (std::ranges::any_of(taken, rules_it_out)) continue;
+    wire::Card& card = cards.at(taken.size());
+    std::copy(entry.address.begin() + wire::ipv4_offset, entry.address.end(), card.address.begin());
+    card.prefix_bits = static_cast<std::uint8_t>(entry.prefix_bits - 8 * wire::ipv4_offset);
+    taken.push_back(&entry);
+  }
+  return taken.size() > 1 ? cards : wire::Cards{};
 }
 
 Address Interfaces::choose(const std::string& wanted) const {

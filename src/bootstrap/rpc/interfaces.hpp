@@ -18,6 +18,9 @@ class Interfaces {
   [[nodiscard]] std::vector<Address> candidates() const;
   /// To advertise in a job that has met no other host. A bridge may lead only to containers.
   [[nodiscard]] Address best_guess() const;
+  /// The fastest network cards, one for each IPv4 subnet, if there are several. Bridges and tunnels
+  /// are left out, since they lead to containers or to other sites.
+  [[nodiscard]] wire::Cards cards() const;
   /// The best one that `wanted` names, as `Options::interface` does. Throws if there is none.
   [[nodiscard]] Address choose(const std::string& wanted) const;
 
@@ -46,6 +49,8 @@ class Interfaces {
     int speed_mbit_s;
     unsigned prefix_bits;
     bool can_broadcast;  ///< Loopback and tunnels cannot.
+
+    [[nodiscard]] bool is_card() const;
   };
 
   std::vector<Entry> entries_;

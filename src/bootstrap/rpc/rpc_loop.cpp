@@ -67,10 +67,11 @@ void RpcLoop::serve(std::span<const os::Descriptor> listeners, Answerer answerer
 }
 
 void RpcLoop::call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
-                   CallHandler handler) {
+                   CallHandler handler, std::vector<wire::Member> relays) {
   Endpoints dialled = endpoints;
   for (wire::Endpoint& endpoint : dialled) endpoint = detours_.to(endpoint);
-  queued_.emplace_back(dialled, std::move(message), timeout, std::move(handler));
+  for (wire::Member& relay : relays) relay.endpoint = detours_.to(relay.endpoint);
+  queued_.emplace_back(dialled, std::move(message), timeout, std::move(handler), std::move(relays));
 }
 
 void RpcLoop::abandon_calls() {

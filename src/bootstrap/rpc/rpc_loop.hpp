@@ -26,9 +26,10 @@ class RpcLoop {
 
   void add_listener(const os::Descriptor& listener) { listeners_.push_back(listener.get()); }
 
-  /// Calls queue for descriptors. The timeout starts when this one leaves the queue.
+  /// Calls queue for descriptors. The timeout starts when this one leaves the queue. `relays` are
+  /// running ranks that may put it through, if it cannot connect.
   void call(const Endpoints& endpoints, Letter message, Clock::duration timeout,
-            CallHandler handler);
+            CallHandler handler, std::vector<wire::Member> relays = {});
   /// From now on, calls to the first address go to the second.
   wire::Detours& detours() { return detours_; }
   [[nodiscard]] bool has_calls() const { return !calls_.empty() || !queued_.empty(); }

@@ -46,6 +46,13 @@ struct Moved {
   int error = 0;
 };
 
+/// Which of a peer's links a connection for tiles takes.
+struct LinkChoice {
+  /// Each connection on that link holds a copy for as long as it is open, on whichever thread.
+  std::shared_ptr<void> users{};
+  unsigned choices = 1;
+};
+
 /// A non-blocking byte stream. Destroying it closes it.
 class Socket {
  public:
@@ -82,6 +89,7 @@ class Socket {
   virtual void count_for(Rank /*peer*/) {}
 
   SocketBudget::Ticket ticket;  ///< Given back after the socket has closed.
+  LinkChoice link;
 };
 
 /// Without a socket, `error` says why; 0 means that there was nobody to accept.

@@ -213,7 +213,8 @@ void Puller::take_chunk(PullStream& stream, Time now) {
   if (pull.is_postponed && !pull.resting.is_linked()) resting_.push_back(pull);
 
   stream.trickles = false;
-  stream.first_chunk_due_since = now;
+  stream.lately.bytes += chunk.size;
+  stream.lately.waited += now - std::exchange(stream.first_chunk_due_since, now);
   stream.outstanding_bytes -= chunk.size;
   ++stream.chunks_done;
   stream.owes_receipt = true;

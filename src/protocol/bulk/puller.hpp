@@ -30,6 +30,8 @@ class Puller {
   void forget(Rank peer);
   /// The peer has a new route. The time that its streams have been stalled still counts.
   void replace_streams(Rank peer);
+  /// The peer has one more route. Its streams finish their chunks first.
+  void renew_streams(Rank peer);
 
   void add_stream(Rank peer, std::unique_ptr<Connection> connection);
   /// A dial was refused, reset, garbled or timed out. `reported_at` is on the same clock as
@@ -72,8 +74,19 @@ class Puller {
   };
 
   struct PullStream : Stream {
+    struct Use {
+      std::uint64_t bytes = 0;
+      Duration waited{};  ///< For those.
+
+      [[nodiscard]] double speed() const {
+        return static_cast<double>(bytes) / static_cast<double>(waited.count() + 1);
+      }
+    };
+
     Source* source = nullptr;
+    const void* link = nullptr;  ///< The same in streams that take the same route.
     std::uint64_t outstanding_bytes = 0;
+    Use lately{};      ///< Since streams were last compared.
     Time opened_at{};  ///< On the StallJudge's clock.
     unsigned age_ticks = 0;
     unsigned awaited_ticks = 0;  ///< In a row, in which it had chunks under way.
@@ -85,7 +98,8 @@ class Puller {
     bool got_bytes = false;   ///< Since the last tick.
     bool is_stalled = false;  ///< A second stream is being tried.
     bool write_failed = false;
-    bool retiring = false;  ///< It gets no more grants, since another source waits for its place.
+    bool retiring = false;  ///< It gets no more grants, since another is to have its place.
+    bool is_slow = false;   ///< Far slower than a sibling, so a chunk on it would hold up its tile.
     bool is_early = false;  ///< It gets none before its `opened_at`.
     ListHook active{};
     ListHook spare{};
@@ -160,6 +174,11 @@ class Puller {
   [[nodiscard]] Time next_attempt_at(const Source& source) const;
   void hand_out_streams();
   void rotate_streams();
+  void retire(PullStream& stream);
+  static void interleave_links(Source& source);
+  static double best_speed_of(const Source& source);
+  void compare_streams();
+  void renew_a_lagging_stream();
   [[nodiscard]] std::uint64_t bytes_worth_waking_for(const PullStream& stream) const;
   void tune(PullStream& stream);
   void flush_later(PullStream& stream);
@@ -207,6 +226,7 @@ class Puller {
   List<PullStream, &PullStream::spare> spare_;    ///< Those with none granted, and none to come.
   std::size_t troubled_sources_ = 0;              ///< At the last tick.
   std::uint32_t dials_ = 0;
+  unsigned ticks_since_renewal_ = 0;
   std::uint64_t grants_ = 0;
 };
 

@@ -118,8 +118,8 @@ Puller::PullStream& Puller::choose_stream(Source& source, Urgency urgency) {
     const auto lesser_chunks =
         std::count_if(stream.chunks.end() - latest, stream.chunks.end(),
                       [&](const Chunk& chunk) { return urgency.outranks(chunk.urgency); });
-    return std::tuple(!stream.takes_grants(), lesser_chunks, index >= source.share.flows,
-                      stream.outstanding_bytes);
+    return std::tuple(!stream.takes_grants(), stream.is_slow, lesser_chunks,
+                      index >= source.share.flows, stream.outstanding_bytes);
   };
   std::size_t best = 0;
   for (std::size_t index = 1; index < source.streams.size(); ++index) {

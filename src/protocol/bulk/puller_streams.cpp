@@ -105,8 +105,7 @@ void Puller::rotate_streams() {
     if (stream.chunks.empty() ? stream.chunks_done > 0 : is_silent) {
       close(stream);
     } else if (stream.chunks_done > 0 && !stream.retiring) {
-      stream.retiring = true;
-      reschedule(*stream.source);
+      retire(stream);
     } else {
       continue;
     }
@@ -167,12 +166,15 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   connection->socket().wake_at(1);
   connection->move_to(least_used_loop(source.streams, config_.movers, peer));
   PullStream& stream = streams_[connection->token()];
+  stream.link = connection->socket().link.users.get();
+  source.share.links = connection->socket().link.choices;
   stream.connection = std::move(connection);
   stream.peer = peer;
   stream.source = &source;
   stream.opened_at = next_attempt_at(source);
   stream.is_early = stream.opened_at > judge_.now();
   source.streams.push_back(&stream);
+  interleave_links(source);
   reschedule(source);
   retry_at_once(source);
   open_streams(source);
@@ -349,6 +351,7 @@ void Puller::handle_tick() {
     next = streams_.upper_bound(token);
   }
   rotate_streams();
+  compare_streams();
   troubled_sources_ = 0;
   for (auto next = sources_.begin(); next != sources_.end();) examine((next++)->second);
 }

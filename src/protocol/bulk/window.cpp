@@ -65,7 +65,8 @@ bool Window::is_contested(const Share& share) const { return share.rivals > 0 &&
 
 /// Where both ends have others to serve, a further flow would only take from those.
 std::uint64_t Window::flows(const Share& share) const {
-  return is_contested(share) ? 1 : flows_.count();
+  return std::min<std::uint64_t>(share.links * (is_contested(share) ? 1 : flows_.count()),
+                                 most_spread);
 }
 
 /// On a very slow link a trial takes seconds, and so would undoing one that was misled.
@@ -214,7 +215,7 @@ void Window::arrive(Flight& flight, Time now) {
 /// as good as more flows, and needs no dial.
 void Window::run_trials(const Share& share, const RateSample& sample) {
   const std::uint64_t in_flight = std::max(window_bytes(share), sample.arrived_bytes);
-  const bool has_its_flows = share.flows == flows_.count();
+  const bool has_its_flows = share.flows == flows(share);
   if (flows_.is_trying() && has_its_flows) {
     paths_.abandon_trial();
   } else {

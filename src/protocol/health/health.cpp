@@ -160,7 +160,7 @@ bool Health::is_deaf(Rank rank) const {
 void Health::note_sign(const Sign& sign) {
   if (!roster_.is_current(sign.rank, sign.life)) return;
   if (sign.kind == Sign::Kind::progress) {
-    router_.pathfinder().note_traffic(sign.rank);
+    router_.note_traffic(sign.rank);
     if (!is_deaf(sign.rank)) detector_.note_progress(sign.rank, sign.at);
     return;
   }
@@ -206,7 +206,7 @@ Precedence Health::learn(const wire::Member& member) {
   });
   detector_.note_replaced(member.rank);
   topology_.note_replaced(member.rank);
-  router_.pathfinder().note_replaced(member.rank);
+  router_.note_replaced(member.rank);
   gossip_.note_replaced(member.rank);
   gossip_.note_news();
   host_.tell_engine([=](HealthClient& engine) { engine.handle_member(member); });

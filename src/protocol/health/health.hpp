@@ -58,7 +58,9 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
     send_notice(peer, wire::Notice::Kind::call_back, dial);
   }
   /// A connection or a dial to the peer is not getting through, so it may need another route.
-  void note_trouble(Rank peer) { router_.pathfinder().note_trouble(peer); }
+  void note_trouble(Rank peer) { router_.note_trouble(peer); }
+  /// This rank pulls tiles from the peer, so its other addresses are worth a trial.
+  void note_tiles(Rank peer) { router_.note_tiles(peer); }
   /// None of these waits began before `since`.
   void set_awaited(std::span<const Interest> changes, Time since);
   void note_sign(const Sign& sign);
@@ -124,6 +126,9 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   [[nodiscard]] bool has_room() const;
   bool make_room(bool is_pressing);
   void dial();
+  void call(wire::Greeting greeting, Token first = 0);
+  /// To the address after the one that this greeting was for.
+  void move_on_from(const wire::Greeting& mine);
   void note_refused(Rank rank, const std::string& why, bool is_certain);
   void send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session,
                    std::string_view why = {});
@@ -153,6 +158,8 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
 
   std::deque<std::pair<Time, wire::Notice>> enclosed_notices_;  ///< With when each is due.
   std::set<std::pair<Rank, Token>> questions_;                  ///< About calls, from this turn.
+  /// For ranks with several addresses: which one to dial next. Failures and rivals move it on.
+  std::map<Rank, std::uint32_t> address_turns_;
   Stage stage_ = Stage::running;
   bool is_replaced_ = false;
   bool is_accepting_ = false;

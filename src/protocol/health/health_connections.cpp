@@ -70,15 +70,33 @@ void Health::dial() {
     }
     if (!make_room(topology_.lacks_link(*rank) && !detector_.is_suspected(*rank))) return;
     topology_.note_dial(*rank);
-    handshakes_.dial({host_.dial(roster_[*rank].endpoint)},
-                     {notices_.enclose({.sender = roster_.self(),
-                                        .target_life = roster_[*rank].life,
-                                        .target_rank = *rank,
-                                        .job_size = roster_.size(),
-                                        .purpose = Purpose::health},
-                                       clock_.awake())},
-                     host_.random_nonce());
+    call(notices_.enclose({.sender = roster_.self(),
+                           .target_life = roster_[*rank].life,
+                           .target_rank = *rank,
+                           .job_size = roster_.size(),
+                           .purpose = Purpose::health},
+                          clock_.awake()));
   }
+}
+
+/// Heartbeats need no other routes, unless all of a host's connections share one card that fails.
+void Health::call(wire::Greeting greeting, Token first) {
+  const wire::Member& member = roster_[greeting.target_rank];
+  const std::vector<wire::Endpoint> others = wire::other_endpoints(member, roster_.self());
+  greeting.address = 0;
+  if (!others.empty()) {
+    std::uint32_t& turn = address_turns_[member.rank];
+    if (first != 0) ++turn;
+    greeting.address = turn % (others.size() + 1);
+  }
+  const wire::Endpoint& endpoint =
+      greeting.address == 0 ? member.endpoint : others[greeting.address - 1];
+  handshakes_.dial({host_.dial(endpoint)}, {greeting}, host_.random_nonce(), first);
+}
+
+void Health::move_on_from(const wire::Greeting& mine) {
+  if (const auto turn = address_turns_.find(mine.target_rank); turn != address_turns_.end())
+    turn->second = mine.address + 1;
 }
 
 /// It bears this rank's own number, so that it is evidence about no peer.
@@ -97,7 +115,7 @@ void Health::dial_rival(const wire::Greeting& mine, Token first, bool is_connect
   // Everybody may be calling a suspect, so only its neighbours call it more often than TCP does.
   const bool is_urgent = topology_.is_neighbour(rank) && !detector_.is_long_gone(rank);
   if (rank == config_.rank || !has_room() || !(is_connected || is_urgent)) return;
-  handshakes_.dial({host_.dial(roster_[rank].endpoint)}, {mine}, host_.random_nonce(), first);
+  call(mine, first);
 }
 
 wire::Letter Health::answer(const wire::Greeting& greeting) {
@@ -127,6 +145,8 @@ void Health::handle_greeted(Greeted greeted) {
   if (rank == config_.rank) return;
   if (greeted.was_dialled()) {
     topology_.note_dial_ended(rank, false);
+    // Two racks may use the same subnet, so another process there shows nothing.
+    if (greeted.mine.address != 0 && theirs.sender.rank != rank) return move_on_from(greeted.mine);
     if (theirs.verdict == Verdict::replaced) return be_replaced();
     // A process that is still joining is no news yet.
     if (theirs.verdict != Verdict::joining && theirs.sender.rank == rank) learn(theirs.sender);
@@ -156,6 +176,7 @@ void Health::handle_dial_failed(const wire::Greeting& mine, const DialFailure& f
   const Rank rank = mine.target_rank;
   if (rank == config_.rank) return;
   if (failure.has_ended()) topology_.note_dial_ended(rank, false);
+  if (failure.has_ended() && failure.is_fault()) move_on_from(mine);
   if (failure.kind == DialFailure::Kind::refused && roster_.is_current(rank, mine.target_life)) {
     // On this host, the kernel can say whether it was a firewall that refused.
     const wire::Endpoint& endpoint = roster_[rank].endpoint;

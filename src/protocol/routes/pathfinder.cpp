@@ -38,11 +38,11 @@ void Pathfinder::note_trouble(Rank peer) {
   schedule(path, {});
 }
 
-void Pathfinder::note_detoured_trial(Rank peer, Rank relay, bool is_padded) {
+void Pathfinder::note_peers_search(Rank peer, std::optional<Rank> relay, bool is_padded) {
   Path& path = paths_[peer];
   if (path.route.is_direct()) note_trouble(peer);
   if (!path.search) return;
-  path.search->hint = relay;
+  if (relay) path.search->hint = relay;
   if (is_padded && path.search->rounds == 0) path.is_padded = true;
 }
 
@@ -67,6 +67,7 @@ void Pathfinder::note_passed(const Trial& trial, Duration took) {
   driver_.end_trials(trial.peer, true);
   if (!start_trial(trial.peer, path, {})) return;
   found = trial.route;
+  try_better_addresses(trial.peer, path, trial.route.kind);
   if (trial.route.kind == Route::Kind::detour)
     start_trial(trial.peer, path, {Route::Kind::call_back});
   schedule(path, std::clamp(2 * took, config_.pace(), 20 * config_.pace()));
@@ -106,6 +107,7 @@ void Pathfinder::take_step(Rank peer, Path& path) {
   if (!path.search) {
     if (path.route.is_direct() || !std::exchange(path.has_traffic, false)) return;
     start_trial(peer, path, {});
+    try_better_addresses(peer, path, path.route.kind);
     return schedule(path, time_between_direct_trials(path));
   }
   const Search& search = *path.search;
@@ -139,7 +141,9 @@ void Pathfinder::try_other_routes(Rank peer, Path& path) {
 
 /// The direct route comes last, since its first trial is still open.
 std::deque<Route> Pathfinder::routes_to(Rank peer, std::optional<Rank> hint) const {
-  std::deque<Route> routes{{Route::Kind::call_back}};
+  const std::vector<Route> others = routes_by_other_addresses(roster_[peer], roster_.self());
+  std::deque<Route> routes(others.begin(), others.end());
+  routes.push_back({Route::Kind::call_back});
   for (const Rank relay : relays_to(peer, hint)) {
     // A peer that the whole job asks at once has no sockets for most of them.
     if (routes.size() % (3 * trials_in_a_round) == 0) routes.push_back({Route::Kind::call_back});
@@ -177,6 +181,12 @@ std::vector<Rank> Pathfinder::relays_to(Rank peer, std::optional<Rank> hint) con
 
 bool Pathfinder::start_trial(Rank peer, const Path& path, const Route& route) {
   return driver_.start_trial({peer, route, path.is_padded});
+}
+
+void Pathfinder::try_better_addresses(Rank peer, const Path& path, Route::Kind than) {
+  if (than <= Route::Kind::other_address) return;
+  for (const Route& route : routes_by_other_addresses(roster_[peer], roster_.self()))
+    start_trial(peer, path, route);
 }
 
 void Pathfinder::settle(Rank peer, Path& path, Route route) {

@@ -15,22 +15,23 @@ namespace landfall::protocol {
 ///
 /// A *trial* is a handshake with the peer's health thread over one route. Trouble on the data path
 /// starts a *search*, which first tries the route in use. If that passes, the peer was only slow.
-/// Otherwise a call back and a few relays are tried in each round, and the first to pass is taken
-/// unless a fresh direct trial passes as quickly. While traffic takes another route, the direct one
-/// is tried now and then.
+/// Otherwise its other addresses, a call back and relays are tried, a few in each round, and the
+/// first to pass is taken unless a fresh direct trial passes as quickly. While traffic takes
+/// another route, the direct one is tried now and then.
 class Pathfinder {
  public:
   struct Trial {
     Rank peer;
     Route route;
-    bool is_padded;  ///< It also sends a packet of the largest size each way.
+    bool is_padded;              ///< It also sends a packet of the largest size each way.
+    bool is_for_stripe = false;  ///< It belongs to `Stripes`.
   };
 
   class Driver {
    public:
     /// False if there is no socket for it. Only a trial that gets through is heard of again.
     virtual bool start_trial(const Trial& trial) = 0;
-    /// Those that are not direct, or all.
+    /// Those that are not direct, or all. Those for stripes go on.
     virtual void end_trials(Rank peer, bool keeps_direct) = 0;
     /// It `is_news` unless this link was reported as dead not long ago.
     virtual void change_route(Rank peer, const Route& route, bool is_news) = 0;
@@ -50,8 +51,9 @@ class Pathfinder {
 
   /// A connection to the peer has stalled or broken, or a dial is slow or has failed.
   void note_trouble(Rank peer);
-  /// The peer's own trial has come through `relay`, so the link may be dead from here too.
-  void note_detoured_trial(Rank peer, Rank relay, bool is_padded);
+  /// The peer's own trial has come through `relay` or to another address, so the link may be dead
+  /// from here too.
+  void note_peers_search(Rank peer, std::optional<Rank> relay, bool is_padded);
   void note_traffic(Rank peer);
   void note_passed(const Trial& trial, Duration took);
   /// The peer's address has answered a trial with "not now". No other route would do better.
@@ -94,6 +96,7 @@ class Pathfinder {
   [[nodiscard]] std::deque<Route> routes_to(Rank peer, std::optional<Rank> hint) const;
   [[nodiscard]] std::vector<Rank> relays_to(Rank peer, std::optional<Rank> hint) const;
   bool start_trial(Rank peer, const Path& path, const Route& route);
+  void try_better_addresses(Rank peer, const Path& path, Route::Kind than);
   void settle(Rank peer, Path& path, Route route);
   void schedule(Path& path, Duration delay);
   [[nodiscard]] Duration time_between_direct_trials(const Path& path) const;

@@ -23,18 +23,19 @@ class StandIn final : public Socket {
 
 }  // namespace
 
+std::vector<Route> routes_by_other_addresses(const wire::Member& peer, const wire::Member& self) {
+  std::vector<Route> routes;
+  for (const wire::Endpoint& endpoint : wire::other_endpoints(peer, self))
+    routes.push_back({.kind = Route::Kind::other_address, .address = endpoint});
+  return routes;
+}
+
 Handshakes::Way open(const Route& route, const wire::Endpoint& endpoint,
                      const wire::Greeting& greeting, Dialler dial) {
   if (route.kind == Route::Kind::direct) return {dial(endpoint)};
+  if (route.kind == Route::Kind::other_address) return {dial(route.address)};
   if (route.kind == Route::Kind::call_back) return {{std::make_unique<StandIn>()}};
-  return {dial(route.relay.endpoint),
-          wire::Greeting{.sender = greeting.sender,
-                         .target_life = route.relay.life,
-                         .session = greeting.target_rank,
-                         .target_rank = route.relay.rank,
-                         .job_size = greeting.job_size,
-                         .purpose = wire::Purpose::relay,
-                         .is_retry = std::uint8_t{greeting.purpose == wire::Purpose::trial}}};
+  return {dial(route.relay.endpoint), wire::passage_for(greeting, route.relay)};
 }
 
 }  // namespace landfall::protocol

@@ -11,20 +11,24 @@ namespace landfall::protocol {
 struct Route {
   /// Best first.
   enum class Kind : std::uint8_t {
-    direct,     ///< This rank dials the peer.
-    call_back,  ///< The peer dials this rank when asked, and the two then swap roles.
-    detour,     ///< A third rank dials the peer, and passes the bytes on.
+    direct,         ///< This rank dials the peer.
+    other_address,  ///< It dials the peer in another network that they share.
+    call_back,      ///< The peer dials this rank when asked, and the two then swap roles.
+    detour,         ///< A third rank dials the peer, and passes the bytes on.
   };
 
   Kind kind = Kind::direct;
-  wire::Member relay{};  ///< That third rank.
+  wire::Member relay{};      ///< That third rank.
+  wire::Endpoint address{};  ///< That other one.
 
   static Route through(const wire::Member& relay) { return {Kind::detour, relay}; }
   [[nodiscard]] bool is_direct() const { return kind == Kind::direct; }
   bool operator==(const Route& other) const {
-    return kind == other.kind && relay.life == other.relay.life;
+    return kind == other.kind && relay.life == other.relay.life && address == other.address;
   }
 };
+
+std::vector<Route> routes_by_other_addresses(const wire::Member& peer, const wire::Member& self);
 
 using Dialler = absl::FunctionRef<Opened(const wire::Endpoint&)>;
 

@@ -15,6 +15,7 @@ constexpr std::size_t padding_bytes = 9216;
 
 // A trial's `session` says which route it takes. From `first_relay` on, it names the relay.
 constexpr std::uint64_t directly = static_cast<std::uint64_t>(Route::Kind::direct);
+constexpr std::uint64_t by_other_address = static_cast<std::uint64_t>(Route::Kind::other_address);
 constexpr std::uint64_t first_relay = static_cast<std::uint64_t>(Route::Kind::detour);
 
 std::string padding(bool is_wanted) { return std::string(is_wanted ? padding_bytes : 0, ' '); }
@@ -33,6 +34,21 @@ Router::Router(const Config& config, const AwakeClock& clock, HealthHost& host, 
       handshakes_(config, clock, shared, health_loop, *this, first_token),
       pathfinder_(config, clock, roster, detector, topology, *this) {}
 
+void Router::note_traffic(Rank peer) {
+  pathfinder_.note_traffic(peer);
+  stripes_.note_traffic(peer);
+}
+
+void Router::note_trouble(Rank peer) {
+  pathfinder_.note_trouble(peer);
+  stripes_.note_trouble(peer);
+}
+
+void Router::note_replaced(Rank rank) {
+  pathfinder_.note_replaced(rank);
+  stripes_.note_replaced(rank);
+}
+
 bool Router::handle_socket(Token token, bool readable) {
   if (token < Relay::first_token) return false;
   if (relay_.handle_socket(token, readable) || handshakes_.handle_socket(token, readable))
@@ -43,6 +59,7 @@ bool Router::handle_socket(Token token, bool readable) {
 
 void Router::handle_tick() {
   relay_.handle_tick();
+  stripes_.handle_tick();
   handshakes_.handle_tick();
   const Duration patience = 44 * config_.pace();
   handshakes_.abandon([=](const Handshakes::Attempt& attempt) { return attempt.age > patience; });
@@ -94,6 +111,7 @@ bool Router::start_trial(const Pathfinder::Trial& trial) {
   if (!make_room(1)) return false;
   wire::Greeting greeting = greeting_to(trial.peer, Purpose::trial);
   greeting.session = static_cast<std::uint64_t>(trial.route.kind) + trial.route.relay.rank;
+  greeting.is_retry = trial.is_for_stripe ? 0 : 1;
   Handshakes::Way way = open(trial.route, roster_[trial.peer].endpoint, greeting,
                              [this](const wire::Endpoint& at) { return host_.dial_for_data(at); });
   const Token token =
@@ -107,7 +125,8 @@ bool Router::start_trial(const Pathfinder::Trial& trial) {
 void Router::end_trials(Rank peer, bool keeps_direct) {
   std::erase_if(trials_, [&](const auto& entry) {
     const Pathfinder::Trial& trial = entry.second.trial;
-    if (trial.peer != peer || (keeps_direct && trial.route.is_direct())) return false;
+    if (trial.peer != peer || trial.is_for_stripe || (keeps_direct && trial.route.is_direct()))
+      return false;
     handshakes_.cancel(entry.first);
     return true;
   });
@@ -117,6 +136,16 @@ void Router::change_route(Rank peer, const Route& route, bool is_news) {
   host_.tell_engine([member = roster_[peer], route, is_news](HealthClient& engine) {
     engine.handle_route(member, route, is_news);
   });
+}
+
+void Router::add_stripe(Rank peer, const Route& route) {
+  host_.tell_engine([member = roster_[peer], route](HealthClient& engine) {
+    engine.handle_stripe(member, route);
+  });
+}
+
+void Router::report_stripe(Rank peer, const Route& route, bool works) {
+  host_.tell_engine([=](HealthClient& engine) { engine.report_stripe(peer, route, works); });
 }
 
 void Router::call_back(Rank peer, Token dial) {
@@ -206,11 +235,11 @@ void Router::handle_trial(Greeted greeted) {
   }
   greeted.connection.hang_up();
   const wire::Greeting& theirs = greeted.theirs;
-  if (theirs.session >= first_relay && roster_.is_current(theirs.sender.rank, theirs.sender.life)) {
-    pathfinder_.note_detoured_trial(theirs.sender.rank,
-                                    static_cast<Rank>(theirs.session - first_relay),
-                                    theirs.report_bytes > 0);
-  }
+  if (theirs.is_retry == 0 || !roster_.is_current(theirs.sender.rank, theirs.sender.life)) return;
+  std::optional<Rank> relay;
+  if (theirs.session >= first_relay) relay = static_cast<Rank>(theirs.session - first_relay);
+  if (relay || theirs.session == by_other_address)
+    pathfinder_.note_peers_search(theirs.sender.rank, relay, theirs.report_bytes > 0);
 }
 
 void Router::finish_trial(std::map<Token, OwnTrial>::iterator own) {
@@ -223,7 +252,8 @@ void Router::finish_trial(std::map<Token, OwnTrial>::iterator own) {
   const Pathfinder::Trial ended = trial;
   const Duration took = clock_.awake() - began;
   trials_.erase(own);
-  if (moved.bytes > 0) pathfinder_.note_passed(ended, took);
+  if (moved.bytes == 0) return;
+  ended.is_for_stripe ? stripes_.note_passed(ended) : pathfinder_.note_passed(ended, took);
 }
 
 /// The two ends now swap roles. The asker's token says which of its loops wanted the connection.

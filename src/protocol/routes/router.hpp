@@ -5,6 +5,7 @@
 #include "protocol/base/caller.hpp"
 #include "protocol/routes/pathfinder.hpp"
 #include "protocol/routes/relay.hpp"
+#include "protocol/routes/stripes.hpp"
 
 namespace landfall::protocol {
 
@@ -12,7 +13,7 @@ namespace landfall::protocol {
 ///
 /// It runs on the health thread, within its own share of the sockets. So it needs no worker, and
 /// holds up none of this rank's own messages.
-class Router final : Handshakes::Owner, Pathfinder::Driver {
+class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
  public:
   class Listener {
    public:
@@ -34,6 +35,10 @@ class Router final : Handshakes::Owner, Pathfinder::Driver {
          Listener& listener);
 
   Pathfinder& pathfinder() { return pathfinder_; }
+  void note_tiles(Rank peer) { stripes_.note_tiles(peer); }
+  void note_traffic(Rank peer);
+  void note_trouble(Rank peer);
+  void note_replaced(Rank rank);
   void accept(std::unique_ptr<Socket> socket);
   /// The peer cannot reach this rank, and asks for a connection for one of its dials.
   void call_back(Rank peer, Token dial);
@@ -70,6 +75,10 @@ class Router final : Handshakes::Owner, Pathfinder::Driver {
   void end_trials(Rank peer, bool keeps_direct) override;
   void change_route(Rank peer, const Route& route, bool is_news) override;
 
+  // Stripes::Driver.
+  void add_stripe(Rank peer, const Route& route) override;
+  void report_stripe(Rank peer, const Route& route, bool works) override;
+
   [[nodiscard]] wire::Greeting greeting_to(Rank peer, wire::Purpose purpose) const;
   [[nodiscard]] wire::Verdict judge(const wire::Greeting& greeting) const;
   [[nodiscard]] wire::Verdict judge_request_to_relay(const wire::Greeting& greeting) const;
@@ -88,6 +97,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver {
   Listener& listener_;
   Handshakes handshakes_;
   Pathfinder pathfinder_;
+  Stripes stripes_{config_, clock_, roster_, *this};
   Relay relay_{config_, clock_};
   std::map<Token, OwnTrial> trials_;
 };

@@ -256,30 +256,33 @@ void Connector::ask_about_call(const wire::Greeting& mine, Token rival) {
 void Connector::call(const Call& call, SocketBudget::Ticket ticket, Token first) {
   note_step();
   const Rank rank = call.greeting.target_rank;
-  const Route route = route_to(rank, call.greeting.target_life);
+  const std::uint64_t life = call.greeting.target_life;
+  const bool may_stripe =
+      call.greeting.purpose == Purpose::bulk && call.greeting.sender.cards != wire::Cards{};
+  if (may_stripe) host_.tell_health([rank](Health& health) { health.note_tiles(rank); }, true);
+  auto [route, link] = may_stripe ? routes_.choose_for_tiles(rank, life)
+                                  : RouteTable::Choice{routes_.route_to(rank, life)};
   Handshakes::Way way = open(route, call.endpoint, call.greeting,
                              [this](const wire::Endpoint& at) { return host_.dial(at); });
-  if (way.opened.socket) way.opened.socket->ticket = std::move(ticket);
+  if (way.opened.socket) {
+    way.opened.socket->ticket = std::move(ticket);
+    way.opened.socket->link = std::move(link);
+  }
   const Token dial = handshakes_.dial(std::move(way), {call.greeting}, host_.random_nonce(), first);
   if (route.kind == Route::Kind::call_back)
     host_.tell_health([=](Health& health) { health.ask_for_call(rank, dial); }, true);
 }
 
 void Connector::set_route(const wire::Member& peer, const Route& route) {
-  routes_.erase(routes_.lower_bound({peer.rank, 0}), routes_.lower_bound({peer.rank + 1, 0}));
-  if (!route.is_direct()) routes_.emplace(std::pair(peer.rank, peer.life), route);
+  routes_.set_route(peer, route);
   handshakes_.give_way(peer.rank);
   withdraw(peer.rank);
   contacts_[peer.rank].not_before = {};
 }
 
-Route Connector::route_to(Rank rank, std::uint64_t life) const {
-  const auto found = routes_.find({rank, life});
-  return found == routes_.end() ? Route{} : found->second;
-}
-
 void Connector::note_trouble(Rank rank) {
   if (rank == config_.rank || contacts_[rank].is_suspected) return;
+  routes_.drop_stripes(rank);
   host_.tell_health([rank](Health& health) { health.note_trouble(rank); }, true);
 }
 

@@ -8,7 +8,7 @@
 #include "protocol/base/backoff.hpp"
 #include "protocol/base/caller.hpp"
 #include "protocol/base/handshakes.hpp"
-#include "protocol/routes/route.hpp"
+#include "protocol/routes/route_table.hpp"
 
 namespace landfall::protocol {
 
@@ -60,7 +60,8 @@ class Connector final : Handshakes::Owner {
 
   /// Dials to that process take this route from now on. Those under way end.
   void set_route(const wire::Member& peer, const Route& route);
-  [[nodiscard]] Route route_to(Rank rank, std::uint64_t life) const;
+  RouteTable& routes() { return routes_; }
+  [[nodiscard]] const RouteTable& routes() const { return routes_; }
   /// Has Health look for a better route.
   void note_trouble(Rank rank);
   void handle_call_back(Rank rank, Token dial, std::unique_ptr<Socket> socket) {
@@ -127,7 +128,7 @@ class Connector final : Handshakes::Owner {
   Handshakes handshakes_;
 
   std::vector<Contact> contacts_;
-  std::map<std::pair<Rank, std::uint64_t>, Route> routes_;  ///< By rank and life, if not direct.
+  RouteTable routes_{config_.rank};
   std::set<std::pair<Time, Rank>> delayed_;
   std::set<Rank> control_queue_;
   std::deque<std::pair<Rank, std::uint8_t>> bulk_queue_;  ///< With its greeting's `is_retry`.

@@ -489,7 +489,7 @@ void Links::retire_spare_links() {
     // These few stay for good, so that a small job never has to dial again. On a detour they
     // would tie up a relay's sockets.
     if (!is_short && std::ranges::binary_search(neighbours_, peer.rank()) &&
-        connector.route_to(peer.rank(), peer.member.life).kind != Route::Kind::detour) {
+        connector.routes().route_to(peer.rank(), peer.member.life).kind != Route::Kind::detour) {
       continue;
     }
     if (peer.is_suspected()) {

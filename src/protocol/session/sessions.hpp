@@ -36,6 +36,9 @@ class Sessions final : public Connector::Client {
 
   /// Replaces the peer's connections by ones on that route. Any trouble keeps its deadline.
   void reroute(Peer& peer, const Route& route, bool is_news);
+  /// Spreads the connections for the peer's tiles over that route too.
+  void add_stripe(const Peer& peer, const Route& route);
+  void report_stripe(const Peer& peer, const Route& route, bool works);
 
   /// Once a tick, for each peer. Returns whether this node waits for it.
   bool review(Peer& peer);

@@ -11,6 +11,8 @@ namespace {
 
 std::string describe(const Route& route) {
   if (route.is_direct()) return "works again";
+  if (route.kind == Route::Kind::other_address)
+    return fmt::format("does not work, so its traffic goes to {}", wire::to_string(route.address));
   if (route.kind == Route::Kind::call_back)
     return "passes no calls from here, so that rank calls back";
   return fmt::format("does not work, so its traffic goes through rank {}", route.relay.rank);
@@ -25,6 +27,18 @@ void Sessions::reroute(Peer& peer, const Route& route, bool is_news) {
   engine_.tell_bulk([rank = peer.rank()](Bulk& bulk) { bulk.puller().replace_streams(rank); });
   engine_.links().hang_up(peer);
   engine_.connector().set_route(peer.member, route);
+}
+
+void Sessions::add_stripe(const Peer& peer, const Route& route) {
+  engine_.connector().routes().add_stripe(peer.member, route);
+  engine_.tell_bulk([rank = peer.rank()](Bulk& bulk) { bulk.puller().renew_streams(rank); });
+}
+
+void Sessions::report_stripe(const Peer& peer, const Route& route, bool works) {
+  engine_.log(
+      works ? LogLevel::info : LogLevel::warning,
+      fmt::format("the link to rank {} ({}) {}", peer.rank(), wire::to_string(route.address),
+                  works ? "works again" : "does not work, so its tiles take the others"));
 }
 
 }  // namespace landfall::protocol

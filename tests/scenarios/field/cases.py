@@ -92,7 +92,7 @@ def a_quiet_phase_slows_nothing(delay: str = "") -> str:
 @scenario("both_are_used")
 @scenario("one_fails", argument="cut")
 def two_networks(argument: str = "") -> str:
-    """Over two equal networks, a stream gets 1.5 times one link's rate, and outlives either."""
+    """Over two equal networks, a stream gets 1.8 times one link's rate, and outlives either."""
     switch = Switch(2, "1gbit")
     far_end = f"eth1 mtu 9000 netns {switch.namespace(1)}"
     switch.on(0, f"ip link add eth1 mtu 9000 type veth peer {far_end}")

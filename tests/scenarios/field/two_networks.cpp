@@ -24,7 +24,7 @@ void stream(const Node& node, bool cuts) {
   const double on_second =
       bytes_received_on("eth1") / (bytes_received_on("eth0") + bytes_received_on("eth1"));
   if (judges && !cuts) {
-    report(rate > 1.5, "{:.2f} Gbit/s over two links of 1, with {:.0f}% on the second", rate,
+    report(rate > 1.8, "{:.2f} Gbit/s over two links of 1, with {:.0f}% on the second", rate,
            100 * on_second);
   }
   if (!cuts) return;

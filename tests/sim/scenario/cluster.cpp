@@ -14,8 +14,12 @@ int& count_of(Fault::Kind kind, Path& path) {
 
 membership::Roster draw_founders(World& world, Rank size) {
   membership::Roster roster;
-  for (Rank rank = 0; rank < size; ++rank)
-    roster.push_back({.life = world.random.next(), .rank = rank, .endpoint = endpoint_of(rank, 0)});
+  for (Rank rank = 0; rank < size; ++rank) {
+    roster.push_back({.life = world.random.next(),
+                      .rank = rank,
+                      .endpoint = endpoint_of(rank, 0),
+                      .cards = cards_of(world, rank)});
+  }
   return roster;
 }
 
@@ -128,8 +132,11 @@ void Cluster::spoil(Fault::Kind kind, Rank from, Rank to, Duration duration) {
   stage_.history.faults.push_back({kind, world_.now(), world_.now() + duration, nullptr, from, to});
   Path& path = stage_.network.path(from, to);
   // Noise may spare the handshake, or that and the first frame, so that repair seems to work.
-  if (kind == Fault::Kind::noise) path.clean_bytes = world_.random.pick({0, 160, 208});
-  if (kind == Fault::Kind::swallow) path.relayed_bytes = world_.random.pick({0, 40, 160, 208});
+  if (kind == Fault::Kind::noise)
+    path.clean_bytes = world_.random.pick<std::size_t>({0, handshake_bytes, first_frame_bytes});
+  if (kind == Fault::Kind::swallow)
+    path.relayed_bytes =
+        world_.random.pick<std::size_t>({0, 40, handshake_bytes, first_frame_bytes});
   ++count_of(kind, path);
   ++disturbances_;
   world_.after(duration, [this, kind, &path] {
@@ -214,6 +221,18 @@ void Cluster::limit_syns(Rank rank, unsigned per_second, Duration duration) {
   });
 }
 
+void Cluster::fail_card(Rank rank, unsigned network, Duration duration) {
+  world_.trace("the card of {} in network {} fails for {:.6f} s", rank, network, seconds(duration));
+  bool& is_dead = stage_.network.machine(rank).has_dead_card.at(network);
+  is_dead = true;
+  ++disturbances_;
+  world_.after(duration, [this, &is_dead] {
+    is_dead = false;
+    --disturbances_;
+    note_healing();
+  });
+}
+
 void Cluster::restart(Rank rank) {
   if (!joining_.insert(rank).second) return;
   const Life& old = latest(rank).life();
@@ -221,7 +240,8 @@ void Cluster::restart(Rank rank) {
   wire::Member successor{.life = world_.random.next(),
                          .generation = generation,
                          .rank = rank,
-                         .endpoint = job_.roster()[rank].endpoint};
+                         .endpoint = job_.roster()[rank].endpoint,
+                         .cards = cards_of(world_, rank)};
   if (!(old.crashed || old.closed) || world_.random.one_in(2)) {
     successor.endpoint = endpoint_of(rank, generation);
   }

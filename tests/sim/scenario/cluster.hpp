@@ -33,6 +33,8 @@ class Cluster {
   /// `kind` is one of the faults of a path.
   void spoil(Fault::Kind kind, Rank from, Rank to, Duration duration);
   void partition(const std::vector<Rank>& inside, Ways ways, Duration duration);
+  /// The history does not record it, so it excuses nothing.
+  void fail_card(Rank rank, unsigned network, Duration duration);
   /// A cut that answers with resets.
   void reject(Rank from, Rank to, Duration duration);
   /// A relay loses or repeats one of the next writes.

@@ -9,7 +9,9 @@ namespace {
 using Kind = Harm::Kind;
 
 /// Nothing, the knock, the challenge, the greeting, or the first frame too.
-std::size_t choose_spared_bytes(Random& random) { return random.pick({0, 0, 0, 1, 40, 160, 208}); }
+std::size_t choose_spared_bytes(Random& random) {
+  return random.pick<std::size_t>({0, 0, 0, 1, 40, handshake_bytes, first_frame_bytes});
+}
 
 /// Harmless, barely harmless, or so long that only a verdict ends a wait.
 Duration choose_duration(Random& random) {

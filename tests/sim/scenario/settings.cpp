@@ -44,6 +44,7 @@ Settings choose_settings(World& world) {
   physics.mover_stall_odds = random.pick({0, 20, 3});
   physics.writer_stall_odds = random.pick({0, 10, 2});
   physics.leader_stall_odds = random.pick({0, 0, 300, 30});
+  physics.has_two_networks = config.movers == 2;  // With no draw of its own either.
 
   if (random.one_in(100)) {  // Enough for full-sized chunks, and several streams to one peer.
     settings.largest_message_bytes = Buffers::max_bytes / 2;

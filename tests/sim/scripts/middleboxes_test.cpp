@@ -72,7 +72,8 @@ TEST(Relays, ThatSwallowTheOnlyHeartbeatsLoseNobody) {
 }
 
 /// The knock, the challenge, the greeting, the answer, the first frame, and a large packet.
-constexpr std::array<std::size_t, 6> relayed_before_swallowing{0, 1, 40, 160, 208, 1500};
+constexpr std::array<std::size_t, 6> relayed_before_swallowing{
+    0, 1, 40, handshake_bytes, first_frame_bytes, 1500};
 
 void for_each_relay(
     absl::FunctionRef<void(Script&, Rank peer, Rank from, std::size_t relayed, std::uint64_t bytes)>
@@ -165,7 +166,7 @@ TEST(Relays, ThatSwallowForAHiccupAreNoPartOfLaterNoise) {
   sweep(4s, 4900ms, 100ms, [](Duration duration) {
     Script script({});
     script.run_until_done(script.transfer(0, 1).send);
-    script.swallow(0, 1, duration, 160);
+    script.swallow(0, 1, duration, handshake_bytes);
     script.run_until_done(script.transfer(0, 1).send);
     script.add_noise(0, 1, 3s);
     const Transfer transfer = script.transfer(0, 1);
@@ -182,7 +183,7 @@ TEST(Relays, ThatSwallowDuringALongPauseFailASendSoonAfterIt) {
     script.pause(1, pause);
     script.send(0, 1, 8, 1);
     script.run_for(1ms);
-    script.swallow(0, 1, outage, 160);
+    script.swallow(0, 1, outage, handshake_bytes);
     const Record& send = script.send(0, 1, 8, 2);
     script.run_for(error_deadline);
     EXPECT_THAT(send, LostItsPeer());
@@ -209,7 +210,7 @@ TEST(Relays, ThatSwallowOnlyAConfirmationFailItsSend) {
   Script script({.size = 3, .config = no_relays});
   const Record& send = script.send(0, 1);
   script.run_for(1s);
-  script.swallow(1, 0, outage, 160);
+  script.swallow(1, 0, outage, handshake_bytes);
   script.receive(1, 0);
   script.run_for(error_deadline);
   EXPECT_THAT(send, LostItsPeer());
@@ -222,7 +223,7 @@ TEST(Relays, ThatPassOnlyHandshakesBetweenTwoRanksLeaveNeitherWaiting) {
     const Record& send = script.send(0, 1);
     const Record& unsent = script.await(0, 1);
     script.run_for(1s);
-    script.swallow(from, 1 - from, outage, 160);
+    script.swallow(from, 1 - from, outage, handshake_bytes);
     const Record& doomed = from == 0 ? script.transfer(0, 1, 8, 1).receive : send;
     if (from == 1) script.receive(1, 0);
     script.run_for(10s);

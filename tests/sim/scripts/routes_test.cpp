@@ -222,5 +222,79 @@ TEST(Routes, AJobWithADeadLinkClosesInUnderThreeSeconds) {
   }
 }
 
+constexpr Physics two_networks{.bytes_per_second = 100'000'000, .has_two_networks = true};
+
+/// Keeps rank 0 pulling tiles from rank 1. Returns the part of them that came over the second card.
+double stream_tiles(Script& script, Duration duration) {
+  const auto& bytes = script.network().machine(0).bytes_received;
+  const auto before = bytes;
+  for (const Time end = script.now() + duration; script.now() < end; script.run_for(500ms)) {
+    std::vector<Transfer> tiles;
+    for (Tag tag = 0; tag < 24; ++tag) tiles.push_back(script.transfer(1, 0, tile_bytes, tag));
+    const Time began = script.now();
+    for (const Transfer& tile : tiles) script.run_until_done(tile.send);
+    EXPECT_THAT(tiles, Each(Arrived()));
+    EXPECT_LT(script.now() - began, longest_delay);
+  }
+  const auto second = static_cast<double>(bytes[1] - before[1]);
+  return second / (second + static_cast<double>(bytes[0] - before[0]));
+}
+
+TEST(TwoNetworks, BothCarryTilesAndACardThatFailsIsLoggedOnceAndUsedAgain) {
+  for (const unsigned network : {0, 1}) {
+    SCOPED_TRACE(network);
+    LinkLog log;
+    Script script({.config = log.config(), .physics = two_networks});
+    EXPECT_THAT(stream_tiles(script, 2s), testing::DoubleNear(0.5, 0.3));
+    script.fail_card(1, network, 6s);
+    stream_tiles(script, 10s);
+    EXPECT_THAT(stream_tiles(script, 2s), testing::DoubleNear(0.5, 0.3));
+    EXPECT_EQ(std::ranges::count_if(log.warnings,
+                                    [](const std::string& line) {
+                                      return line.find("link to rank 1") != std::string::npos;
+                                    }),
+              1);
+  }
+}
+
+TEST(TwoNetworks, ACardThatFailsCostsUnderThreeSecondsAndFailsNothing) {
+  for (const Rank size : {2, 24}) {
+    for (const unsigned network : {0, 1}) {
+      for (const bool have_met : {false, true}) {
+        sweep(0s, 8s, 500ms, [&](Duration quiet) {
+          SCOPED_TRACE(fmt::format("{} ranks, network {}, met: {}", size, network, have_met));
+          const Rank peer = size / 2;
+          Script script({.size = size, .physics = two_networks});
+          const std::array waits{&script.await(0, peer), &script.await(peer, Sources::any())};
+          if (have_met) expect_trade_within(500ms, script, 0, peer);
+          script.fail_card(0, network, for_good);
+          script.run_for(quiet);
+          expect_trade_within(longest_delay, script, 0, peer);
+          script.run_for(outage);
+          expect_trade_within(100ms, script, 0, peer);
+          EXPECT_THAT(waits, Each(Pointee(IsPending())));
+        });
+      }
+    }
+  }
+}
+
+TEST(TwoNetworks, ASecondThatNeverWorkedCostsNothingAndIsNotLogged) {
+  LinkLog log;
+  Script script({.config = log.config(), .physics = two_networks, .warm_up = 0s});
+  script.fail_card(1, 1, 20s);
+  for (int round = 0; round < 100; ++round) expect_trade_within(100ms, script, 0, 1);
+  EXPECT_THAT(log.warnings, IsEmpty());
+}
+
+TEST(TwoNetworks, ARankThatLosesBothCardsOrIsKilledIsLostInTime) {
+  Script script({.size = 3, .physics = two_networks});
+  const std::array waits{&script.await(0, 1), &script.await(0, 2)};
+  script.cut_off({1}, outage);
+  script.kill(2);
+  script.run_for(error_deadline);
+  EXPECT_THAT(waits, Each(Pointee(LostItsPeer())));
+}
+
 }  // namespace
 }  // namespace landfall::sim

@@ -81,6 +81,9 @@ class Script {
     cluster_.reject(one, other, duration);
     cluster_.reject(other, one, duration);
   }
+  void fail_card(Rank rank, unsigned network, Duration duration) {
+    cluster_.fail_card(rank, network, duration);
+  }
   void cut_off(const std::vector<Rank>& inside, Duration duration, Ways ways = Ways::both);
   /// Damages all that is written on each connection after its first `spared_bytes`.
   void add_noise(Rank from, Rank to, Duration duration, std::size_t spared_bytes = 0);
@@ -133,7 +136,7 @@ void sweep(Duration first, Duration last, Duration step,
            absl::FunctionRef<void(Duration)> scenario);
 
 /// How much of each connection noise may spare: nothing, the handshake, or a first frame as well.
-inline constexpr std::array<std::size_t, 3> spared_by_noise{0, 160, 208};
+inline constexpr std::array<std::size_t, 3> spared_by_noise{0, handshake_bytes, first_frame_bytes};
 
 std::ostream& operator<<(std::ostream& out, const Record& record);
 std::ostream& operator<<(std::ostream& out, const Transfer& transfer);

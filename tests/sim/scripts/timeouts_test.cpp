@@ -59,7 +59,7 @@ TEST(LongTimeouts, OfAReceiverDoNotDelayItsSendersError) {
   const Record& send = script.send(0, 1);
   script.await(1, 0);
   script.run_for(1s);
-  script.swallow(1, 0, outage, 160);
+  script.swallow(1, 0, outage, handshake_bytes);
   script.receive(1, 0);
   script.run_for(error_deadline);
   EXPECT_THAT(send, LostItsPeer());

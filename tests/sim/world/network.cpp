@@ -62,6 +62,12 @@ Rank rank_at(const wire::Endpoint& endpoint) {
   return Rank{endpoint.address[14]} << 8 | endpoint.address[15];
 }
 
+wire::Cards cards_of(const World& world, Rank rank) {
+  if (!world.physics.has_two_networks) return {};
+  const auto address = endpoint_of(rank, 0).address;
+  return {{{{10, 0, address[14], address[15]}, 16}, {{10, 1, address[14], address[15]}, 16}}};
+}
+
 Station& Network::add_station(Rank rank, std::string name) {
   return stations_.emplace_back(Station{.rank = rank, .name = std::move(name)});
 }

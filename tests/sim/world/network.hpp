@@ -8,6 +8,10 @@
 
 namespace landfall::sim {
 
+/// The most that one end of a connection writes up to the end of its handshake, and of one frame.
+inline constexpr std::size_t handshake_bytes = sizeof(wire::Challenge) + sizeof(wire::Greeting);
+inline constexpr std::size_t first_frame_bytes = handshake_bytes + sizeof(wire::Frame);
+
 /// What is wrong with one direction between two ranks' machines. Faults overlap, hence the counts.
 struct Path {
   int cuts = 0;
@@ -35,7 +39,9 @@ struct Machine {
   Duration delay{};              ///< Of all that it sends, as behind a full queue.
   unsigned syns_per_second = 0;  ///< That its firewall admits, or 0 for all.
   Time syns_paid_at{};
-  std::uint64_t syns = 0;  ///< That have reached its firewall.
+  std::uint64_t syns = 0;                         ///< That have reached its firewall.
+  std::array<bool, 2> has_dead_card{};            ///< For each network.
+  std::array<std::uint64_t, 2> bytes_received{};  ///< Likewise.
 };
 
 /// One process's share of its kernel: a listener and some sockets.
@@ -65,6 +71,9 @@ struct Station {
 /// Each rank has a machine of its own, 10.0.x.y, and each of its processes may have a port there.
 wire::Endpoint endpoint_of(Rank rank, std::uint32_t number);
 Rank rank_at(const wire::Endpoint& endpoint);
+/// With two networks, it is 10.1.x.y too. The faults of a `Path` hit both.
+wire::Cards cards_of(const World& world, Rank rank);
+inline unsigned network_of(const wire::Endpoint& endpoint) { return endpoint.address[13]; }
 
 /// Every machine's kernel, and the wires between them.
 class Network {

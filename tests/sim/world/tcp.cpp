@@ -27,6 +27,7 @@ Tcp::Tcp(Network& network, Station& station, unsigned number)
     : network_(network), world_(network.world), station_(station), number_(number) {}
 
 void Tcp::connect(const wire::Endpoint& endpoint) {
+  card_ = network_of(endpoint);
   if (network_.machine(station_.rank).is_proxied) {
     Station* const listener = network_.listener_at(endpoint);
     // With no listener, it is reset when it has spoken.
@@ -44,7 +45,7 @@ void Tcp::try_to_connect(const wire::Endpoint& endpoint, Duration backoff) {
   Station* const listener = network_.listener_at(endpoint);
   const Path& out = network_.path(station_.rank, rank);
   if (out.rejecting_cuts > 0 || out.calls.kind == Harm::Kind::refuse) return fail(ECONNREFUSED);
-  if (out.cuts + network_.path(rank, station_.rank).cuts > 0 ||
+  if (out.cuts + network_.path(rank, station_.rank).cuts > 0 || !has_cards_to(rank) ||
       out.calls.kind == Harm::Kind::drop_syn ||
       (listener != nullptr && listener->state == Station::State::dark) ||
       !network_.admits_syn(rank)) {
@@ -58,6 +59,7 @@ void Tcp::attach(Station& listener, const wire::Endpoint& endpoint) {
   far_ = &network_.add_socket(listener);
   far_->far_ = this;
   far_->dialled_ = endpoint;
+  far_->card_ = card_;
   far_->is_deferred_ = true;
   (path().calls.is_of_callee ? far_ : this)->suffer(path().calls);
   const bool is_early = world_.random.one_in(network_.machine(listener.rank).early_accept_odds);
@@ -84,6 +86,11 @@ void Tcp::begin_harm() {
 
 bool Tcp::suffers(Harm::Kind kind) const {
   return is_harmed_ && harm_.kind == kind && world_.now() < harm_.until;
+}
+
+bool Tcp::has_cards_to(Rank rank) const {
+  return rank == station_.rank || !(network_.machine(station_.rank).has_dead_card.at(card_) ||
+                                    network_.machine(rank).has_dead_card.at(card_));
 }
 
 bool Tcp::leads_to(Rank rank) const { return is_connected() && far_->station_.rank == rank; }
@@ -215,7 +222,8 @@ Path& Tcp::path() const { return network_.path(station_.rank, far_->station_.ran
 bool Tcp::gets_through(bool is_bulk) const {
   const Path& faults = path();
   return faults.cuts == 0 && (faults.bulk_cuts == 0 || !is_bulk) &&
-         station_.state != Station::State::dark && far_->station_.state != Station::State::dark;
+         has_cards_to(far_->station_.rank) && station_.state != Station::State::dark &&
+         far_->station_.state != Station::State::dark;
 }
 
 bool Tcp::gets_through(const Packet& packet) const {
@@ -277,6 +285,7 @@ void Tcp::receive(const Packet& packet) {
   } else {
     arrived_bytes_ += packet.bytes;
     taken_bytes_ += packet.bytes;
+    network_.machine(station_.rank).bytes_received.at(card_) += packet.bytes;
     enter_backlog();
   }
   report();

@@ -57,6 +57,7 @@ class Tcp {
   Duration travel_time(Rank from);
   [[nodiscard]] Path& path() const;
   [[nodiscard]] bool suffers(Harm::Kind kind) const;
+  [[nodiscard]] bool has_cards_to(Rank rank) const;
   void begin_harm();
   void swallow() { is_swallowed_ = true; }
   /// Whether TCP's acknowledgements do.
@@ -82,6 +83,7 @@ class Tcp {
   const unsigned number_;
   Tcp* far_ = nullptr;
   wire::Endpoint dialled_{};
+  unsigned card_ = 0;  ///< Which network it is in.
 
   std::vector<std::byte> written_;  ///< The whole stream. The far end reads from here.
   std::vector<Packet> packets_;

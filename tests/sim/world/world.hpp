@@ -22,6 +22,7 @@ struct Physics {
   unsigned mover_stall_odds = 0;
   unsigned writer_stall_odds = 0;
   unsigned leader_stall_odds = 0;
+  bool has_two_networks = false;
 };
 
 /// Virtual time, and the one source of chance.
