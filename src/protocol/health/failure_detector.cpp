@@ -18,7 +18,9 @@ constexpr Duration longest_refusal = 5600ms;
 FailureDetector::FailureDetector(const Config& config, const AwakeClock& clock, Rank size)
     : config_(config),
       clock_(clock),
-      peers_(size, {.running_at = clock.awake(), .spoke_at = clock.awake()}) {}
+      peers_(size, {.running_at = clock.awake(),
+                    .surely_running_at = clock.awake(),
+                    .spoke_at = clock.awake()}) {}
 
 void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since) {
   peers_[rank].epoch = epoch;
@@ -28,13 +30,14 @@ void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since) {
                                                           3 * config_.tick(), 20 * config_.tick()));
 }
 
-void FailureDetector::note_running(Rank rank, Time at) {
+void FailureDetector::note_running(Rank rank, Time at, Duration doubt) {
   Peer& peer = peers_[rank];
   peer.spoke_at = std::max(peer.spoke_at, clock_.to_awake(at));
-  take_proof(peer, at);
+  take_proof(peer, at, doubt);
 }
 
-void FailureDetector::take_proof(Peer& peer, Time at) {
+void FailureDetector::take_proof(Peer& peer, Time at, Duration doubt) {
+  peer.surely_running_at = std::max(peer.surely_running_at, clock_.to_awake(at) - doubt);
   if (clock_.to_awake(at) > peer.running_at) {
     peer.running_at = clock_.to_awake(at);
     peer.heard_at = clock_.awake();
@@ -106,7 +109,7 @@ FailureDetector::Findings FailureDetector::poll() {
       findings.suspicion_changed.push_back(rank);
     if (is_suspected(rank) && !std::exchange(peer.was_suspected, true))
       findings.suspicion_changed.push_back(rank);
-    const Time oldest = std::max(peer.running_at, peer.awaited_since);
+    const Time oldest = std::max(peer.surely_running_at, peer.awaited_since);
     if (is_awaited(rank) && clock_.awake() - grace - oldest >= config_.lose_after()) {
       findings.losses.push_back({rank, std::exchange(peer.epoch, not_awaited), case_against(peer)});
     }
@@ -115,7 +118,7 @@ FailureDetector::Findings FailureDetector::poll() {
 }
 
 std::string FailureDetector::case_against(const Peer& peer) const {
-  const Duration silence = clock_.awake() - std::max(peer.running_at, peer.awaited_since);
+  const Duration silence = clock_.awake() - std::max(peer.surely_running_at, peer.awaited_since);
   return fmt::format("no answer for {:.1f} s", std::chrono::duration<double>(silence).count());
 }
 

@@ -37,7 +37,8 @@ class FailureDetector {
 
   // Evidence. Times are on the host's clock.
   void set_awaited(Rank rank, Epoch epoch, Time since);
-  void note_running(Rank rank, Time at);
+  /// The proof may be up to `doubt` older than `at`. Only verdicts allow for that.
+  void note_running(Rank rank, Time at, Duration doubt = {});
   /// Bytes have moved to or from it. That keeps a peer alive on a link whose queue holds up the
   /// heartbeats, but its kernel could have done it alone, so it is only worth an older proof.
   void note_progress(Rank rank, Time at);
@@ -87,6 +88,7 @@ class FailureDetector {
   struct Peer {
     // On the awake clock.
     Time running_at;
+    Time surely_running_at;
     Time heard_at{};  ///< When that proof came.
     Time spoke_at{};  ///< The newest proof that was more than moving bytes.
     Time awaited_since{};
@@ -102,7 +104,7 @@ class FailureDetector {
     bool was_heard = false;  ///< Since the last `poll`.
   };
 
-  void take_proof(Peer& peer, Time at);
+  void take_proof(Peer& peer, Time at, Duration doubt = {});
   [[nodiscard]] std::string case_against(const Peer& peer) const;
 
   const Config& config_;

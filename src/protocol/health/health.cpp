@@ -58,8 +58,9 @@ void Health::handle_tick() {
   }
   handle_listener();
   if (is_replaced_) return;
+  // Across a cut of one direction, proofs come until the next heartbeat goes unanswered.
   for (Rank rank = 0; rank < roster_.size(); ++rank)
-    detector_.note_running(rank, gossip_.proof_of(rank));
+    detector_.note_running(rank, gossip_.proof_of(rank), 3 * config_.pace());
   shared_.round_trip = detector_.round_trip();
   router_.handle_tick();
   if (auto findings = detector_.poll();

@@ -6,8 +6,6 @@ namespace landfall::sim {
 
 /// The promise is 10 s. The rest is for real machines, whose threads wait for cores.
 inline constexpr Duration error_deadline = 8s;
-/// Across a cut of one way, proofs keep coming until the next heartbeat goes unanswered.
-inline constexpr Duration last_proofs = 500ms;
 
 /// How long a rank may go on taking messages from a process that it has no news of.
 

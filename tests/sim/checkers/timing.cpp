@@ -24,12 +24,6 @@ bool is_first_in_line(const Record& send) {
   });
 }
 
-bool is_one_way_cut(const FaultIndex::Faults& of_pair, const Fault& cut) {
-  return cut.kind == Kind::cut && std::ranges::none_of(of_pair, [&](const Fault* other) {
-           return other->kind == Kind::cut && other->from == cut.to && other->start == cut.start;
-         });
-}
-
 /// When `fault` began to keep `record` from ever succeeding without a detour, or never.
 Time blocks_since(const FaultIndex::Faults& of_pair, const Fault& fault, const Record& record,
                   const Life& peer) {
@@ -98,17 +92,16 @@ void check_deadline(const History& history, const FaultIndex& faults, Reach& rea
                never, "error_deadline");
     const FaultIndex::Faults of_pair = faults.between(life, peer);
     for (const Fault* fault : of_pair) {
-      const Duration lag = is_one_way_cut(of_pair, *fault) ? last_proofs : 0s;
       if (fault->kind == Kind::cut) {
         for (const auto& [start, end] : reach.partitions_during(*fault))
-          require_by(start + lag, error_deadline, end, "error_deadline");
+          require_by(start, error_deadline, end, "error_deadline");
       }
       const Time since = blocks_since(of_pair, *fault, record, peer);
       if (fault->kind == Kind::pause) {
         require_by(std::max(since, known_since), error_deadline, fault->end, "error_deadline");
       } else if (since != never) {
         for (const auto& [start, end] : reach.without_detour_during(*fault))
-          require_by(std::max(since, start + lag), error_deadline, end, "error_deadline");
+          require_by(std::max(since, start), error_deadline, end, "error_deadline");
       }
     }
   }

@@ -34,7 +34,7 @@ TEST(Cuts, AOneWayPartitionFailsBothSides) {
       }
       script.run_for(offset);
       script.cut_off(ranks(0, 7), outage, ways);
-      script.run_for(error_deadline + last_proofs);
+      script.run_for(error_deadline);
       EXPECT_THAT(across, Each(Pointee(LostItsPeer())));
     });
   }
@@ -48,7 +48,7 @@ TEST(Cuts, APartitionJustAfterAShortOneIsReportedInTime) {
     script.add_noise(7, 5, between);
     script.run_for(between);
     script.cut_off(ranks(4, 11), outage, Ways::outward);
-    script.run_for(error_deadline + last_proofs);
+    script.run_for(error_deadline);
     EXPECT_THAT(across, Each(Pointee(LostItsPeer())));
   });
 }
@@ -61,7 +61,7 @@ TEST(Cuts, ACutAsAnIdleConnectionClosesIsReportedInTime) {
       const Record& receive = script.await(0, 6);
       script.run_for(idle);
       script.cut_off({deaf}, outage, Ways::inward);
-      script.run_for(error_deadline + last_proofs);
+      script.run_for(error_deadline);
       EXPECT_THAT(receive, LostItsPeer());
     });
   }
@@ -91,7 +91,7 @@ TEST(Cuts, APeerThatWakesBehindACutGainsNoTime) {
       const Record& receive = script.await(0, peer);
       script.run_for(10ms);
       script.cut_off({peer}, outage, Ways::inward);
-      script.run_for(error_deadline + last_proofs);
+      script.run_for(error_deadline);
       EXPECT_THAT(receive, LostItsPeer());
     });
   }

@@ -283,7 +283,7 @@ TEST(Proxies, HideNoCutThatIsThereFromTheStart) {
   script.cut_off({0}, outage, Ways::outward);
   std::vector<const Record*> receives;
   for (const Rank peer : ranks(1, 8)) receives.push_back(&script.await(0, peer));
-  script.run_for(error_deadline + last_proofs);
+  script.run_for(error_deadline);
   EXPECT_THAT(receives, Each(Pointee(LostItsPeer())));
 }
 
