@@ -32,3 +32,10 @@ the fewest sockets over 3.9 s, which leaves probes out.
 
 `tests/known_issues/large_schedules_sim_test.cpp` runs the ten seeds as expected failures. A seed keeps its faults
 when the protocol changes, but not their interleaving, so one that passes later proves no fix.
+
+## After detours
+
+With [idle probing gone](routes.md), the same 200 schedules fail twice: 7040 and 7114. The other eight seeds are now
+ordinary heavy tests. Nobody changed how a stall timer runs while its pair waits for a socket, so that cause may
+only have become rarer. In 7114, a path swallows everything between two starved ranks that have 24 sockets for 140
+peers. Their first dial goes out after 5 s, and too few follow for a verdict before the path heals at 11.4 s.
