@@ -13,12 +13,12 @@ namespace landfall::chaos {
 class Shelf {
  public:
   static constexpr std::uint64_t cache_bytes = 8 << 20;
-  /// The cache, and what its pool may keep beside it.
-  static constexpr std::uint64_t memory_bytes = cache_bytes + (10 << 20);
 
   Shelf(Context& context, const Peers& peers, const Load& load, unsigned incarnation);
 
   void start_due_work();
+  /// The cache, and what its pool may keep beside it.
+  [[nodiscard]] std::uint64_t memory_bytes() const { return store_ ? cache_bytes + (10 << 20) : 0; }
 
  private:
   [[nodiscard]] BlockName draw_name(Random& random) const;

@@ -56,7 +56,7 @@ class Workload {
         until_us_(load.until_us),
         allowed_bytes_(options.early_budget_bytes + options.copy_budget_bytes +
                        Services::limits.bytes + Exchanges::notice_limits.bytes +
-                       Shelf::memory_bytes) {}
+                       shelf_.memory_bytes()) {}
 
   /// Returns false when it is time to close.
   bool tick() {
