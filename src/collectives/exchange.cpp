@@ -1,6 +1,7 @@
 #include "collectives/exchange.hpp"
 
 #include <algorithm>
+#include <array>
 
 #include "memory/guarded.hpp"
 
@@ -70,9 +71,11 @@ void Exchange::await_revocation_by(Rank peer) {
 void Exchange::start_round() {
   if (is_agreed()) return handle_agreement();
   for (const std::size_t target : seat_->rounds.all()[round_].targets) {
+    const std::array<ConstBuffer, 2> pieces{ConstBuffer(&signature_, sizeof signature_),
+                                            values_in(own_slot_, own_group_)};
+    // A parent answers with the result, on which its confirmation can ride.
     const OperationId id = send(
-        seat_->members()[target], tags()[0],
-        {ConstBuffer(&signature_, sizeof signature_), values_in(own_slot_, own_group_)}, [] {});
+        seat_->members()[target], tags()[0], pieces, [] {}, target == seat_->rounds.parent());
     sends_.emplace_back(target, id);
   }
   end_round_if_due();

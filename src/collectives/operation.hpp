@@ -61,9 +61,12 @@ class Operation : public std::enable_shared_from_this<Operation> {
 
   // `next` runs only if its post succeeded, and no other is known to have failed.
 
-  OperationId send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, auto next) {
+  OperationId send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, auto next,
+                   bool is_patient = false) {
     if (!may_post()) return OperationId::none;
-    return detail::send(channel(), rank, tag, pieces, then(std::move(next)), options(), extras());
+    detail::Extras how = extras();
+    how.is_patient = is_patient;
+    return detail::send(channel(), rank, tag, pieces, then(std::move(next)), options(), how);
   }
   OperationId send(Rank rank, Tag tag, std::initializer_list<ConstBuffer> pieces, auto next) {
     return send(rank, tag, std::span(pieces), std::move(next));

@@ -28,6 +28,7 @@ class Rounds {
   Rounds(std::size_t members, std::size_t self);
 
   [[nodiscard]] const std::vector<Round>& all() const { return rounds_; }
+  [[nodiscard]] std::optional<std::size_t> parent() const { return place_.parent; }
   /// The target through which this member's value reaches `other`. If there is none, `other` is
   /// in this member's tree, and gets it with the last round.
   [[nodiscard]] std::optional<std::size_t> first_hop_to(std::size_t other) const;

@@ -267,10 +267,9 @@ void ControlLoop::post(Operation& operation) {
   operation.posted_at = os::ElapsedClock::now();
   const absl::Cleanup prompt = [now = operation.posted_at] { prompt_rescheduling(now); };
   if (operation.kind == Operation::Kind::send) {
-    // A collective waits for its confirmations and the store does not, so neither needs a guess.
-    operation.patient =
-        operation.alarm == nullptr &&
-        (operation.is_inner || engine_.outbox().patience().note_post(operation.posted_at));
+    // The collectives and the store know whether they wait for a confirmation, and have said so.
+    if (operation.alarm == nullptr && !operation.is_inner)
+      operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
     if (!operation.awaits_buffer && mailbox_.is_asleep() && send_express(operation)) return;
   }
   operation.engine = &engine_;

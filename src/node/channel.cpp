@@ -27,6 +27,7 @@ OperationId post(detail::Core& core, detail::Draft operation, detail::Extras ext
   operation->is_guard = extras.is_guard;
   operation->needs_all = extras.needs_all;
   operation->is_inner = extras.is_inner;
+  operation->patient = extras.is_patient;
   // The control thread must not be held while another thread exits, as the program's callbacks are.
   if (extras.is_inner) operation->on_completion = &Operation::call_back;
   return core.post(std::move(operation));

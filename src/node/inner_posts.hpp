@@ -24,6 +24,8 @@ struct Extras {
   /// Its callback or handler runs on the control thread, so it must be short and must not block.
   /// Drains and status reports leave it out, unless it has an `alarm`.
   bool is_inner = false;
+  /// A send, inner or with an `alarm`, whose confirmation may wait to ride on a message back.
+  bool is_patient = false;
 };
 
 /// Gives an operation all that its post says but for the buffer and the callback.

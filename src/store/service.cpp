@@ -135,7 +135,7 @@ std::shared_ptr<const void> Service::on_release(Function<void()> step) {
 void Service::send(Rank rank, Tag tag, std::span<const ConstBuffer> pieces, std::int32_t priority,
                    Callback done) {
   detail::send(channel_, rank, tag, pieces, as_step(std::move(done)), {priority, label},
-               {.is_inner = true});
+               {.is_inner = true, .is_patient = true});
 }
 
 OperationId Service::receive(Rank rank, Tag tag, MutableBuffer buffer, std::int32_t priority,
