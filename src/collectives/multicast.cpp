@@ -59,6 +59,11 @@ class Participant : public Operation {
     return service_->on_release([returned = from_relays([] {})]() mutable { returned({}); });
   }
 
+  /// It must happen even if all the others have left. On a closed node it runs inside the call.
+  void take_back(Function<void(Machine&)> step) {
+    call_unlocked([&] { service_->post(std::move(step)); });
+  }
+
   std::shared_ptr<Service> service_;
 };
 
@@ -104,8 +109,8 @@ class Root final : public Participant {
     }
     send(rank, ready.tags[control_index], bytes_of(start_).bytes());
     receive(rank, tags()[control_index], {}, [this] {
-      if (--receivers_missing_ > 0 || !may_post()) return;
-      service_->post([version = start_.edition.version](Machine& machine) {
+      if (--receivers_missing_ > 0) return;
+      take_back([version = start_.edition.version](Machine& machine) {
         machine.uploads().withdraw(version);
       });
     });
@@ -153,8 +158,7 @@ class Receiver final : public Participant {
   /// During this round trip, it still feeds the ranks that the root had already sent to it.
   void report_to_root() {
     send(root_, start_.root_tags[control_index], {}, [this] {
-      if (!may_post()) return;
-      service_->post(
+      take_back(
           [edition = start_.edition](Machine& machine) { machine.downloads().drop(edition); });
     });
   }

@@ -168,12 +168,13 @@ void Operation::handle_failure(const Completion& done) {
 }
 
 void Operation::finish_if_due(std::unique_lock<std::mutex> lock) {
+  // What is outstanding may be waiting for the post that was left out, so this cannot wait for it.
+  if (awaits_guard_ && result_.ok() && guards_end_ &&
+      guards_end_->error.code != ErrorCode::cancelled)
+    handle_failure(*guards_end_);
   if (outstanding_ > 0) return;
   if (result_.ok() && !std::exchange(has_handed_over_, true)) attempt([this] { hand_over(); });
   const bool needs_verdict = awaits_guard_ && result_.ok();
-  if (needs_verdict && guards_end_ && guards_end_->error.code != ErrorCode::cancelled) {
-    handle_failure(*guards_end_);
-  }
   const bool is_guarded = !guards_end_;
   has_finished_ = !needs_verdict || !is_guarded;
   const bool has_finished = has_finished_;

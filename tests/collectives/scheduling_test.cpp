@@ -172,6 +172,29 @@ TEST(BusyWorkers, FindAllThatACollectiveNeedsQueuedOnceCloseHasReturned) {
   }
 }
 
+/// Rank 1 receives a multicast and closes, while the root's next step waits for a worker.
+Completion multicast_to_one_that_leaves(bool leaves_with_the_tile) {
+  Gate gate;
+  Nodes nodes(2, {}, 1, {{0, &gate}});
+  gate.shut();
+  const Transfer sent = multicast(nodes[0].collectives(), 1, tag, pattern(mib));
+  const Transfer received = receive_multicast(nodes[1].collectives(), 0, 1, tag, mib);
+  EXPECT_TRUE(gate.comes_to_hold(1));
+  if (leaves_with_the_tile) {
+    Gate::run(gate.take());
+    EXPECT_TRUE(received.holds(mib));
+  }
+  nodes[1].close();
+  EXPECT_TRUE(gate.comes_to_hold(leaves_with_the_tile ? 3 : 2));  // The last is its guard's.
+  Gate::run(gate.open());
+  return sent.wait();
+}
+
+TEST(BusyWorkers, EndAMulticastWhoseReceiversHaveAllLeft) {
+  EXPECT_THAT(multicast_to_one_that_leaves(true), Succeeded());
+  EXPECT_THAT(multicast_to_one_that_leaves(false), FailedWith(ErrorCode::peer_left));
+}
+
 TEST(BusyWorkers, HoldUpNoOtherMemberOfASmallAllreduce) {
   constexpr Rank size = 6;
   Gate gate;
