@@ -95,7 +95,7 @@ struct LANDFALL_API Options {
   /// cost. It is for the program to read.
   bool recovers = false;
   /// This process has no rank yet, and `rank` is not used. `join` waits until the job's log shows a
-  /// retired rank, and takes it. It throws `Exception` with `closed` if the job ends first.
+  /// retired rank, and takes it. If the job ends first, the process exits with 0.
   bool spare = false;
 };
 

@@ -28,6 +28,14 @@ bool Arbiter::is_heard(Rank rank, Clock::time_point now) const {
   return reporter_of(rank) != nullptr && now - reporters_[rank].heard_at < patience();
 }
 
+bool Arbiter::hears_half(Clock::time_point now) const {
+  int heard_over_silent = 0;
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    if (job_.is_held(rank)) heard_over_silent += is_heard(rank, now) ? 1 : -1;
+  }
+  return heard_over_silent >= 0;
+}
+
 bool Arbiter::still_means(const wire::ViewReport& report, Rank rank) const {
   return rank < job_.size() && job_.is_held(rank) && job_.changed_at(rank) <= report.changes;
 }
@@ -48,7 +56,8 @@ void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::t
     lost_since.emplace_hint(lost_since.end(), rank, goes_on ? earlier->second : now);
   }
   if (report.is_over) ended_view_ = std::max(ended_view_, report.view);
-  reporter = {sender.life, now, std::move(report), std::move(lost_since)};
+  const Clock::time_point ready_since = reporter.report.is_ready ? reporter.ready_since : now;
+  reporter = {sender.life, now, std::move(report), std::move(lost_since), ready_since};
 }
 
 std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration replacement_time) {
@@ -60,6 +69,7 @@ std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration repl
   if (auto entry = commit()) return entry;
   if (auto entry = finish_the_closed()) return entry;
   if (auto entry = retire_for_gaps(now)) return entry;
+  if (auto entry = retire_the_unheard(now)) return entry;
   if (expects_a_replacement(now, replacement_time) || !are_all_ready(now)) return std::nullopt;
   return entry_for_job(Entry::Kind::view, job_.view().number + 1);
 }
@@ -92,11 +102,7 @@ std::optional<Entry> Arbiter::finish_the_closed() const {
 
 std::vector<Arbiter::Gap> Arbiter::gaps(Clock::time_point now) const {
   // A few that have lost the many may be the ones that are cut off, and only the first to notice.
-  int heard_over_silent = 0;
-  for (Rank rank = 0; rank < job_.size(); ++rank) {
-    if (job_.is_held(rank)) heard_over_silent += is_heard(rank, now) ? 1 : -1;
-  }
-  const Clock::duration wait = heard_over_silent >= 0 ? patience() : 2 * patience();
+  const Clock::duration wait = hears_half(now) ? patience() : 2 * patience();
 
   std::vector<Gap> gaps;
   for (Rank from = 0; from < job_.size(); ++from) {
@@ -142,6 +148,26 @@ std::optional<Entry> Arbiter::retire_for_gaps(Clock::time_point now) const {
     retire(worst.second);
   }
   return entry.members.empty() ? std::nullopt : std::optional(entry);
+}
+
+/// One that has lost only the keeper would keep the others waiting for good. By now its own request
+/// has failed. One that has never reported may just not have asked yet.
+std::optional<Entry> Arbiter::retire_the_unheard(Clock::time_point now) const {
+  Clock::time_point awaited_since = now;
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    if (is_heard(rank, now) && reporters_[rank].report.is_ready)
+      awaited_since = std::min(awaited_since, reporters_[rank].ready_since);
+  }
+  Entry entry{Entry::Kind::retire};
+  for (Rank rank = 0; rank < job_.size(); ++rank) {
+    const Reporter* const reporter = reporter_of(rank);
+    if (reporter == nullptr || reporter->report.peer_timeout_ms == 0) continue;
+    const Clock::duration limit =
+        reporter->report.peer_timeout_ms * 2ms + idle_report_period(job_.size()) + patience();
+    if (now - std::max(awaited_since, reporter->heard_at) > limit)
+      entry.members.push_back(job_.roster()[rank]);
+  }
+  return entry.members.empty() || !hears_half(now) ? std::nullopt : std::optional(entry);
 }
 
 /// Otherwise the job would shrink, only to grow again a moment later.

@@ -41,6 +41,7 @@ class Arbiter {
     Clock::time_point heard_at{};
     wire::ViewReport report{};
     std::map<Rank, Clock::time_point> lost_since{};
+    Clock::time_point ready_since{};
   };
 
   /// Two processes, of which the first has no route to the second.
@@ -58,6 +59,7 @@ class Arbiter {
   /// Null unless the process that holds the rank has reported.
   [[nodiscard]] const Reporter* reporter_of(Rank rank) const;
   [[nodiscard]] bool is_heard(Rank rank, Clock::time_point now) const;
+  [[nodiscard]] bool hears_half(Clock::time_point now) const;
   /// Whether `rank` means the same process in that report as it does now.
   [[nodiscard]] bool still_means(const wire::ViewReport& report, Rank rank) const;
   [[nodiscard]] Clock::duration patience() const;
@@ -67,6 +69,7 @@ class Arbiter {
   [[nodiscard]] std::optional<Entry> finish_the_closed() const;
   [[nodiscard]] std::vector<Gap> gaps(Clock::time_point now) const;
   [[nodiscard]] std::optional<Entry> retire_for_gaps(Clock::time_point now) const;
+  [[nodiscard]] std::optional<Entry> retire_the_unheard(Clock::time_point now) const;
   bool expects_a_replacement(Clock::time_point now, Clock::duration replacement_time);
   [[nodiscard]] bool are_all_ready(Clock::time_point now) const;
 

@@ -12,6 +12,18 @@ namespace {
 
 using bootstrap::Joiner;
 
+/// For a stage that has yet to start.
+void follow(const Job& earlier, Joiner& joiner) {
+  joiner.last_roster = earlier.roster();
+  for (const wire::Member& place : earlier.roster()) {
+    if (!place.is_vacancy() || earlier.is_open(place.rank)) continue;
+    bootstrap::give_up(
+        "this stage cannot start, since it needs all its ranks, and the launcher has gone on "
+        "without rank {}",
+        place.rank);
+  }
+}
+
 class LogRegistry final : public bootstrap::Registry {
  public:
   explicit LogRegistry(const Options& options)
@@ -29,7 +41,10 @@ class LogRegistry final : public bootstrap::Registry {
     }
     refuse_if_aborted(log());
     const Job* const job = log().job_of(stage_);
-    if (job == nullptr) return std::nullopt;
+    if (job == nullptr) {
+      if (!log().jobs().empty()) follow(log().jobs().back(), joiner);
+      return std::nullopt;
+    }
     if (job->size() != options_.size) {
       bootstrap::give_up("the job of this name has {} ranks, not {}", job->size(), options_.size);
     }

@@ -1,5 +1,6 @@
 #include "membership/spare.hpp"
 
+#include <cstdlib>
 #include <thread>
 
 #include "bootstrap/failure.hpp"
@@ -100,7 +101,8 @@ Rank await_vacancy(const Options& options) {
     }
     if (!end_watch) end_watch.emplace(options, *job);
     if (job->holders().empty() || end_watch->has_ended())
-      throw Exception(ErrorCode::closed, "the job has ended, and did not need this spare");
+      std::exit(
+          EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe): the program need not know of spares
     if (const auto rank = open_rank_of(*job)) return *rank;
     end_watch->wait_for(look_period);
   }

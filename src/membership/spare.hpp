@@ -10,7 +10,7 @@ namespace landfall::membership {
 struct VacancyFilled : std::exception {};
 
 /// Waits until the log of the job that `options` name shows a retired rank, and returns that.
-/// Throws `Exception`, with `closed` if the job has ended.
+/// If the job ends first, the process exits with 0. Throws `Exception`.
 Rank await_vacancy(const Options& options);
 
 }  // namespace landfall::membership

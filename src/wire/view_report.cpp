@@ -12,9 +12,10 @@ struct Header {
   std::uint64_t commit = 0;
   std::uint32_t unreachable = 0;
   std::uint32_t closed = 0;
-  std::uint16_t is_over = 0;
-  std::uint16_t is_ready = 0;
-  std::uint32_t has_commit = 0;
+  std::uint32_t peer_timeout_ms = 0;
+  std::uint8_t is_over = 0;
+  std::uint8_t is_ready = 0;
+  std::uint16_t has_commit = 0;
 };
 static_assert(sizeof(Header) == 40);
 
@@ -32,6 +33,7 @@ std::string encode(const ViewReport& report) {
                       report.commit.value_or(0),
                       static_cast<std::uint32_t>(report.unreachable.size()),
                       static_cast<std::uint32_t>(report.closed.size()),
+                      report.peer_timeout_ms,
                       report.is_over,
                       report.is_ready,
                       report.commit.has_value()};
@@ -52,6 +54,7 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
                     header.view,
                     header.is_over != 0,
                     header.is_ready != 0,
+                    header.peer_timeout_ms,
                     take_ranks(bytes, header.unreachable),
                     take_ranks(bytes, header.closed),
                     header.has_commit != 0 ? std::optional(header.commit) : std::nullopt,

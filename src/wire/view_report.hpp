@@ -18,6 +18,7 @@ struct ViewReport {
   bool is_over = false;    ///< That view has ended here.
   /// It waits for the next, and is in session with every process that holds a rank.
   bool is_ready = false;
+  std::uint32_t peer_timeout_ms = 0;
   std::vector<Rank> unreachable{};
   std::vector<Rank> closed{};
   std::optional<std::uint64_t> commit{};  ///< A number to commit in that view.

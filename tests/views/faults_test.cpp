@@ -118,6 +118,27 @@ TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoView) {
   job.inject([&] { keeper.restart(); });
 }
 
+TEST(ViewFaults, ARankThatHasLostOnlyTheKeeperIsRetiredInTheEnd) {
+  Scenario job({.ranks = 3, .own_networks = true, .configure = [](Options& options) {
+                  options.peer_timeout = 2s;
+                }});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    next_view(node);
+    job.mark("working");
+    job.await("fault");
+    NextView next;
+    while ((next = ask_for_view(node).next()).error.code == ErrorCode::no_keeper)
+      job.mark("refused");
+    if (node.rank() == 1) return [&] { EXPECT_EQ(next.error.code, ErrorCode::replaced); }();
+    ASSERT_TRUE(next.ok()) << next.error.message;
+    EXPECT_THAT(members_of(next.view), ElementsAre(0, 2));
+    EXPECT_GT(job.count("refused"), 0U);
+  });
+  job.await("working", 3);
+  job.inject([&] { job.run_on(1, {"/sbin/ip", "route", "add", "blackhole", "198.18.255.254"}); });
+}
+
 /// The last two of five processes are spares, and one of those is needed.
 TEST(Spares, TakeALostRankInOneViewAndEndWithTheJob) {
   Scenario job({.ranks = 5, .own_networks = true});
@@ -128,21 +149,18 @@ TEST(Spares, TakeALostRankInOneViewAndEndWithTheJob) {
     options.spare = options.rank >= 3;
     if (options.spare) options.rank = 0;
     options.peer_timeout = 2s;
-    try {
-      const Node node = Node::join(options, queue);
-      const View view = options.spare ? next_view(node) : outlive_a_fault(job, node).view;
-      ASSERT_TRUE(view);
-      EXPECT_EQ(view.number(), 2U);
-      EXPECT_EQ(view.generation_of(1), 1U);
-      EXPECT_EQ(sum_of_ranks(view), 3U);
-    } catch (const Exception& error) {
-      EXPECT_EQ(error.code(), ErrorCode::closed) << error.what();
-      job.mark("not needed");
-    }
+    const Node node = Node::join(options, queue);
+    const View view = options.spare ? next_view(node) : outlive_a_fault(job, node).view;
+    ASSERT_TRUE(view);
+    EXPECT_EQ(view.number(), 2U);
+    EXPECT_EQ(view.generation_of(1), 1U);
+    EXPECT_EQ(sum_of_ranks(view), 3U);
+    job.mark("done");
   });
   job.await("working", 3);
   job.stop(1);
-  job.await("not needed");
+  job.finish();
+  EXPECT_EQ(job.count("done"), 3U);
 }
 
 }  // namespace

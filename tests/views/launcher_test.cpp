@@ -47,6 +47,19 @@ class Recovering : public RunOnHosts {
     }
   }
 
+  static Command in_two_stages(const Command& options) {
+    const char* script = R"(export LANDFALL_INTERFACE=${HOST:-lo}
+        LANDFALL_STAGE=a "$@" && LANDFALL_STAGE=b "$@")";
+    Command arguments = with_this_test(options);
+    arguments.insert(arguments.end() - 2, {"sh", "-c", script, "sh"});
+    return arguments;
+  }
+
+  static void lose_in_first_stage(Rank victim) {
+    lose(current_environment()["LANDFALL_STAGE"] == "a" ? std::vector{victim} : std::vector<Rank>(),
+         SIGKILL);
+  }
+
   /// Each rank calls `then` once all have joined, and goes on for good.
   static void join_and(const std::function<void(const Node&)>& then) {
     ThreadPool pool(1, WorkerClass::normal);
@@ -106,6 +119,21 @@ TEST_F(Recovering, MovesASilentRankToASpareHostAndRetiresTheNext) {
             0)
       << errors();
   EXPECT_THAT(notes(), ElementsAre("1: 0 1 2", "on 127.0.0.5", "2: 0 1 2", "3: 0 1"));
+}
+
+/// Each host is an address of the loopback, to which its ranks keep.
+TEST_F(Recovering, StartsALaterStageWithARootThatHasMoved) {
+  if (is_rank()) return lose_in_first_stage(0);
+  std::ofstream(file("hosts")) << "127.0.0.2\n127.0.0.3\n127.0.0.4\n";
+  EXPECT_EQ(run(on_hosts(in_two_stages({"--spare-hosts=1"})), isolate), 0)
+      << contents_of(file("out"));
+  EXPECT_EQ(notes().back(), "1: 0 1");
+}
+
+TEST_F(Recovering, RefusesALaterStageAtOnceIfARankIsMissing) {
+  if (is_rank()) return lose_in_first_stage(1);
+  EXPECT_EQ(run(in_two_stages({"-n", "3", "--min-ranks=2"})), 1);
+  EXPECT_THAT(contents_of(file("out")), HasSubstr("has gone on without rank 1"));
 }
 
 TEST_F(Recovering, RefusesWhatItCannotGive) {

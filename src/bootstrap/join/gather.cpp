@@ -202,7 +202,9 @@ class Gathering {
   void probe() {
     ++rounds_;
     // The ranks that had the roster may all have died before they could pass it on.
-    if (joiner_.registry != nullptr && (was_fenced_ || joiner_.options.restarted))
+    // In a job that recovers, the log also tells what has become of the ranks in earlier stages.
+    const Options& options = joiner_.options;
+    if (joiner_.registry != nullptr && (was_fenced_ || options.restarted || options.recovers))
       roster_ = joiner_.registry->founders(joiner_, /*must_know=*/false);
     if (roster_) return;
     if (rank_ != 0 && !parent_listens_) {

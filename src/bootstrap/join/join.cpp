@@ -151,7 +151,11 @@ Roster join_or_replace(Joiner& joiner, const Listener& listener, bool is_used) {
     take_detours(joiner, *roster);
     return std::move(*roster);
   }
-  if (!joiner.options.restarted) refuse_used_name(joiner.options, joiner.directory);
+  if (!joiner.options.restarted) {
+    // If this process was a founder and has been replaced since, the log says so.
+    if (joiner.registry != nullptr) joiner.registry->founders(joiner, /*must_know=*/false);
+    refuse_used_name(joiner.options, joiner.directory);
+  }
   if (joiner.registry == nullptr) {
     give_up(
         "rank {} cannot be replaced, since its job has no log. Start the job with `landfall run`, "

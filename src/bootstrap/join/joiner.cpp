@@ -83,6 +83,10 @@ void Joiner::call(Letter message, const CallHandler& handler) {
         self.rank, rank, to_string(listing.endpoints.front()));
   }
   listen_for(listing.endpoints);
+  if (const auto listed = directory.assignment(rank); listed && rank < last_roster.size()) {
+    const wire::Endpoint last{last_roster[rank].endpoint.address, listed->port};
+    if (std::ranges::count(listing.endpoints, last) == 0) listing.endpoints.push_back(last);
+  }
   // The parent may have guessed wrongly where this host knows it.
   if (parent_endpoint && rank == tree::parent_of(self.rank) && !listing.endpoints.empty() &&
       listing.endpoints.front().port == parent_endpoint->port &&

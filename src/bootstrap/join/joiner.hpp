@@ -36,6 +36,8 @@ struct Joiner {
   std::set<Rank> wards{};
   /// Children that have come only through such a sibling.
   std::set<Rank> unreached_children{};
+  /// Of the launch's last stage, in which ranks may have moved to other hosts.
+  Roster last_roster{};
 
   /// It moves by the time for which this process has been stopped.
   [[nodiscard]] Clock::time_point deadline() const {

@@ -74,6 +74,7 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
   // First, so that no fresh session can carry a message of a view that has lost others.
   if (is_asking) end("it has asked for the next view");
   report.is_over = is_over_ && report.view == number_;
+  report.peer_timeout_ms = static_cast<std::uint32_t>(engine_.config().peer_timeout / 1ms);
   if (!is_over_) return;
   report.is_ready = is_asking && !has_operations();
   for (const wire::Member& holder : holders) {

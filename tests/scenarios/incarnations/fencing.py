@@ -164,8 +164,11 @@ def one_of_two_rivals_keeps_the_rank(control: bool = False) -> str:
 
 @scenario()
 def a_sleeper_is_told_although_its_peers_are_new(control: bool = False) -> str:
-    """Rank 1 is stopped and replaced, and then rank 0 is restarted too. The old rank 1 wakes."""
-    job = Job(Rank, 2, FIRST="mesh").start_all()
+    """Rank 1 is stopped and replaced, and then rank 0 is restarted too. The old rank 1 wakes.
+
+    It finds the new rank 0 at the old one's port. Only a rank that it reaches can tell it.
+    """
+    job = Job(Rank, 2, FIRST="mesh").by_hosts().start_all()
     old = job[1]
     need(reaches(old, job[0]), "the job does not work")
     old.pause()

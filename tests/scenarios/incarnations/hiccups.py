@@ -96,7 +96,7 @@ def a_close_is_no_loss_when_its_witness_dies(control: bool = False) -> str:
         cut_at = router.cut([2])
         sleep(1)
         job[0].tell("close")
-        need(job[0].wait("closed", 1.5), "close has not returned")
+        job[0].wait("closed", 1.5)  # It may rightly wait for rank 2.
         if not control:
             job[1].kill()
         sleep(cut_at + 3 - now())
