@@ -14,9 +14,10 @@ struct RankStatus {
   enum class State : std::uint8_t { running, joining, closing, silent };
 
   State state = State::silent;
-  std::string address{};  ///< Where it answered.
-  std::string report{};   ///< From a running rank: `to_json` of its snapshot.
-  std::string problem{};  ///< Of a silent rank: what happened at each of its addresses.
+  std::string address{};    ///< Where it answered.
+  std::string report{};     ///< From a running rank: `to_json` of its snapshot.
+  std::string problem{};    ///< Of a silent rank: what happened at each of its addresses.
+  bool is_retired = false;  ///< Of a silent rank: the job has no process for it.
 };
 
 /// Reads only the variables that say where a job is, for a process that is not one of its ranks.

@@ -1,6 +1,7 @@
 #include "landfall/status.hpp"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "bootstrap/ask_ranks.hpp"
@@ -17,6 +18,7 @@ using wire::Verdict;
 
 /// The roster of one rank may be that of a replaced process which has yet to learn of it.
 constexpr unsigned rosters_wanted = 3;
+constexpr std::chrono::milliseconds time_for_the_retired{250};
 
 class StatusQuery {
  public:
@@ -29,7 +31,8 @@ class StatusQuery {
         ranks_(directory_->size()),
         tried_(directory_->size()),
         is_host_up_(directory_->size()),
-        generations_(directory_->size()) {}
+        generations_(directory_->size()),
+        vacancies_(directory_->size()) {}
 
   std::vector<RankStatus> run() {
     // Every look-up comes first, so that a slow one is not charged to a call's timeout.
@@ -39,13 +42,40 @@ class StatusQuery {
       tried_[rank] = interfaces_.foreign_first(std::move(listing.endpoints));
       if (!tried_[rank].empty()) ask(rank, tried_[rank]);
     }
-    rpc_.finish_calls();
+    await_answers();
     if (rosters_asked_ == 0) look_for_displaced_ranks();
     if (may_be_job_of_one_ && is_rank_0_foreign_) ask_as_job_of_one();
+    for (Rank rank = 0; rank < ranks_.size(); ++rank) {
+      RankStatus& status = ranks_[rank];
+      status.is_retired = is_retired(rank);
+      if (status.is_retired && status.problem.empty()) status.problem = "it is retired";
+    }
     return std::move(ranks_);
   }
 
  private:
+  [[nodiscard]] bool is_retired(Rank rank) const {
+    return ranks_[rank].state == RankStatus::State::silent &&
+           vacancies_[rank] == generations_[rank];
+  }
+
+  /// A retired rank's host may be gone for the rest of the job. A replacement there answers soon.
+  void await_answers() {
+    const auto is_awaited = [this] {
+      for (Rank rank = 0; rank < ranks_.size(); ++rank) {
+        if (ranks_[rank].state == RankStatus::State::silent && !is_retired(rank)) return true;
+      }
+      return false;
+    };
+    const auto wait_until = [this](Clock::time_point end) {
+      while (rpc_.has_calls() && Clock::now() < end) rpc_.wait(end);
+    };
+    do {
+      wait_until(Clock::now() + time_for_the_retired);
+    } while (rpc_.has_calls() && (rosters_pending_ > 0 || is_awaited()));
+    rpc_.abandon_calls();
+  }
+
   /// No running rank is at its listed port to say where the others are.
   void look_for_displaced_ranks() {
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
@@ -119,11 +149,14 @@ class StatusQuery {
 
   /// A replacement may not be at the hosts file's address. A running rank's roster has the new one.
   void follow_roster(Rank rank, const wire::Endpoint& endpoint) {
+    ++rosters_pending_;
     rpc_.call({endpoint}, make_message(Purpose::roster, rank), timeout_, [this](Outcome& outcome) {
+      --rosters_pending_;
       for (const wire::Member& member : outcome.message.enclosed<wire::Member>()) {
         if (member.rank >= ranks_.size()) continue;
         if (member.generation < generations_[member.rank]) continue;
         note_generation(member.rank, member.generation);
+        if (member.is_vacancy()) vacancies_[member.rank] = member.generation;
         if (ranks_[member.rank].state == RankStatus::State::silent &&
             std::ranges::count(tried_[member.rank], member.endpoint) == 0) {
           tried_[member.rank].push_back(member.endpoint);
@@ -143,8 +176,10 @@ class StatusQuery {
   std::vector<RankStatus> ranks_;
   std::vector<Endpoints> tried_;
   std::vector<bool> is_host_up_;
-  std::vector<std::uint32_t> generations_;  ///< The newest that is known of each rank.
+  std::vector<std::uint32_t> generations_;               ///< The newest that is known of each rank.
+  std::vector<std::optional<std::uint32_t>> vacancies_;  ///< The generation that was retired.
   unsigned rosters_asked_ = 0;
+  unsigned rosters_pending_ = 0;
 };
 
 }  // namespace

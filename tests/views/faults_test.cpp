@@ -49,6 +49,27 @@ TEST(ViewFaults, MostOfTheHostsVanishAndTheRestGoOn) {
   job.stop({0, 1, 3, 4, 6});
 }
 
+TEST(ViewFaults, StatusNeitherAwaitsNorBlamesARetiredRank) {
+  Scenario job({.ranks = 3});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    const View view = outlive_a_fault(job, node).view;
+    job.mark("resumed");
+    job.await("asked");
+  });
+  job.await("working", 3);
+  job.stop(1);
+  job.processes().retire({1});
+  job.await("resumed", 2);
+  const Clock::time_point began = Clock::now();
+  EXPECT_THAT(
+      launch::run_command(
+          {landfall_command(), "status", job.processes().job_dir(), "--timeout=30"}),
+      testing::AllOf(HasSubstr("2 running, 1 retired"), testing::Not(HasSubstr("Not answering"))));
+  EXPECT_LT(Clock::now() - began, 10s);
+  job.mark("asked");
+}
+
 TEST(ViewFaults, OnlyTheLargerSideOfAPartitionGoesOn) {
   Scenario job({.ranks = 5, .own_networks = true});
   start_keeper(job);

@@ -202,10 +202,12 @@ class Gathering {
   void probe() {
     ++rounds_;
     // The ranks that had the roster may all have died before they could pass it on.
-    // In a job that recovers, the log also tells what has become of the ranks in earlier stages.
-    const Options& options = joiner_.options;
-    if (joiner_.registry != nullptr && (was_fenced_ || options.restarted || options.recovers))
+    if (joiner_.registry != nullptr && (was_fenced_ || joiner_.options.restarted)) {
       roster_ = joiner_.registry->founders(joiner_, /*must_know=*/false);
+    } else if (joiner_.registry != nullptr && joiner_.options.recovers) {
+      // Only to learn what has become of the ranks in earlier stages.
+      joiner_.registry->founders(joiner_, /*must_know=*/false);
+    }
     if (roster_) return;
     if (rank_ != 0 && !parent_listens_) {
       // Reporting to the ancestors of a missing parent lets the error name exactly who is missing.

@@ -51,7 +51,8 @@ void add_rank(Rank rank, const Reading& before, const Reading& after, JobLoad& j
 std::vector<Reading> read_activity(const std::vector<RankStatus>& answers) {
   std::vector<Reading> readings;
   for (const RankStatus& answer : answers) {
-    Reading& reading = readings.emplace_back(Reading{answer.state});
+    Reading& reading =
+        readings.emplace_back(Reading{.state = answer.state, .is_retired = answer.is_retired});
     if (answer.report.size() < sizeof(Activity)) continue;
     reading.activity = wire::load<Activity>(std::as_bytes(std::span(answer.report)));
     reading.links =
@@ -65,7 +66,8 @@ JobLoad load_between(const std::vector<Reading>& before, const std::vector<Readi
   for (Rank rank = 0; rank < job.size; ++rank) {
     const Activity& first = before[rank].activity;
     const Activity& last = after[rank].activity;
-    if (after[rank].state == RankStatus::State::silent) job.silent_ranks.push_back(rank);
+    if (after[rank].state == RankStatus::State::silent && !after[rank].is_retired)
+      job.silent_ranks.push_back(rank);
     if (last.incarnation == first.incarnation && last.samples > first.samples)
       add_rank(rank, before[rank], after[rank], job);
   }

@@ -13,6 +13,7 @@ struct Reading {
   RankStatus::State state = RankStatus::State::silent;
   wire::Activity activity{};
   std::vector<wire::LinkActivity> links{};  ///< By rising peer.
+  bool is_retired = false;
 };
 
 std::vector<Reading> read_activity(const std::vector<RankStatus>& answers);

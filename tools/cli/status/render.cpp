@@ -113,7 +113,7 @@ std::string list_broken_links(const WaitGraph& graph) {
 
 std::string headline(const WaitGraph& graph) {
   std::vector<std::string> counts;
-  for (const char* name : {"running", "joining", "closing", "left", "silent"}) {
+  for (const char* name : {"running", "joining", "closing", "left", "retired", "silent"}) {
     Rank count = 0;
     for (Rank rank = 0; rank < graph.size(); ++rank) count += graph.state_name(rank) == name;
     if (count > 0) counts.push_back(fmt::format("{} {}", count, name));

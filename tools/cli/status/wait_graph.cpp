@@ -27,6 +27,7 @@ WaitGraph::WaitGraph(std::vector<RankStatus> answers)
     find_awaited(rank);
     for (const Rank peer : members_of(awaited_[rank])) waiters_[peer].set(rank);
   }
+  for (Rank rank = 0; rank < size(); ++rank) left_[rank] |= answers_[rank].is_retired;
   left_ &= in_state(RankStatus::State::silent);
 }
 
@@ -46,6 +47,7 @@ void WaitGraph::find_awaited(Rank rank) {
 
 std::string WaitGraph::state_name(Rank rank) const {
   constexpr std::array names{"running", "joining", "closing", "silent"};
+  if (answers_[rank].is_retired) return "retired";
   return left_[rank] ? "left" : names.at(static_cast<std::size_t>(answers_[rank].state));
 }
 

@@ -22,7 +22,7 @@ class WaitGraph {
   [[nodiscard]] const RankStatus& answer(Rank rank) const { return answers_[rank]; }
   /// Null unless the rank is running.
   [[nodiscard]] const Json& report(Rank rank) const { return reports_[rank]; }
-  /// "running", "joining", "closing", "silent", or "left" for a silent rank that closed gracefully.
+  /// "running", "joining", "closing", or "silent" unless the rank has "left" or is "retired".
   [[nodiscard]] std::string state_name(Rank rank) const;
 
   [[nodiscard]] RankSet in_state(RankStatus::State state) const;
