@@ -1,5 +1,7 @@
 #include "tests/support/by_hosts.hpp"
 
+#include <fmt/format.h>
+
 #include <fstream>
 
 namespace landfall::test {
@@ -12,8 +14,8 @@ launch::Command on_switch(Scenario& job, const launch::Command& arguments) {
   const launch::LocalJob& processes = job.processes();
   return processes.on_switch(
       launch::wrapped({"env", "LANDFALL_SECRET_FILE=" + (processes.job_dir() / "key").string(),
-                       std::string("LANDFALL_JOB_ID=") + job_id,
-                       std::string("LANDFALL_KEEPER=") + keeper, landfall_command()},
+                       fmt::format("LANDFALL_JOB_ID={}", job_id),
+                       fmt::format("LANDFALL_KEEPER={}", keeper), landfall_command()},
                       arguments));
 }
 
