@@ -40,6 +40,7 @@ class Network::TcpSocket final : public protocol::Socket {
   }
 
   Moved write(std::span<const iovec> from) override {
+    if (ends_a_pause()) keep_congestion_window();
     const msghdr message = message_of(from);
     const Moved result = moved(sendmsg(descriptor_.get(), &message, MSG_NOSIGNAL));
     metered_.note_write();
@@ -85,6 +86,11 @@ class Network::TcpSocket final : public protocol::Socket {
     return std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
   }
 
+  [[nodiscard]] protocol::Duration queueing_delay() const override {
+    const tcp_info info = statistics();
+    return std::chrono::microseconds(info.tcpi_rtt - std::min(info.tcpi_min_rtt, info.tcpi_rtt));
+  }
+
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override {
     return std::max<std::uint64_t>(statistics().tcpi_bytes_acked, 1) - 1;  // A SYN counts as one.
   }
@@ -111,15 +117,24 @@ class Network::TcpSocket final : public protocol::Socket {
         std::max(bytes, least_flowing_bytes()) / 2);  // The kernel doubles it.
   }
 
+  /// A program may ask for only so much. From Linux 5.14 the kernel can then size it again.
+  void lift_held_limit() override {
+    set(SOL_SOCKET, SO_SNDBUF, most_unsent_chunk_bytes);
+    set(SOL_SOCKET, SO_BUF_LOCK, 0);
+  }
+
   void adapt_to_loss() override {
-    if (!network_.congestion_control_.empty()) return;
     constexpr std::uint64_t segments_per_loss = 1000;
     constexpr std::uint32_t fewest_losses = 3;
+    constexpr std::uint32_t standing_queue_us = 2000;
     const tcp_info info = statistics();
-    if (info.tcpi_total_retrans >= fewest_losses &&
-        info.tcpi_total_retrans * segments_per_loss > info.tcpi_data_segs_out &&
-        os::congestion_control_of(descriptor_) == "reno") {
-      os::choose_congestion_control(descriptor_, "bbr");
+    // BBR would leave nearly all of the link to whoever keeps such a queue.
+    if (info.tcpi_rtt > 2 * std::uint64_t{info.tcpi_min_rtt} + standing_queue_us) {
+      if (std::exchange(has_changed_to_bbr_, false))
+        os::choose_congestion_control(descriptor_, "reno");
+    } else if (info.tcpi_total_retrans >= fewest_losses &&
+               info.tcpi_total_retrans * segments_per_loss > info.tcpi_data_segs_out) {
+      change_to_bbr();
     }
   }
 
@@ -128,6 +143,30 @@ class Network::TcpSocket final : public protocol::Socket {
   // stopped, which passes for life. Grants keep chunks to what the link moves in a moment.
   static constexpr std::size_t most_unsent_record_bytes = 128 << 10;
   static constexpr std::size_t most_unsent_chunk_bytes = 2 << 20;
+
+  void change_to_bbr() {
+    if (network_.congestion_control_.empty() && os::congestion_control_of(descriptor_) == "reno")
+      has_changed_to_bbr_ = os::choose_congestion_control(descriptor_, "bbr");
+  }
+
+  /// Whether nothing has been written for Linux's least retransmission timeout.
+  bool ends_a_pause() {
+    timespec time{};
+    clock_gettime(CLOCK_MONOTONIC_COARSE, &time);
+    const std::int64_t now_ms = time.tv_sec * 1000 + time.tv_nsec / 1'000'000;
+    return now_ms - std::exchange(written_at_ms_, now_ms) >= 200;
+  }
+
+  /// After such a pause Reno starts again from ten segments, which on a long path costs several
+  /// times what a tile takes. BBR keeps its window, and paces the burst instead.
+  void keep_congestion_window() {
+    constexpr std::uint32_t shortest_long_round_trip_us = 320;
+    constexpr std::uint32_t fewest_segments_worth_keeping = 40;
+    const tcp_info info = statistics();
+    if (info.tcpi_snd_cwnd >= fewest_segments_worth_keeping &&
+        info.tcpi_min_rtt >= shortest_long_round_trip_us)
+      change_to_bbr();
+  }
 
   /// A lone segment is acknowledged only after 40 ms, and on loopback one is 64 KiB.
   std::size_t least_flowing_bytes() {
@@ -174,7 +213,9 @@ class Network::TcpSocket final : public protocol::Socket {
   Poller* poller_ = nullptr;
   std::size_t segment_bytes_ = 0;
   bool resets_ = false;
+  bool has_changed_to_bbr_ = false;
   bool ignores_input_ = false;
+  std::int64_t written_at_ms_ = 0;
 };
 
 Network::Network(std::vector<os::Descriptor> listeners, unsigned movers,

@@ -42,6 +42,7 @@ struct BulkStar::Pipe {
   std::uint64_t wire_limit = 64 << 10;
   std::uint64_t window_end = 64 << 10;  ///< As far as the sender has heard. It never moves back.
   std::uint64_t congestion_window = 10 * segment_bytes;
+  Duration wait{};  ///< Smoothed, and beyond the least round trip.
   bool is_in_slow_start = true;
   bool is_closed = false;
   Shaper flow{};
@@ -96,6 +97,9 @@ class BulkStar::Host final : public BulkHost, public BulkClient {
   }
 
   void wake_by(Time time) {
+    if (time == never) return;
+    const Duration in_period = (time.time_since_epoch() + rank_ * 7ms) % 20ms;
+    time += std::max(star_.physics.without_a_core - in_period, Duration::zero());
     if (time >= wakes_at_) return;
     wakes_at_ = time;
     star_.at(time, [this, time] {
@@ -167,6 +171,7 @@ class BulkStar::End final : public Socket {
   void abort() override {}
   [[nodiscard]] bool is_connected() const override { return true; }
   [[nodiscard]] Duration round_trip() const override { return star_.physics.round_trip; }
+  [[nodiscard]] Duration queueing_delay() const override { return out_.wait; }
   [[nodiscard]] std::uint64_t acknowledged_bytes() const override { return out_.acknowledged; }
   void wake_at(std::size_t bytes) override { wake_at_bytes_ = bytes; }
   void limit_wire_bytes(std::size_t bytes) override {
@@ -175,6 +180,7 @@ class BulkStar::End final : public Socket {
   void limit_held_bytes(std::size_t bytes) override {
     out_.held_limit = std::max<std::uint64_t>(bytes, least_window_bytes);
   }
+  void lift_held_limit() override { out_.held_limit = Pipe().held_limit; }
   void adapt_to_loss() override {}
 
   [[nodiscard]] bool is_readable() const {
@@ -303,7 +309,10 @@ void BulkStar::carry(Rank from, Rank to, std::uint64_t bytes,
     }
     const Time passed_at =
         paths_[{from, to}].pass(stalled_until_, bytes, physics.path_rate, most_packet_bytes);
-    at(passed_at + physics.round_trip / 2, enter_port);
+    Time& entered_at = entered_at_[{from, to}];
+    entered_at = std::max(entered_at, passed_at + physics.round_trip / 2 +
+                                          (to == 0 ? physics.foreign_queue : Duration::zero()));
+    at(entered_at, enter_port);
   });
 }
 
@@ -326,7 +335,9 @@ void BulkStar::connect(Rank receiver, Rank sender, int packets_left) {
 }
 
 void BulkStar::transmit(Pipe& pipe) {
-  const auto acknowledge = [this, &pipe](std::uint64_t bytes, std::uint64_t window_end) {
+  const auto acknowledge = [this, &pipe, sent_at = now_](std::uint64_t bytes,
+                                                         std::uint64_t window_end) {
+    pipe.wait += (now_ - sent_at - physics.round_trip - pipe.wait) / 8;
     const bool was_limit = 2 * (pipe.sent - pipe.acknowledged) >= pipe.congestion_window;
     if (was_limit) {
       pipe.congestion_window +=

@@ -18,6 +18,10 @@ struct StarPhysics {
   Duration round_trip = 20us;
   Duration mean_stall{};  ///< Packets are held, and let go together, about this often.
   double loss = 0;        ///< The part of all packets.
+  /// What another program's stream adds to the way into rank 0.
+  Duration foreign_queue{};
+  /// Each rank's threads get no core for so long, once in 20 ms.
+  Duration without_a_core{};
 };
 
 /// Several ranks' Bulks on one switch, in virtual time, to measure rate and queueing. Packets and
@@ -86,6 +90,7 @@ class BulkStar {
   std::mt19937 random_{1};
   Time stalled_until_{};
   std::map<std::pair<Rank, Rank>, Shaper> paths_;
+  std::map<std::pair<Rank, Rank>, Time> entered_at_;  ///< So that no packet passes another.
   std::deque<Message> messages_;
   std::size_t unfinished_ = 0;
   Token last_token_ = 0;

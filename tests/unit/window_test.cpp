@@ -124,6 +124,33 @@ TEST(Window, FollowsALinkThatSlowsAndRecovers) {
   EXPECT_GT(hub.measure(50ms), 0.95);
 }
 
+TEST(Window, ReachesThroughAnotherProgramsQueueAndKeepsNoneOnceThatHasGone) {
+  for (const Rank peers : {1, 4}) {
+    for (const Duration alone : {0ms, 300ms}) {
+      Hub hub(Way::in, peers, {.link_rate = 2e9}, alone);
+      hub.physics.foreign_queue = 8ms;
+      hub.run_for(1s);
+      EXPECT_GT(hub.measure(1s), 0.85) << peers;
+      hub.physics.foreign_queue = {};
+      hub.run_for(1s);
+      EXPECT_GT(hub.measure(), 0.95) << peers;
+      EXPECT_LT(hub.queue_delay(0.5), 1ms) << peers;
+    }
+  }
+}
+
+TEST(Window, TakesItsOwnQueueOnASlowLinkForNoOtherPrograms) {
+  Hub hub(Way::in, 1, {.link_rate = 100e6}, 1s);
+  EXPECT_GT(hub.measure(10s), 0.95);
+  EXPECT_LT(seconds(hub.queue_delay(0.5)), 1.1 * seconds_on_link(hub, min_bytes));
+}
+
+TEST(Window, FillsALinkWithAShortQueueWhileThreadsWaitForCores) {
+  Hub hub(Way::in, 1, {.without_a_core = 3ms});
+  EXPECT_GT(hub.measure(2s), 0.95);
+  EXPECT_LT(hub.queue_delay(0.99), 300us);
+}
+
 TEST(Window, KeepsPrioritiesOnASlowLinkThatStartsWithABurst) {
   Hub hub(Way::in, 4, {.link_rate = 16e6}, 0ms);
   EXPECT_GT(hub.measure(7s), 0.95);

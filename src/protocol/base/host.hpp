@@ -73,6 +73,8 @@ class Socket {
 
   /// The least that the transport has measured.
   [[nodiscard]] virtual Duration round_trip() const = 0;
+  /// How much longer than that its packets have lately taken.
+  [[nodiscard]] virtual Duration queueing_delay() const { return {}; }
   /// How much of what was written has been acknowledged. A relay may have done that.
   [[nodiscard]] virtual std::uint64_t acknowledged_bytes() const = 0;
   /// After it has broken: false if that may have been the answer to a packet from this end.
@@ -83,6 +85,7 @@ class Socket {
   virtual void limit_wire_bytes(std::size_t bytes) = 0;
   /// Has `write` take no more while about this much is unsent or unacknowledged.
   virtual void limit_held_bytes(std::size_t bytes) = 0;
+  virtual void lift_held_limit() {}
   /// If packets are being lost, stops taking that as a sign to slow down.
   virtual void adapt_to_loss() = 0;
   /// Counts its traffic as that of the link to `peer`, for `landfall top`.

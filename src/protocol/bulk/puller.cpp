@@ -195,6 +195,7 @@ void Puller::take_chunk(PullStream& stream, Time now) {
   window_.arrive(chunk.flight, now);
   if (stream.peer != config_.rank) {
     window_.note_round_trip(source.share, std::chrono::microseconds(chunk.header.channel));
+    window_.note_wait(source.share, std::chrono::microseconds(chunk.header.priority), now);
   }
 
   window_.note_rivals(source.share, chunk.header.extra, chunk.header.patient);

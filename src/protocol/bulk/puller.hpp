@@ -22,7 +22,7 @@ class Puller {
         host_(host),
         judge_(judge),
         pages_(host, Access::write),
-        window_(config.min_window_bytes) {}
+        window_(config.min_window_bytes, config.movers) {}
 
   /// Fetches bytes [from, to) of the message, or up to its end. No others are touched.
   void pull(const Transfer& transfer, std::uint64_t from = 0, std::uint64_t to = ~std::uint64_t{0});

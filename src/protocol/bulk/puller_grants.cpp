@@ -155,6 +155,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   source.ticks_passed_over = 0;
 
   stream.connection->hold({.type = wire::FrameType::grant,
+                           .patient = window_.needs_deep_sockets(source.share),
                            .channel = rivals_of(source, chunk.urgency),
                            .tag = chunk.offset,
                            .id = pull.message_id,

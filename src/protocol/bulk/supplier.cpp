@@ -19,6 +19,7 @@ constexpr std::array<std::byte, filler_bytes> zeros{};
 /// What each chunk's header says for the receiver's window.
 struct Report {
   Duration round_trip{};
+  Duration wait{};
   std::uint32_t rivals = 0;
   std::uint16_t flows = 0;
 };
@@ -35,6 +36,7 @@ Moved write_run(Connection& connection, const ChunkRun& run, const Report& repor
                      .tag = chunk->offset,
                      .id = chunk->header.id,
                      .size = chunk->size,
+                     .priority = static_cast<std::int32_t>(report.wait / 1us),
                      .extra = report.rivals,
                      .payload_checksum = chunk->checksum};
     connection.seal(chunk->header);
@@ -194,6 +196,7 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
     transfer->round = rounds_.enter(transfer->peer, transfer->operation->priority, message_bytes);
   }
   stream.receiver->share.rivals = frame.channel;
+  stream.is_deep = frame.patient != 0;
   Chunk& chunk = stream.chunks.emplace_back();
   chunk.transfer = transfer;
   chunk.header.id = frame.id;
@@ -270,8 +273,10 @@ bool Supplier::write_some(LoopIndex loop) {
   const auto flows = static_cast<std::uint16_t>(stream.receiver->busy_streams());
   recent_flows_ = std::max(recent_flows_, flows);
   most_flows_ = std::max(most_flows_, flows);
-  const Report report{
-      .round_trip = stream.round_trip, .rivals = rivals_of(stream), .flows = most_flows_};
+  const Report report{.round_trip = stream.round_trip,
+                      .wait = stream.wait,
+                      .rivals = rivals_of(stream),
+                      .flows = most_flows_};
   const Moved moved = move_unlocked(host_, stream, stream.written + run.chunks().size(),
                                     [&] { return write_run(*stream.connection, run, report); });
   note_written(stream, moved.bytes, now);

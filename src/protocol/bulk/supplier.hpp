@@ -53,8 +53,10 @@ class Supplier {
     std::uint64_t acknowledged_bytes = 0;  ///< By TCP, at the last tick that looked.
     unsigned ticks_acknowledged = 0;       ///< In which that grew.
     Duration round_trip{};
+    Duration wait{};  ///< What queues have lately added to that.
     Time round_trip_read_at{};
-    std::uint64_t held_limit_bytes = 0;
+    std::uint64_t held_limit_bytes = 0;  ///< 0 is none.
+    bool is_deep = false;                ///< Its receiver asks for none.
     Time served_at{};
     bool blocked = false;
     bool short_of_memory = false;  ///< It is blocked until the next tick.

@@ -167,11 +167,16 @@ void Supplier::tune(SupplyStream& stream, Time now) {
   if (now >= stream.round_trip_read_at + round_trip_read_every) {
     stream.round_trip_read_at = now;
     stream.round_trip = socket.round_trip();
+    stream.wait = socket.queueing_delay();
     window_.note_round_trip(share, stream.round_trip);
     // The receiver's window prevents congestion, and a long path is slow to win its rate back.
     if (!stream.is_on_short_path()) socket.adapt_to_loss();
   }
   if (!stream.is_on_short_path()) return;
+  if (stream.is_deep) {
+    if (std::exchange(stream.held_limit_bytes, 0) != 0) socket.lift_held_limit();
+    return;
+  }
   // A receiver's further streams share nothing: it uses them only while they raise its rate.
   const auto writers = 1 + std::ranges::count_if(active_, [&](const SupplyStream& other) {
                          return other.peer != stream.peer && !other.yielding;

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration wire_slack = 80us;
 /// What the socket buffers hold while threads sleep.
 constexpr Duration window_slack = 1000us;
+/// The same while they wait for a tick of the kernel's.
+constexpr Duration late_window_slack = 5ms;
 /// The most that is allowed for jitter, and so the most delay that it can add.
 constexpr Duration max_headroom = 4ms;
 /// Headroom shrinks while the rate keeps above this part of the estimate, and grows below it.
@@ -38,8 +40,23 @@ Duration Window::time_for(std::uint64_t bytes) const {
   return std::chrono::duration_cast<Duration>(static_cast<double>(bytes) / rate * 1s);
 }
 
+/// A sender that serves others makes queues of its own.
+Duration Window::foreign_delay(const Share& share) const {
+  return share.rivals > 0 ? Duration::zero() : std::min(foreign_.delay(), share.wait);
+}
+
+/// Where either end has other peers, those fill the gaps, and a longer window would only blur
+/// order.
+bool Window::is_late(const Share& share) const {
+  return lateness_.is_late() && share.rivals == 0 && peers(share) == 1;
+}
+
+bool Window::needs_deep_sockets(const Share& share) const {
+  return is_late(share) || foreign_delay(share) > Duration::zero();
+}
+
 /// A peer's round trip may have been measured through our own queue, so that much is discounted.
-Duration Window::wire_time(const Share& share) const {
+Duration Window::empty_wire_time(const Share& share) const {
   const Duration least = std::min(least_round_trip_, share.round_trip);
   const Duration base = std::max(least, share.round_trip - (2 * least + wire_slack));
   // On a long path, doubling the round trip is too much if it is steady, and too little if not.
@@ -50,7 +67,17 @@ Duration Window::wire_time(const Share& share) const {
   return wire_slack + 2 * near + 3 * far / 2 + headroom;
 }
 
-Duration Window::window_time() const { return 3 * usual_wire_time_ / 2 + window_slack; }
+/// With twice the delay, two nodes behind one port would keep each other's queues up for ever.
+Duration Window::wire_time(const Share& share) const {
+  const Duration delay = foreign_delay(share);
+  const Duration usual = empty_wire_time(share);
+  return delay == Duration::zero() ? usual : std::max(usual, 9 * (share.round_trip + delay) / 5);
+}
+
+Duration Window::window_time() const {
+  const bool is_late = lateness_.is_late() && std::max(waiting_peers_, counted_shares_) <= 1;
+  return 3 * usual_wire_time_ / 2 + (is_late ? late_window_slack : window_slack);
+}
 
 std::uint64_t Window::wire_limit_bytes(const Share& share) const {
   return bytes_in(wire_time(share));
@@ -63,10 +90,19 @@ std::uint64_t Window::peers(const Share& share) const {
 /// Whether both ends have others to serve, as in an all-to-all.
 bool Window::is_contested(const Share& share) const { return share.rivals > 0 && peers(share) > 1; }
 
+/// A lone peer's flows come in sets of one for each mover, or a mover with two would be the
+/// slowest.
+std::uint64_t Window::flows_for(std::uint64_t count, const Share& share) const {
+  const bool in_sets = count > 1 && share.links == 1 && peers(share) == 1;
+  return std::min<std::uint64_t>(in_sets ? count / 2 * flows_in_a_set_ : count * share.links,
+                                 most_spread);
+}
+
 /// Where both ends have others to serve, a further flow would only take from those.
 std::uint64_t Window::flows(const Share& share) const {
-  return std::min<std::uint64_t>(share.links * (is_contested(share) ? 1 : flows_.count()),
-                                 most_spread);
+  if (is_contested(share)) return flows_for(1, share);
+  // A mover beside a busy worker gets only half of a core.
+  return flows_for(std::max<std::uint64_t>(flows_.count(), is_late(share) ? 2 : 1), share);
 }
 
 /// On a very slow link a trial takes seconds, and so would undoing one that was misled.
@@ -105,6 +141,7 @@ std::uint64_t Window::scaled(std::uint64_t bytes, const Share& share) const {
 
 /// Each flow needs a second chunk on its way while its first arrives.
 std::uint64_t Window::chunk_bytes(const Share& share) const {
+  if (foreign_.is_probing()) return ForeignQueue::probe_bytes;
   return std::clamp<std::uint64_t>(
       scaled(window_bytes(share), share) / (2 * share.flows + 1) / (is_contested(share) ? 2 : 1), 1,
       wire::max_chunk_bytes);
@@ -119,6 +156,13 @@ void Window::note_round_trip(Share& share, Duration round_trip) {
   if (before > shortest_long_round_trip && round_trip <= shortest_long_round_trip) {
     paths_ = flows_ = Trials(1);
   }
+}
+
+void Window::note_wait(Share& share, Duration wait, Time now) {
+  share.wait = wait;
+  // A probe's pause would spoil what growth and trials are measuring.
+  const bool is_measuring = is_growing_ || paths_.is_trying() || flows_.is_trying();
+  if (share.rivals == 0 && waiting_peers_ > 0 && !is_measuring) foreign_.note_wait(wait, now);
 }
 
 /// Trials that failed while the sender served others say nothing of its path, and the receiver
@@ -147,6 +191,7 @@ bool Window::allows(const Share& share) const {
 /// A peer that starts may send a whole wire limit at once, since a limit that it has been told
 /// cannot be taken back. After that, TCP still needs a few packets on the wire from each.
 bool Window::has_room_for(const Share& share, bool overdraw) const {
+  if (foreign_.is_probing()) return counted_.empty();
   const std::uint64_t factor = overdraw ? 2 : 1;
   const std::uint64_t wire_bytes = factor * bytes_in(usual_wire_time_);
   const bool may_start = opening_bytes_ + min_bytes_ / 2 <= 2 * wire_bytes &&
@@ -168,6 +213,8 @@ void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) 
   flight.share = &share;
   flight.bytes = bytes;
   flight.arrived_before = arrived_bytes_;
+  flight.is_probe = foreign_.is_probing() && flights_ == 0;
+  if (foreign_.is_probing() && !flight.is_probe) foreign_.note_company(now);
   flight.issued_at = now;
   flight.charged_bytes = scaled(bytes, share);
   charged_bytes_ += flight.charged_bytes;
@@ -179,6 +226,8 @@ void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) 
       std::max(window_time(), time_for(std::max(window_bytes(share), charged_bytes_)));
   flight.overdue_at =
       now - excused_ + std::chrono::duration_cast<Duration>(2 * due_in * std::sqrt(spread(share)));
+  if (foreign_.is_probing()) flight.overdue_at += 2 * share.wait;
+  ++flights_;
   share.outstanding_bytes += bytes;
   ++share.flights;
   if (share.counted_flights++ == 0) ++counted_shares_;
@@ -191,6 +240,8 @@ void Window::arrive(Flight& flight, Time now) {
   const std::uint64_t window = window_bytes(share);
   if (!flight.counted.is_linked()) excused_ += 2 * time_for(flight.bytes);
   arrived_bytes_ += flight.bytes;
+  if (flight.is_probe) note_probe(flight, now);
+  note_gap(flight, now);
   abandon(flight);
 
   const RateSample sample{.chunk_bytes = flight.bytes,
@@ -211,11 +262,34 @@ void Window::arrive(Flight& flight, Time now) {
   if (!is_growing_ && !is_contested(share)) run_trials(share, sample);
 }
 
+void Window::note_probe(const Flight& flight, Time now) {
+  const Share& share = *flight.share;
+  const Duration before = foreign_.delay();
+  const Duration wait = now - flight.issued_at - share.round_trip - time_for(flight.bytes);
+  foreign_.note_probe(wait, now);
+  if (foreign_.delay() > 2 * before) is_growing_ = true;
+  paths_.abandon_trial();
+  flows_.abandon_trial();
+}
+
+void Window::note_gap(const Flight& flight, Time now) {
+  const Share& share = *flight.share;
+  const Duration gap = now - std::max(std::exchange(last_arrival_, now), flight.issued_at);
+  // On a link that has slowed, every gap is long. With several flows, their chunks may end at once.
+  const Duration for_a_chunk =
+      (now - flight.issued_at) * flight.bytes / (arrived_bytes_ - flight.arrived_before);
+  const Duration expected = share.round_trip + share.wait +
+                            std::max(std::exchange(last_gap_, gap), time_for(flight.bytes)) +
+                            (share.flows - 1) * for_a_chunk;
+  const bool ran_dry = waiting_peers_ == 1 && share.rivals == 0 && gap > expected + window_slack;
+  lateness_.note_arrival(ran_dry ? gap - expected : Duration::zero(), now);
+}
+
 /// One at a time, or each would take the credit for the other. While peers wait, serving those is
 /// as good as more flows, and needs no dial.
 void Window::run_trials(const Share& share, const RateSample& sample) {
   const std::uint64_t in_flight = std::max(window_bytes(share), sample.arrived_bytes);
-  const bool has_its_flows = share.flows == flows(share);
+  const bool has_its_flows = share.flows == flows_for(flows_.count(), share);
   if (flows_.is_trying() && has_its_flows) {
     paths_.abandon_trial();
   } else {
@@ -254,6 +328,7 @@ void Window::estimate_rate(const RateSample& sample) {
 void Window::abandon(Flight& flight) {
   if (flight.share == nullptr) return;
   if (flight.counted.is_linked()) uncount(flight);
+  --flights_;
   --flight.share->flights;
   std::exchange(flight.share, nullptr)->outstanding_bytes -= flight.bytes;
 }

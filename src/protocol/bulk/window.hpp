@@ -1,9 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "protocol/base/config.hpp"
 #include "protocol/base/list.hpp"
+#include "protocol/bulk/foreign_queue.hpp"
+#include "protocol/bulk/lateness.hpp"
 #include "protocol/bulk/rate_meter.hpp"
 #include "protocol/bulk/trials.hpp"
 
@@ -27,6 +30,7 @@ class Window {
   /// One peer's use of the window.
   struct Share {
     Duration round_trip{};
+    Duration wait{};           ///< What queues have lately added to that.
     std::uint32_t rivals = 0;  ///< How many others the peer says that it serves beside this node.
     std::uint64_t flows = 1;
     std::uint64_t links = 1;  ///< That lead to the peer, each of which needs flows of its own.
@@ -42,12 +46,14 @@ class Window {
     std::uint64_t charged_bytes = 0;
     std::uint64_t opening_bytes = 0;   ///< Those that may leave at once, its peer being idle.
     std::uint64_t arrived_before = 0;  ///< Bytes of all flights, at its issue.
+    bool is_probe = false;             ///< Of the ForeignQueue.
     Time issued_at{};
     Time overdue_at{};  ///< Less the time excused before its issue.
     ListHook counted;
   };
 
-  explicit Window(std::uint64_t min_bytes) : min_bytes_(min_bytes) {}
+  explicit Window(std::uint64_t min_bytes, unsigned movers = 1)
+      : min_bytes_(min_bytes), flows_in_a_set_(std::clamp(movers, 2U, 3U)) {}
 
   [[nodiscard]] std::uint64_t chunk_bytes(const Share& share) const;
   [[nodiscard]] std::uint64_t wire_limit_bytes(const Share& share) const;
@@ -58,6 +64,9 @@ class Window {
   [[nodiscard]] std::uint64_t spread(const Share& share) const;
   /// How many flows it takes to fill a path.
   [[nodiscard]] std::uint64_t flows(const Share& share) const;
+
+  /// Whether the peer's sockets must hold more than the wire limit of an empty path.
+  [[nodiscard]] bool needs_deep_sockets(const Share& share) const;
 
   /// Stops counting overdue flights, so that a sick peer cannot hold the window shut.
   void expire(Time now);
@@ -70,6 +79,8 @@ class Window {
   [[nodiscard]] bool is_used_only_by(const Share& share) const;
 
   void note_round_trip(Share& share, Duration round_trip);
+  /// What a sender says that queues have lately added to it.
+  void note_wait(Share& share, Duration wait, Time now);
   /// What a sender says of its other receivers.
   void note_rivals(Share& share, std::uint32_t rivals, std::uint64_t flows_to_others);
   /// How many peers want more of the window now.
@@ -82,17 +93,24 @@ class Window {
 
  private:
   [[nodiscard]] std::uint64_t bytes_in(Duration duration) const;
+  [[nodiscard]] Duration foreign_delay(const Share& share) const;
+  [[nodiscard]] bool is_late(const Share& share) const;
+  [[nodiscard]] Duration empty_wire_time(const Share& share) const;
   [[nodiscard]] Duration wire_time(const Share& share) const;
   [[nodiscard]] std::uint64_t peers(const Share& share) const;
+  [[nodiscard]] std::uint64_t flows_for(std::uint64_t count, const Share& share) const;
   [[nodiscard]] std::uint64_t most_paths(const Share& share) const;
   [[nodiscard]] bool is_contested(const Share& share) const;
   [[nodiscard]] std::uint64_t window_bytes(const Share& share) const;
   [[nodiscard]] std::uint64_t scaled(std::uint64_t bytes, const Share& share) const;
+  void note_probe(const Flight& flight, Time now);
+  void note_gap(const Flight& flight, Time now);
   void estimate_rate(const RateSample& sample);
   void run_trials(const Share& share, const RateSample& sample);
   void uncount(Flight& flight);
 
   std::uint64_t min_bytes_;
+  std::uint64_t flows_in_a_set_;
   double bytes_per_second_ = 0;
   double last_estimate_ = 1;  ///< When the meter began.
   RateMeter meter_;
@@ -100,11 +118,16 @@ class Window {
   bool has_settled_ = false;
   Trials paths_{most_spread / 2};  ///< How many it takes to fill the link.
   Trials flows_{4};
+  ForeignQueue foreign_;
+  Lateness lateness_;
+  Time last_arrival_{};
+  Duration last_gap_{};  ///< Before that.
   Duration least_round_trip_ = Duration::max();
   Duration usual_wire_time_{};
   double headroom_ = 1;  ///< The part in use of the most that a path may get for jitter.
 
   std::uint64_t waiting_peers_ = 0;
+  std::uint64_t flights_ = 0;  ///< Counted or not.
   std::uint64_t arrived_bytes_ = 0;
   std::uint64_t arrived_at_collapse_ = 0;
   std::uint64_t charged_bytes_ = 0;
