@@ -20,10 +20,7 @@ std::size_t segment_bytes_for(std::size_t members) {
 }
 
 /// Where both ways take equally long at 10 Gbit/s.
-std::size_t most_whole_bytes(std::size_t members) {
-  if (members == 2) return 240 << 10;
-  return members <= Butterfly::radix ? 72 << 10 : 32 << 10;
-}
+std::size_t most_whole_bytes(std::size_t members) { return members == 2 ? 240 << 10 : 88 << 10; }
 
 using Piece = std::span<std::byte>;
 using Level = Butterfly::Level;

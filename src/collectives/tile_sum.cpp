@@ -15,7 +15,7 @@
 namespace landfall::collectives {
 namespace {
 
-// journal/sums.md has the measurements behind these numbers.
+// journal/sums.md has the reasons for this design.
 constexpr std::size_t most_offered_bytes = 32 << 10;
 constexpr std::size_t segment_bytes = 128 << 10;
 constexpr std::size_t lane_count = 8;
