@@ -37,6 +37,11 @@ ranks. An earlier recovery call (in patches/unshipped-features.patch) agreed amo
 `landfall chaos views --seconds 120`, seeds 1 to 3 at once on 4 cores, with 5, 16 and 5 ranks: 58 views, 727 commits, no violation. Work
 resumed at most 0.07 s after a crash that the parent reported, and 9.2 s after a lost host. That is 7.7 s for the verdict and 1.5 s for the keeper.
 
+With 64 ranks, seed 4 and 90 s: 17 views, no violation, 0.12 s and 9.0 s.
+
+`landfall run -n 512 --min-ranks 500 survivor` on 4 cores, once: the log had the next view 1.2 s after a SIGKILL and 10.2 s after a SIGSTOP, and
+the sum was that of one rank.
+
 The simulator catches seven planted bugs, six of them within 24 seeds and one at seed 528. An eighth, by which a loss does not end the view,
 passes 6,000 seeds, since the keeper then ends it. `Views.EndOnALossWhileTheKeeperIsDown` is for that one.
 

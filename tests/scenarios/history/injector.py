@@ -229,7 +229,12 @@ class Injector:
         self._await_joins(*twins)
         self.job.record_fault("kill", fault.began, fault.victim)
         loser, self.job.current[rank] = sorted(twins, key=lambda twin: twin.header.generation)
-        self._await_eviction(fault, loser)
+        if loser.joined_at or "given to a newer process" not in loser.last_words:
+            self._await_eviction(fault, loser)
+            return
+        # It has lost the rank while it was still joining, and is judged as one that died there.
+        loser.killed_at = now()
+        self.job.record_fault("kill", fault.began, loser)
 
     def close(self, fault: Fault) -> None:
         fault.victim.header.must_close = 1

@@ -55,9 +55,12 @@ void note_taken_along(const Run& run, const Incarnation& process,
 }
 
 /// It surely won if its target was cancelled, and no other cancel had reached that by then.
-bool surely_won(const Cancel& cancel, const std::vector<Cancel>& cancels) {
+bool surely_won(const Cancel& cancel, const std::vector<Cancel>& cancels,
+                const Times& taken_along) {
   const Record& target = *cancel.target;
   if (!target.ended_with(ErrorCode::cancelled)) return false;
+  const auto taken = taken_along.find(&target);
+  if (taken != taken_along.end() && taken->second < cancel.call->called_at) return false;
   const auto is_rival = [&](const Cancel& other) { return reaches(other, target); };
   const auto came_in_time = [&](const Cancel& other) {
     return is_rival(other) && other.call->called_at < target.queued_at;
@@ -83,7 +86,8 @@ void check_cancels(const Run& run, const Incarnation& process, Times& cancelled_
     for (const Cancel& cancel : cancels) {
       if (!reaches(cancel, record)) continue;
       if (!cancel.target->succeeded()) earliest = std::min(earliest, cancel.call->called_at);
-      if (cancel.target < &record && record.completed() && surely_won(cancel, cancels)) {
+      if (cancel.target < &record && record.completed() &&
+          surely_won(cancel, cancels, taken_along)) {
         rule("a cancel that wins takes the later ones", record.failed(),
              {{&process, cancel.target}, {&process, &record}, {&process, cancel.call}});
       }
