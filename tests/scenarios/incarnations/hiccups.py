@@ -109,10 +109,14 @@ def a_close_is_no_loss_when_its_witness_dies(control: bool = False) -> str:
     return "the receive ended with peer_left in all 5 tries"
 
 
-@scenario()
-def a_proxy_hides_no_cut(control: bool = False) -> str:
-    """The link behind a TCP proxy that keeps the caller's port is cut. A receive fails in 10 s."""
-    job = Job(Rank, 3, Router(3)).by_hosts()
+@scenario("with_a_detour", ranks=3)
+@scenario("without_one", ranks=2)
+def a_proxy_hides_no_cut(ranks: int, control: bool = False) -> str:
+    """The link behind a TCP proxy that keeps the caller's port is cut.
+
+    Within 10 s a message goes round it, or the receive fails if there is no third rank.
+    """
+    job = Job(Rank, ranks, Router(ranks)).by_hosts()
     is_cut = threading.Event()
 
     def pump(source: socket.socket, sink: socket.socket) -> None:
@@ -144,9 +148,12 @@ def a_proxy_hides_no_cut(control: bool = False) -> str:
     sleep(5)
     is_cut.set()
     cut_at = now()
+    if ranks > 2:
+        job[1].tell("send 0 5")
     if not (done := job[0].wait("done receive", 40, cut_at)):
         return verdict(False, "the receive is still pending 40 s after the cut")
-    return verdict(done.at - cut_at < 10, f"after {done.at - cut_at:.1f} s: {done.text}")
+    is_right = code_of(done) == ("ok" if ranks > 2 else "peer_lost") and done.at - cut_at < 10
+    return verdict(is_right, f"after {done.at - cut_at:.1f} s: {done.text}")
 
 
 @scenario()
