@@ -33,7 +33,7 @@ OperationId post(std::span<const Buffer> buffers, Callback callback, PostOptions
   const std::string label(options.label);
   landfall_operation operation = 0;
   const landfall_post_options c_options{sizeof c_options, options.priority, label.c_str(),
-                                        &operation};
+                                        &operation,       options.header,   options.at_once};
   require(call(pieces, new Callback(std::move(callback)), &c_options));
   return OperationId{operation};
 }
