@@ -31,3 +31,15 @@ messages in flight, so any pause lowers their rate.
 | `pingpong 4k`, us | 65, 64, 63 | 62, 74, 62 |
 
 Only the third row moved beyond its noise. It loses the eighth of the time for which the control thread may pause.
+
+## What it gains
+
+Two ranks of four cores, at 10 Gbit/s, each run 60,000 tasks of about 100 us, and each task sends a record of 4 KiB. The
+other column hides the same queue behind one that forwards only `push`. Seconds, on the same kind of host:
+
+| | Hidden | Reported |
+|---|---|---|
+| `ThreadPool`, all tasks submitted at the start | 1.79, 1.74, 1.74 | 1.59, 1.57, 1.59 |
+| oneTBB, 64 chains of tasks | 1.85, 1.79, 1.75 | 1.64, 1.66, 1.63 |
+
+It made no clear difference to [StarPU's examples](starpu-mpi.md). OpenMP's gain was not measured.
