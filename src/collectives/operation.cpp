@@ -14,6 +14,11 @@ class Refusal final : public Operation {
  private:
   void begin() override { fail(ErrorCode::invalid_argument, channel().rank(), cause_); }
 
+  /// Another member with the same mistake may have revoked the channel first.
+  void handle_failure(const Completion& done) override {
+    done.error.code == ErrorCode::revoked ? begin() : Operation::handle_failure(done);
+  }
+
   std::string cause_;
 };
 
