@@ -63,6 +63,20 @@ TEST(Fairness, ARecordPassesAnEndlessStreamOfMoreUrgentOnes) {
   EXPECT_TRUE(received.holds(8));
 }
 
+TEST(Fairness, EarlySendersTakeTurnsHoweverFarAheadOneIs) {
+  constexpr std::size_t each = 20;
+  Nodes nodes(3);
+  std::vector<Transfer> sends;
+  for (const Rank sender : {1, 2}) {
+    for (std::size_t i = 0; i < each; ++i) sends.push_back(send(nodes[sender], 0, tag, pattern(8)));
+    ASSERT_TRUE(
+        eventually([&] { return inspect(nodes[0]).peers.at(sender).early_bytes >= each * 640; }));
+  }
+  for (std::size_t i = 0; i < 2 * each; ++i)
+    EXPECT_EQ(receive(nodes[0], Sources::any(), tag, 8).wait().peer, 1 + i % 2);
+  for (const Transfer& sent : sends) EXPECT_THAT(sent.wait(), Succeeded());
+}
+
 /// Rank 1 keeps a slow subscription's early arrivals from ever running out.
 TEST(Fairness, ARefusedSenderGetsItsTurnAtASubscriptionThatAnotherKeepsFull) {
   std::atomic<bool> is_slow = true;

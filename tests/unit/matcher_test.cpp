@@ -1,8 +1,9 @@
-// The Matcher against the plain rule: the oldest receive that takes from the sender, and the oldest
-// arrival that the receive takes.
+// The Matcher against the plain rule: the oldest receive that takes from the sender, and the first
+// arrival in line that the receive takes. A sender that has been served goes to the back.
 
 #include "protocol/messaging/matcher.hpp"
 
+#include <absl/container/flat_hash_map.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -24,7 +25,7 @@ class Matching : public testing::TestWithParam<unsigned> {
   }
   ~Matching() override {
     for (Operation* receive : posted_) matcher_.remove(*receive);
-    for (Arrival* arrival : held_) matcher_.remove(*arrival);
+    while (Arrival* arrival = matcher_.first_arrival_from({})) matcher_.remove(*arrival);
   }
 
   Rank below(Rank limit) { return random_() % limit; }
@@ -50,8 +51,9 @@ class Matching : public testing::TestWithParam<unsigned> {
       return matcher_.add(receive, queue);
     }
     matcher_.erase_if_unused(queue);
-    matcher_.remove(**expected);
+    const Key served = matcher_.remove(**expected)->envelope.key;
     held_.erase(expected);
+    if (--counts_[served] > 0) held_.push_back(&matcher_.find(served)->early.front());
   }
 
   void arrive() {
@@ -64,7 +66,7 @@ class Matching : public testing::TestWithParam<unsigned> {
               expected == posted_.end() ? nullptr : *expected);
     if (queue == nullptr) {
       auto arrival = std::make_unique<Arrival>(Arrival{.envelope = {key}});
-      held_.push_back(arrival.get());
+      if (counts_[key]++ == 0) held_.push_back(arrival.get());
       return matcher_.add(std::move(arrival));
     }
     matcher_.remove(**expected);
@@ -99,7 +101,8 @@ class Matching : public testing::TestWithParam<unsigned> {
   std::vector<Peer> peers_{ranks};
   Matcher matcher_{peers_, 0};
   std::list<Operation*> posted_;
-  std::list<Arrival*> held_;
+  std::list<Arrival*> held_;  ///< The first of each tag from each sender.
+  absl::flat_hash_map<Key, unsigned> counts_;
 };
 
 INSTANTIATE_TEST_SUITE_P(, Matching, testing::Range(0U, 4U));

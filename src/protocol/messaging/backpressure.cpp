@@ -167,9 +167,10 @@ void Backpressure::resume_a_sender(bool is_tick) {
   // tick also resumes one whose earlier messages have moved on, if its next would fit.
   const auto may_resume = [&](const Sender& sender) {
     const Inflow& from = sender.peer->in;
-    return !from.discarding && (budget_.has_plenty_for(from, sender.refused_bytes) ||
-                                (is_tick && from.held_bytes <= sender.held_bytes / 2 &&
-                                 budget_.admits(from, sender.refused_bytes)));
+    return !from.discarding &&
+           (budget_.has_plenty_for(from, sender.refused_bytes, std::max<Rank>(probers_, 1)) ||
+            (is_tick && from.held_bytes <= sender.held_bytes / 2 &&
+             budget_.admits(from, sender.refused_bytes)));
   };
   const auto first = awaiting_resume_.begin();
   const auto end = is_tick ? awaiting_resume_.end() : std::next(first);

@@ -29,9 +29,11 @@ class EarlyBudget {
     return !is_closed_ && bytes <= free_bytes() &&
            (from.held_bytes + bytes) / share_factor <= free_bytes() - bytes;
   }
-  /// Whether a refused peer could send for a good while before it is refused again.
-  [[nodiscard]] bool has_plenty_for(const Inflow& from, std::uint64_t refused_bytes) const {
-    return admits(from, std::max({refused_bytes, from.held_bytes / 2, limit_bytes_ / 8}));
+  /// Whether a refused peer could send for a good while before it is refused again. The peers that
+  /// are `waiting` divide that room, or each in turn would take it all while the others ran dry.
+  [[nodiscard]] bool has_plenty_for(const Inflow& from, std::uint64_t refused_bytes,
+                                    std::uint32_t waiting) const {
+    return admits(from, std::max({refused_bytes, from.held_bytes / 2, limit_bytes_ / 8 / waiting}));
   }
 
   /// While the process is short of memory, it admits nothing more.

@@ -216,20 +216,25 @@ bool Matcher::is_cancelled(const Operation& receive) {
 void Matcher::add(std::unique_ptr<Arrival> arrival) {
   Arrival& held = *arrival.release();  // Its lists own it.
   const Key& key = held.envelope.key;
-  held.order = ++arrivals_;
   held.bucket = &by_source_.find_or_add(key);
   held.tag = &by_tag_.find_or_add(tag_of(key));
   if (held.tag->early.empty()) tags_with_arrivals_.insert(tags_with_arrivals_.end(), *held.tag);
+  if (held.bucket->early.empty()) line_up(held);
   held.bucket->early.push_back(held);
-  held.tag->early.push_back(held);
   peers_[key.peer].in.arrivals.push_back(held);
+}
+
+void Matcher::line_up(Arrival& arrival) {
+  arrival.order = ++arrivals_;
+  arrival.tag->early.push_back(arrival);
 }
 
 std::unique_ptr<Arrival> Matcher::remove(Arrival& arrival) {
   arrival.by_source.unlink();
-  arrival.by_tag.unlink();
   arrival.by_peer.unlink();
   SourceBucket& bucket = *arrival.bucket;
+  if (arrival.by_tag.is_linked() && !bucket.early.empty()) line_up(bucket.early.front());
+  arrival.by_tag.unlink();
   if (bucket.early.empty() || bucket.early.back().envelope.sequence < bucket.withdrawn_from) {
     bucket.withdrawn_from = SourceBucket::none;
   }

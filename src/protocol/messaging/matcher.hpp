@@ -36,6 +36,8 @@ struct TagBucket : TableEntry, ReceiveQueue {
   SortedSet<SetBucket, &SetBucket::by_newest, SetBucket::ByNewest> sets_by_newest;
   /// For each rank, an `order` below which no set takes from it. Only a long search makes this.
   std::unique_ptr<std::uint64_t[]> searched;
+  /// Each sender's first arrival. Its next goes to the back, so senders are served in turn however
+  /// much each has got into the budget.
   List<Arrival, &Arrival::by_tag> early;
   SetHook by_key;
 
@@ -97,15 +99,16 @@ class Matcher {
 
   void add(std::unique_ptr<Arrival> arrival);
   std::unique_ptr<Arrival> remove(Arrival& arrival);
-  /// The oldest arrival that a receive in `queue` would take, or null.
+  /// The first arrival in line that a receive in `queue` would take, or null.
   Arrival* arrival_for(ReceiveQueue& queue);
   [[nodiscard]] bool is_void(const Arrival& arrival) const;
-  /// The oldest arrival on the tag, void or not.
+  /// The first arrival in line on the tag, void or not.
   Arrival* first_arrival_on(const Key& tag);
   /// The same, on the channel's lowest tag from `tag` on that has any.
   Arrival* first_arrival_from(const Key& tag);
 
  private:
+  void line_up(Arrival& arrival);
   using Place = std::pair<const ReceiveQueue*, std::uint64_t>;  ///< With a receive's `order`.
 
   Operation* first_after(ReceiveQueue& queue, std::uint64_t order);
