@@ -97,7 +97,7 @@ class LANDFALL_API ReadyQueue {
   [[nodiscard]] virtual std::size_t backlog() const noexcept { return 0; }
 
   /// How many workers run this queue's jobs, or 0 if it does not say. Under a backlog, more workers
-  /// make the groups shorter.
+  /// make the groups shorter. With two or more, a loaded rank has its workers read messages.
   [[nodiscard]] virtual unsigned worker_count() const noexcept { return 0; }
 
   /// `Node::join` calls it if cores are reserved, with those that are left for the workers.

@@ -7,7 +7,7 @@
 
 #include <cfenv>
 #include <ctime>
-#include <thread>
+#include <limits>
 
 #include "net/progress_thread.hpp"
 
@@ -22,6 +22,10 @@ thread_local const ControlLoop* ControlLoop::this_threads_loop_ = nullptr;
 namespace {
 
 constexpr std::size_t most_notices_in_a_turn = 1024;
+/// A long frame takes a few reads. Anything longer is left to the control thread.
+constexpr int most_turns_on_a_worker = 3;
+/// A send of this priority waits for no group.
+constexpr std::int32_t top_priority = std::numeric_limits<std::int32_t>::max();
 
 /// A progress thread that wakes on a busy core soon after its last turn may have to wait, and the
 /// kernel looks again only at its next tick, milliseconds later. It also looks when the running
@@ -75,7 +79,12 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
                });
              }),
       movers_(setup.config, network_, setup.cores, usage_,
-              [this](Movers::EngineNotice notice) { post_notice(std::move(notice)); }),
+              [this](Movers::EngineNotice notice) {
+                post_notice([this, notice = std::move(notice)](Engine& engine) mutable {
+                  hand_offs_->note_work_without_workers(engine.wall_time());
+                  notice(engine);
+                });
+              }),
       copiers_(movers_.threads(), setup.cores,
                [this](Operation& copied) {
                  post_notice([&copied](Engine& engine) { engine.handle_copied(copied); });
@@ -83,7 +92,8 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       watchdog_(setup.config, shared_, setup.cores, [this](Operation& held) { stand_in(held); }),
       health_(setup.config, network_, shared_, setup.roster, watchdog_,
               [this](HealthLoop::EngineNotice notice) { post_notice(std::move(notice)); }),
-      nice_(getpriority(PRIO_PROCESS, 0)) {
+      nice_(getpriority(PRIO_PROCESS, 0)),
+      is_pinned_(!setup.cores.empty()) {
   memory_shortage::prepare();
   health_.start(setup.cores);
 }
@@ -99,6 +109,7 @@ void ControlLoop::run() {
   }
 
   if (shared_turns_ != nullptr) shared_turns_->end();
+  hand_offs_->end();
   health_.stop();
   network_.stop_listening();
   watchdog_.join();
@@ -115,7 +126,7 @@ void ControlLoop::stand_in(Operation& held) {
   // The control thread is free to go on. The job wakes a worker for those that the held one pushed.
   engine_.ledger().add_job([] {});
   poller_.wake();
-  shared_turns_->unlock();
+  if (!hand_offs_->give_back()) shared_turns_->unlock();
   worker_has_returned_.wait(false);
   worker_has_returned_ = false;
 }
@@ -140,10 +151,35 @@ void ControlLoop::serve() {
       shared_turns_->await_events();
       if (!should_serve()) return;
     }
-    const auto events = poller_.wait(is_idle && shared_turns_ == nullptr);
+    auto events = poller_.wait(is_idle && shared_turns_ == nullptr);
+    for (bool was_taken = is_idle; was_taken && should_hand_off(events);) {
+      was_taken = hand_offs_->offer(queue_, os::ElapsedClock::now(), engine_.deadline());
+      if (!should_serve()) return;
+      events = poller_.wait(false);
+    }
     busy = take_turn(events);
     if (!busy) gather(engine_.wall_time() - idle_since, events.size());
   }
+}
+
+/// A progress thread with a core of its own is in nobody's way.
+bool ControlLoop::should_hand_off(std::span<const epoll_event> events) {
+  return !events.empty() && mailbox_.is_asleep() && shared_turns_ == nullptr && !is_pinned_ &&
+         !is_grouping_ && shared_.copy_watch.is_calm() && queue_.worker_count() > 1 &&
+         hand_offs_->are_wanted(os::ElapsedClock::now());
+}
+
+HandOffs::Result ControlLoop::take_handed_turn() {
+  using enum HandOffs::Result;
+  const bool is_suitable = runs_as_promptly_as(nice_);
+  const LeaderFollowers::Outcome outcome =
+      is_suitable ? take_turn_on_worker() : LeaderFollowers::Outcome{.needs_control_thread = true};
+  if (outcome.was_displaced) return displaced;
+  if (outcome.needs_control_thread) {
+    mailbox_.wake_up();
+    poller_.wake();
+  }
+  return is_suitable ? done : unsuitable;
 }
 
 bool ControlLoop::take_turn(std::span<const epoll_event> events) {
@@ -213,7 +249,9 @@ LeaderFollowers::Outcome ControlLoop::take_turn_on_worker() {
   };
   is_on_worker_ = true;
   try {
-    const bool has_more = take_turn(poller_.wait(false)) || !should_serve() || !fall_asleep();
+    bool has_more = true;
+    for (int n = 0; n < most_turns_on_a_worker && has_more && should_serve(); ++n)
+      has_more = take_turn(poller_.wait(false)) || !should_serve() || !fall_asleep();
     is_on_worker_ = false;
     if (has_more) poller_.wake();
     return {.needs_control_thread = has_more};
@@ -236,14 +274,17 @@ std::unique_ptr<IdleWait> ControlLoop::make_idle_wait() {
 
 void ControlLoop::run_posted() {
   engine_.messaging().run_posts(mailbox_.collect(), [this] { mailbox_.run_next(); });
+  mailbox_.finish_run();
 }
 
 /// A thread that had time to sleep would have nothing to group.
 void ControlLoop::gather(protocol::Duration last_sleep, std::size_t sockets) {
   moderator_.note_backlog(queue_.backlog(), engine_.wall_time());
   const protocol::Duration pause = moderator_.pause(sockets, queue_.worker_count());
-  if (last_sleep > 200us || pause == protocol::Duration::zero()) return;
-  const auto sleep = [pause] { std::this_thread::sleep_for(pause); };
+  const bool is_grouping = last_sleep <= 200us && pause != protocol::Duration::zero();
+  if (is_grouping != is_grouping_) is_grouping_ = is_grouping;
+  if (!is_grouping) return;
+  const auto sleep = [this, pause] { mailbox_.pause(pause); };
   shared_turns_ != nullptr ? shared_turns_->while_pausing(sleep) : sleep();
   moderator_.note_backlog_after_pause(queue_.backlog(), os::ElapsedClock::now());
 }
@@ -266,32 +307,54 @@ void ControlLoop::deliver(Batch batch) {
 void ControlLoop::post(Operation& operation) {
   operation.posted_at = os::ElapsedClock::now();
   const absl::Cleanup prompt = [now = operation.posted_at] { prompt_rescheduling(now); };
+  if (operation.is_inner || operation.at_once || is_own_thread())
+    hand_offs_->note_work_without_workers(operation.posted_at);
   if (operation.kind == Operation::Kind::send) {
     // The collectives and the store know whether they wait for a confirmation, and have said so.
     if (operation.alarm == nullptr && !operation.is_inner)
       operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
-    if (!operation.awaits_buffer && mailbox_.is_asleep() && send_express(operation)) return;
+    if (may_write_itself(operation) && send_express(operation)) return;
   }
   operation.engine = &engine_;
   operation.action = [](Operation& posted) {
     abort_on_exception([&] { posted.engine->post(posted); });
   };
-  post(&operation, operation.kind == Operation::Kind::receive);
+  if (operation.kind == Operation::Kind::receive) return post(&operation, true);
+  if (operation.kind != Operation::Kind::send) return post_command(&operation);
+  const Rank peer = operation.peer();
+  const bool is_urgent = operation.priority == top_priority;
+  post(&operation, false);
+  mailbox_.note_send_to(peer);
+  if (is_urgent && is_grouping_) mailbox_.end_pause();
+}
+
+/// Under a backlog, the engine writes sends in groups. So it does those that its own turn posts.
+bool ControlLoop::may_write_itself(const Operation& send) const {
+  if (send.awaits_buffer) return false;
+  return mailbox_.is_asleep() ||
+         (!is_grouping_ && !is_own_thread() && mailbox_.has_nothing_before_a_send_to(send.peer()));
+}
+
+void ControlLoop::post_command(Job* job) {
+  post(job, false);
+  mailbox_.note_command();
 }
 
 void ControlLoop::post(Operation& operation, Operation::Action action) {
   operation.engine = &engine_;
   operation.action = action;
-  post(&operation, false);
+  post_command(&operation);
 }
 
 void ControlLoop::post(Function<void(Engine&)> command) {
-  post(job_for(std::move(command)), false);
+  post_command(job_for(std::move(command)));
 }
 
-void ControlLoop::post(Command& command) {
+void ControlLoop::post(Command& command) { post_command(bind(command)); }
+
+Job* ControlLoop::bind(Command& command) {
   command.engine_ = &engine_;
-  post(&command, false);
+  return &command;
 }
 
 void ControlLoop::post(Job* job, bool can_wait) {
@@ -307,7 +370,7 @@ bool ControlLoop::send_express(Operation& send) {
   abort_on_exception([&] {
     if (!peer.lane.write(frame)) return;
     slot->recall->peer = &peer;
-    post(*slot->recall.release());
+    post(bind(*slot->recall.release()), false);
   });
   peer.lane.note_written(os::ElapsedClock::now());
   return true;

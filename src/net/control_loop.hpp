@@ -7,6 +7,7 @@
 #include "memory/pages.hpp"
 #include "net/copiers.hpp"
 #include "net/express_slots.hpp"
+#include "net/hand_offs.hpp"
 #include "net/health_loop.hpp"
 #include "net/leader_followers.hpp"
 #include "net/mailbox.hpp"
@@ -100,6 +101,8 @@ class ControlLoop final : public protocol::EngineHost {
   /// Returns true if another turn is due now.
   bool take_turn(std::span<const epoll_event> events);
   LeaderFollowers::Outcome take_turn_on_worker();
+  bool should_hand_off(std::span<const epoll_event> events);
+  HandOffs::Result take_handed_turn();
   void answer_memory_shortage();
   void cover_for_late_workers();
   /// Sets the timer, unless posts have come in and the loop must not block.
@@ -113,6 +116,10 @@ class ControlLoop final : public protocol::EngineHost {
   template <typename Work>
   void post_notice(Work work);
   void post(Job* job, bool can_wait);
+  /// No later send overtakes it.
+  void post_command(Job* job);
+  Job* bind(Command& command);
+  [[nodiscard]] bool may_write_itself(const protocol::Operation& send) const;
   void gather(protocol::Duration last_sleep, std::size_t sockets);
   void run_after_end();
 
@@ -139,8 +146,12 @@ class ControlLoop final : public protocol::EngineHost {
   protocol::Time next_reserve_at_ = protocol::never;
   bool is_relieved_ = false;
   alignas(64) std::atomic<bool> has_slow_fault_{false};
+  std::atomic<bool> is_grouping_{false};
 
   const int nice_;
+  const bool is_pinned_;
+  std::shared_ptr<HandOffs> hand_offs_ =
+      std::make_shared<HandOffs>(poller_, [this] { return take_handed_turn(); });
   std::once_flag group_made_;
   std::shared_ptr<LeaderFollowers> group_;   ///< Made for the first idle wait.
   LeaderFollowers* shared_turns_ = nullptr;  ///< The same, once a turn has heard of it.

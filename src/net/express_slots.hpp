@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <memory>
@@ -44,7 +45,7 @@ class ExpressSlots {
       slots_[i].space = &spaces_[i];
       slots_[i].recall = std::make_unique<LaneRecall>();
     }
-    spaces_[0].fill({});
+    std::fill_n(spaces_[0].begin(), warm_bytes, std::byte{});
   }
 
   /// Null if all are in use. The send then goes by way of the engine.
@@ -61,6 +62,8 @@ class ExpressSlots {
 
  private:
   static constexpr std::size_t count = 32;
+  /// The rest takes memory only once a larger message has needed it.
+  static constexpr std::size_t warm_bytes = 16 << 10;
 
   std::unique_ptr<protocol::ExpressLane::Space[]> spaces_ =
       std::make_unique_for_overwrite<protocol::ExpressLane::Space[]>(count);

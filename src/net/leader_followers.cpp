@@ -1,8 +1,5 @@
 #include "net/leader_followers.hpp"
 
-#include <sched.h>
-#include <sys/resource.h>
-
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
@@ -111,7 +108,7 @@ bool LeaderFollowers::Sleeper::wake() {
 void LeaderFollowers::Sleeper::sleep() {
   if (is_woken_.exchange(false)) return;
   const sigset_t signals = block_signals();
-  const bool follows = may_lead_ && group_.may_lead_on_this_thread();
+  const bool follows = may_lead_ && runs_as_promptly_as(group_.control_nice_);
   this_threads_sleeper = this;
   should_follow_ = follows;
   for (bool has_work = false; !is_woken_;) {
@@ -125,10 +122,6 @@ void LeaderFollowers::Sleeper::sleep() {
   this_threads_sleeper = nullptr;
   if (follows) group_.leave(*this);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
-}
-
-bool LeaderFollowers::may_lead_on_this_thread() const {
-  return sched_getscheduler(0) != SCHED_IDLE && getpriority(PRIO_PROCESS, 0) <= control_nice_;
 }
 
 bool LeaderFollowers::follow(Sleeper& worker) {

@@ -76,7 +76,6 @@ class LeaderFollowers {
  private:
   void rest(bool is_pausing);
   void resume(bool leader_is_stuck);
-  [[nodiscard]] bool may_lead_on_this_thread() const;
   /// Returns true if the worker leads, and posts have been waiting for the end of a pause.
   bool follow(Sleeper& worker);
   void lead(Sleeper& worker);

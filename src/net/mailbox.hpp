@@ -1,6 +1,11 @@
 #pragma once
 
+#include <semaphore.h>
+
+#include <algorithm>
+#include <array>
 #include <atomic>
+#include <chrono>
 #include <cstdint>
 
 #include "landfall/job_stack.hpp"
@@ -11,7 +16,7 @@ namespace landfall::net {
 /// Carries work from any thread to the control loop, without a lock, and wakes it only if needed.
 class Mailbox {
  public:
-  explicit Mailbox(Poller& poller) : poller_(poller) {}
+  explicit Mailbox(Poller& poller) : poller_(poller) { sem_init(&pause_ended_, 0, 0); }
 
   // For posting threads.
 
@@ -29,8 +34,20 @@ class Mailbox {
     return wake();
   }
 
+  /// Follows the post of a job that no later send to that peer may overtake, or to any peer.
+  void note_send_to(Rank peer) { mark(last_sends_[peer % last_sends_.size()]); }
+  void note_command() { mark(last_command_); }
+
+  /// Ends the loop's present pause, or its next.
+  void end_pause() { sem_post(&pause_ended_); }
+
   /// Whether every job that could not wait has been run.
   [[nodiscard]] bool is_asleep() const { return state_.load() >= State::asleep; }
+  /// Whether the commands, and the sends to that peer, have all been run.
+  [[nodiscard]] bool has_nothing_before_a_send_to(Rank peer) const {
+    return emptied_.load() >
+           std::max(last_command_.load(), last_sends_[peer % last_sends_.size()].load());
+  }
 
   // For the loop.
 
@@ -43,12 +60,26 @@ class Mailbox {
            state_.compare_exchange_strong(state,
                                           jobs_may_wait ? State::sound_asleep : State::asleep);
   }
+  /// Sleeps through any posts, unless one comes with an `end_pause`.
+  void pause(std::chrono::nanoseconds longest) {
+    const std::int64_t end = (std::chrono::steady_clock::now() + longest).time_since_epoch() /
+                             std::chrono::nanoseconds(1);
+    const timespec deadline{.tv_sec = end / std::nano::den, .tv_nsec = end % std::nano::den};
+    sem_clockwait(&pause_ended_, CLOCK_MONOTONIC, &deadline);
+    while (sem_trywait(&pause_ended_) == 0) {
+    }
+  }
   void wake_up() { state_.store(State::awake); }
   void end() { state_.store(State::ended); }
   /// Returns how many jobs wait for `run_next`.
   std::size_t collect() {
+    collections_.store(collections_.load(std::memory_order_relaxed) + 1);
     collected_.append(jobs_.take());
     return collected_.size();
+  }
+  /// Follows a `collect` and the calls of `run_next`.
+  void finish_run() {
+    if (collected_.empty()) emptied_.store(collections_.load(), std::memory_order_release);
   }
   void run_next() { collected_.pop()->run(); }
   /// Runs the oldest notices, up to `most`.
@@ -69,6 +100,14 @@ class Mailbox {
   /// Or the next record would wait behind all of them.
   static constexpr unsigned max_left_waiting = 32;
 
+  /// The next collection is sure to find a job that was posted before this.
+  void mark(std::atomic<std::uint64_t>& last) {
+    const std::uint64_t now = collections_.load();
+    std::uint64_t old = last.load();
+    while (old < now && !last.compare_exchange_weak(old, now)) {
+    }
+  }
+
   bool wake() {
     State state = state_.load();
     while (state != State::awake && state != State::ended) {
@@ -84,9 +123,14 @@ class Mailbox {
   Batch collected_;
   Batch collected_notices_;
   JobStack notices_;
+  sem_t pause_ended_{};
   alignas(64) JobStack jobs_;
   std::atomic<State> state_{State::awake};
   std::atomic<unsigned> left_waiting_{0};
+  alignas(64) std::atomic<std::uint64_t> collections_{0};
+  std::atomic<std::uint64_t> emptied_{0};  ///< The last collection whose jobs have all been run.
+  alignas(64) std::atomic<std::uint64_t> last_command_{0};
+  std::array<std::atomic<std::uint64_t>, 64> last_sends_{};  ///< Peers share these.
 };
 
 }  // namespace landfall::net

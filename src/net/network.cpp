@@ -141,7 +141,7 @@ class Network::TcpSocket final : public protocol::Socket {
  private:
   // What the kernel has taken cannot be overtaken. It also goes on sending it for a process that is
   // stopped, which passes for life. Grants keep chunks to what the link moves in a moment.
-  static constexpr std::size_t most_unsent_record_bytes = 128 << 10;
+  static constexpr std::size_t most_unsent_record_bytes = wire::max_eager_bytes;
   static constexpr std::size_t most_unsent_chunk_bytes = 2 << 20;
 
   void change_to_bbr() {

@@ -98,6 +98,10 @@ void take_role(protocol::LoopIndex loop, const Placement& cores) {
                                                  : "lf-control");
 }
 
+bool runs_as_promptly_as(int nice) {
+  return sched_getscheduler(0) != SCHED_IDLE && getpriority(PRIO_PROCESS, 0) <= nice;
+}
+
 void leave_role() {
   if (std::exchange(is_pinned, false)) os::confine_this_thread(this_threads_first_cores);
   pthread_setname_np(pthread_self(), "lf-spare");

@@ -28,6 +28,8 @@ void abort_on_exception(const auto& work) noexcept {
 
 /// Makes the calling thread as deaf to signals as a progress thread. Returns its earlier mask.
 sigset_t block_signals();
+/// Whether the calling thread gets its core back as soon as a progress thread of that nice value.
+bool runs_as_promptly_as(int nice);
 
 /// Starts a thread that is deaf to signals, traps on no arithmetic, and may use all of the rank's
 /// cores. An exception from `body` aborts the process.

@@ -9,6 +9,8 @@
 #include "protocol/base/incarnation.hpp"
 #include "protocol/messaging/flows.hpp"
 #include "protocol/session/express_lane.hpp"
+#include "protocol/session/pacer.hpp"
+#include "protocol/session/read_buffers.hpp"
 #include "protocol/session/sequencer.hpp"
 #include "protocol/session/stream_stall.hpp"
 #include "protocol/session/tail_probe.hpp"
@@ -22,7 +24,13 @@ struct Link : Connection {
   Link(Peer& its_peer, Connection&& connection)
       : Connection(std::move(connection)), peer(its_peer) {}
 
+  /// Of the frame that is under way.
+  [[nodiscard]] std::size_t unfinished_bytes() const {
+    return partial_bytes_read() + long_frame.bytes.size();
+  }
+
   Peer& peer;
+  ReadBuffers::Unfinished long_frame;
   bool was_dialled = false;
   bool sync_sent = false;
   bool synced = false;  ///< The peer has said where its stream stands.
@@ -55,6 +63,7 @@ struct Link : Connection {
   std::size_t held_confirms = 0;
   Time held_until = never;  ///< While confirmations wait for a ride.
   TailProbe tail_probe;
+  Pacer pacer;
 
   ListHook linked;
   ListHook active;

@@ -43,13 +43,10 @@ enum class FrameType : std::uint8_t {
   chunk,
 };
 
-inline constexpr std::size_t max_eager_bytes = 128 << 10;
-inline constexpr std::size_t max_head_bytes = 32 * max_eager_bytes;
+inline constexpr std::size_t max_eager_bytes = 256 << 10;
+inline constexpr std::size_t max_head_bytes = 16 * max_eager_bytes;
 inline constexpr std::size_t max_chunk_bytes = 512 << 10;
 inline constexpr std::size_t max_reason_bytes = 256;
-
-/// Which heads a receiver lets a sender push.
-enum class Invitation : std::uint8_t { none, short_blocks, any };
 
 /// The one header that every frame has.
 struct Frame {

@@ -216,7 +216,8 @@ TEST(MidSizedMessages, GoAtOnceUntilTheyOutrunTheirShare) {
     return held;
   };
   EXPECT_EQ(held_after_sending(1), 1U);
-  EXPECT_EQ(held_after_sending(40), 2U);
+  // An invited sender has 1 MiB, and the first 8 KiB of each message are free.
+  EXPECT_EQ(held_after_sending(40), mib / (size - 8 * kib));
   EXPECT_EQ(held_after_sending(1), 1U);
 }
 

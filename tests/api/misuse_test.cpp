@@ -197,7 +197,7 @@ TEST(BadOptions, AreRefusedByName) {
       {"rank", {.rank = 1, .size = 1}},
       {"size", {.size = 0}},
       {std::to_string(max_ranks), {.size = max_ranks + 1}},
-      {"eager", {.eager_bytes = 128 * kib + 1}},
+      {"eager", {.eager_bytes = 256 * kib + 1}},
       {"threads", {.progress_threads = 1}},
       {"threads", {.progress_threads = 17}},
       {"cpuset", {.progress_cores = {CPU_SETSIZE - 1}}},

@@ -58,7 +58,7 @@ class Order : protected Blocks, public OnEveryRoute {
   [[nodiscard]] std::vector<std::size_t> mixed_sizes() const {
     std::mt19937 random(1);
     const std::array<std::size_t, 8> choices{
-        size_, 0, 1, 4 * kib, 32 * kib, 32 * kib + 1, 128 * kib, 128 * kib + 1};
+        size_, 0, 1, 4 * kib, 32 * kib, 32 * kib + 1, 256 * kib, 256 * kib + 1};
     std::vector<std::size_t> sizes(150);
     for (auto& size : sizes) size = choices.at(random() % choices.size());
     return sizes;

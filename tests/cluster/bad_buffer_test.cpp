@@ -254,7 +254,7 @@ TEST_P(HeadBuffer, ThatIsSlowHoldsUpOnlyItsOwnTransfer) {
 
 INSTANTIATE_TEST_SUITE_P(Pushed, HeadBuffer,
                          testing::Combine(testing::Values(sender, receiver),
-                                          testing::Values(200 * kib, mib), testing::Bool()));
+                                          testing::Values(300 * kib, mib), testing::Bool()));
 
 }  // namespace
 }  // namespace landfall::test

@@ -10,7 +10,6 @@
 namespace landfall::test {
 namespace {
 
-/// Too large for its posting thread to write itself.
 constexpr std::size_t record_bytes = 20 * kib;
 constexpr Tag special = 100;
 constexpr Rank culprit = 0;
@@ -35,8 +34,12 @@ class SlowRecord {
         bytes_(map(side == Side::sender ? pattern(record_bytes, on) : Bytes(record_bytes))),
         page_(bytes_.data()),
         transfer_({}, [&](Bytes&, Callback callback) {
-          return side == Side::sender ? node.send(peer, on, bytes_, std::move(callback))
-                                      : node.receive(peer, on, bytes_, std::move(callback));
+          if (side == Side::receiver) return node.receive(peer, on, bytes_, std::move(callback));
+          // A post may copy its own buffer, and would then be the one to wait.
+          const OperationId id =
+              node.send(peer, on, {}, std::move(callback), {.buffer_follows = true});
+          node.supply_buffer(id, std::array{ConstBuffer(bytes_)});
+          return id;
         }) {}
   SlowRecord(const SlowRecord&) = delete;
   SlowRecord& operator=(const SlowRecord&) = delete;

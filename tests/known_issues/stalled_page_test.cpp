@@ -20,7 +20,11 @@ class StalledPage : public testing::Test {
   static Transfer post(const Node& node, const LazyMemory& memory, std::size_t size) {
     if (node.rank() == 1) return receive(node, 0, tag + 1, size);
     return {{}, [&](Bytes&, Callback callback) {
-              return node.send(1, tag + 1, memory.bytes().first(size), std::move(callback));
+              // A post may copy its own buffer, and would then be the one to wait.
+              const OperationId id =
+                  node.send(1, tag + 1, {}, std::move(callback), {.buffer_follows = true});
+              node.supply_buffer(id, std::array{ConstBuffer(memory.bytes().first(size))});
+              return id;
             }};
   }
 };

@@ -22,12 +22,28 @@ TEST(EagerAllowance, ShrinksAsTheReceiverGetsCrowded) {
   EXPECT_FALSE(at_a_receiver_with(511).allows(32 * kib + 1));
 }
 
+TEST(EagerAllowance, GrowsWithAnInvitation) {
+  EagerAllowance allowance;
+  allowance.set_share(EagerAllowance::share_among(511), 1024 * kib);
+  for (int block = 0; block < 4; ++block) {
+    EXPECT_TRUE(allowance.allows(256 * kib));
+    allowance.count(256 * kib, true, +1);
+  }
+  EXPECT_FALSE(allowance.allows(256 * kib));
+}
+
+TEST(EagerAllowance, ChargesEightMoreBytesAsEight) {
+  EagerAllowance allowance = at_a_receiver_with(511);
+  for (int record = 0; record < 4096; ++record) allowance.count(8 * kib + 8, true, +1);
+  EXPECT_TRUE(allowance.allows(8 * kib + 8));
+}
+
 TEST(EagerAllowance, AStreamIsPulledUntilItHasDrained) {
   EagerAllowance allowance = at_a_receiver_with(1);
-  allowance.count(200 * kib, true, +1);
+  allowance.count(216 * kib, true, +1);
   EXPECT_FALSE(allowance.allows(64 * kib));
   allowance.count(64 * kib, false, +1);
-  allowance.count(200 * kib, true, -1);
+  allowance.count(216 * kib, true, -1);
   EXPECT_FALSE(allowance.allows(64 * kib));
   EXPECT_TRUE(allowance.allows(8 * kib));
   allowance.count(64 * kib, false, -1);

@@ -30,7 +30,7 @@ struct Config {
   LogSink log_sink{};
 
   std::uint64_t early_budget_bytes = 64 << 20;
-  std::uint32_t eager_bytes = 128 << 10;
+  std::uint32_t eager_bytes = 256 << 10;
   std::uint32_t max_sockets = 768;
   SocketShares sockets{};  ///< See `divide_sockets`.
   /// For passing on the connections of ranks that cannot reach each other. It is lowered to half of

@@ -12,17 +12,34 @@ namespace landfall::protocol {
 ///
 /// Pulling costs a round trip and four wake-ups, which is more than a mid-sized message's bytes do.
 /// But only pulled bytes keep to the receiver's window, and only they spread over its movers. So
-/// each receiver shares a few megabytes among its connections, for messages that nobody granted.
-/// A sender that outruns its share has a stream, and announces until that has drained.
+/// each receiver shares a few megabytes among its connections, for messages that nobody granted,
+/// and `Invitations` gives more to a few. A sender that outruns its share has a stream, and
+/// announces until that has drained.
 class EagerAllowance {
  public:
+  static constexpr std::uint32_t pool_bytes = 4 << 20;
+  static constexpr std::uint32_t least_share_bytes = 64 << 10;
+
+  /// What a sender may still send at once.
+  struct alignas(8) Room {
+    std::uint32_t left_bytes = 0;
+    std::uint32_t largest_bytes = 0;
+
+    [[nodiscard]] bool allows(std::uint64_t size) const {
+      return size <= largest_bytes && charge_for(size) <= left_bytes;
+    }
+  };
+
   /// Each connection's share, at a node that has this many.
   static std::uint32_t share_among(std::size_t connections) {
     return static_cast<std::uint32_t>(pool_bytes / std::max<std::size_t>(connections, 1));
   }
+  /// The first bytes of every message are free, so that no size costs much more than the last.
+  static std::uint64_t charge_for(std::uint64_t size) { return size - std::min(size, free_bytes); }
 
-  void set_share(std::uint32_t bytes) {
-    share_bytes_ = std::clamp<std::uint32_t>(bytes, least_share_bytes, 2 * wire::max_eager_bytes);
+  void set_share(std::uint32_t bytes, std::uint32_t invited_bytes = 0) {
+    share_bytes_ = std::max(std::clamp(bytes, least_share_bytes, most_uninvited_bytes),
+                            std::min(invited_bytes, pool_bytes));
     window_frames_ =
         std::clamp(bytes / share_bytes_per_frame, FrameWindow::least_limit, most_window_frames);
   }
@@ -30,36 +47,33 @@ class EagerAllowance {
   /// How many messages and probes may be unacknowledged. The receiver keeps a reply for each.
   [[nodiscard]] std::uint32_t window_frames() const { return window_frames_; }
 
-  /// Whether a block may be pushed on top of what is unconfirmed.
+  /// Whether a head may be pushed on top of what is unconfirmed.
   [[nodiscard]] bool is_mostly_unused() const {
-    return announced_ == 0 && eager_bytes_ <= share_bytes_ / 2;
+    return announced_ == 0 && charged_bytes_ <= share_bytes_ / 2;
   }
-  /// The largest message that may go at once.
-  [[nodiscard]] std::uint32_t room_bytes() const {
-    if (announced_ > 0 || eager_bytes_ >= share_bytes_) return always_eager_bytes;
-    return std::clamp<std::uint64_t>(share_bytes_ - eager_bytes_, always_eager_bytes,
-                                     share_bytes_ / 2);
+  [[nodiscard]] Room room() const {
+    const bool is_spent = announced_ > 0 || charged_bytes_ >= share_bytes_;
+    return {is_spent ? 0 : share_bytes_ - charged_bytes_, share_bytes_ / 2};
   }
-  [[nodiscard]] bool allows(std::uint64_t size) const { return size <= room_bytes(); }
+  [[nodiscard]] bool allows(std::uint64_t size) const { return room().allows(size); }
 
   /// Counts a message that was written (+1), or has been confirmed or taken back (-1).
   void count(std::uint64_t size, bool eager, int change) {
-    if (size <= always_eager_bytes) return;
+    if (size <= free_bytes) return;
     if (eager) {
-      eager_bytes_ += change * size;
+      charged_bytes_ += change * charge_for(size);
     } else {
       announced_ += change;
     }
   }
 
  private:
-  static constexpr std::uint64_t always_eager_bytes = 8 << 10;
-  static constexpr std::uint32_t least_share_bytes = 64 << 10;
-  static constexpr std::size_t pool_bytes = 4 << 20;
+  static constexpr std::uint64_t free_bytes = 8 << 10;
+  static constexpr std::uint32_t most_uninvited_bytes = 256 << 10;
   static constexpr std::uint32_t share_bytes_per_frame = 128;
   static constexpr std::uint32_t most_window_frames = 4096;
 
-  std::uint64_t eager_bytes_ = 0;
+  std::uint32_t charged_bytes_ = 0;
   std::uint32_t announced_ = 0;
   std::uint32_t share_bytes_ = least_share_bytes;
   std::uint32_t window_frames_ = most_window_frames;

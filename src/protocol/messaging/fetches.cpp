@@ -7,9 +7,22 @@ namespace landfall::protocol {
 
 /// A sender with a stream of blocks has no round trip to save, and neither has one whose heads wait
 /// for their receives.
-wire::Invitation Fetches::invitation_for(const Peer& peer) {
-  if (peer.in.pulls > 0 || peer.in.early_pushes > 0) return wire::Invitation::none;
+Invitation Fetches::invitation_for(const Peer& peer) {
+  if (peer.in.pulls > 0 || peer.in.early_pushes > 0) return {};
   return invitations_.invitation_for(peer.rank(), context_.wall_time());
+}
+
+void Fetches::note_eager(Peer& peer, std::uint64_t size) {
+  if (size < Invitations::least_block_bytes || peer.in.pulls > 0) return;
+  note_busy(peer);
+  invitations_.note_idle(peer.rank(), context_.wall_time());
+}
+
+void Fetches::note_busy(const Peer& peer) {
+  if (context_.is_self(peer)) return;
+  const auto evicted = invitations_.note_busy(peer.rank(), context_.wall_time());
+  if (evicted && context_.peer(*evicted).in.invitation != Invitation{})
+    context_.sessions.acknowledge(context_.peer(*evicted));
 }
 
 void Fetches::open(Peer& peer, Head* head) {
@@ -43,11 +56,7 @@ void Fetches::handle_push(Peer& peer, const wire::Frame& frame,
 void Fetches::begin(Operation& receive) {
   Peer& peer = context_.peer(receive.peer());
   receive.stage = Operation::Stage::pulling;
-  if (peer.in.pulls++ == 0 && !context_.is_self(peer)) {
-    const auto evicted = invitations_.note_busy(peer.rank(), context_.wall_time());
-    if (evicted && context_.peer(*evicted).in.invitation != wire::Invitation::none)
-      context_.sessions.acknowledge(context_.peer(*evicted));
-  }
+  if (peer.in.pulls++ == 0) note_busy(peer);
 
   if (receive.runs && receive.runs->reserve_packing(receive.size)) {
     receive.storage = std::make_unique_for_overwrite<std::byte[]>(receive.size);

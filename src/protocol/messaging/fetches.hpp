@@ -19,7 +19,9 @@ class Fetches {
   Fetches(const Context& context, EarlyBudget& budget, Deliveries& deliveries)
       : context_(context), budget_(budget), deliveries_(deliveries) {}
 
-  wire::Invitation invitation_for(const Peer& peer);
+  Invitation invitation_for(const Peer& peer);
+  /// A message has come with its payload.
+  void note_eager(Peer& peer, std::uint64_t size);
 
   /// For each announcement, so that the frames which follow go to `head`, or nowhere.
   void open(Peer& peer, Head* head);
@@ -36,6 +38,7 @@ class Fetches {
   void drop_head(Operation& receive);
 
  private:
+  void note_busy(const Peer& peer);
   void pull(Operation& receive, std::uint64_t from, std::uint64_t to);
   /// False if the bytes have neither landed, nor has the head room to hold them.
   bool land_or_hold(Operation& receive, std::span<const std::byte> bytes);

@@ -9,6 +9,7 @@
 #include "protocol/base/table.hpp"
 #include "protocol/messaging/eager_allowance.hpp"
 #include "protocol/messaging/frame_window.hpp"
+#include "protocol/messaging/invitations.hpp"
 
 // The messaging state that belongs to one peer.
 namespace landfall::protocol {
@@ -47,6 +48,11 @@ class ReadyQueues {
     by_priority_.insert(by_priority_.end(), queue);
   }
 
+  [[nodiscard]] bool has_priority_above(std::int32_t priority) const {
+    return (!ordinary_.empty() && priority < 0) ||
+           (!ranked_.empty() && by_priority_.begin()->priority > priority);
+  }
+
   SendQueue& most_urgent() {
     if (ranked_.empty()) return ordinary_.front();
     SendQueue& best = *by_priority_.begin();
@@ -73,11 +79,14 @@ struct Push {
   std::uint32_t written = 0;
   std::uint64_t ends_at = 0;  ///< The stream's count after its latest frame.
   Time began{};
-  wire::Invitation invitation{};
+  bool is_invited = false;
   std::uint32_t limit_bytes = 0;
 };
 
 struct Outflow {
+  /// Of the window, for messages that are more urgent than those which have filled it.
+  static constexpr std::uint32_t headroom = 16;
+
   ReadyQueues ready;
   List<SendQueue, &SendQueue::in_line> parked;       ///< In the order of their probes.
   List<Operation, &Operation::in_flight> in_flight;  ///< In the order written.
@@ -91,9 +100,11 @@ struct Outflow {
   std::uint32_t cancels = 0;
   std::uint32_t copying = 0;  ///< Sends that are `in_copy`.
   std::uint32_t without_buffer = 0;
-  std::uint8_t picks = 0;  ///< Counts the choices of a queue, and wraps.
-  bool refused = false;    ///< Send only what the receiver asks for.
-  bool probed = false;     ///< The receiver reports its new receives to us.
+  std::int32_t usual_priority = 0;  ///< Of the last message that needed no headroom.
+  std::uint16_t pace = 128;         ///< Links keeps it: see `Pacer`.
+  std::uint8_t picks = 0;           ///< Counts the choices of a queue, and wraps.
+  bool refused = false;             ///< Send only what the receiver asks for.
+  bool probed = false;              ///< The receiver reports its new receives to us.
   /// Links sets this on a connection so slow that whole records keep being broken off.
   bool pulls_large = false;
   bool failing = false;  ///< The session is over, and some of its operations have yet to fail.
@@ -105,16 +116,22 @@ struct Outflow {
   [[nodiscard]] bool has_unsent() const {
     return (!ready.empty() || has_parked_output()) && !failing;
   }
-  [[nodiscard]] bool has_messages() const { return has_unsent() && express_credit() > 0; }
+  [[nodiscard]] bool has_messages() const {
+    if (!has_unsent()) return false;
+    return express_credit() > 0 ||
+           (window.count() < usual_limit() + headroom && ready.has_priority_above(usual_priority));
+  }
   [[nodiscard]] bool is_pushing() const { return push.send != nullptr && !failing; }
   [[nodiscard]] bool has_output() const { return has_messages() || is_pushing(); }
   [[nodiscard]] bool may_push() const {
-    return push.invitation != wire::Invitation::none && push.size == 0 && !pulls_large &&
-           allowance.is_mostly_unused();
+    return push.is_invited && push.size == 0 && !pulls_large && allowance.is_mostly_unused();
   }
   /// How many more messages may be written before the peer has acknowledged some.
   [[nodiscard]] std::uint32_t express_credit() const {
-    return allowance.window_frames() - std::min(allowance.window_frames(), window.count());
+    return usual_limit() - std::min(usual_limit(), window.count());
+  }
+  [[nodiscard]] std::uint32_t usual_limit() const {
+    return std::min<std::uint32_t>(pace, allowance.window_frames() - headroom);
   }
   [[nodiscard]] bool is_clear() const { return ready.empty() && parked.empty() && cancels == 0; }
   /// Whether a record that its posting thread wrote now would overtake nothing.
@@ -148,7 +165,7 @@ struct Arrival {
   std::unique_ptr<std::byte[]> payload{};
   std::unique_ptr<Head> head{};
   std::uint64_t posts_ahead = 0;  ///< How many posts the application had made when it came.
-  std::uint64_t order = 0;        ///< Its place among all arrivals.
+  std::uint64_t order = 0;        ///< When it joined its tag's line.
   SourceBucket* bucket = nullptr;
   TagBucket* tag = nullptr;
   ListHook by_source{};
@@ -216,8 +233,8 @@ struct Inflow {
   std::uint32_t pulls = 0;
   std::uint32_t early_pushes = 0;  ///< Arrivals that came with a head.
   std::uint32_t sessions_ended = 0;
-  wire::Invitation invitation{};  ///< As it was last told.
-  bool discarding = false;        ///< Between a refusal and the sender's word that it has rewound.
+  Invitation invitation{};  ///< As it was last told.
+  bool discarding = false;  ///< Between a refusal and the sender's word that it has rewound.
   ListHook awaits_settling;
 };
 

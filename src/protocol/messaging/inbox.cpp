@@ -157,6 +157,7 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
                     .header = user_header_in(frame)};
   switch (frame.type) {
     case FrameType::eager:
+      fetches().note_eager(peer, frame.size);
       return handle_message(peer, envelope, payload);
     case FrameType::announce:
       envelope.is_pushed = frame.extra != 0;

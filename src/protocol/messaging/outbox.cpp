@@ -189,10 +189,20 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
   }
 }
 
+/// One frame costs the least CPU. But a long block that travels alone arrives sooner as a head,
+/// since the receiver copies each of its frames while the next is on the wire.
+EagerAllowance::Room Outbox::room_for(const Peer& peer) const {
+  const bool prefers_a_head = do_blocks_go_alone_ && peer.out.may_push();
+  EagerAllowance::Room room = peer.out.allowance.room();
+  room.largest_bytes =
+      std::min(room.largest_bytes, context_.config.eager_bytes / (prefers_a_head ? 2 : 1));
+  return room;
+}
+
 bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& writer) {
   // A record whose buffer is bad is announced, and then fails at both ends as a tile does.
   send.eager = !send.with_movers && send.bad_buffer == BadBuffer::none &&
-               send.size <= context_.config.eager_bytes && peer.out.allowance.allows(send.size) &&
+               room_for(peer).allows(send.size) &&
                (!peer.out.pulls_large || send.size <= most_eager_bytes_on_a_slow_link);
   if (send.eager)
     send.eager = context_.copies.gather(peer, send, header_of(send, FrameType::eager), writer);
@@ -215,9 +225,11 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
 void Outbox::mark_written(Peer& peer, Operation& send) {
   send.stage = Stage::written;
   send.sequence = peer.stream.sent++;
+  if (peer.out.express_credit() > 0) peer.out.usual_priority = send.priority;
   peer.out.window.add();
   peer.out.in_flight.push_back(send);
   ++in_flight_;
+  if (send.size > context_.config.eager_bytes / 2) do_blocks_go_alone_ = in_flight_ == 1;
   if (send.size <= context_.config.eager_bytes)
     peer.out.allowance.count(send.size, is_unscheduled(send), +1);
 }

@@ -40,6 +40,8 @@ class Outbox {
   /// A connection has lost every frame from `sequence` on.
   void rewind(Peer& peer, std::uint64_t sequence);
   void handle_frame(Peer& peer, const wire::Frame& frame);
+  /// What may go to the peer in one frame.
+  [[nodiscard]] EagerAllowance::Room room_for(const Peer& peer) const;
   Pusher& pusher() { return pusher_; }
 
   // Any thread may use these.
@@ -74,7 +76,8 @@ class Outbox {
   Table<SendQueue> queues_;
   List<SendQueue, &SendQueue::in_line> held_;  ///< While a replacement catches up.
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
-  std::uint64_t in_flight_ = 0;  ///< To all peers.
+  std::uint64_t in_flight_ = 0;      ///< To all peers.
+  bool do_blocks_go_alone_ = false;  ///< The last long one had nothing else in flight.
   Patience patience_;
   Pusher pusher_;
 };

@@ -21,11 +21,9 @@ using Seconds = std::chrono::duration<double>;
 
 std::uint32_t Pusher::reserve(const Peer& peer, const Operation& send) {
   const std::uint32_t limit = std::max(peer.out.push.limit_bytes, least_head_bytes());
-  const bool is_alone = peer.out.push.invitation == wire::Invitation::any;
-  if (!is_alone && send.size > least_head_bytes()) return 0;
   const auto longest =
       std::max<std::uint64_t>(most_heads_in_a_message * least_head_bytes(), 2 * limit);
-  if (send.size == 0 || send.is_in_runs() || send.size > longest) return 0;
+  if (send.size <= least_head_bytes() / 2 || send.is_in_runs() || send.size > longest) return 0;
   // A head only fills an idle link. A whole block also saves the movers' work at both ends.
   const bool is_whole = send.size <= limit;
   if (on_their_way_ >= (is_whole ? most_on_their_way : 1)) return 0;
@@ -91,7 +89,7 @@ void Pusher::handle_acknowledged(Peer& peer) {
 /// The time that the last head took includes any queue, so heads shrink when several senders meet.
 void Pusher::adapt_limit(Peer& peer) {
   constexpr double most_growth = 4;
-  constexpr std::size_t most_heads = wire::max_head_bytes / (2 * wire::max_eager_bytes);
+  constexpr std::size_t most_heads = wire::max_head_bytes / wire::max_eager_bytes;
   Push& push = peer.out.push;
   const std::uint32_t limit = push.limit_bytes;
   if (push.size < least_head_bytes() || !peer.link) return;

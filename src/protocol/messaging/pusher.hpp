@@ -25,12 +25,12 @@ class Pusher {
   /// Forgets the head, written or not.
   void end(Peer& peer);
 
-  [[nodiscard]] std::uint32_t least_head_bytes() const { return 2 * context_.config.eager_bytes; }
+  [[nodiscard]] std::uint32_t least_head_bytes() const { return context_.config.eager_bytes; }
 
  private:
   /// With its header, the largest fills one of the kernel's packets of 64 KiB.
   [[nodiscard]] std::uint32_t frame_bytes() const {
-    return context_.config.eager_bytes * 15 / 32 + 1;
+    return context_.config.eager_bytes * 15 / 64 + 1;
   }
   /// Lays out the head's frames from `offset` up to `end`. False, with nothing added, if that part
   /// of the buffer is bad or would have to be paged in.

@@ -8,6 +8,7 @@
 #include "protocol/base/config.hpp"
 #include "protocol/base/connection.hpp"
 #include "protocol/base/operation.hpp"
+#include "protocol/messaging/eager_allowance.hpp"
 
 namespace landfall::protocol {
 
@@ -18,10 +19,7 @@ namespace landfall::protocol {
 /// heartbeats fail and the connection is replaced.
 class ExpressLane {
  public:
-  /// For a larger message, the engine first asks whether its pages are resident. That takes the
-  /// lock on the address space, which no post may wait for.
-  static constexpr std::uint32_t most_bytes = 16 << 10;
-  using Space = std::array<std::byte, sizeof(wire::Frame) + most_bytes>;
+  using Space = std::array<std::byte, sizeof(wire::Frame) + wire::max_eager_bytes>;
 
   // For posting threads.
 
@@ -31,8 +29,14 @@ class ExpressLane {
            now - written_at_.load(std::memory_order_relaxed) > 3us;
   }
 
+  /// Whether the receiver's share has room. It is advice, so two writers may both take the last.
+  [[nodiscard]] bool has_room_for(std::uint64_t size) const {
+    return room_.load(std::memory_order_relaxed).allows(size);
+  }
+
   /// On success the operation belongs to the engine, and the caller must call `write`.
   bool claim(Operation& send) {
+    const std::uint64_t charge = EagerAllowance::charge_for(send.size);
     std::uintptr_t state = state_.load();
     send.next = newest_in(state);
     detail::hand_over_at(this);
@@ -40,7 +44,11 @@ class ExpressLane {
         (state & free) != 0 &&
         state_.compare_exchange_strong(state, reinterpret_cast<std::uintptr_t>(&send) | writing);
     detail::take_over_at(this);
-    return has_won;
+    if (!has_won) return false;
+    EagerAllowance::Room room = room_.load(std::memory_order_relaxed);
+    room.left_bytes -= std::min<std::uint64_t>(charge, room.left_bytes);
+    room_.store(room, std::memory_order_relaxed);
+    return true;
   }
   /// After a claim, since only that settles their places on the connection.
   std::span<const std::byte> seal(std::span<std::byte> frames) { return connection_->seal(frames); }
@@ -66,8 +74,9 @@ class ExpressLane {
 
   /// The engine may not write to `connection`, or destroy it, until `is_closed`. The lane closes
   /// by itself after `credit` records.
-  void lend(Connection& connection, std::uint32_t credit) {
+  void lend(Connection& connection, std::uint32_t credit, EagerAllowance::Room room) {
     credit_ = credit;
+    room_.store(room, std::memory_order_relaxed);
     connection_ = &connection;
     detail::hand_over_at(this);
     state_.store(free);
@@ -75,6 +84,13 @@ class ExpressLane {
 
   [[nodiscard]] bool is_closed() const { return state_.load(std::memory_order_relaxed) == 0; }
   [[nodiscard]] bool was_used() const { return (state_.load() & ~free) != 0; }
+
+  /// Returns the sends that have used it, oldest first, and leaves it as open as it was.
+  Batch collect() {
+    const std::uintptr_t state = state_.fetch_and(free | writing | recalled);
+    detail::take_over_at(this);
+    return Batch::from_newest(newest_in(state));
+  }
 
   /// Closes the lane unless a writer is in it. Returns the sends that have used it, oldest first.
   Batch recall() {
@@ -98,6 +114,7 @@ class ExpressLane {
 
   std::atomic<std::uintptr_t> state_{0};
   std::atomic<Time> written_at_{};
+  std::atomic<EagerAllowance::Room> room_{};
   Connection* connection_ = nullptr;
   std::uint32_t credit_ = 0;
 };

@@ -33,17 +33,23 @@ bool has_output(const Peer& peer) {
   return !peer.stream.unsent.empty() || (peer.out.has_output() && !peer.leave_sent);
 }
 
+/// No ordinary message, nor its answer, is a reason to keep posting threads from writing.
+bool leaves_the_lane_open(const wire::Frame& frame) {
+  using enum FrameType;
+  return frame.type == eager || frame.type == ack ||
+         (frame.type == confirm && frame.code == ErrorCode::ok);
+}
+
 }  // namespace
 
 Links::Links(Engine& engine)
     : engine_(engine),
       neighbours_(Topology::neighbours_of(engine.config().rank, engine.size(),
                                           engine.config().watched_each_way)),
-      read_buffer_(make_buffer()),
       write_buffer_(make_buffer()) {}
 
 void Links::abandon_turn() {
-  abandoned_buffers_ = {std::exchange(read_buffer_, make_buffer()),
+  abandoned_buffers_ = {read_buffers_.replace_shared(),
                         std::exchange(write_buffer_, make_buffer())};
   dirty_.splice(dirty_.begin(), flushing_);
   if (in_service_ == nullptr) return;
@@ -134,20 +140,22 @@ void Links::mark_all_dirty() {
 void Links::recall(Peer& peer) {
   if (peer.lane.is_closed()) return;
   mark_dirty(peer);
-  Batch sends = peer.lane.recall();
+  adopt(peer, peer.lane.recall());
+  if (peer.lane.is_closed()) peer.abandoned_link.reset();
+}
+
+void Links::adopt(Peer& peer, Batch sends) {
   while (auto* const send = static_cast<Operation*>(sends.pop())) {
     engine_.messaging().adopt(*send);
     peer.link->last_used = engine_.now();
     peer.link->held_until = never;
     peer.link->holding_confirms.unlink();
   }
-  if (peer.lane.is_closed()) peer.abandoned_link.reset();
 }
 
 std::span<const std::byte> Links::claim_lane(Operation& send, ExpressLane::Space& space) {
   ExpressLane& lane = engine_.peer(send.peer()).lane;
-  if (!lane.is_open(send.posted_at)) return {};
-  if (send.size > std::min(ExpressLane::most_bytes, engine_.config().eager_bytes)) return {};
+  if (!lane.is_open(send.posted_at) || !lane.has_room_for(send.size)) return {};
   // The copy comes first, since the send may complete at any moment after the claim.
   wire::FrameWriter writer(space);
   if (!Outbox::lay_out_express(send, writer) || !lane.claim(send)) return {};
@@ -177,10 +185,12 @@ void Links::read(Peer& peer) {
   const Token token = peer.link->token();
   const auto is_gone = [&] { return !peer.link || peer.link->token() != token; };
   std::span<const std::byte> bytes;
-  const std::size_t most = bytes_read_ < bytes_in_a_turn
-                               ? std::min(buffer_bytes, frames_in_a_read * peer.link->frame_bytes)
-                               : bytes_in_a_long_turn;
-  const Moved moved = peer.link->read({read_buffer_.get(), buffer_bytes}, bytes, most);
+  const std::size_t most =
+      bytes_read_ < bytes_in_a_turn
+          ? std::min(ReadBuffers::buffer_bytes, frames_in_a_read * peer.link->frame_bytes)
+          : bytes_in_a_long_turn;
+  const Moved moved = read_buffers_.read(*peer.link, peer.link->long_frame, bytes, most,
+                                         bytes_read_ < bytes_in_a_turn);
   if (moved.error != 0) return break_link(peer, std::generic_category().message(moved.error));
   if (moved.bytes == 0) return;
   more_to_read_ = more_to_read_ || moved.bytes > most / 2;
@@ -190,11 +200,11 @@ void Links::read(Peer& peer) {
   // Whatever was posted before these bytes came is put in place for them, or counted as ahead.
   engine_.host().run_posted();
   if (is_gone()) return;
-  recall(peer);
+  adopt(peer, peer.lane.collect());
   const std::uint64_t received = peer.stream.received;
   const std::span<const std::byte> rest = take_frames(peer, bytes);
   if (is_gone()) return;
-  peer.link->keep(rest);
+  read_buffers_.keep(*peer.link, peer.link->long_frame, rest);
   if (const std::uint64_t frames = peer.stream.received - received; frames > 0)
     peer.link->frame_bytes = (bytes.size() - rest.size()) / frames;
 }
@@ -207,6 +217,7 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
     bytes = bytes.subspan(parsed.length());
 
     bool sound = parsed.status == wire::Parsed::Status::whole;
+    if (!leaves_the_lane_open(parsed.frame)) recall(peer);
     if (sound && wire::is_numbered(parsed.frame.type)) {
       ++peer.stream.received;
       if (!is_self) {
@@ -245,14 +256,16 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   if (link.synced == (frame.type == FrameType::sync)) return false;
   link.awaits_pong = false;
   if (std::exchange(link.partial_bytes, frame.id) < frame.id) link.has_advanced = true;
-  peer.out.allowance.set_share(frame.channel);
-  peer.out.push.invitation = static_cast<wire::Invitation>(frame.extra);
+  peer.out.allowance.set_share(frame.channel, static_cast<std::uint32_t>(frame.tag));
+  peer.out.push.is_invited = frame.extra != 0;
   if (frame.size > stream.acknowledged) {
     if (peer.stall.awaits_arrival() && has_message_before(peer, frame.size))
       peer.stall.note_arrival();
     const bool is_progress = is_progress_up_to(peer, frame.size);
     stream.acknowledge(frame.size);
     engine_.messaging().handle_acknowledged(peer);
+    peer.out.pace =
+        link.pacer.handle_acknowledged(frame.size, peer.out.usual_limit(), engine_.wall_time());
     is_progress ? note_progress(peer) : note_answer(peer);
   }
 
@@ -362,11 +375,16 @@ void Links::flush(Peer& peer) {
   if (!peer.lane.is_closed() && !peer.abandoned_link) return link.await_writable(false);
   int error = link.held_until == never ? link.write() : 0;
   if (error == 0 && (!link.holds_output() || link.held_until != never)) {
-    const bool hold = may_hold_confirms(peer);
+    bool hold = may_hold_confirms(peer);
     if (!std::exchange(link.sync_sent, true)) {
       writer.add(link_frame(peer, FrameType::sync));
     }
     if (link.synced && !link.retiring) write_stream(peer, writer);
+    if (link.synced && link.pacer.wants_ping(peer.out.window.count(), peer.out.usual_limit())) {
+      link.pacer.note_ping(peer.stream.sent, link.socket().round_trip(), engine_.wall_time());
+      link.ping_owed = true;
+      hold = false;
+    }
     write_link_frames(peer, writer);
     if (hold) {
       link.hold(link.seal(writer.bytes()));
@@ -440,9 +458,10 @@ wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
   peer.in.invitation = engine_.inbox().fetches().invitation_for(peer);
   return {.type = type,
           .channel = EagerAllowance::share_among(by_token_.size()),
-          .id = peer.link->partial_bytes_read(),
+          .tag = Tag{peer.in.invitation.share_kib} << 10,
+          .id = peer.link->unfinished_bytes(),
           .size = peer.stream.reported,
-          .extra = static_cast<std::uint32_t>(peer.in.invitation)};
+          .extra = peer.in.invitation.may_push};
 }
 
 void Links::after_write(Peer& peer) {
@@ -465,7 +484,7 @@ void Links::after_write(Peer& peer) {
     mark_retiring(link);
     mark_dirty(peer);
   } else if (engine_.is_undisturbed(peer) && peer.out.allows_express() && peer.lane.is_closed()) {
-    peer.lane.lend(link, peer.out.express_credit());
+    peer.lane.lend(link, peer.out.express_credit(), engine_.outbox().room_for(peer));
   }
 }
 

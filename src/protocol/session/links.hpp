@@ -65,6 +65,7 @@ class Links {
   [[nodiscard]] bool empty() const { return linked_.empty(); }
 
  private:
+  void adopt(Peer& peer, Batch sends);
   void read(Peer& peer);
   /// Returns what is left: part of a frame, unless the link went away.
   std::span<const std::byte> take_frames(Peer& peer, std::span<const std::byte> bytes);
@@ -108,7 +109,7 @@ class Links {
   std::atomic<bool> a_lane_was_used_{false};
   std::atomic<Time> next_look_{never};  ///< For tails to probe. Posting threads read it.
   bool more_to_read_ = false;
-  std::unique_ptr<std::byte[]> read_buffer_;
+  ReadBuffers read_buffers_;
   std::unique_ptr<std::byte[]> write_buffer_;
   std::array<std::unique_ptr<std::byte[]>, 2> abandoned_buffers_;
 };

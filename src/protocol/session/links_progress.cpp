@@ -67,7 +67,7 @@ void Links::handle_tick() {
 /// Acknowledgements ride on other frames, but one must go before the peer has to ask for it.
 void Links::acknowledge_in_time(Peer& peer) {
   // A frame may take seconds to cross, and only this end can say that it is moving.
-  const bool is_under_way = peer.link->got_bytes && peer.link->partial_bytes_read() > 0;
+  const bool is_under_way = peer.link->got_bytes && peer.link->unfinished_bytes() > 0;
   peer.link->ticks_receiving = is_under_way ? peer.link->ticks_receiving + 1 : 0;
   const bool is_owed = peer.stream.reported < peer.stream.received;
   if (time_held(peer.link->unreported_since, is_owed, engine_.now()) <

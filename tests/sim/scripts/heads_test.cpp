@@ -1,4 +1,4 @@
-// Blocks whose first bytes are pushed behind their announcement.
+// Blocks that go unasked: at once, or as a head that is pushed behind their announcement.
 
 #include "tests/sim/scripts/script.hpp"
 
@@ -63,6 +63,32 @@ TEST(Heads, ComeFromWhoeverSentABlockLatelyAmongManyConnections) {
   }
 }
 
+TEST(Blocks, OfAHaloNeedNoGrantThoughFourComeAtOnceFromEachSide) {
+  Script script({.size = 3});
+  for (const Rank side : {1, 2}) {
+    script.run_until_done(script.transfer(side, 0, whole_bytes).send);
+    script.swallow_tiles(side, 0, 200ms);
+  }
+  script.run_for(50ms);
+  std::vector<Transfer> transfers;
+  for (Tag tag = 0; tag < 8; ++tag)
+    transfers.push_back(script.transfer(1 + tag % 2, 0, head_bytes, tag));
+  script.run_for(50ms);
+  EXPECT_THAT(transfers, Each(Arrived()));
+}
+
+TEST(Blocks, OfAnIncastArePulledOnceItIsSeen) {
+  Script script({.size = 7, .physics = {.bytes_per_second = 10'000'000'000}});
+  for (const Rank sender : ranks(1, 7)) connect(script, sender, 0);
+  std::vector<Transfer> transfers;
+  for (const Rank sender : ranks(1, 7))
+    transfers.push_back(script.transfer(sender, 0, whole_bytes));
+  for (const Transfer& transfer : transfers) script.run_until_done(transfer.send);
+  const auto last = std::ranges::max_element(
+      transfers, {}, [](const Transfer& transfer) { return transfer.send.result.ready_at; });
+  EXPECT_FALSE(is_pushed_whole(script, 1 + (last - transfers.begin()), 0));
+}
+
 TEST(Heads, GrowToCoverALongPath) {
   Script script({.physics = {.latency = 2ms, .socket_bytes = 8 << 20}});
   connect(script, 0, 1);
@@ -76,11 +102,11 @@ TEST(Heads, AreHeldOneAtATimeForAReceiverThatPostsLate) {
   connect(script, 0, 1);
   std::vector<const Record*> sends;
   for (Tag tag = 0; tag < 8; ++tag) {
-    sends.push_back(&script.send(0, 1, whole_bytes, tag));
+    sends.push_back(&script.send(0, 1, tile_bytes, tag));
     script.run_for(10ms);
   }
-  EXPECT_EQ(early_bytes(script, 1) / whole_bytes, 1U);
-  for (Tag tag = 0; tag < 8; ++tag) script.receive(1, 0, whole_bytes, tag);
+  EXPECT_EQ(early_bytes(script, 1) / head_bytes, 1U);
+  for (Tag tag = 0; tag < 8; ++tag) script.receive(1, 0, tile_bytes, tag);
   script.run_for(100ms);
   EXPECT_THAT(sends, Each(Pointee(Succeeded())));
   EXPECT_EQ(early_bytes(script, 1), 0U);
@@ -91,12 +117,14 @@ TEST(Heads, ThatFindTheBudgetFullArePulledLater) {
   for (const std::uint64_t budget_bytes : {0, 4000}) {
     Script script({.config = {.early_budget_bytes = budget_bytes}});
     connect(script, 0, 1);
-    const Record& send = script.send(0, 1, whole_bytes);
-    script.run_for(50ms);
-    EXPECT_LE(early_bytes(script, 1), budget_bytes);
-    const Transfer transfer{send, script.receive(1, 0, whole_bytes)};
-    script.run_for(50ms);
-    EXPECT_THAT(transfer, Arrived());
+    for (const std::uint64_t bytes : {tile_bytes, whole_bytes}) {
+      const Record& send = script.send(0, 1, bytes);
+      script.run_for(50ms);
+      EXPECT_LE(early_bytes(script, 1), budget_bytes);
+      const Transfer transfer{send, script.receive(1, 0, bytes)};
+      script.run_for(50ms);
+      EXPECT_THAT(transfer, Arrived());
+    }
   }
 }
 

@@ -66,7 +66,9 @@ void Process::take_turn(const Loop::Events& events) {
 void Process::run_posted() {
   auto commands = std::exchange(mailbox_, {});
   auto next = commands.begin();
+  runs_posts_ = true;
   engine_.messaging().run_posts(commands.size(), [&] { (*next++)(engine_); });
+  runs_posts_ = false;
   mailbox_.insert(mailbox_.begin(), std::move_iterator(next), std::move_iterator(commands.end()));
 }
 
@@ -96,7 +98,9 @@ void Process::post(Operation& operation) {
   operation.posted_at = world_.now();
   if (operation.kind == Operation::Kind::send) {
     operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
-    if (sleep_ != Sleep::awake && send_express(operation)) return;
+    // Callbacks run inside a turn here, so they stand for workers that post during one.
+    const bool is_first = sleep_ != Sleep::awake || (mailbox_.empty() && !runs_posts_);
+    if (is_first && send_express(operation)) return;
   }
   const auto command = [&operation](Engine& engine) { engine.post(operation); };
   if (operation.kind == Operation::Kind::receive && sleep_ == Sleep::sound_asleep) {
@@ -107,7 +111,7 @@ void Process::post(Operation& operation) {
 }
 
 bool Process::send_express(Operation& send) {
-  protocol::ExpressLane::Space space;
+  static thread_local protocol::ExpressLane::Space space;
   protocol::Peer& peer = engine_.peer(send.peer());
   const auto claimed = engine_.claim_express_lane(send, space);
   if (claimed.empty()) return false;

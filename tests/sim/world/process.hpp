@@ -75,6 +75,7 @@ class Process final : public protocol::EngineHost {
   std::vector<Function<void()>> on_waking_;
   Sleep sleep_ = Sleep::awake;
   unsigned stalled_writers_ = 0;
+  bool runs_posts_ = false;
   bool accepting_ = true;
   bool paused_ = false;
   bool ended_ = false;

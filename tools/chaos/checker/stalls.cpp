@@ -12,7 +12,7 @@ namespace landfall::chaos {
 namespace {
 
 /// Larger than any record of the workload.
-constexpr std::uint32_t tile_bytes = 128 << 10;
+constexpr std::uint32_t tile_bytes = 256 << 10;
 /// No process of the workload announces a message of this size before it sends it.
 constexpr std::uint32_t one_step_bytes = 1 << 10;
 /// For the round trips that follow progress, when a full budget has made it announce one after all.

@@ -11,7 +11,7 @@ namespace landfall::chaos {
 namespace {
 
 constexpr std::uint32_t largest_copy_bytes = 4 << 10;
-constexpr std::uint32_t largest_record_bytes = 128 << 10;
+constexpr std::uint32_t largest_record_bytes = 256 << 10;
 
 Rank destination_of(const Operation& send) { return std::countr_zero(send.peers); }
 

@@ -1,0 +1,90 @@
+#include "net/hand_offs.hpp"
+
+#include <algorithm>
+#include <ctime>
+#include <system_error>
+
+#include "net/progress_thread.hpp"
+#include "os/elapsed_clock.hpp"
+
+namespace landfall::net {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr protocol::Token events_token = 1;
+/// With the turn itself, a message is read within a millisecond.
+constexpr protocol::Duration longest_wait = 800us;
+/// A few of a solver's steps.
+constexpr protocol::Duration weighing_time = 10ms;
+
+protocol::Duration cpu_time_of_process() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
+/// A process that uses less than one core has no threads that could get in each other's way.
+bool HandOffs::are_wanted(protocol::Time now) {
+  if (!are_possible_ || now < none_until_.load() || is_queued_) return false;
+  if (now - weighed_at_ >= weighing_time) {
+    const protocol::Duration cpu_time = cpu_time_of_process();
+    is_loaded_ = cpu_time - std::exchange(cpu_time_, cpu_time) > now - weighed_at_;
+    weighed_at_ = now;
+  }
+  return is_loaded_;
+}
+
+bool HandOffs::prepare() {
+  try {
+    own_.emplace().watch(events_.descriptor(), events_token, 0, true);
+  } catch (const std::system_error&) {
+    own_.reset();  // The process is short of descriptors, and sockets need them more.
+    are_possible_ = false;
+  }
+  return are_possible_;
+}
+
+bool HandOffs::offer(ReadyQueue& queue, protocol::Time now, protocol::Time deadline) {
+  if (!own_ && !prepare()) return false;
+  deadline = std::min(deadline, now + longest_wait);
+  is_queued_ = true;
+  turn_ = Turn::offered;
+  queue.push(Batch(Job::from([self = shared_from_this()] { self->run_job(); })));
+  do {
+    now = os::ElapsedClock::now();
+    Turn turn = Turn::offered;
+    if (now >= deadline && turn_.compare_exchange_strong(turn, Turn::kept)) return false;
+    if (now < deadline && turn_ == Turn::offered) own_->wake_by(deadline, now);
+  } while (own_->wait(true).empty());
+  turn_.wait(Turn::taken);
+  return true;
+}
+
+void HandOffs::run_job() {
+  is_queued_ = false;
+  Turn turn = Turn::offered;
+  if (!turn_.compare_exchange_strong(turn, Turn::taken)) return;
+  // A signal handler must not stop a thread that has the engine.
+  const sigset_t signals = block_signals();
+  abort_on_exception([this] {
+    const Result result = take_turn_();
+    if (result == Result::displaced) return;
+    if (result == Result::unsuitable) are_possible_ = false;
+    give_back();
+  });
+  pthread_sigmask(SIG_SETMASK, &signals, nullptr);
+}
+
+/// The control thread sleeps on until the next event, or wakes for one that waits already.
+bool HandOffs::give_back() {
+  if (turn_ != Turn::taken) return false;
+  own_->watch(events_.descriptor(), events_token, EPOLLIN | EPOLLONESHOT, false);
+  turn_ = Turn::kept;
+  turn_.notify_one();
+  return true;
+}
+
+}  // namespace landfall::net
