@@ -45,6 +45,8 @@ struct LinkActivity {
   std::uint64_t bytes = 0;          ///< That TCP has had acknowledged.
   std::uint64_t segments = 0;
   std::uint64_t retransmissions = 0;
+  Rank relay = 0;  ///< If it has a detour.
+  std::uint32_t is_detour = 0;
 };
 
 /// A send or receive that has completed. Times are nanoseconds since 1970 on the rank's host, and 0

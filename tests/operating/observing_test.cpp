@@ -47,6 +47,32 @@ TEST(Top, NamesTheRankThatTheOtherWaitsFor) {
   EXPECT_GT(top["busy_links"][0]["bytes_per_second"], 0);
 }
 
+TEST(Top, NamesADeadLinkAndItsRelay) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  job.start([&](Node& node) {
+    job.mark("joined");
+    job.await("fault");
+    for (std::size_t size = 100; size > 0 && node.rank() < 2; job.mark("passed")) {
+      if (node.rank() == 1) {
+        size = receive(node, 0, 7, size).wait().size;
+        continue;
+      }
+      std::this_thread::sleep_for(20ms);
+      if (job.count("seen") > 0) size = 0;
+      ASSERT_THAT(send(node, 1, 7, pattern(size)).wait(), Succeeded());
+    }
+    job.meet("done", 3);
+  });
+  job.await("joined", 3);
+  job.cut_both_ways({0}, {1});
+  job.await("passed");
+  const json top = json::parse(job.run_on(
+      2, {LANDFALL_COMMAND, "top", "--once", "--json", "--timeout=30", job.processes().job_dir()}));
+  job.mark("seen");
+  EXPECT_EQ(top["detours"][0], json({{"from", 0}, {"to", 1}, {"relay", 2}})) << top;
+  EXPECT_THAT(top["summary"].get<std::string>(), HasSubstr("through rank 2"));
+}
+
 json trace_of(Scenario& job, launch::Command words) {
   const TemporaryFolder folder;
   words.insert(words.begin(), {"trace", "-o", folder.path() / "trace"});

@@ -67,6 +67,10 @@ std::string Sampler::report(Engine& engine) {
   for (const auto& [peer, samples] : awaited_) links[peer].awaited = samples;
   for (auto& [peer, link] : links) {
     link.peer = peer;
+    const protocol::Route route =
+        engine.connector().routes().route_to(peer, engine.peer(peer).member.life);
+    link.relay = route.relay.rank;
+    link.is_detour = route.kind == protocol::Route::Kind::detour ? 1 : 0;
     append(text, link);
   }
   return text;

@@ -35,6 +35,9 @@ void add_rank(Rank rank, const Reading& before, const Reading& after, JobLoad& j
         found != before.links.end() && found->peer == link.peer ? *found : LinkActivity{};
     const auto of_link = [&](auto count) { return growth(earlier, link, count); };
     if (link.peer >= job.size || link.peer == rank) continue;
+    // An idle pair keeps its detour, although its link may have healed long ago.
+    if (link.is_detour != 0 && of_link(&LinkActivity::bytes) > 0)
+      job.detours.push_back({rank, link.peer, link.relay});
     job.links.push_back({.from = rank,
                          .to = link.peer,
                          .awaited = of_link(&LinkActivity::awaited) / samples,

@@ -29,6 +29,13 @@ struct LinkLoad {
   double retransmitted = 0;  ///< The share of segments.
 };
 
+/// Traffic that goes round a dead link.
+struct Detour {
+  Rank from = 0;
+  Rank to = 0;
+  Rank relay = 0;
+};
+
 struct RankLoad {
   Rank rank = 0;
   double waiting = 0;
@@ -46,6 +53,7 @@ struct JobLoad {
   std::vector<Rank> silent_ranks{};
   std::vector<RankLoad> ranks{};  ///< Those whose process gave both readings.
   std::vector<LinkLoad> links{};
+  std::vector<Detour> detours{};
 };
 
 JobLoad load_between(const std::vector<Reading>& before, const std::vector<Reading>& after);

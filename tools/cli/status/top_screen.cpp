@@ -61,6 +61,12 @@ std::string verdict(const JobLoad& job, const Slowness& slow) {
   }
   if (slow.links.size() > most_sentences)
     text += fmt::format("In all, {} links are slow.\n", slow.links.size());
+  for (const Detour& detour : first_of(job.detours, most_sentences)) {
+    text += fmt::format("The link from rank {} to {} is dead: its traffic goes through rank {}.\n",
+                        detour.from, detour.to, detour.relay);
+  }
+  if (job.detours.size() > most_sentences)
+    text += fmt::format("In all, there are {} detours.\n", job.detours.size());
   if (messages_per_second(job) == 0)
     text += "No message has completed. `landfall status` shows what each rank waits for.\n";
   return text.empty() ? "No rank or link is slower than the others.\n" : text;
@@ -118,6 +124,10 @@ Json describe(const LinkLoad& link) {
           {"retransmitted", link.retransmitted}};
 }
 
+Json describe(const Detour& detour) {
+  return {{"from", detour.from}, {"to", detour.to}, {"relay", detour.relay}};
+}
+
 Json list_of(const auto& items) {
   Json list = Json::array();
   for (const auto& item : items) list.push_back(describe(item));
@@ -142,6 +152,7 @@ Json top_as_json(const JobLoad& job, const Slowness& slow, std::size_t rows) {
           {"silent_ranks", job.silent_ranks},
           {"slow_ranks", list_of(slow.ranks)},
           {"slow_links", list_of(slow.links)},
+          {"detours", list_of(job.detours)},
           {"busy_links", list_of(busiest_links(job, rows))},
           {"reports", list_of(job.ranks)}};
 }
