@@ -44,6 +44,9 @@ was lost, so the send waits for 12 s until the path heals. That takes three faul
 | 63 ranks sent 841 SYNs to a host that admits 21 a second, where the test allows 756 | Linux repeats a SYN every second. Direct trials stayed open after a search had ended, and a relay went on calling for a caller that had left | All trials end with their search, and a relay looks for a caller's hang-up at each tick |
 | In the simulator, at one SYN a second, one of 63 senders lost that host | The host had no socket for its request to call back, and the next request came after 64 relays | Every ninth trial is a call back |
 | Seed 586 lost a healthy peer 1.5 s after noise had ended | A refused sender keeps its stall timer while it has nothing to send, and was given up as soon as it had, without a new fault. Shortening that wait only moved the failure to other seeds | After such a rest, a verdict needs a new fault |
+| With 10 busy pairs on one relay, 3 were lost for "no room" | Relayed sockets were also counted against the 50 for trials. I first blamed the limit of 128 and the number of flows, and changing those alone did not help | They count only as data. A detour has one flow and a spare, and the limit is 512 |
+| Under a sanitizer on a crowded machine, a sender behind its own 10 s queue lost its receiver, once | Probably this: a flow is no proof while a call is ignored, and a knock that was still in the queue passed for ignored. Eight runs without a sanitizer did not repeat it | Only a knock that the peer's kernel has acknowledged counts |
+| The simulator's deadline had been raised by 0.5 s for cuts of one direction | Proofs come until the next heartbeat goes unanswered | The deadline is 8 s again, and a verdict takes a heartbeat's proof as 0.3 s older |
 
 ## Random schedules
 
@@ -58,8 +61,8 @@ The target was 256 ranks in 1.2 times the clean time, with 1% of the used links 
 costs nothing. So the scenario's tasks sleep. One long graph would hide stalls too, since it gives each rank 32 lanes
 and a step would then take a second. The scenario chains short graphs of one lane a rank, whose steps take 60 ms.
 
-With 60 such graphs, it took 175.8 s with 5 of 452 links dead and 174.3 s with none: 1.009 times. Six draws at
-1.5 s each would have been 1.05. The rest probably overlaps with the waits for gradients.
+With 42 such graphs, it took 125.5 s with 5 of 439 links dead and 124.0 s with none: 1.012 times. With 60, it took
+175.8 s and 174.3 s. Five draws at 1.5 s each would have been 1.06. The rest probably overlaps with the waits for gradients.
 
 ## Joining
 

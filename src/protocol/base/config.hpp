@@ -35,7 +35,7 @@ struct Config {
   SocketShares sockets{};  ///< See `divide_sockets`.
   /// For passing on the connections of ranks that cannot reach each other. It is lowered to half of
   /// the sockets for data.
-  std::uint32_t max_relayed_sockets = 128;
+  std::uint32_t max_relayed_sockets = 512;
   unsigned movers = 1;
   std::uint64_t min_window_bytes = 128 << 10;
   /// Each rank exchanges heartbeats with this many others on either side of it.

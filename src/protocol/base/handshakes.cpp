@@ -313,6 +313,15 @@ void Handshakes::fail_rival(Pending& pending, const Pending& rival) {
   replace_rival(pending);
 }
 
+bool Handshakes::is_ignored_by(Rank rank) const {
+  return std::ranges::any_of(pending_, [rank](const auto& entry) {
+    const Pending& pending = entry.second;
+    return pending.is_connected && pending.handshake.stage() == Stage::challenge &&
+           pending.handshake.sent().greeting.target_rank == rank &&
+           pending.connection.socket().acknowledged_bytes() > 0;
+  });
+}
+
 bool Handshakes::has_challenged_all() const {
   return std::ranges::all_of(pending_, [](const auto& entry) {
     return entry.second.was_dialled || entry.second.handshake.output().empty();

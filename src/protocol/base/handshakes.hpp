@@ -117,6 +117,8 @@ class Handshakes {
   /// Gives slow dials rivals, and ends those that cannot connect or belong to strangers.
   void handle_tick();
 
+  /// Whether the rank's kernel has acknowledged a knock that its process has not answered.
+  [[nodiscard]] bool is_ignored_by(Rank rank) const;
   /// Whether every caller that has been accepted has been sent its challenge.
   [[nodiscard]] bool has_challenged_all() const;
   /// The same held at `rank`, after that rival had knocked.

@@ -51,6 +51,7 @@ struct LinkChoice {
   /// Each connection on that link holds a copy for as long as it is open, on whichever thread.
   std::shared_ptr<void> users{};
   unsigned choices = 1;
+  bool is_relayed = false;
 };
 
 /// A non-blocking byte stream. Destroying it closes it.

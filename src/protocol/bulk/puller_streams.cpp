@@ -167,6 +167,7 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   connection->move_to(least_used_loop(source.streams, config_.movers, peer));
   PullStream& stream = streams_[connection->token()];
   stream.link = connection->socket().link.users.get();
+  source.share.is_relayed = connection->socket().link.is_relayed;
   source.share.links = connection->socket().link.choices;
   stream.connection = std::move(connection);
   stream.peer = peer;

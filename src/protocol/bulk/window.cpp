@@ -100,6 +100,7 @@ std::uint64_t Window::flows_for(std::uint64_t count, const Share& share) const {
 
 /// Where both ends have others to serve, a further flow would only take from those.
 std::uint64_t Window::flows(const Share& share) const {
+  if (share.is_relayed) return 1;
   if (is_contested(share)) return flows_for(1, share);
   // A mover beside a busy worker gets only half of a core.
   return flows_for(std::max<std::uint64_t>(flows_.count(), is_late(share) ? 2 : 1), share);
@@ -259,7 +260,7 @@ void Window::arrive(Flight& flight, Time now) {
   if (!is_telling) return;
   estimate_rate(sample);
   // A rate that is still growing would bear out any change.
-  if (!is_growing_ && !is_contested(share)) run_trials(share, sample);
+  if (!is_growing_ && !is_contested(share) && !share.is_relayed) run_trials(share, sample);
 }
 
 void Window::note_probe(const Flight& flight, Time now) {

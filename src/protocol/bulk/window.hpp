@@ -33,6 +33,7 @@ class Window {
     Duration wait{};           ///< What queues have lately added to that.
     std::uint32_t rivals = 0;  ///< How many others the peer says that it serves beside this node.
     std::uint64_t flows = 1;
+    bool is_relayed = false;  ///< The relay has promised sockets for one flow and a spare.
     std::uint64_t links = 1;  ///< That lead to the peer, each of which needs flows of its own.
     std::uint64_t outstanding_bytes = 0;
     std::uint32_t flights = 0;

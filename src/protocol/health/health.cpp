@@ -150,19 +150,12 @@ void Health::set_awaited(std::span<const Interest> changes, Time since) {
   for (const auto& [rank, epoch] : changes) detector_.set_awaited(rank, epoch, since);
 }
 
-/// Whether its kernel has taken a call that nobody answers, as when the process is stopped.
-bool Health::is_deaf(Rank rank) const {
-  return handshakes_.count([rank](const Handshakes::Attempt& attempt) {
-    return attempt.rank == rank && attempt.is_connected &&
-           attempt.stage == wire::Handshake::Stage::challenge;
-  }) > 0;
-}
-
 void Health::note_sign(const Sign& sign) {
   if (!roster_.is_current(sign.rank, sign.life)) return;
   if (sign.kind == Sign::Kind::progress) {
     router_.note_traffic(sign.rank);
-    if (!is_deaf(sign.rank)) detector_.note_progress(sign.rank, sign.at);
+    // A stopped process's kernel still sends what was queued.
+    if (!handshakes_.is_ignored_by(sign.rank)) detector_.note_progress(sign.rank, sign.at);
     return;
   }
   detector_.note_running(sign.rank, sign.at);

@@ -121,7 +121,6 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   void handle_tick();
   void pass_on_revocations();
   void pass_on_questions();
-  [[nodiscard]] bool is_deaf(Rank rank) const;
   void watch_listener();
   [[nodiscard]] bool has_room() const;
   bool make_room(bool is_pressing);

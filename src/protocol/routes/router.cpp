@@ -77,8 +77,9 @@ void Router::stop() {
 
 // Sockets.
 
+/// Those of splices count against the share for data instead.
 std::size_t Router::sockets() const {
-  return handshakes_.size() + relay_.sockets() +
+  return handshakes_.size() +
          std::ranges::count_if(trials_, [](auto& entry) { return bool(entry.second.connection); });
 }
 

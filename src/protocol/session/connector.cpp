@@ -262,6 +262,7 @@ void Connector::call(const Call& call, SocketBudget::Ticket ticket, Token first)
   if (may_stripe) host_.tell_health([rank](Health& health) { health.note_tiles(rank); }, true);
   auto [route, link] = may_stripe ? routes_.choose_for_tiles(rank, life)
                                   : RouteTable::Choice{routes_.route_to(rank, life)};
+  link.is_relayed = route.kind == Route::Kind::detour;
   Handshakes::Way way = open(route, call.endpoint, call.greeting,
                              [this](const wire::Endpoint& at) { return host_.dial(at); });
   if (way.opened.socket) {

@@ -174,11 +174,11 @@ TEST(Noise, UrgentRecordsExcuseNothingWhileAnotherIsAlwaysDamaged) {
   EXPECT_TRUE(send.done) << "it is pending after 10 s";
 }
 
-TEST(Noise, StartsNoStormOfDials) {
-  for_each_noise([](std::size_t spared) {
+void expect_no_storm_of_dials(std::uint32_t max_relayed_sockets) {
+  for_each_noise([=](std::size_t spared) {
     for (const Rank peer : {1, 6}) {
       Script script({.size = 12,
-                     .config = {.max_relayed_sockets = 0, .watched_each_way = 2},
+                     .config = {.max_relayed_sockets = max_relayed_sockets, .watched_each_way = 2},
                      .physics = {.latency = 7us}});
       const auto dials = [&] { return script.station(0).dials + script.station(peer).dials; };
       const std::uint64_t before = dials();
@@ -189,6 +189,11 @@ TEST(Noise, StartsNoStormOfDials) {
       EXPECT_LE(dials() - before, 100 * seconds(outage));
     }
   });
+}
+
+TEST(Noise, StartsNoStormOfDials) {
+  expect_no_storm_of_dials(0);
+  expect_no_storm_of_dials(protocol::Config{}.max_relayed_sockets);
 }
 
 TEST(Noise, FailsTheEndThatOnlyWaitsAsWell) {

@@ -209,6 +209,23 @@ TEST(Routes, ARelayStaysWithinItsSocketsAndGivesThemBack) {
   EXPECT_EQ(script.station(0).open_sockets, idle_sockets);
 }
 
+TEST(Routes, OneRelayCarriesThirtySixBusyPairs) {
+  constexpr Rank size = 10;
+  Script script({.size = size, .config = {.max_sockets = 2000}});
+  for (const Rank one : ranks(1, size)) {
+    for (const Rank other : ranks(one + 1, size)) script.cut_both_ways(one, other, for_good);
+  }
+  for (const Duration limit : {error_deadline, longest_delay}) {
+    std::vector<Transfer> transfers;
+    for (const Rank from : ranks(1, size)) {
+      for (const Rank to : ranks(1, size))
+        transfers.push_back(script.transfer(from, to, tile_bytes));
+    }
+    script.run_for(limit);
+    EXPECT_THAT(transfers, Each(Arrived()));
+  }
+}
+
 TEST(Routes, AJobWithADeadLinkClosesInUnderThreeSeconds) {
   for (const bool was_noticed : {false, true}) {
     Script script({.size = 3});
