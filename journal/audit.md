@@ -188,7 +188,7 @@ clone, and ran new seeds.
 
 | Bug | How it showed | Outcome |
 |---|---|---|
-| A replacement that died while joining shared its generation with the next one. A rank that knew only the first told the second that it was replaced | Chaos seed 21002 at c405061: one `told_when_replaced` and five `healthy_pair`. No message was wrong | Fixed in e6b0106. `Restart.IsNotUndone` fails without the fix. Two such processes that are both alive remain [a limit](../docs/joining.md#replacing-a-rank) |
+| A replacement that died while joining shared its generation with the next one. A rank that knew only the first told the second that it was replaced | Chaos seed 21002 at c405061: one `told_when_replaced` and five `healthy_pair`. No message was wrong | Fixed in e6b0106. `Restart.IsNotUndone` fails without the fix. Two such processes that are both alive remained a limit until [the log](one-log.md) |
 | A farewell behind 7 s of backlog is never sent, so a rank that closed is `lost` | Simulator seed 20080821 | Open, and stated as a limit |
 | A path that swallows tiles for 4.93 s loses the peer, probably because a slow handshake had made the dialler patient | Simulator seed 21046250 | Open |
 | The chaos recorder set its clock from two readings, and one process's was 1.2 ms ahead | 64-rank seed 22301 at e6b0106: 936 `no_false_success` and 632 `right_message` | Not the library: with that one process's times moved by 1.1, 1.2 or 1.3 ms, the unchanged checker finds nothing. The recorder now takes the quickest of 16 readings |
