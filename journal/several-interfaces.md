@@ -26,7 +26,8 @@ reached over the internet.
 The rates are Gbit/s at the slowest rank. I had expected the second row to do for an all-to-all, with each peer's first
 connection placed by its distance. But where both ends have others to serve, the window allows one flow, and when a stripe
 was added, every replacement was dialled while the old stream still counted. So all peers moved to the second link.
-The all-to-all still misses 1.8 times, and its scenario asks for 1.6.
+The all-to-all still misses 1.8 times, and its scenario asks for 1.6. After later changes to the window, three runs
+gave 1.53, 1.57 and 1.61 Gbit/s, and one of them failed that too. I did not find out whether the changes or the crowding did it.
 
 The first real run used no second link at all. `IFF_RUNNING` follows the carrier by up to a second, and the job had
 started sooner.
