@@ -56,6 +56,7 @@ The peers pass whole tiles down a chain or a binomial tree, in which each tile h
 |---|---|
 | A relay that stopped in the middle of a chunk held its receiver for 8 s, until it was lost | The receiver abandons the chunk. With a peer timeout of 1,000 s, the others now finish 0.6 to 1.0 s after the stop. Without it they hung in two runs of four |
 | A `get_all` stopped watching an owner once it had that block. It could hand the block over long after that owner was replaced | The end of any owner's session fails it |
+| That fix rested on a guard's failure, which can wait behind a deep queue. Meanwhile a message from another owner completed the get | A get from several owners looks at their sessions as it completes |
 | A multicast hung for ever if all the other ranks had left before its last step got a worker. That step was skipped, so the relays kept the buffer. It showed once in some 100 runs of a test | The step always runs, and an operation that skips a post fails at once |
 | A get of a key that nobody publishes waited in silence | The log explains it after `warn_after` |
 | A working set of ten times a cache of 256 MiB took 1.24 times the cap | The pool kept an eighth in spare pages, and now keeps a 64th: 1.13. With 1 GiB it is 1.05. The rest is partly used huge pages and the pool's least reserve of 8 MiB |
@@ -76,8 +77,6 @@ for the others. So a rank that keeps fetching other blocks still waits for a sto
 
 ## Left as it is
 
-- A `get_all` completes on a message from one of its owners. If the session with another ends in that same
-  turn, the get may still succeed, with bytes that had arrived before.
 - The asks of a lost rank stay at the owner until their keys are published. They count against `waiting_gets`.
 - An owner's replies are sends, so they count against its limit of pending operations, not its early budget.
 - A get goes through the control thread before its ask is sent, where a plain send is written by its caller.

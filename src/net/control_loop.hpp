@@ -59,6 +59,8 @@ class ControlLoop final : public protocol::EngineHost {
     work(engine_);
     mailbox_.run_all();
   }
+  /// Only for a callback that runs inside a turn.
+  [[nodiscard]] bool has_session_with(Rank rank) { return engine_.peer(rank).is_live(); }
   protocol::UnheardFailures& unheard_failures() { return engine_.ledger().unheard(); }
   /// A place for one idle worker to sleep and take turns. It may outlive the loop.
   std::unique_ptr<IdleWait> make_idle_wait();

@@ -146,6 +146,10 @@ void run_inner(const Channel& channel, Function<void()> work) {
       [work = std::move(work)](protocol::Engine&) mutable { work(); });
 }
 
+bool has_session_with(const Channel& channel, Rank rank) {
+  return Inside::core_of(channel)->loop.has_session_with(rank);
+}
+
 void log_warning(const Channel& channel, std::string text) {
   Inside::core_of(channel)->command(
       [text = std::move(text)](protocol::Engine& engine) { engine.log(LogLevel::warning, text); });

@@ -54,6 +54,8 @@ void push(const Channel& channel, Job& job);
 /// Runs `work` on the control thread, in order with this thread's posts. Once the node is closed,
 /// it runs inside the call.
 void run_inner(const Channel& channel, Function<void()> work);
+/// Only for work on the control thread.
+bool has_session_with(const Channel& channel, Rank rank);
 void log_warning(const Channel& channel, std::string text);
 Clock::duration warn_after_of(const Channel& channel);
 /// The same for the ranks that listen on one address.

@@ -165,7 +165,17 @@ void Gets::reset(Get& get) {
   }
 }
 
+/// This step has heard from one owner only. Another may have been replaced since its block came.
+bool Gets::has_lost_an_owner(const Get& get) const {
+  const auto differ = [](const Part& a, const Part& b) { return a.name.owner != b.name.owner; };
+  if (std::ranges::adjacent_find(get.parts, differ) == get.parts.end()) return false;
+  return std::ranges::any_of(get.parts, [this](const Part& part) {
+    return part.name.owner != peers_.self().rank && !host_.has_session_with(part.name.owner);
+  });
+}
+
 void Gets::succeed(Get& get) {
+  if (has_lost_an_owner(get)) return;  // That owner's watch is about to fail the get.
   Completion result;
   std::vector<Pinned> blocks;
   for (Part& part : get.parts) {

@@ -94,6 +94,7 @@ class Gets {
   void unpin(Get& get);
   /// Takes back all that the get holds or waits for.
   void reset(Get& get);
+  [[nodiscard]] bool has_lost_an_owner(const Get& get) const;
   void succeed(Get& get);
   void fail(Get& get, BlockName culprit, const Error& error);
 

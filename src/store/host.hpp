@@ -37,6 +37,8 @@ class Host {
                               Callback done) = 0;
   /// A receive that nothing is sent to. It ends when it is cancelled, or with the peer's session.
   virtual OperationId guard(Rank rank, Tag tag, Callback ended) = 0;
+  /// False from the moment that the session ends, which may be long before its guards fail.
+  [[nodiscard]] virtual bool has_session_with(Rank rank) const = 0;
   virtual void cancel(OperationId operation) = 0;
   /// Fails a receive that has matched and is not whole yet with `rejected`, and its send too.
   virtual void abandon(OperationId receive) = 0;

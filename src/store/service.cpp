@@ -149,6 +149,8 @@ OperationId Service::guard(Rank rank, Tag tag, Callback ended) {
                          {.is_guard = true, .is_inner = true});
 }
 
+bool Service::has_session_with(Rank rank) const { return detail::has_session_with(channel_, rank); }
+
 void Service::abandon(OperationId receive) { detail::abandon(channel_, receive); }
 
 void Service::checksum(std::span<const std::byte> bytes, bool is_programs,

@@ -38,6 +38,7 @@ class Service final : public std::enable_shared_from_this<Service>, Host {
   OperationId receive(Rank rank, Tag tag, MutableBuffer buffer, std::int32_t priority,
                       Callback done) override;
   OperationId guard(Rank rank, Tag tag, Callback ended) override;
+  [[nodiscard]] bool has_session_with(Rank rank) const override;
   void cancel(OperationId operation) override { channel_.cancel(operation); }
   void abandon(OperationId receive) override;
   void revoke(std::string_view reason) override { channel_.revoke(reason); }

@@ -196,5 +196,28 @@ void run_seeds(std::uint64_t first, std::uint64_t count) {
 TEST(StoreSchedules, KeepEveryPromise) { run_seeds(1, 100); }
 TEST(HeavyStoreSchedules, KeepEveryPromise) { run_seeds(1000, 5000); }
 
+TEST(StoreScripts, AGetFromTwoOwnersFailsIfOneWasReplacedAlthoughItsErrorsAreLate) {
+  const auto bytes = pattern(100);
+  std::optional<ErrorCode> outcome;
+  sim::Random random(1);
+  SimulatedNetwork network(random, 3, 1);
+  network.failure_delay = 30s;
+  for (Rank rank = 0; rank < 3; ++rank) network.machine(rank).open({});
+  const auto publish_at = [&](Rank owner) {
+    network.machine(owner).directory().publish(0, 1, {bytes, network.on_release([] {})});
+  };
+
+  publish_at(1);
+  const std::vector<BlockName> names{{1, 0}, {2, 0}};
+  network.machine(0).gets().start(
+      GetId{1}, names, 0,
+      [&](const Completion& done, const std::vector<Pinned>&) { outcome = done.error.code; });
+  network.run_for(10s);
+  network.restart(1);
+  publish_at(2);
+  network.run_for(1min);
+  EXPECT_EQ(outcome, ErrorCode::peer_lost);
+}
+
 }  // namespace
 }  // namespace landfall::test

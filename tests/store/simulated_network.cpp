@@ -28,6 +28,9 @@ class SimulatedNetwork::Process final : public store::Host {
   OperationId guard(Rank rank, Tag tag, Callback ended) override {
     return receive(rank, tag, {}, 0, std::move(ended));
   }
+  [[nodiscard]] bool has_session_with(Rank rank) const override {
+    return network_.now_ >= network_.lost_until_[std::minmax(self.rank, rank)];
+  }
   void cancel(OperationId operation) override {
     defer([this, operation] {
       const auto found = network_.posts_.find(operation);
@@ -110,7 +113,7 @@ sim::Duration SimulatedNetwork::latency() {
 
 void SimulatedNetwork::end_session(Rank one, Rank other, sim::Duration until_readmitted) {
   const std::pair<Rank, Rank> pair = std::minmax(one, other);
-  lost_until_[pair] = std::max(lost_until_[pair], now_ + until_readmitted);
+  lost_until_[pair] = std::max(lost_until_[pair], now_ + failure_delay + until_readmitted);
   for (auto next = posts_.begin(); next != posts_.end();) {
     const Post& post = (next++)->second;
     if (pair == std::minmax({post.from, post.to})) complete(post.id, ErrorCode::peer_lost);
@@ -182,7 +185,8 @@ void SimulatedNetwork::move_chunk(OperationId send_id, OperationId receive_id) {
 void SimulatedNetwork::complete(OperationId id, ErrorCode code, std::uint64_t size) {
   auto post = posts_.extract(id);
   if (!post) return;
-  after({}, [done = std::move(post.mapped().done), code, size]() mutable {
+  const sim::Duration delay = code == ErrorCode::peer_lost ? failure_delay : sim::Duration{};
+  after(delay, [done = std::move(post.mapped().done), code, size]() mutable {
     done({.error = {code}, .size = size});
   });
 }

@@ -35,6 +35,8 @@ class SimulatedNetwork {
 
   /// Asked of each chunk's source. If it says yes, the chunk is damaged in the sender's memory.
   std::function<bool(std::span<const std::byte>)> should_damage;
+  /// How long the operations of an ended session take to fail, as behind a deep queue.
+  sim::Duration failure_delay{};
 
  private:
   class Process;
