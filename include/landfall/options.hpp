@@ -56,7 +56,7 @@ struct LANDFALL_API Options {
   /// are those over 8 KiB that come in a stream or go to a crowded receiver. This much of a
   /// lone larger message may be pushed ahead of its pull, or more on a fast or long path.
   std::uint32_t eager_bytes = 256 << 10;
-  /// For data, heartbeats and probes together. 0: about three quarters of the descriptor limit.
+  /// For data, heartbeats and relaying together. 0: about three quarters of the descriptor limit.
   /// `join` refuses too few to notice failures in time, and says how many the job needs.
   std::uint32_t max_sockets = 0;
 
