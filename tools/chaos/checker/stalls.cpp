@@ -11,6 +11,8 @@
 namespace landfall::chaos {
 namespace {
 
+/// A larger message may have to be pulled.
+constexpr std::uint32_t surely_a_record_bytes = 128 << 10;
 /// Larger than any record of the workload.
 constexpr std::uint32_t tile_bytes = 256 << 10;
 /// No process of the workload announces a message of this size before it sends it.
@@ -23,7 +25,8 @@ using Arrivals = std::vector<const Operation*>;
 
 /// Records can go on passing beside a tile that is stuck, so they are no progress for it.
 bool shows_progress(const Operation& arrival, const Operation& send) {
-  return send.size <= tile_bytes || arrival.size > tile_bytes ||
+  const std::uint32_t least = send.size <= tile_bytes ? surely_a_record_bytes : tile_bytes;
+  return send.size <= surely_a_record_bytes || arrival.size > least ||
          (arrival.tag == send.tag && arrival.channel == send.channel);
 }
 

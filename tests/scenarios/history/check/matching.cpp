@@ -55,12 +55,13 @@ void note_taken_along(const Run& run, const Incarnation& process,
 }
 
 /// It surely won if its target was cancelled, and no other cancel had reached that by then.
-bool surely_won(const Cancel& cancel, const std::vector<Cancel>& cancels,
-                const Times& taken_along) {
+/// A cancel from another queue counts only if it came too early to take `later` along as well.
+bool surely_won(const Cancel& cancel, const std::vector<Cancel>& cancels, const Times& taken_along,
+                const Record& later) {
   const Record& target = *cancel.target;
   if (!target.ended_with(ErrorCode::cancelled)) return false;
   const auto taken = taken_along.find(&target);
-  if (taken != taken_along.end() && taken->second < cancel.call->called_at) return false;
+  if (taken != taken_along.end() && taken->second < later.called_at) return false;
   const auto is_rival = [&](const Cancel& other) { return reaches(other, target); };
   const auto came_in_time = [&](const Cancel& other) {
     return is_rival(other) && other.call->called_at < target.queued_at;
@@ -87,7 +88,7 @@ void check_cancels(const Run& run, const Incarnation& process, Times& cancelled_
       if (!reaches(cancel, record)) continue;
       if (!cancel.target->succeeded()) earliest = std::min(earliest, cancel.call->called_at);
       if (cancel.target < &record && record.completed() &&
-          surely_won(cancel, cancels, taken_along)) {
+          surely_won(cancel, cancels, taken_along, record)) {
         rule("a cancel that wins takes the later ones", record.failed(),
              {{&process, cancel.target}, {&process, &record}, {&process, cancel.call}});
       }
