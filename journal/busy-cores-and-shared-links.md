@@ -82,6 +82,26 @@ Linux restarts Reno from ten segments after 0.2 s of quiet, and only a system-wi
 BBR is exempt. So a connection on a long path changes to it when it first resumes with a window worth keeping. The gate's `after-pause`, on the shared host, took 15.6, 15.8 and 16.0 ms, and now takes
 5.0, 5.6 and 6.6, beside 4.9 to 6.5 with no pause. After 5 s the connection is retired, and the next still starts slowly.
 
+## All of it together
+
+35d9af1 and f045361, alternately on the quiet host. Its cores waited 8 to 39 s for the hypervisor in each pass, so only large changes show.
+
+| | Before | After |
+|---|---|---|
+| `bulk 4m`, GB/s | 3.4 6.9 8.2 | 4.7 8.1 8.4 |
+| `tiles 1x10g-16-busy`, Gbit/s | 4.1 5.7 6.2 | 4.9 6.2 8.6 |
+| Its record p99, ms | 3.3 3.7 102 | 5.0 6.2 26 |
+| `tiles 1x25g-16-busy`, Gbit/s | 8.4 8.7 12.1 | 13.8 14.4 17.0 |
+| Its record p99, ms | 3.8 9.1 13 | 3.2 3.9 17 |
+| `tiles 1x10g-16-reserved`, Gbit/s | 7.6 8.2 9.3 | 3.7 7.3 9.2 |
+| Its record p99, ms | 1.4 6.4 14 | 1.7 10 36 |
+| `busy-sink`, s | 2.87 2.94 3.30 | 2.92 3.19 3.42 |
+| `ranked-fan-out-flows`, s | 0.69 0.69 0.92 | 0.74 0.77 1.38 |
+| `after-pause`, ms (5.3 to 6.1 with no pause) | 16.6 16.9 17.5 | 6.2 6.8 7.3 |
+
+In runs of its own beside bare TCP, `bulk 4m` reached 80, 86 and 88% of it. The fan-out over capped flows was slower in each of its three pairs, and so were
+`busy-sink` and the reserved case. That may be a real loss, and its cause is not known. For the first, suspect the new steps of the trials.
+
 ## A shallow port: not mended
 
 `shallow-port` took 1.24, 1.27 and 3.5 times as long as with a deep port. With BBR it took 3.6 to 4.1 times. The slow runs fit a lost last packet, which waits 3 ms for the ping
