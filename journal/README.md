@@ -16,6 +16,9 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Remembering revoked channels](revocations.md)
 - [Faces of short runs](short-runs.md)
 - [Fine tasks: what a sleeping design pays](fine-tasks.md)
+- [Who reads and writes a block](who-reads-and-writes.md)
+- [Urgent records, and fair service](urgent-records.md)
+- [A send's failure that nobody hears](unheard-failures.md)
 
 ## Tiles
 
@@ -26,6 +29,9 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Who sends the chunks](who-sends-the-chunks.md)
 - [Copying tiles](copying-tiles.md)
 - [The new window and heads on eight machines](eight-machines.md)
+- [Tiles beside busy workers, other streams and pauses](busy-cores-and-shared-links.md)
+- [Several interfaces](several-interfaces.md)
+- [A store of blocks that relay themselves](store.md)
 
 ## Threads and buffers
 
@@ -36,6 +42,8 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [A page fault in a record's buffer](slow-record-buffers.md)
 - [Exceptions on progress threads, and exit() in a callback](exceptions-and-exit.md)
 - [What the code assumes of other software](assumptions.md)
+- [Bad buffers without a tax](bad-buffers-without-a-tax.md)
+- [Reserving cores for the progress threads](reserved-cores.md)
 
 ## Failures
 
@@ -45,6 +53,12 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Evidence is end to end](end-to-end-evidence.md)
 - [When a tile has stalled](bulk-stalls.md)
 - [Scale: a busy rank is not a dead one](scale.md)
+- [Five late or misplaced errors under the job's own load](late-under-load.md)
+- [Going round a dead link](routes.md)
+- [Naming jobs in place of guessing their stage](names.md)
+- [One log decides who holds a rank](one-log.md)
+- [Views](views.md)
+- [Checkpoints, and a replay that resumes](checkpoints.md)
 
 ## Interfaces and tools
 
@@ -56,6 +70,12 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Starting ranks, and leaving nothing behind](launcher.md)
 - [The graph runner](graph-runner.md)
 - [What the tools share, and what stays apart](shared-logic.md)
+- [OpenMP as a plain ready queue](openmp-ready-queue.md)
+- [The oneTBB adapter on oneTBB's public interface](onetbb-public-interface.md)
+- [A backlog for every queue](backlog-of-each-queue.md)
+- [Bounding the early messages of StarPU-MPI programs](starpu-mpi.md)
+- [Sums: a butterfly for large arrays, and a tree for small ones](sums.md)
+- [Watching a job](watching-a-job.md)
 
 ## Checking
 
@@ -65,6 +85,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [An audit of the promises](audit.md)
 - [A review by a newcomer](review.md)
 - [Measuring the library's memory under load](measuring-the-librarys-memory.md)
+- [The failures in large simulated schedules](large-schedules.md)
 
 ## Measuring
 
@@ -73,6 +94,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Where a graph's time over the bound goes](time-over-the-bound.md)
 - [Trade-offs, built both ways](trade-offs.md)
 - [The performance of 0.1.0](performance-of-0.1.0.md)
+- [The gate](the-gate.md)
 
 ## Fixing
 
@@ -274,3 +296,4 @@ One entry for each: who found it, its cause, the fix, its test and its cost. An 
 - [A tomography job failed although its result was complete](bugs/new-tomography-late-replacement.md)
 - [A replaced rank 0 put an old checkpoint over a newer one](bugs/new-tomography-stale-root.md)
 - [Under `run --hosts`, a dead rank was not noticed while its ssh lived](bugs/new-unread-output-hides-a-remote-death.md)
+- [Three interfaces whose plain use could give a wrong answer](bugs/unsafe-defaults.md)
