@@ -46,19 +46,22 @@ TEST(Multicast, ToAnyRankMeansTheMembersOfItsGroup) {
 }
 
 TEST(Multicast, SparesTheRootsLink) {
-  constexpr Rank size = 8;
+  constexpr Rank size = 12;
+  constexpr std::size_t tile_bytes = 24 * mib;
   // The links are slow, so that no receiver is done before the last has begun.
   Scenario job({.ranks = size, .own_networks = true, .link_bits_per_second = 50'000'000});
   job.start([&](Node& node) {
     job.meet("joined", size);
     if (node.rank() != 0) {
-      EXPECT_TRUE(receive_multicast(node.collectives(), 0, everyone, tag, 8 * mib).holds(8 * mib));
+      EXPECT_TRUE(
+          receive_multicast(node.collectives(), 0, everyone, tag, tile_bytes).holds(tile_bytes));
       return;
     }
-    ASSERT_THAT(multicast(node.collectives(), everyone, tag, pattern(8 * mib)).wait(), Succeeded());
+    ASSERT_THAT(multicast(node.collectives(), everyone, tag, pattern(tile_bytes)).wait(),
+                Succeeded());
     std::uint64_t bytes_sent = 0;
     for (const auto& peer : inspect(node).peers) bytes_sent += peer.counters.bytes_sent;
-    EXPECT_LT(bytes_sent, 16 * mib);
+    EXPECT_LT(bytes_sent, tile_bytes * 3 / 2);
   });
 }
 
