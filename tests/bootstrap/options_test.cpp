@@ -243,7 +243,7 @@ TEST(Options, ABadValueIsRefusedByName) {
                                                     {"LANDFALL_PEER_TIMEOUT", "0"},
                                                     {"LANDFALL_WARN_AFTER", "99999999h"},
                                                     {"LANDFALL_EARLY_BUDGET", "1,5G"},
-                                                    {"LANDFALL_EAGER_BYTES", "129KiB"},
+                                                    {"LANDFALL_EAGER_BYTES", "257KiB"},
                                                     {"LANDFALL_EAGER_BYTES", "4GiB"},
                                                     {"LANDFALL_MAX_SOCKETS", "1"},
                                                     {"LANDFALL_PROGRESS_THREADS", "1"},
