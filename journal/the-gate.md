@@ -85,3 +85,19 @@ Two rows were too mild in that run to show the faults that they stand for, and h
 |---|---|---|
 | `urgent-record` | One sender, on two cores: a p99 of 3 to 11 ms | All to all among four ranks of one core: 62 ms in one run |
 | `size-step` | Only round trips: no step above 1.2 | Also 32 messages at once, which finds the step at 8 KiB |
+
+## All the work on speed together, at 581623f
+
+[The table](../docs/performance.md#this-version-beside-03) has no verdict of a loss, and every digest agreed.
+
+- The first pass of 0.4 waited for the hypervisor for 24 s in all, and the other two for under 1 s. That pass has the worst runs of most
+  graphs, so `seismic-2x16-long` got no verdict.
+- `seismic-8x4-long` takes 1.15 times its floor, where the aim is 1.08. An earlier run of 78584e8, on another host, took 6.03 s. The two
+  have not been run side by side, so this row may still be behind it. The same goes for `rate-1k` and `rate-50k`.
+- A record's p99 under tiles rose by a quarter at 10 Gbit/s, which is within that figure's noise of 30%. But all three runs were
+  worse than all three of 0238eb5, so it is probably real. The link is a third fuller. It has not been traced.
+- The loss on `capped-flows` that a noisy host had shown did not appear.
+
+The main job also ran on 512 and on 1,000 ranks in namespaces, at fc95fa0, three times each: 400,000 tasks, `--block-scale 0.1`, links of
+10 Gbit/s and one worker. Each run gave the digest of one process, `e0b6e4351145d9b1` and `42c4f05c7665dcc4`. With set-up, they took
+11 to 12 s and 18 to 21 s on 32 cores.
