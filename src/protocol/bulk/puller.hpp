@@ -132,6 +132,9 @@ class Puller {
     bool is_retrying = false;  ///< That dial is to take the place of a stream, and needs no room.
     Time rests_until{};        ///< From dials that keep failing at once.
     std::string last_fault;
+    /// The fault of this stall that tells its cause best. An overtaken stream says more than the
+    /// dials that fail after it.
+    std::string explanation;
     bool gave_way = false;           ///< When it last asked for a stream.
     unsigned ticks_passed_over = 0;  ///< In a row, ready and with nothing granted.
     SetHook ready_by_urgency;

@@ -287,7 +287,8 @@ Time Puller::failed_at(const PullStream& stream) const {
 
 void Puller::note_fault(Source& source, const Fault& fault, std::string_view why) {
   source.last_fault = why;
-  judge_.note_fault(source.rank, source.stall, fault, why);
+  if (source.stall.faults() == 0 || source.explanation != overtaken) source.explanation = why;
+  judge_.note_fault(source.rank, source.stall, fault, source.explanation);
 }
 
 void Puller::fail(PullStream& stream, std::string_view why) {
@@ -412,7 +413,7 @@ void Puller::examine(Source& source) {
   }
   if (source.by_age.empty() && source.share.outstanding_bytes == 0) source.stall = {};
   if (const Transfer* const held_up = source.any_transfer()) {
-    judge_.review(*held_up, source.stall, source.last_fault);
+    judge_.review(*held_up, source.stall, source.explanation);
   }
   const auto is_silent = [](const PullStream* stream) {
     return !stream->chunks.empty() && stream->quiet_ticks >= ticks_of_silence;
