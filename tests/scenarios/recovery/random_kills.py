@@ -13,7 +13,7 @@ from scenarios.harness.verdict import need
 from scenarios.recovery.launch import Launch, digest_of
 
 RANKS = 8
-SIZES = {"seismic": 60_000, "stencil": 30_000, "cholesky": 10_000, "random": 20_000}
+SIZES = {"seismic": 60_000, "stencil": 30_000, "cholesky": 30_000, "random": 40_000}
 
 
 def ranks_of(job: Launch) -> list[int]:
