@@ -4,6 +4,7 @@
 
 #include "bench/harness/broadcast_trees.hpp"
 #include "launch/star.hpp"
+#include "replay/plan/part_file.hpp"
 #include "replay/plan/simulation.hpp"
 #include "replay/run/replay.hpp"
 #include "replay/run/workers.hpp"
@@ -24,6 +25,29 @@ Window window_of(const Parameters& p) {
   return window;
 }
 
+/// The scheduler, and the system that has joined its job with it.
+struct Runtime {
+  Runtime(const System& system, const Parameters& p)
+      : scheduler(options_of(p)), messenger(system.join(scheduler)) {}
+
+  static replay::SchedulerOptions options_of(const Parameters& p) {
+    replay::SchedulerOptions options = replay::worker_options(
+        std::max(p.workers, 1U), p.scheduling_class(), p.pin, p.reserved_cores.value_or(0));
+    options.prompt_callbacks = p.bulk_sends > 0 || p.receives == "late";
+    return options;
+  }
+
+  std::optional<replay::Report> run(const replay::Part& part, const Parameters& p) {
+    if (p.queue == "cooperating") scheduler.cooperate([&] { return messenger->make_idle_wait(); });
+    replay::Report report = replay::run_part(part, *messenger, scheduler, {.window = window_of(p)});
+    if (messenger->rank() != 0) return std::nullopt;
+    return report;
+  }
+
+  replay::Scheduler scheduler;
+  std::unique_ptr<replay::Messenger> messenger;
+};
+
 }  // namespace
 
 unsigned cores_of(const Parameters& p) { return p.cores > 0 ? p.cores : std::max(p.workers, 1U); }
@@ -32,22 +56,22 @@ std::optional<replay::Report> run_graph(const System& system, const Parameters& 
                                         const replay::Graph& graph, bool simulate) {
   const replay::Plan plan(
       graph, {p.active_ranks(), cores_of(p), static_cast<double>(p.link_bits_per_second())});
-  replay::SchedulerOptions options = replay::worker_options(
-      std::max(p.workers, 1U), p.scheduling_class(), p.pin, p.reserved_cores.value_or(0));
-  options.prompt_callbacks = p.bulk_sends > 0 || p.receives == "late";
-  replay::Scheduler scheduler(options);
-  auto messenger = system.join(scheduler);
+  Runtime runtime(system, p);
   if (!p.broadcast.empty()) {
-    messenger =
-        std::make_unique<BroadcastTrees>(std::move(messenger), scheduler, plan, p.broadcast);
+    runtime.messenger = std::make_unique<BroadcastTrees>(std::move(runtime.messenger),
+                                                         runtime.scheduler, plan, p.broadcast);
   }
-  if (p.queue == "cooperating") scheduler.cooperate([&] { return messenger->make_idle_wait(); });
-  replay::Report report = replay::run_part(plan.part(messenger->rank()), *messenger, scheduler,
-                                           {.window = window_of(p)});
-  if (messenger->rank() != 0) return std::nullopt;
-  if (p.one_host) report.totals = plan.totals_with_burst(launch::Star::burst_bytes);
-  if (simulate) report.totals.ideal_seconds = replay::simulate_ideal_links(plan, window_of(p));
+  auto report = runtime.run(plan.part(runtime.messenger->rank()), p);
+  if (!report) return report;
+  if (p.one_host) report->totals = plan.totals_with_burst(launch::Star::burst_bytes);
+  if (simulate) report->totals.ideal_seconds = replay::simulate_ideal_links(plan, window_of(p));
   return report;
+}
+
+std::optional<replay::Report> run_parts(const System& system, const Parameters& p,
+                                        const std::filesystem::path& folder) {
+  Runtime runtime(system, p);
+  return runtime.run(replay::read_part(folder, runtime.messenger->rank()), p);
 }
 
 }  // namespace landfall::bench

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <optional>
 
 #include "bench/harness/parameters.hpp"
@@ -15,5 +16,8 @@ unsigned cores_of(const Parameters& parameters);
 /// Runs this rank's part of the graph, and returns the report on rank 0.
 std::optional<replay::Report> run_graph(const System& system, const Parameters& parameters,
                                         const replay::Graph& graph, bool simulate);
+/// The same for the parts that `landfall prepare` wrote, so that no rank holds the whole graph.
+std::optional<replay::Report> run_parts(const System& system, const Parameters& parameters,
+                                        const std::filesystem::path& folder);
 
 }  // namespace landfall::bench

@@ -19,13 +19,9 @@ std::vector<std::string> Roster::exchange(const std::string& mine) {
   own.size = mine.copy(own.bytes.data(), own.bytes.size());
   if (own.size < mine.size()) throw std::length_error("a peer's address is too long");
 
-  replay::Team team(messenger_);
-  std::vector<Entry> entries = team.gather(own);
-  entries.resize(size());
   std::vector<std::string> all;
-  for (const Entry& entry : entries) {
-    const Entry known = team.broadcast(entry);
-    all.emplace_back(known.bytes.data(), known.size);
+  for (const Entry& entry : replay::Team(messenger_).gather_to_all(own)) {
+    all.emplace_back(entry.bytes.data(), entry.size);
   }
   return all;
 }

@@ -30,6 +30,14 @@ bool names_a_pattern(const Parameters& p) {
   return std::ranges::count(replay::pattern_names(), p.graph) > 0;
 }
 
+bool names_parts(const Parameters& p) {
+  if (recipe_of(p) || names_a_pattern(p) || !std::filesystem::is_directory(p.graph)) return false;
+  if (!p.floor.empty() || !p.broadcast.empty()) {
+    throw std::invalid_argument("--floor and --broadcast need the whole graph, and not its parts");
+  }
+  return true;
+}
+
 replay::Graph read_file(const Parameters& p) {
   if (!std::filesystem::exists(p.graph)) {
     throw std::invalid_argument(fmt::format(
@@ -58,7 +66,7 @@ Figures figures_of(const replay::Report& report, const Parameters& p) {
   const double bound_seconds = report.totals.lower_bound_seconds();
   if (bound_seconds == 0) throw std::invalid_argument(p.graph + " has no work to measure");
   Figures figures{{"times_bound", report.seconds / bound_seconds}};
-  if (p.baseline_seconds > 0) {
+  if (report.totals.ideal_seconds > 0) {
     figures["ideal_times_bound"] = report.totals.ideal_seconds / bound_seconds;
   }
   figures.update(replay::to_json(report));
@@ -78,6 +86,10 @@ Figures shared_memory_floor(const Parameters& p) {
 }
 
 Figures run_rank(const System& system, const Parameters& p) {
+  if (names_parts(p)) {
+    const auto report = run_parts(system, p, p.graph);
+    return report ? figures_of(*report, p) : Figures{};
+  }
   if (p.floor == "hub") return in_session(hub_floor)(system, p);
   if (!p.floor.empty()) throw std::invalid_argument("the ranks of a job share no memory");
   const auto report = run_graph(system, p, graph_of(p), p.baseline_seconds > 0);
@@ -86,6 +98,7 @@ Figures run_rank(const System& system, const Parameters& p) {
 
 /// A faulty file is reported once, and not by every rank.
 Figures check_and_run(const Parameters& p, const RunJob& run_job) {
+  if (names_parts(p)) return run_job({});
   if (p.floor == "shared-memory") return shared_memory_floor(p);
   if (recipe_of(p) || names_a_pattern(p)) return run_job({});
   const Rank highest = read_file(p).highest_rank();

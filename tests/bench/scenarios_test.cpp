@@ -105,6 +105,20 @@ TEST(BenchGraph, RunsAFileOrNamesItsFault) {
               ThrowsMessage<std::exception>(HasSubstr("line 4")));
 }
 
+TEST(BenchGraph, RunsPreparedPartsAsTheirFile) {
+  const test::TemporaryFolder folder;
+  const std::string file = folder.path() / "graph.csv";
+  const std::string parts = folder.path() / "parts";
+  std::ofstream(file) << "task,rank,work_us,bytes,inputs\n0,0,100,5000,\n1,1,100,0,0\n";
+  launch::run_command({LANDFALL_COMMAND, "prepare", file, parts});
+  const std::string graph = "graph --senders 1 --workers 1 --graph ";
+  const Figures figures = only_case(bench(graph + parts));
+  EXPECT_EQ(figures.at("bytes"), 5000);
+  EXPECT_EQ(figures.at("digest"), only_case(bench(graph + file)).at("digest"));
+  EXPECT_THAT([&] { launch::run_command(bench(graph + parts + " --floor shared-memory")); },
+              ThrowsMessage<std::exception>(HasSubstr("need the whole graph")));
+}
+
 // Noise only ever slows a run, so these limits hold on any host.
 TEST(BenchGraph, HasOneDigestHoweverPopularTilesAreSpread) {
   const std::string graph = "graph --senders 5 --graph popular-tiles --block-bytes 8m";

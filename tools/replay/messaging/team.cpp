@@ -57,6 +57,11 @@ std::vector<Team::Subtree> Team::children_of(Subtree tree) {
   return children;
 }
 
+void Team::spread(std::span<std::byte> bytes) {
+  if (rank_ != 0) receive(parent_, bytes);
+  for (const Subtree& child : children_) send(child.root, bytes);
+}
+
 void Team::send(Rank destination, std::span<const std::byte> bytes) {
   block_on_success([&](Callback done) {
     messenger_.send(member(destination), first_tag, bytes, 0, std::move(done));

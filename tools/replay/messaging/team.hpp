@@ -45,8 +45,7 @@ class Team {
   /// Rank 0's value, on every rank.
   template <typename T>
   T broadcast(T value) {
-    if (rank_ != 0) receive(parent_, bytes_of(value));
-    for (const Subtree& child : children_) send(child.root, bytes_of(value));
+    spread(bytes_of(value));
     return value;
   }
 
@@ -74,6 +73,15 @@ class Team {
     return {};
   }
 
+  /// Every rank's value in rank order, on every rank.
+  template <typename T>
+  std::vector<T> gather_to_all(const T& value) {
+    std::vector<T> values = gather(value);
+    values.resize(size_);
+    spread(bytes_of(values.front(), size_));
+    return values;
+  }
+
   /// Estimates the offset from round trips along the tree.
   JobClock synchronize_clocks();
 
@@ -90,6 +98,8 @@ class Team {
   }
 
   static std::vector<Subtree> children_of(Subtree tree);
+  /// Overwrites `bytes` with those of rank 0.
+  void spread(std::span<std::byte> bytes);
   void send(Rank destination, std::span<const std::byte> bytes);
   /// Returns when the message entered the ready queue.
   Clock::time_point receive(Rank source, std::span<std::byte> bytes);
