@@ -5,8 +5,6 @@
 namespace landfall::protocol {
 namespace {
 
-using wire::FrameType;
-
 std::vector<Peer> peers_of(std::span<const wire::Member> roster) {
   std::vector<Peer> peers(roster.size());
   for (std::size_t rank = 0; rank < roster.size(); ++rank) peers[rank].member = roster[rank];
@@ -43,7 +41,7 @@ bool Engine::end_turn() {
   messaging_.deliver();
   links_.flush();
   connector_.handle_turn();
-  if (!signs_.empty()) pass_on_signs();
+  signs_.pass_on();
   closed_ = sessions_.finish_closing();
   if (closed_) ledger_.give_up_holds(sessions_.end_cause());
   messaging_.deliver();
@@ -91,24 +89,6 @@ void Engine::handle_socket(Token token, bool readable) {
   if (!links_.handle_socket(token, readable)) connector_.handle_socket(token, readable);
 }
 
-bool Engine::handle_frame(Peer& peer, const wire::Frame& frame,
-                          std::span<const std::byte> payload) {
-  if (frame.type > FrameType::leave) return false;
-  if (frame.type == FrameType::revoke) return revocations().handle_frame(frame, payload);
-  if (frame.type == FrameType::leave) {
-    messaging_.settle_receives();
-    sessions_.handle_leave(peer, frame);
-  } else if (peer.is_live()) {
-    messaging_.handle_frame(peer, frame, payload);
-  }
-  return true;
-}
-
-bool Engine::is_undisturbed(const Peer& peer) const {
-  return peer.is_live() && !sessions_.end_cause() && messaging_.revocations().are_known_to(peer) &&
-         !messaging_.outbox().holds_sends();
-}
-
 void Engine::handle_stall(Rank rank, const std::string& why) {
   Peer& peer = peers_[rank];
   if (!peer.is_live() || !messaging_.has_transfers_with(peer)) return;
@@ -121,17 +101,10 @@ void Engine::report_tile_trouble(Rank rank, const wire::TileTrouble& trouble,
   const Peer& peer = peers_[rank];
   if (!peer.is_live()) return;
   connector_.note_trouble(rank);
-  tell_health([member = peer.member, session = peer.session, trouble, why](Health& health) {
-    health.report_tile_trouble(member, session, trouble, why);
-  });
-}
-
-void Engine::pass_on_signs() {
-  host_.tell_health(
-      [signs = std::exchange(signs_, {})](Health& health) {
-        for (const Health::Sign& sign : signs) health.note_sign(sign);
-      },
-      false);
+  context_.tell_health(
+      [member = peer.member, session = peer.session, trouble, why](Health& health) {
+        health.report_tile_trouble(member, session, trouble, why);
+      });
 }
 
 Duration Engine::unanswered_for(const Peer& peer) const {
@@ -150,7 +123,7 @@ void Engine::handle_caller(Caller caller) {
 
 void Engine::handle_question_about_call(Rank asker, Token call) {
   if (connector_.has_challenged_all())
-    tell_health([=](Health& health) { health.deny_call(asker, call); });
+    context_.tell_health([=](Health& health) { health.deny_call(asker, call); });
 }
 
 void Engine::handle_route(const wire::Member& member, const Route& route, bool is_news) {

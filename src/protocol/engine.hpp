@@ -11,6 +11,7 @@
 #include "protocol/session/connector.hpp"
 #include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
+#include "protocol/session/signs.hpp"
 #include "protocol/session/views.hpp"
 #include "protocol/session/watchlist.hpp"
 #include "protocol/session_bridge.hpp"
@@ -18,7 +19,7 @@
 namespace landfall::protocol {
 
 /// One node's protocol, apart from health and the moving of large payloads. It routes each input to
-/// the part that it concerns, and is how the parts of the session layer reach the others.
+/// the part that it concerns.
 ///
 /// One thread drives it, in turns: `begin_turn`, any inputs, `end_turn`. Only `claim_express_lane`
 /// may be called from elsewhere.
@@ -73,7 +74,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   void redial_bulk(Rank rank, Duration silence) override { connector_.redial_bulk(rank, silence); }
   void note_bulk_moved(Rank rank) override {
     sessions_.tile_troubles().forget(rank);
-    note_sign(peers_[rank], Health::Sign::Kind::progress, wall_time());
+    signs_.note(peers_[rank], Health::Sign::Kind::progress, wall_time());
   }
   void note_corruption(Rank rank) override;
 
@@ -107,14 +108,12 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
                           const std::string& why) override;
   void handle_health_finished() override { health_finished_ = true; }
 
-  // For the parts.
+  // For the host, and the commands that it runs.
   [[nodiscard]] const Config& config() const { return config_; }
-  [[nodiscard]] const Presence& presence() const { return shared_.presence; }
   EngineHost& host() { return host_; }
   Ledger& ledger() { return ledger_; }
   Links& links() { return links_; }
   Connector& connector() { return connector_; }
-  Watchlist& watchlist() { return watchlist_; }
   Sessions& sessions() { return sessions_; }
   Views& views() { return views_; }
   Messaging& messaging() { return messaging_; }
@@ -134,19 +133,10 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   [[nodiscard]] Time now() const { return clock_.awake(); }
   [[nodiscard]] Time wall_time() const { return clock_.wall(); }
 
-  /// A numbered frame. False if it makes no sense.
-  bool handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
-  /// Whether the session is live, with nothing that must reach the peer ahead of a record.
-  [[nodiscard]] bool is_undisturbed(const Peer& peer) const;
   void tell_bulk(Function<void(Bulk&)> command) { host_.tell_bulk(std::move(command)); }
-  void tell_health(Function<void(Health&)> command) { host_.tell_health(std::move(command), true); }
-  /// Passes it on to Health. `at` is on the host's clock.
-  void note_sign(const Peer& peer, Health::Sign::Kind kind, Time at) {
-    if (!is_self(peer)) signs_.push_back({kind, peer.rank(), peer.member.life, at});
-  }
   void log(LogLevel level, std::string text) override;
   void note_revoked(ChannelId channel) override { views_.handle_revocation(channel); }
-  void warn_rarely(std::string text);
+  void warn_rarely(std::string text) override;
 
  private:
   struct AgeWarnings {
@@ -156,7 +146,6 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
 
   void handle_tick();
   void sweep_peers();
-  void pass_on_signs();
   /// Null unless `member` is the process that this node takes for that rank.
   Peer* find(const wire::Member& member);
   [[nodiscard]] Duration unanswered_for(const Peer& peer) const;
@@ -174,24 +163,18 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   bool health_finished_ = false;
 
   std::vector<Peer> peers_;
-  std::vector<Health::Sign> signs_;
   Copies copies_{host_, shared_.copy_watch};
-  Ledger ledger_{*this};
-  Links links_{*this};
-  Sessions sessions_{*this};
+  Ledger ledger_;
+  const NodeContext context_{config_, host_, clock_, peers_, ledger_, *this};
+  Signs signs_{context_};
+  // The parts only keep these references while they are made, so some may be to later ones.
+  Links links_{context_, sessions_, connector_, messaging_, signs_};
+  Sessions sessions_{context_, links_, connector_, messaging_, watchlist_, views_, signs_};
   Connector connector_{config_, clock_, host_, shared_, size(), sessions_};
   Watchlist watchlist_{size(), clock_.wall()};
   SessionBridge session_bridge_{links_, sessions_};
-  Messaging messaging_{{.config = config_,
-                        .host = host_,
-                        .clock = clock_,
-                        .presence = shared_.presence,
-                        .peers = peers_,
-                        .ledger = ledger_,
-                        .copies = copies_,
-                        .sessions = session_bridge_,
-                        .reporter = *this}};
-  Views views_{*this};
+  Messaging messaging_{{context_, shared_.presence, copies_, session_bridge_}};
+  Views views_{context_, sessions_, messaging_};
 };
 
 }  // namespace landfall::protocol

@@ -44,7 +44,7 @@ const Operation* Ledger::take_next_posted_by(Time time) {
 }
 
 void Ledger::open(Operation& operation) {
-  operation.set_claimant(&engine_);
+  operation.set_claimant(this);
   operation.order = ++opened_;
   ++open_count_;
   if (operation.kind != Kind::drain && operation.kind != Kind::readmit) {

@@ -27,10 +27,8 @@ class Ledger {
  public:
   using AgeList = List<Operation, &Operation::by_age>;
 
-  explicit Ledger(const Engine& engine) : engine_(engine) {}
-
   void open(Operation& operation);
-  [[nodiscard]] Operation* find(std::uint64_t id) const { return Operation::find(id, engine_); }
+  [[nodiscard]] Operation* find(std::uint64_t id) const { return Operation::find(id, *this); }
   void complete(Operation& operation);
   /// Ends an operation that has no callback and that the application has never seen.
   void discard(Operation& operation);
@@ -107,7 +105,6 @@ class Ledger {
   void note_failure(const Operation& operation);
   CauseRef& error_of_drain_after(std::uint64_t order, bool is_in_a_view = false);
 
-  const Engine& engine_;
   AgeList pending_;
   AgeList::iterator not_taken_ = pending_.end();  ///< For `take_next_posted_by`.
   List<Hold, &Hold::by_age> holds_;

@@ -12,7 +12,7 @@ namespace landfall::protocol {
 namespace {
 
 struct alignas(64) Slot {
-  std::atomic<const Engine*> claimant{nullptr};
+  std::atomic<const Ledger*> claimant{nullptr};
   std::atomic<std::uint32_t> next_free{0};
   std::uint32_t uses = 0;
   alignas(Operation) std::array<std::byte, sizeof(Operation)> memory;
@@ -95,18 +95,18 @@ void Operation::recycle() {
   } while (!free_list.compare_exchange_weak(head, pack((head >> 32) + 1, index + 1)));
 }
 
-Operation* Operation::find(std::uint64_t id, const Engine& engine) {
+Operation* Operation::find(std::uint64_t id, const Ledger& ledger) {
   const std::uint32_t index = index_of(id);
   if (index >= max_slots || blocks[index / slots_per_block].load() == nullptr) {
     return nullptr;
   }
   Slot& slot = slot_at(index);
-  if (slot.claimant.load(std::memory_order_relaxed) != &engine) return nullptr;
+  if (slot.claimant.load(std::memory_order_relaxed) != &ledger) return nullptr;
   auto* const operation = std::launder(reinterpret_cast<Operation*>(slot.memory.data()));
   return operation->id == id ? operation : nullptr;
 }
 
-void Operation::set_claimant(const Engine* claimant) const {
+void Operation::set_claimant(const Ledger* claimant) const {
   slot_at(index_of(id)).claimant.store(claimant, std::memory_order_relaxed);
 }
 

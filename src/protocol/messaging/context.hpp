@@ -1,12 +1,10 @@
 #pragma once
 
-#include <span>
 #include <string>
 
-#include "protocol/base/awake_clock.hpp"
-#include "protocol/base/ledger.hpp"
 #include "protocol/base/shared_state.hpp"
 #include "protocol/messaging/copies.hpp"
+#include "protocol/node_context.hpp"
 
 namespace landfall::protocol {
 
@@ -32,37 +30,11 @@ class SessionLayer {
   ~SessionLayer() = default;
 };
 
-/// What the engine tells people, on behalf of messaging.
-class Reporter {
- public:
-  virtual void log(LogLevel level, std::string text) = 0;
-  virtual Snapshot snapshot() = 0;
-  virtual void note_revoked(ChannelId channel) = 0;
-
- protected:
-  ~Reporter() = default;
-};
-
-/// What every part of messaging may use. None of it leads to another part, so each constructor
-/// names the parts that its class depends on.
-struct Context {
-  const Config& config;
-  EngineHost& host;
-  const AwakeClock& clock;
+/// What every part of messaging may use.
+struct Context : NodeContext {
   const Presence& presence;
-  std::span<Peer> peers;
-  Ledger& ledger;
   Copies& copies;
   SessionLayer& sessions;
-  Reporter& reporter;
-
-  [[nodiscard]] Peer& peer(Rank rank) const { return peers[rank]; }
-  [[nodiscard]] Peer& self() const { return peers[config.rank]; }
-  [[nodiscard]] bool is_self(const Peer& peer) const { return peer.rank() == config.rank; }
-  [[nodiscard]] Rank size() const { return static_cast<Rank>(peers.size()); }
-  /// The node's own clock, which leaves out its pauses.
-  [[nodiscard]] Time now() const { return clock.awake(); }
-  [[nodiscard]] Time wall_time() const { return clock.wall(); }
 };
 
 /// Counts of all posts so far. A post that has been seen and not run may be a receive.

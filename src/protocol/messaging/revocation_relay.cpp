@@ -108,7 +108,7 @@ void RevocationRelay::flood(std::size_t most_on_their_way) {
     for (const Revocation& revocation : batch) health.revoke(revocation);
     *on_their_way -= batch.size();
   };
-  context_.host.tell_health(std::move(revoke_all), /*is_urgent=*/true);
+  context_.tell_health(std::move(revoke_all));
 }
 
 }  // namespace landfall::protocol

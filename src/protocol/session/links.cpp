@@ -3,7 +3,10 @@
 #include <cerrno>
 #include <system_error>
 
-#include "protocol/engine.hpp"
+#include "protocol/health/health.hpp"
+#include "protocol/messaging/messaging.hpp"
+#include "protocol/session/connector.hpp"
+#include "protocol/session/sessions.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -42,10 +45,15 @@ bool leaves_the_lane_open(const wire::Frame& frame) {
 
 }  // namespace
 
-Links::Links(Engine& engine)
-    : engine_(engine),
-      neighbours_(Topology::neighbours_of(engine.config().rank, engine.size(),
-                                          engine.config().watched_each_way)),
+Links::Links(const NodeContext& context, Sessions& sessions, Connector& connector,
+             Messaging& messaging, Signs& signs)
+    : context_(context),
+      sessions_(sessions),
+      connector_(connector),
+      messaging_(messaging),
+      signs_(signs),
+      neighbours_(Topology::neighbours_of(context.config.rank, context.size(),
+                                          context.config.watched_each_way)),
       write_buffer_(make_buffer()) {}
 
 void Links::abandon_turn() {
@@ -56,16 +64,16 @@ void Links::abandon_turn() {
   // The frames in the buffers are gone, just as if their connection had lost them.
   Peer& peer = *std::exchange(in_service_, nullptr);
   hang_up(peer);
-  if (!engine_.is_self(peer)) return;
+  if (!context_.is_self(peer)) return;
   peer.stream.acknowledge(peer.stream.received);
   peer.stream.rewind();
-  engine_.outbox().rewind(peer, peer.stream.sent);
+  messaging_.outbox().rewind(peer, peer.stream.sent);
 }
 
 void Links::attach(Peer& peer, Connection connection, bool was_dialled) {
   hang_up(peer);
   peer.link = std::make_unique<Link>(peer, std::move(connection));
-  peer.link->last_used = peer.link->attached_at = engine_.now();
+  peer.link->last_used = peer.link->attached_at = context_.now();
   peer.link->was_dialled = was_dialled;
   by_token_[peer.link->token()] = &peer;
   linked_.push_back(*peer.link);
@@ -112,7 +120,7 @@ void Links::drop(Peer& peer) {
     peer.abandoned_link = std::move(peer.link);
   }
   peer.link.reset();
-  engine_.messaging().handle_link_dropped(peer);
+  messaging_.handle_link_dropped(peer);
 }
 
 void Links::acknowledge(Peer& peer) {
@@ -146,15 +154,15 @@ void Links::recall(Peer& peer) {
 
 void Links::adopt(Peer& peer, Batch sends) {
   while (auto* const send = static_cast<Operation*>(sends.pop())) {
-    engine_.messaging().adopt(*send);
-    peer.link->last_used = engine_.now();
+    messaging_.adopt(*send);
+    peer.link->last_used = context_.now();
     peer.link->held_until = never;
     peer.link->holding_confirms.unlink();
   }
 }
 
 std::span<const std::byte> Links::claim_lane(Operation& send, ExpressLane::Space& space) {
-  ExpressLane& lane = engine_.peer(send.peer()).lane;
+  ExpressLane& lane = context_.peer(send.peer()).lane;
   if (!lane.is_open(send.posted_at) || !lane.has_room_for(send.size)) return {};
   // The copy comes first, since the send may complete at any moment after the claim.
   wire::FrameWriter writer(space);
@@ -198,7 +206,7 @@ void Links::read(Peer& peer) {
   peer.link->got_bytes = true;
 
   // Whatever was posted before these bytes came is put in place for them, or counted as ahead.
-  engine_.host().run_posted();
+  context_.host.run_posted();
   if (is_gone()) return;
   adopt(peer, peer.lane.collect());
   const std::uint64_t received = peer.stream.received;
@@ -210,7 +218,7 @@ void Links::read(Peer& peer) {
 }
 
 std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::byte> bytes) {
-  const bool is_self = engine_.is_self(peer);
+  const bool is_self = context_.is_self(peer);
   for (wire::Position own = 0; is_self || peer.link; ++own) {
     const wire::Parsed parsed = is_self ? wire::parse(bytes, own) : peer.link->parse(bytes);
     if (parsed.status == wire::Parsed::Status::incomplete) break;
@@ -221,25 +229,42 @@ std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::b
     if (sound && wire::is_numbered(parsed.frame.type)) {
       ++peer.stream.received;
       if (!is_self) {
-        peer.link->last_used = engine_.now();
+        peer.link->last_used = context_.now();
         peer.link->ticks_receiving = 0;
         if (parsed.frame.type == FrameType::confirm) note_confirm(peer, parsed.frame.id);
       }
-      sound = engine_.handle_frame(peer, parsed.frame, parsed.payload);
+      sound = handle_frame(peer, parsed.frame, parsed.payload);
     } else if (sound && parsed.frame.type == FrameType::loss && !is_self) {
       const auto why =
           parsed.payload.first(std::min(parsed.payload.size(), wire::max_reason_bytes));
-      engine_.sessions().handle_loss_notice(
-          peer, peer.session, {reinterpret_cast<const char*>(why.data()), why.size()});
+      sessions_.handle_loss_notice(peer, peer.session,
+                                   {reinterpret_cast<const char*>(why.data()), why.size()});
     } else if (sound) {
       sound = take_link_frame(peer, parsed.frame);
     }
     if (!sound && peer.link) {
-      engine_.note_corruption(peer.rank());
+      context_.reporter.note_corruption(peer.rank());
       break_link(peer, "a frame arrived corrupt");
     }
   }
   return bytes;
+}
+
+bool Links::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload) {
+  if (frame.type > FrameType::leave) return false;
+  if (frame.type == FrameType::revoke) return messaging_.revocations().handle_frame(frame, payload);
+  if (frame.type == FrameType::leave) {
+    messaging_.settle_receives();
+    sessions_.handle_leave(peer, frame);
+  } else if (peer.is_live()) {
+    messaging_.handle_frame(peer, frame, payload);
+  }
+  return true;
+}
+
+bool Links::is_undisturbed(const Peer& peer) const {
+  return peer.is_live() && !sessions_.end_cause() && messaging_.revocations().are_known_to(peer) &&
+         !messaging_.outbox().holds_sends();
 }
 
 bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
@@ -263,9 +288,9 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
       peer.stall.note_arrival();
     const bool is_progress = is_progress_up_to(peer, frame.size);
     stream.acknowledge(frame.size);
-    engine_.messaging().handle_acknowledged(peer);
+    messaging_.handle_acknowledged(peer);
     peer.out.pace =
-        link.pacer.handle_acknowledged(frame.size, peer.out.usual_limit(), engine_.wall_time());
+        link.pacer.handle_acknowledged(frame.size, peer.out.usual_limit(), context_.wall_time());
     is_progress ? note_progress(peer) : note_answer(peer);
   }
 
@@ -273,7 +298,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
     link.synced = peer.has_synced = true;
     peer.stall.note_sync(has_message_before(peer, stream.sent));
     stream.rewind();
-    engine_.outbox().rewind(peer, stream.sent);
+    messaging_.outbox().rewind(peer, stream.sent);
     link.waiting_since = never;
     if (!peer.has_undelivered() && !is_between_attempts(peer)) {
       note_progress(peer);
@@ -290,7 +315,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
 
 /// It looks only while messages are on their way, so an idle node has no timer for this.
 void Links::probe_tails() {
-  const Time now = engine_.wall_time();
+  const Time now = context_.wall_time();
   // Either a posting thread sees this and wakes the engine, or its send is found here.
   next_look_ = never;
   bool must_look_again = a_lane_was_used_.load();
@@ -317,12 +342,12 @@ void Links::probe_tails() {
 
 void Links::look_soon() {
   if (next_look_.load(std::memory_order_relaxed) == never)
-    next_look_ = engine_.wall_time() + TailProbe::look_every;
+    next_look_ = context_.wall_time() + TailProbe::look_every;
 }
 
 void Links::flush() {
-  if (next_look_.load(std::memory_order_relaxed) <= engine_.wall_time()) probe_tails();
-  while (confirms_held_until() <= engine_.wall_time()) {
+  if (next_look_.load(std::memory_order_relaxed) <= context_.wall_time()) probe_tails();
+  while (confirms_held_until() <= context_.wall_time()) {
     Peer& peer = holding_confirms_.front().peer;
     recall(peer);
     peer.link->holding_confirms.unlink();
@@ -351,24 +376,24 @@ Time Links::confirms_held_until() const {
 
 void Links::flush(Peer& peer) {
   wire::FrameWriter writer({write_buffer_.get(), buffer_bytes});
-  if (engine_.is_self(peer)) {
+  if (context_.is_self(peer)) {
     if (!peer.is_live()) peer.stream = {};
     if (!peer.is_live()) return;
     write_stream(peer, writer);
     wire::seal_all(writer.bytes(), 0);
     take_frames(peer, writer.bytes());
     peer.stream.acknowledge(peer.stream.sent);
-    engine_.messaging().handle_acknowledged(peer);
+    messaging_.handle_acknowledged(peer);
     if (has_output(peer)) mark_dirty(peer);
     return;
   }
   if (!peer.link) {
     if (!is_wanted(peer)) return;
-    peer.stall.note_owed(engine_.now());
-    return engine_.connector().dial_control(peer.rank());
+    peer.stall.note_owed(context_.now());
+    return connector_.dial_control(peer.rank());
   }
   if (!peer.link->active.is_linked()) active_.push_back(*peer.link);
-  if (peer.has_undelivered()) peer.stall.note_owed(engine_.now());
+  if (peer.has_undelivered()) peer.stall.note_owed(context_.now());
 
   Link& link = *peer.link;
   // A posting thread that is inside the lane will ask for another flush when it leaves.
@@ -381,7 +406,7 @@ void Links::flush(Peer& peer) {
     }
     if (link.synced && !link.retiring) write_stream(peer, writer);
     if (link.synced && link.pacer.wants_ping(peer.out.window.count(), peer.out.usual_limit())) {
-      link.pacer.note_ping(peer.stream.sent, link.socket().round_trip(), engine_.wall_time());
+      link.pacer.note_ping(peer.stream.sent, link.socket().round_trip(), context_.wall_time());
       link.ping_owed = true;
       hold = false;
     }
@@ -408,10 +433,10 @@ bool Links::may_hold_confirms(Peer& peer) {
   const bool may_hold =
       link.held_confirms > 0 && link.held_confirms <= max_held_confirms && !peer.out.has_output() &&
       link.synced && !link.retiring && !link.ack_owed && !link.ping_owed && !peer.abandoned_link &&
-      engine_.is_undisturbed(peer) &&
+      is_undisturbed(peer) &&
       std::ranges::all_of(frames, [](const wire::Frame& frame) { return frame.patient != 0; });
   if (may_hold && !is_holding) {
-    link.held_until = engine_.wall_time() + Patience::longest_wait;
+    link.held_until = context_.wall_time() + Patience::longest_wait;
     holding_confirms_.push_back(*peer.link);
   }
   return may_hold;
@@ -420,24 +445,25 @@ bool Links::may_hold_confirms(Peer& peer) {
 void Links::write_stream(Peer& peer, wire::FrameWriter& writer) {
   Sequencer& stream = peer.stream;
   const std::uint64_t sent_before = stream.sent;
-  engine_.revocations().tell(peer);
+  messaging_.revocations().tell(peer);
   auto frame = stream.unsent.begin();
   for (; frame != stream.unsent.end() && writer.has_room(); ++frame) {
-    engine_.revocations().write(*frame, writer);
+    messaging_.revocations().write(*frame, writer);
     stream.unacknowledged.push_back({stream.sent++, *frame});
   }
   stream.unsent.erase(stream.unsent.begin(), frame);
-  if (peer.is_live() && !peer.leave_sent) engine_.outbox().write(peer, writer);
-  engine_.sessions().send_leave_if_due(peer);
+  if (peer.is_live() && !peer.leave_sent) messaging_.outbox().write(peer, writer);
+  sessions_.send_leave_if_due(peer);
 
-  if (stream.sent != sent_before && peer.link) peer.link->last_used = engine_.now();
+  if (stream.sent != sent_before && peer.link) peer.link->last_used = context_.now();
 }
 
 void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
   Link& link = *peer.link;
   const std::uint64_t unreported = peer.stream.received - peer.stream.reported;
   const auto has_news = [&] {
-    return unreported > 0 || engine_.inbox().fetches().invitation_for(peer) != peer.in.invitation;
+    return unreported > 0 ||
+           messaging_.inbox().fetches().invitation_for(peer) != peer.in.invitation;
   };
   FrameType type = FrameType::ack;
   if (link.retiring && link.synced && !link.bye_sent) {
@@ -455,7 +481,7 @@ void Links::write_link_frames(Peer& peer, wire::FrameWriter& writer) {
 
 wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
   peer.stream.reported = peer.stream.received;
-  peer.in.invitation = engine_.inbox().fetches().invitation_for(peer);
+  peer.in.invitation = messaging_.inbox().fetches().invitation_for(peer);
   return {.type = type,
           .channel = EagerAllowance::share_among(by_token_.size()),
           .tag = Tag{peer.in.invitation.share_kib} << 10,
@@ -466,7 +492,7 @@ wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
 
 void Links::after_write(Peer& peer) {
   Link& link = *peer.link;
-  if (link.last_used == engine_.now()) {
+  if (link.last_used == context_.now()) {
     if (peer.out.has_unconfirmed()) look_soon();
     peer.link->linked.unlink();
     linked_.push_back(*peer.link);
@@ -483,39 +509,37 @@ void Links::after_write(Peer& peer) {
   } else if (peer.leave_sent && peer.leave_received) {
     mark_retiring(link);
     mark_dirty(peer);
-  } else if (engine_.is_undisturbed(peer) && peer.out.allows_express() && peer.lane.is_closed()) {
-    peer.lane.lend(link, peer.out.express_credit(), engine_.outbox().room_for(peer));
+  } else if (is_undisturbed(peer) && peer.out.allows_express() && peer.lane.is_closed()) {
+    peer.lane.lend(link, peer.out.express_credit(), messaging_.outbox().room_for(peer));
   }
 }
 
 bool Links::is_wanted(const Peer& peer) const {
-  if (engine_.sessions().is_closing() && peer.unadmitted) return false;
+  if (sessions_.is_closing() && peer.unadmitted) return false;
   if (peer.state == PeerState::readmitting) return !peer.member.is_vacancy();
-  if (peer.state == PeerState::left)
-    return engine_.sessions().is_closing() && peer.stream.unsettled();
-  return peer.is_live() && engine_.sessions().has_business_with(peer);
+  if (peer.state == PeerState::left) return sessions_.is_closing() && peer.stream.unsettled();
+  return peer.is_live() && sessions_.has_business_with(peer);
 }
 
 void Links::retire_spare_links() {
-  const Connector& connector = engine_.connector();
-  const Time idle_since = engine_.now() - engine_.config().retire_after();
-  const Time had_its_turn = engine_.now() - engine_.config().pace();
+  const Time idle_since = context_.now() - context_.config.retire_after();
+  const Time had_its_turn = context_.now() - context_.config.pace();
   for (auto next = linked_.begin(); next != linked_.end();) {
     Peer& peer = (next++)->peer;
     Link& link = *peer.link;
-    const bool is_short = connector.excess_sockets() > retiring_;
+    const bool is_short = connector_.excess_sockets() > retiring_;
     if (!is_short && link.last_used > idle_since) return;
     // These few stay for good, so that a small job never has to dial again. On a detour they
     // would tie up a relay's sockets.
     if (!is_short && std::ranges::binary_search(neighbours_, peer.rank()) &&
-        connector.routes().route_to(peer.rank(), peer.member.life).kind != Route::Kind::detour) {
+        connector_.routes().route_to(peer.rank(), peer.member.life).kind != Route::Kind::detour) {
       continue;
     }
     if (peer.is_suspected()) {
       if (is_short || !is_wanted(peer)) hang_up(peer);
     } else if (!link.retiring && link.synced &&
                (!has_output(peer) ||
-                (connector.is_exhausted() && link.attached_at < had_its_turn))) {
+                (connector_.is_exhausted() && link.attached_at < had_its_turn))) {
       retire(peer);
     }
   }

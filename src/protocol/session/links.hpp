@@ -5,9 +5,14 @@
 #include <array>
 #include <vector>
 
-#include "protocol/peer.hpp"
+#include "protocol/node_context.hpp"
 
 namespace landfall::protocol {
+
+class Connector;
+class Messaging;
+class Sessions;
+class Signs;
 
 /// Carries each session's stream over whichever control connection it has at the moment.
 ///
@@ -16,7 +21,8 @@ namespace landfall::protocol {
 /// is repaired, and how a quiet pair gives its sockets back.
 class Links {
  public:
-  explicit Links(Engine& engine);
+  Links(const NodeContext& context, Sessions& sessions, Connector& connector, Messaging& messaging,
+        Signs& signs);
 
   void attach(Peer& peer, Connection connection, bool was_dialled);
   /// Whether to refuse the peer's call, as one that was overtaken by this node's own. If it
@@ -69,6 +75,10 @@ class Links {
   void read(Peer& peer);
   /// Returns what is left: part of a frame, unless the link went away.
   std::span<const std::byte> take_frames(Peer& peer, std::span<const std::byte> bytes);
+  /// A numbered frame. False if it makes no sense.
+  bool handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
+  /// Whether the session is live, with nothing that must reach the peer ahead of a record.
+  [[nodiscard]] bool is_undisturbed(const Peer& peer) const;
   bool take_link_frame(Peer& peer, const wire::Frame& frame);
   void break_link(Peer& peer, const std::string& why);
 
@@ -95,7 +105,11 @@ class Links {
   bool may_hold_confirms(Peer& peer);
   void after_write(Peer& peer);
 
-  Engine& engine_;
+  const NodeContext& context_;
+  Sessions& sessions_;
+  Connector& connector_;
+  Messaging& messaging_;
+  Signs& signs_;
   const std::vector<Rank> neighbours_;
   absl::flat_hash_map<Token, Peer*> by_token_;
   List<Link, &Link::linked> linked_;  ///< Least recently used first.

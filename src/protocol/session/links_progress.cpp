@@ -1,7 +1,10 @@
 // Judges whether each control connection delivers, by the peer's word, and replaces those that do
 // not.
-#include "protocol/engine.hpp"
+#include "protocol/health/health.hpp"
+#include "protocol/session/connector.hpp"
 #include "protocol/session/links.hpp"
+#include "protocol/session/sessions.hpp"
+#include "protocol/session/signs.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -28,24 +31,24 @@ void Links::break_link(Peer& peer, const std::string& why) {
   // A record that takes seconds to cross may be hit every time. Chunks get across in small steps.
   if (was_trickling) peer.out.pulls_large = true;
   if (was_synced) {
-    engine_.tell_health([member = peer.member, was_unprovoked](Health& health) {
+    context_.tell_health([member = peer.member, was_unprovoked](Health& health) {
       health.note_broken(member, was_unprovoked);
     });
   }
   // The peer would take the refusals that follow for a crash, so it is owed a farewell.
-  if (engine_.sessions().is_closing()) peer.awaits_farewell = true;
-  engine_.connector().back_off(peer.rank(), engine_.config().pace());
-  note_fault(peer, {engine_.now(), attached_at}, why);
+  if (sessions_.is_closing()) peer.awaits_farewell = true;
+  connector_.back_off(peer.rank(), context_.config.pace());
+  note_fault(peer, {context_.now(), attached_at}, why);
 }
 
 void Links::note_fault(Peer& peer, const Fault& fault, std::string_view why) {
   if ((peer.link && !peer.link->is_stalled) || !is_wanted(peer)) return;
-  engine_.connector().note_trouble(peer.rank());
+  connector_.note_trouble(peer.rank());
   // The path may have been failing the peer's tiles, while this node had no reason to call.
   Fault whole = fault;
   whole.happened_at =
-      std::min(fault.happened_at, engine_.sessions().tile_troubles().failing_since(peer.rank()));
-  peer.stall.note_fault(whole, why, engine_.now(), engine_.config());
+      std::min(fault.happened_at, sessions_.tile_troubles().failing_since(peer.rank()));
+  peer.stall.note_fault(whole, why, context_.now(), context_.config);
 }
 
 void Links::handle_tick() {
@@ -70,8 +73,8 @@ void Links::acknowledge_in_time(Peer& peer) {
   const bool is_under_way = peer.link->got_bytes && peer.link->unfinished_bytes() > 0;
   peer.link->ticks_receiving = is_under_way ? peer.link->ticks_receiving + 1 : 0;
   const bool is_owed = peer.stream.reported < peer.stream.received;
-  if (time_held(peer.link->unreported_since, is_owed, engine_.now()) <
-          2 * engine_.config().pace() &&
+  if (time_held(peer.link->unreported_since, is_owed, context_.now()) <
+          2 * context_.config.pace() &&
       !is_under_way)
     return;
   peer.link->unreported_since = never;
@@ -83,22 +86,22 @@ void Links::acknowledge_in_time(Peer& peer) {
 void Links::report_signs_of_life(Peer& peer) {
   Link& link = *peer.link;
   if (std::exchange(link.got_bytes, false)) {
-    link.heard_at = engine_.now();
-    engine_.note_sign(peer, Health::Sign::Kind::progress, engine_.wall_time());
+    link.heard_at = context_.now();
+    signs_.note(peer, Health::Sign::Kind::progress, context_.wall_time());
   }
   const bool is_marked = link.marked_at != never && peer.stream.sent > link.marked_frame;
   if (!link.synced || (is_marked && peer.stream.acknowledged <= link.marked_frame)) return;
-  if (is_marked) engine_.note_sign(peer, Health::Sign::Kind::round_trip, link.marked_at);
+  if (is_marked) signs_.note(peer, Health::Sign::Kind::round_trip, link.marked_at);
   link.marked_frame = peer.stream.sent;
   // A posting thread that is still in the lane may have written that frame already.
-  link.marked_at = peer.lane.was_used() ? never : engine_.wall_time();
+  link.marked_at = peer.lane.was_used() ? never : context_.wall_time();
 }
 
 /// Only the peer's word shows that a connection delivers, since a relay may acknowledge what it
 /// never forwards. A slow peer keeps its connection, unless it answers a fresh one first.
 void Links::check_progress(Peer& peer) {
-  const Config& config = engine_.config();
-  const Time now = engine_.now();
+  const Config& config = context_.config;
+  const Time now = context_.now();
   Link& link = *peer.link;
   const bool is_lane_held = peer.lane.was_used() && !peer.abandoned_link;
   if (time_held(link.lane_held_since, is_lane_held, now) > config.redial_after() ||
@@ -132,16 +135,16 @@ void Links::check_progress(Peer& peer) {
     peer.stall.note_flow(link.heard_at);
   }
   if (std::exchange(link.is_stalled, is_stalled) && !is_stalled)
-    engine_.connector().abandon(peer.rank(), wire::Purpose::control);
+    connector_.abandon(peer.rank(), wire::Purpose::control);
   if (!is_stalled || peer.is_suspected()) return;
   if (link.ticks_trickling >= ticks_that_show_a_slow_link) peer.out.pulls_large = true;
-  if (is_wanted(peer)) return engine_.connector().redial_control(peer.rank());
+  if (is_wanted(peer)) return connector_.redial_control(peer.rank());
   if (waited > config.retire_after()) hang_up(peer);
 }
 
 bool Links::is_between_attempts(const Peer& peer) const {
   return peer.out.refused && peer.stall.has_faults() &&
-         engine_.now() - peer.stall.last_fault_at() < 15 * engine_.config().pace();
+         context_.now() - peer.stall.last_fault_at() < 15 * context_.config.pace();
 }
 
 bool Links::has_message_before(const Peer& peer, std::uint64_t sequence) {
@@ -156,7 +159,7 @@ bool Links::has_message_before(const Peer& peer, std::uint64_t sequence) {
 void Links::note_confirm(Peer& peer, std::uint64_t id) {
   peer.link->has_confirmed = true;
   if (!peer.stall.awaits_arrival()) return;
-  const Operation* const send = engine_.ledger().find(id);
+  const Operation* const send = context_.ledger.find(id);
   if (send != nullptr && send->sequence >= peer.stream.acknowledged) peer.stall.note_arrival();
 }
 
@@ -164,7 +167,7 @@ void Links::note_confirm(Peer& peer, std::uint64_t id) {
 /// frames are small, so they cross a path on which no message does.
 bool Links::is_progress_up_to(const Peer& peer, std::uint64_t acknowledged) const {
   if (!peer.stall.has_faults() ||
-      engine_.now() - peer.link->attached_at >= engine_.config().redial_after())
+      context_.now() - peer.link->attached_at >= context_.config.redial_after())
     return true;
   if (peer.stall.awaits_arrival() && peer.out.pending > 0) return false;
   if (!peer.out.refused || peer.link->has_confirmed) return true;
@@ -184,8 +187,8 @@ void Links::note_answer(Peer& peer) {
 void Links::note_progress(Peer& peer) {
   note_answer(peer);
   peer.out.pulls_large = peer.had_fresh_start = false;
-  peer.stall.note_progress(engine_.now());
-  engine_.connector().note_success(peer.rank());
+  peer.stall.note_progress(context_.now());
+  connector_.note_success(peer.rank());
 }
 
 }  // namespace landfall::protocol

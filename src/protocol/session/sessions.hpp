@@ -3,11 +3,17 @@
 #include <string>
 #include <vector>
 
-#include "protocol/peer.hpp"
+#include "protocol/node_context.hpp"
 #include "protocol/session/connector.hpp"
 #include "protocol/session/tile_troubles.hpp"
 
 namespace landfall::protocol {
+
+class Links;
+class Messaging;
+class Signs;
+class Views;
+class Watchlist;
 
 /// Decides whom this node talks to: which process holds each rank, and when a session with it
 /// begins and ends.
@@ -18,7 +24,8 @@ namespace landfall::protocol {
 ///   live -> left          the two have exchanged `leave`, or news of its departure came
 class Sessions final : public Connector::Client {
  public:
-  explicit Sessions(Engine& engine);
+  Sessions(const NodeContext& context, Links& links, Connector& connector, Messaging& messaging,
+           Watchlist& watchlist, Views& views, Signs& signs);
   /// Once the engine is whole: marks the ranks that are vacant from the start as lost.
   void start();
 
@@ -99,7 +106,13 @@ class Sessions final : public Connector::Client {
   void set_state(Peer& peer, PeerState state);
   void announce(PeerEvent::Kind kind, const Peer& peer, std::string cause = {});
 
-  Engine& engine_;
+  const NodeContext& context_;
+  Links& links_;
+  Connector& connector_;
+  Messaging& messaging_;
+  Watchlist& watchlist_;
+  Views& views_;
+  Signs& signs_;
   TileTroubles tile_troubles_;
   std::shared_ptr<const PeerEventHandler> handler_;
   std::array<Rank, 4> counts_{};  ///< Of each state but `live`.

@@ -3,8 +3,13 @@
 #include <fmt/format.h>
 
 #include "protocol/bulk/bulk.hpp"
-#include "protocol/engine.hpp"
+#include "protocol/health/health.hpp"
+#include "protocol/messaging/messaging.hpp"
+#include "protocol/session/connector.hpp"
+#include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
+#include "protocol/session/signs.hpp"
+#include "protocol/session/views.hpp"
 
 namespace landfall::protocol {
 
@@ -13,59 +18,68 @@ using wire::Verdict;
 
 constexpr const char* is_retired = "its process has ended or is being replaced, says the job's log";
 
-Sessions::Sessions(Engine& engine) : engine_(engine), tile_troubles_(engine.config()) {}
+Sessions::Sessions(const NodeContext& context, Links& links, Connector& connector,
+                   Messaging& messaging, Watchlist& watchlist, Views& views, Signs& signs)
+    : context_(context),
+      links_(links),
+      connector_(connector),
+      messaging_(messaging),
+      watchlist_(watchlist),
+      views_(views),
+      signs_(signs),
+      tile_troubles_(context.config) {}
 
 void Sessions::start() {
-  for (Peer& peer : engine_.peers()) {
+  for (Peer& peer : context_.peers) {
     if (!peer.member.is_vacancy()) continue;
     set_state(peer, PeerState::lost);
     peer.cause = make_cause(ErrorCode::peer_lost, std::string(lost_prefix) + is_retired);
-    engine_.inbox().matcher().sets().note_change(peer.rank());
+    messaging_.inbox().matcher().sets().note_change(peer.rank());
   }
 }
 
 std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose) {
-  const Peer& peer = engine_.peer(rank);
+  const Peer& peer = context_.peer(rank);
   const bool is_retry = purpose == Purpose::control && peer.link && peer.link->is_stalled;
   const bool is_wanted = purpose == Purpose::bulk
                              ? peer.is_live()
-                             : (!peer.link || is_retry) && engine_.links().is_wanted(peer);
+                             : (!peer.link || is_retry) && links_.is_wanted(peer);
   if (!is_wanted || closed_) return std::nullopt;
   return Connector::Call{peer.member.endpoint,
-                         {.sender = engine_.self().member,
+                         {.sender = context_.self().member,
                           .target_life = peer.member.life,
                           .session = peer.session,
                           .target_rank = rank,
-                          .job_size = engine_.size(),
+                          .job_size = context_.size(),
                           .purpose = purpose,
                           .is_retry = std::uint8_t{is_retry || (purpose == Purpose::control &&
                                                                 peer.stall.has_faults())}}};
 }
 
 wire::Letter Sessions::answer(const wire::Greeting& greeting) {
-  wire::Greeting answer{.sender = engine_.self().member,
+  wire::Greeting answer{.sender = context_.self().member,
                         .target_rank = greeting.sender.rank,
-                        .job_size = engine_.size(),
+                        .job_size = context_.size(),
                         .purpose = greeting.purpose};
   if (greeting.purpose == Purpose::status && !is_replaced_) {
     const auto question = static_cast<wire::Question>(greeting.session);
     if (question != wire::Question::status)
-      return {answer, engine_.host().answer_observer(question)};
-    return {answer, engine_.host().status_report(engine_.snapshot())};
+      return {answer, context_.host.answer_observer(question)};
+    return {answer, context_.host.status_report(context_.reporter.snapshot())};
   }
   answer.verdict = judge(greeting, answer);
   if (answer.verdict == Verdict::running) return {answer, members()};
   if (answer.verdict == Verdict::lost) {
     // This may overtake the loss notice, and only this end may know the cause.
-    const CauseRef& cause = engine_.peer(greeting.sender.rank).cause;
+    const CauseRef& cause = context_.peer(greeting.sender.rank).cause;
     const bool says_why = cause && cause->text.starts_with(lost_prefix);
     return {answer, says_why ? cause->text.substr(lost_prefix.size(), wire::max_reason_bytes) : ""};
   }
   if (greeting.purpose != Purpose::fence) return {answer};
   // The caller's `join` may return on this answer, so no completion may be left to follow it.
-  engine_.ledger().deliver(engine_.host());
+  context_.ledger.deliver(context_.host);
   if (answer.verdict == Verdict::wrong_peer) return {answer};
-  answer.session = engine_.revocations().count();
+  answer.session = messaging_.revocations().count();
   wire::Letter letter{answer};
   letter.enclose(standings());
   return letter;
@@ -73,14 +87,14 @@ wire::Letter Sessions::answer(const wire::Greeting& greeting) {
 
 std::string Sessions::members() {
   std::string bytes;
-  for (const Peer& peer : engine_.peers())
+  for (const Peer& peer : context_.peers)
     bytes.append(reinterpret_cast<const char*>(&peer.member), sizeof peer.member);
   return bytes;
 }
 
 std::vector<wire::Standing> Sessions::standings() {
   std::vector<wire::Standing> standings;
-  for (const Peer& peer : engine_.peers()) {
+  for (const Peer& peer : context_.peers) {
     if (peer.member.is_changed() || peer.has_left)
       standings.push_back({peer.member, peer.has_left ? 1U : 0U});
   }
@@ -88,21 +102,21 @@ std::vector<wire::Standing> Sessions::standings() {
 }
 
 Verdict Sessions::judge(const wire::Greeting& greeting, wire::Greeting& answer) {
-  const wire::Member& self = engine_.self().member;
+  const wire::Member& self = context_.self().member;
   const bool wants_roster =
       greeting.purpose == Purpose::join || greeting.purpose == Purpose::roster;
   // Its roster is out of date, and its word would pass for that of the process that holds its rank.
   if (is_replaced_ && (wants_roster || greeting.purpose == Purpose::fence))
     return Verdict::wrong_peer;
   if (wants_roster) return is_closing() ? Verdict::left : Verdict::running;
-  if (greeting.job_size != engine_.size() || greeting.sender.rank >= engine_.size() ||
+  if (greeting.job_size != context_.size() || greeting.sender.rank >= context_.size() ||
       greeting.target_rank != self.rank || greeting.purpose > Purpose::fence) {
     return Verdict::wrong_peer;
   }
   if (greeting.purpose == Purpose::fence) return judge_fence(greeting);
   if (!learn(greeting.sender)) return Verdict::replaced;
   if (greeting.target_life != self.life) return Verdict::wrong_peer;
-  return judge_session(engine_.peer(greeting.sender.rank), greeting, answer);
+  return judge_session(context_.peer(greeting.sender.rank), greeting, answer);
 }
 
 /// A fence ends old processes. The replacement becomes known only when its roll call is over, so
@@ -118,7 +132,7 @@ Verdict Sessions::judge_fence(const wire::Greeting& greeting) {
   learn(wire::vacancy_behind(sender));
   if (request == wire::FenceRequest::introduction) learn(sender);
   if (request == wire::FenceRequest::call_back)
-    engine_.tell_health([at = sender.endpoint](Health& health) { health.call_joiner(at); });
+    context_.tell_health([at = sender.endpoint](Health& health) { health.call_joiner(at); });
   return is_closing() ? Verdict::left : Verdict::accepted;
 }
 
@@ -133,7 +147,7 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
     if (end_cause_) return is_closing() ? Verdict::left : Verdict::wrong_peer;
     if (std::exchange(peer.session_offered, theirs) < theirs)
       announce(PeerEvent::Kind::ready, peer);
-    return handler_ || engine_.views().are_used() ? Verdict::not_yet : Verdict::unattended;
+    return handler_ || views_.are_used() ? Verdict::not_yet : Verdict::unattended;
   }
   if (peer.state == PeerState::left && theirs != peer.session) {
     return is_closing() ? Verdict::left : Verdict::lost;
@@ -142,13 +156,12 @@ Verdict Sessions::judge_session(Peer& peer, const wire::Greeting& greeting,
 
   if (greeting.purpose == Purpose::bulk) {
     if (greeting.is_retry != 0)
-      tile_troubles_.note_retry(peer.rank(), greeting.is_retry * wire::retry_unit, engine_.now());
+      tile_troubles_.note_retry(peer.rank(), greeting.is_retry * wire::retry_unit, context_.now());
     return peer.is_live() ? Verdict::accepted : Verdict::busy;
   }
   // Of two crossing dials, the lower rank's is kept.
-  if ((greeting.is_retry == 0 && engine_.links().insist_on_own_link(peer)) ||
-      (engine_.self().rank() < peer.rank() &&
-       engine_.connector().insist_on_own_dial(peer.rank()))) {
+  if ((greeting.is_retry == 0 && links_.insist_on_own_link(peer)) ||
+      (context_.self().rank() < peer.rank() && connector_.insist_on_own_dial(peer.rank()))) {
     return Verdict::crossed;
   }
   if (peer.state == PeerState::readmitting) {
@@ -164,17 +177,16 @@ void Sessions::handle_greeted(Greeted greeted) {
   if (purpose == Purpose::fence) {
     if (wire::FenceRequest{greeted.theirs.is_retry} == wire::FenceRequest::abort &&
         greeted.mine.verdict == Verdict::accepted) {
-      engine_.config().on_abort(static_cast<int>(greeted.theirs.session));
+      context_.config.on_abort(static_cast<int>(greeted.theirs.session));
     }
     for (const wire::Member& vacancy : wire::Letter{{}, greeted.report}.enclosed<wire::Member>()) {
-      if (vacancy.is_vacancy() && vacancy.rank < engine_.size()) learn(vacancy);
+      if (vacancy.is_vacancy() && vacancy.rank < context_.size()) learn(vacancy);
     }
   }
   if (purpose > Purpose::bulk) return;
-  Peer& peer = engine_.peer(greeted.mine.target_rank);
+  Peer& peer = context_.peer(greeted.mine.target_rank);
   const auto refuse = [&](const std::string& why) {
-    if (purpose == Purpose::control)
-      engine_.connector().back_off(peer.rank(), engine_.config().pace());
+    if (purpose == Purpose::control) connector_.back_off(peer.rank(), context_.config.pace());
     handle_dial_failed(greeted.mine,
                        {DialFailure::Kind::refused, why, Fault::at(greeted.began.awake)});
   };
@@ -188,32 +200,32 @@ void Sessions::handle_greeted(Greeted greeted) {
     return refuse("the process there does not hold that rank");
   }
   if (greeted.theirs.sender.life == peer.member.life) {
-    engine_.note_sign(peer, Health::Sign::Kind::round_trip, greeted.began.wall);
+    signs_.note(peer, Health::Sign::Kind::round_trip, greeted.began.wall);
   }
   if (purpose == Purpose::bulk) {
     if (is_usable) return hand_to_bulk(std::move(greeted));
     return handle_dial_failed(greeted.mine, {DialFailure::Kind::busy, {}, {}});
   }
   if (is_usable) {
-    peer.stall.note_new_connection(greeted.began.awake, engine_.now(), engine_.config());
-    engine_.links().attach(peer, std::move(greeted.connection), greeted.was_dialled());
-    engine_.connector().abandon(peer.rank(), Purpose::control);
+    peer.stall.note_new_connection(greeted.began.awake, context_.now(), context_.config);
+    links_.attach(peer, std::move(greeted.connection), greeted.was_dialled());
+    connector_.abandon(peer.rank(), Purpose::control);
     // The peer's `sync` came with its answer, so this node's own can take the first messages along.
-    if (greeted.was_dialled()) engine_.links().handle_socket(peer.link->token(), true);
+    if (greeted.was_dialled()) links_.handle_socket(peer.link->token(), true);
     return;
   }
   // A peer that readmits this node calls it, so there is no hurry to ask again.
   unsigned paces = peer.unadmitted ? 8 : 1;
   // The whole job may be calling a replacement that still waits, and would hold it up further.
   if (greeted.theirs.verdict == Verdict::joining && peer.member.generation > 0)
-    paces = std::clamp<unsigned>(engine_.size() / 16, 1, 20);
-  engine_.connector().back_off(peer.rank(), paces * engine_.config().pace());
-  engine_.links().mark_dirty(peer);
+    paces = std::clamp<unsigned>(context_.size() / 16, 1, 20);
+  connector_.back_off(peer.rank(), paces * context_.config.pace());
+  links_.mark_dirty(peer);
 }
 
 void Sessions::hand_to_bulk(Greeted greeted) {
-  engine_.tell_bulk([rank = greeted.mine.target_rank, pulls = greeted.was_dialled(),
-                     connection = greeted.connection.hand_over()](Bulk& bulk) mutable {
+  context_.host.tell_bulk([rank = greeted.mine.target_rank, pulls = greeted.was_dialled(),
+                           connection = greeted.connection.hand_over()](Bulk& bulk) mutable {
     if (pulls) return bulk.puller().add_stream(rank, std::move(connection));
     bulk.supplier().add_stream(rank, std::move(connection));
   });
@@ -221,30 +233,29 @@ void Sessions::hand_to_bulk(Greeted greeted) {
 
 void Sessions::handle_shortage(const std::string& why) {
   shortage_ = why;
-  short_at_ = engine_.now();
-  engine_.warn_rarely("cannot open a connection: " + why);
+  short_at_ = context_.now();
+  context_.reporter.warn_rarely("cannot open a connection: " + why);
 }
 
 void Sessions::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
-  Peer& peer = engine_.peer(mine.target_rank);
+  Peer& peer = context_.peer(mine.target_rank);
   if (mine.purpose == Purpose::bulk) {
-    return engine_.tell_bulk([rank = peer.rank(), failure, now = engine_.now()](Bulk& bulk) {
+    return context_.host.tell_bulk([rank = peer.rank(), failure, now = context_.now()](Bulk& bulk) {
       if (failure.is_fault())
         return bulk.puller().handle_dial_fault(rank, failure.fault, now, failure.why,
                                                failure.has_ended());
       bulk.puller().handle_dial_deferred(rank);
     });
   }
-  engine_.links().mark_dirty(peer);
+  links_.mark_dirty(peer);
   // A firewall refuses too. That is worth waiting out only for a confirmation.
   const bool is_ending = is_closing() ? peer.has_left || !peer.stream.unsettled()
                                       : peer.has_left && !peer.out.has_unconfirmed();
   if (failure.kind == DialFailure::Kind::refused && is_ending) {
     lose(peer, "its process is gone (" + failure.why + ")");
   } else if (failure.is_fault()) {
-    engine_.links().note_fault(peer, failure.fault, failure.why);
-    if (peer.stall.was_tolerated())
-      engine_.connector().back_off(peer.rank(), 8 * engine_.config().pace());
+    links_.note_fault(peer, failure.fault, failure.why);
+    if (peer.stall.was_tolerated()) connector_.back_off(peer.rank(), 8 * context_.config.pace());
   }
 }
 
@@ -293,22 +304,22 @@ bool Sessions::take_answer(Peer& peer, const Greeted& greeted) {
 
 void Sessions::take_control_answer(Peer& peer, Verdict verdict) {
   const bool is_unattended = verdict == Verdict::unattended && peer.is_live();
-  peer.unattended_since = is_unattended ? std::min(peer.unattended_since, engine_.now()) : never;
+  peer.unattended_since = is_unattended ? std::min(peer.unattended_since, context_.now()) : never;
   peer.unadmitted = verdict == Verdict::not_yet || verdict == Verdict::unattended;
   // Waiting for the other application is no fault of the path.
   if (peer.unadmitted || verdict == Verdict::joining) peer.stall.clear();
 }
 
 bool Sessions::learn(const wire::Member& member) {
-  Peer& peer = engine_.peer(member.rank);
+  Peer& peer = context_.peer(member.rank);
   const Precedence precedence = precedence_of(member, peer.member);
   if (precedence != Precedence::newer) return precedence == Precedence::same;
-  if (engine_.is_self(peer)) {
+  if (context_.is_self(peer)) {
     be_replaced();
     return true;
   }
   member.is_vacancy() ? vacate(peer, member) : replace(peer, member);
-  engine_.tell_health([=](Health& health) { health.learn(member); });
+  context_.tell_health([=](Health& health) { health.learn(member); });
   return true;
 }
 
@@ -325,7 +336,7 @@ void Sessions::vacate(Peer& peer, const wire::Member& vacancy) {
 void Sessions::replace(Peer& peer, const wire::Member& member) {
   const bool was_readmitting = peer.state == PeerState::readmitting;
   peer.has_left = false;
-  engine_.views().handle_restart(peer);
+  views_.handle_restart(peer);
   // The old process must hear that it is replaced. A loss notice could overtake that news.
   if (peer.is_live()) lose(peer, "it was restarted", /*send_notice=*/false);
   disconnect(peer);
@@ -337,20 +348,20 @@ void Sessions::replace(Peer& peer, const wire::Member& member) {
     peer.cause = make_cause(ErrorCode::peer_lost, "it was restarted, and has not been readmitted");
     // If it had left, receives from sets are still waiting, and must not get the new life's
     // messages.
-    engine_.messaging().fail_operations_of(peer, peer.cause, true);
+    messaging_.fail_operations_of(peer, peer.cause, true);
   }
-  engine_.revocations().handle_restart(peer.rank());
+  messaging_.revocations().handle_restart(peer.rank());
   if (!end_cause_) announce(PeerEvent::Kind::ready, peer);
 }
 
 void Sessions::readmit(Operation& operation) {
-  Peer& peer = engine_.peer(operation.peer());
+  Peer& peer = context_.peer(operation.peer());
   if (end_cause_ || peer.state == PeerState::left) {
-    engine_.messaging().set_failure(operation, end_cause_ ? end_cause_ : peer.cause);
+    messaging_.set_failure(operation, end_cause_ ? end_cause_ : peer.cause);
   }
-  if (operation.failure || peer.is_live()) return engine_.ledger().complete(operation);
+  if (operation.failure || peer.is_live()) return context_.ledger.complete(operation);
 
-  engine_.messaging().await_session(operation);
+  messaging_.await_session(operation);
   begin_readmission(peer);
 }
 
@@ -358,7 +369,7 @@ void Sessions::begin_readmission(Peer& peer) {
   if (peer.state == PeerState::readmitting) return;
   set_state(peer, PeerState::readmitting);
   peer.session = std::max(peer.session + 1, peer.session_offered);
-  engine_.links().mark_dirty(peer);
+  links_.mark_dirty(peer);
 }
 
 void Sessions::begin(Peer& peer) {
@@ -366,7 +377,7 @@ void Sessions::begin(Peer& peer) {
   peer.cause = nullptr;
   peer.stall.clear();
   announce(PeerEvent::Kind::readmitted, peer);
-  engine_.messaging().begin_session(peer);
+  messaging_.begin_session(peer);
 }
 
 }  // namespace landfall::protocol

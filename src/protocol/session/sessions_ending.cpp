@@ -3,8 +3,13 @@
 #include <fmt/format.h>
 
 #include "protocol/bulk/bulk.hpp"
-#include "protocol/engine.hpp"
+#include "protocol/health/health.hpp"
+#include "protocol/messaging/messaging.hpp"
+#include "protocol/session/connector.hpp"
+#include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
+#include "protocol/session/views.hpp"
+#include "protocol/session/watchlist.hpp"
 
 namespace landfall::protocol {
 
@@ -12,7 +17,7 @@ void Sessions::set_state(Peer& peer, PeerState state) {
   if (!peer.is_live()) --counts_[static_cast<std::size_t>(peer.state)];
   peer.state = state;
   if (!peer.is_live()) ++counts_[static_cast<std::size_t>(state)];
-  engine_.watchlist().restart(peer.rank());
+  watchlist_.restart(peer.rank());
 }
 
 /// The first handler hears of the peers that have gone already, so that it can miss none.
@@ -20,10 +25,10 @@ void Sessions::set_handler(PeerEventHandler handler) {
   auto other = handler ? std::make_shared<const PeerEventHandler>(std::move(handler)) : nullptr;
   if (!is_closing()) handler_.swap(other);
   // A handler's destructor belongs on a worker.
-  if (other) return engine_.ledger().add_job([other = std::move(other)] {});
+  if (other) return context_.ledger.add_job([other = std::move(other)] {});
   if (is_closing()) return;
-  if (end_cause_) return announce(PeerEvent::Kind::replaced, engine_.self(), end_cause_->text);
-  for (const Peer& peer : engine_.peers()) {
+  if (end_cause_) return announce(PeerEvent::Kind::replaced, context_.self(), end_cause_->text);
+  for (const Peer& peer : context_.peers) {
     if (peer.is_live()) continue;
     announce(peer.state == PeerState::left ? PeerEvent::Kind::left : PeerEvent::Kind::lost, peer,
              peer.cause->text);
@@ -35,13 +40,13 @@ void Sessions::set_handler(PeerEventHandler handler) {
 void Sessions::announce(PeerEvent::Kind kind, const Peer& peer, std::string cause) {
   if (!handler_) return;
   PeerEvent event{kind, peer.rank(), peer.member.generation, std::move(cause)};
-  engine_.ledger().add_job([handler = handler_, event = std::move(event)] { (*handler)(event); });
+  context_.ledger.add_job([handler = handler_, event = std::move(event)] { (*handler)(event); });
 }
 
 bool Sessions::is_awaited(const Peer& peer) const {
-  if (engine_.is_self(peer) || peer.state == PeerState::lost) return false;
+  if (context_.is_self(peer) || peer.state == PeerState::lost) return false;
   if (is_closing()) return owes_farewell(peer);
-  return peer.state != PeerState::left && (peer.is_watched || engine_.messaging().awaits(peer));
+  return peer.state != PeerState::left && (peer.is_watched || messaging_.awaits(peer));
 }
 
 bool Sessions::has_business_with(const Peer& peer) const {
@@ -51,39 +56,39 @@ bool Sessions::has_business_with(const Peer& peer) const {
   if (peer.has_left) return true;
   // A replacement must ask whether it has been readmitted, or its receives could wait for ever.
   const bool may_be_unadmitted =
-      peer.unadmitted || (engine_.self().member.generation > 0 && !peer.has_synced);
+      peer.unadmitted || (context_.self().member.generation > 0 && !peer.has_synced);
   return may_be_unadmitted && is_awaited(peer);
 }
 
 bool Sessions::review(Peer& peer) {
-  const Config& config = engine_.config();
+  const Config& config = context_.config;
   const bool is_awaited = this->is_awaited(peer);
   if (tile_troubles_.contains(peer.rank())) review_supply(peer);
   // Nearly all peers, at nearly all ticks.
-  if (peer.stall.is_idle() && !is_closing() && engine_.self().member.generation == 0)
+  if (peer.stall.is_idle() && !is_closing() && context_.self().member.generation == 0)
     return is_awaited;
   if (!is_awaited) peer.unattended_since = never;
-  if (peer.unattended_since < engine_.now() - config.peer_timeout) {
+  if (peer.unattended_since < context_.now() - config.peer_timeout) {
     lose(peer,
          "it has not readmitted this restarted process, and has no peer-event handler to hear of "
          "it; call readmit there, from on_peer_event");
     return false;
   }
-  if (!engine_.links().is_wanted(peer)) {
-    engine_.links().is_between_attempts(peer) ? peer.stall.rest() : peer.stall.clear();
+  if (!links_.is_wanted(peer)) {
+    links_.is_between_attempts(peer) ? peer.stall.rest() : peer.stall.clear();
     return is_awaited;
   }
   if (is_farewell_needless(peer)) {
     lose(peer, "it is closing");
     return false;
   }
-  if (!peer.link) engine_.links().mark_dirty(peer);
-  const bool is_due = peer.stall.review(engine_.now(), peer.suspected_since, config);
-  peer.stall.note_awaited(is_awaited, is_due, engine_.now());
+  if (!peer.link) links_.mark_dirty(peer);
+  const bool is_due = peer.stall.review(context_.now(), peer.suspected_since, config);
+  peer.stall.note_awaited(is_awaited, is_due, context_.now());
   // A new operation gets the whole of its time.
-  if (is_due && (peer.stall.is_long_awaited(engine_.now(), config) || peer.has_left)) {
+  if (is_due && (peer.stall.is_long_awaited(context_.now(), config) || peer.has_left)) {
     give_up(peer, describe_stall(peer));
-  } else if (is_due || peer.stall.outlasts_the_default(engine_.now(), config)) {
+  } else if (is_due || peer.stall.outlasts_the_default(context_.now(), config)) {
     // No operation here involves the peer, or none is due yet. One there may be.
     report_stall(peer, describe_stall(peer));
   }
@@ -92,29 +97,29 @@ bool Sessions::review(Peer& peer) {
 
 void Sessions::report_stall(const Peer& peer, const std::string& why) {
   if (peer.is_suspected()) return;
-  engine_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
+  context_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
     health.report_stall(member, session, why);
   });
 }
 
 std::string Sessions::describe_stall(const Peer& peer) const {
-  std::string why = peer.stall.describe(engine_.now());
+  std::string why = peer.stall.describe(context_.now());
   if (peer.has_synced || peer.is_suspected() || is_short_of_sockets()) return why;
   return fmt::format(
       "{}; it is alive, but ranks {} and {} have yet to connect, directly or through another rank",
-      why, engine_.self().rank(), peer.rank());
+      why, context_.self().rank(), peer.rank());
 }
 
 void Sessions::review_supply(Peer& peer) {
-  if (!peer.is_live() || !engine_.messaging().has_transfers_with(peer))
+  if (!peer.is_live() || !messaging_.has_transfers_with(peer))
     return tile_troubles_.forget(peer.rank());
-  if (const auto why = tile_troubles_.review(peer.rank(), engine_.now(), peer.suspected_since))
+  if (const auto why = tile_troubles_.review(peer.rank(), context_.now(), peer.suspected_since))
     give_up(peer, *why);
 }
 
 void Sessions::give_up(Peer& peer, const std::string& why) {
   if (!peer.is_live()) return lose(peer, why);
-  engine_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
+  context_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
     health.end_session(member, session, why);
   });
 }
@@ -129,18 +134,18 @@ void Sessions::handle_loss_notice(Peer& peer, std::uint64_t session, const std::
 }
 
 bool Sessions::is_short_of_sockets() const {
-  return !shortage_.empty() && engine_.now() - short_at_ < engine_.config().lose_after();
+  return !shortage_.empty() && context_.now() - short_at_ < context_.config.lose_after();
 }
 
 /// A caller that this process cannot accept sees only a reset, and may be the first to give up.
 std::string Sessions::with_shortage(const std::string& why) const {
   if (!is_short_of_sockets() || why.find(shortage_) != std::string::npos) return why;
-  return fmt::format("{}; rank {} could not open a connection: {}", why, engine_.self().rank(),
+  return fmt::format("{}; rank {} could not open a connection: {}", why, context_.self().rank(),
                      shortage_);
 }
 
 void Sessions::lose(Peer& peer, const std::string& evidence, bool send_notice) {
-  if (peer.state == PeerState::lost || engine_.is_self(peer)) return;
+  if (peer.state == PeerState::lost || context_.is_self(peer)) return;
   const std::string why = with_shortage(evidence);
   // A replacement still waits for its first session, and would take a higher number for a loss.
   if (peer.state == PeerState::readmitting && peer.session == 1)
@@ -149,14 +154,15 @@ void Sessions::lose(Peer& peer, const std::string& evidence, bool send_notice) {
     end(peer, PeerState::left, make_cause(ErrorCode::peer_left), false);
   } else if (peer.state != PeerState::left) {
     if (peer.is_live() && !is_closing()) {
-      engine_.log(LogLevel::warning, fmt::format("lost rank {} ({}): {}", peer.rank(),
-                                                 wire::to_string(peer.member.endpoint), why));
+      context_.reporter.log(LogLevel::warning,
+                            fmt::format("lost rank {} ({}): {}", peer.rank(),
+                                        wire::to_string(peer.member.endpoint), why));
     }
     end(peer, PeerState::lost, make_cause(ErrorCode::peer_lost, std::string(lost_prefix) + why),
         false);
     if (send_notice && peer.session > 0 && !end_cause_ && !peer.member.is_vacancy()) {
-      engine_.links().tell_of_loss(peer, why);
-      engine_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
+      links_.tell_of_loss(peer, why);
+      context_.tell_health([member = peer.member, session = peer.session, why](Health& health) {
         health.send_loss_notice(member, session, why);
       });
     }
@@ -165,18 +171,18 @@ void Sessions::lose(Peer& peer, const std::string& evidence, bool send_notice) {
 }
 
 void Sessions::end(Peer& peer, PeerState state, const CauseRef& cause, bool certain) {
-  engine_.links().recall(peer);
+  links_.recall(peer);
   const bool was_live = peer.is_live();
   set_state(peer, state);
   peer.cause = cause;
-  if (state == PeerState::lost) engine_.views().handle_loss(peer, was_live);
+  if (state == PeerState::lost) views_.handle_loss(peer, was_live);
   if (was_live && !end_cause_) {
     announce(state == PeerState::left ? PeerEvent::Kind::left : PeerEvent::Kind::lost, peer,
              cause->text);
   }
-  engine_.messaging().end_session(peer, end_cause_ ? end_cause_ : cause, certain);
-  engine_.connector().abandon(peer.rank(), wire::Purpose::bulk);
-  engine_.tell_bulk([rank = peer.rank()](Bulk& bulk) {
+  messaging_.end_session(peer, end_cause_ ? end_cause_ : cause, certain);
+  connector_.abandon(peer.rank(), wire::Purpose::bulk);
+  context_.host.tell_bulk([rank = peer.rank()](Bulk& bulk) {
     bulk.puller().forget(rank);
     bulk.supplier().forget(rank);
   });
@@ -184,8 +190,8 @@ void Sessions::end(Peer& peer, PeerState state, const CauseRef& cause, bool cert
 
 /// Leaves nothing of the session's stream for the next one.
 void Sessions::disconnect(Peer& peer) {
-  engine_.links().drop(peer);
-  engine_.connector().abandon(peer.rank(), std::nullopt);
+  links_.drop(peer);
+  connector_.abandon(peer.rank(), std::nullopt);
   peer.stream = {};
   // One that has left may still call to finish its farewell, and must not resume an empty stream.
   if (peer.state == PeerState::left) ++peer.session;
@@ -198,18 +204,18 @@ void Sessions::disconnect(Peer& peer) {
 
 void Sessions::be_replaced() {
   if (std::exchange(is_replaced_, true)) return;
-  engine_.tell_health(std::mem_fn(&Health::fall_silent));
-  engine_.links().mark_all_dirty();
+  context_.tell_health(std::mem_fn(&Health::fall_silent));
+  links_.mark_all_dirty();
   if (!is_closing()) {
     const std::string why =
         fmt::format("this process has been replaced or retired, and is no longer rank {}",
-                    engine_.self().rank());
-    engine_.log(LogLevel::error, why);
-    announce(PeerEvent::Kind::replaced, engine_.self(), why);
+                    context_.self().rank());
+    context_.reporter.log(LogLevel::error, why);
+    announce(PeerEvent::Kind::replaced, context_.self(), why);
     end_cause_ = make_cause(ErrorCode::replaced, why);
-    engine_.messaging().fail_local_operations(end_cause_);
+    messaging_.fail_local_operations(end_cause_);
   }
-  for (Peer& peer : engine_.peers()) {
+  for (Peer& peer : context_.peers) {
     end(peer, PeerState::lost, end_cause_, false);
     disconnect(peer);
   }
@@ -217,30 +223,30 @@ void Sessions::be_replaced() {
 
 void Sessions::begin_closing() {
   if (is_closing()) return;
-  engine_.messaging().settle_receives();
-  engine_.links().mark_all_dirty();
-  closing_since_ = engine_.now();
+  messaging_.settle_receives();
+  links_.mark_all_dirty();
+  closing_since_ = context_.now();
   // It may hold a channel, and through it this engine. Its destructor belongs on a worker.
-  if (handler_) engine_.ledger().add_job([handler = std::move(handler_)] {});
+  if (handler_) context_.ledger.add_job([handler = std::move(handler_)] {});
   if (!end_cause_) end_cause_ = make_cause(ErrorCode::closed);
-  for (Peer& peer : engine_.peers()) {
+  for (Peer& peer : context_.peers) {
     if (peer.state == PeerState::readmitting) lose(peer, "this node is closing");
     // It may be waiting for a confirmation that only a farewell can rule out.
-    peer.awaits_farewell = peer.is_live() && engine_.messaging().keeps_waiting(peer);
-    if (peer.is_live()) engine_.links().mark_dirty(peer);
+    peer.awaits_farewell = peer.is_live() && messaging_.keeps_waiting(peer);
+    if (peer.is_live()) links_.mark_dirty(peer);
   }
-  engine_.revocations().handle_closing();
-  engine_.messaging().fail_local_operations(end_cause_);
+  messaging_.revocations().handle_closing();
+  messaging_.fail_local_operations(end_cause_);
   // A replacement does not wait for a rank that has left, so no success may follow that news.
-  engine_.ledger().deliver(engine_.host());
-  engine_.tell_health(std::mem_fn(&Health::begin_closing));
+  context_.ledger.deliver(context_.host);
+  context_.tell_health(std::mem_fn(&Health::begin_closing));
 }
 
 bool Sessions::owes_farewell(const Peer& peer) const {
   if (!is_closing() || peer.unadmitted) return false;
   if (!peer.is_live()) return peer.link || peer.stream.unsettled();
   return peer.link || peer.stream.unsettled() || peer.awaits_farewell ||
-         engine_.messaging().has_operations_with(peer);
+         messaging_.has_operations_with(peer);
 }
 
 /// When a whole job closes, nobody is left to relay for a dead link. Two closing ranks that have
@@ -250,7 +256,7 @@ bool Sessions::is_farewell_needless(const Peer& peer) const {
     return frame.type == wire::FrameType::confirm;
   };
   return is_closing() && peer.has_left && !peer.out.has_unconfirmed() &&
-         peer.stall.started_at() <= engine_.now() - engine_.config().redial_after() &&
+         peer.stall.started_at() <= context_.now() - context_.config.redial_after() &&
          std::ranges::none_of(peer.stream.unsent, is_confirm) &&
          std::ranges::none_of(peer.stream.unacknowledged, is_confirm, &Sequencer::Numbered::frame);
 }
@@ -259,46 +265,46 @@ bool Sessions::is_farewell_needless(const Peer& peer) const {
 void Sessions::send_leave_if_due(Peer& peer) {
   if (!is_closing() || peer.leave_sent || peer.out.has_unsent()) return;
   peer.leave_sent = true;
-  engine_.links().send(peer, {.type = wire::FrameType::leave, .code = ErrorCode::closed});
+  links_.send(peer, {.type = wire::FrameType::leave, .code = ErrorCode::closed});
 }
 
 void Sessions::handle_leave(Peer& peer, const wire::Frame& frame) {
   peer.leave_received = true;
   if (frame.code == ErrorCode::closed) {
     peer.has_left = true;
-    engine_.tell_health([member = peer.member](Health& health) { health.note_departure(member); });
+    context_.tell_health([member = peer.member](Health& health) { health.note_departure(member); });
   }
   if (peer.is_live()) end(peer, PeerState::left, make_cause(ErrorCode::peer_left), true);
   if (is_closing()) return send_leave_if_due(peer);
   peer.leave_sent = true;
-  engine_.links().send(peer, {.type = wire::FrameType::leave});
+  links_.send(peer, {.type = wire::FrameType::leave});
 }
 
 void Sessions::handle_departure(Peer& peer) {
   peer.has_left = true;
-  engine_.links().recall(peer);
+  links_.recall(peer);
   // Its last confirmations may be on their way, and then its own `leave` or its silence decides.
   if (peer.is_live() && !peer.link && !peer.out.has_unconfirmed()) {
     end(peer, PeerState::left, make_cause(ErrorCode::peer_left), true);
   } else if (peer.is_live()) {
-    engine_.links().mark_dirty(peer);
+    links_.mark_dirty(peer);
   }
 }
 
 bool Sessions::finish_closing() {
   if (!is_closing() || closed_) return closed_;
-  if (engine_.now() - closing_since_ < engine_.config().longest_close()) {
-    if (!engine_.links().empty()) return false;
+  if (context_.now() - closing_since_ < context_.config.longest_close()) {
+    if (!links_.empty()) return false;
     const auto owed = [this](const Peer& peer) { return owes_farewell(peer); };
-    if (std::ranges::any_of(engine_.peers(), owed)) return false;
+    if (std::ranges::any_of(context_.peers, owed)) return false;
   }
   closed_ = true;
-  for (Peer& peer : engine_.peers()) {
+  for (Peer& peer : context_.peers) {
     if (peer.is_live()) end(peer, PeerState::left, end_cause_, false);
     disconnect(peer);
   }
-  engine_.connector().hang_up_on_everyone();
-  engine_.tell_health(std::mem_fn(&Health::finish_closing));
+  connector_.hang_up_on_everyone();
+  context_.tell_health(std::mem_fn(&Health::finish_closing));
   return true;
 }
 

@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include "protocol/bulk/bulk.hpp"
-#include "protocol/engine.hpp"
+#include "protocol/session/connector.hpp"
+#include "protocol/session/links.hpp"
 #include "protocol/session/sessions.hpp"
 
 namespace landfall::protocol {
@@ -21,21 +22,22 @@ std::string describe(const Route& route) {
 }  // namespace
 
 void Sessions::reroute(Peer& peer, const Route& route, bool is_news) {
-  engine_.log(is_news ? LogLevel::warning : LogLevel::info,
-              fmt::format("the link to rank {} ({}) {}", peer.rank(),
-                          wire::to_string(peer.member.endpoint), describe(route)));
-  engine_.tell_bulk([rank = peer.rank()](Bulk& bulk) { bulk.puller().replace_streams(rank); });
-  engine_.links().hang_up(peer);
-  engine_.connector().set_route(peer.member, route);
+  context_.reporter.log(is_news ? LogLevel::warning : LogLevel::info,
+                        fmt::format("the link to rank {} ({}) {}", peer.rank(),
+                                    wire::to_string(peer.member.endpoint), describe(route)));
+  context_.host.tell_bulk(
+      [rank = peer.rank()](Bulk& bulk) { bulk.puller().replace_streams(rank); });
+  links_.hang_up(peer);
+  connector_.set_route(peer.member, route);
 }
 
 void Sessions::add_stripe(const Peer& peer, const Route& route) {
-  engine_.connector().routes().add_stripe(peer.member, route);
-  engine_.tell_bulk([rank = peer.rank()](Bulk& bulk) { bulk.puller().renew_streams(rank); });
+  connector_.routes().add_stripe(peer.member, route);
+  context_.host.tell_bulk([rank = peer.rank()](Bulk& bulk) { bulk.puller().renew_streams(rank); });
 }
 
 void Sessions::report_stripe(const Peer& peer, const Route& route, bool works) {
-  engine_.log(
+  context_.reporter.log(
       works ? LogLevel::info : LogLevel::warning,
       fmt::format("the link to rank {} ({}) {}", peer.rank(), wire::to_string(route.address),
                   works ? "works again" : "does not work, so its tiles take the others"));

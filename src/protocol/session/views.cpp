@@ -3,33 +3,34 @@
 #include <fmt/format.h>
 
 #include "protocol/base/view_channels.hpp"
-#include "protocol/engine.hpp"
+#include "protocol/messaging/messaging.hpp"
+#include "protocol/session/sessions.hpp"
 
 namespace landfall::protocol {
 
 void Views::start(Function<void()> on_end) {
   on_end_ = std::move(on_end);
-  engine_.watch(Sources::any());
+  for (Peer& peer : context_.peers) peer.is_watched = true;
 }
 
 void Views::follow_log(std::span<const wire::Member> holders) {
   for (const wire::Member& holder : holders) {
     // One that has left is as good as gone, and its sends must still be able to settle.
-    if (holder.is_changed() && engine_.peer(holder.rank).state != PeerState::left)
-      engine_.sessions().learn(wire::vacancy_behind(holder));
+    if (holder.is_changed() && context_.peer(holder.rank).state != PeerState::left)
+      sessions_.learn(wire::vacancy_behind(holder));
   }
 }
 
 void Views::enter(std::uint64_t number, std::span<const wire::Member> holders) {
   end("a later view has begun");
   follow_log(holders);
-  engine_.ledger().excuse_views_before(number);
+  context_.ledger.excuse_views_before(number);
   number_ = number;
   is_over_ = false;
   for (const wire::Member& holder : holders) {
-    Peer& peer = engine_.peer(holder.rank);
+    Peer& peer = context_.peer(holder.rank);
     if (std::exchange(peer.is_out_of_view, holder.is_vacancy()) != holder.is_vacancy())
-      engine_.inbox().matcher().sets().note_change(holder.rank);
+      messaging_.inbox().matcher().sets().note_change(holder.rank);
     const bool is_as_logged =
         holder.is_vacancy() ? !peer.is_live()
                             : peer.member.life == holder.life && (peer.is_live() || peer.has_left);
@@ -46,7 +47,8 @@ void Views::end(const std::string& why) {
       fmt::format("view {} is over: {}", number_, due_end_.empty() ? why : due_end_);
   due_end_.clear();
   for (ChannelId i = 0; i < channels_in_a_view; ++i)
-    engine_.revocations().revoke(first_channel_of_view(number_) + i, engine_.self().rank(), reason);
+    messaging_.revocations().revoke(first_channel_of_view(number_) + i, context_.self().rank(),
+                                    reason);
   on_end_();
 }
 
@@ -66,7 +68,7 @@ void Views::handle_restart(Peer& peer) {
 
 void Views::handle_revocation(ChannelId channel) {
   if (is_over_ || view_of(channel) != number_) return;
-  if (const CauseRef cause = engine_.revocations().cause_for(channel)) end_soon(cause->text);
+  if (const CauseRef cause = messaging_.revocations().cause_for(channel)) end_soon(cause->text);
 }
 
 void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
@@ -74,7 +76,7 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
   // First, so that no fresh session can carry a message of a view that has lost others.
   if (is_asking) end("it has asked for the next view");
   report.is_over = is_over_ && report.view == number_;
-  report.peer_timeout_ms = static_cast<std::uint32_t>(engine_.config().peer_timeout / 1ms);
+  report.peer_timeout_ms = static_cast<std::uint32_t>(context_.config.peer_timeout / 1ms);
   if (!is_over_) return;
   report.is_ready = is_asking && !has_operations();
   for (const wire::Member& holder : holders) {
@@ -84,7 +86,7 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
       continue;
     }
     // Without the losses of the busy ranks, the first to ask would seem to be the one at fault.
-    const Peer& peer = engine_.peer(holder.rank);
+    const Peer& peer = context_.peer(holder.rank);
     if (!peer.is_live() && peer.is_suspected() && has_lost(holder))
       report.unreachable.push_back(holder.rank);
   }
@@ -96,7 +98,7 @@ bool Views::has_lost(const wire::Member& holder) const {
 }
 
 bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
-  Peer& peer = engine_.peer(holder.rank);
+  Peer& peer = context_.peer(holder.rank);
   if (holder.supersedes(peer.member)) {
     await_newcomer(holder);
   } else if (peer.member.life != holder.life) {
@@ -105,8 +107,8 @@ bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
     report.closed.push_back(holder.rank);
   } else if (peer.is_live()) {
     return true;
-  } else if (peer.state != PeerState::lost || !engine_.messaging().has_leftovers(holder.rank)) {
-    engine_.sessions().begin_readmission(peer);
+  } else if (peer.state != PeerState::lost || !messaging_.has_leftovers(holder.rank)) {
+    sessions_.begin_readmission(peer);
     // One that answers "not yet" is only busy, and a new one has yet to be tried in full.
     if (!peer.unadmitted && has_lost(holder)) report.unreachable.push_back(holder.rank);
   }
@@ -116,14 +118,13 @@ bool Views::reach(const wire::Member& holder, wire::ViewReport& report) {
 /// Calls would only slow its roll call. But if it has died in `join`, only calls can show that.
 void Views::await_newcomer(const wire::Member& holder) {
   Newcomer& newcomer = newcomers_[holder.rank];
-  if (newcomer.life != holder.life) newcomer = {holder.life, engine_.now()};
-  if (engine_.now() - newcomer.since > engine_.config().peer_timeout)
-    engine_.sessions().learn(holder);
+  if (newcomer.life != holder.life) newcomer = {holder.life, context_.now()};
+  if (context_.now() - newcomer.since > context_.config.peer_timeout) sessions_.learn(holder);
 }
 
 bool Views::has_operations() const {
   if (number_ == 0) return false;
-  Ledger& ledger = engine_.ledger();
+  Ledger& ledger = context_.ledger;
   for (ChannelId i = 0; i < channels_in_a_view; ++i) {
     if (ledger.has_untaken_on(first_channel_of_view(number_) + i)) return true;
   }

@@ -5,10 +5,13 @@
 #include <span>
 #include <string>
 
-#include "protocol/peer.hpp"
+#include "protocol/node_context.hpp"
 #include "wire/view_report.hpp"
 
 namespace landfall::protocol {
+
+class Messaging;
+class Sessions;
 
 /// A node's own part in the job's views: it ends the present one, and gets back into session with
 /// the processes of the next. The keeper decides who those are. See docs/design/views.md.
@@ -16,7 +19,8 @@ namespace landfall::protocol {
 /// Each `holders` below has the process that holds each rank according to the log, or a vacancy.
 class Views {
  public:
-  explicit Views(Engine& engine) : engine_(engine) {}
+  Views(const NodeContext& context, Sessions& sessions, Messaging& messaging)
+      : context_(context), sessions_(sessions), messaging_(messaging) {}
 
   /// From now on every peer is watched. `on_end` is told whenever a view has ended here.
   void start(Function<void()> on_end);
@@ -58,7 +62,9 @@ class Views {
   void await_newcomer(const wire::Member& holder);
   [[nodiscard]] bool has_operations() const;
 
-  Engine& engine_;
+  const NodeContext& context_;
+  Sessions& sessions_;
+  Messaging& messaging_;
   Function<void()> on_end_;
   std::uint64_t number_ = 0;
   bool is_over_ = true;
