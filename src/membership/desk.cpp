@@ -35,7 +35,9 @@ Arbiter* Desk::arbiter_for(const wire::Greeting& greeting) {
 }
 
 wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now) {
-  wire::Letter answer{{.sender = {.life = identity_}, .purpose = greeting.purpose}};
+  wire::Letter answer{{.sender = {.life = identity_, .rank = greeting.target_rank},
+                       .job_size = greeting.job_size,
+                       .purpose = greeting.purpose}};
   const Request request{greeting.is_retry};
   if (greeting.purpose != wire::Purpose::log) {
     answer.greeting.verdict = wire::Verdict::wrong_peer;

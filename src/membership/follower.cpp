@@ -17,6 +17,8 @@ wire::Letter Follower::call_with(const wire::ViewReport& report) const {
   wire::Letter call =
       make_request(Request::report, length, history_.digest(length), wire::encode(report));
   call.greeting.sender = self_;
+  // To a relay, the keeper is the rank after the last.
+  call.greeting.target_rank = call.greeting.job_size = job_size_;
   return call;
 }
 

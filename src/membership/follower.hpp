@@ -20,7 +20,7 @@ class Follower {
     refused,  ///< Its log is not the one that this process has followed.
   };
 
-  explicit Follower(const wire::Member& self) : self_(self) {}
+  Follower(const wire::Member& self, Rank job_size) : self_(self), job_size_(job_size) {}
 
   /// One that says only which state of the job it is about.
   [[nodiscard]] wire::ViewReport blank_report() const;
@@ -41,6 +41,7 @@ class Follower {
 
  private:
   wire::Member self_;
+  Rank job_size_;
   History history_;
   std::uint64_t taken_view_ = 0;
   std::uint64_t ended_view_ = 0;

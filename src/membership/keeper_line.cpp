@@ -80,10 +80,11 @@ bootstrap::Endpoints KeeperLine::resolve() {
   return endpoints;
 }
 
-wire::Letter KeeperLine::call(wire::Letter letter) {
+wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> relays) {
   bootstrap::Outcome outcome;
-  rpc_.call(resolve(), std::move(letter), timeout_,
-            [&outcome](bootstrap::Outcome& ended) { outcome = std::move(ended); });
+  const bootstrap::Endpoints endpoints = resolve();
+  rpc_.call(endpoints, std::move(letter), timeout_,
+            [&outcome](bootstrap::Outcome& ended) { outcome = std::move(ended); }, std::move(relays));
   while (rpc_.has_calls() && !is_unwanted_()) rpc_.wait(Clock::now() + 50ms);
   rpc_.abandon_calls();
   if (!outcome.is(wire::Verdict::accepted) && !outcome.is(wire::Verdict::lost)) {
@@ -93,7 +94,7 @@ wire::Letter KeeperLine::call(wire::Letter letter) {
         outcome.problem.empty() ? "what listens there is no keeper" : outcome.problem,
         job_dir_.empty() ? "that LANDFALL_KEEPER names it, " : ""));
   }
-  answered_at_ = outcome.remote;
+  if (std::ranges::count(endpoints, outcome.remote) > 0) answered_at_ = outcome.remote;
   return std::move(outcome.message);
 }
 

@@ -31,11 +31,14 @@ class KeeperLine {
       const Options& options, const wire::Secret& secret,
       std::function<bool()> is_unwanted = [] { return false; });
 
-  /// Throws `KeeperUnreachable` if no keeper answers.
-  wire::Letter call(wire::Letter letter);
+  /// Throws `KeeperUnreachable` if no keeper answers. `relays` are ranks that may put the call
+  /// through, if it does not connect.
+  wire::Letter call(wire::Letter letter, std::vector<wire::Member> relays = {});
   /// The same, but it throws `Exception` if the answer comes from another keeper than before, whose
   /// log is another log.
   wire::Letter ask(Request request, std::uint64_t index, std::string report = {});
+  /// Where the keeper last answered a direct call. All zeros if it has not.
+  [[nodiscard]] const wire::Endpoint& answered_at() const { return answered_at_; }
 
  private:
   [[nodiscard]] std::vector<HostSlot> places() const;

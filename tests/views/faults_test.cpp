@@ -13,6 +13,11 @@ void start_keeper(Scenario& job) {
   job.prepare([&] { job.processes().start_keeper(landfall_command()); });
 }
 
+void drop_on(Scenario& job, Rank rank, const std::string& hook, const std::string& packets) {
+  job.run_on(rank, {"/usr/sbin/nft", "table inet hole { chain some { type filter hook " + hook +
+                                         " priority 0; " + packets + " drop; }; }"});
+}
+
 /// Enters the first view, waits for its end, and asks for the next.
 NextView outlive_a_fault(Scenario& job, const Node& node) {
   const auto waiting = until_its_end(next_view(node));
@@ -139,7 +144,32 @@ TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoView) {
   job.inject([&] { keeper.restart(); });
 }
 
-TEST(ViewFaults, ARankThatHasLostOnlyTheKeeperIsRetiredInTheEnd) {
+/// Rank 0's link is dead from before its first report, and rank 1's dies in one direction later.
+TEST(ViewFaults, ADeadLinkToTheKeeperCostsOnlyADetour) {
+  Scenario job({.ranks = 4, .own_networks = true});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    job.mark("joined");
+    job.await("fault");
+    const auto waiting = until_its_end(next_view(node));
+    job.mark("working");
+    waiting.wait();
+    const View view = next_view(node);
+    EXPECT_LT(job.since_fault(), 3s);
+    EXPECT_THAT(members_of(view), ElementsAre(0, 1, 2));
+    EXPECT_THAT(commit(view, {1}), Succeeded());
+    EXPECT_EQ(sum_of_ranks(view), 3U);
+  });
+  job.await("joined", 4);
+  job.inject([&] { drop_on(job, 0, "output", "ip daddr 198.18.255.254"); });
+  job.await("working", 4);
+  drop_on(job, 1, "input", "ip saddr 198.18.255.254");
+  job.kill(3);
+  job.processes().retire({3});
+}
+
+/// Its host makes no more calls. It takes them, so the other ranks do not lose it.
+TEST(ViewFaults, ARankWithNoRouteToTheKeeperIsRetiredInTheEnd) {
   Scenario job({.ranks = 3, .own_networks = true, .configure = [](Options& options) {
                   options.peer_timeout = 2s;
                 }});
@@ -157,7 +187,7 @@ TEST(ViewFaults, ARankThatHasLostOnlyTheKeeperIsRetiredInTheEnd) {
     EXPECT_GT(job.count("refused"), 0U);
   });
   job.await("working", 3);
-  job.inject([&] { job.run_on(1, {"/sbin/ip", "route", "add", "blackhole", "198.18.255.254"}); });
+  job.inject([&] { drop_on(job, 1, "output", "tcp flags == syn"); });
 }
 
 /// The last two of five processes are spares, and one of those is needed.

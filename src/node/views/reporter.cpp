@@ -1,8 +1,10 @@
 #include "node/views/reporter.hpp"
 
+#include "bootstrap/secret.hpp"
 #include "node/abort.hpp"
 #include "node/core.hpp"
 #include "node/views/view_state.hpp"
+#include "protocol/health/health.hpp"
 
 namespace landfall::detail {
 namespace {
@@ -18,12 +20,27 @@ constexpr Clock::duration longest_call = 3500ms;
 struct Stock {
   std::optional<wire::ViewReport> report;
   protocol::CauseRef end_cause;
+  std::vector<wire::Member> relays;
 };
+
+/// Ranks on other hosts that seem to run. `draw` varies them, so that one which works is found.
+std::vector<wire::Member> choose_relays(Engine& engine, Rank size, Rank draw) {
+  constexpr std::size_t relays_for_a_call = 3;
+  std::vector<wire::Member> relays;
+  for (Rank step = 0; step < size && relays.size() < relays_for_a_call; ++step) {
+    const protocol::Peer& peer = engine.peer((draw % size + step) % size);
+    if (!peer.member.is_vacancy() && !peer.has_left && !peer.is_suspected() &&
+        peer.member.endpoint.address != engine.self().member.endpoint.address) {
+      relays.push_back(peer.member);
+    }
+  }
+  return relays;
+}
 
 }  // namespace
 
 ViewAgent::Reporter::Reporter(ViewAgent& agent)
-    : agent_(agent), core_(agent.core_), follower_(agent.self) {
+    : agent_(agent), core_(agent.core_), follower_(agent.self, core_.size) {
   if (core_.size == 1 && agent.job.keeper.empty() && agent.job.job_dir.empty()) {
     const auto storage = membership::storage_for_keeper({});
     own_desk_.emplace(storage, 1);
@@ -82,11 +99,12 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
   }
   const auto stock = std::make_shared<Stock>();
   core_.command([&agent = agent_, stock, draft = std::move(draft), places = places_,
-                 is_asking = may_regroup_](Engine& engine) mutable {
+                 is_asking = may_regroup_, size = core_.size, draw = bootstrap::random_value<Rank>()](Engine& engine) mutable {
     const protocol::CauseRef& end_cause = engine.sessions().end_cause();
     if (places && !end_cause) engine.views().take_stock(*places, is_asking, draft);
+    std::vector<wire::Member> relays = choose_relays(engine, size, draw);
     const std::scoped_lock lock(agent.mutex_);
-    *stock = {std::move(draft), end_cause};
+    *stock = {std::move(draft), end_cause, std::move(relays)};
     agent.changed_.notify_all();
   });
   {
@@ -106,11 +124,21 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
     return std::nullopt;
   }
   is_view_over_ = stock->report->is_over;
+  relays_ = std::move(stock->relays);
   return std::move(stock->report);
 }
 
 wire::Letter ViewAgent::Reporter::call_keeper(wire::Letter call) {
-  if (line_) return line_->call(std::move(call));
+  if (line_) {
+    const wire::Endpoint known = line_->answered_at();
+    wire::Letter answer = line_->call(std::move(call), relays_);
+    if (line_->answered_at() != known) {
+      core_.command([keeper = line_->answered_at()](Engine& engine) {
+        engine.tell_health([keeper](protocol::Health& health) { health.note_keeper(keeper); });
+      });
+    }
+    return answer;
+  }
   own_desk_->take(call, Clock::now());
   own_desk_->decide(Clock::now());
   return own_desk_->answer(call.greeting, Clock::now());

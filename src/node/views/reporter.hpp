@@ -38,6 +38,7 @@ class ViewAgent::Reporter {
   membership::Follower follower_;
   std::optional<membership::KeeperLine> line_;
   std::optional<membership::Desk> own_desk_;  ///< A job of one rank needs no other keeper.
+  std::vector<wire::Member> relays_;          ///< For the next call, if its link is dead.
   Requests requests_;
   /// The job's `places`, and its `changes` when they were taken.
   std::shared_ptr<const membership::Roster> places_;

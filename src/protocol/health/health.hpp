@@ -61,6 +61,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   void note_trouble(Rank peer) { router_.note_trouble(peer); }
   /// This rank pulls tiles from the peer, so its other addresses are worth a trial.
   void note_tiles(Rank peer) { router_.note_tiles(peer); }
+  void note_keeper(const wire::Endpoint& endpoint) { router_.note_keeper(endpoint); }
   /// None of these waits began before `since`.
   void set_awaited(std::span<const Interest> changes, Time since);
   void note_sign(const Sign& sign);

@@ -196,14 +196,19 @@ Verdict Router::judge(const wire::Greeting& greeting) const {
 /// A pair needs several connections. So a relay that is filling up or closing refuses trials,
 /// which turns new pairs away, and goes on serving those that it has.
 Verdict Router::judge_request_to_relay(const wire::Greeting& greeting) const {
-  if (greeting.session >= roster_.size() || greeting.session == config_.rank)
-    return Verdict::wrong_peer;
+  if (!callee_of(greeting)) return Verdict::wrong_peer;
   const bool is_for_trial = greeting.is_retry != 0;
   if (is_for_trial && roster_.has_left(config_.rank)) return Verdict::left;
   const std::size_t needed = is_for_trial ? sockets_for_a_pair : 2;
   const bool has_room = relay_.sockets() + needed <= config_.max_relayed_sockets &&
                         data_sockets_.used() + needed <= config_.sockets.data_for_callers();
   return has_room ? Verdict::accepted : Verdict::busy;
+}
+
+std::optional<wire::Endpoint> Router::callee_of(const wire::Greeting& request) const {
+  if (request.session == roster_.size()) return keeper_;
+  if (request.session > roster_.size() || request.session == config_.rank) return std::nullopt;
+  return roster_[static_cast<Rank>(request.session)].endpoint;
 }
 
 // After the handshake.
@@ -216,13 +221,13 @@ void Router::handle_greeted(Greeted greeted) {
   splice(std::move(greeted));
 }
 
-/// The caller names only a rank, so a relay can be made to dial nothing outside its roster.
+/// The caller names no address, so a relay can be made to dial nothing outside its job.
 void Router::splice(Greeted greeted) {
   std::unique_ptr<Socket> caller = greeted.connection.release();
   caller->ticket = data_sockets_.take(config_.sockets.data_for_callers());
   SocketBudget::Ticket ticket = data_sockets_.take(config_.sockets.data_for_callers());
   if (!caller->ticket || !ticket) return;
-  Opened callee = host_.dial_for_data(roster_[static_cast<Rank>(greeted.theirs.session)].endpoint);
+  Opened callee = host_.dial_for_data(callee_of(greeted.theirs).value());
   if (!callee.socket) return;
   callee.socket->ticket = std::move(ticket);
   relay_.splice(std::move(caller), std::move(callee.socket));

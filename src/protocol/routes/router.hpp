@@ -39,6 +39,8 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   void note_traffic(Rank peer);
   void note_trouble(Rank peer);
   void note_replaced(Rank rank);
+  /// This rank has reached the job's keeper there, so it can put others through.
+  void note_keeper(const wire::Endpoint& endpoint) { keeper_ = endpoint; }
   void accept(std::unique_ptr<Socket> socket);
   /// The peer cannot reach this rank, and asks for a connection for one of its dials.
   void call_back(Rank peer, Token dial);
@@ -82,6 +84,8 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   [[nodiscard]] wire::Greeting greeting_to(Rank peer, wire::Purpose purpose) const;
   [[nodiscard]] wire::Verdict judge(const wire::Greeting& greeting) const;
   [[nodiscard]] wire::Verdict judge_request_to_relay(const wire::Greeting& greeting) const;
+  /// What a request to relay names. The number after the last rank stands for the keeper.
+  [[nodiscard]] std::optional<wire::Endpoint> callee_of(const wire::Greeting& request) const;
   void splice(Greeted greeted);
   void handle_trial(Greeted greeted);
   void handle_call_back(Greeted greeted);
@@ -100,6 +104,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   Stripes stripes_{config_, clock_, roster_, *this};
   Relay relay_{config_, clock_};
   std::map<Token, OwnTrial> trials_;
+  std::optional<wire::Endpoint> keeper_;
 };
 
 }  // namespace landfall::protocol

@@ -63,7 +63,7 @@ class Program {
   wire::Member self_;
   Rank size_;
   Process process_;
-  membership::Follower follower_{self_};
+  membership::Follower follower_{self_, size_};
   membership::ViewStart view_;
   wire::ViewReport reported_;
   Time view_began_{};
