@@ -384,6 +384,8 @@ typedef struct landfall_commit {
   const void* note;
   size_t note_size;
 } landfall_commit;
+/// As a commit's number, it says that the program's work is done and its results are safe.
+#define LANDFALL_FINAL_COMMIT UINT64_MAX
 
 LANDFALL_API landfall_code landfall_next_view(const landfall_node* node,
                                               landfall_view_handler handler, void* context);

@@ -8,9 +8,8 @@
 namespace landfall::checkpoint {
 namespace {
 
-// A commit's note is the first of these and a label, or the second.
+// A commit's note is this and a label.
 constexpr std::string_view saved_note = "LFCKPT1 saved ";
-constexpr std::string_view finished_note = "LFCKPT1 finished";
 
 std::string note_for(const Label& label) {
   return std::string(saved_note).append(reinterpret_cast<const char*>(&label), sizeof label);
@@ -43,7 +42,7 @@ Protocol::Protocol(const CheckpointOptions& options)
 }
 
 Restored Protocol::restore(const View& view, std::vector<PartId> parts) {
-  if (view.committed() && view.committed()->note == finished_note) stage_ = Stage::finished;
+  if (view.committed() && view.committed()->number == final_commit) stage_ = Stage::finished;
   if (stage_ == Stage::finished) return {.state = Restored::State::finished};
   if (!group_ || group_->view().number() != view.number()) {
     stage_ = Stage::outside;
@@ -184,14 +183,13 @@ void Protocol::finish() {
   if (stage_ == Stage::finished) return;
   if (stage_ == Stage::outside)
     fail(ErrorCode::invalid_argument, "`finish` must come after `restore`");
-  // Above any checkpoint whose commit is in doubt.
-  const std::uint64_t sequence = last_.sequence + 2;
   stage_ = Stage::finishing;
   written_.reset();
   group_->together([&] {
     if (!group_->leads()) return;
-    commit({sequence, std::string(finished_note)});
-    if (folder_) folder_->remove_before(sequence);
+    commit({final_commit});
+    // That includes any checkpoint whose commit is in doubt.
+    if (folder_) folder_->remove_before(last_.sequence + 2);
   });
   stage_ = Stage::finished;
   copies_ = {};

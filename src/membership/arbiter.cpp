@@ -71,6 +71,7 @@ std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration repl
   if (auto entry = retire_for_gaps(now)) return entry;
   if (auto entry = retire_the_unheard(now)) return entry;
   if (expects_a_replacement(now, replacement_time) || !are_all_ready(now)) return std::nullopt;
+  if (auto entry = retire_for_breaks()) return entry;
   return entry_for_job(Entry::Kind::view, job_.view().number + 1);
 }
 
@@ -172,6 +173,7 @@ std::optional<Entry> Arbiter::retire_the_unheard(Clock::time_point now) const {
 
 /// Otherwise the job would shrink, only to grow again a moment later.
 bool Arbiter::expects_a_replacement(Clock::time_point now, Clock::duration replacement_time) {
+  if (job_.is_done()) return false;
   bool is_expected = false;
   for (Rank rank = 0; rank < job_.size(); ++rank) {
     if (!job_.is_open(rank)) continue;
@@ -192,6 +194,19 @@ bool Arbiter::are_all_ready(Clock::time_point now) const {
     has_a_member = true;
   }
   return has_a_member;
+}
+
+/// Once all are ready, so that every report is in, and is about the present holders.
+std::optional<Entry> Arbiter::retire_for_breaks() {
+  std::vector<Suspicion::Break> breaks;
+  for (Rank from = 0; from < job_.size(); ++from) {
+    if (!job_.is_held(from)) continue;
+    for (const Rank to : reporters_[from].report.broken) {
+      if (still_means(reporters_[from].report, to)) breaks.push_back({from, to});
+    }
+  }
+  Entry entry{Entry::Kind::retire, suspicion_.judge(job_, std::move(breaks))};
+  return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
 
 }  // namespace landfall::membership

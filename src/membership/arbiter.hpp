@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "membership/job.hpp"
+#include "membership/suspicion.hpp"
 #include "wire/view_report.hpp"
 
 namespace landfall::membership {
@@ -72,12 +73,14 @@ class Arbiter {
   [[nodiscard]] std::optional<Entry> retire_the_unheard(Clock::time_point now) const;
   bool expects_a_replacement(Clock::time_point now, Clock::duration replacement_time);
   [[nodiscard]] bool are_all_ready(Clock::time_point now) const;
+  std::optional<Entry> retire_for_breaks();
 
   const Job& job_;
   bool is_sure_;
   std::uint64_t ended_view_ = 0;
   std::vector<Reporter> reporters_{job_.size()};
   std::map<Rank, Vacancy> vacancies_;
+  Suspicion suspicion_;
 };
 
 }  // namespace landfall::membership

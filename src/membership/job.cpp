@@ -1,5 +1,7 @@
 #include "membership/job.hpp"
 
+#include "landfall/view.hpp"
+
 namespace landfall::membership {
 
 void Job::apply(Entry::Kind kind, const wire::Member& member) {
@@ -42,6 +44,8 @@ bool Job::has_committed(std::uint64_t view, std::uint64_t number) const {
   };
   return covers(checkpoint_) || covers(view_.checkpoint);
 }
+
+bool Job::is_done() const { return checkpoint_ && checkpoint_->number == final_commit; }
 
 std::vector<wire::Member> Job::vacancies() const {
   std::vector<wire::Member> vacancies;

@@ -82,6 +82,8 @@ class Job {
   [[nodiscard]] const std::optional<Checkpoint>& checkpoint() const { return checkpoint_; }
   /// Whether that view is known to have committed this number or a higher one.
   [[nodiscard]] bool has_committed(std::uint64_t view, std::uint64_t number) const;
+  /// Whether the program has said that its work is done.
+  [[nodiscard]] bool is_done() const;
 
  private:
   std::uint64_t stage_;

@@ -83,8 +83,9 @@ bootstrap::Endpoints KeeperLine::resolve() {
 wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> relays) {
   bootstrap::Outcome outcome;
   const bootstrap::Endpoints endpoints = resolve();
-  rpc_.call(endpoints, std::move(letter), timeout_,
-            [&outcome](bootstrap::Outcome& ended) { outcome = std::move(ended); }, std::move(relays));
+  rpc_.call(
+      endpoints, std::move(letter), timeout_,
+      [&outcome](bootstrap::Outcome& ended) { outcome = std::move(ended); }, std::move(relays));
   while (rpc_.has_calls() && !is_unwanted_()) rpc_.wait(Clock::now() + 50ms);
   rpc_.abandon_calls();
   if (!outcome.is(wire::Verdict::accepted) && !outcome.is(wire::Verdict::lost)) {

@@ -46,6 +46,7 @@ void enter(Joiner& joiner, Log& log, const Job& job) {
   insist(joiner, [&] {
     log.append([&]() -> std::optional<Entry> {
       if (job.has_named(self.life)) return std::nullopt;
+      if (job.is_done()) exit_unneeded();
       if (joiner.options.spare && !job.is_open(self.rank)) throw VacancyFilled();
       if (job.holders().size() <= (job.is_held(self.rank) ? 1 : 0)) report_end(self.rank);
       self.run = job.run();

@@ -75,6 +75,10 @@ std::optional<Rank> open_rank_of(const Job& job) {
 
 }  // namespace
 
+void exit_unneeded() {
+  std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe): it is what the program would do
+}
+
 Rank await_vacancy(const Options& options) {
   if (!has_log(options)) bootstrap::refuse("a spare needs a job folder, or LANDFALL_KEEPER");
   const std::uint64_t stage = bootstrap::hash_of_stage(options.stage.value_or(""));
@@ -100,9 +104,7 @@ Rank await_vacancy(const Options& options) {
       continue;
     }
     if (!end_watch) end_watch.emplace(options, *job);
-    if (job->holders().empty() || end_watch->has_ended())
-      std::exit(
-          EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe): the program need not know of spares
+    if (job->holders().empty() || end_watch->has_ended() || job->is_done()) exit_unneeded();
     if (const auto rank = open_rank_of(*job)) return *rank;
     end_watch->wait_for(look_period);
   }

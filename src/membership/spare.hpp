@@ -13,4 +13,8 @@ struct VacancyFilled : std::exception {};
 /// If the job ends first, the process exits with 0. Throws `Exception`.
 Rank await_vacancy(const Options& options);
 
+/// Ends a spare or a restarted process whose job has no work for it, so that the program need not
+/// know of such processes.
+[[noreturn]] void exit_unneeded();
+
 }  // namespace landfall::membership

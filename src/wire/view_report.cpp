@@ -5,19 +5,20 @@
 namespace landfall::wire {
 namespace {
 
-/// The two lists and the note follow it.
+/// The three lists and the note follow it.
 struct Header {
   std::uint64_t changes = 0;
   std::uint64_t view = 0;
   std::uint64_t commit = 0;
   std::uint32_t unreachable = 0;
   std::uint32_t closed = 0;
+  std::uint32_t broken = 0;
   std::uint32_t peer_timeout_ms = 0;
-  std::uint8_t is_over = 0;
-  std::uint8_t is_ready = 0;
-  std::uint16_t has_commit = 0;
+  std::uint16_t is_over = 0;
+  std::uint16_t is_ready = 0;
+  std::uint32_t has_commit = 0;
 };
-static_assert(sizeof(Header) == 40);
+static_assert(sizeof(Header) == 48);
 
 std::vector<Rank> take_ranks(std::string_view& bytes, std::size_t count) {
   std::vector<Rank> ranks(count);
@@ -33,6 +34,7 @@ std::string encode(const ViewReport& report) {
                       report.commit.value_or(0),
                       static_cast<std::uint32_t>(report.unreachable.size()),
                       static_cast<std::uint32_t>(report.closed.size()),
+                      static_cast<std::uint32_t>(report.broken.size()),
                       report.peer_timeout_ms,
                       report.is_over,
                       report.is_ready,
@@ -41,6 +43,7 @@ std::string encode(const ViewReport& report) {
   append(bytes, bytes_of(header));
   append(bytes, std::as_bytes(std::span(report.unreachable)));
   append(bytes, std::as_bytes(std::span(report.closed)));
+  append(bytes, std::as_bytes(std::span(report.broken)));
   return bytes + report.note;
 }
 
@@ -48,7 +51,7 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
   if (bytes.size() < sizeof(Header)) return std::nullopt;
   const auto header = load<Header>(std::as_bytes(std::span(bytes)));
   bytes.remove_prefix(sizeof header);
-  if (bytes.size() / sizeof(Rank) < std::size_t{header.unreachable} + header.closed)
+  if (bytes.size() / sizeof(Rank) < std::size_t{header.unreachable} + header.closed + header.broken)
     return std::nullopt;
   return ViewReport{header.changes,
                     header.view,
@@ -57,6 +60,7 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
                     header.peer_timeout_ms,
                     take_ranks(bytes, header.unreachable),
                     take_ranks(bytes, header.closed),
+                    take_ranks(bytes, header.broken),
                     header.has_commit != 0 ? std::optional(header.commit) : std::nullopt,
                     std::string(bytes)};
 }

@@ -21,6 +21,8 @@ struct ViewReport {
   std::uint32_t peer_timeout_ms = 0;
   std::vector<Rank> unreachable{};
   std::vector<Rank> closed{};
+  /// Those with which a session has failed since that view began. Only a ready rank lists them.
+  std::vector<Rank> broken{};
   std::optional<std::uint64_t> commit{};  ///< A number to commit in that view.
   std::string note{};                     ///< What goes with it.
 

@@ -168,7 +168,7 @@ TEST(ViewFaults, ADeadLinkToTheKeeperCostsOnlyADetour) {
   job.processes().retire({3});
 }
 
-/// Its host makes no more calls. It takes them, so the other ranks do not lose it.
+/// Its host also drops the one byte with which a call to a relay begins.
 TEST(ViewFaults, ARankWithNoRouteToTheKeeperIsRetiredInTheEnd) {
   Scenario job({.ranks = 3, .own_networks = true, .configure = [](Options& options) {
                   options.peer_timeout = 2s;
@@ -187,7 +187,37 @@ TEST(ViewFaults, ARankWithNoRouteToTheKeeperIsRetiredInTheEnd) {
     EXPECT_GT(job.count("refused"), 0U);
   });
   job.await("working", 3);
-  job.inject([&] { drop_on(job, 1, "output", "tcp flags == syn"); });
+  job.inject([&] {
+    drop_on(job, 1, "output", "meta length 53 @th,256,8 0xa5");
+    job.run_on(1, {"/sbin/ip", "route", "add", "blackhole", "198.18.255.254"});
+  });
+}
+
+/// Its calls get through, so it is readmitted for every view.
+TEST(ViewFaults, AHostThatDropsLargePacketsIsRetiredAfterThreeViews) {
+  Scenario job({.ranks = 4, .own_networks = true, .configure = [](Options& options) {
+                  options.peer_timeout = 1s;
+                }});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    job.mark("joined");
+    job.await("fault");
+    for (int tries = 0; tries < 4; ++tries) {
+      const NextView next = ask_for_view(node).next();
+      if (node.rank() == 1 && next.error.code == ErrorCode::replaced) return;
+      ASSERT_TRUE(next.ok()) << next.error.message;
+      std::vector<Rank> values(1 << 20);
+      const auto add_up = [&](Callback done) {
+        next.view.collectives().allreduce(values, Reduce::sum, std::move(done));
+      };
+      if (!block_on(add_up).ok()) continue;
+      EXPECT_THAT(members_of(next.view), ElementsAre(0, 2, 3));
+      return;
+    }
+    ADD_FAILURE() << "every view has failed";
+  });
+  job.await("joined", 4);
+  job.inject([&] { drop_on(job, 1, "input", "meta length > 1500"); });
 }
 
 /// The last two of five processes are spares, and one of those is needed.

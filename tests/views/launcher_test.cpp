@@ -4,6 +4,7 @@
 
 #include <csignal>
 
+#include "landfall/checkpoints.hpp"
 #include "tests/launch/run_on_hosts.hpp"
 #include "tests/views/views.hpp"
 
@@ -60,6 +61,24 @@ class Recovering : public RunOnHosts {
          SIGKILL);
   }
 
+  /// Rank 1 calls `then` just after `finish`, in the first stage.
+  static void finish_and(const std::function<void()>& then) {
+    ThreadPool pool(1, WorkerClass::normal);
+    const Node node = Node::join(Options::from_environment(), pool);
+    Checkpoints checkpoints(node);
+    for (Error error{ErrorCode::revoked}; error;) {
+      const View view = test::next_view(node);
+      error = block_on<Restored>([&](auto done) {
+                checkpoints.restore(view, {}, std::move(done));
+              }).error;
+      if (!error)
+        error = block_on([&](Callback done) { checkpoints.finish(std::move(done)); }).error;
+    }
+    const std::string stage = current_environment()["LANDFALL_STAGE"];
+    note(fmt::format("rank {} finished {}", node.rank(), stage));
+    if (node.rank() == 1 && stage != "b") then();
+  }
+
   /// Each rank calls `then` once all have joined, and goes on for good.
   static void join_and(const std::function<void(const Node&)>& then) {
     ThreadPool pool(1, WorkerClass::normal);
@@ -107,6 +126,26 @@ TEST_F(Recovering, FailsIfARankDiesUnnoticedInTheLastView) {
   }
   EXPECT_EQ(run(with_this_test({"-n", "2", "--min-ranks=1"})), 128 + SIGKILL);
   EXPECT_THAT(errors(), HasSubstr("its work may be missing"));
+}
+
+TEST_F(Recovering, SucceedsIfARankIsKilledAfterTheWorkIsDone) {
+  if (is_rank()) return finish_and([] { std::raise(SIGKILL); });
+  for (const char* option : {"--restart", "--min-ranks=2"}) {
+    EXPECT_EQ(run(with_this_test({"-n", "3", option})), 0) << errors();
+    EXPECT_THAT(errors(), HasSubstr("after the job's work was done"));
+  }
+  EXPECT_EQ(run(on_hosts(with_this_test({"--restart"})), isolate), 0) << errors();
+}
+
+TEST_F(Recovering, FailsIfARankFailsByItselfAfterTheWorkIsDone) {
+  if (is_rank()) return finish_and([] { std::_Exit(7); });
+  EXPECT_EQ(run(with_this_test({"-n", "3", "--restart"})), 7) << errors();
+}
+
+TEST_F(Recovering, TakesAScriptPastAStageWhoseWorkIsDone) {
+  if (is_rank()) return finish_and([] { std::raise(SIGKILL); });
+  EXPECT_EQ(run(in_two_stages({"-n", "3", "--restart", "--max-restarts=1"})), 0) << errors();
+  EXPECT_THAT(notes(), Contains("rank 1 finished b"));
 }
 
 /// A stopped rank's ssh stays, as that to a lost host does.

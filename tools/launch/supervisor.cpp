@@ -8,6 +8,7 @@
 #include <set>
 #include <utility>
 
+#include "bootstrap/secret.hpp"
 #include "launch/end_watch.hpp"
 #include "launch/signal_queue.hpp"
 #include "launch/surveyor.hpp"
@@ -237,14 +238,34 @@ class Supervisor {
     return start_again(end.rank);
   }
 
+  void leave_out(Rank rank, const Exit& exit) {
+    log_->give_up(rank);
+    retired_.emplace(rank, std::pair(exit, log_->job()));
+    live_.erase(rank);
+    ranks_.hang_up(rank);
+  }
+
   bool go_on_without(const End& end) {
     const std::size_t others = ranks_.size() - retired_.size() - 1;
     if (recovery_.min_ranks == 0 || others < recovery_.min_ranks) return false;
     say(fmt::format("{}; the job goes on with {} ranks", end.describe(), others));
-    log_->give_up(end.rank);
-    retired_.emplace(end.rank, end.exit);
-    live_.erase(end.rank);
-    ranks_.hang_up(end.rank);
+    leave_out(end.rank, end.exit);
+    return true;
+  }
+
+  /// Whether the ranks have nothing left to do but exit. A script names its stages, and may have
+  /// more to do after each. That of a single rank need not name them.
+  [[nodiscard]] bool is_work_done() const {
+    const membership::Job& job = *log_->job();
+    return job.is_done() && job.stage() == bootstrap::hash_of_stage("") && job.size() > 1;
+  }
+
+  /// A program that fails by itself has something to say, which a restart would hide.
+  bool excuse(const End& end, bool is_host_lost) {
+    const bool was_killed = end.exit.code == 128 + SIGKILL || end.exit.code == 128 + SIGTERM;
+    if (!was_killed && !end.was_retired && !is_host_lost) return false;
+    say(end.describe() + ", after the job's work was done");
+    leave_out(end.rank, {});
     return true;
   }
 
@@ -255,15 +276,18 @@ class Supervisor {
     const bool is_host_lost =
         ranks_.is_remote(end.rank) &&
         (end.was_retired || (end.exit.code == no_connection && !ranks_.farewell_of(end.rank)));
+    if (is_work_done()) return excuse(end, is_host_lost);
     return (!is_host_lost && restart(end)) || move(end) || go_on_without(end) ||
            (is_host_lost && restart(end));
   }
 
   /// A rank may fail so late that the others finish without noticing, and its part is then missing.
   void judge_the_retired() {
-    for (const auto& [rank, exit] : retired_) {
-      const membership::Roster& places = log_->job()->view().places;
+    for (const auto& [rank, retirement] : retired_) {
+      const auto& [exit, job] = retirement;
+      const membership::Roster& places = job->view().places;
       if (exit_code_ != 0 || rank >= places.size() || places[rank].is_vacancy()) continue;
+      if (exit.ok() || (job->is_done() && job != log_->job())) continue;
       say(fmt::format("rank {} failed in the job's last view, so its work may be missing", rank));
       exit_code_ = exit.code;
     }
@@ -344,7 +368,8 @@ class Supervisor {
   std::optional<Surveyor> surveyor_;  // Only while a rank can be replaced.
   std::optional<EndWatch> end_watch_;
   std::set<Rank> live_;
-  std::map<Rank, Exit> retired_;  // The job goes on without these.
+  /// The job goes on without these. Each has the stage that was the newest when it failed.
+  std::map<Rank, std::pair<Exit, const membership::Job*>> retired_;
   Phase phase_ = Phase::running;
   std::optional<Clock::time_point> deadline_;
   int interrupted_by_ = 0;

@@ -99,7 +99,8 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
   }
   const auto stock = std::make_shared<Stock>();
   core_.command([&agent = agent_, stock, draft = std::move(draft), places = places_,
-                 is_asking = may_regroup_, size = core_.size, draw = bootstrap::random_value<Rank>()](Engine& engine) mutable {
+                 is_asking = may_regroup_, size = core_.size,
+                 draw = bootstrap::random_value<Rank>()](Engine& engine) mutable {
     const protocol::CauseRef& end_cause = engine.sessions().end_cause();
     if (places && !end_cause) engine.views().take_stock(*places, is_asking, draft);
     std::vector<wire::Member> relays = choose_relays(engine, size, draw);

@@ -27,6 +27,7 @@ void Views::enter(std::uint64_t number, std::span<const wire::Member> holders) {
   context_.ledger.excuse_views_before(number);
   number_ = number;
   is_over_ = false;
+  broken_lives_.clear();
   for (const wire::Member& holder : holders) {
     Peer& peer = context_.peer(holder.rank);
     if (std::exchange(peer.is_out_of_view, holder.is_vacancy()) != holder.is_vacancy())
@@ -58,7 +59,9 @@ void Views::end_soon(std::string why) {
 
 void Views::handle_loss(const Peer& peer, bool was_live) {
   lost_lives_[peer.rank()] = peer.member.life;
-  if (was_live) end_soon(fmt::format("rank {}: {}", peer.rank(), peer.cause->text));
+  if (!was_live) return;
+  broken_lives_.insert(peer.member.life);
+  end_soon(fmt::format("rank {}: {}", peer.rank(), peer.cause->text));
 }
 
 void Views::handle_restart(Peer& peer) {
@@ -89,6 +92,11 @@ void Views::take_stock(std::span<const wire::Member> holders, bool is_asking,
     const Peer& peer = context_.peer(holder.rank);
     if (!peer.is_live() && peer.is_suspected() && has_lost(holder))
       report.unreachable.push_back(holder.rank);
+  }
+  if (!report.is_ready) return;
+  for (const wire::Member& holder : holders) {
+    if (!holder.is_vacancy() && broken_lives_.contains(holder.life))
+      report.broken.push_back(holder.rank);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <span>
 #include <string>
@@ -71,6 +72,8 @@ class Views {
   std::string due_end_;
   /// The last process of each rank with which a session or a readmission has failed.
   absl::flat_hash_map<Rank, std::uint64_t> lost_lives_;
+  /// The processes with which a session has failed since the present view began.
+  absl::flat_hash_set<std::uint64_t> broken_lives_;
   absl::flat_hash_map<Rank, Newcomer> newcomers_;
 };
 
