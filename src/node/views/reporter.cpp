@@ -135,7 +135,8 @@ wire::Letter ViewAgent::Reporter::call_keeper(wire::Letter call) {
     wire::Letter answer = line_->call(std::move(call), relays_);
     if (line_->answered_at() != known) {
       core_.command([keeper = line_->answered_at()](Engine& engine) {
-        engine.tell_health([keeper](protocol::Health& health) { health.note_keeper(keeper); });
+        engine.host().tell_health(
+            [keeper](protocol::Health& health) { health.note_keeper(keeper); }, true);
       });
     }
     return answer;
