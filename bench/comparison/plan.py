@@ -75,6 +75,11 @@ class Scenario:
         if system == LANDFALL:
             queue = ["--queue", variant] if variant else []
             return [str(PROGRAMS / "landfall"), "bench", *run, *queue]
+        return self.peer_command(setup, run)
+
+    def peer_command(self, setup: str, run: list[str]) -> list[str]:
+        """`run` has the arguments that `landfall bench` would get."""
+        system, _, variant = setup.partition("-")
         peer = [str(PROGRAMS / "landfall-peer"), *run, "--system", system]
         if system == "earlier":
             library = EARLIER_BUILDS / variant / "libmodule.so"

@@ -2,7 +2,7 @@
 
 import shlex
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from comparison import plan, runner
@@ -32,6 +32,7 @@ class Row:
     program: str = ""
     job: str = ""
     floor: str = ""
+    peers: list[str] = field(default_factory=list)
 
     def run(self, programs: Path, for_floor: bool = False) -> runner.Figures:
         landfall = str(programs / "landfall")
@@ -39,10 +40,19 @@ class Row:
             program, *arguments = shlex.split(self.program)
             job = [landfall, "run", *shlex.split(self.job), "--", str(programs / program)]
             return runner.run([*job, *arguments], None, JOB_LIMIT_SECONDS)
-        options = f"{BASELINES} {self.floor}" if for_floor else NO_BASELINES
-        words = shlex.split(f"{self.bench} {options} --json --time-limit {JOB_LIMIT_SECONDS}")
-        case = words[words.index("--case") + 1]
-        return runner.run([landfall, "bench", *words], case, JOB_LIMIT_SECONDS)
+        words = self.arguments(f"{BASELINES} {self.floor}" if for_floor else NO_BASELINES)
+        return run_case([landfall, "bench", *words])
+
+    def run_peer(self, setup: str) -> runner.Figures:
+        words = self.arguments("")
+        return run_case(plan.load(words[0]).peer_command(setup, words))
+
+    def arguments(self, options: str) -> list[str]:
+        return shlex.split(f"{self.bench} {options} --json --time-limit {JOB_LIMIT_SECONDS}")
+
+
+def run_case(command: list[str]) -> runner.Figures:
+    return runner.run(command, command[command.index("--case") + 1], JOB_LIMIT_SECONDS)
 
 
 def load(patterns: str) -> list[Row]:

@@ -41,9 +41,13 @@ class Record:
 
     runs: dict[str, dict[str, list[Figures]]] = field(default_factory=dict)  # By version and row.
     floors: dict[str, Figures] = field(default_factory=dict)  # By row.
+    peers: dict[str, dict[str, list[Figures]]] = field(default_factory=dict)  # By row and set-up.
 
     def add(self, version: str, row: Row, figures: Figures) -> None:
         self.runs.setdefault(version, {}).setdefault(row.name, []).append(figures)
+
+    def add_peer(self, setup: str, row: Row, figures: Figures) -> None:
+        self.peers.setdefault(row.name, {}).setdefault(setup, []).append(figures)
 
     def sides(self, row: Row) -> list[list[Figures]]:
         return [rows.get(row.name, []) for rows in self.runs.values()]
@@ -54,7 +58,8 @@ class Record:
     def fault(self, row: Row) -> str:
         """Why the row's runs cannot be trusted, if one failed or their answers differ."""
         timed = [run for side in self.sides(row) for run in side]
-        runs = timed + self.floor_runs(row)
+        peers = [run for runs in self.peers.get(row.name, {}).values() for run in runs]
+        runs = timed + self.floor_runs(row) + peers
         if errors := [run["error"] for run in runs if "error" in run]:
             return str(errors[0])
         for figure in row.figures:
@@ -95,6 +100,20 @@ def cells(record: Record, row: Row, figure: Figure) -> list[str]:
     return [label, *map(median_and_worst, sides), text.median(floor), change.strip()]
 
 
+def against_peers(record: Record, row: Row) -> list[str]:
+    """The last version's time, each peer's, and its loss as a share of the best peer's."""
+
+    def seconds(runs: list[Figures], key: str = "seconds") -> float:
+        return statistics.median(values(runs, key) or [math.nan])
+
+    peers = sorted((seconds(runs), setup) for setup, runs in record.peers[row.name].items())
+    own, best = seconds(record.sides(row)[-1]), peers[0][0]
+    floor = seconds(record.floor_runs(row), "floor_seconds")
+    share = f"{(own - floor) / (best - floor):.2f}" if best > floor else "-"
+    times = ", ".join(f"{text.number(time)} {setup}" for time, setup in peers)
+    return [row.name, text.number(own), times, share]
+
+
 def disturbance(record: Record, rows: list[Row]) -> str:
     runs = [run for row in rows for side in record.sides(row) for run in side]
     others, stolen = (sum(values(runs, key)) / len(runs) for key in (OTHERS_CORES, STOLEN_CORES))
@@ -104,5 +123,9 @@ def disturbance(record: Record, rows: list[Row]) -> str:
 def report(record: Record, rows: list[Row]) -> str:
     heads = ["Median, worst", *(Path(version).name for version in record.runs), "Floor", "Change"]
     table = text.table(heads, [cells(record, row, each) for row in rows for each in row.figures])
+    compared = [row for row in rows if row.name in record.peers and not record.fault(row)]
+    if compared:
+        heads = ["Median, s", "Landfall", "Peers", "Loss over the best one's"]
+        table += "\n\n" + text.table(heads, [against_peers(record, row) for row in compared])
     faults = [f"FAILED {row.name}: {fault}" for row in rows if (fault := record.fault(row))]
     return "\n".join([table, disturbance(record, rows), *faults])

@@ -33,6 +33,16 @@ class VerdictTest(unittest.TestCase):
         for row in rows.load("*"):
             self.assertNotEqual("--case" in row.bench, bool(row.program and row.job), row.name)
 
+    def test_the_loss_is_set_against_that_of_the_best_peer(self) -> None:
+        (row,) = rows.load("cg-8x4")
+        record = verdicts.Record(floors={row.name: {"floor_seconds": 1}})
+        record.add("new", row, {"seconds": 1.5, "digest": "01"})
+        record.add_peer("slow", row, {"seconds": 5, "digest": "01"})
+        record.add_peer("quick", row, {"seconds": 3, "digest": "01"})
+        self.assertIn("|cg-8x4|1.50|3.00 quick, 5.00 slow|0.25|", verdicts.report(record, [row]))
+        record.add_peer("wrong", row, {"seconds": 1, "digest": "02"})
+        self.assertEqual(record.fault(row), "the digests differ")
+
 
 class CommandTest(unittest.TestCase):
     """Runs the command on versions whose `landfall` only prints given figures."""
