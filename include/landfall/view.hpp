@@ -59,9 +59,10 @@ class LANDFALL_API View {
 
   /// The last commit before this view began, if there was one.
   [[nodiscard]] const std::optional<Commit>& committed() const;
-  /// Enters `commit` in the job's log, so that later views start from it. One member calls it, once
-  /// all have saved their data. Within a view, a number that is not above the last one succeeds
-  /// and changes nothing.
+  /// Enters `commit` in the job's log, so that later views start from it. Call it once all have
+  /// saved their data. Within a view, a number that is not above the last one succeeds and changes
+  /// nothing, so any number of members may call it. Each on which it succeeds keeps the entry, for
+  /// a keeper that loses its log.
   ///
   /// Fails with `revoked` if the log has ended this view or one of its members first. After any
   /// other failure the outcome is unknown, until the next view's `committed` tells.

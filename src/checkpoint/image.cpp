@@ -8,6 +8,7 @@
 
 #include "checkpoint/failure.hpp"
 #include "landfall/block_pool.hpp"
+#include "memory/guarded.hpp"
 
 namespace landfall::checkpoint {
 namespace {
@@ -56,7 +57,11 @@ void write_image(const Label& label, PartId part, std::span<const SavedBlock> bl
   const auto put = [&](std::span<const std::byte> bytes) {
     for (std::size_t at = 0; at < bytes.size(); at += piece_bytes) {
       const auto piece = bytes.subspan(at, std::min(piece_bytes, bytes.size() - at));
-      checksum = crc64(piece, checksum);
+      const bool is_readable = memory::guarded([&](memory::Guard& guard) {
+        guard.cover(piece);
+        checksum = crc64(piece, checksum);
+      });
+      if (!is_readable) fail(ErrorCode::invalid_argument, "a block of part {} is unreadable", part);
       write(piece);
     }
     written += bytes.size();

@@ -168,13 +168,14 @@ void Protocol::write(const Label& label, std::span<const SavedBlock> blocks) {
 }
 
 void Protocol::commit_written() {
-  group_->together([&] {
-    if (!group_->leads()) return;
-    commit({written_->sequence, note_for(*written_)});
-    if (!folder_) return;
-    folder_->seal(*written_);
-    folder_->remove_before(written_->sequence);
-  });
+  commit({written_->sequence, note_for(*written_)});
+  if (folder_) {
+    group_->together([&] {
+      if (!group_->leads()) return;
+      folder_->seal(*written_);
+      folder_->remove_before(written_->sequence);
+    });
+  }
   last_ = *std::exchange(written_, std::nullopt);
   copies_.keep_only(last_);
 }
@@ -185,25 +186,30 @@ void Protocol::finish() {
     fail(ErrorCode::invalid_argument, "`finish` must come after `restore`");
   stage_ = Stage::finishing;
   written_.reset();
-  group_->together([&] {
-    if (!group_->leads()) return;
-    commit({final_commit});
-    // That includes any checkpoint whose commit is in doubt.
-    if (folder_) folder_->remove_before(last_.sequence + 2);
-  });
+  group_->together([] {});  // Until a member has called, its results may not be safe.
+  commit({final_commit});
+  if (folder_) {
+    group_->together([&] {
+      // That includes any checkpoint whose commit is in doubt.
+      if (group_->leads()) folder_->remove_before(last_.sequence + 2);
+    });
+  }
   stage_ = Stage::finished;
   copies_ = {};
 }
 
-/// A keeper that is down costs this checkpoint, and the view goes on.
+/// All members commit, so that each has the entry in its copy of the log before any drops the last
+/// checkpoint. A keeper that is down costs this checkpoint, and the view goes on.
 void Protocol::commit(Commit commit) {
-  const Error error = block_on([&](Callback done) {
-                        group_->view().commit(std::move(commit), std::move(done));
-                      }).error;
-  if (!error) return;
-  const bool ends_view = error.code == ErrorCode::revoked || error.code == ErrorCode::replaced ||
-                         error.code == ErrorCode::closed;
-  throw Exception(ends_view ? error.code : ErrorCode::bad_checkpoint, error.message);
+  group_->together([&] {
+    const Error error = block_on([&](Callback done) {
+                          group_->view().commit(std::move(commit), std::move(done));
+                        }).error;
+    if (!error) return;
+    const bool ends_view = error.code == ErrorCode::revoked || error.code == ErrorCode::replaced ||
+                           error.code == ErrorCode::closed;
+    throw Exception(ends_view ? error.code : ErrorCode::bad_checkpoint, error.message);
+  });
 }
 
 }  // namespace landfall::checkpoint

@@ -68,6 +68,7 @@ std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration repl
   if (!is_sure_) return std::nullopt;
   if (auto entry = commit()) return entry;
   if (auto entry = finish_the_closed()) return entry;
+  if (auto entry = retire_the_crashed()) return entry;
   if (auto entry = retire_for_gaps(now)) return entry;
   if (auto entry = retire_the_unheard(now)) return entry;
   if (expects_a_replacement(now, replacement_time) || !are_all_ready(now)) return std::nullopt;
@@ -99,6 +100,14 @@ std::optional<Entry> Arbiter::finish_the_closed() const {
     }
   }
   return entry.members.empty() ? std::nullopt : std::optional(entry);
+}
+
+std::optional<Entry> Arbiter::retire_the_crashed() {
+  std::erase_if(crashed_, [this](const wire::Member& process) {
+    return process.rank >= job_.size() || !job_.is_held(process.rank) ||
+           job_.roster()[process.rank].life != process.life;
+  });
+  return crashed_.empty() ? std::nullopt : std::optional(Entry{Entry::Kind::retire, crashed_});
 }
 
 std::vector<Arbiter::Gap> Arbiter::gaps(Clock::time_point now) const {

@@ -26,6 +26,7 @@ class Arbiter {
 
   /// `sender` has shown that its copy of the log is a beginning of the keeper's.
   void take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now);
+  void note_crash(const wire::Member& process) { crashed_.push_back(process); }
   /// The entry that is due, for the job as it is now. A view waits for the replacement of a rank
   /// until `replacement_time` after its retirement.
   std::optional<Entry> decide(Clock::time_point now, Clock::duration replacement_time);
@@ -68,6 +69,7 @@ class Arbiter {
 
   [[nodiscard]] std::optional<Entry> commit() const;
   [[nodiscard]] std::optional<Entry> finish_the_closed() const;
+  std::optional<Entry> retire_the_crashed();
   [[nodiscard]] std::vector<Gap> gaps(Clock::time_point now) const;
   [[nodiscard]] std::optional<Entry> retire_for_gaps(Clock::time_point now) const;
   [[nodiscard]] std::optional<Entry> retire_the_unheard(Clock::time_point now) const;
@@ -80,6 +82,7 @@ class Arbiter {
   std::uint64_t ended_view_ = 0;
   std::vector<Reporter> reporters_{job_.size()};
   std::map<Rank, Vacancy> vacancies_;
+  std::vector<wire::Member> crashed_;
   Suspicion suspicion_;
 };
 

@@ -43,12 +43,14 @@ wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now)
     answer.greeting.verdict = wire::Verdict::wrong_peer;
     return answer;
   }
-  if (request == Request::offer) return answer;
+  if (request == Request::offer || request == Request::restore) return answer;
   if (request == Request::wait) has_spares_until_ = now + time_for_a_spare;
   if (request == Request::report) {
     const Arbiter* const arbiter = arbiter_for(greeting);
     if (arbiter == nullptr) {
       answer.greeting.verdict = wire::Verdict::lost;
+      answer.greeting.session = log_.length();
+      answer.greeting.target_life = log_.digest(log_.length());
       return answer;
     }
     if (arbiter->is_view_over())
@@ -68,11 +70,37 @@ void Desk::take(const wire::Letter& call, Clock::time_point now) {
   if (request == Request::offer && greeting.target_life == identity_) {
     for (const Entry& entry : decode(call.report, "a rank's call"))
       log_.storage().offer(greeting.session, entry);
+  } else if (request == Request::restore) {
+    restore(call);
   } else if (request == Request::report) {
     Arbiter* const arbiter = arbiter_for(greeting);
     auto report = wire::decode_view_report(call.report);
     if (arbiter != nullptr && report) arbiter->take(greeting.sender, std::move(*report), now);
   }
+}
+
+/// That rank's copy may be old too, so every rank must vouch for the result.
+void Desk::restore(const wire::Letter& call) {
+  log_.refresh();
+  if (log_.length() != call.greeting.session ||
+      log_.digest(log_.length()) != call.greeting.target_life) {
+    return;
+  }
+  for (const Entry& entry : decode(call.report, "a rank's call")) {
+    const std::uint64_t index = log_.length();
+    log_.storage().offer(index, entry);
+    const std::vector<Entry> stored = log_.storage().read(index);
+    // Others write to a job folder too.
+    if (stored.empty() || encode(stored.front()) != encode(entry)) break;
+    log_.apply(entry);
+  }
+  arbiters_.clear();
+  inherited_jobs_ = log_.jobs().size();
+}
+
+void Desk::note_crash(const wire::Member& process) {
+  if (const auto arbiter = arbiters_.find(process.run); arbiter != arbiters_.end())
+    arbiter->second.note_crash(process);
 }
 
 void Desk::decide(Clock::time_point now) {

@@ -20,6 +20,8 @@ class Desk {
   wire::Letter answer(const wire::Greeting& greeting, Clock::time_point now);
   /// A call that `answer` has accepted, with its report.
   void take(const wire::Letter& call, Clock::time_point now);
+  /// The process has certainly ended.
+  void note_crash(const wire::Member& process);
   /// Catches up with the log, and makes the entries that are due.
   void decide(Clock::time_point now);
 
@@ -28,6 +30,7 @@ class Desk {
  private:
   /// Null unless the caller's copy of the log is a beginning of this one, which has its job.
   Arbiter* arbiter_for(const wire::Greeting& greeting);
+  void restore(const wire::Letter& call);
 
   Log log_;
   std::uint64_t identity_;

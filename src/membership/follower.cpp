@@ -1,6 +1,7 @@
 #include "membership/follower.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "membership/request.hpp"
 
@@ -12,10 +13,20 @@ wire::ViewReport Follower::blank_report() const {
   return {.changes = known->changes(), .view = known->view().number};
 }
 
+/// As many as one call can carry.
+std::string Follower::entries_from(std::uint64_t index) const {
+  constexpr std::size_t enough_bytes = 16 << 20;
+  std::string bytes;
+  for (; index < entries_.size() && bytes.size() < enough_bytes; ++index)
+    bytes += encode(entries_[index]);
+  return bytes;
+}
+
 wire::Letter Follower::call_with(const wire::ViewReport& report) const {
-  const std::uint64_t length = history_.length();
-  wire::Letter call =
-      make_request(Request::report, length, history_.digest(length), wire::encode(report));
+  const std::uint64_t length = keepers_length_.value_or(history_.length());
+  wire::Letter call = make_request(keepers_length_ ? Request::restore : Request::report, length,
+                                   history_.digest(length),
+                                   keepers_length_ ? entries_from(length) : wire::encode(report));
   call.greeting.sender = self_;
   // To a relay, the keeper is the rank after the last.
   call.greeting.target_rank = call.greeting.job_size = job_size_;
@@ -23,8 +34,16 @@ wire::Letter Follower::call_with(const wire::ViewReport& report) const {
 }
 
 Follower::Answer Follower::take(const wire::Letter& answer) {
-  if (answer.greeting.verdict != wire::Verdict::accepted) return Answer::refused;
-  for (const Entry& entry : decode(answer.report, "the keeper's answer")) history_.apply(entry);
+  if (std::exchange(keepers_length_, std::nullopt)) return Answer::behind;
+  if (answer.greeting.verdict != wire::Verdict::accepted) {
+    const std::uint64_t length = answer.greeting.session;
+    if (length >= history_.length() || history_.digest(length) != answer.greeting.target_life)
+      return Answer::refused;
+    keepers_length_ = length;
+    return Answer::behind;
+  }
+  for (Entry& entry : decode(answer.report, "the keeper's answer"))
+    history_.apply(entries_.emplace_back(std::move(entry)));
   ended_view_ = std::max(ended_view_, answer.greeting.session);
   return answer.greeting.is_retry == 0 ? Answer::fine : Answer::unsure;
 }

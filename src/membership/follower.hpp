@@ -11,12 +11,14 @@ namespace landfall::membership {
 /// A rank's side of its calls to the keeper, and its copy of the log. It makes no calls itself.
 ///
 /// Each call gives the digest of that copy. So a keeper with an older or another log is found out,
-/// and what this process has once been told is never taken back.
+/// and what this process has once been told is never taken back. A keeper whose log is only shorter
+/// is given the rest.
 class Follower {
  public:
   enum class Answer : std::uint8_t {
     fine,
     unsure,   ///< The keeper was restarted, and has yet to hear from some ranks.
+    behind,   ///< It was restarted, and is being given the entries that it lacks.
     refused,  ///< Its log is not the one that this process has followed.
   };
 
@@ -40,9 +42,13 @@ class Follower {
   [[nodiscard]] std::optional<bool> has_committed(std::uint64_t view, std::uint64_t number) const;
 
  private:
+  [[nodiscard]] std::string entries_from(std::uint64_t index) const;
+
   wire::Member self_;
   Rank job_size_;
   History history_;
+  std::vector<Entry> entries_;
+  std::optional<std::uint64_t> keepers_length_;  ///< Set while the keeper is behind.
   std::uint64_t taken_view_ = 0;
   std::uint64_t ended_view_ = 0;
 };

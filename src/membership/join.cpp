@@ -3,6 +3,7 @@
 #include "bootstrap/failure.hpp"
 #include "bootstrap/secret.hpp"
 #include "membership/abort.hpp"
+#include "membership/arbiter.hpp"
 #include "membership/keeper_line.hpp"
 #include "membership/replacement.hpp"
 #include "membership/spare.hpp"
@@ -10,6 +11,7 @@
 namespace landfall::membership {
 namespace {
 
+using namespace std::chrono_literals;
 using bootstrap::Joiner;
 
 /// For a stage that has yet to start.
@@ -69,6 +71,10 @@ class LogRegistry final : public bootstrap::Registry {
   }
 
   Roster replace(Joiner& joiner) override {
+    // Ranks that work in views give a restarted keeper its log back, with their next reports.
+    const Clock::time_point end =
+        std::min(joiner.deadline(), Clock::now() + 2 * idle_report_period(options_.size));
+    while (!founders(joiner, true) && Clock::now() < end) joiner.rpc.wait_for(100ms);
     if (!founders(joiner, true)) {
       bootstrap::give_up(
           "rank {} cannot be replaced: its job is running, but the keeper has no log of it, as "

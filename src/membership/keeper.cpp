@@ -4,10 +4,12 @@
 
 #include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/failure.hpp"
+#include "bootstrap/join/joiner.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/secret.hpp"
 #include "membership/keeper_line.hpp"
+#include "membership/roll_call.hpp"
 
 namespace landfall::membership {
 namespace {
@@ -23,6 +25,7 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
     : launch_(std::move(launch)),
       desk_(std::move(storage), bootstrap::random_value<std::uint64_t>() | 1,
             settings.replacement_time) {
+  if (settings.looks_for_crashes) lifelines_.emplace();
   std::uint16_t port = settings.port;
   const bootstrap::Interfaces interfaces;
   const bool is_named = !launch_.interface.empty();
@@ -47,7 +50,25 @@ void Keeper::begin_service() {
       [this](const bootstrap::Outcome& call) {
         was_called_ = true;
         desk_.take(call.message, Clock::now());
+        const wire::Greeting& greeting = call.message.greeting;
+        if (lifelines_ && call.socket && Request{greeting.is_retry} == Request::report &&
+            !call.message.report.empty()) {
+          lifelines_->hold(greeting.sender, call.socket);
+        }
       });
+}
+
+/// A proxy on the way may have ended the lifeline, so the rank's port must refuse a call too.
+void Keeper::look_for_crashes() {
+  for (const wire::Member& process : lifelines_->find_the_dead()) {
+    const Job* const job = desk_.log().find(process.run);
+    if (job == nullptr) continue;
+    service_->rpc.call({process.endpoint},
+                       make_fence(job->founders().front(), process.rank, job->size(), {}),
+                       bootstrap::call_timeout, [this, process](const bootstrap::Outcome& outcome) {
+                         if (!outcome.refusals.empty()) desk_.note_crash(process);
+                       });
+  }
 }
 
 void Keeper::take_turn() {
@@ -55,6 +76,7 @@ void Keeper::take_turn() {
   if (!service_ && desk_.log().length() == 0) return std::this_thread::sleep_for(look_period);
   if (!service_) begin_service();
   service_->announcer.take_turn();
+  if (lifelines_) look_for_crashes();
   const Clock::time_point began = Clock::now();
   was_called_ = false;
   const auto end = [&] { return began + (was_called_ ? busy_period : look_period); };

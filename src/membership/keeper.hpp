@@ -6,6 +6,7 @@
 
 #include "membership/announcer.hpp"
 #include "membership/desk.hpp"
+#include "membership/lifelines.hpp"
 #include "os/descriptor.hpp"
 
 namespace landfall::membership {
@@ -14,6 +15,8 @@ struct KeeperSettings {
   std::uint16_t port = 0;  ///< 0: any.
   /// For how long a view waits for the next process of a rank that has been retired.
   Clock::duration replacement_time{};
+  /// For a job whose ranks' parent enters nothing in the log.
+  bool looks_for_crashes = false;
 };
 
 /// Looks after the log of one launch. It serves the log to the ranks, decides their views, and
@@ -42,9 +45,11 @@ class Keeper {
   };
 
   void begin_service();
+  void look_for_crashes();
 
   Options launch_;
   Desk desk_;
+  std::optional<Lifelines> lifelines_;
   bool was_called_ = false;
   os::Descriptor listener_;
   std::string address_;

@@ -81,6 +81,7 @@ bootstrap::Endpoints KeeperLine::resolve() {
 }
 
 wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> relays) {
+  const bool is_report = Request{letter.greeting.is_retry} == Request::report;
   bootstrap::Outcome outcome;
   const bootstrap::Endpoints endpoints = resolve();
   rpc_.call(
@@ -95,7 +96,10 @@ wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> rel
         outcome.problem.empty() ? "what listens there is no keeper" : outcome.problem,
         job_dir_.empty() ? "that LANDFALL_KEEPER names it, " : ""));
   }
-  if (std::ranges::count(endpoints, outcome.remote) > 0) answered_at_ = outcome.remote;
+  if (std::ranges::count(endpoints, outcome.remote) > 0) {
+    answered_at_ = outcome.remote;
+    if (is_report && outcome.socket) lifeline_.renew(std::move(outcome.socket));
+  }
   return std::move(outcome.message);
 }
 

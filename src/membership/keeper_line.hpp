@@ -10,6 +10,7 @@
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "landfall/hosts.hpp"
 #include "landfall/options.hpp"
+#include "membership/lifelines.hpp"
 #include "membership/request.hpp"
 
 namespace landfall::membership {
@@ -51,6 +52,7 @@ class KeeperLine {
   bootstrap::RpcLoop rpc_;
   Clock::duration timeout_;
   wire::Endpoint answered_at_{};
+  Lifeline lifeline_;
   std::uint64_t keepers_life_ = 0;
 };
 

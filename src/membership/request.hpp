@@ -9,13 +9,15 @@ namespace landfall::membership {
 /// What a call to the keeper asks for. It travels in the greeting's `is_retry`, and an index into
 /// the log in its `session`.
 enum class Request : std::uint8_t {
-  read,    ///< The answer's report has entries from that index on.
-  offer,   ///< The caller's report is an entry for that index.
-  report,  ///< A read by a rank, which brings a `ViewReport`.
-  wait,    ///< A read by a spare.
+  read,     ///< The answer's report has entries from that index on.
+  offer,    ///< The caller's report is an entry for that index.
+  report,   ///< A read by a rank, which brings a `ViewReport`.
+  wait,     ///< A read by a spare.
+  restore,  ///< A rank brings the entries from that index on, which a restarted keeper lacks.
 };
 
-/// `proof` is the keeper's identity in an offer, and the digest of the caller's log in a report.
+/// `proof` is the keeper's identity in an offer. From a rank it is the digest of its log up to
+/// `index`.
 inline wire::Letter make_request(Request request, std::uint64_t index, std::uint64_t proof = 0,
                                  std::string report = {}) {
   return {{.target_life = proof,

@@ -82,7 +82,7 @@ void exit_unneeded() {
 Rank await_vacancy(const Options& options) {
   if (!has_log(options)) bootstrap::refuse("a spare needs a job folder, or LANDFALL_KEEPER");
   const std::uint64_t stage = bootstrap::hash_of_stage(options.stage.value_or(""));
-  const Clock::time_point deadline = Clock::now() + options.join_timeout;
+  Clock::time_point deadline = Clock::now() + options.join_timeout;
   std::string problem = "its ranks have not all joined";
   History log;
   std::optional<KeeperLine> keeper;
@@ -93,8 +93,15 @@ Rank await_vacancy(const Options& options) {
       if (!keeper) keeper.emplace(options, secret_of(options));
       const wire::Letter answer = keeper->ask(Request::wait, log.length());
       for (const Entry& entry : decode(answer.report, "the keeper's answer")) log.apply(entry);
+    } catch (const KeeperUnreachable& error) {
+      problem = error.what();
     } catch (const Exception& error) {
       problem = error.what();
+      // A keeper that has been restarted may have an older log, or none as yet.
+      if (log.job_of(stage) != nullptr) deadline = Clock::now() + options.join_timeout;
+      end_watch.reset();
+      keeper.reset();
+      log = {};
     }
     refuse_if_aborted(log);
     const Job* const job = log.job_of(stage);

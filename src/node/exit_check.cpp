@@ -101,7 +101,10 @@ protocol::UnheardFailures::Tally settle(Core& core) {
   if (list == nullptr || list->process != getpid()) return;
   const std::lock_guard lock(list->mutex);
   for (const std::weak_ptr<Core>& each : std::exchange(list->all, {})) {
-    if (const auto core = each.lock()) end_process_over(settle(*core), core->rank);
+    const auto core = each.lock();
+    if (!core) continue;
+    end_process_over(settle(*core), core->rank);
+    core->views.stop();  // Otherwise the keeper would take this exit for a crash.
   }
 }
 

@@ -1,5 +1,7 @@
 #include "landfall/checkpoints.hpp"
 
+#include <sys/mman.h>
+
 #include <deque>
 #include <fstream>
 #include <set>
@@ -233,12 +235,39 @@ TEST_P(Anywhere, MisuseFailsAllMembersAlikeAndLosesNothing) {
   EXPECT_THAT(save_with(20, {{2}, {1}}), refused("2 members save part 1"));
   EXPECT_THAT(save_with(20, {{UINT32_MAX}}), refused("at most 1048576 parts"));
   EXPECT_THAT(save_with(20, {{2, 0, {nullptr, 8}}}), refused("null pointer"));
+  constexpr std::size_t bad_bytes = 4096;
+  void* const bad = mmap(nullptr, bad_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  EXPECT_THAT(save_with(20, {{2, 0, {bad, bad_bytes}}}), refused("part 2 is unreadable"));
+  munmap(bad, bad_bytes);
   for (const auto& [rank, restored] : job_.on_all<Restored>([&](Rank own, auto then) {
          job_.members.at(own).restore(job_.views[own], {own + 1}, then);
        })) {
     EXPECT_THAT(std::vector{restored.error}, refused("rank 3: there is no part 4"));
   }
   job_.expect_to_resume_from(10);
+}
+
+TEST_P(Anywhere, TheWorkIsNotFinishedUntilEveryMemberSaysSo) {
+  job_.start_and_save(10);
+  const Inbox<Completion> finishes;
+  for (const Rank rank : {0, 1, 2}) job_.members.at(rank).finish(finishes);
+  EXPECT_TRUE(finishes.stays_empty());
+  job_.replace(3);
+  job_.expect_to_resume_from(10);
+}
+
+TEST_F(InAFolder, AKeeperWithAnOldLogForgetsNoSaveAlthoughTheLeaderIsLostToo) {
+  Job job(4, options_);
+  job.start_and_save(10);
+  EXPECT_THAT(job.save(20), all_succeed());
+  job.nodes.stop_keeper();
+  ASSERT_TRUE(fs::remove(job.nodes.job_dir() / "log-3"));
+  job.lose(0);
+  job.nodes.start_keeper();
+  // Until the survivors have reported, a replacement would write on the old log.
+  EXPECT_TRUE(eventually([&] { return exists(job.nodes.job_dir() / "log-3"); }));
+  job.replace(0);
+  job.expect_to_resume_from(20);
 }
 
 TEST_P(Anywhere, ALaterViewHearsThatTheWorkIsFinished) {

@@ -13,6 +13,7 @@
  *   NO_DIGEST         A report counts although its rank knows entries that the keeper does not.
  *   TRUST_OLD_LOG     A restarted keeper decides before all its ranks have reported.
  *   MAJORITY_VOUCHES  It waits only for most of them.
+ *   TRUST_ONE_COPY    It is sure once one rank has given it the entries that it lacked.
  *   KEEP_OLD_REPORTS  A report of readiness still counts after its view has begun.
  *   LATE_COMMITS      A commit is entered although its view is over.
  * With SHOW_RESTART it fails once a restarted keeper has made a view, which shows that it can.
@@ -144,6 +145,16 @@ end:
           :: skip
           fi;
           learn(r)
+       /* The keeper's log is a beginning of the rank's copy, so it is given the rest. */
+       :: copied[r] > length && start_of(copy[r], length) == log ->
+          log = copy[r]; length = copied[r];
+#ifndef TRUST_ONE_COPY
+          is_sure = false; vouched = 0;
+#else
+          is_sure = true;
+#endif
+          commit_is_asked = false;
+          for (q : 0 .. RANKS - 1) { ready_in[q] = 0 }
        :: asking = asking | only(r)
        :: r == 0 && taken[0] == 1 && !has(asking, 0) && !has_committed -> is_committing = true
        :: length < ENTRIES ->

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "membership/log.hpp"
 #include "tests/views/views.hpp"
 
 namespace landfall::test {
@@ -164,18 +165,32 @@ TEST_F(Views, EndOnALossWhileTheKeeperIsDown) {
   EXPECT_THAT(waiting.wait().error.message, HasSubstr("view 1 is over: rank 1"));
 }
 
-/// Ranks 1 and 2 know of the second view. With rank 0 alone, the keeper could make another.
-TEST_F(Views, AreNotDecidedByAKeeperWithAnOldLog) {
+/// Ranks 1 and 2 know of the second view. The old log would allow another, with rank 0.
+TEST_F(Views, GiveAKeeperWithAnOldLogTheRest) {
   next_views();
   retire(0);
   auto second = next_views({1, 2});
   nodes.stop_keeper();
   for (const char* entry : {"log-2", "log-3"}) ASSERT_TRUE(remove(nodes.job_dir() / entry));
   nodes.start_keeper();
+  auto third = next_views({1, 2});
+  EXPECT_EQ(third[1].number(), 3U);
+  EXPECT_THAT(members_of(third[1]), ElementsAre(1, 2));
+}
+
+TEST_F(Views, AreNotDecidedByAKeeperWithAnotherLog) {
+  next_views();
+  retire(0);
+  auto second = next_views({1, 2});
+  nodes.stop_keeper();
+  for (const char* entry : {"log-2", "log-3"}) ASSERT_TRUE(remove(nodes.job_dir() / entry));
+  membership::Log log(membership::storage_in_folder(nodes.job_dir()));
+  log.end_ranks(membership::Entry::Kind::finish, std::array{Rank{0}});
+  nodes.start_keeper();
   const auto waiting = until_its_end(second[2]);
   EXPECT_THAT(ask_for_view(nodes[1]).next().error.message, HasSubstr("does not have the log"));
   EXPECT_TRUE(waiting.stays_pending());
-  EXPECT_FALSE(exists(nodes.job_dir() / "log-2"));
+  EXPECT_FALSE(exists(nodes.job_dir() / "log-3"));
 }
 
 TEST_F(Views, ThatAreAwaitedFailWhenTheNodeCloses) {

@@ -126,22 +126,78 @@ TEST(ViewFaults, ARankThatIsOnlyBusyIsWaitedFor) {
   job.resume(1);
 }
 
-TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoView) {
-  Scenario job({.ranks = 2, .own_networks = true});
+constexpr const char* three_hosts = "198.18.0.1\n198.18.0.2\n198.18.0.3\n";
+
+/// The fourth process is a spare, which waits through the keeper's restart.
+TEST(ViewFaults, AKeeperByItselfGetsItsLogBackAndSeesACrashAtOnce) {
+  Scenario job({.ranks = 4, .own_networks = true});
+  HostsKeeper keeper(job);
+  job.start_unjoined([&](Options options, ReadyQueue& queue) {
+    options = by_host_list(options, three_hosts);
+    options.size = 3;
+    options.spare = options.rank == 3;
+    if (options.spare) options.rank = 0;
+    const Node node = Node::join(options, queue);
+    if (!options.spare) {
+      const View first = next_view(node);
+      EXPECT_THAT(commit(first, {7}), Succeeded());
+      job.mark("committed");
+      job.await("fault");
+    }
+    const NextView next = options.spare ? ask_for_view(node).next() : outlive_a_fault(job, node);
+    ASSERT_TRUE(next.ok()) << next.error.message;
+    EXPECT_LT(job.since_fault(), 2s);
+    EXPECT_EQ(next.view.number(), 3U);
+    EXPECT_EQ(next.view.committed().value().number, 7U);
+    EXPECT_EQ(sum_of_ranks(next.view), 3U);
+  });
+  job.await("committed", 3);
+  job.inject([&] { keeper.restart(); });
+  job.await("working", 3);
+  job.kill(0);
+}
+
+/// The stopped rank may know of entries that the others lack.
+TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoViewUntilAllHaveVouched) {
+  Scenario job({.ranks = 3, .own_networks = true});
   HostsKeeper keeper(job);
   job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
-    const Node node = Node::join(by_host_list(options, "198.18.0.1\n198.18.0.2\n"), queue);
+    const Node node = Node::join(by_host_list(options, three_hosts), queue);
+    const NextView refused = outlive_a_fault(job, node);
+    EXPECT_EQ(refused.error.code, ErrorCode::no_keeper);
+    EXPECT_THAT(refused.error.message, HasSubstr("landfall retire"));
+    job.mark("refused");
+    job.await("retired");
+    EXPECT_EQ(sum_of_ranks(next_view(node)), 1U);
+  });
+  job.await("working", 3);
+  job.stop(2);
+  keeper.restart();
+  job.await("refused", 2);
+  retire_at_keeper(job, 2);
+  job.mark("retired");
+}
+
+/// For 3 s its firewall resets every connection, and refuses every call.
+TEST(ViewFaults, AKeeperByItselfDoesNotTakeAFirewallForACrash) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  const HostsKeeper keeper(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const Node node = Node::join(by_host_list(options, three_hosts), queue);
     const View view = next_view(node);
     job.mark("working");
-    job.await("fault");
-    const Error error = ask_for_view(node).next().error;
-    EXPECT_TRUE(
-        job.fails_in_time({.error = error, .ready_at = Clock::now()}, ErrorCode::no_keeper));
-    EXPECT_THAT(error.message, HasSubstr("restart of the keeper"));
-    EXPECT_EQ(sum_of_ranks(view), 1U);
+    job.await("healed");
+    EXPECT_EQ(sum_of_ranks(view), 3U);
+    job.meet("checked", 3);
   });
-  job.await("working", 2);
-  job.inject([&] { keeper.restart(); });
+  job.await("working", 3);
+  job.run_on(1, {"/usr/sbin/nft",
+                 "table inet wall { chain calls { type filter hook input priority 0; "
+                 "tcp flags == syn reject with tcp reset; }; }"});
+  job.reset_connections(1);
+  std::this_thread::sleep_for(3s);
+  job.run_on(1, {"/usr/sbin/nft", "delete table inet wall"});
+  job.mark("healed");
 }
 
 /// Rank 0's link is dead from before its first report, and rank 1's dies in one direction later.
@@ -225,7 +281,7 @@ TEST(Spares, TakeALostRankInOneViewAndEndWithTheJob) {
   Scenario job({.ranks = 5, .own_networks = true});
   HostsKeeper keeper(job);
   job.start_unjoined([&](Options options, ReadyQueue& queue) {
-    options = by_host_list(options, "198.18.0.1\n198.18.0.2\n198.18.0.3\n");
+    options = by_host_list(options, three_hosts);
     options.size = 3;
     options.spare = options.rank >= 3;
     if (options.spare) options.rank = 0;

@@ -10,6 +10,7 @@
 #include "cli/commands.hpp"
 #include "cli/job_argument.hpp"
 #include "launch/job_id.hpp"
+#include "launch/system.hpp"
 #include "membership/abort.hpp"
 #include "membership/keeper.hpp"
 #include "membership/keeper_line.hpp"
@@ -22,6 +23,7 @@ using namespace std::chrono_literals;
 [[noreturn]] void keep(const std::string& job_dir, const membership::KeeperSettings& settings) {
   Options launch = reach_job(job_dir);
   launch.interface = launch::variable("LANDFALL_INTERFACE");
+  launch::raise_descriptor_limit();
   membership::Keeper keeper(launch, membership::storage_for_keeper(launch), settings);
   fmt::print("LANDFALL_KEEPER={}\n", keeper.address());
   std::fflush(stdout);
@@ -68,7 +70,11 @@ void add_keeper_command(CLI::App& app) {
   command
       ->add_option("--await-restarts", *wait, "How long a view waits for a retired rank's restart")
       ->type_name("SECONDS");
-  command->callback([=] { keep(*job_dir, {*port, std::chrono::seconds(*wait)}); });
+  // A launcher enters crashes itself, and takes any other retirement for the loss of a host.
+  const CLI::Option* launched = command->add_flag("--under-launcher")->group("");
+  command->callback([=] {
+    keep(*job_dir, {*port, std::chrono::seconds(*wait), launched->empty()});
+  });
 }
 
 void add_retire_command(CLI::App& app) {

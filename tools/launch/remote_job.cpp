@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <deque>
@@ -17,6 +16,7 @@
 #include "launch/keeper.hpp"
 #include "launch/rank_set.hpp"
 #include "launch/supervisor.hpp"
+#include "launch/system.hpp"
 #include "membership/keeper_line.hpp"
 
 namespace landfall::launch {
@@ -132,14 +132,6 @@ Command option_assignments(Environment environment, const std::string& launch) {
     if (name.starts_with("LANDFALL_")) assignments.push_back(fmt::format("{}={}", name, value));
   }
   return assignments;
-}
-
-/// The launcher holds a socket for each remote rank.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 }  // namespace

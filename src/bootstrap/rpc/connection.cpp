@@ -70,9 +70,13 @@ Outcome Connection::conclude() {
     return Outcome{result, fmt::format("{}: {}", to_string(remote_), problem), {}, {}, remote_};
   };
   switch (state_) {
-    case State::finished:
-      return {
+    case State::finished: {
+      Outcome outcome{
           Result::answered, {}, std::move(handshake_.received()), local_endpoint(socket_), remote_};
+      if (outcome.message.greeting.purpose == wire::Purpose::log)
+        outcome.socket = std::make_shared<os::Descriptor>(std::move(socket_));
+      return outcome;
+    }
     case State::refused:
       return failed_dial(remote_, error_);
     case State::garbled:

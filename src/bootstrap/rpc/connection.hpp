@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -40,6 +41,8 @@ struct Outcome {
   wire::Endpoint remote{};
   std::vector<wire::Endpoint> refusals{};   ///< Where the connection was refused.
   std::vector<wire::Endpoint> strangers{};  ///< Where something else listens.
+  /// Of an answered call about the log, which its two ends may leave open.
+  std::shared_ptr<os::Descriptor> socket{};
 
   [[nodiscard]] bool is(wire::Verdict verdict) const {
     return result == Result::answered && message.greeting.verdict == verdict;

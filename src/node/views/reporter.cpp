@@ -67,8 +67,8 @@ void ViewAgent::Reporter::run() {
       next_call = std::min(next_call, answered_at_ + pause);
     }
     if (Clock::now() >= next_call) {
-      send(*(sent = report));
-      const bool is_busy = !requests_.empty() || (is_view_over_ && trouble_ == 0s);
+      const bool is_behind = send(*(sent = report));
+      const bool is_busy = is_behind || !requests_.empty() || (is_view_over_ && trouble_ == 0s);
       next_call = Clock::now() + (is_busy ? pause : membership::idle_report_period(core_.size));
       pause = std::min(2 * pause, busy_period);
     }
@@ -146,17 +146,19 @@ wire::Letter ViewAgent::Reporter::call_keeper(wire::Letter call) {
   return own_desk_->answer(call.greeting, Clock::now());
 }
 
-void ViewAgent::Reporter::send(const wire::ViewReport& report) {
+bool ViewAgent::Reporter::send(const wire::ViewReport& report) {
   Follower::Answer answer{};
   try {
     answer = follower_.take(call_keeper(follower_.call_with(report)));
   } catch (const Exception& error) {
-    return note_trouble(error.what());
+    note_trouble(error.what());
+    return false;
   }
-  if (answer == Follower::Answer::refused) {
-    return note_trouble(
+  if (answer == Follower::Answer::refused || answer == Follower::Answer::behind) {
+    note_trouble(
         "the job's keeper does not have the log that this rank has followed, as after a restart "
         "of the keeper, and so cannot know who belongs to the job");
+    return answer == Follower::Answer::behind;
   }
   if (answer == Follower::Answer::unsure && (report.commit || !report.unreachable.empty())) {
     note_trouble(
@@ -167,6 +169,7 @@ void ViewAgent::Reporter::send(const wire::ViewReport& report) {
     answered_at_ = Clock::now();
   }
   if (follower_.job() != nullptr) follow_log();
+  return false;
 }
 
 void ViewAgent::Reporter::note_trouble(const std::string& why) {

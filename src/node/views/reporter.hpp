@@ -24,7 +24,8 @@ class ViewAgent::Reporter {
   bool sleep_until(Clock::time_point time);
   /// Empty if there is nothing more to report, as after a retirement.
   std::optional<wire::ViewReport> take_stock();
-  void send(const wire::ViewReport& report);
+  /// Returns whether the keeper is catching up, so that the next call should come soon.
+  bool send(const wire::ViewReport& report);
   wire::Letter call_keeper(wire::Letter call);
   void follow_log();
   void settle_commits();

@@ -101,7 +101,7 @@ void Program::call_keeper(const wire::ViewReport& report) {
 }
 
 void Program::take_answer(const wire::Letter& answer) {
-  if (follower_.take(answer) == membership::Follower::Answer::refused) return;
+  if (follower_.take(answer) >= membership::Follower::Answer::behind) return;
   process_.post(
       [places = follower_.job()->places(), ended = follower_.ended_view()](Engine& engine) {
         engine.views().follow_log(places);

@@ -128,6 +128,7 @@ class Resumer {
     resumption.warms_memory = view.number() == 1;  // Later, all the others would wait for it.
     const std::uint64_t digest = resumption.digest;
     history_.recoveries = view.number() - 1;
+    history_.has_joined_late = view.generation_of(messenger.rank()) > 0;
     history_.resumed_tasks = resumption.start;
     attempt.start(rest.part, std::move(resumption));
     history_.first_start = history_.first_start.value_or(attempt.started_at());

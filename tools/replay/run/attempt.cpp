@@ -146,7 +146,9 @@ Attempt::Figures Attempt::measure(const History& history) {
       .digest = tally.digest,
       .seconds = seconds(nanoseconds(std::max(tally.last_task_ns, start_ns_) - start_ns_)),
       .startup_seconds =
-          seconds(nanoseconds(start_ns_ - clock_.ns(options_.launched_at))) - earlier,
+          history.has_joined_late
+              ? 0
+              : seconds(nanoseconds(start_ns_ - clock_.ns(options_.launched_at))) - earlier,
       // Two ranks may be off in opposite directions.
       .clock_error_us = 2e6 * seconds(std::max(clock_.error, later.error + drift)),
       .worker_time = {.work = seconds(tally.work),

@@ -17,6 +17,7 @@ struct History {
   std::uint64_t checkpoints = 0;
   std::uint64_t recoveries = 0;
   std::uint64_t resumed_tasks = 0;
+  bool has_joined_late = false;  ///< As a replacement or a spare, so not in the job's start-up.
 };
 
 /// The steps of a run on one rank, among one set of ranks. All call them in the order below, and

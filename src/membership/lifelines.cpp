@@ -1,0 +1,53 @@
+#include "membership/lifelines.hpp"
+
+#include <poll.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include "os/socket.hpp"
+
+namespace landfall::membership {
+
+void Lifeline::renew(std::shared_ptr<os::Descriptor> socket) {
+  const char mark = 0;
+  ::send(socket->get(), &mark, 1, MSG_NOSIGNAL);
+  let_go();
+  socket_ = std::move(socket);
+}
+
+void Lifeline::let_go() {
+  if (socket_) os::reset_on_close(*socket_);
+}
+
+Lifelines::Lifelines() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  most_ = limit.rlim_cur / 4;
+}
+
+void Lifelines::hold(const wire::Member& process, std::shared_ptr<os::Descriptor> socket) {
+  if (held_.size() < most_ || held_.contains(process.life))
+    held_.insert_or_assign(process.life, Held{process, std::move(socket)});
+}
+
+std::vector<wire::Member> Lifelines::find_the_dead() {
+  std::vector<pollfd> sockets;
+  sockets.reserve(held_.size());
+  for (const auto& [life, held] : held_) sockets.push_back({held.socket->get(), POLLIN, 0});
+  ::poll(sockets.data(), sockets.size(), 0);
+
+  std::vector<wire::Member> dead;
+  auto next = held_.begin();
+  for (const pollfd& socket : sockets) {
+    const auto line = next++;
+    if (socket.revents == 0) continue;
+    char mark = 0;
+    const ssize_t read = ::recv(socket.fd, &mark, 1, 0);
+    if (read == 0 && line->second.is_marked) dead.push_back(line->second.process);
+    line->second.is_marked = true;
+    if (read <= 0) held_.erase(line);
+  }
+  return dead;
+}
+
+}  // namespace landfall::membership
