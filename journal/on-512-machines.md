@@ -15,3 +15,5 @@ for the keeper, after a rehearsal of the scripts on 12.
 3. How much slower is that than 8 of the same machines? All 64 groups of 8 run at once, which also tests
    the [old guess](scale.md) that the slowest hub sets the pace.
 4. How does UCX do, connecting only the pairs that the graph uses?
+
+Only 500 machines could be had. So 480 hold one rank each, and 16 of 4 cores hold two.
