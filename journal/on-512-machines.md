@@ -17,3 +17,47 @@ for the keeper, after a rehearsal of the scripts on 12.
 4. How does UCX do, connecting only the pairs that the graph uses?
 
 Only 500 machines could be had. So 480 hold one rank each, and 16 of 4 cores hold two.
+
+## The answer
+
+Yes. These are of 99b8d20, on virtual machines whose tunnels use the ranks' cores. Round trips were 2 ms or more.
+Each rank ran the commands of [0.1.0's series](performance-of-0.1.0.md), with a hosts file.
+
+| Run | Digest | Seconds | Record p50 and p99, ms | Connections opened by a host: median, most |
+|---|---|---|---|---|
+| Defaults, three times | Right | 49.0, 48.3, 49.4 | 1.6, 24 in the first | 174, 777; then 45, 282; 48, 301 |
+| UCX asleep with a lane for records, once | Right | 52.5 | 1.2, 25 | 82, 465 |
+| 64 groups of 8, at once | Right in all | 22.0 to 45.4, median 38.6 | | 30, 589 |
+| Three faults, with a checkpoint asked for every 5 s | Right | 111 | 2.0, 24 | 290, and 6,184 on a spare |
+
+The first run's connections include 30 s of waiting for the last host to prepare its part.
+
+**No link went silent this time:** no rank logged a detour, and UCX finished too. So the network's own faults, which
+ended 0238eb5's attempts, were not there to be survived. Dead links have been shown only in namespaces. The old stall did not come back, and is
+still unexplained.
+
+**Efficiency** is 79% of the median group of 8, so the aim of 90% is missed, as it was by 0.1.0 with 81%. It is 93% of the
+slowest group. The same graph took from 22 to 45 s on groups of like machines, and a job whose steps wait for their neighbours runs at the
+pace of its slowest part. That supports the old guess. A library can win back little of that gap.
+
+**Against UCX** the lead is 7%, far from half of its loss. The bound is 11.5 s, and it leaves out the network: each step of 150 us waits
+for a hop of over 1 ms. Workers were idle for 70% of the time, and pre-empted for as long as they worked, mostly beside the tunnel, which pays for
+each packet. On 8 machines the lead was 15% (36.8 s against 43.1, once each).
+
+**The faults,** with the keeper on a machine of its own:
+
+| Fault | Declared lost after | Work resumed after | Of which reading |
+|---|---|---|---|
+| A hub is killed | 5.6 s | 10.9 s | 0.8 s |
+| A rank is stopped for 25 s. It woke, was told that it had been retired, and exited with 1 | 7.4 s | 12.1 s | 1.0 s |
+| A hub's machine is cut off for good | 7.7 s | 13.6 s | 1.0 s |
+
+The last is counted from when its peers stopped hearing it. What that showed:
+
+- A keeper that runs by itself did not see a crash. It waited for the ranks, which take a refused call for a hiccup for 5 s.
+- From the declared loss to the next view took 5 to 6 s, against 2 s on 8 machines.
+- Spares polled the keeper, and one rank held 718 sockets after the recoveries.
+- Every hub advised reserving one of its two cores.
+
+Before that, 512 hosts in namespaces, on 16 cores that other work also used, lost two hosts and then rank 0. They gave the
+right digest, and resumed after 13.2, 11.3 and 4.2 s.

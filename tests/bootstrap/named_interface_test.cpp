@@ -88,14 +88,14 @@ TEST(NamedInterface, StartsAlthoughOnlyOneHostKnowsTheOtherInTheChosenNetwork) {
 
 TEST(NamedInterface, LimitsListeningBehindATranslatedName) {
   if (!isolate()) return;
-  const std::string names = "10.77.0.1 anna\n10.9.0.2 boris\n";
+  const std::string names = "10.66.0.1 anna\n10.9.0.2 boris\n";
   const TwoNetworks hosts(names, names);
-  hosts.b.ip("route add 10.77.0.1/32 via 10.9.0.1");
+  hosts.b.ip("route add 10.66.0.1/32 via 10.9.0.1");
   hosts.a
       .start([] {
         launch::run_command({"nft",
                              "table ip n { chain pre { type nat hook prerouting priority -100; "
-                             "ip daddr 10.77.0.1 dnat to 10.9.0.1; }; }"});
+                             "ip daddr 10.66.0.1 dnat to 10.9.0.1; }; }"});
       })
       .get();
   EXPECT_THAT(listening(hosts.join("ab").at(0)), ElementsAre("10.64.0.1:24600", "10.9.0.1:24600"));

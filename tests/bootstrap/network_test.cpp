@@ -238,30 +238,30 @@ TEST(Firewalls, ARankBehindAPublishedPortAdvertisesTheAddressThatWasDialled) {
   if (!isolate()) return;
   const TwoHosts hosts;
   hosts.use_ipv4();
-  hosts.b.ip("route add 10.77.0.1/32 via 10.9.0.1");
+  hosts.b.ip("route add 10.66.0.1/32 via 10.9.0.1");
   add_rules(hosts.a,
             "table ip n { chain pre { type nat hook prerouting priority -100; "
-            "ip daddr 10.77.0.1 dnat to 192.168.7.1; }; }");
-  hosts.files.write_hosts("10.77.0.1\n10.9.0.2\n");
+            "ip daddr 10.66.0.1 dnat to 192.168.7.1; }; }");
+  hosts.files.write_hosts("10.66.0.1\n10.9.0.2\n");
   auto joinings =
       hosts.start("ab", [&](Rank rank, Rank size) { return hosts.files.by_hosts(rank, size); });
-  EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.77.0.1", "10.9.0.2"));
+  EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.66.0.1", "10.9.0.2"));
 }
 
 TEST(Firewalls, ARootBehindATranslatedNameAdvertisesTheAddressThatWasDialled) {
   if (!isolate()) return;
   TwoHosts hosts;
   hosts.use_ipv4();
-  hosts.b.ip("route add 10.77.0.1/32 via 10.9.0.1");
+  hosts.b.ip("route add 10.66.0.1/32 via 10.9.0.1");
   add_rules(hosts.a,
             "table ip n { chain pre { type nat hook prerouting priority -100; "
-            "ip daddr 10.77.0.1 dnat to 172.17.0.1; }; }");
+            "ip daddr 10.66.0.1 dnat to 172.17.0.1; }; }");
   hosts.a.set_names("anna", hosts.files.write("a", "172.17.0.1 anna\n10.9.0.2 boris\n"));
-  hosts.b.set_names("boris", hosts.files.write("b", "10.77.0.1 anna\n10.9.0.2 boris\n"));
+  hosts.b.set_names("boris", hosts.files.write("b", "10.66.0.1 anna\n10.9.0.2 boris\n"));
   hosts.files.write_hosts("anna\nboris\n");
   auto joinings =
       hosts.start("ab", [&](Rank rank, Rank size) { return hosts.files.by_hosts(rank, size); });
-  EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.77.0.1", "10.9.0.2"));
+  EXPECT_THAT(addresses_in(expect_one_job(joinings).front()), ElementsAre("10.66.0.1", "10.9.0.2"));
 }
 
 std::vector<Node> join_one_on_each(const ThreeHosts& hosts, ThreadPool& pool,
