@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fmt/format.h>
+
 #include <deque>
 #include <map>
 #include <random>
@@ -9,7 +11,7 @@
 
 #include "replay/plan/dataflow.hpp"
 #include "replay/plan/plan.hpp"
-#include "replay/resume/remainder.hpp"
+#include "replay/resume/images.hpp"
 #include "tests/bootstrap/property.hpp"
 #include "tests/replay/graphs.hpp"
 
@@ -18,36 +20,48 @@ namespace {
 
 constexpr Rank part_count = 5;
 
-/// A block of a part, by the position of its task.
-using Saved = std::set<std::pair<Rank, Position>>;
-
 struct Checkpoint {
   Position cut = 0;
-  Saved blocks{};
+  /// Each block holds its position.
+  std::map<PartId, std::vector<RestoredBlock>> images{};
   std::uint64_t digest = 0;  ///< The sum of one more than each earlier task's position.
+
+  template <typename T>
+  void add(PartId image, BlockKey key, std::vector<T> values) {
+    const auto owner = std::make_shared<std::vector<T>>(std::move(values));
+    images[image].push_back({image, key, Pinned(std::as_bytes(std::span(*owner)), owner)});
+  }
+
+  [[nodiscard]] Restored restore(const std::vector<PartId>& wanted) const {
+    Restored restored{.step = cut};
+    if (images.empty()) return restored;
+    for (const PartId image : std::set(wanted.begin(), wanted.end()))
+      std::ranges::copy(images.at(image), std::back_inserter(restored.blocks));
+    return restored;
+  }
 };
 
 /// One view of a job, without threads. Tasks, transfers and votes happen in a random order.
 class Model {
  public:
-  Model(const std::vector<Part>& parts, const std::vector<Rank>& owners, const Checkpoint& from,
-        Position spacing, const Window& window, unsigned seed)
-      : first_digest_(from.digest), last_(from), random_(seed) {
-    Saved given;
-    for (const Rank rank : std::set(owners.begin(), owners.end())) {
-      std::vector<const Part*> own;
-      for (const Part& part : parts) {
-        if (owners[part.rank] == rank) own.push_back(&part);
-      }
-      Member& member =
-          members_.emplace_back(remainder_of(own, owners, from.cut), from.cut, spacing, window);
+  Model(Layout& layout, const Checkpoint& from, Position spacing, const Window& window,
+        unsigned seed)
+      : last_(from), random_(seed) {
+    for (Rank rank = 0; rank < part_count; ++rank) {
+      if (layout.parts_of(rank).empty()) continue;
+      SavedState saved(layout, rank, std::bind_front(&Checkpoint::restore, &from));
+      Member& member = members_.emplace_back(remainder_of(layout, rank, saved.cut()),
+                                             Images(layout, rank), from.cut, spacing, window);
+      const std::vector<Pinned> given = saved.blocks_for(member.rest);
       for (BlockIndex task = 0; task < member.rest.given; ++task)
-        given.insert(member.name_of(task));
+        RC_ASSERT(given[task].as<Position>().front() == member.position_of(task));
+      member.first_digest = saved.digest();
+      digest_ += saved.digest();
       Actions actions;
       member.dataflow.start(actions);
       act(member, actions);
     }
-    RC_ASSERT(given == from.blocks);
+    RC_ASSERT(digest_ == from.digest);
   }
 
   /// Returns false once nothing is left to happen.
@@ -62,23 +76,26 @@ class Model {
   }
 
   [[nodiscard]] const Checkpoint& last() const { return last_; }
-  [[nodiscard]] std::uint64_t digest() const { return first_digest_ + digest_; }
+  [[nodiscard]] std::uint64_t digest() const { return digest_; }
   [[nodiscard]] bool finished() const {
     return std::ranges::all_of(members_, [](const Member& one) { return one.dataflow.finished(); });
   }
 
  private:
   struct Member {
-    Member(Remainder own, Position start, Position spacing, const Window& window)
+    Member(Remainder own, Images its_images, Position start, Position spacing, const Window& window)
         : rest(std::move(own)),
+          images(std::move(its_images)),
           dataflow(rest.part, window),
           cuts(rest.part, start, spacing, window.memory_bytes) {}
 
-    [[nodiscard]] std::pair<Rank, Position> name_of(BlockIndex block) const {
-      return {rest.origins[block], rest.part.blocks[block].position};
+    [[nodiscard]] Position position_of(BlockIndex block) const {
+      return rest.part.blocks[block].position;
     }
 
     Remainder rest;
+    Images images;
+    std::uint64_t first_digest = 0;
     Dataflow dataflow;
     Cuts cuts;
     std::set<BlockIndex> in_memory;
@@ -131,7 +148,7 @@ class Model {
     for (const BlockIndex input : member.rest.part.inputs_of(task))
       RC_ASSERT(member.in_memory.contains(input));
     member.in_memory.insert(task);
-    const std::uint64_t digest = task < member.rest.given ? 0 : member.name_of(task).second + 1;
+    const std::uint64_t digest = task < member.rest.given ? 0 : member.position_of(task) + 1;
     digest_ += digest;
     member.cuts.handle_task_done(task, digest);
     member.dataflow.handle_task_done(task, actions);
@@ -154,13 +171,18 @@ class Model {
 
   void save() {
     if (!on_all([this](const Cuts& cuts) { return cuts.has_completed(due_); })) return;
-    last_ = {.cut = due_, .digest = first_digest_};
+    last_ = {.cut = due_};
+    last_.add(members_.front().images.index_image, 0, members_.front().images.index);
     for (const Member& member : members_) {
-      last_.digest += member.cuts.digest_before(due_);
+      std::uint64_t digest = member.first_digest + member.cuts.digest_before(due_);
+      last_.digest += digest;
+      for (const auto& [part, image] : member.images.of_part)
+        last_.add(image, digest_key, std::vector{std::exchange(digest, 0)});
       for (BlockIndex block = 0; block < member.rest.origins.size(); ++block) {
         if (!member.cuts.crossings()[block].crosses(due_)) continue;
         RC_ASSERT(member.in_memory.contains(block));
-        last_.blocks.insert(member.name_of(block));
+        last_.add(member.images.of_part.at(member.rest.origins[block]), member.position_of(block),
+                  std::vector{member.position_of(block)});
       }
     }
     pass(std::exchange(due_, 0));
@@ -177,7 +199,6 @@ class Model {
   }
 
   Position due_ = 0;
-  std::uint64_t first_digest_;
   std::uint64_t digest_ = 0;
   Checkpoint last_;
   std::mt19937 random_;
@@ -202,9 +223,18 @@ void run_through_faults() {
     std::vector<Rank> owners(part_count);
     for (Rank& owner : owners) owner = any_in<Rank>(0, part_count);
     for (const Rank owner : std::vector(owners)) owners[owner] = owner;
+    std::vector<Hands> hands;
+    for (const Rank owner : owners) {
+      Hands& of_part = hands.emplace_back(Hands{{owner}});
+      for (Rank rank = 0; rank < part_count; ++rank) {
+        if (rank != owner && owners[rank] == rank && any_in(0, 3) == 0)
+          of_part.push_back({rank, any_in<std::uint64_t>(1, 4)});
+      }
+    }
+    Layout layout(hands, [&](Rank part) -> const Part& { return parts[part]; });
     const Window window{.memory_bytes = *rc::gen::element<std::uint64_t>(1, 200'000, 1 << 30),
                         .receives = *rc::gen::element<std::uint32_t>(1, 1000)};
-    Model model(parts, owners, checkpoint, any_in<Position>(1, 12), window, any_in(0U, 1000U));
+    Model model(layout, checkpoint, any_in<Position>(1, 12), window, any_in(0U, 1000U));
     auto steps = faults == 0 ? UINT32_MAX : any_in<std::uint32_t>(0, 200);
     while (steps > 0 && model.step()) --steps;
     checkpoint = model.last();
@@ -218,6 +248,28 @@ void run_through_faults() {
 
 TEST(Cuts, EachTaskCountsOnceThroughAnyFaultsAndDealings) {
   test::expect_property(run_through_faults);
+}
+
+TEST(Layout, SpreadsALostPartOverThoseWithTheLeastToDo) {
+  std::string rows;
+  for (int task = 0; task < 1000; ++task)
+    rows += fmt::format("{},{},99,8,\n", task,
+                        task < 400   ? 0
+                        : task < 500 ? 1
+                        : task < 700 ? 2
+                                     : 3);
+  const Graph graph = graph_of(rows);
+  const Plan plan(graph, {.ranks = 4});
+  std::vector<Part> parts;
+  std::vector<std::uint64_t> work_us;
+  for (Rank rank = 0; rank < 4; ++rank)
+    work_us.push_back(work_of(parts.emplace_back(plan.part(rank))));
+
+  Layout layout(deal_hands(std::vector<Rank>{0, 1, 2, 2}, work_us),
+                [&](Rank part) -> const Part& { return parts[part]; });
+  EXPECT_EQ(remainder_of(layout, 0, 0).part.tasks.size(), 400U);
+  for (const Rank rank : {1, 2})
+    EXPECT_NEAR(remainder_of(layout, rank, 0).part.tasks.size(), 300, 1);
 }
 
 TEST(Cuts, ATaskOfLowPriorityDelaysNoCheckpoint) {

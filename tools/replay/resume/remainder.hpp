@@ -1,9 +1,8 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
-#include "replay/plan/part.hpp"
+#include "replay/resume/layout.hpp"
 
 namespace landfall::replay {
 
@@ -11,16 +10,15 @@ namespace landfall::replay {
 ///
 /// The blocks that the parts saved at the cut become its first tasks, with no inputs and no work.
 /// Parts that share a rank still send each other their blocks, so a later checkpoint holds the same
-/// for each part wherever that runs.
+/// for each part wherever that runs. Each hand of a spread part restores what its own tasks need.
 struct Remainder {
   Part part{};
   std::vector<Rank> origins{};  ///< For each block, the part that it belongs to.
+  std::vector<Rank> makers{};   ///< For each block, the part whose task makes it.
   BlockIndex given = 0;         ///< How many of the tasks stand for saved blocks.
-  std::uint64_t skipped = 0;    ///< How many tasks of the parts came before the cut.
+  std::uint64_t skipped = 0;    ///< How many of this rank's tasks came before the cut.
 };
 
-/// `owners` gives the rank that now runs each part of the graph. `parts` are those of one rank.
-Remainder remainder_of(std::span<const Part* const> parts, std::span<const Rank> owners,
-                       Position cut);
+Remainder remainder_of(Layout& layout, Rank rank, Position cut);
 
 }  // namespace landfall::replay

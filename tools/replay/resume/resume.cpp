@@ -26,27 +26,8 @@ Position spacing_for(const Totals& totals, std::chrono::duration<double> interva
 
 /// The number after "replay" changes with the order of tasks, or with what a part saves.
 std::string subject_of(const Totals& totals) {
-  return fmt::format("replay 1 of graph {:016x} in {} parts", totals.fingerprint,
+  return fmt::format("replay 2 of graph {:016x} in {} parts", totals.fingerprint,
                      totals.machine.ranks);
-}
-
-Resumption resumption_of(const Restored& restored, const Remainder& rest) {
-  Resumption resumption{.start = static_cast<Position>(restored.step)};
-  std::map<std::pair<PartId, BlockKey>, const Pinned*> saved;
-  for (const auto& [part, key, bytes] : restored.blocks) {
-    saved[{part, key}] = &bytes;
-    if (key == Saver::digest_key) resumption.digest += bytes.as<std::uint64_t>().front();
-  }
-  for (BlockIndex task = 0; task < rest.given; ++task) {
-    const auto found = saved.find({rest.origins[task], rest.part.blocks[task].position});
-    if (found == saved.end()) {
-      throw Exception(
-          ErrorCode::bad_checkpoint,
-          fmt::format("the checkpoint lacks the block of task {}", rest.part.blocks[task].task_id));
-    }
-    resumption.given.push_back(*found->second);
-  }
-  return resumption;
 }
 
 /// One process's way through the views of its job.
@@ -103,6 +84,7 @@ class Resumer {
 
     View view;
     Remainder rest;
+    std::optional<Images> images;
     ViewMessenger messenger;
     Attempt attempt;
     Saver saver;
@@ -111,19 +93,15 @@ class Resumer {
 
   void work() {
     const Clock::time_point began = Clock::now();
-    auto& [view, rest, messenger, attempt, saver, has_concluded] = *turn_;
+    auto& [view, rest, images, messenger, attempt, saver, has_concluded] = *turn_;
     attempt.agree_on_graph(own_);
-    const std::vector<Rank> owners = deal_parts(view, own_.totals.machine.ranks);
-    std::vector<PartId> mine;
-    for (PartId part = 0; part < owners.size(); ++part) {
-      if (owners[part] == messenger.rank()) mine.push_back(part);
-    }
-    Restored restored = restore(mine);
-    if (restored.state == Restored::State::finished) return;
+    Layout layout(deal(), [this](Rank part) -> const Part& { return part_named(part); });
+    images.emplace(layout, messenger.rank());
+    std::optional<Resumption> restored = restore(layout);
+    if (!restored) return;
+    Resumption resumption = std::move(*restored);
     const std::chrono::duration<double> reading = Clock::now() - began;
 
-    rest = remainder_of(parts_named(mine), owners, static_cast<Position>(restored.step));
-    Resumption resumption = resumption_of(std::exchange(restored, {}), rest);
     resumption.cut_spacing = attempt.team().broadcast(spacing_for(own_.totals, resume_.interval));
     resumption.warms_memory = view.number() == 1;  // Later, all the others would wait for it.
     const std::uint64_t digest = resumption.digest;
@@ -136,7 +114,7 @@ class Resumer {
                      view.number(), view.members().size(), history_.resumed_tasks,
                      reading.count()));
 
-    saver.run(rest, mine, digest, resume_.interval, [this](Position cut, const Error& error) {
+    saver.run(rest, *images, digest, resume_.interval, [this](Position cut, const Error& error) {
       history_.checkpoints += error ? 0 : 1;
       tell(error ? fmt::format("no checkpoint: {}", error.message)
                  : fmt::format("saved {} tasks", cut));
@@ -149,32 +127,51 @@ class Resumer {
     if (calls_for_next_view(error.code)) throw Exception(error.code, error.message);
   }
 
-  Restored restore(const std::vector<PartId>& parts) {
-    auto restored = block_on<Restored>(
-        [&](auto then) { checkpoints_.restore(turn_->view, parts, std::move(then)); });
-    if (restored.ok()) return restored;
-    if (restored.error.code != ErrorCode::bad_checkpoint || !resume_.folder.empty())
-      throw Exception(restored.error.code, restored.error.message);
-    tell(fmt::format("starting again: {}", restored.error.message));
-    return {};
+  std::vector<Hands> deal() {
+    const std::vector<Rank> owners = deal_parts(turn_->view, own_.totals.machine.ranks);
+    // Ranks remember these, since a lost rank can no longer say how much work it had.
+    work_us_.resize(owners.size());
+    work_us_[own_.rank] = work_of(own_);
+    block_on_success([&](Callback done) {
+      turn_->view.collectives().allreduce(work_us_, Reduce::max, std::move(done));
+    });
+    std::erase_if(parts_, [&](const auto& entry) {
+      return entry.first != own_.rank && owners[entry.first] == entry.first;
+    });
+    return deal_hands(owners, work_us_);
   }
 
-  std::vector<const Part*> parts_named(const std::vector<PartId>& names) {
-    std::erase_if(parts_, [&](const auto& entry) {
-      return &entry.second != &own_ && !std::ranges::binary_search(names, entry.first);
-    });
-    std::vector<const Part*> parts;
-    for (const PartId name : names) {
-      if (!parts_.contains(name)) parts_.emplace(name, resume_.load_part(name));
-      const Part& part = *parts.emplace_back(&parts_.at(name));
-      if (subject_of(part.totals) != subject_of(own_.totals) ||
-          part.knows_relays != own_.knows_relays ||
-          part.totals.machine.link_bits_per_second != own_.totals.machine.link_bits_per_second) {
-        throw std::invalid_argument(
-            fmt::format("parts {} and {} were not prepared together", own_.rank, name));
-      }
+  /// Also sets the turn's remainder. Empty if the work is finished.
+  std::optional<Resumption> restore(Layout& layout) {
+    const auto read = [this](const std::vector<PartId>& images) {
+      auto restored = block_on<Restored>(
+          [&](auto then) { checkpoints_.restore(turn_->view, images, std::move(then)); });
+      if (!restored.ok()) throw Exception(restored.error.code, restored.error.message);
+      return restored;
+    };
+    try {
+      SavedState saved(layout, own_.rank, read);
+      if (saved.is_finished()) return std::nullopt;
+      turn_->rest = remainder_of(layout, own_.rank, saved.cut());
+      return Resumption{saved.cut(), saved.blocks_for(turn_->rest), saved.digest()};
+    } catch (const Exception& error) {
+      if (error.code() != ErrorCode::bad_checkpoint || !resume_.folder.empty()) throw;
+      tell(fmt::format("starting again: {}", error.what()));
     }
-    return parts;
+    turn_->rest = remainder_of(layout, own_.rank, 0);
+    return Resumption{};
+  }
+
+  const Part& part_named(Rank name) {
+    if (const auto known = parts_.find(name); known != parts_.end()) return known->second;
+    Part part = resume_.load_part(name);
+    if (subject_of(part.totals) != subject_of(own_.totals) ||
+        part.knows_relays != own_.knows_relays ||
+        part.totals.machine.link_bits_per_second != own_.totals.machine.link_bits_per_second) {
+      throw std::invalid_argument(
+          fmt::format("parts {} and {} were not prepared together", own_.rank, name));
+    }
+    return parts_.emplace(name, std::move(part)).first->second;
   }
 
   /// Waits until nothing uses the last turn's memory. Its view has ended.
@@ -203,6 +200,7 @@ class Resumer {
   std::map<PartId, Part> parts_;
   const Part& own_;
   Checkpoints checkpoints_;
+  std::vector<std::uint64_t> work_us_;  ///< Of each part, or 0.
   History history_;
   std::unique_ptr<Turn> turn_;
 };

@@ -2,7 +2,7 @@
 
 namespace landfall::replay {
 
-void Saver::run(const Remainder& rest, const std::vector<PartId>& parts, std::uint64_t digest,
+void Saver::run(const Remainder& rest, const Images& images, std::uint64_t digest,
                 std::chrono::duration<double> interval,
                 const std::function<void(Position, const Error&)>& on_save) {
   Runner& runner = attempt_.runner();
@@ -26,13 +26,14 @@ void Saver::run(const Remainder& rest, const std::vector<PartId>& parts, std::ui
       digests_[0] =
           digest + runner.with_cuts([cut](const Cuts& cuts) { return cuts.digest_before(cut); });
       std::vector<SavedBlock> blocks;
-      blocks.reserve(parts.size() + crossing_.size());
-      for (const PartId part : parts)
-        blocks.push_back({part, digest_key, std::span(&digests_.at(blocks.empty() ? 0 : 1), 1)});
+      blocks.reserve(images.of_part.size() + crossing_.size() + 1);
+      for (const auto& [part, image] : images.of_part)
+        blocks.push_back({image, digest_key, std::span(&digests_.at(blocks.empty() ? 0 : 1), 1)});
+      if (attempt_.team().leads()) blocks.push_back({images.index_image, 0, images.index});
       advance_to(cut, rest, crossings);
       for (const BlockIndex block : crossing_) {
-        blocks.push_back(
-            {rest.origins[block], rest.part.blocks[block].position, runner.bytes_of(block)});
+        blocks.push_back({images.of_part.at(rest.origins[block]), rest.part.blocks[block].position,
+                          runner.bytes_of(block)});
       }
       on_save(cut, await([&](Callback done) {
                 checkpoints_.save(cut, std::move(blocks), std::move(done));

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "landfall/checkpoints.hpp"
-#include "replay/resume/remainder.hpp"
+#include "replay/resume/images.hpp"
 #include "replay/run/attempt.hpp"
 
 namespace landfall::replay {
@@ -17,18 +17,15 @@ namespace landfall::replay {
 /// At each cut the ranks vote, and they save the furthest that all have reached if one is due.
 class Saver {
  public:
-  /// A block's key is its position. Under this one, a part has a share of the digest so far.
-  static constexpr BlockKey digest_key = UINT64_MAX;
-
   Saver(Checkpoints& checkpoints, View view, Attempt& attempt, Scheduler& scheduler)
       : checkpoints_(checkpoints),
         view_(std::move(view)),
         attempt_(attempt),
         scheduler_(scheduler) {}
 
-  /// Returns once the last cut is behind all ranks. `parts` are this rank's, and `digest` is what
-  /// it has restored of theirs. `on_save` hears of each try.
-  void run(const Remainder& rest, const std::vector<PartId>& parts, std::uint64_t digest,
+  /// Returns once the last cut is behind all ranks. `digest` is what this rank has restored.
+  /// `on_save` hears of each try.
+  void run(const Remainder& rest, const Images& images, std::uint64_t digest,
            std::chrono::duration<double> interval,
            const std::function<void(Position, const Error&)>& on_save);
   /// After a failure, neither this nor the attempt may go while it is true.
@@ -52,7 +49,7 @@ class Saver {
 
   // Lent to the operation that is awaited.
   std::array<std::uint32_t, vote_count> votes_{};
-  std::array<std::uint64_t, 2> digests_{};  ///< For this rank's first part, and for any others.
+  std::array<std::uint64_t, 2> digests_{};  ///< For this rank's first image, and for any others.
   Error error_;
   std::atomic<bool> is_waiting_{false};
 };
