@@ -72,7 +72,7 @@ std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration repl
   if (auto entry = retire_for_gaps(now)) return entry;
   if (auto entry = retire_the_unheard(now)) return entry;
   if (expects_a_replacement(now, replacement_time) || !are_all_ready(now)) return std::nullopt;
-  if (auto entry = retire_for_breaks()) return entry;
+  if (auto entry = retire_for_breaks(now)) return entry;
   return entry_for_job(Entry::Kind::view, job_.view().number + 1);
 }
 
@@ -206,15 +206,18 @@ bool Arbiter::are_all_ready(Clock::time_point now) const {
 }
 
 /// Once all are ready, so that every report is in, and is about the present holders.
-std::optional<Entry> Arbiter::retire_for_breaks() {
+std::optional<Entry> Arbiter::retire_for_breaks(Clock::time_point now) {
   std::vector<Suspicion::Break> breaks;
+  std::uint32_t peer_timeout_ms = 0;
   for (Rank from = 0; from < job_.size(); ++from) {
     if (!job_.is_held(from)) continue;
+    peer_timeout_ms = std::max(peer_timeout_ms, reporters_[from].report.peer_timeout_ms);
     for (const Rank to : reporters_[from].report.broken) {
       if (still_means(reporters_[from].report, to)) breaks.push_back({from, to});
     }
   }
-  Entry entry{Entry::Kind::retire, suspicion_.judge(job_, std::move(breaks))};
+  Entry entry{Entry::Kind::retire,
+              suspicion_.judge(job_, std::move(breaks), now, peer_timeout_ms * 500us)};
   return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
 

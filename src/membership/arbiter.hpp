@@ -75,7 +75,7 @@ class Arbiter {
   [[nodiscard]] std::optional<Entry> retire_the_unheard(Clock::time_point now) const;
   bool expects_a_replacement(Clock::time_point now, Clock::duration replacement_time);
   [[nodiscard]] bool are_all_ready(Clock::time_point now) const;
-  std::optional<Entry> retire_for_breaks();
+  std::optional<Entry> retire_for_breaks(Clock::time_point now);
 
   const Job& job_;
   bool is_sure_;

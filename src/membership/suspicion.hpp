@@ -20,16 +20,21 @@ class Suspicion {
 
   /// Takes in all the breaks of the job's newest view, between processes that are still holders.
   /// Returns those to retire. A second call for the same view counts nothing twice.
-  std::vector<wire::Member> judge(const Job& job, std::vector<Break> breaks);
+  ///
+  /// One fault may end several views, as each of its sessions times out. So breaks that are less
+  /// than `apart` from a process's last incident belong to that.
+  std::vector<wire::Member> judge(const Job& job, std::vector<Break> breaks, Clock::time_point now,
+                                  Clock::duration apart);
 
  private:
   struct Record {
-    unsigned views = 0;  ///< In which it had a break.
+    unsigned incidents = 0;
     unsigned breaks = 0;
-    std::uint64_t last_view = 0;
+    Clock::time_point last_incident{};
   };
 
-  void count(const Job& job, std::span<const Break> breaks);
+  void count(const Job& job, std::span<const Break> breaks, Clock::time_point now,
+             Clock::duration apart);
 
   std::uint64_t counted_view_ = 0;
   std::map<std::uint64_t, Record> records_;  ///< By life.

@@ -250,7 +250,7 @@ TEST(ViewFaults, ARankWithNoRouteToTheKeeperIsRetiredInTheEnd) {
 }
 
 /// Its calls get through, so it is readmitted for every view.
-TEST(ViewFaults, AHostThatDropsLargePacketsIsRetiredAfterThreeViews) {
+TEST(ViewFaults, AHostThatDropsLargePacketsIsRetiredAtItsThirdFailure) {
   Scenario job({.ranks = 4, .own_networks = true, .configure = [](Options& options) {
                   options.peer_timeout = 1s;
                 }});
@@ -258,7 +258,7 @@ TEST(ViewFaults, AHostThatDropsLargePacketsIsRetiredAfterThreeViews) {
   job.start([&](Node& node) {
     job.mark("joined");
     job.await("fault");
-    for (int tries = 0; tries < 4; ++tries) {
+    while (job.since_fault() < 10s) {
       const NextView next = ask_for_view(node).next();
       if (node.rank() == 1 && next.error.code == ErrorCode::replaced) return;
       ASSERT_TRUE(next.ok()) << next.error.message;
@@ -268,6 +268,7 @@ TEST(ViewFaults, AHostThatDropsLargePacketsIsRetiredAfterThreeViews) {
       };
       if (!block_on(add_up).ok()) continue;
       EXPECT_THAT(members_of(next.view), ElementsAre(0, 2, 3));
+      EXPECT_GT(job.since_fault(), 2s) << "one failure must not be enough";
       return;
     }
     ADD_FAILURE() << "every view has failed";

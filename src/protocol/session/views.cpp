@@ -35,7 +35,9 @@ void Views::enter(std::uint64_t number, std::span<const wire::Member> holders) {
     const bool is_as_logged =
         holder.is_vacancy() ? !peer.is_live()
                             : peer.member.life == holder.life && (peer.is_live() || peer.has_left);
-    if (!is_as_logged) end_soon(fmt::format("rank {} changed as it began", holder.rank));
+    if (is_as_logged) continue;
+    broken_lives_.insert(holder.life);
+    end_soon(fmt::format("rank {} changed as it began", holder.rank));
   }
   for (ChannelId i = 0; i < channels_in_a_view; ++i)
     handle_revocation(first_channel_of_view(number) + i);
