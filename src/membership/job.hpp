@@ -29,12 +29,15 @@ struct ViewStart {
 /// Who holds each rank of one job, according to the entries so far.
 class Job {
  public:
+  /// A vacancy among the founders is a rank that an earlier stage has gone on without.
   explicit Job(const Roster& founders, std::uint64_t stage = 0)
       : stage_(stage),
         founders_(founders),
         roster_(founders),
         has_finished_(founders.size()),
-        changed_at_(founders.size()) {}
+        changed_at_(founders.size()) {
+    for (Rank rank = 0; rank < size(); ++rank) has_finished_[rank] = founders[rank].is_vacancy();
+  }
 
   /// Takes in what an entry of that kind says about one process. A rank never goes back to an
   /// earlier state, so it does nothing for a process that has been superseded.

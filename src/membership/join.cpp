@@ -19,10 +19,8 @@ void follow(const Job& earlier, Joiner& joiner) {
   joiner.last_roster = earlier.roster();
   for (const wire::Member& place : earlier.roster()) {
     if (!place.is_vacancy() || earlier.is_open(place.rank)) continue;
-    bootstrap::give_up(
-        "this stage cannot start, since it needs all its ranks, and the launcher has gone on "
-        "without rank {}",
-        place.rank);
+    if (place.rank == joiner.self.rank) report_superseded(place.rank);
+    if (place.rank < joiner.options.size) joiner.tree.leave_out(place.rank);
   }
 }
 

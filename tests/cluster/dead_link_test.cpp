@@ -105,7 +105,7 @@ TEST_P(DeadLinkAtTheStart, BetweenAChildAndItsParentFailsNoJoin) {
     job.await("fault");
     trade_with_all(job, Node::join(options, queue));
   });
-  job.cut_both_ways({child}, {bootstrap::tree::parent_of(child)});
+  job.cut_both_ways({child}, {bootstrap::Tree(child + 1).parent_of(child)});
 }
 
 TEST(DeadLinkAtARestart, FailsNoJoin) {

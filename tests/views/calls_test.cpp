@@ -200,6 +200,22 @@ TEST_F(Views, ThatAreAwaitedFailWhenTheNodeCloses) {
   EXPECT_EQ(ask_for_view(nodes[0]).next().error.code, ErrorCode::closed);
 }
 
+/// A folder in the place of the next entry makes the log unusable, as a full disk does.
+TEST(View, ComesFromAKeeperWhoseFolderHasFailedForAWhile) {
+  Nodes nodes(2);
+  const launch::Process keeper({.command = {landfall_command(), "keeper", nodes.job_dir()},
+                                .environment = {{"LANDFALL_INTERFACE", "lo"}},
+                                .output = "/dev/null"});
+  ASSERT_TRUE(eventually([&] { return exists(nodes.job_dir() / "keeper"); }));
+  create_directory(nodes.job_dir() / "log-1");
+  const auto first = ask_for_view(nodes[0]);
+  const auto second = ask_for_view(nodes[1]);
+  std::this_thread::sleep_for(500ms);
+  EXPECT_TRUE(first.stays_empty());
+  remove(nodes.job_dir() / "log-1");
+  EXPECT_EQ(view_from(first).number(), view_from(second).number());
+}
+
 TEST(View, NeedsAKeeper) {
   Nodes nodes(2, [](Options& options) { options.peer_timeout = 1s; });
   EXPECT_THAT(ask_for_view(nodes[0]).next().error.message, HasSubstr("landfall keeper"));

@@ -169,10 +169,23 @@ TEST_F(Recovering, StartsALaterStageWithARootThatHasMoved) {
   EXPECT_EQ(notes().back(), "1: 0 1");
 }
 
-TEST_F(Recovering, RefusesALaterStageAtOnceIfARankIsMissing) {
-  if (is_rank()) return lose_in_first_stage(1);
-  EXPECT_EQ(run(in_two_stages({"-n", "3", "--min-ranks=2"})), 1);
-  EXPECT_THAT(contents_of(file("out")), HasSubstr("has gone on without rank 1"));
+/// They are the root of the tree over which ranks gather, and the parent of rank 17.
+TEST_F(Recovering, StartsALaterStageWithoutTheRanksThatItHasLeftOut) {
+  if (is_rank()) {
+    const bool is_first = current_environment()["LANDFALL_STAGE"] == "a";
+    return lose(is_first ? std::vector<Rank>{0, 1} : std::vector<Rank>{5}, SIGKILL);
+  }
+  EXPECT_EQ(run(in_two_stages({"-n", "18", "--min-ranks=15"})), 0) << contents_of(file("out"));
+  EXPECT_THAT(notes(), Contains("1: 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17"));
+  EXPECT_EQ(notes().back(), "2: 2 3 4 6 7 8 9 10 11 12 13 14 15 16 17");
+}
+
+TEST_F(Recovering, StartsALaterStageOnHostsWithoutALostOne) {
+  if (is_rank()) return lose_in_first_stage(0);
+  std::ofstream(file("hosts")) << "127.0.0.2\n127.0.0.3\n127.0.0.4\n";
+  EXPECT_EQ(run(on_hosts(in_two_stages({"--min-ranks=2"})), isolate), 0)
+      << contents_of(file("out"));
+  EXPECT_EQ(notes().back(), "1: 1 2");
 }
 
 TEST_F(Recovering, RefusesWhatItCannotGive) {
@@ -196,6 +209,22 @@ TEST_F(Recovering, NotFromTheAbortCommand) {
   run_command({LANDFALL_COMMAND, "abort", file("job"), "--code=9", "--cause", "the wrong {input}"});
   EXPECT_EQ(finish(), 9);
   EXPECT_THAT(lines_of(errors()), ElementsAre("landfall: the job is aborted: the wrong {input}"));
+}
+
+TEST_F(Recovering, NotFromTheAbortCommandForAJobOnHosts) {
+  if (is_rank()) {
+    return join_and([](const Node& node) {
+      if (node.rank() != 0) return;
+      // The job has a network of its own, so the commands run here, but without its variables.
+      const std::string job = current_environment()["WORK"] + "/job";
+      note(run_command({"env", "-i", LANDFALL_COMMAND, "status", job}));
+      run_command({"env", "-i", LANDFALL_COMMAND, "abort", job, "--code=9", "--cause=enough"});
+    });
+  }
+  EXPECT_EQ(run(on_hosts(with_this_test({"--restart", "--job-dir", file("job")})), isolate), 9);
+  EXPECT_THAT(errors(), HasSubstr("the job is aborted: enough"));
+  EXPECT_THAT(notes(), Contains(HasSubstr("3 running")));
+  EXPECT_FALSE(exists(file("job")));
 }
 
 /// Nothing but the caller can tell the others here.

@@ -5,6 +5,7 @@
 
 #include "landfall/status.hpp"
 #include "launch/local_job.hpp"
+#include "launch/remote_job.hpp"
 
 namespace landfall::cli {
 
@@ -22,7 +23,9 @@ inline Options reach_job(const std::string& job_dir) {
     job.job_dir = job_dir;
     job.hosts_file.clear();
   }
-  if (job.hosts_file.empty() && !job.job_dir.empty()) launch::move_to_network_of(job.job_dir);
+  if (!job.hosts_file.empty() || job.job_dir.empty()) return job;
+  launch::move_to_network_of(job.job_dir);
+  launch::find_remote_job(job);
   return job;
 }
 

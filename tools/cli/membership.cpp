@@ -5,6 +5,8 @@
 #include <cstdio>
 #include <memory>
 #include <stdexcept>
+#include <thread>
+#include <utility>
 
 #include "bootstrap/text.hpp"
 #include "cli/commands.hpp"
@@ -27,7 +29,16 @@ using namespace std::chrono_literals;
   membership::Keeper keeper(launch, membership::storage_for_keeper(launch), settings);
   fmt::print("LANDFALL_KEEPER={}\n", keeper.address());
   std::fflush(stdout);
-  for (;;) keeper.take_turn();
+  // A disk that is full for a while must not leave the job without a keeper for good.
+  for (std::string last_problem;;) {
+    try {
+      keeper.take_turn();
+    } catch (const Exception& error) {
+      if (std::exchange(last_problem, error.what()) != error.what())
+        std::fprintf(stderr, "landfall: %s; the keeper goes on trying\n", error.what());
+      std::this_thread::sleep_for(50ms);
+    }
+  }
 }
 
 /// Such as "3,8-11".

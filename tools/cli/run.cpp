@@ -49,7 +49,8 @@ int run(const RunArguments& arguments) {
                                    .command = arguments.program,
                                    .remote_start = remote_start,
                                    .keeper_port = arguments.keeper_port,
-                                   .environment = environment},
+                                   .environment = environment,
+                                   .job_dir = arguments.job_dir},
                                   recovery);
   }
   if (arguments.ranks == 0) throw CLI::RequiredError("-n");
@@ -75,9 +76,10 @@ void add_options(CLI::App& command, RunArguments& arguments) {
   auto* cores =
       command.add_option("--cores", arguments.cores, "Cores that each rank has to itself")
           ->check(CLI::Range(1U, 1024U));
-  auto* job_dir =
-      command.add_option("--job-dir", arguments.job_dir, "The job folder, for `landfall status`")
-          ->type_name("DIR");
+  command
+      .add_option("--job-dir", arguments.job_dir,
+                  "The job folder, for `landfall status` and `abort`")
+      ->type_name("DIR");
   command
       .add_option("--stage", arguments.stage, "Names the job, for a wrapper that runs one program")
       ->type_name("NAME");
@@ -94,7 +96,7 @@ void add_options(CLI::App& command, RunArguments& arguments) {
   auto* hosts =
       command.add_option("--hosts", arguments.hosts_file, "Start the ranks on these hosts")
           ->type_name("FILE")
-          ->excludes(link, cores, job_dir);
+          ->excludes(link, cores);
   for (CLI::Option* option : launch::add_path_options(command, arguments.paths)) {
     hosts->excludes(option);
   }

@@ -1,13 +1,15 @@
 #include "launch/remote_job.hpp"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <deque>
-#include <fstream>
 #include <thread>
 
+#include "bootstrap/directory/private_folder.hpp"
 #include "bootstrap/directory/resolver.hpp"
 #include "bootstrap/environment.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
@@ -105,13 +107,10 @@ std::string addresses_of(const std::string& host) {
   return text;
 }
 
-/// A file that goes when the job does. The folder is private from the start.
-std::string private_copy(const Guardian& guardian, const char* name, const std::string& text) {
-  const std::filesystem::path path = guardian.scratch() / name;
-  std::ofstream(path) << text;
-  std::filesystem::permissions(path, std::filesystem::perms::owner_read);
-  return path;
-}
+// The files of the job's folder. The last has the size, the keeper and the id, one to a line.
+constexpr const char* hosts_name = "hosts";
+constexpr const char* secret_name = "secret";
+constexpr const char* launch_name = "remote-launch";
 
 /// It is new even if the user gives one, or a second launch's restarts could enter this job.
 std::string id_of(const std::string& launch) {
@@ -164,10 +163,14 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
   const std::string secret = secret_text();
   const std::string launch = bootstrap::make_secret_text().substr(0, 16);
   raise_descriptor_limit();
-  const Guardian guardian({});
-  const std::string secret_file = private_copy(guardian, "secret", secret);
-  LaunchLog log({.secret_file = secret_file, .job_id = id_of(launch)},
+  const Guardian guardian(spec.job_dir);
+  bootstrap::PrivateFolder folder(guardian.job_dir());
+  folder.claim();
+  folder.write(hosts_name, hosts);
+  folder.write(secret_name, secret);
+  LaunchLog log({.secret_file = guardian.job_dir() / secret_name, .job_id = id_of(launch)},
                 {spec.keeper_port, recovery.replacement_time()});
+  folder.write(launch_name, fmt::format("{}\n{}\n{}", size, log.address(), id_of(launch)));
 
   Environment environment = spec.environment;
   // Without a recovery the log only makes errors prompt, so ranks need not be able to call here.
@@ -205,20 +208,28 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
     spares.pop_front();
     return slots[rank].host;
   };
-  Environment location;
-  if (recovery.restarts > 0) {
-    location = {{"LANDFALL_HOSTS", private_copy(guardian, "hosts", hosts)},
-                {"LANDFALL_SECRET_FILE", secret_file},
-                {"LANDFALL_SIZE", std::to_string(size)}};
-  }
   return supervise(
       ranks,
       {.start = start,
        .recovery = recovery,
-       .location = location,
+       .location = {{"LANDFALL_JOB_DIR", guardian.job_dir()}, {"LANDFALL_HOSTS", ""}},
        .log = &log,
        .await_end = [&](Rank rank) { return from_afar(rank, keeper::await_end(launch, rank)); },
        .move_to_spare = move_to_spare});
+}
+
+void find_remote_job(Options& job) {
+  const std::filesystem::path folder = job.job_dir;
+  const auto text = bootstrap::PrivateFolder(folder).read(launch_name);
+  if (!text) return;
+  const std::vector<std::string> lines = absl::StrSplit(*text, absl::MaxSplits('\n', 2));
+  if (lines.size() != 3 || !absl::SimpleAtoi(lines[0], &job.size))
+    throw std::runtime_error((folder / launch_name).string() + " is damaged");
+  job.keeper = lines[1];
+  job.job_id = lines[2];
+  job.hosts_file = folder / hosts_name;
+  job.secret_file = folder / secret_name;
+  job.job_dir.clear();
 }
 
 }  // namespace landfall::launch

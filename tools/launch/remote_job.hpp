@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "landfall/types.hpp"
+#include "landfall/options.hpp"
 #include "launch/command.hpp"
 #include "launch/recovery.hpp"
 
@@ -16,6 +16,7 @@ struct RemoteJobSpec {
   Command remote_start;
   std::uint16_t keeper_port = 0;  ///< Where the ranks call this process. 0: any.
   Environment environment{};      ///< LANDFALL_* variables that override those of this process.
+  std::string job_dir{};          ///< On this host, for `find_remote_job`. Empty: a temporary one.
 };
 
 /// ssh, told to ask for no password and to notice a host that has died.
@@ -25,5 +26,8 @@ Command default_remote_start();
 /// supervises them as `LocalJob::run` does. They get this process's working folder and
 /// LANDFALL_* variables. The secret is that of LANDFALL_SECRET_FILE, or else a new one.
 int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery);
+
+/// If `job.job_dir` is that of a job on other hosts, sets the options that lead to those.
+void find_remote_job(Options& job);
 
 }  // namespace landfall::launch

@@ -23,7 +23,7 @@ std::vector<std::vector<Rank>> distant_ranks(const Joiner& joiner, const Roster&
   for (Rank step = 1; step < roster.size(); ++step) {
     const Rank rank = (joiner.self.rank + step) % roster.size();
     const Address& address = roster[rank].endpoint.address;
-    if (joiner.interfaces.is_neighbour(address)) continue;
+    if (roster[rank].is_vacancy() || joiner.interfaces.is_neighbour(address)) continue;
     const auto [index, is_new] = indices.emplace(network_of(address), networks.size());
     if (is_new) networks.emplace_back();
     networks[index->second].push_back(rank);

@@ -7,7 +7,6 @@
 
 #include "bootstrap/join/attendance.hpp"
 #include "bootstrap/join/member_table.hpp"
-#include "bootstrap/join/tree.hpp"
 #include "bootstrap/secret.hpp"
 
 namespace landfall::bootstrap {
@@ -36,7 +35,6 @@ class Gathering {
       : joiner_(joiner),
         rank_(joiner.options.rank),
         size_(joiner.options.size),
-        subtree_(tree::subtree_of(rank_, size_)),
         round_(std::clamp<Clock::duration>(joiner.options.join_timeout / 8, 10ms, 1s)),
         members_(size_),
         attendance_(joiner) {
@@ -55,7 +53,7 @@ class Gathering {
     // Children that came first have backed off by now.
     Clock::time_point wake_children_at = started_at_ + 20ms;
     while (!roster_) {
-      if (rank_ == 0 && members_.is_whole()) return found();
+      if (is_root() && members_.is_whole()) return found();
       const auto now = Clock::now();
       if (now >= joiner_.deadline()) attendance_.time_out();
       if (now >= next_report()) report_to_parent();
@@ -124,11 +122,11 @@ class Gathering {
   }
 
   void note_reporter(Rank reporter, const std::vector<Arrival>& arrivals) {
-    if (rank_ != 0 && reporter != 0 && is_parent(tree::parent_of(reporter)))
+    if (reporter != tree_.root() && is_parent(tree_.parent_of(reporter)))
       joiner_.wards.insert(reporter);
     for (const Arrival& arrival : arrivals) {
       const Rank rank = arrival.member.rank;
-      if (rank != 0 && tree::parent_of(rank) == rank_ && !members_.has(rank))
+      if (tree_.is_parent_of(rank_, rank) && !members_.has(rank))
         joiner_.unreached_children.insert(rank);
     }
     joiner_.unreached_children.erase(reporter);
@@ -166,12 +164,11 @@ class Gathering {
     if (!roster_) roster_ = joiner_.roster_in(outcome.message);
   }
 
-  [[nodiscard]] bool is_parent(Rank rank) const {
-    return rank_ != 0 && rank == tree::parent_of(rank_);
-  }
+  [[nodiscard]] bool is_root() const { return rank_ == tree_.root(); }
+  [[nodiscard]] bool is_parent(Rank rank) const { return tree_.is_parent_of(rank, rank_); }
 
   [[nodiscard]] Clock::time_point next_report() const {
-    if (rank_ == 0 || being_called_.contains(tree::parent_of(rank_))) {
+    if (is_root() || being_called_.contains(tree_.parent_of(rank_))) {
       return Clock::time_point::max();
     }
     const bool is_urgent = has_news_ && parent_listens_ &&
@@ -182,19 +179,29 @@ class Gathering {
   void report_to_parent() {
     has_news_ = false;
     reported_at_ = Clock::now();
-    call(tree::parent_of(rank_), true);
+    call(tree_.parent_of(rank_), true);
   }
 
   /// That one passes the report up with its own, and the roster down. Each round tries another.
   void report_to_a_sibling() {
-    std::vector<Rank> siblings = tree::children_of(tree::parent_of(rank_), size_);
+    std::vector<Rank> siblings = tree_.children_of(tree_.parent_of(rank_));
     std::erase(siblings, rank_);
     if (!siblings.empty()) call(siblings[(rank_ + rounds_) % siblings.size()], true);
   }
 
   void call_missing_children() {
-    for (const Rank child : tree::children_of(rank_, size_)) {
+    for (const Rank child : tree_.children_of(rank_)) {
       if (!members_.has(child)) call(child, false);
+    }
+  }
+
+  /// The stage starts without them, and their places in its roster are vacant.
+  void note_the_absent() {
+    if (tree_.absent().empty()) return;
+    subtree_ = tree_.subtree_of(rank_);
+    for (const Rank rank : tree_.absent()) {
+      attendance_.note(rank, Attendance::came);
+      add({.member = {.rank = rank}});
     }
   }
 
@@ -209,20 +216,21 @@ class Gathering {
       joiner_.registry->founders(joiner_, /*must_know=*/false);
     }
     if (roster_) return;
-    if (rank_ != 0 && !parent_listens_) {
+    note_the_absent();
+    if (!is_root() && !parent_listens_) {
       // Reporting to the ancestors of a missing parent lets the error name exactly who is missing.
-      for (Rank rank = tree::parent_of(rank_); rank != 0;) {
-        rank = tree::parent_of(rank);
+      for (Rank rank = tree_.parent_of(rank_); rank != tree_.root();) {
+        rank = tree_.parent_of(rank);
         call(rank, true);
       }
-      const bool is_unanswered = being_called_.contains(tree::parent_of(rank_)) &&
+      const bool is_unanswered = being_called_.contains(tree_.parent_of(rank_)) &&
                                  Clock::now() - reported_at_ > round_ / 2;
       if (may_have_dead_link_ || is_unanswered) report_to_a_sibling();
     }
     call_missing_children();
     // Those who have come share the work, so that a late host causes no storm.
     const std::size_t share = parent_listens_ ? 0 : probes_each_round / attendance_.count();
-    std::size_t probes = rank_ == 0 ? probes_each_round : std::max<std::size_t>(share, 1);
+    std::size_t probes = is_root() ? probes_each_round : std::max<std::size_t>(share, 1);
     for (Rank looks = 0; probes > 0 && looks < size_; ++looks) {
       next_absent_ = (next_absent_ + 1) % size_;
       if (attendance_.has_come(next_absent_)) continue;
@@ -232,7 +240,7 @@ class Gathering {
     // One that has come may have found the running job since.
     if (rounds_ % 4 != 0) return;
     next_any_ = (next_any_ + 1) % size_;
-    if (next_any_ != rank_) call(next_any_, false);
+    if (next_any_ != rank_ && !tree_.absent().contains(next_any_)) call(next_any_, false);
   }
 
   void call(Rank rank, bool with_members) {
@@ -262,7 +270,8 @@ class Gathering {
   Joiner& joiner_;
   const Rank rank_;
   const Rank size_;
-  const std::vector<Rank> subtree_;
+  const Tree& tree_ = joiner_.tree;
+  std::vector<Rank> subtree_ = tree_.subtree_of(rank_);
   const Clock::duration round_;
   const Clock::time_point started_at_ = Clock::now();
   const std::uint64_t host_key_ = joiner_.interfaces.host_key();
@@ -295,7 +304,11 @@ Roster gather(Joiner& joiner) {
 
 void send_roster_to_children(Joiner& joiner, const Roster& roster) {
   const auto until = Clock::now() + roster_offer;
-  std::vector<Rank> children = tree::children_of(joiner.self.rank, joiner.options.size);
+  Tree tree(joiner.options.size);
+  for (const wire::Member& place : roster) {
+    if (place.is_vacancy()) tree.leave_out(place.rank);
+  }
+  std::vector<Rank> children = tree.children_of(joiner.self.rank);
   children.insert(children.end(), joiner.wards.begin(), joiner.wards.end());
   while (!children.empty() && Clock::now() < until) {
     for (const Rank child : std::exchange(children, {})) {

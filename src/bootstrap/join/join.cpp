@@ -8,7 +8,6 @@
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/detours.hpp"
 #include "bootstrap/join/gather.hpp"
-#include "bootstrap/join/tree.hpp"
 #include "bootstrap/rpc/listener.hpp"
 #include "bootstrap/secret.hpp"
 #include "bootstrap/text.hpp"

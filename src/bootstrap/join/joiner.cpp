@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "bootstrap/failure.hpp"
-#include "bootstrap/join/tree.hpp"
 #include "bootstrap/rpc/listener.hpp"
 
 namespace landfall::bootstrap {
@@ -23,8 +22,8 @@ Letter Joiner::answer_joining(const wire::Greeting& greeting) {
   const wire::Member& sender = greeting.sender;
   // A process that has a run may be a leftover of an earlier one, which must capture nobody.
   if (!options.interface.empty() && greeting.purpose == wire::Purpose::join &&
-      greeting.job_size == options.size && sender.run == wire::Run{} && self.rank != 0 &&
-      sender.rank == tree::parent_of(self.rank)) {
+      greeting.job_size == options.size && sender.run == wire::Run{} &&
+      tree.is_parent_of(sender.rank, self.rank)) {
     parent_endpoint = sender.endpoint;
   }
   Letter answer = make_message(greeting.purpose, greeting.sender.rank);
@@ -65,7 +64,7 @@ void Joiner::listen_for(const Endpoints& listed) {
 void Joiner::listen_for_another_host(const Roster& roster) {
   if (!follows_names()) return;
   const auto other = std::ranges::find_if(roster, [this](const wire::Member& member) {
-    return !interfaces.owns(member.endpoint.address);
+    return !member.is_vacancy() && !interfaces.owns(member.endpoint.address);
   });
   if (other == roster.end()) return;
   listen_for(directory.await_listing(other->rank, Clock::now() + wait_for_a_name).endpoints);
@@ -88,7 +87,7 @@ void Joiner::call(Letter message, const CallHandler& handler) {
     if (std::ranges::count(listing.endpoints, last) == 0) listing.endpoints.push_back(last);
   }
   // The parent may have guessed wrongly where this host knows it.
-  if (parent_endpoint && rank == tree::parent_of(self.rank) && !listing.endpoints.empty() &&
+  if (parent_endpoint && tree.is_parent_of(rank, self.rank) && !listing.endpoints.empty() &&
       listing.endpoints.front().port == parent_endpoint->port &&
       std::ranges::count(listing.endpoints, *parent_endpoint) == 0) {
     listing.endpoints.push_back(*parent_endpoint);

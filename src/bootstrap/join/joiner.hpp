@@ -7,6 +7,7 @@
 
 #include "bootstrap/directory/directory.hpp"
 #include "bootstrap/join/registry.hpp"
+#include "bootstrap/join/tree.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
 #include "bootstrap/rpc/rpc_loop.hpp"
 
@@ -38,6 +39,7 @@ struct Joiner {
   std::set<Rank> unreached_children{};
   /// Of the launch's last stage, in which ranks may have moved to other hosts.
   Roster last_roster{};
+  Tree tree{options.size};
 
   /// It moves by the time for which this process has been stopped.
   [[nodiscard]] Clock::time_point deadline() const {

@@ -5,6 +5,8 @@ namespace landfall::bootstrap {
 bool MemberTable::add(const Arrival& arrival) {
   if (arrival.member.rank >= size_) return false;
   const auto [known, is_new] = arrivals_.emplace(arrival.member.rank, arrival);
+  // A rank that is left out stays so, whatever its last process has reported.
+  if (known->second.member.is_vacancy()) return is_new;
   const bool is_better = arrival.member.life != known->second.member.life ||
                          arrival.is_verified > known->second.is_verified;
   if (is_better) known->second = arrival;
