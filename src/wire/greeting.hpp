@@ -107,6 +107,7 @@ struct Greeting {
   Rank target_rank = 0;
   Rank job_size = 0;
   /// For `health`: 0 if the acceptor's endpoint was dialled, or else which other one, from 1.
+  /// For `relay`: how many more relays the acceptor may go through.
   std::uint32_t address = 0;
   std::uint32_t report_bytes = 0;  ///< In an answer: the length of what follows it.
   std::uint32_t report_checksum = 0;

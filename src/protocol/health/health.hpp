@@ -128,7 +128,9 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   void dial();
   void call(wire::Greeting greeting, Token first = 0);
   /// To the address after the one that this greeting was for.
-  void move_on_from(const wire::Greeting& mine);
+  void move_on_from(const wire::Greeting& mine) {
+    addresses_.choose(mine.target_rank, mine.address + 1);
+  }
   void note_refused(Rank rank, const std::string& why, bool is_certain);
   void send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session,
                    std::string_view why = {});
@@ -154,12 +156,12 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   LossNotices notices_{roster_, detector_};
   Handshakes handshakes_{config_, clock_, shared_, health_loop, *this};
   Overlay overlay_{config_, clock_, host_, roster_, topology_, gossip_, *this};
-  Router router_{config_, clock_, host_, shared_, roster_, detector_, topology_, *this};
+  Addresses addresses_{roster_};
+  Detours detours_{config_, roster_, detector_, topology_, gossip_, addresses_};
+  Router router_{config_, clock_, host_, shared_, roster_, detector_, detours_, *this};
 
   std::deque<std::pair<Time, wire::Notice>> enclosed_notices_;  ///< With when each is due.
   std::set<std::pair<Rank, Token>> questions_;                  ///< About calls, from this turn.
-  /// For ranks with several addresses: which one to dial next. Failures and rivals move it on.
-  std::map<Rank, std::uint32_t> address_turns_;
   Stage stage_ = Stage::running;
   bool is_replaced_ = false;
   bool is_accepting_ = false;

@@ -81,22 +81,11 @@ void Health::dial() {
 
 /// Heartbeats need no other routes, unless all of a host's connections share one card that fails.
 void Health::call(wire::Greeting greeting, Token first) {
-  const wire::Member& member = roster_[greeting.target_rank];
-  const std::vector<wire::Endpoint> others = wire::other_endpoints(member, roster_.self());
-  greeting.address = 0;
-  if (!others.empty()) {
-    std::uint32_t& turn = address_turns_[member.rank];
-    if (first != 0) ++turn;
-    greeting.address = turn % (others.size() + 1);
-  }
-  const wire::Endpoint& endpoint =
-      greeting.address == 0 ? member.endpoint : others[greeting.address - 1];
-  handshakes_.dial({host_.dial(endpoint)}, {greeting}, host_.random_nonce(), first);
-}
-
-void Health::move_on_from(const wire::Greeting& mine) {
-  if (const auto turn = address_turns_.find(mine.target_rank); turn != address_turns_.end())
-    turn->second = mine.address + 1;
+  const Rank rank = greeting.target_rank;
+  if (first != 0) addresses_.choose(rank, addresses_.of(rank).number + 1);
+  const Addresses::Choice address = addresses_.of(rank);
+  greeting.address = address.number;
+  handshakes_.dial({host_.dial(address.endpoint)}, {greeting}, host_.random_nonce(), first);
 }
 
 /// It bears this rank's own number, so that it is evidence about no peer.
@@ -159,6 +148,8 @@ void Health::handle_greeted(Greeted greeted) {
   }
   note_sign({Sign::Kind::round_trip, rank, theirs.sender.life, greeted.began.wall});
   if (theirs.verdict == Verdict::accepted && roster_.is_current(rank, theirs.sender.life)) {
+    greeted.was_dialled() ? addresses_.choose(rank, greeted.mine.address)
+                          : addresses_.note_call_from(rank, theirs.address);
     // Notices follow proofs, so those should wait for an echo unless that is long in coming.
     const bool is_slow = clock_.wall() - greeted.began.wall > config_.pace();
     overlay_.add(rank, std::move(greeted.connection), greeted.was_dialled(),

@@ -1,7 +1,7 @@
 #include "protocol/routes/pathfinder.hpp"
 
 #include <algorithm>
-#include <tuple>
+#include <set>
 
 namespace landfall::protocol {
 namespace {
@@ -10,6 +10,8 @@ constexpr int ticks_in_a_round = 2;
 constexpr int trials_in_a_round = 3;
 /// About as many as there is time for before a session gives up.
 constexpr std::size_t most_relays = 64;
+/// Between two calls back, and between two chains.
+constexpr std::size_t relays_in_a_row = 7;
 /// Trouble that lasts is reported more often than this.
 constexpr int ticks_of_trouble = 25;
 /// A link that dies again within this time has not really healed.
@@ -80,7 +82,7 @@ void Pathfinder::note_declined(Rank peer) {
 
 void Pathfinder::note_departure(Rank rank) {
   for (const auto& [peer, path] : paths_) {
-    if (path.route == Route::through(roster_[rank])) note_trouble(peer);
+    if (path.route.kind == Route::Kind::detour && path.route.relay.rank == rank) note_trouble(peer);
   }
 }
 
@@ -108,6 +110,7 @@ void Pathfinder::take_step(Rank peer, Path& path) {
     if (path.route.is_direct() || !std::exchange(path.has_traffic, false)) return;
     start_trial(peer, path, {});
     try_better_addresses(peer, path, path.route.kind);
+    if (path.route.is_chain) try_one_relay(peer, path);
     return schedule(path, time_between_direct_trials(path));
   }
   const Search& search = *path.search;
@@ -131,59 +134,71 @@ void Pathfinder::try_other_routes(Rank peer, Path& path) {
   // No route leads to a process that has stopped, and the whole job may be waiting for it.
   const bool has_run_since = detector_.silence_of(peer) < clock_.awake() - search.began;
   if (detector_.is_suspected(peer) || (search.rounds > 1 && !has_run_since)) return;
-  if (search.rounds++ % 2 == 1 && search.untried.empty())
-    search.untried = routes_to(peer, search.hint);
-  for (int i = 0; i < trials_in_a_round && !search.untried.empty(); ++i) {
-    if (!start_trial(peer, path, search.untried.front())) return;
-    search.untried.pop_front();
+  if (search.rounds++ % 2 == 1 && search.untried.empty()) {
+    search.untried = routes_to(peer);
+    path.tried_relays.clear();
+  }
+  for (int trials = 0; trials < trials_in_a_round && !search.untried.empty();
+       search.untried.pop_front()) {
+    const std::optional<Route> route = fill_in(peer, path, search.untried.front());
+    if (!route) continue;
+    if (!start_trial(peer, path, *route)) return;
+    ++trials;
   }
 }
 
-/// The direct route comes last, since its first trial is still open.
-std::deque<Route> Pathfinder::routes_to(Rank peer, std::optional<Rank> hint) const {
+/// A chain ties up several ranks, so one relay goes first. But only a chain keeps to links that are
+/// known to work, so it comes before the search has called many hosts. The direct route comes last,
+/// since its first trial is still open.
+std::deque<Route> Pathfinder::routes_to(Rank peer) const {
   const std::vector<Route> others = routes_by_other_addresses(roster_[peer], roster_.self());
   std::deque<Route> routes(others.begin(), others.end());
-  routes.push_back({Route::Kind::call_back});
-  for (const Rank relay : relays_to(peer, hint)) {
+  const std::size_t relays = std::min<std::size_t>(roster_.size() - 2, most_relays);
+  for (std::size_t relay = 0; relay <= relays; ++relay) {
     // A peer that the whole job asks at once has no sockets for most of them.
-    if (routes.size() % (3 * trials_in_a_round) == 0) routes.push_back({Route::Kind::call_back});
-    routes.push_back(Route::through(roster_[relay]));
+    if (relay % relays_in_a_row == 0) routes.push_back({Route::Kind::call_back});
+    if (relay % relays_in_a_row == 1)
+      routes.push_back({.kind = Route::Kind::detour, .is_chain = true});
+    if (relay < relays) routes.push_back({Route::Kind::detour});
   }
   routes.emplace_back();
   return routes;
 }
 
-/// A rank on the host of either end most likely shares the dead link. One that trades heartbeats
-/// with an end has one working leg already. Otherwise each pair starts elsewhere, to spread the
-/// load.
-std::vector<Rank> Pathfinder::relays_to(Rank peer, std::optional<Rank> hint) const {
-  const Rank size = roster_.size();
-  const std::vector<Rank> near_peer = Topology::neighbours_of(peer, size, config_.watched_each_way);
-  std::vector<Rank> relays;
-  for (Rank step = 0; step < size; ++step) {
-    const Rank rank = (config_.rank + peer + step) % size;
-    if (rank != config_.rank && rank != peer && !roster_.has_left(rank) &&
-        !detector_.is_suspected(rank)) {
-      relays.push_back(rank);
-    }
+std::optional<Route> Pathfinder::fill_in(Rank peer, const Path& path, const Route& planned) const {
+  if (planned.kind != Route::Kind::detour) return planned;
+  // Heartbeats show nothing of what a link does to large packets.
+  if (planned.is_chain)
+    return path.is_padded && !path.route.is_chain ? std::nullopt : detours_.chain_to(peer);
+  std::set<Rank> in_use;
+  for (const auto& [other, theirs] : paths_) {
+    if (theirs.route.has_one_relay() && !theirs.search) in_use.insert(theirs.route.relay.rank);
   }
-  std::ranges::stable_sort(relays, std::greater(), [&](Rank rank) {
-    const auto& address = roster_[rank].endpoint.address;
-    const bool is_elsewhere =
-        address != roster_.self().endpoint.address && address != roster_[peer].endpoint.address;
-    const bool has_a_leg =
-        topology_.has_working_link(rank) || std::ranges::binary_search(near_peer, rank);
-    return std::tuple(rank == hint, is_elsewhere, has_a_leg);
+  return detours_.best_to(peer, [&](Rank rank) {
+    using enum Detours::Promise;
+    if (path.tried_relays.contains(rank)) return tried;
+    if (path.search && rank == path.search->hint) return hinted;
+    const auto own = paths_.find(rank);
+    if (own != paths_.end() &&
+        (own->second.search || own->second.route.kind == Route::Kind::detour))
+      return troubled;
+    return in_use.contains(rank) ? relaying : unknown;
   });
-  relays.resize(std::min(relays.size(), most_relays));
-  return relays;
 }
 
-bool Pathfinder::start_trial(Rank peer, const Path& path, const Route& route) {
-  return driver_.start_trial({peer, route, path.is_padded});
+void Pathfinder::try_one_relay(Rank peer, Path& path) {
+  const std::optional<Route> route = fill_in(peer, path, {Route::Kind::detour});
+  if (route) start_trial(peer, path, *route);
+  if (!route || path.tried_relays.size() >= most_relays) path.tried_relays.clear();
 }
 
-void Pathfinder::try_better_addresses(Rank peer, const Path& path, Route::Kind than) {
+bool Pathfinder::start_trial(Rank peer, Path& path, const Route& route) {
+  if (!driver_.start_trial({peer, route, path.is_padded})) return false;
+  if (route.has_one_relay()) path.tried_relays.insert(route.relay.rank);
+  return true;
+}
+
+void Pathfinder::try_better_addresses(Rank peer, Path& path, Route::Kind than) {
   if (than <= Route::Kind::other_address) return;
   for (const Route& route : routes_by_other_addresses(roster_[peer], roster_.self()))
     start_trial(peer, path, route);

@@ -3,10 +3,9 @@
 #include <deque>
 #include <map>
 #include <optional>
-#include <vector>
+#include <set>
 
-#include "protocol/health/topology.hpp"
-#include "protocol/routes/route.hpp"
+#include "protocol/routes/detours.hpp"
 
 namespace landfall::protocol {
 
@@ -15,7 +14,7 @@ namespace landfall::protocol {
 ///
 /// A *trial* is a handshake with the peer's health thread over one route. Trouble on the data path
 /// starts a *search*, which first tries the route in use. If that passes, the peer was only slow.
-/// Otherwise its other addresses, a call back and relays are tried, a few in each round, and the
+/// Otherwise its other addresses, a call back and detours are tried, a few in each round, and the
 /// first to pass is taken unless a fresh direct trial passes as quickly. While traffic takes
 /// another route, the direct one is tried now and then.
 class Pathfinder {
@@ -41,12 +40,12 @@ class Pathfinder {
   };
 
   Pathfinder(const Config& config, const AwakeClock& clock, const Roster& roster,
-             const FailureDetector& detector, const Topology& topology, Driver& driver)
+             const FailureDetector& detector, const Detours& detours, Driver& driver)
       : config_(config),
         clock_(clock),
         roster_(roster),
         detector_(detector),
-        topology_(topology),
+        detours_(detours),
         driver_(driver) {}
 
   /// A connection to the peer has stalled or broken, or a dial is slow or has failed.
@@ -73,14 +72,15 @@ class Pathfinder {
     Time began;
     Time troubled_at;
     unsigned rounds = 0;
-    std::optional<Rank> hint{};  ///< A relay that has worked for the peer.
-    std::deque<Route> untried{};
+    std::optional<Rank> hint{};    ///< A relay that has worked for the peer.
+    std::deque<Route> untried{};   ///< A detour's relay is chosen when its turn comes.
     std::optional<Route> found{};  ///< It is taken at the next step.
   };
 
   struct Path {
     Route route{};
     std::optional<Search> search{};
+    std::set<Rank> tried_relays{};
     Time next_step{};  ///< Of the search, or else the next direct trial.
     Time settled_at = long_ago;
     Time returned_at = long_ago;  ///< To the direct route.
@@ -93,10 +93,13 @@ class Pathfinder {
   void take_step(Rank peer, Path& path);
   void try_current_routes(Rank peer, Path& path);
   void try_other_routes(Rank peer, Path& path);
-  [[nodiscard]] std::deque<Route> routes_to(Rank peer, std::optional<Rank> hint) const;
-  [[nodiscard]] std::vector<Rank> relays_to(Rank peer, std::optional<Rank> hint) const;
-  bool start_trial(Rank peer, const Path& path, const Route& route);
-  void try_better_addresses(Rank peer, const Path& path, Route::Kind than);
+  [[nodiscard]] std::deque<Route> routes_to(Rank peer) const;
+  /// Chooses the relay of a detour. Empty if there is none.
+  [[nodiscard]] std::optional<Route> fill_in(Rank peer, const Path& path,
+                                             const Route& planned) const;
+  void try_one_relay(Rank peer, Path& path);
+  bool start_trial(Rank peer, Path& path, const Route& route);
+  void try_better_addresses(Rank peer, Path& path, Route::Kind than);
   void settle(Rank peer, Path& path, Route route);
   void schedule(Path& path, Duration delay);
   [[nodiscard]] Duration time_between_direct_trials(const Path& path) const;
@@ -105,7 +108,7 @@ class Pathfinder {
   const AwakeClock& clock_;
   const Roster& roster_;
   const FailureDetector& detector_;
-  const Topology& topology_;
+  const Detours& detours_;
   Driver& driver_;
 
   std::map<Rank, Path> paths_;  ///< Only of peers with another route, or with recent trouble.

@@ -3,6 +3,9 @@
 namespace landfall::protocol {
 namespace {
 
+/// In relays after the first. Heartbeats cross the largest job in fewer hops.
+constexpr std::uint32_t longest_chain = 32;
+
 /// It lets a dial that waits for a call back be timed, repeated and given up like any other.
 class StandIn final : public Socket {
  public:
@@ -35,7 +38,9 @@ Handshakes::Way open(const Route& route, const wire::Endpoint& endpoint,
   if (route.kind == Route::Kind::direct) return {dial(endpoint)};
   if (route.kind == Route::Kind::other_address) return {dial(route.address)};
   if (route.kind == Route::Kind::call_back) return {{std::make_unique<StandIn>()}};
-  return {dial(route.relay.endpoint), wire::passage_for(greeting, route.relay)};
+  wire::Greeting passage = wire::passage_for(greeting, route.relay);
+  if (route.is_chain) passage.address = longest_chain;
+  return {dial(route.address), passage};
 }
 
 }  // namespace landfall::protocol

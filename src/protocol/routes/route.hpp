@@ -19,12 +19,15 @@ struct Route {
 
   Kind kind = Kind::direct;
   wire::Member relay{};      ///< That third rank.
-  wire::Endpoint address{};  ///< That other one.
+  wire::Endpoint address{};  ///< That other one, or the relay's.
+  /// The relay may go through further relays, along the way that the peer's heartbeats come.
+  bool is_chain = false;
 
-  static Route through(const wire::Member& relay) { return {Kind::detour, relay}; }
   [[nodiscard]] bool is_direct() const { return kind == Kind::direct; }
+  [[nodiscard]] bool has_one_relay() const { return kind == Kind::detour && !is_chain; }
   bool operator==(const Route& other) const {
-    return kind == other.kind && relay.life == other.relay.life && address == other.address;
+    return kind == other.kind && relay.life == other.relay.life && address == other.address &&
+           is_chain == other.is_chain;
   }
 };
 

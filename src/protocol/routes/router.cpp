@@ -14,6 +14,7 @@ using wire::Verdict;
 constexpr std::size_t padding_bytes = 9216;
 
 // A trial's `session` says which route it takes. From `first_relay` on, it names the relay.
+// A chain's is beyond the last rank.
 constexpr std::uint64_t directly = static_cast<std::uint64_t>(Route::Kind::direct);
 constexpr std::uint64_t by_other_address = static_cast<std::uint64_t>(Route::Kind::other_address);
 constexpr std::uint64_t first_relay = static_cast<std::uint64_t>(Route::Kind::detour);
@@ -23,16 +24,17 @@ std::string padding(bool is_wanted) { return std::string(is_wanted ? padding_byt
 }  // namespace
 
 Router::Router(const Config& config, const AwakeClock& clock, HealthHost& host, SharedState& shared,
-               const Roster& roster, const FailureDetector& detector, const Topology& topology,
+               const Roster& roster, const FailureDetector& detector, const Detours& detours,
                Listener& listener)
     : config_(config),
       clock_(clock),
       host_(host),
       data_sockets_(shared.data_sockets),
       roster_(roster),
+      detours_(detours),
       listener_(listener),
       handshakes_(config, clock, shared, health_loop, *this, first_token),
-      pathfinder_(config, clock, roster, detector, topology, *this) {}
+      pathfinder_(config, clock, roster, detector, detours, *this) {}
 
 void Router::note_traffic(Rank peer) {
   pathfinder_.note_traffic(peer);
@@ -72,6 +74,7 @@ void Router::handle_tick() {
 void Router::stop() {
   handshakes_.clear();
   trials_.clear();
+  chained_callers_.clear();
   relay_.clear();
 }
 
@@ -79,7 +82,7 @@ void Router::stop() {
 
 /// Those of splices count against the share for data instead.
 std::size_t Router::sockets() const {
-  return handshakes_.size() +
+  return handshakes_.size() - chained_callers_.size() +
          std::ranges::count_if(trials_, [](auto& entry) { return bool(entry.second.connection); });
 }
 
@@ -88,6 +91,7 @@ bool Router::make_room(std::size_t sockets_to_spare) {
   if (host_.is_out_of_descriptors()) return false;
   // One that has connected may only be waiting for a busy peer, which would then seem unreachable.
   const auto has_waited = [this](const Handshakes::Attempt& attempt) {
+    if (attempt.was_dialled && attempt.purpose == Purpose::relay) return false;
     const bool is_unconnected = attempt.was_dialled && !attempt.is_connected;
     return attempt.age > (is_unconnected ? 3 * config_.pace() : config_.redial_after());
   };
@@ -111,7 +115,8 @@ bool Router::start_trial(const Pathfinder::Trial& trial) {
   // One is left for callers, or two ranks could turn each other's trials away.
   if (!make_room(1)) return false;
   wire::Greeting greeting = greeting_to(trial.peer, Purpose::trial);
-  greeting.session = static_cast<std::uint64_t>(trial.route.kind) + trial.route.relay.rank;
+  greeting.session = static_cast<std::uint64_t>(trial.route.kind) +
+                     (trial.route.is_chain ? roster_.size() : trial.route.relay.rank);
   greeting.is_retry = trial.is_for_stripe ? 0 : 1;
   Handshakes::Way way = open(trial.route, roster_[trial.peer].endpoint, greeting,
                              [this](const wire::Endpoint& at) { return host_.dial_for_data(at); });
@@ -157,6 +162,7 @@ void Router::call_back(Rank peer, Token dial) {
 }
 
 void Router::handle_dial_failed(const wire::Greeting& mine, const DialFailure& failure) {
+  if (mine.purpose == Purpose::relay) return drop_stranded_callers();
   const bool is_direct_trial = mine.purpose == Purpose::trial && mine.session == directly;
   if (is_direct_trial && failure.kind == DialFailure::Kind::busy)
     pathfinder_.note_declined(mine.target_rank);
@@ -200,7 +206,7 @@ Verdict Router::judge_request_to_relay(const wire::Greeting& greeting) const {
   const bool is_for_trial = greeting.is_retry != 0;
   if (is_for_trial && roster_.has_left(config_.rank)) return Verdict::left;
   const std::size_t needed = is_for_trial ? sockets_for_a_pair : 2;
-  const bool has_room = relay_.sockets() + needed <= config_.max_relayed_sockets &&
+  const bool has_room = relayed_sockets() + needed <= config_.max_relayed_sockets &&
                         data_sockets_.used() + needed <= config_.sockets.data_for_callers();
   return has_room ? Verdict::accepted : Verdict::busy;
 }
@@ -208,7 +214,7 @@ Verdict Router::judge_request_to_relay(const wire::Greeting& greeting) const {
 std::optional<wire::Endpoint> Router::callee_of(const wire::Greeting& request) const {
   if (request.session == roster_.size()) return keeper_;
   if (request.session > roster_.size() || request.session == config_.rank) return std::nullopt;
-  return roster_[static_cast<Rank>(request.session)].endpoint;
+  return detours_.address_of(static_cast<Rank>(request.session));
 }
 
 // After the handshake.
@@ -218,19 +224,39 @@ void Router::handle_greeted(Greeted greeted) {
     return handle_dial_failed(greeted.mine, {DialFailure::Kind::busy, {}, {}});
   if (greeted.mine.purpose == Purpose::trial) return handle_trial(std::move(greeted));
   if (greeted.mine.purpose == Purpose::call_back) return handle_call_back(std::move(greeted));
-  splice(std::move(greeted));
+  greeted.was_dialled() ? join_chain(std::move(greeted)) : put_through(std::move(greeted));
 }
 
 /// The caller names no address, so a relay can be made to dial nothing outside its job.
-void Router::splice(Greeted greeted) {
+void Router::put_through(Greeted greeted) {
   std::unique_ptr<Socket> caller = greeted.connection.release();
   caller->ticket = data_sockets_.take(config_.sockets.data_for_callers());
   SocketBudget::Ticket ticket = data_sockets_.take(config_.sockets.data_for_callers());
   if (!caller->ticket || !ticket) return;
-  Opened callee = host_.dial_for_data(callee_of(greeted.theirs).value());
+  const wire::Greeting& asked = greeted.theirs;
+  const auto target = static_cast<Rank>(asked.session);
+  const std::optional<Route> chain =
+      asked.address > 0 && target < roster_.size() ? detours_.chain_to(target) : std::nullopt;
+  Opened callee = host_.dial_for_data(chain ? chain->address : callee_of(asked).value());
   if (!callee.socket) return;
   callee.socket->ticket = std::move(ticket);
-  relay_.splice(std::move(caller), std::move(callee.socket));
+  if (!chain) return relay_.splice(std::move(caller), std::move(callee.socket));
+
+  wire::Greeting passage = wire::passage_for(greeting_to(target, Purpose::relay), chain->relay);
+  passage.address = asked.address - 1;
+  passage.is_retry = asked.is_retry;
+  const Token dial = handshakes_.dial({std::move(callee)}, {passage}, host_.random_nonce());
+  if (handshakes_.contains(dial)) chained_callers_.emplace(dial, std::move(caller));
+}
+
+void Router::join_chain(Greeted greeted) {
+  auto caller = chained_callers_.extract(greeted.connection.token());
+  if (caller) relay_.splice(std::move(caller.mapped()), greeted.connection.release());
+}
+
+void Router::drop_stranded_callers() {
+  std::erase_if(chained_callers_,
+                [this](auto& entry) { return !handshakes_.contains(entry.first); });
 }
 
 void Router::handle_trial(Greeted greeted) {

@@ -31,7 +31,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   static constexpr std::uint32_t sockets_for_a_pair = 12;
 
   Router(const Config& config, const AwakeClock& clock, HealthHost& host, SharedState& shared,
-         const Roster& roster, const FailureDetector& detector, const Topology& topology,
+         const Roster& roster, const FailureDetector& detector, const Detours& detours,
          Listener& listener);
 
   Pathfinder& pathfinder() { return pathfinder_; }
@@ -52,7 +52,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
 
   /// On the awake clock.
   [[nodiscard]] Time deadline() const { return pathfinder_.deadline(); }
-  [[nodiscard]] bool is_relaying() const { return relay_.sockets() > 0; }
+  [[nodiscard]] bool is_relaying() const { return relayed_sockets() > 0; }
 
  private:
   /// Apart from the tokens of the Engine, the overlay and the relay.
@@ -86,11 +86,16 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   [[nodiscard]] wire::Verdict judge_request_to_relay(const wire::Greeting& greeting) const;
   /// What a request to relay names. The number after the last rank stands for the keeper.
   [[nodiscard]] std::optional<wire::Endpoint> callee_of(const wire::Greeting& request) const;
-  void splice(Greeted greeted);
+  void put_through(Greeted greeted);
+  void join_chain(Greeted greeted);
+  void drop_stranded_callers();
   void handle_trial(Greeted greeted);
   void handle_call_back(Greeted greeted);
   void finish_trial(std::map<Token, OwnTrial>::iterator own);
   [[nodiscard]] std::size_t sockets() const;
+  [[nodiscard]] std::size_t relayed_sockets() const {
+    return relay_.sockets() + 2 * chained_callers_.size();
+  }
   bool make_room(std::size_t sockets_to_spare);
 
   const Config& config_;
@@ -98,12 +103,15 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   HealthHost& host_;
   SocketBudget& data_sockets_;
   const Roster& roster_;
+  const Detours& detours_;
   Listener& listener_;
   Handshakes handshakes_;
   Pathfinder pathfinder_;
   Stripes stripes_{config_, clock_, roster_, *this};
   Relay relay_{config_, clock_};
   std::map<Token, OwnTrial> trials_;
+  /// Those that wait for the next relay of their chain, by the dial to it.
+  std::map<Token, std::unique_ptr<Socket>> chained_callers_;
   std::optional<wire::Endpoint> keeper_;
 };
 

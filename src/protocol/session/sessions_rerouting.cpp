@@ -16,7 +16,8 @@ std::string describe(const Route& route) {
     return fmt::format("does not work, so its traffic goes to {}", wire::to_string(route.address));
   if (route.kind == Route::Kind::call_back)
     return "passes no calls from here, so that rank calls back";
-  return fmt::format("does not work, so its traffic goes through rank {}", route.relay.rank);
+  return fmt::format("does not work, so its traffic goes through rank {}{}", route.relay.rank,
+                     route.is_chain ? " and others" : "");
 }
 
 }  // namespace

@@ -155,19 +155,22 @@ def a_relay_swallows_one_direction(kind: str, size: int) -> str:
 
 
 @scenario(sizes=MIX, block=MIB)
-@scenario("heads", sizes=[RECORD, 200_001], block=200_001, must_hold="push")
+@scenario("heads", sizes=[RECORD], block=330_001, must_hold="push")
 def old_frames_arrive_after_quick_restarts(
     sizes: list[int], block: int, must_hold: str = ""
 ) -> str:
     """A rank restarts five times in a second, each time with an earlier clock.
 
-    The frames of its old processes are held back until the newest has joined.
+    The frames of its old processes are held back until the newest has joined. With
+    `must_hold`, that begins at such a frame.
     """
     job = StressJob(4, Router(4), READMIT=1, RECORDS=1 << 17)
     old_incarnations: set[bytes] = set()
-    released, late = Event(), collections.Counter[str]()
+    armed, released, late = Event(), Event(), collections.Counter[str]()
 
     def hold(way: Way, frame: bytearray) -> bytearray:
+        if armed.is_set() and way.sender == address(1) and name_of(frame) == must_hold:
+            old_incarnations.add(way.incarnation)
         if way.incarnation in old_incarnations:
             released.wait()
             late[name_of(frame)] += 1
@@ -177,9 +180,16 @@ def old_frames_arrive_after_quick_restarts(
     survivors = job.start_all().others(1)
     job.mesh(sizes)
     for survivor in survivors:
-        job[1].send(survivor.rank, 50, [RECORD, block], 20)
+        # A rank at which a block is waiting invites no heads.
+        takes_heads = must_hold and survivor is survivors[0]
+        job[1].send(survivor.rank, 50, [RECORD] if takes_heads else [RECORD, block], 20)
         survivor.send(1, 51, [RECORD, block], 20)
+        if takes_heads:
+            job.stream(1, survivor.rank, [block], tag=2, window=1, gap_ms=50)
     sleep(1)
+    armed.set()
+    need(not must_hold or until(lambda: old_incarnations, 5), f"no {must_hold} frame was sent")
+    armed.clear()
     founder = job[1]
     for lag in range(20, 120, 20):
         old_incarnations.update(way.incarnation for way in proxy.ways if way.sender == address(1))

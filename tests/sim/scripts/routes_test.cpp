@@ -7,6 +7,7 @@
 namespace landfall::sim {
 namespace {
 
+using testing::EndsWith;
 using testing::HasSubstr;
 
 constexpr Duration longest_delay = 3s;
@@ -171,22 +172,108 @@ TEST(Routes, TheOnlyRelayAmongManyRanksIsFound) {
   }
 }
 
-/// Each end reaches only its own side of a chain, so heartbeats pass and no detour does.
+/// Each rank reaches only the two beside it.
+TEST(Routes, AChainOfRelaysJoinsRanksThatNoSingleOneDoes) {
+  for (const Rank size : {4, 5, 9}) {
+    for (const bool have_met : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} ranks, met: {}", size, have_met));
+      LinkLog log;
+      Script script({.size = size, .config = log.config()});
+      const std::uint32_t idle_sockets = script.station(1).open_sockets;
+      if (have_met) expect_trade_within(500ms, script, 0, size - 1);
+      for (const Rank one : ranks(0, size - 2)) {
+        for (const Rank other : ranks(one + 2, size)) script.cut_both_ways(one, other, for_good);
+      }
+      // Heartbeats must first have come the new way, which takes up to 0.4 s for each hop.
+      expect_trade_within(size > 5 ? 5s : longest_delay, script, 0, size - 1);
+      expect_trade_within(100ms, script, 0, size - 1);
+      EXPECT_THAT(log.warnings, ElementsAre(HasSubstr("and others"), HasSubstr("and others")));
+      script.run_for(for_good);
+      EXPECT_LE(script.station(1).open_sockets, idle_sockets);
+    }
+  }
+}
+
+TEST(Routes, AChainGivesWayToOneRelayThatTurnsUp) {
+  LinkLog log;
+  Script script({.size = 4, .config = log.config()});
+  script.cut_both_ways(0, 3, for_good);
+  script.cut_both_ways(0, 2, for_good);
+  script.cut_both_ways(1, 3, 5s);
+  for (int round = 0; round < 5; ++round) expect_trade_within(longest_delay, script, 0, 3);
+  EXPECT_THAT(log.notes, ElementsAre(EndsWith("through rank 1"), EndsWith("through rank 1")));
+}
+
+/// Heartbeats pass along a chain, whose ranks have no room to relay.
 TEST(Routes, WithNoneBothEndsFailInTimeAndNobodyElse) {
   for (const std::uint64_t bytes : {std::uint64_t{8}, tile_bytes}) {
-    for (const bool had_a_detour : {false, true}) {
-      Script script({.size = 4});
-      const std::array beside{&script.await(2, 1), &script.await(3, 0)};
-      script.cut_both_ways(0, 1, for_good);
-      if (had_a_detour) expect_trade_within(longest_delay, script, 0, 1);
-      script.cut_both_ways(0, 3, for_good);
-      script.cut_both_ways(1, 2, for_good);
-      const Transfer transfer = script.transfer(0, 1, bytes);
-      script.run_for(error_deadline);
-      EXPECT_THAT(transfer.send, LostItsPeer());
-      EXPECT_THAT(transfer.receive, LostItsPeer());
-      EXPECT_THAT(beside, Each(Pointee(IsPending())));
+    Script script({.size = 4, .config = no_relays});
+    const std::array beside{&script.await(2, 1), &script.await(3, 0)};
+    script.cut_both_ways(0, 1, for_good);
+    script.cut_both_ways(0, 3, for_good);
+    script.cut_both_ways(1, 2, for_good);
+    const Transfer transfer = script.transfer(0, 1, bytes);
+    script.run_for(error_deadline);
+    EXPECT_THAT(transfer.send, LostItsPeer());
+    EXPECT_THAT(transfer.receive, LostItsPeer());
+    EXPECT_THAT(beside, Each(Pointee(IsPending())));
+  }
+}
+
+/// Every link of rank 1 drops large packets, so its heartbeats and short trials pass.
+TEST(Routes, WhenTheLastDetourFailsBothEndsFailInTimeAndNobodyElse) {
+  for (const std::uint64_t bytes : {std::uint64_t{4000}, tile_bytes}) {
+    Script script({.size = 4});
+    const std::array beside{&script.await(2, 1), &script.await(3, 0)};
+    script.cut_both_ways(0, 1, for_good);
+    expect_trade_within(longest_delay, script, 0, 1);
+    for (const Rank relay : {2, 3}) script.swallow(relay, 1, for_good, 3000);
+    const Transfer transfer = script.transfer(0, 1, bytes);
+    script.run_for(error_deadline);
+    EXPECT_THAT(transfer.send, LostItsPeer());
+    EXPECT_THAT(transfer.receive, LostItsPeer());
+    EXPECT_THAT(beside, Each(Pointee(IsPending())));
+  }
+}
+
+/// As in a network of tunnels, each of which is made when it is first used. Only the heartbeats'
+/// paths are ready, so no single relay is any quicker than the direct route.
+TEST(Routes, PathsThatTakeSecondsToSetUpCostUnderThreeAndCauseNoStorm) {
+  constexpr Rank size = 128;
+  for (const Duration set_up_time : {500ms, 2000ms, 6000ms}) {
+    SCOPED_TRACE(seconds(set_up_time));
+    Script script({.size = size,
+                   .config = {.eager_bytes = 4096},
+                   .physics = {.latency = 1ms},
+                   .warm_up = 3s});
+    script.network().set_up_time = set_up_time;
+    const std::uint64_t paths = script.network().paths_set_up;
+    std::vector<Transfer> transfers;
+    for (Rank rank = 0; rank < size; rank += 4) {
+      transfers.push_back(script.transfer(rank, (rank + 77) % size, 4000));
+      transfers.push_back(script.transfer((rank + 77) % size, rank, 20'000));
     }
+    script.run_for(longest_delay);
+    EXPECT_THAT(transfers, Each(Arrived()));
+    script.run_for(outage);
+    EXPECT_THAT(script.losses(), IsEmpty());
+    EXPECT_LT(script.network().paths_set_up - paths, 10 * transfers.size());
+    script.network().set_up_time = {};
+  }
+}
+
+/// All but one of the possible relays have the same fault.
+TEST(Routes, ManyLinksThatDropLargePacketsAllFindTheOneRelay) {
+  constexpr Rank size = 17;
+  for (const Rank relay : {1, 8, 16}) {
+    Script script({.size = size});
+    std::vector<Transfer> tiles;
+    for (const Rank rank : ranks(1, size)) {
+      if (rank != relay) script.swallow(rank, 0, for_good, 3000);
+      tiles.push_back(script.transfer(rank, 0, tile_bytes));
+    }
+    script.run_for(5s);
+    EXPECT_THAT(tiles, Each(Arrived()));
   }
 }
 
@@ -293,6 +380,24 @@ TEST(TwoNetworks, ACardThatFailsCostsUnderThreeSecondsAndFailsNothing) {
         });
       }
     }
+  }
+}
+
+TEST(TwoNetworks, HostsThatHaveLostDifferentCardsAreJoinedByOthers) {
+  for (const Rank size : {3, 40}) {
+    sweep(0s, 4s, 500ms, [&](Duration quiet) {
+      SCOPED_TRACE(size);
+      const Rank peer = size / 2;
+      Script script({.size = size, .physics = two_networks});
+      const std::array waits{&script.await(0, peer), &script.await(peer, 0)};
+      script.fail_card(0, 0, for_good);
+      script.fail_card(peer, 1, for_good);
+      script.run_for(quiet);
+      expect_trade_within(quiet < 2s ? 5s : longest_delay, script, 0, peer);
+      script.run_for(outage);
+      expect_trade_within(100ms, script, 0, peer);
+      EXPECT_THAT(waits, Each(Pointee(IsPending())));
+    });
   }
 }
 

@@ -132,6 +132,15 @@ bool Network::admits_syn(Rank rank) {
   return true;
 }
 
+Duration Network::wait_for_path(Rank from, Rank to) {
+  Time& open_at = path(from, to).open_at;
+  if (open_at == never) {
+    open_at = world.now() + (from == to ? Duration{} : set_up_time);
+    ++paths_set_up;
+  }
+  return std::max(open_at - world.now(), Duration{});
+}
+
 void Network::harm(Rank from, Rank to, const Harm& harm,
                    absl::FunctionRef<bool(const Tcp&)> is_chosen) {
   for (Tcp& socket : sockets_) {

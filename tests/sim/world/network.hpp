@@ -27,6 +27,7 @@ struct Path {
   /// A relay forwards the write that brings this to 0 `copies` times, and all others once.
   int writes_to_mishap = 0;
   unsigned copies = 1;
+  Time open_at = never;  ///< When it passes packets, once one has been sent. See `set_up_time`.
 };
 
 /// What stands between one rank's processes and the network.
@@ -98,6 +99,8 @@ class Network {
   Path& path(Rank from, Rank to) { return paths_[from * size_ + to]; }
   Machine& machine(Rank rank) { return machines_[rank]; }
   bool admits_syn(Rank rank);
+  /// How long a packet that is sent now waits for the path to be set up.
+  Duration wait_for_path(Rank from, Rank to);
   /// To the ends of these connections that are at `from`.
   void harm(Rank from, Rank to, const Harm& harm, absl::FunctionRef<bool(const Tcp&)> is_chosen);
   /// A relay stops forwarding one direction of these connections, for good.
@@ -110,6 +113,9 @@ class Network {
   void reset_some(Rank rank);
 
   World& world;
+  /// The first packet on each path is held for so long, as while a tunnel or a neighbour is found.
+  Duration set_up_time{};
+  std::uint64_t paths_set_up = 0;
   /// Sees all memory that a socket reads or writes.
   std::function<void(const iovec&)> on_touch;
 

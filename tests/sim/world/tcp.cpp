@@ -42,6 +42,10 @@ void Tcp::connect(const wire::Endpoint& endpoint) {
 void Tcp::try_to_connect(const wire::Endpoint& endpoint, Duration backoff) {
   if (closed_) return;
   const Rank rank = rank_at(endpoint);
+  Duration wait = network_.wait_for_path(station_.rank, rank);
+  if (wait == Duration{}) wait = network_.wait_for_path(rank, station_.rank);
+  if (wait > Duration{})
+    return world_.after(wait, [=, this] { try_to_connect(endpoint, backoff); });
   Station* const listener = network_.listener_at(endpoint);
   const Path& out = network_.path(station_.rank, rank);
   if (out.rejecting_cuts > 0 || out.calls.kind == Harm::Kind::refuse) return fail(ECONNREFUSED);
