@@ -501,6 +501,7 @@ typedef struct landfall_store_options {
   uint64_t cache_bytes;
   uint64_t unpinned_bytes;  ///< 1 keeps no unpinned block.
   uint32_t waiting_gets;
+  uint64_t warm_bytes;
 } landfall_store_options;
 
 typedef struct landfall_get_options {

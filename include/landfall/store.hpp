@@ -63,6 +63,9 @@ struct StoreOptions {
   /// How many gets of unpublished keys this rank remembers as their owner, at 64 bytes each. Any
   /// more wait at the ranks that asked, and take one more round trip once their key is published.
   std::uint32_t waiting_gets = 1U << 18;
+  /// The constructor faults in this much of the cache, so that the first blocks arrive as fast as
+  /// later ones.
+  std::uint64_t warm_bytes = 0;
 };
 
 struct GetOptions {
@@ -97,7 +100,8 @@ class LANDFALL_API Store {
   using GetCallback = Function<void(Completion, Pinned)>;
   using GetAllCallback = Function<void(Completion, std::vector<Pinned>)>;
 
-  /// No message is sent. Throws `Exception` if the channel has a store already.
+  /// No message is sent. Throws `Exception` if the channel has a store already, and
+  /// `std::bad_alloc` if there is no memory to warm.
   explicit Store(const Channel& channel, StoreOptions options = {});
   Store(Store&& other) noexcept = default;
   Store& operator=(Store&&) = delete;

@@ -34,6 +34,7 @@ landfall_code landfall_store_create(const landfall_channel* channel,
     override_if_set(chosen.cache_bytes, given.cache_bytes);
     override_if_set(chosen.unpinned_bytes, given.unpinned_bytes);
     override_if_set(chosen.waiting_gets, given.waiting_gets);
+    chosen.warm_bytes = given.warm_bytes;
     return new Store(unwrap(channel), chosen);
   });
 }

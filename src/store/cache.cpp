@@ -20,11 +20,16 @@ struct Cache::Memory {
   Block block;
 };
 
-void Cache::set_limits(std::uint64_t bytes, std::uint64_t unpinned_bytes) {
-  capacity_ = bytes;
-  max_unpinned_bytes_ = unpinned_bytes;
+std::shared_ptr<BlockPool> Cache::make_pool(const StoreOptions& options) {
   constexpr std::size_t spare_one_in = 64;  // Partly used huge pages add to that.
-  pool_ = std::make_shared<BlockPool>(0, spare_one_in);
+  return std::make_shared<BlockPool>(std::min(options.warm_bytes, options.cache_bytes),
+                                     spare_one_in);
+}
+
+void Cache::set_limits(const StoreOptions& options, std::shared_ptr<BlockPool> pool) {
+  capacity_ = options.cache_bytes;
+  max_unpinned_bytes_ = options.unpinned_bytes;
+  pool_ = std::move(pool);
   make_room(0);
 }
 

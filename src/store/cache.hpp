@@ -30,8 +30,10 @@ class Cache {
     return std::max<std::uint64_t>(size, 4 << 10);
   }
 
+  /// Warming it takes long, so it is made outside any step.
+  static std::shared_ptr<BlockPool> make_pool(const StoreOptions& options);
   /// Evicts whatever is over the new cap, now or when it is unpinned.
-  void set_limits(std::uint64_t bytes, std::uint64_t unpinned_bytes);
+  void set_limits(const StoreOptions& options, std::shared_ptr<BlockPool> pool);
   [[nodiscard]] std::uint64_t capacity() const { return capacity_; }
   [[nodiscard]] std::uint64_t unpinned_capacity() const {
     return capacity_ - std::min(capacity_, pinned_bytes_);

@@ -24,8 +24,8 @@ class Gets {
  public:
   Gets(Host& host, Peers& peers, const Uploads& uploads, Downloads& downloads);
 
-  void set_limits(const StoreOptions& options) {
-    cache_.set_limits(options.cache_bytes, options.unpinned_bytes);
+  void set_limits(const StoreOptions& options, std::shared_ptr<BlockPool> pool) {
+    cache_.set_limits(options, std::move(pool));
   }
 
   /// `done` runs inside a step, and must not call the store.

@@ -44,14 +44,14 @@ void Machine::handle_end(const Error& error) {
   downloads_.clear(error);
 }
 
-void Machine::open(const StoreOptions& options) {
-  gets_.set_limits(options);
+void Machine::open(const StoreOptions& options, std::shared_ptr<BlockPool> pool) {
+  gets_.set_limits(options, std::move(pool));
   directory_.set_limit(options.waiting_gets);
 }
 
 void Machine::close(const Error& error) {
   gets_.fail_all(error);
-  gets_.set_limits({.cache_bytes = 0});
+  gets_.set_limits({.cache_bytes = 0}, nullptr);
   directory_.withdraw_all();
 }
 

@@ -18,7 +18,7 @@ class Machine {
   [[nodiscard]] const Error& end() const { return end_; }
 
   /// For the program's `Store`, of which a channel may have one after another.
-  void open(const StoreOptions& options);
+  void open(const StoreOptions& options, std::shared_ptr<BlockPool> pool);
   void close(const Error& error);
 
   [[nodiscard]] StoreSnapshot snapshot() const;

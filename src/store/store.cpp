@@ -46,11 +46,12 @@ std::string fault_in(Machine& machine, BlockKey key, std::span<const std::byte> 
 }  // namespace
 
 Store::Store(const Channel& channel, StoreOptions options) : service_(Service::of(channel)) {
+  auto pool = store::Cache::make_pool(options);
   if (service_->has_store.exchange(true)) {
     throw Exception(ErrorCode::invalid_argument,
                     fmt::format("channel {} has a store already", channel.id()));
   }
-  service_->post([options](Machine& machine) { machine.open(options); });
+  service_->post([options, pool](Machine& machine) { machine.open(options, pool); });
 }
 
 Store::~Store() {

@@ -17,7 +17,8 @@ constexpr std::size_t largest_block = 4 * store::min_chunk_bytes + 5;
 class Schedule {
  public:
   explicit Schedule(std::uint64_t seed) : random_(seed) {
-    for (Rank rank = 0; rank < size_; ++rank) network_.machine(rank).open(options_);
+    for (Rank rank = 0; rank < size_; ++rank)
+      network_.machine(rank).open(options_, store::Cache::make_pool(options_));
     network_.should_damage = [this](std::span<const std::byte> source) {
       return random_.one_in(30) && std::ranges::none_of(blocks_, [&](const Publication& block) {
                return std::to_address(block.bytes.begin()) <= source.data() &&
@@ -148,7 +149,7 @@ class Schedule {
     for (Rank peer = 0; peer < size_; ++peer) losses_.insert(std::minmax(rank, peer));
     network_.restart(rank);
     restarted_at_[rank] = ++clock_;
-    network_.machine(rank).open(options_);
+    network_.machine(rank).open(options_, store::Cache::make_pool(options_));
     last_version_.erase(rank);
   }
 
@@ -202,7 +203,7 @@ TEST(StoreScripts, AGetFromTwoOwnersFailsIfOneWasReplacedAlthoughItsErrorsAreLat
   sim::Random random(1);
   SimulatedNetwork network(random, 3, 1);
   network.failure_delay = 30s;
-  for (Rank rank = 0; rank < 3; ++rank) network.machine(rank).open({});
+  for (Rank rank = 0; rank < 3; ++rank) network.machine(rank).open({}, store::Cache::make_pool({}));
   const auto publish_at = [&](Rank owner) {
     network.machine(owner).directory().publish(0, 1, {bytes, network.on_release([] {})});
   };

@@ -63,6 +63,13 @@ std::uint64_t bytes_to_warm(const Part& part, const Window& window, bool has_sto
   return std::min(window.memory_bytes, pinned + std::min(others, 2 * largest_other + spare_bytes));
 }
 
+std::uint64_t relayed_bytes_to_warm(const Part& part, const Window& window) {
+  std::uint64_t bytes = 0;
+  for (BlockIndex block = part.tasks.size(); block < part.blocks.size(); ++block)
+    bytes += part.blocks[block].is_relayed != 0 ? part.blocks[block].bytes : 0;
+  return std::min(window.memory_bytes, bytes);
+}
+
 Error no_memory() {
   return {ErrorCode::no_room, "out of memory for blocks: lower --memory, or use more ranks"};
 }
@@ -89,7 +96,11 @@ Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Sch
   if (channel == nullptr || std::ranges::count(part.blocks, 1U, &Part::Block::is_relayed) == 0)
     return;
   // The window limits what is pinned, and no block is asked for twice.
-  relays_.emplace(messenger, Store(*channel, {.cache_bytes = UINT64_MAX, .unpinned_bytes = 0}));
+  const StoreOptions options{
+      .cache_bytes = UINT64_MAX,
+      .unpinned_bytes = 0,
+      .warm_bytes = resumption_.warms_memory ? relayed_bytes_to_warm(part, window) : 0};
+  relays_.emplace(messenger, Store(*channel, options));
   pins_.resize(part.blocks.size());
 }
 
