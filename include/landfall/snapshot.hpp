@@ -56,6 +56,7 @@ struct PendingOperation {
   std::string stage{};  ///< What it waits for, in words.
   std::chrono::milliseconds age{};
   bool is_collective = false;  ///< It is a step of one, so its tag is not the program's.
+  bool is_get = false;         ///< Of a store. Its tag is the key of a block that it waits for.
 };
 
 /// What the control thread and the movers have had since the node joined, summed over them.

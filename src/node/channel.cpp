@@ -146,6 +146,15 @@ void run_inner(const Channel& channel, Function<void()> work) {
       [work = std::move(work)](protocol::Engine&) mutable { work(); });
 }
 
+void set_listed(const Channel& channel, std::shared_ptr<const protocol::OtherWaits> waits,
+                bool is_listed) {
+  Inside::core_of(channel)->command(
+      [waits = std::move(waits), is_listed](protocol::Engine& engine) {
+        std::erase(engine.ledger().other_waits(), waits);
+        if (is_listed) engine.ledger().other_waits().push_back(waits);
+      });
+}
+
 bool has_session_with(const Channel& channel, Rank rank) {
   return Inside::core_of(channel)->loop.has_session_with(rank);
 }

@@ -8,6 +8,10 @@
 
 #include "landfall/channel.hpp"
 
+namespace landfall::protocol {
+class OtherWaits;
+}
+
 /// A channel's posts, with what the collectives and the C interface need beyond what programs get.
 namespace landfall::detail {
 
@@ -54,6 +58,9 @@ void push(const Channel& channel, Job& job);
 /// Runs `work` on the control thread, in order with this thread's posts. Once the node is closed,
 /// it runs inside the call.
 void run_inner(const Channel& channel, Function<void()> work);
+/// Status reports and `landfall top` include them from now on, or no longer.
+void set_listed(const Channel& channel, std::shared_ptr<const protocol::OtherWaits> waits,
+                bool is_listed);
 /// Only for work on the control thread.
 bool has_session_with(const Channel& channel, Rank rank);
 void log_warning(const Channel& channel, std::string text);

@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "protocol/base/allocation.hpp"
+#include "protocol/base/other_waits.hpp"
 #include "protocol/engine.hpp"
 
 namespace landfall::protocol {
@@ -29,6 +30,14 @@ std::string stage_of(const Operation& operation) {
     return "waiting for the buffer of an earlier send on its tag";
   return operation.queue->is_parked ? "refused until the peer posts its receive or has room"
                                     : "waiting for the connection";
+}
+
+void add_to(Snapshot& snapshot, const OtherWaits& waits) {
+  std::ranges::move(waits.oldest(max_listed_operations), std::back_inserter(snapshot.oldest));
+  std::ranges::stable_sort(snapshot.oldest, std::greater{}, &PendingOperation::age);
+  snapshot.oldest.resize(std::min(snapshot.oldest.size(), max_listed_operations));
+  if (const auto quiet_for = waits.quiet_for())
+    snapshot.quiet_for = std::min(*quiet_for, snapshot.quiet_for.value_or(*quiet_for));
 }
 
 }  // namespace
@@ -73,6 +82,7 @@ Snapshot Engine::snapshot() {
   }
   if (const Time last = ledger_.last_ready_at(); last != Time{})
     snapshot.quiet_for = in_ms(host_.clocks().application - last);
+  for (const auto& waits : ledger_.other_waits()) add_to(snapshot, *waits);
   return snapshot;
 }
 

@@ -35,7 +35,8 @@ Json peers_where(const Snapshot& snapshot, Predicate predicate) {
 Json describe(const PendingOperation& operation) {
   Ranges peers;
   for (const Rank rank : operation.peers) peers.add(rank);
-  return {{"kind", operation.is_send ? "send" : "receive"},
+  const char* const kind = operation.is_send ? "send" : "receive";
+  return {{"kind", operation.is_get ? "get" : kind},
           {"peers", peers.json()},
           {"channel", operation.channel},
           {"tag", operation.tag},

@@ -38,6 +38,11 @@ Cache::Entry* Cache::find(const Edition& edition) {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
+bool Cache::has_whole(const Edition& edition) const {
+  const auto found = entries_.find(edition);
+  return found != entries_.end() && found->second.is_whole;
+}
+
 bool Cache::make_room(std::uint64_t bytes, std::span<const Edition> spared) {
   for (auto next = unpinned_.begin(); next != unpinned_.end() && used_bytes_ + bytes > capacity_;) {
     if (std::ranges::binary_search(spared, *next)) {

@@ -40,6 +40,7 @@ class Cache {
   }
 
   [[nodiscard]] Entry* find(const Edition& edition);
+  [[nodiscard]] bool has_whole(const Edition& edition) const;
   /// Evicts until `bytes` more would fit. False if they still do not. `spared` is sorted.
   bool make_room(std::uint64_t bytes, std::span<const Edition> spared = {});
   /// Adds an entry with one pin, for which there must be room. Throws `std::bad_alloc`.

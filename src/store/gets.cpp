@@ -24,35 +24,11 @@ Gets::Gets(Host& host, Peers& peers, const Uploads& uploads, Downloads& download
 
 void Gets::start(GetId id, std::span<const BlockName> blocks, std::int32_t priority,
                  Store::GetAllCallback done) {
-  Get& get = gets_.emplace(id, Get{id, priority, std::move(done), host_.now()}).first->second;
+  Get& get =
+      gets_.emplace(id, Get{id, priority, std::move(done), host_.now(), ++started_}).first->second;
   for (const BlockName& name : blocks) get.parts.push_back({name});
   blocks.empty() ? succeed(get) : ask(get);
   warn_later();
-}
-
-void Gets::warn_later() {
-  if (std::exchange(is_warning_due_, true)) return;
-  host_.after(host_.warn_after(), [this] { warn_of_old_gets(); });
-}
-
-/// Gets are often posted far ahead, so it explains only one in each period.
-void Gets::warn_of_old_gets() {
-  is_warning_due_ = false;
-  const Clock::time_point from = std::exchange(warned_until_, host_.now() - host_.warn_after());
-  bool has_warned = false;
-  for (const auto& [id, get] : gets_) {
-    if (get.posted_at >= warned_until_) return warn_later();
-    if (get.posted_at < from || get.missing > 0 || std::exchange(has_warned, true)) continue;
-    const auto unanswered = std::ranges::find_if(
-        get.parts, [this](const Part& part) { return asks_.contains(ask_of(part)); });
-    const BlockName name = (get.need ? get.parts.front() : *unanswered).name;
-    host_.warn(fmt::format(
-        "get of key {} from rank {} has waited for {:.1f} s, as one of {} pending: {}", name.key,
-        name.owner, std::chrono::duration<double>(host_.now() - get.posted_at).count(),
-        gets_.size(),
-        get.need ? "too much of the cache is pinned; let go of blocks, or raise cache_bytes"
-                 : "its owner has not published that key, or has withdrawn it"));
-  }
 }
 
 void Gets::ask(Get& get) {
@@ -191,18 +167,14 @@ void Gets::succeed(Get& get) {
         host_.on_release([this, edition = part.edition] { cache_.unpin(edition); }));
   }
   reset(get);
+  last_completed_at_ = host_.now();
   gets_.extract(get.id).mapped().done(std::move(result), std::move(blocks));
 }
 
 void Gets::fail(Get& get, BlockName culprit, const Error& error) {
   reset(get);
+  last_completed_at_ = host_.now();
   gets_.extract(get.id).mapped().done(failure_of_get(culprit, error), {});
-}
-
-void Gets::add_to(StoreSnapshot& snapshot) const {
-  snapshot.pending_gets = gets_.size();
-  snapshot.gets_without_room = line_.size();
-  cache_.add_to(snapshot);
 }
 
 }  // namespace landfall::store

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "landfall/snapshot.hpp"
 #include "store/cache.hpp"
 #include "store/relay/downloads.hpp"
 #include "store/relay/uploads.hpp"
@@ -39,6 +40,10 @@ class Gets {
   void handle_loss(Rank rank, const Error& error);
 
   void add_to(StoreSnapshot& snapshot) const;
+  // As in `protocol::OtherWaits`.
+  [[nodiscard]] std::vector<PendingOperation> oldest(std::size_t most) const;
+  void add_awaited(std::set<Rank>& ranks, std::size_t most) const;
+  [[nodiscard]] std::optional<std::chrono::milliseconds> quiet_for() const;
 
  private:
   struct Part {
@@ -55,6 +60,7 @@ class Gets {
     std::int32_t priority = 0;
     Store::GetAllCallback done;
     Clock::time_point posted_at;
+    std::uint64_t order = 0;
     std::vector<Part> parts{};
     std::size_t ungranted = 0;
     std::size_t missing = 0;  ///< The parts that are pinned, and not whole yet.
@@ -79,6 +85,8 @@ class Gets {
   void ask(Get& get);
   void warn_later();
   void warn_of_old_gets();
+  [[nodiscard]] bool awaits(const Get& get, const Part& part) const;
+  [[nodiscard]] const Part& awaited_part(const Get& get) const;
   void keep_small_block(const Edition& edition, std::span<const std::byte> bytes);
 
   [[nodiscard]] Demand demand_of(const Get& get);
@@ -109,6 +117,8 @@ class Gets {
   std::set<std::pair<Edition, GetId>> by_edition_;
   std::set<std::pair<std::int64_t, GetId>> line_;
   std::multiset<std::uint64_t> needs_;
+  std::uint64_t started_ = 0;
+  std::optional<Clock::time_point> last_completed_at_;
   bool is_review_due_ = false;
   bool is_warning_due_ = false;
   Clock::time_point warned_until_{};  ///< The gets posted before it have had their warning.

@@ -27,6 +27,7 @@ class Machine {
   Downloads& downloads() { return downloads_; }
   Directory& directory() { return directory_; }
   Gets& gets() { return gets_; }
+  [[nodiscard]] const Gets& gets() const { return gets_; }
 
  private:
   Host& host_;

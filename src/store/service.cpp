@@ -76,6 +76,7 @@ void Service::subscribe() {
       machine.handle_message(message.source(), message.bytes());
     });
   };
+  detail::set_listed(channel_, self, true);
   detail::subscribe(channel_, {control_tag, control_tag}, {}, on_message,
                     as_step([this](const Completion& ended) { handle_end(ended.error); }),
                     {.is_inner = true});
@@ -84,6 +85,7 @@ void Service::subscribe() {
 void Service::handle_end(const Error& error) {
   has_ended_ = true;
   machine_.handle_end(error);
+  detail::set_listed(channel_, shared_from_this(), false);
   // The program may free its buffers once `close` has returned.
   if (error.code != ErrorCode::closed) return;
   while (const std::uint32_t due = checksums_due_) checksums_due_.wait(due);
@@ -163,6 +165,20 @@ void Service::checksum(std::span<const std::byte> bytes, bool is_programs,
     self->post([done = std::move(done), result](Machine&) mutable { done(result); });
     if (--self->checksums_due_ == 0) self->checksums_due_.notify_all();
   });
+}
+
+std::vector<PendingOperation> Service::oldest(std::size_t most) const {
+  std::vector<PendingOperation> gets = machine_.gets().oldest(most);
+  for (PendingOperation& get : gets) get.channel = channel_.id();
+  return gets;
+}
+
+void Service::add_awaited(std::set<Rank>& ranks, std::size_t most) const {
+  machine_.gets().add_awaited(ranks, most);
+}
+
+std::optional<std::chrono::milliseconds> Service::quiet_for() const {
+  return machine_.gets().quiet_for();
 }
 
 void Service::warn(std::string text) { detail::log_warning(channel_, std::move(text)); }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "landfall/channel.hpp"
+#include "protocol/base/other_waits.hpp"
 #include "store/machine.hpp"
 #include "store/side_thread.hpp"
 
@@ -12,7 +13,9 @@ namespace landfall::store {
 /// Runs a `Machine` on a real channel. Its steps run on the node's control thread, so they need no
 /// worker. It answers other ranks from its first use until the channel ends, so that none is left
 /// waiting for a relay whose `Store` or multicast is over.
-class Service final : public std::enable_shared_from_this<Service>, Host {
+class Service final : public std::enable_shared_from_this<Service>,
+                      public protocol::OtherWaits,
+                      Host {
  public:
   /// The channel's service, which the first call starts. Throws `Exception` if it gets no thread.
   static std::shared_ptr<Service> of(const Channel& channel);
@@ -49,6 +52,10 @@ class Service final : public std::enable_shared_from_this<Service>, Host {
   void after(Clock::duration delay, Function<void()> step) override;
   void warn(std::string text) override;
   [[nodiscard]] Clock::duration warn_after() const override;
+
+  [[nodiscard]] std::vector<PendingOperation> oldest(std::size_t most) const override;
+  void add_awaited(std::set<Rank>& ranks, std::size_t most) const override;
+  [[nodiscard]] std::optional<std::chrono::milliseconds> quiet_for() const override;
 
   void subscribe();
   void handle_end(const Error& error);

@@ -30,6 +30,7 @@ struct Activity {
   std::uint64_t incarnation = 0;  ///< Differs if the rank has a new process, with new counts.
   std::uint64_t samples = 0;
   std::uint64_t waiting = 0;  ///< Samples in which it waited for a peer.
+  std::uint64_t changes = 0;  ///< Samples in which it had begun or ceased to wait.
   std::uint64_t busy = 0;     ///< Samples in which no worker was free to run a callback.
   std::uint64_t awake = 0;    ///< Samples in which one worker, taken for all, was not asleep.
   std::uint64_t messages = 0;

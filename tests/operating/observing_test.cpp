@@ -47,6 +47,23 @@ TEST(Top, NamesTheRankThatTheOtherWaitsFor) {
   EXPECT_GT(top["busy_links"][0]["bytes_per_second"], 0);
 }
 
+TEST(Top, NamesTheOwnerThatAGetWaitsFor) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    std::optional<Get> get;
+    if (node.rank() == 0) get.emplace(store, 1, 77);
+    inspect(store);
+    job.mark("running");
+    job.await("seen");
+  });
+  job.await("running", 2);
+  const json top = json::parse(observe(job, {"top", "--once", "--json"}));
+  job.mark("seen");
+  ASSERT_EQ(top["slow_ranks"].size(), 1) << top;
+  EXPECT_EQ(top["slow_ranks"][0]["rank"], 1);
+}
+
 TEST(Top, NamesADeadLinkAndItsRelay) {
   Scenario job({.ranks = 3, .own_networks = true});
   job.start([&](Node& node) {

@@ -46,6 +46,20 @@ TEST_F(Load, BlamesTheRankThatDoesNotWait) {
   EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow: it waits for others 5%"));
 }
 
+TEST_F(Load, BlamesARankWhoseDelayHasReachedOnlyItsNeighbours) {
+  for (RankLoad& rank : job.ranks) rank.waiting = rank.rank < 2 ? 0.5 : 0.05;
+  for (LinkLoad& link : job.links) link.awaited = link.from < 2 && link.to == 3 ? 0.5 : 0.02;
+  EXPECT_THAT(screen(), HasSubstr("Rank 3 is slow: it waits for others 5% of the time, against "
+                                  "50% for ranks that wait for it"));
+  EXPECT_EQ(find_slowness(job).ranks.size(), 1);
+}
+
+TEST_F(Load, SparesRanksThatCollectorsWaitForAlike) {
+  for (RankLoad& rank : job.ranks) rank.waiting = rank.rank < 2 ? 1 : 0.05;
+  for (LinkLoad& link : job.links) link.awaited = link.from < 2 && link.to >= 2 ? 0.9 : 0;
+  EXPECT_THAT(screen(), HasSubstr(nothing_is_slow));
+}
+
 TEST_F(Load, SparesARankWhoseFewSamplesProveNothing) {
   job.ranks[3].waiting = 0.25;
   job.ranks[3].noise = 0.4;
@@ -89,6 +103,17 @@ TEST_F(Load, TellsASlowInterfaceFromAFullOne) {
   EXPECT_EQ(find_slowness(job).links.size(), 7);
   congest([](Rank, Rank to) { return to == 0; }, 5e6);
   EXPECT_THAT(screen(), HasSubstr(nothing_is_slow));
+}
+
+TEST(Readings, MustBeAFewStepsApartIfRanksWait) {
+  const auto covers = [](std::uint64_t waiting, std::uint64_t changes) {
+    return covers_steps({{}},
+                        {{.activity = {.samples = 200, .waiting = waiting, .changes = changes}}});
+  };
+  EXPECT_FALSE(covers(100, 2));
+  EXPECT_TRUE(covers(100, 40));
+  EXPECT_TRUE(covers(0, 0));
+  EXPECT_TRUE(covers(200, 0));
 }
 
 TEST(Readings, OfTwoProcessesAreNotSubtracted) {

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "tests/store/stores.hpp"
 #include "tests/support/scenario.hpp"
 
 namespace landfall::test {
@@ -41,6 +42,24 @@ TEST(Status, PointsToTheRankThatHasNotPosted) {
                                                       HasSubstr("receive from 1, tag 41 \"halo\""),
                                                       HasSubstr("send to 2, tag 42 \"tile 3,4\"")));
   EXPECT_THAT(status(job, {"--rank", "2", "--timeout", "30"}), HasSubstr("Awaited by: 1\n"));
+  job.mark("seen");
+}
+
+TEST(Status, ListsAGetAndPointsToItsOwner) {
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    std::optional<Get> get;
+    if (node.rank() == 0) get.emplace(store, 1, 77);
+    inspect(store);
+    job.mark("posted");
+    job.await("seen");
+  });
+  job.await("posted", 2);
+  EXPECT_EQ(json::parse(status(job, {"--json", "--timeout", "30"}))["holding_up"],
+            json::array({1}));
+  EXPECT_THAT(status(job, {"--timeout", "30"}),
+              HasSubstr("get from 1, channel 1, key 77: waiting for the owner to publish it"));
   job.mark("seen");
 }
 

@@ -13,9 +13,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::size_t usual_seconds = 2;
+constexpr std::size_t most_seconds = 30;
+
 struct Request {
   Target target;
-  unsigned seconds = 2;
+  unsigned seconds = 0;  ///< 0 is as long as the program's steps need.
   std::size_t rows = 8;
   bool once = false;
   bool json = false;
@@ -34,16 +37,26 @@ void print(const status::JobLoad& load, const Request& request) {
 
 void show_top(const Request& request) {
   const Options job = request.target.locate();
-  std::deque<std::vector<status::Reading>> readings;
+  const std::size_t least = request.seconds != 0 ? request.seconds : usual_seconds;
+  const std::size_t most = request.seconds != 0 ? request.seconds : most_seconds;
+  std::deque<std::vector<status::Reading>> readings;  // By age in seconds.
   for (;;) {
     const Clock::time_point next = Clock::now() + 1s;
-    readings.push_back(status::read_activity(require_an_answer(bootstrap::ask_ranks(
+    readings.push_front(status::read_activity(require_an_answer(bootstrap::ask_ranks(
         job, request.target.timeout(), [](Rank) { return wire::Question::activity; }))));
-    const bool is_full = readings.size() > request.seconds;
-    if (is_full || (!request.once && readings.size() > 1))
-      print(load_between(readings.front(), readings.back()), request);
+    if (readings.size() > most + 1) readings.pop_back();
+    const auto will_do = [&](std::size_t seconds) {
+      return seconds == most || covers_steps(readings[seconds], readings.front());
+    };
+    std::size_t seconds = std::min(least, readings.size() - 1);
+    while (seconds + 1 < readings.size() && !will_do(seconds)) ++seconds;
+    const bool is_full = seconds >= least && will_do(seconds);
+    if (is_full || (!request.once && seconds > 0)) {
+      status::JobLoad load = load_between(readings[seconds], readings.front());
+      load.is_too_short = request.seconds == 0 && !will_do(seconds);
+      print(load, request);
+    }
     if (is_full && request.once) return;
-    if (is_full) readings.pop_front();
     std::this_thread::sleep_until(next);
   }
 }
@@ -56,9 +69,10 @@ void add_top_command(CLI::App& app) {
   request->target.add_options(*command);
   command->add_flag("--once", request->once, "Print one result and exit");
   command->add_flag("--json", request->json, "Print each result as one JSON object");
-  command->add_option("--seconds", request->seconds, "The time that a result covers")
-      ->check(CLI::Range(1U, 600U))
-      ->capture_default_str();
+  command
+      ->add_option("--seconds", request->seconds,
+                   "The time that a result covers. By default 2, or up to 30 if steps are long")
+      ->check(CLI::Range(1U, 600U));
   command->add_option("--rows", request->rows, "How many ranks and links to list")
       ->capture_default_str();
   command->callback([request] { show_top(*request); });

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "net/progress_thread.hpp"
+#include "protocol/base/other_waits.hpp"
 
 namespace landfall::detail {
 namespace {
@@ -19,13 +20,10 @@ using protocol::Operation;
 constexpr auto prompt_callback = 1ms;
 constexpr std::size_t most_operations_looked_at = 256;
 
-/// Programs post receives for rare events and leave them. Those are no sign of waiting, and are
-/// known by the many later operations that have come and gone.
 bool is_left_standing(const Operation& operation, Engine& engine) {
-  constexpr std::uint64_t many = 64;
   const protocol::Ledger& ledger = engine.ledger();
-  return engine.wall_time() - operation.posted_at > 1s &&
-         ledger.last_order() - operation.order > ledger.open_count() + many;
+  return protocol::is_left_standing(engine.wall_time() - operation.posted_at,
+                                    ledger.last_order() - operation.order, ledger.open_count());
 }
 
 /// A worker with short tasks runs callbacks promptly however much work it has, but it never sleeps.
@@ -127,7 +125,11 @@ void Sampler::sample(Engine& engine, bool is_worker_awake) {
        ++newest, ++count) {
     if (newest->names_one_peer()) awaited.insert(newest->peer());
   }
-  if (count > 0) ++activity_.waiting;
+  for (const auto& waits : engine.ledger().other_waits())
+    waits->add_awaited(awaited, most_operations_looked_at);
+  const bool is_waiting = count > 0 || !awaited.empty();
+  if (is_waiting) ++activity_.waiting;
+  if (is_waiting != std::exchange(was_waiting_, is_waiting)) ++activity_.changes;
   for (const Rank peer : awaited) ++awaited_[peer];
   if (!engine.sessions().is_closing()) sample_workers(engine.ledger());
 }

@@ -40,6 +40,7 @@ class Sampler {
 
   // Used within turns.
   wire::Activity activity_;
+  bool was_waiting_ = false;
   std::map<Rank, std::uint64_t> awaited_;
   std::shared_ptr<Probe> probe_;
 

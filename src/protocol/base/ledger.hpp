@@ -12,6 +12,8 @@
 
 namespace landfall::protocol {
 
+class OtherWaits;
+
 /// Work that later drains wait for although it is no single operation, such as a collective.
 struct Hold {
   std::uint64_t order = 0;      ///< As an operation's.
@@ -69,6 +71,7 @@ class Ledger {
   /// Null unless the node is being traced.
   [[nodiscard]] TransferObserver* observer() const { return observer_; }
   void set_observer(TransferObserver* observer) { observer_ = observer; }
+  std::vector<std::shared_ptr<const OtherWaits>>& other_waits() { return other_waits_; }
   void deliver(EngineHost& host);
 
   /// The application's sends and receives, oldest first.
@@ -130,6 +133,7 @@ class Ledger {
   std::vector<Operation*> unstamped_;
   Time last_ready_at_{};
   TransferObserver* observer_ = nullptr;
+  std::vector<std::shared_ptr<const OtherWaits>> other_waits_;
 };
 
 }  // namespace landfall::protocol

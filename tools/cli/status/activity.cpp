@@ -49,7 +49,28 @@ void add_rank(Rank rank, const Reading& before, const Reading& after, JobLoad& j
   }
 }
 
+bool are_comparable(const Activity& first, const Activity& last) {
+  return last.incarnation == first.incarnation && last.samples > first.samples;
+}
+
 }  // namespace
+
+bool covers_steps(const std::vector<Reading>& before, const std::vector<Reading>& after) {
+  constexpr double least_changes = 6;
+  constexpr double least_share = 0.125;
+  int enough = 0;
+  int too_few = 0;
+  for (std::size_t rank = 0; rank < std::min(before.size(), after.size()); ++rank) {
+    if (!are_comparable(before[rank].activity, after[rank].activity)) continue;
+    const auto of_rank = [&](auto count) {
+      return growth(before[rank].activity, after[rank].activity, count);
+    };
+    const double waiting = of_rank(&Activity::waiting) / of_rank(&Activity::samples);
+    if (std::min(waiting, 1 - waiting) >= least_share)
+      ++(of_rank(&Activity::changes) >= least_changes ? enough : too_few);
+  }
+  return enough >= too_few;
+}
 
 std::vector<Reading> read_activity(const std::vector<RankStatus>& answers) {
   std::vector<Reading> readings;
@@ -67,11 +88,9 @@ std::vector<Reading> read_activity(const std::vector<RankStatus>& answers) {
 JobLoad load_between(const std::vector<Reading>& before, const std::vector<Reading>& after) {
   JobLoad job{.size = static_cast<Rank>(std::min(before.size(), after.size()))};
   for (Rank rank = 0; rank < job.size; ++rank) {
-    const Activity& first = before[rank].activity;
-    const Activity& last = after[rank].activity;
     if (after[rank].state == RankStatus::State::silent && !after[rank].is_retired)
       job.silent_ranks.push_back(rank);
-    if (last.incarnation == first.incarnation && last.samples > first.samples)
+    if (are_comparable(before[rank].activity, after[rank].activity))
       add_rank(rank, before[rank], after[rank], job);
   }
   return job;

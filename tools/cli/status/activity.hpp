@@ -54,7 +54,12 @@ struct JobLoad {
   std::vector<RankLoad> ranks{};  ///< Those whose process gave both readings.
   std::vector<LinkLoad> links{};
   std::vector<Detour> detours{};
+  bool is_too_short = false;  ///< For the program's steps, so it tells nothing about ranks.
 };
+
+/// Whether the time between the readings holds a few of the program's steps. In less, a rank's
+/// waiting depends on where in its step it happened to be.
+bool covers_steps(const std::vector<Reading>& before, const std::vector<Reading>& after);
 
 JobLoad load_between(const std::vector<Reading>& before, const std::vector<Reading>& after);
 

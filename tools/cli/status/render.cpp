@@ -23,15 +23,19 @@ std::string describe_operation(const WaitGraph& graph, const Json& operation) {
   const RankSet peers = graph.ranks_in(operation.at("peers"));
   const ChannelId channel = operation.at("channel");
   const std::string label = operation.at("label");
-  std::string text = fmt::format("{} {} {}, ", age_text(operation.at("age_ms")),
-                                 operation.at("kind") == "send" ? "send to" : "receive from",
-                                 peers.none() ? "any" : list_ranks(peers, 2));
+  const std::string kind = operation.at("kind");
+  std::string text =
+      fmt::format("{} {} {} {}, ", age_text(operation.at("age_ms")), kind,
+                  kind == "send" ? "to" : "from", peers.none() ? "any" : list_ranks(peers, 2));
   if (channel != 0 && channel != std::numeric_limits<ChannelId>::max())
     text += fmt::format("channel {}, ", channel);
-  text += operation.at("collective") == true ? "collective" : "tag " + operation.at("tag").dump();
+  text += operation.at("collective") == true
+              ? "collective"
+              : (kind == "get" ? "key " : "tag ") + operation.at("tag").dump();
   if (!label.empty()) text += ' ' + bootstrap::escaped(label);  // It may hold anything.
-  return fmt::format("{}, {}: {}", text, size_text(operation.at("bytes")),
-                     operation.at("stage").get<std::string>());
+  // A get learns its size from the owner.
+  if (kind != "get" || operation.at("bytes") != 0) text += ", " + size_text(operation.at("bytes"));
+  return fmt::format("{}: {}", text, operation.at("stage").get<std::string>());
 }
 
 std::string explain_stray(const WaitGraph& graph, const StraySend& stray) {

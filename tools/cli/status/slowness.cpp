@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <set>
 
 namespace landfall::cli::status {
@@ -16,10 +17,10 @@ constexpr double round_trip_noise_s = 0.1;
 
 /// Of two middle values, it takes the one that `order` puts first.
 template <typename Load>
-double median(const std::vector<Load>& loads, double Load::*share, auto order) {
+double median(const std::vector<Load>& loads, auto share, auto order) {
   std::vector<double> shares;
   shares.reserve(loads.size());
-  for (const Load& load : loads) shares.push_back(load.*share);
+  for (const Load& load : loads) shares.push_back(std::invoke(share, load));
   std::ranges::sort(shares, order);
   return shares.empty() ? 0 : shares[(shares.size() - 1) / 2];
 }
@@ -72,6 +73,18 @@ double excess(const SlowRank& rank) {
   return own >= 1 - telling_share ? own - rank.typical : 0;
 }
 
+/// For each rank, the share for which two others, at least, wait for it. One alone may be a rank
+/// that has little to do.
+std::vector<double> waiting_of_waiters(const JobLoad& job) {
+  std::vector<double> longest(job.size);
+  std::vector<double> second(job.size);
+  for (const LinkLoad& link : job.links) {
+    second[link.to] = std::max(second[link.to], std::min(longest[link.to], link.awaited));
+    longest[link.to] = std::max(longest[link.to], link.awaited);
+  }
+  return second;
+}
+
 }  // namespace
 
 std::vector<Port> ports_of(const JobLoad& job, Rank LinkLoad::*end) {
@@ -85,11 +98,13 @@ std::vector<Port> ports_of(const JobLoad& job, Rank LinkLoad::*end) {
   return ports;
 }
 
-// Waiting spreads from a slow rank to all others, so the culprit is the one that does not wait. In
-// a runtime that posts receives far ahead every rank always waits, and it is the one without a free
-// worker.
+// Waiting spreads from a slow rank to all others, so the culprit is the one that does not wait.
+// That takes a step for each hop, and until then it stands out only among those that wait for it.
+// In a runtime that posts receives far ahead every rank always waits, and it is the one without a
+// free worker.
 Slowness find_slowness(const JobLoad& job) {
   Slowness found{.links = find_slow_links(job)};
+  if (job.is_too_short) return found;
   std::vector<double> awaited(job.size);
   for (const LinkLoad& link : job.links) awaited[link.to] += link.awaited;
   // The ends of a slow link are late through no fault of their own.
@@ -98,12 +113,22 @@ Slowness find_slowness(const JobLoad& job) {
   const RankLoad typical{.waiting = median(job.ranks, &RankLoad::waiting, std::greater{}),
                          .busy = median(job.ranks, &RankLoad::busy, std::less{}),
                          .awake = median(job.ranks, &RankLoad::awake, std::less{})};
+  const std::vector<double> waiters = waiting_of_waiters(job);
+  const auto lead = [&](const RankLoad& load) { return waiters[load.rank] - load.waiting; };
+  // Ranks that collect results wait for all the others alike.
+  const double typical_lead = std::max(median(job.ranks, lead, std::greater{}), 0.0);
   for (const RankLoad& load : job.ranks) {
+    if (awaited[load.rank] < telling_share) continue;
     const auto by = [&](double RankLoad::*sign) { return SlowRank{load, sign, typical.*sign}; };
     const std::array signs{by(&RankLoad::waiting), by(&RankLoad::busy), by(&RankLoad::awake)};
     const SlowRank& rank = *std::ranges::max_element(signs, {}, excess);
-    if (awaited[load.rank] >= telling_share && excess(rank) >= std::max(telling_share, load.noise))
+    const double least = std::max(telling_share, load.noise);
+    if (excess(rank) >= least) {
       found.ranks.push_back(rank);
+    } else if (lead(load) - typical_lead >= least &&
+               load.waiting < typical.waiting + telling_share / 2) {
+      found.ranks.push_back({load, &RankLoad::waiting, waiters[load.rank], true});
+    }
   }
   std::ranges::stable_sort(found.ranks, std::greater{}, excess);
   return found;

@@ -9,7 +9,8 @@ namespace landfall::cli::status {
 struct SlowRank {
   RankLoad load;
   double RankLoad::*sign;  ///< The share in which it stands out most.
-  double typical;          ///< That share in the median rank.
+  double typical;          ///< That share in the median rank, or in those that wait for it.
+  bool is_against_waiters = false;
 };
 
 /// What stands out in a job, the worst first. Something is slow only compared with its fellows, so

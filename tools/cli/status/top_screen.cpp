@@ -40,8 +40,9 @@ std::string explain(const SlowRank& rank) {
   const char* sign = "it waits for others";
   if (rank.sign == &RankLoad::busy) sign = "it has no free worker";
   if (rank.sign == &RankLoad::awake) sign = "its workers are awake";
-  return fmt::format("Rank {} is slow: {} {} of the time, against {} for a typical rank.\n",
-                     rank.load.rank, sign, percent(rank.load.*rank.sign), percent(rank.typical));
+  return fmt::format("Rank {} is slow: {} {} of the time, against {} for {}.\n", rank.load.rank,
+                     sign, percent(rank.load.*rank.sign), percent(rank.typical),
+                     rank.is_against_waiters ? "ranks that wait for it" : "a typical rank");
 }
 
 std::string verdict(const JobLoad& job, const Slowness& slow) {
@@ -67,6 +68,7 @@ std::string verdict(const JobLoad& job, const Slowness& slow) {
   }
   if (job.detours.size() > most_sentences)
     text += fmt::format("In all, there are {} detours.\n", job.detours.size());
+  if (job.is_too_short) text += "The program's steps are long, so ranks cannot be judged yet.\n";
   if (messages_per_second(job) == 0)
     text += "No message has completed. `landfall status` shows what each rank waits for.\n";
   return text.empty() ? "No rank or link is slower than the others.\n" : text;
