@@ -24,6 +24,8 @@ void Machine::handle_message(Rank source, std::span<const std::byte> message) {
   const auto handle = [&](const auto& each) {
     if constexpr (requires { directory_.handle(source, each); }) {
       directory_.handle(source, each);
+    } else if constexpr (requires { peers_.handle(source, each); }) {
+      peers_.handle(source, each);
     } else if constexpr (requires { uploads_.handle(source, each); }) {
       uploads_.handle(source, each);
     } else if constexpr (requires { downloads_.handle(source, each); }) {

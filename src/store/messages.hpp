@@ -90,8 +90,13 @@ struct Verdict {
   std::uint64_t is_complete;
 };
 
+/// Says nothing. Its confirmation shows that the rank runs.
+struct Probe {
+  std::uint64_t unused = 0;
+};
+
 using Control =
-    std::variant<Ask, Forget, Grant, AskAgain, Join, Pull, Feed, Report, Leave, Verdict>;
+    std::variant<Ask, Forget, Grant, AskAgain, Join, Pull, Feed, Report, Leave, Verdict, Probe>;
 
 /// A `Control` on the wire.
 struct Header {

@@ -41,6 +41,12 @@ void Peers::tell(Rank rank, const Control& control, ConstBuffer payload, Callbac
              });
 }
 
+bool Peers::is_silent(Rank rank) {
+  const auto [probe, is_new] = probed_at_.try_emplace(rank, host_.now());
+  if (is_new) tell(rank, Probe{}, {}, [this, rank](const Completion&) { probed_at_.erase(rank); });
+  return host_.now() - probe->second > relay_timeout / 2;
+}
+
 Peers::Watch Peers::watch(Rank rank) {
   if (rank == self_.rank) return nullptr;
   std::weak_ptr<Guard>& current = guards_[rank];

@@ -28,6 +28,10 @@ class Peers {
   /// Messages to one rank arrive in order, unless its session ends.
   void tell(Rank rank, const Control& control, ConstBuffer payload = {}, Callback sent = {});
   [[nodiscard]] Watch watch(Rank rank);
+  /// Tells a stopped rank from a busy one, long before it is lost. One call probes it, and a later
+  /// one finds that the probe has gone unconfirmed.
+  bool is_silent(Rank rank);
+  void handle(Rank /*source*/, const Probe& /*probe*/) {}
 
  private:
   struct Guard;
@@ -37,6 +41,7 @@ class Peers {
   LossHandler on_loss_;
   std::uint64_t last_id_;
   std::map<Rank, std::weak_ptr<Guard>> guards_;
+  std::map<Rank, Clock::time_point> probed_at_;  ///< Until the probe is confirmed.
 };
 
 }  // namespace landfall::store

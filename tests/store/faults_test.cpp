@@ -91,6 +91,41 @@ TEST(AStoppedRelay, IsLeftInTheMiddleOfAChunkWithoutWaitingForItsTimeout) {
   });
 }
 
+// The owner's link and every download stay busy, so no pause gives the stopped rank away.
+TEST(AStoppedRelay, IsLeftWhileOtherBlocksKeepArriving) {
+  constexpr Rank ranks = 6;
+  constexpr Rank relay = 2;
+  Scenario job({.ranks = ranks,
+                .own_networks = true,
+                .link_bits_per_second = slow_link,
+                .configure = [](Options& options) { options.peer_timeout = 1000s; }});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel), {.unpinned_bytes = 0});
+    if (node.rank() == 0) {
+      EXPECT_TRUE(eventually([&] { return inspect(store).waiting_gets == ranks - 1; }));
+      for (BlockKey other = 1; other < ranks; ++other) publish(store, other, pattern(64 * kib));
+      publish(store, key, pattern(2 * size));
+      job.linger("published");
+    }
+    Get get(store, 0, key, {.priority = 1});
+    EXPECT_TRUE(gets_a_chunk(store));
+    if (node.rank() == relay) job.linger("relaying");
+    const auto deadline = Clock::now() + 20s;
+    for (bool is_done = false; job.count("done") < ranks - 2 && Clock::now() < deadline;) {
+      EXPECT_TRUE(Get(store, 0, node.rank()).holds(64 * kib));
+      if (inspect(store).pending_gets == 0 && !std::exchange(is_done, true)) job.mark("done");
+    }
+    EXPECT_EQ(job.count("done"), ranks - 2);
+    EXPECT_TRUE(get.holds(2 * size));
+    job.linger("checked");
+  });
+  job.await("relaying");
+  std::this_thread::sleep_for(300ms);
+  job.stop(relay);
+  job.await("checked", ranks - 2);
+  job.kill({0, 1, 2, 3, 4, 5});
+}
+
 TEST_P(StoreUnder, ALostHolderIsLeftWithoutWaitingForItsTimeout) {
   Scenario job({.ranks = 3, .configure = [](Options& options) { options.peer_timeout = 100s; }});
   job.start([&](Node& node) {

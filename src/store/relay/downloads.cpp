@@ -63,7 +63,8 @@ void Downloads::watch_relay(OperationId receive, std::weak_ptr<const Pull> pendi
     // Cancelling loses once the relay has begun to send, so this leaves only one that is silent.
     host_.cancel(receive);
     const Download* const download = find(pull->fetch);
-    if (download == nullptr || has_stalled(*download)) host_.abandon(receive);
+    if (download == nullptr || has_stalled(*download) || peers_.is_silent(pull->feeder))
+      host_.abandon(receive);
     watch_relay(receive, pending);
   });
 }

@@ -124,14 +124,17 @@ void Uploads::begin(Upload& upload, const Swarm::Transfer& transfer) {
              });
 }
 
-/// A block that stands still while this rank's link is busy is only waiting for its turn.
+/// A block that stands still while this rank's link is busy is only waiting for its turn, unless
+/// one of its ranks has stopped.
 void Uploads::watch_for_stalls() {
   if (active_.empty() || std::exchange(is_timer_set_, true)) return;
   host_.after(relay_timeout, [this] {
     const bool was_busy = std::exchange(has_sent_a_chunk_, false);
     for (const std::uint64_t version : active_) {
       Upload& upload = uploads_.at(version);
-      if (std::exchange(upload.has_moved, false) || was_busy) continue;
+      if (std::exchange(upload.has_moved, false)) continue;
+      const auto is_silent = [this](const auto& each) { return peers_.is_silent(each.first); };
+      if (was_busy && std::ranges::none_of(upload.fetchers, is_silent)) continue;
       upload.swarm.write_off_transfers();
       advance(upload);
     }
