@@ -95,10 +95,11 @@ Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Sch
   const Channel* const channel = messenger.store_channel();
   if (channel == nullptr || std::ranges::count(part.blocks, 1U, &Part::Block::is_relayed) == 0)
     return;
-  // The window limits what is pinned, and no block is asked for twice.
+  // The window limits what is pinned. No block is asked for twice, but one that this rank has done
+  // with may still be on its way to others, and the owner would have to send it again.
   const StoreOptions options{
       .cache_bytes = UINT64_MAX,
-      .unpinned_bytes = 0,
+      .unpinned_bytes = window.memory_bytes / 4,
       .warm_bytes = resumption_.warms_memory ? relayed_bytes_to_warm(part, window) : 0};
   relays_.emplace(messenger, Store(*channel, options));
   pins_.resize(part.blocks.size());
