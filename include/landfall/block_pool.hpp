@@ -53,8 +53,9 @@ class LANDFALL_API BlockPool {
  public:
   /// Faults in `warm_bytes` now. The pool grows beyond that when it must.
   explicit BlockPool(std::size_t warm_bytes = 0);
-  /// Keeps one spare page in so many, in place of one in eight. Fewer cost more page faults.
-  BlockPool(std::size_t warm_bytes, std::size_t spare_one_in);
+  /// Beyond `most_bytes`, it gives back even the free parts of huge pages that are in use. That
+  /// costs page faults later. It refuses no block.
+  BlockPool(std::size_t warm_bytes, std::size_t most_bytes);
   ~BlockPool();
 
   /// Aligned to 64 bytes, with unspecified contents. Throws std::bad_alloc.

@@ -19,9 +19,9 @@ namespace landfall {
 namespace {
 
 using memory::huge_page_bytes;
+using memory::page_bytes;
 
 constexpr std::size_t alignment = 64;
-constexpr std::size_t page_bytes = 4 << 10;
 constexpr std::size_t max_small_bytes = 8 << 10;
 constexpr std::size_t slab_bytes = 256 << 10;
 /// These two bound the work of one call, however many blocks are free. A large block may have as
@@ -41,7 +41,7 @@ constexpr std::size_t round_up(std::size_t value, std::size_t unit) {
 /// Spare small blocks are merged too, but only before the pool takes more memory.
 class BlockPool::Heap {
  public:
-  Heap(std::size_t warm_bytes, std::size_t spare_one_in) : resident_(spare_one_in) {
+  Heap(std::size_t warm_bytes, std::size_t most_bytes) : resident_(most_bytes) {
     if (warm_bytes == 0) return;
     const std::span<std::byte> warm = grow(warm_bytes).first(warm_bytes);
     resident_.use(warm);
@@ -155,7 +155,18 @@ class BlockPool::Heap {
     remove_hole(hole);
     if (rest > 0) add_hole(range.data() + range.size(), rest);
     resident_.use(range);
+    release_holes(std::max(max_spares_merged, range.size() / page_bytes));
     return range;
+  }
+
+  /// It goes round the holes, so that those which it has emptied are the last to be seen again.
+  void release_holes(std::size_t most) {
+    for (most = std::min(most, holes_.size()); most > 0 && resident_.is_over_limit(); --most) {
+      auto hole = holes_.upper_bound(last_released_);
+      if (hole == holes_.end()) hole = holes_.begin();
+      last_released_ = hole->first;
+      resident_.release_edges({hole->first, hole->second});
+    }
   }
 
   void give_range(std::byte* data, std::size_t bytes) {
@@ -215,6 +226,7 @@ class BlockPool::Heap {
   std::span<std::byte> slab_;
   Holes holes_;
   HolesBySize by_size_;
+  std::byte* last_released_ = nullptr;
   std::vector<HoleNodes> unused_nodes_;
   std::size_t large_blocks_ = 0;
   std::vector<std::span<std::byte>> mappings_;
@@ -222,10 +234,10 @@ class BlockPool::Heap {
   memory::ResidentPages resident_;
 };
 
-BlockPool::BlockPool(std::size_t warm_bytes) : BlockPool(warm_bytes, 8) {}
+BlockPool::BlockPool(std::size_t warm_bytes) : BlockPool(warm_bytes, SIZE_MAX) {}
 
-BlockPool::BlockPool(std::size_t warm_bytes, std::size_t spare_one_in)
-    : heap_(std::make_unique<Heap>(warm_bytes, std::max<std::size_t>(spare_one_in, 1))) {}
+BlockPool::BlockPool(std::size_t warm_bytes, std::size_t most_bytes)
+    : heap_(std::make_unique<Heap>(warm_bytes, most_bytes)) {}
 
 BlockPool::~BlockPool() = default;
 

@@ -21,9 +21,10 @@ struct Cache::Memory {
 };
 
 std::shared_ptr<BlockPool> Cache::make_pool(const StoreOptions& options) {
-  constexpr std::size_t spare_one_in = 64;  // Partly used huge pages add to that.
+  // With no slack, every block would fault in the pages that the last one gave back.
+  const std::uint64_t slack = std::max<std::uint64_t>(options.cache_bytes / 16, 4 << 20);
   return std::make_shared<BlockPool>(std::min(options.warm_bytes, options.cache_bytes),
-                                     spare_one_in);
+                                     std::min(options.cache_bytes, UINT64_MAX - slack) + slack);
 }
 
 void Cache::set_limits(const StoreOptions& options, std::shared_ptr<BlockPool> pool) {

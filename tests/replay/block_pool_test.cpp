@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <cstdlib>
 #include <cstring>
 #include <random>
@@ -142,18 +143,36 @@ TEST(BlockPool, BlocksOfManyThreadsNeverOverlap) {
   }
 }
 
+TEST(BlockPool, WithALimitGivesBackTheRestOfAHugePageThatASmallBlockHolds) {
+  if (getpagesize() != 4096) GTEST_SKIP() << "it splits huge pages only into pages of 4 KiB";
+  BlockPool pool(0, 16 * mib);
+  Footprint footprint;
+  std::vector<Block> tiles;
+  std::vector<Block> kept;
+  for (int turn = 0; turn < 32; ++turn) {
+    tiles.push_back(footprint.filled(pool.allocate(mib)));
+    kept.push_back(footprint.filled(pool.allocate(10'000)));
+  }
+  tiles.clear();
+  const Block fits_no_hole = footprint.filled(pool.allocate(8 * mib));
+  EXPECT_LE(footprint.resident_bytes(), 16 * mib);
+  for (const Block& block : kept) EXPECT_EQ(std::ranges::count(block, std::byte{1}), block.size());
+}
+
 // Sizes that keep changing make the pool merge spare blocks and give pages back all the time.
 TEST(BlockPool, GivingMemoryBackHarmsNoLiveBlock) {
-  BlockPool pool(4 * mib);
-  std::mt19937_64 random(1);
-  std::vector<Block> blocks(3'000);
-  for (std::size_t phase = 0; phase < 12; ++phase) {
-    for (std::size_t slot = 0; slot < blocks.size(); ++slot) {
-      Block& block = blocks[slot];
-      ASSERT_TRUE(common::is_pattern({block.data(), block.size()}, slot));
-      if (random() % 8 == 0) continue;
-      block = pool.allocate(slot % 1'000 == 0 ? random() % (20 * mib) : 700 * phase + slot % 64);
-      common::fill_pattern({block.data(), block.size()}, slot);
+  for (const std::size_t most_bytes : {SIZE_MAX, mib}) {
+    BlockPool pool(4 * mib, most_bytes);
+    std::mt19937_64 random(1);
+    std::vector<Block> blocks(3'000);
+    for (std::size_t phase = 0; phase < 12; ++phase) {
+      for (std::size_t slot = 0; slot < blocks.size(); ++slot) {
+        Block& block = blocks[slot];
+        ASSERT_TRUE(common::is_pattern({block.data(), block.size()}, slot));
+        if (random() % 8 == 0) continue;
+        block = pool.allocate(slot % 1'000 == 0 ? random() % (20 * mib) : 700 * phase + slot % 64);
+        common::fill_pattern({block.data(), block.size()}, slot);
+      }
     }
   }
 }
