@@ -65,6 +65,13 @@ void ControlLoop::post_notice(Work work) {
   if (!mailbox_.post_notice(job_for(std::move(work)))) run_after_end();
 }
 
+void ControlLoop::add_movers_notice(Movers::EngineNotice notice) {
+  mailbox_.add_notice(job_for([this, notice = std::move(notice)](Engine& engine) mutable {
+    hand_offs_->note_work_without_workers(engine.wall_time());
+    notice(engine);
+  }));
+}
+
 ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
     : queue_(queue),
       status_report_(std::move(setup.status_report)),
@@ -79,12 +86,11 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
                });
              }),
       movers_(setup.config, network_, setup.cores, usage_,
-              [this](Movers::EngineNotice notice) {
-                post_notice([this, notice = std::move(notice)](Engine& engine) mutable {
-                  hand_offs_->note_work_without_workers(engine.wall_time());
-                  notice(engine);
-                });
-              }),
+              {.tell = std::bind_front(&ControlLoop::add_movers_notice, this),
+               .wake =
+                   [this] {
+                     if (!mailbox_.wake()) run_after_end();
+                   }}),
       copiers_(movers_.threads(), setup.cores,
                [this](Operation& copied) {
                  post_notice([&copied](Engine& engine) { engine.handle_copied(copied); });

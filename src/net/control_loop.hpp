@@ -123,6 +123,7 @@ class ControlLoop final : public protocol::EngineHost {
   Job* bind(Command& command);
   [[nodiscard]] bool may_write_itself(const protocol::Operation& send) const;
   void gather(protocol::Duration last_sleep, std::size_t sockets);
+  void add_movers_notice(Movers::EngineNotice notice);
   void run_after_end();
 
   static thread_local const ControlLoop* this_threads_loop_;

@@ -30,8 +30,20 @@ class Mailbox {
   }
   /// The same for news from the node's own threads, which waits behind none of the program's posts.
   bool post_notice(Job* notice) {
-    notices_.push(Batch(notice));
+    add_notice(notice);
     return wake();
+  }
+  /// Its two halves, for a thread that holds a lock during the first.
+  void add_notice(Job* notice) { notices_.push(Batch(notice)); }
+  bool wake() {
+    State state = state_.load();
+    while (state != State::awake && state != State::ended) {
+      if (state_.compare_exchange_weak(state, State::awake)) {
+        poller_.wake();
+        break;
+      }
+    }
+    return state != State::ended;
   }
 
   /// Follows the post of a job that no later send to that peer may overtake, or to any peer.
@@ -106,17 +118,6 @@ class Mailbox {
     std::uint64_t old = last.load();
     while (old < now && !last.compare_exchange_weak(old, now)) {
     }
-  }
-
-  bool wake() {
-    State state = state_.load();
-    while (state != State::awake && state != State::ended) {
-      if (state_.compare_exchange_weak(state, State::awake)) {
-        poller_.wake();
-        break;
-      }
-    }
-    return state != State::ended;
   }
 
   Poller& poller_;

@@ -10,11 +10,11 @@ using protocol::LoopIndex;
 thread_local Movers::Mover* Movers::this_mover_ = nullptr;
 
 Movers::Movers(const protocol::Config& config, Network& network, const Placement& cores,
-               ThreadUsage& usage, Function<void(EngineNotice)> tell_engine)
+               ThreadUsage& usage, EngineLink engine)
     : network_(network),
       cores_(cores),
       loops_(config.movers),
-      tell_engine_(std::move(tell_engine)),
+      engine_(std::move(engine)),
       usage_(usage),
       bulk_(config, *this),
       serving_(1 + loops_),
@@ -50,7 +50,7 @@ bool Movers::replace_mover(LoopIndex loop) {
 void Movers::stop() {
   usage_.stop();
   stopping_ = true;
-  for (LoopIndex loop = 1; loop <= loops_; ++loop) wake(loop);
+  for (LoopIndex loop = 1; loop <= loops_; ++loop) network_.poller(loop).wake();
   threads_.join();
   dispatch();
 }
@@ -103,7 +103,7 @@ void Movers::dispatch() {
   while (!commands_.empty() && mutex_.try_lock()) {
     commands_.take().run_all();
     take_turn(protocol::control_loop);
-    mutex_.unlock();
+    release();
   }
 }
 
@@ -113,8 +113,23 @@ void Movers::lock() {
   commands_.take().run_all();
 }
 
-void Movers::unlock() {
+/// Waking a thread takes microseconds, and it may then take this core. So that follows the unlock.
+void Movers::release() {
+  const auto to_wake = std::exchange(to_wake_, {});
   mutex_.unlock();
+  for (LoopIndex loop = 1; loop <= loops_; ++loop) {
+    if (to_wake[loop]) network_.poller(loop).wake();
+  }
+  if (to_wake[protocol::control_loop]) engine_.wake();
+}
+
+void Movers::tell_engine(EngineNotice notice) {
+  engine_.tell(std::move(notice));
+  to_wake_.set(protocol::control_loop);
+}
+
+void Movers::unlock() {
+  release();
   dispatch();
 }
 

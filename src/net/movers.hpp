@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <bitset>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -19,9 +20,13 @@ namespace landfall::net {
 class Movers final : public protocol::BulkHost {
  public:
   using EngineNotice = Function<void(protocol::BulkClient&)>;
+  struct EngineLink {
+    Function<void(EngineNotice)> tell;  ///< It wakes nobody.
+    Function<void()> wake;
+  };
 
   Movers(const protocol::Config& config, Network& network, const Placement& cores,
-         ThreadUsage& usage, Function<void(EngineNotice)> tell_engine);
+         ThreadUsage& usage, EngineLink engine);
   ~Movers() { stop(); }
 
   /// For the control loop, which must never wait for a mover that has lost its core. `dispatch`
@@ -37,8 +42,8 @@ class Movers final : public protocol::BulkHost {
   void unlocked(absl::FunctionRef<void()> work) override;
   bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;
   bool replace_mover(protocol::LoopIndex loop) override;
-  void wake(protocol::LoopIndex loop) override { network_.poller(loop).wake(); }
-  void tell_engine(EngineNotice notice) override { tell_engine_(std::move(notice)); }
+  void wake(protocol::LoopIndex loop) override { to_wake_.set(loop); }
+  void tell_engine(EngineNotice notice) override;
   protocol::Time clock() override { return os::ElapsedClock::now(); }
 
  private:
@@ -50,6 +55,7 @@ class Movers final : public protocol::BulkHost {
   void start(protocol::LoopIndex loop);
   void run(protocol::LoopIndex loop, Mover& mover);
   void lock();
+  void release();
   void unlock();
   void take_turn(protocol::LoopIndex loop);
 
@@ -58,11 +64,12 @@ class Movers final : public protocol::BulkHost {
   Network& network_;
   const Placement cores_;
   const unsigned loops_;
-  Function<void(EngineNotice)> tell_engine_;
+  EngineLink engine_;
   ThreadUsage& usage_;
   JobStack commands_;
   std::mutex mutex_;
   protocol::Bulk bulk_;
+  std::bitset<64> to_wake_;  ///< By loop, once the lock is released.
   std::atomic<bool> stopping_{false};
   std::atomic<std::size_t> held_up_{0};  ///< Replaced movers that have not ended.
   protocol::Time next_close_look_{};

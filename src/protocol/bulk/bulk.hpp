@@ -45,7 +45,7 @@ class Bulk {
   Time handle_turn(LoopIndex loop) {
     for (;;) {
       const Time deadline = std::min(puller_.grant(), supplier_.admit(loop));
-      if (!supplier_.write_some(loop)) return deadline;
+      if (!puller_.flush_streams(loop) && !supplier_.write_some(loop)) return deadline;
     }
   }
 

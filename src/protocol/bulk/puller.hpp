@@ -46,6 +46,8 @@ class Puller {
   void detach_slow_checks();
   /// Grants what the window allows. Returns when to call it again, if nothing else happens.
   Time grant();
+  /// Writes grants and receipts. True if it released the lock meanwhile, and must be called again.
+  bool flush_streams(LoopIndex loop);
 
  private:
   struct Range {
@@ -86,8 +88,9 @@ class Puller {
     Source* source = nullptr;
     const void* link = nullptr;  ///< The same in streams that take the same route.
     std::uint64_t outstanding_bytes = 0;
-    Use lately{};      ///< Since streams were last compared.
-    Time opened_at{};  ///< On the StallJudge's clock.
+    std::vector<wire::Frame> grants;  ///< Until a flush, since its connection may be in use.
+    Use lately{};                     ///< Since streams were last compared.
+    Time opened_at{};                 ///< On the StallJudge's clock.
     unsigned age_ticks = 0;
     unsigned awaited_ticks = 0;  ///< In a row, in which it had chunks under way.
     Time first_chunk_due_since{};
@@ -183,9 +186,9 @@ class Puller {
   void compare_streams();
   void renew_a_lagging_stream();
   [[nodiscard]] std::uint64_t bytes_worth_waking_for(const PullStream& stream) const;
-  void tune(PullStream& stream);
+  [[nodiscard]] std::uint64_t wire_bytes_for(const PullStream& stream) const;
   void flush_later(PullStream& stream);
-  void flush_streams();
+  bool flush(PullStream& stream, LoopIndex loop);
   void note_put_off(Source& source);
   [[nodiscard]] Time failed_at(const PullStream& stream) const;
   void note_fault(Source& source, const Fault& fault, std::string_view why);
@@ -224,7 +227,7 @@ class Puller {
   Table<Pull> pulls_;
   List<Pull, &Pull::resting> resting_;  ///< Until the next tick.
   std::map<Token, PullStream> streams_;
-  std::vector<Token> to_flush_;
+  std::deque<Token> to_flush_;
   List<PullStream, &PullStream::active> active_;  ///< Streams with chunks granted.
   List<PullStream, &PullStream::spare> spare_;    ///< Those with none granted, and none to come.
   std::size_t troubled_sources_ = 0;              ///< At the last tick.

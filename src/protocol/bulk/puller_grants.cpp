@@ -33,7 +33,6 @@ Time Puller::grant() {
     if (std::exchange(source->flows_wanted, flows) < flows) open_streams(*source);
     grant_chunk(*source, pull, window_.chunk_bytes(source->share), now);
   }
-  flush_streams();
   hand_out_streams();
   return deadline;
 }
@@ -154,7 +153,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   source.last_grant = ++grants_;
   source.ticks_passed_over = 0;
 
-  stream.connection->hold({.type = wire::FrameType::grant,
+  stream.grants.push_back({.type = wire::FrameType::grant,
                            .patient = window_.needs_deep_sockets(source.share),
                            .channel = rivals_of(source, chunk.urgency),
                            .tag = chunk.offset,

@@ -244,13 +244,8 @@ std::uint64_t Puller::bytes_worth_waking_for(const PullStream& stream) const {
   return bytes;
 }
 
-/// Has the mover sleep until a whole chunk is in, and gives the stream its part of the wire limit.
-void Puller::tune(PullStream& stream) {
-  if (stream.chunks.empty()) return;
-  Socket& socket = stream.connection->socket();
-  const std::uint64_t bytes = bytes_worth_waking_for(stream);
-  if (std::exchange(stream.wake_at_bytes, bytes) != bytes) socket.wake_at(bytes);
-
+/// The stream's part of the wire limit.
+std::uint64_t Puller::wire_bytes_for(const PullStream& stream) const {
   std::uint64_t all_bytes = stream.outstanding_bytes;
   for (const PullStream& other : active_) {
     if (&other != &stream && other.source->share.counted_flights > 0)
@@ -258,25 +253,53 @@ void Puller::tune(PullStream& stream) {
   }
   const std::uint64_t part =
       window_.wire_limit_bytes(stream.source->share) * stream.outstanding_bytes / all_bytes;
-  // Every time, since the kernel lifts the limit whenever it enlarges the buffer.
-  socket.limit_wire_bytes(std::max<std::uint64_t>(part, config_.min_window_bytes / 4));
+  return std::max<std::uint64_t>(part, config_.min_window_bytes / 4);
 }
 
-void Puller::flush_streams() {
-  for (const Token token : to_flush_) {
-    const auto found = streams_.find(token);
+bool Puller::flush_streams(LoopIndex loop) {
+  while (!to_flush_.empty()) {
+    const auto found = streams_.find(to_flush_.front());
+    to_flush_.pop_front();
     if (found == streams_.end() || found->second.doomed) continue;
     PullStream& stream = found->second;
     stream.to_flush = false;
-    if (stream.in_use) continue;  // Its mover asks again when the read returns.
-    if (std::exchange(stream.owes_receipt, false)) {
-      stream.connection->hold({.type = wire::FrameType::receipt, .extra = stream.chunks_done});
-    }
-    tune(stream);
-    if (stream.connection->write() != 0) stream.write_failed = true;
-    stream.connection->await_writable(stream.connection->holds_output());
+    // If it is in use, its mover asks again when that call returns.
+    if (!stream.in_use && flush(stream, loop)) return true;
   }
-  to_flush_.clear();
+  return false;
+}
+
+/// These calls take about a fifth as long as the read of a whole chunk, so the stream's own mover
+/// makes them outside the lock. Any other thread would then leave that mover unable to read.
+bool Puller::flush(PullStream& stream, LoopIndex loop) {
+  Connection& connection = *stream.connection;
+  for (const wire::Frame& grant : stream.grants) connection.hold(grant);
+  stream.grants.clear();
+  if (std::exchange(stream.owes_receipt, false))
+    connection.hold({.type = wire::FrameType::receipt, .extra = stream.chunks_done});
+
+  const bool awaits_chunks = !stream.chunks.empty();
+  const std::uint64_t wake_at_bytes =
+      awaits_chunks ? bytes_worth_waking_for(stream) : stream.wake_at_bytes;
+  const bool is_changed = std::exchange(stream.wake_at_bytes, wake_at_bytes) != wake_at_bytes;
+  const std::uint64_t wire_bytes = awaits_chunks ? wire_bytes_for(stream) : 0;
+  const auto tune_and_write = [&] {
+    if (is_changed) connection.socket().wake_at(wake_at_bytes);
+    // Every time, since the kernel lifts the limit whenever it enlarges the buffer.
+    if (awaits_chunks) connection.socket().limit_wire_bytes(wire_bytes);
+    return Moved{.error = connection.write()};
+  };
+
+  const bool unlocks = connection.loop() == loop && !stream.is_busy();
+  const Moved moved = unlocks ? move_unlocked(host_, stream, 0, tune_and_write) : tune_and_write();
+  if (stream.doomed) {
+    streams_.erase(connection.token());  // It holds no chunk, and its source may be gone.
+    return unlocks;
+  }
+  if (moved.error != 0) stream.write_failed = true;
+  connection.await_writable(connection.holds_output());
+  if (!stream.grants.empty()) flush_later(stream);
+  return unlocks;
 }
 
 /// A stall shows late. After a silence that outlasts every deadline, the wait was for the sender.
