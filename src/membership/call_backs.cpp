@@ -15,11 +15,16 @@ void CallBacks::note(const wire::Greeting& greeting) {
 
 void CallBacks::await(bootstrap::Joiner& joiner, const std::vector<wire::Member>& running) {
   std::set<bootstrap::Address> hosts;
+  std::vector<Rank> callers;
   for (const wire::Member& member : running) {
     const bootstrap::Address& address = member.endpoint.address;
     if (!joiner.interfaces.owns(address) && hosts.insert(address).second)
-      owing_.insert(member.rank);
+      callers.push_back(member.rank);
   }
+  // The whole job waits meanwhile. Any other host that cannot call will find another route.
+  constexpr std::size_t most_callers = 16;
+  const std::size_t stride = (callers.size() + most_callers - 1) / most_callers;
+  for (std::size_t i = 0; i < callers.size(); i += stride) owing_.insert(callers[i]);
   const auto request_call = [&](const wire::Member& member) {
     wire::Letter request = joiner.make_message(wire::Purpose::fence, member.rank);
     request.greeting.is_retry = static_cast<std::uint8_t>(wire::FenceRequest::call_back);

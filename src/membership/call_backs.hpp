@@ -7,8 +7,8 @@
 
 namespace landfall::membership {
 
-/// Has one running rank on each other host call a replacement at the address that it advertises.
-/// Otherwise it could join, and be lost at the first message that needs such a call.
+/// Has one running rank on each of some other hosts call a replacement at the address that it
+/// advertises. Otherwise it could join, and be lost at the first message that needs such a call.
 class CallBacks {
  public:
   /// For each call that this process answers.

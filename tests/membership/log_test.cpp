@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "membership/roll_call.hpp"
+#include "membership/suspicion.hpp"
 #include "tests/support/temporary_folder.hpp"
 
 namespace landfall::membership {
@@ -26,6 +27,37 @@ wire::Member process(Rank rank, std::uint32_t generation = 0) {
 }
 
 Roster founders() { return {process(0), process(1), process(2), process(3)}; }
+
+class Suspicions : public testing::Test {
+ protected:
+  /// Of a new view, in which the two have lost each other so long after the last.
+  std::vector<Rank> retired_after(Clock::duration time, Rank one, Rank other) {
+    job_.begin_view(job_.view().number + 1);
+    std::vector<Rank> ranks;
+    for (const auto& member :
+         suspicion_.judge(job_, {{one, other}, {other, one}}, now_ += time, 3s))
+      ranks.push_back(member.rank);
+    return ranks;
+  }
+
+  Job job_{founders()};
+  Suspicion suspicion_;
+  Clock::time_point now_{};
+};
+
+TEST_F(Suspicions, CostABadHostOnePartnerAtMost) {
+  for (int incident = 0; incident < 2; ++incident) EXPECT_THAT(retired_after(6s, 0, 1), IsEmpty());
+  EXPECT_THAT(retired_after(6s, 0, 1), ElementsAre(1));
+  EXPECT_THAT(retired_after(6s, 0, 2), ElementsAre(0));
+}
+
+TEST_F(Suspicions, CountOneFaultOnceAndEndAtACommit) {
+  for (int view = 0; view < 9; ++view) EXPECT_THAT(retired_after(50ms, 0, 1), IsEmpty());
+  EXPECT_THAT(retired_after(6s, 0, 1), IsEmpty());
+  job_.begin_view(job_.view().number + 1);
+  job_.commit(1, "");
+  EXPECT_THAT(retired_after(6s, 0, 1), IsEmpty());
+}
 
 TEST(LogFormat, Version1StaysAsItIs) {
   const std::string stored = absl::HexStringToBytes(

@@ -114,6 +114,18 @@ TEST_F(Resuming, OutlivesTwoHostsAndThenRankZero) {
   EXPECT_THAT(news(), Not(HasSubstr("starting again")));
 }
 
+TEST_F(Resuming, WaitsForAKeeperThatIsLostTogetherWithARank) {
+  generate_seismic();
+  environment_ = {{"LANDFALL_PEER_TIMEOUT", "2s"}};
+  start(6);
+  await("saved");
+  job_->stop_keeper();
+  kill({3});
+  await("waiting: the job's keeper does not answer");
+  job_->start_keeper(LANDFALL_COMMAND);
+  EXPECT_GT(expect_the_digest({0, 1, 2, 4, 5})["resumed_tasks"], 0);
+}
+
 TEST_F(Resuming, RelayedTilesSurviveTheirOwner) {
   generate({"popular-tiles", "--ranks=5", "--block-bytes=4000000", "--steps=250"}, "");
   start(5);

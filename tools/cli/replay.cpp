@@ -181,10 +181,12 @@ std::jthread exit_soon(const std::string& cause) {
   });
 }
 
-replay::ResumeOptions resume_options(ReplayArguments arguments, Rank ranks_on_host) {
+replay::ResumeOptions resume_options(ReplayArguments arguments, const Options& job,
+                                     Rank ranks_on_host) {
   arguments.simulate = false;
   replay::ResumeOptions options{
       .folder = arguments.checkpoint_dir,
+      .time_for_keeper = job.join_timeout,
       .load_part = [=](Rank part) { return load_part(arguments, part, ranks_on_host); },
       .on_news = [](const std::string& line) { std::cerr << "replay: " + line + '\n'; }};
   if (arguments.checkpoint_seconds)
@@ -236,7 +238,7 @@ void run_part(ReplayArguments arguments, Options job) {
   }
   if (arguments.takes_checkpoints(job.recovers)) {
     run_with_checkpoints(std::move(part), messenger, scheduler, options,
-                         resume_options(arguments, ranks_on_host));
+                         resume_options(arguments, job, ranks_on_host));
   } else {
     run_part(part, messenger, scheduler, options);
   }

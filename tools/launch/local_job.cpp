@@ -108,6 +108,8 @@ void LocalJob::start_keeper(const std::string& landfall_command, const Recovery&
                   .registry = state_->guardian.registry()});
 }
 
+void LocalJob::stop_keeper() { state_->log.reset(); }
+
 void LocalJob::retire(const std::vector<Rank>& ranks) {
   membership::Log(membership::storage_in_folder(job_dir()))
       .end_ranks(membership::Entry::Kind::retire, ranks);

@@ -66,6 +66,7 @@ class LocalJob {
   /// Runs a keeper for the job from now on, as `run` does. Ranks with networks of their own need
   /// the `landfall` command for that.
   void start_keeper(const std::string& landfall_command, const Recovery& recovery = {});
+  void stop_keeper();
   /// Enters in the job's log that these ranks' processes are gone. A keeper tells the others.
   void retire(const std::vector<Rank>& ranks);
 

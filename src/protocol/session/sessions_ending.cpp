@@ -154,7 +154,8 @@ void Sessions::lose(Peer& peer, const std::string& evidence, bool send_notice) {
     end(peer, PeerState::left, make_cause(ErrorCode::peer_left), false);
   } else if (peer.state != PeerState::left) {
     if (peer.is_live() && !is_closing()) {
-      context_.reporter.log(LogLevel::warning,
+      // In a job with views every rank loses it, and those that have talked to it say enough.
+      context_.reporter.log(views_.are_used() && !peer.counted ? LogLevel::info : LogLevel::warning,
                             fmt::format("lost rank {} ({}): {}", peer.rank(),
                                         wire::to_string(peer.member.endpoint), why));
     }

@@ -53,11 +53,9 @@ class Resumer {
   void run() {
     std::optional<Exception> failure;
     do {
-      const NextView next =
-          block_on<NextView>([&](auto then) { messenger_.node().next_view(std::move(then)); });
-      if (!next.ok()) give_up({next.error.code, next.error.message});
+      const View view = next_view();
       settle();
-      turn_ = std::make_unique<Turn>(*this, next.view);
+      turn_ = std::make_unique<Turn>(*this, view);
       if (failure) tell(fmt::format("interrupted: {}", failure->what()));
       failure.reset();
       try {
@@ -90,6 +88,18 @@ class Resumer {
     Saver saver;
     bool has_concluded = false;
   };
+
+  View next_view() {
+    const Clock::time_point end = Clock::now() + resume_.time_for_keeper;
+    for (;;) {
+      const auto [error, view] =
+          block_on<NextView>([&](auto then) { messenger_.node().next_view(std::move(then)); });
+      if (!error) return view;
+      if (error.code != ErrorCode::no_keeper || !turn_ || Clock::now() >= end)
+        give_up({error.code, error.message});
+      tell(fmt::format("waiting: {}", error.message));
+    }
+  }
 
   void work() {
     const Clock::time_point began = Clock::now();

@@ -13,6 +13,8 @@ struct ResumeOptions {
   /// From the end of one checkpoint to the start of the next.
   std::chrono::duration<double> interval{60};
   std::string folder{};  ///< Empty: checkpoints are kept in other hosts' memory.
+  /// How long a run that has begun waits for a keeper that is being restarted.
+  std::chrono::milliseconds time_for_keeper{};
   /// Gives a part that this rank takes over.
   std::function<Part(Rank)> load_part{};
   /// Called on one rank with a line about each checkpoint and each recovery.
