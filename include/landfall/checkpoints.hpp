@@ -14,7 +14,7 @@ namespace landfall {
 /// chooses how many there are. One for each rank that the job starts with is the usual choice.
 using PartId = std::uint32_t;
 
-inline constexpr PartId max_parts = 1U << 20;
+inline constexpr PartId max_parts = 1U << 18;
 
 struct SavedBlock {
   PartId part = 0;

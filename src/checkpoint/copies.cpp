@@ -37,15 +37,14 @@ class Published {
   std::vector<BlockKey> keys_;
 };
 
-std::vector<Pinned> fetch(const Store& store, const std::vector<BlockName>& names) {
+std::vector<Pinned> fetch(const Store& store, std::span<const BlockName> names) {
   std::vector<Pinned> fetched;
-  if (names.empty()) return fetched;
   const Completion done = block_on([&](Callback then) {
     auto keep = [&, then = std::move(then)](Completion result, std::vector<Pinned> images) mutable {
       fetched = std::move(images);
       then(std::move(result));
     };
-    store.get_all(names, std::move(keep), {.priority = lowest_priority});
+    store.get_all({names.begin(), names.end()}, std::move(keep), {.priority = lowest_priority});
   });
   if (done.error.code == ErrorCode::no_room) throw std::bad_alloc();
   if (!done.ok()) throw Exception(done.error.code, done.error.message);
@@ -82,8 +81,12 @@ void Copies::spread(Group& group, const Label& label, std::span<const PartId> wa
     names.push_back({group.rank_at(first), key_of(label, part)});
   }
   group.together([&] {
-    auto part = missing.begin();
-    for (Pinned& image : fetch(group.store(), names)) held[*part++] = std::move(image);
+    // Each takes a few pending operations, of which a process has only so many.
+    constexpr std::size_t most_at_once = 1024;
+    for (std::size_t next = 0; next < names.size();) {
+      const auto some = std::span(names).subspan(next, std::min(most_at_once, names.size() - next));
+      for (Pinned& image : fetch(group.store(), some)) held[missing[next++]] = std::move(image);
+    }
   });
 }
 

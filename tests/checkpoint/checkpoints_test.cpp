@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <fstream>
+#include <numeric>
 #include <set>
 #include <thread>
 
@@ -183,6 +184,26 @@ TEST_P(Anywhere, OneCheckpointOutlivesAllRanksButOneInTurn) {
   job_.expect_to_resume_from(20);
 }
 
+TEST(HeavyCheckpoint, HasAsManyPartsAsTheLimitAllows) {
+  Job job(2, CheckpointOptions());
+  EXPECT_THAT(job.restore(), all_succeed());
+  std::vector<PartId> numbers(max_parts);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  EXPECT_THAT(job.errors_of([&](Rank rank, auto done) {
+    std::vector<SavedBlock> blocks;
+    for (PartId part = rank; part < max_parts; part += 2)
+      blocks.push_back({part, 0, std::span(&numbers[part], 1)});
+    job.members.at(rank).save(1, std::move(blocks), done);
+  }),
+              all_succeed());
+  job.lose(1);
+  job.next_view();
+  const Inbox<Restored> restored;
+  job.members.at(0).restore(job.views[0], numbers, restored);
+  const auto number_in = [](const RestoredBlock& block) { return block.bytes.as<PartId>()[0]; };
+  EXPECT_TRUE(std::ranges::equal(restored.next().blocks, numbers, {}, number_in));
+}
+
 TEST(InMemory, ACopyThatNobodyAsksForIsReplacedToo) {
   Job job(4, CheckpointOptions());
   job.start_and_save(10);
@@ -233,7 +254,7 @@ TEST_P(Anywhere, MisuseFailsAllMembersAlikeAndLosesNothing) {
   EXPECT_THAT(save_with(21, {{2}}), refused("and other members another"));
   EXPECT_THAT(save_with(20, {}), refused("0 members save part 2"));
   EXPECT_THAT(save_with(20, {{2}, {1}}), refused("2 members save part 1"));
-  EXPECT_THAT(save_with(20, {{UINT32_MAX}}), refused("at most 1048576 parts"));
+  EXPECT_THAT(save_with(20, {{UINT32_MAX}}), refused("at most 262144 parts"));
   EXPECT_THAT(save_with(20, {{2, 0, {nullptr, 8}}}), refused("null pointer"));
   constexpr std::size_t bad_bytes = 4096;
   void* const bad = mmap(nullptr, bad_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
