@@ -103,6 +103,7 @@ class Takeover {
       if (Clock::now() >= std::max(joiner_.deadline(), earliest_end)) time_out();
       for (const wire::Member& member : roll_.next_calls(Clock::now())) call(member);
       joiner_.rpc.wait(Clock::now() + 5ms);
+      if (roll_.is_outdated()) report_superseded(joiner_.self.rank);
       if (Clock::now() < next_look) continue;
       try {
         follow_log();

@@ -107,8 +107,12 @@ void RollCall::take_answer(Rank rank, const wire::Letter& answer) {
   const wire::Greeting& greeting = answer.greeting;
   const std::vector<Standing> standings = answer.enclosed<Standing>();
   for (const Standing& standing : standings) {
-    if (standing.has_left != 0) note_closed(standing.member);
+    const wire::Member& known = standing.member;
+    if (standing.has_left != 0) note_closed(known);
+    is_outdated_ |= known.rank == self_.rank && known.generation >= self_.generation &&
+                    known.life != self_.life;
   }
+  if (is_outdated_) return;
   if (greeting.verdict == Verdict::left) return note_closed(greeting.sender);
   if (greeting.verdict != Verdict::accepted && greeting.verdict != Verdict::joining) {
     holders_[rank].problem = "it says that it has been replaced";

@@ -44,6 +44,9 @@ class RollCall {
   [[nodiscard]] bool has_found_job() const { return has_found_job_; }
   /// Whether the job has not been found, and no missing process is at its address any more.
   [[nodiscard]] bool seems_to_have_ended() const;
+  /// Whether a rank knows of another process, or of a vacancy, in this one's generation or a later.
+  /// Unless the log says so too, it is an old copy.
+  [[nodiscard]] bool is_outdated() const { return is_outdated_; }
   /// The processes whose last answer was that of a running rank.
   [[nodiscard]] std::vector<wire::Member> running() const;
   /// The most revoked channels that any rank knew of.
@@ -75,6 +78,7 @@ class RollCall {
   Clock::time_point next_question_{};
   Rank informant_;
   bool has_found_job_ = false;
+  bool is_outdated_ = false;
   std::uint64_t revoked_channels_ = 0;
 };
 

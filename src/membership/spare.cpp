@@ -38,7 +38,7 @@ class EndWatch {
   }
 
   [[nodiscard]] bool has_ended() const {
-    return silent_rounds_ >= 2 && Clock::now() - heard_at_ > patience_;
+    return is_one_gone_ && silent_rounds_ >= 2 && Clock::now() - heard_at_ > patience_;
   }
 
  private:
@@ -46,7 +46,14 @@ class EndWatch {
   void call(const wire::Member& member) {
     rpc_.call({member.endpoint}, make_fence(job_.founders().front(), member.rank, job_.size(), {}),
               bootstrap::call_timeout, [this, member](const bootstrap::Outcome& outcome) {
-                if (outcome.message.greeting.sender.life != member.life) return;
+                // The host of a process that is stopped still takes its calls.
+                if (outcome.message.greeting.sender.life != member.life &&
+                    outcome.result != bootstrap::Result::silent) {
+                  is_one_gone_ |=
+                      !outcome.refusals.empty() || outcome.result != bootstrap::Result::unreachable;
+                  return;
+                }
+                is_one_gone_ = false;
                 witness_ = member;
                 heard_at_ = Clock::now();
                 silent_rounds_ = 0;
@@ -58,6 +65,7 @@ class EndWatch {
   bootstrap::RpcLoop rpc_;
   std::optional<wire::Member> witness_;
   bool has_called_all_ = false;
+  bool is_one_gone_ = false;  ///< Its host has said so. Silence alone may be a partition.
   unsigned silent_rounds_ = 0;
   Clock::time_point heard_at_ = Clock::now();
   Clock::time_point next_call_{};

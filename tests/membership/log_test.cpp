@@ -164,6 +164,14 @@ TEST_F(RollCallTest, AsksAllAgainWhenAnotherProcessHasEndedButNotWhenItsPlaceIsF
   EXPECT_THAT(roll.missing(), ElementsAre(1, 3));
 }
 
+TEST_F(RollCallTest, NeverEndsForAGenerationThatAnOldLogHasGivenOutAgain) {
+  wire::Member earlier = process(0, 1);
+  ++earlier.life;
+  answer(process(1), Verdict::accepted, {{earlier}});
+  EXPECT_TRUE(roll.is_outdated());
+  EXPECT_THAT(roll.missing(), ElementsAre(1, 2, 3));
+}
+
 TEST(RollCall, CallsEachRankOfTheLargestJobOnce) {
   Roster roster;
   for (Rank rank = 0; rank < max_ranks; ++rank) roster.push_back(process(rank));

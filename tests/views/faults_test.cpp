@@ -301,5 +301,26 @@ TEST(Spares, TakeALostRankInOneViewAndEndWithTheJob) {
   EXPECT_EQ(job.count("done"), 3U);
 }
 
+TEST(Spares, WaitThroughAPauseOfTheWholeJob) {
+  Scenario job({.ranks = 4, .own_networks = true});
+  const HostsKeeper keeper(job);
+  job.start_unjoined([&](Options options, ReadyQueue& queue) {
+    options = by_host_list(options, three_hosts);
+    options.size = 3;
+    options.spare = options.rank == 3;
+    if (options.spare) options.rank = 0;
+    if (options.spare) options.peer_timeout = 1s;
+    const Node node = Node::join(options, queue);
+    const View view = options.spare ? next_view(node) : outlive_a_fault(job, node).view;
+    ASSERT_TRUE(view);
+    EXPECT_EQ(sum_of_ranks(view), 3U);
+  });
+  job.await("working", 3);
+  job.stop({0, 1, 2});
+  std::this_thread::sleep_for(12s);
+  for (const Rank rank : {0, 1, 2}) job.resume(rank);
+  job.kill(1);
+}
+
 }  // namespace
 }  // namespace landfall::test
