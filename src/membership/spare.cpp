@@ -27,6 +27,7 @@ class EndWatch {
   /// It calls the rank that answered last, or else all.
   void wait_for(Clock::duration duration) {
     if (!rpc_.has_calls() && Clock::now() >= next_call_) {
+      if (witness_ && job_.roster()[witness_->rank].life != witness_->life) witness_.reset();
       if (has_called_all_ && !witness_) ++silent_rounds_;
       has_called_all_ = !witness_;
       const std::vector<wire::Member> called = witness_ ? std::vector{*witness_} : job_.holders();
