@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -10,7 +11,6 @@
 #include "protocol/messaging/flows.hpp"
 #include "protocol/session/express_lane.hpp"
 #include "protocol/session/pacer.hpp"
-#include "protocol/session/read_buffers.hpp"
 #include "protocol/session/sequencer.hpp"
 #include "protocol/session/stream_stall.hpp"
 #include "protocol/session/tail_probe.hpp"
@@ -26,11 +26,12 @@ struct Link : Connection {
 
   /// Of the frame that is under way.
   [[nodiscard]] std::size_t unfinished_bytes() const {
-    return partial_bytes_read() + long_frame.bytes.size();
+    return pushed ? sizeof(wire::Frame) + pushed->arrived : partial_bytes_read();
   }
 
   Peer& peer;
-  ReadBuffers::Unfinished long_frame;
+  std::optional<PushedFrame> pushed;
+  bool carries_blocks = false;  ///< The last payload was pushed, and the next is likely to be.
   bool was_dialled = false;
   bool sync_sent = false;
   bool synced = false;  ///< The peer has said where its stream stands.

@@ -64,6 +64,9 @@ struct Frame {
 };
 static_assert(Packed<Frame> && sizeof(Frame) == 48);
 
+/// The longest eager message, as an announcement and the frame that it is pushed in.
+inline constexpr std::size_t max_eager_frames_bytes = 2 * sizeof(Frame) + max_eager_bytes;
+
 /// Where a message's frame has the user's header. Each type has one word to spare for it.
 constexpr auto& user_header_in(auto& frame) {
   return frame.type == FrameType::announce ? frame.payload_checksum : frame.extra;
@@ -102,9 +105,9 @@ class FrameWriter {
  public:
   explicit FrameWriter(std::span<std::byte> space) : space_(space) {}
 
-  /// Whether a frame of any size would still fit, and a bare header after it.
+  /// Whether any eager message would still fit, and a bare header after it.
   [[nodiscard]] bool has_room() const {
-    return space_.size() - used_ >= 2 * sizeof(Frame) + max_eager_bytes;
+    return space_.size() - used_ >= max_eager_frames_bytes + sizeof(Frame);
   }
   [[nodiscard]] std::span<std::byte> bytes() const { return space_.first(used_); }
 

@@ -10,6 +10,7 @@ namespace landfall::test {
 
 inline constexpr Tag tag = 7001;
 inline constexpr std::size_t eager_size = 1'001;
+inline constexpr std::size_t block_size = 100'001;  ///< It is eager too, but announced first.
 inline constexpr std::size_t pulled_size = 700'001;
 
 inline Configure early_budget(std::uint64_t bytes) {
@@ -50,12 +51,15 @@ class OnEveryRoute : public testing::TestWithParam<Route> {
 
 inline std::string name_of_route(const testing::TestParamInfo<Route>& info) {
   const auto [to_self, size, budget] = info.param;
-  return std::string(to_self ? "self_" : "peer_") + (size == eager_size ? "eager" : "pulled") +
+  return std::string(to_self ? "self_" : "peer_") +
+         (size == eager_size   ? "eager"
+          : size == block_size ? "block"
+                               : "pulled") +
          "_budget" + std::to_string(budget);
 }
 
 inline auto every_route() {
-  return testing::Combine(testing::Bool(), testing::Values(eager_size, pulled_size),
+  return testing::Combine(testing::Bool(), testing::Values(eager_size, block_size, pulled_size),
                           testing::Values(Options{}.early_budget_bytes, 4 * kib, 0));
 }
 

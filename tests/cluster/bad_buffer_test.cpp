@@ -256,5 +256,70 @@ INSTANTIATE_TEST_SUITE_P(Pushed, HeadBuffer,
                          testing::Combine(testing::Values(sender, receiver),
                                           testing::Values(300 * kib, mib), testing::Bool()));
 
+/// Whether the receive is posted late.
+class EagerBlockBuffer : public testing::TestWithParam<bool> {
+ protected:
+  static constexpr std::size_t size = 200 * kib;
+
+  /// Three blocks follow each other on one tag. Returns their transfers.
+  static std::vector<Transfer> post(Scenario& job, const Node& node,
+                                    const std::array<Mapping, 3>& mappings) {
+    catch_up(node, 1 - node.rank());
+    if (node.rank() == (GetParam() ? receiver : sender)) job.await("posted");
+    std::this_thread::sleep_for(20ms);
+    std::vector<Transfer> transfers;
+    transfers.reserve(mappings.size());
+    for (const Mapping& mapping : mappings) transfers.push_back(mapping.post(node, size));
+    job.mark("posted");
+    return transfers;
+  }
+};
+
+TEST_P(EagerBlockBuffer, ThatIsBadFailsOnlyItsOwnTransfer) {
+  for (const Rank culprit : {sender, receiver}) {
+    Scenario job({.ranks = 2});
+    job.start([&](Node& node) {
+      const std::array<Mapping, 3> mappings;
+      if (node.rank() == culprit)
+        ASSERT_EQ(mprotect(&mappings[1].bytes()[2 * page_bytes], page_bytes, PROT_NONE), 0);
+      const std::vector<Transfer> transfers = post(job, node, mappings);
+      EXPECT_THAT(transfers[0].wait(), Succeeded());
+      EXPECT_THAT(transfers[1].wait(), FailedWith(ErrorCode::invalid_argument));
+      EXPECT_THAT(transfers[2].wait(), Succeeded());
+      EXPECT_TRUE(has_lost_nobody(node));
+      EXPECT_EQ(inspect(node).early_bytes, 0U);
+    });
+  }
+}
+
+/// The first holds the control thread, and the others a copier or a mover each.
+TEST_P(EagerBlockBuffer, ThatIsSlowHoldsUpOnlyItsOwnTag) {
+  if (!open_userfaultfd()) GTEST_SKIP() << "userfaultfd is refused: " << std::strerror(errno);
+  Scenario job({.ranks = 2});
+  job.start([&](Node& node) {
+    const std::array<Mapping, 3> mappings;
+    std::vector<SlowPage> pages;
+    for (const Mapping& mapping : mappings) {
+      if (node.rank() == sender) break;
+      std::memset(mapping.bytes().data(), 0, size);
+      pages.emplace_back(&mapping.bytes()[2 * page_bytes]);
+    }
+    const std::vector<Transfer> transfers = post(job, node, mappings);
+    if (!pages.empty()) pages.front().await_touch();
+    job.meet("touched", 2);
+    trade(node, 1 - node.rank(), records_and_tiles);
+    EXPECT_TRUE(transfers.front().stays_pending());
+    job.meet("traded", 2);
+    for (const SlowPage& page : pages) page.page_in();
+
+    for (const Transfer& transfer : transfers) EXPECT_THAT(transfer.wait(), Succeeded());
+    for (const Mapping& mapping : mappings)
+      EXPECT_EQ(std::memcmp(mapping.bytes().data(), pattern(tile_bytes).data(), size), 0);
+    EXPECT_TRUE(has_lost_nobody(node));
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(, EagerBlockBuffer, testing::Bool());
+
 }  // namespace
 }  // namespace landfall::test

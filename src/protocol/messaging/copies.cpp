@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cassert>
 
+#include "memory/pages.hpp"
+
 namespace landfall::protocol {
 
 using Kind = Operation::Kind;
@@ -19,9 +21,28 @@ bool Copies::add_copy(const Operation& send, const wire::Frame& header, std::uin
 bool Copies::try_to_land(Operation& receive, std::uint64_t offset,
                          std::span<const std::byte> bytes) {
   if (receive.storage) return copy_into(receive, bytes, offset);
-  const Slices memory = slices_of(receive, offset, bytes.size());
-  return try_in_place(
-      receive, [&] { return host_.is_resident(memory) && copy_into(receive, bytes, offset); });
+  return try_in_place(receive, [&] {
+    return (receive.eager || host_.is_resident(slices_of(receive, offset, bytes.size()))) &&
+           copy_into(receive, bytes, offset);
+  });
+}
+
+std::span<std::byte> Copies::prepare(Operation& receive, std::uint64_t offset, std::size_t bytes) {
+  if (receive.pieces.size() != 1) return {};
+  const std::span place = receive.pieces.front().subspan(offset, bytes);
+  if (receive.storage) return place;
+  const std::array memory{iovec_of(place)};
+  const bool is_ready = try_in_place(receive, [&] {
+    return (receive.eager || host_.is_resident(memory)) &&
+           memory::touch_pages(memory, memory::Access::write);
+  });
+  return is_ready && watch_.is_calm() ? place : std::span<std::byte>();
+}
+
+std::uint32_t Copies::checksum(Operation& receive, std::uint64_t offset, std::size_t bytes,
+                               std::uint32_t so_far) {
+  try_in_place(receive, [&] { return add_to_checksum(receive, offset, bytes, so_far); });
+  return so_far;
 }
 
 void Copies::copy_aside(Peer& peer, Operation& operation, std::span<const std::byte> payload) {

@@ -13,11 +13,11 @@ class Copies {
  public:
   Copies(EngineHost& host, CopyWatch& watch) : host_(host), watch_(watch) {}
 
-  /// Adds the record to `writer`. False if its buffer is bad, or if a copier has it and it must be
-  /// written after its release.
-  bool gather(Peer& peer, Operation& send, const wire::Frame& header, wire::FrameWriter& writer) {
+  /// Calls `lay_out`, which copies an eager message and fails if its buffer is bad. False then, or
+  /// if a copier has the send and it must be written after its release.
+  bool gather(Peer& peer, Operation& send, const auto& lay_out) {
     const auto add = [&] {
-      if (!add_copy(send, header, 0, writer)) send.bad_buffer = BadBuffer::senders;
+      if (!lay_out()) send.bad_buffer = BadBuffer::senders;
     };
     if (send.storage || send.size == 0) {
       add();
@@ -52,8 +52,16 @@ class Copies {
     if (watch_.is_calm()) watch_.copy(operation, [&] { is_done = copy(); });
     return is_done;
   }
-  /// Copies part of a head. False if the buffer is bad or would have to be paged in.
+  /// Copies part of a head. False if the buffer is bad, or unless the message is eager, would have
+  /// to be paged in.
   bool try_to_land(Operation& receive, std::uint64_t offset, std::span<const std::byte> bytes);
+  /// That part of the buffer, with its page faults taken. A fault inside a read would hold the
+  /// socket's lock, and so every thread that writes to that peer. Empty where `try_to_land` would
+  /// fail, or if the buffer has several pieces.
+  std::span<std::byte> prepare(Operation& receive, std::uint64_t offset, std::size_t bytes);
+  /// Continues a checksum over what was read there. It comes out wrong if that cannot be done.
+  std::uint32_t checksum(Operation& receive, std::uint64_t offset, std::size_t bytes,
+                         std::uint32_t so_far);
   /// Has a copier land what the head holds, or without one, unpack `storage`.
   void land_aside(Peer& peer, Operation& receive) {
     begin(peer, receive);

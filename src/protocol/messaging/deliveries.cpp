@@ -50,7 +50,7 @@ void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_paylo
   if (!receive.fits()) {
     failures_.set_failure(receive, wrong_size(receive.size, receive.capacity));
     receive.head.reset();
-  } else if (receive.eager) {
+  } else if (receive.eager && !receive.head) {
     Peer& peer = context_.peer(receive.peer());
     if (!eager_payload.empty() && !context_.copies.scatter(peer, receive, eager_payload)) return;
   } else {
@@ -69,7 +69,7 @@ void Deliveries::fill_after_post(Operation& receive, std::unique_ptr<std::byte[]
 void Deliveries::finish_post() {
   Operation* const receive = std::exchange(unfilled_, nullptr);
   if (receive != nullptr)
-    fill(*receive, {receive->storage.get(), receive->eager ? receive->size : 0});
+    fill(*receive, {receive->storage.get(), receive->head ? 0 : receive->size});
 }
 
 void Deliveries::replace(Operation& offer, Operation& receive) {

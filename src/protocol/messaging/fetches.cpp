@@ -2,8 +2,17 @@
 
 #include "protocol/bulk/bulk.hpp"
 #include "protocol/messaging/deliveries.hpp"
+#include "wire/checksum.hpp"
 
 namespace landfall::protocol {
+namespace {
+
+bool continues(const Head& head, const PushedFrame& frame) {
+  return frame.header.tag + frame.arrived == head.arrived &&
+         frame.left_bytes() <= head.size - head.arrived;
+}
+
+}  // namespace
 
 /// A sender with a stream of blocks has no round trip to save, and neither has one whose heads wait
 /// for their receives.
@@ -25,40 +34,66 @@ void Fetches::note_busy(const Peer& peer) {
     context_.sessions.acknowledge(context_.peer(*evicted));
 }
 
-void Fetches::open(Peer& peer, Head* head) {
-  close_head(peer);
-  if (head != nullptr) peer.in.open_head.push_back(*head);
+void Fetches::close_heads(Peer& peer) {
+  while (!peer.in.open_heads.empty()) close(peer.in.open_heads.front());
 }
 
-void Fetches::close_head(Peer& peer) {
-  if (peer.in.open_head.empty()) return;
-  Head& head = peer.in.open_head.front();
+void Fetches::close(Head& head) {
   head.open.unlink();
+  head.arrived = head.verified;
+  head.landed = std::min(head.landed, head.verified);
   if (head.receive != nullptr) advance(*head.receive);
 }
 
-void Fetches::handle_push(Peer& peer, const wire::Frame& frame,
-                          std::span<const std::byte> payload) {
+Head* Fetches::find(Peer& peer, std::uint64_t message_id) {
+  auto& heads = peer.in.open_heads;
+  if (heads.empty()) return nullptr;
+  Head& head = heads.back().message_id == message_id ? heads.back() : heads.front();
+  return head.message_id == message_id ? &head : nullptr;
+}
+
+std::optional<std::size_t> Fetches::read_pushed(
+    Peer& peer, PushedFrame& frame, absl::FunctionRef<std::size_t(std::span<std::byte>)> read) {
+  Head* const head = find(peer, frame.header.id);
+  if (head == nullptr || head->held || !continues(*head, frame) || !peer.in.is_read_in_place)
+    return std::nullopt;
+  const auto place = context_.copies.prepare(*head->receive, head->arrived, frame.left_bytes());
+  if (place.empty()) return std::nullopt;
+  const std::size_t bytes = read(place);
+  frame.checksum = context_.copies.checksum(*head->receive, head->arrived, bytes, frame.checksum);
+  frame.arrived += bytes;
+  head->landed = head->arrived += bytes;
+  // A buffer may overlap itself or another, and then its bytes change under the checksum.
+  if (frame.left_bytes() == 0 && !frame.is_intact()) peer.in.is_read_in_place = false;
+  return bytes;
+}
+
+void Fetches::take_pushed(Peer& peer, PushedFrame& frame, std::span<const std::byte> bytes) {
+  Head* const head = find(peer, frame.header.id);
+  const bool is_next = head != nullptr && continues(*head, frame);
+  frame.checksum = wire::checksum(bytes, frame.checksum);
+  frame.arrived += bytes.size();
+  if (head == nullptr) return;
+  if (!is_next || (!head->held && !land_or_hold(*head->receive, bytes))) return close(*head);
+  if (head->held) std::copy_n(bytes.data(), bytes.size(), &head->held[head->arrived]);
+  head->arrived += bytes.size();
+}
+
+void Fetches::handle_push(Peer& peer, const wire::Frame& frame) {
   // The sender waits to hear that the head is off the network.
   if (frame.extra != 0) context_.sessions.acknowledge(peer);
-  if (peer.in.open_head.empty()) return;
-  Head& head = peer.in.open_head.front();
-  if (frame.id != head.message_id) return;
-  if (payload.empty() || frame.tag != head.arrived || payload.size() > head.size - head.arrived)
-    return close_head(peer);
-
-  if (!head.held && !land_or_hold(*head.receive, payload)) return close_head(peer);
-  if (head.held) std::copy_n(payload.data(), payload.size(), &head.held[head.arrived]);
-  head.arrived += payload.size();
-  if (head.arrived == head.size) close_head(peer);
+  Head* const head = find(peer, frame.id);
+  if (head == nullptr) return;
+  head->verified = head->arrived;
+  if (frame.size == 0 || head->arrived == head->size) close(*head);
 }
 
 void Fetches::begin(Operation& receive) {
   Peer& peer = context_.peer(receive.peer());
   receive.stage = Operation::Stage::pulling;
-  if (peer.in.pulls++ == 0) note_busy(peer);
+  if (!receive.eager && peer.in.pulls++ == 0) note_busy(peer);
 
-  if (receive.runs && receive.runs->reserve_packing(receive.size)) {
+  if (!receive.eager && receive.runs && receive.runs->reserve_packing(receive.size)) {
     receive.storage = std::make_unique_for_overwrite<std::byte[]>(receive.size);
     receive.pieces.emplace_back(receive.storage.get(), receive.size);
   }
@@ -69,7 +104,7 @@ void Fetches::begin(Operation& receive) {
   if (head->size < receive.size) pull(receive, head->size, receive.size);
   if (head->arrived > 0 && !land_or_hold(receive, {head->held.get(), head->arrived}))
     head->open.unlink();
-  if (head->charge == 0) head->held.reset();
+  if (!head->awaits_copier) head->held.reset();
   advance(receive);
 }
 
@@ -79,9 +114,13 @@ bool Fetches::land_or_hold(Operation& receive, std::span<const std::byte> bytes)
     head.landed += bytes.size();
     return true;
   }
-  Inflow& from = context_.peer(receive.peer()).in;
-  if (!budget_.admits(from, head.size)) return false;
-  budget_.charge(from, head.charge = head.size);
+  // An eager one is held as a record would be, since its sender does not expect a pull.
+  if (!receive.eager) {
+    Inflow& from = context_.peer(receive.peer()).in;
+    if (!budget_.admits(from, head.size)) return false;
+    budget_.charge(from, head.charge = head.size);
+  }
+  head.awaits_copier = true;
   if (!head.held) head.held = std::make_unique_for_overwrite<std::byte[]>(head.size);
   return true;
 }
@@ -109,7 +148,9 @@ void Fetches::advance(Operation& receive) {
     if (head.open.is_linked()) return;
     if (head.held && !std::exchange(head.went_to_copier, true))
       return context_.copies.land_aside(context_.peer(receive.peer()), receive);
-    if (head.landed < head.size) {
+    if (receive.eager && head.landed < head.arrived) {
+      receive.bad_buffer = BadBuffer::receivers;
+    } else if (head.landed < head.size) {
       if (receive.with_movers) return;
       pull(receive, head.landed, head.size);
     }
@@ -130,7 +171,7 @@ void Fetches::abort(Operation& receive) {
 
 void Fetches::end(Operation& receive) {
   if (receive.head) receive.head->open.unlink();
-  if (--context_.peer(receive.peer()).in.pulls == 0)
+  if (!receive.eager && --context_.peer(receive.peer()).in.pulls == 0)
     invitations_.note_idle(receive.peer(), context_.wall_time());
 }
 

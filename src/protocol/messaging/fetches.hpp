@@ -20,14 +20,18 @@ class Fetches {
       : context_(context), budget_(budget), deliveries_(deliveries) {}
 
   Invitation invitation_for(const Peer& peer);
-  /// A message has come with its payload.
+  /// A message comes with all of its payload.
   void note_eager(Peer& peer, std::uint64_t size);
 
-  /// For each announcement, so that the frames which follow go to `head`, or nowhere.
-  void open(Peer& peer, Head* head);
-  void handle_push(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload);
-  /// No more will come of the peer's open head.
-  void close_head(Peer& peer);
+  /// Has `read` put more of a pushed frame's payload straight into its receive's buffer, and
+  /// returns how much that says it did. Nothing if the bytes must come by `take_pushed` instead.
+  std::optional<std::size_t> read_pushed(Peer& peer, PushedFrame& frame,
+                                         absl::FunctionRef<std::size_t(std::span<std::byte>)> read);
+  void take_pushed(Peer& peer, PushedFrame& frame, std::span<const std::byte> bytes);
+  /// All of the frame's payload has come, with the right checksum.
+  void handle_push(Peer& peer, const wire::Frame& frame);
+  /// No more will come of the peer's open heads.
+  void close_heads(Peer& peer);
 
   /// It copies what has arrived already, so it may not be called from within a post.
   void begin(Operation& receive);
@@ -39,6 +43,9 @@ class Fetches {
 
  private:
   void note_busy(const Peer& peer);
+  /// Null unless that message has an open head.
+  static Head* find(Peer& peer, std::uint64_t message_id);
+  void close(Head& head);
   void pull(Operation& receive, std::uint64_t from, std::uint64_t to);
   /// False if the bytes have neither landed, nor has the head room to hold them.
   bool land_or_hold(Operation& receive, std::span<const std::byte> bytes);

@@ -149,12 +149,25 @@ struct Envelope {
   std::uint64_t id = 0;
   std::uint64_t size = 0;
   std::int32_t priority = 0;
-  bool eager = false;  ///< The payload came with it.
+  bool eager = false;  ///< All of its payload comes unasked, so it is held or refused as a whole.
   bool patient = false;
-  bool is_pushed = false;        ///< A head follows it.
-  std::uint32_t head_bytes = 0;  ///< Of that head, unless it is dropped.
+  bool is_pushed = false;        ///< It is not eager, but a head follows it.
+  std::uint32_t head_bytes = 0;  ///< Of what follows it in frames of their own, unless dropped.
   std::uint64_t sequence = 0;    ///< Its place in its session's stream.
   std::uint32_t header = 0;      ///< The user's.
+
+  /// Whether its payload is in its own frame.
+  [[nodiscard]] bool is_record() const { return eager && head_bytes == 0; }
+};
+
+/// A `push` frame whose payload is still coming. That is never collected, but taken piece by piece.
+struct PushedFrame {
+  wire::Frame header;
+  std::uint32_t arrived = 0;
+  std::uint32_t checksum = 0;  ///< Of those bytes.
+
+  [[nodiscard]] std::size_t left_bytes() const { return header.size - arrived; }
+  [[nodiscard]] bool is_intact() const { return checksum == header.payload_checksum; }
 };
 
 struct TagBucket;
@@ -226,15 +239,16 @@ struct Inflow {
   PeerList receives;                           ///< Those that name this peer alone.
   List<SourceBucket, &SourceBucket::due> due;  ///< Those whose first receive holds its message.
   List<Arrival, &Arrival::by_peer> arrivals;
-  List<Head, &Head::open> open_head;  ///< One at most.
+  List<Head, &Head::open> open_heads;  ///< Two at most: an eager block can pass a head.
   std::uint64_t held_bytes = 0;
   Rank rank = 0;
   std::uint32_t pending = 0;
   std::uint32_t pulls = 0;
   std::uint32_t early_pushes = 0;  ///< Arrivals that came with a head.
   std::uint32_t sessions_ended = 0;
-  Invitation invitation{};  ///< As it was last told.
-  bool discarding = false;  ///< Between a refusal and the sender's word that it has rewound.
+  Invitation invitation{};       ///< As it was last told.
+  bool discarding = false;       ///< Between a refusal and the sender's word that it has rewound.
+  bool is_read_in_place = true;  ///< Until a checksum of bytes that were fails.
   ListHook awaits_settling;
 };
 

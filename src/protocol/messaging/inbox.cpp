@@ -160,12 +160,15 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
       fetches().note_eager(peer, frame.size);
       return handle_message(peer, envelope, payload);
     case FrameType::announce:
-      envelope.is_pushed = frame.extra != 0;
       if (frame.extra <= std::min(frame.size, wire::max_head_bytes))
         envelope.head_bytes = frame.extra;
+      envelope.eager =
+          frame.extra != 0 && frame.extra == frame.size && frame.size <= wire::max_eager_bytes;
+      envelope.is_pushed = frame.extra != 0 && !envelope.eager;
+      if (envelope.eager) fetches().note_eager(peer, frame.size);
       return handle_message(peer, envelope, payload);
     case FrameType::push:
-      return fetches().handle_push(peer, frame, payload);
+      return fetches().handle_push(peer, frame);
     case FrameType::cancel:
       return handle_cancel(peer, frame);
     case FrameType::probe:
@@ -197,8 +200,9 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
     return deliveries_.fill(receive, payload);
   }
 
-  // A head never costs a refusal: its bytes can be pulled.
-  if (!budget_.admits(peer.in, EarlyBudget::charge_for(envelope))) envelope.head_bytes = 0;
+  // A longer message's head never costs a refusal: its bytes can be pulled.
+  if (!envelope.eager && !budget_.admits(peer.in, EarlyBudget::charge_for(envelope)))
+    envelope.head_bytes = 0;
   const std::uint64_t charge = EarlyBudget::charge_for(envelope);
   if (queue != nullptr) {
     if (!budget_.admits(peer.in, charge)) return backpressure_.refuse(peer, charge);
@@ -223,13 +227,12 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
 }
 
 std::unique_ptr<Head> Inbox::open_head(Peer& peer, const Envelope& envelope, bool is_held) {
-  if (!envelope.is_pushed) return nullptr;
-  std::unique_ptr<Head> head;
-  if (envelope.head_bytes > 0) {
-    head = std::make_unique<Head>(Head{.message_id = envelope.id, .size = envelope.head_bytes});
-    if (is_held) head->held = std::make_unique_for_overwrite<std::byte[]>(head->size);
-  }
-  fetches().open(peer, head.get());
+  // Whatever was still to come of the last one never will.
+  if (envelope.is_pushed) fetches().close_heads(peer);
+  if (envelope.head_bytes == 0) return nullptr;
+  auto head = std::make_unique<Head>(Head{.message_id = envelope.id, .size = envelope.head_bytes});
+  if (is_held) head->held = std::make_unique_for_overwrite<std::byte[]>(head->size);
+  peer.in.open_heads.push_back(*head);
   return head;
 }
 

@@ -86,11 +86,38 @@ Outbox::Outbox(const Context& context, Failures& failures, const Revocations& re
       backlog_(backlog),
       pusher_(context) {}
 
-bool Outbox::lay_out_express(const Operation& send, wire::FrameWriter& writer) {
-  return Copies::add_copy(send, header_of(send, FrameType::eager), 0, writer);
+/// A longer one is announced first, so that its receiver can read it straight into its buffer.
+/// Nothing is read between a rank and itself.
+bool Outbox::is_record(const Operation& send) const {
+  return send.size <= context_.config.eager_bytes / 8 || send.peer() == context_.config.rank;
 }
 
-void Outbox::expose(Operation& send) {
+bool Outbox::lay_out_eager(const Operation& send, wire::FrameWriter& writer) const {
+  return is_record(send) ? Copies::add_copy(send, header_of(send, FrameType::eager), 0, writer)
+                         : lay_out_block(send, send.size, writer);
+}
+
+bool Outbox::lay_out_block(const Operation& send, std::uint32_t bytes,
+                           wire::FrameWriter& writer) const {
+  wire::Frame announcement = header_of(send, FrameType::announce);
+  announcement.patient = send.patient && bytes == send.size;
+  announcement.extra = send.size;
+  wire::FrameWriter extended = writer;
+  extended.add(announcement);
+  if (!pusher_.lay_out(send, 0, bytes, send.size, extended)) return false;
+  writer = extended;
+  return true;
+}
+
+bool Outbox::lay_out_express(const Operation& send, wire::FrameWriter& writer) const {
+  if (send.size <= context_.config.eager_bytes) return lay_out_eager(send, writer);
+  return pusher_.has_room() && !send.is_in_runs() &&
+         lay_out_block(send, pusher_.frame_bytes(), writer);
+}
+
+void Outbox::expose(Peer& peer, Operation& send) {
+  if (send.with_movers) return;
+  ++peer.transfers;
   const Transfer transfer{.operation = &send, .message_id = send.id, .peer = send.peer()};
   context_.host.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
   send.with_movers = true;
@@ -121,8 +148,13 @@ void Outbox::post(Operation& send) {
 void Outbox::adopt(Operation& send) {
   SendQueue& queue = enqueue(send);
   Peer& peer = context_.peer(send.peer());
-  send.eager = true;
+  send.eager = send.size <= context_.config.eager_bytes;
   mark_written(peer, send);
+  if (!send.eager) {
+    expose(peer, send);
+    send.head_bytes = send.size;
+    pusher_.begin(peer, send, pusher_.frame_bytes(), send.posted_at);
+  }
   // A revocation goes ahead of any record on the connection, so the receiver will drop this one.
   if (CauseRef obstacle = failures_.obstacle_to(send).cause) {
     decide(send, std::move(obstacle));
@@ -189,13 +221,9 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
   }
 }
 
-/// One frame costs the least CPU. But a long block that travels alone arrives sooner as a head,
-/// since the receiver copies each of its frames while the next is on the wire.
 EagerAllowance::Room Outbox::room_for(const Peer& peer) const {
-  const bool prefers_a_head = do_blocks_go_alone_ && peer.out.may_push();
   EagerAllowance::Room room = peer.out.allowance.room();
-  room.largest_bytes =
-      std::min(room.largest_bytes, context_.config.eager_bytes / (prefers_a_head ? 2 : 1));
+  room.largest_bytes = std::min(room.largest_bytes, context_.config.eager_bytes);
   return room;
 }
 
@@ -205,33 +233,44 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
                room_for(peer).allows(send.size) &&
                (!peer.out.pulls_large || send.size <= most_eager_bytes_on_a_slow_link);
   if (send.eager)
-    send.eager = context_.copies.gather(peer, send, header_of(send, FrameType::eager), writer);
+    send.eager = context_.copies.gather(peer, send, [&] { return lay_out_eager(send, writer); });
   if (send.in_copy) return false;
   if (!send.eager) {
     // Whatever made this a second attempt would meet a head again.
-    const bool may_push = !send.with_movers && peer.out.may_push();
-    send.head_bytes = may_push ? pusher_.reserve(peer, send) : 0;
-    if (!send.with_movers) {
-      ++peer.transfers;
-      expose(send);
-    }
+    send.head_bytes = send.with_movers ? 0 : pusher_.head_for(peer, send);
+    expose(peer, send);
     writer.add(header_of(send, FrameType::announce));
   }
   mark_written(peer, send);
-  if (send.head_bytes > 0) pusher_.begin(peer, send);
+  if (send.head_bytes > 0) pusher_.begin(peer, send, 0, context_.wall_time());
   return true;
 }
 
 void Outbox::mark_written(Peer& peer, Operation& send) {
   send.stage = Stage::written;
-  send.sequence = peer.stream.sent++;
+  send.sequence = peer.stream.sent;
+  peer.stream.sent = end_of(send);
   if (peer.out.express_credit() > 0) peer.out.usual_priority = send.priority;
   peer.out.window.add();
   peer.out.in_flight.push_back(send);
   ++in_flight_;
-  if (send.size > context_.config.eager_bytes / 2) do_blocks_go_alone_ = in_flight_ == 1;
   if (send.size <= context_.config.eager_bytes)
     peer.out.allowance.count(send.size, is_unscheduled(send), +1);
+}
+
+std::uint64_t Outbox::end_of(const Operation& send) const {
+  return send.sequence + (send.eager && !is_record(send) ? 2 : 1);
+}
+
+void Outbox::handle_link_dropped(Peer& peer) {
+  pusher_.end(peer);
+  if (peer.out.failing) return;
+  // The window keeps this short.
+  auto& sends = peer.out.in_flight;
+  for (auto send = sends.rbegin(); send != sends.rend(); ++send) {
+    if (end_of(*send) <= peer.stream.acknowledged) break;
+    if (send->eager && !is_record(*send)) expose(peer, *send);
+  }
 }
 
 void Outbox::end_flight(Operation& send) {

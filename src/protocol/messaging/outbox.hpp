@@ -40,17 +40,28 @@ class Outbox {
   /// A connection has lost every frame from `sequence` on.
   void rewind(Peer& peer, std::uint64_t sequence);
   void handle_frame(Peer& peer, const wire::Frame& frame);
-  /// What may go to the peer in one frame.
+  /// The peer may lack the end of an eager block, and will pull that.
+  void handle_link_dropped(Peer& peer);
+  /// What may go to the peer as eager messages.
   [[nodiscard]] EagerAllowance::Room room_for(const Peer& peer) const;
+  /// The stream's count after the frames that were written with `send`, which is in flight.
+  [[nodiscard]] std::uint64_t end_of(const Operation& send) const;
   Pusher& pusher() { return pusher_; }
 
   // Any thread may use these.
   Patience& patience() { return patience_; }
-  /// Lays out the record that a posting thread would write. False if its buffer is bad.
-  static bool lay_out_express(const Operation& send, wire::FrameWriter& writer);
+  /// Lays out what a posting thread would write: an eager message, or the start of one that is all
+  /// head. False if the engine must take it instead.
+  bool lay_out_express(const Operation& send, wire::FrameWriter& writer) const;
 
  private:
-  void expose(Operation& send);
+  /// Whether this message, if it is eager, has its payload in its own frame.
+  [[nodiscard]] bool is_record(const Operation& send) const;
+  /// False, with nothing added, if its buffer is bad.
+  bool lay_out_eager(const Operation& send, wire::FrameWriter& writer) const;
+  /// Likewise for an announcement and the first `bytes` of a head that is the whole message.
+  bool lay_out_block(const Operation& send, std::uint32_t bytes, wire::FrameWriter& writer) const;
+  void expose(Peer& peer, Operation& send);
   SendQueue& enqueue(Operation& send);
   void schedule(SendQueue& queue);
   /// False if the send has gone to a copier first.
@@ -76,8 +87,7 @@ class Outbox {
   Table<SendQueue> queues_;
   List<SendQueue, &SendQueue::in_line> held_;  ///< While a replacement catches up.
   CauseRef cancellation_ = make_cause(ErrorCode::cancelled);
-  std::uint64_t in_flight_ = 0;      ///< To all peers.
-  bool do_blocks_go_alone_ = false;  ///< The last long one had nothing else in flight.
+  std::uint64_t in_flight_ = 0;  ///< To all peers.
   Patience patience_;
   Pusher pusher_;
 };

@@ -11,7 +11,7 @@ constexpr std::uint64_t most_heads_in_a_message = 16;
 /// A head may take this long to send. Its tail's first grant is back after one.
 constexpr double round_trips_in_a_head = 2.5;
 /// However short the path, a pull wakes four more threads, and each may find its core asleep.
-constexpr Duration shortest_head = 1500us;
+constexpr Duration shortest_head = 3ms;
 /// A round trip of more than a few milliseconds is more likely a slow link's queue than its length.
 constexpr Duration longest_head = 20ms;
 
@@ -19,48 +19,51 @@ using Seconds = std::chrono::duration<double>;
 
 }  // namespace
 
-std::uint32_t Pusher::reserve(const Peer& peer, const Operation& send) {
-  const std::uint32_t limit = std::max(peer.out.push.limit_bytes, least_head_bytes());
+bool Pusher::has_room() const { return on_their_way_ < most_on_their_way; }
+
+std::uint32_t Pusher::longest_whole(const Peer& peer) const {
+  return peer.out.may_push() ? limit_for(peer) : 0;
+}
+
+std::uint32_t Pusher::head_for(const Peer& peer, const Operation& send) const {
+  const std::uint32_t limit = limit_for(peer);
   const auto longest =
       std::max<std::uint64_t>(most_heads_in_a_message * least_head_bytes(), 2 * limit);
-  if (send.size <= least_head_bytes() / 2 || send.is_in_runs() || send.size > longest) return 0;
+  if (!peer.out.may_push() || send.size <= least_head_bytes() || send.is_in_runs() ||
+      send.size > longest)
+    return 0;
   // A head only fills an idle link. A whole block also saves the movers' work at both ends.
-  const bool is_whole = send.size <= limit;
-  if (on_their_way_ >= (is_whole ? most_on_their_way : 1)) return 0;
-  ++on_their_way_;
-  return is_whole ? send.size : limit;
+  if (send.size <= limit) return has_room() ? send.size : 0;
+  return on_their_way_ == 0 ? limit : 0;
 }
 
 bool Pusher::lay_out(const Operation& send, std::uint32_t offset, std::uint32_t end,
-                     wire::FrameWriter& writer) const {
-  const Slices memory = slices_of(send, offset, end - offset);
-  if (!send.storage && !context_.host.is_resident(memory)) return false;
-  wire::FrameWriter extended = writer;
-  for (; offset < end; offset += frame_bytes()) {
-    const std::uint32_t size = std::min(frame_bytes(), end - offset);
-    const wire::Frame header{.type = wire::FrameType::push,
-                             .tag = offset,
-                             .id = send.id,
-                             .size = size,
-                             .extra = offset + size == send.head_bytes};
-    if (!Copies::add_copy(send, header, offset, extended)) return false;
-  }
-  writer = extended;
-  return true;
+                     std::uint32_t head_bytes, wire::FrameWriter& writer) const {
+  const bool is_eager = send.size <= least_head_bytes();
+  if (!is_eager && !send.storage &&
+      !context_.host.is_resident(slices_of(send, offset, end - offset)))
+    return false;
+  const wire::Frame header{.type = wire::FrameType::push,
+                           .tag = offset,
+                           .id = send.id,
+                           .size = end - offset,
+                           .extra = !is_eager && end == head_bytes};
+  return Copies::add_copy(send, header, offset, writer);
 }
 
-void Pusher::begin(Peer& peer, Operation& send) {
+void Pusher::begin(Peer& peer, Operation& send, std::uint32_t written_bytes, Time began) {
+  ++on_their_way_;
   Push& push = peer.out.push;
   push.send = &send;
   push.size = send.head_bytes;
   push.written = 0;
-  push.began = context_.wall_time();
-  note_written(peer, 0);
+  push.began = began;
+  note_written(peer, written_bytes);
 }
 
 void Pusher::note_written(Peer& peer, std::uint32_t end) {
   Push& push = peer.out.push;
-  peer.stream.sent += (end - push.written + frame_bytes() - 1) / frame_bytes();
+  if (end > push.written) ++peer.stream.sent;
   push.written = end;
   push.ends_at = peer.stream.sent;
   if (end == push.size) push.send = nullptr;
@@ -69,11 +72,9 @@ void Pusher::note_written(Peer& peer, std::uint32_t end) {
 void Pusher::write(Peer& peer, wire::FrameWriter& writer) {
   Push& push = peer.out.push;
   Operation& send = *push.send;
-  // No more at once, so that records can pass.
-  const std::uint32_t until = std::min(push.size, push.written + 2 * frame_bytes());
-  if (context_.copies.try_in_place(send,
-                                   [&] { return lay_out(send, push.written, until, writer); }))
-    return note_written(peer, until);
+  const std::uint32_t until = std::min(push.size, push.written + frame_bytes());
+  const auto add = [&] { return lay_out(send, push.written, until, push.size, writer); };
+  if (context_.copies.try_in_place(send, add)) return note_written(peer, until);
   writer.add({.type = wire::FrameType::push, .id = send.id});
   ++peer.stream.sent;
   end(peer);

@@ -202,8 +202,8 @@ void StandingReceives::take_message(Standing& standing, Operation& receive,
   receive.capacity = standing.limits.bytes;
   ++standing.arriving;
   const bool fits = envelope.size <= standing.limits.bytes;
-  if (fits && !envelope.eager) receive.storage = try_to_allocate(envelope.size);
-  const bool has_memory = envelope.eager || receive.storage;
+  if (fits && !envelope.is_record()) receive.storage = try_to_allocate(envelope.size);
+  const bool has_memory = envelope.is_record() || receive.storage;
   if (fits && has_memory) {
     receive.pieces.emplace_back(receive.storage.get(), envelope.size);
     standing.held_bytes += envelope.size;
@@ -227,7 +227,7 @@ void StandingReceives::take_offer(Standing& standing, Operation& receive,
   if (budget.admits(from, charge)) {
     budget.charge(from, receive.early_charge = charge);
   } else {
-    receive.head.reset();
+    if (!envelope.eager) receive.head.reset();
     ++standing.held_messages;
   }
   inbox_.deliveries().match(receive, envelope);

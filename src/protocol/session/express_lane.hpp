@@ -19,7 +19,7 @@ namespace landfall::protocol {
 /// heartbeats fail and the connection is replaced.
 class ExpressLane {
  public:
-  using Space = std::array<std::byte, sizeof(wire::Frame) + wire::max_eager_bytes>;
+  using Space = std::array<std::byte, wire::max_eager_frames_bytes>;
 
   // For posting threads.
 
@@ -32,6 +32,11 @@ class ExpressLane {
   /// Whether the receiver's share has room. It is advice, so two writers may both take the last.
   [[nodiscard]] bool has_room_for(std::uint64_t size) const {
     return room_.load(std::memory_order_relaxed).allows(size);
+  }
+
+  /// Whether a message that is not eager may be begun, as one whole head.
+  [[nodiscard]] bool has_room_for_head(std::uint64_t size) const {
+    return size <= head_bytes_.load(std::memory_order_relaxed);
   }
 
   /// On success the operation belongs to the engine, and the caller must call `write`.
@@ -74,8 +79,10 @@ class ExpressLane {
 
   /// The engine may not write to `connection`, or destroy it, until `is_closed`. The lane closes
   /// by itself after `credit` records.
-  void lend(Connection& connection, std::uint32_t credit, EagerAllowance::Room room) {
+  void lend(Connection& connection, std::uint32_t credit, EagerAllowance::Room room,
+            std::uint32_t head_bytes) {
     credit_ = credit;
+    head_bytes_.store(head_bytes, std::memory_order_relaxed);
     room_.store(room, std::memory_order_relaxed);
     connection_ = &connection;
     detail::hand_over_at(this);
@@ -117,6 +124,7 @@ class ExpressLane {
   std::atomic<EagerAllowance::Room> room_{};
   Connection* connection_ = nullptr;
   std::uint32_t credit_ = 0;
+  std::atomic<std::uint32_t> head_bytes_{0};
 };
 
 }  // namespace landfall::protocol

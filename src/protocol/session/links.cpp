@@ -15,6 +15,9 @@ using wire::FrameType;
 
 /// Large enough to make system calls cheap, and small enough to stay in cache.
 constexpr std::size_t buffer_bytes = (256 << 10) + wire::max_eager_bytes;
+constexpr std::size_t bytes_in_a_read = 256 << 10;
+/// Where a block is expected, a read takes only this much beyond what it has a place for.
+constexpr std::size_t bytes_before_a_block = 2 << 10;
 /// Once a turn has read this much, each further socket gets only a little, so that it stays short.
 constexpr std::size_t bytes_in_a_turn = 128 << 10;
 constexpr std::size_t bytes_in_a_long_turn = 32 << 10;
@@ -39,7 +42,7 @@ bool has_output(const Peer& peer) {
 /// No ordinary message, nor its answer, is a reason to keep posting threads from writing.
 bool leaves_the_lane_open(const wire::Frame& frame) {
   using enum FrameType;
-  return frame.type == eager || frame.type == ack ||
+  return frame.type == eager || frame.type == announce || frame.type == push || frame.type == ack ||
          (frame.type == confirm && frame.code == ErrorCode::ok);
 }
 
@@ -54,10 +57,11 @@ Links::Links(const NodeContext& context, Sessions& sessions, Connector& connecto
       signs_(signs),
       neighbours_(Topology::neighbours_of(context.config.rank, context.size(),
                                           context.config.watched_each_way)),
+      read_buffer_(make_buffer()),
       write_buffer_(make_buffer()) {}
 
 void Links::abandon_turn() {
-  abandoned_buffers_ = {read_buffers_.replace_shared(),
+  abandoned_buffers_ = {std::exchange(read_buffer_, make_buffer()),
                         std::exchange(write_buffer_, make_buffer())};
   dirty_.splice(dirty_.begin(), flushing_);
   if (in_service_ == nullptr) return;
@@ -163,12 +167,15 @@ void Links::adopt(Peer& peer, Batch sends) {
 
 std::span<const std::byte> Links::claim_lane(Operation& send, ExpressLane::Space& space) {
   ExpressLane& lane = context_.peer(send.peer()).lane;
-  if (!lane.is_open(send.posted_at) || !lane.has_room_for(send.size)) return {};
+  const bool is_eager = send.size <= context_.config.eager_bytes;
+  if (!lane.is_open(send.posted_at) ||
+      !(is_eager ? lane.has_room_for(send.size) : lane.has_room_for_head(send.size)))
+    return {};
   // The copy comes first, since the send may complete at any moment after the claim.
   wire::FrameWriter writer(space);
-  if (!Outbox::lay_out_express(send, writer) || !lane.claim(send)) return {};
+  if (!messaging_.outbox().lay_out_express(send, writer) || !lane.claim(send)) return {};
   if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
-  if (next_look_.load() == never) lane.close_after_write();
+  if (!is_eager || next_look_.load() == never) lane.close_after_write();
   return lane.seal(writer.bytes());
 }
 
@@ -190,39 +197,102 @@ bool Links::handle_socket(Token token, bool readable) {
 }
 
 void Links::read(Peer& peer) {
+  while (read_once(peer) && bytes_read_ < bytes_in_a_turn) {
+  }
+}
+
+bool Links::read_once(Peer& peer) {
   const Token token = peer.link->token();
   const auto is_gone = [&] { return !peer.link || peer.link->token() != token; };
   std::span<const std::byte> bytes;
-  const std::size_t most =
-      bytes_read_ < bytes_in_a_turn
-          ? std::min(ReadBuffers::buffer_bytes, frames_in_a_read * peer.link->frame_bytes)
-          : bytes_in_a_long_turn;
-  const Moved moved = read_buffers_.read(*peer.link, peer.link->long_frame, bytes, most,
-                                         bytes_read_ < bytes_in_a_turn);
-  if (moved.error != 0) return break_link(peer, std::generic_category().message(moved.error));
-  if (moved.bytes == 0) return;
-  more_to_read_ = more_to_read_ || moved.bytes > most / 2;
+  const std::size_t most = bytes_read_ < bytes_in_a_turn ? bytes_in_a_read : bytes_in_a_long_turn;
+  std::size_t asked = 0;
+  const Moved moved = read_bytes(peer, most, bytes, asked);
+  if (moved.error != 0) break_link(peer, std::generic_category().message(moved.error));
+  if (moved.error != 0 || moved.bytes == 0) return false;
   bytes_read_ += moved.bytes;
   peer.link->got_bytes = true;
 
   // Whatever was posted before these bytes came is put in place for them, or counted as ahead.
   context_.host.run_posted();
-  if (is_gone()) return;
+  if (is_gone()) return false;
   adopt(peer, peer.lane.collect());
   const std::uint64_t received = peer.stream.received;
   const std::span<const std::byte> rest = take_frames(peer, bytes);
-  if (is_gone()) return;
-  read_buffers_.keep(*peer.link, peer.link->long_frame, rest);
+  if (is_gone()) return false;
+  Link& link = *peer.link;
+  link.keep(rest);
   if (const std::uint64_t frames = peer.stream.received - received; frames > 0)
-    peer.link->frame_bytes = (bytes.size() - rest.size()) / frames;
+    link.frame_bytes = std::max((bytes.size() - rest.size()) / frames, sizeof(wire::Frame));
+  const bool was_full = moved.bytes == asked;
+  if (was_full && !link.pushed && asked == bytes_before_a_block) link.carries_blocks = false;
+  const bool goes_on = was_full && (link.pushed || asked == bytes_before_a_block);
+  if (!goes_on || bytes_read_ >= bytes_in_a_turn)
+    more_to_read_ = more_to_read_ || (link.carries_blocks ? was_full : moved.bytes > asked / 2);
+  return goes_on;
+}
+
+Moved Links::read_bytes(Peer& peer, std::size_t most_bytes, std::span<const std::byte>& bytes,
+                        std::size_t& asked_bytes) {
+  Link& link = *peer.link;
+  const std::span scratch(read_buffer_.get(), buffer_bytes);
+  if (link.pushed) {
+    Moved moved;
+    const auto read = [&](std::span<std::byte> place) {
+      place = place.first(std::min(place.size(), most_bytes));
+      const bool is_end = place.size() == link.pushed->left_bytes();
+      const std::array parts{iovec_of(place), iovec_of(scratch.first(bytes_before_a_block))};
+      asked_bytes = place.size() + (is_end ? bytes_before_a_block : 0);
+      moved = link.socket().read(std::span(parts).first(is_end ? 2 : 1));
+      return std::min(moved.bytes, place.size());
+    };
+    // A buffer that has just gone bad takes nothing from the socket.
+    const auto placed = messaging_.inbox().fetches().read_pushed(peer, *link.pushed, read);
+    if (placed && moved.error != EFAULT) {
+      bytes = scratch.first(moved.bytes - *placed);
+      return moved;
+    }
+  }
+  const std::size_t usual_bytes =
+      link.pushed ? link.pushed->left_bytes() + bytes_before_a_block
+      : link.carries_blocks && link.partial_bytes_read() < sizeof(wire::Frame)
+          ? bytes_before_a_block
+          : frames_in_a_read * link.frame_bytes;
+  asked_bytes = std::min(most_bytes, usual_bytes);
+  return link.read(scratch, bytes, asked_bytes);
+}
+
+wire::Parsed Links::next_frame(Peer& peer, std::span<const std::byte>& bytes) {
+  using Status = wire::Parsed::Status;
+  Link& link = *peer.link;
+  if (!link.pushed) {
+    if (bytes.size() < sizeof(wire::Frame)) return {};
+    const auto header = wire::load<wire::Frame>(bytes);
+    if (header.type != FrameType::push) {
+      const wire::Parsed parsed = link.parse(bytes);
+      if (parsed.status != Status::incomplete) bytes = bytes.subspan(parsed.length());
+      if (header.type == FrameType::eager) link.carries_blocks = false;
+      return parsed;
+    }
+    if (!link.verify(header) || header.size > wire::max_eager_bytes) return {Status::corrupt};
+    bytes = bytes.subspan(sizeof header);
+    link.pushed = PushedFrame{.header = header};
+    link.carries_blocks = true;
+  }
+  const auto piece = bytes.first(std::min(bytes.size(), link.pushed->left_bytes()));
+  bytes = bytes.subspan(piece.size());
+  if (!piece.empty()) messaging_.inbox().fetches().take_pushed(peer, *link.pushed, piece);
+  if (link.pushed->left_bytes() > 0) return {};
+  const PushedFrame frame = *std::exchange(link.pushed, std::nullopt);
+  return {frame.is_intact() ? Status::whole : Status::corrupt, frame.header};
 }
 
 std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::byte> bytes) {
   const bool is_self = context_.is_self(peer);
   for (wire::Position own = 0; is_self || peer.link; ++own) {
-    const wire::Parsed parsed = is_self ? wire::parse(bytes, own) : peer.link->parse(bytes);
+    const wire::Parsed parsed = is_self ? wire::parse(bytes, own) : next_frame(peer, bytes);
     if (parsed.status == wire::Parsed::Status::incomplete) break;
-    bytes = bytes.subspan(parsed.length());
+    if (is_self) bytes = bytes.subspan(parsed.length());
 
     bool sound = parsed.status == wire::Parsed::Status::whole;
     if (!leaves_the_lane_open(parsed.frame)) recall(peer);
@@ -324,7 +394,7 @@ void Links::probe_tails() {
     Peer& peer = link.peer;
     const Sequencer& stream = peer.stream;
     const std::uint64_t awaited =
-        peer.out.has_unconfirmed() ? peer.out.in_flight.back().sequence + 1 : 0;
+        peer.out.has_unconfirmed() ? messaging_.outbox().end_of(peer.out.in_flight.back()) : 0;
     const auto waited = link.tail_probe.look(awaited, stream.acknowledged, now);
     if (!waited) continue;
     must_look_again = true;
@@ -510,7 +580,8 @@ void Links::after_write(Peer& peer) {
     mark_retiring(link);
     mark_dirty(peer);
   } else if (is_undisturbed(peer) && peer.out.allows_express() && peer.lane.is_closed()) {
-    peer.lane.lend(link, peer.out.express_credit(), messaging_.outbox().room_for(peer));
+    peer.lane.lend(link, peer.out.express_credit(), messaging_.outbox().room_for(peer),
+                   messaging_.outbox().pusher().longest_whole(peer));
   }
 }
 

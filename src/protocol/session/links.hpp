@@ -73,6 +73,13 @@ class Links {
  private:
   void adopt(Peer& peer, Batch sends);
   void read(Peer& peer);
+  /// Returns whether more of a block is likely to wait.
+  bool read_once(Peer& peer);
+  /// Reads into the buffer of a pushed frame's receive if it can, and what follows into `bytes`.
+  Moved read_bytes(Peer& peer, std::size_t most_bytes, std::span<const std::byte>& bytes,
+                   std::size_t& asked_bytes);
+  /// Takes the next frame from the front of `bytes`, or all that is there of a pushed one.
+  wire::Parsed next_frame(Peer& peer, std::span<const std::byte>& bytes);
   /// Returns what is left: part of a frame, unless the link went away.
   std::span<const std::byte> take_frames(Peer& peer, std::span<const std::byte> bytes);
   /// A numbered frame. False if it makes no sense.
@@ -123,7 +130,7 @@ class Links {
   std::atomic<bool> a_lane_was_used_{false};
   std::atomic<Time> next_look_{never};  ///< For tails to probe. Posting threads read it.
   bool more_to_read_ = false;
-  ReadBuffers read_buffers_;
+  std::unique_ptr<std::byte[]> read_buffer_;
   std::unique_ptr<std::byte[]> write_buffer_;
   std::array<std::unique_ptr<std::byte[]>, 2> abandoned_buffers_;
 };

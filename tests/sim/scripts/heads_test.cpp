@@ -97,6 +97,22 @@ TEST(Heads, GrowToCoverALongPath) {
   EXPECT_TRUE(is_pushed_whole(script, 0, 1, 2'000'000));
 }
 
+TEST(Heads, AreNotCutShortByABlockThatPassesThem) {
+  sweep(0us, 2ms, 100us, [](Duration delay) {
+    Script script({.physics = gigabit});
+    connect(script, 0, 1);
+    for (int times = 0; times < 3; ++times)
+      script.run_until_done(script.transfer(0, 1, head_bytes + 1).send);
+    script.run_for(50ms);
+    script.swallow_tiles(0, 1, 100ms);
+    const Transfer longer = script.transfer(0, 1, head_bytes + 1, 1);
+    script.run_for(delay);
+    const Transfer shorter = script.transfer(0, 1, 50'000, 2);
+    script.run_for(90ms);
+    EXPECT_THAT((std::vector{longer, shorter}), Each(Arrived()));
+  });
+}
+
 TEST(Heads, AreHeldOneAtATimeForAReceiverThatPostsLate) {
   Script script({});
   connect(script, 0, 1);
