@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "bootstrap/join/joiner.hpp"
 #include "membership/request.hpp"
 
 namespace landfall::membership {
@@ -43,6 +44,10 @@ wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now)
     answer.greeting.verdict = wire::Verdict::wrong_peer;
     return answer;
   }
+  if (request != Request::report && request != Request::restore && is_catching_up(now)) {
+    answer.greeting.verdict = wire::Verdict::busy;
+    return answer;
+  }
   if (request == Request::offer || request == Request::restore) return answer;
   if (request == Request::wait) has_spares_until_ = now + time_for_a_spare;
   if (request == Request::report) {
@@ -67,11 +72,11 @@ void Desk::take(const wire::Letter& call, Clock::time_point now) {
   if (greeting.purpose != wire::Purpose::log) return;
   const Request request{greeting.is_retry};
   // What was meant for an earlier keeper was decided on that one's log.
-  if (request == Request::offer && greeting.target_life == identity_) {
+  if (request == Request::offer && greeting.target_life == identity_ && !is_catching_up(now)) {
     for (const Entry& entry : decode(call.report, "a rank's call"))
       log_.storage().offer(greeting.session, entry);
   } else if (request == Request::restore) {
-    restore(call);
+    restore(call, now);
   } else if (request == Request::report) {
     Arbiter* const arbiter = arbiter_for(greeting);
     auto report = wire::decode_view_report(call.report);
@@ -80,7 +85,7 @@ void Desk::take(const wire::Letter& call, Clock::time_point now) {
 }
 
 /// That rank's copy may be old too, so every rank must vouch for the result.
-void Desk::restore(const wire::Letter& call) {
+void Desk::restore(const wire::Letter& call, Clock::time_point now) {
   log_.refresh();
   if (log_.length() != call.greeting.session ||
       log_.digest(log_.length()) != call.greeting.target_life) {
@@ -96,6 +101,17 @@ void Desk::restore(const wire::Letter& call) {
   }
   arbiters_.clear();
   inherited_jobs_ = log_.jobs().size();
+  if (log_.jobs().empty()) return;
+  catching_up_until_ =
+      now + idle_report_period(log_.jobs().back().size()) + bootstrap::call_timeout;
+}
+
+/// Until every running rank has had time to report. An entry that was added meanwhile could take
+/// the index of one that such a rank knows, and the keeper could then never have its report.
+bool Desk::is_catching_up(Clock::time_point now) const {
+  if (now >= catching_up_until_) return false;
+  const auto newest = arbiters_.find(log_.jobs().back().run());
+  return newest == arbiters_.end() || !newest->second.is_sure();
 }
 
 void Desk::note_crash(const wire::Member& process) {

@@ -30,12 +30,14 @@ class Desk {
  private:
   /// Null unless the caller's copy of the log is a beginning of this one, which has its job.
   Arbiter* arbiter_for(const wire::Greeting& greeting);
-  void restore(const wire::Letter& call);
+  void restore(const wire::Letter& call, Clock::time_point now);
+  [[nodiscard]] bool is_catching_up(Clock::time_point now) const;
 
   Log log_;
   std::uint64_t identity_;
   Clock::duration replacement_time_;
   std::size_t inherited_jobs_;  ///< They were founded before this keeper began.
+  Clock::time_point catching_up_until_{};
   Clock::time_point has_spares_until_{};
   std::map<wire::Run, Arbiter> arbiters_;
 };

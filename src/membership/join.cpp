@@ -100,13 +100,14 @@ bootstrap::Membership join_as_rank(const Options& options) {
 }  // namespace
 
 bootstrap::Membership join(const Options& options) {
-  if (!options.spare) return join_as_rank(options);
+  if (!options.spare && !options.restarted) return join_as_rank(options);
   for (Options as_rank = options;;) {
-    as_rank.rank = await_vacancy(options);
+    if (options.spare) as_rank.rank = await_vacancy(options);
     as_rank.restarted = true;
     try {
       return join_as_rank(as_rank);
-    } catch (const VacancyFilled&) {  // NOLINT(bugprone-empty-catch): it waits for the next.
+    } catch (const VacancyFilled&) {    // NOLINT(bugprone-empty-catch): it waits for the next.
+    } catch (const KeeperRestarted&) {  // NOLINT(bugprone-empty-catch): it starts afresh.
     }
   }
 }

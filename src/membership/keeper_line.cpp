@@ -106,8 +106,7 @@ wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> rel
 wire::Letter KeeperLine::ask(Request request, std::uint64_t index, std::string report) {
   wire::Letter answer = call(make_request(request, index, keepers_life_, std::move(report)));
   const std::uint64_t life = answer.greeting.sender.life;
-  if (keepers_life_ != 0 && life != keepers_life_)
-    bootstrap::give_up("the job's keeper was restarted while this process was using its log");
+  if (keepers_life_ != 0 && life != keepers_life_) throw KeeperRestarted();
   keepers_life_ = life;
   return answer;
 }

@@ -35,8 +35,7 @@ class KeeperLine {
   /// Throws `KeeperUnreachable` if no keeper answers. `relays` are ranks that may put the call
   /// through, if it does not connect.
   wire::Letter call(wire::Letter letter, std::vector<wire::Member> relays = {});
-  /// The same, but it throws `Exception` if the answer comes from another keeper than before, whose
-  /// log is another log.
+  /// The same, but it throws `KeeperRestarted` if the answer comes from another keeper than before.
   wire::Letter ask(Request request, std::uint64_t index, std::string report = {});
   /// Where the keeper last answered a direct call. All zeros if it has not.
   [[nodiscard]] const wire::Endpoint& answered_at() const { return answered_at_; }

@@ -31,6 +31,14 @@ class KeeperUnreachable : public Exception {
       : Exception(ErrorCode::join_failed, message) {}
 };
 
+/// Another keeper has answered than before, so what has been read of the log may no longer hold.
+class KeeperRestarted : public Exception {
+ public:
+  KeeperRestarted()
+      : Exception(ErrorCode::join_failed,
+                  "the job's keeper was restarted while this process was using its log") {}
+};
+
 /// A file for each entry, in a job folder. Threads may share it.
 std::shared_ptr<Storage> storage_in_folder(const std::string& path);
 /// The job folder if there is one, and otherwise this process's memory. Threads may share it.

@@ -157,6 +157,28 @@ TEST(ViewFaults, AKeeperByItselfGetsItsLogBackAndSeesACrashAtOnce) {
   job.kill(0);
 }
 
+/// Rank 2 is stopped, which keeps the replacement in its roll call until the keeper is back.
+TEST(ViewFaults, AReplacementJoinsThroughARestartOfTheKeeper) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  HostsKeeper keeper(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    if (options.restarted) job.mark("restarted");
+    const Node node = Node::join(by_host_list(options, three_hosts), queue);
+    const NextView next =
+        options.restarted ? ask_for_view(node).next() : outlive_a_fault(job, node);
+    ASSERT_TRUE(next.ok()) << next.error.message;
+    EXPECT_EQ(sum_of_ranks(next.view), 3U);
+  });
+  job.await("working", 3);
+  job.stop(2);
+  job.restart(1);
+  job.await("restarted");
+  std::this_thread::sleep_for(500ms);
+  keeper.restart();
+  std::this_thread::sleep_for(500ms);
+  job.resume(2);
+}
+
 /// The stopped rank may know of entries that the others lack.
 TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoViewUntilAllHaveVouched) {
   Scenario job({.ranks = 3, .own_networks = true});
