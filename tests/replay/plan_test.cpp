@@ -51,6 +51,11 @@ TEST(Plan, RelaysOnlyAHubsLargeBlocksAndCountsThemOnce) {
   EXPECT_EQ(Plan(bound_by_work, {3, 1, byte_a_microsecond}).part(0).blocks[0].is_relayed, 0);
 }
 
+TEST(Plan, RelaysASmallerBlockThatManyRanksNeed) {
+  const Graph graph = graph_of("0,0,1,500000,\n1,1,1,0,0\n2,2,1,0,0\n3,3,1,0,0\n");
+  EXPECT_EQ(Plan(graph, {4, 1, byte_a_microsecond}).part(0).blocks[0].is_relayed, 1);
+}
+
 TEST(Plan, ABurstIsFreeOnEachHopAndOnceOnEachLink) {
   const Graph graph = graph_of("0,0,100,1000,\n1,1,200,50,0\n2,2,400,0,0 1\n");
   const Totals totals = Plan(graph, {3, 1, byte_a_microsecond}).totals_with_burst(300);

@@ -125,7 +125,8 @@ void Plan::measure_loads() {
 /// So they pay only for the large blocks of a hub: a rank that sends well over the mean, and enough
 /// to matter beside the graph's other limits.
 void Plan::choose_relayed_blocks(const std::vector<std::uint64_t>& bytes_out) {
-  constexpr std::uint64_t least_relayed_bytes = 1'000'000;
+  constexpr std::uint64_t least_relayed_bytes = 128 << 10;
+  constexpr std::uint64_t least_saved_bytes = 1'000'000;
   const Machine& machine = totals_.machine;
   const double other_limits_us = totals_.lower_bound_seconds() * us_per_second;
   const auto is_hub = [&](Rank rank) {
@@ -141,7 +142,7 @@ void Plan::choose_relayed_blocks(const std::vector<std::uint64_t>& bytes_out) {
     if (bytes < least_relayed_bytes || !is_hub(rank_[row])) continue;
     sends.clear();
     append_sends(row, sends);
-    is_relayed_[row] = sends.size() > 1;
+    is_relayed_[row] = sends.size() * bytes >= bytes + least_saved_bytes;
     if (is_relayed_[row]) relieved[rank_[row]] -= (sends.size() - 1) * bytes;
   }
   totals_.link_out_seconds = machine.link_us(std::ranges::max(relieved)) / us_per_second;
