@@ -356,6 +356,11 @@ void ControlLoop::post(Function<void(Engine&)> command) {
   post_command(job_for(std::move(command)));
 }
 
+void ControlLoop::post_for_next_turn(Function<void(Engine&)> command) {
+  post(job_for(std::move(command)), true);
+  mailbox_.note_command();
+}
+
 void ControlLoop::post(Command& command) { post_command(bind(command)); }
 
 Job* ControlLoop::bind(Command& command) {

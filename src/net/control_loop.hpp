@@ -53,6 +53,8 @@ class ControlLoop final : public protocol::EngineHost {
   void post(protocol::Operation& operation, protocol::Operation::Action action);
   void post(Function<void(protocol::Engine&)> command);
   void post(Command& command);
+  /// Like a receive, it may be left until something else wakes the loop.
+  void post_for_next_turn(Function<void(protocol::Engine&)> command);
   /// For a callback inside a turn that will never go on, as after `exit`. Runs `work`, and then
   /// all that has been posted.
   void run_in_last_turn(absl::FunctionRef<void(protocol::Engine&)> work) {

@@ -141,9 +141,10 @@ void push(const Channel& channel, Job& job) {
   queue->push(Batch(&job));
 }
 
-void run_inner(const Channel& channel, Function<void()> work) {
-  Inside::core_of(channel)->command(
-      [work = std::move(work)](protocol::Engine&) mutable { work(); });
+void run_inner(const Channel& channel, Function<void()> work, bool can_wait) {
+  const std::shared_ptr<Core> core = Inside::core_of(channel);
+  auto command = [work = std::move(work)](protocol::Engine&) mutable { work(); };
+  can_wait ? core->loop.post_for_next_turn(std::move(command)) : core->command(std::move(command));
 }
 
 void set_listed(const Channel& channel, std::shared_ptr<const protocol::OtherWaits> waits,

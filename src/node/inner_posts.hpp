@@ -56,8 +56,8 @@ Callback begin_work(const Channel& channel, Callback callback);
 /// Hands a job to the node's workers, even if the program's queue object has been destroyed.
 void push(const Channel& channel, Job& job);
 /// Runs `work` on the control thread, in order with this thread's posts. Once the node is closed,
-/// it runs inside the call.
-void run_inner(const Channel& channel, Function<void()> work);
+/// it runs inside the call. Work that `can_wait` is left until something else wakes that thread.
+void run_inner(const Channel& channel, Function<void()> work, bool can_wait = false);
 /// Status reports and `landfall top` include them from now on, or no longer.
 void set_listed(const Channel& channel, std::shared_ptr<const protocol::OtherWaits> waits,
                 bool is_listed);

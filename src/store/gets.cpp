@@ -23,22 +23,36 @@ Gets::Gets(Host& host, Peers& peers, const Uploads& uploads, Downloads& download
              [this] { review_line_later(); }) {}
 
 void Gets::start(GetId id, std::span<const BlockName> blocks, std::int32_t priority,
-                 Store::GetAllCallback done) {
+                 Store::GetAllCallback done, std::uint64_t sent_ask) {
   Get& get =
       gets_.emplace(id, Get{id, priority, std::move(done), host_.now(), ++started_}).first->second;
   for (const BlockName& name : blocks) get.parts.push_back({name});
-  blocks.empty() ? succeed(get) : ask(get);
+  blocks.empty() ? succeed(get) : ask(get, sent_ask);
   warn_later();
 }
 
-void Gets::ask(Get& get) {
+void Gets::ask(Get& get, std::uint64_t sent_ask) {
   get.ungranted = get.parts.size();
   for (std::size_t index = 0; Part & part : get.parts) {
     part.watch = peers_.watch(part.name.owner);
-    part.ask = peers_.next_id();
+    part.ask = sent_ask != 0 ? sent_ask : peers_.next_id();
     asks_.emplace(ask_of(part), std::pair(get.id, index++));
-    peers_.tell(part.name.owner, Ask{part.ask, part.name.key});
+    if (sent_ask == 0) peers_.tell(part.name.owner, Ask{part.ask, part.name.key});
   }
+}
+
+void Gets::send_first_ask(Rank owner, const Ask& ask) {
+  peers_.tell(owner, ask, {}, [this, owner, ask](const Completion& sent) {
+    if (!sent.ok()) repeat_later(owner, ask);
+  });
+}
+
+/// A first ask is sent before its owner is watched, so it may fail in a session that the watch
+/// never sees. Its answer could also pass the step that starts the get.
+void Gets::repeat_later(Rank owner, const Ask& ask) {
+  host_.after({}, [this, owner, ask] {
+    if (asks_.contains({owner, bucket_of(ask.key), ask.id})) peers_.tell(owner, ask);
+  });
 }
 
 void Gets::handle(Rank source, const AskAgain& again) {
@@ -51,7 +65,7 @@ void Gets::handle(Rank source, const AskAgain& again) {
 
 void Gets::handle(Rank source, const Grant& grant, std::span<const std::byte> payload) {
   const auto answered = asks_.extract({source, bucket_of(grant.key), grant.id});
-  if (!answered) return;
+  if (!answered) return repeat_later(source, {grant.id, grant.key});
   Get& get = gets_.at(answered.mapped().first);
   Part& part = get.parts[answered.mapped().second];
   part.edition = grant.edition;

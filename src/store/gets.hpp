@@ -29,9 +29,12 @@ class Gets {
     cache_.set_limits(options, std::move(pool));
   }
 
-  /// `done` runs inside a step, and must not call the store.
+  /// `done` runs inside a step, and must not call the store. If `sent_ask` is not 0, the get has
+  /// one block, for which the caller calls `send_first_ask`.
   void start(GetId id, std::span<const BlockName> blocks, std::int32_t priority,
-             Store::GetAllCallback done);
+             Store::GetAllCallback done, std::uint64_t sent_ask = 0);
+  /// Any thread may call it, once the step that starts the get has been posted.
+  void send_first_ask(Rank owner, const Ask& ask);
   void cancel(GetId id);
   void fail_all(const Error& error);
 
@@ -82,7 +85,8 @@ class Gets {
     return {-std::int64_t{get.priority}, get.id};
   }
 
-  void ask(Get& get);
+  void ask(Get& get, std::uint64_t sent_ask = 0);
+  void repeat_later(Rank owner, const Ask& ask);
   void warn_later();
   void warn_of_old_gets();
   [[nodiscard]] bool awaits(const Get& get, const Part& part) const;

@@ -23,6 +23,7 @@ class Machine {
 
   [[nodiscard]] StoreSnapshot snapshot() const;
 
+  Peers& peers() { return peers_; }
   Uploads& uploads() { return uploads_; }
   Downloads& downloads() { return downloads_; }
   Directory& directory() { return directory_; }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 
@@ -22,11 +23,14 @@ class Peers {
   Peers(Host& host, Identity self, LossHandler on_loss);
 
   [[nodiscard]] const Identity& self() const { return self_; }
+  // Any thread may call the next two.
+
   /// An earlier process of this rank had other ids, so no answer to it can be taken for one's own.
   std::uint64_t next_id() { return ++last_id_; }
 
   /// Messages to one rank arrive in order, unless its session ends.
   void tell(Rank rank, const Control& control, ConstBuffer payload = {}, Callback sent = {});
+
   [[nodiscard]] Watch watch(Rank rank);
   /// Tells a stopped rank from a busy one, long before it is lost. One call probes it, and a later
   /// one finds that the probe has gone unconfirmed.
@@ -39,7 +43,7 @@ class Peers {
   Host& host_;
   Identity self_;
   LossHandler on_loss_;
-  std::uint64_t last_id_;
+  std::atomic<std::uint64_t> last_id_;
   std::map<Rank, std::weak_ptr<Guard>> guards_;
   std::map<Rank, Clock::time_point> probed_at_;  ///< Until the probe is confirmed.
 };

@@ -106,10 +106,21 @@ Callback Service::as_step(Callback callback) {
   };
 }
 
-void Service::post(Function<void(Machine&)> step) {
-  detail::run_inner(channel_, [self = shared_from_this(), step = std::move(step)]() mutable {
+void Service::post(Function<void(Machine&)> step, bool can_wait) {
+  auto work = [self = shared_from_this(), step = std::move(step)]() mutable {
     self->defer([&machine = self->machine_, step = std::move(step)]() mutable { step(machine); });
-  });
+  };
+  detail::run_inner(channel_, std::move(work), can_wait);
+}
+
+void Service::ask_and_post(BlockName block, Function<void(Machine&, std::uint64_t)> step) {
+  // The get may complete, and its callback destroy the store, before the send returns.
+  const auto self = shared_from_this();
+  const Ask ask{machine_.peers().next_id(), block.key};
+  post([ask, step = std::move(step)](Machine& machine) mutable { step(machine, ask.id); },
+       /*can_wait=*/true);
+  // The get is accepted by now, so nothing may be thrown.
+  net::abort_on_exception([&] { machine_.gets().send_first_ask(block.owner, ask); });
 }
 
 void Service::deliver(Function<void()> callback, bool reports_failure) {

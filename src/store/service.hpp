@@ -25,7 +25,10 @@ class Service final : public std::enable_shared_from_this<Service>,
   // Any thread may call these.
 
   /// Runs `step` on the machine. It takes effect in order with the calling thread's other posts.
-  void post(Function<void(Machine&)> step);
+  void post(Function<void(Machine&)> step, bool can_wait = false);
+  /// Posts a step that starts a get of one block of another rank, and gives it the id of an `Ask`
+  /// that this thread sends. So the control thread sleeps until the answer comes.
+  void ask_and_post(BlockName block, Function<void(Machine&, std::uint64_t ask)> step);
   /// Hands `callback` to the ready queue.
   void deliver(Function<void()> callback, bool reports_failure);
   std::shared_ptr<const void> on_release(Function<void()> step) override;

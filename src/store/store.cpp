@@ -14,7 +14,7 @@ using store::Service;
 
 /// Runs in a step, which the service outlives.
 void start_get(Service& service, Machine& machine, GetId id, std::span<const BlockName> blocks,
-               Store::GetAllCallback callback, GetOptions options) {
+               Store::GetAllCallback callback, GetOptions options, std::uint64_t sent_ask) {
   auto done = [&service, callback = std::move(callback)](Completion result,
                                                          std::vector<Pinned> pins) mutable {
     if (!callback) return;
@@ -32,7 +32,7 @@ void start_get(Service& service, Machine& machine, GetId id, std::span<const Blo
     const std::string cause = fmt::format("there is no rank {} in a job of {}", block.owner, size);
     return done(store::failure_of_get(block, {ErrorCode::invalid_argument, cause}), {});
   }
-  machine.gets().start(id, blocks, options.priority, std::move(done));
+  machine.gets().start(id, blocks, options.priority, std::move(done), sent_ask);
 }
 
 /// Empty if there is nothing wrong.
@@ -106,10 +106,18 @@ GetId Store::get_all(std::vector<BlockName> blocks, GetAllCallback callback,
   const GetId id{service_->next_number()};
   // The C interface passes the address of a plain integer.
   if (options.id != nullptr) std::memcpy(options.id, &id, sizeof id);
-  service_->post([&service = *service_, id, blocks = std::move(blocks),
-                  callback = std::move(callback), options](Machine& machine) mutable {
-    start_get(service, machine, id, blocks, std::move(callback), options);
-  });
+  const Channel& channel = service_->channel();
+  const BlockName lone = blocks.size() == 1 ? blocks.front() : BlockName{channel.rank()};
+  auto start = [&service = *service_, id, blocks = std::move(blocks),
+                callback = std::move(callback),
+                options](Machine& machine, std::uint64_t sent_ask = 0) mutable {
+    start_get(service, machine, id, blocks, std::move(callback), options, sent_ask);
+  };
+  if (lone.owner != channel.rank() && lone.owner < channel.size()) {
+    service_->ask_and_post(lone, std::move(start));
+  } else {
+    service_->post(std::move(start));
+  }
   return id;
 }
 
