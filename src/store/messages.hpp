@@ -118,7 +118,7 @@ constexpr std::uint64_t bucket_of(BlockKey key) {
 
 /// The store's tags start with the bits 101, which collectives leave free on their channels.
 inline constexpr Tag control_tag = Tag{0b101} << 61U;
-inline constexpr unsigned max_chunks = 64;
+inline constexpr unsigned max_chunks = 256;
 /// Each chunk has a tag of its own, so none can take the place of another. Ids start at 1.
 constexpr Tag tag_of(std::uint64_t id, std::uint64_t chunk) {
   return control_tag | (id * max_chunks + chunk) % (Tag{1} << 61U);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -11,25 +12,30 @@
 namespace landfall::store {
 
 /// One bit for each chunk of a block.
-using ChunkSet = std::uint64_t;
-static_assert(max_chunks == 8 * sizeof(ChunkSet));
+using ChunkSet = std::bitset<max_chunks>;
 
-constexpr ChunkSet only(unsigned chunk) { return ChunkSet{1} << chunk; }
+inline ChunkSet only(unsigned chunk) { return ChunkSet().set(chunk); }
 
 void for_each_chunk(ChunkSet chunks, auto visit) {
-  for (; chunks != 0; chunks &= chunks - 1) visit(static_cast<unsigned>(std::countr_zero(chunks)));
+  constexpr unsigned word_bits = 64;
+  for (unsigned first = 0; chunks.any(); first += word_bits, chunks >>= word_bits) {
+    for (std::uint64_t word = (chunks & ChunkSet(UINT64_MAX)).to_ullong(); word != 0;
+         word &= word - 1)
+      visit(first + static_cast<unsigned>(std::countr_zero(word)));
+  }
 }
 
-/// Each chunk costs three control messages, and each relay delays a block by one chunk.
 inline constexpr std::size_t min_chunk_bytes = 256 << 10;
 
-/// It follows from the size alone, so all ranks agree. An empty block has one empty chunk.
+/// Each chunk costs three control messages, and each relay delays a block by one chunk. The count
+/// follows from the size alone, so all ranks agree. An empty block has one empty chunk.
 constexpr unsigned chunk_count(std::size_t block_bytes) {
-  return std::clamp<std::size_t>(block_bytes / min_chunk_bytes, 1, max_chunks);
+  const std::size_t of_least_size = std::clamp<std::size_t>(block_bytes / min_chunk_bytes, 1, 64);
+  return std::clamp<std::size_t>(block_bytes / (1 << 20), of_least_size, max_chunks);
 }
 
-constexpr ChunkSet all_chunks(std::size_t block_bytes) {
-  return ~ChunkSet{0} >> (max_chunks - chunk_count(block_bytes));
+inline ChunkSet all_chunks(std::size_t block_bytes) {
+  return ~ChunkSet() >> (max_chunks - chunk_count(block_bytes));
 }
 
 template <typename Byte>

@@ -74,7 +74,7 @@ void Downloads::watch_relay(OperationId receive, std::weak_ptr<const Pull> pendi
 bool Downloads::has_stalled(const Download& download) const {
   constexpr int most_missed_chunks = 8;
   if (download.held == 0) return false;
-  const auto pace = (download.last_chunk_at - download.started_at) / std::popcount(download.held);
+  const auto pace = (download.last_chunk_at - download.started_at) / download.held.count();
   return host_.now() - last_chunk_at_ >
          std::max<Clock::duration>(most_missed_chunks * pace, relay_timeout / 2);
 }

@@ -115,7 +115,7 @@ bool Swarm::plan_one_with(Member& member) {
 /// The owner prefers the members that have got furthest, since those have shown that they are fast.
 bool Swarm::plan_one_from_owner(bool may_repeat) {
   ChunkSet unsent = 0;
-  for_each_chunk(all_, [&](unsigned chunk) { unsent |= copies_[chunk] == 0 ? only(chunk) : 0; });
+  for_each_chunk(all_, [&](unsigned chunk) { unsent[chunk] = copies_[chunk] == 0; });
   struct Choice {
     std::tuple<bool, unsigned, int> cost;
     Member* receiver;
@@ -128,7 +128,7 @@ bool Swarm::plan_one_from_owner(bool may_repeat) {
     const unsigned load = repeats ? member.incoming.size() : count_from_owner(member);
     if (wanted == 0 || load >= window || (repeats && !may_repeat)) continue;
     const ChunkSet chunks = wanted & (repeats ? checksummed_ & ~supply_on_host_of(member) : unsent);
-    const std::tuple cost(repeats, load, -std::popcount(member.held));
+    const std::tuple cost(repeats, load, -static_cast<int>(member.held.count()));
     if (chunks != 0 && (!best || cost < best->cost)) best = {cost, &member, chunks};
   }
   if (best) begin_transfer(owner_, *best->receiver, best->chunks);
@@ -198,11 +198,11 @@ ChunkSet Swarm::supply_on_host_of(const Member& member) {
 }
 
 unsigned Swarm::rarest_of(ChunkSet chunks) const {
-  unsigned rarest = std::countr_zero(chunks);
+  std::optional<unsigned> rarest;
   for_each_chunk(chunks, [&](unsigned chunk) {
-    if (copies_[chunk] < copies_[rarest]) rarest = chunk;
+    if (!rarest || copies_[chunk] < copies_[*rarest]) rarest = chunk;
   });
-  return rarest;
+  return rarest.value();
 }
 
 }  // namespace landfall::store
