@@ -21,6 +21,14 @@ struct Inside : Channel {
   }
 };
 
+/// The store has nobody to tell of a refusal, and its gets are limited instead.
+detail::Draft allocate(detail::Core& core, Kind kind, Callback& callback, detail::Extras extras) {
+  if (!extras.is_inner || extras.alarm != nullptr) return core.allocate(kind, callback);
+  detail::Draft operation(Operation::allocate_beyond_limit(kind));
+  operation->callback = std::move(callback);
+  return operation;
+}
+
 OperationId post(detail::Core& core, detail::Draft operation, detail::Extras extras) {
   if (extras.id != nullptr) *extras.id = operation->id;
   operation->alarm = extras.alarm;
@@ -69,7 +77,7 @@ OperationId send(const Channel& channel, Rank destination, Tag tag,
                  std::span<const ConstBuffer> pieces, Callback callback, PostOptions options,
                  Extras extras) {
   Core& core = *Inside::core_of(channel);
-  Draft send = core.allocate(Kind::send, callback);
+  Draft send = allocate(core, Kind::send, callback, extras);
   if (send == nullptr) return OperationId::none;
   address(*send, channel.id(), destination, tag, options);
   send->awaits_buffer = options.buffer_follows;
@@ -81,7 +89,7 @@ OperationId receive(const Channel& channel, Sources sources, Tag tag,
                     std::span<const MutableBuffer> pieces, Callback callback, PostOptions options,
                     Extras extras) {
   Core& core = *Inside::core_of(channel);
-  Draft receive = core.allocate(Kind::receive, callback);
+  Draft receive = allocate(core, Kind::receive, callback, extras);
   if (receive == nullptr) return OperationId::none;
   address(*receive, channel.id(), std::move(sources), tag, options);
   receive->awaits_buffer = options.buffer_follows;

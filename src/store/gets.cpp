@@ -5,6 +5,14 @@
 #include <fmt/format.h>
 
 namespace landfall::store {
+namespace {
+
+/// These keep each step short, and let all gets fail in time.
+constexpr std::size_t most_blocks_in_a_get = 1U << 16;
+constexpr std::size_t most_pending_blocks = max_pending_operations / 2;
+constexpr std::size_t most_parts_in_a_step = 1000;
+
+}  // namespace
 
 Completion failure_of_get(BlockName block, const Error& cause) {
   const std::string get = fmt::format("get of key {} from rank {}", block.key, block.owner);
@@ -24,6 +32,18 @@ Gets::Gets(Host& host, Peers& peers, const Uploads& uploads, Downloads& download
 
 void Gets::start(GetId id, std::span<const BlockName> blocks, std::int32_t priority,
                  Store::GetAllCallback done, std::uint64_t sent_ask) {
+  if (blocks.size() > most_blocks_in_a_get) {
+    const std::string cause =
+        fmt::format("it names {} blocks, and the limit is {}", blocks.size(), most_blocks_in_a_get);
+    return done(failure_of_get(blocks.front(), {ErrorCode::too_large, cause}), {});
+  }
+  if (parts_ + blocks.size() > most_pending_blocks) {
+    if (sent_ask != 0) peers_.tell(blocks.front().owner, Forget{sent_ask, blocks.front().key});
+    const std::string cause = fmt::format(
+        "this store has reached its limit of {} blocks in pending gets", most_pending_blocks);
+    return done(failure_of_get(blocks.front(), {ErrorCode::no_room, cause}), {});
+  }
+  parts_ += blocks.size();
   Get& get =
       gets_.emplace(id, Get{id, priority, std::move(done), host_.now(), ++started_}).first->second;
   for (const BlockName& name : blocks) get.parts.push_back({name});
@@ -80,7 +100,7 @@ void Gets::handle(Rank source, const Grant& grant, std::span<const std::byte> pa
     keep_small_block(grant.edition, payload);
   }
   if (--get.ungranted > 0) return;
-  for (const Part& each : get.parts) by_edition_.emplace(each.edition, get.id);
+  for (const Part& each : get.parts) ++by_edition_[{each.edition, get.id}];
   admit(get, /*has_heard_owner=*/true);
 }
 
@@ -108,7 +128,7 @@ void Gets::handle_download(const Edition& edition, const Error& error) {
     } else if (error) {
       fail(get, std::ranges::find(get.parts, edition, &Part::edition)->name, error);
     } else {
-      get.missing -= std::ranges::count(get.parts, edition, &Part::edition);
+      get.missing -= by_edition_.at({edition, id});
       if (get.missing == 0) succeed(get);
     }
   }
@@ -117,19 +137,61 @@ void Gets::handle_download(const Edition& edition, const Error& error) {
 std::vector<GetId> Gets::gets_of(const Edition& edition) const {
   std::vector<GetId> ids;
   for (auto next = by_edition_.lower_bound({edition, GetId::none});
-       next != by_edition_.end() && next->first == edition; ++next) {
-    ids.push_back(next->second);
+       next != by_edition_.end() && next->first.first == edition; ++next) {
+    ids.push_back(next->first.second);
   }
   return ids;
 }
 
 void Gets::handle_loss(Rank rank, const Error& error) {
-  for (auto next = gets_.begin(); next != gets_.end();) {
+  losses_[rank] = {started_, error};
+  begin_sweep();
+}
+
+void Gets::doom_all(const Error& error) {
+  closing_ = {started_, error};
+  begin_sweep();
+}
+
+void Gets::handle_end(const Error& error) {
+  has_ended_ = true;
+  doom_all(error);
+  if (next_to_sweep_) sweep(SIZE_MAX);
+}
+
+const Error* Gets::loss_of(const Get& get, const Part& part) const {
+  const auto loss = losses_.find(part.name.owner);
+  return loss != losses_.end() && get.order <= loss->second.last_order ? &loss->second.error
+                                                                       : nullptr;
+}
+
+bool Gets::is_doomed(const Get& get) const {
+  return get.order <= closing_.last_order || std::ranges::any_of(get.parts, [&](const Part& part) {
+           return loss_of(get, part) != nullptr;
+         });
+}
+
+void Gets::begin_sweep() {
+  if (!std::exchange(next_to_sweep_, GetId::none)) sweep(most_parts_in_a_step);
+}
+
+/// Fails the doomed gets, and leaves those beyond `most_parts` for a later turn.
+void Gets::sweep(std::size_t most_parts) {
+  auto next = gets_.lower_bound(*std::exchange(next_to_sweep_, std::nullopt));
+  for (std::size_t parts = 0; next != gets_.end() && parts < most_parts;) {
     Get& get = (next++)->second;
-    const auto part =
-        std::ranges::find_if(get.parts, [&](const Part& each) { return each.name.owner == rank; });
-    if (part != get.parts.end()) fail(get, part->name, error);
+    parts += get.parts.size();
+    if (!is_doomed(get)) continue;
+    const auto lost = std::ranges::find_if(
+        get.parts, [&](const Part& part) { return loss_of(get, part) != nullptr; });
+    lost != get.parts.end() ? fail(get, lost->name, *loss_of(get, *lost))
+                            : fail(get, get.parts.front().name, closing_.error);
   }
+  if (next == gets_.end()) return;
+  next_to_sweep_ = next->first;
+  host_.after({}, [this] {
+    if (next_to_sweep_) sweep(most_parts_in_a_step);
+  });
 }
 
 void Gets::cancel(GetId id) {
@@ -137,18 +199,11 @@ void Gets::cancel(GetId id) {
     fail(found->second, found->second.parts.front().name, {ErrorCode::cancelled});
 }
 
-void Gets::fail_all(const Error& error) {
-  while (!gets_.empty()) {
-    Get& get = gets_.begin()->second;
-    fail(get, get.parts.front().name, error);
-  }
-}
-
 void Gets::reset(Get& get) {
   leave_line(get);
   unpin(get);
   for (Part& part : get.parts) {
-    if (asks_.erase(ask_of(part)) > 0)
+    if (asks_.erase(ask_of(part)) > 0 && !has_ended_ && loss_of(get, part) == nullptr)
       peers_.tell(part.name.owner, Forget{part.ask, part.name.key});
     by_edition_.erase({part.edition, get.id});
     part.own = {};
@@ -165,6 +220,7 @@ bool Gets::has_lost_an_owner(const Get& get) const {
 }
 
 void Gets::succeed(Get& get) {
+  if (is_doomed(get)) return;
   if (has_lost_an_owner(get)) return;  // That owner's watch is about to fail the get.
   Completion result;
   std::vector<Pinned> blocks;
@@ -180,15 +236,18 @@ void Gets::succeed(Get& get) {
         *cache_.find(part.edition)->memory,
         host_.on_release([this, edition = part.edition] { cache_.unpin(edition); }));
   }
-  reset(get);
-  last_completed_at_ = host_.now();
-  gets_.extract(get.id).mapped().done(std::move(result), std::move(blocks));
+  complete(get, std::move(result), std::move(blocks));
 }
 
 void Gets::fail(Get& get, BlockName culprit, const Error& error) {
+  complete(get, failure_of_get(culprit, error), {});
+}
+
+void Gets::complete(Get& get, Completion result, std::vector<Pinned> blocks) {
   reset(get);
+  parts_ -= get.parts.size();
   last_completed_at_ = host_.now();
-  gets_.extract(get.id).mapped().done(failure_of_get(culprit, error), {});
+  gets_.extract(get.id).mapped().done(std::move(result), std::move(blocks));
 }
 
 }  // namespace landfall::store

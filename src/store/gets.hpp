@@ -36,7 +36,10 @@ class Gets {
   /// Any thread may call it, once the step that starts the get has been posted.
   void send_first_ask(Rank owner, const Ask& ask);
   void cancel(GetId id);
-  void fail_all(const Error& error);
+  /// They fail over several steps.
+  void doom_all(const Error& error);
+  /// The channel has ended, so there is no later step and no owner to tell.
+  void handle_end(const Error& error);
 
   void handle(Rank source, const Grant& grant, std::span<const std::byte> payload);
   void handle(Rank source, const AskAgain& again);
@@ -57,6 +60,11 @@ class Gets {
     std::uint64_t size = 0;
     Pinned own{};  ///< The block, if this rank is its owner.
     bool is_pinned = false;
+  };
+  /// Fails the gets that were started before it. They may wait some steps for their turn.
+  struct Doom {
+    std::uint64_t last_order = 0;
+    Error error;
   };
   struct Get {
     GetId id;
@@ -108,6 +116,11 @@ class Gets {
   void reset(Get& get);
   [[nodiscard]] bool has_lost_an_owner(const Get& get) const;
   void succeed(Get& get);
+  void complete(Get& get, Completion result, std::vector<Pinned> blocks);
+  [[nodiscard]] const Error* loss_of(const Get& get, const Part& part) const;
+  [[nodiscard]] bool is_doomed(const Get& get) const;
+  void begin_sweep();
+  void sweep(std::size_t most_parts);
   void fail(Get& get, BlockName culprit, const Error& error);
 
   Host& host_;
@@ -117,8 +130,13 @@ class Gets {
   std::map<GetId, Get> gets_;
   /// With the get and the index of its part.
   std::map<AskName, std::pair<GetId, std::size_t>> asks_;
-  /// The editions of the gets that have all their grants.
-  std::set<std::pair<Edition, GetId>> by_edition_;
+  /// The editions of the gets that have all their grants, with how many parts name each.
+  std::map<std::pair<Edition, GetId>, std::size_t> by_edition_;
+  std::map<Rank, Doom> losses_;
+  Doom closing_;
+  std::optional<GetId> next_to_sweep_;
+  std::size_t parts_ = 0;
+  bool has_ended_ = false;
   std::set<std::pair<std::int64_t, GetId>> line_;
   std::multiset<std::uint64_t> needs_;
   std::uint64_t started_ = 0;

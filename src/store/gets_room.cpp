@@ -24,6 +24,7 @@ Gets::Demand Gets::demand_of(const Get& get) {
 }
 
 void Gets::admit(Get& get, bool has_heard_owner) {
+  if (is_doomed(get)) return;
   leave_line(get);
   const Demand demand = demand_of(get);
   if (demand.total > cache_.capacity()) {

@@ -41,6 +41,7 @@ void Machine::handle_message(Rank source, std::span<const std::byte> message) {
 
 void Machine::handle_end(const Error& error) {
   end_ = error;
+  gets_.handle_end(error);
   close(error);
   uploads_.clear();
   downloads_.clear(error);
@@ -52,7 +53,7 @@ void Machine::open(const StoreOptions& options, std::shared_ptr<BlockPool> pool)
 }
 
 void Machine::close(const Error& error) {
-  gets_.fail_all(error);
+  gets_.doom_all(error);
   gets_.set_limits({.cache_bytes = 0}, nullptr);
   directory_.withdraw_all();
 }

@@ -50,6 +50,37 @@ TEST_P(StoreUnder, ALostOwnerFailsEveryGetInTime) {
   strike(job, 0);
 }
 
+TEST(HeavyStoreDepth, AllGetsUpToTheLimitFailInTimeAndNoOtherPeerIsLost) {
+  constexpr std::uint32_t limit = max_pending_operations / 2;
+  Scenario job({.ranks = 3});
+  job.start([&](Node& node) {
+    const Store store(node.channel(store_channel));
+    if (node.rank() == 0) job.linger("ready");
+    if (node.rank() == 2) {
+      while (job.count("failed") == 0) {
+        EXPECT_TRUE(Get(store, 1, key).holds(1));
+        std::this_thread::sleep_for(100ms);
+      }
+      return job.mark("done");
+    }
+    publish(store, key, pattern(1));
+    std::atomic<std::uint32_t> lost = 0;
+    const auto count = [&](const Completion& done, const Pinned&) {
+      lost += done.error.code == ErrorCode::peer_lost ? 1 : 0;
+    };
+    for (BlockKey each = 1; each < limit; ++each) store.get(0, each, count);
+    Get last(store, 0, 0);
+    EXPECT_THAT(Get(store, 0, limit).wait(), FailedWith(ErrorCode::no_room));
+    job.mark("ready");
+    EXPECT_TRUE(job.fails_in_time(last.wait()));
+    EXPECT_TRUE(eventually([&] { return lost == limit - 1; }));
+    job.mark("failed");
+    job.await("done");
+  });
+  job.await("ready", 2);
+  job.stop(0);
+}
+
 /// Rank 2 is struck once it has a chunk to relay, and the others must still get the block.
 void lose_a_relay_midway(std::chrono::milliseconds peer_timeout, auto strike) {
   constexpr Rank ranks = 6;

@@ -13,6 +13,17 @@ constexpr BlockKey key = 7;
 class GetOf : public testing::TestWithParam<std::size_t> {};
 INSTANTIATE_TEST_SUITE_P(Sizes, GetOf, testing::Values(0, 4 * kib, 8 * kib, 3 * mib + 5, 33 * mib));
 
+TEST(Gets, OfTooManyBlocksAreRefused) {
+  Stores stores(2);
+  const std::vector<BlockName> most(1U << 16, {0, key});
+  std::vector<BlockName> too_many = most;
+  too_many.push_back({0, key});
+  EXPECT_THAT(Get(stores[1], too_many).wait(), FailedWith(ErrorCode::too_large));
+  const Transfer block = publish(stores[0], key, pattern(16 * kib));
+  EXPECT_TRUE(Get(stores[1], most).holds(16 * kib, 0, most.size() - 1));
+  stores[0].withdraw(key);
+}
+
 TEST_P(GetOf, MayComeBeforeOrAfterThePublish) {
   Stores stores(3);
   Get early(stores[1], 0, key);
