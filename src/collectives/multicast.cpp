@@ -56,7 +56,8 @@ class Participant : public Operation {
 
   /// The operation does not end while any copy of this exists.
   std::shared_ptr<const void> lend() {
-    return service_->on_release([returned = from_relays([] {})]() mutable { returned({}); });
+    return service_->on_release([returned = from_relays([] {})]() mutable { returned({}); },
+                                nullptr);
   }
 
   /// It must happen even if all the others have left. On a closed node it runs inside the call.

@@ -232,9 +232,10 @@ void Gets::succeed(Get& get) {
       blocks.push_back(part.own);
       continue;
     }
-    blocks.emplace_back(
-        *cache_.find(part.edition)->memory,
-        host_.on_release([this, edition = part.edition] { cache_.unpin(edition); }));
+    // A small block's room is not worth a wake-up, unless a get waits for it.
+    blocks.emplace_back(*cache_.find(part.edition)->memory,
+                        host_.on_release([this, edition = part.edition] { cache_.unpin(edition); },
+                                         part.size <= max_inline_bytes ? &has_line_ : nullptr));
   }
   complete(get, std::move(result), std::move(blocks));
 }

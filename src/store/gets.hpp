@@ -138,6 +138,7 @@ class Gets {
   std::size_t parts_ = 0;
   bool has_ended_ = false;
   std::set<std::pair<std::int64_t, GetId>> line_;
+  std::atomic<bool> has_line_ = false;
   std::multiset<std::uint64_t> needs_;
   std::uint64_t started_ = 0;
   std::optional<Clock::time_point> last_completed_at_;

@@ -36,6 +36,7 @@ void Gets::admit(Get& get, bool has_heard_owner) {
   }
   if (!reserve(get, demand)) {
     line_.insert(place_of(get));
+    has_line_ = true;
     get.need = needs_.insert(demand.unpinned);
     return;
   }
@@ -107,6 +108,7 @@ void Gets::leave_line(Get& get) {
   if (!get.need) return;
   needs_.erase(*std::exchange(get.need, std::nullopt));
   line_.erase(place_of(get));
+  has_line_ = !line_.empty();
 }
 
 void Gets::review_line_later() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstdint>
 #include <memory>
@@ -55,7 +56,9 @@ class Host {
   /// For how long a get may wait in silence.
   [[nodiscard]] virtual Clock::duration warn_after() const = 0;
   /// Runs `step` once the last copy of the result has been destroyed, on whichever thread.
-  virtual std::shared_ptr<const void> on_release(Function<void()> step) = 0;
+  /// While `is_urgent` holds false, it may be left until just before the next step.
+  virtual std::shared_ptr<const void> on_release(Function<void()> step,
+                                                 const std::atomic<bool>* is_urgent) = 0;
 
  protected:
   ~Host() = default;

@@ -130,18 +130,24 @@ void Service::deliver(Function<void()> callback, bool reports_failure) {
   detail::push(channel_, *Job::from(std::move(callback)));
 }
 
-std::shared_ptr<const void> Service::on_release(Function<void()> step) {
+std::shared_ptr<const void> Service::on_release(Function<void()> step,
+                                                const std::atomic<bool>* is_urgent) {
   struct Token {
     ~Token() {
-      net::abort_on_exception(
-          [this] { service->post([step = std::move(step)](Machine&) mutable { step(); }); });
+      net::abort_on_exception([this] {
+        service->post([step = std::move(step)](Machine&) mutable { step(); }, is_urgent != nullptr);
+        // A step that sets it after this look is followed by another look at the posts.
+        if (is_urgent != nullptr && *is_urgent) service->post([](Machine&) {});
+      });
     }
     std::shared_ptr<Service> service;
     Function<void()> step;
+    const std::atomic<bool>* is_urgent = nullptr;
   };
   auto token = std::make_shared<Token>();
   token->service = shared_from_this();
   token->step = std::move(step);
+  token->is_urgent = is_urgent;
   return token;
 }
 

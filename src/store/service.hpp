@@ -31,7 +31,8 @@ class Service final : public std::enable_shared_from_this<Service>,
   void ask_and_post(BlockName block, Function<void(Machine&, std::uint64_t ask)> step);
   /// Hands `callback` to the ready queue.
   void deliver(Function<void()> callback, bool reports_failure);
-  std::shared_ptr<const void> on_release(Function<void()> step) override;
+  std::shared_ptr<const void> on_release(Function<void()> step,
+                                         const std::atomic<bool>* is_urgent) override;
   /// For versions and gets. It never repeats in this process.
   std::uint64_t next_number() { return ++last_number_; }
   [[nodiscard]] const Channel& channel() const { return channel_; }

@@ -81,7 +81,8 @@ void Store::publish(BlockKey key, ConstBuffer block, Callback released) const {
           if (!result.ok()) result.delivery = Delivery::not_delivered;
           service.deliver([result, released = std::move(released)]() mutable { released(result); },
                           !result.ok());
-        });
+        },
+        nullptr);
     if (is_accepted)
       machine.directory().publish(key, service.next_number(), {bytes, std::move(pin)});
   });

@@ -58,7 +58,8 @@ class SimulatedNetwork::Process final : public store::Host {
   }
   void warn(std::string /*text*/) override {}
   [[nodiscard]] Clock::duration warn_after() const override { return 1s; }
-  std::shared_ptr<const void> on_release(Function<void()> step) override {
+  std::shared_ptr<const void> on_release(Function<void()> step,
+                                         const std::atomic<bool>* /*is_urgent*/) override {
     return network_.on_release(std::move(step));
   }
 
