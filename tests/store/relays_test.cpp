@@ -44,7 +44,8 @@ TEST(Relays, ThatHaveDroppedTheBlockFailNoGet) {
 }
 
 TEST(Chunking, CoversEachByteOnceInEqualParts) {
-  for (const std::size_t size : {0 * kib, 1 * kib, 512 * kib - 1, 3 * mib + 5, 40 * mib + 1}) {
+  for (const std::size_t size :
+       {0 * kib, 1 * kib, 512 * kib - 1, 3 * mib + 5, 40 * mib + 1, 130 * mib + 7}) {
     const Bytes block(size);
     const std::byte* next = block.data();
     store::for_each_chunk(store::all_chunks(size), [&](unsigned index) {

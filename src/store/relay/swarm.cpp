@@ -8,10 +8,16 @@ namespace landfall::store {
 namespace {
 
 /// Chunks that one rank sends, or takes from relays, at a time. They cover the round trip to the
-/// owner that lies between the end of one transfer and the start of the next.
-constexpr unsigned window = 3;
+/// owner that lies between the end of one transfer and the start of the next. Any more would only
+/// share the link, and so delay each hop.
+unsigned window_for(std::size_t block_bytes) {
+  return block_bytes / chunk_count(block_bytes) >= large_chunk_bytes ? 2 : 3;
+}
 
 }  // namespace
+
+Swarm::Swarm(Rank owner, std::size_t block_bytes)
+    : owner_(owner), window_(window_for(block_bytes)), all_(all_chunks(block_bytes)) {}
 
 void Swarm::add(Rank rank, std::uint64_t host) {
   remove(rank);
@@ -79,7 +85,7 @@ std::vector<Swarm::Transfer> Swarm::plan(bool owner_has_other_work) {
     std::erase_if(changed, [this](Member* member) { return !plan_one_with(*member); });
 
   const bool may_repeat = !owner_has_other_work || transfers_ == 0;
-  while (owners_uploads_ < window && plan_one_from_owner(may_repeat)) ++owners_uploads_;
+  while (owners_uploads_ < window_ && plan_one_from_owner(may_repeat)) ++owners_uploads_;
   return std::exchange(planned_, {});
 }
 
@@ -94,7 +100,7 @@ bool Swarm::plan_one_with(Member& member) {
   std::optional<Choice> best;
   const auto consider = [&](Member& feeder, Member& receiver) {
     const unsigned downloads = receiver.incoming.size() - count_from_owner(receiver);
-    if (!feeder.feeds || feeder.uploads >= window || downloads >= window) return;
+    if (!feeder.feeds || feeder.uploads >= window_ || downloads >= window_) return;
     ChunkSet chunks = feeder.held & checksummed_ & wanted_by(receiver);
     const bool is_remote = feeder.host != receiver.host;
     if (chunks != 0 && is_remote) chunks &= ~supply_on_host_of(receiver);
@@ -126,7 +132,7 @@ bool Swarm::plan_one_from_owner(bool may_repeat) {
     const ChunkSet wanted = wanted_by(member);
     const bool repeats = (wanted & unsent) == 0;
     const unsigned load = repeats ? member.incoming.size() : count_from_owner(member);
-    if (wanted == 0 || load >= window || (repeats && !may_repeat)) continue;
+    if (wanted == 0 || load >= window_ || (repeats && !may_repeat)) continue;
     const ChunkSet chunks = wanted & (repeats ? checksummed_ & ~supply_on_host_of(member) : unsent);
     const std::tuple cost(repeats, load, -static_cast<int>(member.held.count()));
     if (chunks != 0 && (!best || cost < best->cost)) best = {cost, &member, chunks};

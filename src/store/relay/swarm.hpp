@@ -28,7 +28,7 @@ class Swarm {
     bool is_written_off = false;
   };
 
-  Swarm(Rank owner, std::size_t block_bytes) : owner_(owner), all_(all_chunks(block_bytes)) {}
+  Swarm(Rank owner, std::size_t block_bytes);
 
   /// The rank starts with nothing, even if it was a member before.
   void add(Rank rank, std::uint64_t host);
@@ -71,6 +71,7 @@ class Swarm {
   bool plan_one_from_owner(bool may_repeat);
 
   Rank owner_;
+  unsigned window_;
   ChunkSet all_;
   ChunkSet checksummed_ = 0;
   std::vector<Member> members_;

@@ -99,7 +99,7 @@ Runner::Runner(const Part& part, const Window& window, Messenger& messenger, Sch
   // with may still be on its way to others, and the owner would have to send it again.
   const StoreOptions options{
       .cache_bytes = UINT64_MAX,
-      .unpinned_bytes = window.memory_bytes / 4,
+      .unpinned_bytes = window.memory_bytes / 2,
       .warm_bytes = resumption_.warms_memory ? relayed_bytes_to_warm(part, window) : 0};
   relays_.emplace(messenger, Store(*channel, options));
   pins_.resize(part.blocks.size());
