@@ -57,7 +57,10 @@ class Record:
 
     def fault(self, row: Row) -> str:
         """Why the row's runs cannot be trusted, if one failed or their answers differ."""
-        timed = [run for side in self.sides(row) for run in side]
+        *earlier, last = self.sides(row) or [[]]
+        # An earlier version may be older than the row's case.
+        timed = [r for side in earlier for r in side if "has no case" not in str(r.get("error"))]
+        timed += last
         peers = [run for runs in self.peers.get(row.name, {}).values() for run in runs]
         runs = timed + self.floor_runs(row) + peers
         if errors := [run["error"] for run in runs if "error" in run]:

@@ -43,6 +43,17 @@ class VerdictTest(unittest.TestCase):
         record.add_peer("wrong", row, {"seconds": 1, "digest": "02"})
         self.assertEqual(record.fault(row), "the digests differ")
 
+    def test_only_an_earlier_version_may_lack_a_case(self) -> None:
+        (row,) = rows.load("popular-tiles")
+        lacking = {"error": "landfall: graph has no case 'popular-tiles-8x4'"}
+        record = verdicts.Record()
+        record.add("old", row, dict(lacking))
+        record.add("new", row, {"seconds": 1.5})
+        self.assertEqual(record.fault(row), "")
+        self.assertIn("1.50", verdicts.report(record, [row]))
+        record.add("new", row, dict(lacking))
+        self.assertIn("has no case", record.fault(row))
+
 
 class CommandTest(unittest.TestCase):
     """Runs the command on versions whose `landfall` only prints given figures."""
