@@ -144,9 +144,11 @@ Callback begin_work(const Channel& channel, Callback callback) {
   };
 }
 
-void push(const Channel& channel, Job& job) {
+void push(const Channel& channel, Job& job) { push(channel, Batch(&job)); }
+
+void push(const Channel& channel, Batch jobs) {
   const std::shared_ptr<ReadyQueue> queue = Inside::core_of(channel)->queue;
-  queue->push(Batch(&job));
+  queue->push(std::move(jobs));
 }
 
 void run_inner(const Channel& channel, Function<void()> work, bool can_wait) {

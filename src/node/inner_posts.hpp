@@ -55,6 +55,7 @@ void abandon(const Channel& channel, OperationId receive);
 Callback begin_work(const Channel& channel, Callback callback);
 /// Hands a job to the node's workers, even if the program's queue object has been destroyed.
 void push(const Channel& channel, Job& job);
+void push(const Channel& channel, Batch jobs);
 /// Runs `work` on the control thread, in order with this thread's posts. Once the node is closed,
 /// it runs inside the call. Work that `can_wait` is left until something else wakes that thread.
 void run_inner(const Channel& channel, Function<void()> work, bool can_wait = false);

@@ -9,7 +9,7 @@ namespace {
 
 /// These keep each step short, and let all gets fail in time.
 constexpr std::size_t most_blocks_in_a_get = 1U << 16;
-constexpr std::size_t most_pending_blocks = max_pending_operations / 2;
+constexpr std::size_t most_pending_blocks = max_pending_operations / 4;
 constexpr std::size_t most_parts_in_a_step = 1000;
 
 }  // namespace
@@ -145,6 +145,7 @@ std::vector<GetId> Gets::gets_of(const Edition& edition) const {
 
 void Gets::handle_loss(Rank rank, const Error& error) {
   losses_[rank] = {started_, error};
+  asks_.erase(asks_.lower_bound({rank, 0, 0}), asks_.lower_bound({rank + 1, 0, 0}));
   begin_sweep();
 }
 
@@ -154,7 +155,7 @@ void Gets::doom_all(const Error& error) {
 }
 
 void Gets::handle_end(const Error& error) {
-  has_ended_ = true;
+  asks_.clear();
   doom_all(error);
   if (next_to_sweep_) sweep(SIZE_MAX);
 }
@@ -203,7 +204,7 @@ void Gets::reset(Get& get) {
   leave_line(get);
   unpin(get);
   for (Part& part : get.parts) {
-    if (asks_.erase(ask_of(part)) > 0 && !has_ended_ && loss_of(get, part) == nullptr)
+    if (asks_.erase(ask_of(part)) > 0)
       peers_.tell(part.name.owner, Forget{part.ask, part.name.key});
     by_edition_.erase({part.edition, get.id});
     part.own = {};

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
+#include <atomic>
 #include <map>
 #include <optional>
 #include <set>
@@ -129,14 +132,13 @@ class Gets {
   Downloads& downloads_;
   std::map<GetId, Get> gets_;
   /// With the get and the index of its part.
-  std::map<AskName, std::pair<GetId, std::size_t>> asks_;
+  absl::btree_map<AskName, std::pair<GetId, std::size_t>> asks_;
   /// The editions of the gets that have all their grants, with how many parts name each.
   std::map<std::pair<Edition, GetId>, std::size_t> by_edition_;
   std::map<Rank, Doom> losses_;
   Doom closing_;
   std::optional<GetId> next_to_sweep_;
   std::size_t parts_ = 0;
-  bool has_ended_ = false;
   std::set<std::pair<std::int64_t, GetId>> line_;
   std::atomic<bool> has_line_ = false;
   std::multiset<std::uint64_t> needs_;

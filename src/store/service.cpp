@@ -127,7 +127,8 @@ void Service::deliver(Function<void()> callback, bool reports_failure) {
   if (reports_failure) {
     callback = [inner = std::move(callback)]() mutable { detail::with_one_exit([&] { inner(); }); };
   }
-  detail::push(channel_, *Job::from(std::move(callback)));
+  if (callbacks_.empty()) defer([this] { detail::push(channel_, std::move(callbacks_)); });
+  callbacks_.push(Job::from(std::move(callback)));
 }
 
 std::shared_ptr<const void> Service::on_release(Function<void()> step,
@@ -203,12 +204,13 @@ void Service::warn(std::string text) { detail::log_warning(channel_, std::move(t
 Clock::duration Service::warn_after() const { return detail::warn_after_of(channel_); }
 
 void Service::after(Clock::duration delay, Function<void()> step) {
-  side_thread_->run_at(Clock::now() + delay,
-                       [weak = weak_from_this(), step = std::move(step)]() mutable {
-                         const auto self = weak.lock();
-                         if (!self || self->has_ended_) return;
-                         self->post([step = std::move(step)](Machine&) mutable { step(); });
-                       });
+  auto post_step = [weak = weak_from_this(), step = std::move(step)]() mutable {
+    const auto self = weak.lock();
+    if (!self || self->has_ended_) return;
+    self->post([step = std::move(step)](Machine&) mutable { step(); });
+  };
+  if (delay == Clock::duration::zero()) return post_step();
+  side_thread_->run_at(Clock::now() + delay, std::move(post_step));
 }
 
 }  // namespace landfall::store

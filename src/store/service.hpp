@@ -29,13 +29,14 @@ class Service final : public std::enable_shared_from_this<Service>,
   /// Posts a step that starts a get of one block of another rank, and gives it the id of an `Ask`
   /// that this thread sends. So the control thread sleeps until the answer comes.
   void ask_and_post(BlockName block, Function<void(Machine&, std::uint64_t ask)> step);
-  /// Hands `callback` to the ready queue.
-  void deliver(Function<void()> callback, bool reports_failure);
   std::shared_ptr<const void> on_release(Function<void()> step,
                                          const std::atomic<bool>* is_urgent) override;
   /// For versions and gets. It never repeats in this process.
   std::uint64_t next_number() { return ++last_number_; }
   [[nodiscard]] const Channel& channel() const { return channel_; }
+
+  /// For a step. Hands `callback` to the ready queue, together with the step's others.
+  void deliver(Function<void()> callback, bool reports_failure);
 
   std::atomic<bool> has_store = false;
 
@@ -69,6 +70,7 @@ class Service final : public std::enable_shared_from_this<Service>,
   std::shared_ptr<SideThread> side_thread_;
   /// Keeps a step from starting inside another, as a post on a closed node would make it.
   std::shared_ptr<ReadyQueue> steps_;
+  Batch callbacks_;
   std::atomic<std::uint64_t> last_number_ = 0;
   std::atomic<std::uint32_t> checksums_due_ = 0;
   std::atomic<bool> has_ended_ = false;

@@ -51,7 +51,7 @@ TEST_P(StoreUnder, ALostOwnerFailsEveryGetInTime) {
 }
 
 TEST(HeavyStoreDepth, AllGetsUpToTheLimitFailInTimeAndNoOtherPeerIsLost) {
-  constexpr std::uint32_t limit = max_pending_operations / 2;
+  constexpr std::uint32_t limit = max_pending_operations / 4;
   Scenario job({.ranks = 3});
   job.start([&](Node& node) {
     const Store store(node.channel(store_channel));
