@@ -136,15 +136,18 @@ void Engine::handle_stripe(const wire::Member& member, const Route& route) {
 
 void Engine::handle_findings(const FailureDetector::Findings& findings) {
   revocations().relay().review_isolation();
+  std::vector<std::pair<Rank, bool>> changes;
   for (const Rank rank : findings.suspicion_changed) {
     Peer& peer = peers_[rank];
     peer.suspected_since = peer.is_suspected() ? never : now() - config_.suspect_after();
     connector_.set_suspected(rank, peer.is_suspected());
-    tell_bulk([rank, is = peer.is_suspected()](Bulk& bulk) { bulk.set_suspected(rank, is); });
+    messaging_.handle_suspicion(peer);
+    changes.emplace_back(rank, peer.is_suspected());
     if (peer.link) links_.mark_dirty(peer);
   }
-  // A proof that is new but old ends a suspicion and begins the next at once.
-  for (const Rank rank : findings.suspicion_changed) messaging_.handle_suspicion(peers_[rank]);
+  tell_bulk([changes = std::move(changes)](Bulk& bulk) {
+    for (const auto& [rank, is_suspected] : changes) bulk.set_suspected(rank, is_suspected);
+  });
   for (const auto& [rank, epoch, why] : findings.losses) {
     if (watchlist_.is_current(rank, epoch)) sessions_.lose(peers_[rank], why);
   }

@@ -115,14 +115,18 @@ TEST_F(FailureDetectorTest, ReportsEachChangeOfSuspicionOnce) {
   EXPECT_FALSE(detector.is_suspected(peer));
 }
 
-TEST_F(FailureDetectorTest, BeginsASuspicionAnewWithEachProofThatComesLate) {
+TEST_F(FailureDetectorTest, ReportsNoSuspicionWhileProofsComeLate) {
   run_for(5s);
+  detector.note_running(peer, now() - 4s);
+  EXPECT_THAT(detector.poll().suspicion_changed, ElementsAre(peer));
+  clock.advance(now() + 1s);
   detector.note_running(peer, now() - 3s);
-  EXPECT_THAT(detector.poll().suspicion_changed, ElementsAre(peer, peer));
+  EXPECT_THAT(detector.poll().suspicion_changed, IsEmpty());
   EXPECT_TRUE(detector.is_suspected(peer));
   EXPECT_FALSE(detector.is_unheard(peer));
-  run_for(2s);
+  for (int second = 0; second < 2; ++second) clock.advance(now() + 1s);
   EXPECT_TRUE(detector.is_unheard(peer));
+  EXPECT_THAT(detector.poll().suspicion_changed, ElementsAre(peer));
 }
 
 TEST_F(FailureDetectorTest, TakesFourCertainRefusalsAfterABrokenConnectionForACrash) {

@@ -45,6 +45,7 @@ Token Handshakes::dial(Way way, wire::Letter letter, const wire::Nonce& nonce, T
   }
   Pending& added =
       add(std::move(way.opened.socket), {config_.secret, nonce, std::move(letter)}, true, first);
+  added.may_overtake = way.may_overtake;
   if (way.passage) {
     // With the same nonce, the relay's answer would be signed as the peer's has to be.
     wire::Nonce other = nonce;
@@ -127,7 +128,7 @@ void Handshakes::note_step(Pending& pending) {
   if (std::exchange(pending.is_connected, true)) note_delay(clock_.awake() - pending.began.awake);
   // The challenge can come before the knock has gone, so both steps may show at once.
   if (pending.handshake.stage() != Stage::challenge)
-    pending.is_waiting = pending.first != 0 || pending.handshake.sent().greeting.is_retry != 0;
+    pending.is_waiting = pending.first != 0 || pending.may_overtake;
   pending.began = clock_.now();
 }
 
@@ -138,8 +139,8 @@ void Handshakes::note_delay(Duration delay) {
 }
 
 bool Handshakes::must_wait(const Pending& pending) const {
-  return pending.is_waiting &&
-         clock_.awake() - pending.began.awake + config_.pace() < 4 * slowness_;
+  const Duration wait = std::min(4 * slowness_, patience_with_callers / 2);
+  return pending.is_waiting && clock_.awake() - pending.began.awake + config_.pace() < wait;
 }
 
 bool Handshakes::may_add_load() {
@@ -350,7 +351,8 @@ Handshakes::Attempt Handshakes::attempt_of(const Pending& pending) const {
           stage,
           pending.was_dialled,
           pending.is_connected,
-          clock_.awake() - pending.began.awake};
+          clock_.awake() - pending.began.awake,
+          pending.connection.token()};
 }
 
 std::size_t Handshakes::count(Choice choice) const {
@@ -404,14 +406,11 @@ void Handshakes::cancel(Token token) {
 /// The other end would take a bare hang-up for a fault.
 void Handshakes::say_goodbye(Pending& pending) {
   Connection& connection = pending.connection;
-  if (pending.handshake.stage() == Stage::greeting && !connection.holds_output() &&
-      !pending.is_waiting) {
-    if (!pending.was_dialled) {
-      turn_away(connection.socket());
-    } else if (pending.handshake.sent().greeting.purpose != wire::Purpose::bulk) {
-      connection.hang_up();
-    }
-  }
+  const Stage stage = pending.handshake.stage();
+  if (stage > Stage::greeting || connection.holds_output() || pending.is_waiting) return;
+  if (!pending.was_dialled) return turn_away(connection.socket());
+  if (stage == Stage::greeting && pending.handshake.sent().greeting.purpose != wire::Purpose::bulk)
+    connection.hang_up();
 }
 
 void Handshakes::fail(Pending& pending, Kind kind, std::string why) {

@@ -84,6 +84,7 @@ class Handshakes {
     bool was_dialled;
     bool is_connected;
     Duration age;  ///< Since it last got further.
+    Token token;
   };
   using Choice = absl::FunctionRef<bool(const Attempt&)>;
 
@@ -92,6 +93,8 @@ class Handshakes {
     Opened opened;
     /// If it leads to a relay: the greeting that asks to be put through, which comes first.
     std::optional<wire::Greeting> passage{};
+    /// An older connection has stalled, and will count as overtaken if this one gets through first.
+    bool may_overtake = false;
   };
 
   /// Its sockets get the tokens after `last_token`.
@@ -126,6 +129,7 @@ class Handshakes {
 
   /// Whether to try a second connection now. The slower hosts are, the rarer that gets.
   bool may_add_load();
+  [[nodiscard]] Duration slowness() const { return slowness_; }
 
   /// Frees the socket of a dial that should have connected by now. False if there is none.
   bool time_out_early();
@@ -159,6 +163,7 @@ class Handshakes {
     Time asked_at{};     ///< When its silence was last asked about or reported.
     Time rival_began{};  ///< The last that was replaced before it had connected.
     bool is_connected = false;
+    bool may_overtake = false;
     bool is_waiting = false;  ///< With its challenge, to see whether it has overtaken.
     /// The handshake with a relay. The dial counts as connected only once that is over.
     std::unique_ptr<wire::Handshake> passage{};

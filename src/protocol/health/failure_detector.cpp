@@ -107,7 +107,7 @@ FailureDetector::Findings FailureDetector::poll() {
     Peer& peer = peers_[rank];
     if (std::exchange(peer.was_heard, false) && std::exchange(peer.was_suspected, false))
       findings.suspicion_changed.push_back(rank);
-    if (is_suspected(rank) && !std::exchange(peer.was_suspected, true))
+    if (is_unheard(rank) && !std::exchange(peer.was_suspected, true))
       findings.suspicion_changed.push_back(rank);
     const Time oldest = std::max(peer.surely_running_at, peer.awaited_since);
     if (is_awaited(rank) && clock_.awake() - grace - oldest >= config_.lose_after()) {

@@ -28,8 +28,8 @@ class FailureDetector {
 
   struct Findings {
     std::vector<Loss> losses;
-    /// Any newer proof ends a suspicion. If that proof is old too, as among busy hosts, another
-    /// begins and the rank is listed twice. So a long suspicion is a long silence.
+    /// The ranks that have become unheard, or have been heard again. Those whose proofs are merely
+    /// late are left out: among busy hosts that is all of them at each tick, which would add load.
     std::vector<Rank> suspicion_changed;
   };
 

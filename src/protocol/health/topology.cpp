@@ -63,7 +63,12 @@ void Topology::handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint6
   std::vector<Rank> awaited;
   for (Rank distance = 1; distance < roster_.size(); ++distance) {
     const Rank rank = ahead(distance);
-    if (detector_.is_awaited(rank) && detector_.is_worth_asking(rank)) awaited.push_back(rank);
+    // Calls would only add to the load that makes its proofs late, so they wait as long as they
+    // can.
+    const bool is_only_late = detector_.is_suspected(rank) && !detector_.is_unheard(rank) &&
+                              detector_.silence_of(rank) < 25 * config_.tick();
+    if (detector_.is_awaited(rank) && detector_.is_worth_asking(rank) && !is_only_late)
+      awaited.push_back(rank);
   }
   plan_longest_undialled(std::move(awaited), 1);
   plan_search();

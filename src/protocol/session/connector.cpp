@@ -232,6 +232,7 @@ void Connector::start(Rank rank, Purpose purpose, SocketBudget::Ticket ticket,
     return handle_dial_failed({.target_rank = rank, .purpose = purpose},
                               {DialFailure::Kind::withdrawn, {}, Fault::at(clock_.awake())});
   }
+  if (is_retry != 0) prepared->may_overtake = true;
   if (purpose == Purpose::bulk && contact.bulk_dial_failed && is_retry == 0) is_retry = 1;
   if (is_retry != 0) prepared->greeting.is_retry = is_retry;
   if (prepared->greeting.is_retry != 0) note_trouble(rank);
@@ -243,7 +244,9 @@ void Connector::dial_rival(const wire::Greeting& mine, Token first, bool /*is_co
   if (!prepared || contacts_[mine.target_rank].is_suspected) return;
   note_trouble(mine.target_rank);
   if (SocketBudget::Ticket ticket = sockets_.take(config_.sockets.data_for_callers()))
-    call({prepared->endpoint, mine}, std::move(ticket), first);
+    call({prepared->endpoint, mine,
+          prepared->may_overtake || (mine.purpose == Purpose::bulk && mine.is_retry != 0)},
+         std::move(ticket), first);
 }
 
 void Connector::ask_about_call(const wire::Greeting& mine, Token rival) {
@@ -265,6 +268,7 @@ void Connector::call(const Call& call, SocketBudget::Ticket ticket, Token first)
   link.is_relayed = route.kind == Route::Kind::detour;
   Handshakes::Way way = open(route, call.endpoint, call.greeting,
                              [this](const wire::Endpoint& at) { return host_.dial(at); });
+  way.may_overtake = call.may_overtake;
   if (way.opened.socket) {
     way.opened.socket->ticket = std::move(ticket);
     way.opened.socket->link = std::move(link);

@@ -22,6 +22,7 @@ class Connector final : Handshakes::Owner {
   struct Call {
     wire::Endpoint endpoint;
     wire::Greeting greeting;
+    bool may_overtake = false;  ///< See `Handshakes::Way`.
   };
 
   class Client {

@@ -53,7 +53,8 @@ std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose
                           .job_size = context_.size(),
                           .purpose = purpose,
                           .is_retry = std::uint8_t{is_retry || (purpose == Purpose::control &&
-                                                                peer.stall.has_faults())}}};
+                                                                peer.stall.has_faults())}},
+                         is_retry};
 }
 
 wire::Letter Sessions::answer(const wire::Greeting& greeting) {
