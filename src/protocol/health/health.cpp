@@ -152,8 +152,8 @@ void Health::set_awaited(std::span<const Interest> changes, Time since) {
 
 void Health::note_sign(const Sign& sign) {
   if (!roster_.is_current(sign.rank, sign.life)) return;
+  router_.note_traffic(sign.rank);
   if (sign.kind == Sign::Kind::progress) {
-    router_.note_traffic(sign.rank);
     // A stopped process's kernel still sends what was queued.
     if (!handshakes_.is_ignored_by(sign.rank)) detector_.note_progress(sign.rank, sign.at);
     return;

@@ -27,15 +27,8 @@ void Pathfinder::note_trouble(Rank peer) {
     return;
   }
   // It may stem from the connections that the last search has already dealt with.
-  const Duration calm = now - path.settled_at;
-  if (calm < 3 * config_.pace()) return;
-  // Trouble that outlasts a passed trial may be of large packets only. Padding would clog a slow
-  // link, and is of no use without a third rank.
+  if (now - path.settled_at < 3 * config_.pace()) return;
   if (path.route.is_direct()) path.is_padded = false;
-  if (calm < ticks_of_trouble * config_.pace() && path.trial_took < config_.pace() &&
-      roster_.size() > 2) {
-    path.is_padded = true;
-  }
   path.search = {.began = now, .troubled_at = now};
   schedule(path, {});
 }
@@ -55,6 +48,16 @@ void Pathfinder::note_traffic(Rank peer) {
 void Pathfinder::note_passed(const Trial& trial, Duration took) {
   Path& path = paths_[trial.peer];
   if (path.is_padded && !trial.is_padded) return;
+  // The trouble may be of large packets only. Padding would clog a slow link, and is of no use
+  // without a third rank.
+  if (path.search && !path.is_padded && trial.route == path.route && took < config_.pace() &&
+      roster_.size() > 2) {
+    driver_.end_trials(trial.peer, false);
+    path.is_padded = true;
+    path.trial_took = took;
+    path.search = {.began = path.search->began, .troubled_at = clock_.awake()};
+    return schedule(path, {});
+  }
   if (trial.route.is_direct() || !path.route.is_direct()) {
     path.trial_took = took;
     return settle(trial.peer, path, trial.route);
@@ -77,7 +80,7 @@ void Pathfinder::note_passed(const Trial& trial, Duration took) {
 
 void Pathfinder::note_declined(Rank peer) {
   Path& path = paths_[peer];
-  if (path.route.is_direct()) settle(peer, path, {});
+  if (path.route.is_direct() && !path.is_padded) settle(peer, path, {});
 }
 
 void Pathfinder::note_departure(Rank rank) {
@@ -134,6 +137,8 @@ void Pathfinder::try_other_routes(Rank peer, Path& path) {
   // No route leads to a process that has stopped, and the whole job may be waiting for it.
   const bool has_run_since = detector_.silence_of(peer) < clock_.awake() - search.began;
   if (detector_.is_suspected(peer) || (search.rounds > 1 && !has_run_since)) return;
+  // Among busy hosts every dial is slow, and each search would make that worse.
+  if (driver_.may_be_busy(peer)) return;
   if (search.rounds++ % 2 == 1 && search.untried.empty()) {
     search.untried = routes_to(peer);
     path.tried_relays.clear();

@@ -30,6 +30,8 @@ class Pathfinder {
    public:
     /// False if there is no socket for it. Only a trial that gets through is heard of again.
     virtual bool start_trial(const Trial& trial) = 0;
+    /// Whether the peer's host has taken a direct trial, and may only be slow to answer it.
+    [[nodiscard]] virtual bool may_be_busy(Rank peer) const = 0;
     /// Those that are not direct, or all. Those for stripes go on.
     virtual void end_trials(Rank peer, bool keeps_direct) = 0;
     /// It `is_news` unless this link was reported as dead not long ago.
@@ -55,7 +57,8 @@ class Pathfinder {
   void note_peers_search(Rank peer, std::optional<Rank> relay, bool is_padded);
   void note_traffic(Rank peer);
   void note_passed(const Trial& trial, Duration took);
-  /// The peer's address has answered a trial with "not now". No other route would do better.
+  /// The peer's address has answered a trial with "not now". Unless the trouble is of large
+  /// packets, no other route would do better.
   void note_declined(Rank peer);
   /// Moves the traffic that goes through the rank elsewhere.
   void note_departure(Rank rank);

@@ -89,11 +89,14 @@ std::size_t Router::sockets() const {
 /// For one more socket, with so many left over. A call that has waited for long gives way.
 bool Router::make_room(std::size_t sockets_to_spare) {
   if (host_.is_out_of_descriptors()) return false;
-  // One that has connected may only be waiting for a busy peer, which would then seem unreachable.
   const auto has_waited = [this](const Handshakes::Attempt& attempt) {
     if (attempt.was_dialled && attempt.purpose == Purpose::relay) return false;
-    const bool is_unconnected = attempt.was_dialled && !attempt.is_connected;
-    return attempt.age > (is_unconnected ? 3 * config_.pace() : config_.redial_after());
+    // A direct trial that has connected may only be waiting for a busy peer, which would then seem
+    // unreachable. A caller that is turned away draws no such conclusion.
+    const Duration patience =
+        (attempt.was_dialled ? 3 : 1) * config_.pace() + 4 * handshakes_.slowness();
+    return attempt.age > config_.redial_after() ||
+           (attempt.age > patience && !is_connected_direct_trial(attempt));
   };
   while (sockets() + sockets_to_spare >= config_.sockets.routes) {
     if (!handshakes_.evict(has_waited)) return false;
@@ -126,6 +129,18 @@ bool Router::start_trial(const Pathfinder::Trial& trial) {
   trials_.emplace(token, OwnTrial{trial, clock_.awake()});
   if (trial.route.kind == Route::Kind::call_back) listener_.ask_for_call(trial.peer, token);
   return true;
+}
+
+bool Router::may_be_busy(Rank peer) const {
+  return handshakes_.count([&](const Handshakes::Attempt& attempt) {
+    return attempt.rank == peer && is_connected_direct_trial(attempt) &&
+           attempt.age < 4 * handshakes_.slowness();
+  }) > 0;
+}
+
+bool Router::is_connected_direct_trial(const Handshakes::Attempt& attempt) const {
+  const auto own = trials_.find(attempt.token);
+  return attempt.is_connected && own != trials_.end() && own->second.trial.route.is_direct();
 }
 
 void Router::end_trials(Rank peer, bool keeps_direct) {
@@ -206,8 +221,9 @@ Verdict Router::judge_request_to_relay(const wire::Greeting& greeting) const {
   const bool is_for_trial = greeting.is_retry != 0;
   if (is_for_trial && roster_.has_left(config_.rank)) return Verdict::left;
   const std::size_t needed = is_for_trial ? sockets_for_a_pair : 2;
+  // The Engine gives back its own connections as relayed ones take their place.
   const bool has_room = relayed_sockets() + needed <= config_.max_relayed_sockets &&
-                        data_sockets_.used() + needed <= config_.sockets.data_for_callers();
+                        data_sockets_.used() + 2 <= config_.sockets.data_for_callers();
   return has_room ? Verdict::accepted : Verdict::busy;
 }
 

@@ -74,6 +74,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
 
   // Pathfinder::Driver.
   bool start_trial(const Pathfinder::Trial& trial) override;
+  [[nodiscard]] bool may_be_busy(Rank peer) const override;
   void end_trials(Rank peer, bool keeps_direct) override;
   void change_route(Rank peer, const Route& route, bool is_news) override;
 
@@ -92,6 +93,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   void handle_trial(Greeted greeted);
   void handle_call_back(Greeted greeted);
   void finish_trial(std::map<Token, OwnTrial>::iterator own);
+  [[nodiscard]] bool is_connected_direct_trial(const Handshakes::Attempt& attempt) const;
   [[nodiscard]] std::size_t sockets() const;
   [[nodiscard]] std::size_t relayed_sockets() const {
     return relay_.sockets() + 2 * chained_callers_.size();

@@ -313,6 +313,25 @@ TEST(Routes, OneRelayCarriesThirtySixBusyPairs) {
   }
 }
 
+/// The link between two hosts of three ranks dies, while all ranks are short of sockets.
+TEST(Routes, RanksWithFewSocketsRelayBesideTheirOwnTraffic) {
+  constexpr Rank size = 18;
+  Script script({.size = size, .config = {.eager_bytes = 500, .max_sockets = 64}});
+  std::vector<Transfer> transfers;
+  for (int round = 0; round < 30; ++round) {
+    for (const Rank from : ranks(0, size)) {
+      for (const Rank to : ranks(0, size)) {
+        if (round == 2 && from < 3 && to / 3 == 1) script.cut_both_ways(from, to, outage);
+        transfers.push_back(script.transfer(from, to, (round + from + to) % 4 == 0 ? 2000 : 8));
+      }
+    }
+    script.run_for(500ms);
+  }
+  script.run_for(outage);
+  EXPECT_THAT(script.losses(), IsEmpty());
+  EXPECT_TRUE(std::ranges::all_of(transfers, [](auto& each) { return each.send.succeeded(); }));
+}
+
 TEST(Routes, AJobWithADeadLinkClosesInUnderThreeSeconds) {
   for (const bool was_noticed : {false, true}) {
     Script script({.size = 3});
