@@ -305,6 +305,15 @@ def a_rank_forks() -> str:
     return job.end(f"slowest error {slowest:.2f} s")
 
 
+def expect_gone_round(one: Rank, other: Rank, fault: float) -> None:
+    """Unless an earlier fault had stopped it, each stream goes on, and nothing of it fails."""
+    for rank, peer in (one, other), (other, one):
+        sends = [op for op in rank.operations() if (op.kind, op.peer) == (SEND, peer.rank)]
+        if any(send.succeeded and fault - 0.3 < send.done_at < fault for send in sends):
+            since = [send for send in sends if send.completions and send.done_at > fault + 3]
+            expect(since and all(send.succeeded for send in since), "a dead link stopped a stream")
+
+
 @scenario()
 def soak(seed: int = 1, seconds: float = 90) -> str:
     """Random kills, pauses, cuts and resets, with lagging receivers and a small budget."""
@@ -346,6 +355,8 @@ def soak(seed: int = 1, seconds: float = 90) -> str:
             sleep(length)
             if length > 10 and kind != "link":
                 slowest = max(slowest, slowest_error(hit, [victim], fault))
+            if length > 10 and kind == "link":
+                expect_gone_round(job[victim], job[peer], fault)
             job[victim].resume()
             router.heal()
             sleep(0.5)

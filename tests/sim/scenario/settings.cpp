@@ -54,6 +54,13 @@ Settings choose_settings(World& world) {
     physics.bytes_per_second = 2500;
     physics.socket_bytes = 1000;
   }
+  // The default, with blocks on either side of it where sockets can hold them. No draw either.
+  if (config.eager_bytes == 128 << 10 && config.max_sockets == 768) {
+    config.eager_bytes = protocol::Config{}.eager_bytes;
+    if (physics.socket_bytes == 1 << 20 && settings.largest_message_bytes >= 4000)
+      settings.largest_message_bytes =
+          std::max(settings.largest_message_bytes, 2 * std::uint64_t{config.eager_bytes});
+  }
   trace_settings(world, settings);
   return settings;
 }

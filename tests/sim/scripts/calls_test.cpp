@@ -11,7 +11,8 @@ namespace {
 using Kind = Harm::Kind;
 
 /// Every way to stop a call, at each step of its handshake and at either end.
-void for_each_harm(Duration duration, absl::FunctionRef<void(Script&, const Transfer&)> check) {
+void for_each_harm(Duration duration, const protocol::Config& config,
+                   absl::FunctionRef<void(Script&, const Transfer&)> check) {
   for (int kind = 0; kind < static_cast<int>(Kind::none); ++kind) {
     if (static_cast<Kind>(kind) == Kind::delay) continue;
     for (const std::size_t spared_bytes : {0, 1, 40}) {
@@ -20,7 +21,7 @@ void for_each_harm(Duration duration, absl::FunctionRef<void(Script&, const Tran
           const Harm harm{static_cast<Kind>(kind), spared_bytes, never, {}, is_of_callee};
           SCOPED_TRACE(
               fmt::format("{}, at the callee: {}, {} B", harm.describe(), is_of_callee, bytes));
-          Script script({.size = 3, .config = no_relays});
+          Script script({.size = 3, .config = config});
           script.harm_calls(0, 1, harm, duration);
           script.harm_calls(1, 0, harm, duration);
           check(script, script.transfer(0, 1, bytes));
@@ -31,18 +32,23 @@ void for_each_harm(Duration duration, absl::FunctionRef<void(Script&, const Tran
 }
 
 TEST(Calls, ThatFailForGoodLeaveNeitherEndWaiting) {
-  for_each_harm(outage, [](Script& script, const Transfer& transfer) {
+  for_each_harm(outage, no_relays, [](Script& script, const Transfer& transfer) {
     script.run_for(error_deadline);
     EXPECT_THAT(transfer.send, LostItsPeer());
     EXPECT_THAT(transfer.receive, LostItsPeer());
   });
 }
 
+void expect_arrival(Script& script, const Transfer& transfer) {
+  script.run_for(outage);
+  EXPECT_THAT(transfer, Arrived());
+}
+
+TEST(Calls, ThatFailForGoodAreGoneRound) { for_each_harm(outage, {}, expect_arrival); }
+
 TEST(Calls, ThatFailForAHiccupLoseNobody) {
-  for_each_harm(hiccup, [](Script& script, const Transfer& transfer) {
-    script.run_for(outage);
-    EXPECT_THAT(transfer, Arrived());
-  });
+  for_each_harm(hiccup, no_relays, expect_arrival);
+  for_each_harm(hiccup, {}, expect_arrival);
 }
 
 /// Small frames cross on each new connection, and the refused sender is asked for its record anew.

@@ -212,9 +212,9 @@ TEST(Cuts, AStarvedRankLosesOnlyTheDeadAndInTime) {
 
 /// At first the receiver's confirmation is still unacknowledged.
 TEST(Cuts, JustAfterTheLastMessageLoseNobody) {
-  for (const Rank size : {2, 3}) {
+  for (const Job& job : {Job{}, Job{.size = 3, .config = no_relays}, Job{.size = 3}}) {
     sweep(0ms, 400ms, 100ms, [&](Duration delay) {
-      Script script({.size = size, .config = no_relays});
+      Script script(job);
       script.run_until_done(script.transfer(0, 1).send);
       script.run_for(delay);
       script.cut_both_ways(0, 1, outage);
@@ -228,16 +228,18 @@ TEST(Cuts, JustAfterTheLastMessageLoseNobody) {
 }
 
 TEST(Cuts, JustAfterTheLastMessageFailNothingThatIsPostedAsTheyHeal) {
-  for (const std::uint64_t bytes : {std::uint64_t{8}, tile_bytes}) {
-    sweep(5s, 8500ms, 100ms, [&](Duration duration) {
-      Script script({.size = 3, .config = no_relays});
-      script.run_until_done(script.transfer(0, 1, bytes).send);
-      script.cut_both_ways(0, 1, duration);
-      script.run_for(duration - 200ms);
-      const Transfer transfer = script.transfer(0, 1, bytes);
-      script.run_for(outage);
-      EXPECT_THAT(transfer, Arrived());
-    });
+  for (const protocol::Config& config : {no_relays, protocol::Config{}}) {
+    for (const std::uint64_t bytes : {std::uint64_t{8}, tile_bytes}) {
+      sweep(5s, 8500ms, 100ms, [&](Duration duration) {
+        Script script({.size = 3, .config = config});
+        script.run_until_done(script.transfer(0, 1, bytes).send);
+        script.cut_both_ways(0, 1, duration);
+        script.run_for(duration - 200ms);
+        const Transfer transfer = script.transfer(0, 1, bytes);
+        script.run_for(outage);
+        EXPECT_THAT(transfer, Arrived());
+      });
+    }
   }
 }
 

@@ -84,5 +84,26 @@ TEST(LongTimeouts, AllowASlowerPath) {
   script.network().machine(0).delay = {};
 }
 
+TEST(LongTimeouts, DoNotHoldUpACloseOnceAStoppedPeerIsKilled) {
+  for (const Rank size : {2, 3, 12}) {
+    for (const bool have_met : {false, true}) {
+      sweep(3s, 12s, 3s, [&](Duration stopped_for) {
+        SCOPED_TRACE(fmt::format("{} ranks, met: {}", size, have_met));
+        const Rank peer = size / 2;
+        Script script({.size = size, .config = {.peer_timeout = 1000s}});
+        for (const Rank rank : ranks(0, size)) script.scale_deadlines(rank, 1000s);
+        if (have_met) script.run_until_done(script.transfer(0, peer).send);
+        script.pause(peer, 30s);
+        script.send(0, peer);
+        script.close(0);
+        script.run_for(stopped_for);
+        script.kill(peer);
+        script.run_for(error_deadline);
+        EXPECT_TRUE(script.process(0).life().closed);
+      });
+    }
+  }
+}
+
 }  // namespace
 }  // namespace landfall::sim

@@ -1,6 +1,5 @@
 // Rules for each request by itself: that it completes once, in time, and for a true reason.
 #include <algorithm>
-#include <bit>
 #include <vector>
 
 #include "history/check/rules.hpp"
@@ -43,10 +42,7 @@ void check_error_deadline(const Run& run, Request request) {
   for (const Fault& fault : run.faults) {
     if (request.done_at() < fault.began_at || request->called_at > fault.ended_at) continue;
     if (fault.kind != "kill" && fault.kind != "pause" && fault.kind != "cut") continue;
-    if (!run.is_hard(fault)) continue;
-    // A rank that is on neither side carries a detour, so nobody is cut off.
-    const auto on_a_side = static_cast<u32>(std::popcount(fault.one_side | fault.other_side));
-    if (fault.kind == "cut" && on_a_side < run.size) continue;
+    if (!run.is_hard(fault) || run.has_detour(fault)) continue;
     const i64 from = std::max(fault.began_at, request->called_at);
     const i64 to = std::min(request.done_at(), fault.ended_at);
     for (u32 peer = 0; peer < run.size; ++peer) {

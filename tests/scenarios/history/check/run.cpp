@@ -1,6 +1,7 @@
 #include "history/check/run.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <filesystem>
 #include <fstream>
 
@@ -125,8 +126,14 @@ i64 Run::paused(const Incarnation& process, i64 from, i64 to) const {
   return total;
 }
 
+bool Run::has_detour(const Fault& fault) const {
+  return fault.kind == "cut" &&
+         static_cast<u32>(std::popcount(fault.one_side | fault.other_side)) < size;
+}
+
 bool Run::is_hard(const Fault& fault) const {
   if (faults_overlap_) return true;
+  if (has_detour(fault)) return false;
   if (fault.kind == "pause" || fault.kind == "cut") {
     return fault.ended_at - fault.began_at >= peer_timeout * 5 / 6;
   }

@@ -79,6 +79,8 @@ class Run {
 
   /// For how long the process was stopped between the two times.
   [[nodiscard]] i64 paused(const Incarnation& process, i64 from, i64 to) const;
+  /// Whether it is a cut that some rank is on neither side of, so that nobody is cut off.
+  [[nodiscard]] bool has_detour(const Fault& fault) const;
   /// Whether the fault is long or severe enough to lose a peer.
   [[nodiscard]] bool is_hard(const Fault& fault) const;
   [[nodiscard]] bool separates(const Fault& fault, u32 one_rank, u32 other_rank) const;
