@@ -64,6 +64,9 @@ and a step would then take a second. The scenario chains short graphs of one lan
 With 42 such graphs, it took 125.5 s with 5 of 439 links dead and 124.0 s with none: 1.012 times. With 60, it took
 175.8 s and 174.3 s. Five draws at 1.5 s each would have been 1.06. The rest probably overlaps with the waits for gradients.
 
+The scenario of that name now runs `landfall replay` itself, and the one above is `sleeping_tasks_hide_no_stall`. Both have links dead
+from before the ranks join.
+
 ## Joining
 
 A dead link between rank 0 and one of its children kept the job from starting, and one between a replacement and any
