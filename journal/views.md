@@ -18,7 +18,7 @@ ranks. An earlier recovery call (in patches/unshipped-features.patch) agreed amo
 | Who goes first? | Processes that the keeper does not hear, then the one with the most gaps | The most gaps alone. When 36 of 48 hosts vanish, each survivor has 36 and each dead one 12 |
 | How do ranks wait? | They call again, 2,000 times a second in all | A held connection for each rank. The bootstrap calls have one answer each, at once |
 | What may a restarted keeper do? | Nothing, until every holder has vouched for its log | Waiting for a majority. The model splits the job after 157,692 states |
-| Do ranks refill an empty keeper? | No | A replacement could read the half-filled log, and a later stage could take index 0 |
+| Do ranks refill an empty keeper? | At first not. Now they do: see below | |
 | How does an abort travel? | The caller and the keeper each call every rank | In the heartbeats. Each rank would have to live until it had passed the news on |
 | What does a spare do when it is not needed? | Exits with 0 | Throwing from `join`, which came first. An unchanged program then failed the Slurm job |
 
@@ -45,7 +45,44 @@ the sum was that of one rank.
 The simulator catches seven planted bugs, six of them within 24 seeds and one at seed 528. An eighth, by which a loss does not end the view,
 passes 6,000 seeds, since the keeper then ends it. `Views.EndOnALossWhileTheKeeperIsDown` is for that one.
 
+## What a week's job still lacked
+
+A run on 512 machines, with a keeper by itself, and a model-made tester showed these.
+
+| Problem | Chosen | Rejected, and why |
+|---|---|---|
+| With no parent to report it, a crash cost 7.8 s, since a refusal may be a firewall's | Both ends keep the connection of the last report. An orderly end after one marking byte, and then a refused call, retires the rank | The neighbours' word that the port refuses: a firewall that rejects for 4 s would evict a healthy rank. A forked sentinel: a library should start no process. A connection of its own for that: it goes stale in a firewall's table, and the last report's never does |
+| A dead link to the keeper | To a relay, the keeper is the rank after the last, at the address where that relay has reached it | Carrying reports in the heartbeats, which would be a second transport |
+| A restarted keeper has an old or empty log | A rank whose copy extends it sends the rest in one call. The result counts as an old log, so all must vouch | Trusting one copy: the model splits the job (`TRUST_ONE_COPY`) |
+| A host takes calls but drops large packets | Failed sessions are counted across views, until a commit. The third incident retires | Padding the readmission: it finds only this one cause, and leaves the tie between the two ends |
+| A rank is killed after `finish` | The commit of the highest number tells the launcher. A restarted script passes the stage | Excusing every failure: a program's own check of its results would be hidden |
+| A later stage lacks a rank | The gathering tree skips it, and the roster has a vacancy | Renumbering the ranks: scripts and files name them |
+| A checkpoint was forgotten with the leader and the keeper's log | All members commit | Having a commit wait until a second host has read it. Idle ranks read only once a second, and those that have closed never do |
+
+Wrong guesses:
+
+- Counting views in place of incidents. One fault ended three views in 40 ms, as each of its stalled sessions timed out. A loss between a rank's
+  last report and its entry into the view was not counted either, so the test failed 5 times in 20.
+- Letting anyone write as soon as the keeper had a copy. A rank that woke with a short copy got in first, a replacement appended to that, and the rank
+  with the long copy was refused for good, in 17 of 20 runs. The keeper now keeps others waiting until all have vouched, or for a report period and 3 s.
+- `finish` committed without waiting for the other members. That was harmless only while a death after it failed the job.
+- A spare took silence for the job's end, and left during a pause. The first cure made it wait for a stopped process that had been retired.
+- A `join` that exits with 0 also ends a test that has several nodes in one process, and CTest counts that as a pass.
+
+Figures:
+
+| Run | Work resumed after |
+|---|---|
+| 64 ranks on 16 hosts in namespaces, 8 cores, once | 9.57 s (a lost host, with a spare), 9.59 s (without), 1.07 s (rank 0's process) |
+| 12 ranks on 6 hosts in namespaces, each with OpenSSH's server, 4 cores, once | 10.1 s, 9.3 s and 1.4 s for the same three faults. With 1,000 other processes on those cores, the first took 13.0 s |
+| 512 ranks on real machines, before these changes | 3.6 s after the log had a crash, and 4.7 and 5.9 s after a lost host's verdict. About 1 s of each was reading |
+
+Of the last row, about 1.7 s seems to be the spare's `join` and readmission, which took five connections for each rank. It now takes three, since only
+16 hosts call it back. That has not been timed on real machines.
+
 ## Left open
 
-A host that takes calls but drops large packets is readmitted every time, so views follow each other for ever. Retiring one end of a
-pair that keeps failing needs a memory of suspicion across views: with one gap the choice is a tie, and the bad host would outlive one partner after another.
+- A rank that dies while the keeper is down must be restarted or retired by hand. `landfall replay` waits two minutes for that.
+- A joining process has no detour to the keeper, since it has no roster yet. Neither has `Node::abort`.
+- The simulator has no lifelines, no relays to the keeper and no host that drops large packets in its schedules of views. Real processes test those.
+- Between views, each of 512 ranks asks every 0.26 s, and a recovery has three such waits. The keeper could wake a rank through its lifeline.

@@ -1,6 +1,7 @@
 #include "membership/replacement.hpp"
 
 #include <algorithm>
+#include <cstdio>
 
 #include "bootstrap/failure.hpp"
 #include "bootstrap/join/detours.hpp"
@@ -46,7 +47,11 @@ void enter(Joiner& joiner, Log& log, const Job& job) {
   insist(joiner, [&] {
     log.append([&]() -> std::optional<Entry> {
       if (job.has_named(self.life)) return std::nullopt;
-      if (job.is_done()) exit_unneeded();
+      if (job.is_done()) {
+        std::fprintf(stderr, "landfall[%u]: the job's work is done, so this process exits\n",
+                     self.rank);
+        exit_unneeded();
+      }
       if (joiner.options.spare && !job.is_open(self.rank)) throw VacancyFilled();
       if (job.holders().size() <= (job.is_held(self.rank) ? 1 : 0)) report_end(self.rank);
       self.run = job.run();

@@ -295,7 +295,10 @@ TEST_P(Anywhere, ALaterViewHearsThatTheWorkIsFinished) {
   job_.start_and_save(10);
   EXPECT_THAT(job_.errors_of([&](Rank rank, auto done) { job_.members.at(rank).finish(done); }),
               all_succeed());
-  job_.replace(1);
+  job_.lose(1);
+  // A member whose `finish` has failed in the last barrier knows as little as this one.
+  job_.members.erase(2);
+  job_.members.try_emplace(2, job_.nodes[2], GetParam() ? options_ : CheckpointOptions());
   job_.expect_to_resume_from(0);
   EXPECT_EQ(job_.state, Restored::State::finished);
   EXPECT_TRUE(!GetParam() || attempts() == 0);

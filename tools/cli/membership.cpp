@@ -81,10 +81,11 @@ void add_keeper_command(CLI::App& app) {
   command
       ->add_option("--await-restarts", *wait, "How long a view waits for a retired rank's restart")
       ->type_name("SECONDS");
-  // A launcher enters crashes itself, and takes any other retirement for the loss of a host.
-  const CLI::Option* launched = command->add_flag("--under-launcher")->group("");
+  const CLI::Option* ignores =
+      command->add_flag("--ignore-crashes")
+          ->description("Leave a crashed rank to the parent that restarts or retires it");
   command->callback([=] {
-    keep(*job_dir, {*port, std::chrono::seconds(*wait), launched->empty()});
+    keep(*job_dir, {*port, std::chrono::seconds(*wait), ignores->empty()});
   });
 }
 

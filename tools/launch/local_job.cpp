@@ -100,7 +100,7 @@ void LocalJob::start_keeper(const std::string& landfall_command, const Recovery&
   state_->log.emplace(
       job_dir(),
       ProcessSpec{.command = on_switch(
-                      {landfall_command, "keeper", job_dir(), "--under-launcher",
+                      {landfall_command, "keeper", job_dir(), "--ignore-crashes",
                        fmt::format("--await-restarts={}", recovery.replacement_time().count())}),
                   .environment = {{"LANDFALL_INTERFACE", interface()}},
                   .output = "/dev/null",
