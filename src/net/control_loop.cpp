@@ -279,7 +279,14 @@ std::unique_ptr<IdleWait> ControlLoop::make_idle_wait() {
 }
 
 void ControlLoop::run_posted() {
-  engine_.messaging().run_posts(mailbox_.collect(), [this] { mailbox_.run_next(); });
+  protocol::Messaging& messaging = engine_.messaging();
+  std::size_t taken = 0;
+  messaging.run_posts(mailbox_.collect(), [&] {
+    Job& job = mailbox_.take_next();
+    if (taken++ % protocol::Lookahead::group_size == 0)
+      messaging.lookahead().prepare_for_posts(job);
+    job.run();
+  });
   mailbox_.finish_run();
 }
 

@@ -83,17 +83,18 @@ class Mailbox {
   }
   void wake_up() { state_.store(State::awake); }
   void end() { state_.store(State::ended); }
-  /// Returns how many jobs wait for `run_next`.
+  /// Returns how many jobs wait for `take_next`.
   std::size_t collect() {
     collections_.store(collections_.load(std::memory_order_relaxed) + 1);
     collected_.append(jobs_.take());
     return collected_.size();
   }
-  /// Follows a `collect` and the calls of `run_next`.
+  /// Follows a `collect` and the calls of `take_next`.
   void finish_run() {
     if (collected_.empty()) emptied_.store(collections_.load(), std::memory_order_release);
   }
-  void run_next() { collected_.pop()->run(); }
+  /// The caller must run it. Its `next` leads to the other jobs that wait.
+  Job& take_next() { return *collected_.pop(); }
   /// Runs the oldest notices, up to `most`.
   void run_notices(std::size_t most) {
     collected_notices_.append(notices_.take());

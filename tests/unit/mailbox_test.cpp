@@ -12,7 +12,7 @@ class AMailbox : public testing::Test {
   AMailbox() { run(); }
 
   void run(std::size_t most = SIZE_MAX) {
-    for (std::size_t n = std::min(mailbox_.collect(), most); n > 0; --n) mailbox_.run_next();
+    for (std::size_t n = std::min(mailbox_.collect(), most); n > 0; --n) mailbox_.take_next().run();
     mailbox_.finish_run();
   }
 

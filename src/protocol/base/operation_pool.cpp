@@ -7,6 +7,7 @@
 
 #include "landfall/handover.hpp"
 #include "protocol/base/operation.hpp"
+#include "protocol/base/prefetch.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -34,6 +35,13 @@ std::uint32_t index_of(std::uint64_t id) { return static_cast<std::uint32_t>(id)
 std::uint64_t pack(std::uint64_t count, std::uint32_t index) { return count << 32 | index; }
 Slot& slot_at(std::uint32_t index) {
   return (*blocks[index / slots_per_block].load())[index % slots_per_block];
+}
+
+/// Null if no such slot has been made.
+Slot* slot_of(std::uint64_t id) {
+  const std::uint32_t index = index_of(id);
+  const bool exists = index < max_slots && blocks[index / slots_per_block].load() != nullptr;
+  return exists ? &slot_at(index) : nullptr;
 }
 
 std::uint32_t make_slot(std::uint32_t limit) {
@@ -96,14 +104,19 @@ void Operation::recycle() {
 }
 
 Operation* Operation::find(std::uint64_t id, const Ledger& ledger) {
-  const std::uint32_t index = index_of(id);
-  if (index >= max_slots || blocks[index / slots_per_block].load() == nullptr) {
-    return nullptr;
-  }
-  Slot& slot = slot_at(index);
-  if (slot.claimant.load(std::memory_order_relaxed) != &ledger) return nullptr;
-  auto* const operation = std::launder(reinterpret_cast<Operation*>(slot.memory.data()));
+  Slot* const slot = slot_of(id);
+  if (slot == nullptr || slot->claimant.load(std::memory_order_relaxed) != &ledger) return nullptr;
+  auto* const operation = std::launder(reinterpret_cast<Operation*>(slot->memory.data()));
   return operation->id == id ? operation : nullptr;
+}
+
+void Operation::prefetch_slot(std::uint64_t id) {
+  if (const Slot* const slot = slot_of(id)) prefetch(slot);
+}
+
+void Operation::prefetch_slot(const Operation& operation) {
+  prefetch(reinterpret_cast<const Slot*>(reinterpret_cast<const std::byte*>(&operation) -
+                                         offsetof(Slot, memory)));
 }
 
 void Operation::set_claimant(const Ledger* claimant) const {

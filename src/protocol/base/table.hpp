@@ -8,6 +8,7 @@
 
 #include "landfall/types.hpp"
 #include "protocol/base/list.hpp"
+#include "protocol/base/prefetch.hpp"
 
 namespace landfall::protocol {
 
@@ -54,6 +55,17 @@ class Table {
     Set& entries = shard_of(key).entries;
     const auto found = entries.find(key);
     return found == entries.end() ? nullptr : &*found;
+  }
+
+  /// The two steps by which a search for `key` would miss the cache, in order.
+  void prefetch_bucket(const Key& key) {
+    Shard& shard = shard_of(key);
+    prefetch(&shard.buckets[shard.entries.bucket(key)]);
+  }
+  void prefetch_entry(const Key& key) {
+    Set& entries = shard_of(key).entries;
+    const auto bucket = entries.bucket(key);
+    if (entries.begin(bucket) != entries.end(bucket)) prefetch(&*entries.begin(bucket));
   }
 
   Entry& find_or_add(const Key& key) {

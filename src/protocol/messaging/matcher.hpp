@@ -65,6 +65,7 @@ class Matcher {
   [[nodiscard]] std::size_t job_size() const { return peers_.size(); }
   SourceSets& sets() { return sets_; }
   [[nodiscard]] const SourceSets& sets() const { return sets_; }
+  Table<SourceBucket>& source_buckets() { return by_source_; }
   SourceBucket* find(const Key& key) { return by_source_.find(key); }
   SourceBucket& find_or_add(const Key& key) { return by_source_.find_or_add(key); }
   void erase_if_unused(ReceiveQueue& queue);

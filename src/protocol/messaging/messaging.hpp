@@ -10,6 +10,7 @@
 #include "protocol/base/ledger.hpp"
 #include "protocol/inspections.hpp"
 #include "protocol/messaging/inbox.hpp"
+#include "protocol/messaging/lookahead.hpp"
 #include "protocol/messaging/outbox.hpp"
 #include "protocol/messaging/revocations.hpp"
 #include "protocol/messaging/standing.hpp"
@@ -102,6 +103,7 @@ class Messaging final : public Failures {
 
   Outbox& outbox() { return outbox_; }
   [[nodiscard]] const Outbox& outbox() const { return outbox_; }
+  Lookahead& lookahead() { return lookahead_; }
   Inbox& inbox() { return inbox_; }
   StandingReceives& standing() { return standing_; }
   /// Whether an ended session still has operations to fail, or buffers to get back from the movers.
@@ -143,6 +145,7 @@ class Messaging final : public Failures {
   StandingReceives standing_{context_, *this, inbox_, posts_, backlog_};
   Revocations revocations_{context_, *this, inbox_.deliveries()};
   Inspections inspections_{context_.reporter};
+  Lookahead lookahead_{context_.ledger, inbox_.matcher().source_buckets(), outbox_.queues()};
 };
 
 }  // namespace landfall::protocol

@@ -46,6 +46,7 @@ class Outbox {
   [[nodiscard]] EagerAllowance::Room room_for(const Peer& peer) const;
   /// The stream's count after the frames that were written with `send`, which is in flight.
   [[nodiscard]] std::uint64_t end_of(const Operation& send) const;
+  Table<SendQueue>& queues() { return queues_; }
   Pusher& pusher() { return pusher_; }
 
   // Any thread may use these.
