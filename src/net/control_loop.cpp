@@ -194,7 +194,10 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   answer_memory_shortage();
   run_posted();
   mailbox_.run_notices(most_notices_in_a_turn);
-  for (const epoll_event& event : events) {
+  // The first socket may use up the turn, and epoll reports the busy ones in the same order.
+  ++turns_;
+  for (std::size_t i = 0; i < events.size(); ++i) {
+    const epoll_event& event = events[(turns_ + i) % events.size()];
     if (event.data.u64 == Network::listener_token) {
       engine_.handle_listener();
     } else {
@@ -203,6 +206,9 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   }
   cover_for_late_workers();
   const bool busy = engine_.end_turn();
+  // A stream keeps a core busy whoever serves it, and each move to another costs it its cache.
+  if (engine_.links().has_served_a_stream())
+    hand_offs_->note_work_without_workers(engine_.wall_time());
   next_look_ = movers_.watch_closely(!shared_.copy_watch.is_calm(), engine_.wall_time());
   if (const bool is_slow = next_look_ != protocol::never; is_slow != has_slow_fault_)
     has_slow_fault_ = is_slow;

@@ -145,6 +145,7 @@ class ControlLoop final : public protocol::EngineHost {
   HealthLoop health_;
   ExpressSlots express_slots_;
   Moderator moderator_;
+  std::size_t turns_ = 0;
   protocol::Time next_look_ = protocol::never;  ///< At the movers.
   protocol::Time held_confirms_at_{};
   std::uint32_t shortages_answered_ = memory_shortage::count();

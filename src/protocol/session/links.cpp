@@ -191,9 +191,21 @@ bool Links::handle_socket(Token token, bool readable) {
   if (found == by_token_.end()) return false;
   in_service_ = found->second;
   mark_dirty(*in_service_);
-  if (readable) read(*in_service_);
+  if (readable) read_stream(*in_service_);
   in_service_ = nullptr;
   return true;
+}
+
+void Links::read_stream(Peer& peer) {
+  const Token token = peer.link->token();
+  // While the clock bounds the turn, a stream's bytes do not count against it.
+  for (const std::size_t bytes_before = bytes_read_;; bytes_read_ = bytes_before) {
+    const std::uint64_t frames_before = peer.stream.received;
+    read(peer);
+    if (!peer.link || peer.link->token() != token ||
+        !long_turn_.goes_on_after(bytes_read_ - bytes_before, peer.stream.received - frames_before))
+      return;
+  }
 }
 
 void Links::read(Peer& peer) {
@@ -476,6 +488,7 @@ void Links::flush(Peer& peer) {
     if (!std::exchange(link.sync_sent, true)) {
       writer.add(link_frame(peer, FrameType::sync));
     }
+    const std::uint64_t sent_before = peer.stream.sent;
     if (link.synced && !link.retiring) write_stream(peer, writer);
     if (link.synced && link.pacer.wants_ping(peer.out.window.count(), peer.out.usual_limit())) {
       link.pacer.note_ping(peer.stream.sent, link.socket().round_trip(), context_.wall_time());
@@ -489,6 +502,11 @@ void Links::flush(Peer& peer) {
       link.held_until = never;
       peer.link->holding_confirms.unlink();
       error = link.write(link.seal(writer.bytes()));
+      if (long_turn_.goes_on_after(writer.bytes().size(), peer.stream.sent - sent_before) &&
+          error == 0 && !link.holds_output() && has_output(peer)) {
+        peer.dirty.unlink();
+        flushing_.push_back(peer);
+      }
     }
   }
   // Reading finds a close, after any `hang_up` that excuses it, however many turns that takes.

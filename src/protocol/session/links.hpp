@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/node_context.hpp"
+#include "protocol/session/long_turn.hpp"
 
 namespace landfall::protocol {
 
@@ -33,7 +34,11 @@ class Links {
   void hang_up(Peer& peer);
   /// The last frame of a session. Its connection may be the only one that still reaches the peer.
   void tell_of_loss(Peer& peer, std::string_view why);
-  void begin_turn() { bytes_read_ = 0; }
+  void begin_turn() {
+    bytes_read_ = 0;
+    long_turn_.begin();
+  }
+  [[nodiscard]] bool has_served_a_stream() const { return long_turn_.has_served_a_stream(); }
   /// Repairs a turn that stopped for good in a record's copy. That turn keeps its buffers.
   void abandon_turn();
   /// False if the token is not a control connection's.
@@ -51,7 +56,7 @@ class Links {
   std::span<const std::byte> claim_lane(Operation& send, ExpressLane::Space& space);
   void mark_all_dirty();
 
-  /// Writes once to each peer that has something queued.
+  /// Writes to each peer that has something queued: once, unless that is a stream.
   void flush();
   /// Whether another turn would find something to do at once.
   bool has_work() { return std::exchange(more_to_read_, false) || !dirty_.empty(); }
@@ -71,6 +76,7 @@ class Links {
   [[nodiscard]] bool empty() const { return linked_.empty(); }
 
  private:
+  void read_stream(Peer& peer);
   void adopt(Peer& peer, Batch sends);
   void read(Peer& peer);
   /// Returns whether more of a block is likely to wait.
@@ -127,6 +133,7 @@ class Links {
   List<Link, &Link::holding_confirms> holding_confirms_;
   std::uint32_t retiring_ = 0;
   std::size_t bytes_read_ = 0;  ///< In this turn.
+  LongTurn long_turn_{[this] { return context_.host.clock() - context_.wall_time(); }};
   std::atomic<bool> a_lane_was_used_{false};
   std::atomic<Time> next_look_{never};  ///< For tails to probe. Posting threads read it.
   bool more_to_read_ = false;
