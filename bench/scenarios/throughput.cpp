@@ -79,6 +79,7 @@ Scenario rate_scenario() {
                 {"50k", "--depth 50000"},
                 {"1k-8-threads", "--workers 8"},
                 {"50k-8-threads", "--depth 50000 --workers 8"},
+                {"1k-3-senders", "--senders 3 --cores 8 --workers 4"},
                 {"1k-one-tag", "--tags one"},
                 {"500k", "--depth 500000 --seconds 3"},
                 {"1k-ring", ring},
