@@ -26,6 +26,7 @@ Engine::Engine(Config config, EngineHost& host, SharedState& shared,
 
 void Engine::begin_turn() {
   clock_.advance(host_.clock());
+  copies_.set_streaming(links_.has_served_a_stream());
   links_.begin_turn();
   shared_.turn_began.store(wall_time(), std::memory_order_relaxed);
 }

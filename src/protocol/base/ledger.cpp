@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cassert>
 
+#include "memory/streaming.hpp"
 #include "protocol/base/view_channels.hpp"
 
 namespace landfall::protocol {
@@ -205,6 +206,7 @@ void Ledger::stamp(Time now) {
 }
 
 void Ledger::deliver(EngineHost& host) {
+  memory::finish_streaming();
   if (!is_reporting_) return;
   if (!inner_.empty()) {
     if (observer_ != nullptr) stamp(host.clocks().application);

@@ -34,10 +34,13 @@ class Copies {
   static bool add_copy(const Operation& send, const wire::Frame& header, std::uint64_t offset,
                        wire::FrameWriter& writer);
 
+  /// The records of a stream go past the caches, since so many would not stay there anyway.
+  void set_streaming(bool is_streaming) { is_streaming_ = is_streaming; }
   /// `payload` may be the receive's own `storage`. False if a copier has it.
   bool scatter(Peer& peer, Operation& receive, std::span<const std::byte> payload) {
     if (watch_.is_calm()) {
-      watch_.copy(receive, [&] { fill(receive, payload); });
+      const bool streams = is_streaming_ && payload.size() >= least_streamed_bytes;
+      watch_.copy(receive, [&] { fill(receive, payload, streams); });
       receive.storage.reset();
     } else {
       copy_aside(peer, receive, payload);
@@ -76,13 +79,17 @@ class Copies {
   static void run(Operation& operation);
 
  private:
-  static void fill(Operation& receive, std::span<const std::byte> payload) {
-    if (!copy_into(receive, payload)) receive.bad_buffer = BadBuffer::receivers;
+  static constexpr std::size_t least_streamed_bytes = 2 << 10;
+
+  static void fill(Operation& receive, std::span<const std::byte> payload, bool streams = false) {
+    if (!(streams ? stream_into(receive, payload) : copy_into(receive, payload)))
+      receive.bad_buffer = BadBuffer::receivers;
   }
   void copy_aside(Peer& peer, Operation& operation, std::span<const std::byte> payload);
 
   EngineHost& host_;
   CopyWatch& watch_;
+  bool is_streaming_ = false;
 };
 
 }  // namespace landfall::protocol
