@@ -84,6 +84,23 @@ TEST(Swarm, HasABusyOwnerSendOneCopyAndNoRelayMuchMore) {
   }
 }
 
+TEST(Swarm, LetsNoRankWaitForOneThatHasFallenFarBehind) {
+  constexpr Rank slow = 2;
+  store::Swarm swarm(0, 16 * mib);
+  for (const Rank rank : {Rank{1}, slow}) swarm.add(rank, rank);
+  for (unsigned chunk = 0; chunk < 64; ++chunk) swarm.note_checksum(chunk);
+  std::optional<unsigned> slow_chunk;
+  for (int turn = 0; turn < 8; ++turn) {
+    for (const auto& transfer : swarm.plan(/*owner_has_other_work=*/true)) {
+      if (transfer.receiver != slow) swarm.end_transfer(transfer.receiver, transfer.chunk, true);
+      if (transfer.receiver == slow && transfer.feeder == 0) slow_chunk = transfer.chunk;
+    }
+  }
+  swarm.end_transfer(slow, slow_chunk.value(), /*has_arrived=*/true);
+  for (const auto& transfer : swarm.plan(/*owner_has_other_work=*/true))
+    EXPECT_NE(transfer.feeder, slow);
+}
+
 TEST(Swarm, BringsABlockToEachHostAboutOnce) {
   constexpr unsigned hosts = 8;
   const std::vector<unsigned> sent = chunks_sent_by(1 + 4 * hosts, 4);

@@ -103,6 +103,8 @@ bool Swarm::plan_one_with(Member& member) {
     if (!feeder.feeds || feeder.uploads >= window_ || downloads >= window_) return;
     ChunkSet chunks = feeder.held & checksummed_ & wanted_by(receiver);
     const bool is_remote = feeder.host != receiver.host;
+    // One that has fallen so far behind probably has a slow link, and would hold up the receiver.
+    if (is_remote && 4 * feeder.held.count() < receiver.held.count()) return;
     if (chunks != 0 && is_remote) chunks &= ~supply_on_host_of(receiver);
     if (chunks == 0) return;
     const std::tuple cost(is_remote, feeder.uploads + downloads, copies_[rarest_of(chunks)]);
