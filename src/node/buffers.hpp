@@ -7,6 +7,8 @@
 
 namespace landfall::detail {
 
+/// Makes `pieces` the buffer, and reads none of its bytes.
+void describe_buffer(protocol::Operation& send, std::span<const ConstBuffer> pieces);
 /// Makes `pieces` the buffer. Many short ones are packed at once.
 void set_buffer(protocol::Operation& send, std::span<const ConstBuffer> pieces);
 void set_buffer(protocol::Operation& receive, std::span<const MutableBuffer> pieces);

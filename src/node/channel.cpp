@@ -270,7 +270,8 @@ DrainHold Channel::hold_drains() const {
 
 void Channel::supply_buffer(OperationId send, std::span<const ConstBuffer> pieces) const {
   detail::Draft carrier(Operation::allocate_beyond_limit(Kind::send));
-  detail::set_buffer(*carrier, pieces);
+  // The send may have failed already, and its callback may have freed the pieces.
+  detail::describe_buffer(*carrier, pieces);
   core_->supply_buffer(send, std::move(carrier));
 }
 

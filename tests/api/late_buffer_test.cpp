@@ -1,5 +1,7 @@
 // Posts that take their place on a tag before they have a buffer.
 
+#include <sys/mman.h>
+
 #include <random>
 
 #include "tests/support/nodes.hpp"
@@ -54,6 +56,27 @@ TEST(LateBuffer, KeepsItsMessageFromLaterReceivesAndSubscriptions) {
     EXPECT_TRUE(behind.holds(size, 2));
   }
   EXPECT_EQ(inspect(nodes[1]).early_bytes, 0U);
+}
+
+TEST(LateBuffer, IsNotReadIfItsSendHasFailed) {
+  Nodes nodes(2);
+  const auto held = send(nodes[0], 1, tag, {}, late);
+  nodes[0].cancel(held.id());
+  ASSERT_THAT(held.wait(), FailedWith(ErrorCode::cancelled));
+
+  // A page that nobody has read is not resident.
+  constexpr std::size_t size = 4096;
+  void* const page = mmap(nullptr, size, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  ASSERT_NE(page, MAP_FAILED);
+  std::vector<ConstBuffer> short_pieces;
+  for (std::size_t offset = 0; offset < size; offset += 32)
+    short_pieces.emplace_back(static_cast<const std::byte*>(page) + offset, 16);
+  nodes[0].supply_buffer(held.id(), short_pieces);
+  inspect(nodes[0]);
+  unsigned char residence = 1;
+  EXPECT_EQ(mincore(page, size, &residence), 0);
+  EXPECT_EQ(residence & 1, 0);
+  munmap(page, size);
 }
 
 TEST(LateBuffer, FailsWithoutWaitingForItsBufferAndSoDoThoseBehindIt) {
