@@ -4,9 +4,11 @@
 #include <chrono>
 #include <condition_variable>
 #include <list>
+#include <memory>
 #include <mutex>
 #include <thread>
 
+#include "landfall/peer_event.hpp"
 #include "node/exit_turn.hpp"
 
 namespace landfall::detail {
@@ -15,13 +17,22 @@ namespace landfall::detail {
 /// `readmit`, and a queue that outlives the node still runs the events that were waiting in it.
 class HandlerGate {
  public:
-  /// Calls `handle`, unless the gate is shut.
-  void pass(const auto& handle) {
+  /// From now on, events go to this handler while it exists. The engine hears of it only later, and
+  /// may queue events for the one before meanwhile.
+  void prefer(const std::shared_ptr<const PeerEventHandler>& handler) {
+    const std::scoped_lock lock(mutex_);
+    newest_ = handler;
+  }
+
+  /// Delivers an event that was queued for `handler`, unless the gate is shut.
+  void pass(const PeerEvent& event, const PeerEventHandler& handler) {
     std::unique_lock lock(mutex_);
     if (is_shut_) return;
+    auto newest = newest_.lock();
     const auto place = inside_.insert(inside_.end(), std::this_thread::get_id());
     lock.unlock();
-    handle();
+    (newest ? *newest : handler)(event);
+    newest.reset();  // Its destructor may destroy the node, which shuts this gate.
     lock.lock();
     inside_.erase(place);
     left_.notify_all();
@@ -48,6 +59,7 @@ class HandlerGate {
   std::mutex mutex_;
   std::condition_variable left_;
   std::list<std::thread::id> inside_;
+  std::weak_ptr<const PeerEventHandler> newest_;
   bool is_shut_ = false;
 };
 

@@ -51,8 +51,10 @@ Collectives& Node::collectives() const { return *collectives_; }
 
 void Node::on_peer_event(PeerEventHandler handler) const {
   if (handler) {
-    handler = [gate = core_->handler_gate, inner = std::move(handler)](const PeerEvent& event) {
-      detail::with_one_exit([&] { gate->pass([&] { inner(event); }); });
+    auto inner = std::make_shared<const PeerEventHandler>(std::move(handler));
+    core_->handler_gate->prefer(inner);
+    handler = [gate = core_->handler_gate, inner = std::move(inner)](const PeerEvent& event) {
+      detail::with_one_exit([&] { gate->pass(event, *inner); });
     };
   }
   core_->command([handler = std::move(handler)](Engine& engine) mutable {

@@ -1,3 +1,5 @@
+#include <latch>
+
 #include "tests/api/routes.hpp"
 
 namespace landfall::test {
@@ -65,6 +67,24 @@ TEST_P(Peers, ANewHandlerReplacesTheOld) {
   nodes_[0].on_peer_event(newer);
   nodes_[0].watch(peer_);
   nodes_[peer_].close();
+  EXPECT_EQ(newer.next().peer, peer_);
+  EXPECT_EQ(events_.size(), 0U);
+}
+
+TEST_P(Peers, ANewHandlerGetsTheEventsThatWaitedForAWorker) {
+  const auto release = std::make_shared<std::latch>(1);
+  nodes_[0].watch(peer_);
+  std::latch busy(1);
+  nodes_[0].inspect([release, &busy](const Snapshot&) {
+    busy.count_down();
+    release->wait();
+  });
+  busy.wait();
+  nodes_[peer_].close();
+  EXPECT_TRUE(events_.stays_empty());
+  const Inbox<PeerEvent> newer;
+  nodes_[0].on_peer_event(newer);
+  release->count_down();
   EXPECT_EQ(newer.next().peer, peer_);
   EXPECT_EQ(events_.size(), 0U);
 }
