@@ -76,6 +76,11 @@ class Links {
   [[nodiscard]] bool empty() const { return linked_.empty(); }
 
  private:
+  /// Large enough to make system calls cheap, and small enough to stay in cache.
+  static constexpr std::size_t buffer_bytes = (256 << 10) + wire::max_eager_bytes;
+
+  static std::unique_ptr<std::byte[]> make_buffer();
+
   void read_stream(Peer& peer);
   void adopt(Peer& peer, Batch sends);
   void read(Peer& peer);

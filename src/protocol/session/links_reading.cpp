@@ -1,0 +1,239 @@
+// Reads the control connections, and hands each frame to the part that it concerns.
+
+#include <cerrno>
+#include <system_error>
+
+#include "protocol/messaging/messaging.hpp"
+#include "protocol/session/links.hpp"
+#include "protocol/session/sessions.hpp"
+
+namespace landfall::protocol {
+namespace {
+
+using wire::FrameType;
+
+constexpr std::size_t bytes_in_a_read = 256 << 10;
+/// Where a block is expected, a read takes only this much beyond what it has a place for.
+constexpr std::size_t bytes_before_a_block = 2 << 10;
+/// Once a turn has read this much, each further socket gets only a little, so that it stays short.
+constexpr std::size_t bytes_in_a_turn = 128 << 10;
+constexpr std::size_t bytes_in_a_long_turn = 32 << 10;
+/// A turn's cost is in its frames as well, and a full buffer of the smallest takes milliseconds.
+constexpr std::size_t frames_in_a_read = 512;
+
+/// No ordinary message, nor its answer, is a reason to keep posting threads from writing.
+bool leaves_the_lane_open(const wire::Frame& frame) {
+  using enum FrameType;
+  return frame.type == eager || frame.type == announce || frame.type == push || frame.type == ack ||
+         (frame.type == confirm && frame.code == ErrorCode::ok);
+}
+
+}  // namespace
+
+bool Links::handle_socket(Token token, bool readable) {
+  const auto found = by_token_.find(token);
+  if (found == by_token_.end()) return false;
+  in_service_ = found->second;
+  mark_dirty(*in_service_);
+  if (readable) read_stream(*in_service_);
+  in_service_ = nullptr;
+  return true;
+}
+
+void Links::read_stream(Peer& peer) {
+  const Token token = peer.link->token();
+  // While the clock bounds the turn, a stream's bytes do not count against it.
+  for (const std::size_t bytes_before = bytes_read_;; bytes_read_ = bytes_before) {
+    const std::uint64_t frames_before = peer.stream.received;
+    read(peer);
+    if (!peer.link || peer.link->token() != token ||
+        !long_turn_.goes_on_after(bytes_read_ - bytes_before, peer.stream.received - frames_before))
+      return;
+  }
+}
+
+void Links::read(Peer& peer) {
+  while (read_once(peer) && bytes_read_ < bytes_in_a_turn) {
+  }
+}
+
+bool Links::read_once(Peer& peer) {
+  const Token token = peer.link->token();
+  const auto is_gone = [&] { return !peer.link || peer.link->token() != token; };
+  std::span<const std::byte> bytes;
+  const std::size_t most = bytes_read_ < bytes_in_a_turn ? bytes_in_a_read : bytes_in_a_long_turn;
+  std::size_t asked = 0;
+  const Moved moved = read_bytes(peer, most, bytes, asked);
+  if (moved.error != 0) break_link(peer, std::generic_category().message(moved.error));
+  if (moved.error != 0 || moved.bytes == 0) return false;
+  bytes_read_ += moved.bytes;
+  peer.link->got_bytes = true;
+
+  // Whatever was posted before these bytes came is put in place for them, or counted as ahead.
+  context_.host.run_posted();
+  if (is_gone()) return false;
+  adopt(peer, peer.lane.collect());
+  const std::uint64_t received = peer.stream.received;
+  const std::span<const std::byte> rest = take_frames(peer, bytes);
+  if (is_gone()) return false;
+  Link& link = *peer.link;
+  link.keep(rest);
+  if (const std::uint64_t frames = peer.stream.received - received; frames > 0)
+    link.frame_bytes = std::max((bytes.size() - rest.size()) / frames, sizeof(wire::Frame));
+  const bool was_full = moved.bytes == asked;
+  if (was_full && !link.pushed && asked == bytes_before_a_block) link.carries_blocks = false;
+  const bool goes_on = was_full && (link.pushed || asked == bytes_before_a_block);
+  if (!goes_on || bytes_read_ >= bytes_in_a_turn)
+    more_to_read_ = more_to_read_ || (link.carries_blocks ? was_full : moved.bytes > asked / 2);
+  return goes_on;
+}
+
+Moved Links::read_bytes(Peer& peer, std::size_t most_bytes, std::span<const std::byte>& bytes,
+                        std::size_t& asked_bytes) {
+  Link& link = *peer.link;
+  const std::span scratch(read_buffer_.get(), buffer_bytes);
+  if (link.pushed) {
+    Moved moved;
+    const auto read = [&](std::span<std::byte> place) {
+      place = place.first(std::min(place.size(), most_bytes));
+      const bool is_end = place.size() == link.pushed->left_bytes();
+      const std::array parts{iovec_of(place), iovec_of(scratch.first(bytes_before_a_block))};
+      asked_bytes = place.size() + (is_end ? bytes_before_a_block : 0);
+      moved = link.socket().read(std::span(parts).first(is_end ? 2 : 1));
+      return std::min(moved.bytes, place.size());
+    };
+    // A buffer that has just gone bad takes nothing from the socket.
+    const auto placed = messaging_.inbox().fetches().read_pushed(peer, *link.pushed, read);
+    if (placed && moved.error != EFAULT) {
+      bytes = scratch.first(moved.bytes - *placed);
+      return moved;
+    }
+  }
+  const std::size_t usual_bytes =
+      link.pushed ? link.pushed->left_bytes() + bytes_before_a_block
+      : link.carries_blocks && link.partial_bytes_read() < sizeof(wire::Frame)
+          ? bytes_before_a_block
+          : frames_in_a_read * link.frame_bytes;
+  asked_bytes = std::min(most_bytes, usual_bytes);
+  return link.read(scratch, bytes, asked_bytes);
+}
+
+wire::Parsed Links::next_frame(Peer& peer, std::span<const std::byte>& bytes) {
+  using Status = wire::Parsed::Status;
+  Link& link = *peer.link;
+  if (!link.pushed) {
+    if (bytes.size() < sizeof(wire::Frame)) return {};
+    const auto header = wire::load<wire::Frame>(bytes);
+    if (header.type != FrameType::push) {
+      const wire::Parsed parsed = link.parse(bytes);
+      if (parsed.status != Status::incomplete) bytes = bytes.subspan(parsed.length());
+      if (header.type == FrameType::eager) link.carries_blocks = false;
+      return parsed;
+    }
+    if (!link.verify(header) || header.size > wire::max_eager_bytes) return {Status::corrupt};
+    bytes = bytes.subspan(sizeof header);
+    link.pushed = PushedFrame{.header = header};
+    link.carries_blocks = true;
+  }
+  const auto piece = bytes.first(std::min(bytes.size(), link.pushed->left_bytes()));
+  bytes = bytes.subspan(piece.size());
+  if (!piece.empty()) messaging_.inbox().fetches().take_pushed(peer, *link.pushed, piece);
+  if (link.pushed->left_bytes() > 0) return {};
+  const PushedFrame frame = *std::exchange(link.pushed, std::nullopt);
+  return {frame.is_intact() ? Status::whole : Status::corrupt, frame.header};
+}
+
+std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::byte> bytes) {
+  const bool is_self = context_.is_self(peer);
+  for (wire::Position own = 0; is_self || peer.link; ++own) {
+    if (own % Lookahead::group_size == 0)
+      messaging_.lookahead().prepare_for_frames(peer.rank(), bytes);
+    const wire::Parsed parsed = is_self ? wire::parse(bytes, own) : next_frame(peer, bytes);
+    if (parsed.status == wire::Parsed::Status::incomplete) break;
+    if (is_self) bytes = bytes.subspan(parsed.length());
+
+    bool sound = parsed.status == wire::Parsed::Status::whole;
+    if (!leaves_the_lane_open(parsed.frame)) recall(peer);
+    if (sound && wire::is_numbered(parsed.frame.type)) {
+      ++peer.stream.received;
+      if (!is_self) {
+        peer.link->last_used = context_.now();
+        peer.link->ticks_receiving = 0;
+        if (parsed.frame.type == FrameType::confirm) note_confirm(peer, parsed.frame.id);
+      }
+      sound = handle_frame(peer, parsed.frame, parsed.payload);
+    } else if (sound && parsed.frame.type == FrameType::loss && !is_self) {
+      const auto why =
+          parsed.payload.first(std::min(parsed.payload.size(), wire::max_reason_bytes));
+      sessions_.handle_loss_notice(peer, peer.session,
+                                   {reinterpret_cast<const char*>(why.data()), why.size()});
+    } else if (sound) {
+      sound = take_link_frame(peer, parsed.frame);
+    }
+    if (!sound && peer.link) {
+      context_.reporter.note_corruption(peer.rank());
+      break_link(peer, "a frame arrived corrupt");
+    }
+  }
+  return bytes;
+}
+
+bool Links::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const std::byte> payload) {
+  if (frame.type > FrameType::leave) return false;
+  if (frame.type == FrameType::revoke) return messaging_.revocations().handle_frame(frame, payload);
+  if (frame.type == FrameType::leave) {
+    messaging_.settle_receives();
+    sessions_.handle_leave(peer, frame);
+  } else if (peer.is_live()) {
+    messaging_.handle_frame(peer, frame, payload);
+  }
+  return true;
+}
+
+bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
+  Link& link = *peer.link;
+  Sequencer& stream = peer.stream;
+  if (frame.type == FrameType::hang_up) {
+    // Unless it makes way for a retry from either end, the peer only wanted its socket back.
+    if (link.synced && !link.is_stalled) peer.stall.set_overdue(std::nullopt);
+    drop(peer);
+    return true;
+  }
+  if (frame.type > FrameType::bye) return false;
+  if (frame.size < stream.acknowledged || frame.size > stream.sent) return false;
+  if (link.synced == (frame.type == FrameType::sync)) return false;
+  link.awaits_pong = false;
+  if (std::exchange(link.partial_bytes, frame.id) < frame.id) link.has_advanced = true;
+  peer.out.allowance.set_share(frame.channel, static_cast<std::uint32_t>(frame.tag));
+  peer.out.push.is_invited = frame.extra != 0;
+  if (frame.size > stream.acknowledged) {
+    if (peer.stall.awaits_arrival() && has_message_before(peer, frame.size))
+      peer.stall.note_arrival();
+    const bool is_progress = is_progress_up_to(peer, frame.size);
+    stream.acknowledge(frame.size);
+    messaging_.handle_acknowledged(peer);
+    peer.out.pace =
+        link.pacer.handle_acknowledged(frame.size, peer.out.usual_limit(), context_.wall_time());
+    is_progress ? note_progress(peer) : note_answer(peer);
+  }
+
+  if (frame.type == FrameType::sync) {
+    link.synced = peer.has_synced = true;
+    peer.stall.note_sync(has_message_before(peer, stream.sent));
+    stream.rewind();
+    messaging_.outbox().rewind(peer, stream.sent);
+    link.waiting_since = never;
+    if (!peer.has_undelivered() && !is_between_attempts(peer)) {
+      note_progress(peer);
+      peer.stall.clear();
+    }
+  } else if (frame.type == FrameType::ping) {
+    link.ack_owed = true;
+  } else if (frame.type == FrameType::bye) {
+    link.bye_received = link.ack_owed = true;
+    mark_retiring(link);
+  }
+  return true;
+}
+
+}  // namespace landfall::protocol
