@@ -73,10 +73,35 @@ its part of the block.
 
 A fixed limit on a chunk's time would drop every relay on a slow network, so the limit is eight times the
 download's own interval. Any arriving chunk excuses the wait, since a block of low priority rightly waits
-for the others. So a rank that keeps fetching other blocks still waits for a stopped relay's loss.
+for the others. So a rank that kept fetching other blocks still waited for a stopped relay's loss. It now
+probes a relay whose chunk is late, and the owner probes the ranks of a block that stands still. A busy
+rank confirms a record at once, and a stopped one does not. [hub-graphs.md](hub-graphs.md) has the later work on speed.
+
+## A small get
+
+A get took 1.15 times a request and its reply, although it needs one thread fewer. A trace of wake-ups showed
+two more at the asker: one for the control thread to send the ask, and one to unpin the block before.
+
+| Change | Over a request and its reply |
+|---|---|
+| Neither | 1.15 to 1.16, on a quiet host |
+| The caller sends the ask, and the step that starts the get waits for the answer's turn | 1.06 to 1.16. The unpin still woke the thread, so the send was seldom the caller's |
+| A small block's unpin waits for the next turn too, unless a get needs room | 0.5 to 0.9, on three shared cores |
+
+## Memory
+
+Small pinned blocks between tiles of growing size held a huge page each: 1.8 times the cap. Pools by size
+would only have moved that to a cache that changes from small blocks to large. So beyond the cap and a
+sixteenth, the pool splits huge pages and gives back their free parts. The benchmark went from 1.13 to 1.07.
+
+## Depth
+
+A million gets of a stopped owner failed in one step of 10 s, and a third rank lost this one meanwhile. Now a loss
+is only noted, and a sweep fails 1,000 a turn. The rest was a `Forget` to the lost rank, a wake-up and a random look-up
+for each get. With the first gone, 524,288 still took 9 s on a crowded host, and 5 s without the wake-ups. So the limit is half that.
+The store's own posts are no longer refused at the process's limit, which revoked the channel.
 
 ## Left as it is
 
 - The asks of a lost rank stay at the owner until their keys are published. They count against `waiting_gets`.
-- An owner's replies are sends, so they count against its limit of pending operations, not its early budget.
-- A get goes through the control thread before its ask is sent, where a plain send is written by its caller.
+- An owner's replies are sends, which no budget covers. Its askers' limits of gets bound them.

@@ -55,6 +55,21 @@ The gate finds no loss in either case. The aim of under 5% while tracing is miss
 the parent's own two columns differ by 6%. The cause was not looked for. These runs predate the copying
 of buffers in place, and a faster message makes the trace's share larger.
 
+Once records were twice as fast, `rate-1k` lost about 9% to tracing, in five runs on a noisy host. A profile put
+1.8% of the control threads and 1% of the workers in the tracer and its clock readings, of all samples. A match now reads the clock
+once in a turn and then once in 16. Five alternating pairs on a quiet host then gave +10, -2, 0, -2 and -3%, with medians of
+467 and 457 thousand a second. The old code was not in that series, so the change's own share is not known.
+
+## Long steps
+
+With steps of 1.7 s on 512 ranks, the slow rank was not named in 25 s. A delay spreads by one hop in each step, and
+had to reach the median rank. Now a rank is also compared with the two that wait for it most. One waiter would blame
+whoever feeds an idle logger, and the median's lead is taken off for collectors that wait for all.
+
+That alone would blame the wrong ranks: the slow rank's neighbours and theirs wait in opposite halves of a step,
+so over 2 s each seems to hold up the next. Ranks now count how often they begin or cease to wait, and `top`
+lengthens its window until most of those that wait have done so six times.
+
 ## Mistakes found in review
 
 - The store's transfers complete on the control thread, so traces had none of them.
