@@ -325,7 +325,11 @@ void ControlLoop::deliver(Batch batch) {
 
 void ControlLoop::post(Operation& operation) {
   operation.posted_at = os::ElapsedClock::now();
-  const absl::Cleanup prompt = [now = operation.posted_at] { prompt_rescheduling(now); };
+  const bool is_urgent = operation.priority == top_priority;
+  const bool may_need_core = is_urgent || !mailbox_.is_pausing(operation.posted_at);
+  const absl::Cleanup prompt = [may_need_core, now = operation.posted_at] {
+    if (may_need_core) prompt_rescheduling(now);
+  };
   if (operation.is_inner || operation.at_once || is_own_thread())
     hand_offs_->note_work_without_workers(operation.posted_at);
   if (operation.kind == Operation::Kind::send) {
@@ -341,7 +345,6 @@ void ControlLoop::post(Operation& operation) {
   if (operation.kind == Operation::Kind::receive) return post(&operation, true);
   if (operation.kind != Operation::Kind::send) return post_command(&operation);
   const Rank peer = operation.peer();
-  const bool is_urgent = operation.priority == top_priority;
   post(&operation, false);
   mailbox_.note_send_to(peer);
   if (is_urgent && is_grouping_) mailbox_.end_pause();

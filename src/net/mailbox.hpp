@@ -10,6 +10,7 @@
 
 #include "landfall/job_stack.hpp"
 #include "net/poller.hpp"
+#include "os/elapsed_clock.hpp"
 
 namespace landfall::net {
 
@@ -51,7 +52,14 @@ class Mailbox {
   void note_command() { mark(last_command_); }
 
   /// Ends the loop's present pause, or its next.
-  void end_pause() { sem_post(&pause_ended_); }
+  void end_pause() {
+    pausing_until_.store({}, std::memory_order_relaxed);
+    sem_post(&pause_ended_);
+  }
+  /// Whether the loop is in a pause, and not yet due to wake.
+  [[nodiscard]] bool is_pausing(protocol::Time now) const {
+    return now < pausing_until_.load(std::memory_order_relaxed);
+  }
 
   /// Whether every job that could not wait has been run.
   [[nodiscard]] bool is_asleep() const { return state_.load() >= State::asleep; }
@@ -77,9 +85,11 @@ class Mailbox {
     const std::int64_t end = (std::chrono::steady_clock::now() + longest).time_since_epoch() /
                              std::chrono::nanoseconds(1);
     const timespec deadline{.tv_sec = end / std::nano::den, .tv_nsec = end % std::nano::den};
+    pausing_until_.store(os::ElapsedClock::now() + longest, std::memory_order_relaxed);
     sem_clockwait(&pause_ended_, CLOCK_MONOTONIC, &deadline);
     while (sem_trywait(&pause_ended_) == 0) {
     }
+    pausing_until_.store({}, std::memory_order_relaxed);
   }
   void wake_up() { state_.store(State::awake); }
   void end() { state_.store(State::ended); }
@@ -129,6 +139,7 @@ class Mailbox {
   alignas(64) JobStack jobs_;
   std::atomic<State> state_{State::awake};
   std::atomic<unsigned> left_waiting_{0};
+  std::atomic<protocol::Time> pausing_until_{};
   alignas(64) std::atomic<std::uint64_t> collections_{0};
   std::atomic<std::uint64_t> emptied_{0};  ///< The last collection whose jobs have all been run.
   alignas(64) std::atomic<std::uint64_t> last_command_{0};
