@@ -1,6 +1,6 @@
 # The main job beside the peers
 
-All figures are seconds on quiet virtual machines of 32 EPYC cores with Linux 6.18. Every digest agreed.
+Unless stated, figures are seconds on quiet virtual machines of 32 EPYC cores with Linux 6.18. Every digest agreed.
 [The switches and scripts](patches/graph-trials.patch) are kept.
 
 ## Where 5e89ab3 stood
@@ -45,7 +45,8 @@ Its 25,400 are 3,600 more than the floor's, and 1.08 times the floor would allow
 Page faults are nothing: 2,400 in the whole job. The floor's hub pays less for each write, since its peers never sleep on a socket.
 
 **The movers sleep 25,000 times in 9,900 calls of `epoll_wait`.** So most wake-ups find nothing, and each takes a core from a worker.
-My reading is that TCP wakes a reader below its low-water mark when the clamped window closes. That is not proved.
+The clamp is the cause: in small runs on a busy host, they slept 783 and 1,073 times in about 620 calls with it, and 571 and 598 times in about 710
+without. My reading is that TCP wakes a reader below its low-water mark when the window closes.
 
 ## What each change gains
 
@@ -116,8 +117,8 @@ The runner's tasks were submitted to each queue as plain jobs, so in `ThreadPool
 |---|---|---|---|---|---|
 | 2.27, 2.34 | 2.43, 2.45 | 2.44, 2.49 | 2.49 | 2.91 | 2.63 |
 
-The shipped queues stay ahead of the peer, but lose 0.7 of its loss and not 0.4. The `malloc` run's blocks were not resident beforehand, and it was not
-profiled. The peers were not run with it.
+The shipped queues stay ahead of the peer, but lose 0.7 of its loss and not 0.4. With `malloc`, large blocks are fresh pages. In a small run on a busy host that made 183,000 page faults
+in place of 500, mostly on the movers, and UCX took 174,000. No peer was timed with it at full size.
 
 ## What to try next
 
@@ -127,4 +128,4 @@ profiled. The peers were not run with it.
 3. **Small blocks behind tiles.** In the shuffle, blocks of 8 to 32 KiB took 12 ms at the median, against 1 ms on UCX, and were 258 ms of the critical path.
    Probably a sender that has outrun its share has them pulled, behind larger blocks.
 4. **`Seating` in `ThreadPool`.** It was left out because its effect on short jobs is unmeasured.
-5. **Fewer movers while the rank's cores are full,** and a profile of the `malloc` run.
+5. **Fewer movers while the rank's cores are full.** One was 1 to 2% faster than three.
