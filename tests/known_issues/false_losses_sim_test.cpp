@@ -83,10 +83,10 @@ TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
 }
 
 /// That timeout allows a round trip of 10 s.
-TEST(FalseLoss, NotOnARoundTripOfOverFourSecondsWithALongTimeout) {
+TEST(FalseLoss, NotOnARoundTripOfOverEightSecondsWithALongTimeout) {
   const KnownIssue issue(a_loss);
   Script script({.config = {.peer_timeout = 30s}});
-  script.network().machine(0).delay = 4400ms;
+  script.network().machine(0).delay = 8400ms;
   script.run_for(20s);
   script.transfer(0, 1);
   script.run_for(100s);

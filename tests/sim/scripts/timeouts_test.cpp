@@ -21,6 +21,19 @@ TEST(LongTimeouts, OutlastAFirewallThatAnswersWithResets) {
   }
 }
 
+TEST(LongTimeouts, OutlastARoundTripOfSeconds) {
+  sweep(2400ms, 7400ms, 1s, [](Duration delay) {
+    Script script({.config = {.peer_timeout = 30s}});
+    script.network().machine(0).delay = delay;
+    script.run_for(20s);
+    const Transfer transfer = script.transfer(0, 1);
+    script.run_for(100s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+    EXPECT_THAT(transfer, Arrived());
+    script.network().machine(0).delay = {};
+  });
+}
+
 TEST(LongTimeouts, HideNoCrashOfARankThatRunsOrIsStopped) {
   sweep(0s, 4s, 250ms, [](Duration stopped_for) {
     Script script({.config = {.peer_timeout = 1h}});
