@@ -113,8 +113,7 @@ def compare(
 @scenario(limit=900, cores=16)
 def the_seismic_graph_outlives_dying_links(
     ranks: int = 256,
-    tasks: int = 2_000_000,
-    work_scale: float = 2,
+    tasks: int = 3_000_000,
     block_scale: float = 0.1,
     percent: float = 1,
     seed: int = 1,
@@ -125,7 +124,7 @@ def the_seismic_graph_outlives_dying_links(
         f"landfall generate seismic --ranks {ranks} --tasks {tasks} --block-scale {block_scale}"
     )
     digest = digest_of(generate)
-    shell(f"{generate} --work-scale {work_scale} >graph.csv")
+    shell(f"{generate} >graph.csv")
     shell(f"landfall prepare graph.csv parts --ranks {ranks} --cores 1 --no-simulate")
 
     def seconds_of(job: Job[Process]) -> float:
