@@ -49,10 +49,13 @@ There were four causes. Each made a busy host busier.
 | Each slow dial started a search, which went on to relays after 0.2 s | A count of knocks by their byte: 39% were trials | A search waits while the peer's kernel has taken its direct trial and hosts are slow. That left 0.4%, among 600 ranks |
 | Each rank called ten suspects a second, although the timeout was 60 s | 43% of the knocks were then for heartbeats | Peers whose proofs are only late are called from 25 ticks on |
 
-After the first two changes, a run on eight cores that other work shared lost no peer, but did not end within its limit.
+The scenario still fails. On eight cores that other work shared, a run after the first two changes lost no peer, and completed 71% of its operations
+before its limit. One after all four had completed 96% when its 110 s were over, but had 4,080 errors. The first was on rank 0, which every rank also sends blocks to.
+A listener's queue overflowed from 15 s after `join` on, 186,000 times. I take it to be rank 0's: each caller gives a dial that does not connect a new rival every 0.4 s,
+and a 125th of a core cannot drain that. Rivals of that kind should slow down with the host's turns too. 0238eb5 was not run.
 
-What remains is the work of each tick, which grows with a rank's peers and open links and does not slow down on a busy host:
-`Sessions::review`, `Links::handle_tick`, `Links::probe_tails` and the detector's loops over all ranks. Try that next.
+The other cost is the work of each tick, which grows with a rank's peers and open links and does not slow down on a busy host:
+`Sessions::review`, `Links::handle_tick`, `Links::probe_tails` and the detector's loops over all ranks.
 
 ## Also found
 
@@ -65,7 +68,11 @@ that was never so. Such a rank still has only one socket for trials, and loses p
 
 | Seed | What happens | Real? |
 |---|---|---|
-| 3815 | A rank with a turn every 0.7 s and sockets of 300 B meets four damaged writes. One frame takes several turns, so its timer never sees two acknowledgements | Yes: the known issue of resets in short turns |
+| 3815, 12143 | A rank with a turn every 0.5 to 0.7 s and sockets of 300 B meets a few faults of an instant. A frame then takes several turns, and the trouble never ends | Yes: the known issue of resets in short turns |
 | 9137 | A peer is lost 2.1 s after a fault of 7.2 s has ended | Not traced to the end |
 | 12826, 17678 | Errors after 9.8 and 8.4 s, where the rule allows 8. The second is on a link of 2,500 B/s | Within the promise. Not traced |
 | 13239 | See [routes](routes.md#what-deleting-the-probes-gave) | Yes, and known |
+| 7114, large | A rank with 24 sockets and 140 peers gets to its dial after 5 s, and that path swallows it. The error takes 11.2 s | Yes: more bad paths than sockets |
+| 7040, large | A rank keeps 31 sockets where 20 are allowed when idle | Not traced |
+
+Of 8,000 schedules of flows, 21 failed before these changes and 16 after. Three of those are among the first 500, which is all that their test allows.

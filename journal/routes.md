@@ -64,8 +64,16 @@ and a step would then take a second. The scenario chains short graphs of one lan
 With 42 such graphs, it took 125.5 s with 5 of 439 links dead and 124.0 s with none: 1.012 times. With 60, it took
 175.8 s and 174.3 s. Five draws at 1.5 s each would have been 1.06. The rest probably overlaps with the waits for gradients.
 
-The scenario of that name now runs `landfall replay` itself, and the one above is `sleeping_tasks_hide_no_stall`. Both have links dead
-from before the ranks join.
+That scenario is now `sleeping_tasks_hide_no_stall`, and `the_seismic_graph_outlives_dying_links` runs `landfall replay` itself. Both have links dead
+from before the ranks join. The sleeping one has not been run since that change. These are all the finished runs of the other, on a machine that other work kept busy:
+
+| Tasks | Cores | Clean, s | With dead links, s | Ratio | |
+|---|---|---|---|---|---|
+| 1 million | 12 | Failed | Failed | | A peer had "no answer for 7.8 s" in each. 1,000 other ranks ran on other cores meanwhile. Not traced |
+| 1 million | 16 | 46.2 | 40.2 | 0.87 | Right digest |
+| 3 million | 16 | 161.4 | 205.7 | 1.275 | Right digest. During the second half, unrelated namespaces carried 0.03 Gbit/s of their usual 0.97 |
+
+So the job finishes, but the target of 1.2 is not shown. It needs a quiet machine.
 
 ## Joining
 

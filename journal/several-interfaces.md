@@ -28,6 +28,7 @@ connection placed by its distance. But where both ends have others to serve, the
 was added, every replacement was dialled while the old stream still counted. So all peers moved to the second link.
 The all-to-all still misses 1.8 times, and its scenario asks for 1.6. After later changes to the window, three runs
 gave 1.53, 1.57 and 1.61 Gbit/s, and one of them failed that too. I did not find out whether the changes or the crowding did it.
+Two later runs, also crowded, gave 1.59 and 1.75 times one network.
 
 The first real run used no second link at all. `IFF_RUNNING` follows the carrier by up to a second, and the job had
 started sooner.
