@@ -65,7 +65,7 @@ With 42 such graphs, it took 125.5 s with 5 of 439 links dead and 124.0 s with n
 175.8 s and 174.3 s. Five draws at 1.5 s each would have been 1.06. The rest probably overlaps with the waits for gradients.
 
 That scenario is now `sleeping_tasks_hide_no_stall`, and `the_seismic_graph_outlives_dying_links` runs `landfall replay` itself. Both have links dead
-from before the ranks join. The sleeping one has not been run since that change. These are all the finished runs of the other, on a machine that other work kept busy:
+from before the ranks join. Since then the sleeping one has run once, with 128 ranks and 12 graphs: 35.1 s either way. These are all the finished runs of the other, on a machine that other work kept busy:
 
 | Tasks | Cores | Clean, s | With dead links, s | Ratio | |
 |---|---|---|---|---|---|
