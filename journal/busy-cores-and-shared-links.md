@@ -106,3 +106,16 @@ In runs of its own beside bare TCP, `bulk 4m` reached 80, 86 and 88% of it. The 
 
 `shallow-port` took 1.24, 1.27 and 3.5 times as long as with a deep port. With BBR it took 3.6 to 4.1 times. The slow runs fit a lost last packet, which waits 3 ms for the ping
 that follows it. What is left to try is to shrink a sender's share of ungranted bytes when its connection retransmits.
+
+## The shared link, again
+
+The gap detector above has been [replaced](records-under-tiles.md). `shared-link` still gave 0.23, 0.57, 0.92 and 0.92 Gbit/s on the quiet host. A log of the window in slow runs showed four causes, which were not timed apart:
+
+| Cause | Cure |
+|---|---|
+| A connection that opens behind the queue takes it for the path, so a probe on it found no wait | The sender reports the least round trip of all its connections to that receiver |
+| Trials put off the first probe for up to 0.9 s | They do not, once the wait is half of the round trip |
+| The estimate rose by a third of each gain, every three windows | Behind a foreign queue it takes each gain at once |
+| One probe that met an empty queue ended the deep window | It takes two |
+
+Eight runs on the shared host then gave 0.67, 0.78, 0.84, 0.84, 0.85, 0.87, 0.98 and 1.21, where a socket gets 0.75 to 1.15. Those that open when the queue is already long still see little of it.

@@ -79,13 +79,14 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
       network_(std::move(setup.listeners), setup.config.movers, std::move(setup.congestion_control),
                std::move(setup.detours)),
       engine_(setup.config, *this, shared_, setup.roster),
-      usage_(1 + setup.config.movers,
+      crowding_(poller_, !do_movers_take_turns(setup.cores, setup.config.movers)),
+      usage_(1 + setup.config.movers, crowding_,
              [this](std::string text) {
                post_notice([text = std::move(text)](Engine& engine) {
                  engine.log(LogLevel::warning, text);
                });
              }),
-      movers_(setup.config, network_, setup.cores, usage_,
+      movers_(setup.config, network_, setup.cores, usage_, crowding_,
               {.tell = std::bind_front(&ControlLoop::add_movers_notice, this),
                .wake =
                    [this] {
@@ -105,6 +106,7 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
 }
 
 void ControlLoop::run() {
+  crowding_.enrol_control_thread();
   usage_.enrol(protocol::control_loop);
   while (!engine_.is_finished()) {
     try {
@@ -163,7 +165,9 @@ void ControlLoop::serve() {
       if (!should_serve()) return;
       events = poller_.wait(false);
     }
+    crowding_.begin_turn();
     busy = take_turn(events);
+    crowding_.end_turn();
     if (!busy) gather(engine_.wall_time() - idle_since, events.size());
   }
 }
@@ -172,6 +176,7 @@ void ControlLoop::serve() {
 bool ControlLoop::should_hand_off(std::span<const epoll_event> events) {
   return !events.empty() && mailbox_.is_asleep() && shared_turns_ == nullptr && !is_pinned_ &&
          !is_grouping_ && shared_.copy_watch.is_calm() && queue_.worker_count() > 1 &&
+         !crowding_.is_crowded(engine_.wall_time()) &&
          hand_offs_->are_wanted(os::ElapsedClock::now());
 }
 
@@ -213,7 +218,7 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   if (const bool is_slow = next_look_ != protocol::never; is_slow != has_slow_fault_)
     has_slow_fault_ = is_slow;
   movers_.dispatch();
-  usage_.update();
+  usage_.update(engine_.wall_time());
   return busy;
 }
 

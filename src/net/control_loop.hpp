@@ -138,6 +138,7 @@ class ControlLoop final : public protocol::EngineHost {
   Poller& poller_ = network_.poller(protocol::control_loop);
   Mailbox mailbox_{poller_};
   protocol::Engine engine_;
+  Crowding crowding_;
   ThreadUsage usage_;
   Movers movers_;
   Copiers copiers_;

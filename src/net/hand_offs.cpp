@@ -1,10 +1,10 @@
 #include "net/hand_offs.hpp"
 
 #include <algorithm>
-#include <ctime>
 #include <system_error>
 
 #include "net/progress_thread.hpp"
+#include "os/cpu_time.hpp"
 #include "os/elapsed_clock.hpp"
 
 namespace landfall::net {
@@ -18,19 +18,13 @@ constexpr protocol::Duration longest_wait = 800us;
 /// A few of a solver's steps.
 constexpr protocol::Duration weighing_time = 10ms;
 
-protocol::Duration cpu_time_of_process() {
-  timespec time{};
-  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 }  // namespace
 
 /// A process that uses less than one core has no threads that could get in each other's way.
 bool HandOffs::are_wanted(protocol::Time now) {
   if (!are_possible_ || now < none_until_.load() || is_queued_) return false;
   if (now - weighed_at_ >= weighing_time) {
-    const protocol::Duration cpu_time = cpu_time_of_process();
+    const protocol::Duration cpu_time = os::cpu_time_of_process();
     is_loaded_ = cpu_time - std::exchange(cpu_time_, cpu_time) > now - weighed_at_;
     weighed_at_ = now;
   }

@@ -10,12 +10,13 @@ using protocol::LoopIndex;
 thread_local Movers::Mover* Movers::this_mover_ = nullptr;
 
 Movers::Movers(const protocol::Config& config, Network& network, const Placement& cores,
-               ThreadUsage& usage, EngineLink engine)
+               ThreadUsage& usage, Crowding& crowding, EngineLink engine)
     : network_(network),
       cores_(cores),
       loops_(config.movers),
       engine_(std::move(engine)),
       usage_(usage),
+      crowding_(crowding),
       bulk_(config, *this),
       serving_(1 + loops_),
       threads_(loops_, start_spare_thread) {
@@ -59,9 +60,14 @@ void Movers::run(LoopIndex loop, Mover& mover) {
   this_mover_ = &mover;
   take_role(loop, cores_);
   usage_.enrol(loop);
+  if (cores_.empty()) mover.seat.emplace(crowding_, loop, loops_);
   bool is_replaced = false;
   while (!stopping_ && !is_replaced) {
-    const auto events = network_.poller(loop).wait(true);
+    // One that keeps apart must wake to get its cores back.
+    const bool is_apart = mover.seat && mover.seat->is_apart();
+    const auto events = network_.poller(loop).wait_for(is_apart ? std::chrono::milliseconds(100)
+                                                                : Poller::for_ever);
+    if (mover.seat) mover.seat->review(clock());
     lock();
     // The events are the poller's, and a reusage's own overwrite them.
     for (auto next = events.begin(); next != events.end() && !mover.is_replaced; ++next) {
@@ -72,6 +78,7 @@ void Movers::run(LoopIndex loop, Mover& mover) {
     is_replaced = mover.is_replaced;
     unlock();
   }
+  mover.seat.reset();
   usage_.withdraw();
   if (is_replaced) --held_up_;
   leave_role();
@@ -137,6 +144,10 @@ void Movers::unlocked(absl::FunctionRef<void()> work) {
   this_mover_->is_unlocked = true;
   unlock();
   work();
+  const protocol::Time now = clock();
+  usage_.update(now);
+  crowding_.help_control_thread(now);
+  if (this_mover_->seat) this_mover_->seat->review(now);
   lock();
   this_mover_->is_unlocked = false;
 }

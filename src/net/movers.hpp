@@ -9,6 +9,7 @@
 #include "landfall/job_stack.hpp"
 #include "net/network.hpp"
 #include "net/placement.hpp"
+#include "net/seat.hpp"
 #include "net/thread_reserve.hpp"
 #include "net/thread_usage.hpp"
 #include "os/elapsed_clock.hpp"
@@ -26,7 +27,7 @@ class Movers final : public protocol::BulkHost {
   };
 
   Movers(const protocol::Config& config, Network& network, const Placement& cores,
-         ThreadUsage& usage, EngineLink engine);
+         ThreadUsage& usage, Crowding& crowding, EngineLink engine);
   ~Movers() { stop(); }
 
   /// For the control loop, which must never wait for a mover that has lost its core. `dispatch`
@@ -45,11 +46,13 @@ class Movers final : public protocol::BulkHost {
   void wake(protocol::LoopIndex loop) override { to_wake_.set(loop); }
   void tell_engine(EngineNotice notice) override;
   protocol::Time clock() override { return os::ElapsedClock::now(); }
+  bool is_crowded(protocol::Time now) override { return crowding_.is_crowded(now); }
 
  private:
   struct Mover {
     bool is_unlocked = false;  ///< Within `unlocked`.
     bool is_replaced = false;  ///< It ends when the turn that it is in does.
+    std::optional<Seat> seat;  ///< Unless it is pinned. Only its own thread touches this.
   };
 
   void start(protocol::LoopIndex loop);
@@ -66,6 +69,7 @@ class Movers final : public protocol::BulkHost {
   const unsigned loops_;
   EngineLink engine_;
   ThreadUsage& usage_;
+  Crowding& crowding_;
   JobStack commands_;
   std::mutex mutex_;
   protocol::Bulk bulk_;

@@ -123,6 +123,11 @@ class Network::TcpSocket final : public protocol::Socket {
     set(SOL_SOCKET, SO_BUF_LOCK, 0);
   }
 
+  void limit_rate(std::uint64_t bytes_per_second) override {
+    const unsigned long rate = bytes_per_second > 0 ? bytes_per_second : ~0UL;
+    setsockopt(descriptor_.get(), SOL_SOCKET, SO_MAX_PACING_RATE, &rate, sizeof rate);
+  }
+
   void adapt_to_loss() override {
     constexpr std::uint64_t segments_per_loss = 1000;
     constexpr std::uint32_t fewest_losses = 3;

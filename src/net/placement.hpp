@@ -25,4 +25,9 @@ inline Placement reserving(std::span<const unsigned> cores, unsigned reserved, u
   return placement;
 }
 
+/// Whether the movers are confined to so few cores that they must wait for each other.
+inline bool do_movers_take_turns(const Placement& cores, unsigned movers) {
+  return !cores.empty() && cores.back().size() < movers;
+}
+
 }  // namespace landfall::net

@@ -26,6 +26,10 @@ namespace {
 thread_local std::span<const unsigned> this_threads_first_cores;
 thread_local bool is_pinned = false;
 
+/// Records come before tiles, and tiles before tasks.
+constexpr std::uint64_t control_slice_ns = 100'000;
+constexpr std::uint64_t movers_slice_ns = 300'000;
+
 /// The kernel's sched_attr, which this glibc does not declare.
 struct SchedulingAttributes {
   std::uint32_t size = sizeof(SchedulingAttributes);
@@ -40,11 +44,12 @@ struct SchedulingAttributes {
 
 /// From Linux 6.12, a waking thread with a shorter slice pre-empts the running one. Older kernels
 /// ignore the request. A real-time or batch policy was somebody's choice for the job, and stays.
-void ask_for_slice(std::uint64_t slice_ns) {
-  const int policy = sched_getscheduler(0);
+void ask_for_slice(std::uint64_t slice_ns, pid_t thread = 0) {
+  const int policy = sched_getscheduler(thread);
   if (policy != SCHED_OTHER && policy != SCHED_IDLE) return;
-  const SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, 0), .slice_ns = slice_ns};
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
+  const SchedulingAttributes attributes{.nice = getpriority(PRIO_PROCESS, thread),
+                                        .slice_ns = slice_ns};
+  syscall(SYS_sched_setattr, thread, &attributes, 0);
 }
 
 /// The text lives as long as the exception that is being handled.
@@ -89,13 +94,18 @@ void abort_on_current_exception() noexcept {
 void take_role(protocol::LoopIndex loop, const Placement& cores) {
   const bool is_health = loop == protocol::health_loop;
   const bool is_mover = !is_health && loop != protocol::control_loop;
-  // Records come before tiles, and tiles before tasks.
-  ask_for_slice(is_mover ? 300'000 : 100'000);
+  ask_for_slice(is_mover ? movers_slice_ns : control_slice_ns);
   // `join` has checked that it can be pinned. Otherwise its cores are left to whoever changes them.
   is_pinned = !cores.empty() && os::confine_this_thread(cores[is_health ? 0 : loop % cores.size()]);
   pthread_setname_np(pthread_self(), is_mover    ? "lf-mover"
                                      : is_health ? "lf-health"
                                                  : "lf-control");
+}
+
+/// Any change to a waiting thread's slice has the kernel account for the thread that runs there.
+void prompt_core_of_control_thread(pid_t thread, unsigned count) {
+  if (sched_getscheduler(thread) == SCHED_OTHER)
+    ask_for_slice(control_slice_ns + count % 2, thread);
 }
 
 bool runs_as_promptly_as(int nice) {

@@ -38,6 +38,8 @@ os::Thread start_spare_thread(Function<void()> body);
 /// a busy core.
 void take_role(protocol::LoopIndex loop, const Placement& cores);
 void leave_role();
+/// Has the kernel choose again who runs on that thread's core. `count` must grow with each call.
+void prompt_core_of_control_thread(pid_t thread, unsigned count);
 
 /// Starts a spare thread that takes its role at once.
 os::Thread start_progress_thread(protocol::LoopIndex loop, const Placement& cores,

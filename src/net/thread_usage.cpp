@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "os/affinity.hpp"
+
 namespace landfall::net {
 
 using namespace std::chrono_literals;
@@ -39,30 +41,33 @@ void ThreadUsage::stop() {
   enrolled_.notify_all();
 }
 
-void ThreadUsage::update() {
+void ThreadUsage::update(Time now) {
   constexpr Duration interval = 2ms;
-  const Time now = Clock::now();
-  if (now - sampled_at_ < interval) return;
+  if (now - sampled_at_.load(std::memory_order_relaxed) < interval) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return;
   sampled_at_ = now;
-  take_sample();
+  take_sample(now);
   warn_of_long_waits(now);
 }
 
-void ThreadUsage::take_sample() {
-  Duration running{};
+void ThreadUsage::take_sample(Time now) {
+  os::ThreadTimes all;
+  os::ThreadTimes movers;
   Duration longest_ready{};
-  for (std::optional<Member>& member : members_) {
+  for (protocol::LoopIndex loop = 0; loop < members_.size(); ++loop) {
+    std::optional<Member>& member = members_[loop];
     if (!member) continue;
     const os::ThreadTimes lap = member->timer.lap();
-    running += lap.running;
-    waiting_ += lap.waiting;
+    all += lap;
+    if (loop != protocol::control_loop) movers += lap;
     longest_ready = std::max(longest_ready, lap.running + lap.waiting);
   }
-  running_ += running;
+  running_ = running_.load() + all.running;
+  waiting_ = waiting_.load() + all.waiting;
+  crowding_.note_movers(movers, now);
   // Waiting for each other does not count.
-  stalled_for_ += std::max(longest_ready - running, Duration::zero());
+  stalled_for_ += std::max(longest_ready - all.running, Duration::zero());
 }
 
 void ThreadUsage::warn_of_long_waits(Time now) {
@@ -74,10 +79,15 @@ void ThreadUsage::warn_of_long_waits(Time now) {
   const auto percent = 100 * std::exchange(stalled_for_, {}) / span;
   if (percent < 25) return;
   watched_since_ += between_warnings;
+  // A smaller rank would lose more by a reserved core than it gained.
+  const bool is_large = os::allowed_cores(crowding_.control_thread()).size() >= 16;
   warn_(fmt::format(
       "the progress threads waited for a core during {}% of the last {} s, which delays messages. "
-      "Start one worker fewer than the rank has cores, and set LANDFALL_RESERVED_CORES=1",
-      percent, span / 1s));
+      "{}",
+      percent, span / 1s,
+      is_large
+          ? "Start two workers fewer than the rank has cores, and set LANDFALL_RESERVED_CORES=2"
+          : "Give the rank more cores, or start no more workers than it has"));
 }
 
 }  // namespace landfall::net

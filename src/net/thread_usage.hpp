@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -7,7 +8,9 @@
 #include <vector>
 
 #include "landfall/snapshot.hpp"
+#include "net/crowding.hpp"
 #include "os/cpu_time.hpp"
+#include "os/elapsed_clock.hpp"
 #include "protocol/base/host.hpp"
 
 namespace landfall::net {
@@ -16,8 +19,8 @@ namespace landfall::net {
 class ThreadUsage {
  public:
   /// `warn` is called when the threads lack a core for long.
-  ThreadUsage(unsigned loops, Function<void(std::string)> warn)
-      : members_(loops), warn_(std::move(warn)) {}
+  ThreadUsage(unsigned loops, Crowding& crowding, Function<void(std::string)> warn)
+      : members_(loops), crowding_(crowding), warn_(std::move(warn)) {}
 
   /// From now on, the calling thread is the one that serves this loop.
   void enrol(protocol::LoopIndex loop);
@@ -25,11 +28,13 @@ class ThreadUsage {
   void await_members();
   /// For a thread that ends before `stop`.
   void withdraw();
-  /// Call it after each of the engine's turns. It is cheap, and never waits.
-  void update();
+  /// Call it after each turn of any of those loops. It is cheap, and never waits.
+  void update(protocol::Time now);
   void stop();
 
-  [[nodiscard]] ProgressUsage totals() const { return {.running = running_, .waiting = waiting_}; }
+  [[nodiscard]] ProgressUsage totals() const {
+    return {.running = running_.load(), .waiting = waiting_.load()};
+  }
 
  private:
   struct Member {
@@ -37,7 +42,7 @@ class ThreadUsage {
     os::ThreadTimer timer{};
   };
 
-  void take_sample();
+  void take_sample(protocol::Time now);
   void warn_of_long_waits(protocol::Time now);
 
   std::mutex mutex_;
@@ -45,12 +50,13 @@ class ThreadUsage {
   std::vector<std::optional<Member>> members_;  ///< By loop.
   bool is_stopped_ = false;
 
-  // The engine's own.
-  protocol::Time sampled_at_{};
-  protocol::Duration running_{};
-  protocol::Duration waiting_{};
+  // These change only under the lock.
+  std::atomic<protocol::Time> sampled_at_{};
+  std::atomic<protocol::Duration> running_{};
+  std::atomic<protocol::Duration> waiting_{};
+  Crowding& crowding_;
   Function<void(std::string)> warn_;
-  protocol::Time watched_since_ = Clock::now();
+  protocol::Time watched_since_ = os::ElapsedClock::now();
   protocol::Duration stalled_for_{};  ///< Since then.
 };
 

@@ -49,7 +49,12 @@ LogSink shared_copy_of(const LogSink& sink) {
 
 unsigned progress_threads_for(const Options& options) {
   if (options.progress_threads != 0) return options.progress_threads;
-  return std::clamp<unsigned>(os::rank_cores().size(), 2, 4);
+  const std::size_t cores = os::rank_cores().size();
+  rlimit descriptors{};
+  getrlimit(RLIMIT_NOFILE, &descriptors);
+  // A fourth mover needs a core to run on, and descriptors that no socket needs more.
+  const bool has_room = cores >= 8 && options.reserved_cores < 2 && descriptors.rlim_cur >= 1024;
+  return std::clamp<unsigned>(cores, 2, has_room ? 5 : 4);
 }
 
 net::Placement placement_for(const Options& options) {

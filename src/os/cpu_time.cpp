@@ -4,8 +4,15 @@
 
 #include <array>
 #include <cstdlib>
+#include <ctime>
 
 namespace landfall::os {
+
+std::chrono::nanoseconds cpu_time_of_process() {
+  timespec time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 ThreadTimer::ThreadTimer() : file_(open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC)) {}
 

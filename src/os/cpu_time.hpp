@@ -6,10 +6,16 @@
 
 namespace landfall::os {
 
+std::chrono::nanoseconds cpu_time_of_process();
+
 struct ThreadTimes {
   std::chrono::nanoseconds running{};
   std::chrono::nanoseconds waiting{};  ///< Ready to run, but without a core.
 
+  void operator+=(const ThreadTimes& more) {
+    running += more.running;
+    waiting += more.waiting;
+  }
   friend ThreadTimes operator-(const ThreadTimes& after, const ThreadTimes& before) {
     return {after.running - before.running, after.waiting - before.waiting};
   }

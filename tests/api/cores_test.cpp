@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "landfall/on_cores.hpp"
@@ -64,6 +65,7 @@ class TileStream {
           }
         }) {}
 
+  void end() { sender_ = {}; }
   ProgressUsage usage() { return inspect(node_).progress; }
   bool flows() {
     return eventually([this, before = tiles_.load()] { return tiles_ > before + 1; });
@@ -83,6 +85,13 @@ std::vector<std::vector<unsigned>> cores_of_threads_named(const std::string& wan
     if (name == wanted) found.push_back(os::allowed_cores(std::stoi(task.path().filename())));
   }
   return found;
+}
+
+/// Those that any mover may use.
+std::vector<unsigned> movers_cores() {
+  std::set<unsigned> all;
+  for (const auto& own : cores_of_threads_named("lf-mover")) all.insert(own.begin(), own.end());
+  return {all.begin(), all.end()};
 }
 
 void set_cores_of_every_thread(std::span<const unsigned> cores) {
@@ -120,9 +129,23 @@ TEST_F(SerialBusyWorkers, KeepTheProgressThreadsOnTheCoresThatTheProcessIsGiven)
   cores_.pop_back();
   set_cores_of_every_thread(cores_);
   for (const auto end = Clock::now() + 1s; Clock::now() < end; std::this_thread::sleep_for(10ms)) {
-    for (const char* const name : {"lf-control", "lf-mover", "lf-health", "lf-spare"})
+    for (const char* const name : {"lf-control", "lf-health", "lf-spare"})
       ASSERT_THAT(cores_of_threads_named(name), testing::Each(cores_)) << name;
   }
+  EXPECT_THAT(movers_cores(), testing::IsSubsetOf(cores_));
+}
+
+TEST_F(SerialBusyWorkers, HaveTheMoversKeepApartOnlyWhileTilesFlow) {
+  const BusyQueue crowd(2 * cores_.size());
+  ThreadPool pool(1);
+  TileStream stream(pool);
+  const auto count_confined = [&] {
+    return std::ranges::count_if(cores_of_threads_named("lf-mover"),
+                                 [&](const auto& own) { return own != cores_; });
+  };
+  EXPECT_TRUE(eventually([&] { return count_confined() > 0; }));
+  stream.end();
+  EXPECT_TRUE(eventually([&] { return count_confined() == 0; }));
 }
 
 TEST_F(SerialBusyWorkers, LeavePinnedThreadsWhereTheyAre) {
@@ -222,7 +245,7 @@ TEST_F(SerialBusyWorkers, ALastingWaitForACoreIsLoggedWithItsRemedy) {
   os::pin_this_thread(cores_.back());
   BusyQueue crowd(3);
   const TileStream stream(crowd, options);
-  EXPECT_THAT(log.next(), testing::HasSubstr("Start one worker fewer"));
+  EXPECT_THAT(log.next(), testing::HasSubstr("start no more workers than it has"));
 }
 
 }  // namespace

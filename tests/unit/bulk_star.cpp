@@ -46,6 +46,9 @@ struct BulkStar::Pipe {
   bool is_in_slow_start = true;
   bool is_closed = false;
   Shaper flow{};
+  double paced_rate = 0;  ///< In bits a second. 0 is none.
+  Time paced_until{};
+  bool awaits_its_pace = false;
 };
 
 class BulkStar::Host final : public BulkHost, public BulkClient {
@@ -66,6 +69,7 @@ class BulkStar::Host final : public BulkHost, public BulkClient {
     wake(control_loop);
   }
   Time clock() override { return star_.now_; }
+  bool is_crowded(Time /*now*/) override { return star_.physics.without_a_core > Duration::zero(); }
 
   void handle_released(Operation& operation) override {
     Message& message = star_.messages_[operation.id];
@@ -181,6 +185,9 @@ class BulkStar::End final : public Socket {
     out_.held_limit = std::max<std::uint64_t>(bytes, least_window_bytes);
   }
   void lift_held_limit() override { out_.held_limit = Pipe().held_limit; }
+  void limit_rate(std::uint64_t bytes_per_second) override {
+    out_.paced_rate = 8 * static_cast<double>(bytes_per_second);
+  }
   void adapt_to_loss() override {}
 
   [[nodiscard]] bool is_readable() const {
@@ -360,6 +367,14 @@ void BulkStar::transmit(Pipe& pipe) {
     const std::uint64_t bytes = std::min(pipe.written - pipe.sent, most_packet_bytes);
     const std::uint64_t allowed = std::min(bytes, end - std::min(end, pipe.sent));
     if (allowed == 0 || allowed < std::min(bytes, segment_bytes)) return;
+    if (pipe.paced_until > now_) {
+      if (std::exchange(pipe.awaits_its_pace, true)) return;
+      return at(pipe.paced_until, [this, &pipe] {
+        pipe.awaits_its_pace = false;
+        transmit(pipe);
+      });
+    }
+    if (pipe.paced_rate > 0) pipe.paced_until = now_ + time_for(allowed, pipe.paced_rate);
     pipe.sent += allowed;
     // A lost packet holds up those behind it until it has been sent again.
     if (std::bernoulli_distribution(physics.loss)(random_)) {

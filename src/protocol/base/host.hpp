@@ -87,6 +87,8 @@ class Socket {
   /// Has `write` take no more while about this much is unsent or unacknowledged.
   virtual void limit_held_bytes(std::size_t bytes) = 0;
   virtual void lift_held_limit() {}
+  /// Spaces its packets so that they leave at no more than this rate. 0 is no limit.
+  virtual void limit_rate(std::uint64_t /*bytes_per_second*/) {}
   /// If packets are being lost, stops taking that as a sign to slow down.
   virtual void adapt_to_loss() = 0;
   /// Counts its traffic as that of the link to `peer`, for `landfall top`.

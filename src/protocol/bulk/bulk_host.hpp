@@ -26,6 +26,8 @@ class BulkHost {
   /// Runs `notice` on the control loop, later, in the order of these calls.
   virtual void tell_engine(Function<void(BulkClient&)> notice) = 0;
   virtual Time clock() = 0;
+  /// Whether the movers have lately spent much of their time waiting for cores.
+  virtual bool is_crowded(Time /*now*/) { return false; }
 
  protected:
   ~BulkHost() = default;

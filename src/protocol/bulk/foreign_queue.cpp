@@ -1,6 +1,7 @@
 #include "protocol/bulk/foreign_queue.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace landfall::protocol {
 namespace {
@@ -40,9 +41,11 @@ void ForeignQueue::note_probe(Duration wait, Time now) {
   constexpr unsigned probes_to_be_sure = 3;
   shortest_ = std::min(shortest_, wait);
   if (shortest_ < least_wait / 2) {
-    delay_ = {};
+    // A stream that has just halved its window leaves the queue empty for a moment.
+    delay_ = std::exchange(was_empty_, true) ? Duration::zero() : delay_;
     return back_off(now);
   }
+  was_empty_ = false;
   if (delay_ == Duration::zero() && ++probes_ < probes_to_be_sure) return;
   // The other stream's queue swings by half between two of its losses.
   delay_ = std::max(shortest_, (delay_ + shortest_) / 2);

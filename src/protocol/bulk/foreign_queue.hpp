@@ -30,6 +30,7 @@ class ForeignQueue {
   void back_off(Time now);
 
   Duration delay_{};
+  bool was_empty_ = false;  ///< At the last probe.
   bool is_probing_ = false;
   // Since it began to.
   unsigned probes_ = 0;

@@ -198,7 +198,10 @@ void Puller::take_chunk(PullStream& stream, Time now) {
     window_.note_wait(source.share, std::chrono::microseconds(chunk.header.priority), now);
   }
 
-  window_.note_rivals(source.share, chunk.header.extra, chunk.header.patient);
+  window_.note_rivals(source.share, chunk.header.extra,
+                      chunk.header.patient & ~wire::crowded_sender);
+  const bool is_sender_crowded = (chunk.header.patient & wire::crowded_sender) != 0;
+  window_.note_crowding(source.share, is_sender_crowded || host_.is_crowded(now), now);
 
   if (has_delivered(chunk)) {
     source.stall.note_progress();

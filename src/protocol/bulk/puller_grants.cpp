@@ -154,7 +154,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   source.ticks_passed_over = 0;
 
   stream.grants.push_back({.type = wire::FrameType::grant,
-                           .patient = window_.needs_deep_sockets(source.share),
+                           .patient = static_cast<std::uint16_t>(window_.holding(source.share)),
                            .channel = rivals_of(source, chunk.urgency),
                            .tag = chunk.offset,
                            .id = pull.message_id,

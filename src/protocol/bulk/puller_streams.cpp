@@ -253,7 +253,10 @@ std::uint64_t Puller::wire_bytes_for(const PullStream& stream) const {
   }
   const std::uint64_t part =
       window_.wire_limit_bytes(stream.source->share) * stream.outstanding_bytes / all_bytes;
-  return std::max<std::uint64_t>(part, config_.min_window_bytes / 4);
+  // Linux wakes a reader for any packet that fills its window. Pacing then keeps the queue short.
+  const bool is_paced = window_.holding(stream.source->share) == wire::Holding::deep_and_paced;
+  return std::max<std::uint64_t>(
+      part, is_paced ? config_.min_window_bytes : config_.min_window_bytes / 4);
 }
 
 bool Puller::flush_streams(LoopIndex loop) {

@@ -22,6 +22,7 @@ struct Report {
   Duration wait{};
   std::uint32_t rivals = 0;
   std::uint16_t flows = 0;
+  bool is_crowded = false;
 };
 
 /// Checksums each new chunk, which also brings it into cache for the kernel's copy.
@@ -31,7 +32,8 @@ Moved write_run(Connection& connection, const ChunkRun& run, const Report& repor
     if (!chunk->take_checksum()) return {.error = EFAULT};
     chunk->header = {.type = wire::FrameType::chunk,
                      .code = chunk->header.code,
-                     .patient = report.flows,
+                     .patient = static_cast<std::uint16_t>(
+                         report.flows | (report.is_crowded ? wire::crowded_sender : 0)),
                      .channel = static_cast<std::uint32_t>(report.round_trip / 1us),
                      .tag = chunk->offset,
                      .id = chunk->header.id,
@@ -55,6 +57,14 @@ bool Supplier::SupplyStream::must_close() {
   };
   return doomed ||
          (std::exchange(lost_a_message, false) && std::ranges::any_of(chunks, is_withdrawn));
+}
+
+Duration Supplier::SupplyStream::least_round_trip_nearby() const {
+  Duration least = round_trip;
+  for (const SupplyStream* other : receiver->streams) {
+    if (other->round_trip > Duration::zero()) least = std::min(least, other->round_trip);
+  }
+  return least;
 }
 
 std::size_t Supplier::Receiver::busy_streams() const {
@@ -163,6 +173,7 @@ void Supplier::read_grants(SupplyStream& stream) {
   if (!sound) return close(stream);
   stream.connection->keep(bytes);
   stream.quiet_ticks = 0;
+  if (stream.receiver->busy_streams() == 0) stream.receiver->pacing.note_pause();
   requeue(stream);
 }
 
@@ -196,7 +207,7 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
     transfer->round = rounds_.enter(transfer->peer, transfer->operation->priority, message_bytes);
   }
   stream.receiver->share.rivals = frame.channel;
-  stream.is_deep = frame.patient != 0;
+  stream.holding = wire::Holding{frame.patient};
   Chunk& chunk = stream.chunks.emplace_back();
   chunk.transfer = transfer;
   chunk.header.id = frame.id;
@@ -273,10 +284,12 @@ bool Supplier::write_some(LoopIndex loop) {
   const auto flows = static_cast<std::uint16_t>(stream.receiver->busy_streams());
   recent_flows_ = std::max(recent_flows_, flows);
   most_flows_ = std::max(most_flows_, flows);
-  const Report report{.round_trip = stream.round_trip,
-                      .wait = stream.wait,
+  const Duration round_trip = stream.least_round_trip_nearby();
+  const Report report{.round_trip = round_trip,
+                      .wait = stream.round_trip + stream.wait - round_trip,
                       .rivals = rivals_of(stream),
-                      .flows = most_flows_};
+                      .flows = most_flows_,
+                      .is_crowded = host_.is_crowded(now)};
   const Moved moved = move_unlocked(host_, stream, stream.written + run.chunks().size(),
                                     [&] { return write_run(*stream.connection, run, report); });
   note_written(stream, moved.bytes, now);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/base/table.hpp"
+#include "protocol/bulk/pacing.hpp"
 #include "protocol/bulk/page_checker.hpp"
 #include "protocol/bulk/stream.hpp"
 
@@ -56,7 +57,9 @@ class Supplier {
     Duration wait{};  ///< What queues have lately added to that.
     Time round_trip_read_at{};
     std::uint64_t held_limit_bytes = 0;  ///< 0 is none.
-    bool is_deep = false;                ///< Its receiver asks for none.
+    wire::Holding holding = wire::Holding::shallow;
+    std::uint64_t paced_bytes = 0;  ///< Acknowledged by `round_trip_read_at`, if it is to be paced.
+    std::uint64_t rate_limit = 0;   ///< 0 is none.
     Time served_at{};
     bool blocked = false;
     bool short_of_memory = false;  ///< It is blocked until the next tick.
@@ -68,13 +71,17 @@ class Supplier {
 
     bool operator<(const SupplyStream& other) const { return urgency < other.urgency; }
     [[nodiscard]] bool must_close();
-    /// A longer one needs more in its send buffer than the system lets a program ask for.
-    [[nodiscard]] bool is_on_short_path() const { return round_trip <= 100us; }
+    /// Of all streams to its receiver. One that opened behind a queue never saw the path empty.
+    [[nodiscard]] Duration least_round_trip_nearby() const;
+    [[nodiscard]] bool is_on_short_path() const {
+      return round_trip <= Window::longest_short_round_trip;
+    }
   };
 
   struct Receiver {
     absl::InlinedVector<SupplyStream*, 4> streams;
     Window::Share share;
+    Pacing pacing;
     bool has_moved = false;  ///< Since the last tick.
 
     [[nodiscard]] std::size_t busy_streams() const;
@@ -98,6 +105,7 @@ class Supplier {
   Time resume_yielders(Time now, LoopIndex caller);
   void note_written(SupplyStream& stream, std::uint64_t bytes, Time now);
   void tune(SupplyStream& stream, Time now);
+  static void pace(SupplyStream& stream, Time now);
   void release_if_done(Transfer& transfer);
   void close(SupplyStream& stream);
 

@@ -171,9 +171,10 @@ void Supplier::tune(SupplyStream& stream, Time now) {
     window_.note_round_trip(share, stream.round_trip);
     // The receiver's window prevents congestion, and a long path is slow to win its rate back.
     if (!stream.is_on_short_path()) socket.adapt_to_loss();
+    pace(stream, now);
   }
   if (!stream.is_on_short_path()) return;
-  if (stream.is_deep) {
+  if (stream.holding != wire::Holding::shallow) {
     if (std::exchange(stream.held_limit_bytes, 0) != 0) socket.lift_held_limit();
     return;
   }
@@ -184,6 +185,25 @@ void Supplier::tune(SupplyStream& stream, Time now) {
   const std::uint64_t part = std::max<std::uint64_t>(window_.wire_limit_bytes(share) / writers,
                                                      config_.min_window_bytes / 4);
   if (std::exchange(stream.held_limit_bytes, part) != part) socket.limit_held_bytes(part);
+}
+
+/// Follows each reading of the stream's round trip. The flows that are in use divide the rate.
+void Supplier::pace(SupplyStream& stream, Time now) {
+  Socket& socket = stream.connection->socket();
+  Receiver& receiver = *stream.receiver;
+  std::uint64_t limit = 0;
+  if (stream.holding == wire::Holding::deep_and_paced) {
+    const std::uint64_t bytes = socket.acknowledged_bytes();
+    if (const std::uint64_t before = std::exchange(stream.paced_bytes, bytes); before > 0)
+      receiver.pacing.note_sample(bytes - before, stream.wait, now);
+    const auto flows = std::ranges::count_if(receiver.streams, [now](const SupplyStream* each) {
+      return now - each->round_trip_read_at <= 4 * round_trip_read_every;
+    });
+    limit = static_cast<std::uint64_t>(receiver.pacing.bytes_per_second()) / flows;
+  } else if (std::exchange(stream.paced_bytes, 0) > 0) {
+    receiver.pacing.note_pause();
+  }
+  if (std::exchange(stream.rate_limit, limit) != limit) socket.limit_rate(limit);
 }
 
 }  // namespace landfall::protocol

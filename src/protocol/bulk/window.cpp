@@ -14,7 +14,7 @@ constexpr Duration wire_slack = 80us;
 /// What the socket buffers hold while threads sleep.
 constexpr Duration window_slack = 1000us;
 /// The same while they wait for a tick of the kernel's.
-constexpr Duration late_window_slack = 5ms;
+constexpr Duration late_window_slack = 8ms;
 /// The most that is allowed for jitter, and so the most delay that it can add.
 constexpr Duration max_headroom = 4ms;
 /// Headroom shrinks while the rate keeps above this part of the estimate, and grows below it.
@@ -45,14 +45,18 @@ Duration Window::foreign_delay(const Share& share) const {
   return share.rivals > 0 ? Duration::zero() : std::min(foreign_.delay(), share.wait);
 }
 
+/// Whether the link would run dry while a mover waits for the kernel's next tick.
 /// Where either end has other peers, those fill the gaps, and a longer window would only blur
 /// order.
 bool Window::is_late(const Share& share) const {
-  return lateness_.is_late() && share.rivals == 0 && peers(share) == 1;
+  return is_crowded_ && share.rivals == 0 && peers(share) == 1;
 }
 
-bool Window::needs_deep_sockets(const Share& share) const {
-  return is_late(share) || foreign_delay(share) > Duration::zero();
+wire::Holding Window::holding(const Share& share) const {
+  if (foreign_delay(share) > Duration::zero()) return wire::Holding::deep;
+  if (!is_late(share)) return wire::Holding::shallow;
+  return share.round_trip <= longest_short_round_trip ? wire::Holding::deep_and_paced
+                                                      : wire::Holding::deep;
 }
 
 /// A peer's round trip may have been measured through our own queue, so that much is discounted.
@@ -75,7 +79,7 @@ Duration Window::wire_time(const Share& share) const {
 }
 
 Duration Window::window_time() const {
-  const bool is_late = lateness_.is_late() && std::max(waiting_peers_, counted_shares_) <= 1;
+  const bool is_late = is_crowded_ && std::max(waiting_peers_, counted_shares_) <= 1;
   return 3 * usual_wire_time_ / 2 + (is_late ? late_window_slack : window_slack);
 }
 
@@ -161,8 +165,9 @@ void Window::note_round_trip(Share& share, Duration round_trip) {
 
 void Window::note_wait(Share& share, Duration wait, Time now) {
   share.wait = wait;
-  // A probe's pause would spoil what growth and trials are measuring.
-  const bool is_measuring = is_growing_ || paths_.is_trying() || flows_.is_trying();
+  // A probe's pause would spoil what growth and trials are measuring, unless the queue has.
+  const bool is_measuring =
+      is_growing_ || (wait < share.round_trip / 2 && (paths_.is_trying() || flows_.is_trying()));
   if (share.rivals == 0 && waiting_peers_ > 0 && !is_measuring) foreign_.note_wait(wait, now);
 }
 
@@ -174,6 +179,13 @@ void Window::note_rivals(Share& share, std::uint32_t rivals, std::uint64_t flows
   const std::uint64_t hint = std::bit_floor(std::min<std::uint64_t>(flows_to_others, most_spread));
   flows_.abandon_trial();
   flows_ = Trials(std::max(flows_.count(), hint >= fewest_telling_flows ? hint : 1));
+}
+
+/// Peers that take turns each seem alone for a moment.
+void Window::note_crowding(const Share& share, bool is_crowded, Time now) {
+  constexpr Duration shortest_stream = 20ms;
+  if (std::exchange(last_share_, &share) != &share) alone_since_ = now;
+  is_crowded_ = is_crowded && now - alone_since_ >= shortest_stream;
 }
 
 void Window::expire(Time now) {
@@ -242,7 +254,6 @@ void Window::arrive(Flight& flight, Time now) {
   if (!flight.counted.is_linked()) excused_ += 2 * time_for(flight.bytes);
   arrived_bytes_ += flight.bytes;
   if (flight.is_probe) note_probe(flight, now);
-  note_gap(flight, now);
   abandon(flight);
 
   const RateSample sample{.chunk_bytes = flight.bytes,
@@ -273,19 +284,6 @@ void Window::note_probe(const Flight& flight, Time now) {
   flows_.abandon_trial();
 }
 
-void Window::note_gap(const Flight& flight, Time now) {
-  const Share& share = *flight.share;
-  const Duration gap = now - std::max(std::exchange(last_arrival_, now), flight.issued_at);
-  // On a link that has slowed, every gap is long. With several flows, their chunks may end at once.
-  const Duration for_a_chunk =
-      (now - flight.issued_at) * flight.bytes / (arrived_bytes_ - flight.arrived_before);
-  const Duration expected = share.round_trip + share.wait +
-                            std::max(std::exchange(last_gap_, gap), time_for(flight.bytes)) +
-                            (share.flows - 1) * for_a_chunk;
-  const bool ran_dry = waiting_peers_ == 1 && share.rivals == 0 && gap > expected + window_slack;
-  lateness_.note_arrival(ran_dry ? gap - expected : Duration::zero(), now);
-}
-
 /// One at a time, or each would take the credit for the other. While peers wait, serving those is
 /// as good as more flows, and needs no dial.
 void Window::run_trials(const Share& share, const RateSample& sample) {
@@ -310,7 +308,9 @@ void Window::estimate_rate(const RateSample& sample) {
   meter_.add(sample);
   const double rate = meter_.bytes_per_second();
   const double windows = static_cast<double>(meter_.bytes()) / rate / seconds(window_time());
-  if (windows < (is_growing_ ? 0.5 : 3)) return;
+  // Behind another's queue, each gain of rate is what earns the window for the next.
+  const bool is_gaining = foreign_.delay() > Duration::zero() && rate > bytes_per_second_;
+  if (windows < (is_growing_ || is_gaining ? 0.5 : 3)) return;
   meter_ = {};
   const double part = rate / last_estimate_;
   is_growing_ = part > least_growth;
@@ -318,7 +318,7 @@ void Window::estimate_rate(const RateSample& sample) {
   const bool replaces = is_growing_ || (!has_settled_ && windows >= 3);
   has_settled_ = !is_growing_ && (has_settled_ || replaces);
   double weight = rate > bytes_per_second_ ? 1.0 / 3 : std::min(0.5, windows / windows_to_fall);
-  if (replaces) weight = 1;
+  if (replaces || is_gaining) weight = 1;
   bytes_per_second_ += (rate - bytes_per_second_) * weight;
   last_estimate_ = bytes_per_second_;
   // So it stays near the best recent rate, and a shortfall from it means an idle link.

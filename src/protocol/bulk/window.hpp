@@ -6,9 +6,9 @@
 #include "protocol/base/config.hpp"
 #include "protocol/base/list.hpp"
 #include "protocol/bulk/foreign_queue.hpp"
-#include "protocol/bulk/lateness.hpp"
 #include "protocol/bulk/rate_meter.hpp"
 #include "protocol/bulk/trials.hpp"
+#include "wire/bulk.hpp"
 
 namespace landfall::protocol {
 
@@ -26,6 +26,8 @@ class Window {
  public:
   /// Of peers that are served at once, and of flows to one.
   static constexpr std::uint32_t most_spread = 16;
+  /// A longer path needs more in its send buffer than the system lets a program ask for.
+  static constexpr Duration longest_short_round_trip = 100us;
 
   /// One peer's use of the window.
   struct Share {
@@ -54,7 +56,7 @@ class Window {
   };
 
   explicit Window(std::uint64_t min_bytes, unsigned movers = 1)
-      : min_bytes_(min_bytes), flows_in_a_set_(std::clamp(movers, 2U, 3U)) {}
+      : min_bytes_(min_bytes), flows_in_a_set_(std::clamp(movers, 2U, 4U)) {}
 
   [[nodiscard]] std::uint64_t chunk_bytes(const Share& share) const;
   [[nodiscard]] std::uint64_t wire_limit_bytes(const Share& share) const;
@@ -66,8 +68,8 @@ class Window {
   /// How many flows it takes to fill a path.
   [[nodiscard]] std::uint64_t flows(const Share& share) const;
 
-  /// Whether the peer's sockets must hold more than the wire limit of an empty path.
-  [[nodiscard]] bool needs_deep_sockets(const Share& share) const;
+  /// What the peer's sockets must hold.
+  [[nodiscard]] wire::Holding holding(const Share& share) const;
 
   /// Stops counting overdue flights, so that a sick peer cannot hold the window shut.
   void expire(Time now);
@@ -84,6 +86,8 @@ class Window {
   void note_wait(Share& share, Duration wait, Time now);
   /// What a sender says of its other receivers.
   void note_rivals(Share& share, std::uint32_t rivals, std::uint64_t flows_to_others);
+  /// Whether the movers at either end of the last chunk have been waiting for cores.
+  void note_crowding(const Share& share, bool is_crowded, Time now);
   /// How many peers want more of the window now.
   void note_waiting(std::uint64_t peers) { waiting_peers_ = peers; }
   void issue(Flight& flight, Share& share, std::uint64_t bytes, Time now);
@@ -105,7 +109,6 @@ class Window {
   [[nodiscard]] std::uint64_t window_bytes(const Share& share) const;
   [[nodiscard]] std::uint64_t scaled(std::uint64_t bytes, const Share& share) const;
   void note_probe(const Flight& flight, Time now);
-  void note_gap(const Flight& flight, Time now);
   void estimate_rate(const RateSample& sample);
   void run_trials(const Share& share, const RateSample& sample);
   void uncount(Flight& flight);
@@ -120,9 +123,9 @@ class Window {
   Trials paths_{most_spread / 2};  ///< How many it takes to fill the link.
   Trials flows_{4};
   ForeignQueue foreign_;
-  Lateness lateness_;
-  Time last_arrival_{};
-  Duration last_gap_{};  ///< Before that.
+  bool is_crowded_ = false;
+  const Share* last_share_ = nullptr;  ///< Only to compare.
+  Time alone_since_{};
   Duration least_round_trip_ = Duration::max();
   Duration usual_wire_time_{};
   double headroom_ = 1;  ///< The part in use of the most that a path may get for jitter.

@@ -1,0 +1,80 @@
+# Records under tiles, with every core busy
+
+A record under one sender's tiles had a p99 of 4 to 6 ms on ranks of 16 busy cores, and the link was 83 to 90% full. The link is now
+95% full and the p99 is about half. **The target of 1 ms is still missed.**
+
+Unless it says otherwise, a figure is from a virtual machine of 32 EPYC cores with Linux 6.18 that ran nothing else. A second host had Linux 7.3 without
+`DELAY_ZERO`, where a thread that sleeps in debt wakes with credit. So wake-ups differ between the two.
+
+## The trace
+
+[The tools](patches/trace-records.patch) lay each record's stamps beside `sched_switch`, `sched_wakeup` and its packet. A fifth of all records took over 1 ms
+at 10 Gbit/s, and only 4% at 25. Mean microseconds of those slow records, in one traced run at 10 Gbit/s:
+
+| Where | us |
+|---|---|
+| Not written alone, but with later records. In a trace on the second host, such records were behind a poster that had lost its core in the express lane | 906 |
+| The receiver's control thread, pre-empted by `ksoftirqd` | 499 |
+| Either control thread asleep: an offer to a worker, or a held lane | 549 |
+| The receiver's control thread, pre-empted by a worker | 166 |
+| Woken, and not given the core. Over half of that just after its last turn | 269 |
+
+The main cause is not EEVDF. With deep sockets behind a window clamp, a queue stands in the shaper, and each acknowledgement releases the next packet.
+That chain runs in soft interrupts on one core, and any thread that sends a packet may inherit it. A typical slow record saw the control thread run for
+2 ms, which is the kernel's limit for one round, then lose its core to `ksoftirqd`, and then wait for the tick. At 25 Gbit/s the senders are too slow for a queue to
+stand. A real card ends the chain at the wire, so part of this belongs to the emulated link.
+
+Two smaller causes: three flows divided a wire limit of 128 KiB, and Linux wakes a reader for each packet that fills its window, whatever `SO_RCVLOWAT`
+says. And tiles of 256 MiB send the engine no notice for 0.1 s, so reads were offered to workers for 0.8 ms.
+
+## What changed, and each part by itself
+
+`1x10g-16-busy`, sorted. Rows with three runs had one in each of three rounds. They were taken with switches, shortly before the final form.
+
+| | p99, ms | Gbit/s | p50, us |
+|---|---|---|---|
+| 5e89ab3 | 4.5 4.5 4.6 5.3 5.4 6.0 | 7.8 to 9.1 | 180 |
+| **As kept** | 1.6 2.1 2.4 2.6 3.9 4.3 | 9.5 in all | 83 |
+| That with 256 KiB of wire for each flow | 1.4 1.4 1.9 2.0 2.9 3.0 | 9.2 to 9.5 | 80 |
+| Posters never write while crowded | 2.2 2.3 2.9 3.2 4.0 4.7 | 9.3 to 9.5 | 105 |
+| That without pacing | 8.9 11.6 13.1 | 9.1 to 9.4 | 1,120 |
+| That without keeping the movers apart | 4.6 4.7 7.4 | 9.2 to 9.5 | 116 |
+| That without the movers' prompts | 3.7 3.7 3.7 | 9.4 to 9.6 | 109 |
+| That with three movers, not four | 0.8 1.7 2.2 | 9.5 to 9.7 | 90 |
+
+| | 5e89ab3: p99 in ms, at Gbit/s | Now |
+|---|---|---|
+| `1x25g-16-busy` | 3.0 to 3.7, at 14.8 to 16.7 | 1.7 1.8 2.6, at 15.9 to 18.0. Three movers give 13.9 to 14.8 |
+| `1x10g-16-reserved` | 0.37 0.85 2.6, at 8.6 to 9.7 | 0.19 0.22 0.70, at 9.4 to 9.7 |
+| `1x25g-16-reserved` | | 0.11 0.19 0.24, at 15.9 to 18.4 |
+
+With two reserved cores, the old detector took the movers' own turns for lateness and made the sockets deep. The new one reads the run-queue waits, and leaves such ranks alone.
+
+256 KiB for each flow looks better here, but lets the queue reach 440 us in `Window.FillsALinkWithAShortQueueWhileThreadsWaitForCores`, whose limit is 300.
+
+A socket that has once been paced keeps TCP's own pacing until it closes. Ranks that share their cores with other processes no longer get deep sockets.
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| Blaming the offers to workers | Turning them off alone left 6.1 ms |
+| Cores of their own and prompts, without pacing | 3.5 ms. Prompting by a change of affinity was no better than by a change of slice |
+| Movers in `SCHED_BATCH`, or with slices of 3 ms | 7.5 and 7.8 Gbit/s, and a longer tail |
+| One deep flow; BBR in place of pacing | 4.2 Gbit/s; 4 ms at 8.3, both on the second host |
+| A fixed pace 8% above the link | 4.3 ms, where one 2.5% below gave 1.1 to 3.6 on the second host. So the rate must be found closely |
+| A first cut to the rate so far, and slow growth | It stuck at 5.5 Gbit/s for 0.3 s |
+| The best rate as the sum of each flow's | It read 12.6 Gbit/s, and its floor kept the limit above the link |
+| Crowding judged by the movers' waits alone | It was true on idle cores too, and halved `bulk 4m`. Other threads must now use half of the cores |
+| Deep sockets for a peer that is alone for a moment | Suspected of costing `busy-sink` 4%: 2.90 2.91 2.94 s against 2.79 2.79 2.83. A stream must now have lasted 20 ms. **That cure is unmeasured**, and the prompts are the other suspect |
+| Deep sockets for any crowded sender | `link-out-8x4` took 1.86 1.93 2.02 s against 1.89 2.06 2.12. Too noisy to keep, and worth repeating |
+
+Crowding left `seismic-8x4`, `halo-8x4` and `tiled-cholesky-8x4` level.
+
+## What to try next
+
+- The first 50 ms of a stream are unpaced, which is 3% of this benchmark's records. Start from the pace that the last stream ended with, or from the window's rate.
+- Each probe upwards makes a queue for about 12 ms in 200. Cut sooner, by reading unacknowledged bytes at each write.
+- Use three flows while paced and four only while not. One series above favours that.
+- Prompt the core of a poster that holds the express lane.
+- The urgent record on ranks of one core, and the price of two reserved cores, were not worked on.

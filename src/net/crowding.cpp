@@ -1,0 +1,43 @@
+#include "net/crowding.hpp"
+
+#include <unistd.h>
+
+#include "net/progress_thread.hpp"
+
+namespace landfall::net {
+
+using namespace std::chrono_literals;
+using protocol::Duration;
+using protocol::Time;
+
+void Crowding::note_movers(os::ThreadTimes times, Time now) {
+  constexpr Duration shortest_span = 8ms;  // Two of the kernel's ticks.
+  constexpr Duration memory = 250ms;
+  times_ += times;
+  if (now - times_since_ < shortest_span) return;
+  const Duration span = now - std::exchange(times_since_, now);
+  const auto [running, waiting] = std::exchange(times_, {});
+  const Duration used_before = std::exchange(process_time_, {});
+  if (!is_possible_ || running < span / 5) return;
+  process_time_ = os::cpu_time_of_process();
+  if (used_before == Duration::zero()) return;
+  // Movers also wait for each other beside idle cores, when the kernel has stacked them.
+  const bool are_cores_busy = process_time_ - used_before - running > cores_ * span / 2;
+  if (are_cores_busy && waiting > std::max(span, running) / 4)
+    crowded_until_.store(now + memory, std::memory_order_relaxed);
+}
+
+void Crowding::enrol_control_thread() { control_thread_ = gettid(); }
+
+void Crowding::help_control_thread(Time now) {
+  constexpr Duration usual_turn = 100us;
+  if (!is_crowded(now) || now - looked_at_.load(std::memory_order_relaxed) < usual_turn) return;
+  looked_at_.store(now, std::memory_order_relaxed);
+  const std::uint64_t steps = steps_.load(std::memory_order_relaxed);
+  const bool is_same = steps_seen_.exchange(steps, std::memory_order_relaxed) == steps;
+  const bool is_late = steps % 2 == 1 ? is_same : engines_events_.has_events();
+  if (const pid_t thread = control_thread_; is_late && thread != 0)
+    prompt_core_of_control_thread(thread, ++prompts_);
+}
+
+}  // namespace landfall::net

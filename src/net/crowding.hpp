@@ -1,0 +1,73 @@
+#pragma once
+
+#include <sched.h>
+#include <sys/types.h>
+
+#include <atomic>
+
+#include "net/poller.hpp"
+#include "os/affinity.hpp"
+#include "os/cpu_time.hpp"
+
+namespace landfall::net {
+
+/// Whether tiles are moving among threads that fill the cores, and the control thread's help then.
+///
+/// A thread that is not given its core as it wakes, or that loses it in a turn, waits until the
+/// kernel next looks at that core, which may be at its tick 4 ms later. The movers are awake on
+/// other cores several times in each millisecond, so they make it look sooner. See
+/// journal/records-under-tiles.md.
+class Crowding {
+ public:
+  /// It is not possible if the movers have cores of their own, and only wait for each other.
+  Crowding(const Poller& engines_events, bool is_possible)
+      : engines_events_(engines_events), is_possible_(is_possible) {}
+
+  [[nodiscard]] bool is_crowded(protocol::Time now) const {
+    return now < crowded_until_.load(std::memory_order_relaxed);
+  }
+  /// The movers' times since the last call, in all. Only one thread at a time may call it.
+  void note_movers(os::ThreadTimes times, protocol::Time now);
+
+  // For the control thread.
+  void enrol_control_thread();
+  void begin_turn() {
+    note_step(true);
+    control_core_.store(sched_getcpu(), std::memory_order_relaxed);
+  }
+  void end_turn() { note_step(false); }
+
+  // For the movers.
+  /// 0 until it has begun.
+  [[nodiscard]] pid_t control_thread() const { return control_thread_; }
+  /// Where it took its last turn.
+  [[nodiscard]] unsigned control_core() const {
+    return control_core_.load(std::memory_order_relaxed);
+  }
+  /// Call it between two system calls.
+  void help_control_thread(protocol::Time now);
+
+ private:
+  void note_step(bool is_in_turn) {
+    const std::uint64_t turns = steps_.load(std::memory_order_relaxed) / 2 + 1;
+    steps_.store(2 * turns + (is_in_turn ? 1 : 0), std::memory_order_relaxed);
+  }
+
+  const Poller& engines_events_;
+  const bool is_possible_;
+  const std::int64_t cores_ = std::ssize(os::rank_cores());
+  std::atomic<protocol::Time> crowded_until_{};
+  std::atomic<pid_t> control_thread_{0};
+
+  os::ThreadTimes times_;
+  protocol::Time times_since_{};
+  protocol::Duration process_time_{};  ///< By then, or 0 if the movers were idle.
+
+  alignas(64) std::atomic<std::uint64_t> steps_{0};  ///< Odd during a turn.
+  std::atomic<unsigned> control_core_{0};
+  alignas(64) std::atomic<std::uint64_t> steps_seen_{0};
+  std::atomic<protocol::Time> looked_at_{};
+  std::atomic<unsigned> prompts_{0};
+};
+
+}  // namespace landfall::net

@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+
+namespace landfall::wire {
+
+/// What a grant's `patient` asks of the sender's socket.
+enum class Holding : std::uint16_t { shallow, deep, deep_and_paced };
+
+/// Set in a chunk's `patient` if its sender's movers have been waiting for cores.
+inline constexpr std::uint16_t crowded_sender = 1 << 15;
+
+}  // namespace landfall::wire
