@@ -26,8 +26,8 @@ bool has_output(const Peer& peer) {
 
 }  // namespace
 
-std::unique_ptr<std::byte[]> Links::make_buffer() {
-  return std::make_unique_for_overwrite<std::byte[]>(buffer_bytes);
+std::unique_ptr<Links::Buffer> Links::make_buffer() {
+  return std::make_unique_for_overwrite<Buffer>();
 }
 
 Links::Links(const NodeContext& context, Sessions& sessions, Connector& connector,
@@ -235,7 +235,7 @@ Time Links::confirms_held_until() const {
 }
 
 void Links::flush(Peer& peer) {
-  wire::FrameWriter writer({write_buffer_.get(), buffer_bytes});
+  wire::FrameWriter writer(*write_buffer_);
   if (context_.is_self(peer)) {
     if (!peer.is_live()) peer.stream = {};
     if (!peer.is_live()) return;

@@ -76,10 +76,11 @@ class Links {
   [[nodiscard]] bool empty() const { return linked_.empty(); }
 
  private:
-  /// Large enough to make system calls cheap, and small enough to stay in cache.
-  static constexpr std::size_t buffer_bytes = (256 << 10) + wire::max_eager_bytes;
+  /// Large enough to make system calls cheap, and small enough to stay in cache. The kernel copies
+  /// a quarter more slowly to where `malloc` would put it, 16 bytes into a cache line.
+  struct alignas(64) Buffer : std::array<std::byte, (256 << 10) + wire::max_eager_bytes> {};
 
-  static std::unique_ptr<std::byte[]> make_buffer();
+  static std::unique_ptr<Buffer> make_buffer();
 
   void read_stream(Peer& peer);
   void adopt(Peer& peer, Batch sends);
@@ -142,9 +143,9 @@ class Links {
   std::atomic<bool> a_lane_was_used_{false};
   std::atomic<Time> next_look_{never};  ///< For tails to probe. Posting threads read it.
   bool more_to_read_ = false;
-  std::unique_ptr<std::byte[]> read_buffer_;
-  std::unique_ptr<std::byte[]> write_buffer_;
-  std::array<std::unique_ptr<std::byte[]>, 2> abandoned_buffers_;
+  std::unique_ptr<Buffer> read_buffer_;
+  std::unique_ptr<Buffer> write_buffer_;
+  std::array<std::unique_ptr<Buffer>, 2> abandoned_buffers_;
 };
 
 }  // namespace landfall::protocol

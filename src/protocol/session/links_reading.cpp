@@ -91,7 +91,7 @@ bool Links::read_once(Peer& peer) {
 Moved Links::read_bytes(Peer& peer, std::size_t most_bytes, std::span<const std::byte>& bytes,
                         std::size_t& asked_bytes) {
   Link& link = *peer.link;
-  const std::span scratch(read_buffer_.get(), buffer_bytes);
+  const std::span<std::byte> scratch(*read_buffer_);
   if (link.pushed) {
     Moved moved;
     const auto read = [&](std::span<std::byte> place) {
