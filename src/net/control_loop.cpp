@@ -267,8 +267,11 @@ LeaderFollowers::Outcome ControlLoop::take_turn_on_worker() {
   is_on_worker_ = true;
   try {
     bool has_more = true;
-    for (int n = 0; n < most_turns_on_a_worker && has_more && should_serve(); ++n)
+    for (int n = 0; n < most_turns_on_a_worker && should_serve(); ++n) {
       has_more = take_turn(poller_.wait(false)) || !should_serve() || !fall_asleep();
+      // What has come meanwhile would wake the control thread, only for it to call a worker.
+      if (!has_more && !poller_.has_events()) break;
+    }
     is_on_worker_ = false;
     if (has_more) poller_.wake();
     return {.needs_control_thread = has_more};
