@@ -108,12 +108,17 @@ Moved Links::read_bytes(Peer& peer, std::size_t most_bytes, std::span<const std:
       bytes = scratch.first(moved.bytes - *placed);
       return moved;
     }
+    // `Connection::read` would keep a few bytes back, as the start of a header.
+    asked_bytes = std::min(most_bytes, link.pushed->left_bytes() + bytes_before_a_block);
+    const iovec into = iovec_of(scratch.first(asked_bytes));
+    moved = link.socket().read({&into, 1});
+    bytes = scratch.first(moved.bytes);
+    return moved;
   }
+  const bool expects_a_block =
+      link.carries_blocks && link.partial_bytes_read() < sizeof(wire::Frame);
   const std::size_t usual_bytes =
-      link.pushed ? link.pushed->left_bytes() + bytes_before_a_block
-      : link.carries_blocks && link.partial_bytes_read() < sizeof(wire::Frame)
-          ? bytes_before_a_block
-          : frames_in_a_read * link.frame_bytes;
+      expects_a_block ? bytes_before_a_block : frames_in_a_read * link.frame_bytes;
   asked_bytes = std::min(most_bytes, usual_bytes);
   return link.read(scratch, bytes, asked_bytes);
 }
