@@ -17,6 +17,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Faces of short runs](short-runs.md)
 - [Fine tasks: what a sleeping design pays](fine-tasks.md)
 - [Who reads and writes a block](who-reads-and-writes.md)
+- [Reading a block straight into its buffer](blocks-in-place.md)
 - [Urgent records, and fair service](urgent-records.md)
 - [A send's failure that nobody hears](unheard-failures.md)
 
@@ -30,8 +31,11 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Copying tiles](copying-tiles.md)
 - [The new window and heads on eight machines](eight-machines.md)
 - [Tiles beside busy workers, other streams and pauses](busy-cores-and-shared-links.md)
+- [Records under tiles](records-under-tiles.md)
+- [The movers' lock](movers-lock.md)
 - [Several interfaces](several-interfaces.md)
 - [A store of blocks that relay themselves](store.md)
+- [Graphs that are bound by a hub's tiles](hub-graphs.md)
 
 ## Threads and buffers
 
@@ -55,10 +59,12 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Scale: a busy rank is not a dead one](scale.md)
 - [Five late or misplaced errors under the job's own load](late-under-load.md)
 - [Going round a dead link](routes.md)
+- [Chains of relays, and searches that add no load](chains.md)
 - [Naming jobs in place of guessing their stage](names.md)
 - [One log decides who holds a rank](one-log.md)
 - [Views](views.md)
 - [Checkpoints, and a replay that resumes](checkpoints.md)
+- [Thousands of ranks on one host](thousands-of-ranks.md)
 
 ## Interfaces and tools
 
@@ -95,6 +101,9 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Trade-offs, built both ways](trade-offs.md)
 - [The performance of 0.1.0](performance-of-0.1.0.md)
 - [The gate](the-gate.md)
+- [The main job beside the peers](the-main-job-beside-the-peers.md)
+- [Where a solver's step waits](where-a-solver-waits.md)
+- [The main job on 512 machines](on-512-machines.md)
 
 ## Fixing
 
