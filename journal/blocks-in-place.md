@@ -86,9 +86,20 @@ Medians and worst of three alternating runs, on a host that lost 0.6 cores to it
 Only the three chains of blocks are beyond that host's noise. Record p99 beside one sender of 3 MB tiles was 380 and 669 us, against 418 and
 704, so the longer head cost nothing there. Announcing blocks from 8 KiB up gained nothing at 16 KB.
 
+On a quieter host, in two single runs, the chains then took 0.44 to 0.47, 0.38 to 0.43 and 0.64 to 0.67 s. Starting the shared
+buffer at a cache line took another 19% off a chain of 32 KB records.
+
+## A bug on the way
+
+Staged bytes of a pushed frame were read through `Connection::read`, which keeps back anything shorter than a header. A block's end could then
+wait for the next frame. Or the next read in place passed those bytes, the checksum failed, and the block was pulled over a new connection. No wrong
+byte got through, so 20,000 schedules saw nothing: no rule asks that a checksum fail only after a fault. A run of the store showed it by its warning.
+
 ## What to try next
 
+- **`bulk-64k` fell to 1.7 GB/s in 3 runs of 9** after this change, and in none of 15 before. It was not traced. Its messages are now blocks,
+  and a divisor of 4 in `Outbox::is_record` would make them records again.
 - **Write from the caller's buffer.** It is 15 us of a hop of 200 KB. A send's error must then wait for a writer that has lost its core.
 - **`sendmsg` is now the largest item,** at 25 to 50 us for each 64 KB, much of it the kernel's zeroing of fresh pages. Splicing from
   Landfall's own copy would avoid that, without lending the kernel the caller's pages.
-- **Put the shared read buffer in a huge page,** which would show whether records of 8 to 32 KiB have the same loss.
+- **Put the shared read buffer in a huge page.** Its alignment alone was worth much.

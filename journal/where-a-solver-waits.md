@@ -43,3 +43,29 @@ Each was set at random over 68 and 80 short runs. Per cent of the run time, with
 So confirmations that ride gain nothing here, though they are two fifths of the packets. They are written after the completion is pushed, on a core
 that has nothing else to do. On a chain of records, both always and never waiting were 9 to 11% slower than the present rule, and the samples of thread
 usage cost 2%. Where each packet is dear, as in a tunnel, the answer may differ.
+
+## Fewer wake-ups of the control thread
+
+A second series had 108 runs of `cg`, 94 of `multigrid`, 30 of `halo` and 26 of `sweep`. Standard errors are 0.6, 0.2, 0.6 and 0.3.
+
+| Per cent | `cg` | `multigrid` | `halo` | `sweep` |
+|---|---|---|---|---|
+| **A worker looks at the sockets again before it gives the engine back** (kept) | -3.3 | -1.3 | -0.6 | -1.0 |
+| **The read buffer begins at a cache line** (kept) | -1.1 | | | -0.1 |
+| [A post that misses the lane queues a turn's job](patches/worker-writes-a-missed-send.patch) | -1.9 | 0.0 | 0.0 | -0.2 |
+| A poster queues that job if the sockets have events | -1.0 | -1.2 | -0.3 | +1.0 |
+| Nine turns on a worker, not three | -1.1 | -1.2 | +1.4 | +0.9 |
+| In place of a hand-off, an empty job, and the control thread reads | -2.9 | | | |
+| An invited share of up to 2 MiB, not 1 | | -2.4 | | |
+| `SO_RCVLOWAT` until most of a block is there | | +0.4 | -0.4 | |
+| An offer lasts 0.2 ms, not 0.8 | +0.9 | +1.4 | | |
+| A poster reads its CPU clock at every post | +1.0 | +0.2 | | |
+
+In traces, nearly half of all hand-offs had ended by waking the control thread for bytes that came during the turn.
+
+## What to try next
+
+- **The share of 2 MiB,** which is one constant in `Invitations`. It was not run beside records or a shallow port.
+- **The patch above,** which gains only on `cg`, and pushes a job from inside a post.
+- **Choosing between a hand-off and an empty job** by whether a worker is idle. The job lost on `multigrid` and `halo` on a noisy host.
+- **A trace of the scheduler** for the hop of 12 KB. It and the stacking of workers are most of what is left.
