@@ -77,6 +77,20 @@ TEST(Blocks, OfAHaloNeedNoGrantThoughFourComeAtOnceFromEachSide) {
   EXPECT_THAT(transfers, Each(Arrived()));
 }
 
+/// The receive is posted late, so that the block is staged first and then read in place.
+TEST(Blocks, ThatComeInReadsShorterThanAHeaderLoseNoByte) {
+  sweep(1ms, 10ms, 1ms, [](Duration delay) {
+    Script script({.config = {.eager_bytes = 8000}, .physics = {.socket_bytes = 40}});
+    script.run_until_done(script.transfer(0, 1).send);
+    const Record& send = script.send(0, 1, 8000);
+    script.run_for(delay);
+    const Transfer transfer{send, script.receive(1, 0, 8000)};
+    script.run_until_done(send);
+    EXPECT_THAT(transfer, Arrived());
+    EXPECT_TRUE(script.process(1).process().engine().peer(0).in.is_read_in_place);
+  });
+}
+
 TEST(Blocks, OfAnIncastArePulledOnceItIsSeen) {
   Script script({.size = 7, .physics = {.bytes_per_second = 10'000'000'000}});
   for (const Rank sender : ranks(1, 7)) connect(script, sender, 0);
