@@ -97,8 +97,9 @@ byte got through, so 20,000 schedules saw nothing: no rule asks that a checksum 
 
 ## What to try next
 
-- **`bulk-64k` fell to 1.7 GB/s in 3 runs of 9** after this change, and in none of 15 before. It was not traced. Its messages are now blocks,
-  and a divisor of 4 in `Outbox::is_record` would make them records again.
+- **`bulk-64k` fell to 1.7 GB/s in 3 runs of 9** after this change, and in none of 15 before. Those builds had the bug above, and
+  other changes too. It was not traced. On eight cores of a busy host, six alternating runs gave medians of 1.76 before, 1.33 now, and 1.34
+  with a divisor of 4 in `Outbox::is_record`, which makes its messages records again. All three ranged from about 1.1 to 1.9.
 - **Write from the caller's buffer.** It is 15 us of a hop of 200 KB. A send's error must then wait for a writer that has lost its core.
 - **`sendmsg` is now the largest item,** at 25 to 50 us for each 64 KB, much of it the kernel's zeroing of fresh pages. Splicing from
   Landfall's own copy would avoid that, without lending the kernel the caller's pages.
