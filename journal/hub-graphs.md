@@ -42,8 +42,21 @@ An all-to-all gets only about 70% of the links from the transport, and a ring ov
 A higher priority for the owner's chunks was worse on slow links: 2.17 s against 1.88 with three hubs.
 Relays then starve, and their work piles up at the end.
 
+## On a quieter host
+
+The guide's figures are from a host whose hypervisor kept Landfall's runs waiting for 84 to 141 CPU-seconds each, and the
+peer's for 11 to 21. These, with seed 7, had far less in most runs. They are from two series, before the last changes.
+
+| Seconds | `-8x4` | `-32` | *three* | *steps* | *small* | *busy* | *late* |
+|---|---|---|---|---|---|---|---|
+| Bound | 1.11 | 3.02 | 0.54 | 0.58 | 1.00 | 1.02 | 1.00 |
+| Landfall | 1.41 to 1.72 | 3.93 to 4.12 | 0.76 to 0.79 | 1.22 to 1.34 | 1.25 to 1.29 | 1.70 to 1.80 | 1.61 to 1.73 |
+| UCX with a chain | 2.02 to 2.10 | Over 40 | 1.24 to 1.28 | 2.10 to 2.21 | 1.14 to 1.17 | 2.17 to 2.26 | 1.65 to 1.91 |
+
 ## What is left
 
+- **Check first:** one tile of 64 MiB to 63 ranks took 1.63 transfers in its only run, on the busy host. It took 1.43 before
+  this work, and the aim is 1.5. Its chunks are just large enough for the window of 2, which may be the cause.
 - **On 8 ranks the hub's link carries 75 to 85%,** with chunks always waiting for seven receivers. Relays use
   only 40% of theirs. That is the transport's sending to many, and it is why UCX's chain wins on *small*: its
   hub keeps megabytes in each socket. Look there first, and not at the plan.

@@ -86,7 +86,7 @@ two more at the asker: one for the control thread to send the ask, and one to un
 |---|---|
 | Neither | 1.15 to 1.16, on a quiet host |
 | The caller sends the ask, and the step that starts the get waits for the answer's turn | 1.06 to 1.16. The unpin still woke the thread, so the send was seldom the caller's |
-| A small block's unpin waits for the next turn too, unless a get needs room | 0.5 to 0.9, on three shared cores |
+| A small block's unpin waits for the next turn too, unless a get needs room | 0.85 to 1.01, on a busy hypervisor |
 
 ## Memory
 

@@ -68,7 +68,9 @@ whoever feeds an idle logger, and the median's lead is taken off for collectors 
 
 That alone would blame the wrong ranks: the slow rank's neighbours and theirs wait in opposite halves of a step,
 so over 2 s each seems to hold up the next. Ranks now count how often they begin or cease to wait, and `top`
-lengthens its window until most of those that wait have done so six times.
+lengthens its window until most of those that wait have done so six times. It then named the rank in 8 and 9 s, and nobody in
+four samples of a healthy job. On 64 ranks it named the slow rank in 40 samples of 40 on 32 cores. On three cores that other
+programs also used, it named nobody in a fifth of them, since every rank's workers then look busy.
 
 ## Mistakes found in review
 
