@@ -95,11 +95,22 @@ Staged bytes of a pushed frame were read through `Connection::read`, which keeps
 wait for the next frame. Or the next read in place passed those bytes, the checksum failed, and the block was pulled over a new connection. No wrong
 byte got through, so 20,000 schedules saw nothing: no rule asks that a checksum fail only after a fault. A run of the store showed it by its warning.
 
+## A stream that stayed on pushes
+
+`bulk-64k` then fell to 1.7 GB/s in 3 runs of 9, and in none of 15 before. A sender goes over to the movers when it outruns its share. A receiver that
+reads in place can confirm as fast as one thread writes, so that was left to chance. Making 64 KiB a record again did nothing that a busy host could show.
+
+Now a sender also has a stream once it has written twice its share in blocks without catching up with its posts. Six runs each, on eight cores of a busy host:
+
+| | MB that the control thread wrote | GB/s |
+|---|---|---|
+| Before | 5 to 40, and up to 66 in another series | 1.3 to 2.1 |
+| After | 2 in every run | 1.6 to 2.5 |
+
+It has not been run on a quiet host.
+
 ## What to try next
 
-- **`bulk-64k` fell to 1.7 GB/s in 3 runs of 9** after this change, and in none of 15 before. Those builds had the bug above, and
-  other changes too. It was not traced. On eight cores of a busy host, six alternating runs gave medians of 1.76 before, 1.33 now, and 1.34
-  with a divisor of 4 in `Outbox::is_record`, which makes its messages records again. All three ranged from about 1.1 to 1.9.
 - **Write from the caller's buffer.** It is 15 us of a hop of 200 KB. A send's error must then wait for a writer that has lost its core.
 - **`sendmsg` is now the largest item,** at 25 to 50 us for each 64 KB, much of it the kernel's zeroing of fresh pages. Splicing from
   Landfall's own copy would avoid that, without lending the kernel the caller's pages.

@@ -24,4 +24,4 @@ Splicing took a third off the sender's CPU under tiles, and changed no graph tha
 
 `64k` has a slow mode of 1.7 GB/s, in which each end uses under one core. It came in three runs of nine, and in none of 15 before blocks over 32 KiB were pushed. A profile of two such runs on a shared host
 shows no stall. The rate is evenly low for up to 0.5 s, with 25 to 40% of all samples on the control threads where 15% is usual, and then it jumps. So the stream probably stays on pushes, and
-is slow to reach the movers. It is not mended. In the fast mode, the next thing to try is fewer wake-ups between movers and engine.
+is slow to reach the movers. [That was the cause](blocks-in-place.md#a-stream-that-stayed-on-pushes). In the fast mode, the next thing to try is fewer wake-ups between movers and engine.

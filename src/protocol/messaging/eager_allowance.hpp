@@ -14,7 +14,8 @@ namespace landfall::protocol {
 /// But only pulled bytes keep to the receiver's window, and only they spread over its movers. So
 /// each receiver shares a few megabytes among its connections, for messages that nobody granted,
 /// and `Invitations` gives more to a few. A sender that outruns its share has a stream, and
-/// announces until that has drained.
+/// announces until that has drained. So has one whose receiver keeps up, but which writes twice its
+/// share without ever catching up with its posts: one thread is then the limit.
 class EagerAllowance {
  public:
   static constexpr std::uint32_t pool_bytes = 4 << 20;
@@ -52,7 +53,8 @@ class EagerAllowance {
     return announced_ == 0 && charged_bytes_ <= share_bytes_ / 2;
   }
   [[nodiscard]] Room room() const {
-    const bool is_spent = announced_ > 0 || charged_bytes_ >= share_bytes_;
+    const bool is_spent =
+        announced_ > 0 || charged_bytes_ >= share_bytes_ || run_bytes_ >= 2 * share_bytes_;
     return {is_spent ? 0 : share_bytes_ - charged_bytes_, share_bytes_ / 2};
   }
   [[nodiscard]] bool allows(std::uint64_t size) const { return room().allows(size); }
@@ -66,6 +68,10 @@ class EagerAllowance {
       announced_ += change;
     }
   }
+  /// The engine has written an eager block.
+  void extend_run(std::uint64_t size) { run_bytes_ += charge_for(size); }
+  /// Nothing waits to be written.
+  void end_run() { run_bytes_ = 0; }
 
  private:
   static constexpr std::uint64_t free_bytes = 8 << 10;
@@ -75,6 +81,7 @@ class EagerAllowance {
 
   std::uint32_t charged_bytes_ = 0;
   std::uint32_t announced_ = 0;
+  std::uint32_t run_bytes_ = 0;
   std::uint32_t share_bytes_ = least_share_bytes;
   std::uint32_t window_frames_ = most_window_frames;
 };

@@ -215,6 +215,7 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
     queue.next = successor(send);
     schedule(queue);
   }
+  if (out.ready.empty()) out.allowance.end_run();
   if (out.is_clear() && (out.refused || out.probed)) {
     out.refused = out.probed = false;
     context_.sessions.send(peer, {.type = FrameType::caught_up});
@@ -235,6 +236,7 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
   if (send.eager)
     send.eager = context_.copies.gather(peer, send, [&] { return lay_out_eager(send, writer); });
   if (send.in_copy) return false;
+  if (send.eager && !is_record(send)) peer.out.allowance.extend_run(send.size);
   if (!send.eager) {
     // Whatever made this a second attempt would meet a head again.
     send.head_bytes = send.with_movers ? 0 : pusher_.head_for(peer, send);

@@ -91,6 +91,22 @@ TEST(Blocks, ThatComeInReadsShorterThanAHeaderLoseNoByte) {
   });
 }
 
+/// The socket holds less than the share, so the share alone would never end their being pushed.
+TEST(Blocks, OfAStreamArePulledThoughTheReceiverKeepsUp) {
+  Script script({.physics = gigabit});
+  connect(script, 0, 1);
+  script.swallow_tiles(0, 1, 300ms);
+  std::vector<const Record*> sends;
+  sends.reserve(100);
+  for (int n = 0; n < 100; ++n) script.receive(1, 0, 64 << 10);
+  for (int n = 0; n < 100; ++n) sends.push_back(&script.send(0, 1, 64 << 10));
+  script.run_for(250ms);
+  EXPECT_THAT(*sends.front(), Succeeded());
+  EXPECT_THAT(*sends.back(), IsPending());
+  script.run_until_done(*sends.back());
+  EXPECT_THAT(sends, Each(Pointee(Succeeded())));
+}
+
 TEST(Blocks, OfAnIncastArePulledOnceItIsSeen) {
   Script script({.size = 7, .physics = {.bytes_per_second = 10'000'000'000}});
   for (const Rank sender : ranks(1, 7)) connect(script, sender, 0);
