@@ -64,8 +64,8 @@ and a step would then take a second. The scenario chains short graphs of one lan
 With 42 such graphs, it took 125.5 s with 5 of 439 links dead and 124.0 s with none: 1.012 times. With 60, it took
 175.8 s and 174.3 s. Five draws at 1.5 s each would have been 1.06. The rest probably overlaps with the waits for gradients.
 
-That scenario is now `sleeping_tasks_hide_no_stall`, and `the_seismic_graph_outlives_dying_links` runs `landfall replay` itself. Both have links dead
-from before the ranks join. Since then the sleeping one has run once, with 128 ranks and 12 graphs: 35.1 s either way. These are all the finished runs of the other, on a machine that other work kept busy:
+That scenario is now `sleeping_tasks_hide_no_stall`, and `the_seismic_graph_outlives_dying_links` runs `landfall replay` itself. There, links are dead
+from before the ranks join. The sleeping one cuts them once the graph has begun. It also ran once with cuts before the join, with 128 ranks and 12 graphs: 35.1 s either way. These are all the finished runs of the other, on a machine that other work kept busy:
 
 | Tasks | Cores | Clean, s | With dead links, s | Ratio | |
 |---|---|---|---|---|---|

@@ -35,6 +35,10 @@ endforeach()
 target_link_libraries(openmp_test PRIVATE GTest::gmock)
 
 landfall_openmp_test(openmp "" openmp_test)
+add_test(NAME adapter.openmp.no_cancellation
+         COMMAND landfall_cli run -n 2 -- $<TARGET_FILE:openmp_tests>)
+set_tests_properties(adapter.openmp.no_cancellation PROPERTIES LABELS adapters TIMEOUT 600
+  ENVIRONMENT "${environment}" ENVIRONMENT_MODIFICATION OMP_CANCELLATION=unset:)
 landfall_openmp_test(openmp_plugin openmp_loader.cpp)
 landfall_openmp_plugin(openmp_plugin_tests openmp_test)
 find_library(LANDFALL_STATIC_LIBGOMP libgomp.a HINTS ${CMAKE_CXX_IMPLICIT_LINK_DIRECTORIES})

@@ -128,9 +128,12 @@ TEST_F(SerialBusyWorkers, KeepTheProgressThreadsOnTheCoresThatTheProcessIsGiven)
   ASSERT_TRUE(stream.flows());
   cores_.pop_back();
   set_cores_of_every_thread(cores_);
+  const auto movers_due = Clock::now() + 100ms;
   for (const auto end = Clock::now() + 1s; Clock::now() < end; std::this_thread::sleep_for(10ms)) {
     for (const char* const name : {"lf-control", "lf-health", "lf-spare"})
       ASSERT_THAT(cores_of_threads_named(name), testing::Each(cores_)) << name;
+    if (Clock::now() < movers_due) continue;
+    ASSERT_THAT(movers_cores(), testing::IsSubsetOf(cores_));
   }
   EXPECT_THAT(movers_cores(), testing::IsSubsetOf(cores_));
 }

@@ -47,14 +47,17 @@ class Model {
   Model(Layout& layout, const Checkpoint& from, Position spacing, const Window& window,
         unsigned seed)
       : last_(from), random_(seed) {
+    std::set<BlockKey> needed;
     for (Rank rank = 0; rank < part_count; ++rank) {
       if (layout.parts_of(rank).empty()) continue;
       SavedState saved(layout, rank, std::bind_front(&Checkpoint::restore, &from));
       Member& member = members_.emplace_back(remainder_of(layout, rank, saved.cut()),
                                              Images(layout, rank), from.cut, spacing, window);
       const std::vector<Pinned> given = saved.blocks_for(member.rest);
-      for (BlockIndex task = 0; task < member.rest.given; ++task)
+      for (BlockIndex task = 0; task < member.rest.given; ++task) {
         RC_ASSERT(given[task].as<Position>().front() == member.position_of(task));
+        needed.insert(member.position_of(task));
+      }
       member.first_digest = saved.digest();
       digest_ += saved.digest();
       Actions actions;
@@ -62,6 +65,11 @@ class Model {
       act(member, actions);
     }
     RC_ASSERT(digest_ == from.digest);
+    for (const auto& [image, blocks] : from.images) {
+      if (image == members_.front().images.index_image) continue;
+      for (const RestoredBlock& block : blocks)
+        RC_ASSERT(block.key == digest_key || needed.contains(block.key));
+    }
   }
 
   /// Returns false once nothing is left to happen.

@@ -185,7 +185,12 @@ TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoViewUntilAllHaveVouched) {
   HostsKeeper keeper(job);
   job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
     const Node node = Node::join(by_host_list(options, three_hosts), queue);
-    const NextView refused = outlive_a_fault(job, node);
+    const auto waiting = until_its_end(next_view(node));
+    job.mark("working");
+    EXPECT_FALSE(waiting.wait().ok());
+    const Clock::time_point asked = Clock::now();
+    const NextView refused = ask_for_view(node).next();
+    EXPECT_LE(Clock::now() - asked, 10s);
     EXPECT_EQ(refused.error.code, ErrorCode::no_keeper);
     EXPECT_THAT(refused.error.message, HasSubstr("landfall retire"));
     job.mark("refused");

@@ -67,11 +67,16 @@ def links_in(graph: str) -> list[Link]:
     return sorted(links)
 
 
-def run_job(router: Router, command: str, draw: Callable[[], list[Link]]) -> Job[Process]:
-    """The links that are drawn are dead for 30 s each time, from before the ranks have joined."""
+def run_job(
+    router: Router, command: str, draw: Callable[[], list[Link]], cue: str | None
+) -> Job[Process]:
+    """The links that are drawn are dead for 30 s each time, from when rank 0 logs the cue. Without
+    one, that is from before the ranks have joined."""
     job = Job(Process, len(router.hosts), router)
     for host in router.hosts:
         job.start(host, host, command.split())
+    if cue:
+        need(job[0].wait(cue, 60), f"the job did not start: {job[0].last_words}")
     next_draw = now()
     while job[0].alive and all(not process.status for process in job):
         if now() >= next_draw:
@@ -95,11 +100,12 @@ def compare(
     percent: float,
     seed: int,
     seconds_of: Callable[[Job[Process]], float],
+    cue: str | None = None,
 ) -> str:
     router, draws = Router(ranks), random.Random(seed)
     count = round(len(links) * percent / 100 + 0.5)
-    clean = seconds_of(run_job(router, command, list))
-    job = run_job(router, command, lambda: draws.sample(links, count))
+    clean = seconds_of(run_job(router, command, list, cue))
+    job = run_job(router, command, lambda: draws.sample(links, count), cue)
     took = seconds_of(job)
     warnings = sum("the link to" in line.text for process in job for line in process.log())
     need(warnings, "no dead link was noticed")
@@ -149,4 +155,4 @@ def sleeping_tasks_hide_no_stall(
         return float(took[0].words[1]) if took else float("inf")
 
     links = write_parts(ranks, rounds, work_scale)
-    return compare(ranks, "routes_graph_in_sleep", links, percent, seed, seconds_of)
+    return compare(ranks, "routes_graph_in_sleep", links, percent, seed, seconds_of, cue="began")

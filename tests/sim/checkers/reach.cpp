@@ -44,12 +44,14 @@ bool Reach::is_only_a_dead_link(Rank one, Rank other, Span span) const {
          std::ranges::none_of(history_.lives, has_gone);
 }
 
-bool Reach::has_detour(Era era, Rank one, Rank other) const {
-  if (!history_.has_relays) return false;
-  era.is_cut[pair(one, other)] = era.is_cut[pair(other, one)] = true;
-  era.runs[one] = era.runs[other] = true;
-  const std::vector<Rank> side = sides_of(era);
-  return side[one] == side[other];
+bool Reach::has_detour(const Era& era, Rank one, Rank other) const {
+  for (Rank relay = 0; history_.has_relays && relay < history_.size; ++relay) {
+    if (relay != one && relay != other && era.runs[relay] && !era.is_cut[pair(one, relay)] &&
+        !era.is_cut[pair(relay, other)]) {
+      return true;
+    }
+  }
+  return false;
 }
 
 std::vector<Reach::Span> Reach::parts_of(const Fault& fault,

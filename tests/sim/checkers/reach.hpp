@@ -19,7 +19,7 @@ class Reach {
   /// The parts of the cut in which no chain of running ranks joined its two ends, so that no proof
   /// of one could reach the other.
   std::vector<Span> partitions_during(const Fault& cut);
-  /// The parts of a link's fault in which no other ranks could have carried a detour.
+  /// The parts of a link's fault in which no third rank could have carried a detour.
   std::vector<Span> without_detour_during(const Fault& fault);
   /// Whether a detour was there for the taking all that time: nothing happened in the whole job
   /// but cuts of this one link.
@@ -36,7 +36,7 @@ class Reach {
   const Era& era_at(Time time);
   [[nodiscard]] std::vector<bool> running_at(Time time) const;
   [[nodiscard]] std::vector<Rank> sides_of(const Era& era) const;
-  [[nodiscard]] bool has_detour(Era era, Rank one, Rank other) const;
+  [[nodiscard]] bool has_detour(const Era& era, Rank one, Rank other) const;
   std::vector<Span> parts_of(const Fault& fault, absl::FunctionRef<bool(const Era&)> is_chosen);
   [[nodiscard]] std::size_t pair(Rank from, Rank to) const { return from * history_.size + to; }
 
