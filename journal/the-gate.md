@@ -101,3 +101,50 @@ Two rows were too mild in that run to show the faults that they stand for, and h
 The main job also ran on 512 and on 1,000 ranks in namespaces, at fc95fa0, three times each: 400,000 tasks, `--block-scale 0.1`, links of
 10 Gbit/s and one worker. Each run gave the digest of one process, `e0b6e4351145d9b1` and `42c4f05c7665dcc4`. With set-up, they took
 11 to 12 s and 18 to 21 s on 32 cores.
+
+## After blocks in place, pacing and long turns
+
+5e89ab3 and dd6ff47, alternately on a quiet host: the median of three runs, and the worst. The host lost 17 CPU-seconds to other
+machines during dd6ff47's first pass, which gave the 6.71. The gate called no row a loss. The main job did not move, and
+`link-out`, the p99 at 25 Gbit/s and that of `seismic-2x16-long` look worse. 6b11cae came after this run.
+
+|Row|5e89ab3|dd6ff47|Floor|
+|---|---|---|---|
+|seismic-8x4-long, s|6.11 6.27|6.19 6.27|5.38|
+|its p99 ms|2.69 2.72|2.36 2.36|-|
+|seismic-2x16-long, s|5.81 5.95|5.85 6.71|5.61|
+|its p99 ms|1.92 3.64|2.62 2.98|-|
+|cg-8x4, s|2.16 2.17|2.11 2.12|1.24|
+|cg-2x16, s|2.14 2.16|2.01 2.03|1.31|
+|multigrid-8x4, s|1.99 2.00|1.93 1.94|1.20|
+|halo-8x4, s|1.27 1.27|1.23 1.23|1.02|
+|sweep-8x4, s|1.38 1.39|1.35 1.40|1.08|
+|tiled-cholesky-8x4, s|1.37 1.38|1.38 1.39|1.27|
+|multifrontal-8x4, s|1.02 1.05|0.944 0.946|0.868|
+|link-out-8x4, s|1.90 1.91|1.97 1.98|1.70|
+|popular-tiles, s|1.53 1.55|1.54 1.56|-|
+|chain-record, s|0.977 1.03|0.983 1.09|0.465|
+|chain-70k, s|0.504 0.509|0.464 0.492|0.228|
+|chain-200k, s|0.508 0.570|0.444 0.449|0.367|
+|chain-1700k, s|0.727 0.739|0.692 0.697|0.551|
+|tiles-10g, p99 ms|4.96 5.36|2.09 7.52|0.142|
+|its Gbit/s|8.68 7.83|9.37 9.32|9.82|
+|tiles-25g, p99 ms|2.88 3.47|3.36 3.53|0.103|
+|its Gbit/s|14.2 12.9|16.5 14.1|18.2|
+|rate-1k, M/s|0.450 0.435|0.534 0.496|1.63|
+|rate-50k, M/s|0.339 0.328|0.436 0.421|2.09|
+|rate-3-senders, M/s|-|0.587 0.519|4.25|
+|bulk-64k, GB/s|4.52 4.30|5.07 4.59|10.7|
+|bulk-4m, GB/s|8.45 6.07|8.87 8.15|8.83|
+|incast, s|1.35 1.38|1.33 1.35|1.22|
+|capped-flows, s|0.690 0.728|0.708 0.709|0.584|
+|path-2ms, s|1.12 1.12|1.10 1.10|-|
+|early, MiB|27.8 27.9|27.9 28.0|-|
+|start-512, s|0.672 0.721|0.686 0.721|-|
+|lsqr-large, ms|11.6 11.8|10.6 10.9|-|
+|lsqr-small, ms|1.32 1.37|1.29 1.31|-|
+|urgent-record, p99 ms|8.64 8.94|4.23 4.30|-|
+|shared-link, Gbit/s|0.596 0.369|0.763 0.730|0.978|
+|size-step, times|1.07 1.17|1.05 1.09|-|
+|after-pause, ms|6.28 6.44|6.33 6.46|5.30|
+|shallow-port, ms|2.51 2.58|2.31 2.46|1.93|
