@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <system_error>
 
+#include "landfall/handover.hpp"
 #include "net/progress_thread.hpp"
 #include "os/cpu_time.hpp"
 #include "os/elapsed_clock.hpp"
@@ -45,6 +46,7 @@ bool HandOffs::offer(ReadyQueue& queue, protocol::Time now, protocol::Time deadl
   if (!own_ && !prepare()) return false;
   deadline = std::min(deadline, now + longest_wait);
   is_queued_ = true;
+  detail::hand_over_at(this);
   turn_ = Turn::offered;
   queue.push(Batch(Job::from([self = shared_from_this()] { self->run_job(); })));
   do {
@@ -54,6 +56,7 @@ bool HandOffs::offer(ReadyQueue& queue, protocol::Time now, protocol::Time deadl
     if (now < deadline && turn_ == Turn::offered) own_->wake_by(deadline, now);
   } while (own_->wait(true).empty());
   turn_.wait(Turn::taken);
+  detail::take_over_at(this);
   return true;
 }
 
@@ -61,6 +64,7 @@ void HandOffs::run_job() {
   is_queued_ = false;
   Turn turn = Turn::offered;
   if (!turn_.compare_exchange_strong(turn, Turn::taken)) return;
+  detail::take_over_at(this);
   // A signal handler must not stop a thread that has the engine.
   const sigset_t signals = block_signals();
   abort_on_exception([this] {
@@ -76,6 +80,7 @@ void HandOffs::run_job() {
 bool HandOffs::give_back() {
   if (turn_ != Turn::taken) return false;
   own_->watch(events_.descriptor(), events_token, EPOLLIN | EPOLLONESHOT, false);
+  detail::hand_over_at(this);
   turn_ = Turn::kept;
   turn_.notify_one();
   return true;
