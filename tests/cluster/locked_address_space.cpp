@@ -63,6 +63,8 @@ void run_under_a_locked_address_space(
     }
     const std::function<void()> post = prepare(node);
     stock_the_heap();
+    // The first look at a mark is a page fault, which would wait for the lock itself.
+    for (const char* mark : {"locked", "unlocking"}) EXPECT_EQ(job.count(mark), 0U);
     const auto threads = lock_address_space(job, folder / "file");
     job.await("locked");
     post();
