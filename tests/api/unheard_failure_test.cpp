@@ -193,6 +193,9 @@ TEST_F(UnheardFailureDeathTest, MayStillBeTakenByAnExitHandlerFromBeforeTheJoin)
 }
 
 TEST_F(UnheardFailureDeathTest, IsNotThatOfAForkedChild) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "a child inherits the sanitizer's locks from other threads, and hangs in exit";
+#endif
   expect_end(5, "", [](Node& node) {
     send_records(node, 0);
     inspect(node);
