@@ -12,9 +12,10 @@ import tomllib
 from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 
-from comparison import contest, plan, results
+from comparison import contest, plan, results, runner
 from comparison.paths import FIGURES_PLAN
 from comparison.plan import LANDFALL, Scenario, fits, is_peer
+from comparison.rows import BASELINES, NO_BASELINES
 
 
 @dataclass
@@ -24,7 +25,7 @@ class Reading:
     unit: str
     figure: str = ""
     keep: dict[str, str] = field(default_factory=dict)
-    options: str = ""
+    floors: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass
@@ -34,6 +35,7 @@ class Group:
     scenario: str
     cases: list[str]
     beside: list[str] = field(default_factory=list)
+    floor: str = ""
 
 
 @dataclass
@@ -62,6 +64,10 @@ class Case:
     def get(self, setup: str) -> Entry | None:
         entry = self.entries.get(setup)
         return entry if entry and entry.runs else None
+
+    @property
+    def floor(self) -> float | None:
+        return self.entries[LANDFALL].kept.get("floor") if LANDFALL in self.entries else None
 
     def best_peer(self, pattern: str = "*") -> Entry | None:
         peers = [e for s, e in self.entries.items() if e.runs and is_peer(s) and fits(s, [pattern])]
@@ -116,20 +122,31 @@ def rivals(scenario: Scenario, case: str, patterns: list[str]) -> list[str]:
     return list(dict.fromkeys(setups))
 
 
+def floors(scenario: Scenario, case: str, group: Group, reading: Reading) -> dict[str, float]:
+    command = replace(scenario, options=f"{BASELINES} {group.floor}").command(LANDFALL, case)
+    run = runner.run(command, case, scenario.time_limit)
+    return pick(run, reading.floors)
+
+
+def pick(run: runner.Figures, keys: dict[str, str]) -> dict[str, float]:
+    return {name: run[key] for name, key in keys.items() if run.get(key)}
+
+
 def measure(group: Group, reading: Reading, cases: list[str], runs: int) -> Iterator[str]:
     """Runs the cases, and yields the lines of the file."""
     scenario = plan.load(group.scenario)
     scenario = replace(
-        scenario, metric=reading.figure or scenario.metric, alone=[], options=reading.options
+        scenario, metric=reading.figure or scenario.metric, alone=[], options=NO_BASELINES
     )
     for case in cases:
         result = contest.alternate(scenario, case, rivals(scenario, case, group.beside), runs)
         yield f"[{scenario.name} {case}]"
         for setup, values in result.runs.items():
-            medians = result.figures[setup]
-            kept = {name: medians[key] for name, key in reading.keep.items() if medians.get(key)}
+            kept = pick(result.figures[setup], reading.keep)
             if scenario.name == "graph" and not case.endswith("-long"):
-                kept = {"ideal": kept["ideal"]} if setup == LANDFALL and kept else {}
+                kept = {}
+            if setup == LANDFALL and group.floor:
+                kept |= floors(scenario, case, group, reading)
             if errors := result.errors.get(setup):
                 kept["failed"] = len(errors)
             yield Entry(setup, values, kept).line()

@@ -3,15 +3,14 @@
 import re
 
 from comparison.figures import Case, Entry, Figures, Group, Reading
-from comparison.plan import LANDFALL, PLAIN_MPI
+from comparison.plan import LANDFALL, PLAIN_MPI, RELEASE, RELEASE_NAME
 from comparison.text import number, table
 
 COOPERATING = "landfall-cooperating"
-RELEASE = "earlier-0.1.0"
 FIRST_COMMIT = "earlier-first"
 COLUMNS = {
     "Cooperating": COOPERATING,
-    "0.1.0": RELEASE,
+    RELEASE_NAME: RELEASE,
     "First commit": FIRST_COMMIT,
     "`MPI_Testsome`": PLAIN_MPI,
 }
@@ -28,6 +27,19 @@ def cell(entry: Entry | None, with_range: bool = False) -> str:
     if entry.runs and "failed" in entry.kept:
         text += f", {entry.kept['failed']:g} failed"
     return text
+
+
+def floor_cell(case: Case) -> str:
+    rate = case.entries[LANDFALL].kept.get("tcp")
+    return cell(Entry("", [case.floor], {"gbit": rate} if rate else {})) if case.floor else ""
+
+
+def loss_cell(case: Case) -> str:
+    """Landfall's time beyond the floor, as a share of the best peer's."""
+    ours, peer, floor = case.get(LANDFALL), case.best_peer(), case.floor
+    if case.scenario != "graph" or not (ours and peer and floor and peer.median > floor):
+        return ""
+    return f"{(ours.median - floor) / (peer.median - floor):.2f}"
 
 
 def peer_cell(case: Case) -> str:
@@ -56,13 +68,13 @@ def case_table(
         unit = readings[case.scenario].unit
         return f"`{case.scenario} {case.name}`, {unit}" if mixed else f"`{case.name}`"
 
-    ideals = [case.entries[LANDFALL].kept.get("ideal") for case in cases]
     columns = {
         "Case": [title(case) for case in cases],
-        "Ideal links": [number(ideal) if ideal else "" for ideal in ideals],
+        "Floor": [floor_cell(case) for case in cases],
         "Landfall": [cell(case.entries[LANDFALL], with_range=True) for case in cases],
         **{head: [cell(c.entries.get(setup)) for c in cases] for head, setup in COLUMNS.items()},
         "Best peer": [peer_cell(case) for case in cases],
+        "Share of its loss": [loss_cell(case) for case in cases],
     }
     columns = {head: cells for head, cells in columns.items() if any(cells)}
     return table(list(columns), [list(row) for row in zip(*columns.values(), strict=True)])
@@ -73,11 +85,12 @@ README_ROWS = [
     ("Seismic graph on 8 ranks of 4 cores, s", "graph", "seismic-8x4-long", ""),
     ("The same on 2 ranks of 16 cores, s", "graph", "seismic-2x16-long", ""),
     ("Record p99 in the first of those, us", "graph", "seismic-8x4-long", "p99"),
-    ("Record p99 under tiles from 8 senders, us", "tiles", "8x10g", ""),
-    ("The same from one sender, with all 16 cores busy, us", "tiles", "1x10g-16-busy", ""),
+    ("Record p99 under tiles, with all 16 cores busy, us", "tiles", "1x10g-16-busy", ""),
+    ("The same with two cores reserved, us", "tiles", "1x10g-16-reserved", ""),
+    ("Conjugate gradients on 8 ranks of 4 cores, s", "graph", "cg-8x4", ""),
     ("A chain of 10,000 records, s", "graph", "record-chain", ""),
     ("A chain of 2,000 blocks of 200 KiB, s", "graph", "block-chain-200k", ""),
-    ("2.5 GB from 7 senders into a busy rank, s", "graph", "busy-sink", ""),
+    ("Records a second from one sender (more is better)", "rate", "1k", ""),
 ]
 
 
@@ -88,4 +101,4 @@ def readme_table(figures: Figures) -> str:
         entries = [case.get(LANDFALL), case.get(RELEASE), case.get(PLAIN_MPI), case.best_peer()]
         values = [e and (e.kept.get(kept) if kept else e.median) for e in entries]
         rows.append([title, *map(number, values)])
-    return table(["", "Landfall", "0.1.0", "`MPI_Testsome` loop", "Best tuned peer"], rows)
+    return table(["", "Landfall", RELEASE_NAME, "`MPI_Testsome` loop", "Best tuned peer"], rows)

@@ -8,9 +8,12 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from fnmatch import fnmatchcase
 
-from comparison.paths import EARLIER_BUILDS, PLAN, PROGRAMS
+from comparison.paths import EARLIER_BUILDS, PLAN, PROGRAMS, RELEASE_PROGRAMS
 
 LANDFALL = "landfall"
+# The last release runs its own scenarios, since today's headers do not fit its sources.
+RELEASE = "release"
+RELEASE_NAME = "0.3"
 PLAIN_MPI = "mpi-plain"
 SYSTEMS = ("mpi", "ucx", "zeromq")
 
@@ -75,6 +78,8 @@ class Scenario:
         if system == LANDFALL:
             queue = ["--queue", variant] if variant else []
             return [str(PROGRAMS / "landfall"), "bench", *run, *queue]
+        if system == RELEASE:
+            return [str(RELEASE_PROGRAMS / "landfall"), "bench", *run]
         return self.peer_command(setup, run)
 
     def peer_command(self, setup: str, run: list[str]) -> list[str]:

@@ -129,7 +129,7 @@ void add_pattern_cases(std::vector<Case>& cases) {
   add("record-chain", "", eight);
   // Fewer hops for larger blocks, so that each chain takes about as long.
   for (const auto& [size, hops] :
-       {std::pair{"16k", 5'000}, {"200k", 2'000}, {"1m", 600}, {"4m", 160}}) {
+       {std::pair{"16k", 5'000}, {"70k", 3'000}, {"200k", 2'000}, {"1m", 600}, {"4m", 160}}) {
     const std::string blocks = fmt::format("{} --block-bytes {}", eight, size);
     add("block-chain", fmt::format("-{}", size), fmt::format("{} --steps {}", blocks, hops));
     add("block-chain", fmt::format("-{}-2ms", size),

@@ -51,29 +51,31 @@ class VerdictTest(unittest.TestCase):
 
 class FiguresTest(unittest.TestCase):
     SAVED = """
-        [graph incast-2]
-        landfall 9 9 9 ideal=1
-        [graph incast-7]
-        landfall 1 1.2 1.3 ideal=1
-        earlier-0.1.0 0.5
+        [graph seismic-2x16-long]
+        landfall 9 9 9 floor=1
+        [graph seismic-8x4-long]
+        landfall 1 1.2 1.3 floor=1
+        release 0.5
         mpi-plain failed=2
         ucx-sleep 1.1 1.4 1.5
-        [graph incast-2]
-        landfall 1 1.02 3 ideal=1
+        [graph seismic-2x16-long]
+        landfall 1 1.02 3 floor=1
     """
 
     def test_only_a_peer_with_runs_can_be_the_best(self) -> None:
-        best = figures.parse(self.SAVED).cases["graph", "incast-7"].best_peer()
+        best = figures.parse(self.SAVED).cases["graph", "seismic-8x4-long"].best_peer()
         self.assertEqual(best and best.line(), "ucx-sleep 1.1 1.4 1.5")
 
     def test_targets_are_judged_by_the_latest_medians(self) -> None:
         outcomes = targets.outcomes(figures.parse(self.SAVED))
-        self.assertIn("|Incast at 95% of the link|**Missed** on `incast-7`|", outcomes)
-        self.assertIn("|Fan-out at 90% of the link|Not measured|", outcomes)
+        self.assertIn(
+            "|Seismic within 1.08 times the floor|**Missed** on `seismic-8x4-long`|", outcomes
+        )
+        self.assertIn("|`bulk` at 85% of plain TCP|Not measured|", outcomes)
 
     def test_a_faulty_line_is_named(self) -> None:
         with self.assertRaisesRegex(ValueError, "line 2"):
-            figures.parse("[graph incast-2]\nlandfall 1,2")
+            figures.parse("[graph seismic-2x16-long]\nlandfall 1,2")
 
 
 class RunnerTest(unittest.TestCase):
