@@ -32,7 +32,8 @@ struct Runtime {
       : job(comm),
         receiver(*transfers, options.early_budget_bytes),
         node(Node::join(options, *queue)),
-        communicators(node, job, [this](const Channel& channel) { receiver.serve(channel); }) {
+        communicators(node, job) {
+    receiver.serve(node.channel(offers_channel));
     node.on_peer_event([this](const PeerEvent& event) {
       if (event.kind == PeerEvent::Kind::lost && !is_ending)
         fail("rank {} gives up on rank {}: {}", node.rank(), event.peer, event.cause);
@@ -75,7 +76,7 @@ Request request_for(starpu_data_handle_t handle, int peer, starpu_mpi_tag_t tag,
                     Function<void()> then) {
   if (runtime == nullptr) fail("a transfer came before starpu_mpi_init, or after the shutdown");
   const Communicator& communicator = runtime->communicators.for_transfers(comm);
-  return {handle, communicator.channel, communicator.rank_of(peer), static_cast<Tag>(tag),
+  return {handle, communicator.parking, communicator.rank_of(peer), static_cast<Tag>(tag),
           std::move(then)};
 }
 

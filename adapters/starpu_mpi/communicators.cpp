@@ -26,8 +26,7 @@ std::vector<std::string> all_gather(const std::string& mine, MPI_Comm job, Rank 
 ChannelId channel_for(const std::vector<Rank>& ranks) {
   const std::string_view bytes(reinterpret_cast<const char*>(ranks.data()),
                                ranks.size() * sizeof(Rank));
-  return static_cast<ChannelId>(std::hash<std::string_view>{}(bytes) % (1U << 30)) *
-         channels_per_communicator;
+  return 2 * static_cast<ChannelId>(1 + std::hash<std::string_view>{}(bytes) % (1U << 30));
 }
 
 }  // namespace
@@ -52,9 +51,7 @@ Rank Communicator::rank_of(int member) const {
   return ranks[member];
 }
 
-Communicators::Communicators(const Node& node, MPI_Comm job,
-                             std::function<void(const Channel&)> on_new)
-    : node_(node), on_new_(std::move(on_new)) {
+Communicators::Communicators(const Node& node, MPI_Comm job) : node_(node) {
   MPI_Comm_group(job, &job_);
   const auto forget = [](MPI_Comm freed, int, void* entry, void* all) {
     auto& self = *static_cast<Communicators*>(all);
@@ -64,7 +61,6 @@ Communicators::Communicators(const Node& node, MPI_Comm job,
     return MPI_SUCCESS;
   };
   MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, forget, &attribute_, this);
-  with_members_of(job);
 }
 
 Communicators::~Communicators() {
@@ -109,13 +105,10 @@ Communicator* Communicators::with_members_of(MPI_Comm communicator) {
   const ChannelId id = channel_for(ranks);
   auto entry = by_channel_.find(id);
   if (entry == by_channel_.end()) {
-    entry =
-        by_channel_
-            .emplace(id,
-                     Communicator{ranks, node_.channel(id),
-                                  Collectives(barriers_for(node_.channel(id)), Sources::of(ranks))})
-            .first;
-    on_new_(entry->second.channel);
+    entry = by_channel_
+                .emplace(id, Communicator{ranks, node_.channel(id),
+                                          Collectives(node_.channel(id + 1), Sources::of(ranks))})
+                .first;
   }
   if (entry->second.ranks != ranks) fail("two communicators have the same hash");
   return &entry->second;

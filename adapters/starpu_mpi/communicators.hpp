@@ -2,7 +2,6 @@
 
 #include <mpi.h>
 
-#include <functional>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -18,7 +17,7 @@ Options options_for(MPI_Comm job);
 /// What stands for an MPI communicator.
 struct Communicator {
   std::vector<Rank> ranks;  ///< In the job, of each member.
-  Channel channel;
+  Channel parking;
   Collectives collectives;
   bool is_in_use = false;  ///< An MPI communicator has made transfers on it, and is not yet freed.
 
@@ -30,8 +29,7 @@ struct Communicator {
 /// has no collective call for that, so each works it out from the list of members.
 class Communicators {
  public:
-  /// `on_new` is called once for each channel.
-  Communicators(const Node& node, MPI_Comm job, std::function<void(const Channel&)> on_new);
+  Communicators(const Node& node, MPI_Comm job);
   /// It must precede MPI_Finalize.
   ~Communicators();
 
@@ -42,7 +40,6 @@ class Communicators {
 
  private:
   const Node& node_;
-  std::function<void(const Channel&)> on_new_;
   MPI_Group job_ = MPI_GROUP_NULL;
   int attribute_ = MPI_KEYVAL_INVALID;  ///< Only there to hear of MPI_Comm_free.
   std::recursive_mutex mutex_;

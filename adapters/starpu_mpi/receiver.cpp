@@ -26,7 +26,7 @@ std::optional<Value> take_oldest(std::multimap<Key, Value>& all, const Key& key)
 }  // namespace
 
 struct Receiver::Arrival {
-  Channel channel;
+  Channel parking;
   std::uint64_t size;
   std::uint64_t number;
   std::optional<Request> receive{};
@@ -57,28 +57,28 @@ void Receiver::receive(Request request, bool keeps_task_order) {
 }
 
 void Receiver::handle_offer(const Channel& channel, Offer offer) {
-  const Key key{channel.id(), offer.source(), offer.tag()};
+  const Channel parking = channel.channel(offer.header() & ~synchronous);
+  const Key key{parking.id(), offer.source(), offer.tag()};
   const std::lock_guard lock(mutex_);
-  const bool is_synchronous = offer.header() == synchronous;
+  const bool is_synchronous = (offer.header() & synchronous) != 0;
   const auto arrival = std::make_shared<Arrival>(
-      Arrival{channel, offer.size(), ++arrivals_, take_oldest(receives_, key)});
+      Arrival{parking, offer.size(), ++arrivals_, take_oldest(receives_, key)});
   if (!arrival->receive) early_.emplace(key, arrival);
   if (arrival->receive || (!is_synchronous && try_to_charge(*arrival))) {
     return offer.accept_scatter(arrival->make_buffer(), on_bytes_of(arrival), {.at_once = true});
   }
   // Sends fail in their order, so the sender parks those of a tag in the order of these receives.
-  arrival->parked =
-      parking_for(channel).receive_scatter(offer.source(), offer.tag(), {}, on_bytes_of(arrival),
-                                           {.label = why_parked(is_synchronous),
-                                            .exact_size = true,
-                                            .buffer_follows = true,
-                                            .at_once = true});
+  arrival->parked = parking.receive_scatter(offer.source(), offer.tag(), {}, on_bytes_of(arrival),
+                                            {.label = why_parked(is_synchronous),
+                                             .exact_size = true,
+                                             .buffer_follows = true,
+                                             .at_once = true});
   offer.reject();
   if (!is_synchronous) awaiting_budget_.emplace(arrival->number, arrival);
 }
 
 void Receiver::handle_ready(Request request) {
-  const Key key{request.channel.id(), request.peer, request.tag};
+  const Key key{request.parking.id(), request.peer, request.tag};
   std::unique_lock lock(mutex_);
   const ArrivalRef arrival = take_oldest(early_, key).value_or(nullptr);
   if (!arrival) {
@@ -150,7 +150,7 @@ bool Receiver::try_to_charge(Arrival& arrival) {
 }
 
 void Receiver::unpark(Arrival& arrival) {
-  arrival.channel.supply_buffer(std::exchange(arrival.parked, OperationId::none),
+  arrival.parking.supply_buffer(std::exchange(arrival.parked, OperationId::none),
                                 arrival.make_buffer());
   awaiting_budget_.erase(arrival.number);
 }

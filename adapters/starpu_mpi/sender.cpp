@@ -39,15 +39,15 @@ void Sender::offer(std::unique_ptr<Send> send) {
     send->packed = transfers_.datatypes().pack(request.handle);
     send->pieces = {ConstBuffer(send->packed.bytes())};
   }
-  const Channel channel = request.channel;  // The send may end before its post returns.
-  post(channel, std::move(send), {});
+  const Channel offers = request.parking.channel(offers_channel);
+  post(offers, std::move(send), {});
 }
 
 void Sender::post(const Channel& channel, std::unique_ptr<Send> send, std::string_view label) {
   const Send& kept = *send;
   auto on_end = [this, send = std::move(send)](const Completion& done) mutable {
     if (done.error.code == ErrorCode::rejected) {
-      const Channel parking = parking_for(send->request.channel);
+      const Channel parking = send->request.parking;  // The send may end inside its post.
       const std::string_view why = why_parked(send->is_synchronous);
       return post(parking, std::move(send), why);
     }
@@ -55,11 +55,12 @@ void Sender::post(const Channel& channel, std::unique_ptr<Send> send, std::strin
     send->packed = {};  // StarPU may shut down once the request has finished.
     transfers_.finish(std::move(send->request));
   };
-  channel.send_gather(kept.request.peer, kept.request.tag, kept.pieces, std::move(on_end),
-                      {.priority = kept.priority,
-                       .label = label,
-                       .at_once = true,
-                       .header = kept.is_synchronous ? synchronous : 0});
+  channel.send_gather(
+      kept.request.peer, kept.request.tag, kept.pieces, std::move(on_end),
+      {.priority = kept.priority,
+       .label = label,
+       .at_once = true,
+       .header = kept.request.parking.id() + (kept.is_synchronous ? synchronous : 0)});
 }
 
 }  // namespace landfall::starpu_mpi

@@ -24,23 +24,24 @@ namespace landfall::starpu_mpi {
 /// One send or receive of a handle.
 struct Request {
   starpu_data_handle_t handle;
-  Channel channel;
+  Channel parking;  ///< Its communicator's.
   Rank peer;
   Tag tag;
   Function<void()> then;  ///< Runs once the handle has been released. It may be empty.
 };
 
-/// Each communicator has this many channels: for offers, for parked messages and for barriers.
-inline constexpr ChannelId channels_per_communicator = 3;
-inline Channel parking_for(const Channel& channel) { return channel.channel(channel.id() + 1); }
-inline Channel barriers_for(const Channel& channel) { return channel.channel(channel.id() + 2); }
+/// All offers share a channel, since a rank must take early messages of communicators that it has
+/// yet to use. Each communicator has an even channel for its parked messages, and the next for its
+/// barriers.
+inline constexpr ChannelId offers_channel = 0;
 
 /// The label of a parked transfer, which Landfall's warning about a long wait shows at both ends.
 inline std::string_view why_parked(bool is_synchronous) {
   return is_synchronous ? "synchronous" : "early budget is full";
 }
 
-/// The header of a send that may finish only once its receive is ready.
+/// An offer's header is its parking channel, plus this if the send may finish only once its receive
+/// is ready.
 inline constexpr std::uint32_t synchronous = 1;
 
 inline void check(const Completion& done) {

@@ -19,6 +19,7 @@ namespace {
 
 int rank = 0;
 int peer = 0;
+MPI_Comm pair = MPI_COMM_NULL;
 int minor_version = STARPU_MINOR_VERSION;
 
 void expect(bool holds, const char* what) {
@@ -48,8 +49,8 @@ struct Vector {
 void send(const Vector& data, int tag, MPI_Comm comm = MPI_COMM_WORLD) {
   starpu_mpi_send(data.handle, peer, tag, comm);
 }
-void receive(const Vector& data, int tag) {
-  starpu_mpi_recv(data.handle, peer, tag, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+void receive(const Vector& data, int tag, MPI_Comm comm = MPI_COMM_WORLD) {
+  starpu_mpi_recv(data.handle, peer, tag, comm, MPI_STATUS_IGNORE);
 }
 
 /// Both send before they receive, which works only if early messages are kept.
@@ -188,6 +189,27 @@ void long_chain() {
   expect(data.holds_only(0), "every message has arrived");
 }
 
+/// One message is kept and one parked before the receiver has used their communicator. Neither may
+/// hold up another communicator's message with the same tag, or be taken for it.
+void unused_communicator() {
+  const Vector kept(2, rank == 0 ? 1 : 0);
+  const Vector parked(2, rank == 0 ? 2 : 0);
+  const Vector other(2, rank == 0 ? 3 : 0);
+  const Vector signal(1, 0);
+  if (rank == 0) {
+    send(kept, 1, pair);
+    starpu_mpi_issend_detached(parked.handle, peer, 1, pair, nullptr, nullptr);
+    starpu_mpi_issend_detached(other.handle, peer, 1, MPI_COMM_WORLD, nullptr, nullptr);
+    return send(signal, 2);
+  }
+  receive(signal, 2);
+  receive(other, 1);
+  receive(kept, 1, pair);
+  receive(parked, 1, pair);
+  expect(kept.holds_only(1) && parked.holds_only(2) && other.holds_only(3),
+         "each communicator has its own messages");
+}
+
 void wrong_size() { rank == 0 ? send(Vector(100, 0), 1) : receive(Vector(200, 0), 1); }
 
 void any_source() {
@@ -225,6 +247,7 @@ int main(int argc, char** argv) {
   expect(starpu_mpi_init_conf(&argc, &argv, 1, MPI_COMM_WORLD, nullptr) == 0, "StarPU starts");
   rank = starpu_mpi_world_rank();
   peer = rank ^ 1;
+  MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &pair);
   const std::map<std::string, void (*)()> cases{{"swap", swap},
                                                 {"order", order},
                                                 {"synchronous", synchronous},
@@ -235,6 +258,7 @@ int main(int argc, char** argv) {
                                                 {"order_over_budget", order_over_budget},
                                                 {"stall", stall},
                                                 {"strided", strided},
+                                                {"unused_communicator", unused_communicator},
                                                 {"long_chain", long_chain},
                                                 {"stopped", stopped}};
   if (name == "duplicate") {
