@@ -19,7 +19,6 @@ using bootstrap::give_up;
 using bootstrap::Joiner;
 
 constexpr auto log_period = 100ms;
-constexpr std::size_t relays_for_a_call = 4;
 
 [[noreturn]] void report_end(Rank rank) {
   give_up("rank {} was restarted, but its job has ended: no other rank is still running", rank);
@@ -141,22 +140,12 @@ class Takeover {
     call_by_any_route(member, roll_.fence_for(member.rank), take);
   }
 
-  /// Each call has other relays, so one that works is found sooner or later.
   void call_by_any_route(const wire::Member& member, wire::Letter letter,
                          bootstrap::CallHandler handler) {
     bootstrap::Endpoints endpoints = wire::other_endpoints(member, joiner_.self);
     endpoints.insert(endpoints.begin(), member.endpoint);
-    std::vector<wire::Member> relays;
-    for (Rank step = 0; step < job_.size() && relays.size() < relays_for_a_call; ++step) {
-      next_relay_ = (next_relay_ + 1) % job_.size();
-      const wire::Member& relay = job_.roster()[next_relay_];
-      if (job_.is_held(next_relay_) && relay.rank != joiner_.self.rank &&
-          relay.endpoint.address != member.endpoint.address) {
-        relays.push_back(relay);
-      }
-    }
     joiner_.rpc.call(endpoints, std::move(letter), bootstrap::call_timeout, std::move(handler),
-                     std::move(relays));
+                     roll_.relays_to(member));
   }
 
   void follow_log() {
@@ -182,7 +171,6 @@ class Takeover {
   RollCall roll_;
   CallBacks call_backs_;
   std::set<Rank> cut_off_;  ///< Those that have answered by another route.
-  Rank next_relay_ = 0;
 };
 
 }  // namespace

@@ -81,6 +81,23 @@ std::vector<wire::Member> RollCall::next_calls(Clock::time_point now) {
   return calls;
 }
 
+std::vector<wire::Member> RollCall::relays_to(const wire::Member& called) {
+  constexpr std::size_t most = 4;
+  std::vector<wire::Member> relays;
+  for (Rank step = 0; step < job_.size() && relays.size() < most; ++step) {
+    last_relay_ = (last_relay_ + 1) % job_.size();
+    const wire::Member& relay = job_.roster()[last_relay_];
+    if (job_.is_held(last_relay_) && relay.rank != self_.rank &&
+        relay.endpoint.address != called.endpoint.address) {
+      relays.push_back(relay);
+    }
+  }
+  // A call may ask only one of them, and a small job has the same few each time.
+  if (!relays.empty())
+    std::swap(relays.back(), relays[holders_[called.rank].calls++ % relays.size()]);
+  return relays;
+}
+
 void RollCall::take(const wire::Member& called, const bootstrap::Outcome& outcome,
                     Clock::time_point now) {
   Holder& holder = holders_[called.rank];

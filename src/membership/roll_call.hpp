@@ -32,6 +32,8 @@ class RollCall {
   [[nodiscard]] wire::Letter fence_for(Rank rank) const {
     return make_fence(self_, rank, job_.size(), vacancies_);
   }
+  /// Each call gets others, so one that works is found sooner or later.
+  std::vector<wire::Member> relays_to(const wire::Member& called);
   void take(const wire::Member& called, const bootstrap::Outcome& outcome, Clock::time_point now);
   /// What this process says to any caller meanwhile.
   [[nodiscard]] wire::Letter answer(const wire::Greeting& greeting) const;
@@ -60,6 +62,7 @@ class RollCall {
     bool is_absent = false;     ///< Its last call was refused, or taken by another process.
     bool is_scheduled = false;  ///< A call to it is in `due_`, or under way.
     Clock::duration pause{};    ///< Before the next call.
+    unsigned calls = 0;
     std::string problem{};
   };
 
@@ -77,6 +80,7 @@ class RollCall {
   std::set<std::pair<Clock::time_point, Rank>> due_;
   Clock::time_point next_question_{};
   Rank informant_;
+  Rank last_relay_ = 0;
   bool has_found_job_ = false;
   bool is_outdated_ = false;
   std::uint64_t revoked_channels_ = 0;

@@ -15,7 +15,6 @@ namespace landfall::bootstrap {
 
 using namespace std::chrono_literals;
 
-constexpr auto attempt_delay = 200ms;
 constexpr auto redial_pause = 20ms;
 // A rank drops inbound connections when it leaves `join`, and when it has too many.
 constexpr unsigned most_hang_ups = 4;
@@ -75,6 +74,7 @@ bool Call::update(const wire::Secret& secret, Clock::time_point now) {
         now + std::min<Clock::duration>(attempt_delay, timeout_ / 2 / (untried_.size() + 1));
   }
   while (untried_.empty() && !relays_.empty() && (now >= next_dial_ || connections_.empty())) {
+    if (next_dial_ = time_for_a_relay(); now < next_dial_ || relays_.empty()) break;
     ask_a_relay(secret);
     next_dial_ = now + attempt_delay;
   }
@@ -151,14 +151,19 @@ void Call::dial(const wire::Secret& secret) {
                             Handshake(secret, random_value<wire::Nonce>(), request_));
 }
 
+/// A rank that has taken the call is most likely just slow, and more calls would not help it. But
+/// the path may have died since, or pass only small packets, so one relay is asked in the end.
+Clock::time_point Call::time_for_a_relay() {
+  if (outcome_.result >= Result::foreign) relays_.clear();
+  const auto direct = std::ranges::find_if(connections_, [this](const Connection& connection) {
+    return std::ranges::count(asked_relays_, connection.remote()) == 0 && connection.is_connected();
+  });
+  if (direct == connections_.end() || relays_.empty()) return {};
+  relays_.erase(relays_.begin(), relays_.end() - 1);
+  return direct->advanced_at() + timeout_ / 2;
+}
+
 void Call::ask_a_relay(const wire::Secret& secret) {
-  // A rank that has taken the call is only slow, and more calls would not help it.
-  const bool is_reached = outcome_.result >= Result::foreign ||
-                          std::ranges::any_of(connections_, [this](const Connection& connection) {
-                            return std::ranges::count(asked_relays_, connection.remote()) == 0 &&
-                                   connection.is_connected();
-                          });
-  if (is_reached) return relays_.clear();
   const wire::Member relay = relays_.back();
   relays_.pop_back();
   os::Descriptor socket = os::start_connecting(relay.endpoint);

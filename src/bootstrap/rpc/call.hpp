@@ -13,6 +13,9 @@ namespace landfall::bootstrap {
 
 using CallHandler = std::function<void(Outcome&)>;
 
+/// Between two attempts of one call.
+inline constexpr std::chrono::milliseconds attempt_delay{200};
+
 /// The address that the sender of a `join` greeting has dialled, which its callee cannot see behind
 /// translation. It travels in `target_life` and `session`.
 Address dialled_address(const wire::Greeting& greeting);
@@ -21,7 +24,7 @@ Address dialled_address(const wire::Greeting& greeting);
 ///
 /// Attempts are staggered as in Happy Eyeballs (RFC 8305), so an unreachable address costs little
 /// and the preferred network still wins. While none has connected, relays are asked in the same
-/// way.
+/// way. One is also asked once a connection has been silent for half of the timeout.
 class Call {
  public:
   Call(const Endpoints& endpoints, Letter message, Clock::duration timeout, CallHandler handler,
@@ -43,6 +46,7 @@ class Call {
   void take(Connection& connection, Clock::time_point now);
   void record(Outcome outcome);
   void dial(const wire::Secret& secret);
+  Clock::time_point time_for_a_relay();
   void ask_a_relay(const wire::Secret& secret);
 
   std::deque<wire::Endpoint> untried_;

@@ -26,14 +26,20 @@ class Joiner {
          const wire::Secret& secret, Hooks hooks);
 
  private:
+  /// It asks its relays by the rules of `bootstrap::Call`.
   struct Call {
     wire::Member called;
-    Caller* caller;
-    Time deadline;
+    std::vector<wire::Member> relays;
+    Time began;
+    Time next_relay;
+    std::vector<Caller*> callers{};  ///< The direct one first.
   };
 
   void tick();
   void take_turn();
+  void dial(Call& call, const wire::Member& first);
+  /// True once the call is over.
+  bool update(Call& call);
   void take(const Call& call);
   void finish(bool has_joined);
 

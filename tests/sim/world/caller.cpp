@@ -9,10 +9,17 @@ Caller::Caller(Network& network, Station& from, const wire::Endpoint& to, wire::
                const wire::Secret& secret, Function<void(const wire::Greeting&)> on_answer)
     : loop_(network.world, [this](const Loop::Events&) { take_turn(); }),
       socket_(network.dial(from, loops_, to).socket),
-      greeting_(letter.greeting),
-      report_(std::move(letter.report)),
       secret_(secret),
       on_answer_(std::move(on_answer)) {
+  knock(std::move(letter));
+}
+
+void Caller::knock(wire::Letter letter) {
+  greeting_ = letter.greeting;
+  report_ = std::move(letter.report);
+  position_ = wire::first_position(greeting_.nonce);
+  input_.clear();
+  greeted_ = answered_ = false;
   greeting_.report_bytes = static_cast<std::uint32_t>(report_.size());
   greeting_.report_checksum = wire::checksum(std::as_bytes(std::span(report_)));
   send(std::array{wire::knock_for(greeting_.purpose)});
@@ -63,6 +70,11 @@ void Caller::take(std::span<const std::byte> bytes) {
   answered_ = true;
   if (!is_signed || wire::checksum(report.first(answer.report_bytes)) != answer.report_checksum)
     return;
+  if (next_letter_) {
+    if (answer.verdict == wire::Verdict::accepted)
+      knock(*std::exchange(next_letter_, std::nullopt));
+    return;
+  }
   answer_ = {answer, {reinterpret_cast<const char*>(report.data()), answer.report_bytes}};
   if (answer.verdict == wire::Verdict::accepted) send(std::as_bytes(std::span(report_)));
   on_answer_(answer);

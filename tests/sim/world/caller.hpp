@@ -13,6 +13,10 @@ class Caller {
   Caller(Network& network, Station& from, const wire::Endpoint& to, wire::Letter letter,
          const wire::Secret& secret, Function<void(const wire::Greeting&)> on_answer);
 
+  /// The first handshake is with a relay, and this letter's follows if that accepts.
+  void continue_with(wire::Letter letter) { next_letter_ = std::move(letter); }
+
+  [[nodiscard]] bool is_connected() const { return socket_ && socket_->is_connected(); }
   [[nodiscard]] bool is_waiting() const { return socket_ && !answered_; }
   /// Set once it has come whole and unharmed.
   [[nodiscard]] const std::optional<wire::Letter>& answer() const { return answer_; }
@@ -22,6 +26,7 @@ class Caller {
   void hang_up() { socket_.reset(); }
 
  private:
+  void knock(wire::Letter letter);
   void send(std::span<const std::byte> bytes);
   void take_turn();
   void take(std::span<const std::byte> bytes);
@@ -31,7 +36,8 @@ class Caller {
   std::unique_ptr<protocol::Socket> socket_;
   wire::Greeting greeting_;
   std::string report_;
-  wire::Position position_ = wire::first_position(greeting_.nonce);
+  std::optional<wire::Letter> next_letter_;
+  wire::Position position_{};
   wire::Secret secret_;
   Function<void(const wire::Greeting&)> on_answer_;
   std::vector<std::byte> input_;
