@@ -57,21 +57,6 @@ TEST(FalseLoss, NotWithFewSocketsAmongManyHostsAndALimitOnCalls) {
   EXPECT_THAT(script.losses(), IsEmpty());
 }
 
-/// Such a rank has sockets for only one trial of a route at a time.
-TEST(FalseLoss, NotWhenSeveralLinksOfRanksWithFortySocketsDie) {
-  const KnownIssue issue(a_loss);
-  Script script({.size = 18, .config = {.eager_bytes = 500, .max_sockets = 40}});
-  for (const Rank one : ranks(0, 3)) {
-    for (const Rank other : ranks(3, 6)) {
-      script.cut_both_ways(one, other, outage);
-      script.transfer(one, other, 2000);
-      script.transfer(other, one, 2000);
-    }
-  }
-  script.run_for(outage);
-  EXPECT_THAT(script.losses(), IsEmpty());
-}
-
 TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
   const KnownIssue issue(a_loss);
   Script script({});

@@ -53,15 +53,7 @@ TEST(LateError, NotWhenAPeerOnANoisyPathPausesTwice) {
   });
 }
 
-/// The dial connects and is never challenged. Only the peer could say that it is not merely busy,
-/// and questions reach it only while its answers do not get back.
-TEST(LateError, NotWhenASwallowedDialCannotBeAskedAbout) {
-  const KnownIssue issue(late);
-  for (const Violation& violation : run_schedule(13239).violations)
-    ADD_FAILURE() << violation.rule << ": " << violation.text;
-}
-
-/// Which seeds are late changes with the protocol. About 1 in 1,000 is, and more is a new bug.
+/// Which seeds are late changes with the protocol. Under 1 in 1,000 is, and more is a new bug.
 TEST(LateError, NotInSchedulesOfFlows) {
   int failing = 0;
   for (std::uint64_t seed = 1; seed <= 500; ++seed) {

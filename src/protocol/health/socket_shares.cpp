@@ -3,6 +3,7 @@
 #include <cassert>
 
 #include "protocol/health/topology.hpp"
+#include "protocol/routes/router.hpp"
 
 namespace landfall::protocol {
 namespace {
@@ -35,7 +36,9 @@ Config divide_sockets(Config config, std::span<const wire::Member> members) {
   config.sockets.routes += more;
   config.sockets.overlay += more;
   config.sockets.data += spare - 2 * more;
-  config.max_relayed_sockets = std::min(config.max_relayed_sockets, config.sockets.data / 2);
+  const std::uint32_t data = config.sockets.data;
+  config.max_relayed_sockets = std::min(
+      config.max_relayed_sockets, std::clamp(Router::fewest_for_a_pair, data / 2, data * 2 / 3));
   return config;
 }
 

@@ -60,7 +60,11 @@ void Pathfinder::note_passed(const Trial& trial, Duration took) {
   }
   if (trial.route.is_direct() || !path.route.is_direct()) {
     path.trial_took = took;
-    return settle(trial.peer, path, trial.route);
+    const bool stays_away = !trial.route.is_direct() && trial.route == path.route;
+    settle(trial.peer, path, trial.route);
+    // Its trouble is unexplained, and each such search would put off the return to a healed link.
+    if (stays_away) start_trial(trial.peer, path, {});
+    return;
   }
   if (!path.search) return;
   std::optional<Route>& found = path.search->found;

@@ -1,16 +1,24 @@
 #include "protocol/routes/relay.hpp"
 
+#include <algorithm>
+
 #include "protocol/base/connection.hpp"
 
 namespace landfall::protocol {
 
-void Relay::splice(std::unique_ptr<Socket> caller, std::unique_ptr<Socket> callee) {
+void Relay::splice(Pair pair, std::unique_ptr<Socket> caller, std::unique_ptr<Socket> callee) {
   buffer_.resize(buffer_bytes);
   const Token token = std::exchange(next_token_, next_token_ + 2);
-  Splice splice{{End{std::move(caller), token}, End{std::move(callee), token + 1}}, clock_.awake()};
+  Splice splice{
+      {End{std::move(caller), token}, End{std::move(callee), token + 1}}, clock_.awake(), pair};
   watch(splice.ends[0], splice.ends[1]);
   watch(splice.ends[1], splice.ends[0]);
   splices_.emplace(token, std::move(splice));
+}
+
+bool Relay::carries(Pair pair) const {
+  return std::ranges::any_of(splices_,
+                             [&](const auto& entry) { return entry.second.pair == pair; });
 }
 
 bool Relay::handle_socket(Token token, bool readable) {

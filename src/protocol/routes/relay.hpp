@@ -22,10 +22,14 @@ class Relay {
   /// Its sockets' tokens start here.
   static constexpr Token first_token = Token{1} << 61;
 
+  /// The ranks at the two ends, lower first.
+  using Pair = std::pair<Rank, Rank>;
+
   Relay(const Config& config, const AwakeClock& clock) : config_(config), clock_(clock) {}
 
   /// `callee` may still be connecting. Neither may be watched yet.
-  void splice(std::unique_ptr<Socket> caller, std::unique_ptr<Socket> callee);
+  void splice(Pair pair, std::unique_ptr<Socket> caller, std::unique_ptr<Socket> callee);
+  [[nodiscard]] bool carries(Pair pair) const;
   /// False if the token is not one of its own.
   bool handle_socket(Token token, bool readable);
   /// Ends the splices that cannot connect, or whose users have gone without a word.
@@ -46,6 +50,7 @@ class Relay {
   struct Splice {
     std::array<End, 2> ends;
     Time moved_at;
+    Pair pair;
   };
 
   static std::size_t write(End& end, std::span<const std::byte> bytes);

@@ -19,6 +19,13 @@ constexpr std::uint64_t directly = static_cast<std::uint64_t>(Route::Kind::direc
 constexpr std::uint64_t by_other_address = static_cast<std::uint64_t>(Route::Kind::other_address);
 constexpr std::uint64_t first_relay = static_cast<std::uint64_t>(Route::Kind::detour);
 
+/// With fewer, searches for several peers at once would take turns for longer than sessions wait.
+constexpr std::size_t enough_sockets = 16;
+
+Relay::Pair pair_of(const wire::Greeting& request) {
+  return std::minmax({request.sender.rank, static_cast<Rank>(request.session)});
+}
+
 std::string padding(bool is_wanted) { return std::string(is_wanted ? padding_bytes : 0, ' '); }
 
 }  // namespace
@@ -69,9 +76,12 @@ void Router::handle_tick() {
     return entry.second.connection ? clock_.awake() - entry.second.began > 2 * patience
                                    : !handshakes_.contains(entry.first);
   });
+  while (!borrowed_.empty() && sockets() < config_.sockets.routes + borrowed_.size())
+    borrowed_.pop_back();
 }
 
 void Router::stop() {
+  borrowed_.clear();
   handshakes_.clear();
   trials_.clear();
   chained_callers_.clear();
@@ -98,9 +108,17 @@ bool Router::make_room(std::size_t sockets_to_spare) {
     return attempt.age > config_.redial_after() ||
            (attempt.age > patience && !is_connected_direct_trial(attempt));
   };
-  while (sockets() + sockets_to_spare >= config_.sockets.routes) {
-    if (!handshakes_.evict(has_waited)) return false;
+  while (sockets() + sockets_to_spare >= config_.sockets.routes + borrowed_.size()) {
+    if (!handshakes_.evict(has_waited) && !borrow_a_socket()) return false;
   }
+  return true;
+}
+
+bool Router::borrow_a_socket() {
+  if (config_.sockets.routes + borrowed_.size() >= enough_sockets) return false;
+  SocketBudget::Ticket ticket = data_sockets_.take(config_.sockets.data / 2);
+  if (!ticket) return false;
+  borrowed_.push_back(std::move(ticket));
   return true;
 }
 
@@ -220,7 +238,10 @@ Verdict Router::judge_request_to_relay(const wire::Greeting& greeting) const {
   if (!callee_of(greeting)) return Verdict::wrong_peer;
   const bool is_for_trial = greeting.is_retry != 0;
   if (is_for_trial && roster_.has_left(config_.rank)) return Verdict::left;
-  const std::size_t needed = is_for_trial ? sockets_for_a_pair : 2;
+  const std::size_t needed =
+      is_for_trial && !relay_.carries(pair_of(greeting))
+          ? std::clamp(config_.max_relayed_sockets, fewest_for_a_pair, sockets_for_a_pair)
+          : 2;
   // The Engine gives back its own connections as relayed ones take their place.
   const bool has_room = relayed_sockets() + needed <= config_.max_relayed_sockets &&
                         data_sockets_.used() + 2 <= config_.sockets.data_for_callers();
@@ -256,18 +277,21 @@ void Router::put_through(Greeted greeted) {
   Opened callee = host_.dial_for_data(chain ? chain->address : callee_of(asked).value());
   if (!callee.socket) return;
   callee.socket->ticket = std::move(ticket);
-  if (!chain) return relay_.splice(std::move(caller), std::move(callee.socket));
+  if (!chain) return relay_.splice(pair_of(asked), std::move(caller), std::move(callee.socket));
 
   wire::Greeting passage = wire::passage_for(greeting_to(target, Purpose::relay), chain->relay);
   passage.address = asked.address - 1;
   passage.is_retry = asked.is_retry;
   const Token dial = handshakes_.dial({std::move(callee)}, {passage}, host_.random_nonce());
-  if (handshakes_.contains(dial)) chained_callers_.emplace(dial, std::move(caller));
+  if (handshakes_.contains(dial))
+    chained_callers_.emplace(dial, ChainedCaller{pair_of(asked), std::move(caller)});
 }
 
 void Router::join_chain(Greeted greeted) {
   auto caller = chained_callers_.extract(greeted.connection.token());
-  if (caller) relay_.splice(std::move(caller.mapped()), greeted.connection.release());
+  if (caller)
+    relay_.splice(caller.mapped().pair, std::move(caller.mapped().socket),
+                  greeted.connection.release());
 }
 
 void Router::drop_stranded_callers() {

@@ -29,6 +29,8 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   /// A relay takes on another pair only with room for its records, a trial, and two streams of
   /// tiles each way.
   static constexpr std::uint32_t sockets_for_a_pair = 12;
+  /// One that has fewer in all carries a single pair, if each direction is sure of a stream.
+  static constexpr std::uint32_t fewest_for_a_pair = 8;
 
   Router(const Config& config, const AwakeClock& clock, HealthHost& host, SharedState& shared,
          const Roster& roster, const FailureDetector& detector, const Detours& detours,
@@ -65,6 +67,11 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
     std::optional<Connection> connection{};
   };
 
+  struct ChainedCaller {
+    Relay::Pair pair;
+    std::unique_ptr<Socket> socket;
+  };
+
   // Handshakes::Owner.
   wire::Letter answer(const wire::Greeting& greeting) override;
   void handle_greeted(Greeted greeted) override;
@@ -99,6 +106,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
     return relay_.sockets() + 2 * chained_callers_.size();
   }
   bool make_room(std::size_t sockets_to_spare);
+  bool borrow_a_socket();
 
   const Config& config_;
   const AwakeClock& clock_;
@@ -112,8 +120,9 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   Stripes stripes_{config_, clock_, roster_, *this};
   Relay relay_{config_, clock_};
   std::map<Token, OwnTrial> trials_;
+  std::vector<SocketBudget::Ticket> borrowed_;  ///< From the share for data.
   /// Those that wait for the next relay of their chain, by the dial to it.
-  std::map<Token, std::unique_ptr<Socket>> chained_callers_;
+  std::map<Token, ChainedCaller> chained_callers_;
   std::optional<wire::Endpoint> keeper_;
 };
 

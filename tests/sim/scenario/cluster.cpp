@@ -38,7 +38,7 @@ Cluster::Cluster(World& world, Rank size, protocol::Config config, Habits habits
   stage_.history.max_revoked_channels = config_.max_revoked_channels;
   stage_.history.has_relays =
       protocol::divide_sockets(config_, job_.roster()).max_relayed_sockets >=
-      protocol::Router::sockets_for_a_pair;
+      protocol::Router::fewest_for_a_pair;
   for (Rank rank = 0; rank < size; ++rank) {
     Life& life = add_life(rank);
     Station& station = stage_.network.add_station(rank, life.name());

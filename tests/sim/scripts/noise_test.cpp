@@ -118,7 +118,9 @@ TEST(Noise, OfSteadyResetsLosesNobodyWhoseRecordsShrink) {
 TEST(Noise, APeerThatWakesToACrowdOfCallsGainsNoTime) {
   for_each_noise([](std::size_t spared) {
     sweep(4s, 4900ms, 300ms, [&](Duration pause) {
-      Script script({.size = 30, .config = {.max_sockets = 24, .watched_each_way = 1}});
+      Script script(
+          {.size = 30,
+           .config = {.max_sockets = 24, .max_relayed_sockets = 0, .watched_each_way = 1}});
       script.add_noise(7, 8, outage, spared);
       script.add_noise(8, 7, outage, spared);
       const Record& send = script.send(7, 8, record_bytes);

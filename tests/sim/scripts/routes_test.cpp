@@ -437,5 +437,34 @@ TEST(TwoNetworks, ARankThatLosesBothCardsOrIsKilledIsLostInTime) {
   EXPECT_THAT(waits, Each(Pointee(LostItsPeer())));
 }
 
+TEST(Routes, AreFoundForSeveralLinksOfRanksWithFewSockets) {
+  for (const std::uint32_t sockets : {32, 40, 48}) {
+    for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+      Script script(
+          {.size = 18, .config = {.eager_bytes = 500, .max_sockets = sockets}, .seed = seed});
+      for (const Rank one : ranks(0, 3)) {
+        for (const Rank other : ranks(3, 6)) {
+          script.cut_both_ways(one, other, outage);
+          script.transfer(one, other, 2000);
+          script.transfer(other, one, 2000);
+        }
+      }
+      script.run_for(outage);
+      EXPECT_THAT(script.losses(), IsEmpty()) << sockets << " sockets";
+    }
+  }
+}
+
+TEST(Routes, OfBothEndsShareTheOnlyRelayHoweverFewSocketsItHas) {
+  for (std::uint32_t sockets = 24; sockets <= 44; sockets += 2) {
+    Script script({.size = 3, .config = {.max_sockets = sockets}});
+    script.cut_both_ways(0, 1, outage);
+    const std::array transfers{script.transfer(0, 1, tile_bytes),
+                               script.transfer(1, 0, tile_bytes)};
+    script.run_for(3s);
+    EXPECT_THAT(transfers, Each(Arrived())) << sockets << " sockets";
+  }
+}
+
 }  // namespace
 }  // namespace landfall::sim
