@@ -24,6 +24,21 @@ const Arbiter::Reporter* Arbiter::reporter_of(Rank rank) const {
   return job_.is_held(rank) && reporter.life == job_.roster()[rank].life ? &reporter : nullptr;
 }
 
+/// One witness would show that the log was whole when that keeper ended. It takes most of them to
+/// show that no other keeper has inherited it since.
+bool Arbiter::is_vouched_for() const {
+  bool have_all_reported = true;
+  std::map<std::uint64_t, std::uint64_t> witnesses;
+  for (const wire::Member& holder : job_.holders()) {
+    const Reporter* const reporter = reporter_of(holder.rank);
+    have_all_reported = have_all_reported && reporter != nullptr;
+    if (reporter == nullptr) continue;
+    const wire::Legacy& legacy = reporter->report.legacy;
+    if (legacy.heir != 0 && 2 * ++witnesses[legacy.digest] > legacy.holders) return true;
+  }
+  return have_all_reported;
+}
+
 bool Arbiter::is_heard(Rank rank, Clock::time_point now) const {
   return reporter_of(rank) != nullptr && now - reporters_[rank].heard_at < patience();
 }
@@ -61,10 +76,7 @@ void Arbiter::take(const wire::Member& sender, wire::ViewReport report, Clock::t
 }
 
 std::optional<Entry> Arbiter::decide(Clock::time_point now, Clock::duration replacement_time) {
-  const auto has_vouched = [this](const wire::Member& holder) {
-    return reporter_of(holder.rank) != nullptr;
-  };
-  is_sure_ = is_sure_ || std::ranges::all_of(job_.holders(), has_vouched);
+  is_sure_ = is_sure_ || is_vouched_for();
   if (!is_sure_) return std::nullopt;
   if (auto entry = commit()) return entry;
   if (auto entry = finish_the_closed()) return entry;

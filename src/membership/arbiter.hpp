@@ -21,10 +21,12 @@ Clock::duration idle_report_period(Rank job_size);
 class Arbiter {
  public:
   /// `job` must outlive this object. A keeper that did not see it founded cannot tell its log from
-  /// an old copy, and decides nothing until each process in it has reported.
+  /// an old copy, and decides nothing until each process in it has reported, or most have seen
+  /// its predecessor end with no more than that log.
   Arbiter(const Job& job, bool saw_founding) : job_(job), is_sure_(saw_founding) {}
 
-  /// `sender` has shown that its copy of the log is a beginning of the keeper's.
+  /// `sender` has shown that its copy of the log is a beginning of the keeper's. So is the log of
+  /// the report's legacy, if it has an heir.
   void take(const wire::Member& sender, wire::ViewReport report, Clock::time_point now);
   void note_crash(const wire::Member& process) { crashed_.push_back(process); }
   /// The entry that is due, for the job as it is now. A view waits for the replacement of a rank
@@ -60,6 +62,7 @@ class Arbiter {
 
   /// Null unless the process that holds the rank has reported.
   [[nodiscard]] const Reporter* reporter_of(Rank rank) const;
+  [[nodiscard]] bool is_vouched_for() const;
   [[nodiscard]] bool is_heard(Rank rank, Clock::time_point now) const;
   [[nodiscard]] bool hears_half(Clock::time_point now) const;
   /// Whether `rank` means the same process in that report as it does now.

@@ -22,16 +22,17 @@ Desk::Desk(std::shared_ptr<Storage> storage, std::uint64_t identity,
   inherited_jobs_ = log_.jobs().size();
 }
 
-Arbiter* Desk::arbiter_for(const wire::Greeting& greeting) {
+Arbiter* Desk::arbiter_for(const wire::Greeting& greeting, Clock::time_point now) {
   const wire::Run& run = greeting.sender.run;
   if (greeting.session > log_.length() || log_.find(run) == nullptr) log_.refresh();
   const Job* const job = log_.find(run);
-  if (job == nullptr || greeting.session > log_.length()) return nullptr;
-  if (log_.digest(greeting.session) != greeting.target_life) return nullptr;
+  if (job == nullptr || !log_.begins_with(greeting.session, greeting.target_life)) return nullptr;
   if (const auto known = arbiters_.find(run); known != arbiters_.end()) return &known->second;
   const auto inherited = log_.jobs().begin() + static_cast<std::ptrdiff_t>(inherited_jobs_);
   const bool saw_founding =
       std::ranges::find(log_.jobs().begin(), inherited, run, &Job::run) == inherited;
+  // The spares of an earlier keeper need a moment to find this one.
+  if (!saw_founding) has_spares_until_ = now + time_for_a_spare;
   return &arbiters_.try_emplace(run, *job, saw_founding).first->second;
 }
 
@@ -44,6 +45,7 @@ wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now)
     answer.greeting.verdict = wire::Verdict::wrong_peer;
     return answer;
   }
+  if (request == Request::stay) return answer;
   if (request != Request::report && request != Request::restore && is_catching_up(now)) {
     answer.greeting.verdict = wire::Verdict::busy;
     return answer;
@@ -51,7 +53,7 @@ wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now)
   if (request == Request::offer || request == Request::restore) return answer;
   if (request == Request::wait) has_spares_until_ = now + time_for_a_spare;
   if (request == Request::report) {
-    const Arbiter* const arbiter = arbiter_for(greeting);
+    const Arbiter* const arbiter = arbiter_for(greeting, now);
     if (arbiter == nullptr) {
       answer.greeting.verdict = wire::Verdict::lost;
       answer.greeting.session = log_.length();
@@ -64,7 +66,17 @@ wire::Letter Desk::answer(const wire::Greeting& greeting, Clock::time_point now)
     if (greeting.session == log_.length()) return answer;
   }
   for (const Entry& entry : log_.storage().read(greeting.session)) answer.report += encode(entry);
+  if (!answer.report.empty()) log_.refresh();
   return answer;
+}
+
+wire::Letter Desk::notice() const {
+  wire::Letter notice = make_request(Request::notice, log_.length(), log_.digest(log_.length()));
+  notice.greeting.sender.life = identity_;
+  Rank& holders = notice.greeting.job_size;
+  for (const Job& job : log_.newest_jobs())
+    holders = std::max(holders, static_cast<Rank>(job.holders().size()));
+  return notice;
 }
 
 void Desk::take(const wire::Letter& call, Clock::time_point now) {
@@ -78,9 +90,14 @@ void Desk::take(const wire::Letter& call, Clock::time_point now) {
   } else if (request == Request::restore) {
     restore(call, now);
   } else if (request == Request::report) {
-    Arbiter* const arbiter = arbiter_for(greeting);
+    Arbiter* const arbiter = arbiter_for(greeting, now);
     auto report = wire::decode_view_report(call.report);
-    if (arbiter != nullptr && report) arbiter->take(greeting.sender, std::move(*report), now);
+    if (arbiter == nullptr || !report) return;
+    if (wire::Legacy& legacy = report->legacy;
+        legacy.heir != identity_ || !log_.begins_with(legacy.length, legacy.digest)) {
+      legacy = {};
+    }
+    arbiter->take(greeting.sender, std::move(*report), now);
   }
 }
 

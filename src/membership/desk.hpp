@@ -25,11 +25,13 @@ class Desk {
   /// Catches up with the log, and makes the entries that are due.
   void decide(Clock::time_point now);
 
+  /// Says how far the log has come. That is at least as far as any answer has gone.
+  [[nodiscard]] wire::Letter notice() const;
   [[nodiscard]] const Log& log() const { return log_; }
 
  private:
   /// Null unless the caller's copy of the log is a beginning of this one, which has its job.
-  Arbiter* arbiter_for(const wire::Greeting& greeting);
+  Arbiter* arbiter_for(const wire::Greeting& greeting, Clock::time_point now);
   void restore(const wire::Letter& call, Clock::time_point now);
   [[nodiscard]] bool is_catching_up(Clock::time_point now) const;
 

@@ -22,7 +22,8 @@ std::string Follower::entries_from(std::uint64_t index) const {
   return bytes;
 }
 
-wire::Letter Follower::call_with(const wire::ViewReport& report) const {
+wire::Letter Follower::call_with(wire::ViewReport report) const {
+  report.legacy = legacy_;
   const std::uint64_t length = keepers_length_.value_or(history_.length());
   wire::Letter call = make_request(keepers_length_ ? Request::restore : Request::report, length,
                                    history_.digest(length),
@@ -33,7 +34,15 @@ wire::Letter Follower::call_with(const wire::ViewReport& report) const {
   return call;
 }
 
+void Follower::note_end(const wire::Greeting& notice) {
+  if (notice.sender.life == sure_keeper_)
+    legacy_ = {.length = notice.session, .digest = notice.target_life, .holders = notice.job_size};
+}
+
 Follower::Answer Follower::take(const wire::Letter& answer) {
+  // That keeper may add to the log, unknown to this rank, so no later one can inherit it.
+  if (legacy_.length > 0 && legacy_.heir == 0) legacy_.heir = answer.greeting.sender.life;
+  sure_keeper_ = 0;
   if (std::exchange(keepers_length_, std::nullopt)) return Answer::behind;
   if (answer.greeting.verdict != wire::Verdict::accepted) {
     const std::uint64_t length = answer.greeting.session;
@@ -45,7 +54,9 @@ Follower::Answer Follower::take(const wire::Letter& answer) {
   for (Entry& entry : decode(answer.report, "the keeper's answer"))
     history_.apply(entries_.emplace_back(std::move(entry)));
   ended_view_ = std::max(ended_view_, answer.greeting.session);
-  return answer.greeting.is_retry == 0 ? Answer::fine : Answer::unsure;
+  if (answer.greeting.is_retry != 0) return Answer::unsure;
+  sure_keeper_ = answer.greeting.sender.life;
+  return Answer::fine;
 }
 
 const ViewStart* Follower::take_new_view() {

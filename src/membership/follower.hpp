@@ -26,9 +26,11 @@ class Follower {
 
   /// One that says only which state of the job it is about.
   [[nodiscard]] wire::ViewReport blank_report() const;
-  [[nodiscard]] wire::Letter call_with(const wire::ViewReport& report) const;
+  [[nodiscard]] wire::Letter call_with(wire::ViewReport report) const;
   /// Throws `Exception` if the entries in it are damaged.
   Answer take(const wire::Letter& answer);
+  /// A keeper's process has ended, and this was the last notice that it sent.
+  void note_end(const wire::Greeting& notice);
 
   [[nodiscard]] const History& history() const { return history_; }
   /// Null until the first answer.
@@ -49,6 +51,8 @@ class Follower {
   History history_;
   std::vector<Entry> entries_;
   std::optional<std::uint64_t> keepers_length_;  ///< Set while the keeper is behind.
+  std::uint64_t sure_keeper_ = 0;  ///< The identity of the last to answer, if it was sure.
+  wire::Legacy legacy_;
   std::uint64_t taken_view_ = 0;
   std::uint64_t ended_view_ = 0;
 };

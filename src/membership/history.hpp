@@ -19,6 +19,9 @@ class History {
   [[nodiscard]] std::uint64_t length() const { return digests_.size() - 1; }
   /// Of so many entries, which is `length` at most. Logs that differ there give different ones.
   [[nodiscard]] std::uint64_t digest(std::uint64_t length) const { return digests_.at(length); }
+  [[nodiscard]] bool begins_with(std::uint64_t length, std::uint64_t digest) const {
+    return length < digests_.size() && digests_[length] == digest;
+  }
 
   /// Oldest first. They stay where they are as the log grows.
   [[nodiscard]] const std::deque<Job>& jobs() const { return jobs_; }

@@ -45,17 +45,31 @@ Keeper::Keeper(Options launch, std::shared_ptr<Storage> storage, const KeeperSet
 void Keeper::begin_service() {
   if (uses_folder(launch_)) bootstrap::PrivateFolder(launch_.job_dir).write(keeper_file, address_);
   service_ = std::make_unique<Service>(secret_of(launch_), desk_.log());
-  service_->rpc.serve(
-      listener_, [this](const wire::Greeting& call) { return desk_.answer(call, Clock::now()); },
-      [this](const bootstrap::Outcome& call) {
-        was_called_ = true;
-        desk_.take(call.message, Clock::now());
-        const wire::Greeting& greeting = call.message.greeting;
-        if (lifelines_ && call.socket && Request{greeting.is_retry} == Request::report &&
-            !call.message.report.empty()) {
-          lifelines_->hold(greeting.sender, call.socket);
-        }
-      });
+  service_->rpc.serve(listener_, std::bind_front(&Keeper::answer, this),
+                      std::bind_front(&Keeper::take, this));
+}
+
+/// The notices go first. So if this process dies, its last notice covers all that any rank has.
+wire::Letter Keeper::answer(const wire::Greeting& call) {
+  wire::Letter answer = desk_.answer(call, Clock::now());
+  send_notice();
+  was_called_ = true;
+  return answer;
+}
+
+void Keeper::take(const bootstrap::Outcome& call) {
+  was_called_ = true;
+  desk_.take(call.message, Clock::now());
+  if (!call.socket) return;
+  const Request request{call.message.greeting.is_retry};
+  if (request == Request::stay) hotlines_.hold(std::move(*call.socket));
+  if (request == Request::report && lifelines_ && !call.message.report.empty())
+    lifelines_->hold(call.message.greeting.sender, call.socket);
+}
+
+void Keeper::send_notice() {
+  if (std::exchange(noticed_length_, desk_.log().length()) != desk_.log().length())
+    hotlines_.notify(desk_.notice());
 }
 
 /// A proxy on the way may have ended the lifeline, so the rank's port must refuse a call too.
@@ -67,6 +81,7 @@ void Keeper::look_for_crashes() {
                        make_fence(job->founders().front(), process.rank, job->size(), {}),
                        bootstrap::call_timeout, [this, process](const bootstrap::Outcome& outcome) {
                          if (!outcome.refusals.empty()) desk_.note_crash(process);
+                         was_called_ = true;
                        });
   }
 }
@@ -75,12 +90,19 @@ void Keeper::take_turn() {
   desk_.decide(Clock::now());
   if (!service_ && desk_.log().length() == 0) return std::this_thread::sleep_for(look_period);
   if (!service_) begin_service();
+  send_notice();
   service_->announcer.take_turn();
   if (lifelines_) look_for_crashes();
   const Clock::time_point began = Clock::now();
   was_called_ = false;
   const auto end = [&] { return began + (was_called_ ? busy_period : look_period); };
-  while (Clock::now() < end()) service_->rpc.wait(end());
+  while (Clock::now() < end()) {
+    service_->rpc.wait(end(), hotlines_.signal());
+    hotlines_.serve([this](const wire::Letter& request) {
+      desk_.take(request, Clock::now());
+      return answer(request.greeting);
+    });
+  }
 }
 
 }  // namespace landfall::membership

@@ -6,6 +6,7 @@
 
 #include "membership/announcer.hpp"
 #include "membership/desk.hpp"
+#include "membership/hotline.hpp"
 #include "membership/lifelines.hpp"
 #include "os/descriptor.hpp"
 
@@ -45,11 +46,16 @@ class Keeper {
   };
 
   void begin_service();
+  wire::Letter answer(const wire::Greeting& call);
+  void take(const bootstrap::Outcome& call);
+  void send_notice();
   void look_for_crashes();
 
   Options launch_;
   Desk desk_;
   std::optional<Lifelines> lifelines_;
+  Hotlines hotlines_;
+  std::optional<std::uint64_t> noticed_length_;
   bool was_called_ = false;
   os::Descriptor listener_;
   std::string address_;

@@ -1,5 +1,7 @@
 #include "membership/keeper_line.hpp"
 
+#include <poll.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -14,6 +16,10 @@ namespace landfall::membership {
 namespace {
 
 using namespace std::chrono_literals;
+
+/// With the call that follows, it is well within the time after which the keeper misses a rank.
+constexpr auto hotline_timeout = 400ms;
+constexpr auto pause_after_a_refusal = 10s;
 
 std::vector<HostSlot> parse_places(std::string text) {
   if (text.ends_with(or_no_keeper)) text.resize(text.size() - or_no_keeper.size());
@@ -80,15 +86,31 @@ bootstrap::Endpoints KeeperLine::resolve() {
   return endpoints;
 }
 
-wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> relays) {
-  const bool is_report = Request{letter.greeting.is_retry} == Request::report;
+bootstrap::Outcome KeeperLine::dial(const bootstrap::Endpoints& endpoints, wire::Letter letter,
+                                    Clock::duration timeout, std::vector<wire::Member> relays) {
   bootstrap::Outcome outcome;
-  const bootstrap::Endpoints endpoints = resolve();
   rpc_.call(
-      endpoints, std::move(letter), timeout_,
+      endpoints, std::move(letter), timeout,
       [&outcome](bootstrap::Outcome& ended) { outcome = std::move(ended); }, std::move(relays));
   while (rpc_.has_calls() && !is_unwanted_()) rpc_.wait(Clock::now() + 50ms);
   rpc_.abandon_calls();
+  return outcome;
+}
+
+wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> relays) {
+  const Request request{letter.greeting.is_retry};
+  take_news();
+  direct_life_ = 0;
+  const bootstrap::Endpoints endpoints = resolve();
+  bootstrap::Outcome outcome = dial(endpoints, std::move(letter), timeout_, std::move(relays));
+  const std::uint64_t life = outcome.message.greeting.sender.life;
+  // A proxy on the way may have ended the hotline, so that keeper must be gone from its port too.
+  if (life == 0 ? !outcome.refusals.empty() : life != hotlines_life_) {
+    take_news();
+    if (likely_end_) certain_end_ = likely_end_;
+  }
+  likely_end_.reset();
+  if (life != 0 && life != hotlines_life_) drop_hotline();
   if (!outcome.is(wire::Verdict::accepted) && !outcome.is(wire::Verdict::lost)) {
     throw KeeperUnreachable(fmt::format(
         "the job's keeper does not answer ({}): check that it runs, {}and that its host lets calls "
@@ -98,13 +120,72 @@ wire::Letter KeeperLine::call(wire::Letter letter, std::vector<wire::Member> rel
   }
   if (std::ranges::count(endpoints, outcome.remote) > 0) {
     answered_at_ = outcome.remote;
-    if (is_report && outcome.socket) lifeline_.renew(std::move(outcome.socket));
+    // A rank gets its lifeline first, since it makes no calls while it waits on a hotline.
+    if (outcome.is(wire::Verdict::accepted) && request != Request::restore) direct_life_ = life;
+    if (request == Request::report && outcome.socket) lifeline_.renew(std::move(outcome.socket));
   }
   return std::move(outcome.message);
 }
 
+void KeeperLine::keep_hotline() {
+  const std::uint64_t life = std::exchange(direct_life_, 0);
+  if (hotline_ || life == 0) return;
+  if (life == hotlines_life_ && Clock::now() < next_hotline_) return;
+  hotlines_life_ = life;
+  next_hotline_ = Clock::now() + pause_after_a_refusal;
+  const auto outcome = dial({answered_at_}, make_request(Request::stay, 0), hotline_timeout);
+  if (outcome.socket) hotline_.emplace(std::move(*outcome.socket));
+}
+
+void KeeperLine::drop_hotline() {
+  if (hotline_) hotline_->break_off();
+  if (notice_) next_hotline_ = {};  // The keeper had room for it.
+  hotline_.reset();
+  notice_.reset();
+}
+
+std::optional<wire::Letter> KeeperLine::read_hotline(Clock::time_point deadline) {
+  while (hotline_) {
+    if (auto letter = hotline_->receive()) {
+      if (Request{letter->greeting.is_retry} == Request::notice) notice_ = letter->greeting;
+      return letter;
+    }
+    if (hotline_->state() == Hotline::State::ended) likely_end_ = notice_;
+    if (hotline_->state() != Hotline::State::open) drop_hotline();
+    if (!hotline_ || Clock::now() >= deadline || is_unwanted_()) break;
+    sleep_until(std::min(deadline, Clock::now() + 50ms));
+  }
+  return std::nullopt;
+}
+
+bool KeeperLine::take_news() {
+  if (!hotline_) return false;
+  bool has_news = false;
+  while (read_hotline({})) has_news = true;
+  return has_news || !hotline_;
+}
+
+void KeeperLine::sleep_until(Clock::time_point time, int bell) const {
+  const auto left = std::chrono::ceil<std::chrono::milliseconds>(time - Clock::now());
+  std::array<pollfd, 2> interests{{{hotline(), POLLIN, 0}, {bell, POLLIN, 0}}};
+  ::poll(interests.data(), interests.size(), static_cast<int>(std::max(left, 0ms).count()));
+}
+
+wire::Letter KeeperLine::send(wire::Letter letter, std::vector<wire::Member> relays) {
+  take_news();
+  if (hotline_) hotline_->send(letter);
+  const Clock::time_point deadline = Clock::now() + hotline_timeout;
+  while (auto answer = read_hotline(deadline)) {
+    if (answer->greeting.verdict == wire::Verdict::busy)
+      return call(std::move(letter), std::move(relays));
+    if (Request{answer->greeting.is_retry} != Request::notice) return std::move(*answer);
+  }
+  drop_hotline();
+  return call(std::move(letter), std::move(relays));
+}
+
 wire::Letter KeeperLine::ask(Request request, std::uint64_t index, std::string report) {
-  wire::Letter answer = call(make_request(request, index, keepers_life_, std::move(report)));
+  wire::Letter answer = send(make_request(request, index, keepers_life_, std::move(report)));
   const std::uint64_t life = answer.greeting.sender.life;
   if (keepers_life_ != 0 && life != keepers_life_) throw KeeperRestarted();
   keepers_life_ = life;

@@ -10,6 +10,7 @@
 #include "bootstrap/rpc/rpc_loop.hpp"
 #include "landfall/hosts.hpp"
 #include "landfall/options.hpp"
+#include "membership/hotline.hpp"
 #include "membership/lifelines.hpp"
 #include "membership/request.hpp"
 
@@ -31,16 +32,36 @@ class KeeperLine {
   KeeperLine(
       const Options& options, const wire::Secret& secret,
       std::function<bool()> is_unwanted = [] { return false; });
+  KeeperLine(const KeeperLine&) = delete;
+  KeeperLine& operator=(const KeeperLine&) = delete;
+  ~KeeperLine() { drop_hotline(); }
 
   /// Throws `KeeperUnreachable` if no keeper answers. `relays` are ranks that may put the call
   /// through, if it does not connect.
   wire::Letter call(wire::Letter letter, std::vector<wire::Member> relays = {});
-  /// The same, but it throws `KeeperRestarted` if the answer comes from another keeper than before.
+  /// The same, but it tries the hotline first.
+  wire::Letter send(wire::Letter letter, std::vector<wire::Member> relays = {});
+  /// As `send`, but it throws `KeeperRestarted` if another keeper answers than before.
   wire::Letter ask(Request request, std::uint64_t index, std::string report = {});
   /// Where the keeper last answered a direct call. All zeros if it has not.
   [[nodiscard]] const wire::Endpoint& answered_at() const { return answered_at_; }
 
+  /// Tries to open one, if there is none and the keeper has just accepted a direct call.
+  void keep_hotline();
+  /// -1 if there is none.
+  [[nodiscard]] int hotline() const { return hotline_ ? hotline_->socket() : -1; }
+  /// Whether the hotline has had a notice since it was last read, or has ended.
+  bool take_news();
+  /// Or until the hotline or the descriptor `bell` is readable.
+  void sleep_until(Clock::time_point time, int bell = -1) const;
+  /// The last notice of a keeper whose process has ended, once.
+  std::optional<wire::Greeting> take_end() { return std::exchange(certain_end_, std::nullopt); }
+
  private:
+  bootstrap::Outcome dial(const bootstrap::Endpoints& endpoints, wire::Letter letter,
+                          Clock::duration timeout, std::vector<wire::Member> relays = {});
+  std::optional<wire::Letter> read_hotline(Clock::time_point deadline);
+  void drop_hotline();
   [[nodiscard]] std::vector<HostSlot> places() const;
   bootstrap::Endpoints resolve();
 
@@ -51,7 +72,13 @@ class KeeperLine {
   bootstrap::RpcLoop rpc_;
   Clock::duration timeout_;
   wire::Endpoint answered_at_{};
+  std::uint64_t direct_life_ = 0;  ///< The keeper that answered the last call, if directly.
   Lifeline lifeline_;
+  std::optional<Hotline> hotline_;
+  std::uint64_t hotlines_life_ = 0;  ///< The keeper that was last asked for a hotline.
+  Clock::time_point next_hotline_{};
+  /// The hotline's last notice: while it is open, once it has ended, and once a call has agreed.
+  std::optional<wire::Greeting> notice_, likely_end_, certain_end_;
   std::uint64_t keepers_life_ = 0;
 };
 

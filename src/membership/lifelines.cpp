@@ -1,9 +1,9 @@
 #include "membership/lifelines.hpp"
 
 #include <poll.h>
-#include <sys/resource.h>
 #include <sys/socket.h>
 
+#include "bootstrap/rpc/rpc_loop.hpp"
 #include "os/socket.hpp"
 
 namespace landfall::membership {
@@ -19,11 +19,7 @@ void Lifeline::let_go() {
   if (socket_) os::reset_on_close(*socket_);
 }
 
-Lifelines::Lifelines() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  most_ = limit.rlim_cur / 4;
-}
+Lifelines::Lifelines() : most_(bootstrap::descriptor_limit() / 4) {}
 
 void Lifelines::hold(const wire::Member& process, std::shared_ptr<os::Descriptor> socket) {
   if (held_.size() < most_ || held_.contains(process.life))

@@ -90,7 +90,9 @@ class Takeover {
     call_backs_.await(joiner_, reached);
     // A keeper that has been restarted may give this generation to another process.
     insist(joiner_, [this] { follow_log(); });
-    introduce_self();
+    // The ranks of a job with views readmit it as soon as they hear of it, which it could not serve
+    // yet.
+    if (job_.view().number == 0) introduce_self();
   }
 
  private:

@@ -14,10 +14,12 @@ enum class Request : std::uint8_t {
   report,   ///< A read by a rank, which brings a `ViewReport`.
   wait,     ///< A read by a spare.
   restore,  ///< A rank brings the entries from that index on, which a restarted keeper lacks.
+  stay,     ///< The connection becomes a hotline.
+  notice,   ///< From the keeper, on a hotline: its log has reached that index.
 };
 
-/// `proof` is the keeper's identity in an offer. From a rank it is the digest of its log up to
-/// `index`.
+/// `proof` is the keeper's identity in an offer. Otherwise it is the digest of the sender's log up
+/// to `index`.
 inline wire::Letter make_request(Request request, std::uint64_t index, std::uint64_t proof = 0,
                                  std::string report = {}) {
   return {{.target_life = proof,

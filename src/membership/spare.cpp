@@ -24,8 +24,8 @@ class EndWatch {
   EndWatch(const Options& options, const Job& job)
       : job_(job), patience_(options.peer_timeout), rpc_(secret_of(options)) {}
 
-  /// It calls the rank that answered last, or else all.
-  void wait_for(Clock::duration duration) {
+  /// It calls the rank that answered last, or else all. News from `keeper` ends the wait.
+  void wait_for(Clock::duration duration, KeeperLine& keeper) {
     if (!rpc_.has_calls() && Clock::now() >= next_call_) {
       if (witness_ && job_.roster()[witness_->rank].life != witness_->life) witness_.reset();
       if (has_called_all_ && !witness_) ++silent_rounds_;
@@ -35,7 +35,10 @@ class EndWatch {
       for (const wire::Member& member : called) call(member);
       next_call_ = Clock::now() + call_period;
     }
-    rpc_.wait_for(duration);
+    const Clock::time_point end = Clock::now() + duration;
+    do {
+      rpc_.wait(end, keeper.hotline());
+    } while (Clock::now() < end && !keeper.take_news());
   }
 
   [[nodiscard]] bool has_ended() const {
@@ -102,6 +105,7 @@ Rank await_vacancy(const Options& options) {
       if (!keeper) keeper.emplace(options, secret_of(options));
       const wire::Letter answer = keeper->ask(Request::wait, log.length());
       for (const Entry& entry : decode(answer.report, "the keeper's answer")) log.apply(entry);
+      keeper->keep_hotline();
     } catch (const KeeperUnreachable& error) {
       problem = error.what();
     } catch (const Exception& error) {
@@ -122,7 +126,7 @@ Rank await_vacancy(const Options& options) {
     if (!end_watch) end_watch.emplace(options, *job);
     if (job->holders().empty() || end_watch->has_ended() || job->is_done()) exit_unneeded();
     if (const auto rank = open_rank_of(*job)) return *rank;
-    end_watch->wait_for(look_period);
+    end_watch->wait_for(look_period, keeper.value());
   }
 }
 

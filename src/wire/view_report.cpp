@@ -17,8 +17,9 @@ struct Header {
   std::uint16_t is_over = 0;
   std::uint16_t is_ready = 0;
   std::uint32_t has_commit = 0;
+  Legacy legacy{};
 };
-static_assert(sizeof(Header) == 48);
+static_assert(sizeof(Header) == 80);
 
 std::vector<Rank> take_ranks(std::string_view& bytes, std::size_t count) {
   std::vector<Rank> ranks(count);
@@ -38,7 +39,8 @@ std::string encode(const ViewReport& report) {
                       report.peer_timeout_ms,
                       report.is_over,
                       report.is_ready,
-                      report.commit.has_value()};
+                      report.commit.has_value(),
+                      report.legacy};
   std::string bytes;
   append(bytes, bytes_of(header));
   append(bytes, std::as_bytes(std::span(report.unreachable)));
@@ -62,7 +64,8 @@ std::optional<ViewReport> decode_view_report(std::string_view bytes) {
                     take_ranks(bytes, header.closed),
                     take_ranks(bytes, header.broken),
                     header.has_commit != 0 ? std::optional(header.commit) : std::nullopt,
-                    std::string(bytes)};
+                    std::string(bytes),
+                    header.legacy};
 }
 
 }  // namespace landfall::wire

@@ -10,6 +10,16 @@
 
 namespace landfall::wire {
 
+/// The log with which a rank saw an earlier keeper end. No rank can have been given more.
+struct Legacy {
+  std::uint64_t heir = 0;  ///< The identity of the one keeper that may rely on this, or 0.
+  std::uint64_t length = 0;
+  std::uint64_t digest = 0;
+  std::uint64_t holders = 0;  ///< How many processes hold ranks in that log.
+
+  bool operator==(const Legacy&) const = default;
+};
+
 /// What a rank tells the keeper. docs/design/views.md gives the format.
 struct ViewReport {
   /// The ranks in these lists mean the processes that held them after so many changes.
@@ -25,6 +35,7 @@ struct ViewReport {
   std::vector<Rank> broken{};
   std::optional<std::uint64_t> commit{};  ///< A number to commit in that view.
   std::string note{};                     ///< What goes with it.
+  Legacy legacy{};
 
   bool operator==(const ViewReport&) const = default;
 };

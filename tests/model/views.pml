@@ -9,11 +9,16 @@
  * commits before it; that no view begins while a member still works in the last; and that a commit
  * which has succeeded comes before every later view.
  *
+ * With RESTARTS=2 there is a third keeper, and ranks may see a keeper end.
+ *
  * Each of these switches removes one rule:
  *   NO_DIGEST         A report counts although its rank knows entries that the keeper does not.
  *   TRUST_OLD_LOG     A restarted keeper decides before all its ranks have reported.
  *   MAJORITY_VOUCHES  It waits only for most of them.
  *   TRUST_ONE_COPY    It is sure once one rank has given it the entries that it lacked.
+ *   ONE_WITNESS       It is sure once one rank has seen the last keeper end with that log.
+ *   ANY_HEIR          A witness tells every later keeper of that end, and not only the first.
+ *   UNSURE_LEGACY     The end of a keeper that was not sure counts too.
  *   KEEP_OLD_REPORTS  A report of readiness still counts after its view has begun.
  *   LATE_COMMITS      A commit is entered although its view is over.
  * With SHOW_RESTART it fails once a restarted keeper has made a view, which shows that it can.
@@ -29,18 +34,23 @@
 /* The digits 1 to RANKS retire a rank. */
 #define VIEW 6
 #define COMMIT 7
+#ifndef RESTARTS
+#define RESTARTS 1
+#endif
 #define EVERYONE (only(RANKS) - 1)
 #define digit(log, i) (((log) >> (3 * (i))) & 7)
 #define start_of(log, count) ((log) & (only(3 * (count)) - 1))
 
 hidden byte views_agree, members_have_asked, commit_is_kept, no_restarted_keeper_decides;
-hidden byte i, holders, views, view_end, commits_in_first;
+hidden byte i, holders, views, view_end, commits_in_first, witnesses;
 
 /* The keeper. */
 short log;
 byte length;
 byte vouched = EVERYONE;
-bool is_sure = true, was_restarted;
+bool is_sure = true;
+byte restarts;
+byte testified; /* The witnesses whose legacy its log has covered. */
 byte ready_in[RANKS]; /* One more than the view in which the rank last reported itself ready. */
 bool commit_is_asked; /* For view 1. */
 
@@ -49,6 +59,9 @@ short copy[RANKS];
 byte copied[RANKS];
 byte taken[RANKS];
 byte asking = EVERYONE;
+/* One more than the log with which a rank has seen a keeper end, and who has spoken to one since. */
+short legacy[RANKS];
+byte has_heir;
 bool is_committing, has_committed;
 short given[ENTRIES + 1]; /* The log up to each view that some rank has been given. */
 
@@ -99,6 +112,10 @@ inline learn(r) {
 inline report(r) {
   read(copy[r], copied[r]);
   vouched = vouched | only(r);
+  for (i : 0 .. length) {
+    testified = testified | (legacy[r] == start_of(log, i) + 1 -> only(r) : 0)
+  }
+  has_heir = has_heir | (legacy[r] != 0 -> only(r) : 0);
   ready_in[r] = (has(asking, r) -> views + 1 : 0);
   commit_is_asked = commit_is_asked || (r == 0 && is_committing && views == 1)
 }
@@ -118,7 +135,7 @@ inline begin_view() {
        check(members_have_asked, !has(holders, q) || has(asking, q))
      }
 #ifdef SHOW_RESTART
-     check(no_restarted_keeper_decides, !was_restarted);
+     check(no_restarted_keeper_decides, restarts == 0);
 #endif
      append(VIEW)
   :: else
@@ -149,7 +166,7 @@ end:
        :: copied[r] > length && start_of(copy[r], length) == log ->
           log = copy[r]; length = copied[r];
 #ifndef TRUST_ONE_COPY
-          is_sure = false; vouched = 0;
+          is_sure = false; vouched = 0; testified = 0;
 #else
           is_sure = true;
 #endif
@@ -163,8 +180,26 @@ end:
           is_sure = true;
 #elif defined(MAJORITY_VOUCHES)
           is_sure = is_sure || 2 * count_of(holders & vouched) > count_of(holders);
+#elif defined(ONE_WITNESS)
+          is_sure = is_sure || (holders & ~vouched) == 0 || (holders & testified) != 0;
 #else
           is_sure = is_sure || (holders & ~vouched) == 0;
+          if
+          :: has(holders & testified, r) ->
+             witnesses = 0;
+             for (q : 0 .. RANKS - 1) {
+               witnesses = witnesses + (has(holders & testified, q) && legacy[q] == legacy[r])
+             }
+             q = 0;
+             do
+             :: start_of(log, q) + 1 != legacy[r] -> q++
+             :: else -> break
+             od;
+             read(log, q);
+             is_sure = is_sure || 2 * witnesses > count_of(holders);
+             read(log, length)
+          :: else
+          fi;
 #endif
           if
           :: is_sure && has(holders, r) -> append(r + 1)
@@ -177,11 +212,24 @@ end:
 #endif
           :: skip
           fi
-       :: r == 0 && !was_restarted ->
+       :: r == 0 && restarts < RESTARTS ->
+          for (q : 0 .. RANKS - 1) {
+#ifndef ANY_HEIR
+            legacy[q] = (has(has_heir, q) -> 0 : legacy[q]);
+#endif
+            if
+#ifdef UNSURE_LEGACY
+            :: has(vouched, q) -> legacy[q] = log + 1
+#endif
+            :: RESTARTS > 1 && is_sure && has(vouched, q) -> legacy[q] = log + 1
+            :: skip
+            fi
+          }
           select(q : 0 .. ENTRIES);
           length = min(length, q);
           log = start_of(log, length);
-          was_restarted = true; is_sure = false; vouched = 0; commit_is_asked = false;
+          restarts++; is_sure = false; vouched = 0; testified = 0; has_heir = 0;
+          commit_is_asked = false;
           for (q : 0 .. RANKS - 1) { ready_in[q] = 0 }
        fi;
        r = 0; q = 0; is_due = false

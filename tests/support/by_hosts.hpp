@@ -2,6 +2,7 @@
 // folder then only holds their secret.
 #pragma once
 
+#include <csignal>
 #include <optional>
 #include <string>
 
@@ -20,6 +21,8 @@ class HostsKeeper {
   ~HostsKeeper() { job_.finish(); }
 
   void restart();
+  void stop() { process_->signal(SIGSTOP); }
+  void kill() { process_.reset(); }
 
  private:
   Scenario& job_;

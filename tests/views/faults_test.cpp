@@ -1,5 +1,7 @@
 // Views on real processes, which are killed, stopped and cut off.
 
+#include <fstream>
+
 #include "tests/views/views.hpp"
 
 namespace landfall::test {
@@ -126,6 +128,28 @@ TEST(ViewFaults, ARankThatIsOnlyBusyIsWaitedFor) {
   job.resume(1);
 }
 
+/// How many connections this network namespace has dialled.
+std::uint64_t dials_so_far() {
+  std::ifstream counters("/proc/net/snmp");
+  std::string word;
+  for (int lines = 0; lines < 2 && counters >> word;) lines += word == "Tcp:" ? 1 : 0;
+  for (int column = 0; column < 5; ++column) counters >> word;
+  return std::stoull(word);
+}
+
+TEST(ViewFaults, ARankThatWaitsForAViewMakesNoCalls) {
+  Scenario job({.ranks = 2, .own_networks = true});
+  start_keeper(job);
+  job.start([&](Node& node) {
+    next_view(node);
+    if (node.rank() == 1) std::this_thread::sleep_for(3s);
+    const std::uint64_t before = dials_so_far();
+    EXPECT_GT(before, 0U);
+    EXPECT_EQ(next_view(node).number(), 2U);
+    EXPECT_LT(dials_so_far() - before, 20U);
+  });
+}
+
 constexpr const char* three_hosts = "198.18.0.1\n198.18.0.2\n198.18.0.3\n";
 
 /// The fourth process is a spare, which waits through the keeper's restart.
@@ -179,7 +203,30 @@ TEST(ViewFaults, AReplacementJoinsThroughARestartOfTheKeeper) {
   job.resume(2);
 }
 
-/// The stopped rank may know of entries that the others lack.
+/// Only rank 2 has waited for the commit.
+TEST(ViewFaults, ARankThatIsLostWhileTheKeeperIsDownIsRetiredByTheNext) {
+  Scenario job({.ranks = 3, .own_networks = true});
+  HostsKeeper keeper(job);
+  job.start_unjoined([&](const Options& options, ReadyQueue& queue) {
+    const Node node = Node::join(by_host_list(options, three_hosts), queue);
+    const View first = next_view(node);
+    const auto waiting = until_its_end(first);
+    EXPECT_TRUE(node.rank() != 2 || commit(first, {7}).ok());
+    job.mark("working");
+    EXPECT_FALSE(waiting.wait().ok());
+    const View second = next_view(node);
+    EXPECT_LT(job.since_fault(), 12s);
+    EXPECT_THAT(members_of(second), ElementsAre(0, 1));
+    EXPECT_EQ(second.committed().value().number, 7U);
+  });
+  job.await("working", 3);
+  std::this_thread::sleep_for(2s);
+  keeper.kill();
+  job.stop(2);
+  keeper.restart();
+}
+
+/// Nobody sees the keeper end, so the stopped rank may know of entries that the others lack.
 TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoViewUntilAllHaveVouched) {
   Scenario job({.ranks = 3, .own_networks = true});
   HostsKeeper keeper(job);
@@ -199,6 +246,8 @@ TEST(ViewFaults, AKeeperThatHasLostItsLogMakesNoViewUntilAllHaveVouched) {
   });
   job.await("working", 3);
   job.stop(2);
+  keeper.stop();
+  for (const Rank rank : {0, 1}) job.reset_connections(rank);
   keeper.restart();
   job.await("refused", 2);
   retire_at_keeper(job, 2);

@@ -25,12 +25,6 @@ constexpr auto shutdown_grace = 20ms;
 constexpr auto longest_poll = 250ms;
 constexpr std::size_t accepts_beside_calls = 8;
 
-std::size_t half_of_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  return std::clamp<std::size_t>(limit.rlim_cur / 2, 2, 2048);
-}
-
 /// Returns for how long the process was stopped meanwhile, if that was long.
 Clock::duration poll_until(std::vector<pollfd>& interests, Clock::time_point deadline) {
   const auto began = Clock::now();
@@ -55,8 +49,16 @@ bool has_not_knocked(const Connection& connection) {
 
 }  // namespace
 
+std::size_t descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  return limit.rlim_cur;
+}
+
 RpcLoop::RpcLoop(const wire::Secret& secret)
-    : secret_(secret), max_outbound_(half_of_descriptor_limit()), max_inbound_(max_outbound_ / 2) {}
+    : secret_(secret),
+      max_outbound_(std::clamp<std::size_t>(descriptor_limit() / 2, 2, 2048)),
+      max_inbound_(max_outbound_ / 2) {}
 
 void RpcLoop::serve(std::span<const os::Descriptor> listeners, Answerer answerer,
                     CallHandler on_request) {
@@ -79,7 +81,7 @@ void RpcLoop::abandon_calls() {
   calls_.clear();
 }
 
-void RpcLoop::wait(Clock::time_point deadline) {
+void RpcLoop::wait(Clock::time_point deadline, int signal) {
   if (update_calls()) deadline = Clock::now();
   std::vector<Connection*> connections;
   for (Call& call : calls_) {
@@ -94,11 +96,13 @@ void RpcLoop::wait(Clock::time_point deadline) {
   if (!may_accept) deadline = std::min(deadline, next_accept());
 
   std::vector<pollfd> interests;
-  interests.reserve(connections.size() + listeners_.size());
+  interests.reserve(connections.size() + listeners_.size() + 1);
   for (const Connection* connection : connections) interests.push_back(connection->interest());
   for (const int listener : listeners_)
     interests.push_back({may_accept ? listener : -1, POLLIN, 0});
+  interests.push_back({signal, POLLIN, 0});
   time_paused_ += poll_until(interests, deadline);
+  interests.pop_back();
 
   for (std::size_t i = 0; i < connections.size(); ++i) {
     if (interests[i].revents != 0) connections[i]->advance();

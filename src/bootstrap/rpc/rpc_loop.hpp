@@ -11,6 +11,9 @@
 
 namespace landfall::bootstrap {
 
+/// How many descriptors this process may have open.
+std::size_t descriptor_limit();
+
 /// The bootstrap RPC client and server: one request and one reply for each connection. It runs on
 /// the calling thread, within the descriptor limit. Handlers run inside `wait`.
 class RpcLoop {
@@ -37,8 +40,9 @@ class RpcLoop {
   /// Drops every outgoing call, without running its handler.
   void abandon_calls();
 
-  /// Returns when something has happened, or at `deadline`.
-  void wait(Clock::time_point deadline);
+  /// Returns when something has happened, or at `deadline`, or when the descriptor `signal` is
+  /// readable.
+  void wait(Clock::time_point deadline, int signal = -1);
   /// Keeps serving for all of `duration`.
   void wait_for(Clock::duration duration);
   void finish_calls();

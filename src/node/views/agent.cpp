@@ -1,6 +1,7 @@
 #include "node/views/agent.hpp"
 
 #include <pthread.h>
+#include <sys/eventfd.h>
 
 #include <system_error>
 
@@ -34,14 +35,14 @@ void ViewAgent::submit(Requests requests) {
     const std::scoped_lock lock(mutex_);
     if (!is_stopped_) {
       if (!thread_.joinable()) {
+        bell_ = os::Descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
         thread_ = net::start_spare_thread([this] {
           pthread_setname_np(pthread_self(), "lf-views");
           Reporter(*this).run();
         });
       }
       submitted_.append(std::move(requests));
-      is_woken_ = true;
-      return changed_.notify_all();
+      return ring();
     }
   } catch (const std::system_error& failure) {
     error = {ErrorCode::no_room, std::string("cannot start a thread for views: ") + failure.what()};
@@ -72,7 +73,12 @@ void ViewAgent::complete(Function<void()> work) {
 
 void ViewAgent::wake() {
   const std::scoped_lock lock(mutex_);
-  is_woken_ = true;
+  ring();
+}
+
+void ViewAgent::ring() {
+  if (std::exchange(is_woken_, true)) return;
+  if (bell_) ::eventfd_write(bell_.get(), 1);
   changed_.notify_all();
 }
 
@@ -80,12 +86,15 @@ void ViewAgent::stop() {
   {
     const std::scoped_lock lock(mutex_);
     is_stopped_ = true;
+    ring();
     changed_.notify_all();
   }
   // That thread runs none of the program's code, and now waits for nothing.
   std::call_once(joined_, [this] {
     if (thread_.joinable()) thread_.join();
   });
+  const std::scoped_lock lock(mutex_);
+  bell_ = {};
 }
 
 }  // namespace landfall::detail

@@ -9,6 +9,7 @@
 
 #include "landfall/options.hpp"
 #include "landfall/view.hpp"
+#include "os/descriptor.hpp"
 #include "os/thread.hpp"
 #include "wire/greeting.hpp"
 
@@ -55,12 +56,15 @@ class ViewAgent {
   /// Queues `work` behind every completion that the engine has decided.
   void complete(Function<void()> work);
   void wake();
+  /// With the mutex held.
+  void ring();
 
   Core& core_;
   std::mutex mutex_;
   std::condition_variable changed_;
   Requests submitted_;
   bool is_woken_ = false;
+  os::Descriptor bell_;  ///< Readable while `is_woken_`, for a thread that also waits for a socket.
   std::atomic<bool> is_stopped_ = false;
   std::once_flag joined_;
   os::Thread thread_;

@@ -1,5 +1,7 @@
 #include "node/views/reporter.hpp"
 
+#include <sys/eventfd.h>
+
 #include "bootstrap/secret.hpp"
 #include "node/abort.hpp"
 #include "node/core.hpp"
@@ -15,6 +17,8 @@ using protocol::Engine;
 
 /// No call takes longer, unless this process has been paused.
 constexpr Clock::duration longest_call = 3500ms;
+/// For a rank that waits on its hotline. The keeper counts only those that it still hears.
+constexpr Clock::duration sign_of_life_period = 250ms;
 
 /// What the engine has made of a report.
 struct Stock {
@@ -54,6 +58,7 @@ ViewAgent::Reporter::Reporter(ViewAgent& agent)
 void ViewAgent::Reporter::run() {
   const Clock::duration busy_period = membership::busy_report_period(core_.size);
   std::optional<wire::ViewReport> sent;
+  Clock::time_point changed_at{};
   Clock::time_point next_call{};
   Clock::duration pause{};
   for (Clock::time_point next_look{}; sleep_until(next_look);) {
@@ -64,24 +69,36 @@ void ViewAgent::Reporter::run() {
     if (report != sent || is_first_word) {
       // The keeper acts on a report only after it has answered, so the next call comes soon.
       pause = busy_period / 8;
-      next_call = std::min(next_call, answered_at_ + pause);
+      changed_at = Clock::now();
+      next_call = std::min(next_call, answered_at_ + (has_hotline() ? 0s : pause));
     }
-    if (Clock::now() >= next_call) {
+    if (has_news_ || Clock::now() >= next_call) {
+      const auto before = std::pair(changes_, may_regroup_);
       const bool is_behind = send(*(sent = report));
       const bool is_busy = is_behind || !requests_.empty() || (is_view_over_ && trouble_ == 0s);
+      if (has_hotline() && !is_behind) pause = std::max(busy_period, sign_of_life_period);
       next_call = Clock::now() + (is_busy ? pause : membership::idle_report_period(core_.size));
       pause = std::min(2 * pause, busy_period);
+      if (before != std::pair(changes_, may_regroup_)) next_look = {};
     }
-    next_look = requests_.askers.empty() ? next_call : std::min(next_call, Clock::now() + 10ms);
+    next_look = std::min(next_look, next_call);
+    // Nothing says when the old view's last operations have failed, which is usually soon.
+    if (may_regroup_ && !report->is_ready)
+      next_look = std::min(next_look, Clock::now() + 5ms + (Clock::now() - changed_at));
   }
   fail_requests({ErrorCode::closed, std::string(meaning_of(ErrorCode::closed))});
 }
 
 bool ViewAgent::Reporter::sleep_until(Clock::time_point time) {
+  time = std::min(time, Clock::now() + 1h);
+  if (has_hotline()) {
+    line_->sleep_until(std::exchange(time, {}), agent_.bell_.get());
+    has_news_ = line_->take_news();
+  }
   std::unique_lock lock(agent_.mutex_);
-  agent_.changed_.wait_until(lock, std::min(time, Clock::now() + 1h),
-                             [this] { return agent_.is_woken_ || agent_.is_stopped_; });
-  agent_.is_woken_ = false;
+  agent_.changed_.wait_until(lock, time, [this] { return agent_.is_woken_ || agent_.is_stopped_; });
+  if (eventfd_t rings = 0; std::exchange(agent_.is_woken_, false))
+    ::eventfd_read(agent_.bell_.get(), &rings);
   if (requests_.empty()) {
     trouble_ = {};
     if (!agent_.submitted_.empty()) answered_at_ = Clock::now();
@@ -132,7 +149,12 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
 wire::Letter ViewAgent::Reporter::call_keeper(wire::Letter call) {
   if (line_) {
     const wire::Endpoint known = line_->answered_at();
-    wire::Letter answer = line_->call(std::move(call), relays_);
+    // Only a call renews the lifeline, so the regular reports of a working rank are calls.
+    const bool is_regular = !std::exchange(has_news_, false) && requests_.empty() && !is_view_over_;
+    wire::Letter answer =
+        is_regular ? line_->call(std::move(call), relays_) : line_->send(std::move(call), relays_);
+    if (const auto notice = line_->take_end()) follower_.note_end(*notice);
+    if (agent_.bell_) line_->keep_hotline();
     if (line_->answered_at() != known) {
       core_.command([keeper = line_->answered_at()](Engine& engine) {
         engine.host().tell_health(

@@ -20,6 +20,7 @@ class ViewAgent::Reporter {
   void run();
 
  private:
+  [[nodiscard]] bool has_hotline() const { return line_ && line_->hotline() >= 0; }
   /// False once the agent is stopped.
   bool sleep_until(Clock::time_point time);
   /// Empty if there is nothing more to report, as after a retirement.
@@ -47,6 +48,7 @@ class ViewAgent::Reporter {
   /// The keeper has answered since the program asked. Until then the present view goes on.
   bool may_regroup_ = false;
   bool is_view_over_ = false;
+  bool has_news_ = false;  ///< On the hotline, since the last report.
   Clock::duration trouble_{};
   Clock::time_point answered_at_{};  ///< Or last not answered.
 };

@@ -379,6 +379,7 @@ void Sessions::begin(Peer& peer) {
   peer.stall.clear();
   announce(PeerEvent::Kind::readmitted, peer);
   messaging_.begin_session(peer);
+  views_.handle_readmission();
 }
 
 }  // namespace landfall::protocol

@@ -8,8 +8,8 @@
 
 namespace landfall::protocol {
 
-void Views::start(Function<void()> on_end) {
-  on_end_ = std::move(on_end);
+void Views::start(Function<void()> on_change) {
+  on_change_ = std::move(on_change);
   for (Peer& peer : context_.peers) peer.is_watched = true;
 }
 
@@ -52,7 +52,11 @@ void Views::end(const std::string& why) {
   for (ChannelId i = 0; i < channels_in_a_view; ++i)
     messaging_.revocations().revoke(first_channel_of_view(number_) + i, context_.self().rank(),
                                     reason);
-  on_end_();
+  tell_of_change();
+}
+
+void Views::tell_of_change() {
+  if (is_over_ && are_used()) on_change_();
 }
 
 void Views::end_soon(std::string why) {
@@ -61,6 +65,7 @@ void Views::end_soon(std::string why) {
 
 void Views::handle_loss(const Peer& peer, bool was_live) {
   lost_lives_[peer.rank()] = peer.member.life;
+  tell_of_change();
   if (!was_live) return;
   broken_lives_.insert(peer.member.life);
   end_soon(fmt::format("rank {}: {}", peer.rank(), peer.cause->text));
@@ -68,6 +73,7 @@ void Views::handle_loss(const Peer& peer, bool was_live) {
 
 void Views::handle_restart(Peer& peer) {
   peer.is_out_of_view = false;
+  tell_of_change();
   end_soon(fmt::format("rank {} has a new process", peer.rank()));
 }
 

@@ -23,9 +23,10 @@ class Views {
   Views(const NodeContext& context, Sessions& sessions, Messaging& messaging)
       : context_(context), sessions_(sessions), messaging_(messaging) {}
 
-  /// From now on every peer is watched. `on_end` is told whenever a view has ended here.
-  void start(Function<void()> on_end);
-  [[nodiscard]] bool are_used() const { return static_cast<bool>(on_end_); }
+  /// From now on every peer is watched. `on_change` is told whenever a view has ended here, and
+  /// after that whenever a peer is lost, restarted or readmitted.
+  void start(Function<void()> on_change);
+  [[nodiscard]] bool are_used() const { return static_cast<bool>(on_change_); }
 
   /// Rejects the processes that the log has ended.
   void follow_log(std::span<const wire::Member> holders);
@@ -44,6 +45,7 @@ class Views {
   // These come in the middle of other work, so the view ends in `take_turn`.
   void handle_loss(const Peer& peer, bool was_live);
   void handle_restart(Peer& peer);
+  void handle_readmission() { tell_of_change(); }
   void handle_revocation(ChannelId channel);
 
   [[nodiscard]] bool has_work() const { return !due_end_.empty(); }
@@ -56,6 +58,7 @@ class Views {
     Time since{};
   };
 
+  void tell_of_change();
   void end_soon(std::string why);
   /// Returns whether the session with `holder` is all that the next view needs.
   bool reach(const wire::Member& holder, wire::ViewReport& report);
@@ -66,7 +69,7 @@ class Views {
   const NodeContext& context_;
   Sessions& sessions_;
   Messaging& messaging_;
-  Function<void()> on_end_;
+  Function<void()> on_change_;
   std::uint64_t number_ = 0;
   bool is_over_ = true;
   std::string due_end_;

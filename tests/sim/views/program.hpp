@@ -27,6 +27,7 @@ class Program {
           const membership::Roster& roster, KeeperHost& keeper, Witness& witness,
           Duration longest_task);
 
+  void note_keepers_end(const wire::Greeting& notice) { follower_.note_end(notice); }
   void close();
   void crash(Station::State state);
 

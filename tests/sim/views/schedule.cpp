@@ -111,8 +111,20 @@ class ViewJob {
     const std::size_t length = random_.one_in(4) ? random_.below(entries.size()) : entries.size();
     for (std::size_t i = 0; i < length; ++i) copy->offer(i, entries[i]);
     world_.trace("the keeper restarts with {} entries", length);
-    keeper_.desk.emplace(copy, 2);
+    restart_keeper(copy, random_.one_in(2));
     must_go_on_ = false;
+  }
+
+  /// Most ranks see it end, so its successor can do without a host that is lost meanwhile.
+  void lose_a_host_without_a_keeper() {
+    log_.refresh();
+    if (job().holders().size() < 3 || !hangs().empty()) return;
+    const Rank lost = any_rank();
+    keeper_.paused_until = world_.now() + random_.between(0s, 12s);
+    restart_keeper(storage_);
+    crash(lost, Station::State::dark);
+    world_.run_for(20s);
+    expect_no_retirements();
   }
 
   Outcome conclude() {
@@ -155,6 +167,13 @@ class ViewJob {
     config_.rank = rank;
     latest_[rank] = &programs_.emplace_back(stage_, station, config_, job().roster(), keeper_,
                                             witness_, longest_task_);
+  }
+
+  void restart_keeper(const std::shared_ptr<membership::Storage>& storage, bool is_seen = true) {
+    for (Program& program : programs_) {
+      if (is_seen) program.note_keepers_end(keeper_.desk->notice().greeting);
+    }
+    keeper_.desk.emplace(storage, 2);
   }
 
   void keep() {
@@ -289,6 +308,7 @@ Outcome run_views(World& world) {
   if (theme == 0) job.lose_hosts();
   if (theme == 1) job.split();
   if (theme == 2) job.disturb_mildly();
+  if (theme == 2) job.lose_a_host_without_a_keeper();
   if (theme == 3) job.restart_keeper_with_an_old_log();
   if (theme > 3) job.disturb_wildly();
   return job.conclude();

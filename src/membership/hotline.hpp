@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "os/descriptor.hpp"
+#include "wire/handshake.hpp"
+
+// A *hotline* is a connection to the keeper that stays open after its handshake. A request and its
+// answer then take a packet each, where a call takes a dozen, and the keeper sends a notice on it
+// whenever its log has grown. Whatever fails on a hotline is done again by a call.
+namespace landfall::membership {
+
+/// Either end. Nothing here waits.
+class Hotline {
+ public:
+  enum class State : std::uint8_t {
+    open,
+    ended,  ///< In order, so all that was sent has been received.
+    broken,
+  };
+
+  explicit Hotline(os::Descriptor socket);
+
+  /// It breaks the line if the socket has no room for all of it.
+  void send(const wire::Letter& letter);
+  std::optional<wire::Letter> receive();
+  /// So that the other end does not take this one's closing for the end of its process.
+  void break_off();
+
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] int socket() const { return socket_.get(); }
+
+ private:
+  bool read_up_to(std::size_t size);
+
+  os::Descriptor socket_;
+  std::string input_;
+  State state_ = State::open;
+};
+
+/// The keeper's ends. They take a quarter of its descriptors at most.
+class Hotlines {
+ public:
+  Hotlines();
+
+  /// The line begins with the latest notice.
+  void hold(os::Descriptor socket);
+  /// Sends it on every line.
+  void notify(const wire::Letter& notice);
+  /// Answers requests that have come.
+  void serve(const std::function<wire::Letter(const wire::Letter&)>& answer);
+  /// It is readable when `serve` has work.
+  [[nodiscard]] int signal() const { return poller_.get(); }
+
+ private:
+  std::size_t most_;
+  os::Descriptor poller_;
+  std::map<int, Hotline> lines_;  ///< By socket.
+  wire::Letter notice_;
+};
+
+}  // namespace landfall::membership
