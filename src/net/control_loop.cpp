@@ -313,6 +313,7 @@ void ControlLoop::gather(protocol::Duration last_sleep, std::size_t sockets) {
   if (!is_grouping) return;
   const auto sleep = [this, pause] { mailbox_.pause(pause); };
   shared_turns_ != nullptr ? shared_turns_->while_pausing(sleep) : sleep();
+  engine_.links().expect_a_group();
   moderator_.note_backlog_after_pause(queue_.backlog(), os::ElapsedClock::now());
 }
 

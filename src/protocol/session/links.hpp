@@ -34,7 +34,11 @@ class Links {
   void hang_up(Peer& peer);
   /// The last frame of a session. Its connection may be the only one that still reaches the peer.
   void tell_of_loss(Peer& peer, std::string_view why);
+  /// The next turn follows a pause. It reads all that has gathered, since a second turn for the rest
+  /// would write to each peer again.
+  void expect_a_group() { expects_a_group_ = true; }
   void begin_turn() {
+    is_group_ = std::exchange(expects_a_group_, false);
     bytes_read_ = 0;
     long_turn_.begin();
   }
@@ -84,6 +88,7 @@ class Links {
 
   void read_stream(Peer& peer);
   void adopt(Peer& peer, Batch sends);
+  [[nodiscard]] bool has_read_enough() const;
   void read(Peer& peer);
   /// Returns whether more of a block is likely to wait.
   bool read_once(Peer& peer);
@@ -139,6 +144,8 @@ class Links {
   List<Link, &Link::holding_confirms> holding_confirms_;
   std::uint32_t retiring_ = 0;
   std::size_t bytes_read_ = 0;  ///< In this turn.
+  bool expects_a_group_ = false;
+  bool is_group_ = false;
   LongTurn long_turn_{[this] { return context_.host.clock() - context_.wall_time(); }};
   std::atomic<bool> a_lane_was_used_{false};
   std::atomic<Time> next_look_{never};  ///< For tails to probe. Posting threads read it.

@@ -17,6 +17,7 @@ constexpr std::size_t bytes_in_a_read = 256 << 10;
 constexpr std::size_t bytes_before_a_block = 2 << 10;
 /// Once a turn has read this much, each further socket gets only a little, so that it stays short.
 constexpr std::size_t bytes_in_a_turn = 128 << 10;
+constexpr std::size_t bytes_in_a_group = 1 << 20;
 constexpr std::size_t bytes_in_a_long_turn = 32 << 10;
 /// A turn's cost is in its frames as well, and a full buffer of the smallest takes milliseconds.
 constexpr std::size_t frames_in_a_read = 512;
@@ -52,8 +53,12 @@ void Links::read_stream(Peer& peer) {
   }
 }
 
+bool Links::has_read_enough() const {
+  return bytes_read_ >= (is_group_ ? bytes_in_a_group : bytes_in_a_turn);
+}
+
 void Links::read(Peer& peer) {
-  while (read_once(peer) && bytes_read_ < bytes_in_a_turn) {
+  while (read_once(peer) && !has_read_enough()) {
   }
 }
 
@@ -61,7 +66,7 @@ bool Links::read_once(Peer& peer) {
   const Token token = peer.link->token();
   const auto is_gone = [&] { return !peer.link || peer.link->token() != token; };
   std::span<const std::byte> bytes;
-  const std::size_t most = bytes_read_ < bytes_in_a_turn ? bytes_in_a_read : bytes_in_a_long_turn;
+  const std::size_t most = has_read_enough() ? bytes_in_a_long_turn : bytes_in_a_read;
   std::size_t asked = 0;
   const Moved moved = read_bytes(peer, most, bytes, asked);
   if (moved.error != 0) break_link(peer, std::generic_category().message(moved.error));
@@ -83,8 +88,8 @@ bool Links::read_once(Peer& peer) {
   const bool was_full = moved.bytes == asked;
   if (was_full && !link.pushed && asked == bytes_before_a_block) link.carries_blocks = false;
   const bool goes_on = was_full && (link.pushed || asked == bytes_before_a_block);
-  if (!goes_on || bytes_read_ >= bytes_in_a_turn)
-    more_to_read_ = more_to_read_ || (link.carries_blocks ? was_full : moved.bytes > asked / 2);
+  const bool is_stream = !link.carries_blocks && !is_group_ && moved.bytes > asked / 2;
+  if (!goes_on || has_read_enough()) more_to_read_ = more_to_read_ || was_full || is_stream;
   return goes_on;
 }
 
