@@ -64,6 +64,7 @@ std::uint32_t take_slot(std::uint32_t limit) {
   std::uint64_t head = free_list.load();
   while (index_of(head) != 0) {
     const std::uint32_t index = index_of(head) - 1;
+    prefetch(&slot_at(index));  // Whichever core ran its last callback has it.
     const std::uint32_t next = slot_at(index).next_free.load(std::memory_order_relaxed);
     if (free_list.compare_exchange_weak(head, pack((head >> 32) + 1, next))) return index;
   }

@@ -4,13 +4,23 @@
 
 namespace landfall::protocol {
 
-/// Starts to bring every cache line of `object` into this core, for writing. It reads nothing.
+/// Starts to bring a cache line into this core, for writing. It reads nothing.
+inline void prefetch_line(const void* address) {
+#if defined(__x86_64__)
+  // Without -mprfchw the builtin fetches a shared copy, and the write then waits all the same.
+  asm("prefetchw (%0)" : : "r"(address));
+#else
+  __builtin_prefetch(address, 1);
+#endif
+}
+
+/// The same for every line of `object`.
 template <typename T>
 void prefetch(const T* object) {
   constexpr std::size_t line_bytes = 64;
   const auto* const bytes = reinterpret_cast<const std::byte*>(object);
-  for (std::size_t at = 0; at < sizeof(T); at += line_bytes) __builtin_prefetch(bytes + at, 1);
-  __builtin_prefetch(bytes + sizeof(T) - 1, 1);
+  for (std::size_t at = 0; at < sizeof(T); at += line_bytes) prefetch_line(bytes + at);
+  prefetch_line(bytes + sizeof(T) - 1);
 }
 
 }  // namespace landfall::protocol

@@ -15,8 +15,8 @@ using Group = absl::InlinedVector<T, Lookahead::group_size>;
 /// Leaving a list writes to both neighbours.
 void prefetch_neighbours(const Operation& operation) {
   for (const ListHook* hook : {&operation.by_age, &operation.by_peer}) {
-    __builtin_prefetch(hook->this_ptr()->prev_, 1);
-    __builtin_prefetch(hook->this_ptr()->next_, 1);
+    prefetch_line(hook->this_ptr()->prev_);
+    prefetch_line(hook->this_ptr()->next_);
   }
 }
 
