@@ -31,7 +31,12 @@ Dataflow::Dataflow(const Part& part, const Window& window)
       if (first_use) bytes += part.blocks[input].bytes;
     }
     bytes_before_.push_back(bytes_before_.back() + bytes);
+    for (auto index = part.sends_begin(task); index < part.tasks[task].sends_end; ++index)
+      sends_by_need_.push_back({task, index});
   }
+  std::ranges::sort(sends_by_need_, std::greater{}, [&](Actions::Send send) {
+    return std::pair(part.sends[send.index].needed_at, send.index);
+  });
 }
 
 BlockIndex Dataflow::take_ready() {
@@ -52,11 +57,9 @@ void Dataflow::handle_task_done(BlockIndex task, Actions& actions) {
 
   for (std::uint32_t index = part_.sends_begin(task); index < part_.tasks[task].sends_end;
        ++index) {
-    const Part::Send& send = part_.sends[index];
     ++sends_open_;
-    sends_by_need_.push({-std::int64_t{send.needed_at}, index, task});
     if (is_capped(task)) {
-      capped_sends_.push({send.priority, index, task});
+      capped_sends_.push({part_.sends[index].priority, index, task});
     } else {
       send_state_[index] = SendState::posted;
       actions.sends.push_back({task, index});
@@ -79,9 +82,6 @@ void Dataflow::handle_received(BlockIndex block, Actions& actions) {
 void Dataflow::handle_sent(Actions::Send send, Actions& actions) {
   --sends_open_;
   send_state_[send.index] = SendState::done;
-  while (!sends_by_need_.empty() && send_state_[sends_by_need_.top().index] == SendState::done) {
-    sends_by_need_.pop();
-  }
   if (is_capped(send.block)) --capped_in_flight_;
   post_capped_sends(actions);
   use(send.block, actions);
@@ -101,17 +101,23 @@ void Dataflow::admit(Actions& actions) {
   peak_in_flight_ = std::max(peak_in_flight_, receives_open_ + sends_open_);
 }
 
+const Actions::Send* Dataflow::send_needed_first() {
+  while (!sends_by_need_.empty() && send_state_[sends_by_need_.back().index] == SendState::done)
+    sends_by_need_.pop_back();
+  return sends_by_need_.empty() ? nullptr : &sends_by_need_.back();
+}
+
 /// No deadlock: take the first unfinished task of the whole job. Everything before it on its rank
 /// is done, and so are the consumers of any send needed before it, so it is admitted.
-bool Dataflow::next_fits() const {
+bool Dataflow::next_fits() {
   if (receives_open_ >= window_.receives) return false;
   const std::uint64_t bytes = bytes_before_[next_task_ + 1] - bytes_before_[next_task_];
   if (reserved_bytes_ + bytes <= window_.memory_bytes) return true;
 
   // A rank that has run ahead of its consumers gets memory back by waiting for them.
-  const bool ahead = !sends_by_need_.empty() && part_.sends[sends_by_need_.top().index].needed_at <
-                                                    part_.blocks[oldest_open_].position;
-  if (ahead) return false;
+  const Actions::Send* const first = send_needed_first();
+  if (first != nullptr && part_.sends[first->index].needed_at < part_.blocks[oldest_open_].position)
+    return false;
   // Otherwise the graph itself holds the memory, and a narrower window keeps the workers busy.
   return oldest_open_ == next_task_ ||
          bytes_before_[next_task_ + 1] - bytes_before_[oldest_open_] <= window_.memory_bytes / 4;
@@ -144,14 +150,16 @@ bool Dataflow::is_capped(BlockIndex block) const {
 }
 
 void Dataflow::post_capped_sends(Actions& actions) {
-  const auto post = [&](const Entry& send) {
+  if (window_.bulk_sends == Window::unlimited) return;
+  const auto post = [&](const auto& send) {
     if (send_state_[send.index] != SendState::waiting) return;
     send_state_[send.index] = SendState::posted;
     ++capped_in_flight_;
     actions.sends.push_back({send.block, send.index});
   };
   // The send needed first always goes: those in flight may wait for receives that depend on it.
-  if (!sends_by_need_.empty()) post(sends_by_need_.top());
+  if (const auto* const first = send_needed_first(); first != nullptr && done_[first->block])
+    post(*first);
   for (; !capped_sends_.empty() && capped_in_flight_ < window_.bulk_sends; capped_sends_.pop()) {
     post(capped_sends_.top());
   }

@@ -83,7 +83,9 @@ class Dataflow {
   };
 
   void admit(Actions& actions);
-  [[nodiscard]] bool next_fits() const;
+  bool next_fits();
+  /// Of those that are not done, whether or not its task has run. Null if there is none.
+  const Actions::Send* send_needed_first();
   void push_ready(BlockIndex task);
   void satisfy(BlockIndex task, Actions& actions);
   void publish(BlockIndex block, Actions& actions);
@@ -101,7 +103,7 @@ class Dataflow {
   std::vector<bool> done_;
   std::vector<SendState> send_state_;
   std::priority_queue<Entry> ready_;
-  std::priority_queue<Entry> sends_by_need_;  ///< Its top is never done.
+  std::vector<Actions::Send> sends_by_need_;  ///< The one that is needed first comes last.
   std::priority_queue<Entry> capped_sends_;
 
   Position hurried_before_ = 0;
