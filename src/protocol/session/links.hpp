@@ -34,8 +34,8 @@ class Links {
   void hang_up(Peer& peer);
   /// The last frame of a session. Its connection may be the only one that still reaches the peer.
   void tell_of_loss(Peer& peer, std::string_view why);
-  /// The next turn follows a pause. It reads all that has gathered, since a second turn for the rest
-  /// would write to each peer again.
+  /// The next turn follows a pause. It reads all that has gathered, since a second turn for the
+  /// rest would write to each peer again.
   void expect_a_group() { expects_a_group_ = true; }
   void begin_turn() {
     is_group_ = std::exchange(expects_a_group_, false);
