@@ -218,7 +218,7 @@ bool ControlLoop::take_turn(std::span<const epoll_event> events) {
   if (const bool is_slow = next_look_ != protocol::never; is_slow != has_slow_fault_)
     has_slow_fault_ = is_slow;
   movers_.dispatch();
-  usage_.update(engine_.wall_time());
+  usage_.update(engine_.wall_time(), ThreadUsage::control_interval);
   return busy;
 }
 

@@ -139,7 +139,7 @@ class ControlLoop final : public protocol::EngineHost {
   Mailbox mailbox_{poller_};
   protocol::Engine engine_;
   Crowding crowding_;
-  ThreadUsage usage_;
+  mutable ThreadUsage usage_;
   Movers movers_;
   Copiers copiers_;
   Watchdog watchdog_;

@@ -41,8 +41,7 @@ void ThreadUsage::stop() {
   enrolled_.notify_all();
 }
 
-void ThreadUsage::update(Time now) {
-  constexpr Duration interval = 2ms;
+void ThreadUsage::update(Time now, Duration interval) {
   if (now - sampled_at_.load(std::memory_order_relaxed) < interval) return;
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return;

@@ -18,6 +18,11 @@ namespace landfall::net {
 /// Measures how long the control thread and the movers run, and how long they wait for a core.
 class ThreadUsage {
  public:
+  /// Between samples. Only `Crowding` needs them this often, and only while the movers work.
+  static constexpr std::chrono::milliseconds usual_interval{2};
+  /// A sample takes 15 us, during which the worker that a turn has woken may wait for that core.
+  static constexpr std::chrono::milliseconds control_interval{50};
+
   /// `warn` is called when the threads lack a core for long.
   ThreadUsage(unsigned loops, Crowding& crowding, Function<void(std::string)> warn)
       : members_(loops), crowding_(crowding), warn_(std::move(warn)) {}
@@ -29,10 +34,11 @@ class ThreadUsage {
   /// For a thread that ends before `stop`.
   void withdraw();
   /// Call it after each turn of any of those loops. It is cheap, and never waits.
-  void update(protocol::Time now);
+  void update(protocol::Time now, protocol::Duration interval = usual_interval);
   void stop();
 
-  [[nodiscard]] ProgressUsage totals() const {
+  [[nodiscard]] ProgressUsage totals() {
+    update(os::ElapsedClock::now());
     return {.running = running_.load(), .waiting = waiting_.load()};
   }
 
