@@ -27,6 +27,31 @@ struct TimeReply {
   std::uint32_t unused = 0;
 };
 
+/// Operations that are under way together, so that their round trips do not add up.
+class Exchanges {
+ public:
+  Callback add() {
+    std::promise<Completion> promise;
+    pending_.push_back(promise.get_future());
+    return [promise = std::move(promise)](Completion done) mutable {
+      promise.set_value(std::move(done));
+    };
+  }
+
+  /// It throws only once all have completed, since they use the caller's buffers.
+  std::vector<Completion> await() {
+    std::vector<Completion> all;
+    for (auto& each : std::exchange(pending_, {})) all.push_back(each.get());
+    for (const Completion& done : all) {
+      if (!done.ok()) throw Exception(done.error.code, done.error.message);
+    }
+    return all;
+  }
+
+ private:
+  std::vector<std::future<Completion>> pending_;
+};
+
 }  // namespace
 
 Team::Team(Messenger& messenger, std::span<const Rank> members)
@@ -59,7 +84,10 @@ std::vector<Team::Subtree> Team::children_of(Subtree tree) {
 
 void Team::spread(std::span<std::byte> bytes) {
   if (rank_ != 0) receive(parent_, bytes);
-  for (const Subtree& child : children_) send(child.root, bytes);
+  Exchanges sends;
+  for (const Subtree& child : children_)
+    messenger_.send(member(child.root), first_tag, bytes, 0, sends.add());
+  sends.await();
 }
 
 void Team::send(Rank destination, std::span<const std::byte> bytes) {
@@ -77,7 +105,7 @@ Clock::time_point Team::receive(Rank source, std::span<std::byte> bytes) {
 
 JobClock Team::synchronize_clocks() {
   const JobClock clock = rank_ == 0 ? JobClock{} : ask_parent_for_time();
-  for (const Subtree& child : children_) tell_time(child.root, clock);
+  tell_time(clock);
   return clock;
 }
 
@@ -100,13 +128,27 @@ JobClock Team::ask_parent_for_time() {
           .error = reply.clock.error + std::chrono::abs(most - least) / 2};
 }
 
-void Team::tell_time(Rank child, const JobClock& clock) {
-  TimeReply reply{.asked_at{}, .answered_at{}, .clock = clock, .host = boot_id()};
-  for (int probe = 0; probe < clock_probes; ++probe) {
-    std::byte question{};
-    reply.asked_at = receive(child, bytes_of(question));
-    reply.answered_at = Clock::now();
-    send(child, bytes_of(reply));
+/// The children are probed together. Each is answered first once, which gives its closest bounds.
+void Team::tell_time(const JobClock& clock) {
+  const std::size_t count = children_.size();
+  std::vector<std::byte> questions(count);
+  std::vector<TimeReply> replies(count,
+                                 {.asked_at{}, .answered_at{}, .clock = clock, .host = boot_id()});
+  std::vector<Completion> asked;
+  for (int round = 0; round <= clock_probes; ++round) {
+    Exchanges exchanges;
+    for (std::size_t i = 0; i < count && round < clock_probes; ++i) {
+      messenger_.receive(member(children_[i].root), first_tag, bytes_of(questions[i]), 0,
+                         exchanges.add());
+    }
+    for (std::size_t turn = 0; turn < count && round > 0; ++turn) {
+      const std::size_t i = (round + turn) % count;
+      replies[i].asked_at = asked[i].ready_at;
+      replies[i].answered_at = Clock::now();
+      messenger_.send(member(children_[i].root), first_tag, bytes_of(replies[i]), 0,
+                      exchanges.add());
+    }
+    asked = exchanges.await();
   }
 }
 

@@ -104,7 +104,7 @@ class Team {
   /// Returns when the message entered the ready queue.
   Clock::time_point receive(Rank source, std::span<std::byte> bytes);
   JobClock ask_parent_for_time();
-  void tell_time(Rank child, const JobClock& clock);
+  void tell_time(const JobClock& clock);
 
   Messenger& messenger_;
   std::vector<Rank> members_;
