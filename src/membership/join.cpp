@@ -1,5 +1,7 @@
 #include "membership/join.hpp"
 
+#include <algorithm>
+
 #include "bootstrap/failure.hpp"
 #include "bootstrap/secret.hpp"
 #include "membership/abort.hpp"
@@ -32,8 +34,26 @@ class LogRegistry final : public bootstrap::Registry {
         is_optional_(!uses_folder(options) && !options.restarted &&
                      options.keeper.ends_with(or_no_keeper)) {}
 
+  std::optional<wire::Endpoint> keeper(const Joiner& joiner) override {
+    if (uses_folder(options_)) return std::nullopt;
+    bootstrap::Endpoints endpoints;
+    for (const HostSlot& place : parse_keeper_places(options_.keeper)) {
+      for (const wire::Endpoint& at : resolver_.look_up(place.host).endpoints)
+        endpoints.push_back({at.address, place.port});
+    }
+    if (endpoints.empty()) return std::nullopt;
+    // Its host lists all its addresses, and the job's network is the one that is known to work.
+    const bootstrap::Address& own = joiner.self.endpoint.address;
+    return std::ranges::max(endpoints, {}, [&](const wire::Endpoint& at) {
+      return std::ranges::mismatch(own, at.address).in1 - own.begin();
+    });
+  }
+
   std::optional<Roster> founders(Joiner& joiner, bool must_know) override {
     if (is_optional_) return std::nullopt;
+    open_log(joiner);
+    // Founders that all asked each other while the keeper is down would hold each other up.
+    uses_relays_ = uses_relays_ || must_know;
     try {
       must_know ? insist(joiner, [this] { log().refresh(); }) : void(log().refresh());
     } catch (const KeeperUnreachable&) {
@@ -54,6 +74,9 @@ class LogRegistry final : public bootstrap::Registry {
   }
 
   Roster found(Joiner& joiner, Roster roster) override {
+    open_log(joiner);
+    uses_relays_ = true;
+    gathered_ = roster;
     const auto append = [&] {
       log().append([&]() -> std::optional<Entry> {
         if (log().job_of(stage_) != nullptr) return std::nullopt;
@@ -84,11 +107,37 @@ class LogRegistry final : public bootstrap::Registry {
 
  private:
   /// It is opened late, so that bad options and folders get the errors of `bootstrap::join`.
-  Log& log() { return log_ ? *log_ : log_.emplace(storage_of(options_)); }
+  void open_log(Joiner& joiner) {
+    if (log_) return;
+    log_.emplace(storage_of(options_, joiner.directory.secret(),
+                            [this, &joiner] { return uses_relays_ ? relays(joiner) : Relays{}; }));
+  }
+  Log& log() { return log_.value(); }
+
+  /// Until it has read the log, a replacement knows only where the ranks began.
+  Relays relays(Joiner& joiner) {
+    const Job* const job = log().job_of(stage_);
+    const Roster places = job != nullptr ? job->places() : gathered_;
+    const Rank size = places.empty() ? options_.size : static_cast<Rank>(places.size());
+    // Each name costs a question to the name server.
+    unsigned looks_left = 16;
+    return Relays::choose(joiner.self, size, [&](Rank rank) -> std::optional<wire::Member> {
+      if (!places.empty())
+        return places[rank].is_vacancy() ? std::nullopt : std::optional(places[rank]);
+      if (looks_left == 0) return std::nullopt;
+      --looks_left;
+      const auto listed = joiner.directory.await_listing(rank, Clock::now() + 10ms).endpoints;
+      if (listed.empty()) return std::nullopt;
+      return wire::Member{.rank = rank, .endpoint = listed.front()};
+    });
+  }
 
   const Options& options_;
   std::uint64_t stage_;
   bool is_optional_;
+  bool uses_relays_ = false;
+  Roster gathered_;
+  bootstrap::Resolver resolver_;
   std::optional<Log> log_;
 };
 

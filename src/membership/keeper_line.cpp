@@ -21,7 +21,9 @@ using namespace std::chrono_literals;
 constexpr auto hotline_timeout = 400ms;
 constexpr auto pause_after_a_refusal = 10s;
 
-std::vector<HostSlot> parse_places(std::string text) {
+}  // namespace
+
+std::vector<HostSlot> parse_keeper_places(std::string text) {
   if (text.ends_with(or_no_keeper)) text.resize(text.size() - or_no_keeper.size());
   std::ranges::replace(text, ',', '\n');
   std::vector<HostSlot> places = parse_hosts(text, "LANDFALL_KEEPER");
@@ -33,8 +35,6 @@ std::vector<HostSlot> parse_places(std::string text) {
   }
   return places;
 }
-
-}  // namespace
 
 wire::Secret secret_of(const Options& options) {
   if (uses_folder(options))
@@ -57,10 +57,10 @@ KeeperLine::KeeperLine(const Options& options, const wire::Secret& secret,
       timeout_(options.keeper.ends_with(or_no_keeper) ? 1500ms : bootstrap::call_timeout) {}
 
 std::vector<HostSlot> KeeperLine::places() const {
-  if (job_dir_.empty()) return parse_places(addresses_);
+  if (job_dir_.empty()) return parse_keeper_places(addresses_);
   // It is read each time, since a keeper that is restarted may listen elsewhere.
   if (const auto text = bootstrap::PrivateFolder(job_dir_).read(keeper_file))
-    return parse_places(*text);
+    return parse_keeper_places(*text);
   throw KeeperUnreachable(fmt::format(
       "the job has no keeper: start it with `landfall run`, or run `landfall keeper {}` beside it",
       job_dir_));
@@ -184,8 +184,11 @@ wire::Letter KeeperLine::send(wire::Letter letter, std::vector<wire::Member> rel
   return call(std::move(letter), std::move(relays));
 }
 
-wire::Letter KeeperLine::ask(Request request, std::uint64_t index, std::string report) {
-  wire::Letter answer = send(make_request(request, index, keepers_life_, std::move(report)));
+wire::Letter KeeperLine::ask(Request request, std::uint64_t index, std::string report,
+                             Relays relays) {
+  wire::Letter letter = make_request(request, index, keepers_life_, std::move(report));
+  letter.greeting.target_rank = letter.greeting.job_size = relays.job_size;
+  wire::Letter answer = send(std::move(letter), std::move(relays.members));
   const std::uint64_t life = answer.greeting.sender.life;
   if (keepers_life_ != 0 && life != keepers_life_) throw KeeperRestarted();
   keepers_life_ = life;

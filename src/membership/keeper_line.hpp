@@ -12,6 +12,7 @@
 #include "landfall/options.hpp"
 #include "membership/hotline.hpp"
 #include "membership/lifelines.hpp"
+#include "membership/relays.hpp"
 #include "membership/request.hpp"
 
 namespace landfall::membership {
@@ -24,6 +25,9 @@ wire::Secret secret_of(const Options& options);
 
 /// In a job folder, the keeper's addresses.
 inline constexpr const char* keeper_file = "keeper";
+
+/// Those of LANDFALL_KEEPER. Throws if it is malformed.
+std::vector<HostSlot> parse_keeper_places(std::string text);
 
 /// Makes blocking calls to a job's keeper.
 class KeeperLine {
@@ -42,7 +46,8 @@ class KeeperLine {
   /// The same, but it tries the hotline first.
   wire::Letter send(wire::Letter letter, std::vector<wire::Member> relays = {});
   /// As `send`, but it throws `KeeperRestarted` if another keeper answers than before.
-  wire::Letter ask(Request request, std::uint64_t index, std::string report = {});
+  wire::Letter ask(Request request, std::uint64_t index, std::string report = {},
+                   Relays relays = {});
   /// Where the keeper last answered a direct call. All zeros if it has not.
   [[nodiscard]] const wire::Endpoint& answered_at() const { return answered_at_; }
 

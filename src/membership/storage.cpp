@@ -72,18 +72,21 @@ class MemoryStorage final : public Storage {
 
 class RemoteStorage final : public Storage {
  public:
-  RemoteStorage(const Options& options, const wire::Secret& secret) : line_(options, secret) {}
+  RemoteStorage(const Options& options, const wire::Secret& secret,
+                std::function<Relays()> find_relays)
+      : line_(options, secret), find_relays_(std::move(find_relays)) {}
 
   std::vector<Entry> read(std::uint64_t from) override {
-    return decode(line_.ask(Request::read, from).report, "the keeper's answer");
+    return decode(line_.ask(Request::read, from, {}, find_relays_()).report, "the keeper's answer");
   }
 
   void offer(std::uint64_t index, const Entry& entry) override {
-    line_.ask(Request::offer, index, encode(entry));
+    line_.ask(Request::offer, index, encode(entry), find_relays_());
   }
 
  private:
   KeeperLine line_;
+  std::function<Relays()> find_relays_;
 };
 
 }  // namespace
@@ -106,11 +109,13 @@ bool has_log(const Options& options) {
 }
 
 std::shared_ptr<Storage> storage_of(const Options& options,
-                                    const std::optional<wire::Secret>& secret) {
+                                    const std::optional<wire::Secret>& secret,
+                                    std::function<Relays()> find_relays) {
   if (uses_folder(options)) return storage_in_folder(options.job_dir);
   if (!has_log(options))
     bootstrap::refuse("the job has no log: give its folder, or set LANDFALL_KEEPER");
-  return std::make_shared<RemoteStorage>(options, secret ? *secret : secret_of(options));
+  return std::make_shared<RemoteStorage>(options, secret ? *secret : secret_of(options),
+                                         std::move(find_relays));
 }
 
 }  // namespace landfall::membership

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,6 +10,7 @@
 #include "landfall/error.hpp"
 #include "landfall/options.hpp"
 #include "membership/entry.hpp"
+#include "membership/relays.hpp"
 #include "wire/greeting.hpp"
 
 namespace landfall::membership {
@@ -49,8 +51,10 @@ bool uses_folder(const Options& options);
 /// Whether they have a folder or a keeper.
 bool has_log(const Options& options);
 /// That of the job which `options` name. Throws if the job has no log.
-/// Without a `secret`, it reads the secret file.
-std::shared_ptr<Storage> storage_of(const Options& options,
-                                    const std::optional<wire::Secret>& secret = {});
+/// Without a `secret`, it reads the secret file. `find_relays` is asked before each call to a
+/// keeper.
+std::shared_ptr<Storage> storage_of(
+    const Options& options, const std::optional<wire::Secret>& secret = {},
+    std::function<Relays()> find_relays = [] { return Relays{}; });
 
 }  // namespace landfall::membership

@@ -9,6 +9,7 @@
 #include "landfall/node.hpp"
 #include "membership/abort.hpp"
 #include "node/core.hpp"
+#include "node/keeper_relays.hpp"
 
 namespace landfall {
 namespace {
@@ -16,10 +17,10 @@ namespace {
 using namespace std::chrono_literals;
 using membership::Roster;
 
-// Together they stay under a second.
-constexpr auto time_for_the_log = 300ms;
 constexpr auto time_for_the_engine = 100ms;
-constexpr auto time_for_calls = 500ms;
+constexpr auto time_for_the_log = 500ms;
+/// The calls to the ranks get the rest.
+constexpr auto time_for_all = 900ms;
 
 std::atomic<bool> is_aborting = false;
 
@@ -36,11 +37,12 @@ struct Ruling {
 };
 
 /// The entry must come before any exit, or the launcher would restart that rank.
-Ruling ask_the_log(const detail::ViewAgent& agent, int status, std::string_view cause) try {
+Ruling ask_the_log(const detail::ViewAgent& agent, membership::Relays relays, int status,
+                   std::string_view cause) try {
   if (!membership::has_log(agent.job)) return {status};
   const auto enter = [job = agent.job, secret = agent.secret, self = agent.self, status,
-                      cause = std::string(cause)] {
-    membership::Log log(membership::storage_of(job, secret));
+                      cause = std::string(cause), relays = std::move(relays)] {
+    membership::Log log(membership::storage_of(job, secret, [&] { return relays; }));
     if (membership::enter_abort(log, self, status, cause)) return Ruling{status};
     if (log.abort()) return Ruling{static_cast<int>(log.abort()->number), /*is_first=*/false};
     return Ruling{.status = status, .is_a_rank = false};
@@ -51,27 +53,34 @@ Ruling ask_the_log(const detail::ViewAgent& agent, int status, std::string_view 
   return {status};
 }
 
+struct Others {
+  Roster roster{};
+  membership::Relays relays{};
+};
+
 /// Empty if the control thread is held up. The keeper then tells the ranks.
-Roster roster_of(detail::Core& core) {
-  std::packaged_task<Roster(protocol::Engine&)> question([](protocol::Engine& engine) {
-    Roster roster;
-    for (const protocol::Peer& peer : engine.peers()) roster.push_back(peer.member);
-    return roster;
+Others others_of(detail::Core& core) try {
+  std::packaged_task<Others(protocol::Engine&)> question([](protocol::Engine& engine) {
+    Others others{.relays = detail::relays_to_keeper(engine)};
+    for (const protocol::Peer& peer : engine.peers()) others.roster.push_back(peer.member);
+    return others;
   });
-  std::future<Roster> answer = question.get_future();
+  std::future<Others> answer = question.get_future();
   if (core.loop.is_own_thread()) {
     core.loop.run_in_last_turn([&](protocol::Engine& engine) { question(engine); });
   } else {
     core.command(std::move(question));
   }
   return answer.wait_for(time_for_the_engine) == std::future_status::ready ? answer.get()
-                                                                           : Roster{};
+                                                                           : Others{};
+} catch (const std::exception&) {
+  return {};
 }
 
-void tell_the_ranks(detail::Core& core, int status) try {
+void tell_the_ranks(detail::Core& core, const Roster& roster, int status,
+                    Clock::time_point end) try {
   bootstrap::RpcLoop rpc(core.views.secret);
-  membership::call_to_abort(rpc, core.views.self, roster_of(core), status);
-  const Clock::time_point end = Clock::now() + time_for_calls;
+  membership::call_to_abort(rpc, core.views.self, roster, status);
   while (rpc.has_calls() && Clock::now() < end) rpc.wait(end);
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): they will lose this rank.
 }
@@ -84,14 +93,18 @@ void detail::exit_for_abort(int status) {
 
 void Node::abort(int code, std::string_view cause) const {
   while (is_aborting.exchange(true)) ::pause();
-  const Ruling ruling = ask_the_log(core_->views, membership::abort_status(code), cause);
+  const Clock::time_point end = Clock::now() + time_for_all;
+  const Others others = others_of(*core_);
+  const Ruling ruling =
+      ask_the_log(core_->views, others.relays, membership::abort_status(code), cause);
   if (ruling.is_first) {
     std::fprintf(stderr, "landfall[%u]: %s: %.*s\n", rank(),
                  ruling.is_a_rank ? "aborting the job" : "this process, no longer a rank, exits",
                  static_cast<int>(cause.size()), cause.data());
   }
   // If all ranks abort at once, all would otherwise call all.
-  if (ruling.is_first && ruling.is_a_rank) tell_the_ranks(*core_, ruling.status);
+  if (ruling.is_first && ruling.is_a_rank)
+    tell_the_ranks(*core_, others.roster, ruling.status, end);
   exit_now(ruling.status);
 }
 

@@ -14,6 +14,7 @@
 #include "node/abort.hpp"
 #include "node/exit_check.hpp"
 #include "node/exit_turn.hpp"
+#include "node/keeper_relays.hpp"
 #include "os/affinity.hpp"
 #include "os/elapsed_clock.hpp"
 #include "protocol/health/socket_shares.hpp"
@@ -149,6 +150,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   const os::Descriptor metrics_listener = listen_for_scrapes(options);
   bootstrap::Membership membership = membership::join(options);
   try {
+    const std::optional<wire::Endpoint> keeper = membership.keeper;
     auto core = std::make_shared<Core>(options, std::move(membership), queue);
     core->observers_.start(options, metrics_listener);
     check_at_exit(core);
@@ -160,6 +162,7 @@ std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
           open.reset();
         });
     core->loop.await_threads();
+    if (keeper) relay_to_keeper(*core, *keeper);
     return core;
   } catch (const std::system_error& error) {
     throw Exception(ErrorCode::join_failed,

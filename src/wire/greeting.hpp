@@ -130,6 +130,11 @@ inline Greeting passage_for(const Greeting& greeting, const Member& relay) {
           .is_retry = std::uint8_t{greeting.purpose == Purpose::trial}};
 }
 
+/// To a relay, the keeper is the rank after the last.
+inline bool asks_for_keeper(const Greeting& greeting) {
+  return greeting.purpose == Purpose::relay && greeting.session == greeting.job_size;
+}
+
 /// In the answer to a fence: a rank that the acceptor knows to have changed or closed.
 struct Standing {
   Member member{};

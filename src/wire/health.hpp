@@ -36,6 +36,7 @@ struct Notice {
     any_caller,    ///< Its peer's call has had no challenge. Is any caller still waiting for one?
     no_caller,     ///< The answer, which is sent only if none is.
     tile_trouble,  ///< Its peer keeps failing to pull from it. A `TileTrouble` and a reason follow.
+    abort,         ///< The job is aborted, with the status in `session`.
   };
 
   std::uint64_t from_life = 0;

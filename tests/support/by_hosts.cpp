@@ -40,6 +40,12 @@ void HostsKeeper::restart() {
                                        .output = "/dev/null"});
 }
 
+void cut_from_keeper(Scenario& job, Rank rank) {
+  const launch::LocalJob& processes = job.processes();
+  launch::run_command(
+      processes.on_switch({"ip", "route", "add", "blackhole", processes.address(rank)}));
+}
+
 void retire_at_keeper(Scenario& job, Rank rank) {
   launch::run_command(on_switch(job, {"retire", "--ranks", std::to_string(rank)}));
 }

@@ -29,6 +29,9 @@ class HostsKeeper {
   std::optional<launch::Process> process_;
 };
 
+/// Drops all that the keeper's host sends to the rank.
+void cut_from_keeper(Scenario& job, Rank rank);
+
 /// Runs `landfall retire`.
 void retire_at_keeper(Scenario& job, Rank rank);
 

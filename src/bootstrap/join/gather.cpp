@@ -7,6 +7,7 @@
 
 #include "bootstrap/join/attendance.hpp"
 #include "bootstrap/join/member_table.hpp"
+#include "bootstrap/rpc/put_through.hpp"
 #include "bootstrap/secret.hpp"
 
 namespace landfall::bootstrap {
@@ -79,9 +80,16 @@ class Gathering {
     return joiner_.registry->found(joiner_, std::move(roster));
   }
 
+  /// A root whose link to the keeper is dead has no running rank to ask.
+  std::optional<wire::Endpoint> keeper_for(const wire::Greeting& greeting) {
+    if (!wire::asks_for_keeper(greeting) || joiner_.registry == nullptr) return std::nullopt;
+    return joiner_.registry->keeper(joiner_);
+  }
+
   Letter answer(const wire::Greeting& greeting) {
     Letter message = joiner_.answer_joining(greeting);
     was_fenced_ = was_fenced_ || greeting.purpose == Purpose::fence;
+    if (keeper_for(greeting)) message.greeting.verdict = Verdict::accepted;
     if (greeting.purpose != Purpose::join || greeting.job_size != size_ ||
         greeting.target_rank != rank_ || greeting.sender.rank >= size_) {
       return message;
@@ -95,6 +103,8 @@ class Gathering {
 
   void handle_request(const Outcome& request) {
     const Letter& message = request.message;
+    if (const auto keeper = keeper_for(message.greeting))
+      return put_through(*request.socket, *keeper);
     if (message.report.empty()) return;
     if (message.greeting.sender.run != wire::Run{}) return take_roster(request);
     const std::vector<Arrival> arrivals = message.enclosed<Arrival>();

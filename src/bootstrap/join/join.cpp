@@ -192,14 +192,20 @@ Membership join_with(const Options& options, Registry* registry) {
                          .cards = listener.cards},
                 .is_verified = listener.is_verified};
   joiner.serve_as_joining();
+  // Its name is then known by the end.
+  if (registry != nullptr) registry->keeper(joiner);
 
   Roster roster = join_or_replace(joiner, listener, is_used);
   joiner.listen_for_another_host(roster);
   rpc.stop_serving();
   secret.run = joiner.self.run;
-  return {
-      options.rank, secret, std::move(listener.sockets), std::move(roster), joiner.revoked_channels,
-      rpc.detours()};
+  return {options.rank,
+          secret,
+          std::move(listener.sockets),
+          std::move(roster),
+          joiner.revoked_channels,
+          rpc.detours(),
+          registry != nullptr ? registry->keeper(joiner) : std::nullopt};
 }
 
 }  // namespace landfall::bootstrap

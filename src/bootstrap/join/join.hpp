@@ -19,6 +19,7 @@ struct Membership {
   std::vector<wire::Member> roster;    ///< Indexed by rank.
   std::uint64_t revoked_channels = 0;  ///< How many a replacement has yet to hear of.
   wire::Detours detours{};
+  std::optional<wire::Endpoint> keeper{};  ///< See `Registry::keeper`.
 };
 
 /// Blocks until the roster is whole and, in a replacement, until the old process is fenced off.

@@ -15,6 +15,8 @@ class Registry {
  public:
   virtual ~Registry() = default;
 
+  /// Where this process would look first for a keeper that it has to call. It does not block.
+  virtual std::optional<wire::Endpoint> keeper(const Joiner& joiner) = 0;
   /// The roster with which this name was founded, if it has been. With `must_know`, it waits for a
   /// keeper that does not answer. Otherwise it then returns nothing.
   virtual std::optional<Roster> founders(Joiner& joiner, bool must_know) = 0;

@@ -66,6 +66,7 @@ bool Call::update(const wire::Secret& secret, Clock::time_point now) {
   if (outcome_.result == Result::answered) return true;
   if (is_late && is_backing_off_) record(too_busy(untried_.back()));
   if (is_late) return true;
+  if (std::exchange(is_race_, false)) ask_a_relay(secret);
   while (!untried_.empty() && (now >= next_dial_ || (connections_.empty() && !is_backing_off_))) {
     dial(secret);
     is_backing_off_ = false;

@@ -30,6 +30,8 @@ class Call {
   Call(const Endpoints& endpoints, Letter message, Clock::duration timeout, CallHandler handler,
        std::vector<wire::Member> relays = {});
 
+  /// The addresses get no head start on it.
+  void race_first_relay() { is_race_ = true; }
   /// Collects the connections that have ended, and starts attempts that are due. True once the call
   /// is over.
   bool update(const wire::Secret& secret, Clock::time_point now);
@@ -58,6 +60,7 @@ class Call {
   std::list<Connection> connections_;
   Clock::time_point deadline_{};
   Clock::time_point next_dial_{};
+  bool is_race_ = false;
   bool is_backing_off_ = false;
   unsigned hang_ups_ = 0;
   Outcome outcome_;

@@ -73,7 +73,8 @@ Outcome Connection::conclude() {
     case State::finished: {
       Outcome outcome{
           Result::answered, {}, std::move(handshake_.received()), local_endpoint(socket_), remote_};
-      if (outcome.message.greeting.purpose == wire::Purpose::log)
+      if (const wire::Greeting& greeting = outcome.message.greeting;
+          greeting.purpose == wire::Purpose::log || wire::asks_for_keeper(greeting))
         outcome.socket = std::make_shared<os::Descriptor>(std::move(socket_));
       return outcome;
     }

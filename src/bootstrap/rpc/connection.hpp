@@ -41,7 +41,7 @@ struct Outcome {
   wire::Endpoint remote{};
   std::vector<wire::Endpoint> refusals{};   ///< Where the connection was refused.
   std::vector<wire::Endpoint> strangers{};  ///< Where something else listens.
-  /// Of an answered call about the log, which its two ends may leave open.
+  /// Of an answered call for the keeper, which its two ends may leave open.
   std::shared_ptr<os::Descriptor> socket{};
 
   [[nodiscard]] bool is(wire::Verdict verdict) const {

@@ -73,7 +73,19 @@ void RpcLoop::call(const Endpoints& endpoints, Letter message, Clock::duration t
   Endpoints dialled = endpoints;
   for (wire::Endpoint& endpoint : dialled) endpoint = detours_.to(endpoint);
   for (wire::Member& relay : relays) relay.endpoint = detours_.to(relay.endpoint);
+  const Rank target = message.greeting.target_rank;
+  const bool is_race = !relays.empty() && proven_relays_.contains(target);
+  if (is_race) relays.push_back(proven_relays_.extract(target).mapped());
+  if (!relays.empty()) {
+    handler = [=, this, handler = std::move(handler)](Outcome& outcome) {
+      const auto relay = std::ranges::find(relays, outcome.remote, &wire::Member::endpoint);
+      if (outcome.result == Result::answered && relay != relays.end())
+        proven_relays_[target] = *relay;
+      handler(outcome);
+    };
+  }
   queued_.emplace_back(dialled, std::move(message), timeout, std::move(handler), std::move(relays));
+  if (is_race) queued_.back().race_first_relay();
 }
 
 void RpcLoop::abandon_calls() {

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <list>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -62,6 +63,7 @@ class RpcLoop {
   std::size_t max_outbound_;
   std::size_t max_inbound_;
   wire::Detours detours_;
+  std::map<Rank, wire::Member> proven_relays_;  ///< That put the last call to each rank through.
   std::list<Call> queued_;
   std::list<Call> calls_;
 

@@ -2,11 +2,10 @@
 
 #include <sys/eventfd.h>
 
-#include "bootstrap/secret.hpp"
 #include "node/abort.hpp"
 #include "node/core.hpp"
+#include "node/keeper_relays.hpp"
 #include "node/views/view_state.hpp"
-#include "protocol/health/health.hpp"
 
 namespace landfall::detail {
 namespace {
@@ -26,20 +25,6 @@ struct Stock {
   protocol::CauseRef end_cause;
   std::vector<wire::Member> relays;
 };
-
-/// Ranks on other hosts that seem to run. `draw` varies them, so that one which works is found.
-std::vector<wire::Member> choose_relays(Engine& engine, Rank size, Rank draw) {
-  constexpr std::size_t relays_for_a_call = 3;
-  std::vector<wire::Member> relays;
-  for (Rank step = 0; step < size && relays.size() < relays_for_a_call; ++step) {
-    const protocol::Peer& peer = engine.peer((draw % size + step) % size);
-    if (!peer.member.is_vacancy() && !peer.has_left && !peer.is_suspected() &&
-        peer.member.endpoint.address != engine.self().member.endpoint.address) {
-      relays.push_back(peer.member);
-    }
-  }
-  return relays;
-}
 
 }  // namespace
 
@@ -116,11 +101,10 @@ std::optional<wire::ViewReport> ViewAgent::Reporter::take_stock() {
   }
   const auto stock = std::make_shared<Stock>();
   core_.command([&agent = agent_, stock, draft = std::move(draft), places = places_,
-                 is_asking = may_regroup_, size = core_.size,
-                 draw = bootstrap::random_value<Rank>()](Engine& engine) mutable {
+                 is_asking = may_regroup_](Engine& engine) mutable {
     const protocol::CauseRef& end_cause = engine.sessions().end_cause();
     if (places && !end_cause) engine.views().take_stock(*places, is_asking, draft);
-    std::vector<wire::Member> relays = choose_relays(engine, size, draw);
+    std::vector<wire::Member> relays = relays_to_keeper(engine).members;
     const std::scoped_lock lock(agent.mutex_);
     *stock = {std::move(draft), end_cause, std::move(relays)};
     agent.changed_.notify_all();
@@ -155,12 +139,7 @@ wire::Letter ViewAgent::Reporter::call_keeper(wire::Letter call) {
         is_regular ? line_->call(std::move(call), relays_) : line_->send(std::move(call), relays_);
     if (const auto notice = line_->take_end()) follower_.note_end(*notice);
     if (agent_.bell_) line_->keep_hotline();
-    if (line_->answered_at() != known) {
-      core_.command([keeper = line_->answered_at()](Engine& engine) {
-        engine.host().tell_health(
-            [keeper](protocol::Health& health) { health.note_keeper(keeper); }, true);
-      });
-    }
+    if (line_->answered_at() != known) relay_to_keeper(core_, line_->answered_at());
     return answer;
   }
   own_desk_->take(call, Clock::now());

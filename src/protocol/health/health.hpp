@@ -86,6 +86,8 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   void deny_call(Rank asker, Token call) {
     send_notice(asker, wire::Notice::Kind::no_caller, call);
   }
+  /// Passes the word on along the heartbeats' connections, round any dead link, and exits.
+  void abort(int status);
   /// A replaced process has nothing more to say to anybody.
   void fall_silent() { is_replaced_ = true; }
   void begin_closing();
@@ -164,6 +166,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   std::set<std::pair<Rank, Token>> questions_;                  ///< About calls, from this turn.
   Stage stage_ = Stage::running;
   bool is_replaced_ = false;
+  bool has_aborted_ = false;
   bool is_accepting_ = false;
   bool has_backlog_ = false;
   bool cannot_accept_ = false;

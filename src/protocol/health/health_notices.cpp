@@ -67,6 +67,13 @@ void Health::pass_on_questions() {
   }
 }
 
+void Health::abort(int status) {
+  if (std::exchange(has_aborted_, true)) return;
+  overlay_.tell_all(wire::Notice::Kind::abort, static_cast<std::uint64_t>(status));
+  overlay_.flush();
+  config_.on_abort(status);
+}
+
 void Health::send_notice(Rank to, wire::Notice::Kind kind, std::uint64_t session,
                          std::string_view why) {
   overlay_.route(
@@ -78,6 +85,7 @@ void Health::handle_notice(const wire::Notice& notice, std::string_view why) {
   if (notice.to_life != roster_.self().life || !roster_.is_current(notice.from, notice.from_life))
     return;
   using Kind = wire::Notice::Kind;
+  if (notice.kind == Kind::abort) return abort(static_cast<int>(notice.session));
   if (notice.kind == Kind::call_back) return router_.call_back(notice.from, notice.session);
   if (notice.kind == Kind::any_caller) {
     // Accepting now could close the very connection that is being read.

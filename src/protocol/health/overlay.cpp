@@ -219,12 +219,21 @@ void Overlay::relay(wire::Notice notice, std::string_view why, const Link* came_
     link = &detour_around(*link, came_on);
     notice.hops_left = std::min(notice.hops_left, longest_detour);
   }
-  if (link == nullptr || link->connection.held_bytes() > most_bytes_at_once) return;
+  if (link != nullptr) hold(*link, notice, why);
+}
+
+void Overlay::tell_all(wire::Notice::Kind kind, std::uint64_t session) {
+  for (auto& [token, link] : links_)
+    hold(link, {roster_.self().life, link.life, session, config_.rank, link.rank(), kind}, {});
+}
+
+void Overlay::hold(Link& link, const wire::Notice& notice, std::string_view why) {
+  if (link.connection.held_bytes() > most_bytes_at_once) return;
   std::string payload(reinterpret_cast<const char*>(&notice), sizeof notice);
   payload += why;
   wire::FrameWriter frame = writer();
   frame.add({.type = FrameType::loss, .size = payload.size()}, std::as_bytes(std::span(payload)));
-  link->connection.hold(link->connection.seal(frame.bytes()));
+  link.connection.hold(link.connection.seal(frame.bytes()));
 }
 
 Duration Overlay::period() const { return topology_.ticks_between_heartbeats() * config_.pace(); }

@@ -38,6 +38,8 @@ class Overlay {
   /// False if the token is not one of its own.
   bool handle_socket(Token token, bool readable);
   void handle_tick();
+  /// A notice to each rank that it has a connection with.
+  void tell_all(wire::Notice::Kind kind, std::uint64_t session);
   /// At once, and not when they are due.
   void send_heartbeats();
   /// Passes it on towards its addressee, if there is a way.
@@ -75,6 +77,7 @@ class Overlay {
   void beat(Link& link, bool wants_reply);
   void read(Link& link);
   bool take(Link& link, const wire::Parsed& parsed);
+  void hold(Link& link, const wire::Notice& notice, std::string_view why);
   void flush(Link& link);
   void close(Link& link);
   void break_off(Link& link);

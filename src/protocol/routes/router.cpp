@@ -221,6 +221,9 @@ wire::Letter Router::answer(const wire::Greeting& greeting) {
 
 Verdict Router::judge(const wire::Greeting& greeting) const {
   const wire::Member& sender = greeting.sender;
+  // A process that is joining knows no lives yet, and the keeper judges its callers itself.
+  if (wire::asks_for_keeper(greeting) && greeting.report_bytes == 0)
+    return judge_request_to_relay(greeting);
   if (!wire::is_about_routes(greeting.purpose) || greeting.job_size != roster_.size() ||
       sender.rank >= roster_.size() || greeting.target_life != roster_.self().life ||
       greeting.report_bytes > padding_bytes) {
@@ -249,8 +252,8 @@ Verdict Router::judge_request_to_relay(const wire::Greeting& greeting) const {
 }
 
 std::optional<wire::Endpoint> Router::callee_of(const wire::Greeting& request) const {
-  if (request.session == roster_.size()) return keeper_;
-  if (request.session > roster_.size() || request.session == config_.rank) return std::nullopt;
+  if (wire::asks_for_keeper(request)) return keeper_;
+  if (request.session >= roster_.size() || request.session == config_.rank) return std::nullopt;
   return detours_.address_of(static_cast<Rank>(request.session));
 }
 
@@ -273,7 +276,7 @@ void Router::put_through(Greeted greeted) {
   const wire::Greeting& asked = greeted.theirs;
   const auto target = static_cast<Rank>(asked.session);
   const std::optional<Route> chain =
-      asked.address > 0 && target < roster_.size() ? detours_.chain_to(target) : std::nullopt;
+      asked.address > 0 && !wire::asks_for_keeper(asked) ? detours_.chain_to(target) : std::nullopt;
   Opened callee = host_.dial_for_data(chain ? chain->address : callee_of(asked).value());
   if (!callee.socket) return;
   callee.socket->ticket = std::move(ticket);

@@ -41,7 +41,7 @@ class Router final : Handshakes::Owner, Pathfinder::Driver, Stripes::Driver {
   void note_traffic(Rank peer);
   void note_trouble(Rank peer);
   void note_replaced(Rank rank);
-  /// This rank has reached the job's keeper there, so it can put others through.
+  /// Where to put through those that ask for the job's keeper.
   void note_keeper(const wire::Endpoint& endpoint) { keeper_ = endpoint; }
   void accept(std::unique_ptr<Socket> socket);
   /// The peer cannot reach this rank, and asks for a connection for one of its dials.

@@ -178,7 +178,9 @@ void Sessions::handle_greeted(Greeted greeted) {
   if (purpose == Purpose::fence) {
     if (wire::FenceRequest{greeted.theirs.is_retry} == wire::FenceRequest::abort &&
         greeted.mine.verdict == Verdict::accepted) {
-      context_.config.on_abort(static_cast<int>(greeted.theirs.session));
+      context_.tell_health([status = static_cast<int>(greeted.theirs.session)](Health& health) {
+        health.abort(status);
+      });
     }
     for (const wire::Member& vacancy : wire::Letter{{}, greeted.report}.enclosed<wire::Member>()) {
       if (vacancy.is_vacancy() && vacancy.rank < context_.size()) learn(vacancy);
