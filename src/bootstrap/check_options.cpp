@@ -63,7 +63,8 @@ void check_options(const Options& options) {
   check_number("eager_bytes (LANDFALL_EAGER_BYTES)", options.eager_bytes, 0, wire::max_eager_bytes);
   if (!options.metrics.empty()) metrics_endpoint(options);
   if (options.max_sockets != 0) {
-    check_number("max_sockets (LANDFALL_MAX_SOCKETS)", options.max_sockets, 32, 1 << 30);
+    check_number("max_sockets (LANDFALL_MAX_SOCKETS)", options.max_sockets, least_max_sockets,
+                 1 << 30);
   }
   if (options.progress_threads != 0) {
     check_number("progress_threads (LANDFALL_PROGRESS_THREADS)", options.progress_threads, 2, 16);

@@ -5,6 +5,8 @@
 
 namespace landfall::bootstrap {
 
+inline constexpr unsigned least_max_sockets = 32;
+
 /// Throws `Exception`, naming the field and its variable, unless every value is within its limits.
 void check_options(const Options& options);
 
