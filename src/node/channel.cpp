@@ -133,6 +133,12 @@ void abandon(const Channel& channel, OperationId receive) {
   });
 }
 
+void hurry(const Channel& channel, OperationId receive, std::int32_t priority) {
+  Inside::core_of(channel)->command([receive, priority](protocol::Engine& engine) {
+    engine.messaging().hurry(static_cast<std::uint64_t>(receive), priority);
+  });
+}
+
 Callback begin_work(const Channel& channel, Callback callback) {
   return [hold = Hold(Inside::core_of(channel), /*borrows_buffer=*/true),
           callback = std::move(callback)](Completion done) mutable {

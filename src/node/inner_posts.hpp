@@ -50,6 +50,8 @@ OperationId on_offer(const Channel& channel, TagRange tags, OfferHandler handler
 
 /// Fails a receive whose bytes are still on their way with `rejected`, and its send too.
 void abandon(const Channel& channel, OperationId receive);
+/// Raises the priority of a receive, for the bytes that it has not asked for yet.
+void hurry(const Channel& channel, OperationId receive, std::int32_t priority);
 
 /// Holds drains until the callback returned is called, for work that borrows a buffer from now on.
 Callback begin_work(const Channel& channel, Callback callback);

@@ -43,6 +43,8 @@ class Host {
   virtual void cancel(OperationId operation) = 0;
   /// Fails a receive that has matched and is not whole yet with `rejected`, and its send too.
   virtual void abandon(OperationId receive) = 0;
+  /// Raises the priority of a receive, for the bytes that it has not asked for yet.
+  virtual void hurry(OperationId receive, std::int32_t priority) = 0;
   virtual void revoke(std::string_view reason) = 0;
 
   /// Takes it on another thread. The result is empty if the memory is the program's, and is bad.

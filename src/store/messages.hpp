@@ -63,7 +63,8 @@ struct Join {
 /// From the owner: take this chunk from this rank. If that is the owner, it is on its way.
 struct Pull {
   FetchName fetch;
-  std::uint64_t chunk;
+  std::uint32_t chunk;
+  std::int32_t priority;
   Rank feeder;
   std::uint32_t checksum;
 };
@@ -76,9 +77,20 @@ struct Feed {
 /// To the owner: how a `Pull` ended.
 struct Report {
   FetchName fetch;
-  std::uint16_t chunk;
-  std::uint16_t has_arrived;
+  std::uint32_t chunk;
+  std::uint32_t has_arrived;
+};
+/// To the owner: a more urgent get now waits for this fetch.
+struct Urge {
+  FetchName fetch;
   std::int32_t priority;
+  std::uint32_t unused = 0;
+};
+/// From the owner: the chunks on their way to you now have this priority.
+struct Hurry {
+  FetchName fetch;
+  std::int32_t priority;
+  std::uint32_t unused = 0;
 };
 /// To the owner: this rank no longer wants the block.
 struct Leave {
@@ -95,8 +107,8 @@ struct Probe {
   std::uint64_t unused = 0;
 };
 
-using Control =
-    std::variant<Ask, Forget, Grant, AskAgain, Join, Pull, Feed, Report, Leave, Verdict, Probe>;
+using Control = std::variant<Ask, Forget, Grant, AskAgain, Join, Pull, Feed, Report, Leave, Verdict,
+                             Probe, Urge, Hurry>;
 
 /// A `Control` on the wire.
 struct Header {

@@ -173,6 +173,10 @@ bool Service::has_session_with(Rank rank) const { return detail::has_session_wit
 
 void Service::abandon(OperationId receive) { detail::abandon(channel_, receive); }
 
+void Service::hurry(OperationId receive, std::int32_t priority) {
+  detail::hurry(channel_, receive, priority);
+}
+
 void Service::checksum(std::span<const std::byte> bytes, bool is_programs,
                        Function<void(std::optional<std::uint32_t>)> done) {
   ++checksums_due_;

@@ -49,6 +49,7 @@ class Service final : public std::enable_shared_from_this<Service>,
   [[nodiscard]] bool has_session_with(Rank rank) const override;
   void cancel(OperationId operation) override { channel_.cancel(operation); }
   void abandon(OperationId receive) override;
+  void hurry(OperationId receive, std::int32_t priority) override;
   void revoke(std::string_view reason) override { channel_.revoke(reason); }
   void checksum(std::span<const std::byte> bytes, bool is_programs,
                 Function<void(std::optional<std::uint32_t>)> done) override;

@@ -57,13 +57,15 @@ TEST(Chunking, CoversEachByteOnceInEqualParts) {
   }
 }
 
-/// Spreads a block of 64 chunks from rank 0, and counts the chunks that each rank sends. Transfers
+constexpr unsigned chunks = 128;
+
+/// Spreads a block from rank 0, and counts the chunks that each rank sends. Transfers
 /// end in the order in which they began. A chunk that stays within a host is not counted.
 std::vector<unsigned> chunks_sent_by(Rank size, Rank ranks_on_a_host) {
   const auto host_of = [&](Rank rank) { return (rank + ranks_on_a_host - 1) / ranks_on_a_host; };
-  store::Swarm swarm(0, 64 * mib);
+  store::Swarm swarm(0, chunks * mib);
   for (Rank rank = 1; rank < size; ++rank) swarm.add(rank, host_of(rank));
-  for (unsigned chunk = 0; chunk < 64; ++chunk) swarm.note_checksum(chunk);
+  for (unsigned chunk = 0; chunk < chunks; ++chunk) swarm.note_checksum(chunk);
   std::vector<unsigned> sent(size);
   for (std::deque<store::Swarm::Transfer> under_way;; under_way.pop_front()) {
     std::ranges::copy(swarm.plan(/*owner_has_other_work=*/true), std::back_inserter(under_way));
@@ -79,8 +81,8 @@ std::vector<unsigned> chunks_sent_by(Rank size, Rank ranks_on_a_host) {
 TEST(Swarm, HasABusyOwnerSendOneCopyAndNoRelayMuchMore) {
   for (const Rank size : {2, 3, 8, 16, 64, 512}) {
     const std::vector<unsigned> sent = chunks_sent_by(size, 1);
-    EXPECT_EQ(sent[0], 64) << size;
-    EXPECT_LE(std::ranges::max(sent), 64 * 3 / 2) << size;
+    EXPECT_EQ(sent[0], chunks) << size;
+    EXPECT_LE(std::ranges::max(sent), chunks * 3 / 2) << size;
   }
 }
 
@@ -104,7 +106,7 @@ TEST(Swarm, LetsNoRankWaitForOneThatHasFallenFarBehind) {
 TEST(Swarm, BringsABlockToEachHostAboutOnce) {
   constexpr unsigned hosts = 8;
   const std::vector<unsigned> sent = chunks_sent_by(1 + 4 * hosts, 4);
-  EXPECT_LE(std::accumulate(sent.begin(), sent.end(), 0U), hosts * 64 * 3 / 2);
+  EXPECT_LE(std::accumulate(sent.begin(), sent.end(), 0U), hosts * chunks * 3 / 2);
 }
 
 }  // namespace

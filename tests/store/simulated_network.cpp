@@ -45,6 +45,7 @@ class SimulatedNetwork::Process final : public store::Host {
         network_.complete(receive, ErrorCode::rejected);
     });
   }
+  void hurry(OperationId /*receive*/, std::int32_t /*priority*/) override {}
   [[nodiscard]] Clock::time_point now() const override { return Clock::time_point(network_.now_); }
   void revoke(std::string_view reason) override { throw std::logic_error(std::string(reason)); }
   void checksum(std::span<const std::byte> bytes, bool /*is_programs*/,

@@ -74,6 +74,15 @@ void Puller::abort(const Operation& operation) {
   settle(pull);
 }
 
+void Puller::set_priority(const Operation& operation, std::int32_t priority) {
+  Pull* const pull = pulls_.find(key_of(operation));
+  if (pull == nullptr || !pull->is_grantable()) return;
+  pull->by_urgency.unlink();
+  pull->priority = priority;
+  pull->urgency.negated_priority = -std::int64_t{priority};
+  settle(*pull);
+}
+
 /// Follows every change to a pull: queues it for grants or not, and releases it if it is over.
 void Puller::settle(Pull& pull) {
   Source& source = *pull.source;

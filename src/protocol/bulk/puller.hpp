@@ -27,6 +27,8 @@ class Puller {
   /// Fetches bytes [from, to) of the message, or up to its end. No others are touched.
   void pull(const Transfer& transfer, std::uint64_t from = 0, std::uint64_t to = ~std::uint64_t{0});
   void abort(const Operation& operation);
+  /// Applies to the chunks that have not been granted yet.
+  void set_priority(const Operation& operation, std::int32_t priority);
   void forget(Rank peer);
   /// The peer has a new route. The time that its streams have been stalled still counts.
   void replace_streams(Rank peer);

@@ -49,6 +49,8 @@ class Messaging final : public Failures {
   void cancel(std::uint64_t id);
   /// Fails a receive whose bytes are still on their way with `rejected`, and its send too.
   void abandon(std::uint64_t id);
+  /// Raises the priority of a receive, for the bytes that it has not asked for yet.
+  void hurry(std::uint64_t id, std::int32_t priority);
   /// Takes over a send that its posting thread has written.
   void adopt(Operation& send);
 

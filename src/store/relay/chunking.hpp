@@ -31,7 +31,7 @@ inline constexpr std::size_t large_chunk_bytes = 1 << 20;
 /// Each chunk costs three control messages, and each relay delays a block by one chunk. The count
 /// follows from the size alone, so all ranks agree. An empty block has one empty chunk.
 constexpr unsigned chunk_count(std::size_t block_bytes) {
-  const std::size_t of_least_size = std::clamp<std::size_t>(block_bytes / min_chunk_bytes, 1, 64);
+  const std::size_t of_least_size = std::clamp<std::size_t>(block_bytes / min_chunk_bytes, 1, 128);
   return std::clamp<std::size_t>(block_bytes / large_chunk_bytes, of_least_size, max_chunks);
 }
 

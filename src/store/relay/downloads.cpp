@@ -22,7 +22,9 @@ void Downloads::start(Request request) {
 
 void Downloads::raise_priority(const Edition& edition, std::int32_t priority) {
   Download& download = downloads_.at(edition);
-  download.priority = std::max(download.priority, priority);
+  if (priority <= download.priority) return;
+  download.priority = priority;
+  peers_.tell(edition.owner, Urge{{edition, download.id}, priority});
 }
 
 void Downloads::drop(const Edition& edition) {
@@ -39,7 +41,7 @@ Downloads::Download* Downloads::find(const FetchName& fetch) {
 }
 
 void Downloads::handle(Rank /*source*/, const Pull& pull) {
-  const Download* const download = find(pull.fetch);
+  Download* const download = find(pull.fetch);
   if (download == nullptr || pull.chunk >= chunk_count(download->buffer.size())) {
     if (!is_relayed(pull)) discard_chunk(pull);
     return;
@@ -47,13 +49,19 @@ void Downloads::handle(Rank /*source*/, const Pull& pull) {
   auto pending = std::make_shared<const Pull>(pull);
   const OperationId receive = host_.receive(
       pull.feeder, tag_of(pull.fetch.id, pull.chunk), chunk_of(download->buffer, pull.chunk),
-      download->priority, [this, pending, memory = download->memory](const Completion& done) {
+      pull.priority, [this, pending, memory = download->memory](const Completion& done) {
         handle_chunk(*pending, done);
       });
+  download->receives[pull.chunk] = receive;
   if (!is_relayed(pull)) return;
-  peers_.tell(pull.feeder,
-              Feed{pull.fetch, static_cast<std::uint32_t>(pull.chunk), download->priority});
+  peers_.tell(pull.feeder, Feed{pull.fetch, pull.chunk, pull.priority});
   watch_relay(receive, pending);
+}
+
+void Downloads::handle(Rank /*source*/, const Hurry& hurry) {
+  const Download* const download = find(hurry.fetch);
+  if (download == nullptr) return;
+  for (const auto& [chunk, receive] : download->receives) host_.hurry(receive, hurry.priority);
 }
 
 void Downloads::watch_relay(OperationId receive, std::weak_ptr<const Pull> pending) {
@@ -83,6 +91,7 @@ void Downloads::handle_chunk(const Pull& pull, const Completion& done) {
   if (done.error.code == ErrorCode::cancelled) discard_chunk(pull);
   Download* const download = find(pull.fetch);
   if (download == nullptr) return;
+  download->receives.erase(pull.chunk);
   if (!is_relayed(pull)) return done.ok() ? report(pull, true) : finish(*download, done.error);
 
   const std::span chunk = chunk_of(download->buffer, pull.chunk);
@@ -97,8 +106,7 @@ void Downloads::handle_chunk(const Pull& pull, const Completion& done) {
 void Downloads::report(const Pull& pull, bool has_arrived) {
   Download* const download = find(pull.fetch);
   if (download == nullptr) return;
-  peers_.tell(pull.fetch.edition.owner, Report{pull.fetch, static_cast<std::uint16_t>(pull.chunk),
-                                               has_arrived, download->priority});
+  peers_.tell(pull.fetch.edition.owner, Report{pull.fetch, pull.chunk, has_arrived});
   if (!has_arrived) {
     ++failed_relays_;
     return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 
 #include "store/peers.hpp"
@@ -35,6 +37,7 @@ class Downloads {
 
   void handle(Rank source, const Pull& pull);
   void handle(Rank source, const Feed& feed);
+  void handle(Rank source, const Hurry& hurry);
   void handle(Rank source, const Verdict& verdict);
   void handle_loss(Rank rank, const Error& error);
   /// The channel has ended. Fails and drops every edition.
@@ -49,6 +52,7 @@ class Downloads {
     ChunkSet held = 0;
     Clock::time_point started_at{};
     Clock::time_point last_chunk_at{};
+    absl::flat_hash_map<std::uint32_t, OperationId> receives{};  ///< Those under way, by chunk.
   };
 
   /// Null unless that very fetch is under way.

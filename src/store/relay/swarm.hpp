@@ -44,6 +44,7 @@ class Swarm {
 
   [[nodiscard]] std::size_t size() const { return members_.size(); }
   [[nodiscard]] bool is_whole(Rank rank) { return find(rank)->held == all_; }
+  [[nodiscard]] bool is_receiving(Rank rank) { return !find(rank)->incoming.empty(); }
 
  private:
   struct Member {

@@ -1,5 +1,7 @@
 #include "store/relay/uploads.hpp"
 
+#include <limits>
+
 namespace landfall::store {
 
 void Uploads::withdraw(std::uint64_t version) {
@@ -41,8 +43,6 @@ void Uploads::handle(Rank source, const Report& report) {
   Upload* const upload = upload_for(source, report.fetch);
   if (upload == nullptr) return;
   const auto feeder = upload->swarm.end_transfer(source, report.chunk, report.has_arrived != 0);
-  Fetcher& fetcher = upload->fetchers.at(source);
-  fetcher.priority = report.priority;
   upload->has_moved = true;
   if (upload->swarm.is_whole(source)) {
     // A fetch completes only on a message from the owner, which shows that it still holds its rank.
@@ -51,10 +51,17 @@ void Uploads::handle(Rank source, const Report& report) {
       peers_.tell(source, Verdict{.fetch = report.fetch, .is_complete = 1}, {},
                   [block = upload->block](const Completion&) {});
     }
-    if (!fetcher.is_cached) upload->swarm.remove(source);
+    if (!upload->fetchers.at(source).is_cached) upload->swarm.remove(source);
     upload->fetchers.erase(source);
   }
   advance(*upload);
+}
+
+void Uploads::handle(Rank source, const Urge& urge) {
+  Upload* const upload = upload_for(source, urge.fetch);
+  if (upload == nullptr) return;
+  upload->fetchers.at(source).priority = urge.priority;
+  follow_most_urgent(*upload);
 }
 
 void Uploads::handle(Rank source, const Leave& leave) {
@@ -98,6 +105,7 @@ void Uploads::remove_member(Upload& upload, Rank rank) {
 }
 
 void Uploads::advance(Upload& upload) {
+  follow_most_urgent(upload);
   const std::uint64_t version = upload.edition.version;
   const bool has_other_work = sending_.size() > sending_.count(version);
   for (const Swarm::Transfer& transfer : upload.swarm.plan(has_other_work)) begin(upload, transfer);
@@ -106,18 +114,31 @@ void Uploads::advance(Upload& upload) {
   if (!offered_.contains(version)) uploads_.erase(version);
 }
 
+/// Any rank may be a relay for the most urgent one, so all of a block's transfers have its
+/// priority.
+void Uploads::follow_most_urgent(Upload& upload) {
+  std::int32_t highest = std::numeric_limits<std::int32_t>::min();
+  for (const auto& [rank, fetcher] : upload.fetchers) highest = std::max(highest, fetcher.priority);
+  if (std::exchange(upload.priority, highest) >= highest) return;
+  for (const auto& [rank, fetcher] : upload.fetchers) {
+    if (upload.swarm.is_receiving(rank))
+      peers_.tell(rank, Hurry{{upload.edition, fetcher.id}, highest});
+  }
+}
+
 void Uploads::begin(Upload& upload, const Swarm::Transfer& transfer) {
   const Fetcher& fetcher = upload.fetchers.at(transfer.receiver);
   const bool is_relayed = transfer.feeder != peers_.self().rank;
   peers_.tell(transfer.receiver,
               Pull{.fetch = {upload.edition, fetcher.id},
                    .chunk = transfer.chunk,
+                   .priority = upload.priority,
                    .feeder = transfer.feeder,
                    .checksum = is_relayed ? upload.checksums[transfer.chunk] : 0});
   if (is_relayed) return;
   const ConstBuffer chunk = chunk_of(upload.block.as<std::byte>(), transfer.chunk);
   ++sending_[upload.edition.version];
-  host_.send(transfer.receiver, tag_of(fetcher.id, transfer.chunk), {&chunk, 1}, fetcher.priority,
+  host_.send(transfer.receiver, tag_of(fetcher.id, transfer.chunk), {&chunk, 1}, upload.priority,
              [this, version = upload.edition.version, block = upload.block](const Completion&) {
                has_sent_a_chunk_ = true;
                if (--sending_[version] == 0) sending_.erase(version);

@@ -28,6 +28,7 @@ class Uploads {
 
   void handle(Rank source, const Join& join);
   void handle(Rank source, const Report& report);
+  void handle(Rank source, const Urge& urge);
   void handle(Rank source, const Leave& leave);
   void handle_loss(Rank rank);
   /// The channel has ended.
@@ -47,6 +48,7 @@ class Uploads {
     Swarm swarm;
     std::map<Rank, Fetcher> fetchers{};      ///< The members that are not whole yet.
     std::vector<std::uint32_t> checksums{};  ///< Empty until there is somebody to relay to.
+    std::int32_t priority = 0;               ///< Of its transfers.
     bool has_moved = true;                   ///< Since the last look for stalls.
   };
 
@@ -56,6 +58,7 @@ class Uploads {
   void remove_member(Upload& upload, Rank rank);
   /// Begins the transfers that have become possible. It may destroy `upload`.
   void advance(Upload& upload);
+  void follow_most_urgent(Upload& upload);
   void begin(Upload& upload, const Swarm::Transfer& transfer);
   void watch_for_stalls();
 
