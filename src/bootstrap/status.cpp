@@ -1,6 +1,7 @@
 #include "landfall/status.hpp"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <utility>
 
@@ -43,6 +44,7 @@ class StatusQuery {
       if (!tried_[rank].empty()) ask(rank, tried_[rank]);
     }
     await_answers();
+    try_other_networks();
     if (rosters_asked_ == 0) look_for_displaced_ranks();
     if (may_be_job_of_one_ && is_rank_0_foreign_) ask_as_job_of_one();
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
@@ -76,16 +78,24 @@ class StatusQuery {
     rpc_.abandon_calls();
   }
 
+  /// A rank whose first network has failed goes on over another. This follows the first calls,
+  /// since a rank that is asked twice gives its trace only once.
+  void try_other_networks() {
+    for (const auto& [rank, member] : roster_) {
+      if (ranks_[rank].state != RankStatus::State::silent || is_host_up_[rank] || is_retired(rank))
+        continue;
+      const Endpoints others = wire::other_endpoints(member, std::nullopt);
+      if (!others.empty()) ask_again(rank, others, timeout_ / 2);
+    }
+    rpc_.finish_calls();
+  }
+
   /// No running rank is at its listed port to say where the others are.
   void look_for_displaced_ranks() {
     for (Rank rank = 0; rank < ranks_.size(); ++rank) {
       if (!is_host_up_[rank]) continue;
       const Endpoints spare = interfaces_.foreign_first(directory_->look_up(rank).if_displaced);
-      if (spare.empty()) continue;
-      rpc_.call(spare, make_message(Purpose::status, rank), timeout_,
-                [this, rank](Outcome& outcome) {
-                  if (outcome.is(Verdict::accepted)) take(rank, outcome);
-                });
+      if (!spare.empty()) ask_again(rank, spare, timeout_);
     }
     rpc_.finish_calls();
   }
@@ -108,6 +118,14 @@ class StatusQuery {
   void ask(Rank rank, const Endpoints& endpoints) {
     rpc_.call(endpoints, make_message(Purpose::status, rank), timeout_,
               [this, rank](Outcome& outcome) { take(rank, outcome); });
+  }
+
+  /// If this fails too, the first call's problem is the one to report.
+  void ask_again(Rank rank, const Endpoints& endpoints, std::chrono::milliseconds timeout) {
+    rpc_.call(endpoints, make_message(Purpose::status, rank), timeout,
+              [this, rank](Outcome& outcome) {
+                if (outcome.is(Verdict::accepted)) take(rank, outcome);
+              });
   }
 
   void take(Rank rank, Outcome& outcome) {
@@ -156,6 +174,7 @@ class StatusQuery {
         if (member.rank >= ranks_.size()) continue;
         if (member.generation < generations_[member.rank]) continue;
         note_generation(member.rank, member.generation);
+        roster_[member.rank] = member;
         if (member.is_vacancy()) vacancies_[member.rank] = member.generation;
         if (ranks_[member.rank].state == RankStatus::State::silent &&
             std::ranges::count(tried_[member.rank], member.endpoint) == 0) {
@@ -178,6 +197,7 @@ class StatusQuery {
   std::vector<bool> is_host_up_;
   std::vector<std::uint32_t> generations_;               ///< The newest that is known of each rank.
   std::vector<std::optional<std::uint32_t>> vacancies_;  ///< The generation that was retired.
+  std::map<Rank, wire::Member> roster_;
   unsigned rosters_asked_ = 0;
   unsigned rosters_pending_ = 0;
 };

@@ -32,7 +32,7 @@ bool Card::is_in_subnet_of(const Card& other) const {
   return std::countl_zero(difference) >= other.prefix_bits;
 }
 
-std::vector<Endpoint> other_endpoints(const Member& member, const Member& caller) {
+std::vector<Endpoint> other_endpoints(const Member& member, const std::optional<Member>& caller) {
   std::vector<Endpoint> endpoints;
   bool has_advertised_a_card = false;
   for (const Card& card : member.cards) {
@@ -40,7 +40,7 @@ std::vector<Endpoint> other_endpoints(const Member& member, const Member& caller
     std::ranges::copy(card.address, std::ranges::copy(ipv4_prefix, endpoint.address.begin()).out);
     if (endpoint == member.endpoint) {
       has_advertised_a_card = true;
-    } else if (std::ranges::any_of(caller.cards, [&](const Card& own) {
+    } else if (!caller || std::ranges::any_of(caller->cards, [&](const Card& own) {
                  return card.is_in_subnet_of(own) && card.address != own.address;
                })) {
       endpoints.push_back(endpoint);

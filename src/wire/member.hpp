@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -61,7 +62,8 @@ struct Member {
 };
 
 /// Where `caller` can dial `member` besides its endpoint: in the other subnets that they share.
-std::vector<Endpoint> other_endpoints(const Member& member, const Member& caller);
+/// With no caller, in all of its subnets.
+std::vector<Endpoint> other_endpoints(const Member& member, const std::optional<Member>& caller);
 
 /// What is left when this process is retired.
 inline Member vacancy_after(Member member) {

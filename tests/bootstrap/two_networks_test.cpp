@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "bootstrap/address.hpp"
+#include "landfall/status.hpp"
 #include "tests/bootstrap/two_hosts.hpp"
 #include "tests/support/transfer.hpp"
 
@@ -66,6 +67,25 @@ TEST(SecondNetwork, CarriesTheTrafficWhenEitherFails) {
     hosts.trade();
     hosts.trade();
   }
+}
+
+TEST(SecondNetwork, IsTriedByStatusIfAHostsNameLeadsToTheFailedOne) {
+  if (!isolate()) return;
+  TwoNetworks hosts;
+  const std::string names = hosts.files.write("names", "10.9.0.1 anna\n10.9.0.2 boris\n");
+  hosts.a.set_names("anna", names);
+  hosts.b.set_names("boris", names);
+  hosts.files.write_hosts("anna\nboris\n");
+  const Options first = hosts.files.by_hosts(0, 2);
+  const Options second = hosts.files.by_hosts(1, 2);
+  auto joining = hosts.a.start([&] { return Node::join(first, hosts.pool); });
+  hosts.nodes.push_back(hosts.b.start([&] { return Node::join(second, hosts.pool); }).get());
+  hosts.nodes.push_back(joining.get());
+  hosts.b.ip("link set cable down");
+  hosts.trade();
+  for (const RankStatus& rank :
+       hosts.a.start([&] { return ask_status(first, std::chrono::seconds(5)); }).get())
+    EXPECT_EQ(rank.state, RankStatus::State::running) << rank.problem;
 }
 
 TEST(SecondNetwork, IsLeftAloneIfTheUserNamesOne) {
