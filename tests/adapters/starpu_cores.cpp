@@ -1,8 +1,21 @@
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <atomic>
+#include <thread>
 #include <vector>
 
 #include "landfall/adapters/starpu.hpp"
+
+namespace {
+std::atomic<int> yields{0};
+}
+
+extern "C" int sched_yield() noexcept {
+  ++yields;
+  return static_cast<int>(syscall(SYS_sched_yield));
+}
 
 namespace landfall {
 namespace {
@@ -26,6 +39,22 @@ TEST(StarPu, StartsNoWorkerOnAReservedCore) {
       },
       &all.back(), STARPU_CPU);
   starpu_shutdown();
+}
+
+TEST(StarPu, IdleWorkersYieldTheirCoresFromEachStartOn) {
+  const starpu::Queue queue;
+  for (int start = 0; start < 2; ++start) {
+    starpu_conf configuration;
+    starpu_conf_init(&configuration);
+    configuration.ncpus = 1;
+    ASSERT_EQ(starpu_init(&configuration), 0);
+    yields = 0;
+    for (const auto end = Clock::now() + std::chrono::seconds(30);
+         yields < 100 && Clock::now() < end;)
+      std::this_thread::sleep_for(std::chrono::milliseconds(1));
+    EXPECT_GE(yields, 100);
+    starpu_shutdown();
+  }
 }
 
 }  // namespace

@@ -111,9 +111,11 @@ class Transfer final : Job {
 }  // namespace detail
 
 /// Runs callbacks in order on a thread of its own, since releasing a handle takes the scheduler's
-/// locks. Its backlog is that of StarPU's workers.
+/// locks. Its backlog is that of StarPU's workers, which from now on yield their cores when idle.
 class Queue final : public ReadyQueue {
  public:
+  Queue() { detail::have_idle_workers_yield(); }
+
   void push(Batch batch) noexcept override {
     shared_state()->push(std::move(batch));  // A job may destroy this queue before the push ends.
   }
