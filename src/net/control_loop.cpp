@@ -310,6 +310,8 @@ void ControlLoop::gather(protocol::Duration last_sleep, std::size_t sockets) {
   const protocol::Duration pause = moderator_.pause(sockets, queue_.worker_count());
   const bool is_grouping = last_sleep <= 200us && pause != protocol::Duration::zero();
   if (is_grouping != is_grouping_) is_grouping_ = is_grouping;
+  crowding_.note_pause(pause, is_grouping,
+                       is_grouping ? os::ElapsedClock::now() : engine_.wall_time());
   if (!is_grouping) return;
   const auto sleep = [this, pause] { mailbox_.pause(pause); };
   shared_turns_ != nullptr ? shared_turns_->while_pausing(sleep) : sleep();

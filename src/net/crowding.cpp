@@ -29,9 +29,17 @@ void Crowding::note_movers(os::ThreadTimes times, Time now) {
 
 void Crowding::enrol_control_thread() { control_thread_ = gettid(); }
 
+void Crowding::note_pause(Duration pause, bool is_taken, Time now) {
+  constexpr Duration shortest_of_a_backlog = 400us;
+  constexpr Duration memory = 20ms;
+  if (pause >= shortest_of_a_backlog) backlog_until_.store(now + memory, std::memory_order_relaxed);
+  pauses_until_.store(is_taken ? now + pause : Time{}, std::memory_order_relaxed);
+}
+
 void Crowding::help_control_thread(Time now) {
   constexpr Duration usual_turn = 100us;
   if (!is_crowded(now) || now - looked_at_.load(std::memory_order_relaxed) < usual_turn) return;
+  if (now < pauses_until_.load(std::memory_order_relaxed)) return;
   looked_at_.store(now, std::memory_order_relaxed);
   const std::uint64_t steps = steps_.load(std::memory_order_relaxed);
   const bool is_same = steps_seen_.exchange(steps, std::memory_order_relaxed) == steps;

@@ -26,6 +26,9 @@ class Crowding {
   [[nodiscard]] bool is_crowded(protocol::Time now) const {
     return now < crowded_until_.load(std::memory_order_relaxed);
   }
+  [[nodiscard]] bool has_backlog(protocol::Time now) const {
+    return now < backlog_until_.load(std::memory_order_relaxed);
+  }
   /// The movers' times since the last call, in all. Only one thread at a time may call it.
   void note_movers(os::ThreadTimes times, protocol::Time now);
 
@@ -36,6 +39,8 @@ class Crowding {
     control_core_.store(sched_getcpu(), std::memory_order_relaxed);
   }
   void end_turn() { note_step(false); }
+  /// The workers' backlog allows so long a pause between turns, and the thread may now take it.
+  void note_pause(protocol::Duration pause, bool is_taken, protocol::Time now);
 
   // For the movers.
   /// 0 until it has begun.
@@ -65,6 +70,8 @@ class Crowding {
 
   alignas(64) std::atomic<std::uint64_t> steps_{0};  ///< Odd during a turn.
   std::atomic<unsigned> control_core_{0};
+  std::atomic<protocol::Time> backlog_until_{};
+  std::atomic<protocol::Time> pauses_until_{};
   alignas(64) std::atomic<std::uint64_t> steps_seen_{0};
   std::atomic<protocol::Time> looked_at_{};
   std::atomic<unsigned> prompts_{0};

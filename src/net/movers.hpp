@@ -47,6 +47,7 @@ class Movers final : public protocol::BulkHost {
   void tell_engine(EngineNotice notice) override;
   protocol::Time clock() override { return os::ElapsedClock::now(); }
   bool is_crowded(protocol::Time now) override { return crowding_.is_crowded(now); }
+  bool has_backlog(protocol::Time now) override { return crowding_.has_backlog(now); }
 
  private:
   struct Mover {

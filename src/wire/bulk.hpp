@@ -4,6 +4,9 @@
 
 namespace landfall::wire {
 
+/// A receiver that is in no hurry may ask for chunks beyond `max_chunk_bytes`, up to this.
+inline constexpr std::uint64_t long_chunk_bytes = 2 << 20;
+
 /// What a grant's `patient` asks of the sender's socket.
 enum class Holding : std::uint16_t { shallow, deep, deep_and_paced };
 

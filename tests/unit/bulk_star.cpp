@@ -11,7 +11,6 @@ constexpr std::uint64_t most_packet_bytes = 3 * segment_bytes;  // As segmentati
 constexpr std::uint64_t least_window_bytes = 4 * segment_bytes;
 constexpr std::uint64_t bare_packet_bytes = 64;
 constexpr std::uint64_t link_burst_bytes = 128 << 10;
-constexpr Duration wake_up_time = 20us;
 constexpr unsigned movers = 3;
 
 /// Every message is made of this, over and over, so that the sockets need carry only headers.
@@ -63,13 +62,14 @@ class BulkStar::Host final : public BulkHost, public BulkClient {
   void unlocked(absl::FunctionRef<void()> work) override { work(); }
   bool touch_pages(std::span<const iovec> /*memory*/, Access /*access*/) override { return true; }
   bool replace_mover(LoopIndex /*loop*/) override { return true; }
-  void wake(LoopIndex /*loop*/) override { wake_by(star_.now_ + wake_up_time); }
+  void wake(LoopIndex /*loop*/) override { wake_by(star_.now_ + star_.physics.wake_up_time); }
   void tell_engine(Function<void(BulkClient&)> notice) override {
     notices_.push_back(std::move(notice));
     wake(control_loop);
   }
   Time clock() override { return star_.now_; }
   bool is_crowded(Time /*now*/) override { return star_.physics.without_a_core > Duration::zero(); }
+  bool has_backlog(Time /*now*/) override { return star_.physics.has_backlog; }
 
   void handle_released(Operation& operation) override {
     Message& message = star_.messages_[operation.id];
@@ -126,6 +126,7 @@ class BulkStar::Host final : public BulkHost, public BulkClient {
   Shaper out;
   Shaper in;
   std::uint64_t bytes_moved = 0;
+  std::uint64_t writes = 0;
   Bulk bulk;
 };
 
@@ -154,6 +155,7 @@ class BulkStar::End final : public Socket {
   }
 
   Moved write(std::span<const iovec> from) override {
+    ++host_.writes;
     const std::uint64_t start = out_.written;
     for (const iovec& part : from) {
       const std::uint64_t bytes = std::min<std::uint64_t>(part.iov_len, room());
@@ -223,7 +225,7 @@ void BulkStar::Host::take_turn() {
     next = sockets.upper_bound(token);
   }
   for (LoopIndex loop = 1; loop <= movers; ++loop) {
-    wake_by(std::max(bulk.handle_turn(loop), star_.now_ + wake_up_time));
+    wake_by(std::max(bulk.handle_turn(loop), star_.now_ + star_.physics.wake_up_time));
   }
 }
 
@@ -390,13 +392,15 @@ void BulkStar::transmit(Pipe& pipe) {
 void BulkStar::reset_figures() {
   figures_since_ = now_;
   queue_delays_.clear();
-  for (const auto& host : hosts_) host->bytes_moved = 0;
+  for (const auto& host : hosts_) host->bytes_moved = host->writes = 0;
 }
 
 double BulkStar::use_by(Rank rank) const {
   return std::chrono::duration<double>(time_for(hosts_[rank]->bytes_moved, physics.link_rate)) /
          (now_ - figures_since_);
 }
+
+std::uint64_t BulkStar::writes_by(Rank rank) const { return hosts_[rank]->writes; }
 
 Duration BulkStar::queue_delay(double part) const {
   std::vector<Duration> delays = queue_delays_;

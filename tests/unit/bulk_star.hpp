@@ -22,6 +22,8 @@ struct StarPhysics {
   Duration foreign_queue{};
   /// Each rank's threads get no core for so long, once in 20 ms.
   Duration without_a_core{};
+  Duration wake_up_time = 20us;
+  bool has_backlog = false;  ///< Of tasks, on every rank.
 };
 
 /// Several ranks' Bulks on one switch, in virtual time, to measure rate and queueing. Packets and
@@ -51,6 +53,8 @@ class BulkStar {
   void reset_figures();
   /// The part of one link's rate that has come from or to this rank.
   [[nodiscard]] double use_by(Rank rank) const;
+  /// The writes of chunks and grants that this rank has made.
+  [[nodiscard]] std::uint64_t writes_by(Rank rank) const;
   /// What this part of all packets waited at most in the links' queues, as a record would have.
   [[nodiscard]] Duration queue_delay(double part) const;
 

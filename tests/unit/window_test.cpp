@@ -53,8 +53,9 @@ TEST_P(EitherWay, FillsAShortLinkWithAShortQueueAndTheUrgentTile) {
   for (const double rate : {10e9, 25e9}) {
     Hub hub(GetParam(), 8, {.link_rate = rate}, 100ms);
     EXPECT_GT(hub.measure(200ms), 0.95);
-    EXPECT_LT(hub.queue_delay(0.5), 120us);
-    EXPECT_LT(hub.queue_delay(0.99), 250us);
+    // A sender whose receivers queue keeps the whole wire limit in flight.
+    EXPECT_LT(hub.queue_delay(0.5), GetParam() == Way::in ? 120us : 170us);
+    EXPECT_LT(hub.queue_delay(0.99), GetParam() == Way::in ? 250us : 270us);
     EXPECT_GT(hub.urgent_part(), 0.9);
   }
 }
@@ -149,6 +150,31 @@ TEST(Window, FillsALinkWithAShortQueueWhileThreadsWaitForCores) {
   Hub hub(Way::in, 1, {.without_a_core = 3ms});
   EXPECT_GT(hub.measure(2s), 0.95);
   EXPECT_LT(hub.queue_delay(0.99), 300us);
+}
+
+TEST(Window, FillsTheLinkOfASenderWhoseReceiversQueueThoughItWakesSlowly) {
+  Hub hub(Way::out, 7, {.wake_up_time = 250us});
+  EXPECT_GT(hub.measure(), 0.95);
+  EXPECT_LT(hub.queue_delay(0.99), 300us);
+  EXPECT_GT(hub.urgent_part(), 0.9);
+}
+
+TEST(Window, ReadsLongChunksWithAShortQueueWhileTasksWait) {
+  Hub hub(Way::in, 7, {.has_backlog = true});
+  EXPECT_GT(hub.measure(400ms), 0.95);
+  EXPECT_LT(hub.writes_by(0), 400);
+  EXPECT_LT(hub.queue_delay(0.99), 300us);
+  EXPECT_GT(hub.urgent_part(), 0.8);
+}
+
+TEST(Window, LetsAnUrgentTilePassLongChunks) {
+  for (const Rank sender : {1, 2}) {
+    Hub hub(Way::in, 2, {.has_backlog = true});
+    const Time began = hub.now();
+    const auto& tile = hub.start(sender, 0, mib, 1);
+    hub.run_for(10ms);
+    EXPECT_LT(seconds(tile.arrived_at - began), 4 * seconds_on_link(hub, mib));
+  }
 }
 
 TEST(Window, KeepsPrioritiesOnASlowLinkThatStartsWithABurst) {

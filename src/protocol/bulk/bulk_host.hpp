@@ -28,6 +28,8 @@ class BulkHost {
   virtual Time clock() = 0;
   /// Whether the movers have lately spent much of their time waiting for cores.
   virtual bool is_crowded(Time /*now*/) { return false; }
+  /// Whether the workers have so many tasks waiting that a tile may as well come a little later.
+  virtual bool has_backlog(Time /*now*/) { return false; }
 
  protected:
   ~BulkHost() = default;

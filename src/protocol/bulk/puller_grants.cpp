@@ -11,6 +11,7 @@ Time Puller::grant() {
   const Time now = host_.clock();
   Time deadline = never;
   window_.expire(now);
+  window_.note_backlog(host_.has_backlog(now));
   window_.note_waiting(wanting_sources_);
   for (;;) {
     // Senders take fair turns, and so do the messages of one that is busy with urgent ones.
@@ -132,7 +133,7 @@ void Puller::grant_chunk(Source& source, Pull& pull, std::uint64_t usual_bytes, 
   const std::uint64_t usual = std::min(
       usual_bytes, pull.is_postponed ? RepairLimit::least_bytes : source.repair.chunk_bytes());
   // A short last chunk would cost a round of its own.
-  const bool last = range.size <= std::min(usual + usual / 2, wire::max_chunk_bytes);
+  const bool last = range.size <= std::min(usual + usual / 2, window_.longest_chunk_bytes());
   const std::uint64_t size = last ? range.size : usual;
 
   PullStream& stream = choose_stream(source, pull.urgency);

@@ -162,7 +162,7 @@ void Puller::add_stream(Rank peer, std::unique_ptr<Connection> connection) {
   if (peer != config_.rank && source.streams.empty())
     window_.note_round_trip(source.share, connection->socket().round_trip());
   // Asking to be woken late is the one way to a large buffer that needs no privilege.
-  connection->socket().wake_at(4 * wire::max_chunk_bytes);
+  connection->socket().wake_at(2 * wire::long_chunk_bytes);
   connection->socket().wake_at(1);
   connection->move_to(least_used_loop(source.streams, config_.movers, peer));
   PullStream& stream = streams_[connection->token()];
@@ -233,7 +233,8 @@ std::uint64_t Puller::bytes_worth_waking_for(const PullStream& stream) const {
   std::uint64_t bytes = stream.chunks.front().bytes_to_move();
   // Most of a last chunk is copied while its end is still on the wire.
   constexpr std::uint64_t end_bytes = 96 << 10;
-  if (source.by_age.empty() && stream.chunks.size() == 1 && bytes > 2 * end_bytes)
+  if (source.by_age.empty() && stream.chunks.size() == 1 && bytes > 2 * end_bytes &&
+      !window_.is_relaxed())
     return bytes - end_bytes;
   if (source.by_age.empty() || source.share.rivals > 0) return bytes;
   const std::uint64_t most = window_.chunk_bytes(source.share);
@@ -247,16 +248,19 @@ std::uint64_t Puller::bytes_worth_waking_for(const PullStream& stream) const {
 /// The stream's part of the wire limit.
 std::uint64_t Puller::wire_bytes_for(const PullStream& stream) const {
   std::uint64_t all_bytes = stream.outstanding_bytes;
+  std::uint64_t streams = 1;
   for (const PullStream& other : active_) {
-    if (&other != &stream && other.source->share.counted_flights > 0)
-      all_bytes += other.outstanding_bytes;
+    if (&other == &stream || other.source->share.counted_flights == 0) continue;
+    all_bytes += other.outstanding_bytes;
+    ++streams;
   }
-  const std::uint64_t part =
-      window_.wire_limit_bytes(stream.source->share) * stream.outstanding_bytes / all_bytes;
-  // Linux wakes a reader for any packet that fills its window. Pacing then keeps the queue short.
+  const std::uint64_t limit = window_.wire_limit_bytes(stream.source->share);
+  // Linux wakes a reader, for nothing, with any packet that fills its window. So a part is over the
+  // 64 KiB of a packet, while that no more than doubles the limit or pacing keeps the queue short.
+  const std::uint64_t least = config_.min_window_bytes;
   const bool is_paced = window_.holding(stream.source->share) == wire::Holding::deep_and_paced;
-  return std::max<std::uint64_t>(
-      part, is_paced ? config_.min_window_bytes : config_.min_window_bytes / 4);
+  return std::max(limit * stream.outstanding_bytes / all_bytes,
+                  is_paced ? least : std::clamp(2 * limit / streams, least / 4, least * 5 / 8));
 }
 
 bool Puller::flush_streams(LoopIndex loop) {

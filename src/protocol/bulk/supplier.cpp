@@ -59,6 +59,10 @@ bool Supplier::SupplyStream::must_close() {
          (std::exchange(lost_a_message, false) && std::ranges::any_of(chunks, is_withdrawn));
 }
 
+bool Supplier::SupplyStream::goes_before(const SupplyStream& other) const {
+  return urgency.outranks(other.urgency) && receiver->share.counted_flights > 0;
+}
+
 Duration Supplier::SupplyStream::least_round_trip_nearby() const {
   Duration least = round_trip;
   for (const SupplyStream* other : receiver->streams) {
@@ -190,7 +194,7 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
   stream.admitted -= arrived;
   if (frame.type == wire::FrameType::receipt) return true;
 
-  if (frame.type != wire::FrameType::grant || frame.size > wire::max_chunk_bytes ||
+  if (frame.type != wire::FrameType::grant || frame.size > wire::long_chunk_bytes ||
       stream.chunks.size() >= max_chunks_per_stream) {
     return false;
   }
@@ -225,7 +229,9 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
 }
 
 void Supplier::requeue(SupplyStream& stream) {
-  if (stream.written == stream.admitted) {
+  // A socket that holds whole chunks goes on using the link after the write.
+  const bool is_deep = stream.is_on_short_path() && stream.held_limit_bytes == 0;
+  if (stream.admitted == (is_deep ? 0 : stream.written)) {
     stream.active.unlink();
   } else if (!stream.active.is_linked()) {
     active_.push_back(stream);

@@ -71,6 +71,8 @@ class Supplier {
 
     bool operator<(const SupplyStream& other) const { return urgency < other.urgency; }
     [[nodiscard]] bool must_close();
+    /// Whether it is more urgent, and its receiver has not stopped.
+    [[nodiscard]] bool goes_before(const SupplyStream& other) const;
     /// Of all streams to its receiver. One that opened behind a queue never saw the path empty.
     [[nodiscard]] Duration least_round_trip_nearby() const;
     [[nodiscard]] bool is_on_short_path() const {
@@ -119,11 +121,12 @@ class Supplier {
   std::map<Token, SupplyStream> streams_;
   List<SupplyStream, &SupplyStream::waiting> waiting_;  ///< Longest wait first.
   SortedSet<SupplyStream, &SupplyStream::waiting_by_urgency> waiting_by_urgency_;
-  List<SupplyStream, &SupplyStream::active> active_;    ///< With admitted chunks to write.
-  List<SupplyStream, &SupplyStream::writing> writing_;  ///< Those of them that may do so now.
+  List<SupplyStream, &SupplyStream::active> active_;    ///< With admitted chunks to send.
+  List<SupplyStream, &SupplyStream::writing> writing_;  ///< Those of them that may write now.
   std::uint16_t recent_flows_ = 0;  ///< The most that one receiver has used since the last tick.
   std::uint16_t most_flows_ = 0;    ///< Since the tick before that.
   Time link_busy_until_{};
+  Time queued_since_ = never;  ///< Grants have waited for the window ever since.
   std::uint64_t admissions_ = 0;
 };
 

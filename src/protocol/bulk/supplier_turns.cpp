@@ -14,13 +14,17 @@ constexpr double busy_part = 0.7;
 constexpr Duration longest_pause = 300us;
 /// However busy the link, a stream yields for no longer than this many windows at a time.
 constexpr int most_windows_yielded = 8;
+/// In a shorter burst, the most urgent receiver may not have asked yet.
+constexpr int windows_in_a_long_queue = 8;
 
 }  // namespace
 
 Time Supplier::admit(LoopIndex caller) {
+  if (waiting_.empty()) queued_since_ = never;
   if (waiting_.empty() && active_.empty()) return never;
   const Time now = host_.clock();
   const Time deadline = admit_waiting(now, caller);
+  queued_since_ = waiting_.empty() ? never : std::min(queued_since_, now);
   return std::min(deadline, resume_yielders(now, caller));
 }
 
@@ -125,7 +129,7 @@ Time Supplier::yields_until(const SupplyStream& stream) const {
   if (!stream.is_on_short_path()) return {};
   double link_filled = 0;
   for (const SupplyStream& other : active_) {
-    if (other.urgency.outranks(stream.urgency)) {
+    if (other.goes_before(stream)) {
       const auto flows =
           std::ranges::count_if(other.receiver->streams,
                                 [](const SupplyStream* each) { return each->active.is_linked(); });
@@ -174,7 +178,11 @@ void Supplier::tune(SupplyStream& stream, Time now) {
     pace(stream, now);
   }
   if (!stream.is_on_short_path()) return;
-  if (stream.holding != wire::Holding::shallow) {
+  const bool is_first = std::ranges::none_of(
+      active_, [&](const SupplyStream& other) { return other.goes_before(stream); });
+  // A shallow socket runs dry whenever its mover is late, and all who queue for the link pay.
+  const bool is_queue_long = queued_since_ <= now - windows_in_a_long_queue * window_.window_time();
+  if (stream.holding != wire::Holding::shallow || (is_first && is_queue_long)) {
     if (std::exchange(stream.held_limit_bytes, 0) != 0) socket.lift_held_limit();
     return;
   }
@@ -182,8 +190,8 @@ void Supplier::tune(SupplyStream& stream, Time now) {
   const auto writers = 1 + std::ranges::count_if(active_, [&](const SupplyStream& other) {
                          return other.peer != stream.peer && !other.yielding;
                        });
-  const std::uint64_t part = std::max<std::uint64_t>(window_.wire_limit_bytes(share) / writers,
-                                                     config_.min_window_bytes / 4);
+  const std::uint64_t part = std::max<std::uint64_t>(
+      is_queue_long ? 0 : window_.wire_limit_bytes(share) / writers, config_.min_window_bytes / 4);
   if (std::exchange(stream.held_limit_bytes, part) != part) socket.limit_held_bytes(part);
 }
 

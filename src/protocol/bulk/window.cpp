@@ -13,7 +13,9 @@ namespace {
 constexpr Duration wire_slack = 80us;
 /// What the socket buffers hold while threads sleep.
 constexpr Duration window_slack = 1000us;
-/// The same while they wait for a tick of the kernel's.
+/// A chunk's wake-up and grant cost as much as copying 400 KB, so this nearly halves a tile's cost.
+constexpr Duration relaxed_window_slack = 4ms;
+/// What they hold while threads wait for a tick of the kernel's.
 constexpr Duration late_window_slack = 8ms;
 /// The most that is allowed for jitter, and so the most delay that it can add.
 constexpr Duration max_headroom = 4ms;
@@ -54,7 +56,7 @@ bool Window::is_late(const Share& share) const {
 
 wire::Holding Window::holding(const Share& share) const {
   if (foreign_delay(share) > Duration::zero()) return wire::Holding::deep;
-  if (!is_late(share)) return wire::Holding::shallow;
+  if (!is_late(share)) return is_relaxed() ? wire::Holding::deep : wire::Holding::shallow;
   return share.round_trip <= longest_short_round_trip ? wire::Holding::deep_and_paced
                                                       : wire::Holding::deep;
 }
@@ -80,7 +82,8 @@ Duration Window::wire_time(const Share& share) const {
 
 Duration Window::window_time() const {
   const bool is_late = is_crowded_ && std::max(waiting_peers_, counted_shares_) <= 1;
-  return 3 * usual_wire_time_ / 2 + (is_late ? late_window_slack : window_slack);
+  const Duration slack = is_relaxed() ? relaxed_window_slack : window_slack;
+  return 3 * usual_wire_time_ / 2 + (is_late ? late_window_slack : slack);
 }
 
 std::uint64_t Window::wire_limit_bytes(const Share& share) const {
@@ -149,7 +152,11 @@ std::uint64_t Window::chunk_bytes(const Share& share) const {
   if (foreign_.is_probing()) return ForeignQueue::probe_bytes;
   return std::clamp<std::uint64_t>(
       scaled(window_bytes(share), share) / (2 * share.flows + 1) / (is_contested(share) ? 2 : 1), 1,
-      wire::max_chunk_bytes);
+      longest_chunk_bytes());
+}
+
+std::uint64_t Window::longest_chunk_bytes() const {
+  return is_relaxed() ? wire::long_chunk_bytes : wire::max_chunk_bytes;
 }
 
 void Window::note_round_trip(Share& share, Duration round_trip) {

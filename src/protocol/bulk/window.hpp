@@ -59,6 +59,7 @@ class Window {
       : min_bytes_(min_bytes), flows_in_a_set_(std::clamp(movers, 2U, 4U)) {}
 
   [[nodiscard]] std::uint64_t chunk_bytes(const Share& share) const;
+  [[nodiscard]] std::uint64_t longest_chunk_bytes() const;
   [[nodiscard]] std::uint64_t wire_limit_bytes(const Share& share) const;
   [[nodiscard]] Duration time_for(std::uint64_t bytes) const;
   /// How long a full window takes to arrive.
@@ -68,6 +69,8 @@ class Window {
   /// How many flows it takes to fill a path.
   [[nodiscard]] std::uint64_t flows(const Share& share) const;
 
+  /// Whether CPU matters more than order, so that the window and its chunks are longer.
+  [[nodiscard]] bool is_relaxed() const { return has_backlog_; }
   /// What the peer's sockets must hold.
   [[nodiscard]] wire::Holding holding(const Share& share) const;
 
@@ -88,6 +91,8 @@ class Window {
   void note_rivals(Share& share, std::uint32_t rivals, std::uint64_t flows_to_others);
   /// Whether the movers at either end of the last chunk have been waiting for cores.
   void note_crowding(const Share& share, bool is_crowded, Time now);
+  /// Whether this node's workers have tasks waiting.
+  void note_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
   /// How many peers want more of the window now.
   void note_waiting(std::uint64_t peers) { waiting_peers_ = peers; }
   void issue(Flight& flight, Share& share, std::uint64_t bytes, Time now);
@@ -124,6 +129,7 @@ class Window {
   Trials flows_{4};
   ForeignQueue foreign_;
   bool is_crowded_ = false;
+  bool has_backlog_ = false;
   const Share* last_share_ = nullptr;  ///< Only to compare.
   Time alone_since_{};
   Duration least_round_trip_ = Duration::max();
