@@ -40,6 +40,25 @@ bootstrap::Address choose_address(Joiner& joiner, const Job& job) {
   return joiner.self.endpoint.address;
 }
 
+/// A card of this host may be down just now, and the job have found a way round that.
+bool inherit_cards(Joiner& joiner, const Job& job) {
+  const wire::Member& old = job.roster()[joiner.self.rank];
+  // Some sites give a card the same address on every host.
+  const auto shows_same_host = [&](const wire::Card& card) {
+    const auto has_it_elsewhere = [&](const wire::Member& other) {
+      return other.endpoint.address != old.endpoint.address &&
+             std::ranges::count(other.cards, card) > 0;
+    };
+    bootstrap::Address address = bootstrap::loopback_address;
+    std::ranges::copy(card.address, address.begin() + wire::ipv4_offset);
+    return joiner.interfaces.owns(address) && std::ranges::none_of(job.roster(), has_it_elsewhere);
+  };
+  if (std::ranges::none_of(old.cards, shows_same_host)) return false;
+  joiner.self.cards = old.cards;
+  joiner.self.endpoint.address = old.endpoint.address;
+  return true;
+}
+
 /// From this entry on, the rank's earlier processes are no longer part of the job.
 void enter(Joiner& joiner, Log& log, const Job& job) {
   wire::Member& self = joiner.self;
@@ -193,7 +212,8 @@ void insist(Joiner& joiner, const std::function<void()>& step) {
 
 Roster replace(Joiner& joiner, Log& log, const Job& job) {
   take_detours(joiner, job.roster());
-  if (!joiner.is_verified) joiner.self.endpoint.address = choose_address(joiner, job);
+  if (!joiner.is_verified && !inherit_cards(joiner, job))
+    joiner.self.endpoint.address = choose_address(joiner, job);
   enter(joiner, log, job);
   Takeover(joiner, log, job).run();
   return job.roster();
