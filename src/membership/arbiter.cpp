@@ -228,8 +228,7 @@ std::optional<Entry> Arbiter::retire_for_breaks(Clock::time_point now) {
       if (still_means(reporters_[from].report, to)) breaks.push_back({from, to});
     }
   }
-  Entry entry{Entry::Kind::retire,
-              suspicion_.judge(job_, std::move(breaks), now, peer_timeout_ms * 500us)};
+  Entry entry{Entry::Kind::retire, suspicion_.judge(job_, breaks, now, peer_timeout_ms * 500us)};
   return entry.members.empty() ? std::nullopt : std::optional(entry);
 }
 

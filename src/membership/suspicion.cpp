@@ -10,41 +10,58 @@ constexpr unsigned incidents_to_convict = 3;
 
 }  // namespace
 
-void Suspicion::count(const Job& job, std::span<const Break> breaks, Clock::time_point now,
-                      Clock::duration apart) {
-  if (job.checkpoint() && job.checkpoint()->view > counted_view_) records_.clear();
+void Suspicion::count(const Job& job, std::span<const Break> breaks, Clock::time_point now) {
+  if (job.checkpoint() && job.checkpoint()->view > counted_view_) *this = {};
   counted_view_ = job.view().number;
+  const auto blame = [&](const wire::Member& one, const wire::Member& other) {
+    blames_[one.life].push_back({other.life, now});
+    partner_hosts_[one.endpoint.address].insert(other.endpoint.address);
+  };
   for (const Break& each : breaks) {
-    for (const Rank rank : {each.from, each.to}) {
-      Record& record = records_[job.roster()[rank].life];
-      ++record.breaks;
-      if (record.incidents > 0 && now - record.last_incident <= apart) continue;
-      ++record.incidents;
-      record.last_incident = now;
-    }
+    blame(job.roster()[each.from], job.roster()[each.to]);
+    blame(job.roster()[each.to], job.roster()[each.from]);
   }
 }
 
-/// Of a pair that has failed only with each other, the wrong one may go. The other keeps its
-/// record, so it goes at its next break, and costs the job no second partner.
-std::vector<wire::Member> Suspicion::judge(const Job& job, std::vector<Break> breaks,
-                                           Clock::time_point now, Clock::duration apart) {
-  if (counted_view_ < job.view().number) count(job, breaks, now, apart);
-  std::vector<wire::Member> convicts;
-  for (;;) {
-    std::tuple<unsigned, unsigned, Rank> worst{};
-    for (const Break& each : breaks) {
-      for (const Rank rank : {each.from, each.to}) {
-        const Record& record = records_[job.roster()[rank].life];
-        worst = std::max(worst, {record.incidents, record.breaks, rank});
-      }
-    }
-    if (std::get<0>(worst) < incidents_to_convict) return convicts;
-    const Rank rank = std::get<2>(worst);
-    convicts.push_back(job.roster()[rank]);
-    std::erase_if(breaks,
-                  [rank](const Break& each) { return each.from == rank || each.to == rank; });
+Suspicion::Case Suspicion::case_against(const wire::Member& process, Clock::duration apart) {
+  std::set<std::uint64_t> partners;
+  unsigned incidents = 0;
+  Clock::time_point last_incident{};
+  for (const Blame& blame : blames_[process.life]) {
+    partners.insert(blame.partner);
+    if (incidents > 0 && blame.at - last_incident <= apart) continue;
+    ++incidents;
+    last_incident = blame.at;
   }
+  return {partner_hosts_[process.endpoint.address].size(), partners.size(), incidents,
+          process.rank};
+}
+
+std::vector<wire::Member> Suspicion::judge(const Job& job, const std::vector<Break>& breaks,
+                                           Clock::time_point now, Clock::duration apart) {
+  if (counted_view_ < job.view().number) count(job, breaks, now);
+  std::map<Rank, Case> cases;
+  std::set<Rank> causes;
+  for (const Break& each : breaks) {
+    for (const Rank rank : {each.from, each.to}) {
+      if (!cases.contains(rank)) cases[rank] = case_against(job.roster()[rank], apart);
+    }
+    causes.insert(std::max(cases[each.from], cases[each.to]).rank);
+  }
+  std::vector<wire::Member> convicts;
+  std::set<std::uint64_t> surely_at_fault;
+  for (const Rank rank : causes) {
+    if (cases[rank].incidents < incidents_to_convict) continue;
+    convicts.push_back(job.roster()[rank]);
+    // Of a pair that has failed only with each other, the wrong one may go. The other keeps its
+    // record, so it goes at its next break, and costs the job no second partner.
+    if (cases[rank].partner_hosts > 1 || cases[rank].partners > 1)
+      surely_at_fault.insert(convicts.back().life);
+  }
+  for (auto& [life, blames] : blames_)
+    std::erase_if(blames,
+                  [&](const Blame& each) { return surely_at_fault.contains(each.partner); });
+  return convicts;
 }
 
 }  // namespace landfall::membership

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -23,21 +24,35 @@ class Suspicion {
   ///
   /// One fault may end several views, as each of its sessions times out. So breaks that are less
   /// than `apart` from a process's last incident belong to that.
-  std::vector<wire::Member> judge(const Job& job, std::vector<Break> breaks, Clock::time_point now,
-                                  Clock::duration apart);
+  std::vector<wire::Member> judge(const Job& job, const std::vector<Break>& breaks,
+                                  Clock::time_point now, Clock::duration apart);
 
  private:
-  struct Record {
+  using Host = decltype(wire::Endpoint::address);
+
+  /// Of the two ends of a break, the one with the greater case is taken for its cause.
+  struct Case {
+    std::size_t partner_hosts = 0;  ///< Of its host.
+    std::size_t partners = 0;
     unsigned incidents = 0;
-    unsigned breaks = 0;
-    Clock::time_point last_incident{};
+    Rank rank = 0;
+
+    auto operator<=>(const Case&) const = default;  // NOLINT(modernize-use-nullptr): a false alarm
   };
 
-  void count(const Job& job, std::span<const Break> breaks, Clock::time_point now,
-             Clock::duration apart);
+  /// One end's part in a break.
+  struct Blame {
+    std::uint64_t partner;  ///< Its life.
+    Clock::time_point at;
+  };
+
+  void count(const Job& job, std::span<const Break> breaks, Clock::time_point now);
+  Case case_against(const wire::Member& process, Clock::duration apart);
 
   std::uint64_t counted_view_ = 0;
-  std::map<std::uint64_t, Record> records_;  ///< By life.
+  // Since the last commit.
+  std::map<std::uint64_t, std::vector<Blame>> blames_;  ///< By life, oldest first.
+  std::map<Host, std::set<Host>> partner_hosts_;        ///< These outlast a restart.
 };
 
 }  // namespace landfall::membership

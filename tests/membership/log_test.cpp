@@ -32,10 +32,13 @@ class Suspicions : public testing::Test {
  protected:
   /// Of a new view, in which the two have lost each other so long after the last.
   std::vector<Rank> retired_after(Clock::duration time, Rank one, Rank other) {
+    return retired_after(time, {{one, other}, {other, one}});
+  }
+  std::vector<Rank> retired_after(Clock::duration time,
+                                  const std::vector<Suspicion::Break>& breaks) {
     job_.begin_view(job_.view().number + 1);
     std::vector<Rank> ranks;
-    for (const auto& member :
-         suspicion_.judge(job_, {{one, other}, {other, one}}, now_ += time, 3s))
+    for (const auto& member : suspicion_.judge(job_, breaks, now_ += time, 3s))
       ranks.push_back(member.rank);
     return ranks;
   }
@@ -49,6 +52,30 @@ TEST_F(Suspicions, CostABadHostOnePartnerAtMost) {
   for (int incident = 0; incident < 2; ++incident) EXPECT_THAT(retired_after(6s, 0, 1), IsEmpty());
   EXPECT_THAT(retired_after(6s, 0, 1), ElementsAre(1));
   EXPECT_THAT(retired_after(6s, 0, 2), ElementsAre(0));
+}
+
+TEST_F(Suspicions, SpareThePartnersOfABadHostWhoseRankIsRestarted) {
+  const std::vector<Suspicion::Break> with_all{{0, 1}, {2, 1}, {3, 1}};
+  for (std::uint32_t generation = 1; generation < 4; ++generation) {
+    for (int incident = 0; incident < 2; ++incident)
+      EXPECT_THAT(retired_after(6s, with_all), IsEmpty());
+    EXPECT_THAT(retired_after(6s, with_all), ElementsAre(1));
+    job_.apply(Kind::replace, process(1, generation));
+  }
+  EXPECT_THAT(retired_after(6s, 2, 3), IsEmpty());
+}
+
+TEST_F(Suspicions, SpareAHubThatTalksToEveryRankOfABadHost) {
+  Roster roster;
+  for (const std::uint8_t host : {1, 1, 1, 2, 3}) {
+    roster.push_back(process(roster.size()));
+    roster.back().endpoint.address.back() = host;
+  }
+  job_ = Job(roster);
+  const std::vector<Suspicion::Break> breaks{{4, 0}, {4, 1}, {4, 2}, {3, 0}};
+  for (int incident = 0; incident < 2; ++incident)
+    EXPECT_THAT(retired_after(6s, breaks), IsEmpty());
+  EXPECT_THAT(retired_after(6s, breaks), ElementsAre(0, 1, 2));
 }
 
 TEST_F(Suspicions, CountOneFaultOnceAndEndAtACommit) {
