@@ -41,7 +41,8 @@ void Follower::note_end(const wire::Greeting& notice) {
 
 Follower::Answer Follower::take(const wire::Letter& answer) {
   // That keeper may add to the log, unknown to this rank, so no later one can inherit it.
-  if (legacy_.length > 0 && legacy_.heir == 0) legacy_.heir = answer.greeting.sender.life;
+  if (legacy_.length > 0 && legacy_.heir == 0 && answer.greeting.sender.life != sure_keeper_)
+    legacy_.heir = answer.greeting.sender.life;
   sure_keeper_ = 0;
   if (std::exchange(keepers_length_, std::nullopt)) return Answer::behind;
   if (answer.greeting.verdict != wire::Verdict::accepted) {
