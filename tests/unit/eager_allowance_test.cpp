@@ -50,5 +50,15 @@ TEST(EagerAllowance, AStreamIsPulledUntilItHasDrained) {
   EXPECT_TRUE(allowance.allows(64 * kib));
 }
 
+TEST(EagerAllowance, SmallerMessagesPassThoseThatArePulled) {
+  EagerAllowance allowance = at_a_receiver_with(1);
+  allowance.count(200 * kib, false, +1);
+  EXPECT_TRUE(allowance.allows(100 * kib));
+  EXPECT_FALSE(allowance.allows(100 * kib + 1));
+  allowance.count(12 * kib, false, +1);
+  EXPECT_TRUE(allowance.allows(8 * kib));
+  EXPECT_FALSE(allowance.allows(12 * kib));
+}
+
 }  // namespace
 }  // namespace landfall::protocol

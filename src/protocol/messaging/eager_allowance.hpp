@@ -15,7 +15,8 @@ namespace landfall::protocol {
 /// each receiver shares a few megabytes among its connections, for messages that nobody granted,
 /// and `Invitations` gives more to a few. A sender that outruns its share has a stream, and
 /// announces until that has drained. So has one whose receiver keeps up, but which writes twice its
-/// share without ever catching up with its posts: one thread is then the limit.
+/// share without ever catching up with its posts: one thread is then the limit. Messages of under
+/// half the size are no part of that stream, and need not wait their turn among the tiles.
 class EagerAllowance {
  public:
   static constexpr std::uint32_t pool_bytes = 4 << 20;
@@ -53,9 +54,10 @@ class EagerAllowance {
     return announced_ == 0 && charged_bytes_ <= share_bytes_ / 2;
   }
   [[nodiscard]] Room room() const {
-    const bool is_spent =
-        announced_ > 0 || charged_bytes_ >= share_bytes_ || run_bytes_ >= 2 * share_bytes_;
-    return {is_spent ? 0 : share_bytes_ - charged_bytes_, share_bytes_ / 2};
+    const bool is_spent = charged_bytes_ >= share_bytes_ || run_bytes_ >= 2 * share_bytes_;
+    const std::uint32_t largest_bytes =
+        std::max<std::uint32_t>(std::min(share_bytes_, least_announced_bytes_) / 2, free_bytes);
+    return {is_spent ? 0 : share_bytes_ - charged_bytes_, largest_bytes};
   }
   [[nodiscard]] bool allows(std::uint64_t size) const { return room().allows(size); }
 
@@ -66,6 +68,8 @@ class EagerAllowance {
       charged_bytes_ += change * charge_for(size);
     } else {
       announced_ += change;
+      least_announced_bytes_ =
+          announced_ == 0 ? UINT32_MAX : std::min<std::uint64_t>(least_announced_bytes_, size);
     }
   }
   /// The engine has written an eager block.
@@ -81,6 +85,7 @@ class EagerAllowance {
 
   std::uint32_t charged_bytes_ = 0;
   std::uint32_t announced_ = 0;
+  std::uint32_t least_announced_bytes_ = UINT32_MAX;  ///< Since there last were none.
   std::uint32_t run_bytes_ = 0;
   std::uint32_t share_bytes_ = least_share_bytes;
   std::uint32_t window_frames_ = most_window_frames;
