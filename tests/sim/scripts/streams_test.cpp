@@ -1,5 +1,7 @@
 // Streams of records that are deep enough for several reads and writes in one turn.
 
+#include <set>
+
 #include "tests/sim/scripts/script.hpp"
 
 namespace landfall::sim {
@@ -20,6 +22,28 @@ TEST(Streams, FromSeveralSendersSurviveDamageAndResets) {
     EXPECT_THAT(transfers, Each(Arrived()));
     EXPECT_THAT(script.losses(), IsEmpty());
   });
+}
+
+TEST(Streams, AllThatGatheredInAPauseIsReadInOneTurn) {
+  std::set<std::uint64_t> counts_after_turns;
+  Script script({.size = 5, .physics = {.socket_bytes = 1 << 20}});
+  for (Rank from = 1; from < 5; ++from) script.transfer(from, 0, 4096);
+  for (Tag i = 0; i < 80; ++i) script.receive(0, Rank(1 + i % 4), 4096, i);
+  script.run_for(50ms);
+  script.pause(0, 10ms);
+  for (Tag i = 0; i < 80; ++i) script.send(1 + i % 4, 0, 4096, i);
+
+  Process& hub = script.process(0).process();
+  hub.engine().links().expect_a_group();
+  hub.after_each_turn = [&, checks = std::move(hub.after_each_turn)]() mutable {
+    checks();
+    std::uint64_t count = 0;
+    for (Rank from = 1; from < 5; ++from)
+      count += hub.engine().peer(from).counters().messages_received;
+    counts_after_turns.insert(count);
+  };
+  script.run_for(50ms);
+  EXPECT_THAT(counts_after_turns, ElementsAre(84));
 }
 
 }  // namespace
