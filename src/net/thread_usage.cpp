@@ -36,6 +36,7 @@ void ThreadUsage::withdraw() {
 
 void ThreadUsage::stop() {
   const std::lock_guard lock(mutex_);
+  take_sample(os::ElapsedClock::now());
   is_stopped_ = true;
   for (std::optional<Member>& member : members_) member.reset();
   enrolled_.notify_all();

@@ -21,7 +21,7 @@ class ThreadUsage {
   /// Between samples. Only `Crowding` needs them this often, and only while the movers work.
   static constexpr std::chrono::milliseconds usual_interval{2};
   /// A sample takes 15 us, during which the worker that a turn has woken may wait for that core.
-  static constexpr std::chrono::milliseconds control_interval{50};
+  static constexpr std::chrono::milliseconds control_interval{1000};
 
   /// `warn` is called when the threads lack a core for long.
   ThreadUsage(unsigned loops, Crowding& crowding, Function<void(std::string)> warn)
