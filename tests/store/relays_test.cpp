@@ -103,6 +103,20 @@ TEST(Swarm, LetsNoRankWaitForOneThatHasFallenFarBehind) {
     EXPECT_NE(transfer.feeder, slow);
 }
 
+TEST(Swarm, DoublesALoneMembersChunksInEachRoundTripAndStillServesANewcomer) {
+  store::Swarm swarm(0, 16 * mib);
+  swarm.add(1, 1);
+  for (const std::size_t expected : {3, 6, 12}) {
+    const auto transfers = swarm.plan(/*owner_has_other_work=*/false);
+    EXPECT_EQ(transfers.size(), expected);
+    for (const auto& transfer : transfers) swarm.end_transfer(1, transfer.chunk, true);
+  }
+  EXPECT_EQ(swarm.plan(/*owner_has_other_work=*/false).size(), 24);
+  swarm.add(2, 2);
+  EXPECT_THAT(swarm.plan(/*owner_has_other_work=*/false),
+              testing::Contains(testing::Field(&store::Swarm::Transfer::receiver, 2)).Times(3));
+}
+
 TEST(Swarm, BringsABlockToEachHostAboutOnce) {
   constexpr unsigned hosts = 8;
   const std::vector<unsigned> sent = chunks_sent_by(1 + 4 * hosts, 4);

@@ -84,6 +84,7 @@ std::vector<Swarm::Transfer> Swarm::plan(bool owner_has_other_work) {
   while (!changed.empty())
     std::erase_if(changed, [this](Member* member) { return !plan_one_with(*member); });
 
+  if (members_.size() == 1 && !owner_has_other_work) stream_to(members_.front());
   const bool may_repeat = !owner_has_other_work || transfers_ == 0;
   while (owners_uploads_ < window_ && plan_one_from_owner(may_repeat)) ++owners_uploads_;
   return std::exchange(planned_, {});
@@ -120,6 +121,18 @@ bool Swarm::plan_one_with(Member& member) {
   return true;
 }
 
+/// With nobody to relay to there is no hop to delay, and a long path needs more chunks on their
+/// way. Each arrival allows one more, so that few are tied up if others ask a moment later.
+void Swarm::stream_to(Member& member) {
+  constexpr std::size_t most_in_a_stream = 32;
+  if (member.held == 0) return;
+  const std::size_t limit = std::min(window_ + member.held.count(), most_in_a_stream);
+  while (member.incoming.size() < limit && wanted_by(member) != 0) {
+    begin_transfer(owner_, member, wanted_by(member));
+    member.incoming.back().is_in_stream = true;
+  }
+}
+
 /// The owner prefers the members that have got furthest, since those have shown that they are fast.
 bool Swarm::plan_one_from_owner(bool may_repeat) {
   ChunkSet unsent = 0;
@@ -153,7 +166,7 @@ void Swarm::begin_transfer(Rank feeder, Member& receiver, ChunkSet choices) {
 void Swarm::write_off(Transfer& transfer) {
   if (std::exchange(transfer.is_written_off, true)) return;
   --transfers_;
-  if (transfer.feeder == owner_) --owners_uploads_;
+  if (transfer.feeder == owner_ && !transfer.is_in_stream) --owners_uploads_;
   // The feeder may have left since, or have joined afresh.
   Member* const feeder = find(transfer.feeder);
   if (feeder != nullptr && feeder->uploads > 0) --feeder->uploads;

@@ -26,6 +26,7 @@ class Swarm {
     Rank receiver;
     unsigned chunk;
     bool is_written_off = false;
+    bool is_in_stream = false;  ///< To a lone member, outside the owner's window.
   };
 
   Swarm(Rank owner, std::size_t block_bytes);
@@ -70,6 +71,7 @@ class Swarm {
   void begin_transfer(Rank feeder, Member& receiver, ChunkSet choices);
   bool plan_one_with(Member& member);
   bool plan_one_from_owner(bool may_repeat);
+  void stream_to(Member& member);
 
   Rank owner_;
   unsigned window_;
