@@ -77,3 +77,16 @@ programs also used, it named nobody in a fifth of them, since every rank's worke
 - The store's transfers complete on the control thread, so traces had none of them.
 - The ring outlived a trace, and `--past` then showed it as the last seconds.
 - The alert for a lost rank would have fired for ever in a job that retired the rank and went on.
+
+## The chain again
+
+Alternating runs on a quiet host, without a trace and with one. The tracer had not changed since the last series.
+
+| Seconds: the median, and the range | Runs | By default | Tracing |
+|---|---|---|---|
+| `record-chain` | 9 | 0.962, 0.920 to 1.859 | 0.981, 0.911 to 1.134 |
+| `cg-8x4` | 3 | 2.10, 2.08 to 2.98 | 2.15, 2.07 to 2.78 |
+| `seismic-8x4-long` | 3 | 6.33, 6.21 to 6.46 | 6.28, 6.23 to 6.37 |
+
+On three shared cores `top` named the slow rank of 64 in only 13 and 18 samples of 20, and never a wrong one. A look at such a job
+showed steps of 180 ms where the slow rank needs 100, and its worker free for a fifth of the time. The cores were the limit, and not that rank.
