@@ -47,7 +47,23 @@ TEST_F(PacedLink, IsNearlyFullAndSeldomHasAQueue) {
   run_for(200ms);
   const Figures figures = run_for(10s);
   EXPECT_GT(figures.use, 0.96);
+  EXPECT_LT(figures.queued_part, 0.04);
+}
+
+TEST_F(PacedLink, HasAQueueForLittleOfAStreamsStart) {
+  const Figures figures = run_for(200ms);
+  EXPECT_GT(figures.use, 0.96);
   EXPECT_LT(figures.queued_part, 0.15);
+}
+
+TEST_F(PacedLink, IsNotSlowedByTheQueuesThatStallsLeave) {
+  for (int stall = 0; stall < 50; ++stall) {
+    link_rate_ /= 100;
+    run_for(6ms);
+    link_rate_ *= 100;
+    run_for(40ms);
+  }
+  EXPECT_GT(run_for(40ms).use, 0.95);
 }
 
 TEST_F(PacedLink, IsFollowedAsItSlowsAndRecovers) {
@@ -62,7 +78,7 @@ TEST_F(PacedLink, IsFollowedAsItSlowsAndRecovers) {
 
 TEST_F(PacedLink, GetsNoLimitFromShortBursts) {
   for (int burst = 0; burst < 100; ++burst) {
-    run_for(15ms);
+    run_for(7ms);
     pacing_.note_pause();
     now_ += 30ms;
     ASSERT_EQ(pacing_.bytes_per_second(), 0);

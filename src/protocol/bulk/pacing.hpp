@@ -16,7 +16,7 @@ namespace landfall::protocol {
 class Pacing {
  public:
   /// For all flows together. 0 is no limit.
-  [[nodiscard]] double bytes_per_second() const { return limit_; }
+  [[nodiscard]] double bytes_per_second() const;
 
   /// The bytes that one flow has had acknowledged since its last sample, and what queues have
   /// lately added to its round trip.
@@ -25,12 +25,13 @@ class Pacing {
   void note_pause() { steps_ = 0; }
 
  private:
-  void step(bool has_queued);
+  void hold_back(double rate);
+  void grow(double rate);
 
   double limit_ = 0;
-  double best_ = 0;    ///< The highest rate since the link last slowed.
-  double growth_ = 0;  ///< Of the limit, in the last step.
-  bool was_cut_ = false;
+  double best_ = 0;            ///< The highest rate since the link last slowed.
+  double growth_ = 0;          ///< Of the limit, in the last step.
+  unsigned queued_steps_ = 0;  ///< In a row.
   unsigned slow_steps_ = 0;
 
   // Since the last pause. The older steps count for less.

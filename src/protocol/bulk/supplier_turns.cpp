@@ -168,7 +168,8 @@ void Supplier::tune(SupplyStream& stream, Time now) {
   if (stream.peer == config_.rank) return;
   Socket& socket = stream.connection->socket();
   Window::Share& share = stream.receiver->share;
-  if (now >= stream.round_trip_read_at + round_trip_read_every) {
+  const bool is_paced = stream.holding == wire::Holding::deep_and_paced;
+  if (now >= stream.round_trip_read_at + round_trip_read_every / (is_paced ? 4 : 1)) {
     stream.round_trip_read_at = now;
     stream.round_trip = socket.round_trip();
     stream.wait = socket.queueing_delay();
@@ -205,7 +206,7 @@ void Supplier::pace(SupplyStream& stream, Time now) {
     if (const std::uint64_t before = std::exchange(stream.paced_bytes, bytes); before > 0)
       receiver.pacing.note_sample(bytes - before, stream.wait, now);
     const auto flows = std::ranges::count_if(receiver.streams, [now](const SupplyStream* each) {
-      return now - each->round_trip_read_at <= 4 * round_trip_read_every;
+      return !each->chunks.empty() || now - each->round_trip_read_at <= 4 * round_trip_read_every;
     });
     limit = static_cast<std::uint64_t>(receiver.pacing.bytes_per_second()) / flows;
   } else if (std::exchange(stream.paced_bytes, 0) > 0) {
