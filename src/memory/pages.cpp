@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <memory>
 
 #include "memory/guarded.hpp"
 #include "memory/overlapping_writes.hpp"
@@ -30,6 +31,16 @@ bool is_part_resident(const iovec& part) {
   return true;
 }
 
+constexpr std::uintptr_t huge_bytes = 2 << 20;
+
+/// For the whole pages of that size within `memory`.
+void advise(std::span<std::byte> memory, std::uintptr_t page_size, int advice) {
+  void* start = memory.data();
+  std::size_t bytes = memory.size();
+  if (std::align(page_size, page_size, start, bytes) != nullptr)
+    madvise(start, bytes - bytes % page_size, advice);
+}
+
 }  // namespace
 
 bool touch_pages(std::span<const iovec> memory, Access access) {
@@ -51,6 +62,14 @@ bool touch_pages(std::span<const iovec> memory, Access access) {
       }
     }
   });
+}
+
+void populate(std::span<std::byte> part, std::span<std::byte> buffer) {
+  // An allocator may have touched either end.
+  if (is_part_resident({&part[part.size() / 2], 1})) return;
+  // The advice splits a mapping, and a process may have only so many.
+  if (buffer.size() >= 2 * huge_bytes) advise(buffer, huge_bytes, MADV_HUGEPAGE);
+  advise(part, page_bytes(), MADV_POPULATE_WRITE);
 }
 
 /// Each part costs a system call.

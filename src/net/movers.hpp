@@ -42,6 +42,9 @@ class Movers final : public protocol::BulkHost {
 
   void unlocked(absl::FunctionRef<void()> work) override;
   bool touch_pages(std::span<const iovec> memory, protocol::Access access) override;
+  void populate(std::span<std::byte> part, std::span<std::byte> buffer) override {
+    memory::populate(part, buffer);
+  }
   bool replace_mover(protocol::LoopIndex loop) override;
   void wake(protocol::LoopIndex loop) override { to_wake_.set(loop); }
   void tell_engine(EngineNotice notice) override;

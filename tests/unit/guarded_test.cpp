@@ -59,6 +59,18 @@ TEST_F(PageTouch, ChangesNothingOutsideWhatItMayWrite) {
   EXPECT_EQ(std::ranges::count(memory, std::byte{7}), std::ssize(memory));
 }
 
+TEST_F(PageTouch, PopulatesOnlyThePartAndKeepsItsBytes) {
+  const auto part = memory.first(100 * page_bytes);
+  const iovec fresh = protocol::iovec_of(part.subspan(page_bytes));
+  const iovec last = protocol::iovec_of(memory.last(1));
+  ASSERT_EQ(madvise(memory.data(), memory.size(), MADV_NOHUGEPAGE), 0);
+  ASSERT_EQ(madvise(fresh.iov_base, memory.size() - page_bytes, MADV_DONTNEED), 0);
+  populate(part, memory);
+  EXPECT_TRUE(is_resident({&fresh, 1}));
+  EXPECT_FALSE(is_resident({&last, 1}));
+  EXPECT_EQ(std::ranges::count(part, std::byte{7}), page_bytes);
+}
+
 std::span<std::byte> constant() {
   return {reinterpret_cast<std::byte*>(const_cast<char*>("text")), 4};
 }

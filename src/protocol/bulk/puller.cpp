@@ -31,6 +31,13 @@ bool is_as_granted(const Chunk& chunk, Connection& connection) {
          (!has_delivered(chunk) || header.payload_checksum == chunk.checksum);
 }
 
+void populate(BulkHost& host, const Chunk& chunk) {
+  const Operation& receive = *chunk.transfer->operation;
+  if (receive.pieces.size() != 1) return;
+  const auto buffer = receive.pieces.front().first(receive.size);
+  host.populate(buffer.subspan(chunk.offset, chunk.size), buffer);
+}
+
 }  // namespace
 
 Puller::Source& Puller::source_of(Rank peer) {
@@ -160,15 +167,15 @@ void Puller::read_chunks(PullStream& stream) {
   // stream. Until that has happened once, it is not worth the time that its check would take.
   Chunk& first = stream.chunks.front();
   const bool is_large = first.size >= wire::max_chunk_bytes / 2;
-  if (is_large && trusts_pages_ && first.payload == Payload::undecided &&
-      first.transfer->is_available()) {
-    first.payload = Payload::buffer;
-  }
+  const bool is_unchecked = is_large && trusts_pages_ && first.payload == Payload::undecided &&
+                            first.transfer->is_available();
+  if (is_unchecked) first.payload = Payload::buffer;
   const ChunkRun run(stream.chunks, 0, is_large ? 1 : stream.chunks.size());
   if (!pages_.check(stream, run, [this](Transfer& pull) { settle(static_cast<Pull&>(pull)); }))
     return;
   const bool trusts_buffers = stream.source->trusts_buffers;
   const Moved moved = move_unlocked(host_, stream, run.chunks().size(), [&] {
+    if (is_unchecked) populate(host_, first);
     return run.read(stream.connection->socket(), trusts_buffers);
   });
   if (moved.error == EFAULT) trusts_pages_ = false;
