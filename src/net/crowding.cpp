@@ -10,20 +10,19 @@ using namespace std::chrono_literals;
 using protocol::Duration;
 using protocol::Time;
 
-void Crowding::note_movers(os::ThreadTimes times, Time now) {
+void Crowding::note_movers(Duration ran, Time now) {
   constexpr Duration shortest_span = 8ms;  // Two of the kernel's ticks.
   constexpr Duration memory = 250ms;
-  times_ += times;
+  running_ += ran;
   if (now - times_since_ < shortest_span) return;
   const Duration span = now - std::exchange(times_since_, now);
-  const auto [running, waiting] = std::exchange(times_, {});
+  const Duration running = std::exchange(running_, {});
   const Duration used_before = std::exchange(process_time_, {});
-  if (!is_possible_ || running < span / 5) return;
+  if (!is_possible_ || running < span / 10) return;
   process_time_ = os::cpu_time_of_process();
   if (used_before == Duration::zero()) return;
-  // Movers also wait for each other beside idle cores, when the kernel has stacked them.
-  const bool are_cores_busy = process_time_ - used_before - running > cores_ * span / 2;
-  if (are_cores_busy && waiting > std::max(span, running) / 4)
+  // The movers' own waits would not tell. They may be short while the control thread's are long.
+  if (process_time_ - used_before - running > cores_ * span / 2)
     crowded_until_.store(now + memory, std::memory_order_relaxed);
 }
 

@@ -29,8 +29,8 @@ class Crowding {
   [[nodiscard]] bool has_backlog(protocol::Time now) const {
     return now < backlog_until_.load(std::memory_order_relaxed);
   }
-  /// The movers' times since the last call, in all. Only one thread at a time may call it.
-  void note_movers(os::ThreadTimes times, protocol::Time now);
+  /// The movers' CPU time since the last call, in all. Only one thread at a time may call it.
+  void note_movers(protocol::Duration ran, protocol::Time now);
 
   // For the control thread.
   void enrol_control_thread();
@@ -64,7 +64,7 @@ class Crowding {
   std::atomic<protocol::Time> crowded_until_{};
   std::atomic<pid_t> control_thread_{0};
 
-  os::ThreadTimes times_;
+  protocol::Duration running_{};
   protocol::Time times_since_{};
   protocol::Duration process_time_{};  ///< By then, or 0 if the movers were idle.
 

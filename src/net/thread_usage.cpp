@@ -65,7 +65,7 @@ void ThreadUsage::take_sample(Time now) {
   }
   running_ = running_.load() + all.running;
   waiting_ = waiting_.load() + all.waiting;
-  crowding_.note_movers(movers, now);
+  crowding_.note_movers(movers.running, now);
   // Waiting for each other does not count.
   stalled_for_ += std::max(longest_ready - all.running, Duration::zero());
 }

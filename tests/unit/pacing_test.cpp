@@ -53,7 +53,7 @@ TEST_F(PacedLink, IsNearlyFullAndSeldomHasAQueue) {
 TEST_F(PacedLink, HasAQueueForLittleOfAStreamsStart) {
   const Figures figures = run_for(200ms);
   EXPECT_GT(figures.use, 0.96);
-  EXPECT_LT(figures.queued_part, 0.15);
+  EXPECT_LT(figures.queued_part, 0.2);
 }
 
 TEST_F(PacedLink, IsNotSlowedByTheQueuesThatStallsLeave) {

@@ -28,7 +28,7 @@ class BulkHost {
   /// Runs `notice` on the control loop, later, in the order of these calls.
   virtual void tell_engine(Function<void(BulkClient&)> notice) = 0;
   virtual Time clock() = 0;
-  /// Whether the movers have lately spent much of their time waiting for cores.
+  /// Whether the movers have lately had to share their cores with busy workers.
   virtual bool is_crowded(Time /*now*/) { return false; }
   /// Whether the workers have so many tasks waiting that a tile may as well come a little later.
   virtual bool has_backlog(Time /*now*/) { return false; }
