@@ -52,7 +52,7 @@ A second series had 108 runs of `cg`, 94 of `multigrid`, 30 of `halo` and 26 of 
 |---|---|---|---|---|
 | **A worker looks at the sockets again before it gives the engine back** (kept) | -3.3 | -1.3 | -0.6 | -1.0 |
 | **The read buffer begins at a cache line** (kept) | -1.1 | | | -0.1 |
-| [A post that misses the lane queues a turn's job](patches/worker-writes-a-missed-send.patch) | -1.9 | 0.0 | 0.0 | -0.2 |
+| A post that misses the lane queues a turn's job (kept later) | -1.9 | 0.0 | 0.0 | -0.2 |
 | A poster queues that job if the sockets have events | -1.0 | -1.2 | -0.3 | +1.0 |
 | Nine turns on a worker, not three | -1.1 | -1.2 | +1.4 | +0.9 |
 | In place of a hand-off, an empty job, and the control thread reads | -2.9 | | | |
@@ -66,6 +66,5 @@ In traces, nearly half of all hand-offs had ended by waking the control thread f
 ## What to try next
 
 - **The share of 2 MiB,** which is one constant in `Invitations`. It was not run beside records or a shallow port.
-- **The patch above,** which gains only on `cg`, and pushes a job from inside a post.
 - **Choosing between a hand-off and an empty job** by whether a worker is idle. The job lost on `multigrid` and `halo` on a noisy host.
 - **A trace of the scheduler** for the hop of 12 KB. It and the stacking of workers are most of what is left.

@@ -159,7 +159,9 @@ void ControlLoop::serve() {
       shared_turns_->await_events();
       if (!should_serve()) return;
     }
-    auto events = poller_.wait(is_idle && shared_turns_ == nullptr);
+    const bool has_rested = is_idle && may_hand_off() && hand_offs_->rest();
+    if (has_rested && !should_serve()) return;
+    auto events = poller_.wait(is_idle && shared_turns_ == nullptr && !has_rested);
     for (bool was_taken = is_idle; was_taken && should_hand_off(events);) {
       was_taken = hand_offs_->offer(queue_, os::ElapsedClock::now(), engine_.deadline());
       if (!should_serve()) return;
@@ -172,11 +174,14 @@ void ControlLoop::serve() {
   }
 }
 
-/// A progress thread with a core of its own is in nobody's way.
 bool ControlLoop::should_hand_off(std::span<const epoll_event> events) {
-  return !events.empty() && mailbox_.is_asleep() && shared_turns_ == nullptr && !is_pinned_ &&
-         !is_grouping_ && shared_.copy_watch.is_calm() && queue_.worker_count() > 1 &&
-         !crowding_.is_crowded(engine_.wall_time()) &&
+  return !events.empty() && mailbox_.is_asleep() && may_hand_off();
+}
+
+/// A progress thread with a core of its own is in nobody's way.
+bool ControlLoop::may_hand_off() {
+  return shared_turns_ == nullptr && !is_pinned_ && !is_grouping_ && shared_.copy_watch.is_calm() &&
+         queue_.worker_count() > 1 && !crowding_.is_crowded(engine_.wall_time()) &&
          hand_offs_->are_wanted(os::ElapsedClock::now());
 }
 
@@ -358,6 +363,7 @@ void ControlLoop::post(Operation& operation) {
   const Rank peer = operation.peer();
   post(&operation, false);
   mailbox_.note_send_to(peer);
+  hand_offs_->call_a_worker(queue_);
   if (is_urgent && is_grouping_) mailbox_.end_pause();
 }
 
@@ -409,6 +415,7 @@ bool ControlLoop::send_express(Operation& send) {
     if (!peer.lane.write(frame)) return;
     slot->recall->peer = &peer;
     post(bind(*slot->recall.release()), false);
+    hand_offs_->call_a_worker(queue_);
   });
   peer.lane.note_written(os::ElapsedClock::now());
   return true;

@@ -106,6 +106,7 @@ class ControlLoop final : public protocol::EngineHost {
   bool take_turn(std::span<const epoll_event> events);
   LeaderFollowers::Outcome take_turn_on_worker();
   bool should_hand_off(std::span<const epoll_event> events);
+  bool may_hand_off();
   HandOffs::Result take_handed_turn();
   void answer_memory_shortage();
   void cover_for_late_workers();

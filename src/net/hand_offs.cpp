@@ -44,26 +44,59 @@ bool HandOffs::prepare() {
 
 bool HandOffs::offer(ReadyQueue& queue, protocol::Time now, protocol::Time deadline) {
   if (!own_ && !prepare()) return false;
-  deadline = std::min(deadline, now + longest_wait);
-  is_queued_ = true;
   detail::hand_over_at(this);
   turn_ = Turn::offered;
-  queue.push(Batch(Job::from([self = shared_from_this()] { self->run_job(); })));
-  do {
-    now = os::ElapsedClock::now();
+  push_job(queue);
+  return await_engine(std::min(deadline, now + longest_wait));
+}
+
+bool HandOffs::rest() {
+  if (!own_ && !prepare()) return false;
+  free_engine();
+  return await_engine(protocol::never);
+}
+
+void HandOffs::call_a_worker(ReadyQueue& queue) {
+  if (turn_ != Turn::free) return;
+  const std::unique_lock lock(calling_, std::try_to_lock);
+  if (lock && turn_ == Turn::free) abort_on_exception([&] { push_job(queue); });
+}
+
+/// A post may outlast its node, and the queue may be destroyed as soon as that has closed.
+void HandOffs::end() {
+  const std::lock_guard lock(calling_);
+  own_.reset();
+}
+
+void HandOffs::push_job(ReadyQueue& queue) {
+  if (!is_queued_.exchange(true))
+    queue.push(Batch(Job::from([self = shared_from_this()] { self->run_job(); })));
+}
+
+bool HandOffs::await_engine(protocol::Time deadline) {
+  for (;;) {
+    const protocol::Time now = os::ElapsedClock::now();
     Turn turn = Turn::offered;
     if (now >= deadline && turn_.compare_exchange_strong(turn, Turn::kept)) return false;
     if (now < deadline && turn_ == Turn::offered) own_->wake_by(deadline, now);
-  } while (own_->wait(true).empty());
-  turn_.wait(Turn::taken);
-  detail::take_over_at(this);
-  return true;
+    if (own_->wait(true).empty()) continue;
+    // While the turn is offered or taken, whoever frees the engine will ask for a new report.
+    do {
+      turn_.wait(Turn::freeing);
+      turn = Turn::free;
+    } while (!turn_.compare_exchange_strong(turn, Turn::kept) && turn == Turn::freeing);
+    if (turn != Turn::free) continue;
+    detail::take_over_at(this);
+    return true;
+  }
 }
 
 void HandOffs::run_job() {
   is_queued_ = false;
-  Turn turn = Turn::offered;
-  if (!turn_.compare_exchange_strong(turn, Turn::taken)) return;
+  Turn turn = turn_;
+  do {
+    if (turn != Turn::offered && turn != Turn::free) return;
+  } while (!turn_.compare_exchange_weak(turn, Turn::taken));
   detail::take_over_at(this);
   // A signal handler must not stop a thread that has the engine.
   const sigset_t signals = block_signals();
@@ -76,14 +109,19 @@ void HandOffs::run_job() {
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
 }
 
-/// The control thread sleeps on until the next event, or wakes for one that waits already.
 bool HandOffs::give_back() {
   if (turn_ != Turn::taken) return false;
+  free_engine();
+  return true;
+}
+
+/// The control thread sleeps on until the next event, or wakes for one that waits already.
+void HandOffs::free_engine() {
+  turn_ = Turn::freeing;
   own_->watch(events_.descriptor(), events_token, EPOLLIN | EPOLLONESHOT, false);
   detail::hand_over_at(this);
-  turn_ = Turn::kept;
+  turn_ = Turn::free;
   turn_.notify_one();
-  return true;
 }
 
 }  // namespace landfall::net

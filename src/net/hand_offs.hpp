@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "landfall/ready_queue.hpp"
@@ -26,7 +27,7 @@ class HandOffs : public std::enable_shared_from_this<HandOffs> {
     displaced,   ///< A stand-in has taken over, and calls `give_back`.
   };
 
-  /// `take_turn` runs on workers, and only during a call of `offer`.
+  /// `take_turn` runs on workers, and only during a call of `offer` or `rest`.
   HandOffs(Poller& events, std::function<Result()> take_turn)
       : events_(events), take_turn_(std::move(take_turn)) {}
 
@@ -44,16 +45,32 @@ class HandOffs : public std::enable_shared_from_this<HandOffs> {
   /// For the control thread. Returns false if the turn is still to be taken, soon after `now` and
   /// by `deadline`. Otherwise a worker has taken it, and there are new events.
   bool offer(ReadyQueue& queue, protocol::Time now, protocol::Time deadline);
+  /// For the control thread. Sleeps until there are events, and leaves the engine to a job
+  /// meanwhile. False if it cannot.
+  bool rest();
+  /// For a thread that has left a send in the mailbox. The control thread may not get a core soon,
+  /// so whichever of it and a worker comes first takes the turn.
+  void call_a_worker(ReadyQueue& queue);
   /// Returns false unless the engine was with a worker by way of `offer`.
   bool give_back();
   /// A job may still be in the queue, and will do nothing.
-  void end() { own_.reset(); }
+  void end();
 
  private:
-  enum class Turn { kept, offered, taken };
+  enum class Turn {
+    kept,
+    offered,  ///< The control thread takes it back at a deadline.
+    free,     ///< Or here, as soon as there are events.
+    taken,
+    freeing
+  };
 
   static constexpr std::chrono::milliseconds quiet_time{20};
 
+  void push_job(ReadyQueue& queue);
+  /// Returns false if `deadline` has ended an offer.
+  bool await_engine(protocol::Time deadline);
+  void free_engine();
   void run_job();
   bool prepare();
 
@@ -63,6 +80,7 @@ class HandOffs : public std::enable_shared_from_this<HandOffs> {
   std::optional<Poller> own_;
   std::atomic<Turn> turn_{Turn::kept};
   std::atomic<bool> is_queued_{false};
+  std::mutex calling_;  ///< Held by a post while it uses the queue.
 
   std::atomic<protocol::Time> none_until_{};
   bool are_possible_ = true;

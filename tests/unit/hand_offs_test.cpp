@@ -96,6 +96,52 @@ TEST_F(HandOff, ComesBackFromTheStandInOfAWorkerThatIsHeld) {
   EXPECT_FALSE(hand_offs_->give_back());
 }
 
+TEST_F(HandOff, APostCallsAWorkerOnlyWhileTheControlThreadRests) {
+  hand_offs_->call_a_worker(*this);
+  EXPECT_TRUE(jobs_.empty());
+  {
+    const std::jthread poster([&] {
+      while (turns_ < 3) {
+        hand_offs_->call_a_worker(*this);
+        jobs_.take().run_all();
+        std::this_thread::yield();
+      }
+      events_.wake();
+    });
+    EXPECT_TRUE(hand_offs_->rest());
+    EXPECT_EQ(turns_, 3);
+  }
+  hand_offs_->call_a_worker(*this);
+  EXPECT_TRUE(jobs_.empty());
+}
+
+TEST_F(HandOff, NeverGivesTheEngineToTwoNorLosesAnEvent) {
+  constexpr int rounds = 500;
+  std::atomic<int> holders = 0;
+  std::atomic<int> rests = 0;
+  turn_ = [&] {
+    EXPECT_EQ(++holders, 1);
+    std::this_thread::yield();
+    --holders;
+    return HandOffs::Result::done;
+  };
+  const std::jthread poster([&] {
+    for (int round = 0; round < rounds; ++round) {
+      events_.wake();
+      hand_offs_->call_a_worker(*this);
+      jobs_.take().run_all();
+      rests.wait(round);
+    }
+  });
+  while (rests < rounds) {
+    EXPECT_TRUE(hand_offs_->rest());
+    events_.wait(false);
+    turn_();
+    ++rests;
+    rests.notify_one();
+  }
+}
+
 TEST_F(HandOff, ThatOutlivesItsNodeDoesNothing) {
   EXPECT_FALSE(offer());
   std::exchange(hand_offs_, nullptr)->end();
