@@ -10,10 +10,12 @@
 
 namespace {
 std::atomic<int> yields{0};
-}
+std::atomic<bool> is_core_taken{false};
+}  // namespace
 
 extern "C" int sched_yield() noexcept {
   ++yields;
+  if (is_core_taken) usleep(1000);
   return static_cast<int>(syscall(SYS_sched_yield));
 }
 
@@ -55,6 +57,15 @@ TEST(StarPu, IdleWorkersYieldTheirCoresFromEachStartOn) {
     EXPECT_GE(yields, 100);
     starpu_shutdown();
   }
+}
+
+TEST(StarPu, AnIdleWorkerSeldomYieldsToABusyThread) {
+  yields = 0;
+  is_core_taken = true;
+  for (const auto end = Clock::now() + std::chrono::milliseconds(250); Clock::now() < end;)
+    starpu::detail::give_way(nullptr);
+  is_core_taken = false;
+  EXPECT_LE(yields, 4);
 }
 
 }  // namespace

@@ -12,6 +12,7 @@
 
 #include "landfall/adapters/detail/starpu_backlog.hpp"
 #include "landfall/adapters/detail/starpu_cores.hpp"
+#include "landfall/adapters/detail/starpu_idle.hpp"
 #include "landfall/adapters/detail/starpu_layout.hpp"
 #include "landfall/channel.hpp"
 #include "landfall/thread_pool.hpp"
@@ -111,10 +112,10 @@ class Transfer final : Job {
 }  // namespace detail
 
 /// Runs callbacks in order on a thread of its own, since releasing a handle takes the scheduler's
-/// locks. Its backlog is that of StarPU's workers, which from now on yield their cores when idle.
+/// locks. Its backlog is that of StarPU's workers, which from now on give way when they are idle.
 class Queue final : public ReadyQueue {
  public:
-  Queue() { detail::have_idle_workers_yield(); }
+  Queue() { detail::have_idle_workers_give_way(); }
 
   void push(Batch batch) noexcept override {
     shared_state()->push(std::move(batch));  // A job may destroy this queue before the push ends.
