@@ -76,7 +76,6 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
                           .eager_bytes = options.eager_bytes,
                           .movers = threads - 1,
                           // More neighbours keep a large job's proofs as fresh as a small one's.
-                          .watched_each_way = roster.size() > 2048 ? 8U : 4U,
                           .peer_timeout = options.peer_timeout,
                           .warn_after = options.warn_after};
   const std::uint32_t fewest = protocol::fewest_sockets(config, roster);

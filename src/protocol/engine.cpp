@@ -69,11 +69,11 @@ void Engine::handle_tick() {
 }
 
 void Engine::sweep_peers() {
-  auto changes =
-      watchlist_.continue_sweep([this](Rank rank) { return sessions_.review(peers_[rank]); });
+  auto changes = watchlist_.continue_sweep([this](Rank rank) -> Watchlist::Review {
+    return {sessions_.review(peers_[rank]), sessions_.needs_attention(peers_[rank])};
+  });
   if (changes.empty()) return;
-  host_.tell_health([changes = std::move(changes), since = watchlist_.changed_since()](
-                        Health& health) { health.set_awaited(changes, since); },
+  host_.tell_health([changes = std::move(changes)](Health& health) { health.set_awaited(changes); },
                     false);
 }
 
@@ -141,6 +141,7 @@ void Engine::handle_findings(const FailureDetector::Findings& findings) {
   for (const Rank rank : findings.suspicion_changed) {
     Peer& peer = peers_[rank];
     peer.suspected_since = peer.is_suspected() ? never : now() - config_.suspect_after();
+    watchlist_.attend(rank);
     connector_.set_suspected(rank, peer.is_suspected());
     messaging_.handle_suspicion(peer);
     changes.emplace_back(rank, peer.is_suspected());

@@ -65,7 +65,9 @@ class Talker final : public Gossip::Listener {
       gossip.note_replaced(member.rank);
     }
   }
-  void handle_departure(Rank other) override { roster.note_departure(other); }
+  void handle_departures(std::span<const Rank> ranks) override {
+    for (const Rank other : ranks) roster.note_departure(other);
+  }
   void handle_revocation(const Revocation& /*revocation*/) override {}
   void handle_heartbeat(Rank /*rank*/) override {}
   void handle_round_trip(Rank /*rank*/, Time asked_at, Duration /*took*/) override {

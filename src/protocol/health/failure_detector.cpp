@@ -13,14 +13,22 @@ constexpr std::uint8_t refusals_that_prove_a_crash = 4;
 /// A long timeout is for a process that is stopped, and must not hide one that has been killed.
 constexpr Duration longest_refusal = 5600ms;
 
+/// It repeats after four minutes, and a proof is looked at within seconds of its coming.
+Proofs::Label label_for(Time time) {
+  return static_cast<Proofs::Label>(time.time_since_epoch() / wire::age_unit);
+}
+
 }  // namespace
 
 FailureDetector::FailureDetector(const Config& config, const AwakeClock& clock, Rank size)
     : config_(config),
       clock_(clock),
+      proofs_(size),
       peers_(size, {.running_at = clock.awake(),
                     .surely_running_at = clock.awake(),
-                    .spoke_at = clock.awake()}) {}
+                    .spoke_at = clock.awake()}) {
+  proofs_.set_all(clock.awake());
+}
 
 void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since) {
   peers_[rank].epoch = epoch;
@@ -31,9 +39,27 @@ void FailureDetector::set_awaited(Rank rank, Epoch epoch, Time since) {
 }
 
 void FailureDetector::note_running(Rank rank, Time at, Duration doubt) {
-  Peer& peer = peers_[rank];
+  Peer& peer = peer_at(rank);
   peer.spoke_at = std::max(peer.spoke_at, clock_.to_awake(at));
   take_proof(peer, at, doubt);
+}
+
+void FailureDetector::note_heartbeats(const Proofs& proofs) {
+  proofs_.merge(proofs, clock_.wall() - clock_.awake(), label_for(clock_.awake()));
+}
+
+FailureDetector::Peer& FailureDetector::peer_at(Rank rank) {
+  Peer& peer = peers_[rank];
+  const Time proof = proofs_.of(rank);
+  peer.spoke_at = std::max(peer.spoke_at, proof);
+  // Across a cut of one direction, proofs come until the next heartbeat goes unanswered.
+  const Duration doubt = 3 * config_.pace();
+  peer.surely_running_at = std::max(peer.surely_running_at, proof - doubt);
+  if (proof <= peer.running_at) return peer;
+  take_proof(peer, clock_.to_wall(proof), doubt);
+  peer.heard_at -= static_cast<Proofs::Label>(label_for(clock_.awake()) - proofs_.label_of(rank)) *
+                   wire::age_unit;
+  return peer;
 }
 
 void FailureDetector::take_proof(Peer& peer, Time at, Duration doubt) {
@@ -48,7 +74,7 @@ void FailureDetector::take_proof(Peer& peer, Time at, Duration doubt) {
 
 void FailureDetector::note_progress(Rank rank, Time at) {
   // Only a steady flow needs acknowledgements, and so shows that the path works both ways.
-  Peer& peer = peers_[rank];
+  Peer& peer = peer_at(rank);
   const Duration steady = 15 * config_.tick();
   const Duration gap = at - std::exchange(peer.moved_at, at);
   // On a slow link, a few needless retransmissions make a gap. It is no part of the flow, but
@@ -72,7 +98,9 @@ void FailureDetector::note_round_trip(Duration took) {
 }
 
 void FailureDetector::note_broken_connection(Rank rank, bool was_unprovoked) {
-  Peer& peer = peers_[rank];
+  Peer& peer = peer_at(rank);
+  if (!std::ranges::binary_search(doubtful_, rank))
+    doubtful_.insert(std::ranges::lower_bound(doubtful_, rank), rank);
   if (!may_have_crashed(rank)) {
     peer.broken_at = clock_.wall();
     peer.refusals = 0;
@@ -102,9 +130,13 @@ FailureDetector::Findings FailureDetector::poll() {
   // There is time to spare for less, and a busy peer adds that much too.
   const Duration grace = round_trip_ > 10 * config_.tick() ? round_trip_ : Duration::zero();
   Findings findings;
-  for (Rank rank = 0; rank < peers_.size(); ++rank) {
+  std::vector<Rank> ranks;
+  std::ranges::set_union(proofs_.ranks_with_none_after(clock_.awake() - config_.suspect_after()),
+                         doubtful_, std::back_inserter(ranks));
+  doubtful_.clear();
+  for (const Rank rank : ranks) {
     if (rank == config_.rank) continue;
-    Peer& peer = peers_[rank];
+    Peer& peer = peer_at(rank);
     if (std::exchange(peer.was_heard, false) && std::exchange(peer.was_suspected, false))
       findings.suspicion_changed.push_back(rank);
     if (is_unheard(rank) && !std::exchange(peer.was_suspected, true))
@@ -113,6 +145,8 @@ FailureDetector::Findings FailureDetector::poll() {
     if (is_awaited(rank) && clock_.awake() - grace - oldest >= config_.lose_after()) {
       findings.losses.push_back({rank, std::exchange(peer.epoch, not_awaited), case_against(peer)});
     }
+    if (peer.was_suspected || is_worth_asking(rank) || may_have_crashed(rank))
+      doubtful_.push_back(rank);
   }
   return findings;
 }

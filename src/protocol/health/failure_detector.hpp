@@ -5,6 +5,7 @@
 
 #include "protocol/base/awake_clock.hpp"
 #include "protocol/base/config.hpp"
+#include "protocol/health/proofs.hpp"
 
 namespace landfall::protocol {
 
@@ -39,6 +40,8 @@ class FailureDetector {
   void set_awaited(Rank rank, Epoch epoch, Time since);
   /// The proof may be up to `doubt` older than `at`. Only verdicts allow for that.
   void note_running(Rank rank, Time at, Duration doubt = {});
+  /// All the proofs that heartbeats have brought.
+  void note_heartbeats(const Proofs& proofs);
   /// Bytes have moved to or from it. That keeps a peer alive on a link whose queue holds up the
   /// heartbeats, but its kernel could have done it alone, so it is only worth an older proof.
   void note_progress(Rank rank, Time at);
@@ -54,6 +57,8 @@ class FailureDetector {
 
   /// What has changed since the last call. Each wait gets one verdict at most.
   Findings poll();
+  /// In rising order. As of the last `poll`, no other rank was worth asking.
+  [[nodiscard]] std::span<const Rank> doubtful() const { return doubtful_; }
 
   /// What this host's own link adds to every round trip, as far as heartbeats show. Each proof is
   /// that old when it arrives, so verdicts wait that much longer.
@@ -64,7 +69,7 @@ class FailureDetector {
   }
   /// How long this process has run since the peer was last known to.
   [[nodiscard]] Duration silence_of(Rank rank) const {
-    return clock_.awake() - peers_[rank].running_at;
+    return clock_.awake() - std::max(peers_[rank].running_at, proofs_.of(rank));
   }
   /// Suspicion fails nothing. It only makes the peer worth asking directly.
   [[nodiscard]] bool is_suspected(Rank rank) const {
@@ -72,7 +77,8 @@ class FailureDetector {
   }
   /// It is suspected, or would be but for bytes that its kernel alone could have sent.
   [[nodiscard]] bool is_worth_asking(Rank rank) const {
-    return clock_.awake() - peers_[rank].spoke_at >= config_.suspect_after();
+    return clock_.awake() - std::max(peers_[rank].spoke_at, proofs_.of(rank)) >=
+           config_.suspect_after();
   }
   /// A suspect whose proofs are not merely late, as they are among busy hosts, but have stopped.
   [[nodiscard]] bool is_unheard(Rank rank) const {
@@ -104,12 +110,18 @@ class FailureDetector {
     bool was_heard = false;  ///< Since the last `poll`.
   };
 
+  /// Brings it up to date with `proofs_`.
+  Peer& peer_at(Rank rank);
   void take_proof(Peer& peer, Time at, Duration doubt = {});
   [[nodiscard]] std::string case_against(const Peer& peer) const;
 
   const Config& config_;
   const AwakeClock& clock_;
+  /// From heartbeats, on the awake clock, and labelled with when they came. Nearly all are fresh,
+  /// and then nothing else about their ranks needs a look.
+  Proofs proofs_;
   std::vector<Peer> peers_;
+  std::vector<Rank> doubtful_;
   Duration round_trip_{};
   Time slow_since_{};  ///< No round trip has been quick since.
   Time sampled_at_{};

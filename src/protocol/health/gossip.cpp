@@ -1,6 +1,7 @@
 #include "protocol/health/gossip.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace landfall::protocol {
 namespace {
@@ -20,6 +21,22 @@ Age age_of(Time proof, Time now) {
       proof == Time{} ? wire::no_proof
                       : std::min<std::uint64_t>(in_ns(now - proof) / wire::age_unit.count() + 1,
                                                 wire::no_proof));
+}
+
+/// The ranks that have left according to `ages`, and not according to `known`.
+std::vector<Rank> new_departures(Rank first, std::span<const Age> ages,
+                                 std::span<const Age> known) {
+  using Word = std::uint64_t;
+  constexpr Rank ages_in_a_word = sizeof(Word) / sizeof(Age);
+  constexpr Word marks = wire::has_left * Word{0x1'0001'0001'0001};
+  std::vector<Rank> departed;
+  for (Rank at = 0; at < ages.size(); at += ages_in_a_word) {
+    Word news = wire::load<Word>(std::as_bytes(ages.subspan(at))) & marks &
+                ~wire::load<Word>(std::as_bytes(known.subspan(at)));
+    for (; news != 0; news &= news - 1)
+      departed.push_back(first + at + std::countr_zero(news) / 16);
+  }
+  return departed;
 }
 
 }  // namespace
@@ -71,11 +88,11 @@ void Gossip::write_heartbeat(Conversation& conversation, Time now,
   std::array<Age, ages_in_a_frame> ages;
   for (; heartbeat.first_rank < roster_.size(); heartbeat.first_rank += ages_in_a_frame) {
     const Rank count = std::min(roster_.size() - heartbeat.first_rank, ages_in_a_frame);
-    for (Rank i = 0; i < count; ++i) {
-      const Rank rank = heartbeat.first_rank + i;
-      const Time proof = rank == self ? std::min(running_until_, now) : proofs_[rank];
-      ages[i] = age_of(proof, now) | (roster_.has_left(rank) ? wire::has_left : 0);
-    }
+    const Rank first = heartbeat.first_rank;
+    std::ranges::copy(roster_.marks().subspan(first, Proofs::padded(count)), ages.begin());
+    proofs_.write(first, std::span(ages).first(Proofs::padded(count)), now);
+    if (self - first < count)
+      ages[self - first] = age_of(std::min(running_until_, now), now) | roster_.marks()[self];
     const std::array pieces{wire::writable_bytes_of(heartbeat),
                             std::as_writable_bytes(std::span(ages).first(count))};
     writer.add_gathered({.type = FrameType::heartbeat, .size = sizeof heartbeat + pieces[1].size()},
@@ -109,18 +126,39 @@ bool Gossip::means_the_same(const Conversation& conversation, Rank rank) const {
   return found != conversation.replacements.end() && found->second == roster_[rank].life;
 }
 
+void Gossip::read_ages(const Conversation& conversation, Rank first,
+                       std::span<const std::byte> payload, Time dated) {
+  const Rank count = payload.size() / sizeof(Age);
+  std::array<Age, ages_in_a_frame> room;
+  const std::span ages = std::span(room).first(Proofs::padded(count));
+  std::ranges::fill(ages.subspan(count), wire::no_proof);
+  std::memcpy(ages.data(), payload.data(), payload.size());
+  if (const Rank self = roster_.self().rank; self - first < count)
+    ages[self - first] = wire::no_proof;
+  for (const Rank rank : roster_.replaced()) {
+    if (rank - first < count && !means_the_same(conversation, rank))
+      ages[rank - first] = wire::no_proof;
+  }
+  static_assert(max_ranks - 1 <= std::numeric_limits<Proofs::Label>::max());
+  if (dated != Time{})
+    proofs_.merge(first, ages, dated, static_cast<Proofs::Label>(conversation.peer));
+
+  const std::vector<Rank> departed = new_departures(first, ages, roster_.marks().subspan(first));
+  if (!departed.empty()) listener_.handle_departures(departed);
+}
+
 bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byte> payload,
                             Time now) {
   if (payload.size() < sizeof(wire::Heartbeat) || payload.size() % sizeof(Age) != 0) return false;
   const auto heartbeat = wire::load<wire::Heartbeat>(payload);
   payload = payload.subspan(sizeof heartbeat);
   const std::uint64_t end = heartbeat.first_rank + payload.size() / sizeof(Age);
-  if (end > roster_.size() ||
+  if (end > roster_.size() || payload.empty() || end - heartbeat.first_rank > ages_in_a_frame ||
+      heartbeat.first_rank % ages_in_a_frame != 0 ||
       heartbeat.echo_ns > in_ns(conversation.last_stamp.time_since_epoch())) {
     return false;
   }
 
-  const Rank self = roster_.self().rank;
   // It was written no earlier than this, since the stamp was read no earlier than it was sent.
   const Time echoed{std::chrono::nanoseconds(heartbeat.echo_ns)};
   const Time written =
@@ -132,17 +170,7 @@ bool Gossip::read_heartbeat(Conversation& conversation, std::span<const std::byt
   unechoed.erase(unechoed.begin(), std::ranges::upper_bound(unechoed, echoed));
   // A peer that is heard but hears nothing is cut off too, so its word must not count for long.
   const Time dated = unechoed.empty() ? written : std::min(written, unechoed.front());
-  for (Rank rank = heartbeat.first_rank; rank < end; ++rank) {
-    const auto age = wire::load<Age>(payload.subspan((rank - heartbeat.first_rank) * sizeof(Age)));
-    if (rank == self || (roster_.was_replaced(rank) && !means_the_same(conversation, rank)))
-      continue;
-    if ((age & wire::has_left) != 0 && !roster_.has_left(rank)) listener_.handle_departure(rank);
-    const Age units = age & wire::no_proof;
-    const Time at = dated - units * wire::age_unit;
-    if (units == wire::no_proof || at <= proofs_[rank]) continue;
-    proofs_[rank] = at;
-    next_hops_[rank] = conversation.peer;
-  }
+  read_ages(conversation, heartbeat.first_rank, payload, dated);
   if (end < roster_.size()) return true;
 
   shortest_timeout_ = 1ns * std::min(heartbeat.shortest_timeout_ns, in_ns(shortest_timeout_));

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/base/revocation_log.hpp"
+#include "protocol/health/proofs.hpp"
 #include "protocol/health/roster.hpp"
 #include "wire/health.hpp"
 
@@ -45,7 +46,7 @@ class Gossip {
   class Listener {
    public:
     virtual void handle_member(const wire::Member& member) = 0;
-    virtual void handle_departure(Rank rank) = 0;
+    virtual void handle_departures(std::span<const Rank> ranks) = 0;
     virtual void handle_revocation(const Revocation& revocation) = 0;
     virtual void handle_heartbeat(Rank rank) = 0;
     /// `took` leaves out the time that the peer held the question.
@@ -61,13 +62,12 @@ class Gossip {
         revocations_(revocations),
         listener_(listener),
         proofs_(roster.size()),
-        next_hops_(roster.size()),
         shortest_timeout_(peer_timeout) {}
 
   /// The roster or the revocations have changed.
   void note_news() { ++version_; }
   [[nodiscard]] std::uint64_t version() const { return version_; }
-  void note_replaced(Rank rank) { proofs_[rank] = {}; }
+  void note_replaced(Rank rank) { proofs_.forget(rank); }
 
   /// This node vouches for itself only up to then.
   void set_running_until(Time time) { running_until_ = time; }
@@ -81,10 +81,11 @@ class Gossip {
   /// Among all ranks, as far as heartbeats have told.
   [[nodiscard]] Duration shortest_timeout() const { return shortest_timeout_; }
   /// When `rank` was last running, by the heartbeats.
-  [[nodiscard]] Time proof_of(Rank rank) const { return proofs_[rank]; }
+  [[nodiscard]] Time proof_of(Rank rank) const { return proofs_.of(rank); }
+  [[nodiscard]] const Proofs& proofs() const { return proofs_; }
   /// The neighbour that brought the newest proof of `rank`, and so leads to it.
   [[nodiscard]] std::optional<Rank> next_hop_to(Rank rank) const {
-    return proofs_[rank] == Time{} ? std::nullopt : std::optional(next_hops_[rank]);
+    return proof_of(rank) == Time{} ? std::nullopt : std::optional<Rank>(proofs_.label_of(rank));
   }
 
  private:
@@ -92,13 +93,14 @@ class Gossip {
   void write_heartbeat(Conversation& conversation, Time now, wire::FrameWriter& writer) const;
   bool read_members(Conversation& conversation, std::span<const std::byte> payload);
   bool read_heartbeat(Conversation& conversation, std::span<const std::byte> payload, Time now);
+  void read_ages(const Conversation& conversation, Rank first, std::span<const std::byte> payload,
+                 Time dated);
   [[nodiscard]] bool means_the_same(const Conversation& conversation, Rank rank) const;
 
   const Roster& roster_;
   const RevocationLog& revocations_;
   Listener& listener_;
-  std::vector<Time> proofs_;  ///< Only those that came by heartbeat, since others bring no news.
-  std::vector<Rank> next_hops_;
+  Proofs proofs_;  ///< Only those that came by heartbeat, since others bring no news.
   Duration shortest_timeout_;
   std::uint64_t version_ = 1;
   Time running_until_ = never;

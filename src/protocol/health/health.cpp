@@ -58,9 +58,7 @@ void Health::handle_tick() {
   }
   handle_listener();
   if (is_replaced_) return;
-  // Across a cut of one direction, proofs come until the next heartbeat goes unanswered.
-  for (Rank rank = 0; rank < roster_.size(); ++rank)
-    detector_.note_running(rank, gossip_.proof_of(rank), 3 * config_.pace());
+  detector_.note_heartbeats(gossip_.proofs());
   shared_.round_trip = detector_.round_trip();
   router_.handle_tick();
   if (auto findings = detector_.poll();
@@ -126,7 +124,7 @@ void Health::spread_news() {
   if (version_spread_ == gossip_.version() || clock_.awake() < next_news_) return;
   version_spread_ = gossip_.version();
   // More news waits a moment, or a job that closes would send each departure on its own.
-  next_news_ = clock_.awake() + std::min<Duration>(2ms + 100us * roster_.size(), 100ms);
+  next_news_ = clock_.awake() + std::min<Duration>(2ms + 100us * roster_.size(), 400ms);
   overlay_.send_heartbeats();
 }
 
@@ -146,8 +144,8 @@ void Health::note_refused(Rank rank, const std::string& why, bool is_certain) {
   });
 }
 
-void Health::set_awaited(std::span<const Interest> changes, Time since) {
-  for (const auto& [rank, epoch] : changes) detector_.set_awaited(rank, epoch, since);
+void Health::set_awaited(std::span<const Interest> changes) {
+  for (const auto& [rank, epoch, since] : changes) detector_.set_awaited(rank, epoch, since);
 }
 
 void Health::note_sign(const Sign& sign) {
@@ -215,15 +213,21 @@ void Health::be_replaced() {
 void Health::note_departure(const wire::Member& member) {
   if (member.rank != config_.rank && roster_.is_current(member.rank, member.life) &&
       !roster_.has_left(member.rank))
-    handle_departure(member.rank);
+    handle_departures({&member.rank, 1});
 }
 
-void Health::handle_departure(Rank rank) {
-  roster_.note_departure(rank);
-  router_.pathfinder().note_departure(rank);
+void Health::handle_departures(std::span<const Rank> ranks) {
+  std::vector<std::pair<Rank, std::uint64_t>> lives;
+  lives.reserve(ranks.size());
+  for (const Rank rank : ranks) {
+    roster_.note_departure(rank);
+    router_.pathfinder().note_departure(rank);
+    lives.emplace_back(rank, roster_[rank].life);
+  }
   gossip_.note_news();
-  host_.tell_engine(
-      [member = roster_[rank]](HealthClient& engine) { engine.handle_departure(member); });
+  host_.tell_engine([lives = std::move(lives)](HealthClient& engine) {
+    for (const auto& [rank, life] : lives) engine.handle_departure({.life = life, .rank = rank});
+  });
 }
 
 void Health::revoke(const Revocation& revocation) {

@@ -23,6 +23,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   struct Interest {
     Rank rank;
     FailureDetector::Epoch epoch;
+    Time since;  ///< The wait did not begin earlier.
   };
 
   /// A sign of life from the data path.
@@ -62,8 +63,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
   /// This rank pulls tiles from the peer, so its other addresses are worth a trial.
   void note_tiles(Rank peer) { router_.note_tiles(peer); }
   void note_keeper(const wire::Endpoint& endpoint) { router_.note_keeper(endpoint); }
-  /// None of these waits began before `since`.
-  void set_awaited(std::span<const Interest> changes, Time since);
+  void set_awaited(std::span<const Interest> changes);
   void note_sign(const Sign& sign);
   void note_broken(const wire::Member& member, bool was_unprovoked);
   void note_departure(const wire::Member& member);
@@ -108,7 +108,7 @@ class Health final : Handshakes::Owner, Gossip::Listener, Overlay::Listener, Rou
 
   // Gossip::Listener.
   void handle_member(const wire::Member& member) override { learn(member); }
-  void handle_departure(Rank rank) override;
+  void handle_departures(std::span<const Rank> ranks) override;
   void handle_revocation(const Revocation& revocation) override;
   void handle_heartbeat(Rank rank) override;
   void handle_round_trip(Rank rank, Time asked_at, Duration took) override;

@@ -1,20 +1,23 @@
 #pragma once
 
+#include <algorithm>
 #include <span>
 #include <vector>
 
 #include "protocol/base/incarnation.hpp"
+#include "protocol/health/proofs.hpp"
 
 namespace landfall::protocol {
 
 /// Which process holds each rank, and which of them have begun to close, as far as health knows.
 class Roster {
  public:
-  Roster(Rank self, std::span<const wire::Member> members) : self_(self), marks_(members.size()) {
+  Roster(Rank self, std::span<const wire::Member> members)
+      : self_(self), marks_(Proofs::padded(members.size())) {
     entries_.reserve(members.size());
     for (const wire::Member& member : members) {
-      marks_[entries_.size()] = marks_of(member);
       entries_.push_back({.member = member});
+      mark(size() - 1);
       // Another replacement may still be joining, and nobody may hear of it until it runs.
       if (member.is_vacancy()) announce(size() - 1);
     }
@@ -33,7 +36,7 @@ class Roster {
     const Precedence precedence = precedence_of(member, (*this)[member.rank]);
     if (precedence == Precedence::newer) {
       entries_[member.rank] = {.member = member};
-      marks_[member.rank] = marks_of(member);
+      mark(member.rank);
     }
     if (precedence != Precedence::older) announce(member.rank);
     return precedence;
@@ -43,11 +46,14 @@ class Roster {
   /// The count at the rank's last replacement, or 0.
   [[nodiscard]] std::uint64_t changed_at(Rank rank) const { return entries_[rank].change; }
 
-  [[nodiscard]] bool was_replaced(Rank rank) const { return marks_[rank].was_replaced; }
+  /// The ranks that their founders no longer hold.
+  [[nodiscard]] std::span<const Rank> replaced() const { return replaced_; }
+  /// For each rank, `wire::has_left` or 0. They are padded as `Proofs` are.
+  [[nodiscard]] std::span<const wire::Age> marks() const { return marks_; }
   /// Also true of a vacant rank, which is as little worth a call.
-  [[nodiscard]] bool has_left(Rank rank) const { return marks_[rank].has_left; }
+  [[nodiscard]] bool has_left(Rank rank) const { return marks_[rank] != 0; }
   void note_departure(Rank rank) {
-    marks_[rank].has_left = true;
+    marks_[rank] = wire::has_left;
     announce(rank);
   }
 
@@ -57,14 +63,11 @@ class Roster {
     std::uint32_t change = 0;
   };
 
-  /// Every heartbeat reads all of these, so they are kept small and apart.
-  struct Marks {
-    bool was_replaced = false;
-    bool has_left = false;
-  };
-
-  static Marks marks_of(const wire::Member& member) {
-    return {.was_replaced = member.is_changed(), .has_left = member.is_vacancy()};
+  void mark(Rank rank) {
+    const wire::Member& member = (*this)[rank];
+    marks_[rank] = member.is_vacancy() ? wire::has_left : 0;
+    if (member.is_changed() && !std::ranges::binary_search(replaced_, rank))
+      replaced_.insert(std::ranges::lower_bound(replaced_, rank), rank);
   }
 
   /// Makes a changed rank news for the other ranks, once.
@@ -74,7 +77,8 @@ class Roster {
   }
 
   Rank self_;
-  std::vector<Marks> marks_;
+  std::vector<wire::Age> marks_;  ///< Every heartbeat reads all of these, so they are kept apart.
+  std::vector<Rank> replaced_;
   std::vector<Entry> entries_;
   std::uint32_t changes_ = 0;
 };

@@ -1,6 +1,8 @@
 #include "protocol/health/topology.hpp"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cmath>
 
 namespace landfall::protocol {
@@ -9,6 +11,27 @@ namespace {
 constexpr std::size_t searched_in_a_tick = 20;
 /// A rank that runs has answered by then, unless its host is starved.
 constexpr Duration head_start = 30ms;
+/// Beyond that, fixed distances leave too many hops between some ranks.
+constexpr Rank largest_regular_job = 1024;
+
+/// One step along a permutation of the ranks that `key` names, or back. It is a Feistel network,
+/// which is applied until it gives a rank.
+Rank shuffled(Rank rank, Rank size, unsigned key, bool is_forward) {
+  constexpr unsigned rounds = 4;
+  const unsigned half = (std::bit_width(size - 1) + 1) / 2;
+  do {
+    std::array<Rank, 2> halves{rank >> half, rank & ((1U << half) - 1)};
+    for (unsigned step = 0; step < rounds; ++step) {
+      const unsigned round = is_forward ? step : rounds - 1 - step;
+      std::uint64_t hash =
+          (halves[1 - round % 2] << 8 | (key * rounds + round)) * 0x9E37'79B9'7F4A'7C15U;
+      hash = (hash ^ hash >> 32) * 0x9E37'79B9'7F4A'7C15U;
+      halves[round % 2] ^= static_cast<Rank>(hash >> (64 - half));
+    }
+    rank = halves[0] << half | halves[1];
+  } while (rank >= size);
+  return rank;
+}
 
 }  // namespace
 
@@ -32,15 +55,21 @@ std::vector<Rank> Topology::neighbours_of(Rank rank, Rank size, unsigned each_wa
   std::set<Rank> neighbours;
   Rank distance = 0;
   for (unsigned i = 0; i < each_way; ++i) {
+    if (i > 0 && size > largest_regular_job) {
+      neighbours.insert({shuffled(rank, size, i, true), shuffled(rank, size, i, false)});
+      continue;
+    }
     distance = std::max(distance + 1, static_cast<Rank>(std::pow(size / 2, 1.0 * i / each_way)));
     if (distance > size / 2) break;
     neighbours.insert({(rank + distance) % size, (rank + size - distance) % size});
   }
+  neighbours.erase(rank);
   return {neighbours.begin(), neighbours.end()};
 }
 
 unsigned Topology::ticks_between_heartbeats() const {
   const Rank size = roster_.size();
+  if (size > largest_regular_job) return 4;
   Rank longest_step = 1;
   for (const Rank rank : neighbours_) {
     const Rank distance = (rank + size - config_.rank) % size;
@@ -61,8 +90,7 @@ void Topology::handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint6
   plan_.clear();
   if (substitutes < missing_neighbours()) plan_substitute(random());
   std::vector<Rank> awaited;
-  for (Rank distance = 1; distance < roster_.size(); ++distance) {
-    const Rank rank = ahead(distance);
+  for (const Rank rank : detector_.doubtful()) {
     // Calls would only add to the load that makes its proofs late, so they wait as long as they
     // can.
     const bool is_only_late = detector_.is_suspected(rank) && !detector_.is_unheard(rank) &&
@@ -70,6 +98,7 @@ void Topology::handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint6
     if (detector_.is_awaited(rank) && detector_.is_worth_asking(rank) && !is_only_late)
       awaited.push_back(rank);
   }
+  std::ranges::rotate(awaited, std::ranges::upper_bound(awaited, config_.rank));
   plan_longest_undialled(std::move(awaited), 1);
   plan_search();
 }

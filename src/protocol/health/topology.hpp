@@ -28,6 +28,7 @@ class Topology {
            const FailureDetector& detector);
 
   /// Distances grow geometrically, which keeps every rank within a few hops of every other.
+  /// In a job of thousands all but the nearest are pseudo-random, which takes fewer hops still.
   static std::vector<Rank> neighbours_of(Rank rank, Rank size, unsigned each_way);
   [[nodiscard]] bool is_neighbour(Rank rank) const { return contacts_[rank].is_neighbour; }
   [[nodiscard]] bool is_linked(Rank rank) const { return contacts_[rank].is_linked; }

@@ -53,8 +53,9 @@ void SourceSets::release(SourceSet& set) {
 
 void SourceSets::note_change(Rank rank) {
   ++changes_;
-  std::erase(gone_, rank);
-  if (!peers_[rank].is_live()) gone_.push_back(rank);
+  if (is_gone_[rank]) std::erase(gone_, rank);
+  is_gone_[rank] = !peers_[rank].is_live();
+  if (is_gone_[rank]) gone_.push_back(rank);
 }
 
 Obstacle SourceSets::judge(const SourceSet& set) const {

@@ -70,6 +70,7 @@ class SourceSets {
   std::uint32_t sets_with_all_ = 0;
   std::vector<std::uint32_t> sets_with_;  ///< For each rank.
   std::vector<Rank> gone_;                ///< The peers with no session, latest last.
+  std::vector<bool> is_gone_ = std::vector<bool>(peers_.size());
   std::uint64_t changes_ = 0;
 };
 

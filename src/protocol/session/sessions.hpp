@@ -47,8 +47,10 @@ class Sessions final : public Connector::Client {
   void add_stripe(const Peer& peer, const Route& route);
   void report_stripe(const Peer& peer, const Route& route, bool works);
 
-  /// Once a tick, for each peer. Returns whether this node waits for it.
+  /// Whenever the `Watchlist` looks at the peer. Returns whether this node waits for it.
   bool review(Peer& peer);
+  /// Whether it must be reviewed at the next tick too.
+  [[nodiscard]] bool needs_attention(const Peer& peer) const;
   /// Whether a live peer is worth a connection.
   [[nodiscard]] bool has_business_with(const Peer& peer) const;
 

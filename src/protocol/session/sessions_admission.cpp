@@ -10,6 +10,7 @@
 #include "protocol/session/sessions.hpp"
 #include "protocol/session/signs.hpp"
 #include "protocol/session/views.hpp"
+#include "protocol/session/watchlist.hpp"
 
 namespace landfall::protocol {
 
@@ -45,6 +46,7 @@ std::optional<Connector::Call> Sessions::prepare_dial(Rank rank, Purpose purpose
                              ? peer.is_live()
                              : (!peer.link || is_retry) && links_.is_wanted(peer);
   if (!is_wanted || closed_) return std::nullopt;
+  watchlist_.attend(rank);
   return Connector::Call{peer.member.endpoint,
                          {.sender = context_.self().member,
                           .target_life = peer.member.life,
@@ -188,6 +190,7 @@ void Sessions::handle_greeted(Greeted greeted) {
   }
   if (purpose > Purpose::bulk) return;
   Peer& peer = context_.peer(greeted.mine.target_rank);
+  watchlist_.attend(peer.rank());
   const auto refuse = [&](const std::string& why) {
     if (purpose == Purpose::control) connector_.back_off(peer.rank(), context_.config.pace());
     handle_dial_failed(greeted.mine,

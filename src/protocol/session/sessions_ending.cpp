@@ -60,6 +60,11 @@ bool Sessions::has_business_with(const Peer& peer) const {
   return may_be_unadmitted && is_awaited(peer);
 }
 
+bool Sessions::needs_attention(const Peer& peer) const {
+  return peer.link || !peer.stall.is_idle() || peer.is_suspected() ||
+         tile_troubles_.contains(peer.rank());
+}
+
 bool Sessions::review(Peer& peer) {
   const Config& config = context_.config;
   const bool is_awaited = this->is_awaited(peer);

@@ -11,50 +11,78 @@ namespace landfall::protocol {
 
 /// Keeps the failure detector told of which peers this node waits for.
 ///
-/// Posting does nothing for this. Once a tick it looks at every peer, a bounded number each turn.
+/// Posting does nothing for this. Once a tick it looks at the peers that need attention, and at a
+/// share of the rest, a bounded number each turn. No verdict is near for those, so they can wait.
 class Watchlist {
  public:
   using Epoch = FailureDetector::Epoch;
 
-  Watchlist(Rank size, Time now) : entries_(size), next_(size), began_(now), last_began_(now) {}
+  struct Review {
+    bool is_awaited;
+    bool needs_attention;
+  };
+
+  Watchlist(Rank size, Time now) : entries_(size, {.seen_at = now}), began_(now) {}
 
   /// The next wait for the peer starts afresh, and verdicts on earlier ones no longer count.
-  void restart(Rank rank) { ++entries_[rank].epoch; }
+  void restart(Rank rank) {
+    ++entries_[rank].epoch;
+    attend(rank);
+  }
   [[nodiscard]] bool is_current(Rank rank, Epoch epoch) const {
     return entries_[rank].epoch == epoch;
   }
+  /// The next sweep looks at the peer.
+  void attend(Rank rank) {
+    if (!std::exchange(entries_[rank].is_attended, true)) attended_.push_back(rank);
+  }
 
   void begin_sweep(Time now) {
+    constexpr std::size_t least_share = 32;
+    constexpr std::size_t most_sweeps_between_looks = 16;
     if (is_sweeping()) return;
-    last_began_ = std::exchange(began_, now);
-    next_ = 0;
+    began_ = now;
+    const std::size_t size = entries_.size();
+    for (auto left = std::min(size, std::max(least_share, size / most_sweeps_between_looks + 1));
+         left > 0; --left) {
+      attend(next_in_turn_);
+      if (++next_in_turn_ == size) next_in_turn_ = 0;
+    }
+    sweep_.swap(attended_);
+    std::ranges::sort(sweep_, std::greater());
   }
-  [[nodiscard]] bool is_sweeping() const { return next_ < entries_.size(); }
+  [[nodiscard]] bool is_sweeping() const { return !sweep_.empty(); }
   /// Returns what has changed among the peers that it looked at.
-  std::vector<Health::Interest> continue_sweep(absl::FunctionRef<bool(Rank)> is_awaited) {
+  std::vector<Health::Interest> continue_sweep(absl::FunctionRef<Review(Rank)> review) {
     constexpr std::size_t peers_in_a_turn = 1024;
     std::vector<Health::Interest> changes;
-    for (const auto end = std::min(next_ + peers_in_a_turn, entries_.size()); next_ < end;
-         ++next_) {
-      Entry& entry = entries_[next_];
-      const Epoch epoch = is_awaited(next_) ? entry.epoch : FailureDetector::not_awaited;
-      if (std::exchange(entry.told, epoch) != epoch) changes.push_back({next_, epoch});
+    for (auto left = std::min(peers_in_a_turn, sweep_.size()); left > 0; --left) {
+      const Rank rank = sweep_.back();
+      sweep_.pop_back();
+      Entry& entry = entries_[rank];
+      entry.is_attended = false;
+      const auto [is_awaited, needs_attention] = review(rank);
+      if (needs_attention) attend(rank);
+      const Epoch epoch = is_awaited ? entry.epoch : FailureDetector::not_awaited;
+      const Time since = std::exchange(entry.seen_at, began_);
+      if (std::exchange(entry.told, epoch) != epoch) changes.push_back({rank, epoch, since});
     }
     return changes;
   }
-  /// No wait that this sweep finds began earlier.
-  [[nodiscard]] Time changed_since() const { return last_began_; }
 
  private:
   struct Entry {
     Epoch epoch = 1;
     Epoch told = FailureDetector::not_awaited;
+    Time seen_at;
+    bool is_attended = false;  ///< It is in one of the two lists.
   };
 
   std::vector<Entry> entries_;
-  Rank next_;
+  std::vector<Rank> attended_;
+  std::vector<Rank> sweep_;  ///< What is left of it, last first.
+  Rank next_in_turn_ = 0;
   Time began_;
-  Time last_began_;
 };
 
 }  // namespace landfall::protocol
