@@ -88,6 +88,23 @@ TEST(SecondNetwork, IsTriedByStatusIfAHostsNameLeadsToTheFailedOne) {
     EXPECT_EQ(rank.state, RankStatus::State::running) << rank.problem;
 }
 
+TEST(SecondNetwork, LetsARankBeRestartedWhileEitherCardIsDown) {
+  if (!isolate()) return;
+  for (const char* device : {"cable", "second"}) {
+    TwoNetworks hosts;
+    hosts.join();
+    hosts.b.ip(fmt::format("link set {} down", device));
+    Options options = hosts.files.by_folder(1, 2);
+    options.restarted = true;
+    options.join_timeout = std::chrono::seconds(10);
+    // A job folder would give it the other addresses, which a hosts file does not.
+    std::filesystem::remove(std::filesystem::path(options.job_dir) / "rank-0");
+    const Node again = hosts.b.start([&] { return Node::join(options, hosts.pool); }).get();
+    EXPECT_THAT(block_on([&](Callback done) { hosts.nodes[0].readmit(1, std::move(done)); }),
+                Succeeded());
+  }
+}
+
 TEST(SecondNetwork, IsLeftAloneIfTheUserNamesOne) {
   if (!isolate()) return;
   TwoNetworks hosts;
