@@ -91,7 +91,8 @@ ControlLoop::ControlLoop(Setup setup, ReadyQueue& queue)
                .wake =
                    [this] {
                      if (!mailbox_.wake()) run_after_end();
-                   }}),
+                   }},
+              setup.is_host_packed),
       copiers_(movers_.threads(), setup.cores,
                [this](Operation& copied) {
                  post_notice([&copied](Engine& engine) { engine.handle_copied(copied); });

@@ -32,6 +32,7 @@ class ControlLoop final : public protocol::EngineHost {
     std::function<std::string(const Snapshot&)> status_report;
     std::string congestion_control{};
     wire::Detours detours{};
+    bool is_host_packed = false;  ///< With so many ranks that their threads add up to its limit.
   };
 
   ControlLoop(Setup setup, ReadyQueue& queue);

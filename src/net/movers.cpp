@@ -10,7 +10,7 @@ using protocol::LoopIndex;
 thread_local Movers::Mover* Movers::this_mover_ = nullptr;
 
 Movers::Movers(const protocol::Config& config, Network& network, const Placement& cores,
-               ThreadUsage& usage, Crowding& crowding, EngineLink engine)
+               ThreadUsage& usage, Crowding& crowding, EngineLink engine, bool is_host_packed)
     : network_(network),
       cores_(cores),
       loops_(config.movers),
@@ -19,7 +19,7 @@ Movers::Movers(const protocol::Config& config, Network& network, const Placement
       crowding_(crowding),
       bulk_(config, *this),
       serving_(1 + loops_),
-      threads_(loops_, start_spare_thread) {
+      threads_(loops_, start_spare_thread, is_host_packed) {
   try {
     const std::lock_guard lock(mutex_);
     for (LoopIndex loop = 1; loop <= loops_; ++loop) start(loop);

@@ -27,7 +27,7 @@ class Movers final : public protocol::BulkHost {
   };
 
   Movers(const protocol::Config& config, Network& network, const Placement& cores,
-         ThreadUsage& usage, Crowding& crowding, EngineLink engine);
+         ThreadUsage& usage, Crowding& crowding, EngineLink engine, bool is_host_packed);
   ~Movers() { stop(); }
 
   /// For the control loop, which must never wait for a mover that has lost its core. `dispatch`

@@ -8,16 +8,15 @@
 namespace landfall::net {
 namespace {
 
-/// One takes the next work, and the other starts more threads.
-constexpr std::size_t spares = 2;
 constexpr std::chrono::milliseconds retry_after{100};
 
 }  // namespace
 
-ThreadReserve::ThreadReserve(std::size_t lasting, Start start) : start_(std::move(start)) {
+ThreadReserve::ThreadReserve(std::size_t lasting, Start start, bool is_frugal)
+    : start_(std::move(start)), spares_(is_frugal ? 1 : 2) {
   try {
     std::unique_lock lock(mutex_);
-    while (threads_.size() < lasting + spares) add_thread(lock);
+    while (threads_.size() < lasting + spares_) add_thread(lock);
   } catch (...) {
     join();  // Or those that did start would end the process.
     throw;
@@ -71,7 +70,7 @@ void ThreadReserve::serve(Threads::iterator self) {
     lock.unlock();
     work();
     lock.lock();
-    if (idle_ >= spares) break;
+    if (idle_ >= spares_) break;
     ++idle_;
   }
   os::Thread earlier = std::exchange(last_ended_, std::move(*self));

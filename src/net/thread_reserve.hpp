@@ -20,8 +20,9 @@ class ThreadReserve {
  public:
   using Start = std::function<os::Thread(Function<void()> body)>;
 
-  /// Has threads for `lasting` works, and the spares. Throws what `start` throws.
-  ThreadReserve(std::size_t lasting, Start start);
+  /// Has threads for `lasting` works, and the spares. Throws what `start` throws. If it
+  /// `is_frugal`, even the first replacement is started only when it is needed.
+  ThreadReserve(std::size_t lasting, Start start, bool is_frugal = false);
   ~ThreadReserve() { join(); }
 
   /// Runs `work` on a thread of its own, as soon as there is one. It never waits.
@@ -36,6 +37,7 @@ class ThreadReserve {
   void serve(Threads::iterator self);
 
   Start start_;
+  const std::size_t spares_;  ///< One starts more threads, and any other takes the next work.
   std::mutex mutex_;
   std::condition_variable changed_;
   std::deque<Function<void()>> waiting_;

@@ -48,8 +48,20 @@ LogSink shared_copy_of(const LogSink& sink) {
   };
 }
 
-unsigned progress_threads_for(const Options& options) {
+/// As in a test of a large job on one host. By default Linux allows 1,024 threads for each core,
+/// and counts 32 cores at least.
+bool is_host_packed(std::span<const wire::Member> roster, Rank self) {
+  constexpr long most_ranks_for_a_core = 32;
+  const auto is_here = [&](const wire::Member& member) {
+    return member.endpoint.address == roster[self].endpoint.address;
+  };
+  return std::ranges::count_if(roster, is_here) >
+         most_ranks_for_a_core * std::max(sysconf(_SC_NPROCESSORS_ONLN), 32L);
+}
+
+unsigned progress_threads_for(const Options& options, bool is_packed) {
   if (options.progress_threads != 0) return options.progress_threads;
+  if (is_packed && options.reserved_cores == 0) return 2;
   const std::size_t cores = os::rank_cores().size();
   rlimit descriptors{};
   getrlimit(RLIMIT_NOFILE, &descriptors);
@@ -63,19 +75,19 @@ net::Placement placement_for(const Options& options) {
   const std::vector<unsigned> cores = os::rank_cores();
   // The process may have lost some since they were checked.
   if (cores.size() <= options.reserved_cores) return {};
-  return net::reserving(cores, options.reserved_cores, progress_threads_for(options) - 1);
+  return net::reserving(cores, options.reserved_cores, progress_threads_for(options, false) - 1);
 }
 
 /// Throws if there are too few sockets for a job of these members.
-protocol::Config config_for(const Options& options, std::span<const wire::Member> roster) {
-  const unsigned threads = progress_threads_for(options);
+protocol::Config config_for(const Options& options, std::span<const wire::Member> roster,
+                            bool is_packed) {
+  const unsigned threads = progress_threads_for(options, is_packed);
   protocol::Config config{.rank = options.rank,
                           .log_level = options.log_level,
                           .log_sink = shared_copy_of(options.log_sink),
                           .early_budget_bytes = options.early_budget_bytes,
                           .eager_bytes = options.eager_bytes,
                           .movers = threads - 1,
-                          // More neighbours keep a large job's proofs as fresh as a small one's.
                           .peer_timeout = options.peer_timeout,
                           .warn_after = options.warn_after};
   const std::uint32_t fewest = protocol::fewest_sockets(config, roster);
@@ -94,7 +106,8 @@ protocol::Config config_for(const Options& options, std::span<const wire::Member
 }
 
 net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership membership) {
-  protocol::Config config = config_for(options, membership.roster);
+  const bool is_packed = is_host_packed(membership.roster, membership.rank);
+  protocol::Config config = config_for(options, membership.roster, is_packed);
   config.rank = membership.rank;
   config.secret = membership.secret;
   config.on_abort = exit_for_abort;
@@ -111,7 +124,8 @@ net::ControlLoop::Setup setup_for(const Options& options, bootstrap::Membership 
                     1, fmt::format(R"("peer_timeout_ms":{},)", timeout.count()));
               },
           .congestion_control = options.congestion_control,
-          .detours = std::move(membership.detours)};
+          .detours = std::move(membership.detours),
+          .is_host_packed = is_packed};
 }
 
 /// The rest of the options may hold the program's own objects, which must not be kept.
@@ -143,7 +157,7 @@ std::string fault_in(const Operation& operation, Rank job_size) {
 std::shared_ptr<Core> Core::start(const Options& options, ReadyQueue& queue) {
   // Checked before joining too, so that the others do not start with a rank that will give up.
   bootstrap::check_options(options);
-  config_for(options, std::vector<wire::Member>(options.size));
+  config_for(options, std::vector<wire::Member>(options.size), /*is_packed=*/false);
   if (options.reserved_cores > 0) queue.confine_workers(options.worker_cores());
   // Otherwise a dial would do it later, and hold up every record meanwhile.
   constexpr std::size_t sockets_per_peer = 10;

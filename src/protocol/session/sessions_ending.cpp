@@ -61,7 +61,8 @@ bool Sessions::has_business_with(const Peer& peer) const {
 }
 
 bool Sessions::needs_attention(const Peer& peer) const {
-  return peer.link || !peer.stall.is_idle() || peer.is_suspected() ||
+  return peer.link || !peer.stall.is_idle() ||
+         (peer.is_suspected() && peer.state != PeerState::left) ||
          tile_troubles_.contains(peer.rank());
 }
 
