@@ -80,9 +80,51 @@ Figures:
 Of the last row, about 1.7 s seems to be the spare's `join` and readmission, which took five connections for each rank. It now takes three, since only
 16 hosts call it back. That has not been timed on real machines.
 
+## Waking the ranks
+
+On 512 machines a call to the keeper is a dozen packets through a tunnel, and waiting ranks made 2,000 a second. Each also asked its own engine every 10 ms how it stood.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| How is a rank woken? | By a notice on a second standing connection, the hotline | A byte on the lifeline. A process that dies with an unread byte resets its connection, which looks like a firewall, so the second of two crashes would cost 6 s |
+| How does it then report? | On the hotline, with a call as the fallback | By a call. Each entry would bring 512 at once |
+| When does it look at its engine? | When a peer is lost, restarted or readmitted, and at doubling intervals until it is ready | |
+| Does a replacement introduce itself? | Not in a job with views. Its heartbeats do | The second call to each rank. The first to hear dialled a process that was still in `join`, and had to dial again |
+| `landfall replay` after a view | Its tree serves the eight children together | One after another, which was about 300 round trips in a row at 512 ranks |
+
+A rank is killed, with three spares and a keeper by itself, on loopback and 4 cores of a busy host. Each cell has three kills.
+
+| Ranks | Until the last has the view, s: before | After | Connections: before | After |
+|---|---|---|---|---|
+| 128 | 0.38 to 0.61 | 0.32 to 0.37 | 1,436 to 1,958 | 485 to 735 |
+| 256 | 1.73 to 1.93 | 0.50 to 0.82 | 3,539 to 4,094 | 904 to 959 |
+
+The keeper's CPU time fell from 0.31 to 0.13 s at 256. The parts were not timed alone, and the last row of the first table is not in these figures.
+With the hotline but still the look every 10 ms, 512 ranks on those 4 cores did not get their view in 30 s.
+
+## A rank that dies while the keeper is down
+
+A new keeper cannot tell a dead rank from one that the old keeper went on with, alone and behind a partition.
+
+| Evidence | Verdict |
+|---|---|
+| The rank's host refuses calls | Rejected. So does a firewall, and a lost host refuses nothing |
+| The log is in a job folder, so it is whole | Rejected. A restored snapshot looks the same |
+| Let only majorities go on | Rejected. 12 of 48 hosts must survive a mass pre-emption |
+| The old keeper's last notice, and then the orderly end of the hotline | Chosen. It needs no clock |
+
+It takes most ranks as witnesses, each for one keeper only, and only of a keeper that was sure. The model splits the job without any one of the three.
+A keeper whose host falls silent leaves no such evidence. A rank that is missing then still needs `landfall retire`, and no rule can spare that while minorities may go on.
+
+## One bad host retired all the others
+
+A model-made tester found it. The rank of a host that drops large packets was retired at its third incident, and restarted there with a clean count. Its partners kept theirs,
+so the next break retired all of them, with every copy of the checkpoint. Letting the restart inherit the count would not cover a second bad host. Now each break is first laid
+to one end, by how many hosts that end's host has failed with, and only then are incidents counted.
+
 ## Left open
 
-- A rank that dies while the keeper is down must be restarted or retired by hand. `landfall replay` waits two minutes for that.
+- A rank that is restarted on a bad host is retired again and again, and the job makes no headway. `landfall run` moves it instead.
 - A joining process has no detour to the keeper, since it has no roster yet. Neither has `Node::abort`.
 - The simulator has no lifelines, no relays to the keeper and no host that drops large packets in its schedules of views. Real processes test those.
-- Between views, each of 512 ranks asks every 0.26 s, and a recovery has three such waits. The keeper could wake a rank through its lifeline.
+- A replacement still makes two connections to each rank: one in its roll call, and one to be readmitted.
