@@ -95,6 +95,7 @@ TEST(SecondNetwork, LetsARankBeRestartedWhileEitherCardIsDown) {
     hosts.join();
     hosts.b.ip(fmt::format("link set {} down", device));
     Options options = hosts.files.by_folder(1, 2);
+    options.interface.clear();
     options.restarted = true;
     options.join_timeout = std::chrono::seconds(10);
     // A job folder would give it the other addresses, which a hosts file does not.

@@ -4,12 +4,14 @@
 #include <memory>
 
 #include "cli/commands.hpp"
+#include "launch/agent.hpp"
 #include "launch/job_id.hpp"
 #include "launch/link_rate.hpp"
 #include "launch/local_job.hpp"
 #include "launch/path_options.hpp"
 #include "launch/remote_job.hpp"
 #include "launch/time_slice.hpp"
+#include "launch/trunk.hpp"
 
 namespace landfall::cli {
 namespace {
@@ -28,6 +30,8 @@ struct RunArguments {
   std::optional<std::string> hosts_file;
   std::optional<std::string> remote_start;
   std::uint16_t keeper_port = 0;
+  std::optional<bool> agents;
+  unsigned fan_out = 0;
 };
 
 int run(const RunArguments& arguments) {
@@ -44,13 +48,18 @@ int run(const RunArguments& arguments) {
             ? launch::Command(absl::StrSplit(*arguments.remote_start, ' ', absl::SkipEmpty()))
             : launch::default_remote_start();
     if (remote_start.empty()) throw CLI::ValidationError("--remote-start", "names no command");
+    // Another command may do something for each rank, such as making its container.
+    const bool uses_agents = arguments.agents.value_or(
+        arguments.fan_out > 0 || std::filesystem::path(remote_start.front()).filename() == "ssh");
     return launch::run_remote_job({.hosts_file = *arguments.hosts_file,
                                    .ranks = arguments.ranks,
                                    .command = arguments.program,
                                    .remote_start = remote_start,
                                    .keeper_port = arguments.keeper_port,
                                    .environment = environment,
-                                   .job_dir = arguments.job_dir},
+                                   .job_dir = arguments.job_dir,
+                                   .agent = uses_agents ? launch::this_program() : "",
+                                   .fan_out = arguments.fan_out},
                                   recovery);
   }
   if (arguments.ranks == 0) throw CLI::RequiredError("-n");
@@ -110,6 +119,16 @@ void add_options(CLI::App& command, RunArguments& arguments) {
       ->needs(hosts);
   command.add_option("--keeper-port", arguments.keeper_port, "Where the ranks call this launcher")
       ->needs(hosts);
+  auto* agents = command
+                     .add_option("--agents", arguments.agents,
+                                 "One connection for all of a host's ranks (default: yes with ssh)")
+                     ->needs(hosts);
+  command
+      .add_option("--fan-out", arguments.fan_out,
+                  "Start the hosts in a tree, in which each reaches so many")
+      ->check(CLI::Range(2U, max_ranks))
+      ->needs(hosts)
+      ->excludes(agents);
 }
 
 }  // namespace
@@ -128,6 +147,10 @@ void add_run_command(CLI::App& app, std::span<char*> words) {
     arguments->program.assign(typed.begin(), typed.end());
     exit_with(run(*arguments));
   });
+
+  CLI::App* agent = app.add_subcommand("agent", "What `landfall run` starts on a host")->group("");
+  agent->add_option("format")->required()->check(CLI::IsMember({launch::Trunk::format}));
+  agent->callback(launch::serve_as_agent);
 }
 
 }  // namespace landfall::cli

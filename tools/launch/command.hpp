@@ -12,6 +12,9 @@ using Command = std::vector<std::string>;
 /// Variables to set on top of this process's own.
 using Environment = std::map<std::string, std::string>;
 
+/// What ssh exits with when it has no connection.
+inline constexpr int no_connection = 255;
+
 /// How a process ended.
 struct Exit {
   int code = 0;    ///< As a shell reports it: the exit status, or 128 plus the signal.

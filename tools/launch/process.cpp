@@ -56,7 +56,8 @@ void report(int registry, char change, pid_t group) {
   ::send(registry, line.data(), end - line.data(), MSG_NOSIGNAL);
 }
 
-bool redirect(int stream, const std::filesystem::path& file) {
+bool redirect(int stream, const std::filesystem::path& file, int open_file) {
+  if (open_file >= 0) return ::dup2(open_file, stream) >= 0;
   if (file.empty()) return true;
   // Opening a pipe would otherwise wait for ever if the launcher, which reads it, has just died.
   const int fd = ::open(file.c_str(), O_WRONLY | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0600);
@@ -81,8 +82,9 @@ bool redirect(int stream, const std::filesystem::path& file) {
   ::pthread_sigmask(SIG_SETMASK, &none, nullptr);
 
   const int input = spec.input >= 0 ? spec.input : ::open("/dev/null", O_RDONLY | O_CLOEXEC);
-  if (::dup2(input, STDIN_FILENO) >= 0 && redirect(STDOUT_FILENO, spec.output) &&
-      redirect(STDERR_FILENO, spec.errors)) {
+  if (::dup2(input, STDIN_FILENO) >= 0 &&
+      redirect(STDOUT_FILENO, spec.output, spec.open_outputs[0]) &&
+      redirect(STDERR_FILENO, spec.errors, spec.open_outputs[1])) {
     ::execvpe(arguments.data()[0], arguments.data(), variables.data());
   }
   const int cause = errno;
@@ -139,14 +141,18 @@ void restart_through(const Command& wrapper) {
   throw std::system_error(errno, std::generic_category(), "cannot start " + wrapper.front());
 }
 
+Pipe Pipe::open() {
+  std::array<int, 2> ends{};
+  checked(::pipe2(ends.data(), O_CLOEXEC), "open a pipe (see ulimit -n)");
+  return {os::Descriptor(ends[0]), os::Descriptor(ends[1])};
+}
+
 Process::Process(const ProcessSpec& spec) : registry_(spec.registry) {
   if (spec.command.empty()) throw std::invalid_argument("no program to start");
   keep_exit_codes();
 
-  std::array<int, 2> ends{};
-  checked(::pipe2(ends.data(), O_CLOEXEC), "open a pipe (see ulimit -n)");
-  const os::Descriptor failures(ends[0]);
-  pid_ = spawn(spec, os::Descriptor(ends[1]).get());
+  auto [failures, childs_end] = Pipe::open();
+  pid_ = spawn(spec, std::exchange(childs_end, {}).get());
 
   int cause = 0;
   if (TEMP_FAILURE_RETRY(::read(failures.get(), &cause, sizeof cause)) > 0) {
@@ -161,12 +167,20 @@ Process::~Process() {
 }
 
 void Process::signal(int signal_number) const {
-  if (exit_) return;
+  if (distant_ && signal_number == SIGKILL) distant_->kill();
+  if (exit_ || distant_) return;
   // A child that has moved to another group is still ours to end.
   ::kill(::getpgid(pid_) == pid_ ? -pid_ : pid_, signal_number);
 }
 
-bool Process::stopped() const { return !exit_ && peek(pid_, WSTOPPED | WNOHANG).si_pid != 0; }
+bool Process::stopped() const {
+  return !exit_ && !distant_ && peek(pid_, WSTOPPED | WNOHANG).si_pid != 0;
+}
+
+os::Descriptor Process::end_signal() const {
+  return os::Descriptor(
+      static_cast<int>(checked(::syscall(SYS_pidfd_open, pid_, 0), "watch a process")));
+}
 
 Exit Process::wait() { return collect(0).value_or(Exit{.code = EXIT_FAILURE}); }
 
@@ -179,8 +193,7 @@ std::optional<Exit> Process::wait_for(std::chrono::milliseconds timeout) {
   if (reported_) return reported_;
   const auto deadline = steady_clock::now() + std::min(timeout, decltype(timeout){INT_MAX});
   while (!collect(WNOHANG) && steady_clock::now() < deadline) {
-    const os::Descriptor handle(
-        static_cast<int>(checked(::syscall(SYS_pidfd_open, pid_, 0), "watch a process")));
+    const os::Descriptor handle = end_signal();
     pollfd ended{.fd = handle.get(), .events = POLLIN, .revents = 0};
     const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - steady_clock::now());
     ::poll(&ended, 1, std::max(0, static_cast<int>(left.count())));
@@ -190,6 +203,7 @@ std::optional<Exit> Process::wait_for(std::chrono::milliseconds timeout) {
 
 std::optional<Exit> Process::collect(int wait_options) {
   if (exit_) return exit_;
+  if (distant_) return exit_ = distant_->exit();
   const siginfo_t info = peek(pid_, WEXITED | wait_options);
   if (info.si_pid == 0 || info.si_code == CLD_STOPPED) return std::nullopt;
 

@@ -55,13 +55,14 @@ void RankSet::launch(Rank rank, const Command& command) {
   }
   if (std::exchange(slot.has_run, true)) slot.spec.environment.emplace("LANDFALL_RESTARTED", "1");
   InputSocket input = slot.spec.remote_input ? InputSocket::open() : InputSocket{};
-  slot.process = std::make_unique<Process>(ProcessSpec{.command = command,
-                                                       .environment = slot.spec.environment,
-                                                       .input = input.childs.get(),
-                                                       .output = output_file(rank),
-                                                       .errors = errors_file(rank),
-                                                       .registry = guardian_.registry(),
-                                                       .pid_variable = slot.spec.pid_variable});
+  const ProcessSpec spec{.command = command,
+                         .environment = slot.spec.environment,
+                         .input = input.childs.get(),
+                         .output = output_file(rank),
+                         .errors = errors_file(rank),
+                         .registry = guardian_.registry(),
+                         .pid_variable = slot.spec.pid_variable};
+  slot.process = slot.spec.starter ? slot.spec.starter(spec) : std::make_unique<Process>(spec);
   input.childs = {};
   slot.remote_input = InputQueue(std::move(input.ours));
   if (slot.spec.remote_input) slot.remote_input.write(*slot.spec.remote_input);

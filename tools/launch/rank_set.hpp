@@ -26,6 +26,8 @@ struct RankSpec {
   /// Gives the `command` of a restart. Empty: the same again.
   std::function<Command()> restart_command{};
   std::string pid_variable{};  ///< See `ProcessSpec`.
+  /// Starts the command. Empty: as a child.
+  std::function<std::unique_ptr<Process>(const ProcessSpec&)> starter{};
 };
 
 /// The present process of each rank, and where its output goes.

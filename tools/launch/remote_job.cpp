@@ -14,6 +14,7 @@
 #include "bootstrap/environment.hpp"
 #include "bootstrap/rpc/interfaces.hpp"
 #include "landfall/hosts.hpp"
+#include "launch/agents.hpp"
 #include "launch/job_id.hpp"
 #include "launch/keeper.hpp"
 #include "launch/rank_set.hpp"
@@ -133,6 +134,36 @@ Command option_assignments(Environment environment, const std::string& launch) {
   return assignments;
 }
 
+const std::string& login_of(const HostSlot& slot) {
+  return slot.login.empty() ? slot.host : slot.login;
+}
+
+/// Null if no host would gain by one.
+std::unique_ptr<Agents> start_agents(const RemoteJobSpec& spec, std::vector<HostSlot> slots,
+                                     const std::deque<HostSlot>& spares) {
+  // With a connection of its own, a rank takes only a few of this process's.
+  constexpr std::size_t descriptors_for_a_rank = 16;
+  slots.insert(slots.end(), spares.begin(), spares.end());
+  if (spec.agent.empty() ||
+      (spec.fan_out == 0 && slots.size() * descriptors_for_a_rank > bootstrap::descriptor_limit()))
+    return nullptr;
+  std::map<std::string, unsigned> counts;
+  std::vector<std::string> hosts;
+  std::size_t first_spare = 0;
+  for (const HostSlot& slot : slots) {
+    if (++counts[login_of(slot)] == (spec.fan_out == 0 ? 2U : 1U)) hosts.push_back(login_of(slot));
+    if (&slot == &slots[slots.size() - spares.size() - 1]) first_spare = hosts.size();
+  }
+  if (hosts.empty()) return nullptr;
+  // A terminal, as from `ssh -tt`, would change the bytes.
+  constexpr const char* script =
+      R"sh([ -t 1 ] && exit; [ -x "$1" ] || set -- landfall; exec "$1" agent "$0" 2>/dev/null)sh";
+  return std::make_unique<Agents>(
+      Agents::Plan{spec.agent, spec.remote_start,
+                   shell_line({"/bin/sh", "-c", script, Trunk::format, spec.agent}),
+                   std::move(hosts), first_spare, spec.fan_out});
+}
+
 }  // namespace
 
 Command default_remote_start() {
@@ -179,11 +210,12 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
   environment[bootstrap::called_at_variable] = addresses_of(slots.front().host);
   const Command with_options = wrapped({"env"}, option_assignments(environment, launch));
 
+  const auto agents = start_agents(spec, {slots.begin(), slots.begin() + size}, spares);
+  decltype(RankSpec::starter) starter;
+  if (agents) starter = std::bind_front(&Agents::start, agents.get());
   RankSet ranks(size, Output::labelled, guardian, keeper::farewell(launch));
   const auto from_afar = [&](Rank rank, const Command& command) {
-    const HostSlot& slot = slots[rank];
-    return wrapped(spec.remote_start,
-                   {slot.login.empty() ? slot.host : slot.login, shell_line(command)});
+    return wrapped(spec.remote_start, {login_of(slots[rank]), shell_line(command)});
   };
   const auto on_host = [&](Rank rank, const Command& variables) {
     const Command place{fmt::format("LANDFALL_RANK={}", rank),
@@ -198,7 +230,8 @@ int run_remote_job(const RemoteJobSpec& spec, const Recovery& recovery) {
   const auto start = [&](Rank rank) {
     ranks.start(rank, {.command = on_host(rank, with_options),
                        .remote_input = keeper::input(secret, hosts),
-                       .restart_command = [&, rank] { return again_on_host(rank); }});
+                       .restart_command = [&, rank] { return again_on_host(rank); },
+                       .starter = starter});
   };
   const auto move_to_spare = [&](Rank rank) -> std::optional<std::string> {
     // The rank may be leaving a spare host, which has other slots.

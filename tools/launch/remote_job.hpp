@@ -17,6 +17,13 @@ struct RemoteJobSpec {
   std::uint16_t keeper_port = 0;  ///< Where the ranks call this process. 0: any.
   Environment environment{};      ///< LANDFALL_* variables that override those of this process.
   std::string job_dir{};          ///< On this host, for `find_remote_job`. Empty: a temporary one.
+  /// The `landfall` command here. If it is given, the ranks of a host that has it too, at that path
+  /// or in its PATH, share one connection.
+  std::string agent{};
+  /// Starts the agents in a tree, in which no host reaches more others. That spares this host a
+  /// connection to each, but a lost host then takes those below it along, so the default of 0 makes
+  /// no tree. Use it if this host cannot hold so many: see journal/agents.md.
+  unsigned fan_out = 0;
 };
 
 /// ssh, told to ask for no password and to notice a host that has died.

@@ -25,8 +25,6 @@ constexpr auto pause_for_input = 10ms;
 /// The rank that aborts the job has this long to give the cause.
 constexpr auto time_to_abort = 1s;
 constexpr auto log_period = 100ms;
-/// What ssh exits with when it has no connection.
-constexpr int no_connection = 255;
 /// The ranks that fail after these most likely do so because of them.
 constexpr unsigned failures_named = 8;
 

@@ -1,0 +1,95 @@
+#include "tests/launch/run_on_hosts.hpp"
+
+namespace landfall::launch {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::UnorderedElementsAre;
+
+/// Its stand-in for ssh logs which host calls which, after a `rule` that may change `line` or exit.
+class HostAgents : public RunOnHosts {
+ protected:
+  HostAgents() { set_rule(""); }
+
+  void set_rule(const std::string& rule) {
+    std::ofstream(file("remote")) << "line=$2\n"
+                                  << rule << R"(
+        echo "${HOST:-here}>$1" >>"$WORK/calls"; cd /
+        exec env -i PATH="$PATH" WORK="$WORK" TMPDIR="$TMPDIR" HOST="$1" AGENT=$$ sh -c "$line")";
+  }
+  [[nodiscard]] std::vector<std::string> calls() const {
+    return lines_of(contents_of(file("calls")));
+  }
+};
+
+TEST_F(HostAgents, CarryAllRanksOfAHostOnOneConnection) {
+  std::ofstream(file("hosts")) << "a slots=40\nb\n";
+  set_rule("[ $1 = a ] && printf 'Welcome!'");
+  const char* rank = R"(echo "$HOST $0"; echo oh >&2; exit $((LANDFALL_RANK == 7 ? 3 : 0)))";
+  EXPECT_EQ(run(on_hosts({"--agents=yes", "--", "sh", "-c", rank, "it's $text"})), 3) << errors();
+  EXPECT_THAT(calls(), UnorderedElementsAre("here>a", "here>b"));
+  EXPECT_EQ(output().size(), 41U);
+  EXPECT_THAT(output(), Contains("[39] a it's $text"));
+  EXPECT_THAT(errors(),
+              testing::AllOf(HasSubstr("[12] oh"), HasSubstr("rank 7 exited with code 3")));
+  expect_nothing_left();
+}
+
+TEST_F(HostAgents, StartEachOtherInATreeAndComeFromHereIfAParentCannotReachThem) {
+  std::ofstream(file("hosts")) << "a\nb\nc\nd\ne\nf\ng slots=2\n";
+  set_rule(R"([ "$HOST" = b ] && [ $1 = f ] && exit 255)");
+  EXPECT_EQ(run(on_hosts({"--fan-out=2", "--", "sh", "-c", "echo $HOST"})), 0) << errors();
+  EXPECT_THAT(calls(),
+              UnorderedElementsAre("here>a", "here>b", "a>c", "a>d", "b>e", "here>f", "c>g"));
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] a", "[1] b", "[2] c", "[3] d", "[4] e", "[5] f",
+                                             "[6] g", "[7] g"));
+}
+
+TEST_F(HostAgents, AreNotNeededOnAHost) {
+  std::ofstream(file("hosts")) << "a slots=2\nb slots=2\nc slots=2\n";
+  set_rule(R"([ $1 = a ] && case $line in *' agent '*) line=no-such-command;; esac)");
+  EXPECT_EQ(run(on_hosts({"--fan-out=2", "--", "sh", "-c", "echo $HOST"})), 0) << errors();
+  EXPECT_THAT(calls(), UnorderedElementsAre("here>a", "here>a", "here>a", "here>b", "here>c"));
+  EXPECT_THAT(output(), UnorderedElementsAre("[0] a", "[1] a", "[2] b", "[3] b", "[4] c", "[5] c"));
+}
+
+TEST_F(HostAgents, ShowWhyAHostCannotBeReached) {
+  set_rule("echo no route >&2; exit 255");
+  EXPECT_EQ(run(on_hosts({"--agents=yes", "-n", "2", "--", "true"})), 255);
+  EXPECT_THAT(lines_of(errors()), Contains("[0] no route").Times(1));
+}
+
+TEST_F(HostAgents, PassOnSignalsAndLeaveNothingBehindALauncherThatIsKilled) {
+  for (const int signal : {SIGTERM, SIGKILL}) {
+    start(on_hosts({"--fan-out=2", "--", "sh", "-c", lingering_rank}));
+    ASSERT_TRUE(await_lines(3)) << errors();
+    launcher->signal(signal);
+    EXPECT_EQ(finish(), 128 + signal);
+    expect_nothing_left();
+  }
+}
+
+TEST_F(HostAgents, RestartARankAndAreStartedAgainThemselves) {
+  const char* rank = R"(mkdir "$WORK/first" && exit 1
+      [ "$LANDFALL_RESTARTED" ] && mkdir "$WORK/second" && kill -9 $AGENT && sleep 300
+      [ "$LANDFALL_RESTARTED" ] || sleep 300)";
+  EXPECT_EQ(run(on_hosts({"--agents=yes", "--restart", "-n", "2", "--", "sh", "-c", rank})), 0)
+      << errors();
+  EXPECT_THAT(calls(), ElementsAre("here>127.0.0.2", "here>127.0.0.2"));
+  expect_nothing_left();
+}
+
+/// Nobody reads the launcher's output until rank 1 has been heard, by when rank 0 waits to print.
+TEST_F(HostAgents, LetNoRanksOutputHoldUpAnotherAndLoseNone) {
+  const char* reader = R"(mkfifo "$WORK/pipe"
+      { until grep -q heard "$WORK/err"; do sleep 0.05; done; wc -l; } <"$WORK/pipe" &
+      exec >"$WORK/pipe"; "$@"; code=$?; exec >&-; wait; exit $code)";
+  const char* rank = "if [ $LANDFALL_RANK = 0 ]; then seq 500000; else sleep 1; echo heard >&2; fi";
+  EXPECT_EQ(run(on_hosts({"--agents=yes", "-n", "2", "--", "sh", "-c", rank}), reader), 0)
+      << errors();
+  EXPECT_THAT(output(), ElementsAre("500000"));
+}
+
+}  // namespace
+}  // namespace landfall::launch
