@@ -98,7 +98,7 @@ void Topology::handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint6
     if (detector_.is_awaited(rank) && detector_.is_worth_asking(rank) && !is_only_late)
       awaited.push_back(rank);
   }
-  std::ranges::rotate(awaited, std::ranges::upper_bound(awaited, config_.rank));
+  std::rotate(awaited.begin(), std::ranges::upper_bound(awaited, config_.rank), awaited.end());
   plan_longest_undialled(std::move(awaited), 1);
   plan_search();
 }
