@@ -19,6 +19,11 @@ order of submission, which needed a queue for each tag and was not what the prog
 A synchronous send at first took two messages, since an offer had no room for a flag of the user's. It is now one
 message with a header, unless its receive is not ready and it is parked.
 
+Each communicator at first had a channel for its offers, which a rank began to serve when it first used that communicator. So a send
+on one that the receiver had yet to use did not finish, and a program that received on two communicators in the other order hung.
+All offers now share a channel, and their header names the communicator. Parked messages keep a channel for each, since one that
+waits for its buffer holds up the later ones on its tag.
+
 ## What passes
 
 StarPU's own MPI tests were compiled one by one and run on four ranks.
@@ -65,6 +70,7 @@ control thread's own wait for a core. These are the kernel's scheduling statisti
 | On a reserved core | 0.89 | 0.11 | 20,000 |
 
 A reserved core is not the default, since it costs the large tiles 16% and Landfall takes none unasked.
+[An idle hook](starpu-idle-workers.md) later ended that wait without one.
 
 ## PaStiX
 
