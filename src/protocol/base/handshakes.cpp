@@ -286,7 +286,7 @@ void Handshakes::check(Pending& pending) {
   // A new call gets through a healed path sooner than TCP's own backed-off retries would.
   const wire::Greeting& mine = pending.handshake.sent().greeting;
   const bool is_first_try = judged.is_connected && mine.is_retry == 0;
-  const Duration patience = is_first_try ? config_.redial_after() : 4 * config_.pace();
+  const Duration patience = stretch(is_first_try ? config_.redial_after() : 4 * config_.pace());
   if (now - newest.began.awake < patience || now - newest.asked_at < 4 * config_.pace()) return;
   if (pending.is_connected && (!newest.is_connected || !may_add_load())) return;
   // Nothing is judged by a call for heartbeats.

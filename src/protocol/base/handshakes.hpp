@@ -130,6 +130,11 @@ class Handshakes {
   /// Whether to try a second connection now. The slower hosts are, the rarer that gets.
   bool may_add_load();
   [[nodiscard]] Duration slowness() const { return slowness_; }
+  /// How long to wait, in place of `patience`, before adding load. On a busy host that grows as far
+  /// as the timeout allows. The whole job would otherwise call its slowest rank, and keep it slow.
+  [[nodiscard]] Duration stretch(Duration patience) const {
+    return patience * (std::clamp(10 * slowness_, config_.pace(), config_.tick()) / config_.pace());
+  }
 
   /// Frees the socket of a dial that should have connected by now. False if there is none.
   bool time_out_early();

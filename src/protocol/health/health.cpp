@@ -90,7 +90,7 @@ void Health::handle_tick() {
   // A rank that is closing looks for an heir instead of substitutes.
   const std::size_t substitutes =
       stage_ == Stage::running ? overlay_.substitutes() : roster_.size();
-  topology_.handle_tick(substitutes, [this] {
+  topology_.handle_tick(substitutes, handshakes_.stretch(config_.suspect_after()), [this] {
     return wire::load<std::uint64_t>(
         std::as_bytes(std::span<const std::uint8_t>(host_.random_nonce())));
   });

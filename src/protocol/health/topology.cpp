@@ -86,15 +86,17 @@ std::size_t Topology::missing_neighbours() const {
   });
 }
 
-void Topology::handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint64_t()> random) {
+void Topology::handle_tick(std::size_t substitutes, Duration patience,
+                           absl::FunctionRef<std::uint64_t()> random) {
   plan_.clear();
   if (substitutes < missing_neighbours()) plan_substitute(random());
   std::vector<Rank> awaited;
   for (const Rank rank : detector_.doubtful()) {
     // Calls would only add to the load that makes its proofs late, so they wait as long as they
     // can.
-    const bool is_only_late = detector_.is_suspected(rank) && !detector_.is_unheard(rank) &&
-                              detector_.silence_of(rank) < 25 * config_.tick();
+    const bool is_only_late =
+        detector_.is_suspected(rank) &&
+        detector_.silence_of(rank) < (detector_.is_unheard(rank) ? patience : 25 * config_.tick());
     if (detector_.is_awaited(rank) && detector_.is_worth_asking(rank) && !is_only_late)
       awaited.push_back(rank);
   }

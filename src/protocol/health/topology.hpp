@@ -45,7 +45,9 @@ class Topology {
   [[nodiscard]] std::size_t missing_neighbours() const;
 
   /// Plans the dials of the next tick. `substitutes` is how many this node has.
-  void handle_tick(std::size_t substitutes, absl::FunctionRef<std::uint64_t()> random);
+  /// An awaited rank whose proofs have stopped is called after `patience`.
+  void handle_tick(std::size_t substitutes, Duration patience,
+                   absl::FunctionRef<std::uint64_t()> random);
   void check_for_crash(Rank rank) { crash_checks_.insert(rank); }
   [[nodiscard]] bool is_checking_for_crashes() const { return !crash_checks_.empty(); }
   void set_seeking_heir(bool is_seeking) { is_seeking_heir_ = is_seeking; }

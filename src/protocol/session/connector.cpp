@@ -308,7 +308,7 @@ void Connector::handle_dial_failed(const wire::Greeting& mine, const DialFailure
     contact.bulk_dial_failed = failure.is_fault();
   if (mine.purpose == Purpose::control && failure.has_ended()) {
     contact.state = Contact::State::idle;
-    back_off(rank, failure.kind == DialFailure::Kind::busy ? 500ms : config_.pace());
+    back_off(rank, failure.kind == DialFailure::Kind::busy ? stretch(500ms) : config_.pace());
   }
   client_.handle_dial_failed(mine, failure);
 }

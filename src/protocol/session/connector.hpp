@@ -49,6 +49,8 @@ class Connector final : Handshakes::Owner {
   /// For a connection that has stalled. They may decline, if hosts are busy.
   void redial_control(Rank rank);
   void redial_bulk(Rank rank, Duration silence);
+  [[nodiscard]] Duration stretch(Duration patience) const { return handshakes_.stretch(patience); }
+  [[nodiscard]] Duration slowness() const { return handshakes_.slowness(); }
   void accept(Caller caller);
   /// Accepts while there are sockets to spare. Health sees to the rest.
   void handle_listener();

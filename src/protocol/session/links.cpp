@@ -180,6 +180,8 @@ void Links::probe_tails() {
   next_look_ = never;
   bool must_look_again = a_lane_was_used_.load();
   recall_used_lanes();
+  // TCP's own timer is then as quick, and every message would get a ping.
+  if (connector_.slowness() > TailProbe::slowest_turn) return;
   for (Link& link : active_) {
     Peer& peer = link.peer;
     const Sequencer& stream = peer.stream;

@@ -129,7 +129,8 @@ void Links::check_progress(Peer& peer) {
                              ? std::optional(Fault{link.waiting_since, link.attached_at})
                              : std::nullopt);
   // The answer may be behind what the peer is still sending. If so, it hears nothing from here.
-  const bool is_stalled = std::min(waited, now - link.heard_at) >= peer.stall.patience(config);
+  const bool is_stalled =
+      std::min(waited, now - link.heard_at) >= connector_.stretch(peer.stall.patience(config));
   if (time_held(link.flowing_since, link.synced && !is_stalled, now) > config.suspect_after() &&
       now - link.heard_at < config.redial_after()) {
     peer.stall.note_flow(link.heard_at);

@@ -15,6 +15,8 @@ class TailProbe {
  public:
   /// Longer than a patient confirmation waits.
   static constexpr Duration look_every = 3ms;
+  /// Among hosts whose turns take longer, a ping's round trip saves nothing.
+  static constexpr Duration slowest_turn = 100ms;
 
   /// The stream's count after the latest message is `awaited`. Returns how long the peer has been
   /// seen to leave it unanswered, or nothing if no ping can become due.
