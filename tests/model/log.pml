@@ -11,12 +11,18 @@
  * It checks that once a replacement's join has returned, no process that still held a rank in that
  * replacement's log completes a receive from a process that the same log has ended.
  *
+ * It also checks that no state is a deadlock: if the faults stop there, and the log has ended every
+ * process that has crashed, then every join of a process that holds a rank returns.
+ *
  * Each of these switches removes one rule:
  *   NO_LOG             A replacement knows only its own entry, and what ranks tell it.
  *   BELIEVE_REFUSALS   A rank that does not answer is taken for dead.
  *   ANY_ANSWER_COUNTS  An answer counts although its sender has yet to read the vacancies.
  *   KEEP_OLD_ANSWERS   Answers still count after the log has grown.
  *   CLOSE_BEFORE_PUSH  A rank says that it has closed while a completion is still to come.
+ *   ONLY_RANKS_ANSWER  A process answers no fence while it is joining.
+ *   READ_LOG_ONCE      A replacement does not read the log again.
+ *   WAIT_FOR_CLOSED    A process that has closed is not excused.
  * With SHOW_JOINS it fails once every entry's process has joined, which shows that they can.
  */
 #include "check.pml"
@@ -51,6 +57,24 @@ byte joins;
 #define holds(p, entries) (is_named(p, entries) && !is_ended(p, entries))
 #define is_alive(p) (state[p] == joining || state[p] == running)
 
+#ifdef ONLY_RANKS_ANSWER
+#define takes_calls(p) (state[p] == running && checked[p] == NOBODY)
+#else
+#define takes_calls(p) (is_alive(p) && checked[p] == NOBODY)
+#endif
+#ifdef READ_LOG_ONCE
+#define reads_log(p) (state[p] == running && checked[p] == NOBODY)
+#else
+#define reads_log(p) (is_alive(p) && checked[p] == NOBODY)
+#endif
+#ifdef WAIT_FOR_CLOSED
+#define is_excused(p) false
+#else
+#define is_excused(p) (state[p] == closed)
+#endif
+#define can_fence(p, q) (state[p] == joining && state[q] == running && checked[q] == NOBODY)
+#define can_be_answered(p, q) (state[p] == joining && p != q && holds(q, known[p]) && takes_calls(q))
+
 inline append_entry(p, r) {
   rank[p] = r;
   naming[r] = naming[r] | only(length);
@@ -77,11 +101,25 @@ inline follow(p, entries) {
   fi
 }
 
+inline fence(p, q) { known[q] = known[q] | known[p] }
+
+inline take_answer(p, q) {
+#ifdef NO_LOG
+  follow(p, known[q]);
+#endif
+  if
+#ifndef ANY_ANSWER_COUNTS
+  :: known[p] & ~known[q]
+#endif
+  :: else -> answered[p] = answered[p] | only(q)
+  fi
+}
+
 inline try_to_return(p) {
   is_complete = true;
   for (q : 0 .. PROCESSES - 1) {
     if
-    :: q != p && holds(q, known[p]) && state[q] != closed && !has(answered[p], q) ->
+    :: q != p && holds(q, known[p]) && !is_excused(q) && !has(answered[p], q) ->
        is_complete = false
     :: else
     fi
@@ -99,14 +137,45 @@ inline try_to_return(p) {
   fi
 }
 
+/* The replacements take their own steps, with no fault, no new entry and no word from the keeper. */
+inline settle() {
+  for (p : 0 .. PROCESSES - 1) {
+    checked[p] = NOBODY;
+    if
+    :: state[p] == joining && reads_log(p) -> follow(p, whole_log)
+    :: else
+    fi
+  }
+  for (p : 0 .. PROCESSES - 1) {
+    for (q : 0 .. PROCESSES - 1) {
+      if
+      :: can_fence(p, q) -> fence(p, q)
+      :: else
+      fi;
+      if
+      :: can_be_answered(p, q) -> take_answer(p, q)
+      :: else
+      fi
+    }
+    if
+    :: state[p] == joining -> try_to_return(p)
+    :: else
+    fi;
+    is_waiting = is_waiting || (state[p] == joining && holds(p, whole_log));
+    may_wait = may_wait || (state[p] == crashed && holds(p, whole_log))
+  }
+  /* All runs then end in the same few states. */
+  for (p : 0 .. PROCESSES - 1) { state[p] = unborn; known[p] = 0; answered[p] = 0 }
+  promised = 0
+}
+
 active proctype world() {
   byte p, q;
-  bool is_complete;
+  bool is_complete, is_waiting, may_wait;
   d_step {
     for (p : 0 .. RANKS - 1) { rank[p] = p; state[p] = running }
     p = 0
   }
-end:
   do
   :: atomic {
        select(p : 0 .. PROCESSES - 1);
@@ -115,23 +184,11 @@ end:
        :: p == RANKS + length && q < RANKS -> append_entry(p, q)
 #ifndef NO_LOG
        /* A replacement reads the log again, or the keeper announces it to a running rank. */
-       :: is_alive(p) && q == 0 && checked[p] == NOBODY -> follow(p, whole_log)
+       :: reads_log(p) && q == 0 -> follow(p, whole_log)
 #endif
        /* The vacancies of a fence reach a running rank. */
-       :: state[p] == joining && state[q] == running && checked[q] == NOBODY ->
-          known[q] = known[q] | known[p]
-       /* The answer to a fence arrives. */
-       :: state[p] == joining && p != q && holds(q, known[p]) && is_alive(q) &&
-          checked[q] == NOBODY ->
-#ifdef NO_LOG
-          follow(p, known[q]);
-#endif
-          if
-#ifndef ANY_ANSWER_COUNTS
-          :: known[p] & ~known[q]
-#endif
-          :: else -> answered[p] = answered[p] | only(q)
-          fi
+       :: can_fence(p, q) -> fence(p, q)
+       :: can_be_answered(p, q) -> take_answer(p, q)
 #ifdef BELIEVE_REFUSALS
        :: state[p] == joining && checked[q] != NOBODY -> answered[p] = answered[p] | only(q)
 #endif
@@ -154,5 +211,9 @@ end:
        fi;
        p = 0; q = 0; is_complete = false
      }
-  od
+#if !defined(NO_LOG) && !defined(SHOW_JOINS)
+  :: d_step { settle() }; break
+#endif
+  od;
+  !is_waiting || may_wait
 }
