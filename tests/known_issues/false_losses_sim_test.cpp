@@ -12,20 +12,6 @@ using test::KnownIssue;
 /// The simulator's own rule, and the text of `Script::losses`.
 constexpr const char* a_loss = "healthy_pair|[0-9] lost [0-9]+ at";
 
-TEST(FalseLoss, NotFromTwoShortCutsCloseTogether) {
-  sweep(0s, 1500ms, 500ms, [](Duration offset) {
-    const KnownIssue issue(a_loss);
-    Script script({.size = 24});
-    for (const Rank rank : ranks(0, 24)) script.await(rank, Sources::any());
-    script.run_for(5s + offset);
-    script.cut_off({0}, 4800ms);
-    script.run_for(5s);
-    for (const Rank peer : ranks(12, 24)) script.cut_both_ways(0, peer, 1500ms);
-    script.run_for(10s);
-    EXPECT_THAT(script.losses(), IsEmpty());
-  });
-}
-
 TEST(FalseLoss, NotFromAShortCutOfARankThatRunsInShortTurns) {
   sweep(0ms, 700ms, 100ms, [](Duration offset) {
     const KnownIssue issue(a_loss);

@@ -1,14 +1,16 @@
 """Hosts with more than one link."""
 
 from pathlib import Path
+from time import sleep
 
 from scenarios.harness.catalogue import scenario
 from scenarios.harness.job import Job
-from scenarios.harness.network import Network, Switch, address, ip
+from scenarios.harness.network import Network, Switch, address, ip, nft
 from scenarios.harness.process import Process
 from scenarios.harness.self_judging import finish
-from scenarios.harness.system import shell
-from scenarios.harness.verdict import need, verdict
+from scenarios.harness.system import MIB, shell
+from scenarios.harness.verdict import expect, need, verdict
+from scenarios.stress.job import RECORD, StressJob, expect_spared
 
 
 def shaper(device: str, mbit: int) -> str:
@@ -24,10 +26,7 @@ def stream(network: Network, peers: int, depth: int, **env: str) -> float:
     return float(need(job[0].log("ok"), "there is no rate")[0].words[1])
 
 
-@scenario("ring", peers=1, gain=1.8)
-@scenario("all_to_all", peers=3, gain=1.6)
-def four_hosts_fill_two_networks(peers: int, gain: float) -> str:
-    """Every host receives at nearly twice the rate that one network gives, while it sends as much."""
+def two_networks() -> Switch:
     switch = Switch(4, "1gbit")
     ip("link add second up type bridge")
     for host in switch.hosts:
@@ -36,9 +35,38 @@ def four_hosts_fill_two_networks(peers: int, gain: float) -> str:
         shell(shaper(f"w{host}", 1000))
         switch.on(host, f"ip addr add 10.8.0.{host + 1}/24 dev eth1 && ip link set eth1 up")
         switch.on(host, shaper("eth1", 1000))
+    return switch
+
+
+@scenario("ring", peers=1)
+@scenario("all_to_all", peers=3)
+def four_hosts_fill_two_networks(peers: int) -> str:
+    """Every host receives at nearly twice the rate that one network gives, while it sends as much."""
+    switch = two_networks()
     one = stream(switch, peers, 4, LANDFALL_INTERFACE="eth0")
     two = stream(switch, peers, 4)
-    return verdict(two >= gain * one, f"{two} Gbit/s over both, and {one} over one")
+    return verdict(two >= 1.8 * one, f"{two} Gbit/s over both, and {one} over one")
+
+
+@scenario("first", device="eth0")
+@scenario("second", device="eth1")
+def losing_either_network_fails_nothing(device: str) -> str:
+    """While four hosts all stream to each other, one of them stops hearing one of its networks."""
+    switch = two_networks()
+    job = StressJob(4, switch, LARGEST=4 * MIB).start_all()
+    job.mesh([RECORD, 4 * MIB], gap_ms=0)
+    sleep(4)
+    with switch.inside(0):
+        chain = "chain c { type filter hook input priority 0; iif " + device + " drop; }"
+        nft("table ip t { " + chain + "; }")
+    sleep(10)
+    before = job[0].succeeded
+    sleep(2)
+    expect(job[0].succeeded > before, "its traffic has stopped")
+    expect_spared(job)
+    ended = [one for rank in job for one in rank.operations() if one.succeeded]
+    slowest = max(one.done_at - one.posted_at for one in ended)
+    return job.end(f"the slowest operation took {slowest:.2f} s")
 
 
 @scenario("colliding", mbits=(500, 500, 500, 500), depth=4, least_gbit=1.4)

@@ -125,6 +125,23 @@ def a_link_is_cut_one_way() -> str:
     return job.end(f"slowest error {slowest:.2f} s, others {usual:.2f} then {during:.2f} Gbit/s")
 
 
+@scenario()
+def a_link_flaps(up_seconds: float = 0.6) -> str:
+    """A busy host is cut off five times for 4.5 s, with only a moment between. Nobody is lost."""
+    router = Router(12)
+    job = StressJob(12, router).start_all()
+    job.mesh(gap_ms=100)
+    sleep(2)
+    for _ in range(5):
+        router.cut([0])
+        sleep(4.5)
+        router.heal()
+        sleep(up_seconds)
+    sleep(5)
+    expect_spared(job)
+    return job.end("nobody was lost")
+
+
 @scenario(cores=8)
 def a_rack_is_cut_off() -> str:
     """16 of 64 hosts are cut off, with 50,000 operations pending at each rank."""

@@ -141,5 +141,36 @@ TEST(Hiccups, AreNotTimedFromAWaitBehindThePeersOwnRecords) {
   }
 }
 
+TEST(Hiccups, OfSomeLinksStraightAfterOneOfAllLoseNobody) {
+  sweep(0s, 1500ms, 500ms, [](Duration offset) {
+    Script script({.size = 24});
+    for (const Rank rank : ranks(0, 24)) script.await(rank, Sources::any());
+    script.run_for(5s + offset);
+    script.cut_off({0}, 4800ms);
+    script.run_for(5s);
+    for (const Rank peer : ranks(12, 24)) script.cut_both_ways(0, peer, 1500ms);
+    script.run_for(10s);
+    EXPECT_THAT(script.losses(), IsEmpty());
+  });
+}
+
+TEST(Hiccups, ThatAreHalfASecondApartLoseNobody) {
+  for (const std::uint64_t bytes : {std::uint64_t{8}, tile_bytes}) {
+    sweep(4s, hiccup, 190ms, [&](Duration first) {
+      Script script({.size = 24});
+      for (const Rank rank : ranks(0, 24)) script.await(rank, Sources::any());
+      script.transfer(0, 7, tile_bytes);
+      script.run_for(2s);
+      script.cut_off({0}, first);
+      script.transfer(0, 7, bytes);
+      script.transfer(7, 0, bytes);
+      script.run_for(first + 500ms);
+      script.cut_off({0}, hiccup);
+      script.run_for(8s);
+      EXPECT_THAT(script.losses(), IsEmpty());
+    });
+  }
+}
+
 }  // namespace
 }  // namespace landfall::sim
