@@ -1,5 +1,6 @@
 """Hosts with more than one link."""
 
+from collections.abc import Callable
 from pathlib import Path
 from time import sleep
 
@@ -8,20 +9,22 @@ from scenarios.harness.job import Job
 from scenarios.harness.network import Network, Switch, address, ip, nft
 from scenarios.harness.process import Process
 from scenarios.harness.self_judging import finish
-from scenarios.harness.system import MIB, shell
-from scenarios.harness.verdict import expect, need, verdict
-from scenarios.stress.job import RECORD, StressJob, expect_spared
+from scenarios.harness.system import shell
+from scenarios.harness.verdict import need, verdict
 
 
 def shaper(device: str, mbit: int) -> str:
     return f"tc qdisc add dev {device} root tbf rate {mbit}mbit burst 128kb limit 4mb"
 
 
-def stream(network: Network, peers: int, depth: int, **env: str) -> float:
+def stream(
+    network: Network, peers: int, depth: int, meanwhile: Callable[[], object] = list, /, **env: str
+) -> float:
     """Returns the rate at which the slowest rank receives, in Gbit/s."""
     job = Job(Process, len(network.hosts), network, **env)
     for host in network.hosts:
         job.start(host, host, f"routes_stream {peers} {depth}".split())
+    meanwhile()
     finish(*job)
     return float(need(job[0].log("ok"), "there is no rate")[0].words[1])
 
@@ -53,20 +56,19 @@ def four_hosts_fill_two_networks(peers: int) -> str:
 def losing_either_network_fails_nothing(device: str) -> str:
     """While four hosts all stream to each other, one of them stops hearing one of its networks."""
     switch = two_networks()
-    job = StressJob(4, switch, LARGEST=4 * MIB).start_all()
-    job.mesh([RECORD, 4 * MIB], gap_ms=0)
-    sleep(4)
-    with switch.inside(0):
-        chain = "chain c { type filter hook input priority 0; iif " + device + " drop; }"
-        nft("table ip t { " + chain + "; }")
-    sleep(10)
-    before = job[0].succeeded
-    sleep(2)
-    expect(job[0].succeeded > before, "its traffic has stopped")
-    expect_spared(job)
-    ended = [one for rank in job for one in rank.operations() if one.succeeded]
-    slowest = max(one.done_at - one.posted_at for one in ended)
-    return job.end(f"the slowest operation took {slowest:.2f} s")
+
+    def cut() -> None:
+        sleep(3)
+        with switch.inside(0):
+            nft(
+                "add table ip t",
+                "add chain ip t c { type filter hook input priority 0; }",
+                f"add rule ip t c iif {device} drop",
+            )
+
+    rate = stream(switch, 3, 4, cut)
+    need(rate < 1.1, "the cut had no effect")
+    return verdict(rate > 0.7, f"{rate} Gbit/s at the slowest rank, from 5 s after the cut")
 
 
 @scenario("colliding", mbits=(500, 500, 500, 500), depth=4, least_gbit=1.4)
