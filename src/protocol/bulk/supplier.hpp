@@ -97,6 +97,7 @@ class Supplier {
   bool take(SupplyStream& stream, const wire::Frame& frame, Time now);
   void requeue(SupplyStream& stream);
   void requeue_and_wake(SupplyStream& stream, LoopIndex caller);
+  [[nodiscard]] Duration long_queue_time() const;
   SupplyStream* choose_waiting(bool is_alone);
   Time admit_waiting(Time now, LoopIndex caller);
   [[nodiscard]] bool overtakes_all(const SupplyStream& stream) const;
@@ -126,7 +127,8 @@ class Supplier {
   std::uint16_t recent_flows_ = 0;  ///< The most that one receiver has used since the last tick.
   std::uint16_t most_flows_ = 0;    ///< Since the tick before that.
   Time link_busy_until_{};
-  Time queued_since_ = never;  ///< Grants have waited for the window ever since.
+  Time queued_at_{};     ///< When a grant last waited for the window.
+  Time queued_since_{};  ///< Some have ever since, with no long break.
   std::uint64_t admissions_ = 0;
 };
 

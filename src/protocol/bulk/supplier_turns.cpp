@@ -14,19 +14,20 @@ constexpr double busy_part = 0.7;
 constexpr Duration longest_pause = 300us;
 /// However busy the link, a stream yields for no longer than this many windows at a time.
 constexpr int most_windows_yielded = 8;
-/// In a shorter burst, the most urgent receiver may not have asked yet.
-constexpr int windows_in_a_long_queue = 8;
 
 }  // namespace
 
 Time Supplier::admit(LoopIndex caller) {
-  if (waiting_.empty()) queued_since_ = never;
   if (waiting_.empty() && active_.empty()) return never;
   const Time now = host_.clock();
   const Time deadline = admit_waiting(now, caller);
-  queued_since_ = waiting_.empty() ? never : std::min(queued_since_, now);
+  if (!waiting_.empty() && now - std::exchange(queued_at_, now) > long_queue_time())
+    queued_since_ = now;
   return std::min(deadline, resume_yielders(now, caller));
 }
+
+/// In a shorter burst, the most urgent receiver may not have asked yet.
+Duration Supplier::long_queue_time() const { return 8 * window_.window_time(); }
 
 /// It passes over only receivers that have chunks in flight, however many others wait.
 Supplier::SupplyStream* Supplier::choose_waiting(bool is_alone) {
@@ -182,7 +183,8 @@ void Supplier::tune(SupplyStream& stream, Time now) {
   const bool is_first = std::ranges::none_of(
       active_, [&](const SupplyStream& other) { return other.goes_before(stream); });
   // A shallow socket runs dry whenever its mover is late, and all who queue for the link pay.
-  const bool is_queue_long = queued_since_ <= now - windows_in_a_long_queue * window_.window_time();
+  const bool is_queue_long =
+      queued_at_ - queued_since_ >= long_queue_time() && now - queued_at_ <= long_queue_time();
   if (stream.holding != wire::Holding::shallow || (is_first && is_queue_long)) {
     if (std::exchange(stream.held_limit_bytes, 0) != 0) socket.lift_held_limit();
     return;
