@@ -1,7 +1,7 @@
 # Records under tiles, with every core busy
 
 A record under one sender's tiles had a p99 of 4 to 6 ms on ranks of 16 busy cores, and the link was 83 to 90% full. The link is now
-95% full and the p99 is about half. **The target of 1 ms is still missed.**
+over 90% full, and the p99 is about 1 ms at 10 Gbit/s. **At 25 Gbit/s the target of 1 ms is still missed.**
 
 Unless it says otherwise, a figure is from a virtual machine of 32 EPYC cores with Linux 6.18 that ran nothing else. A second host had Linux 7.3 without
 `DELAY_ZERO`, where a thread that sleeps in debt wakes with credit. So wake-ups differ between the two.
@@ -71,10 +71,35 @@ A socket that has once been paced keeps TCP's own pacing until it closes. Ranks 
 
 Crowding left `seismic-8x4`, `halo-8x4` and `tiled-cholesky-8x4` level.
 
+## A quicker search for the pace
+
+The first 50 ms of a stream were unpaced, and each probe made a queue for 12 ms in 200. Both are over 1% of the records. Steps are now of 2 ms, a queue is drained at once, and probes are about 0.3 s apart.
+A trace also showed a receiver whose control thread slept or waited while nothing prompted it. So crowding no longer needs the movers themselves to wait.
+
+Single runs with [switches](patches/tile-trials.patch), in each of which the hypervisor took up to 0.6 CPU-seconds. The p99 in ms, at Gbit/s:
+
+| Each row adds to the last | `1x10g-16-busy` | `1x25g-16-busy` |
+|---|---|---|
+| 244ea65, on another such host | 2.8 at 9.5 | |
+| The quicker search | 1.64 at 8.7, 1.17 at 9.0 | 1.75 at 15.8 |
+| Crowding without waits (**kept**) | 1.00 at 9.1, 0.78 at 9.5 | |
+| No trials of more flows. Not kept, since capped flows need them | 1.32 at 9.4, 0.68 at 9.4, 0.55 at 9.3 | 1.65 at 17.2, 1.79 at 16.1 |
+| Three flows | 3.05 at 9.3, 0.60 at 9.4, 0.67 at 9.4 | |
+
+78584e8 had 0.38 ms at 8.85, by [taking a worker's core](borrowing-a-core.md). A bare sleeping thread with no tiles has 0.14.
+
+A first form started from the shallow sockets' rate, and took every queue for the link's limit. Under a busy hypervisor it fell to 6.7 and 7.4 Gbit/s. A stall leaves a queue too, but the rate is then well under the limit, so only a queue at the limit cuts it.
+
+What is left, as mean microseconds of the slowest 2 to 2.5% in one trace each:
+
+| Where | 10 Gbit/s | 25 Gbit/s |
+|---|---|---|
+| Behind a poster that lost its core in the express lane, to a mover or to `ksoftirqd` | 202 | 1,322 |
+| The receiver's control thread waits for its core | 188 | 247 |
+| On the wire | 117 | 17 |
+
 ## What to try next
 
-- The first 50 ms of a stream are unpaced, which is 3% of this benchmark's records. Start from the pace that the last stream ended with, or from the window's rate.
-- Each probe upwards makes a queue for about 12 ms in 200. Cut sooner, by reading unacknowledged bytes at each write.
-- Use three flows while paced and four only while not. One series above favours that.
-- Prompt the core of a poster that holds the express lane.
+- At 25 Gbit/s the sender's movers are bound by CPU and keep a core for a whole tick. The patch above has posters on a mover's core leave their records to the control thread. It is unmeasured: the only host at hand had hundreds of runnable threads.
+- Skip a trial of more flows while pacing shows that the link is full.
 - The urgent record on ranks of one core, and the price of two reserved cores, were not worked on.
