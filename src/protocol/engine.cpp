@@ -53,6 +53,7 @@ bool Engine::end_turn() {
 
 void Engine::take_over(Operation& held) {
   Copies::begin(peers_[held.peer()], held);
+  outbox().bundler().close();
   links_.abandon_turn();
   log(LogLevel::info, held.describe() + " waits for its buffer, or its thread for a core");
 }

@@ -33,6 +33,7 @@ struct Link : Connection {
   std::optional<PushedFrame> pushed;
   bool carries_blocks = false;  ///< The last payload was pushed, and the next is likely to be.
   bool was_dialled = false;
+  bool is_short = false;  ///< Enough for bundles.
   bool sync_sent = false;
   bool synced = false;  ///< The peer has said where its stream stands.
   bool ack_owed = false;

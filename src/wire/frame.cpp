@@ -20,6 +20,11 @@ std::uint64_t payload_bytes_of(const Frame& frame) {
   return has_payload ? frame.size : 0;
 }
 
+/// The others use that word for something else.
+bool has_payload_checksum(const Frame& frame) {
+  return frame.type != FrameType::announce && frame.type != FrameType::bundled;
+}
+
 }  // namespace
 
 void seal(Frame& frame, Position position) { frame.header_checksum = checksum_of(frame, position); }
@@ -47,7 +52,7 @@ Parsed parse(std::span<const std::byte> bytes, Position position) {
   const std::uint64_t payload_bytes = payload_bytes_of(frame);
   if (!is_intact(frame, position) || payload_bytes > max_eager_bytes)
     return {Parsed::Status::corrupt};
-  if (frame.type == FrameType::announce) return {Parsed::Status::whole, frame};
+  if (!has_payload_checksum(frame)) return {Parsed::Status::whole, frame};
   if (bytes.size() < sizeof frame + payload_bytes) return {};
 
   const auto payload = bytes.subspan(sizeof frame, payload_bytes);
@@ -69,7 +74,7 @@ void FrameWriter::add_gathered(Frame frame, std::span<const std::span<std::byte>
 }
 
 void FrameWriter::finish(Frame frame, std::size_t payload_bytes) {
-  if (frame.type != FrameType::announce)
+  if (has_payload_checksum(frame))
     frame.payload_checksum = checksum(space_.subspan(used_ + sizeof frame, payload_bytes));
   std::memcpy(&space_[used_], &frame, sizeof frame);
   used_ += sizeof frame + payload_bytes;

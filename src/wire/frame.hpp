@@ -25,6 +25,7 @@ enum class FrameType : std::uint8_t {
   // The session's stream. These are numbered by their position, and survive a reconnection.
   eager,
   announce,
+  bundled,
   push,
   confirm,
   cancel,
@@ -70,6 +71,23 @@ inline constexpr std::size_t max_eager_frames_bytes = 2 * sizeof(Frame) + max_ea
 /// Where a message's frame has the user's header. Each type has one word to spare for it.
 constexpr auto& user_header_in(auto& frame) {
   return frame.type == FrameType::announce ? frame.payload_checksum : frame.extra;
+}
+
+/// Where a `bundled` message's bytes are to be pulled from.
+struct BundlePlace {
+  std::uint32_t number = 0;  ///< Of the bundle, which grants name in place of a message. 0 is none.
+  std::uint32_t offset = 0;
+
+  explicit operator bool() const { return number != 0; }
+};
+
+/// Such a message is small and its frame has no payload, which leaves two words for the place.
+constexpr void add_place(Frame& frame, BundlePlace place) {
+  frame.payload_checksum = place.number;
+  frame.size |= std::uint64_t{place.offset} << 32;
+}
+constexpr BundlePlace place_in(const Frame& frame) {
+  return {frame.payload_checksum, static_cast<std::uint32_t>(frame.size >> 32)};
 }
 
 constexpr bool is_numbered(FrameType type) { return type >= FrameType::eager; }

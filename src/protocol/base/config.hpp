@@ -23,6 +23,24 @@ struct SocketShares {
   [[nodiscard]] std::uint32_t data_for_callers() const { return data - 1; }
 };
 
+/// When small messages go through the movers, in bundles. See journal/bundles.md.
+struct BundleRules {
+  /// A smaller message costs the engine less to copy than to lend.
+  std::uint32_t least_message_bytes = 2 << 10;
+  std::uint32_t most_message_bytes = 128 << 10;
+  std::uint32_t fewest_members = 4;
+  std::uint32_t least_bundle_bytes = 64 << 10;
+  /// A stream of such messages is heavy when this much of it passes within that time.
+  std::uint32_t heavy_bytes = 8 << 20;
+  Duration heavy_within = 10ms;
+  /// A bundle takes two round trips, where a record takes one.
+  Duration longest_round_trip = 200us;
+
+  [[nodiscard]] bool suit(std::uint64_t message_bytes) const {
+    return message_bytes >= least_message_bytes && message_bytes <= most_message_bytes;
+  }
+};
+
 struct Config {
   Rank rank = 0;
   wire::Secret secret{};
@@ -38,6 +56,7 @@ struct Config {
   std::uint32_t max_relayed_sockets = 512;
   unsigned movers = 1;
   std::uint64_t min_window_bytes = 128 << 10;
+  BundleRules bundles{};
   /// Each rank exchanges heartbeats with this many others on either side of it.
   unsigned watched_each_way = 4;
   std::uint32_t max_revoked_channels = 1 << 22;

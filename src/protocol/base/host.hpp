@@ -136,6 +136,8 @@ class EngineHost {
   virtual void tell_health(Function<void(Health&)> command, bool is_urgent) = 0;
   /// Whether all of `memory` seems resident. Any thread may ask.
   virtual bool is_resident(std::span<const iovec> memory) = 0;
+  /// Whether the movers could take work off the engine's thread without waiting for cores.
+  virtual bool has_cores_for_bundles() { return false; }
   /// Has another thread call `Copies::run`. A later turn then calls `Engine::handle_copied`.
   virtual void copy_aside(Operation& operation) = 0;
   /// The operation has failed, so its release should not wait for a copy that has not begun.
@@ -180,6 +182,8 @@ class BulkClient {
  public:
   /// The movers have let go of the operation's buffer.
   virtual void handle_released(Operation& operation) = 0;
+  /// The same for only some pieces of a send's buffer, with a bit for each.
+  virtual void handle_pieces_released(Operation& /*send*/, std::uint64_t /*pieces*/) {}
   /// Tiles to or from `rank` have met one fault after another for too long. Either end may say so.
   virtual void handle_stall(Rank rank, const std::string& why) = 0;
   /// The same, for long enough only if the peer's timeout is shorter than this node's.

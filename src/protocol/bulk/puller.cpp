@@ -26,8 +26,8 @@ bool is_hang_up(const Chunk& chunk, Connection& connection) {
 bool is_as_granted(const Chunk& chunk, Connection& connection) {
   const wire::Frame& header = chunk.header;
   return connection.verify(header) && header.type == wire::FrameType::chunk &&
-         header.id == chunk.transfer->message_id && header.tag == chunk.offset &&
-         header.size == chunk.size &&
+         header.id == chunk.transfer->message_id &&
+         header.tag == chunk.transfer->origin + chunk.offset && header.size == chunk.size &&
          (!has_delivered(chunk) || header.payload_checksum == chunk.checksum);
 }
 

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "memory/overlapping_writes.hpp"
+#include "protocol/base/bundle.hpp"
 #include "wire/checksum.hpp"
 
 namespace landfall::protocol {
@@ -53,12 +54,13 @@ ChunkRun::ChunkRun(std::deque<Chunk>& chunks, std::size_t first, std::size_t las
 
 Moved ChunkRun::read(Socket& socket, bool trusts_buffers) const {
   // The pieces of a list may overlap, and the kernel is slow over short ones.
-  const auto is_one_piece = [](const Chunk* chunk) {
-    return chunk->payload == Chunk::Payload::buffer &&
-           chunk->transfer->operation->pieces.size() == 1;
+  const auto is_no_list = [](const Chunk* chunk) {
+    if (chunk->payload != Chunk::Payload::buffer) return false;
+    const Operation& receive = *chunk->transfer->operation;
+    return receive.pieces.size() == 1 || Bundle::is_whole(receive);
   };
-  return trusts_buffers && std::ranges::all_of(chunks_, is_one_piece) ? read_in_place(socket)
-                                                                      : read_aside(socket);
+  return trusts_buffers && std::ranges::all_of(chunks_, is_no_list) ? read_in_place(socket)
+                                                                    : read_aside(socket);
 }
 
 Moved ChunkRun::read_in_place(Socket& socket) const {

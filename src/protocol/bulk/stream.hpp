@@ -28,7 +28,8 @@ struct Transfer {
   std::uint64_t message_id = 0;
   Rank peer = 0;
   std::int32_t priority = 0;
-  std::uint32_t users = 0;  ///< Chunks that sit in a stream, and detached checks.
+  std::uint32_t origin = 0;  ///< Where a receive's first byte lies in what its sender has exposed.
+  std::uint32_t users = 0;   ///< Chunks that sit in a stream, and detached checks.
   /// A check may still write to its range, so no new chunk touches the buffer until these are over.
   std::uint32_t detached_checks = 0;
   BadBuffer bad_buffer = BadBuffer::none;

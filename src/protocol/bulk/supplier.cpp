@@ -80,6 +80,26 @@ void Supplier::expose(const Transfer& transfer) {
   Exposure& exposure = exposed_.find_or_add({transfer.message_id});
   static_cast<Transfer&>(exposure) = transfer;
   exposure.round.reset();
+  exposure.withdrawn_pieces = 0;
+  exposure.owes_pieces = false;
+}
+
+bool Supplier::Exposure::has_withdrawn(std::uint64_t offset, std::uint64_t size) const {
+  std::uint64_t start = 0;
+  for (std::uint64_t i = 0, rest = withdrawn_pieces; rest != 0 && i < operation->pieces.size();
+       ++i, rest >>= 1) {
+    const std::uint64_t end = start + operation->pieces[i].size();
+    if ((rest & 1) != 0 && start < offset + size && offset < end) return true;
+    start = end;
+  }
+  return ending;
+}
+
+void Supplier::withdraw_pieces(std::uint64_t message_id, std::uint64_t pieces) {
+  Exposure& exposure = *exposed_.find({message_id});
+  exposure.withdrawn_pieces |= pieces;
+  exposure.owes_pieces = true;
+  release_if_done(exposure);
 }
 
 void Supplier::withdraw(std::uint64_t message_id) {
@@ -110,10 +130,17 @@ void Supplier::let_go_of(Chunk& chunk) {
 }
 
 void Supplier::release_if_done(Transfer& transfer) {
-  if (!transfer.ending || transfer.users > 0) return;
+  if (transfer.users > 0) return;
+  auto& exposure = static_cast<Exposure&>(transfer);
   Operation* const operation = transfer.operation;
-  exposed_.erase(static_cast<Exposure&>(transfer));
-  host_.tell_engine([operation](BulkClient& engine) { engine.handle_released(*operation); });
+  if (transfer.ending) {
+    exposed_.erase(exposure);
+    host_.tell_engine([operation](BulkClient& engine) { engine.handle_released(*operation); });
+  } else if (std::exchange(exposure.owes_pieces, false)) {
+    host_.tell_engine([operation, pieces = exposure.withdrawn_pieces](BulkClient& engine) {
+      engine.handle_pieces_released(*operation, pieces);
+    });
+  }
 }
 
 void Supplier::forget(Rank peer) {
@@ -200,7 +227,8 @@ bool Supplier::take(SupplyStream& stream, const wire::Frame& frame, Time now) {
   }
   // The receiver hears of a withdrawn message from the engine, and until then it gets filler.
   Exposure* const found = exposed_.find({frame.id});
-  Exposure* const transfer = found == nullptr || found->ending ? nullptr : found;
+  Exposure* const transfer =
+      found == nullptr || found->has_withdrawn(frame.tag, frame.size) ? nullptr : found;
   const std::uint64_t message_bytes = transfer != nullptr ? transfer->operation->size : 0;
   if (transfer != nullptr && (transfer->peer != stream.peer || frame.tag > message_bytes ||
                               frame.size > message_bytes - frame.tag)) {

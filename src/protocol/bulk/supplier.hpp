@@ -23,6 +23,9 @@ class Supplier {
 
   void expose(const Transfer& transfer);
   void withdraw(std::uint64_t message_id);
+  /// Of a buffer with at most 64, and not all of them. They are released once the chunks that have
+  /// been granted so far are written.
+  void withdraw_pieces(std::uint64_t message_id, std::uint64_t pieces);
   void forget(Rank peer);
 
   void add_stream(Rank peer, std::unique_ptr<Connection> connection);
@@ -38,6 +41,10 @@ class Supplier {
  private:
   struct Exposure : Transfer, TableEntry {
     std::optional<std::uint64_t> round;  ///< From its first grant on.
+    std::uint64_t withdrawn_pieces = 0;
+    bool owes_pieces = false;  ///< Some of those have yet to be released.
+
+    [[nodiscard]] bool has_withdrawn(std::uint64_t offset, std::uint64_t size) const;
   };
   struct Receiver;
 

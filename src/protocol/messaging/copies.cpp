@@ -39,6 +39,12 @@ std::span<std::byte> Copies::prepare(Operation& receive, std::uint64_t offset, s
   return is_ready && watch_.is_calm() ? place : std::span<std::byte>();
 }
 
+bool Copies::touch(Operation& operation) {
+  const std::array memory{iovec_of(operation.pieces.front().first(operation.size))};
+  const auto access = operation.kind == Kind::send ? memory::Access::read : memory::Access::write;
+  return try_in_place(operation, [&] { return memory::touch_pages(memory, access); });
+}
+
 std::uint32_t Copies::checksum(Operation& receive, std::uint64_t offset, std::size_t bytes,
                                std::uint32_t so_far) {
   try_in_place(receive, [&] { return add_to_checksum(receive, offset, bytes, so_far); });
@@ -76,7 +82,7 @@ void Copies::begin(Peer& peer, Operation& operation) {
   ++peer.transfers;
   if (operation.kind == Kind::send) {
     ++peer.out.copying;
-  } else if (!operation.head) {
+  } else if (!operation.head && !operation.place) {
     operation.stage = Operation::Stage::decided;
   }
 }

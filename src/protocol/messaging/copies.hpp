@@ -62,6 +62,8 @@ class Copies {
   /// socket's lock, and so every thread that writes to that peer. Empty where `try_to_land` would
   /// fail, or if the buffer has several pieces.
   std::span<std::byte> prepare(Operation& receive, std::uint64_t offset, std::size_t bytes);
+  /// Takes the page faults of a message in one piece. False if it is bad, or was not tried.
+  bool touch(Operation& operation);
   /// Continues a checksum over what was read there. It comes out wrong if that cannot be done.
   std::uint32_t checksum(Operation& receive, std::uint64_t offset, std::size_t bytes,
                          std::uint32_t so_far);

@@ -37,6 +37,7 @@ void Deliveries::match(Operation& receive, const Envelope& envelope) {
   receive.header = envelope.header;
   receive.message_id = envelope.id;
   receive.sequence = envelope.sequence;
+  receive.place = envelope.place;
   receive.eager = envelope.eager;
   receive.patient = envelope.patient;
   receive.owes_confirm = true;
@@ -60,7 +61,8 @@ void Deliveries::fill(Operation& receive, std::span<const std::byte> eager_paylo
 }
 
 void Deliveries::fill_after_post(Operation& receive, std::unique_ptr<std::byte[]> eager_payload) {
-  if ((!eager_payload && !receive.head) || !receive.fits()) return fill(receive, {});
+  if ((!eager_payload && !receive.head && !receive.place) || !receive.fits())
+    return fill(receive, {});
   assert(unfilled_ == nullptr);
   receive.storage = std::move(eager_payload);
   unfilled_ = &receive;
@@ -69,7 +71,7 @@ void Deliveries::fill_after_post(Operation& receive, std::unique_ptr<std::byte[]
 void Deliveries::finish_post() {
   Operation* const receive = std::exchange(unfilled_, nullptr);
   if (receive != nullptr)
-    fill(*receive, {receive->storage.get(), receive->head ? 0 : receive->size});
+    fill(*receive, {receive->storage.get(), receive->head || receive->place ? 0 : receive->size});
 }
 
 void Deliveries::replace(Operation& offer, Operation& receive) {
@@ -78,6 +80,7 @@ void Deliveries::replace(Operation& offer, Operation& receive) {
   match(receive, {bucket.key, offer.message_id, offer.size, offer.priority, offer.eager});
   receive.sequence = offer.sequence;
   receive.header = offer.header;
+  receive.place = offer.place;
   receive.by_tag.unlink();
   bucket.matched.insert(bucket.matched.iterator_to(offer), receive);
   auto payload = std::move(offer.storage);

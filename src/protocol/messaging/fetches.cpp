@@ -17,8 +17,11 @@ bool continues(const Head& head, const PushedFrame& frame) {
 /// A sender with a stream of blocks has no round trip to save, and neither has one whose heads wait
 /// for their receives.
 Invitation Fetches::invitation_for(const Peer& peer) {
-  if (peer.in.pulls > 0 || peer.in.early_pushes > 0) return {};
-  return invitations_.invitation_for(peer.rank(), context_.wall_time());
+  Invitation invitation;
+  if (peer.in.pulls == 0 && peer.in.early_pushes == 0)
+    invitation = invitations_.invitation_for(peer.rank(), context_.wall_time());
+  invitation.bundling = hauls_.wish();
+  return invitation;
 }
 
 void Fetches::note_eager(Peer& peer, std::uint64_t size) {
@@ -98,6 +101,7 @@ void Fetches::begin(Operation& receive) {
     receive.pieces.emplace_back(receive.storage.get(), receive.size);
   }
 
+  if (receive.place && hauls_.add(receive)) return;
   Head* const head = receive.head.get();
   if (head == nullptr) return pull(receive, 0, receive.size);
   head->receive = &receive;
@@ -130,19 +134,26 @@ void Fetches::drop_head(Operation& receive) {
     budget_.refund(context_.peer(receive.peer()).in, head->charge);
 }
 
+void Fetches::start_hauls() {
+  hauls_.start([this](Operation& whole) { pull(whole, 0, whole.size); });
+}
+
 void Fetches::pull(Operation& receive, std::uint64_t from, std::uint64_t to) {
   receive.with_movers = true;
   ++context_.peer(receive.peer()).transfers;
+  const BundlePlace place = std::exchange(receive.place, {});
   const Transfer transfer{.operation = &receive,
-                          .message_id = receive.message_id,
+                          .message_id = place ? place.number : receive.message_id,
                           .peer = receive.peer(),
-                          .priority = receive.priority};
+                          .priority = receive.priority,
+                          .origin = place.offset};
   context_.host.tell_bulk(
       [transfer, from, to](Bulk& bulk) { bulk.puller().pull(transfer, from, to); });
 }
 
 void Fetches::advance(Operation& receive) {
   if (receive.in_copy) return;
+  if (receive.place) return pull(receive, 0, receive.size);
   if (receive.head && receive.bad_buffer == BadBuffer::none) {
     Head& head = *receive.head;
     if (head.open.is_linked()) return;
@@ -165,8 +176,8 @@ void Fetches::advance(Operation& receive) {
 
 void Fetches::abort(Operation& receive) {
   end(receive);
-  if (receive.with_movers)
-    context_.host.tell_bulk([&receive](Bulk& bulk) { bulk.puller().abort(receive); });
+  if (const Operation* const pulled = receive.with_movers ? &receive : Hauls::remove(receive))
+    context_.host.tell_bulk([pulled](Bulk& bulk) { bulk.puller().abort(*pulled); });
 }
 
 void Fetches::end(Operation& receive) {

@@ -2,6 +2,7 @@
 
 #include "protocol/messaging/context.hpp"
 #include "protocol/messaging/early_budget.hpp"
+#include "protocol/messaging/hauls.hpp"
 #include "protocol/messaging/invitations.hpp"
 #include "protocol/peer.hpp"
 
@@ -40,6 +41,9 @@ class Fetches {
   void abort(Operation& receive);
   /// The buffer must not be `in_copy`.
   void drop_head(Operation& receive);
+  /// Pulls the bundled messages that have matched since the last call.
+  void start_hauls();
+  Hauls& hauls() { return hauls_; }
 
  private:
   void note_busy(const Peer& peer);
@@ -55,6 +59,7 @@ class Fetches {
   EarlyBudget& budget_;
   Deliveries& deliveries_;
   Invitations invitations_;
+  Hauls hauls_{context_};
 };
 
 }  // namespace landfall::protocol

@@ -66,6 +66,16 @@ class ReadyQueues {
     return one.next->order < other.next->order ? one : other;
   }
 
+  /// Calls `visit` for the queues that would follow one of this priority, until it returns false.
+  void visit_next_sends(std::int32_t priority, const auto& visit) const {
+    const auto walk = [&](const auto& queues) {
+      for (const SendQueue& queue : queues) {
+        if (!visit(*queue.next)) return;
+      }
+    };
+    priority == 0 ? walk(ordinary_) : walk(by_priority_);
+  }
+
  private:
   List<SendQueue, &SendQueue::in_line> ordinary_;
   List<SendQueue, &SendQueue::in_line> ranked_;
@@ -103,8 +113,9 @@ struct Outflow {
   std::int32_t usual_priority = 0;  ///< Of the last message that needed no headroom.
   std::uint16_t pace = 128;         ///< Links keeps it: see `Pacer`.
   std::uint8_t picks = 0;           ///< Counts the choices of a queue, and wraps.
-  bool refused = false;             ///< Send only what the receiver asks for.
-  bool probed = false;              ///< The receiver reports its new receives to us.
+  Bundling bundling = Bundling::declined;
+  bool refused = false;  ///< Send only what the receiver asks for.
+  bool probed = false;   ///< The receiver reports its new receives to us.
   /// Links sets this on a connection so slow that whole records keep being broken off.
   bool pulls_large = false;
   bool failing = false;  ///< The session is over, and some of its operations have yet to fail.
@@ -155,6 +166,7 @@ struct Envelope {
   std::uint32_t head_bytes = 0;  ///< Of what follows it in frames of their own, unless dropped.
   std::uint64_t sequence = 0;    ///< Its place in its session's stream.
   std::uint32_t header = 0;      ///< The user's.
+  BundlePlace place{};
 
   /// Whether its payload is in its own frame.
   [[nodiscard]] bool is_record() const { return eager && head_bytes == 0; }

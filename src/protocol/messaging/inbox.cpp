@@ -167,6 +167,10 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
       envelope.is_pushed = frame.extra != 0 && !envelope.eager;
       if (envelope.eager) fetches().note_eager(peer, frame.size);
       return handle_message(peer, envelope, payload);
+    case FrameType::bundled:
+      envelope.size = static_cast<std::uint32_t>(frame.size);
+      envelope.place = wire::place_in(frame);
+      return handle_message(peer, envelope, payload);
     case FrameType::push:
       return fetches().handle_push(peer, frame);
     case FrameType::cancel:
@@ -190,6 +194,7 @@ void Inbox::handle_message(Peer& peer, Envelope envelope, std::span<const std::b
   // It is not known yet which receive it should get. Only a very large cancel lasts this long.
   if (is_cancelling_on(envelope.key)) return backpressure_.refuse(peer, 0);
 
+  fetches().hauls().note_message(envelope.size);
   ReceiveQueue* const queue = matcher_.receives_for(envelope.key);
   if (queue != nullptr && !queue->posted.front().awaits_buffer) {
     Operation& receive = queue->posted.front();

@@ -10,10 +10,14 @@
 
 namespace landfall::protocol {
 
+/// What a receiver thinks of bundles. If it only accepts them, the sender's own load decides.
+enum class Bundling : std::uint8_t { declined, accepted, wanted };
+
 /// What a sender may send unasked, beyond the share that every connection has.
 struct Invitation {
   std::uint16_t share_kib = 0;
   bool may_push = false;  ///< Heads.
+  Bundling bundling = Bundling::declined;
 
   bool operator==(const Invitation&) const = default;
 };

@@ -22,10 +22,11 @@ Operation* successor(Operation& send) {
 }
 
 /// A payload is rarely in this core's cache, and the copy would wait for it line by line.
-void prefetch_payload(const Operation& send) {
+void prefetch_payload(const Operation& send, bool is_only_touched) {
   if (send.pieces.empty()) return;
   const std::span<const std::byte> bytes = send.pieces.front();
-  for (std::size_t i = 0; i < std::min<std::size_t>(bytes.size(), 1024); i += 64)
+  for (std::size_t i = 0; i < std::min<std::size_t>(bytes.size(), is_only_touched ? 1 : 1024);
+       i += 64)
     __builtin_prefetch(&bytes[i]);
 }
 
@@ -72,7 +73,8 @@ wire::Frame header_of(const Operation& send, FrameType type) {
                     .size = send.size,
                     .priority = send.priority,
                     .extra = type == FrameType::announce ? send.head_bytes : 0};
-  if (type == FrameType::eager || type == FrameType::announce) user_header_in(frame) = send.header;
+  if (type == FrameType::eager || type == FrameType::announce || type == FrameType::bundled)
+    user_header_in(frame) = send.header;
   return frame;
 }
 
@@ -209,12 +211,13 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
       out.probed = true;
       continue;
     }
-    if (!out.ready.empty()) prefetch_payload(*out.ready.most_urgent().next);
+    if (!out.ready.empty()) prefetch_payload(*out.ready.most_urgent().next, bundler_.is_open());
     if (!write_message(peer, send, writer)) continue;
     if (queue.allowance > 0) --queue.allowance;
     queue.next = successor(send);
     schedule(queue);
   }
+  bundler_.close();
   if (out.ready.empty()) out.allowance.end_run();
   if (out.is_clear() && (out.refused || out.probed)) {
     out.refused = out.probed = false;
@@ -229,6 +232,14 @@ EagerAllowance::Room Outbox::room_for(const Peer& peer) const {
 }
 
 bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& writer) {
+  if (const BundlePlace place = bundler_.offer(peer, send)) {
+    send.eager = false;
+    wire::Frame frame = header_of(send, FrameType::bundled);
+    wire::add_place(frame, place);
+    writer.add(frame);
+    mark_written(peer, send);
+    return true;
+  }
   // A record whose buffer is bad is announced, and then fails at both ends as a tile does.
   send.eager = !send.with_movers && send.bad_buffer == BadBuffer::none &&
                room_for(peer).allows(send.size) &&
@@ -464,6 +475,7 @@ void Outbox::decide(Operation& send, CauseRef failure) {
   if (failure) failures_.set_failure(send, std::move(failure));
   end_cancel(send);
   if (send.in_copy) context_.host.withdraw_copy(send);
+  if (send.bundle != nullptr) bundler_.note_decided(send);
   if (send.with_movers) {
     context_.host.tell_bulk([id = send.id](Bulk& bulk) { bulk.supplier().withdraw(id); });
   }
@@ -478,6 +490,10 @@ void Outbox::handle_buffer(Operation& send) {
 void Outbox::handle_released(Operation& send) {
   if (send.queue != nullptr) return settle(*send.queue);
   if (!send.is_lent()) complete(send);
+}
+
+void Outbox::handle_members_released(const Operation& whole, Bundle::Mask members) {
+  bundler_.release(whole, members, [this](Operation& send) { handle_released(send); });
 }
 
 void Outbox::complete(Operation& send) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/messaging/backlog.hpp"
+#include "protocol/messaging/bundler.hpp"
 #include "protocol/messaging/failures.hpp"
 #include "protocol/messaging/patience.hpp"
 #include "protocol/messaging/pusher.hpp"
@@ -31,6 +32,7 @@ class Outbox {
   /// The buffer that it awaited is there.
   void handle_buffer(Operation& send);
   void handle_released(Operation& send);
+  void handle_members_released(const Operation& whole, Bundle::Mask members);
   /// A replacement writes no send until it has heard of the revocations that came before it.
   void take_turn();
   [[nodiscard]] bool holds_sends() const;
@@ -47,6 +49,7 @@ class Outbox {
   /// The stream's count after the frames that were written with `send`, which is in flight.
   [[nodiscard]] std::uint64_t end_of(const Operation& send) const;
   Table<SendQueue>& queues() { return queues_; }
+  Bundler& bundler() { return bundler_; }
   Pusher& pusher() { return pusher_; }
 
   // Any thread may use these.
@@ -91,6 +94,7 @@ class Outbox {
   std::uint64_t in_flight_ = 0;  ///< To all peers.
   Patience patience_;
   Pusher pusher_;
+  Bundler bundler_{context_};
 };
 
 }  // namespace landfall::protocol

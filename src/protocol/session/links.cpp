@@ -61,6 +61,8 @@ void Links::attach(Peer& peer, Connection connection, bool was_dialled) {
   peer.link = std::make_unique<Link>(peer, std::move(connection));
   peer.link->last_used = peer.link->attached_at = context_.now();
   peer.link->was_dialled = was_dialled;
+  peer.link->is_short =
+      peer.link->socket().round_trip() <= context_.config.bundles.longest_round_trip;
   by_token_[peer.link->token()] = &peer;
   linked_.push_back(*peer.link);
   ++peer.counters().connections;
@@ -351,6 +353,7 @@ wire::Frame Links::link_frame(Peer& peer, FrameType type) const {
   peer.stream.reported = peer.stream.received;
   peer.in.invitation = messaging_.inbox().fetches().invitation_for(peer);
   return {.type = type,
+          .patient = static_cast<std::uint16_t>(peer.in.invitation.bundling),
           .channel = EagerAllowance::share_among(by_token_.size()),
           .tag = Tag{peer.in.invitation.share_kib} << 10,
           .id = peer.link->unfinished_bytes(),

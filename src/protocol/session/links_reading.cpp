@@ -25,7 +25,8 @@ constexpr std::size_t frames_in_a_read = 512;
 /// No ordinary message, nor its answer, is a reason to keep posting threads from writing.
 bool leaves_the_lane_open(const wire::Frame& frame) {
   using enum FrameType;
-  return frame.type == eager || frame.type == announce || frame.type == push || frame.type == ack ||
+  return frame.type == eager || frame.type == announce || frame.type == bundled ||
+         frame.type == push || frame.type == ack ||
          (frame.type == confirm && frame.code == ErrorCode::ok);
 }
 
@@ -216,6 +217,7 @@ bool Links::take_link_frame(Peer& peer, const wire::Frame& frame) {
   if (std::exchange(link.partial_bytes, frame.id) < frame.id) link.has_advanced = true;
   peer.out.allowance.set_share(frame.channel, static_cast<std::uint32_t>(frame.tag));
   peer.out.push.is_invited = frame.extra != 0;
+  peer.out.bundling = link.is_short ? static_cast<Bundling>(frame.patient) : Bundling::declined;
   if (frame.size > stream.acknowledged) {
     if (peer.stall.awaits_arrival() && has_message_before(peer, frame.size))
       peer.stall.note_arrival();

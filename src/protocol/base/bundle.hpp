@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <cstdint>
+
+#include "protocol/base/operation.hpp"
+
+namespace landfall::protocol {
+
+/// Small messages of one peer and channel, which the movers carry as if they were one tile. Each
+/// member is lent for as long as it points here. See docs/design/bundles.md.
+struct Bundle {
+  /// Has a bit for each member, by its index.
+  using Mask = std::uint64_t;
+  static constexpr std::size_t most_members = 64;
+
+  explicit Bundle(const Operation& first) {
+    whole.kind = first.kind;
+    whole.channel = first.channel;
+    whole.tag = first.tag;
+    whole.sources = first.peer();
+    whole.priority = first.priority;
+    whole.bundle = this;
+    whole.pieces.reserve(most_members);
+  }
+  Bundle(const Bundle&) = delete;
+  Bundle& operator=(const Bundle&) = delete;
+
+  static bool is_whole(const Operation& operation) {
+    return operation.bundle != nullptr && &operation.bundle->whole == &operation;
+  }
+  static bool could_hold(const Operation& operation) {
+    return operation.pieces.size() == 1 && !operation.runs;
+  }
+
+  void add(Operation& member) {
+    member.bundle = this;
+    members.push_back(&member);
+    whole.pieces.push_back(member.pieces.front().first(member.size));
+    whole.capacity = whole.size += member.size;
+  }
+
+  Operation whole;  ///< All that the movers see. It has a piece for each member.
+  absl::InlinedVector<Operation*, most_members> members;
+};
+
+}  // namespace landfall::protocol

@@ -1,0 +1,109 @@
+#include "protocol/messaging/bundler.hpp"
+
+#include <bit>
+
+#include "protocol/bulk/bulk.hpp"
+
+namespace landfall::protocol {
+
+BundlePlace Bundler::offer(Peer& peer, Operation& send) {
+  load_.note_message(send.size, context_.wall_time());
+  if (open_ != nullptr ? !could_join(send, open_->whole)
+                       : !is_wanted_by(peer) || !begins_a_run(peer, send)) {
+    return {};
+  }
+  if (!context_.copies.touch(send)) return {};
+  if (open_ == nullptr) open(send);
+
+  Lent& bundle = *open_;
+  const BundlePlace place{.number = static_cast<std::uint32_t>(bundle.whole.id),
+                          .offset = static_cast<std::uint32_t>(bundle.whole.size)};
+  send.index_in_bundle = bundle.members.size();
+  bundle.lent = bundle.undecided |= Bundle::Mask{1} << send.index_in_bundle;
+  bundle.add(send);
+  if (bundle.members.size() == Bundle::most_members ||
+      bundle.whole.size + send.size > wire::max_chunk_bytes) {
+    close();
+  }
+  return place;
+}
+
+bool Bundler::is_wanted_by(const Peer& peer) const {
+  return (peer.out.bundling == Bundling::wanted ||
+          (peer.out.bundling == Bundling::accepted && load_.is_heavy(context_.wall_time()))) &&
+         !peer.out.refused && context_.host.has_cores_for_bundles();
+}
+
+bool Bundler::could_join(const Operation& send, const Operation& first) const {
+  return context_.config.bundles.suit(send.size) && send.channel == first.channel &&
+         send.priority == first.priority && Bundle::could_hold(send) && !send.is_lent() &&
+         send.bad_buffer == BadBuffer::none;
+}
+
+/// It looks at the sends that follow on its tag, and then at the next of each other tag.
+bool Bundler::begins_a_run(const Peer& peer, const Operation& first) const {
+  const BundleRules& rules = context_.config.bundles;
+  std::uint32_t messages = 0;
+  std::uint64_t bytes = 0;
+  const auto is_enough = [&] {
+    return messages >= rules.fewest_members && bytes >= rules.least_bundle_bytes;
+  };
+  const auto count = [&](const Operation& send) {
+    if (messages == peer.out.express_credit() || !could_join(send, first)) return false;
+    ++messages;
+    bytes += send.size;
+    return !is_enough();
+  };
+  const TagList& on_tag = first.queue->sends;
+  if (std::all_of(on_tag.iterator_to(first), on_tag.end(), count))
+    peer.out.ready.visit_next_sends(first.priority, count);
+  return is_enough();
+}
+
+void Bundler::open(const Operation& first) {
+  // Every operation's id is above these numbers.
+  while (++last_number_ == 0 || bundles_.contains(last_number_)) {
+  }
+  open_ = &bundles_.try_emplace(last_number_, first).first->second;
+  open_->whole.id = last_number_;
+}
+
+void Bundler::close() {
+  if (open_ == nullptr) return;
+  Operation& whole = std::exchange(open_, nullptr)->whole;
+  ++context_.peer(whole.peer()).transfers;
+  const Transfer transfer{.operation = &whole, .message_id = whole.id, .peer = whole.peer()};
+  context_.host.tell_bulk([transfer](Bulk& bulk) { bulk.supplier().expose(transfer); });
+}
+
+void Bundler::note_decided(const Operation& send) {
+  auto& bundle = static_cast<Lent&>(*send.bundle);
+  bundle.undecided &= ~(Bundle::Mask{1} << send.index_in_bundle);
+  if (!bundle.has_news.is_linked()) with_news_.push_back(bundle);
+}
+
+void Bundler::withdraw_decided() {
+  for (; !with_news_.empty(); with_news_.pop_front()) {
+    const Lent& bundle = with_news_.front();
+    context_.host.tell_bulk([id = bundle.whole.id, kept = bundle.undecided](Bulk& bulk) {
+      kept == 0 ? bulk.supplier().withdraw(id) : bulk.supplier().withdraw_pieces(id, ~kept);
+    });
+  }
+}
+
+void Bundler::release(const Operation& whole, Bundle::Mask members,
+                      absl::FunctionRef<void(Operation&)> visit) {
+  auto& bundle = static_cast<Lent&>(*whole.bundle);
+  members &= bundle.lent;
+  bundle.lent &= ~members;
+  for (; members != 0; members &= members - 1) {
+    Operation& send = *bundle.members[std::countr_zero(members)];
+    send.bundle = nullptr;
+    visit(send);
+  }
+  if (bundle.lent != 0) return;
+  --context_.peer(whole.peer()).transfers;
+  bundles_.erase(std::uint64_t{whole.id});
+}
+
+}  // namespace landfall::protocol
