@@ -17,6 +17,7 @@
 #include "os/affinity.hpp"
 #include "os/thread.hpp"
 #include "scheduling/idle_slot.hpp"
+#include "scheduling/job_line.hpp"
 #include "scheduling/seating.hpp"
 #include "scheduling/worker_cores.hpp"
 #include "scheduling/worker_slot.hpp"
@@ -59,11 +60,12 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     {
       const std::lock_guard lock(mutex_);
       stopping_ = true;
+      line_.require_lock();
       if (is_worker) destroyer_ = std::this_thread::get_id();
       if (is_fed) {
-        taken_.append(incoming_.take());
-        last_owed_ = started_ + taken_.size();
-        owed_ = running_ + taken_.size() - (is_worker ? 1 : 0);
+        line_.append(incoming_.take());
+        last_owed_ = line_.added();
+        owed_ = running_ + (last_owed_ - line_.taken()) - (is_worker ? 1 : 0);
       }
     }
     wake_all();
@@ -82,7 +84,8 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   }
 
   [[nodiscard]] std::size_t backlog() const noexcept override {
-    const std::uint64_t started = started_while_busy_.load(std::memory_order_relaxed);
+    if (!are_all_busy_.load(std::memory_order_relaxed)) return 0;
+    const std::uint64_t started = line_.taken();
     const std::uint64_t pushed = pushed_.load(std::memory_order_relaxed);
     return pushed > started ? (pushed - started) / slots_.size() : 0;
   }
@@ -125,7 +128,7 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     for (std::uint64_t number = 0;;) {
       if (Job* const job = take(number)) {
         // Each worker wakes the next, so a progress thread pays for one wake-up per batch.
-        if (more_.load(std::memory_order_relaxed) || !incoming_.empty()) wake_one();
+        if (!line_.empty() || !incoming_.empty()) wake_one();
         seat.take();
         job->run();
         continue;
@@ -145,11 +148,17 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   bool must_wake() {
     const std::lock_guard lock(mutex_);
-    return !taken_.empty() || !incoming_.empty() || may_end() || owed_ == 0;
+    return !line_.empty() || !incoming_.empty() || may_end() || owed_ == 0;
   }
 
   /// `number` is that of the job which the worker has just run, and then of the next. 0 is none.
   Job* take(std::uint64_t& number) {
+    // Going from one job to the next changes none of the counts below.
+    if (const auto next = number != 0 ? line_.try_to_take() : scheduling::JobLine::Taken{};
+        next.job != nullptr) {
+      number = next.number;
+      return next.job;
+    }
     const std::lock_guard lock(mutex_);
     if (number != 0) --running_;
     if (number != 0 && number <= last_owed_) --*owed_;
@@ -159,17 +168,16 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
       return nullptr;
     }
     if (destroyer_ && destroyer_ == std::this_thread::get_id()) destroyer_.reset();
-    if (taken_.empty()) taken_.append(incoming_.take());
-    Job* const job = taken_.pop();
-    more_.store(!taken_.empty(), std::memory_order_relaxed);
-    if (job != nullptr) {
-      ++running_;
-      number = ++started_;
+    auto next = line_.take();
+    while (next.job == nullptr && !incoming_.empty()) {
+      line_.append(incoming_.take());
+      next = line_.take();
     }
-    started_while_busy_.store(running_ == slots_.size() ? started_ : UINT64_MAX,
-                              std::memory_order_relaxed);
-    if (job == nullptr && may_end()) is_over_ = true;
-    return job;
+    if (next.job != nullptr) ++running_;
+    number = next.number;
+    are_all_busy_.store(running_ == slots_.size(), std::memory_order_relaxed);
+    if (next.job == nullptr && may_end()) is_over_ = true;
+    return next.job;
   }
 
   void wake_all() {
@@ -201,13 +209,10 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   std::atomic<bool> cooperates_{false};
   std::vector<scheduling::WorkerSlot> slots_;  // In place of `idle_`, once it cooperates.
   alignas(64) std::mutex mutex_;
-  Batch taken_;
-  std::atomic<bool> more_{false};
   std::atomic<bool> is_over_{false};
   std::size_t running_ = 0;
-  std::uint64_t started_ = 0;
-  /// `started_` while every worker is in a job. Jobs that wait for a wake-up are no backlog.
-  std::atomic<std::uint64_t> started_while_busy_{UINT64_MAX};
+  std::atomic<bool> are_all_busy_{false};  ///< Jobs that wait for a wake-up are no backlog.
+  scheduling::JobLine line_;
   /// Under an open node: how many of the jobs that the destructor found have yet to end.
   std::optional<std::size_t> owed_;
   std::uint64_t last_owed_ = 0;
