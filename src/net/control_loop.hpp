@@ -93,10 +93,7 @@ class ControlLoop final : public protocol::EngineHost {
     // A fault that lasts may hold the address space, which the check needs.
     return !has_slow_fault_.load(std::memory_order_relaxed) && memory::is_resident(memory);
   }
-  bool has_cores_for_bundles() override {
-    return engine_.config().movers >= fewest_movers_for_bundles &&
-           !crowding_.is_crowded(engine_.wall_time());
-  }
+  bool are_movers_crowded() override { return crowding_.is_crowded(engine_.wall_time()); }
   void copy_aside(protocol::Operation& operation) override { copiers_.submit(operation); }
   void withdraw_copy(protocol::Operation& operation) override { copiers_.withdraw(operation); }
   wire::Nonce random_nonce() override { return wire::random_nonce(); }
@@ -106,9 +103,6 @@ class ControlLoop final : public protocol::EngineHost {
   }
 
  private:
-  /// By default, a rank has this many from eight cores on.
-  static constexpr unsigned fewest_movers_for_bundles = 4;
-
   void serve();
   /// Returns true if another turn is due now.
   bool take_turn(std::span<const epoll_event> events);

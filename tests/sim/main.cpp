@@ -135,6 +135,10 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
          "--views", [&] { request.scale = Scale::views; }, "Jobs that work in views, with a keeper")
       ->excludes(large);
+  app.add_flag_callback(
+         "--bundles", [&] { request.scale = Scale::bundles; },
+         "Runs of small messages, which go in bundles")
+      ->excludes(large);
   app.add_flag("--trace", request.traced, "Print all that happens")->excludes(count);
   CLI11_PARSE(app, argc, argv);
   for (const int signal : {SIGABRT, SIGSEGV, SIGFPE, SIGVTALRM}) std::signal(signal, report_crash);

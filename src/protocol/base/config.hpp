@@ -25,6 +25,7 @@ struct SocketShares {
 
 /// When small messages go through the movers, in bundles. See journal/bundles.md.
 struct BundleRules {
+  unsigned fewest_movers = 4;  ///< By default, a rank has so many from eight cores on.
   /// A smaller message costs the engine less to copy than to lend.
   std::uint32_t least_message_bytes = 2 << 10;
   std::uint32_t most_message_bytes = 128 << 10;

@@ -136,8 +136,8 @@ class EngineHost {
   virtual void tell_health(Function<void(Health&)> command, bool is_urgent) = 0;
   /// Whether all of `memory` seems resident. Any thread may ask.
   virtual bool is_resident(std::span<const iovec> memory) = 0;
-  /// Whether the movers could take work off the engine's thread without waiting for cores.
-  virtual bool has_cores_for_bundles() { return false; }
+  /// Whether the movers have lately spent much of their time waiting for cores.
+  virtual bool are_movers_crowded() { return false; }
   /// Has another thread call `Copies::run`. A later turn then calls `Engine::handle_copied`.
   virtual void copy_aside(Operation& operation) = 0;
   /// The operation has failed, so its release should not wait for a copy that has not begun.

@@ -31,7 +31,7 @@ BundlePlace Bundler::offer(Peer& peer, Operation& send) {
 bool Bundler::is_wanted_by(const Peer& peer) const {
   return (peer.out.bundling == Bundling::wanted ||
           (peer.out.bundling == Bundling::accepted && load_.is_heavy(context_.wall_time()))) &&
-         !peer.out.refused && context_.host.has_cores_for_bundles();
+         !peer.out.refused && context_.has_cores_for_bundles();
 }
 
 bool Bundler::could_join(const Operation& send, const Operation& first) const {

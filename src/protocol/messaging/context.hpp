@@ -35,6 +35,10 @@ struct Context : NodeContext {
   const Presence& presence;
   Copies& copies;
   SessionLayer& sessions;
+
+  [[nodiscard]] bool has_cores_for_bundles() const {
+    return config.movers >= config.bundles.fewest_movers && !host.are_movers_crowded();
+  }
 };
 
 /// Counts of all posts so far. A post that has been seen and not run may be a receive.

@@ -27,7 +27,7 @@ bool continues(const Bundle& haul, const Operation& receive) {
 
 Bundling Hauls::wish() const {
   const Time now = context_.wall_time();
-  if (now < declines_until_ || !context_.host.has_cores_for_bundles()) return Bundling::declined;
+  if (now < declines_until_ || !context_.has_cores_for_bundles()) return Bundling::declined;
   return load_.is_heavy(now) ? Bundling::wanted : Bundling::accepted;
 }
 

@@ -11,11 +11,13 @@ struct Settings {
   protocol::Config config{};
   Habits habits{};
   std::uint64_t largest_message_bytes = 0;
+  bool has_runs = false;  ///< Of messages that are sent together.
 };
 
 /// Also sets the world's physics.
 Settings choose_settings(World& world);
 Settings choose_large_settings(World& world);
+void favour_bundles(World& world, Settings& settings);
 /// Now and then, for some of the ranks.
 std::map<Rank, Duration> choose_long_timeouts(World& world, Rank size);
 

@@ -65,6 +65,17 @@ Settings choose_settings(World& world) {
   return settings;
 }
 
+void favour_bundles(World& world, Settings& settings) {
+  settings.has_runs = true;
+  settings.config.bundles = {.fewest_movers = 1,
+                             .least_message_bytes = 1,
+                             .fewest_members = world.random.pick({1U, 2U, 4U}),
+                             .least_bundle_bytes = 0,
+                             .heavy_bytes = 0,
+                             .heavy_within = 1h,
+                             .longest_round_trip = 1h};
+}
+
 std::map<Rank, Duration> choose_long_timeouts(World& world, Rank size) {
   std::map<Rank, Duration> timeouts;
   if (!world.random.one_in(6)) return timeouts;

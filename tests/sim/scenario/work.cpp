@@ -13,12 +13,14 @@ class WorkPlanner {
         random_(world_.random),
         moments_(moments),
         largest_bytes_(settings.largest_message_bytes),
+        has_runs_(settings.has_runs),
         last_(*std::ranges::max_element(moments)) {}
 
   Time plan() {
     const bool is_heavy = largest_bytes_ > 100'000 || world_.physics.bytes_per_second < 100'000;
     repeat(is_heavy ? 8 : 120, [this] { add_transfer(); });
     if (!is_heavy && random_.one_in(8)) add_chatter();
+    if (has_runs_) repeat(is_heavy ? 1 : 4, [&] { add_run(is_heavy ? 4 : 100); });
     if (random_.one_in(2)) add_standing_receives();
     if (random_.one_in(3)) {
       repeat(20, [this] { at(some_time(), some_rank(), &Application::cancel_something); });
@@ -97,6 +99,37 @@ class WorkPlanner {
     if (!random_.one_in(5)) post(received, is_reversed ? from : to, plan);
   }
 
+  /// Sends at one instant, on a connection that is open by then. Some or all of their receives are
+  /// there before them, and a revocation or a cancel may meet them on the way.
+  void add_run(std::uint64_t most_messages) {
+    const Rank to = some_rank();
+    const Rank from = (to + random_.between(1, cluster_.size() - 1)) % cluster_.size();
+    const Time sent = some_time();
+    const Time before = std::max(sent - 100ms, world_.now());
+    const ChannelId channel = random_.one_in(4) ? 1 : 0;
+    const unsigned late_odds = random_.pick({0, 10, 2, 1});
+    const auto soon = [&] { return sent + random_.spread(1us, 50ms); };
+    const auto add = [&](Time time) {
+      const Tag tag = random_.below(4 * tags_);
+      Record plan{.kind = Kind::send,
+                  .peers = to,
+                  .channel = channel,
+                  .tags = {tag, tag},
+                  .bytes = random_.spread(1, largest_bytes_ / 4)};
+      at(time, from, [plan](Application& application) { application.post(plan, 0); });
+      plan.kind = Kind::receive;
+      plan.peers = sources_with(from);
+      if (!random_.one_in(20)) plan.bytes = largest_bytes_;
+      at(random_.one_in(late_odds) ? soon() : before, to,
+         [plan](Application& application) { application.post(plan, 0); });
+    };
+    add(before);
+    repeat(most_messages, [&] { add(sent); });
+    if (random_.one_in(4)) repeat(8, [&] { at(soon(), from, &Application::cancel_something); });
+    if (channel == 1 && random_.one_in(2))
+      at(soon(), random_.pick({from, to}), [](Application& application) { application.revoke(1); });
+  }
+
   /// Records both ways in quick succession, which is when confirmations wait for a ride.
   void add_chatter() {
     const Rank one = some_rank();
@@ -134,6 +167,7 @@ class WorkPlanner {
   Random& random_;
   const std::vector<Time>& moments_;
   const std::uint64_t largest_bytes_;
+  const bool has_runs_;
   Time last_;
   const Duration scatter_ = random_.pick<Duration>({200us, 20ms, 1s});
   const Tag tags_ = random_.pick({1, 2, 8});

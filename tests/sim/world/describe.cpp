@@ -18,10 +18,10 @@ constexpr std::array verdicts{"accepted", "joining",    "running",   "busy",
                               "crossed",  "not_yet",    "lost",      "left",
                               "replaced", "wrong_peer", "unattended"};
 constexpr std::array frame_types{
-    "",        "sync",    "ack",   "ping",        "bye",  "hang_up", "heartbeat",
-    "members", "loss",    "eager", "announce",    "push", "confirm", "cancel",
-    "refuse",  "rewound", "probe", "probe_again", "want", "resume",  "caught_up",
-    "revoke",  "leave",   "grant", "receipt",     "chunk"};
+    "",          "sync",   "ack",     "ping",     "bye",         "hang_up", "heartbeat",
+    "members",   "loss",   "eager",   "announce", "bundled",     "push",    "confirm",
+    "cancel",    "refuse", "rewound", "probe",    "probe_again", "want",    "resume",
+    "caught_up", "revoke", "leave",   "grant",    "receipt",     "chunk"};
 static_assert(frame_types.size() == 1 + static_cast<std::size_t>(FrameType::chunk));
 
 const char* name_in(const auto& names, auto value) {
@@ -34,6 +34,11 @@ std::string describe(const wire::Frame& frame) {
   const char* const type = name_in(frame_types, frame.type);
   if (frame.type < FrameType::eager) return fmt::format("{}({})", type, frame.size);
   if (frame.type >= FrameType::grant) return fmt::format("{}({}+{})", type, frame.tag, frame.size);
+  if (frame.type == FrameType::bundled) {
+    const wire::BundlePlace place = wire::place_in(frame);
+    return fmt::format("bundled(tag {}/{}, {} at {}+{})", frame.channel, frame.tag,
+                       static_cast<std::uint32_t>(frame.size), place.number, place.offset);
+  }
   if (frame.type == FrameType::confirm) return fmt::format("confirm({})", name_of(frame.code));
   return fmt::format("{}(tag {}/{}, {})", type, frame.channel, frame.tag, frame.size);
 }
