@@ -113,6 +113,8 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
 
   // For the host, and the commands that it runs.
   [[nodiscard]] const Config& config() const { return config_; }
+  /// For tests.
+  void set_bundle_rules(const BundleRules& rules) { config_.bundles = rules; }
   EngineHost& host() { return host_; }
   Ledger& ledger() { return ledger_; }
   Links& links() { return links_; }
@@ -154,7 +156,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   [[nodiscard]] Duration unanswered_for(const Peer& peer) const;
   void warn_of_old_operations();
 
-  const Config config_;
+  Config config_;
   EngineHost& host_;
   SharedState& shared_;
   AwakeClock clock_;

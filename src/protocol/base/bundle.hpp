@@ -42,7 +42,7 @@ struct Bundle {
   }
 
   Operation whole;  ///< All that the movers see. It has a piece for each member.
-  absl::InlinedVector<Operation*, most_members> members;
+  absl::InlinedVector<Operation*, most_members> members;  ///< Null once released.
 };
 
 }  // namespace landfall::protocol

@@ -37,6 +37,16 @@ struct BundleRules {
   /// A bundle takes two round trips, where a record takes one.
   Duration longest_round_trip = 200us;
 
+  /// For tests, whose loads are light.
+  static BundleRules whenever_possible() {
+    return {.fewest_movers = 1,
+            .least_message_bytes = 1,
+            .fewest_members = 1,
+            .least_bundle_bytes = 0,
+            .heavy_bytes = 0,
+            .longest_round_trip = 1h};
+  }
+
   [[nodiscard]] bool suit(std::uint64_t message_bytes) const {
     return message_bytes >= least_message_bytes && message_bytes <= most_message_bytes;
   }

@@ -57,7 +57,7 @@ class Table {
     return found == entries.end() ? nullptr : &*found;
   }
 
-  /// The two steps by which a search for `key` would miss the cache, in order.
+  /// The three steps by which a search for `key` would miss the cache, in order.
   void prefetch_bucket(const Key& key) {
     Shard& shard = shard_of(key);
     prefetch(&shard.buckets[shard.entries.bucket(key)]);
@@ -66,6 +66,14 @@ class Table {
     Set& entries = shard_of(key).entries;
     const auto bucket = entries.bucket(key);
     if (entries.begin(bucket) != entries.end(bucket)) prefetch(&*entries.begin(bucket));
+  }
+
+  /// Erasing an entry walks all of its chain, so that needs this one too.
+  void prefetch_second_entry(const Key& key) {
+    Set& entries = shard_of(key).entries;
+    const auto bucket = entries.bucket(key);
+    auto entry = entries.begin(bucket);
+    if (entry != entries.end(bucket) && ++entry != entries.end(bucket)) prefetch(&*entry);
   }
 
   Entry& find_or_add(const Key& key) {

@@ -97,7 +97,7 @@ void Bundler::release(const Operation& whole, Bundle::Mask members,
   members &= bundle.lent;
   bundle.lent &= ~members;
   for (; members != 0; members &= members - 1) {
-    Operation& send = *bundle.members[std::countr_zero(members)];
+    Operation& send = *std::exchange(bundle.members[std::countr_zero(members)], nullptr);
     send.bundle = nullptr;
     visit(send);
   }

@@ -17,6 +17,7 @@ class Bundler {
   /// That takes its page faults, as a copy does.
   BundlePlace offer(Peer& peer, Operation& send);
   [[nodiscard]] bool is_open() const { return open_ != nullptr; }
+  [[nodiscard]] std::uint32_t last_number() const { return last_number_; }
   /// Call it before the members' frames are written.
   void close();
 

@@ -39,7 +39,7 @@ void Lookahead::prepare_for_frames(Rank peer, std::span<const std::byte> bytes) 
   Group<std::uint64_t> ids;
   for (std::size_t n = 0; n < group_size && bytes.size() >= sizeof(wire::Frame); ++n) {
     const auto frame = wire::load<wire::Frame>(bytes);
-    if (frame.type == eager || frame.type == announce)
+    if (frame.type == eager || frame.type == announce || frame.type == bundled)
       keys.push_back({frame.tag, frame.channel, peer});
     if (frame.type == confirm) ids.push_back(frame.id);
     bytes = bytes.subspan(std::clamp(wire::frame_length(bytes), sizeof frame, bytes.size()));
@@ -54,6 +54,7 @@ void Lookahead::prepare_for_frames(Rank peer, std::span<const std::byte> bytes) 
 void Lookahead::prepare_for_messages(std::span<const Key> keys) {
   for (const Key& key : keys) receives_.prefetch_bucket(key);
   for (const Key& key : keys) receives_.prefetch_entry(key);
+  for (const Key& key : keys) receives_.prefetch_second_entry(key);
   Group<const Operation*> receives;
   for (const Key& key : keys) {
     const SourceBucket* const bucket = receives_.find(key);
@@ -72,6 +73,7 @@ void Lookahead::prepare_for_confirms(std::span<const std::uint64_t> ids) {
     const Operation* const send = ledger_.find(id);
     if (send == nullptr || send->queue == nullptr) continue;
     prefetch(send->queue);
+    if (send->bundle != nullptr) continue;
     sends_.prefetch_bucket(key_of(*send));
     prefetch_neighbours(*send);
   }
@@ -95,6 +97,27 @@ void Lookahead::prepare_for_posts(const Job& first) {
   };
   visit_tables([](auto& table, const Key& key) { table.prefetch_bucket(key); });
   visit_tables([](auto& table, const Key& key) { table.prefetch_entry(key); });
+  visit_tables([](auto& table, const Key& key) { table.prefetch_second_entry(key); });
+}
+
+void Lookahead::prepare_for_release(const Bundle& bundle) {
+  const auto visit = [&](const auto& step) {
+    for (const Operation* member : bundle.members) {
+      if (member != nullptr) step(*member);
+    }
+  };
+  const auto prepare = [&](auto& table, auto entry) {
+    visit([](const Operation& member) { Operation::prefetch_slot(member); });
+    visit([&](const Operation& member) {
+      if (member.*entry != nullptr) prefetch(member.*entry);
+      table.prefetch_bucket(key_of(member));
+      prefetch_neighbours(member);
+    });
+    visit([&](const Operation& member) { table.prefetch_entry(key_of(member)); });
+    visit([&](const Operation& member) { table.prefetch_second_entry(key_of(member)); });
+  };
+  bundle.whole.kind == Operation::Kind::send ? prepare(sends_, &Operation::queue)
+                                             : prepare(receives_, &Operation::bucket);
 }
 
 }  // namespace landfall::protocol

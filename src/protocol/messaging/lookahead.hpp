@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "protocol/base/bundle.hpp"
 #include "protocol/base/ledger.hpp"
 #include "protocol/messaging/flows.hpp"
 
@@ -23,6 +24,8 @@ class Lookahead {
   void prepare_for_frames(Rank peer, std::span<const std::byte> bytes);
   /// For the sends and receives among `first` and the jobs behind it, `group_size` in all.
   void prepare_for_posts(const Job& first);
+  /// For completing the members.
+  void prepare_for_release(const Bundle& bundle);
 
  private:
   void prepare_for_messages(std::span<const Key> keys);

@@ -18,7 +18,9 @@ class StreamLoad {
     bytes_ = 0;
     counted_since_ = now;
   }
-  [[nodiscard]] bool is_heavy(Time now) const { return now < heavy_until_; }
+  [[nodiscard]] bool is_heavy(Time now) const {
+    return now < heavy_until_ || rules_.heavy_bytes == 0;
+  }
 
  private:
   const BundleRules& rules_;

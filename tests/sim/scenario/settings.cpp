@@ -67,13 +67,8 @@ Settings choose_settings(World& world) {
 
 void favour_bundles(World& world, Settings& settings) {
   settings.has_runs = true;
-  settings.config.bundles = {.fewest_movers = 1,
-                             .least_message_bytes = 1,
-                             .fewest_members = world.random.pick({1U, 2U, 4U}),
-                             .least_bundle_bytes = 0,
-                             .heavy_bytes = 0,
-                             .heavy_within = 1h,
-                             .longest_round_trip = 1h};
+  settings.config.bundles = protocol::BundleRules::whenever_possible();
+  settings.config.bundles.fewest_members = world.random.pick({1U, 2U, 4U});
 }
 
 std::map<Rank, Duration> choose_long_timeouts(World& world, Rank size) {
