@@ -6,6 +6,7 @@
 #include <atomic>
 
 #include "landfall/handover.hpp"
+#include "protocol/base/kept_slot.hpp"
 #include "protocol/base/operation.hpp"
 #include "protocol/base/prefetch.hpp"
 
@@ -30,6 +31,7 @@ std::array<std::atomic<Block*>, max_slots / slots_per_block> blocks;
 std::atomic<std::uint32_t> slots_made{0};
 /// The first free slot plus one, under a count of changes that defeats the ABA problem.
 alignas(64) std::atomic<std::uint64_t> free_list{0};
+thread_local std::uint32_t kept_slot = no_slot;
 
 std::uint32_t index_of(std::uint64_t id) { return static_cast<std::uint32_t>(id); }
 std::uint64_t pack(std::uint64_t count, std::uint32_t index) { return count << 32 | index; }
@@ -61,6 +63,7 @@ std::uint32_t make_slot(std::uint32_t limit) {
 }
 
 std::uint32_t take_slot(std::uint32_t limit) {
+  if (kept_slot != no_slot) return std::exchange(kept_slot, no_slot);
   std::uint64_t head = free_list.load();
   while (index_of(head) != 0) {
     const std::uint32_t index = index_of(head) - 1;
@@ -82,6 +85,22 @@ Operation* construct(Operation::Kind kind, std::uint32_t limit) {
   return operation;
 }
 
+/// Returns its slot, unless that is used up.
+std::uint32_t destroy(Operation& operation) {
+  const std::uint64_t id = operation.id;
+  operation.~Operation();
+  return id >> 32 == UINT32_MAX ? no_slot : index_of(id);
+}
+
+void free_slot(std::uint32_t index) {
+  if (index == no_slot) return;
+  detail::hand_over_at(&slot_at(index));
+  std::uint64_t head = free_list.load();
+  do {
+    slot_at(index).next_free.store(index_of(head), std::memory_order_relaxed);
+  } while (!free_list.compare_exchange_weak(head, pack((head >> 32) + 1, index + 1)));
+}
+
 }  // namespace
 
 Operation* Operation::allocate(Kind kind) { return construct(kind, max_pending_operations); }
@@ -92,17 +111,16 @@ Operation* Operation::allocate_beyond_limit(Kind kind) {
   return operation;
 }
 
-void Operation::recycle() {
-  const std::uint32_t index = index_of(id);
-  const bool is_used_up = id >> 32 == UINT32_MAX;
-  this->~Operation();
-  if (is_used_up) return;
-  detail::hand_over_at(&slot_at(index));
-  std::uint64_t head = free_list.load();
-  do {
-    slot_at(index).next_free.store(index_of(head), std::memory_order_relaxed);
-  } while (!free_list.compare_exchange_weak(head, pack((head >> 32) + 1, index + 1)));
+void Operation::recycle() { free_slot(destroy(*this)); }
+
+KeptSlot::KeptSlot(Operation& finished) {
+  const std::uint32_t index = destroy(finished);
+  // Near the limit, another thread's post could be refused for want of it.
+  const bool are_scarce = slots_made.load(std::memory_order_relaxed) > max_pending_operations / 2;
+  free_slot(are_scarce ? index : std::exchange(kept_slot, index));
 }
+
+KeptSlot::~KeptSlot() { free_slot(std::exchange(kept_slot, no_slot)); }
 
 Operation* Operation::find(std::uint64_t id, const Ledger& ledger) {
   Slot* const slot = slot_of(id);
