@@ -121,3 +121,5 @@ A writer thread was rejected on paper. `sendmsg` holds the socket's lock through
 2. **One sender** needs several connections and a thread at each end of each, so shards by peer do nothing for it. Shard a streaming peer's
    tags in the same way, which [four engines](patches/four-engines.patch) did for all traffic.
 3. **`bulk-64k`:** have one grant, one notice and one wake-up cover a run of messages. More threads do not help until then.
+
+[Bundles](bundles.md) were built instead of the first two, and are the third.
