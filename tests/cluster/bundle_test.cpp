@@ -36,6 +36,7 @@ class Bundles : public testing::Test {
         engine.set_bundle_rules(protocol::BundleRules::whenever_possible());
       });
     }
+    std::ranges::copy(pattern(message_bytes, special), bytes_.begin());
     const Transfer first = receive_on(run_length);
     EXPECT_THAT(send_on(run_length).wait(), Succeeded());
   }
@@ -44,10 +45,15 @@ class Bundles : public testing::Test {
     return send(nodes_[sender], receiver, tag, pattern(message_bytes, tag),
                 {.header = static_cast<std::uint32_t>(tag)});
   }
+  Transfer send_page() {
+    return {{}, [this](Bytes&, Callback callback) {
+              return nodes_[sender].send(receiver, special, bytes_, std::move(callback));
+            }};
+  }
   Transfer receive_on(Tag tag) { return receive(nodes_[receiver], sender, tag, message_bytes); }
 
-  void receive_the_others() {
-    for (Tag tag = 0; tag < run_length; ++tag) {
+  void receive_the_others(Tag end = run_length) {
+    for (Tag tag = 0; tag < end; ++tag) {
       if (tag != special) receives_.emplace(tag, receive_on(tag));
     }
   }
@@ -70,6 +76,10 @@ class Bundles : public testing::Test {
     });
   }
 
+  const std::shared_ptr<void> page_{
+      mmap(nullptr, page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0),
+      [](void* page) { munmap(page, page_bytes); }};
+  const std::span<std::byte> bytes_{static_cast<std::byte*>(page_.get()), message_bytes};
   Nodes nodes_{2};
   std::map<Tag, Transfer> sends_;
   std::map<Tag, Transfer> receives_;
@@ -115,28 +125,21 @@ TEST_F(Bundles, AMemberIsTooLargeAlone) {
 class BundlesWithAPage : public Bundles, public testing::WithParamInterface<Rank> {
  protected:
   BundlesWithAPage() {
-    if (GetParam() == sender) std::ranges::copy(pattern(message_bytes, special), bytes_.begin());
+    if (GetParam() == receiver) std::ranges::fill(bytes_, std::byte{});
   }
-  ~BundlesWithAPage() override { munmap(bytes_.data(), page_bytes); }
 
   /// Returns the special send and receive.
   std::pair<Transfer, Transfer> post_all() {
-    const auto on_page = [&] {
-      return Transfer({}, [&](Bytes&, Callback callback) {
-        return GetParam() == sender
-                   ? nodes_[sender].send(receiver, special, bytes_, std::move(callback))
-                   : nodes_[receiver].receive(sender, special, bytes_, std::move(callback));
-      });
-    };
     receive_the_others();
-    const Transfer received = GetParam() == receiver ? on_page() : receive_on(special);
-    return {GetParam() == sender ? send_run(on_page) : send_run(), received};
+    if (GetParam() == sender) {
+      const Transfer received = receive_on(special);
+      return {send_run([this] { return send_page(); }), received};
+    }
+    const Transfer received({}, [this](Bytes&, Callback callback) {
+      return nodes_[receiver].receive(sender, special, bytes_, std::move(callback));
+    });
+    return {send_run(), received};
   }
-
-  const std::span<std::byte> bytes_{
-      static_cast<std::byte*>(
-          mmap(nullptr, page_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)),
-      message_bytes};
 };
 
 TEST_P(BundlesWithAPage, ThatIsBadFailOnlyItsMessage) {
@@ -162,6 +165,45 @@ TEST_P(BundlesWithAPage, ThatIsSlowHoldUpOnlyItsMessage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(At, BundlesWithAPage, testing::Values(sender, receiver));
+
+/// The page goes wrong after the bundle has been announced, and before it is pulled.
+class AnnouncedBundles : public Bundles {
+ protected:
+  AnnouncedBundles() {
+    EXPECT_TRUE(receive_on(run_length - 1).holds(message_bytes, run_length - 1));
+  }
+
+  Transfer receive_the_rest() {
+    std::vector<Transfer> received;
+    in_a_turn(nodes_[receiver], [&](protocol::Engine&) {
+      received.push_back(receive_on(special));
+      receive_the_others(run_length - 1);
+    });
+    return received.front();
+  }
+
+  const Transfer sent_ = send_run([this] { return send_page(); });
+};
+
+TEST_F(AnnouncedBundles, FailOnlyTheMemberWhosePageGoesBad) {
+  ASSERT_EQ(mprotect(bytes_.data(), page_bytes, PROT_NONE), 0);
+  const Transfer received = receive_the_rest();
+  expect_the_others_to_arrive();
+  EXPECT_THAT(sent_.wait(), UndeliveredWith(ErrorCode::invalid_argument));
+  EXPECT_THAT(received.wait(), FailedWith(ErrorCode::invalid_argument));
+}
+
+TEST_F(AnnouncedBundles, HoldUpOnlyTheMemberWhosePageIsEvicted) {
+  if (!open_userfaultfd()) GTEST_SKIP() << "userfaultfd is refused";
+  const SlowPage page(bytes_.data());
+  const Transfer received = receive_the_rest();
+  page.await_touch();
+  expect_the_others_to_arrive();
+  EXPECT_TRUE(sent_.stays_pending());
+  page.page_in();
+  EXPECT_THAT(sent_.wait(), Succeeded());
+  EXPECT_TRUE(received.holds(message_bytes, special));
+}
 
 }  // namespace
 }  // namespace landfall::test

@@ -21,15 +21,13 @@ struct Bundle {
     whole.tag = first.tag;
     whole.sources = first.peer();
     whole.priority = first.priority;
+    whole.is_bundle = true;
     whole.bundle = this;
     whole.pieces.reserve(most_members);
   }
   Bundle(const Bundle&) = delete;
   Bundle& operator=(const Bundle&) = delete;
 
-  static bool is_whole(const Operation& operation) {
-    return operation.bundle != nullptr && &operation.bundle->whole == &operation;
-  }
   static bool could_hold(const Operation& operation) {
     return operation.pieces.size() == 1 && !operation.runs;
   }
@@ -39,6 +37,17 @@ struct Bundle {
     members.push_back(&member);
     whole.pieces.push_back(member.pieces.front().first(member.size));
     whole.capacity = whole.size += member.size;
+  }
+
+  /// The members that have any of these bytes.
+  [[nodiscard]] Mask members_in(std::uint64_t offset, std::uint64_t size) const {
+    Mask found = 0;
+    std::uint64_t end = 0;
+    for (std::size_t i = 0; i < whole.pieces.size() && end < offset + size; ++i) {
+      end += whole.pieces[i].size();
+      if (offset < end) found |= Mask{1} << i;
+    }
+    return found;
   }
 
   Operation whole;  ///< All that the movers see. It has a piece for each member.

@@ -7,48 +7,69 @@ namespace {
 
 using Payload = Chunk::Payload;
 
-/// A copy of where a chunk lies, since its stream may close during the check.
-using Memory = absl::InlinedVector<iovec, 1>;
-
-Memory memory_of(const Chunk& chunk) {
-  Memory memory;
-  for_each_slice(*chunk.transfer->operation, chunk.offset, chunk.size,
-                 [&](auto slice) { memory.push_back(iovec_of(slice)); });
-  return memory;
+/// Null unless the transfer is the whole of one.
+const Bundle* sent_bundle_of(const Transfer& transfer) {
+  const Operation& operation = *transfer.operation;
+  return operation.kind == Operation::Kind::send && operation.is_bundle ? operation.bundle
+                                                                        : nullptr;
 }
 
-bool has_available_buffer(const Chunk& chunk) {
-  return chunk.transfer != nullptr && chunk.transfer->is_available();
+void add_steps(PageCheck& check, Chunk& chunk) {
+  const Bundle* const bundle = sent_bundle_of(*chunk.transfer);
+  Bundle::Mask members = bundle != nullptr ? bundle->members_in(chunk.offset, chunk.size) : 0;
+  if (members == 0 || chunk.size == 0) check.steps.push_back({&chunk});
+  for_each_slice(*chunk.transfer->operation, chunk.offset, chunk.size, [&](auto slice) {
+    if (members != 0) check.steps.push_back({&chunk, members & -members});
+    members &= members - 1;
+    check.steps.back().memory.push_back(iovec_of(slice));
+  });
 }
 
 }  // namespace
 
+Bundle::Mask PageChecker::held_members_of(const Transfer& transfer) const {
+  if (transfer.detached_checks == 0) return 0;
+  Bundle::Mask members = 0;
+  for (const PageCheck& check : running_) {
+    if (check.held == &transfer) members |= check.held_member;
+  }
+  return members;
+}
+
+bool PageChecker::has_available_buffer(const Chunk& chunk) const {
+  if (chunk.transfer == nullptr || chunk.transfer->ending) return false;
+  if (chunk.transfer->is_available()) return true;
+  const Bundle* const bundle = sent_bundle_of(*chunk.transfer);
+  return bundle != nullptr &&
+         (bundle->members_in(chunk.offset, chunk.size) & held_members_of(*chunk.transfer)) == 0;
+}
+
 bool PageChecker::check(Stream& stream, const ChunkRun& run, Visit on_change) {
   assert(!stream.is_busy());
   PageCheck check{.stream = &stream, .loop = stream.connection->loop()};
-  absl::InlinedVector<Memory, 16> memories;
   for (Chunk* chunk : run.chunks()) {
     if (chunk->payload != Payload::undecided) continue;
     if (has_available_buffer(*chunk)) {
-      check.chunks.push_back(chunk);
-      memories.push_back(memory_of(*chunk));
+      add_steps(check, *chunk);
     } else {
       chunk->payload = Payload::filler;
     }
   }
-  if (memories.empty()) return true;
+  if (check.steps.empty()) return true;
 
   blocking_.push_back(check);
+  running_.push_back(check);
   stream.page_check = &check;
-  absl::InlinedVector<bool, 16> are_usable;
   host_.unlocked([&] {
     for (int at = 0;; ++at) {
-      are_usable.push_back(host_.touch_pages(memories[at], access_));
-      if (at + 1 == std::ssize(memories) || !check.position.compare_exchange_strong(at, at + 1)) {
+      check.steps[at].is_usable = host_.touch_pages(check.steps[at].memory, access_);
+      if (at + 1 == std::ssize(check.steps) ||
+          !check.position.compare_exchange_strong(at, at + 1)) {
         return;
       }
     }
   });
+  check.running.unlink();
   if (check.stream == nullptr) {
     --check.held->detached_checks;
     --check.held->users;
@@ -57,14 +78,19 @@ bool PageChecker::check(Stream& stream, const ChunkRun& run, Visit on_change) {
   }
   stream.page_check = nullptr;
 
-  for (std::size_t i = 0; i < check.chunks.size(); ++i) {
-    Chunk& chunk = *check.chunks[i];
-    if (!are_usable[i]) {
+  for (const PageCheck::Step& step : check.steps) {
+    Chunk& chunk = *step.chunk;
+    if (!step.is_usable && sent_bundle_of(*chunk.transfer) != nullptr) {
+      // The other members may be sound, and the receiver goes on to ask for each alone.
+      chunk.payload = Payload::filler;
+      chunk.header.code = ErrorCode::invalid_argument;
+    } else if (!step.is_usable) {
       chunk.transfer->bad_buffer =
           access_ == Access::read ? BadBuffer::senders : BadBuffer::receivers;
       on_change(*chunk.transfer);
     }
-    chunk.payload = has_available_buffer(chunk) ? Payload::buffer : Payload::filler;
+    if (chunk.payload == Payload::undecided)
+      chunk.payload = has_available_buffer(chunk) ? Payload::buffer : Payload::filler;
   }
   return true;
 }
@@ -73,7 +99,9 @@ void PageChecker::detach(Stream& stream) {
   PageCheck* const check = std::exchange(stream.page_check, nullptr);
   if (check == nullptr) return;
   check->stream = nullptr;
-  check->held = check->chunks[check->position.exchange(PageCheck::stopped)]->transfer;
+  const PageCheck::Step& step = check->steps[check->position.exchange(PageCheck::stopped)];
+  check->held = step.chunk->transfer;
+  check->held_member = step.member;
   ++check->held->users;
   ++check->held->detached_checks;
 }

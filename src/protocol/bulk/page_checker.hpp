@@ -2,22 +2,33 @@
 
 #include <atomic>
 
+#include "protocol/base/bundle.hpp"
 #include "protocol/bulk/stream.hpp"
 
 namespace landfall::protocol {
 
-/// A mover's pass over the pages of some chunks, one chunk after another.
+/// A mover's pass over the pages of some chunks, one chunk after another. A chunk of a sent
+/// bundle has a step for each member, so that a slow page holds only that one.
 struct PageCheck {
   static constexpr int stopped = -1;
 
+  struct Step {
+    Chunk* chunk = nullptr;
+    Bundle::Mask member = ~Bundle::Mask{0};
+    absl::InlinedVector<iovec, 1> memory{};  ///< A copy, since the stream may close meanwhile.
+    bool is_usable = false;
+  };
+
   Stream* stream = nullptr;  ///< Null once the stream has gone on, or closed, without it.
   LoopIndex loop = 0;
-  absl::InlinedVector<Chunk*, 16> chunks{};
-  /// The chunk that it is at. The mover advances it outside the lock, unless it is `stopped`.
+  absl::InlinedVector<Step, 16> steps{};
+  /// The step that it is at. The mover advances it outside the lock, unless it is `stopped`.
   std::atomic<int> position = 0;
   Transfer* held = nullptr;  ///< The one that it was in when it was stopped.
+  Bundle::Mask held_member = 0;
   unsigned ticks = 0;
   ListHook hook{};
+  ListHook running{};
 };
 
 /// Touches chunks' pages before any socket or checksum does.
@@ -39,11 +50,16 @@ class PageChecker {
   static void detach(Stream& stream);
   /// Detaches the checks that take long, has their movers replaced, and names their transfers.
   void handle_tick(Visit on_held_up);
+  /// Those of a sent bundle that detached checks may still touch.
+  [[nodiscard]] Bundle::Mask held_members_of(const Transfer& transfer) const;
 
  private:
+  [[nodiscard]] bool has_available_buffer(const Chunk& chunk) const;
+
   BulkHost& host_;
   const Access access_;
   List<PageCheck, &PageCheck::hook> blocking_;  ///< Those whose movers have not been replaced.
+  List<PageCheck, &PageCheck::running> running_;
 };
 
 }  // namespace landfall::protocol

@@ -228,8 +228,11 @@ void Puller::take_chunk(PullStream& stream, Time now) {
     pull.ungranted.push_back({chunk.offset, chunk.size});
     note_put_off(source);
   }
-  if (chunk.header.code == ErrorCode::invalid_argument) pull.bad_buffer = BadBuffer::senders;
   pull.is_postponed = chunk.header.code != ErrorCode::ok;
+  // A haul does not wait for a slow page. It fails, and its members are pulled alone.
+  if (chunk.header.code == ErrorCode::invalid_argument ||
+      (pull.is_postponed && pull.operation->is_bundle))
+    pull.bad_buffer = BadBuffer::senders;
   if (pull.is_postponed && !pull.resting.is_linked()) resting_.push_back(pull);
 
   stream.trickles = false;

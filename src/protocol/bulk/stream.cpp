@@ -6,7 +6,6 @@
 #include <cerrno>
 
 #include "memory/overlapping_writes.hpp"
-#include "protocol/base/bundle.hpp"
 #include "wire/checksum.hpp"
 
 namespace landfall::protocol {
@@ -57,7 +56,7 @@ Moved ChunkRun::read(Socket& socket, bool trusts_buffers) const {
   const auto is_no_list = [](const Chunk* chunk) {
     if (chunk->payload != Chunk::Payload::buffer) return false;
     const Operation& receive = *chunk->transfer->operation;
-    return receive.pieces.size() == 1 || Bundle::is_whole(receive);
+    return receive.pieces.size() == 1 || receive.is_bundle;
   };
   return trusts_buffers && std::ranges::all_of(chunks_, is_no_list) ? read_in_place(socket)
                                                                     : read_aside(socket);

@@ -85,14 +85,8 @@ void Supplier::expose(const Transfer& transfer) {
 }
 
 bool Supplier::Exposure::has_withdrawn(std::uint64_t offset, std::uint64_t size) const {
-  std::uint64_t start = 0;
-  for (std::uint64_t i = 0, rest = withdrawn_pieces; rest != 0 && i < operation->pieces.size();
-       ++i, rest >>= 1) {
-    const std::uint64_t end = start + operation->pieces[i].size();
-    if ((rest & 1) != 0 && start < offset + size && offset < end) return true;
-    start = end;
-  }
-  return ending;
+  return ending || (withdrawn_pieces != 0 &&
+                    (operation->bundle->members_in(offset, size) & withdrawn_pieces) != 0);
 }
 
 void Supplier::withdraw_pieces(std::uint64_t message_id, std::uint64_t pieces) {
@@ -130,14 +124,17 @@ void Supplier::let_go_of(Chunk& chunk) {
 }
 
 void Supplier::release_if_done(Transfer& transfer) {
-  if (transfer.users > 0) return;
+  if (transfer.users > transfer.detached_checks) return;
   auto& exposure = static_cast<Exposure&>(transfer);
   Operation* const operation = transfer.operation;
-  if (transfer.ending) {
+  if (transfer.ending && transfer.users == 0) {
     exposed_.erase(exposure);
     host_.tell_engine([operation](BulkClient& engine) { engine.handle_released(*operation); });
-  } else if (std::exchange(exposure.owes_pieces, false)) {
-    host_.tell_engine([operation, pieces = exposure.withdrawn_pieces](BulkClient& engine) {
+  } else if (exposure.owes_pieces || (transfer.ending && operation->is_bundle)) {
+    const Bundle::Mask withdrawn = transfer.ending ? ~Bundle::Mask{0} : exposure.withdrawn_pieces;
+    const Bundle::Mask held = pages_.held_members_of(transfer);
+    exposure.owes_pieces = (withdrawn & held) != 0;
+    host_.tell_engine([operation, pieces = withdrawn & ~held](BulkClient& engine) {
       engine.handle_pieces_released(*operation, pieces);
     });
   }

@@ -23,7 +23,7 @@ class Supplier {
 
   void expose(const Transfer& transfer);
   void withdraw(std::uint64_t message_id);
-  /// Of a buffer with at most 64, and not all of them. They are released once the chunks that have
+  /// Of a bundle, and not all of them. They are released once the chunks that have
   /// been granted so far are written.
   void withdraw_pieces(std::uint64_t message_id, std::uint64_t pieces);
   void forget(Rank peer);
