@@ -325,6 +325,13 @@ void ControlLoop::gather(protocol::Duration last_sleep, std::size_t sockets) {
   moderator_.note_backlog_after_pause(queue_.backlog(), os::ElapsedClock::now());
 }
 
+/// They would be as soon as they had work, if the workers have tasks waiting and fill the cores.
+bool ControlLoop::are_movers_crowded() {
+  const protocol::Time now = engine_.wall_time();
+  return crowding_.is_crowded(now) ||
+         (crowding_.has_backlog(now) && queue_.worker_count() + engine_.config().movers > cores_);
+}
+
 /// The closed engine fails whatever it is given, so late posts need no path of their own.
 void ControlLoop::run_after_end() {
   // The push is under the lock too, or a thread's later completion could overtake its earlier one.

@@ -93,7 +93,7 @@ class ControlLoop final : public protocol::EngineHost {
     // A fault that lasts may hold the address space, which the check needs.
     return !has_slow_fault_.load(std::memory_order_relaxed) && memory::is_resident(memory);
   }
-  bool are_movers_crowded() override { return crowding_.is_crowded(engine_.wall_time()); }
+  bool are_movers_crowded() override;
   void copy_aside(protocol::Operation& operation) override { copiers_.submit(operation); }
   void withdraw_copy(protocol::Operation& operation) override { copiers_.withdraw(operation); }
   wire::Nonce random_nonce() override { return wire::random_nonce(); }
@@ -158,6 +158,7 @@ class ControlLoop final : public protocol::EngineHost {
   alignas(64) std::atomic<bool> has_slow_fault_{false};
   std::atomic<bool> is_grouping_{false};
 
+  const std::size_t cores_ = os::rank_cores().size();
   const int nice_;
   const bool is_pinned_;
   std::shared_ptr<HandOffs> hand_offs_ =
