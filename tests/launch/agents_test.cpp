@@ -24,15 +24,16 @@ class HostAgents : public RunOnHosts {
 };
 
 TEST_F(HostAgents, CarryAllRanksOfAHostOnOneConnection) {
-  std::ofstream(file("hosts")) << "a slots=40\nb\n";
+  std::ofstream(file("hosts")) << "a slots=3\nb\n";
   set_rule("[ $1 = a ] && printf 'Welcome!'");
-  const char* rank = R"(echo "$HOST $0"; echo oh >&2; exit $((LANDFALL_RANK == 7 ? 3 : 0)))";
+  const char* rank = R"(echo "$HOST $0"; echo oh >&2; [ $LANDFALL_RANK = 1 ] || exit 0
+      until [ $(wc -l <"$WORK/out") = 4 ]; do sleep 0.1; done; exit 3)";
   EXPECT_EQ(run(on_hosts({"--agents=yes", "--", "sh", "-c", rank, "it's $text"})), 3) << errors();
   EXPECT_THAT(calls(), UnorderedElementsAre("here>a", "here>b"));
-  EXPECT_EQ(output().size(), 41U);
-  EXPECT_THAT(output(), Contains("[39] a it's $text"));
+  EXPECT_EQ(output().size(), 4U);
+  EXPECT_THAT(output(), Contains("[2] a it's $text"));
   EXPECT_THAT(errors(),
-              testing::AllOf(HasSubstr("[12] oh"), HasSubstr("rank 7 exited with code 3")));
+              testing::AllOf(HasSubstr("[0] oh"), HasSubstr("rank 1 exited with code 3")));
   expect_nothing_left();
 }
 
@@ -62,6 +63,7 @@ TEST_F(HostAgents, ShowWhyAHostCannotBeReached) {
 
 TEST_F(HostAgents, PassOnSignalsAndLeaveNothingBehindALauncherThatIsKilled) {
   for (const int signal : {SIGTERM, SIGKILL}) {
+    std::filesystem::remove(file("pids"));  // Their numbers may be given out again.
     start(on_hosts({"--fan-out=2", "--", "sh", "-c", lingering_rank}));
     ASSERT_TRUE(await_lines(3)) << errors();
     launcher->signal(signal);

@@ -93,8 +93,8 @@ def two_hosts_and_then_rank_zero(
     )
     job = Launch(
         f"landfall run --hosts hosts.txt --spare-hosts 1 --min-ranks {ranks - slots} --restart "
-        f"--remote-start 'sh remote-start' -- {shutil.which('landfall')} replay disk/parts "
-        "--workers 1 --memory 128MiB --checkpoint-every 2 --json"
+        f"--remote-start 'sh remote-start' --agents yes -- {shutil.which('landfall')} replay "
+        "disk/parts --workers 1 --memory 128MiB --checkpoint-every 2 --json"
     )
 
     job.wait("saved")
