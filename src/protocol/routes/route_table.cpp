@@ -42,10 +42,9 @@ Route RouteTable::route_to(Rank rank, std::uint64_t life) const {
 
 /// Senders are served in the order of their distance. So a peer's first connection goes by that,
 /// and two that are served together take different links.
-RouteTable::Choice RouteTable::choose_for_tiles(Rank rank, std::uint64_t life) const {
-  const Entry* const entry = find(rank, life);
-  if (entry == nullptr) return {};
-  const std::vector<Choice>& choices = entry->choices;
+RouteTable::Choice RouteTable::choose_for_tiles(Rank rank, std::uint64_t life) {
+  // A dial from before the first stripe must count too, or the next could take the same link.
+  const std::vector<Choice>& choices = entry_of({.life = life, .rank = rank}).choices;
   const std::size_t first = Rank(self_ - rank) % choices.size();
   const Choice* best = &choices[first];
   for (std::size_t step = 1; step < choices.size(); ++step) {

@@ -25,7 +25,7 @@ class RouteTable {
 
   [[nodiscard]] Route route_to(Rank rank, std::uint64_t life) const;
   /// Of the route and the stripes, the one with the fewest connections for tiles.
-  [[nodiscard]] Choice choose_for_tiles(Rank rank, std::uint64_t life) const;
+  [[nodiscard]] Choice choose_for_tiles(Rank rank, std::uint64_t life);
 
  private:
   struct Entry {
