@@ -17,10 +17,10 @@ namespace {
 using namespace std::chrono_literals;
 using membership::Roster;
 
-constexpr auto time_for_the_engine = 100ms;
-constexpr auto time_for_the_log = 500ms;
-/// The calls to the ranks get the rest.
-constexpr auto time_for_all = 900ms;
+// The calls to the ranks begin within a second. The log's time includes the engine's.
+constexpr auto time_for_the_engine = 300ms;
+constexpr auto time_for_the_log = 800ms;
+constexpr auto time_for_calls = 500ms;
 
 std::atomic<bool> is_aborting = false;
 
@@ -38,7 +38,7 @@ struct Ruling {
 
 /// The entry must come before any exit, or the launcher would restart that rank.
 Ruling ask_the_log(const detail::ViewAgent& agent, membership::Relays relays, int status,
-                   std::string_view cause) try {
+                   std::string_view cause, Clock::time_point end) try {
   if (!membership::has_log(agent.job)) return {status};
   const auto enter = [job = agent.job, secret = agent.secret, self = agent.self, status,
                       cause = std::string(cause), relays = std::move(relays)] {
@@ -47,7 +47,8 @@ Ruling ask_the_log(const detail::ViewAgent& agent, membership::Relays relays, in
     if (log.abort()) return Ruling{static_cast<int>(log.abort()->number), /*is_first=*/false};
     return Ruling{.status = status, .is_a_rank = false};
   };
-  std::future<Ruling> ruling = bootstrap::in_background("abort the job", time_for_the_log, enter);
+  std::future<Ruling> ruling = bootstrap::in_background(
+      "abort the job", std::chrono::ceil<std::chrono::milliseconds>(end - Clock::now()), enter);
   return ruling.wait_for(0s) == std::future_status::ready ? ruling.get() : Ruling{status};
 } catch (const std::exception&) {
   return {status};
@@ -77,10 +78,10 @@ Others others_of(detail::Core& core) try {
   return {};
 }
 
-void tell_the_ranks(detail::Core& core, const Roster& roster, int status,
-                    Clock::time_point end) try {
+void tell_the_ranks(detail::Core& core, const Roster& roster, int status) try {
   bootstrap::RpcLoop rpc(core.views.secret);
   membership::call_to_abort(rpc, core.views.self, roster, status);
+  const Clock::time_point end = Clock::now() + time_for_calls;
   while (rpc.has_calls() && Clock::now() < end) rpc.wait(end);
 } catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): they will lose this rank.
 }
@@ -93,18 +94,17 @@ void detail::exit_for_abort(int status) {
 
 void Node::abort(int code, std::string_view cause) const {
   while (is_aborting.exchange(true)) ::pause();
-  const Clock::time_point end = Clock::now() + time_for_all;
+  const Clock::time_point end = Clock::now() + time_for_the_log;
   const Others others = others_of(*core_);
   const Ruling ruling =
-      ask_the_log(core_->views, others.relays, membership::abort_status(code), cause);
+      ask_the_log(core_->views, others.relays, membership::abort_status(code), cause, end);
   if (ruling.is_first) {
     std::fprintf(stderr, "landfall[%u]: %s: %.*s\n", rank(),
                  ruling.is_a_rank ? "aborting the job" : "this process, no longer a rank, exits",
                  static_cast<int>(cause.size()), cause.data());
   }
   // If all ranks abort at once, all would otherwise call all.
-  if (ruling.is_first && ruling.is_a_rank)
-    tell_the_ranks(*core_, others.roster, ruling.status, end);
+  if (ruling.is_first && ruling.is_a_rank) tell_the_ranks(*core_, others.roster, ruling.status);
   exit_now(ruling.status);
 }
 

@@ -15,6 +15,8 @@ namespace landfall::bootstrap {
 
 using namespace std::chrono_literals;
 
+/// A relay's own link may be dead too, and an abort has no time to wait that out.
+constexpr auto relay_delay = 25ms;
 constexpr auto redial_pause = 20ms;
 // A rank drops inbound connections when it leaves `join`, and when it has too many.
 constexpr unsigned most_hang_ups = 4;
@@ -77,7 +79,7 @@ bool Call::update(const wire::Secret& secret, Clock::time_point now) {
   while (untried_.empty() && !relays_.empty() && (now >= next_dial_ || connections_.empty())) {
     if (next_dial_ = time_for_a_relay(); now < next_dial_ || relays_.empty()) break;
     ask_a_relay(secret);
-    next_dial_ = now + attempt_delay;
+    next_dial_ = now + relay_delay;
   }
   return connections_.empty() && untried_.empty();
 }

@@ -26,7 +26,7 @@ class Joiner {
          const wire::Secret& secret, Hooks hooks);
 
  private:
-  /// It asks its relays by the rules of `bootstrap::Call`.
+  /// It asks its relays when `bootstrap::Call` begins to, but further apart.
   struct Call {
     wire::Member called;
     std::vector<wire::Member> relays;

@@ -1,0 +1,21 @@
+#include "protocol/routes/route_table.hpp"
+
+#include <gtest/gtest.h>
+
+namespace landfall::protocol {
+namespace {
+
+TEST(RouteTable, CountsAConnectionFromBeforeTheFirstStripe) {
+  const Route stripe{.kind = Route::Kind::other_address, .address = {.port = 7000}};
+  for (const Rank rank : {1, 2}) {
+    RouteTable table(0);
+    const wire::Member peer{.life = 5, .rank = rank};
+    const RouteTable::Choice early = table.choose_for_tiles(rank, peer.life);
+    table.add_stripe(peer, stripe);
+    EXPECT_TRUE(early.route.is_direct());
+    EXPECT_EQ(table.choose_for_tiles(rank, peer.life).route, stripe);
+  }
+}
+
+}  // namespace
+}  // namespace landfall::protocol
