@@ -18,7 +18,6 @@
 #include "os/thread.hpp"
 #include "scheduling/idle_slot.hpp"
 #include "scheduling/job_line.hpp"
-#include "scheduling/seating.hpp"
 #include "scheduling/worker_cores.hpp"
 #include "scheduling/worker_slot.hpp"
 #include "scheduling/worker_thread.hpp"
@@ -33,9 +32,8 @@ void lower_this_thread() {
 /// Pushing takes no lock. Only workers take the mutex, so none of them can hold up the network.
 class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_from_this<Workers> {
  public:
-  explicit Workers(unsigned count) : slots_(count), seating_(count, cores_) {}
-
-  void start(WorkerClass worker_class) {
+  void start(unsigned count, WorkerClass worker_class) {
+    slots_ = std::vector<scheduling::WorkerSlot>(std::max(count, 1U));
     const std::vector<unsigned> cores = os::rank_cores();
     try {
       for (scheduling::WorkerSlot& slot : slots_) {
@@ -124,18 +122,14 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
 
   void work(WorkerClass worker_class, scheduling::WorkerSlot& slot) {
     scheduling::become_worker(worker_class);
-    scheduling::Seating::Seat seat(seating_);
     for (std::uint64_t number = 0;;) {
       if (Job* const job = take(number)) {
         // Each worker wakes the next, so a progress thread pays for one wake-up per batch.
         if (!line_.empty() || !incoming_.empty()) wake_one();
-        seat.take();
         job->run();
-        continue;
-      }
-      seat.leave();
-      if (is_over_) return wake_all();
-      if (cooperates_) {
+      } else if (is_over_) {
+        return wake_all();
+      } else if (cooperates_) {
         slot.sleep_unless([this] { return must_wake(); });
       } else {
         idle_.sleep_unless([this] { return must_wake() || cooperates_; });
@@ -220,13 +214,12 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
   std::size_t ended_workers_ = 0;
   std::condition_variable worker_ended_;
   scheduling::WorkerCores cores_;
-  alignas(64) scheduling::Seating seating_;
   std::vector<os::Thread> threads_;
 };
 
 ThreadPool::ThreadPool(unsigned workers, WorkerClass worker_class)
-    : workers_(std::make_shared<Workers>(std::max(workers, 1U))) {
-  workers_->start(worker_class);
+    : workers_(std::make_shared<Workers>()) {
+  workers_->start(workers, worker_class);
 }
 
 ThreadPool::~ThreadPool() { workers_->finish(); }

@@ -3,7 +3,6 @@
 #include <unistd.h>
 
 #include <mutex>
-#include <shared_mutex>
 #include <span>
 #include <vector>
 
@@ -27,13 +26,8 @@ class WorkerCores {
     for (const pid_t worker : workers_) os::narrow_thread(worker, cores_);
   }
 
-  /// For a worker that changes its own cores and puts them back, which must not undo a `confine`.
-  [[nodiscard]] std::shared_lock<std::shared_mutex> keep_as_they_are() {
-    return std::shared_lock(mutex_);
-  }
-
  private:
-  std::shared_mutex mutex_;
+  std::mutex mutex_;
   std::vector<pid_t> workers_;
   std::vector<unsigned> cores_;
 };

@@ -71,6 +71,38 @@ TEST(Scheduler, PinnedWorkersCoverTheCoresEvenly) {
   for (const unsigned core : allowed) EXPECT_EQ(workers_on[core], 2) << "core " << core;
 }
 
+TEST(Scheduler, KeepsApartOnlyUnpinnedWorkersThatFillTheCores) {
+  const auto cores = static_cast<unsigned>(os::allowed_cores().size());
+  EXPECT_TRUE(worker_options(cores, WorkerClass::normal, {}, 0).keep_workers_apart);
+  EXPECT_TRUE(worker_options(cores - 1, WorkerClass::normal, {}, 1).keep_workers_apart);
+  EXPECT_FALSE(worker_options(cores + 1, WorkerClass::normal, {}, 0).keep_workers_apart);
+  EXPECT_FALSE(worker_options(cores, WorkerClass::normal, true, 0).keep_workers_apart);
+}
+
+// The kernel may move a thread at any moment, so the test counts over many tries.
+TEST(Seating, AWorkerLeavesATakenCoreAndKeepsItsAffinity) {
+  const std::vector<unsigned> cores = os::allowed_cores();
+  if (cores.size() < 2) GTEST_SKIP() << "it needs two cores";
+  const int taken = static_cast<int>(cores.front());
+  constexpr int tries = 100;
+  int moves = 0;
+  std::jthread([&] {
+    Seating seating;
+    Seating::Seat first(seating);
+    Seating::Seat second(seating);
+    for (int n = 0; n < tries; ++n) {
+      ASSERT_TRUE(os::pin_this_thread(taken));
+      first.take();
+      ASSERT_TRUE(os::confine_this_thread(cores));
+      second.take();
+      if (sched_getcpu() != taken) ++moves;
+      ASSERT_EQ(os::allowed_cores(), cores);
+      second.leave();
+    }
+  }).join();
+  EXPECT_GT(moves, tries / 2);
+}
+
 TEST(Scheduler, AttendingRunsCallbacksWhileEveryWorkerIsBusy) {
   Scheduler scheduler({.worker_class = WorkerClass::normal});
   std::latch started(1);

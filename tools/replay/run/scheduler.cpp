@@ -101,11 +101,11 @@ void Scheduler::work(unsigned worker) {
   cores_.enrol();
   scheduling::become_worker(options_.worker_class);
   this_threads_scheduler = this;
-  scheduling::Seating::Seat seat(seating_);
+  Seating::Seat seat(seating_);
   while (!stopping_) {
     callbacks_.take().run_all();
     if (scheduling::try_decrement(tasks_)) {
-      seat.take();
+      if (options_.keep_workers_apart) seat.take();
       source_.load(std::memory_order_relaxed)->run_most_urgent(worker);
     } else {
       seat.leave();

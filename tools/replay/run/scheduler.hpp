@@ -11,7 +11,7 @@
 
 #include "landfall/job_stack.hpp"
 #include "landfall/thread_pool.hpp"
-#include "scheduling/seating.hpp"
+#include "replay/run/seating.hpp"
 #include "scheduling/worker_cores.hpp"
 #include "scheduling/worker_slot.hpp"
 
@@ -27,6 +27,8 @@ struct SchedulerOptions {
   /// the kernel may wake a worker on a core that runs a background worker, while another core is
   /// idle. Do not use it with a polling thread, which would starve the worker on its core.
   bool pin_workers = false;
+  /// For a rank with a core for each worker: see `Seating`.
+  bool keep_workers_apart = false;
 };
 
 /// Holds ready tasks, and chooses among them only when a worker is free to run one.
@@ -91,7 +93,7 @@ class Scheduler final : public ReadyQueue {
   std::atomic<bool> stopping_{false};
   sem_t alerts_{};
   scheduling::WorkerCores cores_;
-  alignas(64) scheduling::Seating seating_{options_.workers, cores_};
+  alignas(64) Seating seating_;
   std::vector<std::jthread> threads_;
 };
 

@@ -7,9 +7,8 @@
 #include <vector>
 
 #include "os/affinity.hpp"
-#include "scheduling/worker_cores.hpp"
 
-namespace landfall::scheduling {
+namespace landfall::replay {
 
 /// Keeps workers that fill their cores on one each, without pinning them.
 ///
@@ -19,8 +18,6 @@ namespace landfall::scheduling {
 /// chain. See journal/the-main-job-beside-the-peers.md.
 class Seating {
  public:
-  Seating(unsigned workers, WorkerCores& cores) : workers_(workers), cores_(cores) {}
-
   /// One worker's claim on a core.
   class Seat {
    public:
@@ -35,7 +32,7 @@ class Seating {
         claim_ = &seating_.claims_[here];
         ++*claim_;
       }
-      if (*claim_ > 1 && --tasks_until_a_look_ <= 0) move();
+      if (*claim_ > 1) move();
     }
 
     /// Before the worker sleeps.
@@ -46,12 +43,7 @@ class Seating {
 
    private:
     void move() {
-      const auto lock = seating_.cores_.keep_as_they_are();
       const std::vector<unsigned> cores = os::allowed_cores();
-      // With fewer cores there is no free one, and any more may be other ranks'.
-      const bool has_one_each = cores.size() == seating_.workers_;
-      tasks_until_a_look_ = has_one_each ? 0 : 256;
-      if (!has_one_each) return;
       for (const unsigned core : cores) {
         int none = 0;
         if (core >= CPU_SETSIZE || !seating_.claims_[core].compare_exchange_strong(none, 1))
@@ -65,13 +57,10 @@ class Seating {
 
     Seating& seating_;
     std::atomic<int>* claim_ = nullptr;
-    int tasks_until_a_look_ = 0;
   };
 
  private:
-  const unsigned workers_;
-  WorkerCores& cores_;
   std::array<std::atomic<int>, CPU_SETSIZE> claims_{};  ///< By core.
 };
 
-}  // namespace landfall::scheduling
+}  // namespace landfall::replay
