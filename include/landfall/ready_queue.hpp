@@ -109,6 +109,10 @@ class LANDFALL_API ReadyQueue {
     return {std::shared_ptr<void>(), this};
   }
 
+  /// Whether `push` is safe inside a post, whatever locks the posting thread holds. A loaded rank
+  /// then has its workers write some sends, which shortens a solver's steps.
+  [[nodiscard]] virtual bool push_takes_no_lock() const noexcept { return false; }
+
  protected:
   /// Whether exit() is destroying statics while a node is open. Its peers can then keep a queue
   /// from ever being empty, so a queue's destructor must not wait for that.

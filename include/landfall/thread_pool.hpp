@@ -30,6 +30,7 @@ class LANDFALL_API ThreadPool final : public ReadyQueue {
   void push(Batch batch) noexcept override;
   [[nodiscard]] std::size_t backlog() const noexcept override;
   [[nodiscard]] unsigned worker_count() const noexcept override;
+  [[nodiscard]] bool push_takes_no_lock() const noexcept override { return true; }
   void confine_workers(std::span<const unsigned> cores) override;
   [[nodiscard]] std::shared_ptr<ReadyQueue> shared_state() override;
   void submit(Function<void()> task) { push(Batch(Job::from(std::move(task)))); }

@@ -160,7 +160,8 @@ void ControlLoop::serve() {
       shared_turns_->await_events();
       if (!should_serve()) return;
     }
-    const bool has_rested = is_idle && may_hand_off() && hand_offs_->rest();
+    const bool has_rested =
+        is_idle && queue_.push_takes_no_lock() && may_hand_off() && hand_offs_->rest();
     if (has_rested && !should_serve()) return;
     auto events = poller_.wait(is_idle && shared_turns_ == nullptr && !has_rested);
     for (bool was_taken = is_idle; was_taken && should_hand_off(events);) {

@@ -59,7 +59,8 @@ bool HandOffs::rest() {
 void HandOffs::call_a_worker(ReadyQueue& queue) {
   if (turn_ != Turn::free) return;
   const std::unique_lock lock(calling_, std::try_to_lock);
-  if (lock && turn_ == Turn::free) abort_on_exception([&] { push_job(queue); });
+  if (lock && turn_ == Turn::free && queue.push_takes_no_lock())
+    abort_on_exception([&] { push_job(queue); });
 }
 
 /// A post may outlast its node, and the queue may be destroyed as soon as that has closed.

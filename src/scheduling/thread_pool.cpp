@@ -92,6 +92,8 @@ class ThreadPool::Workers final : public ReadyQueue, public std::enable_shared_f
     return static_cast<unsigned>(slots_.size());
   }
 
+  [[nodiscard]] bool push_takes_no_lock() const noexcept override { return true; }
+
   void confine_workers(std::span<const unsigned> cores) override { cores_.confine(cores); }
 
   void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait) {

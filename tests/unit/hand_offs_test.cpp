@@ -21,6 +21,8 @@ class HandOff : public testing::Test, public ReadyQueue {
     if (on_push_) on_push_();
   }
 
+  [[nodiscard]] bool push_takes_no_lock() const noexcept override { return !takes_a_lock_; }
+
   bool offer() { return hand_offs_->offer(*this, os::ElapsedClock::now(), protocol::never); }
 
   /// The push returns once a worker is inside its turn, so that no offer can lapse first.
@@ -32,6 +34,7 @@ class HandOff : public testing::Test, public ReadyQueue {
     };
   }
 
+  bool takes_a_lock_ = false;
   JobStack jobs_;
   std::function<void()> on_push_;
   Poller events_;
@@ -112,6 +115,19 @@ TEST_F(HandOff, APostCallsAWorkerOnlyWhileTheControlThreadRests) {
     EXPECT_EQ(turns_, 3);
   }
   hand_offs_->call_a_worker(*this);
+  EXPECT_TRUE(jobs_.empty());
+}
+
+TEST_F(HandOff, APostNeverPushesToAQueueThatMayTakeItsCallersLock) {
+  takes_a_lock_ = true;
+  const std::jthread poster([&] {
+    for (int post = 0; post < 50; ++post) {
+      std::this_thread::sleep_for(1ms);
+      hand_offs_->call_a_worker(*this);
+    }
+    events_.wake();
+  });
+  EXPECT_TRUE(hand_offs_->rest());
   EXPECT_TRUE(jobs_.empty());
 }
 

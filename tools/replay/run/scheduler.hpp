@@ -55,6 +55,7 @@ class Scheduler final : public ReadyQueue {
   [[nodiscard]] unsigned worker_count() const noexcept override { return workers(); }
   void push(Batch batch) noexcept override;
   [[nodiscard]] std::size_t backlog() const noexcept override { return tasks_ / workers(); }
+  [[nodiscard]] bool push_takes_no_lock() const noexcept override { return true; }
   void confine_workers(std::span<const unsigned> cores) override { cores_.confine(cores); }
   /// From now on each worker sleeps in what `make_wait` makes for it, unless that is null.
   void cooperate(const std::function<std::unique_ptr<IdleWait>()>& make_wait);
