@@ -56,6 +56,7 @@ gains up to 4% on 8 ranks and loses as much on 32, and `transpose`, `tiled-chole
 ## What is left
 
 - On *steps* and *busy*, the hub rests for a quarter to a third of the time in which tiles move, while the last ranks
-  catch up at a third of their links. A window that widens for the ranks behind, once the owner has sent every chunk, is
-  the next thing to try. A wider one throughout gained 6% there and lost it on *small*.
+  catch up at a third of their links. A wider window throughout gained 6% there and lost it on *small*. Doubling it
+  once the owner has sent every chunk, and letting an idle owner feed the ranks behind, stayed within the noise at 150 and 300 Mbit/s
+  on a crowded host. Neither was timed at 10 Gbit/s.
 - Blocks of equal priority share the links, where plain receives would finish in order.

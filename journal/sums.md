@@ -88,3 +88,9 @@ to finish, but a value reaches it by exactly one path. So a rank asks the first 
 
 16 MiB from 7 ranks at 1 Gbit/s takes 139 ms along a chain, and one transfer 135. The limits of 32 KiB, of
 128 KiB for a segment and between chain and binary tree come from counting bytes and hops, and were not timed.
+
+## Timed again
+
+Three runs on a quiet host gave medians of 256, 312, 428, 615 and 676 us on 2, 4, 8, 16 and 32 ranks. Against the row *Before*, which
+was not run again, that is 0.71, 0.70, 0.64, 0.50 and 0.44. A record's request and reply took 208 us there, and half of the old time on two
+ranks is 180. So on few ranks the aim needs the unconfirmed rounds that were turned down above.

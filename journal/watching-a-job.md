@@ -90,3 +90,7 @@ Alternating runs on a quiet host, without a trace and with one. The tracer had n
 
 On three shared cores `top` named the slow rank of 64 in only 13 and 18 samples of 20, and never a wrong one. A look at such a job
 showed steps of 180 ms where the slow rank needs 100, and its worker free for a fifth of the time. The cores were the limit, and not that rank.
+With cores to spare it was 20 of 20 in both styles. At 512 ranks on three shared cores, at most 313 answered, and one result blamed five
+healthy ranks. On 32 quiet cores all answered, and the slow one was named after 6 and 8 s.
+
+At 1,000 ranks the first screen, which has one second of samples, blamed the slow rank's four neighbours. It now blames no rank.

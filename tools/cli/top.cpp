@@ -53,7 +53,7 @@ void show_top(const Request& request) {
     const bool is_full = seconds >= least && will_do(seconds);
     if (is_full || (!request.once && seconds > 0)) {
       status::JobLoad load = load_between(readings[seconds], readings.front());
-      load.is_too_short = request.seconds == 0 && !will_do(seconds);
+      load.is_too_short = request.seconds == 0 && !is_full;
       print(load, request);
     }
     if (is_full && request.once) return;

@@ -68,7 +68,7 @@ std::string verdict(const JobLoad& job, const Slowness& slow) {
   }
   if (job.detours.size() > most_sentences)
     text += fmt::format("In all, there are {} detours.\n", job.detours.size());
-  if (job.is_too_short) text += "The program's steps are long, so ranks cannot be judged yet.\n";
+  if (job.is_too_short) text += "Too few steps have been seen, so ranks cannot be judged yet.\n";
   if (messages_per_second(job) == 0)
     text += "No message has completed. `landfall status` shows what each rank waits for.\n";
   return text.empty() ? "No rank or link is slower than the others.\n" : text;
