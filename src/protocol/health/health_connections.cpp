@@ -141,10 +141,6 @@ void Health::handle_greeted(Greeted greeted) {
     if (theirs.verdict != Verdict::joining && theirs.sender.rank == rank) learn(theirs.sender);
     if (theirs.sender.life != greeted.mine.target_life) {
       if (!roster_.is_current(rank, greeted.mine.target_life)) return;
-      // Only a readmission waits for a vacant rank, and it waits for just that process.
-      if (roster_[rank].is_vacancy() && theirs.verdict == Verdict::joining &&
-          theirs.sender.rank == rank && theirs.sender.supersedes(roster_[rank]))
-        return detector_.note_running(rank, greeted.began.wall);
       detector_.note_broken_connection(rank);
       topology_.check_for_crash(rank);
       return note_refused(rank, "another process has its address", true);
