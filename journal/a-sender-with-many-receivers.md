@@ -11,7 +11,7 @@ At 1 Gbit/s the hub's link is 97 to 100% full from the first sample, whenever th
 | All are deep once grants have queued for eight windows | In the modelled switch, the most urgent of eight tiles got 44% of the link in place of over 90%. The yielding, and not the window, is what keeps order |
 | Only those that nothing outranks. The others yield to what such a socket still holds | The model keeps its order, and fills the link with wake-ups of 250 us. Its median queue grows from under 120 to 160 us. `link-out` took 1.94 and 1.92 against 2.00 and 1.91, and `popular-tiles` 1.50 against 1.44 |
 | That, with clamps of 256 KiB | 1.91, 1.98 |
-| That, and the queue may have breaks of eight windows (**kept**) | See below |
+| That, and the queue may have breaks of eight windows (**kept**) | 1.81, 1.93 and 1.95, against 1.81, 2.00 and 2.06 when never deep, which is within the noise. Record p99 rose from 0.9 to 1.2 ms. Always deep gave 1.83 to 1.90, and a window of 3 ms 1.86 to 1.94. If more runs show no gain, delete it |
 
 The third gained nothing because the queue often empties for a moment: half of the bytes still went in writes of under 128 KiB.
 With all ranks on four cores of a loaded host, at 3 Gbit/s and over a bound of 5.65 s:

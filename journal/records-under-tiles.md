@@ -1,7 +1,7 @@
 # Records under tiles, with every core busy
 
 A record under one sender's tiles had a p99 of 4 to 6 ms on ranks of 16 busy cores, and the link was 83 to 90% full. The link is now
-over 90% full, and the p99 is about 1 ms at 10 Gbit/s. **At 25 Gbit/s the target of 1 ms is still missed.**
+over 90% full, and the p99 is 0.8 ms in the median run. **The worst runs miss the target of 1 ms, and 78584e8 had 0.38.**
 
 Unless it says otherwise, a figure is from a virtual machine of 32 EPYC cores with Linux 6.18 that ran nothing else. A second host had Linux 7.3 without
 `DELAY_ZERO`, where a thread that sleeps in debt wakes with credit. So wake-ups differ between the two.
@@ -98,8 +98,19 @@ What is left, as mean microseconds of the slowest 2 to 2.5% in one trace each:
 | The receiver's control thread waits for its core | 188 | 247 |
 | On the wire | 117 | 17 |
 
+## Posters beside a mover
+
+At 25 Gbit/s the sender's movers are bound by CPU, and keep a core for a whole tick. So a poster on a mover's core now leaves its records to the control thread. Alternating runs on a quiet host:
+
+| p99 in ms, at Gbit/s | Without | With (**kept**) |
+|---|---|---|
+| `1x25g-16-busy` | 1.11 1.48 1.78, at 15.8 to 16.8 | 0.64 0.80 1.13, at 16.9 to 18.0 |
+| `1x10g-16-busy` | 0.43 0.55 0.72, at 9.1 to 9.6 | 0.51 0.80 1.03, at 9.3 to 9.5 |
+
+At 10 Gbit/s it adds 15 us to the median, and may lengthen the tail. No graph was timed with it.
+
 ## What to try next
 
-- At 25 Gbit/s the sender's movers are bound by CPU and keep a core for a whole tick. The patch above has posters on a mover's core leave their records to the control thread. It is unmeasured: the only host at hand had hundreds of runnable threads.
+- Keep posters out only beside a mover that seldom sleeps, and time the graphs on four cores, where most cores have a mover.
 - Skip a trial of more flows while pacing shows that the link is full.
 - The urgent record on ranks of one core, and the price of two reserved cores, were not worked on.

@@ -379,6 +379,8 @@ void ControlLoop::post(Operation& operation) {
 /// Under a backlog, the engine writes sends in groups. So it does those that its own turn posts.
 bool ControlLoop::may_write_itself(const Operation& send) const {
   if (send.awaits_buffer) return false;
+  // A poster that loses its core in the lane holds up all later records.
+  if (crowding_.shares_core_with_a_mover(send.posted_at)) return false;
   return mailbox_.is_asleep() ||
          (!is_grouping_ && !is_own_thread() && mailbox_.has_nothing_before_a_send_to(send.peer()));
 }

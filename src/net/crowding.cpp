@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "net/progress_thread.hpp"
 
 namespace landfall::net {
@@ -24,6 +26,13 @@ void Crowding::note_movers(Duration ran, Time now) {
   // The movers' own waits would not tell. They may be short while the control thread's are long.
   if (process_time_ - used_before - running > cores_ * span / 2)
     crowded_until_.store(now + memory, std::memory_order_relaxed);
+}
+
+bool Crowding::shares_core_with_a_mover(Time now) const {
+  return is_crowded(now) &&
+         std::ranges::any_of(movers_cores_, [own = 1 + sched_getcpu()](const auto& core) {
+           return core.load(std::memory_order_relaxed) == own;
+         });
 }
 
 void Crowding::enrol_control_thread() { control_thread_ = gettid(); }

@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/types.h>
 
+#include <array>
 #include <atomic>
 
 #include "net/poller.hpp"
@@ -32,6 +33,9 @@ class Crowding {
   /// The movers' CPU time since the last call, in all. Only one thread at a time may call it.
   void note_movers(protocol::Duration ran, protocol::Time now);
 
+  /// Whether a mover may soon take the caller's core, and keep it for milliseconds.
+  [[nodiscard]] bool shares_core_with_a_mover(protocol::Time now) const;
+
   // For the control thread.
   void enrol_control_thread();
   void begin_turn() {
@@ -48,6 +52,10 @@ class Crowding {
   /// Where it took its last turn.
   [[nodiscard]] unsigned control_core() const {
     return control_core_.load(std::memory_order_relaxed);
+  }
+  void note_core_of_mover(unsigned mover) {
+    movers_cores_[mover % movers_cores_.size()].store(1 + sched_getcpu(),
+                                                      std::memory_order_relaxed);
   }
   /// Call it between two system calls.
   void help_control_thread(protocol::Time now);
@@ -75,6 +83,7 @@ class Crowding {
   alignas(64) std::atomic<std::uint64_t> steps_seen_{0};
   std::atomic<protocol::Time> looked_at_{};
   std::atomic<unsigned> prompts_{0};
+  std::array<std::atomic<int>, 16> movers_cores_{};  ///< Counting from 1.
 };
 
 }  // namespace landfall::net

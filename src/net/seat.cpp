@@ -25,6 +25,7 @@ Seat::~Seat() {
 void Seat::review(protocol::Time now) {
   const bool is_crowded = crowding_.is_crowded(now) && crowding_.control_thread() != 0;
   if (!is_crowded && !was_ever_apart_) return;
+  crowding_.note_core_of_mover(mover_);
   const unsigned avoided = crowding_.control_core();
   const bool is_in_the_way = is_crowded && static_cast<unsigned>(sched_getcpu()) == avoided;
   if (is_crowded == is_apart_ && now - reviewed_at_ < (is_in_the_way ? 1ms : 50ms)) return;

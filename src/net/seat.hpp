@@ -20,7 +20,7 @@ std::vector<unsigned> part_of(std::span<const unsigned> cores, unsigned mover, u
 /// The control thread is never confined, so its cores are the process's, however those change.
 class Seat {
  public:
-  Seat(const Crowding& crowding, protocol::LoopIndex loop, unsigned movers)
+  Seat(Crowding& crowding, protocol::LoopIndex loop, unsigned movers)
       : crowding_(crowding), mover_(loop - 1), movers_(movers) {}
   Seat(const Seat&) = delete;
   Seat& operator=(const Seat&) = delete;
@@ -31,7 +31,7 @@ class Seat {
   [[nodiscard]] bool is_apart() const { return is_apart_; }
 
  private:
-  const Crowding& crowding_;
+  Crowding& crowding_;
   const unsigned mover_;
   const unsigned movers_;
   bool is_apart_ = false;
