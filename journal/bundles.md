@@ -57,7 +57,7 @@ Forcing two or four flows, deep sockets or a window of 4 ms gained nothing for r
 thread is still the fullest, and nearly all of it is cache misses on operations and table entries. The sender's movers spend most of their
 time in the kernel, clearing pages for the socket. With 1,000 in flight, the second round trip takes back most of the gain.
 
-What to try next:
+First time `seismic-2x16` again. If it loses, raise `BundleRules::heavy_bytes`. Then try these:
 
 1. Fewer cache lines in an `Operation`, and huge pages for their pool.
 2. Release a send in the turn of its confirmation. It now waits a turn for the movers' notice.
