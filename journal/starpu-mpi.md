@@ -77,7 +77,21 @@ A reserved core is not the default, since it costs the large tiles 16% and Landf
 The aim was 0.8 of the best StarPU-MPI set-up. On 2 ranks of 2 cores it is 0.95: 6.18, 5.12 and 4.53 s, against 4.78, 5.37 and 5.77
 with MPI yielding beside the workers. It is 0.6 of the set-up with a core for polling. In one such run, StarPU's workers ran for 19.7 s and all of
 Landfall's threads for 0.27 s, and those waited 0.23 s for a core. So at this size the factorization only computes, and no
-transport could gain a fifth. It was not run on 8 ranks of 4 cores, where messages would matter more.
+transport could gain a fifth.
+
+On 8 ranks of 4 cores it is 0.88. These are the seconds to factor a 64³ Laplacian, in alternating runs:
+
+| Landfall | Open MPI, own core | Open MPI, yielding | The default scheduler |
+|---|---|---|---|
+| 4.61, 4.51, 4.12 | 5.11, 5.02, 5.18 | 9.22, 10.19, 8.34 | 4.72, 4.39, 4.21 |
+
+The miss is PaStiX's own imbalance. A profiled run took 3.65 s, of which 2.86 lay between its first kernel and its last. Two ranks spent 8.5 and 8.8
+of their 11.4 core-seconds in kernels, and the other six 2.5 to 4.9. Those two kept over three cores computing from the first second until just before
+the end. Landfall's threads took at most 0.8 s on a rank, and the busiest link carried 624 MB, or 0.5 s of its time.
+
+A first series was useless: identical runs took 6.5 to 14.6 s, while the host stole a sixth of the CPU time. In the first third of a factorization, workers spent 53% of
+their time waiting for other cores to flush their TLBs. The compiler turns PaStiX's `malloc` and `memset` into `calloc`, so a kernel first
+reads the shared zero page and then faults again to write. `-fno-builtin-malloc` cut a small run's 1.8 million such flushes to 565.
 
 ## The user's header
 
