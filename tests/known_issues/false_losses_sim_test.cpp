@@ -43,6 +43,13 @@ TEST(FalseLoss, NotWithFewSocketsAmongManyHostsAndALimitOnCalls) {
   EXPECT_THAT(script.losses(), IsEmpty());
 }
 
+/// The path swallows data for 7.2 s, works for 1.06 s, and swallows it for 4.8 s more.
+TEST(FalseLoss, NotFromAHiccupSoonAfterALongerFault) {
+  const KnownIssue issue("healthy_pair: ");
+  for (const Violation& violation : run_schedule(9137).violations)
+    ADD_FAILURE() << violation.rule << ": " << violation.text;
+}
+
 TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {
   const KnownIssue issue(a_loss);
   Script script({});

@@ -1,5 +1,5 @@
-// The large schedules of journal/large-schedules.md that still fail. Each may break only the rules
-// of time and of sockets. Any other broken rule is a wrong answer, and fails the test.
+// Large schedules that still fail; journal/large-schedules.md traces the rushes of dials. Each may
+// break only the rules that it names. Any other broken rule fails the test.
 
 #include "tests/known_issues/known_issue.hpp"
 #include "tests/sim/run.hpp"
@@ -16,6 +16,13 @@ TEST_P(HeavyRushOfDials, LosesNoHealthyPeerDelaysNoErrorAndSettles) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Heavy, HeavyRushOfDials, testing::Values(7040, 7114));
+
+/// Among starved ranks, a replacement takes longer to join than a peer's `readmit` waits.
+TEST(HeavyStarvedJoin, FailsNoReadmit) {
+  const test::KnownIssue issue("healthy_pair: .*readmit");
+  for (const Violation& violation : run_schedule(15, nullptr, Scale::large).violations)
+    ADD_FAILURE() << violation.rule << ": " << violation.text;
+}
 
 }  // namespace
 }  // namespace landfall::sim

@@ -53,6 +53,15 @@ TEST(LateError, NotWhenAPeerOnANoisyPathPausesTwice) {
   });
 }
 
+/// These errors take 8.2 s, where the rule allows 8.
+TEST(LateError, NotWhenAPathSwallowsDataInSeveralWays) {
+  const KnownIssue issue(late);
+  for (const std::uint64_t seed : {17678, 18123}) {
+    for (const Violation& violation : run_schedule(seed).violations)
+      ADD_FAILURE() << violation.rule << ": " << violation.text << ", in seed " << seed;
+  }
+}
+
 /// Which seeds are late changes with the protocol. Under 1 in 1,000 is, and more is a new bug.
 TEST(LateError, NotInSchedulesOfFlows) {
   int failing = 0;

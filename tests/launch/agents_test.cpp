@@ -37,6 +37,22 @@ TEST_F(HostAgents, CarryAllRanksOfAHostOnOneConnection) {
   expect_nothing_left();
 }
 
+using HeavyHostAgents = HostAgents;
+
+/// Rank 7 fails at once, which leaves the others 10 s to start. So it needs the cores to itself.
+TEST_F(HeavyHostAgents, CarryFortyRanksOfAHostOnOneConnection) {
+  std::ofstream(file("hosts")) << "a slots=40\nb\n";
+  set_rule("[ $1 = a ] && printf 'Welcome!'");
+  const char* rank = R"(echo "$HOST $0"; echo oh >&2; exit $((LANDFALL_RANK == 7 ? 3 : 0)))";
+  EXPECT_EQ(run(on_hosts({"--agents=yes", "--", "sh", "-c", rank, "it's $text"})), 3) << errors();
+  EXPECT_THAT(calls(), UnorderedElementsAre("here>a", "here>b"));
+  EXPECT_EQ(output().size(), 41U);
+  EXPECT_THAT(output(), Contains("[39] a it's $text"));
+  EXPECT_THAT(errors(),
+              testing::AllOf(HasSubstr("[12] oh"), HasSubstr("rank 7 exited with code 3")));
+  expect_nothing_left();
+}
+
 TEST_F(HostAgents, StartEachOtherInATreeAndComeFromHereIfAParentCannotReachThem) {
   std::ofstream(file("hosts")) << "a\nb\nc\nd\ne\nf\ng slots=2\n";
   set_rule(R"([ "$HOST" = b ] && [ $1 = f ] && exit 255)");

@@ -75,9 +75,10 @@ def resumes(job: Launch, fault: str, at: float, ranks: int, limit: float) -> str
     return verdict(took - reading <= limit, f"{fault} {took:.2f} s ({reading:.2f} reading)")
 
 
-@scenario(limit=400, cores=8)
+@scenario("with_agents", limit=400, cores=8, agents="yes")
+@scenario("without_agents", limit=400, cores=8, agents="no")
 def two_hosts_and_then_rank_zero(
-    hosts: int = 16, slots: int = 4, tasks: int = 400_000, block_scale: float = 0.25
+    agents: str, hosts: int = 16, slots: int = 4, tasks: int = 400_000, block_scale: float = 0.25
 ) -> str:
     """64 ranks with one spare host lose two hosts and their disks, and then rank 0's process.
     The digest is right, and work resumes within 12 s of a lost host and 2 s of the crash."""
@@ -93,7 +94,7 @@ def two_hosts_and_then_rank_zero(
     )
     job = Launch(
         f"landfall run --hosts hosts.txt --spare-hosts 1 --min-ranks {ranks - slots} --restart "
-        f"--remote-start 'sh remote-start' --agents yes -- {shutil.which('landfall')} replay "
+        f"--remote-start 'sh remote-start' --agents {agents} -- {shutil.which('landfall')} replay "
         "disk/parts --workers 1 --memory 128MiB --checkpoint-every 2 --json"
     )
 

@@ -25,6 +25,9 @@ TEST_P(Schedules, KeepEveryPromise) {
 
 INSTANTIATE_TEST_SUITE_P(Fixed, Schedules, testing::Range(1, 2001, seeds_in_a_test));
 
+/// A dial connects and is never challenged, and the peer cannot be asked about it directly.
+TEST(Seeds, WithASwallowedDialAndADetourKeepEveryPromise) { expect_sound(13239); }
+
 class LargeSchedules : public testing::TestWithParam<int> {};
 
 TEST_P(LargeSchedules, KeepEveryPromise) { expect_sound(GetParam(), Scale::large); }
