@@ -10,6 +10,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Who waits for a confirmation, and for a lost packet](prompt-confirmations.md)
 - [The cost of a record](cost-of-a-record.md)
 - [What limits the rate of records](record-rate.md)
+- [Bundles: more threads for records, with one matcher](bundles.md)
 - [Mid-sized messages: a share instead of a threshold](mid-sized-messages.md)
 - [Refusal instead of credit](refusal-instead-of-credit.md)
 - [Bounded turns, replies and waits in messaging](bounded-turns.md)
@@ -18,6 +19,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Fine tasks: what a sleeping design pays](fine-tasks.md)
 - [Who reads and writes a block](who-reads-and-writes.md)
 - [Reading a block straight into its buffer](blocks-in-place.md)
+- [Sends that miss the express lane, and other waits for a core](sends-that-miss-the-lane.md)
 - [Urgent records, and fair service](urgent-records.md)
 - [A send's failure that nobody hears](unheard-failures.md)
 
@@ -33,9 +35,12 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Tiles beside busy workers, other streams and pauses](busy-cores-and-shared-links.md)
 - [Records under tiles](records-under-tiles.md)
 - [The movers' lock](movers-lock.md)
+- [What tiles cost a busy rank](what-tiles-cost-a-busy-rank.md)
+- [A sender with many receivers](a-sender-with-many-receivers.md)
 - [Several interfaces](several-interfaces.md)
 - [A store of blocks that relay themselves](store.md)
 - [Graphs that are bound by a hub's tiles](hub-graphs.md)
+- [Priorities and chunks of relayed blocks](priorities-of-relays.md)
 
 ## Threads and buffers
 
@@ -60,6 +65,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Five late or misplaced errors under the job's own load](late-under-load.md)
 - [Going round a dead link](routes.md)
 - [Chains of relays, and searches that add no load](chains.md)
+- [The last dead links: few sockets, the keeper, and crowded hosts](last-dead-links.md)
 - [Naming jobs in place of guessing their stage](names.md)
 - [One log decides who holds a rank](one-log.md)
 - [Views](views.md)
@@ -74,12 +80,14 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Multicast and the other collectives](multicast.md)
 - [Joining: short calls over a tree, and addresses by evidence](joining.md)
 - [Starting ranks, and leaving nothing behind](launcher.md)
+- [One agent for each host](agents.md)
 - [The graph runner](graph-runner.md)
 - [What the tools share, and what stays apart](shared-logic.md)
 - [OpenMP as a plain ready queue](openmp-ready-queue.md)
 - [The oneTBB adapter on oneTBB's public interface](onetbb-public-interface.md)
 - [A backlog for every queue](backlog-of-each-queue.md)
 - [Bounding the early messages of StarPU-MPI programs](starpu-mpi.md)
+- [StarPU's idle workers give way](starpu-idle-workers.md)
 - [Sums: a butterfly for large arrays, and a tree for small ones](sums.md)
 - [Watching a job](watching-a-job.md)
 
@@ -100,10 +108,13 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Where a graph's time over the bound goes](time-over-the-bound.md)
 - [Trade-offs, built both ways](trade-offs.md)
 - [The performance of 0.1.0](performance-of-0.1.0.md)
+- [The performance of 0.2](performance-of-0.2.md)
 - [The gate](the-gate.md)
 - [The main job beside the peers](the-main-job-beside-the-peers.md)
+- [What the hub of the main job paid for each turn](the-hubs-turns.md)
 - [Where a solver's step waits](where-a-solver-waits.md)
 - [The main job on 512 machines](on-512-machines.md)
+- [What faults cost on separate machines](faults-on-machines.md)
 
 ## Fixing
 

@@ -97,6 +97,12 @@ crashed, passed its time limit, left the link idle or gave no figure. `bench/red
 |ucx-sleep-split-4|`--wait sleep --record-lane 64k --lanes 4`|||||||||||||||1.19|1.53|1.76||||||||||||||||||
 |zeromq-sleep|`--wait sleep --direct`|7.33|2.25|2.39|1.43|5.67|1.53|1.44|41.3|9.37|4.17|3.15|1.18|1.19|1.62||||1.44|1.31||||||||||1.61|1.97|2.22|3.62|1.14|1.32|
 |zeromq-sleep-split-chunks|`--wait sleep --record-lane 64k --chunk 1m --cap 2`||||||||||||||||||||1.67|1.63|1.26|1.34|1.11|1.31||1.37|1.13|||||||
+|mpi-nap-binomial|`--probe --wait nap --broadcast binomial`|||||||||||||||||||||||||||||||||||
+|mpi-nap-chain|`--probe --wait nap --broadcast chain`|||||||||||||||||||||||||||||||||||
+|ucx-sleep-binomial|`--wait sleep --record-lane 64k --broadcast binomial`|||||||||||||||||||||||||||||||||||
+|ucx-sleep-chain|`--wait sleep --record-lane 64k --broadcast chain`|||||||||||||||||||||||||||||||||||
+|zeromq-sleep-binomial|`--wait sleep --record-lane 64k --chunk 1m --cap 2 --broadcast binomial`|||||||||||||||||||||||||||||||||||
+|zeromq-sleep-chain|`--wait sleep --record-lane 64k --chunk 1m --cap 2 --broadcast chain`|||||||||||||||||||||||||||||||||||
 |Cores used by others||0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|0.00|
 <!-- /graph -->
 

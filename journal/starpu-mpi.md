@@ -79,7 +79,7 @@ with MPI yielding beside the workers. It is 0.6 of the set-up with a core for po
 Landfall's threads for 0.27 s, and those waited 0.23 s for a core. So at this size the factorization only computes, and no
 transport could gain a fifth.
 
-On 8 ranks of 4 cores it is 0.88. These are the seconds to factor a 64³ Laplacian, in alternating runs:
+On 8 ranks of 4 cores it is 0.88. These are the seconds to factor a 64³ Laplacian, in alternating runs. A build at idle priority was left running beside them by mistake:
 
 | Landfall | Open MPI, own core | Open MPI, yielding | The default scheduler |
 |---|---|---|---|

@@ -88,7 +88,7 @@ Two rows were too mild in that run to show the faults that they stand for, and h
 
 ## All the work on speed together, at 581623f
 
-[The table](../docs/performance.md#this-version-beside-03) has no verdict of a loss, and every digest agreed.
+[The table](#03-and-dd6ff47) has no verdict of a loss, and every digest agreed.
 
 - The first pass of 0.4 waited for the hypervisor for 24 s in all, and the other two for under 1 s. That pass has the worst runs of most
   graphs, so `seismic-2x16-long` got no verdict.
@@ -148,3 +148,52 @@ machines during dd6ff47's first pass, which gave the 6.71. The gate called no ro
 |size-step, times|1.07 1.17|1.05 1.09|-|
 |after-pause, ms|6.28 6.44|6.33 6.46|5.30|
 |shallow-port, ms|2.51 2.58|2.31 2.46|1.93|
+
+## 0.3 and dd6ff47
+
+`bench/gate` gave these for 0238eb5 and dd6ff47, on two quiet hosts of one kind, with 32 cores of AMD EPYC. Each cell has the median of
+three runs, and then the worst. Such hosts differ by about 5% in a run time and 10% in a rate. [The gate](../docs/gate.md) explains the rows and the floors.
+
+|Row|0.3|0.4|Floor|
+|---|---|---|---|
+|seismic-8x4-long, s|6.49 6.77|6.19 6.27|5.38|
+|its p99 ms|3.80 4.10|2.36 2.36|-|
+|seismic-2x16-long, s|6.39 6.42|5.85 6.71|5.61|
+|its p99 ms|3.41 3.60|2.62 2.98|-|
+|cg-8x4, s|2.67 2.73|2.11 2.12|1.24|
+|cg-2x16, s|2.92 2.95|2.01 2.03|1.31|
+|multigrid-8x4, s|2.29 2.30|1.93 1.94|1.20|
+|halo-8x4, s|1.60 1.63|1.23 1.23|1.02|
+|sweep-8x4, s|1.59 1.61|1.35 1.40|1.08|
+|tiled-cholesky-8x4, s|-|1.38 1.39|1.27|
+|multifrontal-8x4, s|-|0.944 0.946|0.868|
+|link-out-8x4, s|-|1.97 1.98|1.70|
+|popular-tiles, s|-|1.54 1.56|-|
+|chain-record, s|1.09 1.13|0.983 1.09|0.465|
+|chain-70k, s|0.627 0.733|0.464 0.492|0.228|
+|chain-200k, s|0.643 0.727|0.444 0.449|0.367|
+|chain-1700k, s|0.793 0.849|0.692 0.697|0.551|
+|tiles-10g, p99 ms|3.26 3.40|2.09 7.52|0.142|
+|its Gbit/s|6.68 6.06|9.37 9.32|9.82|
+|tiles-25g, p99 ms|2.88 3.69|3.36 3.53|0.103|
+|its Gbit/s|9.08 7.87|16.5 14.1|18.2|
+|rate-1k, M/s|0.290 0.280|0.534 0.496|1.63|
+|rate-50k, M/s|0.247 0.239|0.436 0.421|2.09|
+|rate-3-senders, M/s|-|0.587 0.519|4.25|
+|bulk-64k, GB/s|2.77 2.63|5.07 4.59|10.7|
+|bulk-4m, GB/s|5.32 5.24|8.87 8.15|8.83|
+|incast, s|1.34 1.36|1.33 1.35|1.22|
+|capped-flows, s|0.729 0.768|0.708 0.709|0.584|
+|path-2ms, s|1.14 1.16|1.10 1.10|-|
+|early, MiB|27.0 27.0|27.9 28.0|-|
+|start-512, s|0.680 0.752|0.686 0.721|-|
+|lsqr-large, ms|11.0 11.4|10.6 10.9|-|
+|lsqr-small, ms|1.69 1.76|1.29 1.31|-|
+|urgent-record, p99 ms|78.1 108|4.23 4.30|-|
+|shared-link, Gbit/s|0.319 0.235|0.763 0.730|0.978|
+|size-step, times|1.54 1.56|1.05 1.09|-|
+|after-pause, ms|16.7 17.1|6.33 6.46|5.30|
+|shallow-port, ms|3.12 3.54|2.31 2.46|1.93|
+
+The `2x16` rows of 0.4 have two [reserved cores](../docs/reserved-cores.md). Part of the gain on graphs is the runner's, which keeps
+its workers on separate cores. With no core reserved, a record under tiles still misses the aim of 1 ms.
