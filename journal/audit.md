@@ -377,7 +377,7 @@ exited from a task. It caught a planted gap in a head. It had no delay, packet l
 | A 1 MB block took 0.4 s, not 0.05 s, when its sender also had a large tile of low priority | 622dfdd | Fixed: 0.03 s |
 | Seed 92002 broke `healthy_pair`. A rank woke from an 11 s stop, finished an old readmission, and then heard that the peer had given that session up | a385d48 | The rule was wrong, and was mended. A second model reviewed that |
 | Seven of a million simulated schedules break `healthy_pair`. By their traces, six are false losses. In five, a repaired link had begun to deliver without clearing the stall timer: 80070167, 85048193, 87086673, 80060942 and 86118729. The first three need only cuts or corruption. In 85119602, two crossed redials end each other. 85121175 is arguable | a579f4a | Open |
-| By reading: a post of over 16 KiB can wait for the address space's lock, behind another buffer's page fault | 3eba23f | Narrowed, and a [known gap](../docs/promises.md#known-gaps) |
+| By reading: a post of over 16 KiB can wait for the address space's lock, behind another buffer's page fault | 3eba23f | Narrowed, and a [known gap](../docs/known-issues.md) |
 
 ## The runs
 
