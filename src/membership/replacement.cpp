@@ -59,8 +59,13 @@ bool inherit_cards(Joiner& joiner, const Job& job) {
   return true;
 }
 
+void succeed_to_rank(wire::Member& self, const Job& job) {
+  self.run = job.run();
+  self.generation = job.roster()[self.rank].generation + 1;
+}
+
 /// From this entry on, the rank's earlier processes are no longer part of the job.
-void enter(Joiner& joiner, Log& log, const Job& job) {
+void enter(Joiner& joiner, Log& log, const Job& job, bool was_vacant) {
   wire::Member& self = joiner.self;
   insist(joiner, [&] {
     log.append([&]() -> std::optional<Entry> {
@@ -71,9 +76,9 @@ void enter(Joiner& joiner, Log& log, const Job& job) {
         exit_unneeded();
       }
       if (joiner.options.spare && !job.is_open(self.rank)) throw VacancyFilled();
+      if (was_vacant && job.is_held(self.rank)) report_superseded(self.rank);
       if (job.holders().size() <= (job.is_held(self.rank) ? 1 : 0)) report_end(self.rank);
-      self.run = job.run();
-      self.generation = job.roster()[self.rank].generation + 1;
+      succeed_to_rank(self, job);
       return Entry{Entry::Kind::replace, {self}};
     });
   });
@@ -99,14 +104,17 @@ class Takeover {
     joiner_.serve_as_joining();
   }
 
+  /// Before this process is in the log: returns once one rank has answered it and called it back.
+  void make_contact() {
+    call_the_roll();
+    if (!is_too_late()) await_call_backs();
+  }
+
   void run() {
     call_the_roll();
     if (!roll_.has_found_job()) report_end(joiner_.self.rank);
     joiner_.revoked_channels = roll_.revoked_channels();
-    joiner_.rpc.abandon_calls();
-    std::vector<wire::Member> reached = roll_.running();
-    std::erase_if(reached, [this](const auto& member) { return cut_off_.contains(member.rank); });
-    call_backs_.await(joiner_, reached);
+    await_call_backs();
     // A keeper that has been restarted may give this generation to another process.
     insist(joiner_, [this] { follow_log(); });
     // The ranks of a job with views readmit it as soon as they hear of it, which it could not serve
@@ -115,20 +123,34 @@ class Takeover {
   }
 
  private:
+  /// For a process that is not in the log yet.
+  [[nodiscard]] bool is_too_late() const {
+    return job_.is_done() || !job_.roster()[joiner_.self.rank].is_vacancy();
+  }
+
+  void await_call_backs() {
+    joiner_.rpc.abandon_calls();
+    std::vector<wire::Member> reached = roll_.running();
+    std::erase_if(reached, [this](const auto& member) { return cut_off_.contains(member.rank); });
+    call_backs_.await(joiner_, reached);
+  }
+
   void call_the_roll() {
     // The calls get their answers, however late they begin.
     const Clock::time_point earliest_end = Clock::now() + 1s;
     Clock::time_point next_look = Clock::now() + log_period;
     Clock::time_point hopeful_at = Clock::now();
     while (!roll_.missing().empty()) {
+      if (!is_entered_ && (roll_.has_found_job() || roll_.is_outdated() || is_too_late())) return;
       // Giving up is always safe, so refusals may count for that, once they outlast a hiccup.
       const Clock::time_point awake = Clock::now() - joiner_.rpc.time_paused();
       if (!roll_.seems_to_have_ended()) hopeful_at = awake;
       if (awake - hopeful_at > joiner_.options.peer_timeout) report_end(joiner_.self.rank);
       if (Clock::now() >= std::max(joiner_.deadline(), earliest_end)) time_out();
-      for (const wire::Member& member : roll_.next_calls(Clock::now())) call(member);
+      for (const wire::Member& member : roll_.next_calls(Clock::now(), is_entered_ ? SIZE_MAX : 1))
+        call(member);
       joiner_.rpc.wait(Clock::now() + 5ms);
-      if (roll_.is_outdated()) report_superseded(joiner_.self.rank);
+      if (is_entered_ && roll_.is_outdated()) report_superseded(joiner_.self.rank);
       if (Clock::now() < next_look) continue;
       try {
         follow_log();
@@ -172,7 +194,7 @@ class Takeover {
   void follow_log() {
     if (log_.refresh()) roll_.follow_log();
     refuse_if_aborted(log_);
-    if (job_.roster()[joiner_.self.rank].life != joiner_.self.life)
+    if (is_entered_ && job_.roster()[joiner_.self.rank].life != joiner_.self.life)
       report_superseded(joiner_.self.rank);
   }
 
@@ -189,6 +211,7 @@ class Takeover {
   Joiner& joiner_;
   Log& log_;
   const Job& job_;
+  const bool is_entered_ = job_.has_named(joiner_.self.life);
   RollCall roll_;
   CallBacks call_backs_;
   std::set<Rank> cut_off_;  ///< Those that have answered by another route.
@@ -214,7 +237,14 @@ Roster replace(Joiner& joiner, Log& log, const Job& job) {
   take_detours(joiner, job.roster());
   if (!joiner.is_verified && !inherit_cards(joiner, job))
     joiner.self.endpoint.address = choose_address(joiner, job);
-  enter(joiner, log, job);
+  // Views and other replacements wait for each process in the log. So one that is cut off must stay
+  // out of it, or its restarts would hold up the job. Its fence tells only of the vacancy.
+  const bool is_vacant = job.roster()[joiner.self.rank].is_vacancy();
+  if (is_vacant) {
+    succeed_to_rank(joiner.self, job);
+    Takeover(joiner, log, job).make_contact();
+  }
+  enter(joiner, log, job, is_vacant);
   Takeover(joiner, log, job).run();
   return job.roster();
 }

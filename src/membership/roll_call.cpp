@@ -63,7 +63,7 @@ Clock::duration RollCall::longest_pause() const {
   return std::max<Clock::duration>(250ms, missing_.size() * 4ms);
 }
 
-std::vector<wire::Member> RollCall::next_calls(Clock::time_point now) {
+std::vector<wire::Member> RollCall::next_calls(Clock::time_point now, std::size_t most) {
   // A missing rank may close meanwhile, which only those that have answered already can tell.
   if (!missing_.empty() && now >= next_question_) {
     next_question_ = now + longest_pause();
@@ -74,7 +74,7 @@ std::vector<wire::Member> RollCall::next_calls(Clock::time_point now) {
     if (holders_[informant_].is_running) schedule(informant_, now);
   }
   std::vector<wire::Member> calls;
-  while (!due_.empty() && due_.begin()->first <= now) {
+  while (!due_.empty() && due_.begin()->first <= now && calls.size() < most) {
     const Rank rank = due_.extract(due_.begin()).value().second;
     if (job_.is_held(rank) && !holders_[rank].has_closed) calls.push_back(job_.roster()[rank]);
   }

@@ -21,14 +21,14 @@ wire::Letter make_fence(const wire::Member& sender, Rank target, Rank job_size,
 /// refusal may be a firewall's. So only one that has closed, or that the log has ended, is excused.
 class RollCall {
  public:
-  /// `job` names `self`, and must outlive this object.
+  /// `job` names `self` or the vacancy behind it, and must outlive this object.
   RollCall(const Job& job, const wire::Member& self);
 
   /// Call it whenever the job has changed. If more processes have ended, all must answer again.
   void follow_log();
 
   /// The processes to call now, each with `fence_for`. Every call must end in `take`.
-  std::vector<wire::Member> next_calls(Clock::time_point now);
+  std::vector<wire::Member> next_calls(Clock::time_point now, std::size_t most = SIZE_MAX);
   [[nodiscard]] wire::Letter fence_for(Rank rank) const {
     return make_fence(self_, rank, job_.size(), vacancies_);
   }
