@@ -122,9 +122,26 @@ A model-made tester found it. The rank of a host that drops large packets was re
 so the next break retired all of them, with every copy of the checkpoint. Letting the restart inherit the count would not cover a second bad host. Now each break is first laid
 to one end, by how many hosts that end's host has failed with, and only then are incidents counted.
 
+## A restart that cannot get back in
+
+A restarted process entered the log first, and called the other ranks afterwards. On a host that reached only the keeper, each one cost the others 15 s, and the next came before their view did.
+
+| Cure | Verdict |
+|---|---|
+| The keeper stops waiting for that rank | Rejected. The next entry ends the new view at once |
+| Each restart waits twice as long as the last | Rejected. It also delays a rank that merely crashed twice, and every attempt still costs 15 s |
+| Enter after the whole roll call | Rejected. A second dead rank holds that up for 9 s, and the view would begin without the newcomer |
+| Enter after one rank has answered and called back | Chosen. It costs a few calls, and the rules of the log stay as they were |
+
+The others now have their view 19 s after the cut, of which 10 are the wait that `--restart` asks for. Before, they had none after 40 s.
+
+A model-made tester's job with `--fan-out 2` finished its work and did not exit. The tree was not the cause. The mock hosts' stand-in for ssh outlived their networks, as a real one does
+on a management network. So four ranks were restarted where they could reach nothing, and the launcher waited for their `join` to time out, after which it would have failed the finished job.
+It now ends such ranks when the last view's members have exited, and moves one to a spare if it fails first. The same schedule then exits with 0.
+
 ## Left open
 
-- A rank that is restarted on a bad host is retired again and again, and the job makes no headway. `landfall run` moves it instead.
+- A rank that is restarted on a host that takes calls but passes no blocks is retired again and again, and the job makes no headway. `landfall run` moves it instead.
 - A joining process has no detour to the keeper, since it has no roster yet. Neither has `Node::abort`.
 - The simulator has no lifelines, no relays to the keeper and no host that drops large packets in its schedules of views. Real processes test those.
 - A replacement still makes two connections to each rank: one in its roll call, and one to be readmitted.

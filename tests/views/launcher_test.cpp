@@ -160,6 +160,44 @@ TEST_F(Recovering, MovesASilentRankToASpareHostAndRetiresTheNext) {
   EXPECT_THAT(notes(), ElementsAre("1: 0 1 2", "on 127.0.0.5", "2: 0 1 2", "3: 0 1"));
 }
 
+/// The restarted rank stands for one on a host that only ssh still reaches.
+TEST_F(Recovering, EndsWithoutARestartThatNeverGetsBackIn) {
+  if (is_rank()) {
+    while (Options::from_environment().restarted) std::this_thread::sleep_for(patience);
+    return lose({2}, SIGKILL);
+  }
+  EXPECT_EQ(run(on_hosts(with_this_test({"--restart", "--fan-out=2"})), isolate), 0) << errors();
+  EXPECT_THAT(notes(), ElementsAre("1: 0 1 2", "2: 0 1"));
+  EXPECT_THAT(errors(), HasSubstr("before rank 2 could rejoin it"));
+}
+
+TEST_F(Recovering, MovesARankWhoseRestartFailsToGetBackIn) {
+  if (is_rank()) {
+    const Options options = Options::from_environment();
+    const std::string work = current_environment().at("WORK");
+    if (options.restarted && current_environment()["HOST"] == "127.0.0.3") {
+      eventually([&] { return std::filesystem::exists(work + "/notes"); });
+      std::_Exit(1);
+    }
+    ThreadPool pool(1, WorkerClass::normal);
+    const Node node = Node::join(options, pool);
+    for (View view = test::next_view(node);; view = test::next_view(node)) {
+      test::sum_of_ranks(view);
+      if (view.members().size() == 1) note("alone");
+      if (view.members().size() == 2 && view.generation_of(1) > 0) break;
+      if (node.rank() == 1) std::raise(SIGKILL);
+      test::until_its_end(view).wait();
+    }
+    if (node.rank() == 1) note("on " + current_environment()["HOST"]);
+    return;
+  }
+  std::ofstream(file("hosts")) << "127.0.0.2\n127.0.0.3\n127.0.0.4\n";
+  EXPECT_EQ(run(on_hosts(with_this_test({"--restart", "--spare-hosts=1"})), isolate), 0)
+      << errors();
+  EXPECT_THAT(notes(), ElementsAre("alone", "on 127.0.0.4"));
+  EXPECT_EQ(times_printed("restarting it"), 1U) << errors();
+}
+
 /// Each host is an address of the loopback, to which its ranks keep.
 TEST_F(Recovering, StartsALaterStageWithARootThatHasMoved) {
   if (is_rank()) return lose_in_first_stage(0);

@@ -171,6 +171,33 @@ class Supervisor {
       enter_in_log(ended);
     }
     for (const End& end : ended) handle_exit(end);
+    if (log_ != nullptr && log_->job() != nullptr && phase_ == Phase::running) end_latecomers();
+  }
+
+  /// Whether the job's newest view has begun without the rank.
+  [[nodiscard]] bool is_out_of_view(Rank rank) const {
+    const membership::Roster& places = log_->job()->view().places;
+    return rank < places.size() && places[rank].is_vacancy();
+  }
+
+  /// Once the members of the last view have exited, a restarted rank has no job left to join.
+  void end_latecomers() {
+    if (may_have_more_stages() ||
+        !std::ranges::all_of(live_, [this](Rank rank) { return is_out_of_view(rank); })) {
+      return;
+    }
+    for (const Rank rank : std::set(live_)) {
+      say(fmt::format("the job has ended before rank {} could rejoin it", rank));
+      dismiss(rank, {});
+      leave_out(rank, {});
+    }
+  }
+
+  void dismiss(Rank rank, const Exit& exit) {
+    if (!ranks_.is_remote(rank)) return ranks_.process(rank).signal(SIGKILL);
+    // Its ssh may carry other ranks' connections.
+    ranks_.process(rank).regard_as_ended(exit);
+    ranks_.hang_up(rank);
   }
 
   void handle_abort() {
@@ -193,9 +220,7 @@ class Supervisor {
       std::erase_if(ended, [&](const End& end) { return end.rank == rank; });
       const Exit exit{.code = EXIT_FAILURE};
       ended.push_back({rank, exit, /*was_retired=*/true});
-      // Its ssh may carry other ranks' connections.
-      if (ranks_.is_remote(rank)) ranks_.process(rank).regard_as_ended(exit);
-      ranks_.is_remote(rank) ? ranks_.hang_up(rank) : ranks_.process(rank).signal(SIGKILL);
+      dismiss(rank, exit);
     }
   }
 
@@ -251,17 +276,21 @@ class Supervisor {
     return true;
   }
 
-  /// Whether the ranks have nothing left to do but exit. A script names its stages, and may have
-  /// more to do after each. That of a single rank need not name them.
+  /// A script names its stages, and may have more to do after each. That of a single rank need not
+  /// name them.
+  [[nodiscard]] bool may_have_more_stages() const {
+    return log_->job()->stage() != bootstrap::hash_of_stage("") || log_->job()->size() == 1;
+  }
+
+  /// Whether the ranks have nothing left to do but exit.
   [[nodiscard]] bool is_work_done() const {
-    const membership::Job& job = *log_->job();
-    return job.is_done() && job.stage() == bootstrap::hash_of_stage("") && job.size() > 1;
+    return log_->job()->is_done() && !may_have_more_stages();
   }
 
   /// A program that fails by itself has something to say, which a restart would hide.
   bool excuse(const End& end, bool is_host_lost) {
     const bool was_killed = end.exit.code == 128 + SIGKILL || end.exit.code == 128 + SIGTERM;
-    if (!was_killed && !end.was_retired && !is_host_lost) return false;
+    if (!was_killed && !end.was_retired && !is_host_lost && !is_out_of_view(end.rank)) return false;
     say(end.describe() + ", after the job's work was done");
     leave_out(end.rank, {});
     return true;
@@ -271,9 +300,10 @@ class Supervisor {
   bool recover_from(const End& end) {
     // Until the job has started, the others look for every rank where the hosts file has it.
     if (log_ == nullptr || log_->job() == nullptr) return restart(end);
-    const bool is_host_lost =
-        ranks_.is_remote(end.rank) &&
-        (end.was_retired || (end.exit.code == no_connection && !ranks_.farewell_of(end.rank)));
+    // ssh may still reach a host from which a restarted rank cannot reach the job.
+    const bool is_host_lost = ranks_.is_remote(end.rank) &&
+                              (end.was_retired || is_out_of_view(end.rank) ||
+                               (end.exit.code == no_connection && !ranks_.farewell_of(end.rank)));
     if (is_work_done()) return excuse(end, is_host_lost);
     return (!is_host_lost && restart(end)) || move(end) || go_on_without(end) ||
            (is_host_lost && restart(end));
