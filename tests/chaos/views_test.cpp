@@ -65,5 +65,17 @@ TEST(Chaos, ViewsGoOnThroughFaults) {
   EXPECT_GT(report["commits"], 1);
 }
 
+TEST(Chaos, ASoakOfViewsKillsLinksAndWatchesResources) {
+  const auto report = nlohmann::json::parse(launch::run_command(
+      {LANDFALL_COMMAND, "chaos", "views", "--soak", "--seed=1", "--seconds=12", "--ranks=4"}));
+  EXPECT_EQ(report["violations"], 0) << report.dump(2);
+  EXPECT_GE(report["faults"].value("dead_link", 0), 1);
+  ASSERT_GE(report["trend"].size(), 2U);
+  for (const char* process : {"rank_0", "keeper"}) {
+    for (const char* figure : {"memory_kib", "descriptors", "threads"})
+      EXPECT_GT(report["trend"].back()[process][figure], 0) << process << ' ' << figure;
+  }
+}
+
 }  // namespace
 }  // namespace landfall::chaos

@@ -25,6 +25,7 @@ struct Arguments {
   Rank ranks = 0;
   std::string faults = "everything";
   bool soak = false;
+  bool dead_links = false;
   bool json = false;
   std::filesystem::path records;
   double clock_error_ms = 100;
@@ -76,8 +77,12 @@ void prepare(Arguments& arguments) {
 void run_views(Arguments arguments) {
   const bool keeps = !arguments.records.empty();
   prepare(arguments);
-  auto report = chaos::run_view_campaign(arguments.ranks, arguments.load.seed,
-                                         arguments.load.until_us, arguments.records);
+  auto report = chaos::run_view_campaign({.ranks = arguments.ranks,
+                                          .seed = arguments.load.seed,
+                                          .until_us = arguments.load.until_us,
+                                          .kills_links = arguments.dead_links || arguments.soak,
+                                          .is_soak = arguments.soak},
+                                         arguments.records);
   const bool is_clean = report["violations"] == 0;
   if (keeps || !is_clean) report["records"] = arguments.records.string();
   fmt::print("{}\n", report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
@@ -157,6 +162,10 @@ void add_views_commands(CLI::App& chaos, Arguments& arguments) {
   command.add_option("--seed", arguments.load.seed, "Decides the job's size and the faults")
       ->capture_default_str();
   add_run_options(command, arguments, /*fewest_ranks=*/3);
+  command.add_flag("--dead-links", arguments.dead_links, "Kill a link before each other fault");
+  command.add_flag("--soak", arguments.soak,
+                   "Kill links too, keep rank 0 and the keeper alive, and show their memory, "
+                   "descriptors and threads over time");
   command.callback([&arguments] { run_views(arguments); });
 
   CLI::App& member = *chaos.add_subcommand("view-member")->group("");

@@ -12,6 +12,7 @@
 #include "chaos/record/log.hpp"
 #include "chaos/report/report.hpp"
 #include "chaos/views/checker.hpp"
+#include "chaos/workload/sampling.hpp"
 #include "launch/local_job.hpp"
 
 namespace landfall::chaos {
@@ -21,6 +22,8 @@ using Kind = ViewNote::Kind;
 
 constexpr Micros time_after_a_crash_us = 2 * second;
 constexpr Micros time_after_a_loss_us = 12 * second;
+constexpr Micros time_for_a_detour_us = 3 * second;
+constexpr Micros trend_rows = 12;
 /// Once all faults are over. It only turns a hang into a violation.
 constexpr Micros time_to_heal_us = 40 * second;
 
@@ -28,18 +31,20 @@ constexpr Micros time_to_heal_us = 40 * second;
 /// have ended, and waits until all work in one view again.
 class Campaign {
  public:
-  Campaign(Rank ranks, std::uint64_t seed, std::filesystem::path folder)
-      : folder_(std::move(folder)),
-        random_(Random(seed).fork(0)),
-        all_(everyone(ranks)),
-        job_({.ranks = ranks, .output = launch::Output::inherited, .own_networks = true}),
-        starts_(ranks) {
+  Campaign(const ViewCampaign& plan, std::filesystem::path folder)
+      : plan_(plan),
+        folder_(std::move(folder)),
+        all_(everyone(plan.ranks)),
+        job_({.ranks = plan.ranks, .output = launch::Output::inherited, .own_networks = true}),
+        starts_(plan.ranks) {
     start_keeper();
     for (const Rank rank : ranks_in(all_)) start(rank);
   }
 
-  nlohmann::ordered_json run(Micros until_us) {
-    while (heal() && now_us() < until_us) {
+  nlohmann::ordered_json run() {
+    while (heal()) {
+      if (plan_.is_soak) extend_trend();
+      if (now_us() >= plan_.until_us) break;
       pause_for(random_.spread(millisecond, second));
       strike();
     }
@@ -107,29 +112,76 @@ class Campaign {
       blame("resumes_in_time", fmt::format("no work for {:.1f} s", in_seconds(took_us)));
   }
 
-  void strike() {
-    const auto most = static_cast<std::int64_t>(job_.size() - 1) / 2;
-    victims_ = 0;
-    for (auto left = random_.spread(1, most); left > 0; --left)
-      victims_ |= only(random_.below(job_.size()));
-    const std::vector<Rank> victims = ranks_in(victims_);
-    const auto kind = random_.pick<std::string>({"crash", "lost_host", "stop", "cut", "mute"});
-    const auto keeper =
-        random_.pick<std::string>({"", "", "", "", "keeper_stop", "keeper_restart"});
-    fault_ = fmt::format("{} of {} {}", kind, fmt::join(victims, ","), keeper);
-    ++faults_[kind];
-    if (!keeper.empty()) ++faults_[keeper];
+  /// Each row is taken while all ranks work in one view, so that the rows can be compared.
+  void extend_trend() {
+    const Micros elapsed_us = now_us() - began_us_;
+    if (elapsed_us * trend_rows < std::ssize(trend_) * (plan_.until_us - began_us_)) return;
+    const auto figures_of = [](pid_t process) {
+      const Footprint footprint = footprint_of(process);
+      return nlohmann::ordered_json{{"memory_kib", footprint.memory_bytes / 1024},
+                                    {"descriptors", footprint.descriptors},
+                                    {"threads", footprint.threads}};
+    };
+    trend_.push_back(
+        {{"seconds", elapsed_us / second},
+         {"commits", std::ranges::count(notes_of(0, 0), Kind::committed, &ViewNote::kind)},
+         {"rank_0", figures_of(job_.pid(0))},
+         {"keeper", figures_of(keeper_->pid())}});
+  }
+
+  void note_fault(std::string fault) {
+    fault_ = std::move(fault);
     std::ofstream(folder_ / "faults.log", std::ios::app)
         << fmt::format("{:.3f} {}\n", in_seconds(now_us()), fault_);
+  }
+
+  /// The link stays dead when this returns.
+  void kill_link() {
+    const auto from = static_cast<Rank>(link_random_.below(job_.size()));
+    const auto to =
+        static_cast<Rank>((from + 1 + link_random_.below(job_.size() - 1)) % job_.size());
+    const bool is_both_ways = link_random_.one_in(2);
+    note_fault(fmt::format("dead_link of {} {} {}", from, is_both_ways ? "and" : "to", to));
+    ++faults_["dead_link"];
+    const std::uint64_t view = notes_of(from, starts_[from] - 1).back().view;
+    job_.cut({from}, {to});
+    if (is_both_ways) job_.cut({to}, {from});
+    pause_for(link_random_.between(second, 12 * second));
+    if (notes_of(from, starts_[from] - 1).back().view != view || !resumed_at(all_, 0))
+      blame("takes_a_detour", fmt::format("view {} has ended", view));
+  }
+
+  void strike() {
+    const auto most = static_cast<std::int64_t>(job_.size() - 1) / 2;
+    const Rank spared = plan_.is_soak ? 1 : 0;
+    victims_ = 0;
+    for (auto left = random_.spread(1, most); left > 0; --left)
+      victims_ |= only(spared + random_.below(job_.size() - spared));
+    const std::vector<Rank> victims = ranks_in(victims_);
+    const auto kind = random_.pick<std::string>({"crash", "lost_host", "stop", "cut", "mute"});
+    const auto keeper = random_.pick<std::string>(
+        {"", "", "", "", "keeper_stop", plan_.is_soak ? "" : "keeper_restart"});
+    if (plan_.kills_links) kill_link();
+    // With fewer survivors, none might be left to relay.
+    const bool keeps_link_dead =
+        plan_.kills_links && job_.size() - victims.size() >= 3 && link_random_.one_in(2);
+    if (!keeps_link_dead) job_.heal();
+    // A link that has only just healed is still gone round, perhaps through a victim.
+    const Micros extra_us = plan_.kills_links ? time_for_a_detour_us : 0;
+    note_fault(fmt::format("{} of {} {}{}", kind, fmt::join(victims, ","), keeper,
+                           keeps_link_dead ? " while that link is dead" : ""));
+    ++faults_[kind];
+    if (!keeper.empty()) ++faults_[keeper];
 
     if (keeper == "keeper_stop") keeper_->signal(SIGSTOP);
     if (keeper == "keeper_restart") start_keeper();
     const Micros began_us = now_us();
     harm(kind, victims);
     if (keeper.empty() && kind == "crash") {
-      expect_to_resume(all_ & ~victims_, began_us, time_after_a_crash_us, "after_a_crash_seconds");
+      expect_to_resume(all_ & ~victims_, began_us, time_after_a_crash_us + extra_us,
+                       "after_a_crash_seconds");
     } else if (keeper.empty() && kind == "lost_host") {
-      expect_to_resume(all_ & ~victims_, began_us, time_after_a_loss_us,
+      expect_to_resume(all_ & ~victims_, began_us, time_after_a_loss_us + extra_us,
                        "after_a_lost_host_seconds");
     } else {
       // Most end about when the ranks give their verdicts, and the keeper its own.
@@ -187,18 +239,23 @@ class Campaign {
       }
     }
     judge_views(records, verdict_);
-    return {{"ranks", job_.size()},
-            {"processes", records.size()},
-            {"views", views},
-            {"commits", commits},
-            {"faults", faults_},
-            {"slowest_resumption", slowest_},
-            {"violations", verdict_.violations()},
-            {"broken_rules", broken_rules(verdict_)}};
+    nlohmann::ordered_json report{{"ranks", job_.size()},
+                                  {"processes", records.size()},
+                                  {"views", views},
+                                  {"commits", commits},
+                                  {"faults", faults_},
+                                  {"slowest_resumption", slowest_},
+                                  {"violations", verdict_.violations()},
+                                  {"broken_rules", broken_rules(verdict_)}};
+    if (plan_.is_soak) report["trend"] = trend_;
+    return report;
   }
 
+  ViewCampaign plan_;
+  Micros began_us_ = now_us();
   std::filesystem::path folder_;
-  Random random_;
+  Random random_ = Random(plan_.seed).fork(0);
+  Random link_random_ = Random(plan_.seed).fork(1);
   RankSet all_;
   launch::LocalJob job_;
   std::optional<launch::Process> keeper_;
@@ -207,14 +264,15 @@ class Campaign {
   std::string fault_ = "the start";
   std::map<std::string, unsigned> faults_;
   std::map<std::string, double> slowest_;
+  std::vector<nlohmann::ordered_json> trend_;
   Verdict verdict_;
 };
 
 }  // namespace
 
-nlohmann::ordered_json run_view_campaign(Rank ranks, std::uint64_t seed, Micros until_us,
+nlohmann::ordered_json run_view_campaign(const ViewCampaign& plan,
                                          const std::filesystem::path& folder) {
-  return Campaign(ranks, seed, folder).run(until_us);
+  return Campaign(plan, folder).run();
 }
 
 }  // namespace landfall::chaos

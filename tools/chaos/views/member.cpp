@@ -8,6 +8,7 @@
 #include "common/pattern.hpp"
 #include "common/random.hpp"
 #include "landfall/landfall.hpp"
+#include "landfall/store.hpp"
 
 namespace landfall::chaos {
 namespace {
@@ -18,8 +19,9 @@ constexpr std::array<std::size_t, 4> block_bytes{64, 4 << 10, 100'000, 1 << 20};
 constexpr std::uint64_t rounds_between_commits = 16;
 constexpr std::chrono::milliseconds task_time{2};
 
-/// In each round every member sends blocks to another, and all add up their ranks. Tags begin
-/// again in each view, so a block that outlived its view would be taken, and found wrong.
+/// In each round every member sends a block to another, all get one from the store, and all add up
+/// their ranks. Tags and keys begin again in each view, so a block that outlived its view would be
+/// taken, and found wrong.
 class Work {
  public:
   Work(View view, Log<ViewNote>& log) : view_(std::move(view)), log_(log) {
@@ -38,7 +40,8 @@ class Work {
       const auto add_up = [&](Callback done) {
         view_.collectives().allreduce(sums, Reduce::sum, std::move(done));
       };
-      if (!trade_blocks(round) || !block_on(add_up).ok()) return false;
+      if (!trade_blocks(round) || !share_block(round) || !block_on(add_up).ok()) return false;
+      store_.withdraw(round);
       if (sums[0] != sum_of_ranks_) record(Kind::wrong_answer);
       if (round == 1) record(Kind::worked);
       if (sums[1] > 0) return true;
@@ -80,6 +83,28 @@ class Work {
     return received.ok() && sent.ok();
   }
 
+  bool share_block(std::uint64_t round) {
+    const Rank owner = view_.members()[common::mix(round) % view_.members().size()];
+    const std::size_t bytes = 2 * block_bytes[common::mix(~round) % block_bytes.size()];
+    const std::uint64_t pattern = ~key_of(owner, round);
+    if (owner == channel_.rank()) {
+      const auto block = std::make_shared<std::vector<std::byte>>(bytes);
+      common::fill_pattern(*block, pattern);
+      store_.publish(round, *block, [block](const Completion&) {});
+    }
+    bool is_right = false;
+    const Completion got = block_on([&](Callback done) {
+      store_.get(owner, round,
+                 [&, done = std::move(done)](Completion result, const Pinned& block) mutable {
+                   is_right =
+                       block.size() == bytes && common::is_pattern(block.as<std::byte>(), pattern);
+                   done(std::move(result));
+                 });
+    });
+    if (got.ok() && !is_right) record(Kind::wrong_answer);
+    return got.ok();
+  }
+
   void commit(std::uint64_t number) {
     const Completion done =
         block_on([&](Callback then) { view_.commit({number}, std::move(then)); });
@@ -89,6 +114,7 @@ class Work {
 
   View view_;
   Channel channel_ = view_.channel();
+  Store store_{view_.channel(1), {.cache_bytes = 8 << 20}};
   Log<ViewNote>& log_;
   ViewNote note_{.view = view_.number()};
   std::uint64_t sum_of_ranks_ = 0;
