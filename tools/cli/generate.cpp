@@ -52,14 +52,17 @@ void add_generate_command(CLI::App& app) {
   const auto pattern = std::make_shared<replay::PatternRecipe>();
   const std::vector for_patterns{
       command
-          .add_option("--cores", pattern->cores, "Pattern: cores of each rank, to fill with tasks")
+          .add_option("--cores", pattern->cores,
+                      "For a pattern, how many cores of each rank to fill")
           ->check(CLI::Range(1U, 1024U)),
       command
-          .add_option("--block-bytes", pattern->bytes, "Pattern: its largest block (0: its own)")
+          .add_option("--block-bytes", pattern->bytes,
+                      "For a pattern, its largest block (0: the pattern's default)")
           ->transform(CLI::AsSizeValue(false).description(""))
           ->check(CLI::Range(std::uint64_t{0}, replay::max_block_bytes).description("")),
-      command.add_option("--steps", pattern->steps,
-                         "Pattern: hops, rounds or iterations (0: its own)")};
+      command.add_option(
+          "--steps", pattern->steps,
+          "For a pattern, its hops, rounds or iterations (0: the pattern's default)")};
 
   command.callback([=] {
     replay::GraphWriter writer(stdout);

@@ -12,7 +12,7 @@ namespace landfall::cli {
 /// For the commands that act on a running job.
 inline void add_job_argument(CLI::App& command, std::string& job_dir) {
   command.add_option("JOB_DIR", job_dir,
-                     "The job's folder (default: LANDFALL_HOSTS, or LANDFALL_JOB_DIR)");
+                     "The job's folder. Without it, the LANDFALL_* variables say where the job is");
 }
 
 /// The job that `job_dir` names, or else the environment. If its ranks have networks of their own,

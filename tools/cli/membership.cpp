@@ -95,7 +95,9 @@ void add_retire_command(CLI::App& app) {
   CLI::App* command =
       app.add_subcommand("retire", "Take ranks out of a job, so that nothing waits for them");
   add_job_argument(*command, *job_dir);
-  command->add_option("--ranks", *ranks, "Such as 3,8-11")->type_name("LIST")->required();
+  command->add_option("--ranks", *ranks, "The ranks to retire, such as 3,8-11")
+      ->type_name("LIST")
+      ->required();
   command->callback([=] {
     enter(*job_dir, [&](membership::Log& log) {
       log.end_ranks(membership::Entry::Kind::retire, parse_ranks(*ranks, log.jobs().back().size()));
@@ -112,7 +114,7 @@ void add_abort_command(CLI::App& app) {
   command->add_option("--code", *code, "The job's exit status")
       ->capture_default_str()
       ->check(CLI::Range(1, 255));
-  command->add_option("--cause", *cause, "What the launcher prints");
+  command->add_option("--cause", *cause, "The reason, which the launcher prints");
   command->callback([=] {
     enter(*job_dir, [&](membership::Log& log) { membership::enter_abort(log, {}, *code, *cause); });
   });

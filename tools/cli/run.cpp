@@ -77,7 +77,9 @@ int run(const RunArguments& arguments) {
 }
 
 void add_options(CLI::App& command, RunArguments& arguments) {
-  command.add_option("-n,--ranks", arguments.ranks, "How many ranks. With --hosts: one a slot")
+  command
+      .add_option("-n,--ranks", arguments.ranks,
+                  "The number of ranks (default with --hosts: one for each slot)")
       ->check(CLI::Range(Rank{1}, max_ranks));
   auto* link =
       command.add_option("--link", arguments.link, "A shaped link for each rank, such as 10gbit")
@@ -87,15 +89,17 @@ void add_options(CLI::App& command, RunArguments& arguments) {
           ->check(CLI::Range(1U, 1024U));
   command
       .add_option("--job-dir", arguments.job_dir,
-                  "The job folder, for `landfall status` and `abort`")
+                  "The folder by which status, top, trace, retire and abort find the job")
       ->type_name("DIR");
   command
-      .add_option("--stage", arguments.stage, "Names the job, for a wrapper that runs one program")
+      .add_option("--stage", arguments.stage,
+                  "Any name. It is needed if a wrapper, such as perf, starts the program")
       ->type_name("NAME");
   auto* restart =
       command.add_flag("--restart", arguments.restart, "Replace a rank that fails or hangs");
   command
-      .add_option("--max-restarts", arguments.recovery.restarts, "How often, over the whole job")
+      .add_option("--max-restarts", arguments.recovery.restarts,
+                  "The most restarts in the whole job")
       ->capture_default_str()
       ->needs(restart);
   command
@@ -115,9 +119,11 @@ void add_options(CLI::App& command, RunArguments& arguments) {
       ->needs(hosts);
   command
       .add_option("--spare-hosts", arguments.recovery.spare_hosts,
-                  "Keep the last hosts for the ranks of hosts that are lost")
+                  "Keep this many of the last hosts free, to replace lost ones")
       ->needs(hosts);
-  command.add_option("--keeper-port", arguments.keeper_port, "Where the ranks call this launcher")
+  command
+      .add_option("--keeper-port", arguments.keeper_port,
+                  "The port on which ranks call this launcher (default: any)")
       ->needs(hosts);
   auto* agents = command
                      .add_option("--agents", arguments.agents,
@@ -125,7 +131,7 @@ void add_options(CLI::App& command, RunArguments& arguments) {
                      ->needs(hosts);
   command
       .add_option("--fan-out", arguments.fan_out,
-                  "Start the hosts in a tree, in which each reaches so many")
+                  "Start the hosts in a tree, in which each starts this many others")
       ->check(CLI::Range(2U, max_ranks))
       ->needs(hosts)
       ->excludes(agents);
