@@ -96,8 +96,8 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Simulation](simulation.md)
 - [Model-checking the failure detector](model-checking.md)
 - [Checking the promises on real processes](chaos.md)
-- [An audit of the promises](audit.md)
-- [A review by a newcomer](review.md)
+- [Model-made audits of the promises](audit.md)
+- [A model-made review from a newcomer's side](review.md)
 - [Measuring the library's memory under load](measuring-the-librarys-memory.md)
 - [The failures in large simulated schedules](large-schedules.md)
 

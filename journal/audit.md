@@ -1,4 +1,4 @@
-# An audit of the promises
+# Model-made audits of the promises
 
 This review is model-made, by a model that wrote neither the library nor the checker. It held each
 promise in the README, `docs/promises.md`, `docs/threading.md` and `docs/options.md` against a test or

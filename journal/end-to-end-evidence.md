@@ -2,7 +2,7 @@
 
 ## The problem
 
-An independent check found hangs and false losses with one root. The detector and the stall rules took the
+An independent, model-made check found hangs and false losses with one root. The detector and the stall rules took the
 kernel's word, or a local shortage, as evidence about the peer.
 
 | Steps | Got | Cause |

@@ -1,4 +1,4 @@
-# A review by a newcomer
+# A model-made review from a newcomer's side
 
 This review is model-made, at commit e1c5389, by a model that wrote none of the code. It read the
 public classes, the ready queues, collectives, the C interface, joining, the launcher, the adapters,

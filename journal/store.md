@@ -1,7 +1,7 @@
 # A store of blocks that relay themselves
 
 The first design was built before this entry was written, and its notes were lost. So its reasons are
-read from the code, and its constants were measured afterwards. The review and what it changed are first-hand.
+read from the code, and its constants were measured afterwards. The account of the review, which was model-made, is first-hand.
 
 ## The problem
 
@@ -50,7 +50,7 @@ has such a block. So the others run the same code as before.
 The peers pass whole tiles down a chain or a binomial tree, in which each tile has other inner ranks.
 [The guide](../docs/store.md#speed) has the figures.
 
-## What the review found
+## What a model-made review found
 
 | Finding | Change |
 |---|---|

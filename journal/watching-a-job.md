@@ -72,7 +72,7 @@ lengthens its window until most of those that wait have done so six times. It th
 four samples of a healthy job. On 64 ranks it named the slow rank in 40 samples of 40 on 32 cores. On three cores that other
 programs also used, it named nobody in a fifth of them, since every rank's workers then look busy.
 
-## Mistakes found in review
+## Mistakes that a model-made review found
 
 - The store's transfers complete on the control thread, so traces had none of them.
 - The ring outlived a trace, and `--past` then showed it as the last seconds.

@@ -112,7 +112,7 @@ These are on steps alone. Whoever takes that path up again should start with the
 | `SlowRecords`, at the sender | **Weaker,** as the contract allows. Nothing shows that a post of 16 to 128 KiB returns while its page is slow |
 | The simulator's holds and stopped threads | **Weaker,** as the contract allows. They also excused operations ahead of the held one, which was restored |
 | `Heads.*` | Had lost every fault of a block that fits its head, since 200,000 bytes went inline. Restored |
-| `MidSizedMessages` | An exact count had become a range, which failed 164 runs of 300 once shares grew. The reviewer raised it from 9 to the 16 that a share implies, and added a paced case with an exact count |
+| `MidSizedMessages` | An exact count had become a range, which failed 164 runs of 300 once shares grew. This model-made review raised it from 9 to the 16 that a share implies, and added a paced case with an exact count |
 | `LeavesPinnedThreads`; oneTBB's worker count | Reversed on purpose: changes of behaviour that need upgrade steps |
 | `DeepQueues`, `Relays`, the limit on SYNs, `InlineBlocks`, chaos's `sever` | Stricter |
 | `Faces`, `Runs`, `Frames`, `EagerAllowance`, `StallTimer`, `Patience`, `Copiers`, the matcher, the planted bugs, the failing allocator, `DeepMailbox`, `IdleWait`'s slow page, two later corrections to the simulator's checkers | As strict, or replaced by tests of the same behaviour |
