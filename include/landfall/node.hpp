@@ -24,7 +24,7 @@ struct NextView;
 class LANDFALL_API Node : public Channel {
  public:
   /// Blocks until every rank has joined or, in a restarted process, until every other rank has
-  /// fenced off the old one. Throws `Exception`. `queue` must outlive the node and its channels.
+  /// shut out the old one. Throws `Exception`. `queue` must outlive the node and its channels.
   LANDFALL_CONTAINER_ABI static Node join(const Options& options, ReadyQueue& queue);
 
   Node(Node&& other) noexcept;

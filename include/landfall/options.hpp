@@ -60,13 +60,13 @@ struct LANDFALL_API Options {
   /// `join` refuses too few to notice failures in time, and says how many the job needs.
   std::uint32_t max_sockets = 0;
 
-  /// One for records and the rest for tiles, 2 to 16. 0: one for each core, at most 4.
+  /// One for records and the rest for tiles, 2 to 16. 0: from 2 to 5, by the number of cores.
   std::uint32_t progress_threads = 0;
   /// Cores to pin the progress threads to, in turn. Empty: no pinning.
   std::vector<unsigned> progress_cores{};
   /// How many of the rank's cores, the last ones, the progress threads get to themselves. It is off
   /// unless asked for, since the program must start fewer workers and the rank must not share its
-  /// cores. Two pay on a rank of 16 or more: see journal/reserved-cores.md.
+  /// cores. Two help on a rank of 16 or more: see journal/reserved-cores.md.
   std::uint32_t reserved_cores = 0;
 
   LogLevel log_level = LogLevel::warning;

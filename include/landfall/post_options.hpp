@@ -8,7 +8,7 @@ namespace landfall {
 struct PostOptions {
   std::int32_t priority = 0;  ///< Higher goes first. Order within a tag holds regardless.
   std::string_view label{};   ///< Its first 23 bytes are copied, for errors and status reports.
-  /// Closing the node while this is pending revokes the channel, for ranks that wait on a third.
+  /// Closing the node while this is pending revokes the channel, which tells every other rank too.
   bool revoke_on_close = false;
   /// For a receive: a message that is smaller than the buffer fails both ends too.
   bool exact_size = false;

@@ -92,7 +92,7 @@ class LANDFALL_API ReadyQueue {
   virtual void push(Batch batch) noexcept = 0;
 
   /// How many tasks wait for each busy worker, rounded down. With a backlog, CPU matters more than
-  /// latency, so records that come thick and fast are handled in groups, up to 1 ms apart. It is
+  /// latency, so records that come at a high rate are handled in groups, up to 1 ms apart. It is
   /// asked often, on any thread.
   [[nodiscard]] virtual std::size_t backlog() const noexcept { return 0; }
 

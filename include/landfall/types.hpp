@@ -17,11 +17,11 @@ using Clock = std::chrono::steady_clock;
 enum class OperationId : std::uint64_t { none = 0 };
 
 inline constexpr Rank max_ranks = 65'536;
-/// A job that uses views leaves the channels from this one up to them.
+/// Views use the channels from this one up, so a job with views numbers its own below it.
 inline constexpr ChannelId first_view_channel = 0xF000'0000;
 inline constexpr std::uint64_t max_message_bytes = std::uint64_t{1} << 40;
-/// In one gather or scatter list.
-/// No longer a limit: a list may have any number of pieces.
+/// This limits nothing, since a gather or scatter list may have any number of pieces. It is here so
+/// that programs which name it compile.
 inline constexpr std::uint32_t max_pieces = 16'384;
 /// Counted over the whole process, from each post until its callback starts. A lost peer may
 /// fail them all, and this many take about a second, which the promised 10 s have room for.

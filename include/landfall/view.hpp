@@ -32,7 +32,7 @@ struct Commit {
 /// member asks for the next view, or when one of its channels is revoked. All its channels are then
 /// revoked on every member, so whatever waits on them fails, and the program asks for the next.
 ///
-/// A rank that is no member, or a channel's index that is too high, throws `Exception`.
+/// A rank that is not a member, or a channel's index that is too high, throws `Exception`.
 class LANDFALL_API View {
  public:
   static constexpr unsigned channel_count = 8;
