@@ -197,3 +197,32 @@ three runs, and then the worst. Such hosts differ by about 5% in a run time and 
 
 The `2x16` rows of 0.4 have two [reserved cores](../docs/reserved-cores.md). Part of the gain on graphs is the runner's, which keeps
 its workers on separate cores. With no core reserved, a record under tiles still misses the aim of 1 ms.
+
+## 0e9f36c against 244ea65
+
+The whole gate marked no loss. `rate-1k` gained 36%, `rate-50k` 96%, `rate-3-senders` 34% and `bulk-64k` 13%, and `seismic-8x4-long` took
+5.88 s against 6.17. That host was noisy, so seven rows that looked worse ran five more times on a quiet one. They were level or better:
+`link-out-8x4` 1.94 s against 1.99, `chain-200k` 0.411 against 0.404, and the p99 of `tiles-10g` 1.20 ms (0.64 to 1.88) against 2.08.
+
+## 123b28b against 78584e8, on a noisy host
+
+No row may stay behind 78584e8, and its figures from other hosts suggested that three were. These are three alternating runs, with the
+median and the worst. The hypervisor took 0.7 of a core, and the cores waited for it for 1.1 to 2.9 s in each second. So the tails are the host's, and say nothing about either version.
+
+|Row|78584e8|123b28b|
+|---|---|---|
+|seismic-8x4-long, s|6.64 8.80|6.56 6.69|
+|seismic-2x16-long, s|7.59 9.09|7.08 7.20|
+|link-out-8x4, s|2.03 2.04|1.93 1.97|
+|chain-record, s|1.26 1.35|1.19 1.22|
+|chain-70k, s|0.623 0.642|0.510 0.514|
+|chain-200k, s|0.731 0.749|0.529 0.539|
+|chain-1700k, s|0.773 0.790|0.703 0.708|
+|tiles-10g, p99 ms|15.0 27.0|10.2 137|
+|its Gbit/s|5.88 5.09|8.59 8.10|
+|tiles-25g, p99 ms|17.6 22.8|15.2 23.8|
+|its Gbit/s|5.90 5.78|12.5 12.4|
+|bulk-4m, GB/s|5.48 4.09|9.56 8.60|
+|incast, s|1.38 1.45|1.34 1.40|
+|capped-flows, s|0.777 0.806|0.778 0.857|
+|path-2ms, s|1.18 1.21|1.15 1.16|
