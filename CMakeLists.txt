@@ -14,6 +14,10 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 add_compile_options(-Wall -Wextra)
+# CMake's default is no optimisation. The build type is left alone, since it may be another project's.
+if(NOT CMAKE_CXX_FLAGS MATCHES "(^| )-O")
+  add_compile_options($<$<CONFIG:>:-O2>)
+endif()
 if(LANDFALL_SANITIZE)
   add_compile_options(-fsanitize=${LANDFALL_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
