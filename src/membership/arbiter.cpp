@@ -117,7 +117,8 @@ std::optional<Entry> Arbiter::finish_the_closed() const {
 std::optional<Entry> Arbiter::retire_the_crashed() {
   std::erase_if(crashed_, [this](const wire::Member& process) {
     return process.rank >= job_.size() || !job_.is_held(process.rank) ||
-           job_.roster()[process.rank].life != process.life;
+           job_.roster()[process.rank].life != process.life ||
+           job_.roster()[process.rank].supersedes(process);
   });
   return crashed_.empty() ? std::nullopt : std::optional(Entry{Entry::Kind::retire, crashed_});
 }

@@ -38,6 +38,7 @@ class Arbiter {
   [[nodiscard]] bool is_view_over() const {
     return !job_.is_view_whole() || ended_view_ >= job_.view().number;
   }
+  [[nodiscard]] const Job& job() const { return job_; }
 
  private:
   struct Reporter {

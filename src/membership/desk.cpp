@@ -140,6 +140,10 @@ void Desk::decide(Clock::time_point now) {
   log_.refresh();
   const Clock::duration wait =
       std::max<Clock::duration>(replacement_time_, now < has_spares_until_ ? time_for_a_spare : 0s);
+  // Entries reach only the newest job of a run, so an older one's arbiter would repeat them for
+  // ever.
+  std::erase_if(arbiters_,
+                [this](const auto& each) { return log_.find(each.first) != &each.second.job(); });
   for (auto& job : arbiters_) log_.append([&] { return job.second.decide(now, wait); });
 }
 

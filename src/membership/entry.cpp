@@ -50,6 +50,8 @@ Entry take_entry(std::string_view& bytes, std::string_view source) {
   Entry entry{header.kind, std::vector<wire::Member>(header.member_count), header.number,
               std::string(bytes.substr(sizeof header + member_bytes, header.text_bytes))};
   bytes.copy(reinterpret_cast<char*>(entry.members.data()), member_bytes, sizeof header);
+  for (Rank rank = 0; entry.kind == Entry::Kind::found && rank < entry.members.size(); ++rank)
+    require(entry.members[rank].rank == rank && entry.members[rank].run == entry.members[0].run);
   bytes.remove_prefix(end + sizeof(std::uint32_t));
   return entry;
 }

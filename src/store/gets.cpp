@@ -76,7 +76,7 @@ void Gets::repeat_later(Rank owner, const Ask& ask) {
 }
 
 void Gets::handle(Rank source, const AskAgain& again) {
-  const auto end = asks_.lower_bound({source, again.bucket + 1, 0});
+  const auto end = asks_.upper_bound({source, again.bucket, UINT64_MAX});
   for (auto next = asks_.lower_bound({source, again.bucket, 0}); next != end; ++next) {
     const Part& part = gets_.at(next->second.first).parts[next->second.second];
     peers_.tell(source, Ask{part.ask, part.name.key});

@@ -7,6 +7,8 @@
 
 #include <thread>
 
+#include "membership/desk.hpp"
+#include "membership/request.hpp"
 #include "membership/roll_call.hpp"
 #include "membership/suspicion.hpp"
 #include "tests/support/temporary_folder.hpp"
@@ -108,6 +110,34 @@ TEST(LogFormat, RefusesAnyDamageAndNamesAnotherVersion) {
         ThrowsMessage<Exception>(HasSubstr(is_in_version_or_kind ? "another release" : "damaged")));
     EXPECT_THROW(decode(sound.substr(0, at), "here"), Exception);
   }
+}
+
+TEST(LogFormat, RefusesARosterOutOfOrderOrOfTwoRuns) {
+  wire::Member stranger = process(1);
+  stranger.run = {2};
+  EXPECT_THROW(decode(encode({Kind::found, {process(0), process(7)}}), "here"), Exception);
+  EXPECT_THROW(decode(encode({Kind::found, {process(0), stranger}}), "here"), Exception);
+}
+
+/// The keeper would make such an entry again and again.
+TEST(Decisions, AreNoneThatTheLogWouldIgnore) {
+  Job job(founders());
+  job.apply(Kind::replace, process(1, 2));
+  Arbiter arbiter(job, /*saw_founding=*/true);
+  wire::Member misdated = process(1, 2);
+  misdated.generation = 1;
+  arbiter.note_crash(misdated);
+  EXPECT_FALSE(arbiter.decide({}, {}));
+
+  const auto storage = storage_for_keeper({});
+  Desk desk(storage, 1);
+  storage->offer(0, {Kind::found, founders()});
+  wire::Letter report = make_request(Request::report, 0, 0, encode(wire::ViewReport{.commit = 1}));
+  report.greeting.sender = process(0);
+  desk.take(report, {});
+  storage->offer(1, {Kind::found, founders()});
+  desk.decide({});
+  EXPECT_EQ(desk.log().length(), 2);
 }
 
 TEST(LogInAFolder, GivesEachOfManyWritersAGenerationOfItsOwn) {

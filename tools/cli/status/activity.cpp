@@ -13,7 +13,7 @@ using wire::LinkActivity;
 
 template <typename Counts>
 double growth(const Counts& before, const Counts& after, auto Counts::*count) {
-  return static_cast<double>(after.*count - before.*count);
+  return static_cast<double>(static_cast<std::uint64_t>(after.*count) - before.*count);
 }
 
 void add_rank(Rank rank, const Reading& before, const Reading& after, JobLoad& job) {

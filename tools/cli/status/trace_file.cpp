@@ -113,7 +113,7 @@ class TraceWriter {
            {"cat", "message"},
            {"id", arrow->second},
            {"bp", "e"},
-           {"ts", in_us((is_send ? start : arrival) - origin_ns_)}});
+           {"ts", us_between(origin_ns_, is_send ? start : arrival)}});
   }
 
   /// A step that was not seen to end is left out.
@@ -122,8 +122,8 @@ class TraceWriter {
     if (end_ns < start_ns) return;
     Json event{{"ph", "X"},
                {"name", name},
-               {"ts", in_us(start_ns - origin_ns_)},
-               {"dur", in_us(end_ns - start_ns)}};
+               {"ts", us_between(origin_ns_, start_ns)},
+               {"dur", us_between(start_ns, end_ns)}};
     if (!details.is_null()) event["args"] = std::move(details);
     write(std::move(event));
   }
@@ -140,7 +140,10 @@ class TraceWriter {
           << event.dump(-1, ' ', false, Json::error_handler_t::replace);
   }
 
-  static double in_us(std::int64_t nanoseconds) { return static_cast<double>(nanoseconds) / 1e3; }
+  /// A `long double` holds any time exactly, and no rank's answer can make it overflow.
+  static double us_between(long double from_ns, long double to_ns) {
+    return static_cast<double>(to_ns - from_ns) / 1e3;
+  }
 
   std::ostream& file_;
   const char* separator_ = "\n";
