@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "bootstrap/hosts/csv.hpp"
 #include "landfall/error.hpp"
 #include "landfall/hosts.hpp"
 
@@ -16,7 +17,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
   std::string clean = "rank,host,port\n";
   for (std::size_t rank = 0; rank < slots.size(); ++rank) {
     auto& [host, port, login] = slots[rank];
-    login.clear();  // A table has no column for it.
+    if (landfall::bootstrap::says_total(host)) return 0;  // A table refuses such a name.
+    login.clear();                                        // A table has no column for it.
     clean += fmt::format("{},{},{}\n", rank, host, port == 0 ? "" : fmt::to_string(port));
   }
   if (landfall::parse_hosts(clean, "output") != slots) std::abort();

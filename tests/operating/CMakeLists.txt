@@ -1,6 +1,5 @@
-landfall_test_suite(landfall_test_support nlohmann_json::nlohmann_json)
-file(GLOB status_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tools/cli/status/*.cpp)
-target_sources(operating_tests PRIVATE ${status_sources} ../bootstrap/host.cpp ../bootstrap/joining.cpp)
+landfall_test_suite(landfall_test_support landfall_status)
+target_sources(operating_tests PRIVATE ../bootstrap/host.cpp ../bootstrap/joining.cpp)
 target_compile_definitions(operating_tests PRIVATE LANDFALL_COMMAND="$<TARGET_FILE:landfall_cli>")
 add_dependencies(operating_tests landfall_cli)
 target_compile_definitions(operating_tests PRIVATE

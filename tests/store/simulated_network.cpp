@@ -47,7 +47,9 @@ class SimulatedNetwork::Process final : public store::Host {
   }
   void hurry(OperationId /*receive*/, std::int32_t /*priority*/) override {}
   [[nodiscard]] Clock::time_point now() const override { return Clock::time_point(network_.now_); }
-  void revoke(std::string_view reason) override { throw std::logic_error(std::string(reason)); }
+  void revoke(std::string_view reason) override {
+    if (!network_.ignores_revoking) throw std::logic_error(std::string(reason));
+  }
   void checksum(std::span<const std::byte> bytes, bool /*is_programs*/,
                 Function<void(std::optional<std::uint32_t>)> done) override {
     network_.after(network_.latency(),
@@ -136,6 +138,10 @@ void SimulatedNetwork::restart(Rank rank) {
 OperationId SimulatedNetwork::post(Post post) {
   const OperationId id = post.id = OperationId{++last_id_};
   Post& added = posts_.emplace(id, std::move(post)).first->second;
+  if (std::max(added.from, added.to) >= current_.size()) {
+    complete(id, ErrorCode::invalid_argument);
+    return id;
+  }
   if (now_ < lost_until_[std::minmax(added.from, added.to)]) {
     complete(id, ErrorCode::peer_lost);
     return id;

@@ -37,6 +37,8 @@ class SimulatedNetwork {
   std::function<bool(std::span<const std::byte>)> should_damage;
   /// How long the operations of an ended session take to fail, as behind a deep queue.
   sim::Duration failure_delay{};
+  /// Otherwise a store that revokes its channel fails the test.
+  bool ignores_revoking = false;
 
  private:
   class Process;

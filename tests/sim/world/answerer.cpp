@@ -44,12 +44,13 @@ bool Answerer::serve(Call& call) {
   if (read.error != 0) return true;
   append(call.input, std::span(space).first(read.bytes));
   if (!call.is_answered && call.input.size() > sizeof(wire::Greeting) && !answer(call)) return true;
+  reply(call);
 
   const iovec from = protocol::iovec_of(call.output);
   const std::size_t written = call.socket->write({&from, 1}).bytes;
   call.output.erase(call.output.begin(), call.output.begin() + std::ptrdiff_t(written));
   call.socket->watch(protocol::control_loop, 1, !call.output.empty());
-  return call.is_answered && call.output.empty();
+  return call.is_answered && call.output.empty() && !call.position;
 }
 
 /// Returns false if the greeting is not a member's.
@@ -66,7 +67,22 @@ bool Answerer::answer(Call& call) const {
   append(call.output, wire::bytes_of(answer));
   append(call.output, report);
   call.is_answered = true;
+  call.input.clear();
+  if (reply_on_bulk && greeting.purpose == wire::Purpose::bulk)
+    call.position = wire::first_position(answer.nonce);
   return true;
+}
+
+void Answerer::reply(Call& call) const {
+  while (call.position && call.input.size() >= sizeof(wire::Frame)) {
+    std::vector<std::byte> frame = reply_on_bulk(wire::load<wire::Frame>(call.input));
+    call.input.erase(call.input.begin(), call.input.begin() + sizeof(wire::Frame));
+    if (frame.empty()) continue;
+    auto header = wire::load<wire::Frame>(frame);
+    wire::seal(header, (*call.position)++);
+    append(call.output, wire::bytes_of(header));
+    append(call.output, std::span(frame).subspan(sizeof header));
+  }
 }
 
 }  // namespace landfall::sim

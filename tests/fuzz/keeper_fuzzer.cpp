@@ -1,0 +1,118 @@
+#include <cstdlib>
+
+#include "membership/desk.hpp"
+#include "membership/request.hpp"
+#include "tests/sim/choices.hpp"
+
+namespace landfall::membership {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t identity = 7;
+constexpr Rank most_ranks = 4;
+
+class Callers {
+ public:
+  explicit Callers(std::span<const std::byte> script) : script_(script) {}
+
+  void play() {
+    while (!script_.is_over()) {
+      const wire::Letter letter = some_letter();
+      if (desk_.answer(letter.greeting, now_).greeting.verdict == wire::Verdict::accepted)
+        take(letter);
+      if (script_.one_in(16)) desk_.note_crash(some_member());
+      now_ += script_.pick<Clock::duration>({1ms, 100ms, 1s, 20s});
+      desk_.decide(now_);
+    }
+    read_back();
+  }
+
+ private:
+  void take(const wire::Letter& letter) try { desk_.take(letter, now_); } catch (const Exception&) {
+    return;
+  }
+
+  void read_back() {
+    History copy;
+    while (copy.length() < desk_.log().length()) {
+      const wire::Letter read = make_request(Request::read, copy.length());
+      for (const Entry& entry : decode(desk_.answer(read.greeting, now_ + 1h).report, "the answer"))
+        copy.apply(entry);
+    }
+    if (!desk_.log().begins_with(copy.length(), copy.digest(copy.length()))) std::abort();
+  }
+
+  [[nodiscard]] const Job& job() const {
+    return desk_.log().jobs().empty() ? no_job_ : desk_.log().jobs().back();
+  }
+
+  wire::Letter some_letter() {
+    const auto request = script_.one_in(2) ? Request::report : Request(script_.below(8));
+    const std::uint64_t length = desk_.log().length();
+    wire::Letter letter = make_request(request, script_.mostly(length));
+    letter.greeting.target_life =
+        script_.mostly(request == Request::offer ? identity : desk_.log().digest(length));
+    letter.greeting.sender = some_member();
+    letter.report = request == Request::report ? encode(some_report()) : encode(some_entry());
+    if (script_.one_in(32)) letter.report.resize(script_.below(256));
+    return letter;
+  }
+
+  wire::Member some_member() {
+    wire::Member member = job().roster()[script_.below(job().size())];
+    if (!script_.one_in(4)) return member;
+    member.life = script_.below(16);
+    member.generation = script_.mostly(member.generation + 1);
+    member.rank = script_.mostly(member.rank);
+    member.run = script_.mostly(member.run);
+    return member;
+  }
+
+  Entry some_entry() {
+    Entry entry{Entry::Kind(script_.below(9)), Roster(script_.below(most_ranks + 1)),
+                script_.mostly<std::uint64_t>(script_.below(4))};
+    for (Rank rank = 0; rank < entry.members.size(); ++rank) {
+      entry.members[rank] = entry.kind == Entry::Kind::found
+                                ? script_.mostly(wire::Member{.life = rank + 1, .rank = rank})
+                                : some_member();
+    }
+    return entry;
+  }
+
+  wire::ViewReport some_report() {
+    return {.changes = script_.mostly(job().changes()),
+            .view = script_.mostly(job().view().number),
+            .is_over = script_.one_in(2),
+            .is_ready = script_.one_in(2),
+            .peer_timeout_ms = script_.mostly(6000U),
+            .unreachable = some_ranks(),
+            .closed = some_ranks(),
+            .broken = some_ranks(),
+            .commit = script_.one_in(4)
+                          ? std::optional(script_.mostly<std::uint64_t>(script_.below(4)))
+                          : std::nullopt,
+            .legacy = {script_.pick<std::uint64_t>({0, identity}), 0, 0, script_.below(4)}};
+  }
+
+  std::vector<Rank> some_ranks() {
+    std::vector<Rank> ranks;
+    while (script_.one_in(4)) ranks.push_back(script_.mostly(script_.below(most_ranks + 1)));
+    return ranks;
+  }
+
+  sim::Choices script_;
+  Desk desk_{storage_for_keeper({}), identity, script_.pick({0s, 5s})};
+  Clock::time_point now_{1h};
+  Job no_job_{Roster(1)};
+};
+
+}  // namespace
+}  // namespace landfall::membership
+
+/// The input is a script of calls to a keeper, with sound checksums around nonsense. The keeper may
+/// refuse a call, but it must go on deciding, and a rank must still be able to read its log.
+extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
+  landfall::membership::Callers({data, size}).play();
+  return 0;
+}

@@ -1,0 +1,41 @@
+#include <cstdlib>
+
+#include "landfall/error.hpp"
+#include "membership/history.hpp"
+#include "wire/checksum.hpp"
+#include "wire/layout.hpp"
+#include "wire/view_report.hpp"
+
+using namespace landfall;
+
+namespace {
+
+void read_log(std::string_view bytes) try {
+  membership::History history;
+  std::string written;
+  for (const membership::Entry& entry : membership::decode(bytes, "the input")) {
+    history.apply(entry);
+    written += encode(entry);
+  }
+  if (written != bytes) std::abort();
+  for (const membership::Job& job : history.jobs()) {
+    if (job.places().size() != job.size()) std::abort();
+  }
+} catch (const Exception&) {
+  return;
+}
+
+}  // namespace
+
+/// Any bytes are refused, or give log entries or a view report that survive being written again.
+/// They are also read with a checksum after them, which lets one entry through.
+extern "C" int LLVMFuzzerTestOneInput(const char* data, std::size_t size) {
+  std::string bytes(data, size);
+  const auto report = wire::decode_view_report(bytes);
+  if (report && wire::decode_view_report(encode(*report)) != report) std::abort();
+
+  read_log(bytes);
+  wire::append(bytes, wire::bytes_of(wire::checksum(std::as_bytes(std::span(bytes)))));
+  read_log(bytes);
+  return 0;
+}
