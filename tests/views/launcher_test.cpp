@@ -198,6 +198,37 @@ TEST_F(Recovering, MovesARankWhoseRestartFailsToGetBackIn) {
   EXPECT_EQ(times_printed("restarting it"), 1U) << errors();
 }
 
+/// A view goes on without rank 1, which has closed its node. Its host is well.
+TEST_F(Recovering, TreatsARankThatHasClosedLikeAnyOther) {
+  if (is_rank()) {
+    ThreadPool pool(1, WorkerClass::normal);
+    Node node = Node::join(Options::from_environment(), pool);
+    test::sum_of_ranks(test::next_view(node));
+    if (node.generation() > 0) return note("on " + current_environment()["HOST"]);
+    const std::string work = current_environment().at("WORK");
+    if (node.rank() == 1) {
+      node.close();
+      eventually([&] { return std::filesystem::exists(work + "/notes"); });
+      std::this_thread::sleep_for(1s);
+      std::_Exit(5);
+    }
+    const View alone = test::next_view(node);
+    note("alone");
+    if (std::filesystem::exists(work + "/end-first")) return;
+    test::until_its_end(alone).wait();
+    test::sum_of_ranks(test::next_view(node));
+    return;
+  }
+  std::ofstream(file("hosts")) << "127.0.0.2\n127.0.0.3\n127.0.0.4\n";
+  EXPECT_EQ(run(on_hosts(with_this_test({"--restart", "--spare-hosts=1"})), isolate), 0)
+      << errors();
+  EXPECT_THAT(notes(), ElementsAre("alone", "on 127.0.0.3"));
+
+  remove(file("notes"));
+  std::ofstream(file("end-first")).close();
+  EXPECT_EQ(run(with_this_test({"-n", "2"})), 5) << errors();
+}
+
 /// Each host is an address of the loopback, to which its ranks keep.
 TEST_F(Recovering, StartsALaterStageWithARootThatHasMoved) {
   if (is_rank()) return lose_in_first_stage(0);

@@ -32,7 +32,8 @@ constexpr unsigned failures_named = 8;
 struct End {
   Rank rank;
   Exit exit;
-  bool was_retired = false;  ///< By the keeper or the user, while it still ran.
+  bool was_retired = false;   ///< By the keeper or the user, while it still ran.
+  bool was_shut_out = false;  ///< A restart that never got back into the job.
 
   [[nodiscard]] std::string describe() const {
     return fmt::format("rank {} {}", rank,
@@ -166,6 +167,7 @@ class Supervisor {
     if (log_ != nullptr) {
       // Only now, since an abort is entered before any rank exits for it.
       log_->refresh();
+      for (End& end : ended) end.was_shut_out = is_shut_out(end.rank);
       if (log_->history().abort() && phase_ < Phase::terminating) handle_abort();
       if (recovery_.is_on() && phase_ == Phase::running) add_the_cut_off(ended);
       enter_in_log(ended);
@@ -174,16 +176,18 @@ class Supervisor {
     if (log_ != nullptr && log_->job() != nullptr && phase_ == Phase::running) end_latecomers();
   }
 
-  /// Whether the job's newest view has begun without the rank.
-  [[nodiscard]] bool is_out_of_view(Rank rank) const {
+  /// Whether the rank's process has not entered the log, and a view has begun without it.
+  [[nodiscard]] bool is_shut_out(Rank rank) const {
+    if (log_->job() == nullptr) return false;
     const membership::Roster& places = log_->job()->view().places;
-    return rank < places.size() && places[rank].is_vacancy();
+    return rank < places.size() && places[rank].is_vacancy() && log_->job()->is_open(rank) &&
+           !log_->is_retired_by_others(rank);
   }
 
   /// Once the members of the last view have exited, a restarted rank has no job left to join.
   void end_latecomers() {
     if (may_have_more_stages() ||
-        !std::ranges::all_of(live_, [this](Rank rank) { return is_out_of_view(rank); })) {
+        !std::ranges::all_of(live_, [this](Rank rank) { return is_shut_out(rank); })) {
       return;
     }
     for (const Rank rank : std::set(live_)) {
@@ -290,7 +294,7 @@ class Supervisor {
   /// A program that fails by itself has something to say, which a restart would hide.
   bool excuse(const End& end, bool is_host_lost) {
     const bool was_killed = end.exit.code == 128 + SIGKILL || end.exit.code == 128 + SIGTERM;
-    if (!was_killed && !end.was_retired && !is_host_lost && !is_out_of_view(end.rank)) return false;
+    if (!was_killed && !end.was_retired && !is_host_lost && !end.was_shut_out) return false;
     say(end.describe() + ", after the job's work was done");
     leave_out(end.rank, {});
     return true;
@@ -302,7 +306,7 @@ class Supervisor {
     if (log_ == nullptr || log_->job() == nullptr) return restart(end);
     // ssh may still reach a host from which a restarted rank cannot reach the job.
     const bool is_host_lost = ranks_.is_remote(end.rank) &&
-                              (end.was_retired || is_out_of_view(end.rank) ||
+                              (end.was_retired || end.was_shut_out ||
                                (end.exit.code == no_connection && !ranks_.farewell_of(end.rank)));
     if (is_work_done()) return excuse(end, is_host_lost);
     return (!is_host_lost && restart(end)) || move(end) || go_on_without(end) ||
@@ -322,7 +326,7 @@ class Supervisor {
   }
 
   void handle_exit(const End& end) {
-    const auto& [rank, exit, was_retired] = end;
+    const auto& [rank, exit, was_retired, was_shut_out] = end;
     const bool could_help = !exit.ok() && exit.code != LANDFALL_EXIT_UNHEARD_FAILURE;
     if (could_help && phase_ == Phase::running && recover_from(end)) return;
     live_.erase(rank);
