@@ -188,7 +188,7 @@ class Campaign {
       pause_for(random_.between(random_.one_in(4) ? 0 : 7 * second, 11 * second));
     }
     job_.heal();
-    for (const Rank rank : victims) job_.signal(rank, SIGCONT);
+    for (const Rank rank : victims) job_.signal(rank, kind == "lost_host" ? SIGKILL : SIGCONT);
     keeper_->signal(SIGCONT);
   }
 
@@ -197,8 +197,9 @@ class Campaign {
     if (kind == "cut" || kind == "mute" || kind == "lost_host") job_.cut(victims, others);
     if (kind == "cut" || kind == "lost_host") job_.cut(others, victims);
     for (const Rank rank : victims) {
-      if (kind == "stop") job_.signal(rank, SIGSTOP);
-      if (kind == "crash" || kind == "lost_host") job_.signal(rank, SIGKILL);
+      // The keeper would see a crash at once, so a lost host's process is killed only afterwards.
+      if (kind == "stop" || kind == "lost_host") job_.signal(rank, SIGSTOP);
+      if (kind == "crash") job_.signal(rank, SIGKILL);
     }
     if (kind == "crash") job_.retire(victims);
   }
