@@ -56,11 +56,36 @@ The wrong guess was that CPU time is what fails 4,096 ranks. On a quiet host the
 **With seven threads each they start, but the aim is still missed.** On a quiet host of 32 cores, all three runs of 5b34717 lost a healthy rank. They ended after 12 to 19 s
 and 334 to 542 CPU-seconds. Before the threads were cut, 2,048 ranks took 5.5 s on such a host, once, and 1,000 took 1.5 s.
 
+## Why they are lost
+
+Each rank logged when it had the roster, left `join` and started its heartbeats, and the CPU time that it had used. A saturated core gives each of its 128 ranks
+8 ms a second. So a parent that needs 27 ms to hand out the roster, and 7 more to build its node, is silent for many seconds while the first ranks already wait for it.
+These are single runs on 32 otherwise quiet cores. Times are seconds from the first roster, for the median rank and the last.
+
+| 4,096 ranks, with only the 64 ranks before a suspect calling it | Has the roster | Sends heartbeats | Outcome |
+|---|---|---|---|
+| Alone | 1.4, 9.3 | 2.9, 13.5 | Lost ranks, after 384 CPU-seconds |
+| With each rank staying in `join` for 1.5 s more | 0.4, 0.7 | 3.1, 9.0 | The same, after 393. The rank that most lost had been running since 1.8 s |
+
+So the slow parents were a cause, but not the only one. With them out of the way, the host is still too busy to carry every proof in time.
+Neither change was kept. The same happens to smaller jobs on 2 cores:
+
+| Trial | 400 ranks, s | 460 ranks: runs that finished | 512 ranks, once |
+|---|---|---|---|
+| As it is | 15.2, 15.0 | 0 of 3 | Lost ranks |
+| Only the 32 ranks before a suspect call it | | 1 of 3 | |
+| Only its neighbours and the search do | 12.7, 11.4 | 2 of 3 | Lost ranks |
+| No calls at all but to neighbours | | | 21.9 s |
+| A gap of 0.15 or 0.25 s between turns counts as a pause | | | Lost ranks with both |
+| `LANDFALL_PEER_TIMEOUT=30s` | | | 19.9 s |
+
+Calls to suspects are a fifth of the load, but without them a rank could be lost through its relays alone. 10 s on 32 cores allow each rank 78 ms of CPU time, and the failed
+runs had used 95. So the aim needs a cheaper rank, and no reordering of the start will meet it. A job with a host for each rank has none of this.
+`HeavyCrowdedCore.LosesNobodyAsRanksStartAndAwaitEachOther` shows the loss on one core.
+
 ## What to try
 
-- Find out what the lost ranks were doing. They are few, each is lost by many, and they have low numbers: 334, 18 and 62 came first in those runs. The last two are parents in
-  the gathering tree, which stay in `join` while they offer the roster to their children, for up to 5.5 s. In one run the mean rank left `join` after 3.4 s and the last after 7.7 s.
-  A rank in `join` sends no heartbeats.
+- Slower ticks and heartbeats on a packed host. Errors would then come later than promised.
 - Closing was the dearest phase at 4,096 ranks, with 51 ms of CPU for each, though in a run where some ranks had failed to start. Ranks that have left still become suspects, and each
   batch of those costs a census of all peers in `RevocationRelay`.
 - `lf-health` calls `accept` on every tick, which makes and frees a socket even if nobody waits: 1% of the CPU time.

@@ -35,5 +35,15 @@ TEST(HeavyCrowdedCore, LosesNobodyAsAllPairsTalk) {
   job.kill(ranks_between(0, ranks));
 }
 
+/// A rank of so small a job costs less, so it takes more on a core to fail as 4,096 on 32 cores do.
+TEST(HeavyCrowdedCore, LosesNobodyAsRanksStartAndAwaitEachOther) {
+  SKIP_UNLESS_MACHINE_HAS(1, 8);
+  const std::string output = launch::run_command(
+      {"taskset", "-c", std::to_string(os::allowed_cores().back()), "sh", "-c",
+       R"("$0" bench start --case 1000 --senders 299 2>&1 || true)", LANDFALL_COMMAND});
+  const KnownIssue issue("lost rank .*no answer for");
+  EXPECT_THAT(output, testing::HasSubstr("job_seconds"));
+}
+
 }  // namespace
 }  // namespace landfall::test
