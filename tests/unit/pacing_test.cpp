@@ -78,7 +78,7 @@ TEST_F(PacedLink, IsFollowedAsItSlowsAndRecovers) {
 
 TEST_F(PacedLink, GetsNoLimitFromShortBursts) {
   for (int burst = 0; burst < 100; ++burst) {
-    run_for(7ms);
+    ASSERT_GT(run_for(15ms).use, 0.97);
     pacing_.note_pause();
     now_ += 30ms;
     ASSERT_EQ(pacing_.bytes_per_second(), 0);

@@ -69,6 +69,11 @@ void Pacing::note_sample(std::uint64_t bytes, Duration wait, Time now) {
   has_queued ? hold_back(rate) : grow(rate);
 }
 
+void Pacing::note_pause() {
+  steps_ = 0;
+  if (best_ == 0) *this = {};  // A limit from a rough rate ends with its burst.
+}
+
 void Pacing::hold_back(double rate) {
   const double best = std::max(best_, rate);
   if (limit_ == 0) {

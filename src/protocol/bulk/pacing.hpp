@@ -22,7 +22,7 @@ class Pacing {
   /// lately added to its round trip.
   void note_sample(std::uint64_t bytes, Duration wait, Time now);
   /// The receiver has run out of grants. A rate that spanned the pause would not be the link's.
-  void note_pause() { steps_ = 0; }
+  void note_pause();
 
  private:
   void hold_back(double rate);
