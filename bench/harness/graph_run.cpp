@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "bench/harness/broadcast_trees.hpp"
+#include "bench/harness/greetings.hpp"
 #include "launch/star.hpp"
 #include "replay/plan/part_file.hpp"
 #include "replay/plan/simulation.hpp"
@@ -28,7 +29,9 @@ Window window_of(const Parameters& p) {
 /// The scheduler, and the system that has joined its job with it.
 struct Runtime {
   Runtime(const System& system, const Parameters& p)
-      : scheduler(options_of(p)), messenger(system.join(scheduler)) {}
+      : scheduler(options_of(p)), messenger(system.join(scheduler)) {
+    if (system.is_landfall) greet_all(*messenger);  // The peers do so as they join.
+  }
 
   static replay::SchedulerOptions options_of(const Parameters& p) {
     replay::SchedulerOptions options = replay::worker_options(

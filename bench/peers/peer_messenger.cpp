@@ -1,14 +1,8 @@
 #include "bench/peers/peer_messenger.hpp"
 
-#include "bench/harness/session.hpp"
+#include "bench/harness/greetings.hpp"
 
 namespace landfall::bench {
-namespace {
-
-/// In a larger job, connecting a full mesh in advance would hurt the peer's results.
-constexpr Rank connect_all_up_to = 32;
-
-}  // namespace
 
 PeerMessenger::PeerMessenger(Endpoint endpoint, const Setup& setup, ReadyQueue& queue)
     : endpoint_(std::move(endpoint)), setup_(setup) {
@@ -22,23 +16,13 @@ PeerMessenger::PeerMessenger(Endpoint endpoint, const Setup& setup, ReadyQueue& 
     const Wait wait = only_bulk && !own_core ? Wait::sleep : setup.wait;
     lanes_.push_back(std::make_unique<Lane>(std::move(transport), queue, setup, wait, own_core));
   }
-  if (size() <= connect_all_up_to) connect_all();
-}
-
-/// Spares the measurement the cost of connecting, as a user who preconnects would.
-void PeerMessenger::connect_all() {
-  Countdown pending(lanes_.size() * (size() - 1) * 2);
   for (const std::unique_ptr<Lane>& lane : lanes_) {
-    for (Rank step = 1; step < size(); ++step) {
-      for (const bool is_send : {false, true}) {
-        auto* const greeting =
-            new Operation(is_send, (rank() + step) % size(), replay::Team::first_tag + 1, {});
-        greeting->callback = [&pending](const Completion&) { pending.arrive(); };
-        lane->post(*greeting);
-      }
-    }
+    greet_all(*this, [&lane](bool is_send, Rank peer, Tag tag, Callback callback) {
+      auto* const greeting = new Operation(is_send, peer, tag, {});
+      greeting->callback = std::move(callback);
+      lane->post(*greeting);
+    });
   }
-  pending.wait();
 }
 
 void PeerMessenger::send(Rank destination, Tag tag, ConstBuffer block, std::int32_t priority,

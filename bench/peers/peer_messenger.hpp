@@ -37,7 +37,6 @@ class PeerMessenger final : public replay::Messenger {
 
  private:
   void post(Operation& operation, std::int32_t priority, Callback callback);
-  void connect_all();
 
   Endpoint endpoint_;
   const Setup& setup_;
