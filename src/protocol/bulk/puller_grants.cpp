@@ -92,21 +92,19 @@ bool Puller::outranks_all_in_flight(const Pull& pull) const {
   });
 }
 
-/// The senders that compete with a message of this one's. Each counts by its first stream.
+/// The senders that compete with a message of this one's.
 std::uint32_t Puller::rivals_of(const Source& source, Urgency urgency) const {
-  std::uint32_t rivals = 0;
+  PeerCount rivals;
   for (const Source& other : ready_by_urgency_) {
-    if (rivals == Window::most_spread || urgency.outranks(other.urgency)) break;
-    if (&other != &source && other.share.outstanding_bytes == 0) ++rivals;
+    if (rivals.is_full() || urgency.outranks(other.urgency)) break;
+    if (&other != &source && other.share.outstanding_bytes == 0) rivals.add(other.rank);
   }
   for (const PullStream& other : active_) {
-    if (rivals == Window::most_spread) break;
-    if (other.source != &source && &other == other.source->streams.front() &&
-        !urgency.outranks(other.chunks.back().urgency)) {
-      ++rivals;
-    }
+    if (rivals.is_full()) break;
+    if (other.source != &source && !urgency.outranks(other.chunks.back().urgency))
+      rivals.add(other.peer);
   }
-  return rivals;
+  return rivals.count();
 }
 
 /// A stream beyond those that the rate needs is used only to get past something less urgent.

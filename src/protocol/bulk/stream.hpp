@@ -71,6 +71,19 @@ struct Chunk {
   [[nodiscard]] bool take_checksum();
 };
 
+/// Counts the peers of some streams, up to as many as a window can be spread over.
+class PeerCount {
+ public:
+  void add(Rank peer) {
+    if (!is_full() && std::ranges::count(peers_, peer) == 0) peers_.push_back(peer);
+  }
+  [[nodiscard]] std::uint32_t count() const { return peers_.size(); }
+  [[nodiscard]] bool is_full() const { return count() == Window::most_spread; }
+
+ private:
+  absl::InlinedVector<Rank, Window::most_spread> peers_;
+};
+
 struct PageCheck;
 
 /// One bulk connection. Chunks travel in the order of their grants, so both ends know where every

@@ -312,14 +312,12 @@ bool Supplier::write_some(LoopIndex loop) {
   const ChunkRun run(stream.chunks, stream.written, stream.admitted);
   if (!check_pages(stream, run)) return true;
   tune(stream, now);
-  const auto flows = static_cast<std::uint16_t>(stream.receiver->busy_streams());
-  recent_flows_ = std::max(recent_flows_, flows);
-  most_flows_ = std::max(most_flows_, flows);
+  const std::uint16_t flows = window_.choose_flows(stream.receiver->share, stream.receiver->streams.size());
   const Duration round_trip = stream.least_round_trip_nearby();
   const Report report{.round_trip = round_trip,
                       .wait = stream.round_trip + stream.wait - round_trip,
                       .rivals = rivals_of(stream),
-                      .flows = most_flows_,
+                      .flows = flows,
                       .is_crowded = host_.is_crowded(now)};
   const Moved moved = move_unlocked(host_, stream, stream.written + run.chunks().size(),
                                     [&] { return write_run(*stream.connection, run, report); });
@@ -369,7 +367,6 @@ void Supplier::detach_slow_checks() {
 void Supplier::handle_tick() {
   detach_slow_checks();
   shed_streams(0);
-  most_flows_ = std::exchange(recent_flows_, 0);
   for (auto next = streams_.begin(); next != streams_.end();) examine((next++)->second);
   for (auto next = receivers_.begin(); next != receivers_.end();) {
     Receiver& receiver = next->second;

@@ -131,8 +131,6 @@ class Supplier {
   SortedSet<SupplyStream, &SupplyStream::waiting_by_urgency> waiting_by_urgency_;
   List<SupplyStream, &SupplyStream::active> active_;    ///< With admitted chunks to send.
   List<SupplyStream, &SupplyStream::writing> writing_;  ///< Those of them that may write now.
-  std::uint16_t recent_flows_ = 0;  ///< The most that one receiver has used since the last tick.
-  std::uint16_t most_flows_ = 0;    ///< Since the tick before that.
   Time link_busy_until_{};
   Time queued_at_{};     ///< When a grant last waited for the window.
   Time queued_since_{};  ///< Some have ever since, with no long break.

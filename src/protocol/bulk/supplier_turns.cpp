@@ -46,11 +46,12 @@ Supplier::SupplyStream* Supplier::choose_waiting(bool is_alone) {
 }
 
 std::uint64_t Supplier::busy_receivers() const {
-  std::uint64_t count = 0;
+  PeerCount receivers;
   for (const SupplyStream& stream : waiting_) {
-    if (&stream == stream.receiver->streams.front() && ++count == Window::most_spread) break;
+    if (receivers.is_full()) break;
+    receivers.add(stream.peer);
   }
-  return count;
+  return receivers.count();
 }
 
 Time Supplier::admit_waiting(Time now, LoopIndex caller) {
@@ -89,21 +90,19 @@ bool Supplier::overtakes_all(const SupplyStream& stream) const {
   return any;
 }
 
-/// The receivers that compete with this stream's. Each counts by its first stream.
+/// The receivers that compete with this stream's.
 std::uint32_t Supplier::rivals_of(const SupplyStream& stream) const {
-  std::uint32_t rivals = 0;
-  const auto count = [&](const SupplyStream& other) {
-    if (other.peer != stream.peer && &other == other.receiver->streams.front()) ++rivals;
-  };
+  PeerCount rivals;
   for (const SupplyStream& other : waiting_by_urgency_) {
-    if (rivals == Window::most_spread || stream.urgency.outranks(other.urgency)) break;
-    if (!other.active.is_linked()) count(other);
+    if (rivals.is_full() || stream.urgency.outranks(other.urgency)) break;
+    if (other.peer != stream.peer) rivals.add(other.peer);
   }
   for (const SupplyStream& other : active_) {
-    if (rivals == Window::most_spread) break;
-    if (!stream.urgency.outranks(other.urgency)) count(other);
+    if (rivals.is_full()) break;
+    if (other.peer != stream.peer && !stream.urgency.outranks(other.urgency))
+      rivals.add(other.peer);
   }
-  return rivals;
+  return rivals.count();
 }
 
 void Supplier::admit_chunk(SupplyStream& stream, Time now, LoopIndex caller) {

@@ -178,14 +178,17 @@ void Window::note_wait(Share& share, Duration wait, Time now) {
   if (share.rivals == 0 && waiting_peers_ > 0 && !is_measuring) foreign_.note_wait(wait, now);
 }
 
-/// Trials that failed while the sender served others say nothing of its path, and the receiver
-/// before this one may have found out how many flows it takes.
-void Window::note_rivals(Share& share, std::uint32_t rivals, std::uint64_t flows_to_others) {
-  constexpr std::uint64_t fewest_telling_flows = 4;  // Two may be a trial, or a spare stream.
-  if (std::exchange(share.rivals, rivals) == 0 || rivals > 0 || peers(share) > 1) return;
-  const std::uint64_t hint = std::bit_floor(std::min<std::uint64_t>(flows_to_others, most_spread));
-  flows_.abandon_trial();
-  flows_ = Trials(std::max(flows_.count(), hint >= fewest_telling_flows ? hint : 1));
+std::uint16_t Window::choose_flows(Share& share, std::uint64_t streams) const {
+  share.flows = std::min(flows(share), streams);
+  return peers(share) > 1 ? flows_.count() : 0;
+}
+
+/// One of several receivers gets more or less as its turn comes and goes, and its trials would take
+/// that for their own effect. Only the sender sees what its link carries.
+void Window::note_rivals(Share& share, std::uint32_t rivals, std::uint64_t chosen_flows) {
+  share.rivals = rivals;
+  if (chosen_flows > 0 && peers(share) == 1)
+    flows_ = Trials(std::bit_floor(std::min<std::uint64_t>(chosen_flows, most_spread)));
 }
 
 /// Peers that take turns each seem alone for a moment.

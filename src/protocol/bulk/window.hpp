@@ -87,8 +87,11 @@ class Window {
   void note_round_trip(Share& share, Duration round_trip);
   /// What a sender says that queues have lately added to it.
   void note_wait(Share& share, Duration wait, Time now);
-  /// What a sender says of its other receivers.
-  void note_rivals(Share& share, std::uint32_t rivals, std::uint64_t flows_to_others);
+  /// For a sender, whose receiver has opened so many streams. Returns how many flows that one is to
+  /// use, or 0 if it is the only receiver and can find out for itself.
+  std::uint16_t choose_flows(Share& share, std::uint64_t streams) const;
+  /// What a sender says of its other receivers, and what its `choose_flows` gave.
+  void note_rivals(Share& share, std::uint32_t rivals, std::uint64_t chosen_flows);
   /// Whether the movers at either end of the last chunk have been waiting for cores.
   void note_crowding(const Share& share, bool is_crowded, Time now);
   /// Whether this node's workers have tasks waiting.
