@@ -19,7 +19,7 @@ class Supplier {
       : config_(config),
         host_(host),
         pages_(host, Access::read),
-        window_(config.min_window_bytes) {}
+        window_(Window::of_a_sender(config.min_window_bytes)) {}
 
   void expose(const Transfer& transfer);
   void withdraw(std::uint64_t message_id);

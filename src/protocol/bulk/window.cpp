@@ -32,6 +32,12 @@ double seconds(Duration duration) { return std::chrono::duration<double>(duratio
 
 }  // namespace
 
+Window Window::of_a_sender(std::uint64_t min_bytes) {
+  Window window(min_bytes);
+  window.is_senders_ = true;
+  return window;
+}
+
 std::uint64_t Window::bytes_in(Duration duration) const {
   const double bytes = bytes_per_second_ * seconds(duration);
   return std::clamp(static_cast<std::uint64_t>(bytes), min_bytes_, max_window_bytes);
@@ -281,7 +287,8 @@ void Window::arrive(Flight& flight, Time now) {
   if (!is_telling) return;
   estimate_rate(sample);
   // A rate that is still growing would bear out any change.
-  if (!is_growing_ && !is_contested(share) && !share.is_relayed) run_trials(share, sample);
+  if (is_growing_ || is_contested(share) || share.is_relayed) return;
+  is_senders_ ? run_senders_trials(share, sample) : run_trials(share, sample);
 }
 
 void Window::note_probe(const Flight& flight, Time now) {
@@ -306,9 +313,21 @@ void Window::run_trials(const Share& share, const RateSample& sample) {
   }
   if (paths_.is_trying()) {
     flows_.abandon_trial();
-  } else if (has_its_flows && (flows_.count() > 1 || most_paths(share) <= paths_.count())) {
+  } else if (has_its_flows && (flows_.is_trying() || flows_.count() > 1 || most_paths(share) <= paths_.count())) {
     flows_.note_sample(sample, in_flight, most_spread);
   }
+}
+
+/// Flows come first, since with enough of them the most urgent receiver has the link to itself.
+void Window::run_senders_trials(const Share& share, const RateSample& sample) {
+  const std::uint64_t in_flight = std::max(window_bytes(share), sample.arrived_bytes);
+  if (paths_.is_trying() || peers(share) == 1) {
+    flows_.abandon_trial();
+  } else {
+    flows_.note_sample(sample, in_flight, most_spread);
+  }
+  if (flows_.is_trying()) return paths_.abandon_trial();
+  paths_.note_sample(sample, in_flight, most_paths(share));
 }
 
 /// The estimate rises quickly and falls slowly, since most shortfalls are not the link's.

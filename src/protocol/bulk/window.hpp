@@ -57,6 +57,7 @@ class Window {
 
   explicit Window(std::uint64_t min_bytes, unsigned movers = 1)
       : min_bytes_(min_bytes), flows_in_a_set_(std::clamp(movers, 2U, 4U)) {}
+  static Window of_a_sender(std::uint64_t min_bytes);
 
   [[nodiscard]] std::uint64_t chunk_bytes(const Share& share) const;
   [[nodiscard]] std::uint64_t longest_chunk_bytes() const;
@@ -119,10 +120,12 @@ class Window {
   void note_probe(const Flight& flight, Time now);
   void estimate_rate(const RateSample& sample);
   void run_trials(const Share& share, const RateSample& sample);
+  void run_senders_trials(const Share& share, const RateSample& sample);
   void uncount(Flight& flight);
 
   std::uint64_t min_bytes_;
   std::uint64_t flows_in_a_set_;
+  bool is_senders_ = false;
   double bytes_per_second_ = 0;
   double last_estimate_ = 1;  ///< When the meter began.
   RateMeter meter_;
