@@ -53,9 +53,8 @@ TEST_P(EitherWay, FillsAShortLinkWithAShortQueueAndTheUrgentTile) {
   for (const double rate : {10e9, 25e9}) {
     Hub hub(GetParam(), 8, {.link_rate = rate}, 100ms);
     EXPECT_GT(hub.measure(200ms), 0.95);
-    // A sender whose receivers queue keeps the whole wire limit in flight.
-    EXPECT_LT(hub.queue_delay(0.5), GetParam() == Way::in ? 120us : 170us);
-    EXPECT_LT(hub.queue_delay(0.99), GetParam() == Way::in ? 250us : 270us);
+    EXPECT_LT(hub.queue_delay(0.5), 120us);
+    EXPECT_LT(hub.queue_delay(0.99), 250us);
     EXPECT_GT(hub.urgent_part(), 0.9);
   }
 }
@@ -157,6 +156,27 @@ TEST(Window, FillsTheLinkOfASenderWhoseReceiversQueueThoughItWakesSlowly) {
   EXPECT_GT(hub.measure(), 0.95);
   EXPECT_LT(hub.queue_delay(0.99), 300us);
   EXPECT_GT(hub.urgent_part(), 0.9);
+}
+
+TEST(Window, GivesTheUrgentReceiverTheLinkThoughEachFlowCarriesATenth) {
+  Hub hub(Way::out, 7, {.flow_rate = 1e9});
+  EXPECT_GT(hub.measure(), 0.9);
+  EXPECT_GT(hub.urgent_part(), 0.8);
+}
+
+TEST(Window, KeepsChunksLongWhileReceiversTakeTurnsAtBeingUrgent) {
+  BulkStar star(8, {});
+  std::mt19937 random(1);
+  std::uint64_t bytes = 0;
+  for (int i = 0; i < 200; ++i) {
+    const std::uint64_t size = (mib / 4) << random() % 7;
+    star.start(0, 1 + random() % 7, size, -i);
+    bytes += size;
+  }
+  EXPECT_GT(seconds_on_link(star, bytes) / seconds(star.finish()), 0.95);
+  std::uint64_t grants = 0;
+  for (Rank rank = 1; rank < 8; ++rank) grants += star.writes_by(rank);
+  EXPECT_GT(bytes / grants, 99999999U);
 }
 
 TEST(Window, ReadsLongChunksWithAShortQueueWhileTasksWait) {

@@ -153,11 +153,13 @@ std::uint64_t Window::scaled(std::uint64_t bytes, const Share& share) const {
   return static_cast<std::uint64_t>(static_cast<double>(bytes) / std::sqrt(spread(share)));
 }
 
-/// Each flow needs a second chunk on its way while its first arrives.
+/// Each flow needs a second chunk on its way while its first arrives. A short window uses fewer
+/// flows instead, since tiny chunks would cost their sender more than the flows gain.
 std::uint64_t Window::chunk_bytes(const Share& share) const {
   if (foreign_.is_probing()) return ForeignQueue::probe_bytes;
+  const std::uint64_t bytes = scaled(window_bytes(share), share) / (is_contested(share) ? 2 : 1);
   return std::clamp<std::uint64_t>(
-      scaled(window_bytes(share), share) / (2 * share.flows + 1) / (is_contested(share) ? 2 : 1), 1,
+      std::max(bytes / (2 * share.flows + 1), std::min(bytes / 3, min_bytes_)), 1,
       longest_chunk_bytes());
 }
 
