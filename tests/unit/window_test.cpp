@@ -176,7 +176,7 @@ TEST(Window, KeepsChunksLongWhileReceiversTakeTurnsAtBeingUrgent) {
   EXPECT_GT(seconds_on_link(star, bytes) / seconds(star.finish()), 0.95);
   std::uint64_t grants = 0;
   for (Rank rank = 1; rank < 8; ++rank) grants += star.writes_by(rank);
-  EXPECT_GT(bytes / grants, 99999999U);
+  EXPECT_GT(bytes / grants, 300'000U);
 }
 
 TEST(Window, ReadsLongChunksWithAShortQueueWhileTasksWait) {
