@@ -102,6 +102,7 @@ class BulkStar::Host final : public BulkHost, public BulkClient {
 
   void wake_by(Time time) {
     if (time == never) return;
+    time = std::max(time, reading.free_at);
     const Duration in_period = (time.time_since_epoch() + rank_ * 7ms) % 20ms;
     time += std::max(star_.physics.without_a_core - in_period, Duration::zero());
     if (time >= wakes_at_) return;
@@ -123,6 +124,8 @@ class BulkStar::Host final : public BulkHost, public BulkClient {
  public:
   std::map<Token, End*> sockets;
   bool is_paused = false;
+  double read_rate = 0;
+  Shaper reading;
   Shaper out;
   Shaper in;
   std::uint64_t bytes_moved = 0;
@@ -150,6 +153,7 @@ class BulkStar::End final : public Socket {
         first[in_.headers.front().first - in_.read] = in_.headers.front().second;
       in_.read += bytes;
     }
+    host_.reading.pass(star_.now_, in_.read - start, host_.read_rate, 0);
     return {.bytes = in_.read - start,
             .error = in_.read == start && in_.is_closed ? ECONNRESET : 0};
   }
@@ -301,6 +305,8 @@ void BulkStar::abort(const Message& message, Rank receiver) {
 }
 
 void BulkStar::pause(Rank rank) { hosts_[rank]->is_paused = true; }
+
+void BulkStar::limit_reading(Rank rank, double rate) { hosts_[rank]->read_rate = rate; }
 
 void BulkStar::carry(Rank from, Rank to, std::uint64_t bytes,
                      const std::function<void()>& on_arrival) {

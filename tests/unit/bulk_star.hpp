@@ -44,6 +44,8 @@ class BulkStar {
   Message& announce(Rank from, Rank to, std::uint64_t bytes, std::int32_t priority = 0);
   void abort(const Message& message, Rank receiver);
   void pause(Rank rank);
+  /// Its threads take only so many bits a second out of their sockets.
+  void limit_reading(Rank rank, double rate);
   void run_for(Duration length);
   /// Returns how long the messages that have been started took to arrive.
   Duration finish();

@@ -164,6 +164,15 @@ TEST(Window, GivesTheUrgentReceiverTheLinkThoughEachFlowCarriesATenth) {
   EXPECT_GT(hub.urgent_part(), 0.8);
 }
 
+TEST(Window, GivesOthersAtOnceWhatTheUrgentReceiverIsTooSlowToRead) {
+  for (const double part : {0.3, 0.5, 0.7, 0.8}) {
+    Hub hub(Way::out, 7, {});
+    hub.limit_reading(1, part * hub.physics.link_rate);
+    EXPECT_GT(hub.measure(50ms), 0.93) << part;
+    EXPECT_GT(hub.use_by(1), 0.9 * part) << part;
+  }
+}
+
 TEST(Window, KeepsChunksLongWhileReceiversTakeTurnsAtBeingUrgent) {
   BulkStar star(8, {});
   std::mt19937 random(1);

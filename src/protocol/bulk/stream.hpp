@@ -50,6 +50,7 @@ struct Chunk {
   std::uint64_t size = 0;
   Urgency urgency{};
   Window::Flight flight{};
+  std::uint64_t end_in_stream = 0;  ///< Once its sender has written it.
 
   // Only the stream's own mover touches these, so it needs no lock for them.
   Payload payload = Payload::undecided;

@@ -312,7 +312,8 @@ bool Supplier::write_some(LoopIndex loop) {
   const ChunkRun run(stream.chunks, stream.written, stream.admitted);
   if (!check_pages(stream, run)) return true;
   tune(stream, now);
-  const std::uint16_t flows = window_.choose_flows(stream.receiver->share, stream.receiver->streams.size());
+  const std::uint16_t flows =
+      window_.choose_flows(stream.receiver->share, stream.receiver->streams.size());
   const Duration round_trip = stream.least_round_trip_nearby();
   const Report report{.round_trip = round_trip,
                       .wait = stream.round_trip + stream.wait - round_trip,
@@ -326,6 +327,7 @@ bool Supplier::write_some(LoopIndex loop) {
   for (Chunk* chunk : run.chunks()) {
     if (chunk->bytes_to_move() > 0) break;
     ++stream.written;
+    chunk->end_in_stream = stream.written_bytes += chunk->moved_bytes;
     if (stream.least_urgencies.front() == chunk->urgency) stream.least_urgencies.pop_front();
     let_go_of(*chunk);
   }

@@ -53,6 +53,7 @@ class Supplier {
     Receiver* receiver = nullptr;  ///< Until it is doomed.
     std::size_t written = 0;
     std::size_t admitted = 0;
+    std::uint64_t written_bytes = 0;
     Urgency urgency{};  ///< Of its most urgent unwritten chunk, since all before it must go too.
     /// Of the unwritten chunks that have no more urgent one behind them. So the first is the least.
     std::deque<Urgency> least_urgencies{};
@@ -107,6 +108,7 @@ class Supplier {
   [[nodiscard]] Duration long_queue_time() const;
   SupplyStream* choose_waiting(bool is_alone);
   Time admit_waiting(Time now, LoopIndex caller);
+  void find_delivered_chunks(Time now);
   [[nodiscard]] bool overtakes_all(const SupplyStream& stream) const;
   [[nodiscard]] std::uint32_t rivals_of(const SupplyStream& stream) const;
   [[nodiscard]] std::uint64_t busy_receivers() const;
@@ -132,6 +134,7 @@ class Supplier {
   List<SupplyStream, &SupplyStream::active> active_;    ///< With admitted chunks to send.
   List<SupplyStream, &SupplyStream::writing> writing_;  ///< Those of them that may write now.
   Time link_busy_until_{};
+  Time next_search_{};   ///< For delivered chunks.
   Time queued_at_{};     ///< When a grant last waited for the window.
   Time queued_since_{};  ///< Some have ever since, with no long break.
   std::uint64_t admissions_ = 0;

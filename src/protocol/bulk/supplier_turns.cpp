@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration round_trip_read_every = 4ms;
 /// The link counts as busy while it carries this part of the estimated rate, which errs high.
-constexpr double busy_part = 0.7;
+constexpr double busy_part = 0.85;
 /// How long a pause in the writes may be before the link counts as idle.
 constexpr Duration longest_pause = 300us;
 /// However busy the link, a stream yields for no longer than this many windows at a time.
@@ -20,10 +20,28 @@ constexpr int most_windows_yielded = 8;
 Time Supplier::admit(LoopIndex caller) {
   if (waiting_.empty() && active_.empty()) return never;
   const Time now = host_.clock();
-  const Time deadline = admit_waiting(now, caller);
+  if (!waiting_.empty() && now >= std::max(next_search_, link_busy_until_))
+    find_delivered_chunks(now);
+  Time deadline = admit_waiting(now, caller);
+  if (deadline != never) deadline = std::min(deadline, std::max(next_search_, link_busy_until_));
   if (!waiting_.empty() && now - std::exchange(queued_at_, now) > long_queue_time())
     queued_since_ = now;
   return std::min(deadline, resume_yielders(now, caller));
+}
+
+/// A receiver that reads slowly sends its receipts late, and would hold the window of an idle link.
+void Supplier::find_delivered_chunks(Time now) {
+  next_search_ =
+      now + std::max(window_.window_time() / 4, window_.time_for(config_.min_window_bytes));
+  for (auto& [token, stream] : streams_) {
+    if (stream.in_use || stream.doomed || stream.written == 0 ||
+        !stream.chunks[stream.written - 1].flight.counted.is_linked())
+      continue;
+    const std::uint64_t delivered_bytes = stream.connection->socket().acknowledged_bytes();
+    for (std::size_t i = 0; i < stream.written && stream.chunks[i].end_in_stream <= delivered_bytes;
+         ++i)
+      window_.leave(stream.chunks[i].flight);
+  }
 }
 
 /// In a shorter burst, the most urgent receiver may not have asked yet.

@@ -265,11 +265,17 @@ void Window::issue(Flight& flight, Share& share, std::uint64_t bytes, Time now) 
   counted_.push_back(flight);
 }
 
+void Window::leave(Flight& flight) {
+  if (!flight.counted.is_linked()) return;
+  uncount(flight);
+  flight.has_left = true;
+}
+
 void Window::arrive(Flight& flight, Time now) {
   if (flight.share == nullptr) return;
   const Share& share = *flight.share;
   const std::uint64_t window = window_bytes(share);
-  if (!flight.counted.is_linked()) excused_ += 2 * time_for(flight.bytes);
+  if (!flight.counted.is_linked() && !flight.has_left) excused_ += 2 * time_for(flight.bytes);
   arrived_bytes_ += flight.bytes;
   if (flight.is_probe) note_probe(flight, now);
   abandon(flight);
@@ -315,7 +321,8 @@ void Window::run_trials(const Share& share, const RateSample& sample) {
   }
   if (paths_.is_trying()) {
     flows_.abandon_trial();
-  } else if (has_its_flows && (flows_.is_trying() || flows_.count() > 1 || most_paths(share) <= paths_.count())) {
+  } else if (has_its_flows &&
+             (flows_.is_trying() || flows_.count() > 1 || most_paths(share) <= paths_.count())) {
     flows_.note_sample(sample, in_flight, most_spread);
   }
 }

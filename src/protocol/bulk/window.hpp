@@ -50,6 +50,7 @@ class Window {
     std::uint64_t opening_bytes = 0;   ///< Those that may leave at once, its peer being idle.
     std::uint64_t arrived_before = 0;  ///< Bytes of all flights, at its issue.
     bool is_probe = false;             ///< Of the ForeignQueue.
+    bool has_left = false;             ///< It is in its receiver's socket.
     Time issued_at{};
     Time overdue_at{};  ///< Less the time excused before its issue.
     ListHook counted;
@@ -100,6 +101,8 @@ class Window {
   /// How many peers want more of the window now.
   void note_waiting(std::uint64_t peers) { waiting_peers_ = peers; }
   void issue(Flight& flight, Share& share, std::uint64_t bytes, Time now);
+  /// TCP has delivered it, so it needs the link no more, however long it waits to be read.
+  void leave(Flight& flight);
   void arrive(Flight& flight, Time now);
   void abandon(Flight& flight);
   /// Forgets the rate, and starts again from the least window.
