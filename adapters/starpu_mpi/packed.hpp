@@ -31,12 +31,6 @@ class Packed {
     starpu_data_pack(handle, &memory, &size);
     return {memory, static_cast<std::size_t>(size)};
   }
-  /// Negative if the layout cannot tell without packing.
-  static starpu_ssize_t size_for(starpu_data_handle_t handle) {
-    starpu_ssize_t size = 0;
-    starpu_data_pack(handle, nullptr, &size);
-    return size;
-  }
 
   [[nodiscard]] std::span<std::byte> bytes() const {
     return {static_cast<std::byte*>(memory_.get()), memory_.get_deleter().size};

@@ -2,15 +2,6 @@
 
 namespace landfall::test {
 
-std::optional<Node> try_join(const Options& options, ReadyQueue& queue) {
-  try {
-    return Node::join(options, queue);
-  } catch (const Exception& error) {
-    if (error.code() != ErrorCode::join_failed) throw;
-    return std::nullopt;
-  }
-}
-
 testing::AssertionResult ends_in_time(const Scenario& job, const Transfer& transfer) {
   const auto rest = std::chrono::ceil<std::chrono::milliseconds>(11s - job.since_fault());
   if (transfer.stays_pending(rest)) return testing::AssertionFailure() << "pending for over 10 s";

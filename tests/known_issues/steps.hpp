@@ -6,9 +6,6 @@
 
 namespace landfall::test {
 
-/// Empty if `join` refuses, which is a right answer to several of these situations.
-std::optional<Node> try_join(const Options& options, ReadyQueue& queue);
-
 /// Whether the transfer ends within 10 s of the latest fault. It does not wait much longer, and
 /// says "over 10 s" if it was late.
 testing::AssertionResult ends_in_time(const Scenario& job, const Transfer& transfer);

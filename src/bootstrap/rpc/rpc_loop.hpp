@@ -37,7 +37,6 @@ class RpcLoop {
   /// From now on, calls to the first address go to the second.
   wire::Detours& detours() { return detours_; }
   [[nodiscard]] bool has_calls() const { return !calls_.empty() || !queued_.empty(); }
-  [[nodiscard]] bool has_queued_calls() const { return !queued_.empty(); }
   /// Drops every outgoing call, without running its handler.
   void abandon_calls();
 
