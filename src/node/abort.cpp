@@ -24,12 +24,6 @@ constexpr auto time_for_calls = 500ms;
 
 std::atomic<bool> is_aborting = false;
 
-[[noreturn]] void exit_now(int status) {
-  // Unlike fflush, this does not wait for a thread that is blocked in reading a stream.
-  fcloseall();  // NOLINT(concurrency-mt-unsafe): it is what `exit` does
-  std::_Exit(status);
-}
-
 struct Ruling {
   int status;
   bool is_first = true;  ///< As far as this process can tell.
@@ -88,6 +82,12 @@ void tell_the_ranks(detail::Core& core, const Roster& roster, int status) try {
 
 }  // namespace
 
+void detail::exit_now(int status) {
+  // Unlike fflush, this does not wait for a thread that is blocked in reading a stream.
+  fcloseall();  // NOLINT(concurrency-mt-unsafe): it is what `exit` does
+  std::_Exit(status);
+}
+
 void detail::exit_for_abort(int status) {
   if (!is_aborting.exchange(true)) exit_now(status);
 }
@@ -105,7 +105,7 @@ void Node::abort(int code, std::string_view cause) const {
   }
   // If all ranks abort at once, all would otherwise call all.
   if (ruling.is_first && ruling.is_a_rank) tell_the_ranks(*core_, others.roster, ruling.status);
-  exit_now(ruling.status);
+  detail::exit_now(ruling.status);
 }
 
 }  // namespace landfall

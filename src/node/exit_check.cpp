@@ -9,6 +9,7 @@
 #include <future>
 #include <vector>
 
+#include "node/abort.hpp"
 #include "node/core.hpp"
 
 namespace landfall::detail {
@@ -28,12 +29,6 @@ struct Cores {
 
 std::atomic<Cores*> cores = nullptr;  ///< It must outlast every static object.
 std::atomic<pid_t> process_that_must_fail = 0;
-
-[[noreturn]] void end_process() {
-  // Unlike fflush, this does not wait for a thread that is blocked in reading a stream.
-  fcloseall();  // NOLINT(concurrency-mt-unsafe): it is what `exit` does
-  std::_Exit(LANDFALL_EXIT_UNHEARD_FAILURE);
-}
 
 /// A handler of `on_exit` cannot be withdrawn, and this library may be unloaded before it runs. So
 /// the handler is libc's own `fputc`, which writes the status to memory that is never freed.
@@ -96,7 +91,7 @@ protocol::UnheardFailures::Tally settle(Core& core) {
 /// and close a node. A process that exits with an error of its own keeps that status.
 [[gnu::destructor(101)]] void check_cores() {
   if (is_exiting_with_an_error()) return;
-  if (process_that_must_fail == getpid()) end_process();
+  if (process_that_must_fail == getpid()) exit_now(LANDFALL_EXIT_UNHEARD_FAILURE);
   Cores* const list = cores;
   if (list == nullptr || list->process != getpid()) return;
   const std::lock_guard lock(list->mutex);
@@ -132,7 +127,7 @@ void end_process_over(const protocol::UnheardFailures::Tally& failures, Rank ran
                "the error that close returns\n",
                rank, failures.sends, failures.first->text.c_str());
   if (is_exiting_with_an_error()) return;
-  if (std::uncaught_exceptions() == 0) end_process();
+  if (std::uncaught_exceptions() == 0) exit_now(LANDFALL_EXIT_UNHEARD_FAILURE);
   process_that_must_fail = getpid();
 }
 

@@ -43,11 +43,6 @@ int crowding_of(Engine& engine) {
   return (ranks + ranks_at_full_rate - 1) / ranks_at_full_rate;
 }
 
-template <wire::Packed T>
-void append(std::string& text, const T& value) {
-  text.append(reinterpret_cast<const char*>(&value), sizeof value);
-}
-
 }  // namespace
 
 std::string Sampler::report(Engine& engine) {
@@ -59,7 +54,7 @@ std::string Sampler::report(Engine& engine) {
   for (const protocol::Peer& peer : engine.peers())
     activity.messages += peer.counters().messages_sent + peer.counters().messages_received;
   std::string text;
-  append(text, activity);
+  wire::append(text, wire::bytes_of(activity));
 
   std::map<Rank, wire::LinkActivity> links = loop_.link_meter().read();
   for (const auto& [peer, samples] : awaited_) links[peer].awaited = samples;
@@ -69,7 +64,7 @@ std::string Sampler::report(Engine& engine) {
         engine.connector().routes().route_to(peer, engine.peer(peer).member.life);
     link.relay = route.relay.rank;
     link.is_detour = route.kind == protocol::Route::Kind::detour ? 1 : 0;
-    append(text, link);
+    wire::append(text, wire::bytes_of(link));
   }
   return text;
 }
