@@ -37,7 +37,7 @@ The repeated yield was for large ranks, since StarPU takes one shared lock 16 ti
 It was the first to be committed. But a yield gives a whole slice to any busy thread on that core, such as a main thread that polls, and
 StarPU's default scheduler steals no task from a worker that is not busy. These are single runs on four cores of a busy host:
 
-| Beside one spinning thread | Spins | Yields | Reads its CPU clock | **Yields, but not for 0.1 s after a long yield** |
+| Beside one spinning thread | Spins | Yields | Reads its CPU clock | Yields, but not for 0.1 s after a long yield |
 |---|---|---|---|---|
 | One empty task and the wait for it, us | 132 | 1,164 | 85 | |
 | Stencil, 1,000 iterations on 2 ranks, s | 2.51 | 7.67 | 1.43 | 1.32, 1.76 |
@@ -45,8 +45,24 @@ StarPU's default scheduler steals no task from a worker that is not busy. These 
 Reading the CPU clock has the kernel look at the core again, and costs the reader none of its share. By itself it is the simpler rule, but with
 no busy thread the stencil then took 1.85 s against the yield's 1.46 (medians of five). So a worker reads the clock only in those 0.1 s.
 
-Every figure from a quiet host, here and in the manual, is of the plain yield. The final rule was timed only on the busy one, where five runs of
-the stencil took 1.18 to 2.87 s against the plain yield's 1.40 to 1.86. Retake the manual's two tables.
+## One long yield proves nothing
+
+That rule was first timed only on a busy host. On a quiet one it had lost much of the plain yield's gain. The likely cause is that a mover also keeps a core for
+over 0.5 ms, and is the very thread to give way to. So a worker now adds up its long yields, takes off the time between them, and stops
+yielding only when that sum passes a limit. These are medians of three on a quiet host. The first column's first five rows are from another
+such host, where the `ThreadPool` was about as fast.
+
+| | Stops after one | Limit of 10 ms | **Limit of 30 ms** | Never stops |
+|---|---|---|---|---|
+| Message of 8 bytes, 64 at once, us | 28.7 | 18.5 | 19.9 | 18.8 |
+| Message of 4 MiB, ms | 4.3 | 3.7 | 3.6 | 3.6 |
+| Get of 8 bytes, 64 at once, us | 62.4 | 59.1 | 54.0 | 36.8 |
+| Get of 4 MiB, ms | 9.3 | 8.1 | 8.5 | 5.3 |
+| Allreduce of 4 MiB, ms | 10.8 | 8.1 | 6.4 | 5.3 |
+| Stencil, 4,000 iterations on 8 ranks, s | 2.65 | 2.44 | 2.53 | 2.49 |
+| One empty task beside a spinning thread, us, in two runs on three busy cores | 68, 74 | 64, 66 | 72, 73 | 1,335, 1,336 |
+
+Gets still take 1.5 times as long as with a plain yield. That is the price of avoiding a cliff of 18 times.
 
 ## What the adapter gained
 
@@ -66,7 +82,7 @@ Releasing on the network thread gained too little to run a program's acquire cal
 
 ## What is left of the stencil
 
-It takes 1.25 of Open MPI's time, or 59 us more for each sweep. Both write two packets for a message: Open MPI an envelope and the data, and Landfall the
+It takes 1.17 of Open MPI's time: 4.64, 4.78 and 4.62 s against 3.71, 4.17 and 3.96. With the plain yield it took 1.25 on another day, or 59 us more for each sweep. Both write two packets for a message: Open MPI an envelope and the data, and Landfall the
 data and a confirmation. This is a profile of 32,000 messages on 2 ranks of 2 cores of a busy host, so each figure is high.
 
 | For each message | us |
@@ -83,6 +99,7 @@ once took 4.98, 4.76 and 4.48 s for 8,000 iterations, against 4.68, 4.68 and 4.4
 
 ## What to try next
 
+- Count only yields of over 2 ms as long. A busy thread keeps the core until a tick, and a mover seldom does. That may give gets the plain yield's speed.
 - Idle workers spin anyway, so one could poll the sockets from the hook. That would end the wake-up, and Landfall's promise that nobody polls.
 - oneTBB adds about 70 us to a lone message or reduction, probably for its relay thread's wake-up.
 - OpenMP's large allreduce takes 1.35 of the pool's time. Its idle threads spin too, and it has no hook. It was not profiled.

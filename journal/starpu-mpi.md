@@ -79,11 +79,16 @@ with MPI yielding beside the workers. It is 0.6 of the set-up with a core for po
 Landfall's threads for 0.27 s, and those waited 0.23 s for a core. So at this size the factorization only computes, and no
 transport could gain a fifth.
 
-On 8 ranks of 4 cores it is 0.88. These are the seconds to factor a 64³ Laplacian, in alternating runs. A build at idle priority was left running beside them by mistake:
+On 8 ranks of 4 cores it is 0.92. These are the seconds to factor a 64³ Laplacian, in two series of alternating runs. The manual has the second:
 
 | Landfall | Open MPI, own core | Open MPI, yielding | The default scheduler |
 |---|---|---|---|
 | 4.61, 4.51, 4.12 | 5.11, 5.02, 5.18 | 9.22, 10.19, 8.34 | 4.72, 4.39, 4.21 |
+| 2.05, 4.80, 4.66 | 4.74, 5.09, 5.10 | 8.99, 9.16, 9.63 | 4.23, 4.34, 5.05 |
+
+A build at idle priority ran beside the first series. Short builds and a trial on four cores overlapped the second's first round, and its last round, with
+nothing beside it, gives 0.91. The 2.05 s passed the residual check too. It was the first run of its series, and I do not know why it was so
+fast. In both series idle workers [stopped yielding after one long yield](starpu-idle-workers.md#one-long-yield-proves-nothing).
 
 The miss is PaStiX's own imbalance. A profiled run took 3.65 s, of which 2.86 lay between its first kernel and its last. Two ranks spent 8.5 and 8.8
 of their 11.4 core-seconds in kernels, and the other six 2.5 to 4.9. Those two kept over three cores computing from the first second until just before

@@ -10,17 +10,17 @@
 
 namespace {
 std::atomic<int> yields{0};
-std::atomic<bool> is_core_taken{false};
 }  // namespace
 
 extern "C" int sched_yield() noexcept {
   ++yields;
-  if (is_core_taken) usleep(1000);
   return static_cast<int>(syscall(SYS_sched_yield));
 }
 
 namespace landfall {
 namespace {
+
+using namespace std::chrono_literals;
 
 std::vector<unsigned> this_threads_cores() { return Options().worker_cores(); }
 
@@ -59,13 +59,26 @@ TEST(StarPu, IdleWorkersYieldTheirCoresFromEachStartOn) {
   }
 }
 
+/// How often a worker yields in 10 s, if each yield takes `away` and is followed by `between`.
+int count_yields(std::chrono::milliseconds away, std::chrono::microseconds between) {
+  starpu::detail::YieldLimit limit;
+  int count = 0;
+  for (Clock::time_point now; now < Clock::time_point(10s); now += between) {
+    if (!limit.allows(now)) continue;
+    limit.note_yield(now, now + away);
+    now += away;
+    ++count;
+  }
+  return count;
+}
+
 TEST(StarPu, AnIdleWorkerSeldomYieldsToABusyThread) {
-  yields = 0;
-  is_core_taken = true;
-  for (const auto end = Clock::now() + std::chrono::milliseconds(250); Clock::now() < end;)
-    starpu::detail::give_way(nullptr);
-  is_core_taken = false;
-  EXPECT_LE(yields, 4);
+  constexpr int until_it_notices = 31;
+  EXPECT_LE(count_yields(1ms, 10us), until_it_notices + 100);
+}
+
+TEST(StarPu, AnIdleWorkerGoesOnYieldingToAThreadThatMostlySleeps) {
+  EXPECT_EQ(count_yields(2ms, 3ms), 2000);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <sched.h>
 #include <starpu.h>
 
+#include <algorithm>
 #include <chrono>
 #include <ctime>
 
@@ -13,22 +14,37 @@
 
 namespace landfall::starpu::detail {
 
+/// A yield gives a whole slice to any busy thread on the core, while a task may be waiting for the
+/// worker. So it stops yielding for a while, once long yields have taken well over half of its
+/// time. One long yield proves nothing, since a mover takes as long over a tile.
+class YieldLimit {
+ public:
+  [[nodiscard]] bool allows(Clock::time_point now) const { return now >= allowed_from_; }
+
+  void note_yield(Clock::time_point from, Clock::time_point to) {
+    constexpr std::chrono::microseconds long_yield(500);
+    constexpr Clock::duration most_given = std::chrono::milliseconds(30);
+    constexpr std::chrono::milliseconds without_yields(100);
+    if (to - from <= long_yield) return;
+    given_ = std::max(std::min(given_, most_given) - (from - allowed_from_), {}) + (to - from);
+    allowed_from_ = given_ > most_given ? to + without_yields : to;
+  }
+
+ private:
+  Clock::time_point allowed_from_{};
+  Clock::duration given_{};  ///< The time in long yields, less that between them.
+};
+
 /// Runs each time that a worker has found no task.
-///
-/// A yield gives a whole slice to any busy thread on the core, while a task may be waiting for this
-/// worker. So after a long one, the worker only reads its CPU clock for a while. That has the
-/// kernel look at the core again, and costs the worker none of its share.
 inline unsigned give_way(void* /*argument*/) {
-  constexpr std::chrono::microseconds long_yield(500);
-  constexpr std::chrono::milliseconds without_yields(100);
-  thread_local Clock::time_point yields_from{};
-  const Clock::time_point now = Clock::now();
-  if (now < yields_from) {
+  thread_local YieldLimit limit;
+  if (const Clock::time_point now = Clock::now(); limit.allows(now)) {
+    sched_yield();
+    limit.note_yield(now, Clock::now());
+  } else {
+    // This has the kernel look at the core again, and costs the worker none of its share.
     timespec unused{};
     clock_gettime(CLOCK_THREAD_CPUTIME_ID, &unused);
-  } else {
-    sched_yield();
-    if (Clock::now() - now > long_yield) yields_from = now + without_yields;
   }
   return 1;
 }
