@@ -349,7 +349,9 @@ void Sessions::replace(Peer& peer, const wire::Member& member) {
   peer.member = member;
   peer.session = was_readmitting ? 1 : 0;
   peer.session_offered = 1;
-  if (!was_readmitting) {
+  if (was_readmitting) {
+    watchlist_.restart(peer.rank());  // The silence so far was not this process's.
+  } else {
     set_state(peer, PeerState::lost);
     peer.cause = make_cause(ErrorCode::peer_lost, "it was restarted, and has not been readmitted");
     // If it had left, receives from sets are still waiting, and must not get the new life's

@@ -27,6 +27,7 @@ class Watchlist {
   /// The next wait for the peer starts afresh, and verdicts on earlier ones no longer count.
   void restart(Rank rank) {
     ++entries_[rank].epoch;
+    entries_[rank].seen_at = began_;
     attend(rank);
   }
   [[nodiscard]] bool is_current(Rank rank, Epoch epoch) const {
