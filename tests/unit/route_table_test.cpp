@@ -17,5 +17,16 @@ TEST(RouteTable, CountsAConnectionFromBeforeTheFirstStripe) {
   }
 }
 
+TEST(RouteTable, CountsALinkOnceThatIsBothTheRouteAndAStripe) {
+  const Route second{.kind = Route::Kind::other_address, .address = {.port = 7000}};
+  RouteTable table(0);
+  const wire::Member peer{.life = 5, .rank = 1};
+  table.add_stripe(peer, second);
+  table.set_route(peer, second);
+  EXPECT_EQ(table.choose_for_tiles(peer.rank, peer.life).link.choices, 1);
+  table.set_route(peer, {});
+  EXPECT_EQ(table.choose_for_tiles(peer.rank, peer.life).link.choices, 2);
+}
+
 }  // namespace
 }  // namespace landfall::protocol

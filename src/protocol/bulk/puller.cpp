@@ -210,7 +210,12 @@ void Puller::take_chunk(PullStream& stream, Time now) {
   Source& source = *stream.source;
   window_.arrive(chunk.flight, now);
   if (stream.peer != config_.rank) {
-    window_.note_round_trip(source.share, std::chrono::microseconds(chunk.header.channel));
+    // Streams that were all opened under load, as after a link has failed, take the queue for the
+    // path. A window of that length would keep the queue up, and starve the sender's own grants.
+    const Duration round_trip = std::chrono::microseconds(chunk.header.channel);
+    source.least_round_trip =
+        source.share.is_relayed ? round_trip : std::min(source.least_round_trip, round_trip);
+    window_.note_round_trip(source.share, source.least_round_trip);
     window_.note_wait(source.share, std::chrono::microseconds(chunk.header.priority), now);
   }
 

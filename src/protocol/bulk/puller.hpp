@@ -122,7 +122,8 @@ class Puller {
     std::uint64_t missing_bytes = 0;
     absl::InlinedVector<PullStream*, 4> streams;
     Window::Share share;
-    std::uint64_t flows_wanted = 1;  ///< At its last grant.
+    Duration least_round_trip = Duration::max();  ///< It outlasts the streams that measured it.
+    std::uint64_t flows_wanted = 1;               ///< At its last grant.
     std::uint64_t last_grant = 0;
     std::uint64_t grants_by_urgency = 0;  ///< Since one went to its oldest message.
     Urgency urgency{};                    ///< Of its most urgent pull.

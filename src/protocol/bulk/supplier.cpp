@@ -315,8 +315,10 @@ bool Supplier::write_some(LoopIndex loop) {
   const std::uint16_t flows =
       window_.choose_flows(stream.receiver->share, stream.receiver->streams.size());
   const Duration round_trip = stream.least_round_trip_nearby();
+  // A receiver would take a queue of this rank's other chunks for another program's, and add to it.
+  const bool is_alone = stream.receiver->share.flights == window_.flights();
   const Report report{.round_trip = round_trip,
-                      .wait = stream.round_trip + stream.wait - round_trip,
+                      .wait = is_alone ? stream.round_trip + stream.wait - round_trip : Duration{},
                       .rivals = rivals_of(stream),
                       .flows = flows,
                       .is_crowded = host_.is_crowded(now)};

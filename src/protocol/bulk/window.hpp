@@ -85,6 +85,8 @@ class Window {
   /// Whether the node is within its limits. With `overdraw`, whether it is within twice those.
   [[nodiscard]] bool has_room_for(const Share& share, bool overdraw = false) const;
   [[nodiscard]] bool is_used_only_by(const Share& share) const;
+  /// Overdue ones too.
+  [[nodiscard]] std::uint64_t flights() const { return flights_; }
 
   void note_round_trip(Share& share, Duration round_trip);
   /// What a sender says that queues have lately added to it.

@@ -1,6 +1,7 @@
 #include "protocol/routes/route_table.hpp"
 
 #include <algorithm>
+#include <span>
 
 namespace landfall::protocol {
 namespace {
@@ -44,7 +45,10 @@ Route RouteTable::route_to(Rank rank, std::uint64_t life) const {
 /// and two that are served together take different links.
 RouteTable::Choice RouteTable::choose_for_tiles(Rank rank, std::uint64_t life) {
   // A dial from before the first stripe must count too, or the next could take the same link.
-  const std::vector<Choice>& choices = entry_of({.life = life, .rank = rank}).choices;
+  std::span<const Choice> choices = entry_of({.life = life, .rank = rank}).choices;
+  // Once the first link has failed, the route may be one of the stripes.
+  if (std::ranges::count(choices, choices.front().route, &Choice::route) > 1)
+    choices = choices.subspan(1);
   const std::size_t first = Rank(self_ - rank) % choices.size();
   const Choice* best = &choices[first];
   for (std::size_t step = 1; step < choices.size(); ++step) {
