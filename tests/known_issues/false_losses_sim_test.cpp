@@ -43,11 +43,13 @@ TEST(FalseLoss, NotWithFewSocketsAmongManyHostsAndALimitOnCalls) {
   EXPECT_THAT(script.losses(), IsEmpty());
 }
 
-/// The path swallows data for 7.2 s, works for 1.06 s, and swallows it for 4.8 s more.
-TEST(FalseLoss, NotFromAHiccupSoonAfterALongerFault) {
+/// Their sockets hold 300 bytes, and a rank waits over 0.5 s for each turn.
+TEST(FalseLoss, NotWhenASlowRanksAcknowledgementsWaitBehindItsRecords) {
   const KnownIssue issue("healthy_pair: ");
-  for (const Violation& violation : run_schedule(9137).violations)
-    ADD_FAILURE() << violation.rule << ": " << violation.text;
+  for (const std::uint64_t seed : {3815, 12143}) {
+    for (const Violation& violation : run_schedule(seed).violations)
+      ADD_FAILURE() << violation.rule << ": " << violation.text << ", in seed " << seed;
+  }
 }
 
 TEST(FalseLoss, NotBehindAQueueOfThreeSeconds) {

@@ -17,12 +17,5 @@ TEST_P(HeavyRushOfDials, LosesNoHealthyPeerDelaysNoErrorAndSettles) {
 
 INSTANTIATE_TEST_SUITE_P(Heavy, HeavyRushOfDials, testing::Values(7040, 7114));
 
-/// Among starved ranks, a replacement takes longer to join than a peer's `readmit` waits.
-TEST(HeavyStarvedJoin, FailsNoReadmit) {
-  const test::KnownIssue issue("healthy_pair: .*readmit");
-  for (const Violation& violation : run_schedule(15, nullptr, Scale::large).violations)
-    ADD_FAILURE() << violation.rule << ": " << violation.text;
-}
-
 }  // namespace
 }  // namespace landfall::sim

@@ -53,13 +53,39 @@ TEST(LateError, NotWhenAPeerOnANoisyPathPausesTwice) {
   });
 }
 
-/// These errors take 8.2 s, where the rule allows 8.
+/// This error takes 8.2 s, where the rule allows 8.
 TEST(LateError, NotWhenAPathSwallowsDataInSeveralWays) {
   const KnownIssue issue(late);
-  for (const std::uint64_t seed : {17678, 18123}) {
-    for (const Violation& violation : run_schedule(seed).violations)
-      ADD_FAILURE() << violation.rule << ": " << violation.text << ", in seed " << seed;
-  }
+  for (const Violation& violation : run_schedule(17678).violations)
+    ADD_FAILURE() << violation.rule << ": " << violation.text;
+}
+
+TEST(LateError, NotForAReadmitWhoseReplacementJoinsLateBehindABadLink) {
+  const KnownIssue issue(late);
+  Script script({.size = 3, .config = no_relays});
+  script.power_off(1);
+  script.run_until_done(script.await(0, 1));
+  script.pause(2, 6s);
+  const Record& readmit = script.readmit(0, 1);
+  script.restart(1);
+  script.run_for(1s);
+  script.swallow(1, 0, outage, handshake_bytes / 2);
+  script.run_for(10s);
+  EXPECT_TRUE(readmit.done) << "it is pending after 10 s";
+}
+
+/// No dial fails. Rank 2 is heard for a moment when the cut heals, but can answer no question.
+TEST(LateError, NotWhenASwallowedDialCannotBeAskedAbout) {
+  const KnownIssue issue(late);
+  Script script(
+      {.size = 3, .config = no_relays, .physics = {.latency = 5ms}, .proxied = ranks(0, 3)});
+  script.cut(1, 0, 6580ms);
+  for (const Rank from : {1, 2}) script.swallow(from, 3 - from, 20s, 0);
+  const Record& send = script.send(1, 2);
+  script.run_for(6100ms);
+  script.swallow(2, 0, 20s, 0);
+  script.run_for(3900ms);
+  EXPECT_TRUE(send.done) << "it is pending after 10 s";
 }
 
 /// Which seeds are late changes with the protocol. Under 1 in 1,000 is, and more is a new bug.

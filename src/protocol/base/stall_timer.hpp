@@ -77,7 +77,7 @@ class StallTimer {
   }
   /// How long bytes may go unanswered before they are tried on a second connection.
   [[nodiscard]] Duration patience(const Config& config) const {
-    return faults_ > 0 ? config.retry_after() : config.redial_after();
+    return faults_ > 0 || is_lasting_ ? config.retry_after() : config.redial_after();
   }
   [[nodiscard]] bool is_running() const { return started_at_ != never; }
   [[nodiscard]] bool is_lasting() const { return is_lasting_; }

@@ -154,10 +154,11 @@ void Health::handle_greeted(Greeted greeted) {
     const bool is_slow = clock_.wall() - greeted.began.wall > config_.pace();
     overlay_.add(rank, std::move(greeted.connection), greeted.was_dialled(),
                  is_slow ? greeted.began.wall : Time{});
+    // The notice itself has the reason, and gets a moment to cross the new connection.
+    if (greeted.mine.session != 0) next_notices_ = {};
     if (theirs.session == 0) return;
     using Kind = wire::Notice::Kind;
-    // The notice itself has the reason, and gets a moment to cross the new connection.
-    enclosed_notices_.push_back({clock_.awake() + 5 * config_.pace(),
+    enclosed_notices_.push_back({clock_.awake() + (is_slow ? 5 : 2) * config_.pace(),
                                  {theirs.sender.life, roster_.self().life, theirs.session, rank,
                                   config_.rank, theirs.is_retry != 0 ? Kind::stall : Kind::loss}});
   }

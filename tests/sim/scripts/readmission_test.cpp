@@ -102,6 +102,20 @@ TEST(Readmission, OneThatWaitsOnADeadProcessGoesOnToItsReplacement) {
   });
 }
 
+TEST(Readmission, OneThatHearsOfItsReplacementLateOutlastsItsHiccup) {
+  Script script({.size = 3, .physics = {.latency = 50ms}});
+  script.power_off(1);
+  script.run_until_done(script.await(0, 1));
+  const Record& readmit = script.readmit(0, 1);
+  script.run_for(4s);
+  script.replace(1);
+  script.cut_both_ways(0, 1, 1s);  // So only rank 2 can bring the news.
+  script.run_until([&] { return script.process(2).life().view_of(1).generation == 1; });
+  script.pause(1, 3500ms);
+  script.run_until_done(readmit);
+  EXPECT_THAT(readmit, Succeeded());
+}
+
 TEST(Readmission, OneFailsInTimeWhileTheReplacementWaitsForASilentRankAndTheNextSucceeds) {
   Script script({.size = 3});
   script.power_off(1);

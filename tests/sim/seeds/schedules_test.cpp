@@ -28,6 +28,12 @@ INSTANTIATE_TEST_SUITE_P(Fixed, Schedules, testing::Range(1, 2001, seeds_in_a_te
 /// A dial connects and is never challenged, and the peer cannot be asked about it directly.
 TEST(Seeds, WithASwallowedDialAndADetourKeepEveryPromise) { expect_sound(13239); }
 
+/// A path swallows data for 7.2 s, works for 1.06 s, and swallows it for 4.8 s more.
+TEST(Seeds, WithAHiccupSoonAfterALongerFaultKeepEveryPromise) { expect_sound(9137); }
+
+/// Only a handshake can carry the notice of a loss.
+TEST(Seeds, WithAPathThatSwallowsInSeveralWaysKeepEveryPromise) { expect_sound(18123); }
+
 class LargeSchedules : public testing::TestWithParam<int> {};
 
 TEST_P(LargeSchedules, KeepEveryPromise) { expect_sound(GetParam(), Scale::large); }
@@ -35,7 +41,7 @@ TEST_P(LargeSchedules, KeepEveryPromise) { expect_sound(GetParam(), Scale::large
 INSTANTIATE_TEST_SUITE_P(Fixed, LargeSchedules, testing::Range(1, 7));
 /// journal/large-schedules.md traces how these once failed.
 INSTANTIATE_TEST_SUITE_P(Heavy, LargeSchedules,
-                         testing::Values(7023, 7069, 7125, 7132, 7134, 7136, 7167, 7194));
+                         testing::Values(15, 7023, 7069, 7125, 7132, 7134, 7136, 7167, 7194));
 
 TEST(SchedulesOfViews, KeepEveryPromise) {
   for (int seed = 1; seed <= 200; ++seed) expect_sound(seed, Scale::views);
