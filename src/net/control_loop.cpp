@@ -417,13 +417,15 @@ void ControlLoop::post(Job* job, bool can_wait) {
 }
 
 bool ControlLoop::send_express(Operation& send) {
+  using Entry = protocol::ExpressLane::Entry;
   protocol::Peer& peer = engine_.peer(send.peer());
-  const ExpressSlots::Taken slot = express_slots_.take();
+  ExpressSlots::Taken slot = express_slots_.take();
   if (!slot) return false;
-  const auto frame = engine_.claim_express_lane(send, *slot->space);
-  if (frame.empty()) return false;
+  const Entry entry = engine_.claim_express_lane(send, *slot->space, slot->parcel);
+  if (entry == Entry::passenger) std::ignore = slot.release();
+  if (entry != Entry::writer) return entry == Entry::passenger;
   abort_on_exception([&] {
-    if (!peer.lane.write(frame)) return;
+    if (!peer.lane.write(slot->parcel)) return;
     slot->recall->peer = &peer;
     post(bind(*slot->recall.release()), false);
     hand_offs_->call_a_worker(queue_);

@@ -26,16 +26,13 @@ class ExpressSlots {
 
   /// Both parts are made ahead: after the claim of a lane, an exception could not undo the send.
   struct alignas(64) Slot {
-    std::atomic<bool> is_taken{false};
+    protocol::ExpressLane::Parcel parcel;
     protocol::ExpressLane::Space* space = nullptr;
     std::unique_ptr<LaneRecall> recall;
   };
 
   struct GiveBack {
-    void operator()(Slot* slot) const {
-      detail::hand_over_at(slot);
-      slot->is_taken.store(false, std::memory_order_release);
-    }
+    void operator()(Slot* slot) const { slot->parcel.give_back(); }
   };
   using Taken = std::unique_ptr<Slot, GiveBack>;
 
@@ -51,8 +48,8 @@ class ExpressSlots {
   /// Null if all are in use. The send then goes by way of the engine.
   Taken take() {
     for (Slot& slot : slots_) {
-      if (slot.is_taken.exchange(true, std::memory_order_acquire)) continue;
-      detail::take_over_at(&slot);
+      if (slot.parcel.is_taken.exchange(true, std::memory_order_acquire)) continue;
+      detail::take_over_at(&slot.parcel);
       Taken taken(&slot);
       if (!slot.recall) slot.recall = std::make_unique<LaneRecall>();
       return taken;

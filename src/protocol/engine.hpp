@@ -51,11 +51,13 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   void cancel(std::uint64_t id) { messaging_.cancel(id); }
   void watch(const Sources& peers);
   Snapshot snapshot() override;
-  /// Lays `send` out in `space` and claims its peer's lane. Returns the frames, which the caller
-  /// must pass to that lane's `write`, or nothing if the send has to be posted. Call it only while
-  /// no earlier post waits for a turn, or the send would overtake it.
-  std::span<const std::byte> claim_express_lane(Operation& send, ExpressLane::Space& space) {
-    return links_.claim_lane(send, space);
+  /// Lays `send` out in `space` and enters its peer's lane. A writer must pass `parcel` to that
+  /// lane's `write`, a passenger must leave it and `space` alone until it is given back, and a send
+  /// that is refused has to be posted. Call it only while no earlier post waits for a turn, or the
+  /// send would overtake it.
+  ExpressLane::Entry claim_express_lane(Operation& send, ExpressLane::Space& space,
+                                        ExpressLane::Parcel& parcel) {
+    return links_.claim_lane(send, space, parcel);
   }
 
   // Inputs from the network.

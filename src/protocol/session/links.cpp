@@ -149,18 +149,23 @@ void Links::adopt(Peer& peer, Batch sends) {
   }
 }
 
-std::span<const std::byte> Links::claim_lane(Operation& send, ExpressLane::Space& space) {
+ExpressLane::Entry Links::claim_lane(Operation& send, ExpressLane::Space& space,
+                                     ExpressLane::Parcel& parcel) {
+  using Entry = ExpressLane::Entry;
   ExpressLane& lane = context_.peer(send.peer()).lane;
   const bool is_eager = send.size <= context_.config.eager_bytes;
   if (!lane.is_open(send.posted_at) ||
       !(is_eager ? lane.has_room_for(send.size) : lane.has_room_for_head(send.size)))
-    return {};
+    return Entry::refused;
   // The copy comes first, since the send may complete at any moment after the claim.
   wire::FrameWriter writer(space);
-  if (!messaging_.outbox().lay_out_express(send, writer) || !lane.claim(send)) return {};
+  if (!messaging_.outbox().lay_out_express(send, writer)) return Entry::refused;
+  parcel.frames = writer.bytes();
+  // A head needs the engine at once, for the rest of its frames.
+  if (const Entry entry = lane.enter(send, parcel, is_eager); entry != Entry::writer) return entry;
   if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
-  if (!is_eager || next_look_.load() == never) lane.close_after_write();
-  return lane.seal(writer.bytes());
+  is_eager&& next_look_.load() != never ? lane.admit_a_passenger() : lane.close_after_write();
+  return Entry::writer;
 }
 
 void Links::recall_used_lanes() {

@@ -57,7 +57,8 @@ class Links {
   void recall(Peer& peer);
   void recall_used_lanes();
   /// For posting threads: see `Engine::claim_express_lane`.
-  std::span<const std::byte> claim_lane(Operation& send, ExpressLane::Space& space);
+  ExpressLane::Entry claim_lane(Operation& send, ExpressLane::Space& space,
+                                ExpressLane::Parcel& parcel);
   void mark_all_dirty();
 
   /// Writes to each peer that has something queued: once, unless that is a stream.

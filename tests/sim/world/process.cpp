@@ -113,11 +113,18 @@ void Process::post(Operation& operation) {
 bool Process::send_express(Operation& send) {
   static thread_local protocol::ExpressLane::Space space;
   protocol::Peer& peer = engine_.peer(send.peer());
-  const auto claimed = engine_.claim_express_lane(send, space);
-  if (claimed.empty()) return false;
+  parcels_.remove_if([](const Parcel& parcel) { return !parcel.is_taken; });
+  Parcel& parcel = parcels_.emplace_back();
+  const auto entry = engine_.claim_express_lane(send, space, parcel);
+  if (entry == protocol::ExpressLane::Entry::refused) return false;
+  parcel.is_taken = true;
+  parcel.copy.assign(parcel.frames.begin(), parcel.frames.end());
+  parcel.frames = parcel.copy;
+  if (entry == protocol::ExpressLane::Entry::passenger) return true;
 
-  auto write = [this, &peer, frame = std::vector(claimed.begin(), claimed.end())] {
-    if (peer.lane.write(frame)) post([&peer](Engine& engine) { engine.links().recall(peer); });
+  auto write = [this, &peer, &parcel] {
+    if (peer.lane.write(parcel)) post([&peer](Engine& engine) { engine.links().recall(peer); });
+    parcel.give_back();
     peer.lane.note_written(world_.now());
     --stalled_writers_;
   };

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include "protocol/engine.hpp"
 #include "tests/sim/world/health_loop.hpp"
 #include "tests/sim/world/movers.hpp"
@@ -55,6 +56,10 @@ class Process final : public protocol::EngineHost {
   std::string status_report(const Snapshot& /*snapshot*/) override { return "{}"; }
 
  private:
+  struct Parcel : protocol::ExpressLane::Parcel {
+    std::vector<std::byte> copy;
+  };
+
   enum class Sleep { awake, asleep, sound_asleep };
 
   void take_turn(const Loop::Events& events);
@@ -75,6 +80,7 @@ class Process final : public protocol::EngineHost {
   std::vector<Function<void()>> on_waking_;
   Sleep sleep_ = Sleep::awake;
   unsigned stalled_writers_ = 0;
+  std::list<Parcel> parcels_;
   bool runs_posts_ = false;
   bool accepting_ = true;
   bool paused_ = false;
