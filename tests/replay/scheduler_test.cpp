@@ -79,28 +79,38 @@ TEST(Scheduler, KeepsApartOnlyUnpinnedWorkersThatFillTheCores) {
   EXPECT_FALSE(worker_options(cores, WorkerClass::normal, true, 0).keep_workers_apart);
 }
 
-// The kernel may move a thread at any moment, so the test counts over many tries.
-TEST(Seating, AWorkerLeavesATakenCoreAndKeepsItsAffinity) {
+TEST(Seating, PinsAWorkerOnlyWhileOthersCompute) {
   const std::vector<unsigned> cores = os::allowed_cores();
-  if (cores.size() < 2) GTEST_SKIP() << "it needs two cores";
-  const int taken = static_cast<int>(cores.front());
-  constexpr int tries = 100;
-  int moves = 0;
   std::jthread([&] {
     Seating seating;
-    Seating::Seat first(seating);
-    Seating::Seat second(seating);
-    for (int n = 0; n < tries; ++n) {
-      ASSERT_TRUE(os::pin_this_thread(taken));
-      first.take();
-      ASSERT_TRUE(os::confine_this_thread(cores));
-      second.take();
-      if (sched_getcpu() != taken) ++moves;
-      ASSERT_EQ(os::allowed_cores(), cores);
-      second.leave();
+    Seating::Seat other(seating);
+    Seating::Seat seat(seating);
+    other.take();
+    EXPECT_EQ(os::allowed_cores(), cores);
+    seat.take();
+    other.leave();
+    for (unsigned task = 0; task < Seating::most_tasks_alone; ++task) {
+      EXPECT_EQ(os::allowed_cores().size(), 1);
+      seat.take();
     }
+    EXPECT_EQ(os::allowed_cores(), cores);
   }).join();
-  EXPECT_GT(moves, tries / 2);
+}
+
+TEST(Seating, GivesEachWorkerAnotherCore) {
+  const std::vector<unsigned> cores = os::allowed_cores();
+  Seating seating;
+  Seating::Seat other(seating);
+  other.take();
+  std::vector<unsigned> taken(cores.size());
+  for (unsigned& core : taken) {
+    std::jthread([&] {
+      Seating::Seat(seating).take();
+      core = os::allowed_cores().front();
+    }).join();
+  }
+  std::ranges::sort(taken);
+  EXPECT_EQ(taken, cores);
 }
 
 TEST(Scheduler, AttendingRunsCallbacksWhileEveryWorkerIsBusy) {

@@ -2,65 +2,75 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "os/affinity.hpp"
 
 namespace landfall::replay {
 
-/// Keeps workers that fill their cores on one each, without pinning them.
+/// Keeps workers that fill their cores on one each, for as long as they compute side by side.
 ///
-/// The kernel often wakes a worker on a core where another computes, and may leave both there for
-/// milliseconds while a third core is idle. So a worker that begins a task beside another moves.
-/// Pinning would also stop a lone worker from waking where its message was read, which slows a
-/// chain. See journal/the-main-job-beside-the-peers.md.
+/// The kernel often wakes a worker on a core where another computes, and may leave it waiting there
+/// for milliseconds while a third core is idle. So a worker that begins a task beside another pins
+/// itself. A lone worker lets go again, since a chain is quickest if it wakes where its message was
+/// read. See journal/the-main-job-beside-the-peers.md.
 class Seating {
  public:
+  /// After so many tasks in a row with no other worker busy, a worker is no longer pinned.
+  static constexpr unsigned most_tasks_alone = 16;
+
   /// One worker's claim on a core.
   class Seat {
    public:
     explicit Seat(Seating& seating) : seating_(seating) {}
 
-    /// Before each task. It makes no system call unless another worker has this core.
+    /// Before each task. It makes system calls only to pin the worker or to let it go.
     void take() {
-      const int here = sched_getcpu();
-      if (here < 0 || here >= CPU_SETSIZE) return;
-      if (claim_ != &seating_.claims_[here]) {
-        leave();
-        claim_ = &seating_.claims_[here];
-        ++*claim_;
-      }
-      if (*claim_ > 1) move();
+      if (!std::exchange(is_busy_, true)) ++seating_.busy_workers_;
+      tasks_alone_ = seating_.busy_workers_ > 1 ? 0 : tasks_alone_ + 1;
+      if (!core_ && tasks_alone_ == 0) pin();
+      if (core_ && tasks_alone_ == most_tasks_alone) unpin(*core_);
     }
 
     /// Before the worker sleeps.
     void leave() {
-      if (claim_ != nullptr) --*claim_;
-      claim_ = nullptr;
+      if (std::exchange(is_busy_, false)) --seating_.busy_workers_;
     }
 
    private:
-    void move() {
-      const std::vector<unsigned> cores = os::allowed_cores();
-      for (const unsigned core : cores) {
-        int none = 0;
-        if (core >= CPU_SETSIZE || !seating_.claims_[core].compare_exchange_strong(none, 1))
-          continue;
-        leave();
-        claim_ = &seating_.claims_[core];
-        if (os::pin_this_thread(core)) os::confine_this_thread(cores);
+    void pin() {
+      cores_ = os::allowed_cores();
+      std::ranges::rotate(cores_, std::ranges::find(cores_, static_cast<unsigned>(sched_getcpu())));
+      for (const unsigned core : cores_) {
+        if (core >= CPU_SETSIZE || seating_.is_taken_[core].exchange(true)) continue;
+        core_ = core;
+        os::pin_this_thread(core);
         return;
       }
     }
 
+    void unpin(unsigned core) {
+      // Somebody may have given the process other cores meanwhile.
+      if (os::allowed_cores() == std::vector{core}) os::confine_this_thread(cores_);
+      seating_.is_taken_[core] = false;
+      core_.reset();
+    }
+
     Seating& seating_;
-    std::atomic<int>* claim_ = nullptr;
+    bool is_busy_ = false;
+    unsigned tasks_alone_ = 0;
+    std::optional<unsigned> core_;
+    std::vector<unsigned> cores_;  ///< Those that it had before.
   };
 
  private:
-  std::array<std::atomic<int>, CPU_SETSIZE> claims_{};  ///< By core.
+  std::atomic<unsigned> busy_workers_{0};
+  std::array<std::atomic<bool>, CPU_SETSIZE> is_taken_{};  ///< By core.
 };
 
 }  // namespace landfall::replay
