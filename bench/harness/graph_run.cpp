@@ -26,6 +26,20 @@ Window window_of(const Parameters& p) {
   return window;
 }
 
+/// Both ends know a block's position, so they choose the same records.
+void make_urgent(replay::Part& part, std::uint32_t every) {
+  for (replay::BlockIndex index = 0; index < part.blocks.size(); ++index) {
+    replay::Part::Block& block = part.blocks[index];
+    if (block.bytes > replay::max_record_bytes || block.position % every != 0) continue;
+    if (part.is_incoming(index)) {
+      block.priority = replay::urgent_priority;
+      continue;
+    }
+    for (auto send = part.sends_begin(index); send < part.tasks[index].sends_end; ++send)
+      part.sends[send].priority = replay::urgent_priority;
+  }
+}
+
 /// The scheduler, and the system that has joined its job with it.
 struct Runtime {
   Runtime(const System& system, const Parameters& p)
@@ -40,7 +54,8 @@ struct Runtime {
     return options;
   }
 
-  std::optional<replay::Report> run(const replay::Part& part, const Parameters& p) {
+  std::optional<replay::Report> run(replay::Part part, const Parameters& p) {
+    if (p.urgent_every > 0) make_urgent(part, p.urgent_every);
     if (p.queue == "cooperating") scheduler.cooperate([&] { return messenger->make_idle_wait(); });
     replay::Report report = replay::run_part(part, *messenger, scheduler, {.window = window_of(p)});
     if (messenger->rank() != 0) return std::nullopt;

@@ -83,6 +83,8 @@ void add_options(CLI::App& app, Parameters& p) {
   add("--receives", p.receives, "graph, fine: post all receives early, in a window, or late")
       ->check(CLI::IsMember({"early", "window", "late"}));
   add("--bulk-sends", p.bulk_sends, "graph: cap on large sends in flight (0: none)");
+  add("--urgent-every", p.urgent_every,
+      "graph: one record in so many has the highest priority, and is timed apart (0: none)");
   add("--broadcast", p.broadcast, "graph: send a hub's popular tiles in this way, with no store")
       ->check(CLI::IsMember({"direct", "binomial", "chain"}));
   add("--floor", p.floor, "graph: measure this floor, and no messaging system")

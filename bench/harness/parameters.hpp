@@ -55,6 +55,7 @@ struct Parameters {
   std::uint64_t work_us = 0;
   std::string receives = "window";
   std::uint32_t bulk_sends = 0;
+  std::uint32_t urgent_every = 0;
   std::string broadcast{};
   std::string floor{};
 

@@ -66,6 +66,9 @@ using Position = std::uint32_t;
 /// An index into `Part::blocks`. Task i of a part produces block i.
 using BlockIndex = std::uint32_t;
 
+/// Above that of any task.
+inline constexpr std::int32_t urgent_priority = INT32_MAX;
+
 /// All that one rank needs to know of a graph.
 struct Part {
   struct Block {

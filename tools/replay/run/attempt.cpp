@@ -20,6 +20,7 @@ struct Attempt::Figures {
   Report report;
   Waits record_waits;
   Waits callback_waits;
+  Waits urgent_waits;
 
   void merge(const Figures& other) {
     const auto add = [&](auto member) { report.*member += other.report.*member; };
@@ -42,6 +43,7 @@ struct Attempt::Figures {
     keep_largest(&Report::earlier_seconds);
     record_waits.merge(other.record_waits);
     callback_waits.merge(other.callback_waits);
+    urgent_waits.merge(other.urgent_waits);
   }
 
   [[nodiscard]] Report finish() const {
@@ -49,6 +51,7 @@ struct Attempt::Figures {
     whole.records = record_waits.count();
     whole.record = record_waits.percentiles();
     whole.record_callback = callback_waits.percentiles();
+    whole.urgent_record = urgent_waits.percentiles();
     // Until here, these two held CPU seconds.
     const double span = std::max(whole.seconds, 1e-9);
     whole.progress_cores_mean /= span * whole.totals.machine.ranks;
@@ -166,7 +169,7 @@ Attempt::Figures Attempt::measure(const History& history) {
       .recoveries = history.recoveries,
       .resumed_tasks = history.resumed_tasks,
       .earlier_seconds = earlier};
-  return {report, tally.record_waits, tally.callback_waits};
+  return {report, tally.record_waits, tally.callback_waits, tally.urgent_waits};
 }
 
 }  // namespace landfall::replay

@@ -125,6 +125,10 @@ nlohmann::ordered_json to_json(const Report& report) {
                {"checkpoints", report.checkpoints},
                {"recoveries", report.recoveries},
                {"resumed_tasks", report.resumed_tasks}});
+  if (report.urgent_record.max_us > 0) {
+    json["urgent_record_p50_us"] = report.urgent_record.p50_us;
+    json["urgent_record_p99_us"] = report.urgent_record.p99_us;
+  }
   return json;
 }
 

@@ -37,6 +37,7 @@ struct Report {
   std::uint64_t records = 0;      ///< Transfers of at most 4 KiB.
   Percentiles record{};           ///< From the end of a task to the consumer's ready queue.
   Percentiles record_callback{};  ///< From the end of a task to the start of the callback.
+  Percentiles urgent_record{};    ///< As `record`, for those that a benchmark has made urgent.
   double clock_error_us = 0;      ///< How far a wait between two hosts may be off.
   WorkerTime worker_time{};
   /// CPU of the threads that the messaging system started, over the run, in cores.

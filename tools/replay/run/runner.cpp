@@ -246,6 +246,8 @@ void Runner::handle_received(BlockIndex block, const Completion& done) {
     if (is_timed && part_.blocks[block].bytes <= max_record_bytes) {
       tally_.record_waits.add(ready_ns - due_ns);
       tally_.callback_waits.add(called_ns - due_ns);
+      if (part_.blocks[block].priority == urgent_priority)
+        tally_.urgent_waits.add(ready_ns - due_ns);
     }
     dataflow_.handle_received(block, actions);
   });

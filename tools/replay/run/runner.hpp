@@ -30,6 +30,7 @@ struct Tally {
   std::uint32_t peak_in_flight = 0;
   Waits record_waits{};
   Waits callback_waits{};
+  Waits urgent_waits{};
 };
 
 /// What a run that saves or restores checkpoints adds to its part.
