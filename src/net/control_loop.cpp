@@ -22,8 +22,11 @@ thread_local const ControlLoop* ControlLoop::this_threads_loop_ = nullptr;
 namespace {
 
 constexpr std::size_t most_notices_in_a_turn = 1024;
-/// A long frame takes a few reads. Anything longer is left to the control thread.
-constexpr int most_turns_on_a_worker = 3;
+/// A long frame takes a few reads. An idle worker stops there, since it gets the first callback.
+constexpr int most_turns_of_an_idle_worker = 3;
+/// Enough for a step's burst of messages. The control thread would take the rest on a worker's
+/// core, and might lose that for a whole task.
+constexpr int most_turns_of_a_job = 12;
 /// A send of this priority waits for no group.
 constexpr std::int32_t top_priority = std::numeric_limits<std::int32_t>::max();
 
@@ -191,7 +194,8 @@ HandOffs::Result ControlLoop::take_handed_turn() {
   using enum HandOffs::Result;
   const bool is_suitable = runs_as_promptly_as(nice_);
   const LeaderFollowers::Outcome outcome =
-      is_suitable ? take_turn_on_worker() : LeaderFollowers::Outcome{.needs_control_thread = true};
+      is_suitable ? take_turn_on_worker(most_turns_of_a_job)
+                  : LeaderFollowers::Outcome{.needs_control_thread = true};
   if (outcome.was_displaced) return displaced;
   if (outcome.needs_control_thread) {
     mailbox_.wake_up();
@@ -261,7 +265,7 @@ bool ControlLoop::fall_asleep() {
   return true;
 }
 
-LeaderFollowers::Outcome ControlLoop::take_turn_on_worker() {
+LeaderFollowers::Outcome ControlLoop::take_turn_on_worker(int most_turns) {
   // Only one thread at a time can be stood in for.
   if (!should_serve() || !shared_.copy_watch.is_calm()) return {.needs_control_thread = true};
   // The program may trap on its own arithmetic, or read the flags that it raises.
@@ -274,10 +278,11 @@ LeaderFollowers::Outcome ControlLoop::take_turn_on_worker() {
   is_on_worker_ = true;
   try {
     bool has_more = true;
-    for (int n = 0; n < most_turns_on_a_worker && should_serve(); ++n) {
+    for (int n = 0; n < most_turns && should_serve(); ++n) {
       has_more = take_turn(poller_.wait(false)) || !should_serve() || !fall_asleep();
       // What has come meanwhile would wake the control thread, only for it to call a worker.
       if (!has_more && !poller_.has_events()) break;
+      if (n + 1 >= most_turns_of_an_idle_worker && engine_.links().has_served_a_stream()) break;
     }
     is_on_worker_ = false;
     if (has_more) poller_.wake();
@@ -292,8 +297,9 @@ LeaderFollowers::Outcome ControlLoop::take_turn_on_worker() {
 
 std::unique_ptr<IdleWait> ControlLoop::make_idle_wait() {
   std::call_once(group_made_, [this] {
-    group_ = std::make_shared<LeaderFollowers>(poller_, engine_.config().pace(), nice_,
-                                               [this] { return take_turn_on_worker(); });
+    group_ = std::make_shared<LeaderFollowers>(poller_, engine_.config().pace(), nice_, [this] {
+      return take_turn_on_worker(most_turns_of_an_idle_worker);
+    });
     post_notice([this](Engine&) { shared_turns_ = group_.get(); });
   });
   return std::make_unique<WorkerWait>(group_);

@@ -106,7 +106,7 @@ class ControlLoop final : public protocol::EngineHost {
   void serve();
   /// Returns true if another turn is due now.
   bool take_turn(std::span<const epoll_event> events);
-  LeaderFollowers::Outcome take_turn_on_worker();
+  LeaderFollowers::Outcome take_turn_on_worker(int most_turns);
   bool should_hand_off(std::span<const epoll_event> events);
   bool may_hand_off();
   HandOffs::Result take_handed_turn();
