@@ -357,7 +357,7 @@ void ControlLoop::deliver(Batch batch) {
 void ControlLoop::post(Operation& operation) {
   operation.posted_at = os::ElapsedClock::now();
   const bool is_urgent = operation.priority == top_priority;
-  const bool may_need_core = is_urgent || !mailbox_.is_pausing(operation.posted_at);
+  const bool may_need_core = is_urgent || may_wait_for_this_core(operation.posted_at);
   const absl::Cleanup prompt = [may_need_core, now = operation.posted_at] {
     if (may_need_core) prompt_rescheduling(now);
   };
@@ -380,6 +380,11 @@ void ControlLoop::post(Operation& operation) {
   mailbox_.note_send_to(peer);
   hand_offs_->call_a_worker(queue_);
   if (is_urgent && is_grouping_) mailbox_.end_pause();
+}
+
+bool ControlLoop::may_wait_for_this_core(protocol::Time now) const {
+  return !mailbox_.is_pausing(now) &&
+         (!is_pinned_ || std::cmp_equal(sched_getcpu(), crowding_.control_core()));
 }
 
 /// Under a backlog, the engine writes sends in groups. So it does those that its own turn posts.

@@ -126,6 +126,7 @@ class ControlLoop final : public protocol::EngineHost {
   /// No later send overtakes it.
   void post_command(Job* job);
   Job* bind(Command& command);
+  [[nodiscard]] bool may_wait_for_this_core(protocol::Time now) const;
   [[nodiscard]] bool may_write_itself(const protocol::Operation& send) const;
   void gather(protocol::Duration last_sleep, std::size_t sockets);
   void add_movers_notice(Movers::EngineNotice notice);
