@@ -8,6 +8,11 @@
 #include "replay/run/workers.hpp"
 
 namespace landfall::bench {
+namespace {
+
+CLI::Option* as_parameter(CLI::Option* option) { return option->take_last()->group("Parameters"); }
+
+}  // namespace
 
 std::uint64_t Parameters::link_bits_per_second() const {
   return link == "none" ? 0 : launch::parse_link_rate(link);
@@ -18,9 +23,6 @@ WorkerClass Parameters::scheduling_class() const {
 }
 
 void add_options(CLI::App& app, Parameters& p) {
-  const auto as_parameter = [](CLI::Option* option) {
-    return option->take_last()->group("Parameters");
-  };
   const auto add = [&](const char* name, auto& field, const char* help) {
     return as_parameter(app.add_option(name, field, help));
   };

@@ -45,7 +45,8 @@ class Seating {
    private:
     void pin() {
       cores_ = os::allowed_cores();
-      std::ranges::rotate(cores_, std::ranges::find(cores_, static_cast<unsigned>(sched_getcpu())));
+      const auto here = std::ranges::find(cores_, static_cast<unsigned>(sched_getcpu()));
+      std::rotate(cores_.begin(), here, cores_.end());
       for (const unsigned core : cores_) {
         if (core >= CPU_SETSIZE || seating_.is_taken_[core].exchange(true)) continue;
         core_ = core;
