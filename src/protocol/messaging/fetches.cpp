@@ -12,13 +12,19 @@ bool continues(const Head& head, const PushedFrame& frame) {
          frame.left_bytes() <= head.size - head.arrived;
 }
 
+bool is_pushing_to_a_receive(const Inflow& from) {
+  return std::ranges::any_of(from.open_heads, [](const Head& head) {
+    return head.receive != nullptr && !head.receive->eager;
+  });
+}
+
 }  // namespace
 
 /// A sender with a stream of blocks has no round trip to save, and neither has one whose heads wait
 /// for their receives.
 Invitation Fetches::invitation_for(const Peer& peer) {
   Invitation invitation;
-  if (peer.in.pulls == 0 && peer.in.early_pushes == 0)
+  if (peer.in.pulls <= (is_pushing_to_a_receive(peer.in) ? 1U : 0U) && peer.in.early_pushes == 0)
     invitation = invitations_.invitation_for(peer.rank(), context_.wall_time());
   invitation.bundling = hauls_.wish();
   return invitation;
@@ -86,9 +92,13 @@ void Fetches::handle_push(Peer& peer, const wire::Frame& frame) {
   // The sender waits to hear that the head is off the network.
   if (frame.extra != 0) context_.sessions.acknowledge(peer);
   Head* const head = find(peer, frame.id);
-  if (head == nullptr) return;
-  head->verified = head->arrived;
-  if (frame.size == 0 || head->arrived == head->size) close(*head);
+  if (head != nullptr) {
+    head->verified = head->arrived;
+    if (frame.size == 0 || head->arrived == head->size) return close(*head);
+  }
+  // The sender cuts its head short when it hears that its invitation has ended.
+  if (peer.in.invitation.may_push && !invitation_for(peer).may_push)
+    context_.sessions.acknowledge(peer);
 }
 
 void Fetches::begin(Operation& receive) {
@@ -105,7 +115,6 @@ void Fetches::begin(Operation& receive) {
   Head* const head = receive.head.get();
   if (head == nullptr) return pull(receive, 0, receive.size);
   head->receive = &receive;
-  if (head->size < receive.size) pull(receive, head->size, receive.size);
   if (head->arrived > 0 && !land_or_hold(receive, {head->held.get(), head->arrived}))
     head->open.unlink();
   if (!head->awaits_copier) head->held.reset();
@@ -162,7 +171,6 @@ void Fetches::advance(Operation& receive) {
     if (receive.eager && head.landed < head.arrived) {
       receive.bad_buffer = BadBuffer::receivers;
     } else if (head.landed < head.size) {
-      if (receive.with_movers) return;
       pull(receive, head.landed, head.size);
     }
     drop_head(receive);

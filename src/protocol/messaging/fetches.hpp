@@ -10,8 +10,8 @@ namespace landfall::protocol {
 
 class Deliveries;
 
-/// Gets each announced message's bytes into its receive: the head as its sender pushes it, and the
-/// rest through the movers.
+/// Gets each announced message's bytes into its receive: as its sender pushes them, or else
+/// through the movers.
 ///
 /// A head lands in place only where that can neither wait nor crash. Otherwise it is held, and a
 /// copier takes the page faults. Whatever is still missing then is pulled last.

@@ -90,7 +90,7 @@ struct Push {
   std::uint64_t ends_at = 0;  ///< The stream's count after its latest frame.
   Time began{};
   bool is_invited = false;
-  std::uint32_t limit_bytes = 0;
+  Time rests_until{};  ///< After one that took too long.
 };
 
 struct Outflow {

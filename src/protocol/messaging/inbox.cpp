@@ -160,11 +160,11 @@ void Inbox::handle_frame(Peer& peer, const wire::Frame& frame, std::span<const s
       fetches().note_eager(peer, frame.size);
       return handle_message(peer, envelope, payload);
     case FrameType::announce:
-      if (frame.extra <= std::min(frame.size, wire::max_head_bytes))
+      if (frame.extra != 0 && frame.extra == frame.size && frame.size <= wire::max_head_bytes) {
         envelope.head_bytes = frame.extra;
-      envelope.eager =
-          frame.extra != 0 && frame.extra == frame.size && frame.size <= wire::max_eager_bytes;
-      envelope.is_pushed = frame.extra != 0 && !envelope.eager;
+        envelope.eager = frame.size <= wire::max_eager_bytes;
+        envelope.is_pushed = !envelope.eager;
+      }
       if (envelope.eager) fetches().note_eager(peer, frame.size);
       return handle_message(peer, envelope, payload);
     case FrameType::bundled:

@@ -52,8 +52,6 @@ bool can_complete(const TagList& sends) {
   return !sends.empty() && sends.front().stage == Stage::decided && !sends.front().is_lent();
 }
 
-bool is_unscheduled(const Operation& send) { return send.eager || send.head_bytes > 0; }
-
 void count_success(PeerCounters& counters, const Operation& send, Time now) {
   ++counters.messages_sent;
   counters.bytes_sent += send.size;
@@ -71,8 +69,7 @@ wire::Frame header_of(const Operation& send, FrameType type) {
                     .tag = send.tag,
                     .id = send.id,
                     .size = send.size,
-                    .priority = send.priority,
-                    .extra = type == FrameType::announce ? send.head_bytes : 0};
+                    .priority = send.priority};
   if (type == FrameType::eager || type == FrameType::announce || type == FrameType::bundled)
     user_header_in(frame) = send.header;
   return frame;
@@ -106,14 +103,14 @@ bool Outbox::lay_out_block(const Operation& send, std::uint32_t bytes,
   announcement.extra = send.size;
   wire::FrameWriter extended = writer;
   extended.add(announcement);
-  if (!pusher_.lay_out(send, 0, bytes, send.size, extended)) return false;
+  if (!pusher_.lay_out(send, 0, bytes, extended)) return false;
   writer = extended;
   return true;
 }
 
 bool Outbox::lay_out_express(const Operation& send, wire::FrameWriter& writer) const {
   if (send.size <= context_.config.eager_bytes) return lay_out_eager(send, writer);
-  return pusher_.has_room() && !send.is_in_runs() &&
+  return pusher_.has_room_for(send) &&
          lay_out_block(send, pusher_.frame_bytes(), writer);
 }
 
@@ -154,7 +151,6 @@ void Outbox::adopt(Operation& send) {
   mark_written(peer, send);
   if (!send.eager) {
     expose(peer, send);
-    send.head_bytes = send.size;
     pusher_.begin(peer, send, pusher_.frame_bytes(), send.posted_at);
   }
   // A revocation goes ahead of any record on the connection, so the receiver will drop this one.
@@ -248,14 +244,16 @@ bool Outbox::write_message(Peer& peer, Operation& send, wire::FrameWriter& write
     send.eager = context_.copies.gather(peer, send, [&] { return lay_out_eager(send, writer); });
   if (send.in_copy) return false;
   if (send.eager && !is_record(send)) peer.out.allowance.extend_run(send.size);
+  // Whatever made this a second attempt would meet a head again.
+  const bool is_pushed = !send.eager && !send.with_movers && pusher_.may_push(peer, send);
   if (!send.eager) {
-    // Whatever made this a second attempt would meet a head again.
-    send.head_bytes = send.with_movers ? 0 : pusher_.head_for(peer, send);
     expose(peer, send);
-    writer.add(header_of(send, FrameType::announce));
+    wire::Frame announcement = header_of(send, FrameType::announce);
+    announcement.extra = is_pushed ? send.size : 0;
+    writer.add(announcement);
   }
   mark_written(peer, send);
-  if (send.head_bytes > 0) pusher_.begin(peer, send, 0, context_.wall_time());
+  if (is_pushed) pusher_.begin(peer, send, 0, context_.wall_time());
   return true;
 }
 
@@ -268,7 +266,7 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
   peer.out.in_flight.push_back(send);
   ++in_flight_;
   if (send.size <= context_.config.eager_bytes)
-    peer.out.allowance.count(send.size, is_unscheduled(send), +1);
+    peer.out.allowance.count(send.size, send.eager, +1);
 }
 
 std::uint64_t Outbox::end_of(const Operation& send) const {
@@ -293,7 +291,7 @@ void Outbox::end_flight(Operation& send) {
   Peer& peer = context_.peer(send.peer());
   if (peer.out.push.send == &send) pusher_.end(peer);
   if (send.size <= context_.config.eager_bytes)
-    peer.out.allowance.count(send.size, is_unscheduled(send), -1);
+    peer.out.allowance.count(send.size, send.eager, -1);
 }
 
 /// The oldest lost message is sent again first, whatever its priority. If the path damages it every

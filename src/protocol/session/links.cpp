@@ -387,7 +387,7 @@ void Links::after_write(Peer& peer) {
     mark_dirty(peer);
   } else if (is_undisturbed(peer) && peer.out.allows_express() && peer.lane.is_closed()) {
     peer.lane.lend(link, peer.out.express_credit(), messaging_.outbox().room_for(peer),
-                   messaging_.outbox().pusher().longest_whole(peer));
+                   messaging_.outbox().pusher().longest_head(peer));
   }
 }
 

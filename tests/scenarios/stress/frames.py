@@ -125,7 +125,7 @@ def a_reset_in_place_of_a_frame(kind: str, largest: int) -> str:
 
 @scenario("record", kind="eager", size=RECORD)
 @scenario("head", kind="push", size=MIB)
-@scenario("tile", kind="chunk", size=MIB)
+@scenario("tile", kind="chunk", size=5 * MIB)
 def a_relay_swallows_one_direction(kind: str, size: int) -> str:
     """From one frame on, a relay acknowledges one direction of a connection but passes nothing."""
     job = StressJob(2, Router(2))

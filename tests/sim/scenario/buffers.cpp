@@ -74,6 +74,15 @@ void Buffers::note_touch(const iovec& memory) {
                    *next->second.record, "had its buffer given to a socket after it completed");
 }
 
+std::size_t Buffers::reach_of(const iovec& memory) const {
+  for (const auto& [number, loan] : lent_) {
+    const std::size_t offset = reinterpret_cast<std::uintptr_t>(memory.iov_base) -
+                               reinterpret_cast<std::uintptr_t>(loan.bytes.data());
+    if (offset < loan.bytes.size()) return offset + memory.iov_len;
+  }
+  return 0;
+}
+
 void Buffers::check_untouched() {
   for (auto& [end, loan] : std::exchange(returned_, {})) {
     ASAN_UNPOISON_MEMORY_REGION(loan.bytes.data(), loan.bytes.size());

@@ -25,6 +25,8 @@ class Buffers {
   /// Notes in the record of a receive what its buffer holds.
   void take_back(Record& record);
   void note_touch(const iovec& memory);
+  /// How far into a lent buffer that memory ends, or 0 if it is in none.
+  [[nodiscard]] std::size_t reach_of(const iovec& memory) const;
   void check_untouched();
 
  private:

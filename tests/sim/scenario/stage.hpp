@@ -12,6 +12,7 @@ struct Stage {
   Stage(World& simulated, Rank size) : world(simulated), network(world, size) {
     history.size = size;
     network.on_touch = [this](const iovec& memory) { buffers.note_touch(memory); };
+    network.reach_of = [this](const iovec& memory) { return buffers.reach_of(memory); };
   }
 
   Moment moment() { return history.moment(world); }

@@ -6,10 +6,11 @@ namespace landfall::sim {
 namespace {
 
 constexpr std::uint64_t whole_bytes = 200'000;
-constexpr std::uint64_t head_bytes = 256 << 10;
-/// A head takes 2 ms to cross it, so a fault can come at any point of one.
+constexpr std::uint64_t eager_bytes = 256 << 10;
+constexpr std::size_t all_bytes = Buffers::max_bytes;
+/// An eager block takes 2 ms to cross it, so a fault can come at any point of one.
 constexpr Physics gigabit{
-    .latency = 200us, .bytes_per_second = 125'000'000, .socket_bytes = 50'000};
+    .latency = 200us, .bytes_per_second = 125'000'000, .socket_bytes = 50'000, .resident_bytes = all_bytes};
 
 /// An invitation needs a connection.
 void connect(Script& script, Rank from, Rank to) {
@@ -32,22 +33,52 @@ bool is_pushed_whole(Script& script, Rank from, Rank to, std::uint64_t bytes = w
   return has_passed;
 }
 
-/// Plays `fault` at each stage of a block that fits in its head, and of one that does not.
+/// Plays `fault` at each stage of an eager block, of a whole head, and of one that ends early.
 void at_each_stage(auto fault) {
-  for (const std::uint64_t bytes : {whole_bytes, tile_bytes}) {
-    sweep(0us, 3ms, 150us, [&](Duration delay) {
-      Script script({.physics = gigabit});
+  for (const auto& sizes : {std::pair{whole_bytes, all_bytes}, {tile_bytes, all_bytes}, {tile_bytes, eager_bytes}}) {
+    Physics physics = gigabit;
+    physics.resident_bytes = sizes.second;
+    sweep(0us, 4200us, 150us, [&](Duration delay) {
+      Script script({.physics = physics});
       connect(script, 0, 1);
-      fault(script, bytes, delay);
+      fault(script, sizes.first, delay);
     });
   }
 }
 
 TEST(Heads, NeedNoGrantUpToTheirSize) {
-  for (const std::uint64_t bytes : {head_bytes, head_bytes + 1}) {
-    Script script({});
+  constexpr std::uint64_t longest_bytes = 1 << 20;
+  for (const std::uint64_t bytes : {longest_bytes, longest_bytes + 1}) {
+    Script script({.config = {.eager_bytes = longest_bytes / 16}, .physics = {.resident_bytes = all_bytes}});
     connect(script, 0, 1);
-    EXPECT_EQ(is_pushed_whole(script, 0, 1, bytes), bytes == head_bytes);
+    EXPECT_EQ(is_pushed_whole(script, 0, 1, bytes), bytes == longest_bytes);
+  }
+}
+
+TEST(Heads, EndWhenTheyTakeTooLongAndThenRest) {
+  Script script({.physics = gigabit});
+  connect(script, 0, 1);
+  EXPECT_FALSE(is_pushed_whole(script, 0, 1, 2'000'000));
+  script.run_for(1s);
+  script.run_until_done(script.transfer(0, 1, 1'000'000).send);
+  EXPECT_FALSE(is_pushed_whole(script, 0, 1, tile_bytes));
+  script.run_for(1s);
+  EXPECT_TRUE(is_pushed_whole(script, 0, 1, tile_bytes));
+}
+
+TEST(Heads, EndWhenAnotherTileComesToTheirReceiver) {
+  for (const Rank rival : {0, 2}) {
+    Script script({.size = 3, .physics = {.socket_bytes = 300'000, .resident_bytes = all_bytes}});
+    connect(script, 0, 1);
+    connect(script, 2, 1);
+    script.swallow_tiles(0, 1, 100ms);
+    const Transfer first = script.transfer(0, 1, all_bytes, 1);
+    script.run_for(500us);
+    const Transfer second = script.transfer(rival, 1, all_bytes, 2);
+    script.run_for(90ms);
+    EXPECT_THAT(first.send, IsPending());
+    script.run_for(5s);
+    EXPECT_THAT((std::vector{first, second}), Each(Arrived()));
   }
 }
 
@@ -72,7 +103,7 @@ TEST(Blocks, OfAHaloNeedNoGrantThoughFourComeAtOnceFromEachSide) {
   script.run_for(50ms);
   std::vector<Transfer> transfers;
   for (Tag tag = 0; tag < 8; ++tag)
-    transfers.push_back(script.transfer(1 + tag % 2, 0, head_bytes, tag));
+    transfers.push_back(script.transfer(1 + tag % 2, 0, eager_bytes, tag));
   script.run_for(50ms);
   EXPECT_THAT(transfers, Each(Arrived()));
 }
@@ -119,11 +150,9 @@ TEST(Blocks, OfAnIncastArePulledOnceItIsSeen) {
   EXPECT_FALSE(is_pushed_whole(script, 1 + (last - transfers.begin()), 0));
 }
 
-TEST(Heads, GrowToCoverALongPath) {
-  Script script({.physics = {.latency = 2ms, .socket_bytes = 8 << 20}});
+TEST(Heads, CoverALongPathFromTheFirst) {
+  Script script({.physics = {.latency = 2ms, .socket_bytes = 8 << 20, .resident_bytes = all_bytes}});
   connect(script, 0, 1);
-  for (int times = 0; times < 3; ++times)
-    script.run_until_done(script.transfer(0, 1, 2'000'000).send);
   EXPECT_TRUE(is_pushed_whole(script, 0, 1, 2'000'000));
 }
 
@@ -131,11 +160,8 @@ TEST(Heads, AreNotCutShortByABlockThatPassesThem) {
   sweep(0us, 2ms, 100us, [](Duration delay) {
     Script script({.physics = gigabit});
     connect(script, 0, 1);
-    for (int times = 0; times < 3; ++times)
-      script.run_until_done(script.transfer(0, 1, head_bytes + 1).send);
-    script.run_for(50ms);
     script.swallow_tiles(0, 1, 100ms);
-    const Transfer longer = script.transfer(0, 1, head_bytes + 1, 1);
+    const Transfer longer = script.transfer(0, 1, eager_bytes + 1, 1);
     script.run_for(delay);
     const Transfer shorter = script.transfer(0, 1, 50'000, 2);
     script.run_for(90ms);
@@ -151,7 +177,7 @@ TEST(Heads, AreHeldOneAtATimeForAReceiverThatPostsLate) {
     sends.push_back(&script.send(0, 1, tile_bytes, tag));
     script.run_for(10ms);
   }
-  EXPECT_EQ(early_bytes(script, 1) / head_bytes, 1U);
+  EXPECT_EQ(early_bytes(script, 1) / tile_bytes, 1U);
   for (Tag tag = 0; tag < 8; ++tag) script.receive(1, 0, tile_bytes, tag);
   script.run_for(100ms);
   EXPECT_THAT(sends, Each(Pointee(Succeeded())));

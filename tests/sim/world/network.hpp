@@ -118,6 +118,8 @@ class Network {
   std::uint64_t paths_set_up = 0;
   /// Sees all memory that a socket reads or writes.
   std::function<void(const iovec&)> on_touch;
+  /// How far into its buffer some memory ends.
+  std::function<std::size_t(const iovec&)> reach_of;
 
  private:
   Rank size_;

@@ -80,7 +80,10 @@ void Process::post(Function<void(Engine&)> command) {
 
 bool Process::is_resident(std::span<const iovec> memory) {
   for (const iovec& part : memory) network_.on_touch(part);
-  return !world_.random.one_in(world_.physics.mover_stall_odds);
+  return !world_.random.one_in(world_.physics.mover_stall_odds) &&
+         std::ranges::all_of(memory, [this](const iovec& part) {
+           return network_.reach_of(part) <= world_.physics.resident_bytes;
+         });
 }
 
 void Process::copy_aside(Operation& operation) {

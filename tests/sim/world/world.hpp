@@ -17,6 +17,8 @@ struct Physics {
   Duration wake_up = 30us;  ///< The longest that a thread usually takes.
   std::uint64_t bytes_per_second = 1'000'000'000;
   std::size_t socket_bytes = 1 << 20;
+  /// The rest of a buffer seems to be paged out, so a head ends there and a pull must follow.
+  std::size_t resident_bytes = 256 << 10;
   // One time in so many, or never for 0.
   unsigned short_io_odds = 0;
   unsigned mover_stall_odds = 0;
