@@ -64,9 +64,9 @@ bool Supplier::SupplyStream::goes_before(const SupplyStream& other) const {
 }
 
 Duration Supplier::SupplyStream::least_round_trip_nearby() const {
-  Duration least = round_trip;
+  Duration least = own_round_trip;
   for (const SupplyStream* other : receiver->streams) {
-    if (other->round_trip > Duration::zero()) least = std::min(least, other->round_trip);
+    if (other->own_round_trip > Duration::zero()) least = std::min(least, other->own_round_trip);
   }
   return least;
 }
@@ -314,11 +314,10 @@ bool Supplier::write_some(LoopIndex loop) {
   tune(stream, now);
   const std::uint16_t flows =
       window_.choose_flows(stream.receiver->share, stream.receiver->streams.size());
-  const Duration round_trip = stream.least_round_trip_nearby();
   // A receiver would take a queue of this rank's other chunks for another program's, and add to it.
   const bool is_alone = stream.receiver->share.flights == window_.flights();
-  const Report report{.round_trip = round_trip,
-                      .wait = is_alone ? stream.round_trip + stream.wait - round_trip : Duration{},
+  const Report report{.round_trip = stream.round_trip,
+                      .wait = is_alone ? stream.wait : Duration{},
                       .rivals = rivals_of(stream),
                       .flows = flows,
                       .is_crowded = host_.is_crowded(now)};

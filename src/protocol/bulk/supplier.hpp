@@ -61,7 +61,8 @@ class Supplier {
     unsigned ticks_waited = 0;
     std::uint64_t acknowledged_bytes = 0;  ///< By TCP, at the last tick that looked.
     unsigned ticks_acknowledged = 0;       ///< In which that grew.
-    Duration round_trip{};
+    Duration own_round_trip{};
+    Duration round_trip{};  ///< The least nearby.
     Duration wait{};  ///< What queues have lately added to that.
     Time round_trip_read_at{};
     std::uint64_t held_limit_bytes = 0;  ///< 0 is none.

@@ -189,8 +189,9 @@ void Supplier::tune(SupplyStream& stream, Time now) {
   const bool is_paced = stream.holding == wire::Holding::deep_and_paced;
   if (now >= stream.round_trip_read_at + round_trip_read_every / (is_paced ? 4 : 1)) {
     stream.round_trip_read_at = now;
-    stream.round_trip = socket.round_trip();
-    stream.wait = socket.queueing_delay();
+    stream.own_round_trip = socket.round_trip();
+    stream.round_trip = stream.least_round_trip_nearby();
+    stream.wait = stream.own_round_trip + socket.queueing_delay() - stream.round_trip;
     window_.note_round_trip(share, stream.round_trip);
     // The receiver's window prevents congestion, and a long path is slow to win its rate back.
     if (!stream.is_on_short_path()) socket.adapt_to_loss();
