@@ -63,7 +63,7 @@ class Supplier {
     unsigned ticks_acknowledged = 0;       ///< In which that grew.
     Duration own_round_trip{};
     Duration round_trip{};  ///< The least nearby.
-    Duration wait{};  ///< What queues have lately added to that.
+    Duration wait{};        ///< What queues have lately added to that.
     Time round_trip_read_at{};
     std::uint64_t held_limit_bytes = 0;  ///< 0 is none.
     wire::Holding holding = wire::Holding::shallow;

@@ -110,8 +110,7 @@ bool Outbox::lay_out_block(const Operation& send, std::uint32_t bytes,
 
 bool Outbox::lay_out_express(const Operation& send, wire::FrameWriter& writer) const {
   if (send.size <= context_.config.eager_bytes) return lay_out_eager(send, writer);
-  return pusher_.has_room_for(send) &&
-         lay_out_block(send, pusher_.frame_bytes(), writer);
+  return pusher_.has_room_for(send) && lay_out_block(send, pusher_.frame_bytes(), writer);
 }
 
 void Outbox::expose(Peer& peer, Operation& send) {
@@ -265,8 +264,7 @@ void Outbox::mark_written(Peer& peer, Operation& send) {
   peer.out.window.add();
   peer.out.in_flight.push_back(send);
   ++in_flight_;
-  if (send.size <= context_.config.eager_bytes)
-    peer.out.allowance.count(send.size, send.eager, +1);
+  if (send.size <= context_.config.eager_bytes) peer.out.allowance.count(send.size, send.eager, +1);
 }
 
 std::uint64_t Outbox::end_of(const Operation& send) const {
@@ -290,8 +288,7 @@ void Outbox::end_flight(Operation& send) {
   --in_flight_;
   Peer& peer = context_.peer(send.peer());
   if (peer.out.push.send == &send) pusher_.end(peer);
-  if (send.size <= context_.config.eager_bytes)
-    peer.out.allowance.count(send.size, send.eager, -1);
+  if (send.size <= context_.config.eager_bytes) peer.out.allowance.count(send.size, send.eager, -1);
 }
 
 /// The oldest lost message is sent again first, whatever its priority. If the path damages it every

@@ -82,7 +82,8 @@ void Pusher::write(Peer& peer, wire::FrameWriter& writer) {
 void Pusher::handle_acknowledged(Peer& peer) {
   Push& push = peer.out.push;
   if (push.size == 0 || push.send != nullptr || peer.stream.acknowledged < push.ends_at) return;
-  push.rests_until = context_.wall_time() + std::min(rest_per_overrun * overrun(peer), longest_rest);
+  push.rests_until =
+      context_.wall_time() + std::min(rest_per_overrun * overrun(peer), longest_rest);
   end(peer);
 }
 

@@ -9,8 +9,10 @@ constexpr std::uint64_t whole_bytes = 200'000;
 constexpr std::uint64_t eager_bytes = 256 << 10;
 constexpr std::size_t all_bytes = Buffers::max_bytes;
 /// An eager block takes 2 ms to cross it, so a fault can come at any point of one.
-constexpr Physics gigabit{
-    .latency = 200us, .bytes_per_second = 125'000'000, .socket_bytes = 50'000, .resident_bytes = all_bytes};
+constexpr Physics gigabit{.latency = 200us,
+                          .bytes_per_second = 125'000'000,
+                          .socket_bytes = 50'000,
+                          .resident_bytes = all_bytes};
 
 /// An invitation needs a connection.
 void connect(Script& script, Rank from, Rank to) {
@@ -35,7 +37,8 @@ bool is_pushed_whole(Script& script, Rank from, Rank to, std::uint64_t bytes = w
 
 /// Plays `fault` at each stage of an eager block, of a whole head, and of one that ends early.
 void at_each_stage(auto fault) {
-  for (const auto& sizes : {std::pair{whole_bytes, all_bytes}, {tile_bytes, all_bytes}, {tile_bytes, eager_bytes}}) {
+  for (const auto& sizes :
+       {std::pair{whole_bytes, all_bytes}, {tile_bytes, all_bytes}, {tile_bytes, eager_bytes}}) {
     Physics physics = gigabit;
     physics.resident_bytes = sizes.second;
     sweep(0us, 4200us, 150us, [&](Duration delay) {
@@ -49,7 +52,8 @@ void at_each_stage(auto fault) {
 TEST(Heads, NeedNoGrantUpToTheirSize) {
   constexpr std::uint64_t longest_bytes = 1 << 20;
   for (const std::uint64_t bytes : {longest_bytes, longest_bytes + 1}) {
-    Script script({.config = {.eager_bytes = longest_bytes / 16}, .physics = {.resident_bytes = all_bytes}});
+    Script script(
+        {.config = {.eager_bytes = longest_bytes / 16}, .physics = {.resident_bytes = all_bytes}});
     connect(script, 0, 1);
     EXPECT_EQ(is_pushed_whole(script, 0, 1, bytes), bytes == longest_bytes);
   }
@@ -151,7 +155,8 @@ TEST(Blocks, OfAnIncastArePulledOnceItIsSeen) {
 }
 
 TEST(Heads, CoverALongPathFromTheFirst) {
-  Script script({.physics = {.latency = 2ms, .socket_bytes = 8 << 20, .resident_bytes = all_bytes}});
+  Script script(
+      {.physics = {.latency = 2ms, .socket_bytes = 8 << 20, .resident_bytes = all_bytes}});
   connect(script, 0, 1);
   EXPECT_TRUE(is_pushed_whole(script, 0, 1, 2'000'000));
 }
