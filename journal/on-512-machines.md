@@ -61,3 +61,9 @@ The last is counted from when its peers stopped hearing it. What that showed:
 
 Before that, 512 hosts in namespaces, on 16 cores that other work also used, lost two hosts and then rank 0. They gave the
 right digest, and resumed after 13.2, 11.3 and 4.2 s.
+
+## Again, before the release
+
+Since that series, heartbeats, the pushing of blocks, who writes a record, and the keeper's handling of a crash have all changed. They have
+run on 128 machines at most, and that network loses links only above 256. So the same four questions are asked of the code to be released, on as many machines, with two more:
+does work now resume within 2 s of a crash and 12 s of a lost host at this size, and what do dead links cost there?
