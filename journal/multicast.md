@@ -79,3 +79,35 @@ different ones. Three ways to make that an error were weighed, and only the last
   barrier that no survivor enters again.
 - Survivors revoke a channel when they learn that a member has restarted, from its first barrier or
   reduction until the `Collectives` is destroyed. The replacement hears of it with its first session.
+
+## Small tiles on the store's relays
+
+Moving multicast to [the store's relays](store.md) broke small tiles. One of under 512 KiB had one chunk, and a receiver left as soon as it
+was whole, so the root sent every copy. An old reproducer of the links' load showed it.
+
+Each change was tried on 12 ranks at 1 Gbit/s, with a tile of 384 KiB, as the median of nine rounds. The host had a load of about 100.
+
+| Variant | ms | Most tiles that one rank sent |
+|---|---|---|
+| 0.3 | 20.6 | 1.5 |
+| Before | 36.2 | 11 |
+| A whole receiver stays to feed its neighbours | 23.3 | 5 |
+| And four chunks | 19.1 | 3 |
+| And a share of 1.5 tiles for each receiver | 18.0 | 3 |
+| **And the same share for the root** | 19.8 | 1.5 |
+| The same with eight chunks | 23.7 | 1.5 |
+| The same with two | 22.6 | 2 |
+
+The root's share gains no time for a lone multicast, but leaves its link free. Shares apply only up to eight chunks. That limit is reasoned, and
+was not timed: beyond it, receivers could wait for a slow neighbour, or for a root that has used its share while a slow transfer is under way.
+
+As shipped, on 64 ranks at 100 Mbit/s and the same busy host, in ms as the median of three rounds:
+
+| KiB | 16 | 64 | 128 | 384 | 1,024 |
+|---|---|---|---|---|---|
+| 0.3 | 26 | 28 | 39 | 301 | 460 |
+| Before | 85 | 336 | 671 | 2,008 | 366 |
+| After | 83 | 83 | 111 | 156 | 392 |
+| Most tiles sent, in the worst round | 3.5 | 5.2 | 1.6 | 3.0 | 1.5 |
+
+Up to 128 KiB, 0.3 is still three times as fast there. Its trees were fixed in advance, while here each hop waits for the root's word.

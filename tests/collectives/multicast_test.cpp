@@ -65,6 +65,28 @@ TEST(Multicast, SparesTheRootsLink) {
   });
 }
 
+TEST(Multicast, SparesEveryLinkWithASmallTileToo) {
+  constexpr Rank size = 12;
+  constexpr std::size_t tile_bytes = 480 * kib;
+  // The links are slow, so that no receiver is done before the last has begun.
+  Scenario job({.ranks = size, .own_networks = true, .link_bits_per_second = 8'000'000});
+  job.start([&](Node& node) {
+    Collectives& group = node.collectives();
+    if (node.rank() == 0) {
+      job.meet("posted", size);
+      ASSERT_THAT(multicast(group, everyone, tag, pattern(tile_bytes)).wait(), Succeeded());
+    } else {
+      const Transfer received = receive_multicast(group, 0, everyone, tag, tile_bytes);
+      job.meet("posted", size);
+      EXPECT_TRUE(received.holds(tile_bytes));
+    }
+    std::uint64_t bytes_sent = 0;
+    for (const auto& peer : inspect(node).peers) bytes_sent += peer.counters.bytes_sent;
+    // The root stands in for any relay that a busy host holds up. With no relays it would send 11.
+    EXPECT_LT(bytes_sent, node.rank() == 0 ? 6 * tile_bytes : tile_bytes * 31 / 20);
+  });
+}
+
 TEST(Multicast, NeedsNoWorkerAtARelayOnceItHasBegun) {
   constexpr std::size_t size = 16 * mib;
   Gate gate;

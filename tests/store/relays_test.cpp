@@ -48,10 +48,10 @@ TEST(Chunking, CoversEachByteOnceInEqualParts) {
        {0 * kib, 1 * kib, 512 * kib - 1, 3 * mib + 5, 40 * mib + 1, 130 * mib + 7}) {
     const Bytes block(size);
     const std::byte* next = block.data();
-    store::for_each_chunk(store::all_chunks(size), [&](unsigned index) {
-      const std::span chunk = store::chunk_of(std::span(block), index);
+    store::for_each_chunk(store::all_chunks(store::chunk_count(size, true)), [&](unsigned index) {
+      const std::span chunk = store::chunk_of(std::span(block), index, true);
       EXPECT_EQ(std::exchange(next, chunk.data() + chunk.size()), chunk.data());
-      EXPECT_LE(chunk.size(), size / store::chunk_count(size) + 1);
+      EXPECT_LE(chunk.size(), size / store::chunk_count(size, true) + 1);
     });
     EXPECT_EQ(next, block.data() + size);
   }
@@ -83,6 +83,30 @@ TEST(Swarm, HasABusyOwnerSendOneCopyAndNoRelayMuchMore) {
     const std::vector<unsigned> sent = chunks_sent_by(size, 1);
     EXPECT_EQ(sent[0], chunks) << size;
     EXPECT_LE(std::ranges::max(sent), chunks * 3 / 2) << size;
+  }
+}
+
+TEST(Swarm, HasEachRankOfASmallMulticastSendItsShareAndThenGo) {
+  constexpr unsigned count = 4;
+  for (const Rank size : {2, 3, 12, 64}) {
+    store::Swarm swarm(0, 384 * kib, /*is_cached=*/false);
+    for (Rank rank = 1; rank < size; ++rank) swarm.add(rank, rank);
+    for (unsigned chunk = 0; chunk < count; ++chunk) swarm.note_checksum(chunk);
+    std::vector<unsigned> sent(size);
+    std::vector<unsigned> received(size);
+    for (std::deque<store::Swarm::Transfer> under_way; swarm.size() > 0;) {
+      std::ranges::copy(swarm.plan(/*owner_has_other_work=*/false), std::back_inserter(under_way));
+      const std::vector<Rank> dismissed = swarm.dismiss();
+      for (const Rank rank : dismissed) EXPECT_EQ(received[rank], count);
+      if (!dismissed.empty()) continue;
+      ASSERT_FALSE(under_way.empty()) << size;
+      const store::Swarm::Transfer& next = under_way.front();
+      swarm.end_transfer(next.receiver, next.chunk, /*has_arrived=*/true);
+      ++sent[next.feeder];
+      ++received[next.receiver];
+      under_way.pop_front();
+    }
+    EXPECT_LE(std::ranges::max(sent), count * 3 / 2) << size;
   }
 }
 

@@ -28,21 +28,22 @@ void for_each_chunk(ChunkSet chunks, auto visit) {
 inline constexpr std::size_t min_chunk_bytes = 256 << 10;
 inline constexpr std::size_t large_chunk_bytes = 1 << 20;
 
-/// Each chunk costs three control messages, and each relay delays a block by one chunk. The count
-/// follows from the size alone, so all ranks agree. An empty block has one empty chunk.
-constexpr unsigned chunk_count(std::size_t block_bytes) {
-  const std::size_t of_least_size = std::clamp<std::size_t>(block_bytes / min_chunk_bytes, 1, 128);
+/// Each chunk costs three control messages, and each relay delays a block by one chunk. All ranks
+/// work out the same count. An empty block has one empty chunk. A multicast's tile is not cached,
+/// and is cut finer when it is small, so that its receivers can share the relaying evenly.
+constexpr unsigned chunk_count(std::size_t block_bytes, bool is_cached) {
+  const std::size_t fewest =
+      is_cached ? 1 : std::clamp<std::size_t>(block_bytes / (32 << 10), 1, 4);
+  const auto of_least_size = std::clamp<std::size_t>(block_bytes / min_chunk_bytes, fewest, 128);
   return std::clamp<std::size_t>(block_bytes / large_chunk_bytes, of_least_size, max_chunks);
 }
 
-inline ChunkSet all_chunks(std::size_t block_bytes) {
-  return ~ChunkSet() >> (max_chunks - chunk_count(block_bytes));
-}
+inline ChunkSet all_chunks(unsigned count) { return ~ChunkSet() >> (max_chunks - count); }
 
 template <typename Byte>
-std::span<Byte> chunk_of(std::span<Byte> block, unsigned chunk) {
+std::span<Byte> chunk_of(std::span<Byte> block, unsigned chunk, bool is_cached) {
   const auto start_of = [&](unsigned index) {
-    return block.size() * index / chunk_count(block.size());
+    return block.size() * index / chunk_count(block.size(), is_cached);
   };
   return block.subspan(start_of(chunk), start_of(chunk + 1) - start_of(chunk));
 }

@@ -42,14 +42,14 @@ Downloads::Download* Downloads::find(const FetchName& fetch) {
 
 void Downloads::handle(Rank /*source*/, const Pull& pull) {
   Download* const download = find(pull.fetch);
-  if (download == nullptr || pull.chunk >= chunk_count(download->buffer.size())) {
+  if (download == nullptr || pull.chunk >= download->chunks()) {
     if (!is_relayed(pull)) discard_chunk(pull);
     return;
   }
   auto pending = std::make_shared<const Pull>(pull);
   const OperationId receive = host_.receive(
-      pull.feeder, tag_of(pull.fetch.id, pull.chunk), chunk_of(download->buffer, pull.chunk),
-      pull.priority, [this, pending, memory = download->memory](const Completion& done) {
+      pull.feeder, tag_of(pull.fetch.id, pull.chunk), download->chunk(pull.chunk), pull.priority,
+      [this, pending, memory = download->memory](const Completion& done) {
         handle_chunk(*pending, done);
       });
   download->receives[pull.chunk] = receive;
@@ -94,7 +94,7 @@ void Downloads::handle_chunk(const Pull& pull, const Completion& done) {
   download->receives.erase(pull.chunk);
   if (!is_relayed(pull)) return done.ok() ? report(pull, true) : finish(*download, done.error);
 
-  const std::span chunk = chunk_of(download->buffer, pull.chunk);
+  const std::span chunk = download->chunk(pull.chunk);
   if (!done.ok() || done.size != chunk.size()) return report(pull, false);
   // The transport has checked only the last hop, and not the time in the relay's memory.
   host_.checksum(chunk, !download->is_cached,
@@ -112,10 +112,11 @@ void Downloads::report(const Pull& pull, bool has_arrived) {
     return;
   }
   (is_relayed(pull) ? bytes_from_relays_ : bytes_from_owners_) +=
-      chunk_of(download->buffer, pull.chunk).size();
+      download->chunk(pull.chunk).size();
   download->held |= only(pull.chunk);
   download->last_chunk_at = last_chunk_at_ = host_.now();
-  if (download->held == all_chunks(download->buffer.size()) && !is_relayed(pull))
+  // One that keeps no copy must wait, since the owner may still have it feed others.
+  if (download->held == all_chunks(download->chunks()) && !is_relayed(pull) && download->is_cached)
     finish(*download, {});
 }
 
@@ -123,7 +124,7 @@ void Downloads::handle(Rank /*source*/, const Verdict& verdict) {
   Download* const download = find(verdict.fetch);
   if (download == nullptr) return;
   const bool is_whole =
-      verdict.is_complete != 0 && download->held == all_chunks(download->buffer.size());
+      verdict.is_complete != 0 && download->held == all_chunks(download->chunks());
   finish(*download, is_whole ? Error{} : Error{ErrorCode::rejected, "the block was withdrawn"});
 }
 
@@ -131,7 +132,7 @@ void Downloads::handle(Rank source, const Feed& feed) {
   const auto found = downloads_.find(feed.fetch.edition);
   const bool is_held = found != downloads_.end() && feed.chunk < max_chunks &&
                        (found->second.held & only(feed.chunk)) != 0;
-  const ConstBuffer chunk = is_held ? chunk_of(found->second.buffer, feed.chunk) : ConstBuffer();
+  const ConstBuffer chunk = is_held ? found->second.chunk(feed.chunk) : ConstBuffer();
   host_.send(source, tag_of(feed.fetch.id, feed.chunk), {&chunk, 1}, feed.priority,
              [memory = is_held ? found->second.memory : nullptr](const Completion&) {});
 }

@@ -53,6 +53,11 @@ class Downloads {
     Clock::time_point started_at{};
     Clock::time_point last_chunk_at{};
     absl::flat_hash_map<std::uint32_t, OperationId> receives{};  ///< Those under way, by chunk.
+
+    [[nodiscard]] unsigned chunks() const { return chunk_count(buffer.size(), is_cached); }
+    [[nodiscard]] std::span<std::byte> chunk(unsigned index) const {
+      return chunk_of(buffer, index, is_cached);
+    }
   };
 
   /// Null unless that very fetch is under way.

@@ -10,14 +10,21 @@ namespace {
 /// Chunks that one rank sends, or takes from relays, at a time. They cover the round trip to the
 /// owner that lies between the end of one transfer and the start of the next. Any more would only
 /// share the link, and so delay each hop.
-unsigned window_for(std::size_t block_bytes) {
-  return block_bytes / chunk_count(block_bytes) >= large_chunk_bytes ? 2 : 3;
-}
+unsigned window_for(std::size_t chunk_bytes) { return chunk_bytes >= large_chunk_bytes ? 2 : 3; }
 
 }  // namespace
 
-Swarm::Swarm(Rank owner, std::size_t block_bytes)
-    : owner_(owner), window_(window_for(block_bytes)), all_(all_chunks(block_bytes)) {}
+Swarm::Swarm(Rank owner, std::size_t block_bytes, bool is_cached)
+    : owner_(owner),
+      is_cached_(is_cached),
+      all_(all_chunks(chunk_count(block_bytes, is_cached))),
+      window_(window_for(block_bytes / all_.count())) {
+  // With many chunks, a share would keep a member waiting for a slow neighbour for too long.
+  constexpr unsigned few_chunks = 8;
+  // That is one and a half blocks. With one chunk it must be more, or the tree would be a chain.
+  if (!is_cached && all_.count() <= few_chunks)
+    share_ = std::max<unsigned>(all_.count() * 3 / 2, window_);
+}
 
 void Swarm::add(Rank rank, std::uint64_t host) {
   remove(rank);
@@ -59,7 +66,7 @@ std::optional<Rank> Swarm::end_transfer(Rank receiver, unsigned chunk, bool has_
   if (Member* const relay = find(feeder)) {
     relay->feeds = false;
     recount_supply(*relay);
-    if (relay->held == all_) remove(feeder);
+    if (is_cached_ && relay->held == all_) remove(feeder);
   }
   return feeder;
 }
@@ -85,9 +92,26 @@ std::vector<Swarm::Transfer> Swarm::plan(bool owner_has_other_work) {
     std::erase_if(changed, [this](Member* member) { return !plan_one_with(*member); });
 
   if (members_.size() == 1 && !owner_has_other_work) stream_to(members_.front());
-  const bool may_repeat = !owner_has_other_work || transfers_ == 0;
+  const bool has_sent_its_share = share_ && sent_by_owner_ >= *share_;
+  const bool may_repeat = (!owner_has_other_work && !has_sent_its_share) || transfers_ == 0;
   while (owners_uploads_ < window_ && plan_one_from_owner(may_repeat)) ++owners_uploads_;
   return std::exchange(planned_, {});
+}
+
+std::vector<Rank> Swarm::dismiss() {
+  std::vector<Rank> ranks;
+  // Nobody can be asked for its share until the checksums are known.
+  if (is_cached_ || (share_ && members_.size() > 1 && checksummed_ != all_)) return ranks;
+  for (const Member& member : members_) {
+    if (member.uploads == 0 && member.held == all_) ranks.push_back(member.rank);
+  }
+  for (const Rank rank : ranks) remove(rank);
+  return ranks;
+}
+
+bool Swarm::may_feed(const Member& member) const {
+  if (!member.feeds || member.uploads >= window_) return false;
+  return share_ ? member.sent < *share_ : is_cached_ || member.held != all_;
 }
 
 /// Begins one transfer between `member` and a neighbour, in either direction.
@@ -101,7 +125,7 @@ bool Swarm::plan_one_with(Member& member) {
   std::optional<Choice> best;
   const auto consider = [&](Member& feeder, Member& receiver) {
     const unsigned downloads = receiver.incoming.size() - count_from_owner(receiver);
-    if (!feeder.feeds || feeder.uploads >= window_ || downloads >= window_) return;
+    if (!may_feed(feeder) || downloads >= window_) return;
     ChunkSet chunks = feeder.held & checksummed_ & wanted_by(receiver);
     const bool is_remote = feeder.host != receiver.host;
     // One that has fallen so far behind probably has a slow link, and would hold up the receiver.
@@ -117,6 +141,7 @@ bool Swarm::plan_one_with(Member& member) {
   }
   if (!best) return false;
   ++best->feeder->uploads;
+  ++best->feeder->sent;
   begin_transfer(best->feeder->rank, *best->receiver, best->chunks);
   return true;
 }
@@ -161,6 +186,7 @@ void Swarm::begin_transfer(Rank feeder, Member& receiver, ChunkSet choices) {
   receiver.incoming.push_back(planned_.back());
   recount_supply(receiver);
   ++transfers_;
+  if (feeder == owner_) ++sent_by_owner_;
 }
 
 void Swarm::write_off(Transfer& transfer) {

@@ -18,6 +18,10 @@ namespace landfall::store {
 /// The rarest chunk goes first. The owner sends each chunk once, and more only if it has nothing
 /// else to send.
 ///
+/// The members of a multicast keep no copy, and feed others only until they are whole. A block of
+/// few chunks would hardly be relayed in that time. So there, each stays to send a *share* of the
+/// chunks, and the owner keeps to the same share.
+///
 /// After each change, call `plan` for the transfers that should begin.
 class Swarm {
  public:
@@ -29,7 +33,7 @@ class Swarm {
     bool is_in_stream = false;  ///< To a lone member, outside the owner's window.
   };
 
-  Swarm(Rank owner, std::size_t block_bytes);
+  Swarm(Rank owner, std::size_t block_bytes, bool is_cached = true);
 
   /// The rank starts with nothing, even if it was a member before.
   void add(Rank rank, std::uint64_t host);
@@ -42,7 +46,11 @@ class Swarm {
   void write_off_transfers();
 
   [[nodiscard]] std::vector<Transfer> plan(bool owner_has_other_work);
+  /// Call it after `plan`. It removes and returns the members that keep no copy, are whole, and
+  /// have nothing left to pass on.
+  [[nodiscard]] std::vector<Rank> dismiss();
 
+  [[nodiscard]] bool is_cached() const { return is_cached_; }
   [[nodiscard]] std::size_t size() const { return members_.size(); }
   [[nodiscard]] bool is_whole(Rank rank) { return find(rank)->held == all_; }
   [[nodiscard]] bool is_receiving(Rank rank) { return !find(rank)->incoming.empty(); }
@@ -53,6 +61,7 @@ class Swarm {
     Rank rank = 0;
     bool feeds = true;
     unsigned uploads = 0;
+    unsigned sent = 0;
     ChunkSet held = 0;
     ChunkSet supply = 0;  ///< What it holds or is about to, as far as others can count on that.
     std::vector<Transfer> incoming{};
@@ -63,6 +72,7 @@ class Swarm {
   Neighbours neighbours_of(const Member& member);
   [[nodiscard]] unsigned count_from_owner(const Member& member) const;
   [[nodiscard]] ChunkSet wanted_by(const Member& member) const;
+  [[nodiscard]] bool may_feed(const Member& member) const;
   ChunkSet supply_on_host_of(const Member& member);
   [[nodiscard]] unsigned rarest_of(ChunkSet chunks) const;
 
@@ -74,8 +84,11 @@ class Swarm {
   void stream_to(Member& member);
 
   Rank owner_;
-  unsigned window_;
+  bool is_cached_;
   ChunkSet all_;
+  unsigned window_;
+  std::optional<unsigned> share_;
+  unsigned sent_by_owner_ = 0;
   ChunkSet checksummed_ = 0;
   std::vector<Member> members_;
   std::array<unsigned, max_chunks> copies_{};  ///< Among the members' supplies.

@@ -27,10 +27,11 @@ void Uploads::handle(Rank source, const Join& join) {
     return peers_.tell(source, Verdict{.fetch = join.fetch, .is_complete = 0});
 
   Upload& upload =
-      uploads_.try_emplace(edition.version, Upload{edition, block, {edition.owner, block.size()}})
+      uploads_
+          .try_emplace(edition.version,
+                       Upload{edition, block, {edition.owner, block.size(), join.is_cached != 0}})
           .first->second;
-  upload.fetchers[source] = {join.fetch.id, join.priority, join.is_cached != 0,
-                             peers_.watch(source)};
+  upload.fetchers[source] = {join.fetch.id, join.priority, peers_.watch(source)};
   upload.swarm.add(source, join.host);
   upload.has_moved = true;
   active_.insert(edition.version);
@@ -44,14 +45,8 @@ void Uploads::handle(Rank source, const Report& report) {
   if (upload == nullptr) return;
   const auto feeder = upload->swarm.end_transfer(source, report.chunk, report.has_arrived != 0);
   upload->has_moved = true;
-  if (upload->swarm.is_whole(source)) {
-    // A fetch completes only on a message from the owner, which shows that it still holds its rank.
-    // The block stays pinned until that has arrived, since its release may let the program close.
-    if (feeder != peers_.self().rank) {
-      peers_.tell(source, Verdict{.fetch = report.fetch, .is_complete = 1}, {},
-                  [block = upload->block](const Completion&) {});
-    }
-    if (!upload->fetchers.at(source).is_cached) upload->swarm.remove(source);
+  if (upload->swarm.is_whole(source) && upload->swarm.is_cached()) {
+    if (feeder != peers_.self().rank) confirm(*upload, source);
     upload->fetchers.erase(source);
   }
   advance(*upload);
@@ -84,9 +79,10 @@ Uploads::Upload* Uploads::upload_for(Rank rank, const FetchName& fetch) {
 /// A chunk that cannot be read gets a checksum that no relay will match. It is then asked of the
 /// owner, whose send fails at both ends with the cause.
 void Uploads::take_checksums(Upload& upload) {
-  upload.checksums.resize(chunk_count(upload.block.size()));
+  upload.checksums.resize(chunk_count(upload.block.size(), upload.swarm.is_cached()));
   for (unsigned chunk = 0; chunk < upload.checksums.size(); ++chunk) {
-    host_.checksum(chunk_of(upload.block.as<std::byte>(), chunk), /*is_programs=*/true,
+    host_.checksum(chunk_of(upload.block.as<std::byte>(), chunk, upload.swarm.is_cached()),
+                   /*is_programs=*/true,
                    [this, chunk, version = upload.edition.version,
                     block = upload.block](std::optional<std::uint32_t> checksum) {
                      const auto found = uploads_.find(version);
@@ -108,10 +104,27 @@ void Uploads::advance(Upload& upload) {
   follow_most_urgent(upload);
   const std::uint64_t version = upload.edition.version;
   const bool has_other_work = sending_.size() > sending_.count(version);
-  for (const Swarm::Transfer& transfer : upload.swarm.plan(has_other_work)) begin(upload, transfer);
+  for (bool has_changed = true; has_changed;) {
+    for (const Swarm::Transfer& transfer : upload.swarm.plan(has_other_work))
+      begin(upload, transfer);
+    const std::vector<Rank> dismissed = upload.swarm.dismiss();
+    for (const Rank rank : dismissed) {
+      confirm(upload, rank);
+      upload.fetchers.erase(rank);
+    }
+    has_changed = !dismissed.empty();
+  }
   if (!upload.fetchers.empty()) return;
   active_.erase(version);
   if (!offered_.contains(version)) uploads_.erase(version);
+}
+
+/// A fetch completes only on a message from the owner, which shows that it still holds its rank.
+/// The block stays pinned until that has arrived, since its release may let the program close.
+void Uploads::confirm(const Upload& upload, Rank rank) {
+  peers_.tell(rank,
+              Verdict{.fetch = {upload.edition, upload.fetchers.at(rank).id}, .is_complete = 1}, {},
+              [block = upload.block](const Completion&) {});
 }
 
 /// Any rank may be a relay for the most urgent one, so all of a block's transfers have its
@@ -136,7 +149,8 @@ void Uploads::begin(Upload& upload, const Swarm::Transfer& transfer) {
                    .feeder = transfer.feeder,
                    .checksum = is_relayed ? upload.checksums[transfer.chunk] : 0});
   if (is_relayed) return;
-  const ConstBuffer chunk = chunk_of(upload.block.as<std::byte>(), transfer.chunk);
+  const ConstBuffer chunk =
+      chunk_of(upload.block.as<std::byte>(), transfer.chunk, upload.swarm.is_cached());
   ++sending_[upload.edition.version];
   host_.send(transfer.receiver, tag_of(fetcher.id, transfer.chunk), {&chunk, 1}, upload.priority,
              [this, version = upload.edition.version, block = upload.block](const Completion&) {

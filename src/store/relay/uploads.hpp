@@ -38,7 +38,6 @@ class Uploads {
   struct Fetcher {
     std::uint64_t id = 0;
     std::int32_t priority = 0;
-    bool is_cached = false;
     Peers::Watch watch;
   };
   /// An edition that some rank has joined.
@@ -46,7 +45,7 @@ class Uploads {
     Edition edition;
     Pinned block;
     Swarm swarm;
-    std::map<Rank, Fetcher> fetchers{};      ///< The members that are not whole yet.
+    std::map<Rank, Fetcher> fetchers{};      ///< The members whose fetch is not over.
     std::vector<std::uint32_t> checksums{};  ///< Empty until there is somebody to relay to.
     std::int32_t priority = 0;               ///< Of its transfers.
     bool has_moved = true;                   ///< Since the last look for stalls.
@@ -58,6 +57,7 @@ class Uploads {
   void remove_member(Upload& upload, Rank rank);
   /// Begins the transfers that have become possible. It may destroy `upload`.
   void advance(Upload& upload);
+  void confirm(const Upload& upload, Rank rank);
   void follow_most_urgent(Upload& upload);
   void begin(Upload& upload, const Swarm::Transfer& transfer);
   void watch_for_stalls();
