@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <future>
+#include <vector>
 
 #include "communicators.hpp"
 #include "fail.hpp"
@@ -183,8 +184,9 @@ int starpu_mpi_init_comm(int* argc, char*** argv, int initialize_mpi, MPI_Comm c
 int starpu_mpi_init_conf(int* argc, char*** argv, int initialize_mpi, MPI_Comm comm,
                          starpu_conf* conf) {
   check_version();
-  starpu_conf defaults{};
-  if (conf == nullptr) starpu_conf_init(conf = &defaults);
+  // The struct grows with StarPU's limit on workers, which the program's build may have raised.
+  std::vector<starpu_conf> defaults(1 + (1 << 20) / sizeof(starpu_conf));
+  if (conf == nullptr) starpu_conf_init(conf = defaults.data());
   conf->will_use_mpi = 1;
   if (const int error = starpu_init(conf); error < 0) return error;
   has_started_starpu = true;

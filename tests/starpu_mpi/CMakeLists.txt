@@ -17,11 +17,11 @@ target_link_libraries(starpu_mpi_program PRIVATE PkgConfig::starpu_mpi MPI::MPI_
 set_target_properties(starpu_mpi_program PROPERTIES ENABLE_EXPORTS ON)
 set(program $<TARGET_FILE:starpu_mpi_program>)
 foreach(case swap order synchronous strided long_chain early many_early order_over_budget
-             unused_communicator)
+             unused_communicator more_workers)
   starpu_mpi_test(${case} ${program} ${case})
 endforeach()
 set_tests_properties(StarPuMpi.many_early PROPERTIES LABELS heavy RUN_SERIAL ON TIMEOUT 900)
-set_tests_properties(StarPuMpi.swap PROPERTIES ENVIRONMENT STARPU_COMM_STATS=1)
+set_tests_properties(StarPuMpi.swap StarPuMpi.more_workers PROPERTIES ENVIRONMENT STARPU_COMM_STATS=1)
 
 function(starpu_mpi_failure case message)
   starpu_mpi_test(${case} ${program} ${case})

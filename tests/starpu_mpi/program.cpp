@@ -1,6 +1,7 @@
 // A StarPU-MPI program that knows nothing of Landfall. Ranks 0 and 1 play the case that it is
 // given.
 
+#include <dlfcn.h>
 #include <starpu_mpi.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -13,10 +14,12 @@
 #include <map>
 #include <numeric>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace {
 
+bool has_larger_conf = false;
 int rank = 0;
 int peer = 0;
 MPI_Comm pair = MPI_COMM_NULL;
@@ -240,15 +243,23 @@ extern "C" void starpu_get_version(int* major, int* minor, int* release) {
   *release = STARPU_RELEASE_VERSION;
 }
 
+/// As in a StarPU that was configured for more workers, whose struct is larger.
+extern "C" int starpu_conf_init(starpu_conf* conf) {
+  if (std::exchange(has_larger_conf, false)) std::fill_n(conf, 16, starpu_conf{});
+  return reinterpret_cast<decltype(&starpu_conf_init)>(dlsym(RTLD_NEXT, "starpu_conf_init"))(conf);
+}
+
 int main(int argc, char** argv) {
   expect(argc == 2, "a case is named");
   const std::string name = argv[1];
   if (name == "version") minor_version = 9;
+  has_larger_conf = name == "more_workers";
   expect(starpu_mpi_init_conf(&argc, &argv, 1, MPI_COMM_WORLD, nullptr) == 0, "StarPU starts");
   rank = starpu_mpi_world_rank();
   peer = rank ^ 1;
   MPI_Comm_split(MPI_COMM_WORLD, rank / 2, rank, &pair);
   const std::map<std::string, void (*)()> cases{{"swap", swap},
+                                                {"more_workers", swap},
                                                 {"order", order},
                                                 {"synchronous", synchronous},
                                                 {"wrong_size", wrong_size},
