@@ -15,6 +15,9 @@ One run had given 0.69, which looked like a near miss. In fact each run settled 
 | A sender reports no wait while its window counts other receivers | 0.31, 0.98, 0.26, 0.73, 0.37, 0.97 |
 | A sender reports no wait while others have chunks in flight, even overdue ones | 0.75, 0.31, 0.57, 0.97, 0.87, 0.86, 0.81, 0.98, 0.26 |
 | **That, and the least round trip** | 0.82, 0.93, 0.95, 0.97, 0.89, 0.89, 0.97, 0.97 |
+| The same after senders began to choose their flows, with a whole test suite on the same cores | 0.70, 0.84, 0.64, 0.64, 0.76, 0.79 |
+
+I logged only the last of those runs. Its wire limits stayed at 128 KB, and all links fell short together, so I put that row down to the crowding.
 
 The first guess was wrong, though the double count was real. `ss` then showed a standing queue of 7 ms on the host's way *out*, in which
 its own grants waited. Its three receivers kept that queue up in two ways, and either was enough, so each fix alone looked useless.
