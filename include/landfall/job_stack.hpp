@@ -23,11 +23,13 @@ class JobStack {
   }
 
   /// Everything pushed so far, oldest first.
-  Batch take() {
+  Batch take() { return take(Batch::from_newest); }
+  /// The same, for a caller that has its own way to do what `Batch::from_newest` does.
+  Batch take(auto from_newest) {
     if (empty()) return {};
     Job* const newest = newest_.exchange(nullptr);
     detail::take_over_at(this);
-    return Batch::from_newest(newest);
+    return from_newest(newest);
   }
 
   [[nodiscard]] bool empty() const { return newest_.load() == nullptr; }

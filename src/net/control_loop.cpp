@@ -307,11 +307,10 @@ std::unique_ptr<IdleWait> ControlLoop::make_idle_wait() {
 
 void ControlLoop::run_posted() {
   protocol::Messaging& messaging = engine_.messaging();
-  std::size_t taken = 0;
+  protocol::Lookahead::Posts scout(messaging.lookahead());
   messaging.run_posts(mailbox_.collect(), [&] {
     Job& job = mailbox_.take_next();
-    if (taken++ % protocol::Lookahead::group_size == 0)
-      messaging.lookahead().prepare_for_posts(job);
+    scout.step(job);
     job.run();
   });
   mailbox_.finish_run();
@@ -369,6 +368,7 @@ void ControlLoop::post(Operation& operation) {
       operation.patient = engine_.outbox().patience().note_post(operation.posted_at);
     if (may_write_itself(operation) && send_express(operation)) return;
   }
+  Mailbox::leave_trail(operation);
   operation.engine = &engine_;
   operation.action = [](Operation& posted) {
     abort_on_exception([&] { posted.engine->post(posted); });
@@ -402,6 +402,7 @@ void ControlLoop::post_command(Job* job) {
 }
 
 void ControlLoop::post(Operation& operation, Operation::Action action) {
+  Mailbox::leave_trail(operation);
   operation.engine = &engine_;
   operation.action = action;
   post_command(&operation);

@@ -11,6 +11,8 @@
 #include "landfall/job_stack.hpp"
 #include "net/poller.hpp"
 #include "os/elapsed_clock.hpp"
+#include "protocol/base/prefetch.hpp"
+#include "protocol/messaging/lookahead.hpp"
 
 namespace landfall::net {
 
@@ -29,7 +31,14 @@ class Mailbox {
       return true;
     return wake();
   }
-  /// The same for news from the node's own threads, which waits behind none of the program's posts.
+  /// Call it before posting an operation.
+  static void leave_trail(protocol::Operation& operation) {
+    thread_local std::array<const Job*, 8> latest{};
+    thread_local std::size_t posts = 0;
+    operation.posted_earlier = std::exchange(latest[posts++ % latest.size()], &operation);
+  }
+  /// Like `post`, for news from the node's own threads, which waits behind none of the program's
+  /// posts.
   bool post_notice(Job* notice) {
     add_notice(notice);
     return wake();
@@ -96,7 +105,7 @@ class Mailbox {
   /// Returns how many jobs wait for `take_next`.
   std::size_t collect() {
     collections_.store(collections_.load(std::memory_order_relaxed) + 1);
-    collected_.append(jobs_.take());
+    collected_.append(jobs_.take(follow_trail));
     return collected_.size();
   }
   /// Follows a `collect` and the calls of `take_next`.
@@ -122,6 +131,20 @@ class Mailbox {
 
   /// Or the next record would wait behind all of them.
   static constexpr unsigned max_left_waiting = 32;
+
+  /// As `Batch::from_newest`. Each link is in its poster's cache, and the trail lets several be
+  /// fetched at once.
+  static Batch follow_trail(Job* job) {
+    Batch later;
+    while (job != nullptr) {
+      if (const protocol::Operation* const operation = protocol::Lookahead::as_operation(*job))
+        protocol::prefetch_line(operation->posted_earlier);
+      Batch all(std::exchange(job, job->next));
+      all.append(std::move(later));
+      later.append(std::move(all));  // NOLINT(bugprone-use-after-move): it was left empty
+    }
+    return later;
+  }
 
   /// The next collection is sure to find a job that was posted before this.
   void mark(std::atomic<std::uint64_t>& last) {

@@ -67,7 +67,7 @@ class Engine final : public BulkClient, public HealthClient, public Reporter {
   // Inputs from Bulk.
   void handle_released(Operation& operation) override { messaging_.handle_released(operation); }
   void handle_pieces_released(Operation& send, std::uint64_t pieces) override {
-    outbox().handle_members_released(send, pieces);
+    messaging_.handle_members_released(send, pieces);
   }
   void handle_stall(Rank rank, const std::string& why) override;
   void report_stall(Rank rank, const std::string& why) override {

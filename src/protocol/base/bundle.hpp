@@ -35,7 +35,7 @@ struct Bundle {
   void add(Operation& member) {
     member.bundle = this;
     members.push_back(&member);
-    whole.pieces.push_back(member.pieces.front().first(member.size));
+    whole.pieces.emplace_back(member.pieces.front().data(), member.size);
     whole.capacity = whole.size += member.size;
   }
 

@@ -20,6 +20,9 @@ struct alignas(64) Slot {
   alignas(Operation) std::array<std::byte, sizeof(Operation)> memory;
 };
 
+/// Of a slot, up to the operation's callback.
+constexpr std::size_t engines_bytes = 384;
+
 constexpr std::uint32_t slots_per_block = 256;
 using Block = std::array<Slot, slots_per_block>;
 
@@ -130,12 +133,12 @@ Operation* Operation::find(std::uint64_t id, const Ledger& ledger) {
 }
 
 void Operation::prefetch_slot(std::uint64_t id) {
-  if (const Slot* const slot = slot_of(id)) prefetch(slot);
+  if (const Slot* const slot = slot_of(id)) prefetch<Slot, engines_bytes>(slot);
 }
 
 void Operation::prefetch_slot(const Operation& operation) {
-  prefetch(reinterpret_cast<const Slot*>(reinterpret_cast<const std::byte*>(&operation) -
-                                         offsetof(Slot, memory)));
+  prefetch<Slot, engines_bytes>(reinterpret_cast<const Slot*>(
+      reinterpret_cast<const std::byte*>(&operation) - offsetof(Slot, memory)));
 }
 
 void Operation::set_claimant(const Ledger* claimant) const {

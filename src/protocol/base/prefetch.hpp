@@ -14,13 +14,14 @@ inline void prefetch_line(const void* address) {
 #endif
 }
 
-/// The same for every line of `object`.
-template <typename T>
+/// The same for every line of `object`, or of its first `size` bytes.
+template <typename T, std::size_t size = sizeof(T)>
 void prefetch(const T* object) {
   constexpr std::size_t line_bytes = 64;
   const auto* const bytes = reinterpret_cast<const std::byte*>(object);
-  for (std::size_t at = 0; at < sizeof(T); at += line_bytes) prefetch_line(bytes + at);
-  prefetch_line(bytes + sizeof(T) - 1);
+#pragma GCC unroll 8
+  for (std::size_t at = 0; at < size; at += line_bytes) prefetch_line(bytes + at);
+  if (alignof(T) < line_bytes) prefetch_line(bytes + size - 1);
 }
 
 }  // namespace landfall::protocol

@@ -57,23 +57,13 @@ class Table {
     return found == entries.end() ? nullptr : &*found;
   }
 
-  /// The three steps by which a search for `key` would miss the cache, in order.
-  void prefetch_bucket(const Key& key) {
+  class Chain;
+  /// The first of the steps by which a search for `key` would miss the cache.
+  Chain prefetch_chain(const Key& key) {
     Shard& shard = shard_of(key);
-    prefetch(&shard.buckets[shard.entries.bucket(key)]);
-  }
-  void prefetch_entry(const Key& key) {
-    Set& entries = shard_of(key).entries;
-    const auto bucket = entries.bucket(key);
-    if (entries.begin(bucket) != entries.end(bucket)) prefetch(&*entries.begin(bucket));
-  }
-
-  /// Erasing an entry walks all of its chain, so that needs this one too.
-  void prefetch_second_entry(const Key& key) {
-    Set& entries = shard_of(key).entries;
-    const auto bucket = entries.bucket(key);
-    auto entry = entries.begin(bucket);
-    if (entry != entries.end(bucket) && ++entry != entries.end(bucket)) prefetch(&*entry);
+    const std::size_t bucket = shard.entries.bucket(key);
+    prefetch_line(&shard.buckets[bucket]);
+    return {shard.entries, bucket};
   }
 
   Entry& find_or_add(const Key& key) {
@@ -85,6 +75,7 @@ class Table {
     if (spares_.empty()) spares_.push_back(std::make_unique<Entry>());
     Entry& entry = *spares_.back().release();
     spares_.pop_back();
+    if (spares_.size() >= 2) prefetch(spares_.end()[-2].get());
     entry.key = key;
     ++shard.size;
     shard.entries.insert_commit(entry, place);
@@ -142,6 +133,35 @@ class Table {
 
   std::array<Shard, 64> shards_;
   std::vector<std::unique_ptr<Entry>> spares_;
+};
+
+/// The entries that share a bucket, or none. It is only a hint, since the table may have grown.
+template <std::derived_from<TableEntry> Entry>
+class Table<Entry>::Chain {
+ public:
+  Chain() = default;
+  Chain(const Set& entries, std::size_t bucket) : entries_(&entries), bucket_(bucket) {}
+
+  /// Those before that place should be in the cache by now.
+  void prefetch_entry(std::size_t place) const {
+    if (const Entry* const entry = find_if([&](const Entry&) { return place-- == 0; }))
+      prefetch(entry);
+  }
+  [[nodiscard]] const Entry* find(const Key& key) const {
+    return find_if([&](const Entry& entry) { return entry.key == key; });
+  }
+
+ private:
+  [[nodiscard]] const Entry* find_if(auto is_wanted) const {
+    if (entries_ == nullptr) return nullptr;
+    for (auto entry = entries_->begin(bucket_); entry != entries_->end(bucket_); ++entry) {
+      if (is_wanted(*entry)) return &*entry;
+    }
+    return nullptr;
+  }
+
+  const Set* entries_ = nullptr;
+  std::size_t bucket_ = 0;
 };
 
 }  // namespace landfall::protocol

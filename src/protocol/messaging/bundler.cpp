@@ -55,8 +55,10 @@ bool Bundler::begins_a_run(const Peer& peer, const Operation& first) const {
     return !is_enough();
   };
   const TagList& on_tag = first.queue->sends;
-  if (std::all_of(on_tag.iterator_to(first), on_tag.end(), count))
-    peer.out.ready.visit_next_sends(first.priority, count);
+  if (std::all_of(on_tag.iterator_to(first), on_tag.end(), count)) {
+    peer.out.ready.visit_next_queues(first.priority,
+                                     [&](const SendQueue& queue) { return count(*queue.next); });
+  }
   return is_enough();
 }
 

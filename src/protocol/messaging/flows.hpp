@@ -67,10 +67,10 @@ class ReadyQueues {
   }
 
   /// Calls `visit` for the queues that would follow one of this priority, until it returns false.
-  void visit_next_sends(std::int32_t priority, const auto& visit) const {
+  void visit_next_queues(std::int64_t priority, const auto& visit) const {
     const auto walk = [&](const auto& queues) {
       for (const SendQueue& queue : queues) {
-        if (!visit(*queue.next)) return;
+        if (!visit(queue)) return;
       }
     };
     priority == 0 ? walk(ordinary_) : walk(by_priority_);

@@ -60,6 +60,7 @@ class Messaging final : public Failures {
   /// The peer has acknowledged more of its stream.
   void handle_acknowledged(Peer& peer);
   void handle_released(Operation& operation);
+  void handle_members_released(const Operation& whole, Bundle::Mask members);
   void handle_copied(Operation& operation);
   /// Heads do not outlive their connection.
   void handle_link_dropped(Peer& peer);

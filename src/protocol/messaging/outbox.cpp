@@ -28,6 +28,19 @@ void prefetch_payload(const Operation& send, bool is_only_touched) {
   for (std::size_t i = 0; i < std::min<std::size_t>(bytes.size(), is_only_touched ? 1 : 1024);
        i += 64)
     __builtin_prefetch(&bytes[i]);
+  asm volatile("");  // GCC drops every call of a function that only prefetches.
+}
+
+/// As `Lookahead` does: a queue, then its send, and then that one's payload.
+void prefetch_next_sends(ReadyQueues& ready, bool are_only_touched) {
+  if (ready.empty()) return;
+  std::size_t place = 0;
+  ready.visit_next_queues(ready.most_urgent().priority, [&](const SendQueue& queue) {
+    if (place == (are_only_touched ? 1 : 0)) prefetch_payload(*queue.next, are_only_touched);
+    if (place == 3) Operation::prefetch_slot(*queue.next);
+    if (place == 5) prefetch(&queue);
+    return ++place <= 5;
+  });
 }
 
 void unschedule(SendQueue& queue) {
@@ -206,7 +219,7 @@ void Outbox::write(Peer& peer, wire::FrameWriter& writer) {
       out.probed = true;
       continue;
     }
-    if (!out.ready.empty()) prefetch_payload(*out.ready.most_urgent().next, bundler_.is_open());
+    prefetch_next_sends(out.ready, bundler_.is_open());
     if (!write_message(peer, send, writer)) continue;
     if (queue.allowance > 0) --queue.allowance;
     queue.next = successor(send);
@@ -485,10 +498,6 @@ void Outbox::handle_buffer(Operation& send) {
 void Outbox::handle_released(Operation& send) {
   if (send.queue != nullptr) return settle(*send.queue);
   if (!send.is_lent()) complete(send);
-}
-
-void Outbox::handle_members_released(const Operation& whole, Bundle::Mask members) {
-  bundler_.release(whole, members, [this](Operation& send) { handle_released(send); });
 }
 
 void Outbox::complete(Operation& send) {

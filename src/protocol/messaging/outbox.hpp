@@ -32,7 +32,6 @@ class Outbox {
   /// The buffer that it awaited is there.
   void handle_buffer(Operation& send);
   void handle_released(Operation& send);
-  void handle_members_released(const Operation& whole, Bundle::Mask members);
   /// A replacement writes no send until it has heard of the revocations that came before it.
   void take_turn();
   [[nodiscard]] bool holds_sends() const;

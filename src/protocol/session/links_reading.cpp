@@ -156,9 +156,9 @@ wire::Parsed Links::next_frame(Peer& peer, std::span<const std::byte>& bytes) {
 
 std::span<const std::byte> Links::take_frames(Peer& peer, std::span<const std::byte> bytes) {
   const bool is_self = context_.is_self(peer);
+  Lookahead::Frames scout(messaging_.lookahead(), peer.rank(), bytes);
   for (wire::Position own = 0; is_self || peer.link; ++own) {
-    if (own % Lookahead::group_size == 0)
-      messaging_.lookahead().prepare_for_frames(peer.rank(), bytes);
+    scout.step();
     const wire::Parsed parsed = is_self ? wire::parse(bytes, own) : next_frame(peer, bytes);
     if (parsed.status == wire::Parsed::Status::incomplete) break;
     if (is_self) bytes = bytes.subspan(parsed.length());
