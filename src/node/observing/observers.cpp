@@ -26,7 +26,9 @@ void Observers::start(const Options& options, const os::Descriptor& metrics_list
       [this](Engine& engine, Question question) { return answer(engine, question); });
   if (metrics_listener) server_.emplace(metrics_listener, [this](auto path) { return page(path); });
   if (options.trace) {
-    loop_.post([this](Engine& engine) { tracer_.record_until(Clock::time_point::max(), engine); });
+    loop_.post([this](Engine& engine) {
+      tracer_.record_until(Clock::time_point::max(), engine.ledger());
+    });
   }
 }
 
@@ -39,7 +41,7 @@ std::string Observers::answer(Engine& engine, Question question) {
   if (question == Question::activity) return sampler_.report(engine);
   if (question == Question::trace) return tracer_.report();
   if (question == Question::start_trace)
-    tracer_.record_until(Clock::now() + wire::observation_span, engine);
+    tracer_.record_until(Clock::now() + wire::observation_span, engine.ledger());
   return {};
 }
 

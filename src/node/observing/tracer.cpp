@@ -34,13 +34,13 @@ void call_back_traced(Operation& operation) {
 
 }  // namespace
 
-void Tracer::record_until(Clock::time_point end, protocol::Engine& engine) {
+void Tracer::record_until(Clock::time_point end, protocol::Ledger& ledger) {
   if (Clock::now() >= until_) forget();
   ++readers_;
   ring_.reserve(ring_size);
   until_ = std::max(until_, end);
-  engine_ = &engine;
-  engine.ledger().set_observer(this);
+  ledger_ = &ledger;
+  ledger.set_observer(this);
 }
 
 void Tracer::forget() {
@@ -50,16 +50,16 @@ void Tracer::forget() {
 }
 
 /// A turn may match thousands of records, each in less time than a few readings of the clock take.
-void Tracer::note_match(Operation& receive) {
+void Tracer::note_match(Operation& receive, Clock::time_point turn_began) {
   constexpr unsigned matches_in_a_reading = 16;
-  if (matched_at_ < engine_->wall_time() || ++matches_ % matches_in_a_reading == 0)
+  if (matched_at_ < turn_began || ++matches_ % matches_in_a_reading == 0)
     matched_at_ = os::ElapsedClock::now();
   receive.ready_at = std::max(matched_at_, receive.posted_at);
 }
 
 void Tracer::note_completions(std::span<Operation* const> operations) {
   const Clock::time_point now = os::ElapsedClock::now();
-  if (os::ElapsedClock::to_steady(now) >= until_) return engine_->ledger().set_observer(nullptr);
+  if (os::ElapsedClock::to_steady(now) >= until_) return ledger_->set_observer(nullptr);
   const std::int64_t completed_ns = now_ns();
   const auto in_ns = [&](Clock::time_point time) {
     return time == Clock::time_point{} ? 0 : completed_ns - (now - time) / 1ns;

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/engine.hpp"
+#include "protocol/base/ledger.hpp"
 #include "wire/observation.hpp"
 
 namespace landfall::detail {
@@ -11,7 +11,7 @@ namespace landfall::detail {
 /// Keeps a node's latest transfers in a ring, for `landfall trace`. Use it within turns.
 class Tracer final : protocol::TransferObserver {
  public:
-  void record_until(Clock::time_point end, protocol::Engine& engine);
+  void record_until(Clock::time_point end, protocol::Ledger& ledger);
   /// The answer to `Question::trace`. Once all who began a recording have had theirs, it ends the
   /// recording and frees the ring, unless that was to last for ever.
   std::string report();
@@ -23,10 +23,10 @@ class Tracer final : protocol::TransferObserver {
   };
 
   void forget();
-  void note_match(protocol::Operation& receive) override;
+  void note_match(protocol::Operation& receive, Clock::time_point turn_began) override;
   void note_completions(std::span<protocol::Operation* const> operations) override;
 
-  protocol::Engine* engine_ = nullptr;
+  protocol::Ledger* ledger_ = nullptr;
   Clock::time_point matched_at_{};
   unsigned matches_ = 0;
   Clock::time_point until_{};

@@ -10,7 +10,7 @@ struct Operation;
 class TransferObserver {
  public:
   /// It may keep a time in the receive's `ready_at`, which is unused until completion.
-  virtual void note_match(Operation& receive) = 0;
+  virtual void note_match(Operation& receive, Clock::time_point turn_began) = 0;
   /// Before they get their `ready_at` and enter the ready queue.
   virtual void note_completions(std::span<Operation* const> operations) = 0;
 

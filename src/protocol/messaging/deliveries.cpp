@@ -31,7 +31,8 @@ void Deliveries::enrol(Operation& receive) {
 }
 
 void Deliveries::match(Operation& receive, const Envelope& envelope) {
-  if (TransferObserver* const observer = context_.ledger.observer()) observer->note_match(receive);
+  if (TransferObserver* const observer = context_.ledger.observer())
+    observer->note_match(receive, context_.wall_time());
   receive.sources = envelope.key.peer;
   receive.size = envelope.size;
   receive.header = envelope.header;
