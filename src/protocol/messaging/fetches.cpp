@@ -184,7 +184,7 @@ void Fetches::advance(Operation& receive) {
 
 void Fetches::abort(Operation& receive) {
   end(receive);
-  if (const Operation* const pulled = receive.with_movers ? &receive : Hauls::remove(receive))
+  if (const Operation* const pulled = receive.with_movers ? &receive : hauls_.remove(receive))
     context_.host.tell_bulk([pulled](Bulk& bulk) { bulk.puller().abort(*pulled); });
 }
 

@@ -33,25 +33,39 @@ Bundling Hauls::wish() const {
 
 bool Hauls::add(Operation& receive) {
   const bool is_fit = Bundle::could_hold(receive) && context_.copies.touch(receive);
-  is_fit ? waiting_.push_back(receive) : note_pull(1);
+  if (!is_fit) {
+    note_pull(1);
+  } else if (receive.sequence + 1 == context_.peer(receive.peer()).stream.received) {
+    join(receive);  // These come in order, and by the turn's end they would have left the cache.
+  } else {
+    waiting_.push_back(receive);
+  }
   return is_fit;
 }
 
+void Hauls::join(Operation& receive) {
+  if (unstarted_.empty() || !continues(*unstarted_.back().bundle, receive)) {
+    Operation& whole = hauls_.try_emplace(receive.id, receive).first->second.whole;
+    whole.id = receive.id;
+    whole.place = receive.place;
+    unstarted_.push_back(whole);
+  }
+  unstarted_.back().bundle->add(receive);
+}
+
 void Hauls::start(Visit pull) {
-  if (waiting_.empty()) return;
+  if (waiting_.empty() && unstarted_.empty()) return;
   sorted_.clear();
   for (; !waiting_.empty(); waiting_.pop_front()) sorted_.push_back(&waiting_.front());
   // Early arrivals match in the order of their receives.
-  if (!std::ranges::is_sorted(sorted_, {}, position_of))
-    std::ranges::sort(sorted_, {}, position_of);
+  std::ranges::sort(sorted_, {}, position_of);
+  for (Operation* const receive : sorted_) join(*receive);
 
-  for (auto next = sorted_.begin(); next != sorted_.end();) {
-    Bundle& haul = hauls_.try_emplace((*next)->id, **next).first->second;
-    haul.whole.id = (*next)->id;
-    haul.whole.place = (*next)->place;
-    while (next != sorted_.end() && continues(haul, **next)) haul.add(**next++);
-    note_pull(haul.members.size());
-    pull(haul.whole);
+  while (!unstarted_.empty()) {
+    Operation& whole = unstarted_.front();
+    unstarted_.pop_front();
+    note_pull(whole.bundle->members.size());
+    pull(whole);
   }
 }
 
@@ -68,6 +82,14 @@ Operation* Hauls::remove(Operation& receive) {
   receive.in_flight.unlink();
   if (receive.bundle == nullptr) return nullptr;
   Operation& whole = receive.bundle->whole;
+  if (whole.in_flight.is_linked()) {
+    for (Operation* const member : whole.bundle->members) {
+      member->bundle = nullptr;
+      if (member != &receive) waiting_.push_back(*member);
+    }
+    hauls_.erase(std::uint64_t{whole.id});
+    return nullptr;
+  }
   return std::exchange(whole.stage, Stage::decided) == Stage::decided ? nullptr : &whole;
 }
 

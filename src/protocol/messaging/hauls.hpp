@@ -19,6 +19,7 @@ class Hauls {
   explicit Hauls(const Context& context) : context_(context), load_(context.config.bundles) {}
 
   void note_message(std::uint64_t size) { load_.note_message(size, context_.wall_time()); }
+  [[nodiscard]] bool empty() const { return hauls_.empty(); }
   /// What senders are told.
   [[nodiscard]] Bundling wish() const;
 
@@ -27,18 +28,20 @@ class Hauls {
   /// Calls `pull` with the whole of each new haul.
   void start(Visit pull);
   /// The receive has failed. Returns the whole of its haul, if the movers must be told to stop.
-  static Operation* remove(Operation& receive);
+  Operation* remove(Operation& receive);
   /// The movers have let go of a haul. Calls `visit` for each member. One that still has its
   /// `place` lacks its bytes: the haul has failed, and a pull of its own will show whose fault it
   /// was.
   void release(const Operation& whole, Visit visit);
 
  private:
+  void join(Operation& receive);
   void note_pull(std::size_t messages);
 
   const Context& context_;
   StreamLoad load_;
-  List<Operation, &Operation::in_flight> waiting_;
+  List<Operation, &Operation::in_flight> waiting_;    ///< Receives that are in no haul yet.
+  List<Operation, &Operation::in_flight> unstarted_;  ///< The wholes of this turn's hauls.
   std::vector<Operation*> sorted_;
   absl::node_hash_map<std::uint64_t, Bundle> hauls_;  ///< By the id of the first member.
   std::uint64_t recent_pulls_ = 0;
