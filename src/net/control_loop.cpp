@@ -320,7 +320,11 @@ void ControlLoop::run_posted() {
 void ControlLoop::gather(protocol::Duration last_sleep, std::size_t sockets) {
   moderator_.note_backlog(queue_.backlog(), engine_.wall_time());
   const protocol::Duration pause = moderator_.pause(sockets, queue_.worker_count());
-  const bool is_grouping = last_sleep <= 200us && pause != protocol::Duration::zero();
+  // Bundles pass only where cores are to spare, and this thread is their limit.
+  const bool has_bundles =
+      !engine_.outbox().bundler().empty() || !engine_.inbox().fetches().hauls().empty();
+  const bool is_grouping =
+      !has_bundles && last_sleep <= 200us && pause != protocol::Duration::zero();
   if (is_grouping != is_grouping_) is_grouping_ = is_grouping;
   crowding_.note_pause(pause, is_grouping,
                        is_grouping ? os::ElapsedClock::now() : engine_.wall_time());

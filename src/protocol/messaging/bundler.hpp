@@ -16,6 +16,7 @@ class Bundler {
   /// Offers it the send that is to be written next. Returns its place if it has joined a bundle.
   /// That takes its page faults, as a copy does.
   BundlePlace offer(Peer& peer, Operation& send);
+  [[nodiscard]] bool empty() const { return bundles_.empty(); }
   [[nodiscard]] bool is_open() const { return open_ != nullptr; }
   [[nodiscard]] std::uint32_t last_number() const { return last_number_; }
   /// Call it before the members' frames are written.
