@@ -42,8 +42,9 @@ constexpr auto prefetch_entry = [](const auto& message) {
 template <typename... Stages>
 void Lookahead::Scout::advance(auto find_next, Stages... stages) {
   constexpr std::size_t lead = steps_per_stage * (1 + sizeof...(stages));
-  static_assert(lead <= std::tuple_size_v<decltype(sightings_)::value_type>);
-  auto& sightings = sightings_ ? *sightings_ : sightings_.emplace();
+  using Ring = decltype(sightings_)::value_type;
+  static_assert(lead <= std::tuple_size_v<Ring>);
+  Ring& sightings = sightings_ ? *sightings_ : sightings_.emplace(Ring{});
   do {
     if (found_ == steps_ && find_next(sightings[found_ % sightings.size()] = {})) ++found_;
     std::size_t index = steps_;  // It wraps for a stage that the first message has yet to reach.
