@@ -38,6 +38,12 @@ TEST(Trials, GrowRareWhileTheyFail) {
   EXPECT_GE(run(trials, 1, 3)[1], 96);
 }
 
+TEST(Trials, AreRareAfterTheFirstFailureIfReluctant) {
+  Trials trials(2);
+  trials.set_reluctant(true);
+  EXPECT_GE(run(trials, 2, 16)[2], 98);
+}
+
 TEST(Trials, ReachTheMostAtOnceWhileEachPays) {
   Trials trials(1);
   trials.note_rate(1e9, 3);

@@ -40,7 +40,7 @@ void Trials::note_rate(double bytes_per_second, std::uint64_t most) {
   if (const auto tried = std::exchange(trial_, std::nullopt)) {
     if (gain < (widening_ ? least_gain_to_widen : least_gain_to_narrow)) {
       widening_ = !widening_;
-      rests_ = std::clamp(2 * rests_, fewest_rests, most_rests);
+      rests_ = std::clamp(2 * rests_, is_reluctant_ ? most_rests / 2 : fewest_rests, most_rests);
       rested_ = 0;
       return;
     }

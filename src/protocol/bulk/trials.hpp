@@ -23,6 +23,8 @@ class Trials {
   void note_sample(const RateSample& sample, std::uint64_t window_bytes, std::uint64_t most);
   /// Takes the rate achieved with `count()`, and picks the next number, from 1 to `most`.
   void note_rate(double bytes_per_second, std::uint64_t most);
+  /// Whether a trial that fails is followed by a long rest, even if it is the first.
+  void set_reluctant(bool is_reluctant) { is_reluctant_ = is_reluctant; }
   /// Demand has lapsed, so that the rates before and after cannot be compared.
   void abandon_trial() {
     trial_.reset();
@@ -39,6 +41,7 @@ class Trials {
   unsigned rests_ = 0;
   unsigned rested_ = 0;
   bool widening_ = true;
+  bool is_reluctant_ = false;
 };
 
 }  // namespace landfall::protocol

@@ -314,6 +314,8 @@ void Window::note_probe(const Flight& flight, Time now) {
 void Window::run_trials(const Share& share, const RateSample& sample) {
   const std::uint64_t in_flight = std::max(window_bytes(share), sample.arrived_bytes);
   const bool has_its_flows = share.flows == flows_for(flows_.count(), share);
+  // Once a lone peer has a flow for each mover, fewer cost much rate, and more delay records.
+  if (!flows_.is_trying()) flows_.set_reluctant(flows_.count() > 1 && peers(share) == 1);
   if (flows_.is_trying() && has_its_flows) {
     paths_.abandon_trial();
   } else {

@@ -188,7 +188,8 @@ def old_frames_arrive_after_quick_restarts(
             job.stream(1, survivor.rank, [block], tag=2, window=1, gap_ms=50)
     sleep(1)
     armed.set()
-    need(not must_hold or until(lambda: old_incarnations, 5), f"no {must_hold} frame was sent")
+    # A head that the proxy has delayed is followed by a rest of up to 10 s.
+    need(not must_hold or until(lambda: old_incarnations, 12), f"no {must_hold} frame was sent")
     armed.clear()
     founder = job[1]
     for lag in range(20, 120, 20):

@@ -40,6 +40,7 @@ Settings choose_settings(World& world) {
   physics.jitter = random.pick<Duration>({0us, 50us, 5ms});
   physics.wake_up = random.pick<Duration>({5us, 50us, 2ms});
   physics.socket_bytes = random.pick({300, 4096, 1 << 20});
+  physics.resident_bytes = SIZE_MAX;
   physics.short_io_odds = random.pick({0, 0, 10, 2});
   physics.mover_stall_odds = random.pick({0, 20, 3});
   physics.writer_stall_odds = random.pick({0, 10, 2});
