@@ -1,6 +1,6 @@
 # A sender with many receivers
 
-`link-out-8x4` took 1.9 to 2.0 s over a bound of 1.70, and the best peer 1.74 to 1.78. It now takes 1.84.
+`link-out-8x4` took 1.9 to 2.0 s over a bound of 1.70, and the best peer 1.74 to 1.78. It now takes 1.82 to 1.84.
 `ranked-fan-out` went from 0.647 to 0.630, over a floor of 0.584 and beside a peer's 0.602. **Both peers' times, which are from other hosts, are still missed.**
 Figures are from quiet virtual machines of 32 EPYC cores with Linux 6.18, unless they say otherwise.
 [The switches and scripts](patches/hub-and-head-trials.patch) are kept.
@@ -28,7 +28,7 @@ Seconds, in alternating runs on one host. The first row also dials its control c
 | And the fourth (**kept**) | 1.83 1.83 1.84 1.90 | 0.625 0.631 0.633 0.636 |
 | Three cures, and no [deep sockets](#deep-sockets) | 1.85 1.92 1.97 1.99 | 0.637 0.639 0.645 0.652 |
 
-Only the whole series is beyond the noise on `link-out`. On another host the old code took 1.79 and 1.80 s, and the first two cures alone 1.90 and 1.96,
+On a second host the first and fourth rows were 1.81 1.91 1.95 and 1.80 1.82 1.88. So the median gains 5 to 7%, but the ranges overlap. On a third, the old code took 1.79 and 1.80 s, and the first two cures alone 1.90 and 1.96,
 while the hypervisor was beginning to take time. Many flows may have hidden the slow reader. The final code has not run there.
 
 | The modelled link's use in the 50 ms after the urgent receiver slows to | 0.3 | 0.5 | 0.7 |

@@ -124,4 +124,4 @@ Eight runs on the shared host then gave 0.67, 0.78, 0.84, 0.84, 0.85, 0.87, 0.98
 
 Medians of three runs of the gate on the quiet host. `shared-link` got 0.814 Gbit/s beside a socket's 0.937, and `after-pause` took 5.93 ms beside 5.24. Both meet their targets.
 `shallow-port` took 2.30 ms beside 1.85, which is 1.24 times and misses its 1.2. The link alone needs 1.26 ms. Pulling every block, with `eager_bytes` at 8 KiB, gave 0.8 to 1.5 times
-on the shared host, against 1.0 to 1.15 as it is. That was too noisy to choose by, and no profile was taken.
+on the shared host, against 1.0 to 1.15 as it is. That was too noisy to choose by, and [a profile](what-is-left-for-tiles.md#a-shallow-port) came later.

@@ -112,5 +112,5 @@ At 10 Gbit/s it adds 15 us to the median, and may lengthen the tail. No graph wa
 ## What to try next
 
 - Keep posters out only beside a mover that seldom sleeps, and time the graphs on four cores, where most cores have a mover.
-- Skip a trial of more flows while pacing shows that the link is full.
+- Skip a trial of more flows while pacing shows that the link is full. They are [now rarer](what-is-left-for-tiles.md#tiles-beside-busy-workers).
 - The urgent record on ranks of one core, and the price of two reserved cores, were not worked on.

@@ -23,7 +23,7 @@ There are two prices, of which neither was timed. A block of 4 to 8 MiB waits a 
 
 ## The result
 
-Three alternating runs. UCX's figures are from another host, which was up to 12% slower on the short chains, so they do not show who leads there.
+Three alternating runs. UCX's figures are from another host, where Landfall was up to 11% slower on the short chains, so they do not show who leads there.
 
 | `block-chain`, s | 315b79b | Now | UCX asleep |
 |---|---|---|---|
@@ -45,9 +45,12 @@ Other graphs, together with [the changes for hubs](a-sender-with-many-receivers.
 | `path-8x4`; `seismic-8x4` | 1.58; 2.22 | 1.58; 2.20 |
 | `popular-tiles-8x4`; `transpose-32` | 1.44; 0.47 | 1.37; 0.41 |
 
+A record's p99 under streams of such blocks stayed within its noise. The medians were 296 and 328 us beside one sender of 3 MB, 556 and 551 beside three of 1 MB,
+and 455 and 468 beside eight of 3 MB.
+
 ## What is left
 
-A hop that is pushed now crosses the path once, as UCX's does. The roofline is that crossing, the link's time beyond its burst, two wake-ups and the task: 0.40, 0.43, 0.53 and 0.34 s
+A hop that is pushed now crosses the path once, as UCX's does. The roofline is that crossing, the link's time beyond its burst, two wake-ups and the task: 0.40, 0.42, 0.52 and 0.34 s
 for the `-2ms` rows without the last two. Both systems also pay TCP's slow start, and the emulated delay's copies. So level is the best to be expected.
 
 Profiles of one rank on a crowded host, as shares of each thread's samples:
