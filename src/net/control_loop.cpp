@@ -70,7 +70,7 @@ void ControlLoop::post_notice(Work work) {
 
 void ControlLoop::add_movers_notice(Movers::EngineNotice notice) {
   mailbox_.add_notice(job_for([this, notice = std::move(notice)](Engine& engine) mutable {
-    hand_offs_->note_work_without_workers(engine.wall_time());
+    hand_offs_->note_tile(engine.wall_time());
     notice(engine);
   }));
 }

@@ -31,12 +31,11 @@ class HandOffs : public std::enable_shared_from_this<HandOffs> {
   HandOffs(Poller& events, std::function<Result()> take_turn)
       : events_(events), take_turn_(std::move(take_turn)) {}
 
-  /// Tiles, and callbacks that run inside a turn, make progress while every worker is busy. Any
+  /// Streams, and callbacks that run inside a turn, make progress while every worker is busy. Any
   /// thread may call it.
-  void note_work_without_workers(protocol::Time now) {
-    if (none_until_.load(std::memory_order_relaxed) < now + quiet_time / 2)
-      none_until_.store(now + quiet_time, std::memory_order_relaxed);
-  }
+  void note_work_without_workers(protocol::Time now) { suspend(now, quiet_time); }
+  /// So do tiles. But a solver that has one block pulled in each step must not lose its hand-offs.
+  void note_tile(protocol::Time now) { suspend(now, quiet_time / 10); }
 
   // For whoever has the engine.
 
@@ -67,6 +66,10 @@ class HandOffs : public std::enable_shared_from_this<HandOffs> {
 
   static constexpr std::chrono::milliseconds quiet_time{20};
 
+  void suspend(protocol::Time now, protocol::Duration span) {
+    if (none_until_.load(std::memory_order_relaxed) < now + span / 2)
+      none_until_.store(now + span, std::memory_order_relaxed);
+  }
   void push_job(ReadyQueue& queue);
   /// Returns false if `deadline` has ended an offer.
   bool await_engine(protocol::Time deadline);
