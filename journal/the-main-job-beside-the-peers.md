@@ -93,6 +93,7 @@ and leaves a core idle. Three cures, in single runs:
 
 I expected the last to fail, since a worker that waits behind another cannot notice. It has most of pinning's gain and costs a chain nothing, so the runner has it, for
 the peers too. With pinned workers the polling UCX took 1.98 on `cg-8x4` and 1.70 on `multigrid-8x4`, and the sleeping one 2.18 and 2.03. The peers were not timed with the kept cure.
+[A later rule](solvers-bursts.md) replaced it: workers pin themselves while several compute.
 
 ## Fresh graphs
 

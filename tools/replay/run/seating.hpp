@@ -18,7 +18,7 @@ namespace landfall::replay {
 /// The kernel often wakes a worker on a core where another computes, and may leave it waiting there
 /// for milliseconds while a third core is idle. So a worker that begins a task beside another pins
 /// itself. A lone worker lets go again, since a chain is quickest if it wakes where its message was
-/// read. See journal/the-main-job-beside-the-peers.md.
+/// read. See journal/solvers-bursts.md.
 class Seating {
  public:
   /// After so many tasks in a row with no other worker busy, a worker is no longer pinned.
