@@ -45,15 +45,18 @@ TEST(Relays, ThatHaveDroppedTheBlockFailNoGet) {
 
 TEST(Chunking, CoversEachByteOnceInEqualParts) {
   for (const std::size_t size :
-       {0 * kib, 1 * kib, 512 * kib - 1, 3 * mib + 5, 40 * mib + 1, 130 * mib + 7}) {
+       {0 * kib, 1 * kib, 100 * kib + 1, 512 * kib - 1, 3 * mib + 5, 40 * mib + 1, 130 * mib + 7}) {
     const Bytes block(size);
-    const std::byte* next = block.data();
-    store::for_each_chunk(store::all_chunks(store::chunk_count(size, true)), [&](unsigned index) {
-      const std::span chunk = store::chunk_of(std::span(block), index, true);
-      EXPECT_EQ(std::exchange(next, chunk.data() + chunk.size()), chunk.data());
-      EXPECT_LE(chunk.size(), size / store::chunk_count(size, true) + 1);
-    });
-    EXPECT_EQ(next, block.data() + size);
+    for (const bool is_cached : {true, false}) {
+      const unsigned count = store::chunk_count(size, is_cached);
+      const std::byte* next = block.data();
+      store::for_each_chunk(store::all_chunks(count), [&](unsigned index) {
+        const std::span chunk = store::chunk_of(std::span(block), index, is_cached);
+        EXPECT_EQ(std::exchange(next, chunk.data() + chunk.size()), chunk.data());
+        EXPECT_LE(chunk.size(), size / count + 1);
+      });
+      EXPECT_EQ(next, block.data() + size);
+    }
   }
 }
 
