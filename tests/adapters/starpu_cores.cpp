@@ -10,10 +10,12 @@
 
 namespace {
 std::atomic<int> yields{0};
+std::atomic<bool> is_core_taken{false};
 }  // namespace
 
 extern "C" int sched_yield() noexcept {
   ++yields;
+  if (is_core_taken) usleep(31'000);
   return static_cast<int>(syscall(SYS_sched_yield));
 }
 
@@ -75,6 +77,13 @@ int count_yields(std::chrono::milliseconds away, std::chrono::microseconds betwe
 TEST(StarPu, AnIdleWorkerSeldomYieldsToABusyThread) {
   constexpr int until_it_notices = 31;
   EXPECT_LE(count_yields(1ms, 10us), until_it_notices + 100);
+
+  yields = 0;
+  is_core_taken = true;
+  for (const auto end = Clock::now() + 250ms; Clock::now() < end;)
+    starpu::detail::give_way(nullptr);
+  is_core_taken = false;
+  EXPECT_LE(yields, 3);
 }
 
 TEST(StarPu, AnIdleWorkerGoesOnYieldingToAThreadThatMostlySleeps) {
