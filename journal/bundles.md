@@ -64,6 +64,8 @@ First time `seismic-2x16` again. If it loses, raise `BundleRules::heavy_bytes`. 
 3. Push a bundle without a grant, which would help `1k`.
 4. Beyond 1.5 million, only shards remain.
 
+[one-matcher.md](one-matcher.md) has what came of the first two.
+
 ## A wrong guess
 
 The first version took the engine's touch of each page for enough. With late receives, a page can go bad or be evicted long after that,
