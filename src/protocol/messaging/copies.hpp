@@ -49,6 +49,7 @@ class Copies {
   }
 
   /// For copies that can be done without. Returns what `copy` does, or false if it was not tried.
+  /// A stand-in may run meanwhile, so `copy` must hold what it needs of a peer's state by value.
   bool try_in_place(Operation& operation, const auto& copy) {
     if (operation.storage) return copy();
     bool is_done = false;

@@ -71,7 +71,9 @@ void Pusher::write(Peer& peer, wire::FrameWriter& writer) {
   Push& push = peer.out.push;
   Operation& send = *push.send;
   const std::uint32_t until = std::min(push.size, push.written + frame_bytes());
-  const auto add = [&] { return lay_out(send, push.written, until, writer); };
+  const auto add = [this, &send, &writer, from = push.written, until] {
+    return lay_out(send, from, until, writer);
+  };
   const bool goes_on = push.is_invited && overrun(peer) == Duration::zero();
   if (goes_on && context_.copies.try_in_place(send, add)) return note_written(peer, until);
   writer.add({.type = wire::FrameType::push, .id = send.id, .extra = 1});
