@@ -11,6 +11,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [The cost of a record](cost-of-a-record.md)
 - [What limits the rate of records](record-rate.md)
 - [Bundles: more threads for records, with one matcher](bundles.md)
+- [How far one matching thread can go](one-matcher.md)
 - [Mid-sized messages: a share instead of a threshold](mid-sized-messages.md)
 - [Refusal instead of credit](refusal-instead-of-credit.md)
 - [Bounded turns, replies and waits in messaging](bounded-turns.md)
@@ -27,6 +28,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 
 - [Grants, and letting TCP keep the queue short](grants-and-the-wire-limit.md)
 - [Pushing a block's head](pushing-heads.md)
+- [Pushing a block whole or not at all](whole-heads.md)
 - [Spreading the window](spreading-the-window.md)
 - [The window across machines](window-across-machines.md)
 - [Who sends the chunks](who-sends-the-chunks.md)
@@ -37,6 +39,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [The movers' lock](movers-lock.md)
 - [What tiles cost a busy rank](what-tiles-cost-a-busy-rank.md)
 - [A sender with many receivers](a-sender-with-many-receivers.md)
+- [What is left in `bulk`, `tiles` and `shallow-port`](what-is-left-for-tiles.md)
 - [Several interfaces](several-interfaces.md)
 - [A store of blocks that relay themselves](store.md)
 - [Graphs that are bound by a hub's tiles](hub-graphs.md)
@@ -66,6 +69,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Going round a dead link](routes.md)
 - [Chains of relays, and searches that add no load](chains.md)
 - [The last dead links: few sockets, the keeper, and crowded hosts](last-dead-links.md)
+- [The last late errors, and a host that loses one of two networks](last-late-errors.md)
 - [Naming jobs in place of guessing their stage](names.md)
 - [One log decides who holds a rank](one-log.md)
 - [Views](views.md)
@@ -112,7 +116,9 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [The gate](the-gate.md)
 - [The main job beside the peers](the-main-job-beside-the-peers.md)
 - [What the hub of the main job paid for each turn](the-hubs-turns.md)
+- [The main job's other targets: urgent records, shipped queues and `malloc`](the-main-jobs-other-targets.md)
 - [Where a solver's step waits](where-a-solver-waits.md)
+- [A solver's bursts](solvers-bursts.md)
 - [The main job on 512 machines](on-512-machines.md)
 - [What faults cost on separate machines](faults-on-machines.md)
 

@@ -67,3 +67,29 @@ right digest, and resumed after 13.2, 11.3 and 4.2 s.
 Since that series, heartbeats, the pushing of blocks, who writes a record, and the keeper's handling of a crash have all changed. They have
 run on 128 machines at most, and that network loses links only above 256. So the same four questions are asked of the code to be released, on as many machines, with two more:
 does work now resume within 2 s of a crash and 12 s of a lost host at this size, and what do dead links cost there?
+
+These are of ddb2103f, again on 496 machines. Every run on 512 ranks gave the right digest, and every rank exited with 0 but the three victims. The one that was cut off was still waiting for its keeper 45 s later, when the logs were taken.
+
+| Run | Seconds | Longest wait of a record, s |
+|---|---|---|
+| Defaults, three times | 45.2, 47.3, 47.4 | 1.19, 0.52, 0.58 |
+| UCX as before, once | 51.4 | |
+| 64 groups of 8, at once | 21.8 to 47.8, median 36.9 | |
+| Three hubs each lose two of their links, and 20 s later two others instead | 49.5 | 1.66 |
+| The same three faults as before | 106.7 | 1.44 |
+
+| Fault | Work resumed after | Of which reading | Before |
+|---|---|---|---|
+| A hub is killed | 2.5 s | 1.3 s | 10.9 s |
+| A rank is stopped for 25 s | 11.3 s | 1.2 s | 12.1 s |
+| A hub's machine is cut off for good, from when it was last heard | 11.8 s | 1.0 s | 13.6 s |
+
+So both aims for resuming hold at this size, since they leave out the reading. No healthy rank was lost, and all twelve cut links got detours.
+
+**Four links that we had not cut also got a detour,** three in the first run and one in a group of 8. Each was a hub's, and only that end logged it. The logs do
+not say whether the link was silent or only slow. That first run was the fastest.
+
+**Efficiency** is 78% of the median group, so the aim of 90% is missed again. This time the slowest group of 8 took longer than all 512 did.
+The lead over UCX is 8%.
+
+A start script that was not executable left the machines idle for three minutes, since I waited for its result and did not look at its log.
