@@ -164,7 +164,11 @@ ExpressLane::Entry Links::claim_lane(Operation& send, ExpressLane::Space& space,
   // A head needs the engine at once, for the rest of its frames.
   if (const Entry entry = lane.enter(send, parcel, is_eager); entry != Entry::writer) return entry;
   if (!a_lane_was_used_.load()) a_lane_was_used_.store(true);
-  is_eager&& next_look_.load() != never ? lane.admit_a_passenger() : lane.close_after_write();
+  if (is_eager && next_look_.load() != never) {
+    lane.admit_a_passenger();
+  } else {
+    lane.close_after_write();
+  }
   return Entry::writer;
 }
 
