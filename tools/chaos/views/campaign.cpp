@@ -44,7 +44,7 @@ class Campaign {
   nlohmann::ordered_json run() {
     while (heal()) {
       if (plan_.is_soak) extend_trend();
-      if (now_us() >= plan_.until_us) break;
+      if (now_us() >= plan_.until_us && !faults_.empty()) break;
       pause_for(random_.spread(millisecond, second));
       strike();
     }
@@ -217,6 +217,11 @@ class Campaign {
     return is_whole;
   }
 
+  /// In its present view, if all ranks are members.
+  [[nodiscard]] bool has_committed() const {
+    return notes_of(0, starts_[0] - 1).back().kind == Kind::committed;
+  }
+
   bool restart_until_whole(RankSet& ended) {
     const Micros deadline_us = now_us() + time_to_heal_us;
     // A view may be about to end for a fault that is over, so work must go on in it for a while.
@@ -230,9 +235,9 @@ class Campaign {
         start(rank);
       }
       if (!resumed_at(all_, 0)) whole_since_us = now_us();
-      if (now_us() - whole_since_us > 2 * second) return true;
+      if (now_us() - whole_since_us > 2 * second && has_committed()) return true;
     }
-    blame("views_go_on", "the ranks have not all come back to one view");
+    blame("views_go_on", "the ranks have not all come back to one view, and committed in it");
     return false;
   }
 

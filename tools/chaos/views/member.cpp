@@ -45,7 +45,7 @@ class Work {
       if (sums[0] != sum_of_ranks_) record(Kind::wrong_answer);
       if (round == 1) record(Kind::worked);
       if (sums[1] > 0) return true;
-      if (round % rounds_between_commits == 1 && channel_.rank() == view_.members().front())
+      if (round % rounds_between_commits == 0 && channel_.rank() == view_.members().front())
         commit(view_.number() << 32 | round);
       std::this_thread::sleep_for(task_time);
     }
