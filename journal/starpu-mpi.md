@@ -39,7 +39,8 @@ StarPU's own MPI tests were compiled one by one and run on four ranks.
 After the changes below, a second build of those tests, with stand-ins for StarPU's private headers, gave 54 passes of 55 for 1.3.10
 and 77 of 78 for 1.4.12. The one failure of each fails on Open MPI too. Three and five tests did not compile that way.
 The receiver of the 50,000 early sends grew by 118 MiB. A rank of a running Cholesky on four ranks was killed 20 times and stopped 20 times.
-`mpirun` had ended within 0.4 s of each kill, and within 7.9 s of each stop.
+`mpirun` had ended within 0.4 s of each kill, and within 7.9 s of each stop. A repeat with the final idle hook gave 160 MiB, 0.5 s and 7.9 s, and
+[these counts](compatibility-of-0.4.md#ways-of-getting-it).
 
 ## Callbacks that wait for no thread
 
