@@ -159,3 +159,76 @@ the fault's end can still last for almost 20 s unflagged. The faults of 11 to 14
 In that one, a tile whose new connections were never answered failed after 10.5 s, while records went on passing. It did not
 show again with its seed.
 Its cause was found and mended: `FlowFault.CallsWhoseCallerIsNeverHeardFailATileInTime` tests it.
+
+## The runs of 0.4
+
+All were model-run, on a machine of 32 cores that other work kept busy. The commit is 22f79a1b unless another is named.
+
+### The default faults
+
+| Seed, ranks | Default load, on 4 cores beside two soaks | A quarter of the load, there | Default load, beside one soak |
+|---|---|---|---|
+| 101, 7 | 1 `error_deadline` | Clean | Clean |
+| 102, 19 | 1,533 `error_deadline`, 118 `no_hang` | Clean | 1,628 `error_deadline` |
+| 104, 18 | 7 `error_deadline`, 349 `no_hang`, 2 `sticky_failure` | 52 `error_deadline` | Clean |
+
+The first column was not traced. Its runs had about 2.5 cores. 3653caf, from before that evening's work on speed, also failed seed 102 there: 704 `error_deadline` and 8 `sticky_failure`.
+The other kinds of faults ran with seeds 106, 107, 109 and 110.
+
+- **Seed 104.** Both pairs were cut and had logged a detour, over which 722 and 274 operations completed. The peers were then killed, and the errors came 3.5 and 4.2 s later. The checker
+  counted from the cut. One block of 256 KiB had been posted at both ends for 5 s by the kill, which is not explained.
+- **Seed 102.** The earliest and the slowest violations are sends to rank 0's subscription, across a cut with a detour. That subscription, of 256 KiB, was slow for all: ranks with no cut waited 20 s too,
+  and rank 0 itself 6 s. A guess is that its room was held for messages from senders that had been stopped or muted. That is worth tracing.
+
+The checker was left as it is. It should leave out the time for which a cut had a third rank to relay.
+
+### Views
+
+Before these runs, the `lost_host` of `chaos views` killed its process where the keeper could see that. Work resumed in 0.07 to 1.5 s, so the limit of 12 s tested nothing.
+
+The first soak (3653caf, seed 11) ended after 42 minutes with two violations.
+
+- `views_go_on`: a view took 35 s. A job of 64 ranks had been started on the same cores by mistake, and a round took 3 s. That is the likely cause.
+- `retires_the_fewest`: rank 5's link to rank 2 died, and a second later rank 2 was cut off. The cut healed just as the keeper decided, and it retired rank 5. That pair had had no route for 9 s,
+  so the rule now accepts either end of a victim's dead link, but not both. A second model read that change. The same seed then ran for an hour with no violation.
+
+Seed 111 later showed the like with no dead link. A mute of rank 0 healed after about 9.1 s, and rank 3 was retired. Presumably the others had just reached rank 0 again, which left a tie.
+That is a known issue. An untried cure is for `Arbiter::gaps` to wait once more if any rank has just regained a peer.
+
+With relaying turned off by `LANDFALL_MAX_SOCKETS=32`, `--dead-links` breaks `takes_a_detour`, `resumes_in_time` and `retires_the_fewest`, as it should.
+The simulator caught the seven planted bugs of views and `take-no-detour` at 3d04998c.
+
+### The large scenarios
+
+`the_seismic_graph_outlives_dying_links` ran once, with 256 ranks and 2 million tasks on 16 cores. It took 75.9 s with 5 of 474 links dead and 81.0 s with none, and both digests were right.
+That is short of the two minutes that were asked for, and [shared cores hide stalls](routes.md#the-seismic-graph).
+
+`two_hosts_and_then_rank_zero` has 64 ranks, and asks for 8 cores. Times are seconds until work resumed, with the reading in brackets.
+
+| Cores | Agents | A host, with a spare | A host, without | Rank 0 | |
+|---|---|---|---|---|---|
+| 8 | Yes | 9.55 (0.17) | 9.64 (0.19) | 1.26 (0.54) | Holds |
+| 8 | No | 9.58 (0.16) | 9.74 (0.16) | 1.24 (0.48) | Holds |
+| 4, while the 256 ranks ran on others | Yes | 15.34 (0.30) | 13.19 (0.38) | 5.01 (0.82) | Too slow. Not traced |
+| 4 | No | 10.14 (0.29) | 9.99 (0.34) | 2.57 (1.06) | Holds |
+| 4, at 278b6d2 | Yes | 10.25 (0.34) | 10.27 (0.32) | 2.79 (1.25) | Holds |
+| 4, at 278b6d2 | No | 10.16 (0.32) | 10.15 (0.38) | 2.56 (1.16) | Holds |
+
+## The runs of earlier versions
+
+[audit.md](audit.md#the-audit-of-pushed-heads-the-new-window-and-borrowed-cores) has their seeds and settings.
+
+| Where | Commit | Length | Operations | Faults | Slowest error | Violations |
+|---|---|---|---|---|---|---|
+| One host, the default load, 5 seeds | 14efbf8 | 6 min in all | 10.1 million | 180 | 7.79 s | 0 |
+| Only hiccups | 14efbf8 | 60 s | 2.4 million | 10 | No peer lost | 0 |
+| Only restarts, 2 seeds | 14efbf8 | 2 min | 3.2 million | 91 | 4.37 s | 0 |
+| 150,000 messages a second | a579f4a | 30 s | 5.8 million | 11 | 7.78 s | 0 |
+| 64 ranks | a579f4a | 50 s | 1.7 million | 41 | 7.76 s | 0 |
+| Under the sanitizers, with a lighter load, 2 seeds | 14efbf8 | 90 s | 0.4 million | 37 | 7.77 s | 0 |
+| 8 machines, with a lighter load and tiles of up to 15 MB | a579f4a | 85 s | 0.7 million | 4 | 7.84 s | 0 |
+| 8 network namespaces on one host, at MTU 1500, with 0.5% loss and no added delay | e6b0106 | 5 min | 2.4 million | 21 | 6.84 s | 0 |
+| 8 machines at MTU 1500, with 4 ms round trips, 0.5% loss and tiles of up to 15 MB, two jobs | 5f5a3b3 | 5 min | 5.3 million | 12 | 7.07 s | 0 |
+
+With 20 ms round trips and 2% loss, half of that last load is over four times what the busiest rank takes
+in. Its queues then break `no_hang` wholesale.
