@@ -112,6 +112,11 @@ class Process:
         self._child.send_signal(signal.SIGCONT)
         return now()
 
+    def begin_to_kill(self) -> float:
+        """Does not wait for the exit, which can take seconds on a crowded host."""
+        self._child.kill()
+        return now()
+
     def kill(self) -> float:
         with self._child:
             self._child.kill()

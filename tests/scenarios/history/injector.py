@@ -194,9 +194,16 @@ class Injector:
         for began, client in early_deaths:
             self.job.record_fault("kill", began, client)
 
-    def _kill_and_restart(self, fault: Fault, victims: list[Client]) -> None:
+    @staticmethod
+    def _kill_together(victims: list[Client]) -> None:
+        """The record gives them all one time of death."""
+        for victim in victims:
+            victim.begin_to_kill()
         for victim in victims:
             victim.kill()
+
+    def _kill_and_restart(self, fault: Fault, victims: list[Client]) -> None:
+        self._kill_together(victims)
         self.job.run_for(fault.seconds if fault.seconds > 5 * self.scale else fault.seconds / 4)
         self._restart(*(victim.rank for victim in victims))
         for victim in victims:
@@ -213,8 +220,7 @@ class Injector:
         """Most ranks, or all but the last, are replaced at the same moment."""
         candidates = self.job.others(self.job.size - 1)
         victims = [client for client in candidates if client is fault.victim or self._toss(0.7)]
-        for victim in victims:
-            victim.kill()
+        self._kill_together(victims)
         self.job.run_for(fault.seconds / 8)
         self._await_joins(*(self.job.start_client(victim.rank) for victim in victims))
         for victim in victims:
