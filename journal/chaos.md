@@ -177,8 +177,13 @@ The other kinds of faults ran with seeds 106, 107, 109 and 110.
 
 - **Seed 104.** Both pairs were cut and had logged a detour, over which 722 and 274 operations completed. The peers were then killed, and the errors came 3.5 and 4.2 s later. The checker
   counted from the cut. One block of 256 KiB had been posted at both ends for 5 s by the kill, which is not explained.
-- **Seed 102.** The earliest and the slowest violations are sends to rank 0's subscription, across a cut with a detour. That subscription, of 256 KiB, was slow for all: ranks with no cut waited 20 s too,
-  and rank 0 itself 6 s. A guess is that its room was held for messages from senders that had been stopped or muted. That is worth tracing.
+- **Seed 102.** All 1,628 crossed a cut or a mute with a detour, and none is a late error. Only 6 are sends to a subscription.
+  - 1,321 are rank 1's, with rank 0. That rank was stopped for 4.7 s of the cut, posted most of their receives 8 to 10 s after the sends, and was then killed. The 1,090 still pending failed 7.1 s later.
+  - 307 are sends of rank 9, which was muted to all but two ranks. Ten waited for their receives. The other 297, to rank 10, ended only after the mute, most of them over 8 s after their receives were posted.
+    Only small messages passed in those 8 s. That is not explained, and a detour should take 3 to 5 s. A second cut, of rank 10 from seven ranks, began 2 s into them and may have broken the route.
+  - Rank 0's subscription, of 256 KiB, was sent 6.3 MB and handled 1.7 MB before the kill. It was behind before the first fault. Its handler ran up to 1.8 s after a message had arrived, and while the rank ran,
+    it never went much over 2 s without taking one. A wait of 20 s is 13 s until the kill, with the stop, and 7 s until the error. So the likely cause is overload: a slow worker held the room, and small messages
+    waited in line behind large ones. The records do not show who held the room, so half-arrived messages may have held some, as promise 5 allows.
 
 The checker was left as it is. It should leave out the time for which a cut had a third rank to relay.
 
