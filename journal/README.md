@@ -113,6 +113,7 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [Trade-offs, built both ways](trade-offs.md)
 - [The performance of 0.1.0](performance-of-0.1.0.md)
 - [The performance of 0.2](performance-of-0.2.md)
+- [The performance of 1e30fed, shortly before 0.4](performance-of-1e30fed.md)
 - [The gate](the-gate.md)
 - [The main job beside the peers](the-main-job-beside-the-peers.md)
 - [What the hub of the main job paid for each turn](the-hubs-turns.md)
