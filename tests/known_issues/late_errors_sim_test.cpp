@@ -88,6 +88,13 @@ TEST(LateError, NotWhenASwallowedDialCannotBeAskedAbout) {
   EXPECT_TRUE(send.done) << "it is pending after 10 s";
 }
 
+/// All three ranks are replaced while their old processes run, and no new one calls old rank 1.
+TEST(LateError, NotInAnOldProcessWhosePeersWereAllReplacedToo) {
+  const KnownIssue issue("no_hang: 1.0: ");
+  for (const Violation& violation : run_schedule(42'022'753, nullptr, Scale::flows).violations)
+    ADD_FAILURE() << violation.rule << ": " << violation.text;
+}
+
 /// Which seeds are late changes with the protocol. Under 1 in 1,000 is, and more is a new bug.
 TEST(LateError, NotInSchedulesOfFlows) {
   int failing = 0;
