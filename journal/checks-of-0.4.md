@@ -6,7 +6,7 @@ Both results are given. A second run that holds suggests that the crowding was t
 
 | Check | In all | Run | Held | Of the rest, held in a second run | Failed again | Not run again |
 |---|---|---|---|---|---|---|
-| Scenarios | 183 | 169 | 139 | 22 | 7 | 1 |
+| Scenarios | 183 | 172 | 142 | 22 | 7 | 1 |
 | Scripts that held at 0238eb5 | 261 | 246 | 214 | 7 | | 25 |
 | Scripts of dead links, two interfaces and mass preemption | 5 | 5 | 5 | | | |
 | Heavy tests | 68 | 56 | 48, and 4 show their known issues | | 1 | 3 |
@@ -33,7 +33,7 @@ Both came from the crowded cores, and their records were not kept. So these expl
 | `stress/every_rank_calls_every_other.1000_ranks` | Not done in 170 s, once | With 512 ranks it holds |
 
 `ranks_are_starved_of_cpu` was not reached, and its form `a_tenth_of_a_core` [is known to fail](last-late-errors.md#a-tenth-of-a-core). Nor were `quiet_links_are_cut` on 256 ranks,
-`records_stay_prompt_while_a_quarter_dies` and `sleeping_tasks_hide_no_stall`. The three that ask for under four cores were left out by mistake. [Another entry](chaos.md) has the lost hosts and the dying links.
+`records_stay_prompt_while_a_quarter_dies` and `sleeping_tasks_hide_no_stall`. [Another entry](chaos.md) has the lost hosts and the dying links.
 
 In three crowded runs of `history/random_load`, one of them at an earlier commit, a collective failed with `peer_lost` and the checker found no matching peer event within its 50 ms. That was not traced.
 
