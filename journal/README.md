@@ -104,6 +104,9 @@ as it did. Entries are not rewritten when the code moves on, so [the docs](../do
 - [A model-made review from a newcomer's side](review.md)
 - [Measuring the library's memory under load](measuring-the-librarys-memory.md)
 - [The failures in large simulated schedules](large-schedules.md)
+- [The checks of 0.4](checks-of-0.4.md)
+- [The promises, checked on 0.4](promises-checked-on-0.4.md)
+- [Old programs, old files and bad input, before 0.4](compatibility-of-0.4.md)
 
 ## Measuring
 

@@ -79,3 +79,32 @@ The seeds were fresh, and began at 41, 42, 43, 44 and 45 million. No rule about 
 
 I traced only the hang, seed 42022753, which is now a known issue: all three ranks are replaced while their old processes run, and one of those waits for another.
 It fails at 0e9f36c too, as do the three losses of ordinary seeds that I tried there: 41034944, 41048076 and 41057344.
+
+## Afterwards, on a quiet machine
+
+These ran once each at b78120de, with only a soak on three other cores.
+
+| Check | Result |
+|---|---|
+| `four_hosts_fill_two_networks` | Both forms hold, with 1.91 and 1.87 times one network |
+| `losing_either_network_fails_nothing.first` | Holds, at 0.97 Gbit/s |
+| `no_size_is_a_cliff.round_trip` | Holds, with a step of 1.35 |
+| `old_frames_arrive_after_quick_restarts`, both forms, and `HeavyStoreDepth` | Hold |
+| `history/random_load.kills`, whose injector now kills its victims together | Holds |
+| `a_full_budget_drains_backwards` | Stopped after 110 s, of which it waits for 60 by design. So still unknown |
+| `tiles_get_their_share_of_a_link.at_the_sender` | Fails, with 0.24 Gbit/s where a socket got 0.66 |
+
+I took the last for a regression, and suspected the longer rests between trials. With six copies side by side, it then failed 2 runs of 10, 4 of 6 without those rests,
+1 of 4 at 0e9f36c, and 0 of 4 at 812f40a. So the guess was wrong, and the scenario fails at times in the older version too. These runs are too few to rank the versions.
+
+`z_offers_copies` ran three more times at 97162e73, on two crowded cores, with kills as its only fault and a checker that pairs an offer only with a receive of the same size.
+All passed: 6.7 million operations, 88 kills, and 22 callbacks that died in a queue. The wrong pairing did not occur either, so that explanation is still an inference.
+The first run's log fits it: the stream's other successes end at the same instant as the doubtful one, as if the receiver had died then.
+
+### Ordinary tests that failed under load
+
+| Test | What happened |
+|---|---|
+| `LargePacketsDroppedAfterALateKnock` | Errors after 10.1 and 10.4 s. Of 100 copies at once, 1 failed, and 3 with 0e9f36c's library, all for lack of the hint. Both versions' times spread from 7.1 to 9.9 s |
+| `OneWayResets.LoseNobodyWithinALongTimeout` | Once under ThreadSanitizer, the resets passed for a crash. 30 copies at once passed in the release build. Not traced |
+| `SlowRecords.ManyShortFaultsInARow/Receiver` | A round of 2.0 s under ThreadSanitizer, where 1.5 is allowed |
