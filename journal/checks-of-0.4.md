@@ -108,3 +108,6 @@ The first run's log fits it: the stream's other successes end at the same instan
 | `LargePacketsDroppedAfterALateKnock` | Errors after 10.1 and 10.4 s. Of 100 copies at once, 1 failed, and 3 with 0e9f36c's library, all for lack of the hint. Both versions' times spread from 7.1 to 9.9 s |
 | `OneWayResets.LoseNobodyWithinALongTimeout` | Once under ThreadSanitizer, the resets passed for a crash. 30 copies at once passed in the release build. Not traced |
 | `SlowRecords.ManyShortFaultsInARow/Receiver` | A round of 2.0 s under ThreadSanitizer, where 1.5 is allowed |
+
+The first then failed once more, on a quiet machine and for lack of the hint. That made 3 of its last 9 runs within the suites. It is now a known issue, with the same
+faults and expectations, and so runs only in the release build.

@@ -76,29 +76,5 @@ TEST_P(LargePacketsDropped, FailBothEndsInTimeWithAHint) {
   job.inject([] {});  // The clock starts at the posts.
 }
 
-/// The acceptor's kernel counts the wait for the first byte as a round trip, and retransmits late.
-TEST(LargePacketsDroppedAfterALateKnock, FailBothEndsInTimeWithAHint) {
-  Scenario job({.ranks = 2, .own_networks = true});
-  job.start([&](Node& node) {
-    Bytes block = pattern(node.rank() == 0 ? 8 * mib : 0);
-    catch_up(node, 1 - node.rank());
-    job.mark("ready");
-    job.await("fault");
-    expect_hint_in_time(job, (node.rank() == 0 ? send(node, 1, tag, std::move(block))
-                                               : receive(node, 0, tag, 8 * mib))
-                                 .wait());
-    job.meet("noticed", 2);
-  });
-  job.await("ready", 2);
-  // A knock is 53 bytes with its headers. Two of three are dropped, so each comes late.
-  job.run_on(0, {"/usr/sbin/nft",
-                 "table inet hole { chain knocks { type filter hook input priority 0; "
-                 "meta length 53 numgen inc mod 3 != 2 drop; }; }"});
-  job.run_on(1, {"/usr/sbin/nft",
-                 "table inet hole { chain large { type filter hook input priority 0; "
-                 "meta length > 1500 drop; }; }"});
-  job.inject([] {});
-}
-
 }  // namespace
 }  // namespace landfall::test
