@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Two ranks go through views, with a store and a `restore` in each. keeper.md allows "a few hundred bytes" a view.
 # The control saves a checkpoint at every step instead, for which it allows as much.
+# Known issue: the heap grew by
 source "$(dirname "$0")/lib.sh"
-build wave
+build wave -O2 -lm
 export WAVE_ROWS=2 WAVE_WIDTH=64 WAVE_STEPS=10000000
 if [ "$CONTROL" = 1 ]; then export WAVE_SAVE=1; kind=step each=10; else export WAVE_BREAK=1; kind=view each=1; fi
 timeout 25 "$prefix/bin/landfall" run -n 2 -- "$work/wave" >"$work/log" 2>&1
